@@ -1,0 +1,17 @@
+# The product is one static binary. Only the race detector needs a C compiler.
+GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+.PHONY: build test lint clean
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+test:
+	go test -race ./...
+
+lint:
+	go vet ./...
+	$(GOLANGCI_LINT) run
+
+clean:
+	rm -rf bin dist
