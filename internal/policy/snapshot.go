@@ -1,0 +1,68 @@
+package policy
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// Encode writes the window as the ops that rebuild it: the facts at the floor, at
+// version zero, then each later edit. Later changes can be appended to the result.
+func (t *Table) Encode() []byte {
+	type edit struct {
+		version id.Version
+		op      Op
+	}
+	var later []edit
+	b := make([]byte, 0, 32*t.Len()+8*ruleSize*len(t.rules))
+	add := func(life Span, start, end Op) {
+		if life.From <= t.floor {
+			b = appendOp(b, &start)
+		} else {
+			later = append(later, edit{life.From, start})
+		}
+		if life.To != id.Forever {
+			later = append(later, edit{life.To, end})
+		}
+	}
+	for _, a := range slices.Sorted(t.Addrs()) {
+		if s, ok := t.steady[a]; ok {
+			b = appendOp(b, &Op{Kind: PutVM, VM: s.vm(a)})
+		}
+		for _, s := range t.varied[a] {
+			add(s.Span, Op{Kind: PutVM, VM: s.VM}, Op{Kind: DeleteVM, VM: s.VM})
+		}
+	}
+	for _, g := range slices.Sorted(maps.Keys(t.rules)) {
+		for _, r := range t.rules[g] {
+			add(r.Span, Op{Kind: AddRule, Group: g, Rule: r.Rule}, Op{Kind: RemoveRule, Group: g, Rule: r.Rule})
+		}
+	}
+	slices.SortStableFunc(later, func(x, y edit) int { return cmp.Compare(x.version, y.version) })
+	for _, e := range later {
+		b = AppendChange(b, e.version, e.op)
+	}
+	return b
+}
+
+// LoadTable rebuilds a table from what Encode wrote and the changes appended to it.
+func LoadTable(ops []byte, floor id.Version) (*Table, error) {
+	vms, err := countVMs(ops)
+	if err != nil {
+		return nil, err
+	}
+	t := newTable(vms)
+	t.floor = floor
+	t.edit(new(Decoder), ops, floor)
+	return t, nil
+}
+
+// edit applies ops that are known to be well formed, then moves the floor.
+func (t *Table) edit(d *Decoder, ops []byte, floor id.Version) {
+	for d.Reset(ops); d.Next(); {
+		t.Apply(d.Version, &d.Op)
+	}
+	t.Advance(floor, nil)
+}
