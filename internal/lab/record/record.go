@@ -1,0 +1,153 @@
+// Package record holds what an outside observer saw of one run: requests and
+// replies, packets, and the faults that it caused. It imports nothing of the
+// product, so that a check of a record cannot inherit the product's mistakes.
+package record
+
+import "time"
+
+// Time is nanoseconds on the clock that the whole run shares. Its origin is
+// free, but real readings are above zero.
+type Time int64
+
+// Forever ends a span that was still open when the run ended.
+const Forever Time = 1 << 62
+
+// Add returns t+d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns t-u.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// The writer chooses identities: the product's ids or its own numbers. Each is
+// unique in the run across tenants, is never reused, and is never zero.
+type (
+	// Tenant identifies a tenant.
+	Tenant uint32
+	// VM identifies a VM. In a packet, zero is an end outside the pools.
+	VM uint64
+	// Group identifies a security group.
+	Group uint64
+	// Host identifies a host.
+	Host uint32
+)
+
+// Version is the number that the API gave a change.
+type Version uint64
+
+// Record is one run, or the part of it that one process saw. No slice needs to
+// be in any order, except that Initial changes apply in the order given.
+type Record struct {
+	// Start is when the first phase began. Messages give times from it.
+	Start Time
+	// End is when the client stopped waiting for replies.
+	End    Time
+	Timing Timing
+	Pools  []Prefix
+	// Machines lists the machines whose clock is not the client's own.
+	Machines []Machine
+
+	Changes []Change
+	Reads   []Read
+	Sends   []Send
+	Fates   []Fate
+
+	Faults []Fault
+	// Unhealthy holds the spans in which the promises to healthy hosts did not
+	// apply to a host.
+	Unhealthy []Span
+	// Lapses holds the spans in which a host that once had a lease had none.
+	Lapses []Span
+
+	// Final is what the API listed after the last change. A tenant that has no
+	// entry is not compared.
+	Final   []Final
+	Digests []Digest
+}
+
+// Timing holds the constants that the promises about time refer to.
+type Timing struct {
+	Lease time.Duration
+	// Suspect is the time to suspect a host; MassSuspect replaces it while over
+	// 5% of Hosts are quiet.
+	Suspect, MassSuspect time.Duration
+	Hosts                int
+	// Slack is what the run allows for commits and messages on top of a promised
+	// bound. With zero, waits are not judged.
+	Slack time.Duration
+}
+
+// Machine says how well the stamps taken on some hosts agree with the client's.
+type Machine struct {
+	Name  string
+	Hosts []Host
+	// Uncertainty bounds the error that is left in a stamp, either way, after the
+	// writer has corrected it to the client's clock.
+	Uncertainty time.Duration
+}
+
+// Span is a stretch of one host's life. Host zero stands for every host.
+type Span struct {
+	Host     Host
+	From, To Time
+}
+
+// FaultKind is a fault's kind as workload files spell it.
+type FaultKind string
+
+// The kinds that the checks treat specially. Any other kind may be recorded too.
+const (
+	Partition FaultKind = "partition"
+	Isolate   FaultKind = "isolate"
+	Clock     FaultKind = "clock"
+)
+
+// Fault is one injected fault. From is stamped once it is in full effect, and To
+// before it starts to be undone: nothing from the control plane reached a
+// partitioned or isolated host in between.
+type Fault struct {
+	Kind     FaultKind
+	From, To Time
+	Hosts    []Host
+	// Control is set if the fault hit a controller, or so many witnesses that no
+	// majority may be left.
+	Control bool
+	// Rate is the speed of the clock, for Clock.
+	Rate float64
+}
+
+// Final is one tenant's state, as the edits that would build it from nothing:
+// CreateVM, AddMember and AddRule.
+type Final struct {
+	Tenant Tenant
+	Facts  []Edit
+}
+
+// Digest is a hash of one replica's whole state at a version.
+type Digest struct {
+	Replica string
+	Version Version
+	Sum     string
+}
+
+// Merge adds what another process saw of the same run. Start, End and Timing
+// are taken from the part that has them.
+func (r *Record) Merge(part *Record) {
+	if r.Start == 0 {
+		r.Start = part.Start
+	}
+	r.End = max(r.End, part.End)
+	if r.Timing == (Timing{}) {
+		r.Timing = part.Timing
+	}
+	r.Pools = append(r.Pools, part.Pools...)
+	r.Machines = append(r.Machines, part.Machines...)
+	r.Changes = append(r.Changes, part.Changes...)
+	r.Reads = append(r.Reads, part.Reads...)
+	r.Sends = append(r.Sends, part.Sends...)
+	r.Fates = append(r.Fates, part.Fates...)
+	r.Faults = append(r.Faults, part.Faults...)
+	r.Unhealthy = append(r.Unhealthy, part.Unhealthy...)
+	r.Lapses = append(r.Lapses, part.Lapses...)
+	r.Final = append(r.Final, part.Final...)
+	r.Digests = append(r.Digests, part.Digests...)
+}
