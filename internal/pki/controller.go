@@ -1,0 +1,105 @@
+package pki
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// ControllerCredentials are a controller's side of every link. Its key and certificate live only in
+// memory: it holds the authority, so it makes them at start and again whenever they are due.
+type ControllerCredentials struct {
+	authority *Authority
+	self      Controller
+	names     []string
+
+	mu   sync.Mutex
+	cert *tls.Certificate
+}
+
+// Credentials returns the credentials of a controller that API clients know by the given DNS names or
+// IP addresses.
+func (a *Authority) Credentials(self Controller, names []string) (*ControllerCredentials, error) {
+	c := &ControllerCredentials{authority: a, self: self, names: names}
+	_, err := c.certificate()
+	return c, err
+}
+
+func (c *ControllerCredentials) certificate() (*tls.Certificate, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// One made while the clock was far ahead is replaced as soon as the clock is put right.
+	if now := c.authority.now(); c.cert == nil || due(c.cert, now) || now.Before(c.cert.Leaf.NotBefore) {
+		cert, err := c.authority.issueController(c.self, c.names)
+		if err != nil {
+			return nil, err
+		}
+		c.cert = cert
+	}
+	return c.cert, nil
+}
+
+// APITLS is for the API's listener. Clients prove themselves by token, not by certificate.
+func (c *ControllerCredentials) APITLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		Time:           c.authority.now,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate() },
+	}
+}
+
+func (c *ControllerCredentials) mutualTLS(verify func(tls.ConnectionState) error) *tls.Config {
+	config := c.APITLS()
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, c.authority.pool
+	config.SessionTicketsDisabled = true
+	config.VerifyConnection = verify
+	return config
+}
+
+// HostsTLS is for the hosts' listener, and completes a handshake only with a host.
+func (c *ControllerCredentials) HostsTLS() *tls.Config {
+	config := c.mutualTLS(func(conn tls.ConnectionState) error {
+		_, _, err := PeerHost(conn)
+		return err
+	})
+	config.NextProtos = []string{renewalProtocol}
+	return config
+}
+
+// PeerTLS is for both ends of a link between controllers, and completes a handshake only with a
+// controller of the same cluster.
+func (c *ControllerCredentials) PeerTLS() *tls.Config {
+	config := c.mutualTLS(func(conn tls.ConnectionState) error {
+		peer, err := PeerController(conn)
+		if err == nil && peer.Cluster != c.self.Cluster {
+			return errors.New("the peer is a controller from the other side of a restore")
+		}
+		return err
+	})
+	config.RootCAs, config.ServerName = c.authority.pool, controllerName
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate() }
+	return config
+}
+
+// IsRenewal reports whether a connection to the hosts' listener asks only for a new certificate.
+func IsRenewal(conn tls.ConnectionState) bool { return conn.NegotiatedProtocol == renewalProtocol }
+
+// Renew answers such a connection with a new certificate for the same host and key. The caller has
+// checked that the host is still admitted, and closes the connection.
+func (a *Authority) Renew(conn *tls.Conn) error {
+	host, _, err := PeerHost(conn.ConnectionState())
+	if err != nil {
+		return err
+	}
+	cert, err := a.IssueHost(host, conn.ConnectionState().PeerCertificates[0].PublicKey)
+	if err != nil {
+		return fmt.Errorf("renewing the certificate of %v: %w", host, err)
+	}
+	if err := conn.SetDeadline(time.Now().Add(renewalTimeout)); err != nil {
+		return err
+	}
+	_, err = conn.Write(cert)
+	return err
+}

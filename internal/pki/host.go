@@ -1,0 +1,81 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// renewalProtocol is offered in the handshake on the hosts' port. The handshake is the whole
+	// request, as it proves who asks and for which key. The answer is one certificate in PEM.
+	renewalProtocol = "palisade-renew/1"
+	renewalTimeout  = 10 * time.Second
+	maxCertificate  = 8 << 10
+)
+
+// HostCredentials are a host's side of its links to controllers.
+type HostCredentials struct {
+	pool   *x509.CertPool
+	keyPEM []byte
+	cert   atomic.Pointer[tls.Certificate]
+	now    func() time.Time
+}
+
+// LoadHost puts a host's credentials together from their three parts, in PEM.
+func LoadHost(authorityPEM, certPEM, keyPEM []byte) (*HostCredentials, error) {
+	h := &HostCredentials{pool: x509.NewCertPool(), keyPEM: keyPEM, now: time.Now}
+	if !h.pool.AppendCertsFromPEM(authorityPEM) {
+		return nil, errors.New("the cluster's authority is not a certificate in PEM")
+	}
+	pair, err := tls.X509KeyPair(certPEM, keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("the host's certificate: %w", err)
+	}
+	h.cert.Store(&pair)
+	return h, nil
+}
+
+// TLS is for dialling controllers. Each handshake uses the newest certificate.
+func (h *HostCredentials) TLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		Time:                 h.now,
+		RootCAs:              h.pool,
+		ServerName:           controllerName,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return h.cert.Load(), nil },
+	}
+}
+
+// Due reports whether the certificate is old enough to renew.
+func (h *HostCredentials) Due() bool { return due(h.cert.Load(), h.now()) }
+
+// Renew fetches a new certificate over raw, a fresh connection to a controller's hosts' port, which it
+// closes. It uses the certificate once save has stored it.
+func (h *HostCredentials) Renew(raw net.Conn, save func(certPEM []byte) error) error {
+	config := h.TLS()
+	config.NextProtos = []string{renewalProtocol}
+	conn := tls.Client(raw, config)
+	defer conn.Close()
+	if err := conn.SetDeadline(time.Now().Add(renewalTimeout)); err != nil {
+		return err
+	}
+	certPEM, err := io.ReadAll(io.LimitReader(conn, maxCertificate))
+	if err != nil {
+		return err
+	}
+	pair, err := tls.X509KeyPair(certPEM, h.keyPEM)
+	if err != nil {
+		return fmt.Errorf("the controller gave no certificate; this host may have been revoked: %w", err)
+	}
+	if err := save(certPEM); err != nil {
+		return err
+	}
+	h.cert.Store(&pair)
+	return nil
+}

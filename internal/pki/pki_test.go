@@ -1,0 +1,164 @@
+package pki
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+const day = 24 * time.Hour
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newHost(a *Authority, host id.Host) *HostCredentials {
+	key := must(NewKey())
+	cert := must(a.IssueHost(host, must(RequestedKey(must(NewRequest(key))))))
+	return must(LoadHost(a.CertificatePEM(), cert, KeyPEM(key)))
+}
+
+func newController(a *Authority, cluster Cluster, node uint64) *ControllerCredentials {
+	return must(a.Credentials(Controller{cluster, node}, []string{"127.0.0.1", "api.example.com"}))
+}
+
+func pair(t *testing.T) (client, server net.Conn) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	client = must(net.Dial("tcp", listener.Addr().String()))
+	server = must(listener.Accept())
+	t.Cleanup(func() { client.Close(); server.Close() })
+	return client, server
+}
+
+// handshake returns what the server learned, or the error of either end.
+func handshake(t *testing.T, clientConfig, serverConfig *tls.Config) (tls.ConnectionState, error) {
+	c, s := pair(t)
+	done := make(chan error)
+	go func() { done <- tls.Client(c, clientConfig).Handshake() }()
+	server := tls.Server(s, serverConfig)
+	err := server.Handshake()
+	return server.ConnectionState(), errors.Join(err, <-done)
+}
+
+func TestEachLinkAdmitsOnlyItsRole(t *testing.T) {
+	a, other := must(NewAuthority()), must(NewAuthority())
+	c, host := newController(a, 1, 1), newHost(a, 7)
+	hostAsServer := &tls.Config{Certificates: []tls.Certificate{*host.cert.Load()}}
+	stranger := newHost(other, 7)
+	stranger.pool = a.pool
+	anonymous := host.TLS()
+	anonymous.GetClientCertificate = nil
+
+	for _, tc := range []struct {
+		name           string
+		client, server *tls.Config
+		ok             bool
+	}{
+		{"host to controller", host.TLS(), c.HostsTLS(), true},
+		{"controller to controller", newController(a, 1, 2).PeerTLS(), c.PeerTLS(), true},
+		{"client to the API by name", &tls.Config{RootCAs: a.pool, ServerName: "api.example.com"}, c.APITLS(), true},
+		{"client to the API by address", &tls.Config{RootCAs: a.pool, ServerName: "127.0.0.1"}, c.APITLS(), true},
+		{"host to the peers' port", host.TLS(), c.PeerTLS(), false},
+		{"host serving a host", newHost(a, 8).TLS(), hostAsServer, false},
+		{"host serving a controller", c.PeerTLS(), hostAsServer, false},
+		{"controller to the hosts' port", c.PeerTLS(), c.HostsTLS(), false},
+		{"controller from before a restore", newController(a, 2, 2).PeerTLS(), c.PeerTLS(), false},
+		{"host of another authority", stranger.TLS(), c.HostsTLS(), false},
+		{"controller of another authority", host.TLS(), newController(other, 1, 1).HostsTLS(), false},
+		{"no certificate", anonymous, c.HostsTLS(), false},
+	} {
+		if _, err := handshake(t, tc.client, tc.server); (err == nil) != tc.ok {
+			t.Errorf("%s: err = %v, want success = %v", tc.name, err, tc.ok)
+		}
+	}
+}
+
+func TestPeersAreIdentified(t *testing.T) {
+	a := must(NewAuthority())
+	c, host := newController(a, 1<<63, 1), newHost(a, 1<<32-1)
+
+	conn := must(handshake(t, host.TLS(), c.HostsTLS()))
+	got, fingerprint, err := PeerHost(conn)
+	if want := must(Fingerprint(host.cert.Load().Leaf.PublicKey)); err != nil || got != 1<<32-1 || fingerprint != want {
+		t.Errorf("PeerHost = %v, %x, %v", got, fingerprint, err)
+	}
+	if IsRenewal(conn) {
+		t.Error("an ordinary connection was taken for a renewal")
+	}
+	conn = must(handshake(t, newController(a, 1<<63, 1<<64-1).PeerTLS(), c.PeerTLS()))
+	if got, err := PeerController(conn); err != nil || got != (Controller{1 << 63, 1<<64 - 1}) {
+		t.Errorf("PeerController = %v, %v", got, err)
+	}
+}
+
+func TestClocksMayBeMonthsApart(t *testing.T) {
+	a := must(NewAuthority())
+	c, host := newController(a, 1, 1), newHost(a, 7)
+	for _, skew := range []time.Duration{-330 * day, 330 * day} {
+		host.now = func() time.Time { return time.Now().Add(skew) }
+		if _, err := handshake(t, host.TLS(), c.HostsTLS()); err != nil {
+			t.Errorf("host's clock off by %v: %v", skew, err)
+		}
+	}
+}
+
+func TestCertificatesRenewForYears(t *testing.T) {
+	now := time.Now()
+	a := must(NewAuthority())
+	a.now = func() time.Time { return now }
+	c, host, asleep := newController(a, 1, 1), newHost(a, 7), newHost(a, 8)
+	host.now, asleep.now = a.now, a.now
+	clientConfig, serverConfig := host.TLS(), c.HostsTLS() // made once, as in a process that never restarts
+	key := must(Fingerprint(host.cert.Load().Leaf.PublicKey))
+
+	saved := 0
+	for range 30 {
+		if host.Due() {
+			t.Fatal("a fresh certificate is due")
+		}
+		now = now.Add(40 * day)
+		if !host.Due() {
+			t.Fatal("an old certificate is not due")
+		}
+		client, server := pair(t)
+		go func() {
+			conn := tls.Server(server, serverConfig)
+			defer conn.Close()
+			if conn.Handshake() == nil && IsRenewal(conn.ConnectionState()) {
+				_ = a.Renew(conn) // a failure shows at the other end
+			}
+		}()
+		if err := host.Renew(client, func([]byte) error { saved++; return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	got, fingerprint, err := PeerHost(must(handshake(t, clientConfig, serverConfig)))
+	if err != nil || got != 7 || fingerprint != key || saved != 30 {
+		t.Errorf("after 30 renewals: host %v, same key %v, saved %d, err %v", got, fingerprint == key, saved, err)
+	}
+	if _, err := handshake(t, asleep.TLS(), serverConfig); err == nil {
+		t.Error("a certificate that was never renewed still works after three years")
+	}
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	tampered := must(NewRequest(must(NewKey())))
+	if i := len(tampered) - 50; tampered[i] == 'A' { // inside the signature
+		tampered[i] = 'B'
+	} else {
+		tampered[i] = 'A'
+	}
+	for name, request := range map[string][]byte{"empty": nil, "a key": KeyPEM(must(NewKey())), "tampered": tampered} {
+		if _, err := RequestedKey(request); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
