@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// MaxPage is the most items on one page of a list.
+	MaxPage = 1000
+	// MaxHold is the longest that a controller keeps one request waiting.
+	MaxHold = time.Minute
+)
+
+// Stage says how far a change has come.
+type Stage string
+
+// The stages of a change.
+const (
+	// Committed: it is durable and has its version, but some host may not apply it yet.
+	Committed Stage = "committed"
+	// Enforced: every host applies it or has lost its lease.
+	Enforced Stage = "enforced"
+)
+
+// Change is the answer to a write.
+type Change struct {
+	Tenant   TenantID     `json:"tenant,omitempty" doc:"Absent for a change to the fleet."`
+	Epoch    Epoch        `json:"epoch"`
+	Version  Version      `json:"version"`
+	Stage    Stage        `json:"stage" enum:"committed,enforced"`
+	Results  []EditResult `json:"results,omitempty" doc:"One for each edit, in order."`
+	Starting []VMID       `json:"starting,omitempty" doc:"VMs that the change starts and that are not yet running."`
+	Progress *Progress    `json:"progress,omitempty" doc:"What a wait that timed out is waiting for."`
+}
+
+// Done reports whether there is nothing left to wait for.
+func (c *Change) Done() bool { return c.Stage == Enforced && len(c.Starting) == 0 }
+
+// EditResult names what one edit made.
+type EditResult struct {
+	VM      VMID    `json:"vm,omitempty"`
+	Address string  `json:"address,omitempty"`
+	Group   GroupID `json:"group,omitempty"`
+	Rule    RuleID  `json:"rule,omitempty"`
+}
+
+// Progress counts the hosts that apply a change.
+type Progress struct {
+	Hosts   int      `json:"hosts"`
+	Done    int      `json:"done"`
+	Waiting []Holder `json:"waiting,omitempty" doc:"Some of the hosts that hold it up. Shown to operators only."`
+}
+
+// Holder is a host that a change waits for.
+type Holder struct {
+	Host           HostID `json:"host"`
+	Name           string `json:"name"`
+	Fenced         bool   `json:"fenced"`
+	LosesLeaseInMS int64  `json:"loses_lease_in_ms,omitempty" doc:"Absent until the countdown has begun."`
+}
+
+// Summary says in one line what the change waits for, such as
+// "37 of 40 hosts; host-12 loses its lease in 3.1 s".
+func (c *Change) Summary() string {
+	switch {
+	case c.Done():
+		return "enforced"
+	case c.Stage == Enforced:
+		return fmt.Sprintf("enforced; VMs still starting: %d", len(c.Starting))
+	case c.Progress == nil:
+		return "committed"
+	}
+	return c.Progress.String()
+}
+
+func (p *Progress) String() string {
+	const named = 3
+	parts := []string{fmt.Sprintf("%d of %d hosts", p.Done, p.Hosts)}
+	for _, h := range p.Waiting[:min(len(p.Waiting), named)] {
+		switch {
+		case h.LosesLeaseInMS > 0:
+			parts = append(parts, fmt.Sprintf("%s loses its lease in %.1f s", h.Name, float64(h.LosesLeaseInMS)/1000))
+		case h.Fenced:
+			parts = append(parts, h.Name+" is fenced")
+		default:
+			parts = append(parts, "waiting for "+h.Name)
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// WriteOption alters one write or wait.
+type WriteOption func(*writeOptions)
+
+type writeOptions struct {
+	noWait       bool
+	key, ifMatch string
+	onProgress   func(*Change)
+}
+
+// NoWait returns as soon as the change is committed. Client.Wait waits for it later.
+func NoWait() WriteOption { return func(o *writeOptions) { o.noWait = true } }
+
+// IdempotencyKey replaces the random key, so that even a new process can repeat the write safely.
+func IdempotencyKey(key string) WriteOption { return func(o *writeOptions) { o.key = key } }
+
+// IfMatch refuses the write unless the tenant's groups and rules are still as they were when etag was read.
+func IfMatch(etag string) WriteOption { return func(o *writeOptions) { o.ifMatch = etag } }
+
+// OnProgress calls f, on the caller's goroutine, a few times a second while a committed change is waited for.
+func OnProgress(f func(*Change)) WriteOption { return func(o *writeOptions) { o.onProgress = f } }
+
+func optionsOf(opts []WriteOption) *writeOptions {
+	o := &writeOptions{}
+	for _, set := range opts {
+		set(o)
+	}
+	return o
+}
+
+// hold is how long one request waits. It is short, so that a slow rollout can
+// be told from a controller that has stopped answering.
+func (o *writeOptions) hold() string {
+	if o.onProgress != nil {
+		return "200ms"
+	}
+	return "1s"
+}
+
+// write commits a change and waits for it. Once it is known to be committed,
+// the Change is returned even beside an error.
+func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change, error) {
+	o := optionsOf(opts)
+	r.key, r.ifMatch = o.key, o.ifMatch
+	if o.noWait {
+		r.path += "?wait=committed"
+	} else {
+		r.path += "?timeout=" + o.hold()
+	}
+	change, err := fetch[Change](ctx, c, r)
+	if e, ok := errors.AsType[*Error](err); ok && e.Change != nil {
+		if e.Code == CodeWaitTimeout {
+			return c.wait(ctx, e.Change, o)
+		}
+		return e.Change, err
+	}
+	return change, err
+}
+
+// Wait returns when the change is enforced and the VMs that it starts are
+// running. If ctx ends first, the error has CodeWaitTimeout and says what the
+// change was waiting for. The Change is never nil.
+func (c *Client) Wait(ctx context.Context, change *Change, opts ...WriteOption) (*Change, error) {
+	return c.wait(ctx, change, optionsOf(opts))
+}
+
+func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions) (*Change, error) {
+	path := "/v1"
+	if change.Tenant != "" {
+		path = c.Tenant(change.Tenant).path
+	}
+	path += "/changes/" + strconv.FormatUint(uint64(change.Version), 10)
+	for !change.Done() {
+		if o.onProgress != nil {
+			o.onProgress(change)
+		}
+		vms := make([]string, len(change.Starting))
+		for i, vm := range change.Starting {
+			vms[i] = string(vm)
+		}
+		query := url.Values{"timeout": {o.hold()}, "epoch": {string(change.Epoch)}, "starting": {strings.Join(vms, ",")}}
+		next, err := get[Change](ctx, c, withQuery(path, query))
+		e, _ := errors.AsType[*Error](err)
+		if e != nil && e.Change != nil {
+			next = e.Change
+		}
+		if next != nil {
+			next.Results = change.Results
+			change = next
+		}
+		switch {
+		case err == nil:
+		case ctx.Err() != nil:
+			message := fmt.Sprintf("stopped waiting for version %d, which is committed and will take effect: %s", change.Version, change.Summary())
+			return change, &Error{Status: http.StatusGatewayTimeout, Code: CodeWaitTimeout, Message: message, Change: change, cause: ctx.Err()}
+		case CodeOf(err) != CodeWaitTimeout:
+			return change, err
+		}
+	}
+	return change, nil
+}

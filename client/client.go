@@ -1,0 +1,147 @@
+// Package client is the Go client of Palisade's API, and defines the API's JSON types.
+//
+// A Client spreads calls over the controllers, leaves out those that fail, and
+// retries. Every write carries an idempotency key, so a retry never applies
+// twice. A write returns once it is enforced on every host, unless NoWait is
+// given.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// Config says where the controllers are and how to talk to them.
+type Config struct {
+	// Endpoints are the controllers' API addresses: "https://host:port" or "host:port".
+	Endpoints []string
+	// Token is an operator's, a tenant's or a join token.
+	Token string
+	// TLS holds the cluster's CA. Nil trusts the system's roots.
+	TLS *tls.Config
+	// Dial, if set, makes the TCP connections.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// HTTPClient, if set, is used as it is, and TLS and Dial are not.
+	HTTPClient *http.Client
+	// AttemptTimeout is how long a silent controller is given before the next is
+	// tried. The default, 2.5 s, is just over the longest that a working one is silent.
+	AttemptTimeout time.Duration
+	// RetryFor is how long a call goes on without any controller serving it. Default 15 s.
+	RetryFor time.Duration
+	// NoRetryOverloaded returns a 429 to the caller instead of retrying after
+	// Retry-After. A write that is in doubt is retried all the same.
+	NoRetryOverloaded bool
+}
+
+// Client is safe for concurrent use. Share one: it holds the connections.
+type Client struct {
+	cfg           Config
+	authorization []string
+	*pool
+}
+
+// pool is what clients with different tokens share.
+type pool struct {
+	http      *http.Client
+	endpoints []*endpoint
+	turn      atomic.Uint64
+}
+
+type endpoint struct {
+	base string
+	// shunnedUntil is 0 while the endpoint works, or else the time (Unix ns) of its next trial.
+	shunnedUntil atomic.Int64
+}
+
+// shunFor is the gap between trials of an endpoint that has failed.
+const shunFor = 2 * time.Second
+
+// New returns a client. It makes no connection yet.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.Endpoints) == 0 {
+		return nil, errors.New("no endpoint given")
+	}
+	if cfg.AttemptTimeout == 0 {
+		cfg.AttemptTimeout = 2500 * time.Millisecond
+	}
+	if cfg.RetryFor == 0 {
+		cfg.RetryFor = 15 * time.Second
+	}
+	p := &pool{http: cfg.HTTPClient}
+	for _, text := range cfg.Endpoints {
+		base := strings.TrimRight(strings.TrimSpace(text), "/")
+		if !strings.Contains(base, "://") {
+			base = "https://" + base
+		}
+		if u, err := url.Parse(base); err != nil || u.Scheme != "https" || u.Host == "" {
+			return nil, fmt.Errorf("endpoint %q is not of the form https://host:port", text)
+		}
+		p.endpoints = append(p.endpoints, &endpoint{base: base})
+	}
+	if p.http == nil {
+		p.http = &http.Client{Transport: newTransport(cfg)}
+	}
+	return (&Client{cfg: cfg, pool: p}).WithToken(cfg.Token), nil
+}
+
+func newTransport(cfg Config) *http.Transport {
+	dial := cfg.Dial
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: cfg.AttemptTimeout}).DialContext
+	}
+	return &http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     cfg.TLS.Clone(),
+		TLSHandshakeTimeout: 2 * cfg.AttemptTimeout,
+		DisableCompression:  true,
+		// HTTP/2 lets thousands of calls wait on a few connections. Without a cap,
+		// each call that finds no connection ready would start a handshake of its own.
+		ForceAttemptHTTP2:   true,
+		MaxConnsPerHost:     64,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     time.Minute,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 2 * cfg.AttemptTimeout, PingTimeout: 2 * cfg.AttemptTimeout},
+	}
+}
+
+// WithToken returns a client that acts with another token over the same connections.
+func (c *Client) WithToken(token string) *Client {
+	d := &Client{cfg: c.cfg, pool: c.pool}
+	if token = strings.TrimSpace(token); token != "" {
+		d.authorization = []string{"Bearer " + token}
+	}
+	return d
+}
+
+// Close drops the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// pick takes the working endpoints in turn. One that has failed gets a single
+// call every shunFor, so a dead controller delays few callers.
+func (p *pool) pick(now time.Time, failed *endpoint) *endpoint {
+	n := uint64(len(p.endpoints))
+	turn := p.turn.Add(1)
+	for i := range n {
+		e := p.endpoints[(turn+i)%n]
+		until := e.shunnedUntil.Load()
+		if until == 0 {
+			return e
+		}
+		// A call that has already lost time is not spent on a trial.
+		if failed == nil && now.UnixNano() >= until && e.shunnedUntil.CompareAndSwap(until, now.Add(shunFor).UnixNano()) {
+			return e
+		}
+	}
+	if p.endpoints[turn%n] == failed {
+		turn++
+	}
+	return p.endpoints[turn%n]
+}

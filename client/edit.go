@@ -1,0 +1,55 @@
+package client
+
+// ChangeRequest is several edits that take effect together, in order, or not at all.
+type ChangeRequest struct {
+	Edits []Edit `json:"edits"`
+}
+
+// Edit is one step of a change. Exactly one field is set. It may refer, by
+// name, to a group or VM that an earlier edit of the same change creates.
+type Edit struct {
+	CreateGroup  *GroupSpec   `json:"create_group,omitempty"`
+	UpdateGroup  *UpdateGroup `json:"update_group,omitempty"`
+	DeleteGroup  GroupID      `json:"delete_group,omitempty"`
+	AddRule      *AddRule     `json:"add_rule,omitempty"`
+	RemoveRule   *RemoveRule  `json:"remove_rule,omitempty"`
+	AddMember    *Member      `json:"add_member,omitempty"`
+	RemoveMember *Member      `json:"remove_member,omitempty"`
+	CreateVM     *VMSpec      `json:"create_vm,omitempty"`
+	UpdateVM     *UpdateVM    `json:"update_vm,omitempty"`
+	StartVM      VMID         `json:"start_vm,omitempty"`
+	StopVM       VMID         `json:"stop_vm,omitempty"`
+	RebootVM     VMID         `json:"reboot_vm,omitempty"`
+	DeleteVM     VMID         `json:"delete_vm,omitempty"`
+}
+
+// UpdateGroup renames or describes a group.
+type UpdateGroup struct {
+	Group GroupID `json:"group"`
+	GroupPatch
+}
+
+// AddRule adds a rule. Adding one that the group has changes nothing.
+type AddRule struct {
+	Group GroupID `json:"group"`
+	Rule  Rule    `json:"rule"`
+}
+
+// RemoveRule removes a rule, given by its id or by its content.
+type RemoveRule struct {
+	Group GroupID `json:"group"`
+	ID    RuleID  `json:"id,omitempty"`
+	Rule  *Rule   `json:"rule,omitempty"`
+}
+
+// Member is a VM's membership of a group.
+type Member struct {
+	Group GroupID `json:"group"`
+	VM    VMID    `json:"vm"`
+}
+
+// UpdateVM alters a VM.
+type UpdateVM struct {
+	VM VMID `json:"vm"`
+	VMPatch
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"errors"
+	"time"
+)
+
+// Code says what kind of error a request met. Codes are stable; messages are not.
+type Code string
+
+// The codes, with their HTTP statuses.
+const (
+	CodeMalformed    Code = "malformed"           // 400: the request cannot be parsed
+	CodeUnauthorized Code = "unauthorized"        // 401: no token, or an unknown, expired or revoked one
+	CodeForbidden    Code = "forbidden"           // 403: the route or field is the operator's
+	CodeNotFound     Code = "not_found"           // 404: missing, or another tenant's
+	CodeConflict     Code = "conflict"            // 409: not possible in the object's present state
+	CodeNameTaken    Code = "name_taken"          // 409
+	CodeInUse        Code = "in_use"              // 409: something still refers to it
+	CodeQuota        Code = "quota_exceeded"      // 409
+	CodeNoCapacity   Code = "no_capacity"         // 409: no host has room
+	CodeNoAddress    Code = "no_address"          // 409: every address is taken or waits for reuse
+	CodeVMFailed     Code = "vm_failed"           // 409: committed, but a VM did not come up
+	CodeStale        Code = "precondition_failed" // 412: If-Match names an older state
+	CodeTooLarge     Code = "too_large"           // 413
+	CodeInvalid      Code = "invalid"             // 422: a field has a bad value
+	CodeLimit        Code = "limit_exceeded"      // 422: past a fixed limit
+	CodeKeyReused    Code = "idempotency_key_reused"
+	CodeOverloaded   Code = "overloaded"   // 429
+	CodeWindowFull   Code = "window_full"  // 429: too many of the tenant's changes await enforcement
+	CodeInternal     Code = "internal"     // 500
+	CodeUnavailable  Code = "unavailable"  // 503: no quorum, or no controller answered
+	CodeWaitTimeout  Code = "wait_timeout" // 504: committed, but not yet enforced
+)
+
+// Error is the body of every failed request, and the error that calls return.
+type Error struct {
+	Status    int     `json:"status" doc:"The HTTP status."`
+	Code      Code    `json:"code" doc:"Stable; meant for programs."`
+	Field     string  `json:"field,omitempty" doc:"The part of the request at fault, such as edits[2].add_rule.rule.cidr."`
+	Line      int     `json:"line,omitempty" doc:"The line at fault, in a policy file."`
+	Message   string  `json:"message" doc:"What is wrong, and what to do."`
+	RequestID string  `json:"request_id,omitempty" doc:"Finds the request in the controller's log."`
+	Change    *Change `json:"change,omitempty" doc:"With wait_timeout and vm_failed: the change, which is committed."`
+
+	// RetryAfter is how long the controller asked the caller to stay away.
+	RetryAfter time.Duration `json:"-"`
+	// InDoubt marks a write that may yet take effect, because an attempt got no
+	// verdict. Repeating the call with the same IdempotencyKey settles it.
+	InDoubt bool `json:"-"`
+
+	cause error
+}
+
+func (e *Error) Error() string {
+	if e.Field != "" {
+		return e.Field + ": " + e.Message
+	}
+	return e.Message
+}
+
+// Unwrap returns the network or context error behind e, if there is one.
+func (e *Error) Unwrap() error { return e.cause }
+
+// GetStatus returns the HTTP status.
+func (e *Error) GetStatus() int { return e.Status }
+
+// CodeOf returns the code of the *Error in err's chain, or "".
+func CodeOf(err error) Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}

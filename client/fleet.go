@@ -1,0 +1,145 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"time"
+)
+
+// Lease is the state of a host's right to pass traffic.
+type Lease string
+
+// The states of a lease.
+const (
+	LeaseNone   Lease = "none"   // it has not joined, or has lost its lease
+	LeaseHeld   Lease = "held"   // it is heard from and renews
+	LeaseQuiet  Lease = "quiet"  // it has not been heard from lately
+	LeaseFenced Lease = "fenced" // it can no longer renew, and is being waited out
+)
+
+// Host is a server that runs VMs.
+type Host struct {
+	ID            HostID  `json:"id"`
+	Name          string  `json:"name"`
+	Rack          string  `json:"rack,omitempty"`
+	CPUs          int     `json:"cpus"`
+	MemoryMiB     int     `json:"memory_mib"`
+	UsedCPUs      int     `json:"used_cpus"`
+	UsedMemoryMiB int     `json:"used_memory_mib"`
+	VMs           int     `json:"vms"`
+	Cordoned      bool    `json:"cordoned,omitempty" doc:"It gets no new VM."`
+	Revoked       bool    `json:"revoked,omitempty" doc:"Its certificate is no longer accepted."`
+	Lease         Lease   `json:"lease" enum:"none,held,quiet,fenced"`
+	Acked         Version `json:"acked" doc:"The newest version that it has acknowledged."`
+	LagMS         int64   `json:"lag_ms" doc:"The age of the oldest change that it has yet to acknowledge."`
+	HeardAgoMS    int64   `json:"heard_ago_ms"`
+	Witness       bool    `json:"witness,omitempty"`
+	Cloned        bool    `json:"cloned,omitempty" doc:"Two machines have claimed to be this host."`
+}
+
+// Hosts lists all hosts.
+func (c *Client) Hosts(ctx context.Context) iter.Seq2[Host, error] {
+	return list[Host](ctx, c, "/v1/hosts", nil)
+}
+
+func hostPath(host HostID) string { return "/v1/hosts" + segment(host) }
+
+// Host reads one host.
+func (c *Client) Host(ctx context.Context, host HostID) (*Host, error) {
+	return get[Host](ctx, c, hostPath(host))
+}
+
+// HostVMs lists the VMs on a host.
+func (c *Client) HostVMs(ctx context.Context, host HostID) iter.Seq2[VM, error] {
+	return list[VM](ctx, c, hostPath(host)+"/vms", nil)
+}
+
+// CordonHost keeps new VMs off a host.
+func (c *Client) CordonHost(ctx context.Context, host HostID) (*Host, error) {
+	return post[Host](ctx, c, hostPath(host)+"/cordon", nil)
+}
+
+// UncordonHost lets a host take new VMs again.
+func (c *Client) UncordonHost(ctx context.Context, host HostID) (*Host, error) {
+	return post[Host](ctx, c, hostPath(host)+"/uncordon", nil)
+}
+
+// RevokeHost stops the controllers from accepting a host's certificate.
+func (c *Client) RevokeHost(ctx context.Context, host HostID) (*Host, error) {
+	return post[Host](ctx, c, hostPath(host)+"/revoke", nil)
+}
+
+// DeclareHostOff vouches that a host is powered off, so that nothing waits for
+// it. If it is not, it may pass traffic that has been revoked.
+func (c *Client) DeclareHostOff(ctx context.Context, host HostID) (*Host, error) {
+	return post[Host](ctx, c, hostPath(host)+"/declare-off", nil)
+}
+
+// RemoveHost forgets a host that has no VMs.
+func (c *Client) RemoveHost(ctx context.Context, host HostID) error {
+	return c.do(ctx, call{method: http.MethodDelete, path: hostPath(host)})
+}
+
+// DrainRequest says how to drain a host.
+type DrainRequest struct {
+	DiscardDisks bool `json:"discard_disks,omitempty" doc:"Move VMs that have a local disk too. They start again from their image."`
+}
+
+// DrainHost cordons a host and restarts its VMs elsewhere, with their addresses.
+func (c *Client) DrainHost(ctx context.Context, host HostID, r DrainRequest, opts ...WriteOption) (*Change, error) {
+	return c.write(ctx, call{method: http.MethodPost, path: hostPath(host) + "/drain", in: r}, opts)
+}
+
+// Pool is a range of addresses that all tenants' VMs draw from.
+type Pool struct {
+	CIDR    string `json:"cidr"`
+	Size    int    `json:"size"`
+	Used    int    `json:"used"`
+	Waiting int    `json:"waiting" doc:"Addresses of deleted VMs that some host may still allow."`
+	Free    int    `json:"free"`
+}
+
+// PoolSpec describes a new pool.
+type PoolSpec struct {
+	CIDR string `json:"cidr" example:"10.64.0.0/16"`
+}
+
+// Pools lists the address pools.
+func (c *Client) Pools(ctx context.Context) iter.Seq2[Pool, error] {
+	return list[Pool](ctx, c, "/v1/pools", nil)
+}
+
+// AddPool adds a pool. Its addresses are handed out once every host knows of it.
+func (c *Client) AddPool(ctx context.Context, spec PoolSpec, opts ...WriteOption) (*Change, error) {
+	return c.write(ctx, call{method: http.MethodPost, path: "/v1/pools", in: spec}, opts)
+}
+
+// ImageSpec describes a disk image that hosts fetch and verify.
+type ImageSpec struct {
+	Name   string `json:"name"`
+	URL    string `json:"url,omitempty" doc:"Shown to operators only."`
+	SHA256 string `json:"sha256"`
+}
+
+// Image is a registered disk image.
+type Image struct {
+	ID ImageID `json:"id"`
+	ImageSpec
+	Created time.Time `json:"created"`
+}
+
+// Images lists the images that VMs can boot from.
+func (c *Client) Images(ctx context.Context) iter.Seq2[Image, error] {
+	return list[Image](ctx, c, "/v1/images", nil)
+}
+
+// AddImage registers an image. Operators only.
+func (c *Client) AddImage(ctx context.Context, spec ImageSpec) (*Image, error) {
+	return post[Image](ctx, c, "/v1/images", spec)
+}
+
+// RemoveImage forgets an image that no VM uses. Operators only.
+func (c *Client) RemoveImage(ctx context.Context, image ImageID) error {
+	return c.do(ctx, call{method: http.MethodDelete, path: "/v1/images" + segment(image)})
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"net/http"
+)
+
+// Direction says which way a flow's first packet goes, as the group's members see it.
+type Direction string
+
+// The directions.
+const (
+	Ingress Direction = "ingress"
+	Egress  Direction = "egress"
+)
+
+// Protocol is "tcp", "udp", "icmp", "any" or an IP protocol number.
+type Protocol string
+
+// The protocols that have names.
+const (
+	TCP  Protocol = "tcp"
+	UDP  Protocol = "udp"
+	ICMP Protocol = "icmp"
+	Any  Protocol = "any"
+)
+
+// Ports is one port, "443", or an inclusive range, "8000-8999".
+type Ports string
+
+// UnmarshalJSON takes 6 as well as "6".
+func (p *Protocol) UnmarshalJSON(b []byte) error { return textOrNumber(b, (*string)(p)) }
+
+// UnmarshalJSON takes 443 as well as "443".
+func (p *Ports) UnmarshalJSON(b []byte) error { return textOrNumber(b, (*string)(p)) }
+
+func textOrNumber(b []byte, text *string) error {
+	if len(b) > 0 && (b[0] == '-' || '0' <= b[0] && b[0] <= '9') {
+		*text = string(b)
+		return nil
+	}
+	return json.Unmarshal(b, text)
+}
+
+// Rule allows flows between a group's members and a peer: either CIDR or PeerGroup.
+type Rule struct {
+	ID        RuleID    `json:"id,omitempty" doc:"Ignored in requests, so a rule that was read can be sent back."`
+	Direction Direction `json:"direction" enum:"ingress,egress"`
+	Protocol  Protocol  `json:"protocol" doc:"tcp, udp, icmp, any, or an IP protocol number." example:"tcp"`
+	Ports     Ports     `json:"ports,omitempty" doc:"For tcp and udp: a port or a range. Absent means all." example:"8000-8999"`
+	ICMPType  *int      `json:"icmp_type,omitempty" doc:"For icmp. Absent means all; 0 is echo reply."`
+	CIDR      string    `json:"cidr,omitempty" example:"192.0.2.0/24"`
+	PeerGroup GroupID   `json:"peer_group,omitempty" doc:"A group of the same tenant."`
+	PeerName  string    `json:"peer_name,omitempty" doc:"The peer group's present name. Ignored in requests."`
+}
+
+// Group is a security group.
+type Group struct {
+	ID          GroupID `json:"id"`
+	Name        string  `json:"name"`
+	Description string  `json:"description,omitempty"`
+	Rules       []Rule  `json:"rules"`
+	Members     int     `json:"members"`
+}
+
+// GroupSpec describes a new group.
+type GroupSpec struct {
+	Name        string `json:"name"`
+	Description string `json:"description,omitempty"`
+	Rules       []Rule `json:"rules,omitempty"`
+}
+
+// GroupPatch alters the fields that are set.
+type GroupPatch struct {
+	Name        *string `json:"name,omitempty"`
+	Description *string `json:"description,omitempty"`
+	Rules       *[]Rule `json:"rules,omitempty" doc:"Replaces all the group's rules. A flow that both sets allow loses no packet."`
+}
+
+// Groups lists the tenant's groups, with their rules.
+func (t *TenantClient) Groups(ctx context.Context) iter.Seq2[Group, error] {
+	return list[Group](ctx, t.c, t.path+"/groups", nil)
+}
+
+// Group reads one group.
+func (t *TenantClient) Group(ctx context.Context, group GroupID) (*Group, error) {
+	return get[Group](ctx, t.c, t.path+"/groups"+segment(group))
+}
+
+// Members lists a group's VMs.
+func (t *TenantClient) Members(ctx context.Context, group GroupID) iter.Seq2[VM, error] {
+	return list[VM](ctx, t.c, t.path+"/groups"+segment(group)+"/members", nil)
+}
+
+// CreateGroup makes a group. Its id is in Results[0].Group.
+func (t *TenantClient) CreateGroup(ctx context.Context, spec GroupSpec, opts ...WriteOption) (*Change, error) {
+	return t.Change(ctx, []Edit{{CreateGroup: &spec}}, opts...)
+}
+
+// DeleteGroup deletes a group that no other group's rule refers to.
+func (t *TenantClient) DeleteGroup(ctx context.Context, group GroupID, opts ...WriteOption) (*Change, error) {
+	return t.Change(ctx, []Edit{{DeleteGroup: group}}, opts...)
+}
+
+// AddRule adds a rule. Its id is in Results[0].Rule.
+func (t *TenantClient) AddRule(ctx context.Context, group GroupID, rule Rule, opts ...WriteOption) (*Change, error) {
+	return t.Change(ctx, []Edit{{AddRule: &AddRule{Group: group, Rule: rule}}}, opts...)
+}
+
+// RemoveRule revokes a rule. Once that is enforced, established flows that relied on it pass no packet.
+func (t *TenantClient) RemoveRule(ctx context.Context, group GroupID, rule RuleID, opts ...WriteOption) (*Change, error) {
+	return t.Change(ctx, []Edit{{RemoveRule: &RemoveRule{Group: group, ID: rule}}}, opts...)
+}
+
+// AddMember puts a VM in a group.
+func (t *TenantClient) AddMember(ctx context.Context, group GroupID, vm VMID, opts ...WriteOption) (*Change, error) {
+	return t.Change(ctx, []Edit{{AddMember: &Member{Group: group, VM: vm}}}, opts...)
+}
+
+// RemoveMember takes a VM out of a group.
+func (t *TenantClient) RemoveMember(ctx context.Context, group GroupID, vm VMID, opts ...WriteOption) (*Change, error) {
+	return t.Change(ctx, []Edit{{RemoveMember: &Member{Group: group, VM: vm}}}, opts...)
+}
+
+// Policy is all of a tenant's groups and rules, as a file that Apply takes.
+type Policy struct {
+	File string `json:"file" doc:"YAML."`
+	ETag string `json:"etag" doc:"For If-Match."`
+}
+
+// ApplyRequest holds a policy file.
+type ApplyRequest struct {
+	File string `json:"file" doc:"YAML or JSON."`
+}
+
+// Plan is what applying a file would do.
+type Plan struct {
+	ETag    string   `json:"etag" doc:"Apply with this in If-Match to be sure of getting this plan."`
+	Creates []string `json:"creates" doc:"Names of groups."`
+	Deletes []string `json:"deletes" doc:"Names of groups."`
+	Opens   []Access `json:"opens"`
+	Closes  []Access `json:"closes"`
+	Edits   int      `json:"edits" doc:"Zero if the tenant already matches the file."`
+}
+
+// Access is traffic that a group's rules would begin or cease to allow.
+type Access struct {
+	Group   string `json:"group"`
+	Members int    `json:"members"`
+	Rule    string `json:"rule" example:"ingress tcp/443 from 0.0.0.0/0"`
+}
+
+// Export returns the tenant's groups and rules as a file.
+func (t *TenantClient) Export(ctx context.Context) (*Policy, error) {
+	return get[Policy](ctx, t.c, t.path+"/policy")
+}
+
+// Plan says what Apply would do, and changes nothing.
+func (t *TenantClient) Plan(ctx context.Context, file string) (*Plan, error) {
+	return post[Plan](ctx, t.c, t.path+"/policy/plan", ApplyRequest{File: file})
+}
+
+// Apply makes the tenant's groups and rules match a file, as one change.
+func (t *TenantClient) Apply(ctx context.Context, file string, opts ...WriteOption) (*Change, error) {
+	return t.c.write(ctx, call{method: http.MethodPut, path: t.path + "/policy", in: ApplyRequest{File: file}}, opts)
+}

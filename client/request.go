@@ -1,0 +1,280 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	mathrand "math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// call is one logical request, which may take several attempts.
+type call struct {
+	method, path string // path includes the query
+	in           any    // encoded as JSON, unless it is a []byte
+	contentType  string
+	out          any // decoded from JSON, unless it is a *[]byte or an io.Writer
+	key, ifMatch string
+	slow         time.Duration // how much longer than usual the answer may take
+}
+
+// Do sends any request, with the usual failover and retries. The body in is
+// encoded as JSON unless it is nil or a []byte; the answer is decoded into out
+// unless that is nil or a *[]byte. Do does not go on waiting after a wait_timeout.
+func (c *Client) Do(ctx context.Context, method, path string, in, out any) error {
+	return c.do(ctx, call{method: method, path: path, in: in, out: out, slow: MaxHold})
+}
+
+func (c *Client) do(ctx context.Context, r call) error {
+	body, raw := r.in.([]byte)
+	if !raw && r.in != nil {
+		var err error
+		if body, err = json.Marshal(r.in); err != nil {
+			return fmt.Errorf("encode the request: %w", err)
+		}
+	}
+	write := r.method != http.MethodGet
+	if write && r.key == "" {
+		r.key = rand.Text()
+	}
+	var failed *endpoint
+	inDoubt := false
+	now := time.Now()
+	giveUp := now.Add(c.cfg.RetryFor)
+	for attempt := 0; ; attempt++ {
+		to := c.pick(now, failed)
+		err := c.attempt(ctx, to, &r, body)
+		if err == nil || err.Code != CodeUnavailable {
+			to.shunnedUntil.Store(0)
+		}
+		if err == nil {
+			return nil
+		}
+		now = time.Now()
+		var pause time.Duration
+		switch {
+		case err.Code == CodeUnavailable:
+			inDoubt = inDoubt || write && !neverSent(err.cause)
+			if failed = to; ctx.Err() == nil {
+				to.shunnedUntil.Store(now.Add(shunFor).UnixNano())
+			}
+			if rounds := (attempt + 1) / len(c.endpoints); rounds > 0 {
+				pause = jitter(20 * time.Millisecond << min(rounds, 4))
+			}
+		case err.Status == http.StatusTooManyRequests && (inDoubt || !c.cfg.NoRetryOverloaded):
+			pause = err.RetryAfter + jitter(250*time.Millisecond)
+		default:
+			// The state machine's verdict covers earlier attempts. A 401 or a 500 is not its verdict.
+			err.InDoubt = write && err.Status == http.StatusInternalServerError || inDoubt && err.Code == CodeUnauthorized
+			return err
+		}
+		if now = now.Add(pause); now.After(giveUp) || !sleep(ctx, pause) {
+			err.InDoubt = inDoubt
+			if ctx.Err() != nil {
+				err.cause = ctx.Err()
+			}
+			return err
+		}
+	}
+}
+
+func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte) *Error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := c.cfg.AttemptTimeout + r.slow
+	var silent atomic.Bool
+	watchdog := time.AfterFunc(patience, func() { silent.Store(true); cancel() })
+	defer watchdog.Stop()
+	unreachable := func(err error) *Error {
+		if u, ok := errors.AsType[*url.Error](err); ok {
+			err = u.Err
+		}
+		if silent.Load() {
+			err = fmt.Errorf("no answer in %v", patience)
+		}
+		return &Error{Code: CodeUnavailable, Message: fmt.Sprintf("cannot reach %s: %v", to.base, err), cause: err}
+	}
+
+	req, err := http.NewRequestWithContext(ctx, r.method, to.base+r.path, bytes.NewReader(body))
+	if err != nil {
+		return &Error{Code: CodeMalformed, Message: err.Error(), cause: err}
+	}
+	r.setHeaders(req.Header, c.authorization)
+	resp, err := c.http.Do(req)
+	if err != nil {
+		if e := untrusted(to, err); e != nil {
+			return e
+		}
+		return unreachable(err)
+	}
+	defer func() { _ = resp.Body.Close() }()
+
+	if w, ok := r.out.(io.Writer); ok && resp.StatusCode == http.StatusOK {
+		// Part of a stream cannot be taken back, so it is not retried.
+		if _, err := io.Copy(w, watchedReader{resp.Body, watchdog, patience}); err != nil {
+			return &Error{Code: CodeInternal, Message: "the download broke off: " + err.Error(), cause: err}
+		}
+		return nil
+	}
+	answer, err := io.ReadAll(watchedReader{resp.Body, watchdog, patience})
+	if err != nil {
+		return unreachable(err)
+	}
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		return refusal(resp, answer)
+	}
+	switch out := r.out.(type) {
+	case nil:
+	case *[]byte:
+		*out = answer
+	default:
+		if err := json.Unmarshal(answer, out); err != nil {
+			return &Error{Status: http.StatusInternalServerError, Code: CodeInternal, Message: "cannot read the answer: " + err.Error(), cause: err}
+		}
+	}
+	return nil
+}
+
+var jsonType = []string{"application/json"}
+
+func (r *call) setHeaders(h http.Header, authorization []string) {
+	h["User-Agent"] = nil
+	if authorization != nil {
+		h["Authorization"] = authorization
+	}
+	if r.contentType != "" {
+		h["Content-Type"] = []string{r.contentType}
+	} else if r.in != nil {
+		h["Content-Type"] = jsonType
+	}
+	if r.key != "" {
+		h["Idempotency-Key"] = []string{r.key}
+	}
+	if r.ifMatch != "" {
+		h["If-Match"] = []string{r.ifMatch}
+	}
+}
+
+// refusal reads an error's body. One that is not the API's came from a proxy on the way.
+func refusal(resp *http.Response, body []byte) *Error {
+	e := &Error{}
+	if json.Unmarshal(body, e) != nil || e.Code == "" {
+		e = &Error{Code: CodeMalformed, Message: "the server answered " + resp.Status + ", and not as Palisade's API does"}
+		if resp.StatusCode >= http.StatusInternalServerError {
+			e.Code = CodeUnavailable
+		}
+	}
+	e.Status = resp.StatusCode
+	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
+		e.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return e
+}
+
+// watchedReader puts the watchdog back whenever bytes arrive.
+type watchedReader struct {
+	io.Reader
+	watchdog *time.Timer
+	patience time.Duration
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err == nil {
+		r.watchdog.Reset(r.patience)
+	}
+	return n, err
+}
+
+func jitter(d time.Duration) time.Duration { return d/2 + mathrand.N(d/2) }
+
+// sleep reports whether ctx outlived the pause.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func fetch[T any](ctx context.Context, c *Client, r call) (*T, error) {
+	out := new(T)
+	r.out = out
+	if err := c.do(ctx, r); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func get[T any](ctx context.Context, c *Client, path string) (*T, error) {
+	return fetch[T](ctx, c, call{method: http.MethodGet, path: path})
+}
+
+func post[T any](ctx context.Context, c *Client, path string, in any) (*T, error) {
+	return fetch[T](ctx, c, call{method: http.MethodPost, path: path, in: in})
+}
+
+// list follows a list's cursors. An item that exists throughout is seen exactly once.
+func list[T any](ctx context.Context, c *Client, path string, filter url.Values) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		query := url.Values{"limit": {strconv.Itoa(MaxPage)}}
+		maps.Copy(query, filter)
+		for {
+			page, err := get[Page[T]](ctx, c, withQuery(path, query))
+			if err != nil {
+				yield(*new(T), err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if page.Next == "" {
+				return
+			}
+			query.Set("cursor", page.Next)
+		}
+	}
+}
+
+// All collects a whole list.
+func All[T any](items iter.Seq2[T, error]) ([]T, error) {
+	all := []T{}
+	for item, err := range items {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, item)
+	}
+	return all, nil
+}
+
+// withQuery appends the parameters that have a value.
+func withQuery(path string, query url.Values) string {
+	set := maps.Clone(query)
+	maps.DeleteFunc(set, func(_ string, v []string) bool { return len(v) == 0 || v[0] == "" })
+	if len(set) == 0 {
+		return path
+	}
+	return path + "?" + set.Encode()
+}
+
+// segment keeps a caller's id or name to one element of a path.
+func segment[T ~string](ref T) string {
+	if strings.Trim(string(ref), ".") == "" {
+		return "/%20" // not a name either, and a path cleaner leaves it in place
+	}
+	return "/" + url.PathEscape(string(ref))
+}

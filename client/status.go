@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// Status says whether the cluster is healthy, and what is holding what up.
+// A controller answers even without a quorum, from what it last knew.
+type Status struct {
+	Healthy     bool          `json:"healthy"`
+	Problems    []string      `json:"problems" doc:"Empty when healthy."`
+	Quorum      bool          `json:"quorum"`
+	Epoch       Epoch         `json:"epoch"`
+	Version     Version       `json:"version"`
+	Controllers []Controller  `json:"controllers"`
+	Hosts       map[Lease]int `json:"hosts" doc:"How many hosts are in each lease state."`
+	Witnesses   []string      `json:"witnesses" doc:"Names of hosts."`
+	Tenants     int           `json:"tenants"`
+	VMs         int           `json:"vms"`
+	Pools       []Pool        `json:"pools"`
+	Rollouts    []Rollout     `json:"rollouts" doc:"The oldest rollouts in flight."`
+}
+
+// Rollout is a tenant's oldest change that is not yet enforced.
+type Rollout struct {
+	Tenant   TenantID `json:"tenant,omitempty" doc:"Absent for a change to the fleet."`
+	Name     string   `json:"name"`
+	Version  Version  `json:"version"`
+	AgeMS    int64    `json:"age_ms"`
+	Pending  int      `json:"pending" doc:"How many of the tenant's changes are not yet enforced."`
+	Progress Progress `json:"progress"`
+}
+
+// Status reads the cluster's health. Operators only.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	return get[Status](ctx, c, "/v1/status")
+}
+
+// Latency is the recent time to enforced of the writes that one controller served.
+type Latency struct {
+	Points []LatencyPoint `json:"points" doc:"Oldest first. A second with no write has no point."`
+}
+
+// LatencyPoint covers the changes that were enforced in one second.
+type LatencyPoint struct {
+	At    time.Time `json:"at"`
+	Count int       `json:"count"`
+	P50MS float64   `json:"p50_ms"`
+	P99MS float64   `json:"p99_ms"`
+	MaxMS float64   `json:"max_ms"`
+}
+
+// Latency reads the recent time to enforced. Operators only.
+func (c *Client) Latency(ctx context.Context) (*Latency, error) {
+	return get[Latency](ctx, c, "/v1/latency")
+}
+
+// Digest is a hash of one controller's whole replicated state. Two controllers
+// at the same epoch and version have the same hash, or one of them is wrong.
+type Digest struct {
+	Epoch   Epoch   `json:"epoch"`
+	Version Version `json:"version"`
+	SHA256  string  `json:"sha256"`
+}
+
+// snapshotTime is how long a controller may take to begin encoding its state.
+const snapshotTime = 30 * time.Second
+
+// Digest hashes the state of whichever controller answers, once it has applied
+// atLeast. To compare controllers, give each its own Client. Operators only.
+func (c *Client) Digest(ctx context.Context, atLeast Version) (*Digest, error) {
+	path := withQuery("/v1/digest", url.Values{"at_least": {strconv.FormatUint(uint64(atLeast), 10)}})
+	return fetch[Digest](ctx, c, call{method: http.MethodGet, path: path, slow: snapshotTime})
+}
+
+// Backup writes a consistent copy of the cluster's state to w. Operators only.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	return c.do(ctx, call{method: http.MethodGet, path: "/v1/backup", out: w, slow: snapshotTime})
+}
+
+// Ready returns nil once some controller has a quorum and is up to date. It needs no token.
+func (c *Client) Ready(ctx context.Context) error {
+	return c.do(ctx, call{method: http.MethodGet, path: "/readyz"})
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// Tenant owns VMs and groups. No packet passes between two tenants.
+type Tenant struct {
+	ID      TenantID  `json:"id"`
+	Name    string    `json:"name"`
+	Quota   Quota     `json:"quota"`
+	Usage   Usage     `json:"usage"`
+	Created time.Time `json:"created"`
+}
+
+// Quota caps what a tenant may hold. In a request, a nil field keeps its present value or the default.
+type Quota struct {
+	VMs       *int `json:"vms,omitempty"`
+	CPUs      *int `json:"cpus,omitempty"`
+	MemoryMiB *int `json:"memory_mib,omitempty"`
+	Groups    *int `json:"groups,omitempty"`
+	Rules     *int `json:"rules,omitempty"`
+}
+
+// Usage is what a tenant holds.
+type Usage struct {
+	VMs       int `json:"vms"`
+	CPUs      int `json:"cpus"`
+	MemoryMiB int `json:"memory_mib"`
+	Groups    int `json:"groups"`
+	Rules     int `json:"rules"`
+}
+
+// TenantSpec describes a new tenant.
+type TenantSpec struct {
+	Name  string `json:"name"`
+	Quota Quota  `json:"quota,omitzero"`
+}
+
+// CreateTenant makes a tenant that is closed to ingress and open to egress.
+func (c *Client) CreateTenant(ctx context.Context, spec TenantSpec) (*Tenant, error) {
+	return post[Tenant](ctx, c, "/v1/tenants", spec)
+}
+
+// Tenants lists all tenants.
+func (c *Client) Tenants(ctx context.Context) iter.Seq2[Tenant, error] {
+	return list[Tenant](ctx, c, "/v1/tenants", nil)
+}
+
+// TenantClient makes calls about one tenant.
+type TenantClient struct {
+	c    *Client
+	path string
+}
+
+// Tenant returns the calls about one tenant. With a tenant's token, pass Self.
+func (c *Client) Tenant(tenant TenantID) *TenantClient {
+	return &TenantClient{c: c, path: "/v1/tenants" + segment(tenant)}
+}
+
+// Get reads the tenant.
+func (t *TenantClient) Get(ctx context.Context) (*Tenant, error) {
+	return get[Tenant](ctx, t.c, t.path)
+}
+
+// SetQuota alters the limits that q sets. Operators only.
+func (t *TenantClient) SetQuota(ctx context.Context, q Quota) (*Tenant, error) {
+	return fetch[Tenant](ctx, t.c, call{method: http.MethodPatch, path: t.path + "/quota", in: q})
+}
+
+// Delete deletes the tenant with its VMs, groups and tokens. Operators only.
+func (t *TenantClient) Delete(ctx context.Context, opts ...WriteOption) (*Change, error) {
+	return t.c.write(ctx, call{method: http.MethodDelete, path: t.path}, opts)
+}
+
+// Change makes the edits as one atomic change, and waits until it is enforced
+// and the VMs that it starts are running. If the change was committed but the
+// wait failed, both results are set.
+func (t *TenantClient) Change(ctx context.Context, edits []Edit, opts ...WriteOption) (*Change, error) {
+	return t.c.write(ctx, call{method: http.MethodPost, path: t.path + "/changes", in: ChangeRequest{Edits: edits}}, opts)
+}
+
+// AuditEntry records one write.
+type AuditEntry struct {
+	Version    Version    `json:"version"`
+	At         time.Time  `json:"at"`
+	Tenant     TenantID   `json:"tenant,omitempty"`
+	Actor      TokenID    `json:"actor"`
+	ActorName  string     `json:"actor_name,omitempty"`
+	Summary    string     `json:"summary"`
+	EnforcedAt *time.Time `json:"enforced_at,omitempty" doc:"Absent while it is being rolled out."`
+}
+
+// AuditQuery says which part of the audit trail to read.
+type AuditQuery struct {
+	After  Version // only newer entries
+	Follow bool    // at the end, wait for more until ctx ends
+}
+
+// Audit lists the tenant's writes, oldest first.
+func (t *TenantClient) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditEntry, error] {
+	return t.c.audit(ctx, t.path+"/audit", q)
+}
+
+// Audit lists everyone's writes, oldest first. Operators only.
+func (c *Client) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditEntry, error] {
+	return c.audit(ctx, "/v1/audit", q)
+}
+
+func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2[AuditEntry, error] {
+	return func(yield func(AuditEntry, error) bool) {
+		after := q.After
+		for {
+			for entry, err := range list[AuditEntry](ctx, c, path, url.Values{"after": {strconv.FormatUint(uint64(after), 10)}}) {
+				if !yield(entry, err) || err != nil {
+					return
+				}
+				after = entry.Version
+			}
+			if !q.Follow || !sleep(ctx, 250*time.Millisecond) {
+				return
+			}
+		}
+	}
+}

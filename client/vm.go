@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// VMState is where a VM is in its life.
+type VMState string
+
+// The states of a VM.
+const (
+	VMStarting VMState = "starting"
+	// VMRunning means that the VM is up and that its first connection will work.
+	VMRunning  VMState = "running"
+	VMStopping VMState = "stopping"
+	VMStopped  VMState = "stopped"
+	VMFailed   VMState = "failed"
+)
+
+// VM is a virtual machine.
+type VM struct {
+	ID        VMID              `json:"id"`
+	Tenant    TenantID          `json:"tenant"`
+	Name      string            `json:"name,omitempty"`
+	State     VMState           `json:"state"`
+	Reason    string            `json:"reason,omitempty" doc:"Why it is not running."`
+	Address   string            `json:"address"`
+	Groups    []GroupID         `json:"groups"`
+	CPUs      int               `json:"cpus"`
+	MemoryMiB int               `json:"memory_mib"`
+	Image     ImageID           `json:"image,omitempty"`
+	Labels    map[string]string `json:"labels,omitempty"`
+	Host      HostID            `json:"host,omitempty" doc:"Shown to operators only."`
+	Created   time.Time         `json:"created"`
+}
+
+// VMSpec describes a new VM. Every field has a default.
+type VMSpec struct {
+	Name      string            `json:"name,omitempty"`
+	Groups    []GroupID         `json:"groups,omitzero" doc:"Absent means the group named default."`
+	CPUs      int               `json:"cpus,omitempty"`
+	MemoryMiB int               `json:"memory_mib,omitempty"`
+	Labels    map[string]string `json:"labels,omitempty"`
+	Image     ImageID           `json:"image,omitempty"`
+	SSHKeys   []string          `json:"ssh_keys,omitempty"`
+	UserData  string            `json:"user_data,omitempty" doc:"For cloud-init."`
+	Host      HostID            `json:"host,omitempty" doc:"Operators only: where to place it."`
+}
+
+// VMPatch alters the fields that are set.
+type VMPatch struct {
+	Name   *string            `json:"name,omitempty"`
+	Labels *map[string]string `json:"labels,omitempty" doc:"Replaces all its labels."`
+	Groups *[]GroupID         `json:"groups,omitempty" doc:"Replaces all its memberships."`
+}
+
+// VMFilter narrows a list of VMs. The zero value keeps them all.
+type VMFilter struct {
+	Label string // "key" or "key=value"
+	State VMState
+}
+
+// VMs lists the tenant's VMs.
+func (t *TenantClient) VMs(ctx context.Context, f VMFilter) iter.Seq2[VM, error] {
+	return list[VM](ctx, t.c, t.path+"/vms", url.Values{"label": {f.Label}, "state": {string(f.State)}})
+}
+
+// VM reads one VM.
+func (t *TenantClient) VM(ctx context.Context, vm VMID) (*VM, error) {
+	return get[VM](ctx, t.c, t.path+"/vms"+segment(vm))
+}
+
+// CreateVM makes a VM and waits until it runs. Its id and address are in Results[0].
+func (t *TenantClient) CreateVM(ctx context.Context, spec VMSpec, opts ...WriteOption) (*Change, error) {
+	return t.Change(ctx, []Edit{{CreateVM: &spec}}, opts...)
+}
+
+// DeleteVM deletes a VM. Its address can be reused once that is enforced.
+func (t *TenantClient) DeleteVM(ctx context.Context, vm VMID, opts ...WriteOption) (*Change, error) {
+	return t.Change(ctx, []Edit{{DeleteVM: vm}}, opts...)
+}
+
+// ConsoleLog is the end of what a guest wrote to its serial console. The guest chose the bytes.
+type ConsoleLog struct {
+	Text string `json:"text"`
+}
+
+// hostCallTime is how long a controller waits for a host to answer a call.
+const hostCallTime = 10 * time.Second
+
+// ConsoleLog fetches a VM's console output from its host.
+func (t *TenantClient) ConsoleLog(ctx context.Context, vm VMID) (*ConsoleLog, error) {
+	return fetch[ConsoleLog](ctx, t.c, call{method: http.MethodGet, path: t.path + "/vms" + segment(vm) + "/console-log", slow: hostCallTime})
+}
+
+// ProbeRequest asks a simulated VM to send one real packet.
+type ProbeRequest struct {
+	From     VMID     `json:"from"`
+	To       string   `json:"to" doc:"A VM of the same tenant, or an IPv4 address."`
+	Protocol Protocol `json:"protocol" doc:"tcp, udp or icmp."`
+	Port     int      `json:"port,omitempty" doc:"For tcp and udp."`
+}
+
+// Probe says what became of the packet.
+type Probe struct {
+	Delivered bool    `json:"delivered" doc:"It reached the other VM."`
+	Answered  bool    `json:"answered" doc:"The reply came back."`
+	Detail    string  `json:"detail" doc:"Where and why it was dropped, if it was."`
+	Address   string  `json:"address" doc:"The address that it was sent to."`
+	RTTMS     float64 `json:"rtt_ms,omitempty"`
+}
+
+// Probe sends a packet from a VM and reports its fate.
+func (t *TenantClient) Probe(ctx context.Context, p ProbeRequest) (*Probe, error) {
+	return fetch[Probe](ctx, t.c, call{method: http.MethodPost, path: t.path + "/probe", in: p, slow: hostCallTime})
+}
+
+// Explanation says whether policy allows a flow, and why.
+type Explanation struct {
+	Allowed   bool     `json:"allowed" doc:"By the newest committed version."`
+	InForce   bool     `json:"in_force" doc:"The hosts give this verdict now: nothing is in the way."`
+	Version   Version  `json:"version"`
+	Egress    Side     `json:"egress" doc:"The initiator's side."`
+	Ingress   Side     `json:"ingress" doc:"The responder's side."`
+	Obstacles []string `json:"obstacles,omitempty" doc:"Rollouts, fenced hosts and stopped VMs that are in the way."`
+}
+
+// Side is one end's part in a verdict.
+type Side struct {
+	VM      VMID    `json:"vm,omitempty"`
+	Address string  `json:"address"`
+	Allowed bool    `json:"allowed"`
+	Reason  string  `json:"reason" doc:"What allows it, or what is missing."`
+	Matches []Match `json:"matches,omitempty"`
+}
+
+// Match is a rule that allows a flow, and the group through which the VM has it.
+type Match struct {
+	Group     GroupID `json:"group"`
+	GroupName string  `json:"group_name"`
+	Rule      Rule    `json:"rule"`
+}
+
+// Explain judges a flow without sending anything. Each end is a VM or an IPv4
+// address, and traffic is written as "tcp/443", "udp/53" or "icmp/8".
+func (t *TenantClient) Explain(ctx context.Context, from, to, traffic string) (*Explanation, error) {
+	return get[Explanation](ctx, t.c, withQuery(t.path+"/explain", url.Values{"from": {from}, "to": {to}, "traffic": {traffic}}))
+}
