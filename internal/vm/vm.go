@@ -62,4 +62,6 @@ type Driver interface {
 	Stop(ctx context.Context, vm id.VM) error
 	// Destroy ends a VM at once and removes all trace of it.
 	Destroy(ctx context.Context, vm id.VM) error
+	// Call serves a request that a controller passed on. It may take as long as the probe lasts.
+	Call(ctx context.Context, call Call) (Answer, error)
 }
