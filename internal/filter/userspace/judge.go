@@ -1,0 +1,91 @@
+package userspace
+
+import (
+	"github.com/palisade-cloud/palisade/internal/mutant"
+	"github.com/palisade-cloud/palisade/internal/packet"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// Tracking never admits a packet. It only says which end initiated the flow,
+// and every packet is then judged in that direction against the present window.
+//
+// The two hosts agree on the initiator through packet.Role. A host that is sure
+// is believed, and one that guesses is overruled by the other's record, so a
+// flow lives on as long as either host remembers it.
+
+// judgeSent judges a packet from the port's VM, and returns what to tell the peer's host.
+func (c *Core) judgeSent(j *journey, p *Port, peer policy.End) (packet.Role, refusal) {
+	if quoted, ok := j.Quoted(); ok && quoted.Src == j.Dst && quoted.Dst == j.Src {
+		if r, related := c.judgeRelated(j, p, keyOfReceived(&quoted, peer)); related {
+			return packet.Role{}, r
+		}
+	}
+	key := keyOfSent(&j.Header, peer)
+	known, tracked := p.flows.find(key, j.now)
+	s := state{initiator: true, sure: opens(&j.Header)}
+	if tracked && !s.sure {
+		s = known
+	}
+	r := c.judge(p, key, s)
+	switch {
+	case !r.refused():
+		p.flows.record(key, s, j)
+	case !s.sure && peer.VM != 0 && !c.judge(p, key, state{}).refused():
+		// This may answer a flow that the host has forgotten. The peer's host knows.
+		return packet.Role{Reply: true}, refusal{}
+	case tracked:
+		// A revoked flow that keeps sending must not age into a new one the other way round.
+		p.flows.record(key, known, j)
+	}
+	return packet.Role{Reply: !s.initiator, Sure: s.sure}, r
+}
+
+// judgeReceived judges a packet for the port's VM.
+func (c *Core) judgeReceived(j *journey, p *Port, peer policy.End) refusal {
+	// Outside the pools an error may come from any router on the way.
+	if quoted, ok := j.Quoted(); ok && quoted.Src == j.Dst && (quoted.Dst == j.Src || peer.VM == 0) {
+		if r, related := c.judgeRelated(j, p, keyOfSent(&quoted, policy.End{Addr: quoted.Dst, VM: peer.VM})); related {
+			return r
+		}
+	}
+	key := keyOfReceived(&j.Header, peer)
+	known, tracked := p.flows.find(key, j.now)
+	told := j.tunnel.Role
+	s := known
+	switch {
+	case opens(&j.Header):
+		s = state{}
+	case told.Sure:
+		s.initiator = told.Reply
+	case told.Reply && !known.initiator:
+		return refusal{reason: StrayReply}
+	}
+	r := c.judge(p, key, s)
+	if !r.refused() {
+		s.sure = true
+		p.flows.record(key, s, j)
+	} else if tracked {
+		p.flows.record(key, known, j)
+	}
+	return r
+}
+
+// judgeRelated judges an ICMP error by the flow that it is about, if the VM has that flow.
+func (c *Core) judgeRelated(j *journey, p *Port, key flowKey) (r refusal, related bool) {
+	s, tracked := p.flows.find(key, j.now)
+	if !tracked {
+		return refusal{}, false
+	}
+	return c.judge(p, key, s), true
+}
+
+func (c *Core) judge(p *Port, key flowKey, s state) refusal {
+	if mutant.On(mutant.EstablishedNotJudged) && s.expires != 0 {
+		return refusal{}
+	}
+	flow := policy.Flow{From: key.peer, To: p.end, Proto: policy.Proto(key.proto), Port: key.local.service()}
+	if s.initiator {
+		flow.From, flow.To, flow.Port = p.end, key.peer, key.remote.service()
+	}
+	return refusalOf(c.set.Judge(p.tenant, flow))
+}
