@@ -1,0 +1,200 @@
+// Package workload turns a workload file into a seeded fleet, a stream of
+// changes and a stream of probes. It does no I/O beyond reading the file and
+// knows objects by index, not by the ids that a cluster gives them.
+//
+// Its model of policy only aims changes and probes. It never judges a packet.
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+)
+
+// Spec is a workload file. docs/lab.md describes each key.
+type Spec struct {
+	Name               string  `json:"name"`
+	About              string  `json:"about"`
+	Seed               int64   `json:"seed"`
+	Fleet              Fleet   `json:"fleet"`
+	Tenants            Tenants `json:"tenants"`
+	Groups             Groups  `json:"groups"`
+	SpareAddresses     int     `json:"spare_addresses" minimum:"0" maximum:"4000000"`
+	ProbesPerS         float64 `json:"probes_per_s" minimum:"0" maximum:"10000000"`
+	ProbeTargetedShare float64 `json:"probe_targeted_share" required:"false" minimum:"0" maximum:"1"`
+	LongFlowShare      float64 `json:"long_flow_share" required:"false" minimum:"0" maximum:"1"`
+	Phases             []Phase `json:"phases" minItems:"1" nullable:"false"`
+	Faults             []Fault `json:"faults" required:"false"`
+}
+
+// Fleet sizes the machines.
+type Fleet struct {
+	Hosts       int     `json:"hosts" minimum:"1" maximum:"1000000"`
+	Racks       int     `json:"racks" minimum:"1"`
+	RTTMs       float64 `json:"rtt_ms" required:"false" minimum:"0" maximum:"60000"`
+	Controllers int     `json:"controllers" enum:"3,5"`
+}
+
+// Tenants sizes the tenants.
+type Tenants struct {
+	Count    int     `json:"count" minimum:"1" maximum:"4000000"`
+	VMs      int     `json:"vms" minimum:"1" maximum:"4000000"`
+	Largest  []int   `json:"largest"`
+	SizeZipf float64 `json:"size_zipf" minimum:"0" maximum:"16"`
+	SizeMax  int     `json:"size_max" minimum:"1" maximum:"4000000"`
+}
+
+// Groups shapes the first policy.
+type Groups struct {
+	Large                 []int   `json:"large"`
+	VMsPerGroup           int     `json:"vms_per_group" minimum:"1"`
+	PerVM                 [2]int  `json:"per_vm" nullable:"false"`
+	Rules                 [2]int  `json:"rules" nullable:"false"`
+	PeerGroupShare        float64 `json:"peer_group_share" minimum:"0" maximum:"1"`
+	RestrictedEgressShare float64 `json:"restricted_egress_share" minimum:"0" maximum:"1"`
+}
+
+// Phase is a stretch of steady load.
+type Phase struct {
+	Seconds         float64 `json:"seconds" exclusiveMinimum:"0" maximum:"1000000"`
+	ChangesPerS     float64 `json:"changes_per_s" minimum:"0" maximum:"10000000"`
+	VMChurnPerMin   float64 `json:"vm_churn_per_min" minimum:"0" maximum:"10000000"`
+	VMBatch         int     `json:"vm_batch" required:"false" minimum:"1"`
+	TenantZipf      float64 `json:"tenant_zipf" minimum:"0" maximum:"16"`
+	Busiest         string  `json:"busiest" enum:"largest,random"`
+	LargeGroupShare float64 `json:"large_group_share" minimum:"0" maximum:"1"`
+	Mix             Mix     `json:"mix"`
+	Bulk            int     `json:"bulk" required:"false" minimum:"1"`
+}
+
+// Mix weighs the kinds of policy change.
+type Mix struct {
+	RuleAdd      float64 `json:"rule_add" required:"false" minimum:"0"`
+	RuleRemove   float64 `json:"rule_remove" required:"false" minimum:"0"`
+	RuleReplace  float64 `json:"rule_replace" required:"false" minimum:"0"`
+	MemberAdd    float64 `json:"member_add" required:"false" minimum:"0"`
+	MemberRemove float64 `json:"member_remove" required:"false" minimum:"0"`
+	MemberMove   float64 `json:"member_move" required:"false" minimum:"0"`
+}
+
+// weights is indexed by Kind.
+func (m Mix) weights() []float64 {
+	return []float64{m.RuleAdd, m.RuleRemove, m.RuleReplace, m.MemberAdd, m.MemberRemove, m.MemberMove}
+}
+
+// FaultKind says what a fault does.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	Kill      FaultKind = "kill"
+	Reboot    FaultKind = "reboot"
+	Wipe      FaultKind = "wipe"
+	Rollback  FaultKind = "rollback"
+	Pause     FaultKind = "pause"
+	Partition FaultKind = "partition"
+	Isolate   FaultKind = "isolate"
+	Slow      FaultKind = "slow"
+	Scramble  FaultKind = "scramble"
+	Clock     FaultKind = "clock"
+)
+
+// Target says what a fault hits.
+type Target string
+
+// The targets of a fault.
+const (
+	Hosts       Target = "hosts"
+	Racks       Target = "racks"
+	Witnesses   Target = "witnesses"
+	Leader      Target = "leader"
+	Followers   Target = "followers"
+	Controllers Target = "controllers"
+)
+
+// IsController tells whether the target is controllers rather than hosts.
+func (t Target) IsController() bool { return t == Leader || t == Followers || t == Controllers }
+
+// Fault is one entry of a workload's faults. After Parse, a fault with SameAs
+// also carries the Target and Count of the fault that it names.
+type Fault struct {
+	AtS     float64   `json:"at_s" minimum:"0" maximum:"1000000"`
+	ForS    float64   `json:"for_s" minimum:"0" maximum:"1000000"`
+	Kind    FaultKind `json:"kind" enum:"kill,reboot,wipe,rollback,pause,partition,isolate,slow,scramble,clock"`
+	Target  Target    `json:"target" required:"false" enum:"hosts,racks,witnesses,leader,followers,controllers"`
+	Count   int       `json:"count" required:"false" minimum:"1"`
+	SameAs  *int      `json:"same_as" required:"false" minimum:"0"`
+	DelayMs float64   `json:"delay_ms" required:"false" exclusiveMinimum:"0" maximum:"1000000"`
+	Rate    float64   `json:"rate" required:"false" exclusiveMinimum:"0" maximum:"1000"`
+}
+
+// Seconds converts one of the file's times.
+func Seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// Length is the time that all phases take.
+func (s *Spec) Length() time.Duration {
+	var sum time.Duration
+	for _, p := range s.Phases {
+		sum += Seconds(p.Seconds)
+	}
+	return sum
+}
+
+// Load reads and parses a workload file.
+func Load(path string) (*Spec, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	spec, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return spec, nil
+}
+
+// Parse decodes a workload, fills in its defaults and validates it.
+func Parse(data []byte) (*Spec, error) {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	var tree any
+	if err := json.Unmarshal(data, &tree); err != nil {
+		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+			return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntax.Offset], []byte("\n")), err)
+		}
+		return nil, err
+	}
+	if errs := huma.NewModelValidator().Validate(reflect.TypeFor[Spec](), tree); len(errs) > 0 {
+		return nil, schemaError(errs)
+	}
+	spec := &Spec{ProbeTargetedShare: 0.7, LongFlowShare: 0.2}
+	if err := json.Unmarshal(data, spec); err != nil {
+		return nil, err
+	}
+	for i := range spec.Phases {
+		p := &spec.Phases[i]
+		p.VMBatch, p.Bulk = cmp.Or(p.VMBatch, 1), cmp.Or(p.Bulk, 1)
+	}
+	if err := spec.resolveTargets(); err != nil {
+		return nil, err
+	}
+	return spec, spec.validate()
+}
+
+// schemaError leaves out the offending values, which may be whole objects.
+func schemaError(errs []error) error {
+	for i, err := range errs {
+		if detail, ok := errors.AsType[*huma.ErrorDetail](err); ok {
+			errs[i] = fmt.Errorf("%s: %s", cmp.Or(detail.Location, "top level"), detail.Message)
+		}
+	}
+	slices.SortFunc(errs, func(a, b error) int { return cmp.Compare(a.Error(), b.Error()) })
+	return errors.Join(errs...)
+}
