@@ -54,6 +54,15 @@ func (t *Table) Floor() id.Version { return t.floor }
 // Len is the number of addresses that are bound at some version of the window.
 func (t *Table) Len() int { return len(t.steady) + len(t.varied) }
 
+// Empty reports whether no fact lives at any version of the window.
+func (t *Table) Empty() bool { return t.Len()+len(t.rules) == 0 }
+
+// Bound reports whether the address is bound at some version of the window.
+func (t *Table) Bound(a Addr) bool {
+	_, steady := t.steady[a]
+	return steady || len(t.varied[a]) > 0
+}
+
 // Apply makes one edit at a version no older than any before it.
 // An edit that changes nothing, such as adding a rule twice, is ignored.
 func (t *Table) Apply(v id.Version, op *Op) {

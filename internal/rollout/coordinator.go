@@ -1,0 +1,126 @@
+package rollout
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/mutant"
+)
+
+const (
+	// reviewEvery is how often the leader looks for hosts to fence.
+	reviewEvery = 25 * time.Millisecond
+	// stall is a gap between calls of Plan that means the leader itself was held up, and heard no one.
+	stall = 500 * time.Millisecond
+)
+
+// Coordinator is the leader's part of rollout. Make a new one on each gain of leadership.
+type Coordinator struct {
+	*Tracker
+	planned, reviewed, panelReviewed time.Time
+	// No host is blamed for time before calm, when the leader last had reason to doubt itself.
+	calm time.Time
+	// massSince is when many hosts went quiet at once, or zero.
+	massSince time.Time
+	// rejoined is when the last host came back after a restore, or zero.
+	rejoined time.Time
+}
+
+// NewCoordinator starts to lead.
+func NewCoordinator(t *Tracker) *Coordinator { return &Coordinator{Tracker: t} }
+
+// Plan returns what the leader should log next, or nil. It returns the same again until that is applied.
+func (c *Coordinator) Plan(now time.Time) *Command {
+	if now.Sub(c.planned) > stall {
+		c.calm, c.massSince = now, time.Time{}
+	}
+	c.planned = now
+	cmd := &Command{Losses: c.losses(now)}
+	if c.ledger.held {
+		cmd.Resume = c.mayResume(now)
+	} else {
+		cmd.Advances = c.advances()
+		if now.Sub(c.reviewed) >= reviewEvery {
+			c.reviewed = now
+			c.review(now, cmd)
+		}
+	}
+	if len(cmd.Advances)+len(cmd.Fences)+len(cmd.Losses) == 0 && cmd.Panel == nil && !cmd.Resume {
+		return nil
+	}
+	return cmd
+}
+
+// advances lists the tenants whose hosts have got far enough to move a floor or confirm a grant.
+func (c *Coordinator) advances() []Advance {
+	var list []Advance
+	for _, w := range c.ledger.rolling {
+		toClear, toOpen := id.Forever, id.Forever
+		if n := w.reached(); n < len(w.pending) {
+			toClear = w.pending[n].Version
+		}
+		if first := w.pending[0]; first.FloorAt != 0 {
+			toOpen = first.FloorAt
+		}
+		a := Advance{Tenant: w.tenant, Cleared: c.cleared(w, min(toClear, toOpen))}
+		if !c.anyLoads(w) {
+			a.Opened = a.Cleared
+		}
+		if a.Cleared >= toClear || a.Opened >= toOpen {
+			list = append(list, a)
+		}
+	}
+	slices.SortFunc(list, func(a, b Advance) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	return list
+}
+
+// cleared is the version that all of the tenant's hosts have reached, or zero if that is below needed.
+func (c *Coordinator) cleared(w *window, needed id.Version) id.Version {
+	cleared := c.ledger.version
+	if mutant.On(mutant.NoBarrier) {
+		return cleared
+	}
+	for _, s := range w.members {
+		if cleared = min(cleared, c.reached[s]); cleared < needed {
+			return 0
+		}
+	}
+	return cleared
+}
+
+func (c *Coordinator) anyLoads(w *window) bool {
+	return len(c.loading) > 0 && slices.ContainsFunc(w.members, func(s slot) bool { return c.loads(s, w.tenant) })
+}
+
+func (c *Coordinator) losses(now time.Time) []SessionRef {
+	var list []SessionRef
+	for s := range c.fenced {
+		for _, v := range c.views[s] {
+			if h := c.ledger.slots[s]; h != nil && !v.lostAt.IsZero() && !now.Before(v.lostAt) {
+				list = append(list, SessionRef{h.ID, v.ID})
+			}
+		}
+	}
+	return sortedRefs(list)
+}
+
+func sortedRefs(list []SessionRef) []SessionRef {
+	slices.SortFunc(list, func(a, b SessionRef) int { return cmp.Compare(a.Session, b.Session) })
+	return list
+}
+
+// mayResume reports whether, after a restore, every lease of the epoch before has run out.
+// A host can hold one until it has joined this epoch, and so can any that it vouched for.
+func (c *Coordinator) mayResume(now time.Time) bool {
+	if c.rejoined.IsZero() {
+		for h := range c.ledger.Hosts() {
+			if h.Awaited {
+				return false
+			}
+		}
+		c.rejoined = now
+	}
+	return now.Sub(c.rejoined) >= outlast(c.timing.Lease)
+}

@@ -1,0 +1,101 @@
+package rollout
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// review adds the fences and the change of panel that are due.
+func (c *Coordinator) review(now time.Time, cmd *Command) {
+	if !c.witnessesAnswer(now) {
+		// A fence that the witnesses cannot hear of frees no barrier. It would only
+		// send every host back to join at once when they can be reached again.
+		c.calm, c.massSince = now, time.Time{}
+		return
+	}
+	patience := c.timing.Suspect
+	switch many := c.manyQuiet(now); {
+	case many && c.massSince.IsZero():
+		c.massSince = now
+		return
+	case many:
+		if patience = c.timing.MassSuspect; now.Sub(c.massSince) < patience {
+			return
+		}
+	case !c.massSince.IsZero():
+		// The stragglers of a mass return get the time that any host gets.
+		c.calm, c.massSince = now, time.Time{}
+	}
+	if now.Sub(c.calm) >= c.timing.Suspect {
+		for s := range c.holdingUp(now.Add(-patience)) {
+			cmd.Fences = append(cmd.Fences, SessionRef{c.ledger.slots[s].ID, c.live(s).ID})
+		}
+		sortedRefs(cmd.Fences)
+	}
+	if c.massSince.IsZero() && now.Sub(c.panelReviewed) >= 10*reviewEvery {
+		c.panelReviewed = now
+		cmd.Panel = c.nextPanel(now)
+	}
+}
+
+// witnessesAnswer reports whether enough of each panel is in touch to acknowledge a fence.
+func (t *Tracker) witnessesAnswer(now time.Time) bool {
+	answers := func(s Seat) bool {
+		return t.seated(s, func(v *sessionView) bool { return now.Sub(v.heard) < t.timing.quietAfter() })
+	}
+	return t.ledger.panel.blocked(answers) && t.ledger.previous.blocked(answers)
+}
+
+// manyQuiet reports whether over 5% of the live hosts, and more than two, are silent or falling behind.
+// It counts a host from half of the time to suspect it, so that it knows before the first is due a fence.
+func (t *Tracker) manyQuiet(now time.Time) bool {
+	behind := t.holdingUp(now.Add(-t.timing.Suspect / 2))
+	live, quiet := 0, 0
+	for h := range t.ledger.Hosts() {
+		if v := t.live(h.slot); v != nil {
+			live++
+			if behind[h.slot] || now.Sub(v.heard) > t.timing.quietAfter() {
+				quiet++
+			}
+		}
+	}
+	return quiet > max(2, live/20)
+}
+
+// holdingUp finds the hosts whose live session has owed an acknowledgement since before the time.
+func (t *Tracker) holdingUp(since time.Time) map[slot]bool {
+	found := map[slot]bool{}
+	due := t.versionAt(since)
+	for _, w := range t.ledger.rolling {
+		owed := w.owed(due)
+		if owed == 0 {
+			continue
+		}
+		for _, s := range w.members {
+			if t.reached[s] >= owed && len(t.loading) == 0 {
+				continue
+			}
+			v := t.live(s)
+			if v != nil && (v.reached() < owed || (v.loadingSince.Before(since) && slices.Contains(v.loading, w.tenant))) {
+				found[s] = true
+			}
+		}
+	}
+	return found
+}
+
+// owed is the newest version up to due that one of the tenant's confirmations waits for, or zero.
+func (w *window) owed(due id.Version) id.Version {
+	var owed id.Version
+	for _, p := range w.pending {
+		if p.Version > due {
+			break
+		}
+		if owed = max(owed, p.Version); p.FloorAt <= due {
+			owed = max(owed, p.FloorAt)
+		}
+	}
+	return owed
+}

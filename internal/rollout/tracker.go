@@ -1,0 +1,214 @@
+package rollout
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/mutant"
+)
+
+// Ack says that a host's filter holds every version up to Head.
+type Ack struct {
+	_     struct{} `cbor:",toarray"`
+	Host  id.Host
+	Token id.Token
+	Head  id.Version
+	// Loading are tenants new to the host. It denies them all traffic until they
+	// are loaded, which clears their revocations but opens none of their grants.
+	Loading []id.Tenant
+}
+
+// Tracker is one replica's knowledge of how far hosts have got. All that it holds
+// stays true whoever leads, so every replica keeps one, and a new leader starts informed.
+type Tracker struct {
+	ledger *Ledger
+	timing Timing
+
+	// Both are indexed by slot. reached is the version up to which the host holds
+	// up no barrier, apart from the rest so that a scan of a tenant's hosts is quick.
+	reached []id.Version
+	views   []view
+
+	loading  map[slot]struct{} // hosts that are loading a tenant
+	fenced   map[slot]struct{} // hosts with a fenced session
+	timeline []sample          // when this replica applied versions, oldest first
+}
+
+// view is what has been heard of a host's sessions, in the order of Host.Sessions.
+type view []sessionView
+
+type sessionView struct {
+	Session
+	head         id.Version // acknowledged by the session's token
+	heard        time.Time
+	loading      []id.Tenant
+	loadingSince time.Time
+	// lostAt is when a fenced session's lease will surely be over, or zero while someone might still extend it.
+	lostAt time.Time
+}
+
+// reached is the newest version whose barriers the session does not hold up.
+// A session has no lease before it is up to date, so those before its join do not wait for it.
+func (s *sessionView) reached() id.Version { return max(s.head, s.ID.Joined()) }
+
+type sample struct {
+	version id.Version
+	at      time.Time
+}
+
+// NewTracker starts to follow a ledger. Call Applied after each of its commands.
+func NewTracker(now time.Time, l *Ledger, timing Timing) *Tracker {
+	t := &Tracker{ledger: l, timing: timing, loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}}
+	for h := range l.Hosts() {
+		t.follow(now, h)
+	}
+	t.timeline = []sample{{l.version, now}}
+	return t
+}
+
+// Applied takes note of the ledger's latest command.
+func (t *Tracker) Applied(now time.Time) {
+	for _, host := range t.ledger.events.Hosts {
+		if h := t.ledger.hosts[host]; h != nil {
+			t.follow(now, h)
+		}
+	}
+	// A sample also stands for the versions of the next 10 ms.
+	if last := &t.timeline[len(t.timeline)-1]; now.Sub(last.at) < 10*time.Millisecond {
+		last.version = t.ledger.version
+		return
+	}
+	if len(t.timeline) >= 1<<14 {
+		// Over 80 s of them remain. The oldest then stands for all before it.
+		t.timeline = slices.Delete(t.timeline, 0, 1<<13)
+	}
+	t.timeline = append(t.timeline, sample{t.ledger.version, now})
+}
+
+// versionAt is the newest version that this replica had applied at the time.
+func (t *Tracker) versionAt(at time.Time) id.Version {
+	i := sort.Search(len(t.timeline), func(i int) bool { return t.timeline[i].at.After(at) })
+	if i == 0 {
+		return 0
+	}
+	return t.timeline[i-1].version
+}
+
+// age is how long ago this replica applied the version.
+func (t *Tracker) age(now time.Time, v id.Version) time.Duration {
+	i := sort.Search(len(t.timeline), func(i int) bool { return t.timeline[i].version >= v })
+	if i == len(t.timeline) {
+		return 0
+	}
+	return now.Sub(t.timeline[i].at)
+}
+
+// follow brings the view of a host into line with its sessions in the ledger.
+func (t *Tracker) follow(now time.Time, h *Host) {
+	for int(h.slot) >= len(t.views) {
+		t.views, t.reached = append(t.views, nil), append(t.reached, id.Forever)
+	}
+	old, next := t.views[h.slot], make(view, len(h.Sessions))
+	delete(t.fenced, h.slot)
+	for i, s := range h.Sessions {
+		next[i].heard = now
+		for _, o := range old {
+			if o.ID == s.ID {
+				next[i] = o
+			}
+		}
+		if next[i].Session = s; s.FencedAt != 0 {
+			t.fenced[h.slot] = struct{}{}
+		}
+	}
+	t.views[h.slot] = next
+	t.summarise(h.slot)
+}
+
+func (t *Tracker) summarise(s slot) {
+	reached, loading := id.Forever, false
+	for i := range t.views[s] {
+		v := &t.views[s][i]
+		reached, loading = min(reached, v.reached()), loading || len(v.loading) > 0
+	}
+	t.reached[s] = reached
+	if loading {
+		t.loading[s] = struct{}{}
+	} else if len(t.loading) > 0 {
+		delete(t.loading, s)
+	}
+}
+
+// Hear records an acknowledgement, however late. It stands for every session of the same filter.
+func (t *Tracker) Hear(now time.Time, a *Ack) {
+	h := t.ledger.hosts[a.Host]
+	if h == nil {
+		return
+	}
+	for i := range t.views[h.slot] {
+		v := &t.views[h.slot][i]
+		if v.Token != a.Token || a.Head < v.head {
+			continue
+		}
+		// At one head the list of loading tenants only shrinks.
+		if a.Head > v.head || len(a.Loading) < len(v.loading) {
+			if len(v.loading) == 0 {
+				v.loadingSince = now
+			}
+			v.loading = a.Loading
+		}
+		v.head, v.heard = a.Head, now
+	}
+	t.summarise(h.slot)
+}
+
+// loads reports whether the host is still loading the tenant.
+func (t *Tracker) loads(s slot, tenant id.Tenant) bool {
+	return slices.ContainsFunc(t.views[s], func(v sessionView) bool { return slices.Contains(v.loading, tenant) })
+}
+
+// live returns the view of the host's unfenced session, or nil.
+func (t *Tracker) live(s slot) *sessionView {
+	if v := t.views[s]; len(v) > 0 && v[len(v)-1].FencedAt == 0 {
+		return &v[len(v)-1]
+	}
+	return nil
+}
+
+// seated reports whether any session of the machine in this seat passes the test.
+func (t *Tracker) seated(seat Seat, test func(*sessionView) bool) bool {
+	h := t.ledger.hosts[seat.Host]
+	return h != nil && slices.ContainsFunc(t.views[h.slot], func(v sessionView) bool { return v.Witness == seat.Addr && test(&v) })
+}
+
+// Tick starts the wait for each fenced lease that no one can extend any more.
+// Replicas refuse from the fence on; witnesses once they have acknowledged it.
+func (t *Tracker) Tick(now time.Time) {
+	for s := range t.fenced {
+		if t.ledger.slots[s] == nil {
+			delete(t.fenced, s)
+			continue
+		}
+		for i := range t.views[s] {
+			if v := &t.views[s][i]; v.FencedAt != 0 && v.lostAt.IsZero() && t.witnessesKnow(v.FencedAt) {
+				v.lostAt = now.Add(outlast(v.Lease))
+			}
+		}
+	}
+}
+
+// witnessesKnow reports whether no panel that a session fenced at this version may ask has a majority left to vouch.
+// It cannot ask a later panel: the update that names one also says that it is fenced.
+func (t *Tracker) witnessesKnow(fence id.Version) bool {
+	knows := func(p *Panel) bool {
+		return p.ID > fence || p.blocked(func(s Seat) bool {
+			return t.seated(s, func(v *sessionView) bool { return v.head >= fence })
+		})
+	}
+	if mutant.On(mutant.FenceSkipsWitnesses) {
+		return true
+	}
+	return knows(&t.ledger.panel) && (mutant.On(mutant.FenceSkipsOldPanel) || knows(&t.ledger.previous))
+}
