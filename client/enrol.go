@@ -13,19 +13,17 @@ type EnrolHostRequest struct {
 	Rack      string `json:"rack,omitempty"`
 	CPUs      int    `json:"cpus"`
 	MemoryMiB int    `json:"memory_mib"`
-	CSR       string `json:"csr" doc:"PEM. Only its public key is used."`
+	CSR       string `json:"csr" doc:"PEM, for an ECDSA P-256 key. Only the key is used."`
 }
 
 // HostEnrolment is all that an agent needs to connect.
 type HostEnrolment struct {
 	Host        HostID   `json:"host"`
 	Certificate string   `json:"certificate" doc:"PEM."`
-	CA          string   `json:"ca" doc:"PEM."`
 	Controllers []string `json:"controllers" doc:"The addresses on which the controllers serve hosts."`
-	Endpoints   []string `json:"endpoints,omitempty" doc:"The controllers' API addresses."`
 }
 
-// EnrolHost registers a host and signs its certificate.
+// EnrolHost registers a host and signs its certificate. The same name and key again give the same host.
 func (c *Client) EnrolHost(ctx context.Context, r EnrolHostRequest) (*HostEnrolment, error) {
 	return post[HostEnrolment](ctx, c, "/v1/enrol/host", r)
 }
@@ -46,27 +44,25 @@ type Controller struct {
 	Leader    bool         `json:"leader,omitempty"`
 }
 
-// EnrolControllerRequest asks for a controller's identity. The caller's token is a controller-join token.
+// EnrolControllerRequest adds a controller, which does not vote until it has caught up and asks to.
+// The caller's token is a controller-join token.
 type EnrolControllerRequest struct {
-	Name      string    `json:"name"`
-	Addresses Addresses `json:"addresses"`
-	Voter     bool      `json:"voter"`
-	CSR       string    `json:"csr" doc:"PEM. Only its public key is used."`
+	ID        ControllerID `json:"id" doc:"Drawn at random by the caller, so that a repeated request adds one controller." example:"c-5f0c1d2e3a4b6978"`
+	Name      string       `json:"name"`
+	Addresses Addresses    `json:"addresses"`
 }
 
 // ControllerEnrolment is all that a new controller needs to join.
 type ControllerEnrolment struct {
-	Controller  ControllerID `json:"controller"`
-	Certificate string       `json:"certificate" doc:"PEM."`
-	CA          string       `json:"ca" doc:"PEM."`
+	Cluster     uint64       `json:"cluster,string"`
 	CAKey       string       `json:"ca_key" doc:"PEM. Every controller signs certificates."`
-	Controllers []Controller `json:"controllers"`
+	Controllers []Controller `json:"controllers" doc:"The new one included."`
 }
 
 // membershipTime is how long a controller waits for a change of members.
 const membershipTime = 30 * time.Second
 
-// EnrolController registers a controller and signs its certificate.
+// EnrolController registers a controller and hands it the cluster's authority.
 func (c *Client) EnrolController(ctx context.Context, r EnrolControllerRequest) (*ControllerEnrolment, error) {
 	return fetch[ControllerEnrolment](ctx, c, call{method: http.MethodPost, path: "/v1/enrol/controller", in: r, slow: membershipTime})
 }
@@ -79,15 +75,4 @@ func (c *Client) Controllers(ctx context.Context) iter.Seq2[Controller, error] {
 // RemoveController takes a controller out of the cluster.
 func (c *Client) RemoveController(ctx context.Context, controller ControllerID) error {
 	return c.do(ctx, call{method: http.MethodDelete, path: "/v1/controllers" + segment(controller), slow: membershipTime})
-}
-
-// RenewRequest asks for a fresh certificate. The caller shows its present one
-// as a TLS client certificate, and needs no token.
-type RenewRequest struct {
-	CSR string `json:"csr" doc:"PEM. Only its public key is used."`
-}
-
-// RenewCertificate gets a host a fresh certificate, and the controllers' present addresses.
-func (c *Client) RenewCertificate(ctx context.Context, r RenewRequest) (*HostEnrolment, error) {
-	return post[HostEnrolment](ctx, c, "/v1/enrol/renew", r)
 }

@@ -141,6 +141,17 @@ func KeyPEM(key crypto.PrivateKey) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
 }
 
+// ParseKey reads what KeyPEM wrote.
+func ParseKey(keyPEM []byte) (crypto.Signer, error) {
+	if block, _ := pem.Decode(keyPEM); block != nil {
+		key, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // nil on failure
+		if signer, ok := key.(crypto.Signer); ok {
+			return signer, nil
+		}
+	}
+	return nil, errors.New("not a private key in PEM")
+}
+
 func certificatePEM(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }

@@ -1,0 +1,95 @@
+// Package backup is the format of a backup: a zip archive of the replicated state and the cluster's
+// authority. With the authority in it, a cluster can be rebuilt from the file alone and its hosts need
+// not enrol again. That also makes the file as secret as a controller's disk.
+package backup
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/pki"
+)
+
+const format = 1
+
+const (
+	manifestEntry  = "manifest.json"
+	authorityEntry = "ca.crt"
+	keyEntry       = "ca.key"
+	stateEntry     = "state"
+)
+
+type manifest struct {
+	Format int       `json:"format"`
+	Taken  time.Time `json:"taken"`
+}
+
+// A Backup is a file that has been read whole and has passed its checksums.
+type Backup struct {
+	Taken     time.Time
+	Authority *pki.Authority
+	State     []byte
+}
+
+// Write writes a backup whose state comes from snapshot. If snapshot fails, what was written is not an archive.
+func Write(w io.Writer, authority *pki.Authority, snapshot func(io.Writer) error) error {
+	now := time.Now().UTC()
+	archive := zip.NewWriter(w)
+	data := func(b []byte) func(io.Writer) error {
+		return func(w io.Writer) error { _, err := w.Write(b); return err }
+	}
+	for _, entry := range []struct {
+		name  string
+		write func(io.Writer) error
+	}{
+		{manifestEntry, func(w io.Writer) error { return json.NewEncoder(w).Encode(manifest{format, now}) }},
+		{authorityEntry, data(authority.CertificatePEM())},
+		{keyEntry, data(authority.KeyPEM())},
+		{stateEntry, snapshot},
+	} {
+		body, err := archive.CreateHeader(&zip.FileHeader{Name: entry.name, Method: zip.Deflate, Modified: now})
+		if err != nil {
+			return err
+		}
+		if err := entry.write(body); err != nil {
+			return err
+		}
+	}
+	return archive.Close()
+}
+
+// Read reads and checks the backup in a file.
+func Read(path string) (*Backup, error) {
+	b, err := read(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a whole backup: %w", path, err)
+	}
+	return b, nil
+}
+
+func read(path string) (*Backup, error) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return nil, err
+	}
+	defer archive.Close()
+	entries := map[string][]byte{}
+	for _, name := range []string{manifestEntry, authorityEntry, keyEntry, stateEntry} {
+		if entries[name], err = fs.ReadFile(archive, name); err != nil {
+			return nil, err
+		}
+	}
+	var m manifest
+	if err := json.Unmarshal(entries[manifestEntry], &m); err != nil {
+		return nil, err
+	}
+	if m.Format != format {
+		return nil, fmt.Errorf("it is in format %d, and this release reads format %d", m.Format, format)
+	}
+	authority, err := pki.LoadAuthority(entries[authorityEntry], entries[keyEntry])
+	return &Backup{Taken: m.Taken, Authority: authority, State: entries[stateEntry]}, err
+}
