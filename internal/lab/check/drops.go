@@ -1,0 +1,65 @@
+package check
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+// idle is how long a filter can be relied on to remember a silent connection.
+const idle = 10 * time.Second
+
+// checkDrop holds a packet that might be allowed to No needless drop.
+func (w *firewall) checkDrop(f *flight) {
+	conn := f.conn
+	if conn.proof != nil && (conn.proof.side() == f.side()) != ((conn.proof.Role == record.Replies) == (f.Role == record.Replies)) {
+		conn.murky = true // both ends think that they opened it
+	}
+	owed, healthy := w.owed(f)
+	switch {
+	case owed && healthy:
+		w.probes.MustAllow++
+		if f.fate == nil {
+			w.probes.LostInTransit++
+		} else if !f.delivered() {
+			w.probes.WronglyDenied++
+			w.report(NoNeedlessDrop, w.id, f.At, "%s: both hosts were healthy, and every version around it allows it", w.describeFlight(f))
+		}
+	case owed && f.fate != nil && !f.delivered():
+		w.probes.DeniedAtFaultyHosts++
+	}
+	if f.Role == record.Replies && (!owed || !healthy) && !f.ended(record.DroppedAtSource) {
+		v, reversed := view{&w.history, w.rec.Pools, f.end, true}, f.opening(f.receiver())
+		conn.murky = conn.murky || v.first(&reversed, true, w.settledAt(f.start), w.newest(f.end)) != never
+	}
+	if f.delivered() {
+		conn.proof = f
+		conn.replied = f.Role == record.Replies || conn.replied && f.Role == record.Continues
+	}
+}
+
+// owed reports whether the policy owes the packet its delivery, and whether both hosts were healthy.
+func (w *firewall) owed(f *flight) (owed, healthy bool) {
+	conn, since := f.conn, f.start
+	if f.Role != record.Opens {
+		// It needs the connection's state, which a revocation or a reboot since the last delivery may have ended.
+		if conn.proof == nil || conn.proof.end >= f.start || f.end.Sub(conn.proof.start) > idle || f.Role == record.Continues && !conn.replied {
+			return false, false
+		}
+		since = conn.proof.start
+	}
+	if conn.murky {
+		return false, false
+	}
+	v := view{&w.history, w.rec.Pools, f.end, false}
+	from, receiver := w.settledAt(since), f.receiver()
+	// Naming the host makes a move end the flow, as it may.
+	state, _ := v.vm(receiver.vm, from)
+	receiver.host = state.host
+	flow := f.opening(receiver)
+	if f.Role == record.Replies {
+		flow = f.answering(receiver)
+	}
+	return v.first(&flow, false, from, w.newest(f.end)) == never,
+		!w.hosts.unhealthy.touch(f.Host, since, f.end) && !w.hosts.unhealthy.touch(receiver.host, since, f.end)
+}

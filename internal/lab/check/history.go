@@ -1,0 +1,236 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+// step counts a tenant's acknowledged changes in the order of their versions.
+// Step 0 is the policy before the first of them.
+type step int32
+
+const never step = 1<<31 - 1
+
+// history is a tenant's policy at every step. It keeps a whole copy of a VM, or
+// of a group's rules, for each step that changed it: no intervals and no windows,
+// which are the product's way and so would share the product's mistakes.
+type history struct {
+	steps    []stepInfo
+	vms      map[record.VM]*timeline[vmState]
+	groups   map[record.Group]*timeline[[]*record.Rule]
+	holders  map[record.Addr][]record.VM // every VM that ever had the address
+	placedOn map[record.Host]bool        // every host that ever had a VM
+}
+
+// stepInfo bounds the instant of a step. Each of the times rises with the step.
+type stepInfo struct {
+	change *record.Change
+	grants bool
+	// earliest is when this step and all before it had been requested.
+	earliest record.Time
+	// latest is when this step or a later one was confirmed or, if reuse is set,
+	// when the address that it freed was handed out.
+	latest record.Time
+	reuse  *reuse
+	// settled is when this step and all before it had been confirmed.
+	settled record.Time
+}
+
+type vmState struct {
+	created, deleted bool
+	// Zero stands for any address or host, and comes only from a doubt.
+	addr   record.Addr
+	host   record.Host
+	groups []record.Group
+}
+
+func (v *vmState) exists() bool { return v.created && !v.deleted }
+
+// timeline holds one object's states. A state is never modified once it is set.
+type timeline[T any] struct {
+	from   []step
+	states []T
+	doubts []doubt
+}
+
+// doubt is an edit of an unanswered change. It may have applied at any time since.
+type doubt struct {
+	since record.Time
+	edit  *record.Edit
+}
+
+// at returns the state at a step, and the next step that changes it.
+func (l *timeline[T]) at(k step) (state T, next step) {
+	i, found := slices.BinarySearch(l.from, k)
+	if found {
+		i++
+	}
+	if i > 0 {
+		state = l.states[i-1]
+	}
+	if i == len(l.from) {
+		return state, never
+	}
+	return state, l.from[i]
+}
+
+func (l *timeline[T]) edit(k step, apply func(T) T) {
+	if n := len(l.from); n == 0 || l.from[n-1] != k {
+		last, _ := l.at(k)
+		l.from, l.states = append(l.from, k), append(l.states, last)
+	}
+	last := &l.states[len(l.states)-1]
+	*last = apply(*last)
+}
+
+func timelineOf[K comparable, T any](m map[K]*timeline[T], key K) *timeline[T] {
+	if m[key] == nil {
+		m[key] = &timeline[T]{}
+	}
+	return m[key]
+}
+
+func editsRules(e *record.Edit) bool { return e.Op == record.AddRule || e.Op == record.RemoveRule }
+
+func editVM(v vmState, e *record.Edit) vmState {
+	switch e.Op {
+	case record.CreateVM:
+		v.created, v.addr, v.host = true, e.Addr, e.Host
+	case record.DeleteVM:
+		v.deleted, v.groups = true, nil
+	case record.MoveVM:
+		v.host = e.Host
+	case record.AddMember:
+		if !slices.Contains(v.groups, e.Group) {
+			v.groups = append(slices.Clip(v.groups), e.Group)
+		}
+	default:
+		v.groups = slices.DeleteFunc(slices.Clone(v.groups), func(g record.Group) bool { return g == e.Group })
+	}
+	return v
+}
+
+func editRules(rules []*record.Rule, e *record.Edit) []*record.Rule {
+	want := canonical(e.Rule)
+	i := slices.IndexFunc(rules, func(r *record.Rule) bool { return canonical(*r) == want })
+	switch {
+	case e.Op == record.AddRule && i < 0:
+		return slices.Concat(rules, []*record.Rule{&e.Rule})
+	case e.Op == record.RemoveRule && i >= 0:
+		return slices.Concat(rules[:i], rules[i+1:])
+	}
+	return rules
+}
+
+// canonical clears the fields that a rule's meaning ignores.
+func canonical(r record.Rule) record.Rule {
+	if r.Proto == record.AnyProto {
+		r.Low, r.High = 0, 0
+	}
+	if r.PeerGroup != 0 {
+		r.CIDR = record.Prefix{}
+	}
+	return r
+}
+
+func acknowledged(c *record.Change) bool {
+	return c.Outcome == record.Committed || c.Outcome == record.Enforced
+}
+
+// replay builds the tenant's history from its changes.
+func (t *tenant) replay() {
+	h := &t.history
+	*h = history{
+		steps: []stepInfo{{}}, vms: map[record.VM]*timeline[vmState]{}, groups: map[record.Group]*timeline[[]*record.Rule]{},
+		holders: map[record.Addr][]record.VM{}, placedOn: map[record.Host]bool{},
+	}
+	for _, c := range t.changes {
+		if !acknowledged(c) {
+			h.apply(0, c)
+		} else if len(c.Edits) > 0 {
+			h.steps = append(h.steps, stepInfo{change: c, latest: record.Forever})
+		}
+	}
+	slices.SortFunc(h.steps[1:], func(a, b stepInfo) int { return cmp.Compare(a.change.Version, b.change.Version) })
+	for k := step(1); k <= h.last(); k++ {
+		h.steps[k].grants = h.apply(k, h.steps[k].change)
+	}
+	h.bound()
+}
+
+// apply makes a change at a step, and reports whether it started any fact.
+func (h *history) apply(k step, c *record.Change) (grants bool) {
+	for i := range c.Edits {
+		e := &c.Edits[i]
+		if e.Op == record.CreateVM {
+			h.holders[e.Addr] = append(h.holders[e.Addr], e.VM)
+		}
+		h.placedOn[e.Host] = true
+		switch unknown := c.Outcome == record.Unknown; {
+		case unknown && editsRules(e):
+			l := timelineOf(h.groups, e.Group)
+			l.doubts = append(l.doubts, doubt{c.Sent, e})
+		case unknown:
+			l := timelineOf(h.vms, e.VM)
+			l.doubts = append(l.doubts, doubt{c.Sent, e})
+		case editsRules(e):
+			timelineOf(h.groups, e.Group).edit(k, func(old []*record.Rule) []*record.Rule {
+				rules := editRules(old, e)
+				grants = grants || len(rules) > len(old)
+				return rules
+			})
+		default:
+			timelineOf(h.vms, e.VM).edit(k, func(old vmState) vmState {
+				v := editVM(old, e)
+				grants = grants || len(v.groups) > len(old.groups) || v.host != old.host
+				return v
+			})
+		}
+	}
+	return grants
+}
+
+// bound fills in the times of the steps.
+func (h *history) bound() {
+	// A grant is confirmed only once every host has its floor, which settles the
+	// steps before it too, even those whose own confirmation never came.
+	opened, latest := record.Forever, record.Forever
+	for k := h.last(); k > 0; k-- {
+		s, confirmed := &h.steps[k], record.Forever
+		if s.change.Outcome == record.Enforced {
+			confirmed = s.change.Confirmed
+		}
+		if s.grants {
+			opened = min(opened, confirmed)
+		}
+		latest = min(latest, confirmed)
+		s.latest, s.settled = latest, min(opened, confirmed)
+	}
+	for k := step(1); k <= h.last(); k++ {
+		s, before := &h.steps[k], &h.steps[k-1]
+		s.earliest, s.settled = max(before.earliest, s.change.Sent), max(before.settled, s.settled)
+	}
+}
+
+func (h *history) last() step { return step(len(h.steps) - 1) }
+
+func (h *history) lastWhere(holds func(*stepInfo) bool) step {
+	return step(sort.Search(len(h.steps)-1, func(i int) bool { return !holds(&h.steps[i+1]) }))
+}
+
+// oldest is the oldest step that can be in force at a time, and newest the newest.
+func (h *history) oldest(at record.Time) step {
+	return h.lastWhere(func(s *stepInfo) bool { return s.latest < at })
+}
+
+func (h *history) newest(at record.Time) step {
+	return h.lastWhere(func(s *stepInfo) bool { return s.earliest <= at })
+}
+
+// settledAt is the step just before the oldest change that is unconfirmed at a time.
+func (h *history) settledAt(at record.Time) step {
+	return h.lastWhere(func(s *stepInfo) bool { return s.settled < at })
+}

@@ -1,0 +1,122 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+// end is one end of a flow. A zero vm is the outside, and a zero host is any host.
+type end struct {
+	vm   record.VM
+	addr record.Addr
+	host record.Host
+}
+
+type flow struct {
+	initiator, responder end
+	proto                record.Proto
+	port                 uint16
+}
+
+// view reads a history, taking every unanswered change that was sent by now in
+// one light. The hopeful view has their grants and not their revocations, so it
+// allows all that the truth allows. The other view allows nothing else.
+type view struct {
+	*history
+	pools   []record.Prefix
+	now     record.Time
+	hopeful bool
+}
+
+func (v *view) vm(id record.VM, k step) (vmState, step) {
+	l := v.vms[id]
+	if l == nil {
+		return vmState{}, never
+	}
+	state, next := l.at(k)
+	for _, d := range l.doubts {
+		switch op := d.edit.Op; {
+		case d.since > v.now:
+		case op == record.MoveVM && v.hopeful:
+			state.host = 0
+		case op == record.MoveVM:
+			state.deleted = true
+		case op == record.CreateVM && v.hopeful:
+			state.created, state.addr, state.host = true, d.edit.Addr, 0
+		case v.hopeful == (op == record.CreateVM || op == record.AddMember):
+			state = editVM(state, d.edit)
+		}
+	}
+	return state, next
+}
+
+func (v *view) rules(id record.Group, k step) ([]*record.Rule, step) {
+	l := v.groups[id]
+	if l == nil {
+		return nil, never
+	}
+	rules, next := l.at(k)
+	for _, d := range l.doubts {
+		if d.since <= v.now && v.hopeful == (d.edit.Op == record.AddRule) {
+			rules = editRules(rules, d.edit)
+		}
+	}
+	return rules, next
+}
+
+// resolve reports whether the end is what it claims to be at a step, with its groups.
+func (v *view) resolve(e end, k step) (groups []record.Group, genuine bool, next step) {
+	if e.vm == 0 {
+		return nil, !slices.ContainsFunc(v.pools, func(p record.Prefix) bool { return p.Contains(e.addr) }), never
+	}
+	state, next := v.vm(e.vm, k)
+	genuine = state.exists() && (state.addr == e.addr || state.addr == 0) && (state.host == e.host || state.host == 0 || e.host == 0)
+	return state.groups, genuine, next
+}
+
+// allows is the meaning of policy. The answer holds for every step before next.
+func (v *view) allows(f *flow, k step) (allowed bool, next step) {
+	from, fromGenuine, fromNext := v.resolve(f.initiator, k)
+	to, toGenuine, toNext := v.resolve(f.responder, k)
+	next = min(fromNext, toNext)
+	hasRule := func(groups []record.Group, egress bool, peer record.Addr, peerGroups []record.Group) bool {
+		for _, g := range groups {
+			rules, changes := v.rules(g, k)
+			next = min(next, changes)
+			for _, r := range rules {
+				if r.Egress == egress && covers(r, f) && names(r, peer, peerGroups) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	allowed = fromGenuine && toGenuine &&
+		(f.initiator.vm == 0 || hasRule(from, true, f.responder.addr, to)) &&
+		(f.responder.vm == 0 || hasRule(to, false, f.initiator.addr, from))
+	return allowed, next
+}
+
+func covers(r *record.Rule, f *flow) bool {
+	return r.Proto == record.AnyProto || r.Proto == f.proto && r.Low <= f.port && f.port <= r.High
+}
+
+func names(r *record.Rule, peer record.Addr, peerGroups []record.Group) bool {
+	if r.PeerGroup != 0 {
+		return slices.Contains(peerGroups, r.PeerGroup)
+	}
+	return r.CIDR.Contains(peer)
+}
+
+// first returns the first step in [from, to] with the wanted verdict, or never.
+func (v *view) first(f *flow, want bool, from, to step) step {
+	for from <= to {
+		allowed, next := v.allows(f, from)
+		if allowed == want {
+			return from
+		}
+		from = next
+	}
+	return never
+}
