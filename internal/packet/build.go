@@ -5,8 +5,7 @@ const (
 	tcpWindow  = 65535
 )
 
-// Append appends a whole packet with correct checksums to dst. TCP sequence
-// numbers are zero.
+// Append appends a whole packet with correct checksums to dst.
 func (h Header) Append(dst, payload []byte) []byte {
 	start := len(dst)
 	dst = append(dst, make([]byte, ipLen)...)
@@ -14,7 +13,7 @@ func (h Header) Append(dst, payload []byte) []byte {
 	switch h.Proto {
 	case TCP:
 		dst = be.AppendUint16(be.AppendUint16(dst, h.SrcPort), h.DstPort)
-		dst = append(be.AppendUint64(dst, 0), tcpLen/4<<4, h.Flags)
+		dst = append(be.AppendUint32(be.AppendUint32(dst, h.Seq), h.Ack), tcpLen/4<<4, h.Flags)
 		dst = be.AppendUint32(be.AppendUint16(dst, tcpWindow), 0)
 		sumAt = 16
 	case UDP:
@@ -33,20 +32,6 @@ func (h Header) Append(dst, payload []byte) []byte {
 		be.PutUint16(segment[sumAt:], h.transportChecksum(segment))
 	}
 	return dst
-}
-
-// Reversed returns the header of an answer to h: a SYN is answered by a
-// SYN-ACK, other TCP by an ACK, and an echo request by an echo reply.
-func (h Header) Reversed() Header {
-	h.Src, h.Dst = h.Dst, h.Src
-	h.SrcPort, h.DstPort = h.DstPort, h.SrcPort
-	switch {
-	case h.Proto == TCP:
-		h.Flags = h.Flags&SYN | ACK
-	case h.Proto == ICMP && h.Type == EchoRequest:
-		h.Type = EchoReply
-	}
-	return h
 }
 
 // putIP fills in the IP header of b, a whole packet.

@@ -68,6 +68,7 @@ type Header struct {
 	// The rest is zero in a fragment, and for other protocols.
 	SrcPort, DstPort uint16 // TCP, UDP
 	Flags            uint8  // TCP
+	Seq, Ack         uint32 // TCP
 	Type, Code       uint8  // ICMP
 	EchoID           uint16 // ICMP echo
 }
@@ -122,7 +123,7 @@ func Parse(b []byte) (Packet, error) {
 	}
 	p.readTransport(p.Payload)
 	if p.Proto == TCP {
-		p.Flags = p.Payload[13]
+		p.Seq, p.Ack, p.Flags = be.Uint32(p.Payload[4:]), be.Uint32(p.Payload[8:]), p.Payload[13]
 	}
 	p.Payload = p.Payload[n:]
 	return p, nil

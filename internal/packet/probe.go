@@ -5,6 +5,9 @@ import "bytes"
 // probeMagic starts a probe's payload. Its last byte is the format's version.
 const probeMagic = "palisade\x01"
 
+// probeLen covers the magic, the tag and the answer flag.
+const probeLen = len(probeMagic) + 8 + 1
+
 // Probe is a tagged packet, which can be recognised wherever it is delivered
 // or dropped.
 type Probe struct {
@@ -16,7 +19,7 @@ type Probe struct {
 
 // Append appends the probe's packet to dst.
 func (p Probe) Append(dst []byte) []byte {
-	var payload [len(probeMagic) + 9]byte
+	var payload [probeLen]byte
 	n := copy(payload[:], probeMagic)
 	be.PutUint64(payload[n:], p.Tag)
 	if p.Answer {
@@ -25,9 +28,26 @@ func (p Probe) Append(dst []byte) []byte {
 	return p.Header.Append(dst, payload[:])
 }
 
-// Answered returns the response to p.
+// Answered returns the response to p: a SYN is answered by a SYN-ACK, other TCP
+// by an ACK, and an echo request by an echo reply.
 func (p Probe) Answered() Probe {
-	return Probe{Header: p.Reversed(), Tag: p.Tag, Answer: true}
+	p.Answer = true
+	p.Src, p.Dst = p.Dst, p.Src
+	p.SrcPort, p.DstPort = p.DstPort, p.SrcPort
+	switch {
+	case p.Proto == TCP:
+		p.Seq, p.Ack = p.Ack, p.Seq+uint32(probeLen)
+		if p.Flags&SYN != 0 {
+			p.Ack++
+		}
+		if p.Flags&(SYN|ACK) != SYN {
+			p.Flags = 0
+		}
+		p.Flags |= ACK
+	case p.Proto == ICMP && p.Type == EchoRequest:
+		p.Type = EchoReply
+	}
+	return p
 }
 
 // ParseProbe reports false if b is not a probe.
@@ -37,7 +57,7 @@ func ParseProbe(b []byte) (Probe, bool) {
 		return Probe{}, false
 	}
 	rest, ok := bytes.CutPrefix(p.Payload, []byte(probeMagic))
-	if !ok || len(rest) != 9 {
+	if !ok || len(p.Payload) < probeLen {
 		return Probe{}, false
 	}
 	return Probe{Header: p.Header, Tag: be.Uint64(rest), Answer: rest[8] != 0}, true

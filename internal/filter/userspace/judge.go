@@ -12,12 +12,15 @@ import (
 // The two hosts agree on the initiator through packet.Role. A host that is sure
 // is believed, and one that guesses is overruled by the other's record, so a
 // flow lives on as long as either host remembers it.
+//
+// An ICMP error about a tracked flow is judged as a packet of that flow.
 
 // judgeSent judges a packet from the port's VM, and returns what to tell the peer's host.
 func (c *Core) judgeSent(j *journey, p *Port, peer policy.End) (packet.Role, refusal) {
 	if quoted, ok := j.Quoted(); ok && quoted.Src == j.Dst && quoted.Dst == j.Src {
-		if r, related := c.judgeRelated(j, p, keyOfReceived(&quoted, peer)); related {
-			return packet.Role{}, r
+		key := keyOfReceived(&quoted, peer)
+		if s, tracked := p.flows.find(key, j.now); tracked {
+			return s.role(), c.judge(p, key, s)
 		}
 	}
 	key := keyOfSent(&j.Header, peer)
@@ -37,15 +40,16 @@ func (c *Core) judgeSent(j *journey, p *Port, peer policy.End) (packet.Role, ref
 		// A revoked flow that keeps sending must not age into a new one the other way round.
 		p.flows.record(key, known, j)
 	}
-	return packet.Role{Reply: !s.initiator, Sure: s.sure}, r
+	return s.role(), r
 }
 
 // judgeReceived judges a packet for the port's VM.
 func (c *Core) judgeReceived(j *journey, p *Port, peer policy.End) refusal {
 	// Outside the pools an error may come from any router on the way.
 	if quoted, ok := j.Quoted(); ok && quoted.Src == j.Dst && (quoted.Dst == j.Src || peer.VM == 0) {
-		if r, related := c.judgeRelated(j, p, keyOfSent(&quoted, policy.End{Addr: quoted.Dst, VM: peer.VM})); related {
-			return r
+		key := keyOfSent(&quoted, policy.End{Addr: quoted.Dst, VM: peer.VM})
+		if s, tracked := p.flows.find(key, j.now); tracked {
+			return c.judge(p, key, s)
 		}
 	}
 	key := keyOfReceived(&j.Header, peer)
@@ -68,15 +72,6 @@ func (c *Core) judgeReceived(j *journey, p *Port, peer policy.End) refusal {
 		p.flows.record(key, known, j)
 	}
 	return r
-}
-
-// judgeRelated judges an ICMP error by the flow that it is about, if the VM has that flow.
-func (c *Core) judgeRelated(j *journey, p *Port, key flowKey) (r refusal, related bool) {
-	s, tracked := p.flows.find(key, j.now)
-	if !tracked {
-		return refusal{}, false
-	}
-	return c.judge(p, key, s), true
 }
 
 func (c *Core) judge(p *Port, key flowKey, s state) refusal {

@@ -69,6 +69,8 @@ type state struct {
 	closing   bool // a FIN or RST has been seen
 }
 
+func (s state) role() packet.Role { return packet.Role{Reply: !s.initiator, Sure: s.sure} }
+
 // tracker holds one VM's flows. Its zero value is empty and owns no memory.
 //
 // A flow is in at most one of two generations, and moves to the young one with
