@@ -1,0 +1,78 @@
+// Package settings reads and writes the small private files that people may also edit.
+package settings
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// ReadText reads text that an editor may have saved with a byte order mark, or as UTF-16, and returns UTF-8.
+func ReadText(r io.Reader) ([]byte, error) {
+	return io.ReadAll(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+}
+
+// Read decodes a JSON file whose "format" key must be as given. A key that into lacks is an error, as it is most likely a typo.
+func Read(path string, format int, into any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := ReadText(file)
+	if err != nil {
+		return err
+	}
+	var header struct{ Format int }
+	if err := json.Unmarshal(data, &header); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if header.Format != format {
+		return fmt.Errorf("%s is in format %d, and this release reads format %d", path, header.Format, format)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Write writes a file for Read.
+func Write(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(data, '\n'))
+}
+
+// WriteFile replaces a file in one step with one that only its owner can read, and returns once that
+// would survive a power cut.
+func WriteFile(path string, data []byte) error {
+	// renameio.WriteFile would keep the permissions of a file that is already there.
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
