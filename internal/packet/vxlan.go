@@ -17,6 +17,9 @@ const (
 	// Flags in the first byte of the inner source MAC address.
 	flagReply = 0x04
 	flagSure  = 0x08
+	// flagByAddress comes from the kernel filter. Its record of a flow outlives
+	// the peer, so it cannot be sure that the address has the same owner.
+	flagByAddress = 0x10
 )
 
 // Tunnel is the header of a packet between hosts. It is plain VXLAN: the
@@ -62,6 +65,6 @@ func ParseTunnel(b []byte) (Tunnel, []byte, error) {
 		Tenant: id.Tenant(be.Uint32(b[4:]) >> 8),
 		To:     id.VMFromMAC([6]byte(b[8:])),
 		From:   id.VMFromMAC([6]byte(b[14:])),
-		Role:   Role{Reply: b[14]&flagReply != 0, Sure: b[14]&flagSure != 0},
+		Role:   Role{Reply: b[14]&flagReply != 0, Sure: b[14]&(flagSure|flagByAddress) == flagSure},
 	}, b[TunnelLen:], nil
 }
