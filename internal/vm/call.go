@@ -20,7 +20,7 @@ type Call struct {
 }
 
 // Probe has a VM send tagged packets of one flow, and count the answers. The
-// call returns when all are answered, or ProbeWait after the last was sent.
+// call returns when all are answered, or Wait after the last was sent.
 type Probe struct {
 	Tag   uint32       `cbor:"1,keyasint"` // random, not zero
 	To    policy.Addr  `cbor:"2,keyasint"`
@@ -29,12 +29,12 @@ type Probe struct {
 	// Count packets, from 1 to MaxProbes, are sent Interval apart.
 	Count    uint32        `cbor:"5,keyasint"`
 	Interval time.Duration `cbor:"6,keyasint,omitempty"`
+	Wait     time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
 // The limits of a call.
 const (
 	MaxProbes  = 10000
-	ProbeWait  = 500 * time.Millisecond
 	MaxConsole = 256 << 10
 )
 
