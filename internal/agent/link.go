@@ -1,0 +1,158 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/wire"
+)
+
+const (
+	// patience is how long a controller may take over a request before the agent tries
+	// another. It is longer than an election, so that a failover moves no one needlessly.
+	patience    = 1200 * time.Millisecond
+	maxPatience = 3 * time.Second
+
+	minRedial = 20 * time.Millisecond
+	maxRedial = 1500 * time.Millisecond
+	// refusedRedial is the pause after a controller has said no, which only an operator can change.
+	refusedRedial = 5 * time.Second
+	// shunned is how long the agent ignores requests to move after one has led nowhere.
+	shunned = 10 * time.Minute
+)
+
+// link is the state of one connection. Its id is zero when there is none.
+type link struct {
+	id   LinkID
+	addr string
+	// waitingSince is when the agent began to wait for an answer, or zero if it waits for none.
+	waitingSince time.Time
+	moved        bool // a controller sent the agent here
+
+	seq    uint64
+	staged map[id.Tenant][]byte
+	// current says that an update has brought the filter up to date, and latest is the host's session as of the last.
+	current bool
+	latest  id.Session
+	served  bool
+}
+
+type dialer struct {
+	links     LinkID
+	next      int // the place in the list of controllers
+	at        time.Time
+	failures  int // connections that ended, since one last answered in good time
+	moveTo    string
+	stayUntil time.Time
+}
+
+// controllers lists the addresses that the cluster has named, then any others that the operator gave.
+func (c *Core) controllers() []string {
+	if c.Pinned {
+		return c.Controllers
+	}
+	list := slices.Clone(c.Saved.Controllers)
+	for _, addr := range c.Controllers {
+		if !slices.Contains(list, addr) {
+			list = append(list, addr)
+		}
+	}
+	return list
+}
+
+func (c *Core) dialDue() (time.Time, bool) { return c.dialer.at, c.link.id == 0 }
+
+func (c *Core) dial(now time.Time) {
+	c.check(now)
+	d := &c.dialer
+	d.links++
+	c.link = link{id: d.links, addr: d.moveTo, moved: d.moveTo != "", waitingSince: now}
+	if d.moveTo == "" {
+		list := c.controllers()
+		d.next++
+		c.link.addr = list[d.next%len(list)]
+	}
+	d.moveTo = ""
+	c.Env.Connect(c.link.id, c.link.addr)
+}
+
+// Connected says that a connection is ready for messages.
+func (c *Core) Connected(now time.Time, l LinkID) {
+	if l != c.link.id {
+		return
+	}
+	hello := &wire.Hello{Protocol: wire.Protocol, Token: c.token, Tunnel: c.Tunnel, Witness: c.Witness}
+	if c.held != nil {
+		hello.Epoch, hello.Head, hello.Tenants = c.epoch, c.head, slices.Sorted(maps.Keys(c.held))
+	}
+	c.link.waitingSince = now
+	c.Env.Send(&wire.Up{Hello: hello})
+}
+
+// Disconnected says that a connection has failed, or could not be made.
+func (c *Core) Disconnected(now time.Time, l LinkID, cause error) {
+	if l != c.link.id {
+		return
+	}
+	// An outage is logged when it begins, and then ever more rarely.
+	if f := c.dialer.failures; f&(f-1) == 0 {
+		c.Log.Warn("no connection to a controller", "controller", c.link.addr, "failures", f+1, "err", cause)
+	}
+	c.disconnect(now, 0)
+}
+
+// disconnect ends the connection, and plans the next after a growing, random pause of at least the one given.
+func (c *Core) disconnect(now time.Time, pause time.Duration) {
+	d := &c.dialer
+	if c.link.moved && !c.link.served {
+		d.stayUntil = now.Add(shunned)
+	}
+	if c.link.served {
+		// Those who lose one controller must not all choose the same one next.
+		list := c.controllers()
+		d.next = slices.Index(list, c.link.addr) + c.Rand.IntN(max(1, len(list)-1))
+	}
+	c.hangup()
+	backoff := min(minRedial<<min(d.failures, 10), maxRedial)
+	d.at = now.Add(pause + backoff/2 + time.Duration(c.Rand.Int64N(int64(backoff/2))))
+	d.failures++
+}
+
+func (c *Core) hangup() {
+	c.Env.Hangup()
+	c.link, c.lease.asked, c.lease.granted, c.lease.renewAt = link{}, nil, nil, time.Time{}
+}
+
+func (c *Core) giveUpDue() (time.Time, bool) {
+	wait := min(patience+time.Duration(c.dialer.failures)*patience/4, maxPatience)
+	return c.link.waitingSince.Add(wait), !c.link.waitingSince.IsZero()
+}
+
+func (c *Core) giveUp(now time.Time) { c.Disconnected(now, c.link.id, errNoAnswer) }
+
+// await notes that the agent has asked for something.
+func (c *Core) await(now time.Time) {
+	if c.link.waitingSince.IsZero() {
+		c.link.waitingSince = now
+	}
+}
+
+// Receive handles a controller's message, other than a Call.
+func (c *Core) Receive(now time.Time, l LinkID, m *wire.Down) {
+	switch {
+	case l != c.link.id:
+	case m.Update != nil:
+		if err := c.update(now, m.Update); err != nil {
+			c.Log.Error("cannot apply an update", "controller", c.link.addr, "err", err)
+			c.disconnect(now, 0)
+		}
+	case m.Refusal != "":
+		c.Log.Error("a controller refused this host", "controller", c.link.addr, "reason", m.Refusal)
+		c.disconnect(now, refusedRedial)
+	case m.Move != "" && !c.Pinned && now.After(c.dialer.stayUntil):
+		c.hangup()
+		c.dialer.moveTo, c.dialer.at = m.Move, now
+	}
+}

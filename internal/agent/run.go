@@ -1,0 +1,186 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/filter"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/vm"
+	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/witness"
+)
+
+// Link is a connection to a controller, in whole messages. Send may be called from several goroutines.
+type Link interface {
+	Send(*wire.Up) error
+	Receive() (*wire.Down, error)
+	Close() error
+}
+
+// Config sets up an agent. Dial, Now, WrapLink and OnStatus are optional.
+type Config struct {
+	Host id.Host
+	Dir  string
+	// Controllers are tried along with those that the cluster names, or if Pinned in their place.
+	Controllers []string
+	Pinned      bool
+	TLS         *tls.Config
+	Filter      filter.Filter
+	Driver      vm.Driver
+	// Tunnel is where other hosts reach the filter.
+	Tunnel netip.AddrPort
+	// Witness must have the same address at every start. If it is bound to no
+	// IP address, the tunnel's is given out. Run leaves it open, with a past read deadline.
+	Witness net.PacketConn
+	Log     *slog.Logger
+
+	Dial     func(ctx context.Context, addr string) (net.Conn, error)
+	Now      func() time.Time
+	WrapLink func(Link) Link
+	// OnStatus is told of each change of Status.Session or Status.Served. It must not block.
+	OnStatus func(Status)
+}
+
+// daemon is a Core's Env in the real world.
+type daemon struct {
+	Config
+	ctx    context.Context //nolint:containedctx // Env's methods start goroutines that end with the agent.
+	tasks  sync.WaitGroup
+	keeper *keeper
+
+	// mu guards the core and all below. Whichever goroutine has an event runs the core.
+	mu     sync.Mutex
+	core   *Core
+	status Status
+	timer  *time.Timer
+	due    time.Time
+	link   Link
+	hangup context.CancelFunc
+}
+
+// Run is the agent. It returns when ctx ends, and leaves the filter and the VMs running.
+func Run(ctx context.Context, cfg Config) error {
+	d := &daemon{Config: cfg.withDefaults(), ctx: ctx, hangup: func() {}, timer: time.NewTimer(0)}
+	defer d.timer.Stop()
+	d.keeper = newKeeper(d.Driver, func(list []vm.Status) { d.do(func(time.Time) { d.core.Report(list) }) }, d.Log)
+	if err := d.start(); err != nil {
+		return err
+	}
+	d.tasks.Go(func() { d.keeper.run(ctx) })
+	d.tasks.Go(d.hearWitnesses)
+	for {
+		select {
+		case <-d.timer.C:
+			d.do(func(time.Time) { d.due = time.Time{} })
+		case <-ctx.Done():
+			err := d.Witness.SetReadDeadline(time.Unix(1, 0))
+			d.tasks.Wait()
+			if errors.Is(err, net.ErrClosed) {
+				return nil
+			}
+			return err
+		}
+	}
+}
+
+func (cfg Config) withDefaults() Config {
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.Dial == nil {
+		cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	return cfg
+}
+
+func (d *daemon) start() error {
+	if len(d.Controllers) == 0 {
+		return errors.New("the agent has no controller's address")
+	}
+	bound, err := netip.ParseAddrPort(d.Witness.LocalAddr().String())
+	if err != nil {
+		return fmt.Errorf("the witness socket's address: %w", err)
+	}
+	if bound.Addr().IsUnspecified() {
+		bound = netip.AddrPortFrom(d.Tunnel.Addr(), bound.Port())
+	}
+	if err := d.Witness.SetReadDeadline(time.Time{}); err != nil {
+		return err
+	}
+	if udp, ok := d.Witness.(interface{ SetReadBuffer(int) error }); ok {
+		// Room for a request from each of thousands of hosts. The kernel may give less, and hosts then ask again.
+		_ = udp.SetReadBuffer(4 << 20)
+	}
+	saved, err := load(d.Dir)
+	if err != nil {
+		d.Log.Warn("starting without the saved state", "err", err)
+	}
+	d.core, err = NewCore(d.Now(), CoreConfig{
+		Host: d.Host, Controllers: d.Controllers, Pinned: d.Pinned, Saved: saved,
+		Tunnel: policy.EndpointFrom(d.Tunnel), Witness: policy.EndpointFrom(bound),
+		Filter: d.Filter, Env: d, Log: d.Log,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // Nonces need only be fresh; a key authenticates them.
+	})
+	return err
+}
+
+// do gives the core an event, then has it do whatever is due.
+func (d *daemon) do(event func(now time.Time)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.Now()
+	if d.ctx.Err() != nil {
+		return
+	}
+	event(now)
+	due := d.core.Due()
+	if !due.After(now) {
+		now = d.Now()
+		d.core.Tick(now)
+		due = d.core.Due()
+	}
+	if d.due.IsZero() || due.Before(d.due) {
+		d.due = due
+		d.timer.Reset(due.Sub(now))
+	}
+	if s := d.core.Status(); d.OnStatus != nil && (s.Session != d.status.Session || s.Served != d.status.Served) {
+		d.status = s
+		d.OnStatus(s)
+	}
+}
+
+func (d *daemon) hearWitnesses() {
+	b := make([]byte, witness.MessageSize+1)
+	for d.ctx.Err() == nil {
+		n, from, err := d.Witness.ReadFrom(b)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if udp, ok := from.(*net.UDPAddr); ok && err == nil {
+			d.do(func(now time.Time) { d.core.Datagram(now, policy.EndpointFrom(udp.AddrPort()), b[:n]) })
+		}
+	}
+}
+
+// SendDatagram ignores errors, as it must a loss on the way.
+func (d *daemon) SendDatagram(to policy.Endpoint, b []byte) {
+	_, _ = d.Witness.WriteTo(b, net.UDPAddrFromAddrPort(to.IP()))
+}
+
+func (d *daemon) Assign(specs []vm.Spec) { d.keeper.assign(specs) }
+
+func (d *daemon) Save(s Saved) error { return save(d.Dir, s) }

@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// The largest frames that each side accepts.
+const (
+	MaxUp   = 4 << 20
+	MaxDown = 256 << 20
+)
+
+const frameHeader = 4
+
+// Conn carries messages as frames: a four-byte length, then CBOR.
+// Any number of goroutines may send, and one may receive.
+type Conn[In, Out any] struct {
+	net.Conn
+	limit  uint32
+	header [frameHeader]byte
+}
+
+// NewAgentConn is the agent's end of a connection.
+func NewAgentConn(c net.Conn) *Conn[Down, Up] { return &Conn[Down, Up]{Conn: c, limit: MaxDown} }
+
+// NewControllerConn is the controller's end of a connection.
+func NewControllerConn(c net.Conn) *Conn[Up, Down] { return &Conn[Up, Down]{Conn: c, limit: MaxUp} }
+
+// Buffers are pooled so that an idle connection holds none.
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// Send writes one message, with one write.
+func (c *Conn[In, Out]) Send(m *Out) error {
+	b, _ := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(b)
+	b.Reset()
+	b.WriteString("size")
+	if err := cbor.MarshalToBuffer(m, b); err != nil {
+		return err
+	}
+	le.PutUint32(b.Bytes(), uint32(b.Len()-frameHeader))
+	_, err := c.Write(b.Bytes())
+	return err
+}
+
+// Receive reads one message, which shares no memory with any other.
+func (c *Conn[In, Out]) Receive() (*In, error) {
+	if _, err := io.ReadFull(c.Conn, c.header[:]); err != nil {
+		return nil, err
+	}
+	size := le.Uint32(c.header[:])
+	if size > c.limit {
+		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, c.limit)
+	}
+	b, _ := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(b)
+	b.Reset()
+	b.Grow(int(size))
+	body := b.AvailableBuffer()[:size]
+	if _, err := io.ReadFull(c.Conn, body); err != nil {
+		return nil, err
+	}
+	m := new(In)
+	if err := cbor.Unmarshal(body, m); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
