@@ -1,0 +1,157 @@
+package consensus
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+const (
+	protocolVersion = 1
+	maxFrame        = 64 << 20
+	// The accepting end writes a byte every pulse, and the dialling end hangs up after patience without one.
+	// TCP alone would back off for a long time after a partition heals.
+	pulse    = 250 * time.Millisecond
+	patience = 2 * time.Second
+)
+
+// lane is the purpose of a connection. Each has its own, so that bulk never delays a heartbeat.
+type lane uint8
+
+const (
+	raftLane lane = iota
+	sideLane
+	snapshotLane
+)
+
+// hello is the first frame in each direction.
+type hello struct {
+	Protocol int    `cbor:"1,keyasint"`
+	Cluster  string `cbor:"2,keyasint"`
+	Lane     lane   `cbor:"3,keyasint"`
+	Addr     string `cbor:"4,keyasint"` // where the sender listens, for a receiver whose member list is behind
+}
+
+// conn carries length-prefixed frames from the dialling end to the accepting end.
+type conn struct {
+	tls  *tls.Conn
+	r    *bufio.Reader
+	w    *bufio.Writer
+	peer NodeID
+	said hello // by the peer
+
+	ctx   context.Context // ends with the connection
+	close context.CancelFunc
+}
+
+// greet authenticates the peer and exchanges hellos.
+func (t *transport) greet(secure *tls.Conn, purpose lane) (_ *conn, err error) {
+	c := &conn{tls: secure, r: bufio.NewReaderSize(secure, 32<<10), w: bufio.NewWriterSize(secure, 32<<10)}
+	c.ctx, c.close = context.WithCancel(t.ctx)
+	context.AfterFunc(c.ctx, func() { _ = secure.NetConn().Close() })
+	timeout := time.AfterFunc(patience, c.close)
+	defer func() {
+		if timeout.Stop(); err != nil {
+			c.close()
+		}
+	}()
+	if err := secure.HandshakeContext(c.ctx); err != nil {
+		return nil, err
+	}
+	if c.peer, err = t.cfg.Identify(secure.ConnectionState()); err != nil {
+		return nil, err
+	}
+	frame, err := cbor.Marshal(hello{protocolVersion, t.cfg.Cluster, purpose, t.address(t.cfg.ID)})
+	if err != nil {
+		return nil, err
+	}
+	c.write(frame)
+	if err := c.w.Flush(); err != nil {
+		return nil, err
+	}
+	if frame, err = c.read(nil); err != nil {
+		return nil, err
+	}
+	switch err := cbor.Unmarshal(frame, &c.said); {
+	case err != nil:
+		return nil, err
+	case c.said.Protocol != protocolVersion:
+		return nil, fmt.Errorf("replica %d speaks protocol %d, not %d", c.peer, c.said.Protocol, protocolVersion)
+	case c.said.Cluster != t.cfg.Cluster:
+		return nil, fmt.Errorf("replica %d belongs to cluster %q, not %q", c.peer, c.said.Cluster, t.cfg.Cluster)
+	}
+	return c, nil
+}
+
+func (t *transport) dial(to NodeID, purpose lane) (*conn, error) {
+	addr := t.address(to)
+	plain, err := (&net.Dialer{Timeout: patience / 2}).DialContext(t.ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	c, err := t.greet(tls.Client(plain, t.cfg.ClientTLS), purpose)
+	if err != nil {
+		return nil, err
+	}
+	if c.peer != to {
+		c.close()
+		return nil, fmt.Errorf("%s is replica %d, not %d", addr, c.peer, to)
+	}
+	t.spawn(c.watchPulse)
+	return c, nil
+}
+
+func (c *conn) sendPulse() {
+	for sleep(c.ctx, pulse) {
+		if _, err := c.tls.Write([]byte{0}); err != nil {
+			return // the reader finds out too, after it has drained what arrived
+		}
+	}
+}
+
+func (c *conn) watchPulse() {
+	defer c.close()
+	for c.tls.SetReadDeadline(time.Now().Add(patience)) == nil {
+		if _, err := c.r.ReadByte(); err != nil {
+			return
+		}
+	}
+}
+
+// write buffers a frame. The next Flush reports any error.
+func (c *conn) write(frame []byte) {
+	_, _ = c.w.Write(binary.AppendUvarint(c.w.AvailableBuffer(), uint64(len(frame))))
+	_, _ = c.w.Write(frame)
+}
+
+// read returns the next frame, in buffer if it fits.
+func (c *conn) read(buffer []byte) ([]byte, error) {
+	size, err := binary.ReadUvarint(c.r)
+	if err != nil {
+		return nil, err
+	}
+	if size > maxFrame {
+		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, maxFrame)
+	}
+	frame := slices.Grow(buffer[:0], int(size))[:size]
+	_, err = io.ReadFull(c.r, frame)
+	return frame, err
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,234 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Effects is work for the driver. The three lists are independent; the last two are each done in order.
+type Effects struct {
+	Messages []Message // send now
+	Writes   []Write   // make durable, then call Written
+	Tasks    []Task    // give to the machine
+}
+
+// Write is one atomic change to the data disk.
+type Write struct {
+	Hard *pb.HardState
+	// Snapshot, unless its index is 0, becomes the start of the log. Its data is already durable.
+	Snapshot Position
+	// Replace says that the snapshot came from the leader, and the entries after it go too.
+	Replace bool
+	// Entries replace all from the first one's index on.
+	Entries []*pb.Entry
+}
+
+// Task is one step for the machine. Exactly one of Last, Restore, Keep and Reads is set.
+type Task struct {
+	Last     Position // the machine stands here after Commands, which may be empty
+	Commands [][]byte
+	Restore  Position // load this snapshot
+	Keep     Position // snapshots older than this one are no longer needed
+	Reads    Ticket   // reads up to this one are complete
+}
+
+// disk follows the writes that the driver has in hand.
+type disk struct {
+	pending  []pendingWrite
+	last     uint64 // the log's last index, durable or not
+	snapshot uint64 // the newest snapshot's index, durable or not
+	previous uint64 // the durable snapshot's index
+}
+
+type pendingWrite struct {
+	Write
+	issued  uint64    // tick
+	answers []Message // what may be said only once the write is durable
+}
+
+func (c *Core) load(saved Saved) error {
+	c.log = memoryLog{raft.NewMemoryStorage(), c}
+	start := saved.Snapshot.Index
+	c.handed = start
+	c.disk = disk{last: start + uint64(len(saved.Entries)), snapshot: start, previous: start}
+	for i, e := range saved.Entries {
+		if want := start + 1 + uint64(i); e.GetIndex() != want {
+			return fmt.Errorf("the log is corrupt: entry %d is missing", want)
+		}
+	}
+	if commit := saved.Hard.GetCommit(); commit < start || commit > c.disk.last {
+		return fmt.Errorf("the log is corrupt: it holds entries %d to %d, but says that %d is committed", start, c.disk.last, commit)
+	}
+	return errors.Join(c.log.ApplySnapshot(saved.Snapshot.asSnapshot()), c.log.Append(saved.Entries))
+}
+
+func (p Position) asSnapshot() *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(p.Index), Term: new(p.Term)}}
+}
+
+// Effects returns the work that has come up since the last call. now must be read before any of it is done.
+func (c *Core) Effects(now time.Time) Effects {
+	for c.err == nil {
+		c.sendRead()
+		if c.leads() {
+			c.tally()
+			c.logWaiting()
+		}
+		if !c.raft.HasReady() {
+			c.tellSuccessor()
+			c.releaseReads()
+			break
+		}
+		ready := c.raft.Ready()
+		if ready.HardState != nil {
+			c.hard = ready.HardState
+		}
+		for _, answer := range ready.ReadStates {
+			c.confirmRead(answer)
+		}
+		for _, m := range ready.Messages {
+			c.route(now, m, ready.MustSync)
+		}
+	}
+	out := c.out
+	c.out, c.office.beat = Effects{}, false
+	return out
+}
+
+func (c *Core) route(now time.Time, m *pb.Message, mustSync bool) {
+	to, kind := NodeID(m.GetTo()), m.GetType()
+	switch {
+	case kind == pb.MsgStorageAppend:
+		c.write(m, mustSync)
+	case kind == pb.MsgStorageApply:
+		c.hand(m)
+	case kind == pb.MsgPreVote || kind == pb.MsgVote:
+		c.canvass(now, m)
+	case m.GetTo() == proxy:
+		c.asked(m)
+	case kind == pb.MsgHeartbeat && !c.office.beat && !c.members.isVoter(to):
+		// A learner has no say in a read.
+	case kind == pb.MsgSnap:
+		c.send(to, Message{Raft: m, Members: new(c.members)})
+	default:
+		c.send(to, Message{Raft: m})
+	}
+}
+
+// write queues a change to the log. A new commit index alone is not worth a write, and waits for the next.
+func (c *Core) write(m *pb.Message, mustSync bool) {
+	d := &c.disk
+	w := Write{Hard: c.hard, Entries: m.GetEntries()}
+	if meta := m.GetSnapshot().GetMetadata(); meta != nil {
+		w.Snapshot, w.Replace = Position{meta.GetIndex(), meta.GetTerm()}, true
+		d.last, d.snapshot = w.Snapshot.Index, w.Snapshot.Index
+	}
+	if n := len(w.Entries); n > 0 {
+		d.last = w.Entries[n-1].GetIndex()
+	}
+	if mustSync || w.Replace {
+		c.issue(w)
+	}
+	answers := make([]Message, len(m.GetResponses()))
+	for i, r := range m.GetResponses() {
+		answers[i] = c.seal(NodeID(r.GetTo()), Message{Raft: r})
+		if r.GetType() == pb.MsgAppResp && !r.GetReject() && r.GetTerm() == c.term {
+			c.election.matched = max(c.election.matched, r.GetIndex())
+		}
+	}
+	if n := len(d.pending); n > 0 {
+		d.pending[n-1].answers = append(d.pending[n-1].answers, answers...)
+	} else {
+		c.release(answers)
+	}
+}
+
+func (c *Core) issue(w Write) {
+	c.disk.pending = append(c.disk.pending, pendingWrite{Write: w, issued: c.ticks})
+	c.out.Writes = append(c.out.Writes, w)
+}
+
+func (c *Core) release(answers []Message) {
+	for _, m := range answers {
+		if m.To == c.cfg.ID {
+			c.step(m.Raft)
+		} else {
+			c.out.Messages = append(c.out.Messages, m)
+		}
+	}
+}
+
+// Written reports that the n oldest writes in the driver's hands are durable.
+func (c *Core) Written(n int) {
+	d := &c.disk
+	for range n {
+		w := d.pending[0]
+		d.pending[0] = pendingWrite{}
+		d.pending = d.pending[1:]
+		if err := c.record(w.Write); err != nil {
+			c.err = err
+			return
+		}
+		c.release(w.answers)
+	}
+}
+
+// record mirrors a durable write in memory.
+func (c *Core) record(w Write) error {
+	if w.Snapshot.Index == 0 {
+		return c.log.Append(w.Entries)
+	}
+	previous := c.disk.previous
+	c.disk.previous = w.Snapshot.Index
+	if w.Replace {
+		c.handed = w.Snapshot.Index
+		c.out.Tasks = append(c.out.Tasks, Task{Restore: w.Snapshot}, Task{Keep: w.Snapshot})
+		return errors.Join(c.log.ApplySnapshot(w.Snapshot.asSnapshot()), c.log.Append(w.Entries))
+	}
+	c.out.Tasks = append(c.out.Tasks, Task{Keep: w.Snapshot})
+	// Memory keeps the entries since the snapshot before, so that a follower that is a little behind, or
+	// still loading that one, needs no new snapshot.
+	if err := c.log.Compact(previous); err != nil && !errors.Is(err, raft.ErrCompacted) {
+		return err
+	}
+	_, err := c.log.CreateSnapshot(w.Snapshot.Index, nil, nil)
+	return err
+}
+
+// Snapshotted reports that a snapshot of the machine at a Task's Last is durable.
+func (c *Core) Snapshotted(at Position) {
+	if at.Index > c.disk.snapshot {
+		c.disk.snapshot = at.Index
+		c.issue(Write{Hard: c.hard, Snapshot: at})
+	}
+}
+
+// hand passes on committed entries. Markers and member lists take effect here, not behind a slow machine.
+func (c *Core) hand(m *pb.Message) {
+	var task Task
+	for _, e := range m.GetEntries() {
+		r, members, err := decodeEntry(e)
+		if err != nil {
+			c.err = err
+			return
+		}
+		if members != nil {
+			c.adopt(*members)
+		}
+		if r.Marker == c.boot && !c.sure {
+			c.sure, c.sureTerm = true, c.term
+			c.cfg.Log.Info("caught up with the cluster", "index", e.GetIndex())
+		}
+		task.Commands = append(task.Commands, r.Commands...)
+		task.Last = Position{e.GetIndex(), e.GetTerm()}
+	}
+	c.handed = task.Last.Index
+	c.out.Tasks = append(c.out.Tasks, task)
+	for _, done := range m.GetResponses() {
+		c.step(done)
+	}
+}

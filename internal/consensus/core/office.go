@@ -1,0 +1,264 @@
+package core
+
+import (
+	"encoding/binary"
+
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	maxBatchBytes   = 1 << 20
+	maxBatchCount   = 4096
+	maxWaitingBytes = 64 << 20
+)
+
+// office is the state of a leader. It is discarded when the term or the leader changes.
+type office struct {
+	followers    map[NodeID]follower
+	match, read  uint64   // what the proxy has acknowledged
+	asked        uint64   // the reads that the library has asked to have confirmed
+	waiting      [][]byte // commands for the next entry
+	waitingBytes int
+	beat         bool // the heartbeats now queued are the timer's, not a read's
+
+	successor     NodeID // no command is logged while it is set
+	successorTold bool
+	handOverEnds  uint64 // tick
+}
+
+// follower is what one run of a member has acknowledged in this term.
+type follower struct {
+	boot        Boot
+	sure        bool
+	match, read uint64 // log index; the library's count of reads
+	heard       uint64 // tick
+}
+
+// Propose passes a command to the leader. It may still be lost.
+func (c *Core) Propose(command []byte) error {
+	switch {
+	case len(command) > MaxCommand:
+		return ErrTooLarge
+	case c.leader == 0:
+		return ErrNoLeader
+	case c.leads():
+		return c.enqueue(command)
+	}
+	c.send(c.leader, Message{Commands: [][]byte{command}})
+	return nil
+}
+
+// ProposeAsLeader is Propose for a command that must be logged in this replica's present term or not at all.
+func (c *Core) ProposeAsLeader(command []byte) error {
+	if !c.leads() {
+		return ErrNotLeader
+	}
+	return c.Propose(command)
+}
+
+// Change asks the leader to commit the next member list. It declines, silently, while another change is open,
+// while a new voter has not caught up, or if the new list would have no quorum; the caller asks again.
+func (c *Core) Change(next Membership) { c.request(Message{Change: &next}) }
+
+// HandTo asks the leader to pass its office to a voter that is sure and reachable.
+func (c *Core) HandTo(id NodeID) { c.request(Message{HandTo: id}) }
+
+// Resign starts to hand over to the best-placed voter, and reports false if this replica does not lead or no
+// voter is fit.
+func (c *Core) Resign() bool {
+	var best NodeID
+	for _, member := range c.members.Members {
+		if c.fitToLead(member.ID) && c.office.followers[member.ID].match >= c.office.followers[best].match {
+			best = member.ID
+		}
+	}
+	c.handOver(best)
+	return best != 0
+}
+
+// SnapshotSent ends the transfer of a snapshot.
+func (c *Core) SnapshotSent(to NodeID, delivered bool) {
+	status := raft.SnapshotFailure
+	if delivered {
+		status = raft.SnapshotFinish
+	}
+	c.raft.ReportSnapshot(uint64(to), status)
+}
+
+func (c *Core) serve(m Message) {
+	for _, command := range m.Commands {
+		_ = c.enqueue(command) // the proposer retries
+	}
+	if m.Mark && c.office.successor == 0 {
+		c.append(record{Marker: m.Boot})
+	}
+	if m.Change != nil {
+		c.change(*m.Change)
+	}
+	c.handOver(m.HandTo)
+}
+
+func (c *Core) enqueue(command []byte) error {
+	o := &c.office
+	if o.waitingBytes+len(command) > maxWaitingBytes {
+		return ErrBusy
+	}
+	o.waiting = append(o.waiting, command)
+	o.waitingBytes += len(command)
+	return nil
+}
+
+// logWaiting packs the waiting commands into entries. It holds them while a write is under way: they could
+// not reach the disk sooner, and one entry costs every replica much the same as one command.
+func (c *Core) logWaiting() {
+	o := &c.office
+	for len(o.waiting) > 0 && o.successor == 0 && len(c.disk.pending) == 0 {
+		n, size := 0, 0
+		for n < min(len(o.waiting), maxBatchCount) && size < maxBatchBytes {
+			size += len(o.waiting[n])
+			n++
+		}
+		c.append(record{Commands: o.waiting[:n]})
+		clear(o.waiting[:n])
+		o.waiting, o.waitingBytes = o.waiting[n:], o.waitingBytes-size
+	}
+}
+
+func (c *Core) append(r record) {
+	_ = c.raft.Propose(must(cbor.Marshal(r))) // refused only when far too much is uncommitted; proposers retry
+}
+
+// change logs a member list. The library drops it unless every earlier one in the log has been adopted.
+func (c *Core) change(next Membership) {
+	if next.Version != c.members.Version+1 || c.office.successor != 0 || !c.quorumReachable(next) {
+		return
+	}
+	if !next.isVoter(c.cfg.ID) {
+		c.Resign() // the successor makes the change
+		return
+	}
+	for _, member := range next.Members {
+		f := c.office.followers[member.ID]
+		if member.Voter && !c.members.isVoter(member.ID) && (!f.sure || !c.reachable(f)) {
+			return
+		}
+	}
+	_ = c.raft.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: must(cbor.Marshal(next))})
+}
+
+// acknowledged takes a follower's answer.
+func (c *Core) acknowledged(m Message) {
+	if _, member := c.members.Find(m.From); !member || !c.leads() || m.Raft.GetTerm() != c.term {
+		c.step(m.Raft)
+		return
+	}
+	o := &c.office
+	f := o.followers[m.From]
+	if f.boot != m.Boot {
+		if f.boot != 0 { // it has restarted, and may have lost what the library believes it holds
+			c.track(m.From, false)
+			c.track(m.From, true)
+		}
+		f = follower{boot: m.Boot}
+	}
+	f.sure, f.heard = f.sure || m.Sure, c.ticks
+	if read := m.Raft.GetContext(); len(read) == 8 {
+		f.read = max(f.read, binary.LittleEndian.Uint64(read))
+	}
+	if m.Raft.GetType() == pb.MsgAppResp && !m.Raft.GetReject() {
+		f.match = max(f.match, m.Raft.GetIndex())
+	}
+	if o.followers == nil {
+		o.followers = map[NodeID]follower{}
+	}
+	o.followers[m.From] = f
+	c.step(m.Raft)
+}
+
+// agreedBy applies the quorum rule to one measure of the followers. The leader has reached own.
+func (c *Core) agreedBy(m Membership, own uint64, measure func(follower) uint64) uint64 {
+	return c.agreed(m, func(id NodeID) (uint64, bool) {
+		if id == c.cfg.ID {
+			return own, c.sure
+		}
+		f := c.office.followers[id]
+		return measure(f), f.sure
+	})
+}
+
+// tally tells the library what a quorum holds and has confirmed. The library waits for our own disk itself.
+func (c *Core) tally() {
+	o := &c.office
+	if match := min(c.disk.last, c.agreedBy(c.members, all, func(f follower) uint64 { return f.match })); match > o.match {
+		o.match = match
+		c.speak(pb.MsgAppResp, c.term, &pb.Message{Index: new(match)})
+	}
+	if read := min(o.asked, c.agreedBy(c.members, all, func(f follower) uint64 { return f.read })); read > o.read {
+		o.read = read
+		c.speak(pb.MsgHeartbeatResp, c.term, &pb.Message{Context: binary.LittleEndian.AppendUint64(nil, read)})
+	}
+}
+
+func (c *Core) reachable(f follower) bool { return f.boot != 0 && c.ticks-f.heard < minElectionTicks }
+
+func (c *Core) quorumReachable(m Membership) bool {
+	return all == c.agreedBy(m, all, func(f follower) uint64 {
+		if c.reachable(f) {
+			return all
+		}
+		return 0
+	})
+}
+
+func (c *Core) tickOffice() {
+	o := &c.office
+	o.beat = true
+	if c.quorumReachable(c.members) {
+		c.speak(pb.MsgHeartbeatResp, c.term, &pb.Message{})
+	}
+	if c.ticks >= o.handOverEnds {
+		o.successor = 0
+	}
+	if len(c.disk.pending) > 0 && c.ticks-c.disk.pending[0].issued > stuckDiskTicks {
+		c.Resign()
+	}
+	for _, id := range c.cfg.Gone {
+		if next, err := c.members.Without(id); err == nil && c.ticks%retryTicks == 0 {
+			c.change(next)
+		}
+	}
+	c.raft.Tick()
+	c.observe()
+	if !c.leads() {
+		c.cfg.Log.Warn("stepped down: no quorum answers")
+	}
+}
+
+func (c *Core) fitToLead(id NodeID) bool {
+	f := c.office.followers[id]
+	return c.members.isVoter(id) && f.sure && c.reachable(f)
+}
+
+// handOver replaces the library's leadership transfer, which refuses what it takes for a learner.
+func (c *Core) handOver(to NodeID) {
+	if o := &c.office; o.successor == 0 && c.fitToLead(to) {
+		o.successor, o.successorTold, o.handOverEnds = to, false, c.ticks+maxElectionTicks
+	}
+}
+
+// tellSuccessor starts the successor's campaign once it holds the whole log.
+func (c *Core) tellSuccessor() {
+	if o := &c.office; o.successor != 0 && !o.successorTold && o.followers[o.successor].match >= c.disk.last {
+		o.successorTold = true
+		c.send(o.successor, Message{Raft: &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.cfg.ID)), Term: new(c.term)}})
+	}
+}
+
+// asked notes a heartbeat addressed to the proxy, which carries the count of reads that await a quorum.
+func (c *Core) asked(m *pb.Message) {
+	if read := m.GetContext(); len(read) == 8 && m.GetTerm() == c.term {
+		c.office.asked = binary.LittleEndian.Uint64(read)
+	}
+}

@@ -1,0 +1,65 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Ticket numbers a batch of reads. A batch that completes, completes all earlier ones: it began after them.
+type Ticket uint64
+
+// reads keeps one batch in flight. confirmed ≤ wanted ≤ sent+1.
+type reads struct {
+	wanted, sent, confirmed Ticket
+	retryAt                 uint64 // tick
+	behind                  []confirmedRead
+}
+
+// confirmedRead completes once the machine has been handed index.
+type confirmedRead struct {
+	ticket Ticket
+	index  uint64
+}
+
+// Read starts a linearizable read. It completes with the first Task whose Reads is at least the ticket, and is
+// retried until then.
+func (c *Core) Read() Ticket {
+	c.reads.wanted = c.reads.sent + 1
+	return c.reads.wanted
+}
+
+func (c *Core) sendRead() {
+	r := &c.reads
+	inFlight := r.sent > r.confirmed && c.ticks < r.retryAt
+	if r.wanted <= r.confirmed || inFlight || c.leader == 0 {
+		return
+	}
+	r.sent++
+	r.retryAt = c.ticks + retryTicks
+	// The boot keeps a late answer to an earlier run from being taken for this one's.
+	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(c.boot)), uint64(r.sent)))
+}
+
+func (c *Core) confirmRead(answer raft.ReadState) {
+	r := &c.reads
+	if len(answer.RequestCtx) != 16 || Boot(binary.BigEndian.Uint64(answer.RequestCtx)) != c.boot {
+		return
+	}
+	if ticket := Ticket(binary.BigEndian.Uint64(answer.RequestCtx[8:])); ticket > r.confirmed {
+		r.confirmed = ticket
+		r.behind = append(r.behind, confirmedRead{ticket, answer.Index})
+	}
+}
+
+func (c *Core) releaseReads() {
+	r := &c.reads
+	for i, read := range slices.Backward(r.behind) {
+		if read.index <= c.handed {
+			c.out.Tasks = append(c.out.Tasks, Task{Reads: read.ticket})
+			r.behind = r.behind[i+1:]
+			return
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/consensus/core"
+)
+
+// snapshotBytes of commands call for a snapshot, however few they are: the log is also held in memory.
+const snapshotBytes = 64 << 20
+
+// applier is the one goroutine that calls the machine.
+type applier struct {
+	*Node
+	commands, bytes int // since the last snapshot
+	snapshotting    atomic.Bool
+}
+
+func (n *Node) runMachine() {
+	a := &applier{Node: n}
+	for tasks := range n.tasks.batches(n.ctx) {
+		for _, task := range tasks {
+			if n.Err() != nil {
+				return
+			}
+			if err := a.run(task); err != nil {
+				n.fail(err)
+			}
+		}
+	}
+}
+
+func (a *applier) run(task core.Task) error {
+	switch {
+	case task.Reads > 0:
+		a.completeReads(task.Reads)
+	case task.Restore.Index > 0:
+		a.commands, a.bytes = 0, 0
+		a.cfg.Log.Info("loading the leader's snapshot", "index", task.Restore.Index)
+		return a.snapshots.restore(task.Restore, a.cfg.Machine)
+	case task.Keep.Index > 0:
+		a.workers.Go(func() { // unlinking a large file takes milliseconds
+			if err := a.snapshots.prune(task.Keep); err != nil {
+				a.diskFailed(err)
+			}
+		})
+	case len(task.Commands) > 0:
+		a.commands += len(task.Commands)
+		for _, command := range task.Commands {
+			a.bytes += len(command)
+		}
+		a.cfg.Machine.Apply(task.Commands)
+		if (a.commands >= a.cfg.SnapshotEvery || a.bytes >= snapshotBytes) && a.snapshotting.CompareAndSwap(false, true) {
+			a.commands, a.bytes = 0, 0
+			encode := a.cfg.Machine.Snapshot()
+			a.workers.Go(func() { a.save(task.Last, encode) })
+		}
+	}
+	return nil
+}
+
+func (a *applier) save(at core.Position, encode func(io.Writer) error) {
+	defer a.snapshotting.Store(false)
+	if err := a.snapshots.save(at, encode); err != nil {
+		a.diskFailed(err)
+		return
+	}
+	a.post(func(time.Time) { a.core.Snapshotted(at) })
+}
