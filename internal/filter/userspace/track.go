@@ -107,7 +107,8 @@ func (t *tracker) record(key flowKey, s state, j *journey) {
 		t.sweep(j.now)
 	}
 	if len(t.young) >= MaxFlows/2 {
-		t.young, t.old = nil, t.young
+		clear(t.old)
+		t.young, t.old = t.old, t.young
 	}
 }
 
