@@ -1,0 +1,107 @@
+package state
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// addresses hands out the longest-free address first: those never used, and
+// then freed ones in the order in which the ledger freed them.
+type addresses struct {
+	pools []Pool
+	freed []policy.Addr // only appended to and cut from the front, so snapshots share it
+}
+
+// Size is the number of addresses in the pool. VMs are routed one by one, so
+// the first and last are as good as any.
+func (p Pool) Size() int { return 1 << (32 - p.Prefix.Bits) }
+
+// peek returns up to n addresses, which take then uses up.
+func (a *addresses) peek(n int, open func(Pool) bool) []policy.Addr {
+	next := make([]policy.Addr, 0, n)
+	for _, p := range a.pools {
+		if p.Issued < p.Size() && open(p) {
+			for i := p.Issued; i < p.Size() && len(next) < n; i++ {
+				next = append(next, p.Prefix.Addr+policy.Addr(i))
+			}
+		}
+	}
+	return append(next, a.freed[:min(len(a.freed), n-len(next))]...)
+}
+
+func (a *addresses) take(n int, open func(Pool) bool) {
+	for i := 0; i < len(a.pools) && n > 0; i++ {
+		if p := &a.pools[i]; p.Issued < p.Size() && open(*p) {
+			taken := min(n, p.Size()-p.Issued)
+			p.Issued, n = p.Issued+taken, n-taken
+		}
+	}
+	a.freed = a.freed[n:]
+}
+
+// poolOpen reports whether every host knows the pool. Until then one could take
+// its addresses for the outside, which rules may allow across tenants.
+func (s *State) poolOpen(p Pool) bool { return s.ledger.Enforced(id.Fleet, p.Added) }
+
+func (ed *editor) addressVMs() *Error {
+	var created []*VM
+	for _, diff := range ed.vms.diffs {
+		if diff.Before == nil && diff.After != nil {
+			created = append(created, diff.After)
+		}
+	}
+	if len(created) == 0 {
+		return nil
+	}
+	if ed.base.ledger.Held() {
+		return refuse(CodePoolDry, "", "after a restore no address is handed out until every host has rejoined or been declared off")
+	}
+	next := ed.base.addresses.peek(len(created), ed.base.poolOpen)
+	if len(next) < len(created) {
+		counts := ed.base.Counts()
+		return refuse(CodePoolDry, "",
+			"not enough addresses: %d needed, %d free, %d waiting for hosts to clear them for reuse, and %d in pools that hosts have yet to learn; "+
+				"try again shortly, or have the operator add a pool",
+			len(created), len(next), counts.AddressesWaiting, counts.AddressesFree-len(next))
+	}
+	for i, v := range created {
+		v.Addr = next[i]
+	}
+	ed.claimed = len(next)
+	return nil
+}
+
+// unusable are the ranges that guests' network stacks do not treat as ordinary addresses.
+var unusable = []netip.Prefix{
+	netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("127.0.0.0/8"),
+	netip.MustParsePrefix("169.254.0.0/16"), netip.MustParsePrefix("224.0.0.0/3"),
+}
+
+func (w *write) addPool(p policy.Prefix) *Error {
+	if err := checkPrefix("cidr", p); err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(unusable, p.IP().Overlaps); i >= 0 {
+		return refuse(CodeInvalid, "cidr", "%s overlaps %s, which VMs cannot use; choose a private range such as 10.64.0.0/16", p, unusable[i])
+	}
+	if i := slices.IndexFunc(w.controllerIPs(), p.Contains); i >= 0 {
+		return refuse(CodeConflict, "cidr", "%s holds %s, the address of a controller", p, w.controllerIPs()[i])
+	}
+	if len(w.addresses.pools) >= MaxPools {
+		return refuse(CodeQuota, "", "there are %d pools already, which is the limit", MaxPools)
+	}
+	var prefixes []policy.Prefix
+	for _, old := range w.addresses.pools {
+		if old.Prefix.IP().Overlaps(p.IP()) {
+			return refuse(CodeConflict, "cidr", "%s overlaps the pool %s", p, old.Prefix)
+		}
+		prefixes = append(prefixes, old.Prefix)
+	}
+	w.addresses.pools = append(w.addresses.pools, Pool{Prefix: p, Added: w.version})
+	w.ledger.SetPools(append(prefixes, p))
+	w.record(id.Fleet, "add pool "+p.String(), id.Fleet)
+	return nil
+}

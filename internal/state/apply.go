@@ -1,0 +1,161 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// Apply runs the next command of the log. A refused command uses up its version
+// and its request id, and changes nothing else.
+func (s *State) Apply(c *Command) Result {
+	w := &write{State: s, at: c.At, version: s.ledger.Next()}
+	w.result.Version = w.version
+	if err := w.run(c); err != nil {
+		return Result{Version: w.version, Err: err}
+	}
+	w.result.Touched = sortedSet(w.result.Touched)
+	w.result.Reassigned = sortedSet(w.result.Reassigned)
+	return w.result
+}
+
+// write is one command being applied. Each handler checks all that can refuse
+// the command before it stores anything.
+type write struct {
+	*State
+	version id.Version
+	at      Time
+	actor   *Token // nil if the controllers act by themselves
+	result  Result
+}
+
+func (w *write) run(c *Command) *Error {
+	switch {
+	case c.Genesis != nil:
+		return w.genesis(c.Genesis)
+	case w.ledger.Epoch() == 0:
+		return refuse(CodeNotReady, "", "the cluster has not started yet; try again in a moment")
+	case c.Restore != nil:
+		return w.restore(c.Restore)
+	case c.Rollout != nil:
+		w.rollOut(c.Rollout)
+		return nil
+	case c.Reports != nil:
+		w.report(c.Reports)
+		return nil
+	}
+
+	repeated := w.requests.admit(c.Request, w.version)
+	var err *Error
+	if w.actor, err = w.authorise(c); err != nil {
+		return err
+	}
+	var fresh receipt
+	if c.IdempotencyKey != "" && w.actor != nil {
+		if fresh, err = newReceipt(c, w.actor); err != nil {
+			return err
+		}
+		if old := w.receipts.lookUp(fresh.Key); old != nil {
+			return old.replay(fresh, &w.result)
+		}
+	}
+	if repeated != nil {
+		return repeated
+	}
+	if err := w.dispatch(c); err != nil {
+		return err
+	}
+	if fresh != (receipt{}) {
+		owner := w.actor.Tenant
+		if c.Change != nil {
+			owner = c.Change.Tenant
+		}
+		w.receipts.add(owner, fresh.answered(&w.result))
+	}
+	return nil
+}
+
+func (w *write) dispatch(c *Command) *Error {
+	switch {
+	case c.Change != nil:
+		return w.change(c.Change)
+	case c.CreateToken != nil:
+		return w.createToken(c.CreateToken)
+	case c.RevokeToken != nil:
+		return w.revokeToken(c.RevokeToken.Token)
+	case c.EnrolHost != nil:
+		return w.enrolHost(c.EnrolHost)
+	case c.PutController != nil:
+		return w.putController(*c.PutController)
+	case c.RemoveController != nil:
+		return w.removeController(c.RemoveController.Node)
+	case c.CreateTenant != nil:
+		return w.createTenant(c.CreateTenant)
+	case c.SetQuotas != nil:
+		return w.setQuotas(c.SetQuotas)
+	case c.DeleteTenant != nil:
+		return w.deleteTenant(c.DeleteTenant.Tenant)
+	case c.CordonHost != nil:
+		return w.onHost(c.CordonHost.Host, func(h *host) *Error { return w.cordonHost(h, c.CordonHost.Cordoned) })
+	case c.DrainHost != nil:
+		return w.onHost(c.DrainHost.Host, func(h *host) *Error { return w.drainHost(h, c.DrainHost.LoseDisks) })
+	case c.RevokeHost != nil:
+		return w.onHost(c.RevokeHost.Host, w.revokeHost)
+	case c.DeclareHostOff != nil:
+		return w.onHost(c.DeclareHostOff.Host, w.declareHostOff)
+	case c.RemoveHost != nil:
+		return w.onHost(c.RemoveHost.Host, w.removeHost)
+	case c.AddPool != nil:
+		return w.addPool(c.AddPool.Prefix)
+	case c.AddImage != nil:
+		return w.addImage(*c.AddImage)
+	case c.RemoveImage != nil:
+		return w.removeImage(c.RemoveImage.Name)
+	}
+	return refuse(CodeInvalid, "", "the command asks for nothing")
+}
+
+func (w *write) genesis(g *Genesis) *Error {
+	if w.ledger.Epoch() != 0 {
+		return nil
+	}
+	if g.Epoch == 0 {
+		return refuse(CodeInvalid, "epoch", "the epoch cannot be zero")
+	}
+	w.ledger.Begin(g.Epoch, g.Secret)
+	w.mintToken(Token{Name: "first-operator", Role: RoleOperator, Hash: g.OperatorToken})
+	w.record(id.Fleet, "start the cluster")
+	return nil
+}
+
+func (w *write) restore(r *Restore) *Error {
+	if r.Epoch == 0 {
+		return refuse(CodeInvalid, "epoch", "the epoch cannot be zero")
+	}
+	if r.Epoch == w.ledger.Epoch() {
+		return nil
+	}
+	w.ledger.Restore(r.Epoch, r.AtLeast)
+	w.version = w.ledger.Version()
+	w.result.Version = w.version
+	if r.OperatorToken != [32]byte{} && w.tokenHashes[r.OperatorToken] == nil {
+		w.mintToken(Token{Name: "restore-operator", Role: RoleOperator, Hash: r.OperatorToken})
+	}
+	w.setControllers(nil)
+	for _, h := range w.hostNames.Values() {
+		w.followLease(w.hosts[h])
+	}
+	w.record(id.Fleet, "restore from a backup")
+	return nil
+}
+
+func (w *write) touch(t id.Tenant) {
+	if touched := w.result.Touched; len(touched) == 0 || touched[len(touched)-1] != t {
+		w.result.Touched = append(touched, t)
+	}
+}
+
+// set counts the true values, for unions of which exactly one field must be set.
+func set(fields ...bool) int {
+	return len(slices.DeleteFunc(fields, func(isSet bool) bool { return !isSet }))
+}

@@ -1,0 +1,239 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// notedEdits is how many of a change's edits its audit entry spells out.
+const notedEdits = 4
+
+// editor turns a change into a draft.
+type editor struct {
+	*draft
+	tenant   *tenant
+	operator bool
+	// The names that the change has taken, and with a zero id those that it has given up.
+	groupNames map[string]id.Group
+	vmNames    map[string]id.VM
+	deleted    []deletedGroup
+	rulesRead  int
+	ifVersion  id.Version // of the edit in hand
+	regrants   bool       // an edit added a rule or a member that was there
+	made       Made
+	notes      []string
+}
+
+// DryRun returns what the command's Change would do if it were applied next.
+func (s *State) DryRun(c *Command) (Preview, *Error) {
+	actor, err := s.authorise(c)
+	if err != nil {
+		return Preview{}, err
+	}
+	if c.Change == nil {
+		return Preview{}, refuse(CodeInvalid, "", "only a change has a dry run")
+	}
+	w := write{State: s, version: s.ledger.Version() + 1, at: c.At, actor: actor}
+	_, e, err := w.prepare(c.Change)
+	if err != nil {
+		return Preview{}, err
+	}
+	return Preview{Ops: *e.of(c.Change.Tenant), Groups: e.groups, VMs: e.vms}, nil
+}
+
+func (w *write) change(c *Change) *Error {
+	ed, e, err := w.prepare(c)
+	if err != nil {
+		return err
+	}
+	ops := *e.of(c.Tenant)
+	if (w.ledger.Full(c.Tenant) && w.ledger.Grants(c.Tenant, ops)) || (len(ops) == 0 && w.followersFull(c.Tenant)) {
+		return refuse(CodeWindowFull, "",
+			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
+	}
+	w.store(ed.draft, e)
+	if len(ops) == 0 || ed.regrants {
+		w.follow(c.Tenant)
+	}
+	w.result.Made = ed.made
+	for _, made := range ed.made.VMs {
+		w.result.Addrs = append(w.result.Addrs, cmp.Or(w.FindVM(made), &VM{}).Addr)
+	}
+	what := strings.Join(ed.notes, "; ")
+	if more := len(c.Edits) - len(ed.notes); more > 0 {
+		what += fmt.Sprintf("; and %d more", more)
+	}
+	if len(e.groups)+len(e.vms) == 0 {
+		what = strings.TrimSpace(what + " (no effect)")
+	}
+	w.record(c.Tenant, what)
+	return nil
+}
+
+// prepare makes every check of a change that does not depend on the hosts' progress, and stores nothing.
+func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
+	t := w.tenants[c.Tenant]
+	switch {
+	case t == nil || !w.actor.reaches(c.Tenant):
+		return nil, nil, noTenant(c.Tenant)
+	case len(c.Edits) > MaxEdits:
+		return nil, nil, refuse(CodeInvalid, "edits", "the change has %d edits; the limit is %d", len(c.Edits), MaxEdits)
+	case c.IfPolicy != 0 && c.IfPolicy != t.PolicyVersion:
+		return nil, nil, mismatch("the tenant's policy", t.PolicyVersion, c.IfPolicy)
+	}
+	ed := &editor{draft: w.newDraft(), tenant: t, operator: w.actor.Role == RoleOperator}
+	for i := range c.Edits {
+		if err := ed.apply(&c.Edits[i]); err != nil {
+			err.Edit = i + 1
+			return nil, nil, err
+		}
+	}
+	for _, step := range [...]func() *Error{ed.checkDeletedGroups, ed.checkQuotas, ed.placeVMs, ed.addressVMs} {
+		if err := step(); err != nil {
+			return nil, nil, err
+		}
+	}
+	return ed, ed.effect(), nil
+}
+
+func (ed *editor) apply(e *Edit) *Error {
+	kinds := set(e.CreateGroup != nil, e.UpdateGroup != nil, e.DeleteGroup != nil, e.AddRule != nil, e.RemoveRule != nil,
+		e.SetRules != nil, e.AddMember != nil, e.RemoveMember != nil, e.CreateVM != nil, e.UpdateVM != nil,
+		e.StartVM != nil, e.StopVM != nil, e.RebootVM != nil, e.MoveVM != nil, e.DeleteVM != nil)
+	ed.ifVersion = e.IfVersion
+	switch {
+	case kinds != 1:
+		return refuse(CodeInvalid, "", "an edit must do one thing, and this does %d", kinds)
+	case e.CreateGroup != nil:
+		return ed.createGroup(e.CreateGroup)
+	case e.UpdateGroup != nil:
+		return ed.updateGroup(e.UpdateGroup)
+	case e.DeleteGroup != nil:
+		return ed.deleteGroup(*e.DeleteGroup)
+	case e.AddRule != nil:
+		return ed.addRule(e.AddRule)
+	case e.RemoveRule != nil:
+		return ed.removeRule(e.RemoveRule)
+	case e.SetRules != nil:
+		return ed.setRules(e.SetRules)
+	case e.AddMember != nil:
+		return ed.setMember(e.AddMember, true)
+	case e.RemoveMember != nil:
+		return ed.setMember(e.RemoveMember, false)
+	case e.CreateVM != nil:
+		return ed.createVMs(e.CreateVM)
+	case e.UpdateVM != nil:
+		return ed.updateVM(e.UpdateVM)
+	case e.StartVM != nil:
+		return ed.startVM(*e.StartVM)
+	case e.StopVM != nil:
+		return ed.stopVM(*e.StopVM)
+	case e.RebootVM != nil:
+		return ed.rebootVM(*e.RebootVM)
+	case e.MoveVM != nil:
+		return ed.moveVM(e.MoveVM)
+	default:
+		return ed.deleteVM(*e.DeleteVM)
+	}
+}
+
+// noting reports whether the audit entry has room for the edit in hand.
+func (ed *editor) noting() bool { return len(ed.notes) < notedEdits }
+
+func (ed *editor) note(words ...string) {
+	if ed.noting() {
+		ed.notes = append(ed.notes, strings.Join(words, " "))
+	}
+}
+
+func mismatch(what string, now, expected id.Version) *Error {
+	return refuse(CodeVersionMismatch, "", "%s is at version %d, not %d; read it again and redo the change", what, now, expected)
+}
+
+// group finds one of the tenant's groups as the edits so far have left it.
+func (ed *editor) group(field string, ref GroupRef) (*Group, *Error) {
+	key := ref.ID
+	if key == 0 {
+		key = lookUp(ed.groupNames, &ed.tenant.groupNames, ref.Name)
+	}
+	if g := ed.groups.get(key, ed.base.findGroup); g != nil && g.Tenant == ed.tenant.ID {
+		return g, nil
+	}
+	return nil, missing(field, "group", ref.ID, ref.Name)
+}
+
+// editGroup returns the draft's copy of the group that the edit in hand is about.
+func (ed *editor) editGroup(ref GroupRef) (*Group, *Error) {
+	g, err := ed.group("group", ref)
+	if err != nil {
+		return nil, err
+	}
+	if ed.ifVersion != 0 && ed.ifVersion != g.Version {
+		return nil, mismatch("group "+g.Name, g.Version, ed.ifVersion)
+	}
+	return ed.groups.edit(g.ID, g), nil
+}
+
+// editVM is editGroup for a VM.
+func (ed *editor) editVM(ref VMRef) (*VM, *Error) {
+	key := ref.ID
+	if key == 0 {
+		key = lookUp(ed.vmNames, &ed.tenant.vmNames, ref.Name)
+	}
+	v := ed.vms.get(key, ed.base.FindVM)
+	if v == nil || v.Tenant != ed.tenant.ID {
+		return nil, missing("vm", "VM", ref.ID, ref.Name)
+	}
+	if ed.ifVersion != 0 && ed.ifVersion != v.Version {
+		return nil, mismatch("VM "+v.Name, v.Version, ed.ifVersion)
+	}
+	return ed.vms.edit(v.ID, v), nil
+}
+
+func missing[ID id.Group | id.VM](field, kind string, key ID, name string) *Error {
+	if key != 0 {
+		return refuse(CodeNotFound, field, "there is no %s %v", kind, key)
+	}
+	return refuse(CodeNotFound, field, "there is no %s called %q", kind, shown(name))
+}
+
+type nameIndex[ID any] interface{ Get(string) (ID, bool) }
+
+func lookUp[ID any](edited map[string]ID, stored nameIndex[ID], name string) ID {
+	name = fold(name)
+	key, ok := edited[name]
+	if !ok {
+		key, _ = stored.Get(name)
+	}
+	return key
+}
+
+// takeName passes an object from one name to another. The empty name stands for not existing.
+func takeName[ID id.Group | id.VM](edited *map[string]ID, stored nameIndex[ID], kind string, key ID, was, now string) *Error {
+	if holder := lookUp(*edited, stored, now); holder != 0 && holder != key {
+		return refuse(CodeNameTaken, "name", "there is a %s called %s already", kind, now)
+	}
+	if *edited == nil {
+		*edited = map[string]ID{}
+	}
+	(*edited)[fold(was)] = 0
+	if now != "" {
+		(*edited)[fold(now)] = key
+	}
+	return nil
+}
+
+func (ed *editor) nameGroup(g *Group, name string) *Error {
+	was := g.Name
+	g.Name = name
+	return takeName(&ed.groupNames, &ed.tenant.groupNames, "group", g.ID, was, name)
+}
+
+func (ed *editor) nameVM(v *VM, name string) *Error {
+	was := v.Name
+	v.Name = name
+	return takeName(&ed.vmNames, &ed.tenant.vmNames, "VM", v.ID, was, name)
+}

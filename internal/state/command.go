@@ -1,0 +1,212 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+// commandFormat is the first byte of every encoded command.
+const commandFormat = 1
+
+// RequestID names one submission. The submitter proposes the same bytes again
+// when it cannot tell whether they were logged, and only the first copy applies.
+// The zero value opts out of that.
+type RequestID struct {
+	_ struct{} `cbor:",toarray"`
+	// After is the submitter's version at the first proposal. It dates the
+	// request without a clock: see requestWindow.
+	After id.Version
+	// Nonce is random and not zero.
+	Nonce uint64
+}
+
+// Command is one entry of the replicated log. Exactly one of the fields from
+// Genesis on is set.
+type Command struct {
+	Request RequestID `cbor:"1,keyasint,omitzero"`
+	// At is the proposer's wall clock. It dates records and expires tokens.
+	At Time `cbor:"2,keyasint,omitempty"`
+	// Actor is checked when the command applies, so that a token revoked while
+	// the command was on its way does nothing.
+	Actor TokenID `cbor:"3,keyasint,omitempty"`
+	// IdempotencyKey is the client's name for the request. Once it has
+	// succeeded, the same key returns the same result and changes nothing.
+	IdempotencyKey string `cbor:"4,keyasint,omitempty"`
+
+	// Controllers issue these four themselves, with no actor.
+	Genesis *Genesis         `cbor:"5,keyasint,omitempty"`
+	Restore *Restore         `cbor:"6,keyasint,omitempty"`
+	Rollout *rollout.Command `cbor:"7,keyasint,omitempty"`
+	Reports []VMReport       `cbor:"8,keyasint,omitempty"`
+
+	// A tenant's token may issue these for its own tenant.
+	Change      *Change      `cbor:"9,keyasint,omitempty"`
+	CreateToken *CreateToken `cbor:"10,keyasint,omitempty"`
+	RevokeToken *RevokeToken `cbor:"11,keyasint,omitempty"`
+
+	// A join token of the matching role may issue these.
+	EnrolHost     *EnrolHost  `cbor:"12,keyasint,omitempty"`
+	PutController *Controller `cbor:"13,keyasint,omitempty"` // or no actor: a controller describing itself
+
+	// The rest need an operator's token.
+	RemoveController *RemoveController `cbor:"14,keyasint,omitempty"`
+	CreateTenant     *CreateTenant     `cbor:"15,keyasint,omitempty"`
+	SetQuotas        *SetQuotas        `cbor:"16,keyasint,omitempty"`
+	DeleteTenant     *DeleteTenant     `cbor:"17,keyasint,omitempty"`
+	CordonHost       *CordonHost       `cbor:"18,keyasint,omitempty"`
+	DrainHost        *DrainHost        `cbor:"19,keyasint,omitempty"`
+	RevokeHost       *HostCommand      `cbor:"20,keyasint,omitempty"`
+	DeclareHostOff   *HostCommand      `cbor:"21,keyasint,omitempty"`
+	RemoveHost       *HostCommand      `cbor:"22,keyasint,omitempty"`
+	AddPool          *AddPool          `cbor:"23,keyasint,omitempty"`
+	AddImage         *Image            `cbor:"24,keyasint,omitempty"`
+	RemoveImage      *RemoveImage      `cbor:"25,keyasint,omitempty"`
+}
+
+// Genesis starts a cluster. Every controller may propose it; only the first applies.
+type Genesis struct {
+	Epoch         id.Epoch `cbor:"1,keyasint"`
+	Secret        [32]byte `cbor:"2,keyasint"`
+	OperatorToken [32]byte `cbor:"3,keyasint"` // from HashToken
+}
+
+// Restore starts a new epoch on a state that was loaded from a backup, and
+// forgets the old controllers. It does nothing if the epoch is already current.
+type Restore struct {
+	Epoch   id.Epoch   `cbor:"1,keyasint"`
+	AtLeast id.Version `cbor:"2,keyasint,omitempty"`
+	// OperatorToken, unless zero, is added: whoever restores may hold no token that is in the backup.
+	OperatorToken [32]byte `cbor:"3,keyasint,omitzero"`
+}
+
+// VMReport is what a host says about one of its VMs.
+type VMReport struct {
+	Host   id.Host   `cbor:"1,keyasint"`
+	Status vm.Status `cbor:"2,keyasint"`
+}
+
+// CreateTenant makes a tenant and its default group.
+type CreateTenant struct {
+	Name   string  `cbor:"1,keyasint"`
+	Quotas *Quotas `cbor:"2,keyasint,omitempty"` // nil for DefaultQuotas
+}
+
+// SetQuotas replaces a tenant's quotas. What already exceeds them stays, and cannot grow.
+type SetQuotas struct {
+	Tenant id.Tenant `cbor:"1,keyasint"`
+	Quotas Quotas    `cbor:"2,keyasint"`
+}
+
+// DeleteTenant removes a tenant with its VMs, groups, tokens and audit trail.
+type DeleteTenant struct {
+	Tenant id.Tenant `cbor:"1,keyasint"`
+}
+
+// CreateToken records a token by its hash. A replay (Result.Replayed) names the
+// token of the first request, whatever Hash the retry carried.
+type CreateToken struct {
+	Name    string    `cbor:"1,keyasint,omitempty"`
+	Role    Role      `cbor:"2,keyasint"`
+	Tenant  id.Tenant `cbor:"3,keyasint,omitempty"` // for RoleTenant
+	Hash    [32]byte  `cbor:"4,keyasint"`           // from HashToken
+	Expires Time      `cbor:"5,keyasint,omitempty"` // zero for never; a join token must expire
+	Uses    int       `cbor:"6,keyasint,omitempty"` // for a join token, at least 1
+}
+
+// RevokeToken deletes a token.
+type RevokeToken struct {
+	Token TokenID `cbor:"1,keyasint"`
+}
+
+// EnrolHost admits a host. The same name and key again give the same host, even
+// with a join token that the first attempt used up. The name of a revoked host
+// may be enrolled with a new key, and keeps its id and its VMs.
+type EnrolHost struct {
+	Name     string   `cbor:"1,keyasint"`
+	Rack     string   `cbor:"2,keyasint,omitempty"`
+	Capacity Size     `cbor:"3,keyasint"`
+	Key      [32]byte `cbor:"4,keyasint"` // fingerprint of its public key
+}
+
+// HostCommand names the host to revoke, declare off or remove.
+type HostCommand struct {
+	Host id.Host `cbor:"1,keyasint"`
+}
+
+// CordonHost closes a host to new VMs, or opens it again.
+type CordonHost struct {
+	Host     id.Host `cbor:"1,keyasint"`
+	Cordoned bool    `cbor:"2,keyasint,omitempty"`
+}
+
+// DrainHost cordons a host and moves all its VMs, or none.
+type DrainHost struct {
+	Host      id.Host `cbor:"1,keyasint"`
+	LoseDisks bool    `cbor:"2,keyasint,omitempty"`
+}
+
+// RemoveController forgets a controller's record.
+type RemoveController struct {
+	Node uint64 `cbor:"1,keyasint"`
+}
+
+// AddPool adds every address of a prefix to those that VMs get.
+type AddPool struct {
+	Prefix policy.Prefix `cbor:"1,keyasint"`
+}
+
+// RemoveImage forgets an image that no VM uses.
+type RemoveImage struct {
+	Name string `cbor:"1,keyasint"`
+}
+
+// Encode returns the command as it is logged.
+func (c *Command) Encode() []byte {
+	return append([]byte{commandFormat}, marshal(c)...)
+}
+
+// Decode reads a logged command.
+func Decode(data []byte) (*Command, error) {
+	if len(data) == 0 || data[0] != commandFormat {
+		return nil, fmt.Errorf("state: command is not in format %d; a newer release may have written it", commandFormat)
+	}
+	c := new(Command)
+	if err := decoding.Unmarshal(data[1:], c); err != nil {
+		return nil, fmt.Errorf("state: decode command: %w", err)
+	}
+	return c, nil
+}
+
+var (
+	encoding = must(cbor.EncOptions{
+		Sort: cbor.SortCoreDeterministic,
+		// A pointer to something empty must not come back as nil, which means "leave alone".
+		OmitEmpty:     cbor.OmitEmptyGoValue,
+		NilContainers: cbor.NilContainerAsEmpty,
+	}.EncMode())
+	// Whatever Encode writes must decode, or one request would stop every
+	// replica: so text is checked in Apply, not here. An unknown field is an
+	// error, because a replica that skipped it would part from the others.
+	decoding = must(cbor.DecOptions{
+		UTF8:              cbor.UTF8DecodeInvalid,
+		ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
+		MaxArrayElements:  1<<31 - 1,
+		MaxMapPairs:       1<<31 - 1,
+	}.DecMode())
+)
+
+// marshal encodes one of this package's types, none of which can fail to encode.
+func marshal(v any) []byte { return must(encoding.Marshal(v)) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

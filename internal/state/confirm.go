@@ -1,0 +1,39 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+)
+
+// A change can ask for something that an earlier one has done, such as removing
+// a member twice. Hosts have nothing to learn from it, yet what it asks for is not
+// in force until that earlier change is. Such a follower is therefore confirmed
+// only once all of its tenant's earlier changes are.
+
+// Enforced reports whether a write to the tenant is in force on every host.
+func (s *State) Enforced(t id.Tenant, v id.Version) bool {
+	_, follows := slices.BinarySearch(s.followers[t], v)
+	return !follows && s.ledger.Enforced(t, v)
+}
+
+func (w *write) follow(t id.Tenant) {
+	if w.ledger.Oldest(t) < w.version {
+		w.followers[t] = append(w.followers[t], w.version)
+	}
+}
+
+func (s *State) followersFull(t id.Tenant) bool { return len(s.followers[t]) >= rollout.WindowCap }
+
+// confirm takes note that some of the tenant's changes have been confirmed.
+func (w *write) confirm(t id.Tenant) {
+	done, _ := slices.BinarySearch(w.followers[t], w.ledger.Oldest(t)+1)
+	if w.ledger.Oldest(t) == id.Forever || done == len(w.followers[t]) {
+		delete(w.followers, t)
+	} else {
+		w.followers[t] = w.followers[t][done:]
+	}
+	w.settleAudit(t)
+	w.touch(t)
+}

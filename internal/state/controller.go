@@ -1,0 +1,98 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// Controllers returns the replicas' records, by node id. The caller must not modify them.
+func (s *State) Controllers() []*Controller { return s.controllers }
+
+// HostsAddrs returns where hosts can reach the replicas, and the version at which that last changed.
+func (s *State) HostsAddrs() (addrs []string, changedAt id.Version) {
+	return hostsAddrs(s.controllers), s.controllersChanged
+}
+
+func hostsAddrs(controllers []*Controller) (addrs []string) {
+	for _, c := range controllers {
+		addrs = append(addrs, c.HostsAddr)
+	}
+	return addrs
+}
+
+func (w *write) putController(c Controller) *Error {
+	var err *Error
+	if c.Name, err = cleanWord("name", c.Name); err != nil {
+		return err
+	}
+	if c.Node == 0 {
+		return refuse(CodeInvalid, "node", "a controller's node id cannot be zero")
+	}
+	for _, addr := range []string{c.APIAddr, c.HostsAddr, c.PeerAddr} {
+		clean, err := cleanText("address", addr, MaxTextLength)
+		if _, _, notHostPort := net.SplitHostPort(addr); err != nil || notHostPort != nil || clean != addr {
+			return refuse(CodeInvalid, "address", "%q is not of the form host:port", shown(addr))
+		}
+	}
+	others := []*Controller{&c}
+	for _, old := range w.controllers {
+		switch {
+		case *old == c:
+			return nil
+		case old.Node == c.Node && w.actor != nil && w.actor.Role.Joins():
+			return refuse(CodeConflict, "node", "node %d is controller %s already", c.Node, old.Name)
+		case old.Node == c.Node:
+		case fold(old.Name) == fold(c.Name):
+			return refuse(CodeNameTaken, "name", "there is a controller called %s already; choose another name, or remove that one first", c.Name)
+		default:
+			others = append(others, old)
+		}
+	}
+	if err := w.spendJoinToken(); err != nil {
+		return err
+	}
+	slices.SortFunc(others, func(a, b *Controller) int { return cmp.Compare(a.Node, b.Node) })
+	w.setControllers(others)
+	w.record(id.Fleet, fmt.Sprintf("record controller %s at %s", c.Name, c.APIAddr))
+	return nil
+}
+
+func (w *write) removeController(node uint64) *Error {
+	i := slices.IndexFunc(w.controllers, func(c *Controller) bool { return c.Node == node })
+	if i < 0 {
+		return refuse(CodeNotFound, "controller", "there is no controller with node id %d", node)
+	}
+	name := w.controllers[i].Name
+	w.setControllers(slices.Concat(w.controllers[:i], w.controllers[i+1:]))
+	w.record(id.Fleet, "remove controller "+name)
+	return nil
+}
+
+func (w *write) setControllers(controllers []*Controller) {
+	if !slices.Equal(hostsAddrs(w.controllers), hostsAddrs(controllers)) {
+		w.controllersChanged = w.version
+	}
+	was := w.controllerIPs()
+	w.controllers = controllers
+	if now := w.controllerIPs(); !slices.Equal(was, now) {
+		w.ledger.SetControllers(now)
+	}
+}
+
+// controllerIPs returns the addresses that VMs must not reach. A DNS name gives none.
+func (s *State) controllerIPs() (ips []policy.Addr) {
+	for _, c := range s.controllers {
+		for _, addr := range []string{c.APIAddr, c.HostsAddr, c.PeerAddr} {
+			if parsed, err := netip.ParseAddrPort(addr); err == nil && policy.AddrFrom(parsed.Addr()) != 0 {
+				ips = append(ips, policy.AddrFrom(parsed.Addr()))
+			}
+		}
+	}
+	return sortedSet(ips)
+}

@@ -1,0 +1,213 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// draft holds edited copies of VMs and groups over a state that it only reads.
+// Dropping it is all that a refusal or a dry run takes.
+type draft struct {
+	base    *State
+	version id.Version
+	at      Time
+	issued  counters
+	vms     overlay[id.VM, VM]
+	groups  overlay[id.Group, Group]
+	// claimed counts the addresses that new VMs have been given.
+	claimed int
+}
+
+func (w *write) newDraft() *draft {
+	return &draft{base: w.State, version: w.version, at: w.at, issued: w.issued}
+}
+
+// overlay lists the objects that a draft has touched, in that order.
+type overlay[ID comparable, T any] struct {
+	diffs []Diff[T]
+	index map[ID]int
+}
+
+func (d Diff[T]) either() *T { return cmp.Or(d.After, d.Before) }
+
+// get returns the draft's copy of an object, which is nil if it is deleted, or else the stored one.
+func (o *overlay[ID, T]) get(key ID, stored func(ID) *T) *T {
+	if i, ok := o.index[key]; ok {
+		return o.diffs[i].After
+	}
+	return stored(key)
+}
+
+func (o *overlay[ID, T]) add(key ID, diff Diff[T]) {
+	if o.index == nil {
+		o.index = map[ID]int{}
+	}
+	o.index[key] = len(o.diffs)
+	o.diffs = append(o.diffs, diff)
+}
+
+// edit returns a copy whose fields may be set. Its slices and maps are still shared.
+func (o *overlay[ID, T]) edit(key ID, current *T) *T {
+	if _, ok := o.index[key]; ok {
+		return current
+	}
+	edited := *current
+	o.add(key, Diff[T]{current, &edited})
+	return &edited
+}
+
+func (o *overlay[ID, T]) remove(key ID, current *T) {
+	if i, ok := o.index[key]; ok {
+		o.diffs[i].After = nil
+	} else {
+		o.add(key, Diff[T]{Before: current})
+	}
+}
+
+// net returns the diffs that make a difference.
+func (o *overlay[ID, T]) net(same func(a, b *T) bool) []Diff[T] {
+	return slices.DeleteFunc(slices.Clone(o.diffs), func(d Diff[T]) bool {
+		return d.either() == nil || (d.Before != nil && d.After != nil && same(d.Before, d.After))
+	})
+}
+
+func sameGroup(a, b *Group) bool {
+	return a.Name == b.Name && a.Description == b.Description && slices.Equal(a.Rules, b.Rules)
+}
+
+func sameVM(a, b *VM) bool {
+	return sameSpec(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels)
+}
+
+// sameSpec reports whether the VM's host has nothing new to learn of how to run it.
+func sameSpec(a, b *VM) bool {
+	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot
+}
+
+func (d *draft) newGroup(t id.Tenant, name string) *Group {
+	g := &Group{Tenant: t, Name: name, Created: d.at}
+	g.ID = issue(d.base, &d.issued.Groups, 32, func(g id.Group) bool { return d.base.findGroup(g) != nil })
+	d.groups.add(g.ID, Diff[Group]{After: g})
+	return g
+}
+
+// restart makes the host start or stop the VM anew, and outdates what it has reported.
+func (v *VM) restart() { v.Boot, v.Reported, v.Reason = v.Boot+1, 0, "" }
+
+// move gives a VM another host, or zero for one still to be chosen.
+func (d *draft) move(v *VM, to id.Host, pinned bool) {
+	v = d.vms.edit(v.ID, v)
+	v.Host, v.Pinned, v.Placed, v.HasRun = to, pinned, d.version, false
+	v.restart()
+}
+
+// effect is a draft's net effect, and the ops that it comes to for each tenant.
+type effect struct {
+	groups []Diff[Group]
+	vms    []Diff[VM]
+	ops    []tenantOps
+}
+
+type tenantOps struct {
+	tenant id.Tenant
+	ops    []policy.Op
+}
+
+// of returns the tenant's ops. Only a move of one host's VMs has more than one tenant.
+func (e *effect) of(t id.Tenant) *[]policy.Op {
+	i := slices.IndexFunc(e.ops, func(o tenantOps) bool { return o.tenant == t })
+	if i < 0 {
+		i, e.ops = len(e.ops), append(e.ops, tenantOps{tenant: t})
+	}
+	return &e.ops[i].ops
+}
+
+func (d *draft) effect() *effect {
+	e := &effect{groups: d.groups.net(sameGroup), vms: d.vms.net(sameVM)}
+	for _, diff := range e.groups {
+		g := diff.either()
+		ops := e.of(g.Tenant)
+		if diff.After != nil {
+			g.Version = d.version
+		}
+		walkChanges(diff.Before.rules(), diff.After.rules(), compareRules, func(r policy.Rule, by int) {
+			op := policy.Op{Kind: policy.AddRule, Group: g.ID, Rule: r}
+			if by < 0 {
+				op.Kind = policy.RemoveRule
+			}
+			*ops = append(*ops, op)
+		})
+	}
+	for _, diff := range e.vms {
+		was, v := diff.Before, diff.either()
+		ops := e.of(v.Tenant)
+		op := policy.Op{Kind: policy.DeleteVM, VM: policy.VM{ID: v.ID, Addr: v.Addr, Host: v.Host, Groups: v.Groups}}
+		if diff.After != nil {
+			op.Kind, v.Version = policy.PutVM, d.version
+		}
+		if was == nil || diff.After == nil || was.Host != v.Host || !slices.Equal(was.Groups, v.Groups) {
+			*ops = append(*ops, op)
+		}
+	}
+	return e
+}
+
+func (g *Group) rules() []policy.Rule {
+	if g == nil {
+		return nil
+	}
+	return g.Rules
+}
+
+func (v *VM) groups() []id.Group {
+	if v == nil {
+		return nil
+	}
+	return v.Groups
+}
+
+// commit stores a draft that needs no further check, and returns the tenants that it changed.
+func (w *write) commit(d *draft) []id.Tenant {
+	e := d.effect()
+	w.store(d, e)
+	tenants := make([]id.Tenant, len(e.ops))
+	for i, o := range e.ops {
+		tenants[i] = o.tenant
+	}
+	return tenants
+}
+
+func (w *write) store(d *draft, e *effect) {
+	w.issued = d.issued
+	w.addresses.take(d.claimed, w.poolOpen)
+	for _, diff := range e.groups {
+		w.storeGroup(diff)
+		w.tenants[diff.either().Tenant].PolicyVersion = w.version
+	}
+	for _, diff := range e.vms {
+		w.storeVM(diff)
+		was, now := diff.Before, diff.After
+		if was != nil && now != nil {
+			if !slices.Equal(was.Groups, now.Groups) {
+				w.tenants[now.Tenant].PolicyVersion = w.version
+			}
+			if sameSpec(was, now) {
+				continue
+			}
+		}
+		for _, v := range [...]*VM{was, now} {
+			if v != nil {
+				w.hosts[v.Host].Reassigned = w.version
+				w.result.Reassigned = append(w.result.Reassigned, v.Host)
+			}
+		}
+	}
+	for _, o := range e.ops {
+		w.ledger.Change(o.tenant, o.ops)
+		w.touch(o.tenant)
+	}
+}

@@ -1,0 +1,132 @@
+package state
+
+import (
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// Change is a list of edits to one tenant that apply in order, all or none.
+// Only their net effect reaches the hosts.
+type Change struct {
+	Tenant id.Tenant `cbor:"1,keyasint"`
+	Edits  []Edit    `cbor:"2,keyasint"`
+	// IfPolicy, unless zero, must equal the tenant's PolicyVersion.
+	IfPolicy id.Version `cbor:"3,keyasint,omitempty"`
+}
+
+// GroupRef names a group by id or, if the id is zero, by the name that it has
+// at that point of the change.
+type GroupRef struct {
+	ID   id.Group `cbor:"1,keyasint,omitempty"`
+	Name string   `cbor:"2,keyasint,omitempty"`
+}
+
+// VMRef names a VM as GroupRef names a group.
+type VMRef struct {
+	ID   id.VM  `cbor:"1,keyasint,omitempty"`
+	Name string `cbor:"2,keyasint,omitempty"`
+}
+
+// Edit is one step of a change. Exactly one of the fields from CreateGroup on is set.
+type Edit struct {
+	// IfVersion, unless zero, must equal the Version that the edited group (for
+	// group and rule edits) or VM (for VM and member edits) had before the change.
+	IfVersion id.Version `cbor:"1,keyasint,omitempty"`
+
+	CreateGroup  *CreateGroup `cbor:"2,keyasint,omitempty"`
+	UpdateGroup  *UpdateGroup `cbor:"3,keyasint,omitempty"`
+	DeleteGroup  *GroupRef    `cbor:"4,keyasint,omitempty"`
+	AddRule      *AddRule     `cbor:"5,keyasint,omitempty"`
+	RemoveRule   *RemoveRule  `cbor:"6,keyasint,omitempty"`
+	SetRules     *SetRules    `cbor:"7,keyasint,omitempty"`
+	AddMember    *Member      `cbor:"8,keyasint,omitempty"`
+	RemoveMember *Member      `cbor:"9,keyasint,omitempty"`
+	CreateVM     *CreateVM    `cbor:"10,keyasint,omitempty"`
+	UpdateVM     *UpdateVM    `cbor:"11,keyasint,omitempty"`
+	StartVM      *VMRef       `cbor:"12,keyasint,omitempty"`
+	StopVM       *VMRef       `cbor:"13,keyasint,omitempty"`
+	RebootVM     *VMRef       `cbor:"14,keyasint,omitempty"`
+	MoveVM       *MoveVM      `cbor:"15,keyasint,omitempty"`
+	DeleteVM     *VMRef       `cbor:"16,keyasint,omitempty"`
+}
+
+// RuleSpec is a rule whose peer group may still be a name.
+type RuleSpec struct {
+	Rule policy.Rule `cbor:"1,keyasint"`
+	// PeerName, if set, is looked up and becomes the rule's peer group.
+	PeerName string `cbor:"2,keyasint,omitempty"`
+}
+
+// CreateGroup makes a group. Its rules may name the group itself.
+type CreateGroup struct {
+	Name        string     `cbor:"1,keyasint"`
+	Description string     `cbor:"2,keyasint,omitempty"`
+	Rules       []RuleSpec `cbor:"3,keyasint,omitempty"`
+}
+
+// UpdateGroup sets the fields that are not nil.
+type UpdateGroup struct {
+	Group       GroupRef `cbor:"1,keyasint"`
+	Name        *string  `cbor:"2,keyasint,omitzero"`
+	Description *string  `cbor:"3,keyasint,omitzero"`
+}
+
+// AddRule adds a rule, unless the group has it.
+type AddRule struct {
+	Group GroupRef `cbor:"1,keyasint"`
+	Rule  RuleSpec `cbor:"2,keyasint"`
+}
+
+// RemoveRule removes a rule by id or, if Rule is set, by content. The group must have it.
+type RemoveRule struct {
+	Group GroupRef  `cbor:"1,keyasint"`
+	ID    id.Rule   `cbor:"2,keyasint,omitempty"`
+	Rule  *RuleSpec `cbor:"3,keyasint,omitempty"`
+}
+
+// SetRules replaces a group's rules. Those that stay are not interrupted.
+type SetRules struct {
+	Group GroupRef   `cbor:"1,keyasint"`
+	Rules []RuleSpec `cbor:"2,keyasint,omitempty"`
+}
+
+// Member is a VM's place in a group. Adding one that exists, or removing one
+// that does not, changes nothing.
+type Member struct {
+	Group GroupRef `cbor:"1,keyasint"`
+	VM    VMRef    `cbor:"2,keyasint"`
+}
+
+// CreateVM makes one VM, or Count alike.
+type CreateVM struct {
+	// Name defaults to one made from the id. With a Count above 1 the VMs are
+	// called Name-1, Name-2 and so on.
+	Name   string            `cbor:"1,keyasint,omitempty"`
+	Count  int               `cbor:"2,keyasint,omitempty"`
+	Size   Size              `cbor:"3,keyasint,omitzero"` // a zero field takes DefaultSize's
+	Labels map[string]string `cbor:"4,keyasint,omitempty"`
+	// With no Groups the VM joins the default group, unless NoGroups is set.
+	Groups   []GroupRef `cbor:"5,keyasint,omitempty"`
+	NoGroups bool       `cbor:"6,keyasint,omitempty"`
+	Image    string     `cbor:"7,keyasint,omitempty"`
+	SSHKeys  []string   `cbor:"8,keyasint,omitempty"`
+	UserData string     `cbor:"9,keyasint,omitempty"`
+	// Host is for operators. The VM waits for that host even if it is down.
+	Host id.Host `cbor:"10,keyasint,omitempty"`
+}
+
+// UpdateVM sets the fields that are not nil. Only a stopped VM can change size.
+type UpdateVM struct {
+	VM     VMRef              `cbor:"1,keyasint"`
+	Name   *string            `cbor:"2,keyasint,omitzero"`
+	Labels *map[string]string `cbor:"3,keyasint,omitzero"`
+	Groups *[]GroupRef        `cbor:"4,keyasint,omitzero"`
+	Size   *Size              `cbor:"5,keyasint,omitzero"`
+}
+
+// MoveVM restarts a VM on another host with its address. It is for operators.
+type MoveVM struct {
+	VM       VMRef   `cbor:"1,keyasint"`
+	Host     id.Host `cbor:"2,keyasint,omitempty"` // zero lets placement choose
+	LoseDisk bool    `cbor:"3,keyasint,omitempty"`
+}

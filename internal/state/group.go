@@ -1,0 +1,181 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+func (ed *editor) createGroup(c *CreateGroup) *Error {
+	name, err := cleanGroupName(c.Name)
+	if err != nil {
+		return err
+	}
+	g := ed.newGroup(ed.tenant.ID, "")
+	if err := ed.nameGroup(g, name); err != nil {
+		return err
+	}
+	if g.Description, err = cleanText("description", c.Description, MaxTextLength); err != nil {
+		return err
+	}
+	ed.made.Groups = append(ed.made.Groups, g.ID)
+	ed.note("create group", name)
+	g.Rules, err = ed.rules(c.Rules)
+	return err
+}
+
+func (ed *editor) updateGroup(u *UpdateGroup) *Error {
+	g, err := ed.editGroup(u.Group)
+	if err != nil {
+		return err
+	}
+	if u.Description != nil {
+		if g.Description, err = cleanText("description", *u.Description, MaxTextLength); err != nil {
+			return err
+		}
+	}
+	if u.Name == nil {
+		ed.note("describe group", g.Name)
+		return nil
+	}
+	name, err := cleanGroupName(*u.Name)
+	if err != nil {
+		return err
+	}
+	if g.ID == ed.tenant.DefaultGroup && name != g.Name {
+		return refuse(CodeConflict, "name", "the default group cannot be renamed")
+	}
+	ed.note("rename group", g.Name, "to", name)
+	return ed.nameGroup(g, name)
+}
+
+func (ed *editor) deleteGroup(ref GroupRef) *Error {
+	g, err := ed.editGroup(ref)
+	if err != nil {
+		return err
+	}
+	if g.ID == ed.tenant.DefaultGroup {
+		return refuse(CodeConflict, "group", "the default group cannot be deleted; remove its rules instead")
+	}
+	ed.note("delete group", g.Name)
+	ed.deleted = append(ed.deleted, deletedGroup{g.ID, g.Name})
+	ed.groups.remove(g.ID, g)
+	return ed.nameGroup(g, "")
+}
+
+func (ed *editor) addRule(a *AddRule) *Error {
+	g, err := ed.editGroup(a.Group)
+	if err != nil {
+		return err
+	}
+	r, err := ed.rule(a.Rule)
+	if err != nil {
+		return err.within("rule")
+	}
+	ed.regrants = ed.regrants || slices.Contains(g.Rules, r)
+	g.Rules = with(g.Rules, r, true, compareRules)
+	ed.made.Rules = append(ed.made.Rules, RuleID(g.ID, r))
+	ed.noteRule("allow", g, r)
+	return nil
+}
+
+func (ed *editor) removeRule(rm *RemoveRule) *Error {
+	g, err := ed.editGroup(rm.Group)
+	if err != nil {
+		return err
+	}
+	var r policy.Rule
+	if rm.Rule != nil {
+		if r, err = ed.rule(*rm.Rule); err != nil {
+			return err.within("rule")
+		}
+		if !slices.Contains(g.Rules, r) {
+			return refuse(CodeNotFound, "rule", "group %s has no rule for %s", g.Name, ed.describe(r))
+		}
+	} else {
+		i := slices.IndexFunc(g.Rules, func(r policy.Rule) bool { return RuleID(g.ID, r) == rm.ID })
+		if i < 0 {
+			return refuse(CodeNotFound, "rule", "group %s has no rule %s", g.Name, rm.ID)
+		}
+		r = g.Rules[i]
+	}
+	g.Rules = with(g.Rules, r, false, compareRules)
+	ed.noteRule("revoke", g, r)
+	return nil
+}
+
+func (ed *editor) setRules(s *SetRules) *Error {
+	g, err := ed.editGroup(s.Group)
+	if err != nil {
+		return err
+	}
+	ed.note("set the rules of group", g.Name)
+	g.Rules, err = ed.rules(s.Rules)
+	return err
+}
+
+func (ed *editor) setMember(m *Member, in bool) *Error {
+	g, err := ed.group("group", m.Group)
+	if err != nil {
+		return err
+	}
+	v, err := ed.editVM(m.VM)
+	if err != nil {
+		return err
+	}
+	ed.regrants = ed.regrants || (in && slices.Contains(v.Groups, g.ID))
+	v.Groups = with(v.Groups, g.ID, in, cmp.Compare[id.Group])
+	if in {
+		ed.note("add VM", v.Name, "to group", g.Name)
+	} else {
+		ed.note("remove VM", v.Name, "from group", g.Name)
+	}
+	return nil
+}
+
+// rules resolves a whole rule list.
+func (ed *editor) rules(specs []RuleSpec) ([]policy.Rule, *Error) {
+	if ed.rulesRead += len(specs); ed.rulesRead > MaxRulesPerChange {
+		return nil, refuse(CodeInvalid, "rules", "one change can list at most %d rules", MaxRulesPerChange)
+	}
+	rules := make([]policy.Rule, len(specs))
+	for i, spec := range specs {
+		var err *Error
+		if rules[i], err = ed.rule(spec); err != nil {
+			return nil, err.within(fmt.Sprintf("rules[%d]", i))
+		}
+	}
+	slices.SortFunc(rules, compareRules)
+	return slices.Compact(rules), nil
+}
+
+func (ed *editor) rule(spec RuleSpec) (policy.Rule, *Error) {
+	r := spec.Rule
+	if r.Peer != 0 || spec.PeerName != "" {
+		peer, err := ed.group("peer", GroupRef{ID: r.Peer, Name: spec.PeerName})
+		if err != nil {
+			return r, err
+		}
+		r.Peer = peer.ID
+	}
+	return r, checkRule(r)
+}
+
+func (ed *editor) noteRule(verb string, g *Group, r policy.Rule) {
+	if ed.noting() {
+		ed.note(verb, ed.describe(r), "in group", g.Name)
+	}
+}
+
+func (ed *editor) describe(r policy.Rule) string {
+	if r.Peer == 0 {
+		return describeRule(r, r.CIDR.String())
+	}
+	if peer := cmp.Or(ed.groups.get(r.Peer, ed.base.findGroup), ed.base.findGroup(r.Peer)); peer != nil {
+		return describeRule(r, peer.Name)
+	}
+	return describeRule(r, r.Peer.String())
+}

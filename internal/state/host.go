@@ -1,0 +1,147 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// Admits reports whether the host is enrolled with that key, and not revoked.
+func (s *State) Admits(target id.Host, key [32]byte) bool {
+	h := s.hosts[target]
+	return h != nil && !h.Revoked && h.Key == key
+}
+
+func noHost(h id.Host) *Error { return refuse(CodeNotFound, "host", "there is no host %s", h) }
+
+func (w *write) onHost(target id.Host, handle func(*host) *Error) *Error {
+	if h := w.hosts[target]; h != nil {
+		return handle(h)
+	}
+	return noHost(target)
+}
+
+func (w *write) enrolHost(e *EnrolHost) *Error {
+	name, err := cleanName(e.Name, id.ParseHost)
+	if err != nil {
+		return err
+	}
+	rack, err := cleanText("rack", e.Rack, MaxNameLength)
+	if err != nil {
+		return err
+	}
+	if err := e.Capacity.check(); err != nil {
+		return err
+	}
+	known, _ := w.hostNames.Get(fold(name))
+	h := w.hosts[known]
+	switch {
+	case h == nil:
+	case h.Key == e.Key && h.Revoked:
+		return refuse(CodeForbidden, "key", "this key of host %s is revoked; enrol it with a new one", name)
+	case h.Key == e.Key:
+		w.result.Host = h.ID
+		return nil
+	case !h.Revoked:
+		return refuse(CodeNameTaken, "name", "there is a host called %s already; choose another name, or revoke that host first", name)
+	}
+	if err := w.spendJoinToken(); err != nil {
+		return err
+	}
+	if h == nil {
+		known = issue(w.State, &w.issued.Hosts, 32, func(h id.Host) bool { return w.hosts[h] != nil })
+		w.storeHost(Host{ID: known, Name: name, Rack: rack, Enrolled: w.at, Capacity: e.Capacity, Key: e.Key, Reassigned: w.version})
+	} else {
+		w.updateHost(h, func() { h.Key, h.Rack, h.Capacity, h.Enrolled, h.Revoked = e.Key, rack, e.Capacity, w.at, false })
+	}
+	w.ledger.AddHost(known, rack)
+	w.result.Host = known
+	w.record(id.Fleet, fmt.Sprintf("enrol host %s (%s)", name, known))
+	return nil
+}
+
+func (w *write) cordonHost(h *host, cordoned bool) *Error {
+	w.updateHost(h, func() { h.Cordoned = cordoned })
+	if cordoned {
+		w.record(id.Fleet, "cordon host "+h.Name)
+	} else {
+		w.record(id.Fleet, "uncordon host "+h.Name)
+	}
+	return nil
+}
+
+func (w *write) drainHost(h *host, loseDisks bool) *Error {
+	vms := w.vmsOn(h)
+	var withDisks []string
+	for _, v := range vms {
+		if v.Image != "" && !loseDisks {
+			withDisks = append(withDisks, w.tenants[v.Tenant].Name+"/"+v.Name)
+		}
+	}
+	if len(withDisks) > 0 {
+		return wouldLoseDisks(sortedSet(withDisks))
+	}
+	d, p := w.newDraft(), w.newPlacer()
+	for _, v := range vms {
+		to := p.choose(v.Size, h.ID)
+		if to == 0 {
+			return p.noRoom(v)
+		}
+		d.move(v, to, false)
+		w.result.VMs = append(w.result.VMs, v.ID)
+	}
+	w.updateHost(h, func() { h.Cordoned = true })
+	w.result.Affected = w.commitMoves(d, "the operator drained the host")
+	w.record(id.Fleet, fmt.Sprintf("drain host %s, moving %d VMs", h.Name, len(vms)), w.result.Affected...)
+	return nil
+}
+
+// commitMoves stores a draft that only moves VMs, and tells their tenants why.
+func (w *write) commitMoves(d *draft, why string) []id.Tenant {
+	moved := map[id.Tenant][]string{}
+	for _, diff := range d.vms.diffs {
+		moved[diff.After.Tenant] = append(moved[diff.After.Tenant], diff.After.Name)
+	}
+	tenants := w.commit(d)
+	for _, t := range tenants {
+		w.record(t, fmt.Sprintf("move VM %s: %s", list(moved[t], len(moved[t])), why))
+	}
+	return tenants
+}
+
+// revokeHost shuts the host out of the controllers. Its lease is lost in the usual way.
+func (w *write) revokeHost(h *host) *Error {
+	w.updateHost(h, func() { h.Revoked = true })
+	w.record(id.Fleet, "revoke host "+h.Name)
+	return nil
+}
+
+func (w *write) declareHostOff(h *host) *Error {
+	w.ledger.DeclareOff(h.ID)
+	w.followLease(h)
+	w.rescue([]id.Host{h.ID})
+	w.record(id.Fleet, "declare host "+h.Name+" off")
+	return nil
+}
+
+func (w *write) removeHost(h *host) *Error {
+	if h.VMs > 0 {
+		return refuse(CodeInUse, "host", "host %s still has %d VMs; drain it first", h.Name, h.VMs)
+	}
+	if err := w.ledger.RemoveHost(h.ID); err != nil {
+		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
+	}
+	w.openHosts.Delete(h.slot())
+	w.hostNames.Delete(fold(h.Name))
+	delete(w.hosts, h.ID)
+	w.record(id.Fleet, fmt.Sprintf("remove host %s (%s)", h.Name, h.ID))
+	return nil
+}
+
+func (s *State) vmsOn(h *host) []*VM {
+	vms := make([]*VM, 0, h.VMs)
+	for _, v := range h.vms.Keys() {
+		vms = append(vms, s.FindVM(v))
+	}
+	return vms
+}

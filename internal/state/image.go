@@ -1,0 +1,49 @@
+package state
+
+import (
+	"net/url"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+const maxURLLength = 2048
+
+func noImage(name string) *Error {
+	return refuse(CodeNotFound, "image", "there is no image called %q", shown(name))
+}
+
+// addImage never changes what a name stands for, since VMs' disks are built on it.
+func (w *write) addImage(image Image) *Error {
+	var err *Error
+	if image.Name, err = cleanWord("name", image.Name); err != nil {
+		return err
+	}
+	if image.URL, err = cleanText("url", image.URL, maxURLLength); err != nil {
+		return err
+	}
+	if u, err := url.Parse(image.URL); err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" {
+		return refuse(CodeInvalid, "url", "the image's URL must start with http:// or https://, and name a server")
+	}
+	if image.SHA256 == ([32]byte{}) {
+		return refuse(CodeInvalid, "sha256", "the image needs its SHA-256 checksum")
+	}
+	if old := w.Image(image.Name); old != nil && *old != image {
+		return refuse(CodeNameTaken, "name", "there is another image called %s already", old.Name)
+	}
+	w.images.Set(fold(image.Name), &image)
+	w.record(id.Fleet, "add image "+image.Name)
+	return nil
+}
+
+func (w *write) removeImage(name string) *Error {
+	image := w.Image(name)
+	if image == nil {
+		return noImage(name)
+	}
+	if n := w.imageUses[image.Name]; n > 0 {
+		return refuse(CodeInUse, "image", "%d VMs use image %s; delete them first", n, image.Name)
+	}
+	w.images.Delete(fold(name))
+	w.record(id.Fleet, "remove image "+image.Name)
+	return nil
+}

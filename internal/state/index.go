@@ -1,0 +1,196 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// The store methods are the only writers of indexes. Commands and Load both go
+// through them, so that a loaded replica cannot differ from one that applied the log.
+
+func (s *State) storeTenant(t Tenant) {
+	s.tenants[t.ID] = &tenant{Tenant: t}
+	s.tenantNames.Set(fold(t.Name), t.ID)
+}
+
+func (s *State) storeHost(record Host) {
+	h := &host{Host: record}
+	s.hosts[h.ID] = h
+	s.hostNames.Set(fold(h.Name), h.ID)
+	s.updateHost(h, func() {})
+}
+
+// updateHost keeps the host's place among the open hosts in step with an edit.
+func (s *State) updateHost(h *host, edit func()) {
+	s.openHosts.Delete(h.slot())
+	edit()
+	if h.open() {
+		s.openHosts.Set(h.slot())
+	}
+}
+
+func (s *State) storeToken(t *Token) {
+	s.tokens.Set(t.ID, t)
+	s.tokenHashes[t.Hash] = t
+	if s.tokensOf[t.Tenant] == nil {
+		s.tokensOf[t.Tenant] = new(btree.Map[TokenID, *Token])
+	}
+	s.tokensOf[t.Tenant].Set(t.ID, t)
+}
+
+func (s *State) dropToken(t *Token) {
+	s.tokens.Delete(t.ID)
+	delete(s.tokenHashes, t.Hash)
+	if s.tokensOf[t.Tenant].Delete(t.ID); s.tokensOf[t.Tenant].Len() == 0 {
+		delete(s.tokensOf, t.Tenant)
+	}
+}
+
+// storeGroup makes one group's diff. Groups that refer to each other may come in any order.
+func (s *State) storeGroup(diff Diff[Group]) {
+	g := diff.either()
+	t := s.tenants[g.Tenant]
+	var was, now Group
+	if diff.Before != nil {
+		was = *diff.Before
+		t.Usage.Groups--
+	}
+	if diff.After != nil {
+		now = *diff.After
+		t.Usage.Groups++
+		s.groups.Set(g.ID, g)
+	} else {
+		s.groups.Delete(g.ID)
+	}
+	rename(&t.groupNames, g.ID, was.Name, now.Name)
+	t.Usage.Rules += len(now.Rules) - len(was.Rules)
+	s.ruleCount += len(now.Rules) - len(was.Rules)
+	walkChanges(was.Rules, now.Rules, compareRules, func(r policy.Rule, by int) {
+		if r.Peer != 0 {
+			s.updateUse(r.Peer, func(u *groupUse) { u.refer(g.ID, by) })
+		}
+	})
+}
+
+func (s *State) storeVM(diff Diff[VM]) {
+	v := diff.either()
+	t := s.tenants[v.Tenant]
+	var was, now VM
+	if diff.Before != nil {
+		was = *diff.Before
+	}
+	if diff.After != nil {
+		now = *diff.After
+		s.vms.Set(v.ID, v)
+	} else {
+		s.vms.Delete(v.ID)
+	}
+	rename(&t.vmNames, v.ID, was.Name, now.Name)
+	walkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {
+		s.updateUse(g, func(u *groupUse) { include(&u.members, v.ID, by > 0) })
+	})
+	if was.Host != now.Host || was.Size != now.Size {
+		s.countVM(t, diff.Before, -1)
+		s.countVM(t, diff.After, +1)
+	}
+}
+
+// countVM adds a VM to the totals of its tenant, host and image, or takes it away.
+func (s *State) countVM(t *tenant, v *VM, by int) {
+	if v == nil {
+		return
+	}
+	size := Size{by * v.Size.CPUs, by * v.Size.MemoryMiB}
+	t.Usage.VMs += by
+	t.Usage.Size = t.Usage.plus(size)
+	h := s.hosts[v.Host]
+	s.updateHost(h, func() { h.Used, h.VMs = h.Used.plus(size), h.VMs+by })
+	include(&h.vms, v.ID, by > 0)
+	if v.Image != "" {
+		count(s.imageUses, v.Image, by)
+	}
+}
+
+func (s *State) updateUse(g id.Group, edit func(*groupUse)) {
+	u := s.groupUses[g]
+	if u == nil {
+		u = new(groupUse)
+		s.groupUses[g] = u
+	}
+	if edit(u); u.members.Len() == 0 && len(u.referrers) == 0 {
+		delete(s.groupUses, g)
+	}
+}
+
+func (u *groupUse) refer(from id.Group, by int) {
+	if u.referrers == nil {
+		u.referrers = map[id.Group]int{}
+	}
+	count(u.referrers, from, by)
+}
+
+func count[K comparable](counts map[K]int, key K, by int) {
+	if counts[key] += by; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+func include(set *btree.Map[id.VM, struct{}], v id.VM, in bool) {
+	if in {
+		set.Set(v, struct{}{})
+	} else {
+		set.Delete(v)
+	}
+}
+
+// rename moves an object in a name index. The empty name stands for not existing.
+func rename[ID comparable](names *btree.Map[string, ID], object ID, was, now string) {
+	if was == now {
+		return
+	}
+	// Another object of the same change may have taken the old name already.
+	if holder, _ := names.Get(fold(was)); holder == object {
+		names.Delete(fold(was))
+	}
+	if now != "" {
+		names.Set(fold(now), object)
+	}
+}
+
+// walkChanges visits what is in only one of two sorted sets: by is -1 for was and +1 for now.
+func walkChanges[T comparable](was, now []T, compare func(T, T) int, visit func(item T, by int)) {
+	for len(was) > 0 || len(now) > 0 {
+		switch {
+		case len(was) > 0 && len(now) > 0 && was[0] == now[0]:
+			was, now = was[1:], now[1:]
+		case len(now) == 0 || (len(was) > 0 && compare(was[0], now[0]) < 0):
+			visit(was[0], -1)
+			was = was[1:]
+		default:
+			visit(now[0], +1)
+			now = now[1:]
+		}
+	}
+}
+
+// with returns a sorted set with the item in or out. It never writes to the set that it is given.
+func with[T any](set []T, item T, in bool, compare func(T, T) int) []T {
+	switch i, found := slices.BinarySearchFunc(set, item, compare); {
+	case found == in:
+		return set
+	case in:
+		return slices.Concat(set[:i], []T{item}, set[i:])
+	default:
+		return slices.Concat(set[:i], set[i+1:])
+	}
+}
+
+func sortedSet[T cmp.Ordered](items []T) []T {
+	slices.Sort(items)
+	return slices.Compact(items)
+}

@@ -1,0 +1,141 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/tidwall/btree"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// slot is a host as placement sees it.
+type slot struct {
+	load           int // the share in use of its scarcer resource, in millionths
+	vms            int
+	host           id.Host
+	used, capacity Size
+}
+
+func (a slot) before(b slot) bool {
+	return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.vms, b.vms), cmp.Compare(a.host, b.host)) < 0
+}
+
+func newSlot(h id.Host, vms int, used, capacity Size) slot {
+	load := max(used.CPUs*1e6/capacity.CPUs, used.MemoryMiB*1e6/capacity.MemoryMiB)
+	return slot{load, vms, h, used, capacity}
+}
+
+func (a slot) fits(size Size) bool { return a.used.plus(size).within(a.capacity) }
+
+func (h *Host) slot() slot { return newSlot(h.ID, h.VMs, h.Used, h.Capacity) }
+
+// open reports whether placement may choose the host.
+func (h *Host) open() bool { return h.Live && !h.Cordoned && !h.Revoked }
+
+// placer chooses hosts for one command, on a copy of the open hosts that shares their memory.
+type placer struct {
+	base    *State
+	open    *btree.BTreeG[slot]
+	changed map[id.Host]slot
+}
+
+func (s *State) newPlacer() *placer {
+	return &placer{base: s, open: s.openHosts.Copy(), changed: map[id.Host]slot{}}
+}
+
+func (p *placer) slot(h id.Host) slot {
+	if s, ok := p.changed[h]; ok {
+		return s
+	}
+	return p.base.hosts[h].slot()
+}
+
+// count adds a VM to a host, or with by = -1 takes it off.
+func (p *placer) count(h id.Host, size Size, by int) {
+	was := p.slot(h)
+	now := newSlot(h, was.vms+by, was.used.plus(Size{by * size.CPUs, by * size.MemoryMiB}), was.capacity)
+	p.changed[h] = now
+	if _, open := p.open.Delete(was); open {
+		p.open.Set(now)
+	}
+}
+
+// choose gives a VM the least loaded open host with room, or returns zero. That
+// is the first in order, unless the VM is too large for hosts that are less loaded.
+func (p *placer) choose(size Size, avoid id.Host) (chosen id.Host) {
+	p.open.Scan(func(s slot) bool {
+		if s.host != avoid && s.fits(size) {
+			chosen = s.host
+		}
+		return chosen == 0 && s.load < 1e6
+	})
+	if chosen != 0 {
+		p.count(chosen, size, +1)
+	}
+	return chosen
+}
+
+func (p *placer) noRoom(v *VM) *Error {
+	if p.open.Len() == 0 {
+		return refuse(CodeNoCapacity, "", "no host is live and open to new VMs, so VM %s has nowhere to run", v.Name)
+	}
+	return refuse(CodeNoCapacity, "", "no host that could take VM %s has %d CPUs and %d MiB of memory free", v.Name, v.Size.CPUs, v.Size.MemoryMiB)
+}
+
+// placeVMs finds room for the VMs that a change creates, moves or resizes.
+func (ed *editor) placeVMs() *Error {
+	var leaving []*VM
+	var bound, free []Diff[VM]
+	for _, diff := range ed.vms.diffs {
+		was, now := diff.Before, diff.After
+		if was != nil && now != nil && was.Host == now.Host && was.Size == now.Size {
+			continue
+		}
+		if was != nil {
+			leaving = append(leaving, was)
+		}
+		if now != nil && now.Host != 0 {
+			bound = append(bound, diff)
+		} else if now != nil {
+			free = append(free, diff)
+		}
+	}
+	if len(bound)+len(free) == 0 {
+		return nil
+	}
+	p := ed.base.newPlacer()
+	for _, v := range leaving {
+		p.count(v.Host, v.Size, -1)
+	}
+	for _, diff := range bound {
+		if err := p.bind(diff); err != nil {
+			return err
+		}
+	}
+	for _, diff := range free {
+		var avoid id.Host
+		if diff.Before != nil {
+			avoid = diff.Before.Host
+		}
+		if diff.After.Host = p.choose(diff.After.Size, avoid); diff.After.Host == 0 {
+			return p.noRoom(diff.After)
+		}
+	}
+	return nil
+}
+
+// bind makes room for a VM on the host that it names.
+func (p *placer) bind(diff Diff[VM]) *Error {
+	v := diff.After
+	h := p.base.hosts[v.Host]
+	switch {
+	case h == nil:
+		return noHost(v.Host)
+	case (h.Cordoned || h.Revoked) && (diff.Before == nil || diff.Before.Host != v.Host):
+		return refuse(CodeConflict, "host", "host %s is cordoned or revoked, and takes no new VMs", h.Name)
+	case !p.slot(h.ID).fits(v.Size):
+		return refuse(CodeNoCapacity, "", "the host of VM %s has no room for %d CPUs and %d MiB of memory", v.Name, v.Size.CPUs, v.Size.MemoryMiB)
+	}
+	p.count(h.ID, v.Size, +1)
+	return nil
+}

@@ -1,0 +1,255 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+// randomCommands draws from few names, hosts and addresses, so that commands collide and are often refused.
+type randomCommands struct {
+	*fixture
+	*rand.Rand
+	last Command
+}
+
+func pick[T any](r *rand.Rand, items []T) (item T) {
+	if len(items) > 0 {
+		item = items[r.IntN(len(items))]
+	}
+	return item
+}
+
+func (r *randomCommands) name(prefix string) string { return fmt.Sprint(prefix, r.IntN(4)) }
+func (r *randomCommands) host() id.Host             { return pick(r.Rand, r.hostNames.Values()) }
+
+func (r *randomCommands) groupName(t id.Tenant) string {
+	if r.IntN(10) == 0 || t == 0 {
+		return r.name("g")
+	}
+	return pick(r.Rand, r.tenants[t].groupNames.Keys())
+}
+
+func (r *randomCommands) rule(t id.Tenant) RuleSpec {
+	return tcp(uint16(r.IntN(2)), pick(r.Rand, []string{"10.0.0.0/8", r.groupName(t)}))
+}
+
+func (r *randomCommands) edit(t id.Tenant) Edit {
+	g, v := r.groupName(t), VMRef{Name: r.name("v")}
+	if t != 0 && r.IntN(10) > 0 {
+		v.Name = pick(r.Rand, r.tenants[t].vmNames.Keys())
+	}
+	return pick(r.Rand, []Edit{
+		createGroup(r.name("g"), r.rule(t)), renameGroup(g, r.name("g")), deleteGroup(g),
+		addRule(g, r.rule(t)), addRule(g, r.rule(t)), removeRule(g, r.rule(t)),
+		{SetRules: &SetRules{named(g), []RuleSpec{r.rule(t), r.rule(t)}[:r.IntN(3)]}},
+		addMember(g, v.Name), removeMember(g, v.Name), createVM(r.name("v"), g), createVMs("", 2), deleteVM(v.Name), deleteVM(v.Name),
+		{CreateVM: &CreateVM{Size: Size{CPUs: 20}, Image: "disk", Host: r.host(), Labels: map[string]string{"a": "b", "c": "d"}}},
+		{UpdateVM: &UpdateVM{VM: v, Name: new(r.name("v")), Groups: new([]GroupRef(nil))}},
+		{UpdateVM: &UpdateVM{VM: v, Size: &Size{CPUs: 1 + r.IntN(40)}}},
+		{StartVM: &v}, {StopVM: &v}, {RebootVM: &v},
+		{MoveVM: &MoveVM{VM: v, Host: pick(r.Rand, []id.Host{0, r.host()}), LoseDisk: true}},
+	})
+}
+
+func (r *randomCommands) next() Command {
+	t, h, now := pick(r.Rand, r.tenantNames.Values()), r.host(), r.ledger.Version()
+	var c Command
+	switch n := r.IntN(100); {
+	case n < 58:
+		c.Change = &Change{Tenant: t}
+		for range 1 + r.IntN(2)*r.IntN(4) {
+			c.Change.Edits = append(c.Change.Edits, r.edit(t))
+		}
+	case n < 73:
+		upTo := now - id.Version(r.IntN(4))
+		target := pick(r.Rand, append(r.ledger.Tenants(), id.Fleet))
+		return Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: target, Cleared: upTo, Opened: upTo}}}}
+	case n < 79:
+		return Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: r.ledger.Host(h).Latest}}}
+	case n < 81:
+		var sessions []rollout.SessionRef
+		for _, s := range r.ledger.Host(h).Sessions {
+			sessions = append(sessions, rollout.SessionRef{Host: h, Session: s.ID})
+		}
+		return Command{Rollout: &rollout.Command{Fences: sessions, Losses: sessions}}
+	case n < 85:
+		if v := pick(r.Rand, r.vms.Values()); v != nil {
+			return Command{Reports: []VMReport{{v.Host, vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Phase(r.IntN(6))}}}}
+		}
+	case n < 88:
+		return r.last
+	default:
+		c = pick(r.Rand, []Command{
+			{CreateTenant: &CreateTenant{Name: r.name("t")}}, {CreateTenant: &CreateTenant{Name: r.name("t")}},
+			{DeleteTenant: &DeleteTenant{pick(r.Rand, []id.Tenant{t, 1})}},
+			{SetQuotas: &SetQuotas{t, Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3}}},
+			{CreateToken: &CreateToken{Role: RoleTenant, Tenant: t, Hash: HashToken(r.name("s")), Expires: r.now + 50}},
+			{CordonHost: &CordonHost{h, false}}, {CordonHost: &CordonHost{h, false}},
+			{DrainHost: &DrainHost{h, r.IntN(2) == 0}}, {DeclareHostOff: &HostCommand{h}},
+			{EnrolHost: &EnrolHost{Name: r.name("h"), Capacity: Size{32, 8192}}},
+			{RemoveHost: &HostCommand{pick(r.Rand, r.hostNames.Values()[1:])}},
+			{AddPool: &AddPool{prefix(r.name("10.1.0.") + "/32")}},
+			{AddImage: &Image{"disk", "https://images.example/disk", HashToken("disk")}}, {RemoveImage: &RemoveImage{"disk"}},
+			{PutController: &Controller{Node: 1, Name: "c", APIAddr: "c:1", HostsAddr: r.name("192.0.2.") + ":2", PeerAddr: "c:3"}},
+		})
+	}
+	c.Request = RequestID{After: now, Nonce: r.Uint64()}
+	if r.IntN(3) == 0 {
+		c.IdempotencyKey = fmt.Sprint(r.IntN(1000))
+	}
+	r.last = c
+	return c
+}
+
+func newRandomCommands(t testing.TB, seed uint64) *randomCommands {
+	return &randomCommands{fixture: newFixture(t, 3, "10.0.0.0/29"), Rand: rand.New(rand.NewPCG(seed, 0))}
+}
+
+// A twin is loaded from a snapshot now and then, and skips the work of every
+// refused command. It must still give the same results and the same bytes.
+func TestRandomHistories(t *testing.T) {
+	outcomes := map[Code]int{}
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			r := newRandomCommands(t, seed)
+			twin := reload(t, r.State)
+			var held func(io.Writer) error
+			var heldBytes []byte
+			for step := range 1200 {
+				c := r.next()
+				c.Actor, c.At = r.operator, r.now+1
+				_, dryErr := r.DryRun(&c)
+				got := r.run(c)
+				if got.Err != nil {
+					outcomes[got.Err.Code]++
+					twin.Apply(&Command{Request: c.Request})
+				} else if want := twin.Apply(&c); !reflect.DeepEqual(got, want) {
+					t.Fatalf("step %d: the twins answered %+v and %+v", step, got, want)
+				}
+				if c.Change != nil && c.IdempotencyKey == "" && (got.Err == nil || got.Err.Code != CodeDuplicate) && !reflect.DeepEqual(dryErr, got.Err) {
+					t.Fatalf("step %d: the dry run said %v, and the change %v", step, dryErr, got.Err)
+				}
+				checkIndexes(t, r.State)
+				if r.IntN(40) > 0 {
+					continue
+				}
+				if held != nil {
+					var late bytes.Buffer
+					if err := held(&late); err != nil || !bytes.Equal(late.Bytes(), heldBytes) {
+						t.Fatalf("step %d: later commands changed a snapshot (%v)", step, err)
+					}
+				}
+				held, heldBytes = r.Snapshot(), snapshot(t, r.State)
+				if !bytes.Equal(heldBytes, snapshot(t, twin)) {
+					t.Fatalf("step %d: the twins differ", step)
+				}
+				twin = reload(t, r.State)
+				checkIndexes(t, twin)
+			}
+		})
+	}
+	for _, code := range []Code{
+		CodeNotFound, CodeNameTaken, CodeInUse, CodeConflict, CodeQuota, CodeKeyReused,
+		CodeWouldLoseDisks, CodeNoCapacity, CodePoolDry, CodeDuplicate,
+	} {
+		if outcomes[code] == 0 {
+			t.Errorf("no command was refused with %s", code)
+		}
+	}
+}
+
+// checkIndexes works every index, and the ledger's tables, out again from the records.
+func checkIndexes(t *testing.T, s *State) {
+	t.Helper()
+	usage, used, members := map[id.Tenant]Usage{}, map[id.Host]Size{}, map[id.Group]int{}
+	referrers, owners := map[id.Group]map[id.Group]int{}, map[policy.Addr]id.VM{}
+	for _, g := range s.groups.Values() {
+		u := usage[g.Tenant]
+		u.Groups, u.Rules = u.Groups+1, u.Rules+len(g.Rules)
+		usage[g.Tenant] = u
+		equal(t, "group by name", s.Group(g.Tenant, named(g.Name)), g)
+		var live []policy.Rule
+		for _, r := range s.ledger.Table(g.Tenant).Rules(g.ID) {
+			if r.To == id.Forever {
+				live = append(live, r.Rule)
+			}
+		}
+		slices.SortFunc(live, compareRules)
+		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules), true)
+		for _, r := range g.Rules {
+			if r.Peer != 0 {
+				equal(t, "a rule's peer exists", s.Group(g.Tenant, GroupRef{ID: r.Peer}) != nil, true)
+				if referrers[r.Peer] == nil {
+					referrers[r.Peer] = map[id.Group]int{}
+				}
+				referrers[r.Peer][g.ID]++
+			}
+		}
+	}
+	for _, v := range s.vms.Values() {
+		u := usage[v.Tenant]
+		u.VMs, u.Size = u.VMs+1, u.plus(v.Size)
+		usage[v.Tenant], used[v.Host] = u, used[v.Host].plus(v.Size)
+		equal(t, "VM by name", s.VM(v.Tenant, VMRef{Name: v.Name}), v)
+		equal(t, "VM on its host", slices.Contains(s.vmsOn(s.hosts[v.Host]), v), true)
+		spans := s.ledger.Table(v.Tenant).Spans(v.Addr)
+		last := spans[len(spans)-1]
+		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.Groups), true)
+		for _, g := range v.Groups {
+			members[g]++
+			equal(t, "member listed", slices.Contains(s.Members(v.Tenant, g, "", 100).Items, v), true)
+		}
+	}
+	for _, tenant := range s.ledger.Tenants() {
+		table := s.ledger.Table(tenant)
+		for a := range table.Addrs() {
+			for _, span := range table.Spans(a) {
+				equal(t, "one VM for an address in all windows", owners[a] == 0 || owners[a] == span.ID, true)
+				equal(t, "a live binding has a VM", span.To != id.Forever || s.FindVM(span.ID) != nil, true)
+				owners[a] = span.ID
+			}
+		}
+		for g := range table.Groups() {
+			for _, r := range table.Rules(g) {
+				equal(t, "a live rule has a group", r.To != id.Forever || s.findGroup(g) != nil, true)
+			}
+		}
+	}
+	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.vms.Len())
+	for _, tenant := range s.tenants {
+		equal(t, "usage", tenant.Usage, usage[tenant.ID])
+		equal(t, "names", [2]int{tenant.vmNames.Len(), tenant.groupNames.Len()}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
+		for _, e := range s.Audit(tenant.ID, 0, 1000) {
+			equal(t, "audited as enforced", e.Enforced != 0, s.Enforced(tenant.ID, e.Version))
+		}
+	}
+	for g, use := range s.groupUses {
+		equal(t, "members", use.members.Len(), members[g])
+		equal(t, "referrers", maps.Equal(use.referrers, referrers[g]), true)
+		delete(referrers, g)
+	}
+	equal(t, "referrers not indexed", len(referrers), 0)
+	var open []slot
+	for _, h := range s.hosts {
+		equal(t, "host's use", h.Used, used[h.ID])
+		equal(t, "host within capacity", h.Used.within(h.Capacity), true)
+		equal(t, "host's liveness", h.Live, s.ledger.Live(h.ID))
+		if _, listed := s.openHosts.Get(h.slot()); listed && h.open() {
+			open = append(open, h.slot())
+		} else {
+			equal(t, "open host not listed", h.open(), false)
+		}
+	}
+	equal(t, "open hosts", s.openHosts.Len(), len(open))
+}

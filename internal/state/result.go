@@ -1,0 +1,115 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+)
+
+// Result is what applying a command did.
+type Result struct {
+	// Version is the command's own or, for a replay, that of the original.
+	Version id.Version
+	// Err is set if the command was refused, and then nothing else is.
+	Err *Error
+	// Replayed says that the idempotency key had been used for this request before.
+	Replayed bool
+	Made
+
+	Touched    []id.Tenant // whose waiters to wake; id.Fleet for hosts, pools and the like
+	Reassigned []id.Host   // whose Assignments changed
+	Outcome    rollout.Outcome
+}
+
+// Made names what a command made, in the order of its edits.
+type Made struct {
+	Tenant id.Tenant  `cbor:"1,keyasint,omitempty"`
+	Token  TokenID    `cbor:"2,keyasint,omitempty"`
+	Host   id.Host    `cbor:"3,keyasint,omitempty"`
+	Groups []id.Group `cbor:"4,keyasint,omitempty"`
+	VMs    []id.VM    `cbor:"5,keyasint,omitempty"` // for a drain, those it moved
+	Rules  []id.Rule  `cbor:"6,keyasint,omitempty"` // one for each AddRule
+	// Affected lists the tenants of a drain's VMs: it is over once State.Enforced holds for each.
+	Affected []id.Tenant `cbor:"7,keyasint,omitempty"`
+	// Addrs are those of a change's VMs, and zero for one that the same change deleted.
+	Addrs []policy.Addr `cbor:"8,keyasint,omitempty"`
+}
+
+// Preview is what a change would do.
+type Preview struct {
+	Ops []policy.Op
+	// Groups and VMs hold each object that would differ.
+	Groups []Diff[Group]
+	VMs    []Diff[VM]
+}
+
+// Diff is an object before and after a change. Nil means that it does not exist.
+type Diff[T any] struct{ Before, After *T }
+
+// Code is the stable name of a kind of refusal.
+type Code string
+
+// The kinds of refusal.
+const (
+	CodeInvalid         Code = "invalid"
+	CodeUnauthenticated Code = "unauthenticated" // the token is unknown, revoked, expired or used up
+	CodeForbidden       Code = "forbidden"
+	CodeNotFound        Code = "not_found" // also for another tenant's object
+	CodeNameTaken       Code = "name_taken"
+	CodeInUse           Code = "in_use"
+	CodeConflict        Code = "conflict"
+	CodeVersionMismatch Code = "version_mismatch"
+	CodeQuota           Code = "quota_exceeded"
+	CodeKeyReused       Code = "idempotency_key_reused"
+	CodeWouldLoseDisks  Code = "would_lose_disks"
+	CodeNoCapacity      Code = "no_capacity"
+	CodePoolDry         Code = "pool_dry"
+	CodeWindowFull      Code = "window_full"
+	CodeNotReady        Code = "not_ready" // before Genesis
+	// CodeDuplicate and CodeStale say that this copy of the request did nothing,
+	// though an earlier copy may have.
+	CodeDuplicate Code = "duplicate_request"
+	CodeStale     Code = "stale_request"
+)
+
+// Retryable reports whether the same request can succeed later with nobody's help.
+func (c Code) Retryable() bool {
+	return c == CodePoolDry || c == CodeWindowFull || c == CodeNotReady || c == CodeDuplicate || c == CodeStale
+}
+
+// Error is a refusal.
+type Error struct {
+	Code Code
+	// Edit counts from 1 to the edit at fault, and is 0 if no one edit is.
+	Edit int
+	// Field is the path to the input at fault, within that edit, such as "rules[2].peer".
+	Field   string
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func refuse(code Code, field, format string, args ...any) *Error {
+	return &Error{Code: code, Field: field, Message: fmt.Sprintf(format, args...)}
+}
+
+// within puts the error's field inside another.
+func (e *Error) within(field string) *Error {
+	e.Field = field + "." + e.Field
+	return e
+}
+
+// listed is how many objects a refusal names.
+const listed = 10
+
+// list names the first few of total objects.
+func list(names []string, total int) string {
+	names = names[:min(len(names), listed)]
+	if total > len(names) {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), total-len(names))
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,70 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// compareRules puts ingress before egress, and then orders rules as a person would list them.
+func compareRules(a, b policy.Rule) int {
+	return cmp.Or(cmp.Compare(a.Direction, b.Direction), cmp.Compare(a.Proto, b.Proto),
+		cmp.Compare(a.Lo, b.Lo), cmp.Compare(a.Hi, b.Hi), cmp.Compare(a.Peer, b.Peer),
+		cmp.Compare(a.CIDR.Addr, b.CIDR.Addr), cmp.Compare(a.CIDR.Bits, b.CIDR.Bits))
+}
+
+// checkRule admits only the one spelling of each rule that every filter can install.
+func checkRule(r policy.Rule) *Error {
+	portless := r.Proto != policy.TCP && r.Proto != policy.UDP && r.Proto != policy.ICMP
+	switch {
+	case r.Direction != policy.Ingress && r.Direction != policy.Egress:
+		return refuse(CodeInvalid, "direction", "the direction must be ingress or egress")
+	case r.Lo > r.Hi:
+		return refuse(CodeInvalid, "ports", "the range %d-%d runs backwards; write %[2]d-%[1]d", r.Lo, r.Hi)
+	case portless && (r.Lo != 0 || r.Hi != math.MaxUint16):
+		return refuse(CodeInvalid, "ports", "only tcp and udp have ports; name one of them, or leave the ports out")
+	case r.Peer != 0 && r.CIDR != (policy.Prefix{}):
+		return refuse(CodeInvalid, "peer", "the peer is a group or a CIDR, not both")
+	}
+	return checkPrefix("peer", r.CIDR)
+}
+
+func checkPrefix(field string, p policy.Prefix) *Error {
+	if p.Bits > 32 {
+		return refuse(CodeInvalid, field, "a prefix length is at most 32, not %d", p.Bits)
+	}
+	if network := policy.PrefixFrom(p.IP()); network != p {
+		return refuse(CodeInvalid, field, "%s has host bits set; write %s for the network, or %s/32 for the one address", p, network, p.Addr)
+	}
+	return nil
+}
+
+// describeRule words a rule for the audit trail and for refusals.
+func describeRule(r policy.Rule, peer string) string {
+	if r.Direction == policy.Ingress {
+		return "ingress " + describeTraffic(r) + " from " + peer
+	}
+	return "egress " + describeTraffic(r) + " to " + peer
+}
+
+var protoNames = map[policy.Proto]string{policy.ICMP: "icmp", policy.TCP: "tcp", policy.UDP: "udp", policy.AnyProto: "any"}
+
+func describeTraffic(r policy.Rule) string {
+	name, named := protoNames[r.Proto]
+	switch {
+	case !named:
+		return "protocol " + strconv.Itoa(int(r.Proto))
+	case r.Lo == 0 && r.Hi == math.MaxUint16:
+		return name
+	case r.Proto == policy.ICMP && r.Lo == r.Hi:
+		return fmt.Sprintf("icmp type %d code %d", r.Lo>>8, r.Lo&0xff)
+	case r.Proto == policy.ICMP:
+		return fmt.Sprintf("icmp type %d", r.Lo>>8)
+	case r.Lo == r.Hi:
+		return name + "/" + strconv.Itoa(int(r.Lo))
+	}
+	return fmt.Sprintf("%s/%d-%d", name, r.Lo, r.Hi)
+}

@@ -1,0 +1,89 @@
+// Package state is the state machine that controllers replicate. It alone
+// validates writes, issues ids, places VMs and hands out addresses. It does no
+// I/O and reads no clock, so the same commands give the same bytes everywhere.
+//
+// A State holds records, which snapshots store, and indexes, which are worked
+// out from records as they are stored and loaded. Apply needs exclusive access.
+// All other methods only read, and may run at the same time as each other.
+package state
+
+import (
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+)
+
+// State is everything that the cluster has agreed on.
+type State struct {
+	ledger *rollout.Ledger
+	issued counters
+
+	// Trees hold the records that are too many to copy for a snapshot.
+	vms    btree.Map[id.VM, *VM]
+	groups btree.Map[id.Group, *Group]
+	tokens btree.Map[TokenID, *Token]
+	// copying lets readers take snapshots: a copy marks what it shares.
+	copying sync.Mutex
+
+	tenants            map[id.Tenant]*tenant
+	hosts              map[id.Host]*host
+	images             btree.Map[string, *Image] // by fold(Name)
+	controllers        []*Controller             // by Node, and replaced whole
+	controllersChanged id.Version
+	addresses          addresses
+	followers          map[id.Tenant][]id.Version // see Enforced; only appended to and cut from the front
+	requests           requests
+	receipts           receipts
+	audit              audit
+
+	// The rest is indexes.
+	tenantNames btree.Map[string, id.Tenant]
+	hostNames   btree.Map[string, id.Host]
+	groupUses   map[id.Group]*groupUse
+	tokenHashes map[[32]byte]*Token
+	tokensOf    map[id.Tenant]*btree.Map[TokenID, *Token]
+	imageUses   map[string]int
+	openHosts   *btree.BTreeG[slot]
+	ruleCount   int
+}
+
+type tenant struct {
+	Tenant
+	vmNames    btree.Map[string, id.VM]
+	groupNames btree.Map[string, id.Group]
+}
+
+type host struct {
+	Host
+	vms btree.Map[id.VM, struct{}]
+}
+
+// groupUse is what stands in the way of deleting a group.
+type groupUse struct {
+	members   btree.Map[id.VM, struct{}]
+	referrers map[id.Group]int // how many rules of each group have it as their peer
+}
+
+// New returns the state before Genesis.
+func New() *State {
+	return &State{
+		ledger:      rollout.NewLedger(),
+		tenants:     map[id.Tenant]*tenant{},
+		hosts:       map[id.Host]*host{},
+		followers:   map[id.Tenant][]id.Version{},
+		requests:    requests{seen: map[uint64]struct{}{}},
+		receipts:    newReceipts(),
+		audit:       newAudit(),
+		groupUses:   map[id.Group]*groupUse{},
+		tokenHashes: map[[32]byte]*Token{},
+		tokensOf:    map[id.Tenant]*btree.Map[TokenID, *Token]{},
+		imageUses:   map[string]int{},
+		openHosts:   btree.NewBTreeG(slot.before),
+	}
+}
+
+// Ledger returns the windows, sessions and floors. Callers only read it.
+func (s *State) Ledger() *rollout.Ledger { return s.ledger }

@@ -1,0 +1,134 @@
+package state
+
+import (
+	"encoding/hex"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+const maxReasonLength = 512
+
+// Assignments returns the VMs that a host should have, by id, and the version at which they last changed.
+func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Version) {
+	h := s.hosts[target]
+	if h == nil {
+		return nil, 0
+	}
+	for _, v := range s.vmsOn(h) {
+		spec := vm.Spec{
+			ID: v.ID, Tenant: v.Tenant, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
+			Stopped: v.Stopped, Boot: v.Boot, SSHKeys: v.SSHKeys, UserData: v.UserData,
+		}
+		if image := s.Image(v.Image); image != nil {
+			spec.Image = &vm.Image{URL: image.URL, SHA256: hex.EncodeToString(image.SHA256[:])}
+		}
+		specs = append(specs, spec)
+	}
+	return specs, h.Reassigned
+}
+
+// Status says how a VM is doing and, unless that is plain, why.
+func (s *State) Status(v *VM) (status Status, reason string) {
+	switch {
+	case v.Stopped && v.Reported != 0 && v.Reported != vm.Running:
+		return StatusStopped, ""
+	case v.Reported == vm.Failed:
+		return StatusFailed, v.Reason
+	case v.Reported == vm.Crashed:
+		return StatusCrashed, v.Reason
+	case v.Reported == vm.Stopped:
+		return StatusStopped, v.Reason
+	case !s.ledger.Live(v.Host):
+		return StatusUnreachable, "its host holds no lease"
+	case v.Stopped:
+		return StatusStopping, ""
+	case !s.Enforced(v.Tenant, v.Placed):
+		return StatusStarting, "its network is not yet enforced on every host"
+	case v.Reported != vm.Running:
+		return StatusStarting, "its host has not yet reported it running"
+	}
+	return StatusRunning, ""
+}
+
+// ReportChanges reports whether applying the report would change anything. A host
+// speaks only for its own VMs, and only of the boot that it was last told of.
+func (s *State) ReportChanges(from id.Host, report vm.Status) bool {
+	v := s.FindVM(report.ID)
+	return v != nil && v.Host == from && v.Boot == report.Boot && report.Phase >= vm.Running && report.Phase <= vm.Crashed &&
+		(v.Reported != report.Phase || v.Reason != cut(report.Reason, maxReasonLength))
+}
+
+func (w *write) report(reports []VMReport) {
+	for _, r := range reports {
+		if w.ReportChanges(r.Host, r.Status) {
+			w.setPhase(*w.FindVM(r.Status.ID), r.Status.Phase, cut(r.Status.Reason, maxReasonLength))
+		}
+	}
+}
+
+// setPhase changes nothing that is indexed.
+func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
+	v.Reported, v.Reason = phase, reason
+	v.HasRun = v.HasRun || phase == vm.Running || phase == vm.Crashed
+	w.vms.Set(v.ID, &v)
+	w.touch(v.Tenant)
+}
+
+func (w *write) rollOut(c *rollout.Command) {
+	outcome := w.ledger.Apply(c)
+	w.result.Outcome = outcome
+	w.addresses.freed = append(w.addresses.freed, outcome.Freed...)
+	for _, h := range slices.Concat(outcome.Joined, outcome.Fenced, outcome.Lost) {
+		if w.hosts[h] != nil {
+			w.followLease(w.hosts[h])
+		}
+	}
+	for i, mark := range outcome.Enforced {
+		if i == 0 || mark.Tenant != outcome.Enforced[i-1].Tenant {
+			w.confirm(mark.Tenant)
+		}
+	}
+	w.settleAudit(id.Fleet)
+	w.rescue(outcome.Lost)
+}
+
+func (w *write) followLease(h *host) {
+	w.touch(id.Fleet)
+	if live := w.ledger.Live(h.ID); live != h.Live {
+		w.updateHost(h, func() { h.Live = live })
+		for _, v := range w.vmsOn(h) {
+			w.touch(v.Tenant)
+		}
+	}
+}
+
+// rescue moves the VMs that lost hosts never got to run, so that a create does
+// not hang on a dead host. One that has run stays, for it may have a disk there.
+func (w *write) rescue(lost []id.Host) {
+	if len(lost) == 0 {
+		return
+	}
+	d, p := w.newDraft(), w.newPlacer()
+	for _, target := range sortedSet(slices.Clone(lost)) {
+		h := w.hosts[target]
+		if h == nil || h.Live {
+			continue
+		}
+		for _, v := range w.vmsOn(h) {
+			if v.HasRun || v.Reported != 0 {
+				continue
+			}
+			if v.Pinned {
+				w.setPhase(*v, vm.Failed, "the host that the operator chose lost its lease before it ran the VM")
+			} else if to := p.choose(v.Size, h.ID); to == 0 {
+				w.setPhase(*v, vm.Failed, "its host lost its lease before it ran the VM, and no other host has room")
+			} else {
+				d.move(v, to, false)
+			}
+		}
+	}
+	w.commitMoves(d, "the host lost its lease before it ran the VM")
+}

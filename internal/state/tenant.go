@@ -1,0 +1,85 @@
+package state
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+func noTenant(t id.Tenant) *Error { return refuse(CodeNotFound, "tenant", "there is no tenant %s", t) }
+
+func (w *write) createTenant(c *CreateTenant) *Error {
+	name, err := cleanName(c.Name, id.ParseTenant)
+	if err != nil {
+		return err
+	}
+	quotas := DefaultQuotas()
+	if c.Quotas != nil {
+		quotas = *c.Quotas
+	}
+	if err := quotas.check(); err != nil {
+		return err
+	}
+	if _, taken := w.tenantNames.Get(fold(name)); taken {
+		return refuse(CodeNameTaken, "name", "there is a tenant called %s already", name)
+	}
+	if len(w.tenants) >= MaxTenants {
+		return refuse(CodeQuota, "", "there are %d tenants already, which is the limit", MaxTenants)
+	}
+
+	// A deleted tenant's window can outlive it.
+	t := issue(w.State, &w.issued.Tenants, id.TenantBits, func(t id.Tenant) bool {
+		return w.tenants[t] != nil || !w.ledger.Table(t).Empty()
+	})
+	d := w.newDraft()
+	g := d.newGroup(t, DefaultGroupName)
+	g.Description = "VMs join this group when no other is named."
+	g.Rules = []policy.Rule{{Direction: policy.Egress, Proto: policy.AnyProto, Hi: math.MaxUint16}}
+	w.storeTenant(Tenant{ID: t, Name: name, Created: w.at, Quotas: quotas, DefaultGroup: g.ID})
+	w.commit(d)
+	w.result.Tenant = t
+	w.record(t, "create the tenant")
+	w.record(id.Fleet, fmt.Sprintf("create tenant %s (%s)", name, t))
+	return nil
+}
+
+func (w *write) setQuotas(c *SetQuotas) *Error {
+	t := w.tenants[c.Tenant]
+	if t == nil {
+		return noTenant(c.Tenant)
+	}
+	if err := c.Quotas.check(); err != nil {
+		return err
+	}
+	t.Quotas = c.Quotas
+	w.record(t.ID, fmt.Sprintf("set the quotas to %+v", t.Quotas))
+	w.record(id.Fleet, "set the quotas of tenant "+t.Name)
+	return nil
+}
+
+func (w *write) deleteTenant(target id.Tenant) *Error {
+	t := w.tenants[target]
+	if t == nil {
+		return noTenant(target)
+	}
+	d := w.newDraft()
+	for _, v := range t.vmNames.Values() {
+		d.vms.remove(v, w.FindVM(v))
+	}
+	for _, g := range t.groupNames.Values() {
+		d.groups.remove(g, w.findGroup(g))
+	}
+	w.commit(d)
+	for _, token := range w.tokensOwnedBy(target) {
+		w.dropToken(token)
+	}
+	delete(w.tenants, target)
+	w.tenantNames.Delete(fold(t.Name))
+	w.receipts.forget(target)
+	w.audit.forget(target)
+	w.touch(target)
+	w.record(id.Fleet, fmt.Sprintf("delete tenant %s (%s)", t.Name, target), target)
+	return nil
+}

@@ -1,0 +1,140 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// Authenticate returns the token whose secret has the hash, or nil if there is
+// none or it has expired. A join token with no uses left still authenticates,
+// so that its holder can repeat an enrolment whose answer was lost.
+func (s *State) Authenticate(hash [32]byte, now Time) *Token {
+	if t := s.tokenHashes[hash]; t != nil && !t.expired(now) {
+		return t
+	}
+	return nil
+}
+
+func (t *Token) expired(now Time) bool { return t.Expires != 0 && now >= t.Expires }
+
+func (t *Token) String() string {
+	if t.Name == "" {
+		return fmt.Sprintf("%s token %s", t.Role, t.ID)
+	}
+	return fmt.Sprintf("%s token %s (%s)", t.Role, t.ID, t.Name)
+}
+
+// authorise returns the command's actor, if it may issue that kind of command.
+// Handlers check that a tenant's token touches only its own tenant.
+func (s *State) authorise(c *Command) (*Token, *Error) {
+	kinds := set(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
+		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
+		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil,
+		c.AddImage != nil, c.RemoveImage != nil)
+	if kinds != 1 {
+		return nil, refuse(CodeInvalid, "", "a command must ask for one thing, and this asks for %d", kinds)
+	}
+	if c.Actor == 0 && c.PutController != nil {
+		return nil, nil
+	}
+	t := s.Token(c.Actor)
+	if t == nil || t.expired(c.At) {
+		return nil, refuse(CodeUnauthenticated, "", "the token is unknown, revoked or expired; ask for a new one")
+	}
+	switch {
+	case t.Role == RoleOperator,
+		t.Role == RoleTenant && (c.Change != nil || c.CreateToken != nil || c.RevokeToken != nil),
+		t.Role == RoleJoinHost && c.EnrolHost != nil,
+		t.Role == RoleJoinController && c.PutController != nil:
+		return t, nil
+	}
+	return nil, refuse(CodeForbidden, "", "a %s token cannot do this; use an operator's", t.Role)
+}
+
+func (t *Token) reaches(tenant id.Tenant) bool {
+	return t.Role == RoleOperator || (t.Role == RoleTenant && t.Tenant == tenant)
+}
+
+func (w *write) createToken(c *CreateToken) *Error {
+	name, err := cleanText("name", c.Name, MaxNameLength)
+	switch {
+	case err != nil:
+		return err
+	case c.Role != RoleOperator && c.Role != RoleTenant && !c.Role.Joins():
+		return refuse(CodeInvalid, "role", "the role must be %s, %s, %s or %s", RoleOperator, RoleTenant, RoleJoinHost, RoleJoinController)
+	case c.Role != RoleTenant && w.actor.Role != RoleOperator:
+		return refuse(CodeForbidden, "role", "only an operator can create a token of role %s", c.Role)
+	case (c.Role == RoleTenant) != (c.Tenant != id.Fleet):
+		return refuse(CodeInvalid, "tenant", "a token of role %s needs a tenant, and no other can have one", RoleTenant)
+	case c.Role == RoleTenant && (w.tenants[c.Tenant] == nil || !w.actor.reaches(c.Tenant)):
+		return noTenant(c.Tenant)
+	case c.Expires != 0 && c.Expires <= w.at:
+		return refuse(CodeInvalid, "expires", "the token would have expired already")
+	case c.Role.Joins() && c.Expires == 0:
+		return refuse(CodeInvalid, "expires", "a join token must expire")
+	case c.Uses < 0 || c.Role.Joins() != (c.Uses > 0):
+		return refuse(CodeInvalid, "uses", "a join token needs at least one use, and no other token counts uses")
+	case w.tokenHashes[c.Hash] != nil:
+		return refuse(CodeConflict, "", "a token with that secret exists")
+	}
+
+	held, limit := w.tokensOwnedBy(c.Tenant), MaxTokens
+	if c.Tenant == id.Fleet {
+		limit = MaxFleetTokens
+	}
+	expired := slices.DeleteFunc(slices.Clone(held), func(t *Token) bool { return !t.expired(w.at) })
+	if len(held)-len(expired) >= limit {
+		return refuse(CodeQuota, "", "there are %d tokens already, which is the limit; revoke one first", limit)
+	}
+	for _, t := range expired {
+		w.dropToken(t)
+	}
+	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: c.Expires, Uses: c.Uses})
+	w.record(t.Tenant, "create "+t.String())
+	return nil
+}
+
+func (w *write) mintToken(t Token) *Token {
+	t.ID = issue(w.State, &w.issued.Tokens, tokenBits, func(t TokenID) bool { return w.Token(t) != nil })
+	t.Created = w.at
+	w.storeToken(&t)
+	w.result.Token = t.ID
+	return &t
+}
+
+func (w *write) revokeToken(target TokenID) *Error {
+	t := w.Token(target)
+	if t == nil || !w.actor.reaches(t.Tenant) {
+		return refuse(CodeNotFound, "token", "there is no token %s", target)
+	}
+	lasting := func(other *Token) bool { return other != t && other.Role == RoleOperator && other.Expires == 0 }
+	if t.Role == RoleOperator && !slices.ContainsFunc(w.tokensOwnedBy(id.Fleet), lasting) {
+		return refuse(CodeConflict, "token", "%s is the last operator token that never expires; create another first", t.ID)
+	}
+	w.dropToken(t)
+	w.record(t.Tenant, "revoke "+t.String())
+	return nil
+}
+
+// spendJoinToken takes one use from the actor, if that is a join token. It must be a handler's last check.
+func (w *write) spendJoinToken() *Error {
+	if w.actor == nil || !w.actor.Role.Joins() {
+		return nil
+	}
+	if w.actor.Uses == 0 {
+		return refuse(CodeUnauthenticated, "", "the join token is used up; ask for a new one")
+	}
+	spent := *w.actor
+	spent.Uses--
+	w.storeToken(&spent)
+	return nil
+}
+
+func (s *State) tokensOwnedBy(t id.Tenant) []*Token {
+	if tokens := s.tokensOf[t]; tokens != nil {
+		return tokens.Values()
+	}
+	return nil
+}

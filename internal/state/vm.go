@@ -1,0 +1,213 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+// createVMs leaves hosts and addresses to the end of the change, when it is known which VMs remain.
+func (ed *editor) createVMs(c *CreateVM) *Error {
+	if c.Count < 0 || c.Count > MaxVMsPerChange || len(ed.made.VMs)+max(c.Count, 1) > MaxVMsPerChange {
+		return refuse(CodeInvalid, "count", "one change can create from 1 to %d VMs", MaxVMsPerChange)
+	}
+	model, err := ed.modelVM(c)
+	if err != nil {
+		return err
+	}
+	var name string
+	for n := range max(c.Count, 1) {
+		v := *model
+		v.ID = issue(ed.base, &ed.issued.VMs, id.VMBits, func(v id.VM) bool { return ed.base.FindVM(v) != nil })
+		if name = strings.TrimSpace(c.Name); name == "" {
+			name = v.ID.String()
+		} else {
+			if c.Count > 1 {
+				name += "-" + strconv.Itoa(n+1)
+			}
+			if name, err = cleanName(name, id.ParseVM); err != nil {
+				return err
+			}
+		}
+		if err := ed.nameVM(&v, name); err != nil {
+			return err
+		}
+		ed.vms.add(v.ID, Diff[VM]{After: &v})
+		ed.made.VMs = append(ed.made.VMs, v.ID)
+	}
+	if c.Count > 1 {
+		ed.note("create", strconv.Itoa(c.Count), "VMs, the last called", name)
+	} else {
+		ed.note("create VM", name)
+	}
+	return nil
+}
+
+// modelVM returns all that the new VMs have in common.
+func (ed *editor) modelVM(c *CreateVM) (v *VM, err *Error) {
+	v = &VM{
+		Tenant: ed.tenant.ID, Created: ed.at, Boot: 1, Placed: ed.version, Host: c.Host, Pinned: c.Host != 0,
+		Size: c.Size.or(DefaultSize()), UserData: strings.TrimPrefix(c.UserData, "\ufeff"),
+	}
+	switch {
+	case c.Host != 0 && !ed.operator:
+		return nil, refuse(CodeForbidden, "host", "only an operator can choose a VM's host")
+	case len(v.UserData) > MaxUserData:
+		return nil, refuse(CodeInvalid, "user_data", "the user data is %d bytes long; the limit is %d", len(v.UserData), MaxUserData)
+	case !utf8.ValidString(v.UserData):
+		return nil, refuse(CodeInvalid, "user_data", "the user data must be UTF-8 text")
+	}
+	if c.Image != "" {
+		image := ed.base.Image(c.Image)
+		if image == nil {
+			return nil, noImage(c.Image)
+		}
+		v.Image = image.Name
+	}
+	if v.Labels, err = cleanLabels(c.Labels); err != nil {
+		return nil, err
+	}
+	if v.SSHKeys, err = cleanSSHKeys(c.SSHKeys); err != nil {
+		return nil, err
+	}
+	if v.Groups, err = ed.groupSet(c.Groups); err != nil {
+		return nil, err
+	}
+	if len(v.Groups) == 0 && !c.NoGroups {
+		v.Groups = []id.Group{ed.tenant.DefaultGroup}
+	}
+	return v, v.Size.check()
+}
+
+func (a Size) or(b Size) Size { return Size{cmp.Or(a.CPUs, b.CPUs), cmp.Or(a.MemoryMiB, b.MemoryMiB)} }
+
+func (ed *editor) groupSet(refs []GroupRef) ([]id.Group, *Error) {
+	var groups []id.Group
+	for i, ref := range refs {
+		g, err := ed.group("", ref)
+		if err != nil {
+			err.Field = fmt.Sprintf("groups[%d]", i)
+			return nil, err
+		}
+		groups = append(groups, g.ID)
+	}
+	return sortedSet(groups), nil
+}
+
+func (ed *editor) updateVM(u *UpdateVM) *Error {
+	v, err := ed.editVM(u.VM)
+	if err != nil {
+		return err
+	}
+	words := []string{"update VM", v.Name}
+	if u.Name != nil && *u.Name != v.Name {
+		name, err := cleanName(*u.Name, id.ParseVM)
+		if err != nil {
+			return err
+		}
+		if err := ed.nameVM(v, name); err != nil {
+			return err
+		}
+		words = append(words, "(name "+name+")")
+	}
+	if u.Labels != nil {
+		if v.Labels, err = cleanLabels(*u.Labels); err != nil {
+			return err
+		}
+		words = append(words, "(labels)")
+	}
+	if u.Groups != nil {
+		if v.Groups, err = ed.groupSet(*u.Groups); err != nil {
+			return err
+		}
+		words = append(words, "(groups)")
+	}
+	if u.Size != nil && u.Size.or(v.Size) != v.Size {
+		if !v.Stopped {
+			return refuse(CodeConflict, "size", "VM %s must be stopped before its size can change", v.Name)
+		}
+		v.Size = u.Size.or(v.Size)
+		words = append(words, "(size)")
+	}
+	ed.note(words...)
+	return v.Size.check()
+}
+
+func (ed *editor) startVM(ref VMRef) *Error {
+	v, err := ed.editVM(ref)
+	if err != nil {
+		return err
+	}
+	if v.Stopped || (v.Reported != 0 && v.Reported != vm.Running) {
+		v.Stopped = false
+		v.restart()
+	}
+	ed.note("start VM", v.Name)
+	return nil
+}
+
+func (ed *editor) stopVM(ref VMRef) *Error {
+	v, err := ed.editVM(ref)
+	if err != nil {
+		return err
+	}
+	if !v.Stopped {
+		v.Stopped = true
+		v.restart()
+	}
+	ed.note("stop VM", v.Name)
+	return nil
+}
+
+func (ed *editor) rebootVM(ref VMRef) *Error {
+	v, err := ed.editVM(ref)
+	if err != nil {
+		return err
+	}
+	if v.Stopped {
+		return refuse(CodeConflict, "vm", "VM %s is stopped; start it instead", v.Name)
+	}
+	v.restart()
+	ed.note("reboot VM", v.Name)
+	return nil
+}
+
+func (ed *editor) moveVM(m *MoveVM) *Error {
+	if !ed.operator {
+		return refuse(CodeForbidden, "", "only an operator can move a VM")
+	}
+	v, err := ed.editVM(m.VM)
+	if err != nil {
+		return err
+	}
+	ed.note("move VM", v.Name)
+	if m.Host != 0 && m.Host == v.Host {
+		return nil
+	}
+	if v.Image != "" && !m.LoseDisk {
+		return wouldLoseDisks([]string{v.Name})
+	}
+	ed.move(v, m.Host, m.Host != 0)
+	return nil
+}
+
+func wouldLoseDisks(names []string) *Error {
+	return refuse(CodeWouldLoseDisks, "lose_disks",
+		"disks are local, so these VMs would start again from their images: %s; say that their disks may be lost to go ahead",
+		strings.Join(names, ", "))
+}
+
+func (ed *editor) deleteVM(ref VMRef) *Error {
+	v, err := ed.editVM(ref)
+	if err != nil {
+		return err
+	}
+	ed.note("delete VM", v.Name)
+	ed.vms.remove(v.ID, v)
+	return ed.nameVM(v, "")
+}
