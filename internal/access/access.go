@@ -100,3 +100,6 @@ func ReadJoinToken(r io.Reader) (Access, error) {
 	}
 	return a, nil
 }
+
+// IsJoinToken reports whether text begins as a join token does.
+func IsJoinToken(text string) bool { return strings.HasPrefix(strings.TrimSpace(text), joinPrefix) }

@@ -30,6 +30,8 @@ const (
 // need not enrol again, but draws a new Cluster, so that the old controllers are nobody's peers.
 type Cluster uint64
 
+func (c Cluster) String() string { return fmt.Sprintf("%016x", uint64(c)) }
+
 // Controller is the identity in a controller's certificate.
 type Controller struct {
 	Cluster Cluster

@@ -1,0 +1,152 @@
+package node
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/pki"
+	"github.com/palisade-cloud/palisade/internal/settings"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+const (
+	controllerFile = "controller.json"
+	membersFile    = "members.json"
+)
+
+// ControllerSpec describes a controller.
+type ControllerSpec struct {
+	Name string `json:"name"`
+	// Voter says whether it is meant to vote. One that joins a running cluster does so once it has caught up.
+	Voter bool `json:"voter"`
+	// Listen is where it binds, and Advertise where others connect.
+	Listen    Addresses `json:"listen"`
+	Advertise Addresses `json:"advertise"`
+	// APINames are further DNS names or addresses by which clients know it, such as a load balancer's.
+	APINames []string `json:"api_names,omitempty"`
+}
+
+type controllerSettings struct {
+	Format  int              `json:"format"`
+	Cluster pki.Cluster      `json:"cluster"`
+	ID      consensus.NodeID `json:"id"`
+	ControllerSpec
+	// FirstMembers are the members when the folder was made. From the first start on, the members file counts.
+	FirstMembers []consensus.Member `json:"first_members"`
+	// FirstToken is the hash, in hexadecimal, of the first operator token. Only founders have it.
+	FirstToken string `json:"first_token_sha256,omitempty"`
+	// Gone are the voters that the operator has declared lost for good.
+	Gone []consensus.NodeID `json:"gone,omitempty"`
+}
+
+// A Controller is an open controller's folder.
+type Controller struct {
+	folder
+	controllerSettings
+	CA *pki.Authority
+	*pki.ControllerCredentials
+}
+
+// OpenController claims a controller's folder until Close.
+func OpenController(dir string) (*Controller, error) {
+	c := &Controller{}
+	var err error
+	if c.folder, err = openFolder(dir, controllerFile, "`palisade init` or `palisade controller join`", &c.controllerSettings); err != nil {
+		return nil, err
+	}
+	if err := c.loadCredentials(); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return c, nil
+}
+
+func (c *Controller) loadCredentials() error {
+	files, err := c.read(authorityFile, authorityKeyFile)
+	if err != nil {
+		return err
+	}
+	if c.CA, err = pki.LoadAuthority(files[0], files[1]); err != nil {
+		return err
+	}
+	if err := c.Advertise.CheckReachable(); err != nil {
+		return err
+	}
+	advertised, _, _ := net.SplitHostPort(c.Advertise.API) // checked above
+	names := append([]string{advertised}, c.APINames...)
+	if bound, _, err := net.SplitHostPort(c.Listen.API); err == nil && bound != "" && bound != advertised {
+		names = append(names, bound)
+	}
+	c.ControllerCredentials, err = c.CA.Credentials(pki.Controller{Cluster: c.Cluster, ID: uint64(c.ID)}, names)
+	return err
+}
+
+// writeController completes a folder that createFolder has claimed.
+func (f folder) writeController(authority *pki.Authority, s controllerSettings) error {
+	if err := errors.Join(f.write(authorityFile, authority.CertificatePEM()), f.write(authorityKeyFile, authority.KeyPEM())); err != nil {
+		return err
+	}
+	s.Format = format
+	return settings.Write(f.path(controllerFile), s)
+}
+
+// Consensus is the folder's part of the replica's configuration. peers is a plain TCP listener on Listen.Peers.
+func (c *Controller) Consensus(peers net.Listener) consensus.Config {
+	return consensus.Config{
+		ID: c.ID, Cluster: c.Cluster.String(), Dir: c.DataDir(),
+		MembersFile: c.path(membersFile), Members: c.FirstMembers, Gone: c.Gone,
+		Listener: peers, ServerTLS: c.PeerTLS(), ClientTLS: c.PeerTLS(), Identify: identify,
+	}
+}
+
+func identify(conn tls.ConnectionState) (consensus.NodeID, error) {
+	peer, err := pki.PeerController(conn)
+	return consensus.NodeID(peer.ID), err
+}
+
+// Genesis is the command to propose while the state has no epoch, or nil on a controller that joined
+// later. The epoch is drawn afresh and never stored, so a cluster that has lost every disk cannot give
+// the old epoch's versions a second meaning.
+func (c *Controller) Genesis() *state.Command {
+	g := &state.Genesis{Epoch: id.Epoch(random())}
+	hash, err := hex.DecodeString(c.FirstToken)
+	if err != nil || copy(g.OperatorToken[:], hash) != len(g.OperatorToken) {
+		return nil
+	}
+	_, _ = rand.Read(g.Secret[:]) // never fails
+	return &state.Command{Genesis: g}
+}
+
+// Record is the controller as the replicated state should describe it.
+func (c *Controller) Record() state.Controller {
+	return state.Controller{Node: uint64(c.ID), Name: c.Name, APIAddr: c.Advertise.API, HostsAddr: c.Advertise.Hosts, PeerAddr: c.Advertise.Peers}
+}
+
+// random returns a number of 63 bits that is not zero. Raft reserves the highest ids.
+func random() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // never fails
+	return max(binary.BigEndian.Uint64(b[:])>>1, 1)
+}
+
+// FormatID writes a controller's id as the API shows it.
+func FormatID(node consensus.NodeID) client.ControllerID {
+	return client.ControllerID(fmt.Sprintf("c-%016x", uint64(node)))
+}
+
+// ParseID reads what FormatID writes, in any letter case.
+func ParseID(s client.ControllerID) (consensus.NodeID, bool) {
+	digits, ok := strings.CutPrefix(strings.ToLower(strings.TrimSpace(string(s))), "c-")
+	n, err := strconv.ParseUint(digits, 16, 63)
+	return consensus.NodeID(n), ok && len(digits) == 16 && err == nil && n != 0
+}

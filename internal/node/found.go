@@ -1,0 +1,125 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/backup"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/pki"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+// A Founder is a controller that a cluster starts with, and its folder.
+type Founder struct {
+	Dir string
+	ControllerSpec
+}
+
+// Found writes the folders of a new cluster, which may then be moved to other machines. They hold only
+// the hash of the first operator's token, so keep is given the token first, and may call it all off.
+func Found(keep func(operator access.Access) error, founders ...Founder) error {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return err
+	}
+	return found(authority, founders, keep, func(s *controllerSettings, token [32]byte) error {
+		s.FirstToken = hex.EncodeToString(token[:])
+		return nil
+	})
+}
+
+// Restore is Found for a cluster that starts from a backup, in a new epoch, with one controller.
+func Restore(keep func(operator access.Access) error, founder Founder, b *backup.Backup) error {
+	restored, err := state.Load(bytes.NewReader(b.State))
+	if err != nil {
+		return fmt.Errorf("reading the backup's state: %w", err)
+	}
+	return found(b.Authority, []Founder{founder}, keep, func(s *controllerSettings, token [32]byte) error {
+		// The epoch is what makes a restore safe. Versions jump too, for the sake of people and programs
+		// that compare them alone: no cluster issues one a microsecond, so the lost history is below this.
+		now := time.Now()
+		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token}
+		if refusal := restored.Apply(&state.Command{At: state.TimeOf(now), Restore: restore}).Err; refusal != nil {
+			return refusal
+		}
+		return consensus.Seed(DataDir(founder.Dir), s.Cluster.String(), restored.Snapshot())
+	})
+}
+
+// found claims the folders, lets begin say how the state starts, and only then makes them controllers'.
+func found(authority *pki.Authority, founders []Founder, keep func(access.Access) error, begin func(s *controllerSettings, token [32]byte) error) (err error) {
+	operator := access.Access{CA: string(authority.CertificatePEM()), Token: newSecret()}
+	s := controllerSettings{Cluster: pki.Cluster(random())}
+	folders := make([]folder, len(founders))
+	for i, f := range founders {
+		if folders[i], err = createController(f.Dir, f.ControllerSpec); err != nil {
+			return err
+		}
+		defer folders[i].Close()
+		s.FirstMembers = append(s.FirstMembers, consensus.Member{ID: consensus.NodeID(random()), Addr: f.Advertise.Peers, Voter: f.Voter})
+		operator.Endpoints = append(operator.Endpoints, f.Advertise.API)
+	}
+	if err := keep(operator); err != nil {
+		return err
+	}
+	if err := begin(&s, state.HashToken(operator.Token)); err != nil {
+		return err
+	}
+	for i, f := range founders {
+		s.ID, s.ControllerSpec = s.FirstMembers[i].ID, f.ControllerSpec
+		if err := folders[i].writeController(authority, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func newSecret() string { return "pal_" + rand.Text() }
+
+func createController(dir string, spec ControllerSpec) (folder, error) {
+	if err := spec.Advertise.CheckReachable(); err != nil {
+		return folder{}, err
+	}
+	return createFolder(dir, controllerFile)
+}
+
+// JoinController adds a controller to a running cluster and writes its folder. It counts for no quorum
+// until it has started and caught up, so a join that goes wrong costs the cluster nothing.
+func JoinController(ctx context.Context, dir string, invitation access.Access, spec ControllerSpec) (client.ControllerID, error) {
+	f, err := createController(dir, spec)
+	if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	c, err := invitation.Client()
+	if err != nil {
+		return "", err
+	}
+	defer c.Close()
+	s := controllerSettings{ID: consensus.NodeID(random()), ControllerSpec: spec}
+	answer, err := c.EnrolController(ctx, client.EnrolControllerRequest{ID: FormatID(s.ID), Name: spec.Name, Addresses: client.Addresses(spec.Advertise)})
+	if err != nil {
+		return "", err
+	}
+	authority, err := pki.LoadAuthority([]byte(invitation.CA), []byte(answer.CAKey))
+	if err != nil {
+		return "", err
+	}
+	s.Cluster = pki.Cluster(answer.Cluster)
+	for _, member := range answer.Controllers {
+		node, ok := ParseID(member.ID)
+		if !ok {
+			return "", fmt.Errorf("the cluster names a controller %q, which is not an id", member.ID)
+		}
+		s.FirstMembers = append(s.FirstMembers, consensus.Member{ID: node, Addr: member.Addresses.Peers, Voter: member.Voter})
+	}
+	return FormatID(s.ID), f.writeController(authority, s)
+}

@@ -1,0 +1,196 @@
+package node
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/pki"
+	"github.com/palisade-cloud/palisade/internal/settings"
+)
+
+const (
+	hostFile     = "host.json"
+	hostCertFile = "host.crt"
+	hostKeyFile  = "host.key"
+)
+
+// HostSpec is what a host tells the cluster of itself when it enrols.
+type HostSpec struct {
+	Name, Rack      string
+	CPUs, MemoryMiB int
+}
+
+// HostNetwork is where a host is on the operator's network.
+type HostNetwork struct {
+	// Tunnel receives VM traffic from other hosts.
+	Tunnel netip.AddrPort `json:"tunnel"`
+	// Witness receives other hosts' requests to extend their leases.
+	Witness netip.AddrPort `json:"witness"`
+	// Source, if set, is the address that connections to controllers come from.
+	Source netip.Addr `json:"source,omitzero"`
+}
+
+// Check refuses addresses that other hosts could not reach, or that are not this machine's. A host that
+// enrolled with one could never run, so it is better told now.
+func (n HostNetwork) Check() error {
+	if n.Tunnel.Addr().IsUnspecified() || n.Tunnel.Addr().IsMulticast() {
+		return fmt.Errorf("%v is not an address that other machines can reach", n.Tunnel.Addr())
+	}
+	if n.Witness.Port() == 0 || n.Witness == n.Tunnel {
+		return fmt.Errorf("the witness needs a fixed port of its own, not %d", n.Witness.Port())
+	}
+	return checkLocal(n.Tunnel.Addr().String())
+}
+
+type hostSettings struct {
+	Format int    `json:"format"`
+	Name   string `json:"name"`
+	HostID string `json:"id"`
+	// Controllers are the addresses that served hosts at enrolment.
+	Controllers []string `json:"controllers"`
+	HostNetwork
+}
+
+// An Enrolment is a host's identity.
+type Enrolment struct {
+	ID id.Host
+	// Controllers are the addresses that serve hosts.
+	Controllers []string
+	*pki.HostCredentials
+}
+
+// Enrol enrols a host and keeps nothing on disk. c is invitation.Client(), which many calls at once may share.
+func Enrol(ctx context.Context, c *client.Client, invitation access.Access, spec HostSpec) (*Enrolment, error) {
+	key, err := pki.NewKey()
+	if err != nil {
+		return nil, err
+	}
+	answer, err := enrol(ctx, c, spec, key)
+	if err != nil {
+		return nil, err
+	}
+	return newEnrolment(string(answer.Host), answer.Controllers, []byte(invitation.CA), []byte(answer.Certificate), pki.KeyPEM(key))
+}
+
+func enrol(ctx context.Context, c *client.Client, spec HostSpec, key crypto.Signer) (*client.HostEnrolment, error) {
+	request, err := pki.NewRequest(key)
+	if err != nil {
+		return nil, err
+	}
+	return c.EnrolHost(ctx, client.EnrolHostRequest{
+		Name: spec.Name, Rack: spec.Rack, CPUs: spec.CPUs, MemoryMiB: spec.MemoryMiB, CSR: string(request),
+	})
+}
+
+func newEnrolment(hostID string, controllers []string, authority, cert, key []byte) (*Enrolment, error) {
+	host, ok := id.ParseHost(hostID)
+	if !ok {
+		return nil, fmt.Errorf("%q is not a host's id", hostID)
+	}
+	credentials, err := pki.LoadHost(authority, cert, key)
+	return &Enrolment{host, controllers, credentials}, err
+}
+
+// CreateHost enrols a host and writes its folder.
+func CreateHost(ctx context.Context, dir string, invitation access.Access, spec HostSpec, network HostNetwork) (client.HostID, error) {
+	f, err := createFolder(dir, hostFile)
+	if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	// The key is on disk before the cluster hears of it. If the answer is lost, the next attempt
+	// shows the same key, and so is not refused as another machine that wants the same name.
+	key, err := f.hostKey()
+	if err != nil {
+		return "", err
+	}
+	c, err := invitation.Client()
+	if err != nil {
+		return "", err
+	}
+	defer c.Close()
+	answer, err := enrol(ctx, c, spec, key)
+	if err != nil {
+		return "", err
+	}
+	if err := errors.Join(f.write(authorityFile, []byte(invitation.CA)), f.write(hostCertFile, []byte(answer.Certificate))); err != nil {
+		return "", err
+	}
+	return answer.Host, settings.Write(f.path(hostFile), hostSettings{format, spec.Name, string(answer.Host), answer.Controllers, network})
+}
+
+func (f folder) hostKey() (crypto.Signer, error) {
+	keyPEM, err := os.ReadFile(f.path(hostKeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		key, err := pki.NewKey()
+		if err != nil {
+			return nil, err
+		}
+		return key, f.write(hostKeyFile, pki.KeyPEM(key))
+	} else if err != nil {
+		return nil, err
+	}
+	return pki.ParseKey(keyPEM)
+}
+
+// A Host is an open host's folder.
+type Host struct {
+	folder
+	Name string
+	HostNetwork
+	*Enrolment
+}
+
+// IsHost reports whether dir is the folder of an enrolled host.
+func IsHost(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, hostFile))
+	return err == nil
+}
+
+// OpenHost claims a host's folder until Close.
+func OpenHost(dir string) (*Host, error) {
+	var s hostSettings
+	f, err := openFolder(dir, hostFile, "`palisade agent join`", &s)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{folder: f, Name: s.Name, HostNetwork: s.HostNetwork}
+	files, err := f.read(authorityFile, hostCertFile, hostKeyFile)
+	if err == nil {
+		h.Enrolment, err = newEnrolment(s.HostID, s.Controllers, files[0], files[1], files[2])
+	}
+	if err != nil {
+		f.Close()
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return h, nil
+}
+
+// Dial makes a TCP connection to a controller.
+func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	var dialer net.Dialer
+	if h.Source.IsValid() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(h.Source, 0))
+	}
+	return dialer.DialContext(ctx, "tcp", addr)
+}
+
+// RenewFrom gets a new certificate from the controller that serves hosts at addr, and stores it.
+func (h *Host) RenewFrom(ctx context.Context, addr string) error {
+	conn, err := h.Dial(ctx, addr)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	return h.Renew(conn, func(cert []byte) error { return h.write(hostCertFile, cert) })
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+func founder(t *testing.T, address string) Founder {
+	at, err := ParseAddresses(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Founder{filepath.Join(t.TempDir(), "controller"), ControllerSpec{Name: "ctl", Voter: true, Listen: at, Advertise: at}}
+}
+
+func discard(access.Access) error { return nil }
+
+func open(t *testing.T, dir string) *Controller {
+	t.Helper()
+	c, err := OpenController(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func wantError(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Errorf("got %v, want an error with %q", err, text)
+	}
+}
+
+func TestFoldersArePrivateAndHoldNoToken(t *testing.T) {
+	f := founder(t, "127.0.0.1")
+	var operator access.Access
+	if err := Found(func(a access.Access) error { operator = a; return nil }, f); err != nil {
+		t.Fatal(err)
+	}
+	files, _ := filepath.Glob(filepath.Join(f.Dir, "*"))
+	for _, path := range append(files, f.Dir) {
+		info, _ := os.Stat(path)
+		content, _ := os.ReadFile(path)
+		if info.Mode().Perm()&0o077 != 0 || strings.Contains(string(content), operator.Token) {
+			t.Errorf("%s has mode %v, or holds the token", path, info.Mode())
+		}
+	}
+	c := open(t, f.Dir)
+	first, second := c.Genesis().Genesis, c.Genesis().Genesis
+	if first.OperatorToken != state.HashToken(operator.Token) {
+		t.Error("the genesis does not admit the operator's token")
+	}
+	if first.Epoch == second.Epoch || first.Secret == second.Secret {
+		t.Error("a cluster that lost every disk would begin the same epoch again")
+	}
+}
+
+func TestOneProcessOwnsAFolder(t *testing.T) {
+	f := founder(t, "127.0.0.1")
+	_, err := OpenController(f.Dir)
+	wantError(t, err, "palisade init")
+
+	refusal := errors.New("nowhere to keep the token")
+	if err := Found(func(access.Access) error { return refusal }, f); !errors.Is(err, refusal) {
+		t.Fatal(err)
+	}
+	if err := Found(discard, f); err != nil {
+		t.Fatalf("a failed attempt blocks the next: %v", err)
+	}
+	wantError(t, Found(discard, f), "already set up")
+
+	c := open(t, f.Dir)
+	_, err = OpenController(f.Dir)
+	wantError(t, err, "in use")
+	c.Close()
+	if err := os.RemoveAll(DataDir(f.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	if again := open(t, f.Dir); again.ID != c.ID {
+		t.Error("the identity went with the data")
+	}
+}
+
+func TestAddressesAsTyped(t *testing.T) {
+	for text, want := range map[string]Addresses{
+		" 192.0.2.1 ":    {"192.0.2.1:7443", "192.0.2.1:7444", "192.0.2.1:7445"},
+		"192.0.2.1:9000": {"192.0.2.1:9000", "192.0.2.1:9001", "192.0.2.1:9002"},
+	} {
+		if got, err := ParseAddresses(text); got != want || err != nil {
+			t.Errorf("%q: %v, %v", text, got, err)
+		}
+	}
+	for _, text := range []string{"", "ctl-1", "192.0.2", "192.0.2.1/24", "https://192.0.2.1", "[::1]:7443", "192.0.2.1:0", "192.0.2.1:65534", "192.0.2.1:70000"} {
+		if got, err := ParseAddresses(text); err == nil {
+			t.Errorf("%q gave %v", text, got)
+		}
+	}
+	wantError(t, Found(discard, founder(t, "0.0.0.0")), "other machines")
+}
