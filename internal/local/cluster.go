@@ -1,0 +1,268 @@
+// Package local runs a whole cluster on one machine: each controller and each agent is a process of
+// the real binary, with its own folder and its own loopback address.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/node"
+)
+
+// The limits of a local cluster, whose nodes share one block of 256 loopback addresses.
+const (
+	MaxReplicas = 10
+	MaxHosts    = 200
+)
+
+const (
+	firstHostAddress = 50
+	// tunnelPort is not VXLAN's own, which a kernel filter on this machine would hold on every address.
+	tunnelPort = 14789
+	racks      = 3
+)
+
+// Config describes a cluster. Only Dir, Binary and Env count once the folder holds one.
+type Config struct {
+	Dir string
+	// Binary is the palisade program, and Env is added to its environment.
+	Binary string
+	Env    []string
+
+	Voters   int // 1, 3 or 5
+	Replicas int // controllers that do not vote
+	Hosts    int
+	// Pool, if set, is the first address pool.
+	Pool string
+	// Advertise, if set, says where others are told to find a controller. The caller runs proxies there.
+	Advertise func(listen node.Addresses) (node.Addresses, error)
+}
+
+// Check refuses a shape that cannot be built.
+func (cfg Config) Check() error {
+	switch {
+	case !slices.Contains([]int{1, 3, 5}, cfg.Voters):
+		return fmt.Errorf("a cluster has 1, 3 or 5 voting controllers, not %d", cfg.Voters)
+	case cfg.Replicas < 0 || cfg.Replicas > MaxReplicas:
+		return fmt.Errorf("a local cluster has 0 to %d non-voting replicas, not %d", MaxReplicas, cfg.Replicas)
+	case cfg.Hosts < 0 || cfg.Hosts > MaxHosts:
+		return fmt.Errorf("a local cluster has 0 to %d hosts, not %d", MaxHosts, cfg.Hosts)
+	}
+	return nil
+}
+
+// A Cluster is a running local cluster.
+type Cluster struct {
+	// Controllers has the voters first.
+	Controllers []*Controller
+	Hosts       []*Host
+	// Access and Client are the operator's.
+	Access access.Access
+	Client *client.Client
+
+	cfg  Config
+	lock *flock.Flock
+}
+
+// A Controller is one of a cluster's controllers.
+type Controller struct {
+	*Process
+	node.ControllerSpec
+	Name string
+}
+
+// A Host is the agent of one of a cluster's hosts.
+type Host struct {
+	*Process
+	// Address is its tunnel's, and the source of its connections to controllers.
+	Address netip.Addr
+}
+
+// Start starts the cluster in cfg.Dir, making it first if need be. It returns once every host holds a lease.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	if err := cfg.Check(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	c := &Cluster{cfg: cfg, lock: flock.New(filepath.Join(cfg.Dir, "lock"))}
+	if got, err := c.lock.TryLock(); err != nil {
+		return nil, err
+	} else if !got {
+		return nil, fmt.Errorf("a cluster is already running in %s", cfg.Dir)
+	}
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+// AccessPath is the file with which the CLI acts as the operator of the cluster in dir.
+func AccessPath(dir string) string { return filepath.Join(dir, "operator.json") }
+
+func (c *Cluster) start(ctx context.Context) error {
+	l, err := c.loadOrFound()
+	if err != nil {
+		return err
+	}
+	if c.Client, err = c.Access.Client(); err != nil {
+		return err
+	}
+	for _, spec := range l.Controllers {
+		c.Controllers = append(c.Controllers, &Controller{NewController(c.cfg.Binary, c.dir(spec.Name)), spec, spec.Name})
+	}
+	for i := range l.Hosts {
+		c.Hosts = append(c.Hosts, &Host{NewAgent(c.cfg.Binary, c.dir(fmt.Sprintf("host-%d", i+1))), l.address(firstHostAddress + i + 1)})
+	}
+	for _, p := range c.Processes() {
+		p.Env = slices.Clone(c.cfg.Env)
+	}
+
+	for _, controller := range c.Controllers {
+		if err := controller.Start(); err != nil {
+			return err
+		}
+	}
+	// Hosts learn the controllers' addresses when they enrol, so all must have announced themselves.
+	if err := c.Await(ctx, "the controllers to start", func(s *client.Status) bool {
+		return s.Quorum && len(s.Controllers) > 0 && !slices.ContainsFunc(s.Controllers, func(c client.Controller) bool { return c.Addresses.Hosts == "" })
+	}); err != nil {
+		return err
+	}
+	if err := c.addPool(ctx, l.Pool); err != nil {
+		return err
+	}
+	if err := c.startHosts(ctx); err != nil {
+		return err
+	}
+	return c.awaitHosts(ctx)
+}
+
+func (c *Cluster) dir(name string) string { return filepath.Join(c.cfg.Dir, name) }
+
+func (c *Cluster) addPool(ctx context.Context, cidr string) error {
+	pools, err := client.All(c.Client.Pools(ctx))
+	if err == nil && len(pools) == 0 && cidr != "" {
+		_, err = c.Client.AddPool(ctx, client.PoolSpec{CIDR: cidr})
+	}
+	return err
+}
+
+func (c *Cluster) startHosts(ctx context.Context) error {
+	var invitation access.Access
+	for i, h := range c.Hosts {
+		if !node.IsHost(h.Dir) {
+			if invitation.Token == "" {
+				token, err := c.Client.CreateToken(ctx, client.TokenSpec{Name: "local-hosts", Role: client.RoleHostJoin, TTLSeconds: 300})
+				if err != nil {
+					return err
+				}
+				invitation = c.Access.WithToken(token.Secret)
+			}
+			spec := node.HostSpec{Name: h.Name, Rack: fmt.Sprintf("rack-%d", i%racks+1), CPUs: 64, MemoryMiB: 256 << 10}
+			network := node.HostNetwork{
+				Tunnel: netip.AddrPortFrom(h.Address, tunnelPort), Witness: netip.AddrPortFrom(h.Address, node.WitnessPort), Source: h.Address,
+			}
+			if _, err := node.CreateHost(ctx, h.Dir, invitation, spec, network); err != nil {
+				return fmt.Errorf("enrolling %s: %w", h.Name, err)
+			}
+		}
+		if err := h.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitHosts waits for the hosts that the cluster still admits: the operator may have revoked or removed some.
+func (c *Cluster) awaitHosts(ctx context.Context) error {
+	hosts, err := client.All(c.Client.Hosts(ctx))
+	if err != nil {
+		return err
+	}
+	admitted := len(slices.DeleteFunc(hosts, func(h client.Host) bool { return h.Revoked }))
+	return c.Await(ctx, "the hosts to get their leases", func(s *client.Status) bool {
+		return s.Hosts[client.LeaseHeld] >= min(admitted, len(c.Hosts))
+	})
+}
+
+// Await polls the cluster's status until it satisfies done. It gives up when ctx ends or after a
+// minute, and at once if a process has failed by itself. what completes "waiting for".
+func (c *Cluster) Await(ctx context.Context, what string, done func(*client.Status) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	var last error
+	for {
+		attempt, cancel := context.WithTimeout(ctx, 3*time.Second)
+		status, err := c.Client.Status(attempt)
+		cancel()
+		switch {
+		case err == nil && done(status):
+			return nil
+		case err == nil:
+			last = fmt.Errorf("the cluster's problems: %q", status.Problems)
+		case ctx.Err() == nil:
+			last = err
+		}
+		if err := c.Err(); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(fmt.Errorf("waiting for %s: %w", what, ctx.Err()), last)
+		case <-time.After(25 * time.Millisecond):
+		}
+	}
+}
+
+// Processes lists the controllers and then the agents.
+func (c *Cluster) Processes() []*Process {
+	var all []*Process
+	for _, controller := range c.Controllers {
+		all = append(all, controller.Process)
+	}
+	for _, host := range c.Hosts {
+		all = append(all, host.Process)
+	}
+	return all
+}
+
+// Err reports the processes that have failed by themselves.
+func (c *Cluster) Err() error {
+	var errs []error
+	for _, p := range c.Processes() {
+		errs = append(errs, p.Err())
+	}
+	return errors.Join(errs...)
+}
+
+// Stop ends every process, and keeps the folder.
+func (c *Cluster) Stop() error {
+	if c.Client != nil {
+		c.Client.Close()
+	}
+	var all errgroup.Group
+	for _, p := range c.Processes() {
+		all.Go(p.Stop)
+	}
+	return errors.Join(all.Wait(), c.lock.Close())
+}
+
+// LoopbackBlock returns the first address of a random block of 256 on the loopback interface. Nodes
+// that each have an address can use fixed ports, with no race for free ones and none to remember.
+func LoopbackBlock() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(rand.N(256)), 0})
+}

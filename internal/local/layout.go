@@ -1,0 +1,64 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/settings"
+)
+
+const format = 1
+
+// layout is what a cluster's folder remembers of its Config.
+type layout struct {
+	Format      int                   `json:"format"`
+	Block       netip.Addr            `json:"block"`
+	Controllers []node.ControllerSpec `json:"controllers"`
+	Hosts       int                   `json:"hosts"`
+	Pool        string                `json:"pool,omitempty"`
+}
+
+func (l layout) address(n int) netip.Addr {
+	b := l.Block.As4()
+	b[3] = byte(n)
+	return netip.AddrFrom4(b)
+}
+
+// loadOrFound sets c.Access, and makes the controllers' folders if the cluster is new.
+func (c *Cluster) loadOrFound() (layout, error) {
+	var l layout
+	path := c.dir("cluster.json")
+	err := settings.Read(path, format, &l)
+	if err == nil {
+		c.Access, err = access.Load(AccessPath(c.cfg.Dir))
+		return l, err
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return l, err
+	}
+
+	l = layout{Format: format, Block: LoopbackBlock(), Hosts: c.cfg.Hosts, Pool: c.cfg.Pool}
+	var founders []node.Founder
+	for i := range c.cfg.Voters + c.cfg.Replicas {
+		listen := node.AddressesAt(netip.AddrPortFrom(l.address(i+1), node.APIPort))
+		spec := node.ControllerSpec{Name: fmt.Sprintf("controller-%d", i+1), Voter: i < c.cfg.Voters, Listen: listen, Advertise: listen}
+		if c.cfg.Advertise != nil {
+			if spec.Advertise, err = c.cfg.Advertise(listen); err != nil {
+				return l, err
+			}
+		}
+		l.Controllers = append(l.Controllers, spec)
+		founders = append(founders, node.Founder{Dir: c.dir(spec.Name), ControllerSpec: spec})
+	}
+	err = node.Found(func(operator access.Access) error {
+		c.Access = operator
+		return operator.Save(AccessPath(c.cfg.Dir))
+	}, founders...)
+	if err != nil {
+		return l, err
+	}
+	return l, settings.Write(path, l)
+}
