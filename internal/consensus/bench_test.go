@@ -123,7 +123,7 @@ func BenchmarkFailover(b *testing.B) {
 				if how == "crash" {
 					c.replicas[leader].stop(ErrClosed)
 				} else {
-					go c.replicas[leader].Close() //nolint:errcheck // crash checks it below
+					go c.replicas[leader].Close()
 					c.await("it has left office", func() bool { return c.replicas[leader].Leader() != leader })
 				}
 				check(b, c.replicas[survivor].Read(c.ctx()))
@@ -137,7 +137,7 @@ func BenchmarkFailover(b *testing.B) {
 }
 
 func BenchmarkStoreWrite(b *testing.B) {
-	log, _, err := openStore(b.TempDir(), "test", func(err error) { b.Error(err) })
+	log, _, err := openStore(b.TempDir(), "test")
 	check(b, err)
 	var took []time.Duration
 	cpu := cpuTime(b)

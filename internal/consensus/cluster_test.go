@@ -115,6 +115,7 @@ type cluster struct {
 	replicas  map[NodeID]*replica
 	members   []Member
 	written   []string // acknowledged commands
+	padding   string   // ends each command
 }
 
 func ok[T any](v T, err error) func(testing.TB) T {
@@ -230,7 +231,7 @@ func (c *cluster) write(via NodeID, n int) {
 	c.t.Helper()
 	r := c.replicas[via]
 	for range n {
-		command := fmt.Sprint("command ", len(c.written), ".")
+		command := fmt.Sprint("command ", len(c.written), ".", c.padding)
 		var proposed time.Time
 		c.await(command+" is applied", func() bool {
 			if time.Since(proposed) > time.Second {

@@ -99,6 +99,12 @@ func (n *Node) until(ctx context.Context, try func() (done bool, err error)) err
 	}
 }
 
+// StoredMembers returns the member list that a stopped replica would start with.
+func StoredMembers(cfg Config) ([]Member, error) {
+	members, err := membersFile{cfg.MembersFile, cfg.Cluster}.load(cfg.Dir, cfg.Members)
+	return members.Members, err
+}
+
 const membersFormat = 1
 
 // membersFile keeps the newest committed member list.

@@ -138,7 +138,7 @@ func (n *Node) load() error {
 		return err
 	}
 	var saved core.Saved
-	if n.store, saved, err = openStore(cfg.Dir, cfg.Cluster, n.diskFailed); err != nil {
+	if n.store, saved, err = openStore(cfg.Dir, cfg.Cluster); err != nil {
 		return err
 	}
 	if n.snapshots, err = openSnapshots(cfg.Dir, saved.Snapshot); err != nil {

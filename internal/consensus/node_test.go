@@ -94,6 +94,9 @@ func TestVoterGoneForGood(t *testing.T) {
 	c.replicas[1].cfg.Gone, c.replicas[2].cfg.Gone = []NodeID{3}, []NodeID{3}
 	c.start(1, 2).verify(1, 2)
 	c.await("it is removed", func() bool { return len(c.replicas[1].Status().Members) == 2 })
+	if stored := ok(StoredMembers(c.replicas[1].cfg))(t); len(stored) != 2 {
+		t.Errorf("stored members: %v", stored)
+	}
 	c.start(3)
 	c.await("it learns so", func() bool { return errors.Is(c.replicas[3].Err(), ErrRemoved) })
 	c.crash(3)

@@ -17,7 +17,7 @@ func Seed(dir, cluster string, snapshot func(io.Writer) error) (err error) {
 	if files, _ := os.ReadDir(dir); len(files) > 0 {
 		return fmt.Errorf("%s is not empty", dir)
 	}
-	log, saved, err := openStore(dir, cluster, func(error) {})
+	log, saved, err := openStore(dir, cluster)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func Salvage(dir, cluster string, machine Machine) (err error) {
 	if files, _ := os.ReadDir(dir); len(files) == 0 {
 		return fmt.Errorf("%s holds no data", dir)
 	}
-	log, saved, err := openStore(dir, cluster, func(error) {})
+	log, saved, err := openStore(dir, cluster)
 	if err != nil {
 		return err
 	}

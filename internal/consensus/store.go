@@ -1,138 +1,169 @@
 package consensus
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"path/filepath"
-	"syscall"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
+	"go.uber.org/zap"
 
 	"github.com/palisade-cloud/palisade/internal/consensus/core"
 )
 
 const storeFormat = 1
 
-// store is the durable log: one key for each entry after the snapshot, and one for the head. It is read only
-// when it is opened.
+// Two segments are always allocated, so the default of 64 MB would make an empty data folder 128 MB.
+func init() { wal.SegmentSizeBytes = 16 << 20 }
+
+// store is the durable log. It is read only when it is opened.
 type store struct {
-	db   *pebble.DB
-	head head
+	wal       *wal.WAL
+	stopPurge chan struct{}
+	purged    <-chan struct{}
+	purgeErr  <-chan error
 }
 
-// head is rewritten by every write, and says which entries count.
-type head struct {
-	Format   int           `cbor:"1,keyasint"`
-	Cluster  string        `cbor:"2,keyasint"`
-	Term     uint64        `cbor:"3,keyasint"`
-	Vote     uint64        `cbor:"4,keyasint"`
-	Commit   uint64        `cbor:"5,keyasint"`
-	Snapshot core.Position `cbor:"6,keyasint"`
-	Last     uint64        `cbor:"7,keyasint"`
+// label heads each of the log's segments.
+type label struct {
+	Format  int    `cbor:"1,keyasint"`
+	Cluster string `cbor:"2,keyasint"`
 }
 
-var headKey = []byte("head")
-
-func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'e'}, index) }
-
-// openStore calls failed, from any goroutine, if the store cannot do its background work.
-func openStore(dataDir, cluster string, failed func(error)) (*store, core.Saved, error) {
+func openStore(dataDir, cluster string) (*store, core.Saved, error) {
 	dir := filepath.Join(dataDir, "log")
-	db, err := pebble.Open(dir, &pebble.Options{
-		FormatMajorVersion: pebble.FormatWALSyncChunks, // tells a torn tail from damage further in
-		MemTableSize:       16 << 20,
-		Logger:             storeLogger{},
-		EventListener:      &pebble.EventListener{BackgroundError: failed},
-	})
-	switch {
-	case errors.Is(err, syscall.EAGAIN):
-		return nil, core.Saved{}, fmt.Errorf("%s is in use by another process", dataDir)
-	case pebble.IsCorruptionError(err):
-		return nil, core.Saved{}, corrupt(dir, err)
-	case err != nil:
-		return nil, core.Saved{}, fmt.Errorf("cannot open %s: %w", dir, err)
+	if !wal.Exist(dir) {
+		if err := createLog(dir, label{storeFormat, cluster}); err != nil {
+			return nil, core.Saved{}, fmt.Errorf("cannot write to %s: %w", dataDir, err)
+		}
 	}
-	s := &store{db: db, head: head{Format: storeFormat, Cluster: cluster}}
-	saved, err := s.load()
+	log, found, saved, err := readLog(dir)
+	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), dir) { // a write was cut short
+		log, found, saved, err = readLog(dir)
+	}
+	_, ofSystem := errors.AsType[*fs.PathError](err)
 	switch {
-	case s.head.Format != storeFormat:
-		err = fmt.Errorf("%s has format %d, and this program reads format %d", dir, s.head.Format, storeFormat)
+	case errors.Is(err, fileutil.ErrLocked):
+		return nil, saved, fmt.Errorf("%s is in use by another process", dataDir)
+	case ofSystem:
+		return nil, saved, err
 	case err != nil:
-		err = corrupt(dir, err)
-	case s.head.Cluster != cluster:
-		err = fmt.Errorf("%s belongs to cluster %q, not %q", dataDir, s.head.Cluster, cluster)
+		return nil, saved, corrupt(dir, err)
+	case found.Format != storeFormat:
+		err = fmt.Errorf("%s has format %d, and this program reads format %d", dataDir, found.Format, storeFormat)
+	case found.Cluster != cluster:
+		err = fmt.Errorf("%s belongs to cluster %q, not %q", dataDir, found.Cluster, cluster)
 	}
 	if err != nil {
-		return nil, saved, errors.Join(err, s.close())
+		return nil, saved, errors.Join(err, log.Close())
 	}
+	s := &store{wal: log, stopPurge: make(chan struct{})}
+	s.purged, s.purgeErr = fileutil.PurgeFileWithDoneNotify(zap.NewNop(), dir, ".wal", 1, 5*time.Second, s.stopPurge)
 	return s, saved, nil
 }
 
-func (s *store) load() (core.Saved, error) {
-	h := &s.head
-	if err := s.get(headKey, func(b []byte) error { return cbor.Unmarshal(b, h) }); err != nil && !errors.Is(err, pebble.ErrNotFound) {
-		return core.Saved{}, err
-	}
-	saved := core.Saved{Hard: &pb.HardState{Term: new(h.Term), Vote: new(h.Vote), Commit: new(h.Commit)}, Snapshot: h.Snapshot}
-	for index := h.Snapshot.Index + 1; index <= h.Last; index++ {
-		entry := new(pb.Entry)
-		if err := s.get(entryKey(index), func(b []byte) error { return proto.Unmarshal(b, entry) }); err != nil {
-			return saved, fmt.Errorf("entry %d: %w", index, err)
-		}
-		saved.Entries = append(saved.Entries, entry)
-	}
-	return saved, nil
-}
-
-func (s *store) get(key []byte, decode func([]byte) error) error {
-	value, release, err := s.db.Get(key)
+func createLog(dir string, l label) error {
+	encoded, err := cbor.Marshal(l)
 	if err != nil {
 		return err
 	}
-	return errors.Join(decode(value), release.Close())
-}
-
-// write makes the writes durable, with one sync.
-func (s *store) write(writes []core.Write) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%v", cause)
-		}
-	}()
-	batch, h := s.db.NewBatch(), &s.head
-	for _, w := range writes {
-		h.Term, h.Vote, h.Commit = w.Hard.GetTerm(), w.Hard.GetVote(), w.Hard.GetCommit()
-		if w.Snapshot.Index > 0 {
-			h.Snapshot = w.Snapshot
-			err = errors.Join(err, batch.DeleteRange(entryKey(0), entryKey(w.Snapshot.Index+1), nil))
-		}
-		if w.Replace {
-			h.Last = w.Snapshot.Index
-		}
-		for _, entry := range w.Entries {
-			h.Last = entry.GetIndex()
-			value, bad := proto.Marshal(entry)
-			err = errors.Join(err, bad, batch.Set(entryKey(h.Last), value, nil))
-		}
-	}
-	value, bad := cbor.Marshal(h)
-	if err = errors.Join(err, bad, batch.Set(headKey, value, nil)); err != nil {
+	log, err := wal.Create(zap.NewNop(), dir, encoded)
+	if err != nil {
 		return err
 	}
-	return errors.Join(batch.Commit(pebble.Sync), batch.Close())
+	return errors.Join(log.Close(), syncDir(filepath.Dir(filepath.Dir(dir)))) // the data folder may be new too
 }
 
-func (s *store) close() error { return s.db.Close() }
+func readLog(dir string) (log *wal.WAL, found label, saved core.Saved, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // the library panics on a record that it cannot decode
+			err = fmt.Errorf("%v", cause)
+		}
+		if err != nil && log != nil {
+			_ = log.Close()
+		}
+	}()
+	if err := checkTail(dir); err != nil {
+		return nil, found, saved, err
+	}
+	starts, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return nil, found, saved, err
+	}
+	if len(starts) == 0 {
+		return nil, found, saved, errors.New("its first segments are missing")
+	}
+	start := starts[len(starts)-1]
+	if log, err = wal.Open(zap.NewNop(), dir, start); err != nil {
+		return nil, found, saved, err
+	}
+	encoded, hard, entries, err := log.ReadAll()
+	if err != nil {
+		return log, found, saved, err
+	}
+	if len(entries) > 0 && entries[0].GetTerm() < start.GetTerm() {
+		entries = nil // the library keeps entries that were overruled at or before the snapshot
+	}
+	if n := len(entries); n > 0 && entries[n-1].GetTerm() > hard.GetTerm() { // torn between entries and term
+		hard.Term, hard.Vote = entries[n-1].Term, nil
+	}
+	saved = core.Saved{Hard: hard, Snapshot: core.Position{Index: start.GetIndex(), Term: start.GetTerm()}, Entries: entries}
+	return log, found, saved, cbor.Unmarshal(encoded, &found)
+}
 
-// storeLogger turns a failed sync, which by default ends the process, into a panic that write reports.
-type storeLogger struct{}
+// write makes the writes durable, with one sync unless there is a snapshot among them.
+func (s *store) write(writes []core.Write) error {
+	select {
+	case err := <-s.purgeErr:
+		return err
+	default:
+	}
+	var hard *pb.HardState
+	var entries []*pb.Entry
+	for _, w := range writes {
+		if w.Snapshot.Index > 0 {
+			if err := s.save(hard, entries); err != nil {
+				return err
+			}
+			if err := s.startAt(w.Snapshot, w.Hard); err != nil {
+				return err
+			}
+			entries = nil
+		}
+		hard, entries = w.Hard, append(entries, w.Entries...)
+	}
+	return s.save(hard, entries)
+}
 
-func (storeLogger) Infof(string, ...any)  {}
-func (storeLogger) Errorf(string, ...any) {}
-func (storeLogger) Fatalf(format string, args ...any) {
-	panic(fmt.Sprintf(format, args...))
+// save syncs even where the library would not, as checkTail requires.
+func (s *store) save(hard *pb.HardState, entries []*pb.Entry) error {
+	if err := s.wal.Save(hard, entries); err != nil || len(entries) > 0 || hard == nil {
+		return err
+	}
+	return s.wal.Sync()
+}
+
+// startAt records a snapshot. It counts only once a commit index covers it, which must precede the entries
+// that follow it.
+func (s *store) startAt(at core.Position, hard *pb.HardState) error {
+	if err := s.wal.SaveSnapshot(&walpb.Snapshot{Index: new(at.Index), Term: new(at.Term), ConfState: &pb.ConfState{}}); err != nil {
+		return err
+	}
+	if err := s.save(&pb.HardState{Term: hard.Term, Vote: hard.Vote, Commit: new(at.Index)}, nil); err != nil {
+		return err
+	}
+	return s.wal.ReleaseLockTo(at.Index)
+}
+
+func (s *store) close() error {
+	close(s.stopPurge)
+	<-s.purged
+	return s.wal.Close()
 }

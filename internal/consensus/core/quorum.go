@@ -94,7 +94,7 @@ func (c *Core) track(id NodeID, on bool) {
 
 // speak hands the library an answer of the quorum.
 func (c *Core) speak(kind pb.MessageType, term uint64, m *pb.Message) {
-	m.Type, m.From, m.Term = kind.Enum(), new(uint64(proxy)), new(term)
+	m.Type, m.From, m.Term = kind.Enum(), new(proxy), new(term)
 	c.step(m)
 }
 
