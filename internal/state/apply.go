@@ -150,8 +150,8 @@ func (w *write) restore(r *Restore) *Error {
 }
 
 func (w *write) touch(t id.Tenant) {
-	if touched := w.result.Touched; len(touched) == 0 || touched[len(touched)-1] != t {
-		w.result.Touched = append(touched, t)
+	if n := len(w.result.Touched); n == 0 || w.result.Touched[n-1] != t {
+		w.result.Touched = append(w.result.Touched, t)
 	}
 }
 

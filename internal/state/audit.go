@@ -25,9 +25,8 @@ func newAudit() audit {
 func (a audit) add(t id.Tenant, e AuditEntry) {
 	a.push(t, e)
 	if e.Enforced == 0 {
-		pending := append(a.pending[t], e.Version)
-		kept, _ := slices.BinarySearch(pending, a.queues[t].entries[0].Version)
-		a.pending[t] = pending[kept:]
+		dropped, _ := slices.BinarySearch(a.pending[t], a.queues[t].entries[0].Version)
+		a.pending[t] = append(a.pending[t][dropped:], e.Version)
 	}
 }
 

@@ -65,7 +65,7 @@ func (f *fixture) must(c Command) Result {
 }
 
 // refused checks the refusal's code and words, and that it changed nothing.
-func (f *fixture) refused(c Command, code Code, words ...string) *Error {
+func (f *fixture) refused(c Command, code Code, words ...string) Error {
 	f.t.Helper()
 	untouched := reload(f.t, f.State)
 	untouched.Apply(&Command{Request: c.Request})
@@ -81,7 +81,7 @@ func (f *fixture) refused(c Command, code Code, words ...string) *Error {
 	if !bytes.Equal(snapshot(f.t, f.State), snapshot(f.t, untouched)) {
 		f.t.Fatalf("the refusal %q changed the state", r.Err.Message)
 	}
-	return r.Err
+	return *r.Err
 }
 
 func (f *fixture) edits(edits ...Edit) Command {

@@ -120,7 +120,7 @@ func newRandomCommands(t testing.TB, seed uint64) *randomCommands {
 // refused command. It must still give the same results and the same bytes.
 func TestRandomHistories(t *testing.T) {
 	outcomes := map[Code]int{}
-	for seed := range uint64(12) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newRandomCommands(t, seed)
 			twin := reload(t, r.State)

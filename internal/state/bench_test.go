@@ -1,0 +1,110 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// kestrel builds 4,000 hosts and 9,000 tenants with about 120,000 VMs. The
+// fixture's tenant has 24,000 of them, all in its default group, and 1,000 groups.
+func kestrel(b *testing.B) (*fixture, []id.Tenant) {
+	f := newFixture(b, 4000, "10.0.0.0/14")
+	rules := make([]RuleSpec, 11)
+	for i := range rules {
+		rules[i] = tcp(uint16(i), "default")
+	}
+	large, tenants := f.tenant, []id.Tenant{f.tenant}
+	for n := range 24 {
+		f.change(createVMs(fmt.Sprint("v", n), 1000))
+	}
+	for n := range 1000 {
+		f.change(createGroup(fmt.Sprint("g", n), rules...))
+	}
+	for n := range 8999 {
+		f.tenant = f.newTenant(fmt.Sprint("tenant", n))
+		f.change(createGroup("g0", rules...), createGroup("g1", rules...), createVMs("v0", 11))
+		tenants = append(tenants, f.tenant)
+	}
+	f.clear(tenants...)
+	f.tenant, f.log = large, nil
+	return f, tenants
+}
+
+// toggle is the cost of one change as a replica meets it: decoding, the request
+// id, the idempotency key, the audit entry, and its share of the commands that confirm it.
+func (f *fixture) toggle(t id.Tenant, n int, on, off Edit) {
+	for i, e := range []Edit{on, off} {
+		version := f.ledger.Version()
+		f.must(Command{
+			Request: RequestID{After: version, Nonce: uint64(version)}, IdempotencyKey: fmt.Sprint(version, i),
+			Change: &Change{Tenant: t, Edits: []Edit{e}},
+		})
+	}
+	if f.log = f.log[:0]; t != f.tenant || n%10 == 0 {
+		f.clear(t)
+	}
+}
+
+func BenchmarkKestrel(b *testing.B) {
+	f, tenants := kestrel(b)
+	r := rand.New(rand.NewPCG(1, 1))
+	pairs := func(name string, draw func() (id.Tenant, Edit, Edit)) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for n := 0; b.Loop(); n++ {
+				t, on, off := draw()
+				f.toggle(t, n, on, off)
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(2*b.N), "µs/change")
+		})
+	}
+	pairs("rule of a small tenant", func() (id.Tenant, Edit, Edit) {
+		return pick(r, tenants), addRule("g0", allowAll), removeRule("g0", allowAll)
+	})
+	pairs("rule of a large group", func() (id.Tenant, Edit, Edit) {
+		return f.tenant, addRule("default", allowAll), removeRule("default", allowAll)
+	})
+	pairs("member of a large group", func() (id.Tenant, Edit, Edit) {
+		v := fmt.Sprintf("v%d-%d", r.IntN(24), 1+r.IntN(1000))
+		return f.tenant, removeMember("default", v), addMember("default", v)
+	})
+	pairs("VM", func() (id.Tenant, Edit, Edit) { return f.tenant, createVM("new"), deleteVM("new") })
+
+	// The rest is measured with the histories as full as they get.
+	for n := range 400_000 {
+		f.toggle(pick(r, tenants), n, addRule("g0", allowAll), removeRule("g0", allowAll))
+	}
+	b.Run("capture a snapshot", func(b *testing.B) {
+		for b.Loop() {
+			f.Snapshot()
+		}
+	})
+	data := snapshot(b, f.State)
+	b.Run("write a snapshot", func(b *testing.B) {
+		for b.Loop() {
+			equal(b, "error", f.Snapshot()(io.Discard), nil)
+		}
+		b.ReportMetric(float64(len(data))/1e6, "MB")
+	})
+	b.Run("load a snapshot", func(b *testing.B) {
+		for b.Loop() {
+			f.State = must(Load(bytes.NewReader(data)))
+		}
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		b.ReportMetric(float64(m.HeapAlloc-uint64(cap(data)))/1e6, "heap-MB")
+	})
+}
+
+func BenchmarkBuildKestrel(b *testing.B) {
+	for b.Loop() {
+		kestrel(b)
+	}
+}

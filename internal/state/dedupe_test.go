@@ -1,0 +1,102 @@
+package state
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+func TestAReproposedCommandAppliesAtMostOnce(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/32")
+	create, refusedOnce := f.edits(createVM("")), f.edits(createVM(""))
+	create.Request = RequestID{After: f.ledger.Version(), Nonce: 1}
+	refusedOnce.Request = RequestID{After: f.ledger.Version(), Nonce: 2}
+	made := f.must(create).VMs[0]
+	f.refused(refusedOnce, CodePoolDry)
+	f.change(Edit{DeleteVM: &VMRef{ID: made}})
+	f.clear(f.tenant)
+	f.refused(create, CodeDuplicate)
+	f.refused(refusedOnce, CodeDuplicate)
+
+	for range requestWindow - 100 {
+		f.ledger.Next()
+	}
+	// Other requests push the two out of memory, and at no version on the way can either apply.
+	for n := range uint64(100) {
+		f.run(Command{Request: RequestID{After: f.ledger.Version(), Nonce: 3 + n}})
+		equal(t, "applied again", f.run(create).Err == nil || f.run(refusedOnce).Err == nil, false)
+	}
+	equal(t, "requests remembered", len(f.requests.seen), 100)
+	f.refused(create, CodeStale)
+}
+
+func TestIdempotencyKeys(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	keyed := func(actor TokenID, edits ...Edit) Command {
+		c := f.edits(edits...)
+		c.Actor, c.IdempotencyKey = actor, "key"
+		return c
+	}
+	edits := []Edit{createGroup("web"), addRule("web", allowAll), createVMs("", 2)}
+	token := f.tenantToken(f.tenant)
+	f.refused(keyed(token, deleteVM("none")), CodeNotFound)
+	first := f.must(keyed(token, edits...))
+	f.State = reload(t, f.State)
+	again := f.must(keyed(f.tenantToken(f.tenant), edits...))
+	equal(t, "replayed", again.Replayed && again.Version == first.Version && reflect.DeepEqual(again.Made, first.Made), true)
+	equal(t, "VMs", f.Counts().VMs, 2)
+	f.refused(keyed(token, createVM("")), CodeKeyReused)
+
+	f.tenant = f.newTenant("other")
+	equal(t, "replayed for another tenant", f.must(keyed(f.tenantToken(f.tenant), edits...)).Replayed, false)
+}
+
+type weighed id.Version
+
+func (w weighed) version() id.Version { return id.Version(w) }
+func (w weighed) weight() int         { return 1 }
+
+func TestHistoryIsBoundedAndFair(t *testing.T) {
+	dropped, version := 0, weighed(0)
+	h := newHistory(retention{kept: 2, share: 10, budget: 20}, func(*weighed) { dropped++ })
+	push := func(t id.Tenant, n int) {
+		for range n {
+			version++
+			h.push(t, version)
+		}
+	}
+	push(1, 7)
+	push(2, 1000)
+	equal(t, "beside one runaway tenant", [2]int{len(h.queues[1].entries), len(h.queues[2].entries)}, [2]int{7, 12})
+	push(3, 1000)
+	push(4, 1000)
+	equal(t, "beside three", fmt.Sprint(h.queues[1].entries, h.spare), "[6 7] 20")
+	equal(t, "dropped", dropped, int(version)-20-4*2)
+	equal(t, "memory held", cap(h.queues[4].entries)+h.queues[4].cut < 100, true)
+	h.forget(4)
+	equal(t, "spare after a tenant is gone", h.spare, 10)
+}
+
+func TestAuditTrail(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	start := f.ledger.Version()
+	c := f.edits(createGroup("web"), addRule("web", tcp(443, "10.0.0.0/8")), createVM("a"), addMember("web", "a"), createVM("b"))
+	c.Actor = f.must(Command{CreateToken: &CreateToken{Name: "ci", Role: RoleTenant, Tenant: f.tenant}}).Token
+	version, committed := f.must(c).Version, f.now
+	f.refused(f.edits(deleteVM("none")), CodeNotFound)
+	equal(t, "enforced early", f.AuditBefore(f.tenant, 0, 1)[0].Enforced, 0)
+	f.clear(f.tenant)
+
+	trail := f.Audit(f.tenant, start, 10)
+	equal(t, "entries", len(trail) == 2 && strings.HasPrefix(trail[0].What, "create tenant token"), true)
+	want := AuditEntry{
+		Version: version, Actor: c.Actor, ActorName: "ci", Committed: committed, Enforced: committed + 2,
+		What: "create group web; allow ingress tcp/443 from 10.0.0.0/8 in group web; create VM a; add VM a to group web; and 1 more",
+	}
+	equal(t, "entry", fmt.Sprint(trail[1]), fmt.Sprint(want))
+	equal(t, "after the last", len(f.Audit(f.tenant, version, 10)), 0)
+	equal(t, "before the last", f.AuditBefore(f.tenant, version, 1)[0].Version, trail[0].Version)
+}
