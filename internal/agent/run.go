@@ -55,7 +55,7 @@ type Config struct {
 // daemon is a Core's Env in the real world.
 type daemon struct {
 	Config
-	ctx    context.Context //nolint:containedctx // Env's methods start goroutines that end with the agent.
+	ctx    context.Context // Env's methods start goroutines that end with the agent
 	tasks  sync.WaitGroup
 	keeper *keeper
 
@@ -133,7 +133,7 @@ func (d *daemon) start() error {
 		Host: d.Host, Controllers: d.Controllers, Pinned: d.Pinned, Saved: saved,
 		Tunnel: policy.EndpointFrom(d.Tunnel), Witness: policy.EndpointFrom(bound),
 		Filter: d.Filter, Env: d, Log: d.Log,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), //nolint:gosec // Nonces need only be fresh; a key authenticates them.
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // nonces need only be fresh: a key authenticates them
 	})
 	return err
 }

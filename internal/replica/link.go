@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/wire"
+)
+
+// Refusal is a reason to end a link that the agent should be told, and that trying again will not cure.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+const (
+	refusedUnknown = Refusal("this host is not enrolled, or has been revoked: enrol it with a new join token")
+	refusedClone   = Refusal("another machine has joined as this host: stop one of them, and enrol it under its own name")
+)
+
+var (
+	// ErrStartOver ends a link that the agent should simply make again.
+	ErrStartOver = errors.New("the link must start over")
+	errProtocol  = errors.New("the agent broke the protocol")
+)
+
+// linksPerHost leaves room for a clone beside the real host. One more ends the oldest.
+const linksPerHost = 2
+
+// Link is one agent's connection. One goroutine calls Receive, and one Next.
+// It holds at most one update and a few references, however slow its agent is.
+type Link struct {
+	// urgency only rises, until Next takes it. Most calls of want need look no further.
+	urgency atomic.Int32
+
+	r    *Replica
+	host id.Host
+	key  [32]byte
+	wake func(time.Time)
+
+	// stream is Next's, under the replica's read lock, or anyone's under its write lock.
+	stream stream
+
+	mu    sync.Mutex
+	err   error
+	hello *wire.Hello
+	// record is set once a read has shown that the replica is at least as new as the host.
+	record *rollout.Host
+	// flight is the Seq of the update that is not yet acknowledged, or zero; its acknowledgement would mean flying.
+	flight uint64
+	flying rollout.Ack
+	sentAt time.Time
+	acked  rollout.Ack
+	shared bool // whether every replica has been told of acked
+	// A renewal is asked, then covered by a read that began after it, then granted in an update.
+	asked, covered wire.Renew
+	queued         bool // in the inbox's list for the next read
+}
+
+// Connect starts a link for a host that has proved that it holds the key.
+// wake asks for Next to be called at a time, in place of any asked before. It must not block.
+func (r *Replica) Connect(host id.Host, key [32]byte, wake func(at time.Time)) *Link {
+	return &Link{r: r, host: host, key: key, wake: wake}
+}
+
+// Close ends the link.
+func (l *Link) Close() {
+	l.fail(ErrStartOver)
+	l.r.mu.Lock()
+	defer l.r.mu.Unlock()
+	if l.record != nil && int(l.record.Slot()) < len(l.r.links) {
+		links := &l.r.links[l.record.Slot()]
+		*links = slices.DeleteFunc(*links, func(other *Link) bool { return other == l })
+	}
+}
+
+func (l *Link) fail(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err == nil {
+		l.err = err
+		l.wake(time.Time{})
+	}
+}
+
+func (l *Link) want(u urgency) {
+	if l.urgency.Load() >= u {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.urgency.Load() < u {
+		l.urgency.Store(u)
+		l.schedule()
+	}
+}
+
+func (l *Link) schedule() {
+	if u := l.urgency.Load(); u != idle && l.flight == 0 && l.err == nil {
+		l.wake(l.sentAt.Add(l.r.cfg.Pacing.gap(u)))
+	}
+}
+
+// Receive handles an agent's message, other than an Answer. After an error the link is of no more use.
+func (l *Link) Receive(m *wire.Up) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.err != nil:
+	case (m.Hello != nil) != (l.hello == nil):
+		return errProtocol
+	case m.Hello != nil:
+		return l.greet(m.Hello)
+	case l.record == nil:
+		return errProtocol
+	case m.Ack != 0:
+		l.acknowledge(m.Ack)
+	case m.Renew != nil:
+		l.asked = *m.Renew
+		l.awaitRead()
+	case m.Join != nil:
+		l.r.post(func(in *mail) {
+			in.joins = append(in.joins, rollout.Join{
+				Host: l.host, Token: l.hello.Token, After: m.Join.After,
+				Lease: l.r.cfg.Timing.Lease, Tunnel: l.hello.Tunnel, Witness: l.hello.Witness,
+			})
+		})
+	case m.Reports != nil:
+		l.r.post(func(in *mail) { in.addReports(l.host, m.Reports) })
+	}
+	return nil
+}
+
+func (l *Link) greet(h *wire.Hello) error {
+	if h.Protocol != wire.Protocol {
+		return Refusal(fmt.Sprintf("the agent speaks version %d of the host protocol and this controller version %d: upgrade the older one", h.Protocol, wire.Protocol))
+	}
+	if h.Token == 0 {
+		return errProtocol
+	}
+	l.hello = h
+	l.awaitRead()
+	return nil
+}
+
+func (l *Link) acknowledge(seq uint64) {
+	if seq != l.flight {
+		return
+	}
+	l.flight = 0
+	if l.flying.Head != 0 {
+		l.acked, l.shared = l.flying, false
+		l.r.post(func(in *mail) { in.acks = append(in.acks, l.flying) })
+	}
+	l.schedule()
+}
+
+// Next returns the update to send now, or nil. It is valid until the next call.
+// An error ends the link, and should be sent to the agent if it is a Refusal.
+func (l *Link) Next(now time.Time) (*wire.Update, error) {
+	l.r.mu.RLock()
+	defer l.r.mu.RUnlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	u := l.urgency.Load()
+	if l.err != nil || u == idle || l.flight != 0 {
+		return nil, l.err
+	}
+	if now.Before(l.sentAt.Add(l.r.cfg.Pacing.gap(u))) {
+		l.schedule()
+		return nil, nil
+	}
+	l.urgency.Store(idle)
+	update, err := l.build()
+	if update == nil {
+		l.err = err
+		return nil, err
+	}
+	l.flight, l.sentAt = update.Seq, now
+	l.flying = rollout.Ack{Host: l.host, Token: l.hello.Token, Head: update.To, Loading: update.Loading}
+	if len(l.stream.loads) > 0 {
+		l.urgency.Store(atOnce)
+	}
+	return update, nil
+}

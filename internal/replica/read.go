@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/mutant"
+	"github.com/palisade-cloud/palisade/internal/wire"
+)
+
+// Read is the greetings and renewals that one linearizable read answers.
+type Read struct {
+	links    []*Link
+	renewals []wire.Renew // the zero value stands for a greeting
+	greets   bool
+}
+
+func (l *Link) awaitRead() {
+	if mutant.On(mutant.LeaseWithoutRead) && l.record != nil {
+		l.covered = l.asked
+		l.urgency.Store(atOnce)
+		l.schedule()
+		return
+	}
+	if l.queued {
+		return
+	}
+	l.queued = true
+	l.r.inbox.mu.Lock()
+	defer l.r.inbox.mu.Unlock()
+	if l.r.inbox.unread = append(l.r.inbox.unread, l); len(l.r.inbox.unread) == 1 {
+		l.r.cfg.WantRead()
+	}
+}
+
+// BeginRead takes the requests that have arrived, or returns nil. The caller then
+// starts a linearizable read, and if that succeeds calls EndRead. If not, the agents ask again.
+func (r *Replica) BeginRead() *Read {
+	r.inbox.mu.Lock()
+	links := r.inbox.unread
+	r.inbox.unread = nil
+	r.inbox.mu.Unlock()
+	if len(links) == 0 {
+		return nil
+	}
+	read := &Read{links: links, renewals: make([]wire.Renew, len(links))}
+	for i, l := range links {
+		l.mu.Lock()
+		l.queued, read.renewals[i], read.greets = false, l.asked, read.greets || l.record == nil
+		l.mu.Unlock()
+	}
+	return read
+}
+
+// EndRead answers the requests, now that the state is at least as new as when they arrived.
+func (r *Replica) EndRead(read *Read) {
+	if read.greets {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+	} else {
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+	}
+	for i, l := range read.links {
+		switch {
+		case !r.state.Admits(l.host, l.key):
+			l.fail(refusedUnknown)
+		case read.renewals[i].Nonce == 0:
+			r.admit(l)
+		default:
+			l.mu.Lock()
+			l.covered = read.renewals[i]
+			l.mu.Unlock()
+			l.want(paced)
+		}
+	}
+}
+
+// admit starts a link's stream. It needs the write lock.
+func (r *Replica) admit(l *Link) {
+	record := r.state.Ledger().Host(l.host)
+	l.mu.Lock()
+	fresh := l.err == nil && l.record == nil
+	if fresh {
+		l.record = record
+		l.stream = newStream(r.state.Ledger(), r.feed, record, l.hello)
+	}
+	l.mu.Unlock()
+	if !fresh {
+		return
+	}
+	for int(record.Slot()) >= len(r.links) {
+		r.links = append(r.links, nil)
+	}
+	links := &r.links[record.Slot()]
+	if len(*links) == linksPerHost {
+		(*links)[0].fail(ErrStartOver)
+		*links = slices.Delete(*links, 0, 1)
+	}
+	*links = append(*links, l)
+	l.want(atOnce)
+}

@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/state"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+const (
+	// StepEvery is the longest that a caller may leave between calls of Step.
+	StepEvery = 25 * time.Millisecond
+	// shareEvery is how often every replica hears the latest acknowledgements.
+	// That makes up for any that the leader missed, and readies the next leader.
+	shareEvery = 200 * time.Millisecond
+	// proposalLost is how long a proposal may take before it is made again.
+	proposalLost = 250 * time.Millisecond
+	// reportsPerCommand keeps the start of a whole fleet from making one huge command.
+	reportsPerCommand = 2000
+)
+
+// inbox is what links and other replicas have left for Step and BeginRead.
+type inbox struct {
+	mu sync.Mutex
+	mail
+	posted bool
+	unread []*Link
+}
+
+type mail struct {
+	acks    []rollout.Ack // from this replica's links
+	relayed []rollout.Ack // from other replicas'
+	joins   []rollout.Join
+	reports []state.VMReport
+}
+
+func (m *mail) addReports(h id.Host, statuses []vm.Status) {
+	for _, s := range statuses {
+		m.reports = append(m.reports, state.VMReport{Host: h, Status: s})
+	}
+}
+
+func (r *Replica) post(add func(*mail)) {
+	r.inbox.mu.Lock()
+	defer r.inbox.mu.Unlock()
+	if add(&r.inbox.mail); !r.inbox.posted {
+		r.inbox.posted = true
+		r.cfg.WantStep()
+	}
+}
+
+// Hear takes what another replica's Step sent.
+func (r *Replica) Hear(payload []byte) error {
+	var acks []rollout.Ack
+	if err := cbor.Unmarshal(payload, &acks); err != nil {
+		return err
+	}
+	r.post(func(in *mail) { in.relayed = append(in.relayed, acks...) })
+	return nil
+}
+
+// stepper is what Step keeps between calls.
+type stepper struct {
+	coordinator *rollout.Coordinator // nil unless leading
+	// proposedAt is when the leader's command that is still on its way was made.
+	// With one at a time, commands grow with the load and their number does not.
+	proposedAt time.Time
+	sharedAt   time.Time
+	spare      mail
+
+	// reports are the newest of each VM that the state does not show yet. The first sent of them have been proposed.
+	reports    []state.VMReport
+	sent       int
+	reportedAt time.Time
+}
+
+// Effects is what a Step asks of its caller. Any of it may be lost.
+type Effects struct {
+	// Propose goes to the log through whichever replica leads, and Lead only if this one does.
+	Propose [][]byte
+	Lead    []byte
+	// ToLeader and ToAll go to other replicas' Hear.
+	ToLeader, ToAll []byte
+}
+
+// Step passes acknowledgements on and, on the leader, plans what to log. One goroutine calls it.
+func (r *Replica) Step(now time.Time, leading bool) Effects {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	r.soft.Lock()
+	defer r.soft.Unlock()
+	s := &r.stepper
+
+	r.inbox.mu.Lock()
+	in := r.inbox.mail
+	r.inbox.mail, r.inbox.posted = s.spare, false
+	r.inbox.mu.Unlock()
+	s.spare = mail{acks: in.acks[:0], relayed: in.relayed[:0]}
+
+	for _, acks := range [][]rollout.Ack{in.acks, in.relayed} {
+		for i := range acks {
+			r.tracker.Hear(now, &acks[i])
+		}
+	}
+	r.tracker.Tick(now)
+
+	var out Effects
+	for i := range in.joins {
+		out.Propose = append(out.Propose, encode(now, state.Command{Rollout: &rollout.Command{Join: &in.joins[i]}}))
+	}
+	if reports := r.reportsDue(now, in.reports); len(reports) > 0 {
+		out.Propose = append(out.Propose, encode(now, state.Command{Reports: reports}))
+	}
+	if now.Sub(s.sharedAt) >= shareEvery {
+		s.sharedAt, out.ToAll = now, encodeAcks(r.unshared())
+	}
+	if !leading {
+		s.coordinator, s.proposedAt, out.ToLeader = nil, time.Time{}, encodeAcks(in.acks)
+		return out
+	}
+	if s.coordinator == nil {
+		s.coordinator = rollout.NewCoordinator(r.tracker)
+	}
+	if now.Sub(s.proposedAt) >= proposalLost {
+		if plan := s.coordinator.Plan(now); plan != nil {
+			s.proposedAt, out.Lead = now, encode(now, state.Command{Rollout: plan})
+		}
+	}
+	return out
+}
+
+func encode(now time.Time, c state.Command) []byte {
+	c.At = state.TimeOf(now)
+	return c.Encode()
+}
+
+func encodeAcks(acks []rollout.Ack) []byte {
+	if len(acks) == 0 {
+		return nil
+	}
+	b, _ := cbor.Marshal(acks) // numbers always encode
+	return b
+}
+
+func (r *Replica) unshared() []rollout.Ack {
+	var acks []rollout.Ack
+	for _, links := range r.links {
+		for _, l := range links {
+			l.mu.Lock()
+			if !l.shared && l.acked.Head != 0 {
+				l.shared, acks = true, append(acks, l.acked)
+			}
+			l.mu.Unlock()
+		}
+	}
+	return acks
+}
+
+// reportsDue returns the VM reports to propose now. Each is proposed until the state shows it.
+func (r *Replica) reportsDue(now time.Time, fresh []state.VMReport) []state.VMReport {
+	s := &r.stepper
+	s.reports = append(s.reports, fresh...)
+	if s.sent > 0 && now.Sub(s.reportedAt) < proposalLost && r.state.News(s.reports[s.sent-1]) {
+		return nil
+	}
+	if len(s.reports) == 0 {
+		return nil
+	}
+	type key struct {
+		id.Host
+		id.VM
+	}
+	seen := make(map[key]bool, len(s.reports))
+	var kept []state.VMReport
+	for _, report := range slices.Backward(s.reports) {
+		if k := (key{report.Host, report.Status.ID}); !seen[k] {
+			if seen[k] = true; r.state.News(report) {
+				kept = append(kept, report)
+			}
+		}
+	}
+	slices.Reverse(kept)
+	s.reports, s.sent, s.reportedAt = kept, min(len(kept), reportsPerCommand), now
+	return kept[:s.sent]
+}
