@@ -56,6 +56,8 @@ type CoreConfig struct {
 	Env             Env
 	Rand            *rand.Rand // must differ between one start and the next
 	Log             *slog.Logger
+	// Prepare, unless nil, readies the filter for a large tenant in the background. Core.Prepared follows.
+	Prepare func(link LinkID, tenant id.Tenant, snapshot []byte)
 }
 
 // memo is what the filter keeps for the next agent, so that a restart during an outage costs no lease.

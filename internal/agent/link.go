@@ -83,7 +83,7 @@ func (c *Core) Connected(now time.Time, l LinkID) {
 	if l != c.link.id {
 		return
 	}
-	hello := &wire.Hello{Protocol: wire.Protocol, Token: c.token, Tunnel: c.Tunnel, Witness: c.Witness}
+	hello := &wire.Hello{Protocol: wire.Protocol, Token: c.token, Tunnel: c.Tunnel, Witness: c.Witness, Prepares: c.Prepare != nil}
 	if c.held != nil {
 		hello.Epoch, hello.Head, hello.Tenants = c.epoch, c.head, slices.Sorted(maps.Keys(c.held))
 	}

@@ -132,10 +132,26 @@ func (d *daemon) start() error {
 	d.core, err = NewCore(d.Now(), CoreConfig{
 		Host: d.Host, Controllers: d.Controllers, Pinned: d.Pinned, Saved: saved,
 		Tunnel: policy.EndpointFrom(d.Tunnel), Witness: policy.EndpointFrom(bound),
-		Filter: d.Filter, Env: d, Log: d.Log,
+		Filter: d.Filter, Env: d, Log: d.Log, Prepare: d.preparer(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // nonces need only be fresh: a key authenticates them
 	})
 	return err
+}
+
+func (d *daemon) preparer() func(LinkID, id.Tenant, []byte) {
+	slow, ok := d.Filter.(filter.Preparer)
+	if !ok {
+		return nil
+	}
+	return func(l LinkID, tenant id.Tenant, snapshot []byte) {
+		d.tasks.Go(func() {
+			// A bad snapshot is reported when it is loaded for good.
+			if table, err := policy.LoadTable(snapshot, 0); err == nil {
+				slow.Prepare(tenant, table)
+			}
+			d.do(func(time.Time) { d.core.Prepared(l, tenant) })
+		})
+	}
 }
 
 // do gives the core an event, then has it do whatever is due.

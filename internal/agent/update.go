@@ -77,8 +77,18 @@ func (c *Core) stage(chunks []wire.Chunk) error {
 			return fmt.Errorf("%w: a piece of %s is missing", policy.ErrOutOfOrder, chunk.Tenant)
 		}
 		c.link.staged[chunk.Tenant] = append(have, chunk.Data...)
+		if chunk.Prepare && c.Prepare != nil {
+			c.Prepare(c.link.id, chunk.Tenant, c.link.staged[chunk.Tenant])
+		}
 	}
 	return nil
+}
+
+// Prepared says that the work that CoreConfig.Prepare began has ended, well or not.
+func (c *Core) Prepared(l LinkID, tenant id.Tenant) {
+	if l == c.link.id {
+		c.Env.Send(&wire.Up{Prepared: tenant})
+	}
 }
 
 // enter records the epoch of a Reset, unless the host has left it.

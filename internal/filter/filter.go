@@ -36,6 +36,13 @@ type Filter interface {
 	Extend(Ticket) error
 }
 
+// Preparer is a Filter that would hold up other tenants if it loaded a large one within Apply.
+type Preparer interface {
+	// Prepare does most of the work of a later Load of the tenant, with no effect on packets.
+	// It runs beside the other methods, and reads the table only during the call.
+	Prepare(tenant id.Tenant, table *policy.Table)
+}
+
 // MaxMemo is the size that a memo never exceeds.
 const MaxMemo = 1024
 

@@ -43,7 +43,7 @@ type Link struct {
 	key  [32]byte
 	wake func(time.Time)
 
-	// stream is Next's, under the replica's read lock, or anyone's under its write lock.
+	// stream is guarded by mu, but for its stale flags, which the replica's write lock also lets one set.
 	stream stream
 
 	mu    sync.Mutex
@@ -120,6 +120,10 @@ func (l *Link) Receive(m *wire.Up) error {
 		return errProtocol
 	case m.Ack != 0:
 		l.acknowledge(m.Ack)
+	case m.Prepared != 0:
+		l.stream.prepared(m.Prepared)
+		l.urgency.Store(atOnce)
+		l.schedule()
 	case m.Renew != nil:
 		l.asked = *m.Renew
 		l.awaitRead()
@@ -183,7 +187,7 @@ func (l *Link) Next(now time.Time) (*wire.Update, error) {
 	}
 	l.flight, l.sentAt = update.Seq, now
 	l.flying = rollout.Ack{Host: l.host, Token: l.hello.Token, Head: update.To, Loading: update.Loading}
-	if len(l.stream.loads) > 0 {
+	if slices.ContainsFunc(l.stream.loads, func(ld load) bool { return !ld.done() }) {
 		l.urgency.Store(atOnce)
 	}
 	return update, nil

@@ -162,11 +162,15 @@ func (r *Replica) unshared() []rollout.Ack {
 	return acks
 }
 
+func (r *Replica) isNews(report state.VMReport) bool {
+	return r.state.ReportChanges(report.Host, report.Status)
+}
+
 // reportsDue returns the VM reports to propose now. Each is proposed until the state shows it.
 func (r *Replica) reportsDue(now time.Time, fresh []state.VMReport) []state.VMReport {
 	s := &r.stepper
 	s.reports = append(s.reports, fresh...)
-	if s.sent > 0 && now.Sub(s.reportedAt) < proposalLost && r.state.News(s.reports[s.sent-1]) {
+	if s.sent > 0 && now.Sub(s.reportedAt) < proposalLost && r.isNews(s.reports[s.sent-1]) {
 		return nil
 	}
 	if len(s.reports) == 0 {
@@ -180,7 +184,7 @@ func (r *Replica) reportsDue(now time.Time, fresh []state.VMReport) []state.VMRe
 	var kept []state.VMReport
 	for _, report := range slices.Backward(s.reports) {
 		if k := (key{report.Host, report.Status.ID}); !seen[k] {
-			if seen[k] = true; r.state.News(report) {
+			if seen[k] = true; r.isNews(report) {
 				kept = append(kept, report)
 			}
 		}

@@ -15,6 +15,9 @@ const (
 	chunkBudget = 512 << 10
 )
 
+// prepareSize is the snapshot, of about 500 VMs, past which a slow filter prepares.
+const prepareSize = 16 << 10
+
 // stream is what a link's agent has been sent.
 type stream struct {
 	seq  uint64
@@ -23,7 +26,8 @@ type stream struct {
 	// they are while every snapshot is sent ahead, and one update then swaps all in.
 	reset bool
 	// whole says that the next update repeats all that is otherwise sent only when it changes.
-	whole bool
+	whole    bool
+	prepares bool
 
 	held  []*tenantFeed
 	loads []load
@@ -42,12 +46,14 @@ type load struct {
 	snapshot snapshot
 	offset   int
 	begun    bool
+	// preparing says that the agent has the whole snapshot, and is readying its filter.
+	preparing bool
 }
 
 func (l *load) done() bool { return l.begun && l.offset == len(l.snapshot.bytes) }
 
 func newStream(ledger *rollout.Ledger, f *feed, h *rollout.Host, hello *wire.Hello) stream {
-	s := stream{sent: hello.Head, whole: true, reset: hello.Epoch != ledger.Epoch() || hello.Head > ledger.Version()}
+	s := stream{sent: hello.Head, whole: true, prepares: hello.Prepares, reset: hello.Epoch != ledger.Epoch() || hello.Head > ledger.Version()}
 	if s.reset {
 		return s
 	}
@@ -113,7 +119,7 @@ func (s *stream) policy(u *wire.Update, ledger *rollout.Ledger, f *feed, h *roll
 		}
 	}
 	s.loads = slices.DeleteFunc(s.loads, func(l load) bool {
-		if !l.done() {
+		if !l.done() || (l.preparing && !s.reset) {
 			u.Loading = append(u.Loading, l.tenant)
 			return false
 		}
@@ -133,6 +139,12 @@ func (s *stream) policy(u *wire.Update, ledger *rollout.Ledger, f *feed, h *roll
 	return true
 }
 
+func (s *stream) prepared(t id.Tenant) {
+	for i := range s.loads {
+		s.loads[i].preparing = s.loads[i].preparing && s.loads[i].tenant != t
+	}
+}
+
 func (s *stream) sendChunks(u *wire.Update, ledger *rollout.Ledger) {
 	budget := chunkBudget
 	for i := range s.loads {
@@ -148,8 +160,10 @@ func (s *stream) sendChunks(u *wire.Update, ledger *rollout.Ledger) {
 		}
 		rest := l.snapshot.bytes[l.offset:]
 		chunk := wire.Chunk{Tenant: l.tenant, Size: len(l.snapshot.bytes), Offset: l.offset, Data: rest[:min(len(rest), chunkSize)]}
-		u.Chunks = append(u.Chunks, chunk)
 		l.offset += len(chunk.Data)
+		l.preparing = s.prepares && !s.reset && l.done() && chunk.Size > prepareSize
+		chunk.Prepare = l.preparing
+		u.Chunks = append(u.Chunks, chunk)
 		budget -= len(chunk.Data)
 	}
 }

@@ -28,6 +28,8 @@ type Up struct {
 	Renew   *Renew      `cbor:"4,keyasint,omitempty"`
 	Reports []vm.Status `cbor:"5,keyasint,omitempty"`
 	Answer  *Answer     `cbor:"6,keyasint,omitempty"`
+	// Prepared answers a Chunk's Prepare.
+	Prepared id.Tenant `cbor:"7,keyasint,omitempty"`
 }
 
 // Down is a message from a controller. One field is set.
@@ -50,6 +52,8 @@ type Hello struct {
 	Tenants []id.Tenant     `cbor:"5,keyasint,omitempty"`
 	Tunnel  policy.Endpoint `cbor:"6,keyasint,omitzero"`
 	Witness policy.Endpoint `cbor:"7,keyasint,omitzero"`
+	// Prepares says that the filter takes long to load a large tenant, and can do so beside other updates.
+	Prepares bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Join asks for a session, unless the host has had one since After.
@@ -98,6 +102,8 @@ type Chunk struct {
 	Size   int    `cbor:"2,keyasint,omitempty"`
 	Offset int    `cbor:"3,keyasint,omitempty"`
 	Data   []byte `cbor:"4,keyasint,omitempty"`
+	// Prepare marks the last chunk of a tenant that goes on loading until the agent says Prepared.
+	Prepare bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Standing is where the host's filter stands with the controllers.
