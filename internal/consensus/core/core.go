@@ -89,8 +89,10 @@ type Config struct {
 	Saved Saved
 	// SaveMembers stores a member list durably, apart from the data disk, before it is used.
 	SaveMembers func(Membership) error
-	Rand        *rand.Rand // must not repeat an earlier run's numbers
-	Log         *slog.Logger
+	// Pace is the least time between two entries of commands. Unless it is 0, the driver must heed Effects.Wake.
+	Pace time.Duration
+	Rand *rand.Rand // must not repeat an earlier run's numbers
+	Log  *slog.Logger
 }
 
 // Core is one run of one replica.

@@ -14,6 +14,7 @@ type Effects struct {
 	Messages []Message // send now
 	Writes   []Write   // make durable, then call Written
 	Tasks    []Task    // give to the machine
+	Wake     time.Time // unless zero, call Effects again then
 }
 
 // Write is one atomic change to the data disk.
@@ -76,7 +77,7 @@ func (c *Core) Effects(now time.Time) Effects {
 		c.sendRead()
 		if c.leads() {
 			c.tally()
-			c.logWaiting()
+			c.logWaiting(now)
 		}
 		if !c.raft.HasReady() {
 			c.tellSuccessor()

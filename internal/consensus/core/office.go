@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/raft/v3"
@@ -21,6 +22,7 @@ type office struct {
 	asked        uint64   // the reads that the library has asked to have confirmed
 	waiting      [][]byte // commands for the next entry
 	waitingBytes int
+	nextEntry    time.Time
 	beat         bool // the heartbeats now queued are the timer's, not a read's
 
 	successor     NodeID // no command is logged while it is set
@@ -110,11 +112,19 @@ func (c *Core) enqueue(command []byte) error {
 	return nil
 }
 
-// logWaiting packs the waiting commands into entries. It holds them while a write is under way: they could
-// not reach the disk sooner, and one entry costs every replica much the same as one command.
-func (c *Core) logWaiting() {
+// logWaiting packs the waiting commands into entries. An entry costs every replica a sync and several messages
+// however much it holds, so commands wait for the pace, and for the write under way.
+func (c *Core) logWaiting(now time.Time) {
 	o := &c.office
-	for len(o.waiting) > 0 && o.successor == 0 && len(c.disk.pending) == 0 {
+	if len(o.waiting) == 0 || o.successor != 0 || len(c.disk.pending) > 0 {
+		return
+	}
+	if now.Before(o.nextEntry) {
+		c.out.Wake = o.nextEntry
+		return
+	}
+	o.nextEntry = now.Add(c.cfg.Pace)
+	for len(o.waiting) > 0 {
 		n, size := 0, 0
 		for n < min(len(o.waiting), maxBatchCount) && size < maxBatchBytes {
 			size += len(o.waiting[n])
