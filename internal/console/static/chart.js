@@ -1,0 +1,39 @@
+import { duration, el, empty, plural, svg } from "./dom.js";
+
+const [width, height] = [720, 220];
+const plot = { left: 52, right: width - 12, top: 10, bottom: height - 24 };
+const spansMS = [60_000, 120_000, 300_000, 600_000];
+
+// latencyChart draws each second's quantiles. The scale is logarithmic, because a
+// wait for a dead host's lease is a thousand times the usual time.
+export function latencyChart({ points, now }) {
+  if (points.length === 0) return empty("This controller has served no write in the last ten minutes.");
+  const samples = points.map((point) => ({ ...point, ago: Math.max(0, now - Date.parse(point.at)) }));
+  const span = spansMS.find((span) => span >= samples[0].ago) ?? spansMS.at(-1);
+  const decades = Math.max(2, Math.ceil(Math.log10(Math.max(...samples.map((sample) => sample.p99_ms)))));
+  const x = (ago) => plot.right - (Math.min(ago, span) / span) * (plot.right - plot.left);
+  const y = (ms) => plot.bottom - (Math.log10(Math.max(ms, 1)) / decades) * (plot.bottom - plot.top);
+
+  const grid = Array.from({ length: decades + 1 }, (_, n) => [
+    svg("line", { x1: plot.left, x2: plot.right, y1: y(10 ** n), y2: y(10 ** n) }),
+    svg("text", { x: plot.left - 8, y: y(10 ** n) + 4, "text-anchor": "end" }, duration(10 ** n)),
+  ]);
+  const times = [[span, "start"], [span / 2, "middle"], [0, "end"]].map(([ago, anchor]) =>
+    svg("text", { x: x(ago), y: height - 4, "text-anchor": anchor }, ago ? `${duration(ago)} ago` : "now"));
+
+  // A second with no write breaks the line, and a second on its own is a dot.
+  const line = (name) => svg("path", {
+    class: name,
+    d: samples.map((sample, i) => {
+      const follows = i > 0 && samples[i - 1].ago - sample.ago <= 1000;
+      return `${follows ? "L" : "M"}${x(sample.ago).toFixed(1)} ${y(sample[`${name}_ms`]).toFixed(1)}h0`;
+    }).join(""),
+  });
+
+  const last = samples.at(-1);
+  const caption = `Last busy second: ${plural(last.count, "change")}, p50 ${duration(last.p50_ms)}, p99 ${duration(last.p99_ms)}`;
+  return [
+    svg("svg", { class: "chart", viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": caption }, grid, times, line("p99"), line("p50")),
+    el("p", { class: "muted more" }, `${caption}. Counts the writes that this controller served.`),
+  ];
+}

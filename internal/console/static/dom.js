@@ -1,0 +1,55 @@
+// Pages are built from nodes, never from markup, so text from the API stays text.
+
+function fill(node, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") node.addEventListener(name, value);
+    else if (value !== undefined && value !== false) node.setAttribute(name, value === true ? "" : value);
+  }
+  return put(node, children);
+}
+
+// put replaces a node's children. It flattens arrays, and skips what a failed && leaves.
+export function put(node, ...children) {
+  node.replaceChildren(...children.flat(Infinity).filter((child) => child || child === 0));
+  return node;
+}
+
+export const el = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes = {}, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const link = (route, ...children) => el("a", { href: `#${route}` }, children);
+export const badge = (text, tone) => el("span", { class: `badge ${tone ?? ""}` }, text);
+export const muted = (...children) => el("span", { class: "muted" }, children);
+export const code = (text) => el("code", {}, text);
+export const empty = (text) => el("p", { class: "empty" }, text);
+
+export const card = (title, aside, ...body) =>
+  el("section", { class: "card" }, el("div", { class: "card-head" }, el("h2", {}, title), aside), body);
+
+export const figure = (label, value, note) =>
+  el("div", { class: "figure" }, el("dt", {}, label), el("dd", {}, el("strong", {}, value), muted(note)));
+
+// form calls submit with its fields' values, trimmed.
+export function form(attributes, submit, ...children) {
+  const send = (event) => {
+    event.preventDefault();
+    submit(Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()])));
+  };
+  return el("form", { ...attributes, submit: send }, children);
+}
+
+export const input = (name, label, attributes = {}) =>
+  el("input", { name, "aria-label": label, placeholder: label, autocomplete: "off", spellcheck: "false", ...attributes });
+
+export const go = (route) => (location.hash = route);
+
+export const number = (n) => n.toLocaleString("en");
+export const plural = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const memory = (mib) => (mib < 1024 ? `${mib} MiB` : `${number(+(mib / 1024).toFixed(1))} GiB`);
+
+export function duration(ms) {
+  if (ms < 1000) return `${ms < 10 ? +ms.toFixed(1) : Math.round(ms)} ms`;
+  return ms < 120_000 ? `${+(ms / 1000).toFixed(1)} s` : `${Math.round(ms / 60_000)} min`;
+}

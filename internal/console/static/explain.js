@@ -1,0 +1,38 @@
+import { get, path } from "./api.js";
+import { badge, card, code, el, empty, form, go, input, link, muted, number } from "./dom.js";
+import { live } from "./live.js";
+import { peer, towards, traffic } from "./rules.js";
+
+export function explainView(tenant, { from, to, traffic }) {
+  const route = path`/tenants/${tenant}/explain`;
+  const field = (name, label, value, placeholder) => el("label", {}, label, input(name, label, { value, placeholder, required: true }));
+  const ask = form({ class: "fields" }, (values) => go(`${route}?${new URLSearchParams(values)}`),
+    field("from", "From", from, "a VM or an address"),
+    field("to", "To", to, "a VM or an address"),
+    field("traffic", "Traffic", traffic, "tcp/443"),
+    el("button", { class: "primary" }, "Explain"));
+  const answer = from && to && traffic
+    ? live({ load: () => get(route, { from, to, traffic }), draw: (explanation) => verdict(tenant, explanation) })
+    : empty("Name two ends to see whether policy allows a flow between them, and why.");
+  return card("Explain a flow", null, ask, answer);
+}
+
+function verdict(tenant, { allowed, in_force, version, egress, ingress, obstacles }) {
+  return [
+    el("div", { class: "title verdict" },
+      el("strong", { class: allowed ? "allowed" : "denied" }, allowed ? "Allowed" : "Denied"),
+      in_force ? badge("in force", "good") : badge("not yet in force", "warn"),
+      muted(`at version ${number(version)}`)),
+    obstacles && el("ul", { class: "problems" }, obstacles.map((obstacle) => el("li", {}, obstacle))),
+    el("div", { class: "sides" }, side(tenant, "Egress from", egress), side(tenant, "Ingress to", ingress)),
+  ];
+}
+
+function side(tenant, title, { address, allowed, reason, matches }) {
+  const match = ({ group, group_name, rule }) =>
+    el("li", {}, link(path`/tenants/${tenant}/groups/${group}`, group_name), ": ", traffic(rule), towards(rule), peer(tenant, rule));
+  return el("div", {},
+    el("div", { class: "spread" }, el("h3", {}, title, " ", code(address)), allowed ? badge("allows", "good") : badge("denies", "bad")),
+    el("p", {}, reason),
+    matches && el("ul", {}, matches.map(match)));
+}

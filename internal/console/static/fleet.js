@@ -1,0 +1,69 @@
+import { controllerTime, get, path } from "./api.js";
+import { latencyChart } from "./chart.js";
+import { badge, card, duration, el, empty, figure, link, muted, number, plural } from "./dom.js";
+import { hostMap } from "./hosts.js";
+import { live } from "./live.js";
+
+const rolloutsShown = 4;
+const holdersShown = 3;
+
+export function fleetPage() {
+  // Two panels show parts of one status, so they share a request that is under way.
+  let asked;
+  const status = () => (asked ??= get("/status").finally(() => (asked = undefined)));
+  const latency = async () => ({ ...(await get("/latency")), now: controllerTime() });
+  const key = el("span", { class: "legend" }, el("span", { class: "p99" }, "p99"), el("span", { class: "p50" }, "p50"));
+  return [
+    live({ load: status, draw: summary, everyMS: 1000 }),
+    el("div", { class: "columns" },
+      card("Time to enforced", key, live({ load: latency, draw: latencyChart, everyMS: 1000 })),
+      card("Rollouts in flight", muted("oldest first"), live({ load: status, draw: rollouts, everyMS: 1000 }))),
+    hostMap(),
+  ];
+}
+
+function summary(status) {
+  const hosts = Object.values(status.hosts).reduce((sum, n) => sum + n, 0);
+  const leader = status.controllers.find((controller) => controller.leader);
+  return [
+    el("div", { class: "title" },
+      el("h1", {}, "Fleet"),
+      status.healthy ? badge("Healthy", "good") : badge(status.quorum ? "Needs attention" : "No quorum", status.quorum ? "warn" : "bad"),
+      muted(`version ${number(status.version)}`)),
+    el("dl", { class: "figures card" },
+      figure("Hosts with a lease", number(status.hosts.held ?? 0), `of ${number(hosts)}`),
+      figure("VMs", number(status.vms), `in ${plural(status.tenants, "tenant")}`),
+      figure("Changes pending", number(status.pending), "not yet enforced"),
+      figure("Free addresses", number(status.addresses.free), `${number(status.addresses.waiting)} waiting for reuse`),
+      figure("Controllers", number(status.controllers.length), leader ? `${leader.name} leads` : "no leader")),
+    status.problems.length > 0 && el("ul", { class: "problems" }, status.problems.map((problem) => el("li", {}, problem))),
+  ];
+}
+
+function rollouts(status) {
+  if (status.rollouts.length === 0) return empty("Every change is enforced.");
+  const shown = status.rollouts.slice(0, rolloutsShown);
+  const others = status.pending - shown.reduce((sum, rollout) => sum + rollout.pending, 0);
+  return [
+    el("ol", { class: "rollouts" }, shown.map(rollout)),
+    others > 0 && el("p", { class: "muted more" }, `and ${plural(others, "change")} of other tenants`),
+  ];
+}
+
+function rollout({ tenant, name, version, age_ms, pending, progress }) {
+  const holders = (progress.waiting ?? []).slice(0, holdersShown);
+  const others = progress.hosts - progress.done - holders.length;
+  return el("li", {},
+    el("div", { class: "spread" },
+      el("span", {},
+        el("strong", {}, tenant ? link(path`/tenants/${tenant}`, name || tenant) : name), " ",
+        muted(`version ${number(version)} · ${number(pending)} pending`)),
+      el("span", {}, `${number(progress.done)} of ${plural(progress.hosts, "host")} · ${duration(age_ms)}`)),
+    el("progress", { value: progress.done, max: Math.max(progress.hosts, 1) }),
+    el("div", { class: "chips" }, holders.map(holder), others > 0 && muted(`and ${number(others)} more`)));
+}
+
+function holder({ host, name, fenced, loses_lease_in_ms }) {
+  const state = loses_lease_in_ms ? ` loses its lease in ${duration(loses_lease_in_ms)}` : fenced ? " is fenced" : "";
+  return link(path`/hosts/${host}`, badge(name + state, fenced ? "bad" : ""));
+}

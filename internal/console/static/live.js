@@ -1,0 +1,75 @@
+import { get } from "./api.js";
+import { el, empty, put } from "./dom.js";
+
+const pageSize = 50;
+
+// live keeps a panel up to date for as long as it is on the page, with one request
+// at a time. When a request fails, what is shown is marked as old.
+export function live({ load, draw, everyMS = 2000 }) {
+  const body = el("div", {}, empty("Loading…"));
+  const alert = el("p", { class: "error", role: "alert", hidden: true });
+  const node = el("div", { class: "live" }, alert, body);
+  let shown, timer;
+  let turn = 0;
+
+  async function refresh() {
+    clearTimeout(timer);
+    const mine = ++turn;
+    const { data, error } = await load().then((data) => ({ data }), (error) => ({ error }));
+    if (mine !== turn) return;
+    alert.hidden = !error;
+    body.classList.toggle("stale", Boolean(error));
+    if (error) {
+      alert.textContent = error.message;
+      if (!shown) put(body);
+    } else if (shown !== (shown = JSON.stringify(data))) {
+      // Drawing only what has changed leaves the user's selection and focus alone.
+      const drawn = draw(data);
+      if (drawn !== body.firstChild) put(body, drawn);
+    }
+    timer = setTimeout(tick, everyMS);
+  }
+
+  function tick() {
+    if (!node.isConnected) return;
+    if (document.hidden) timer = setTimeout(tick, everyMS);
+    else refresh();
+  }
+
+  refresh();
+  return Object.assign(node, { refresh });
+}
+
+// table takes columns as {title, cell, numeric}.
+export function table(columns, rows) {
+  const align = (column) => ({ class: column.numeric && "numeric" });
+  return el("div", { class: "scrolls" }, el("table", {},
+    el("thead", {}, el("tr", {}, columns.map((column) => el("th", align(column), column.title)))),
+    el("tbody", {}, rows.map((row) => el("tr", {}, columns.map((column) => el("td", align(column), column.cell(row))))))));
+}
+
+// pagedTable shows one page of a list, so its cost does not grow with the list.
+export function pagedTable(route, query, columns, whenEmpty) {
+  const cursors = [""];
+  const load = async () => {
+    const pageNumber = cursors.length;
+    const { items, next } = await get(route, { ...query, cursor: cursors.at(-1), limit: pageSize });
+    return { items, next, pageNumber };
+  };
+  const draw = ({ items, next, pageNumber }) => {
+    const turn = (label, enabled, keep, ...more) => el("button", {
+      disabled: !enabled,
+      click: () => {
+        cursors.splice(keep, Infinity, ...more);
+        panel.refresh();
+      },
+    }, label);
+    return [
+      items.length > 0 ? table(columns, items) : empty(whenEmpty),
+      (pageNumber > 1 || next) && el("div", { class: "pager" },
+        turn("Previous", pageNumber > 1, pageNumber - 1), `Page ${pageNumber}`, turn("Next", next, pageNumber, next)),
+    ];
+  };
+  const panel = live({ load, draw });
+  return panel;
+}
