@@ -1,0 +1,82 @@
+# The state machine
+
+Every replica applies every command on one goroutine, under the lock that readers and renewals also need. So a
+command's cost must follow the size of its edit, a snapshot must not stop the world, and nothing may depend on a clock
+or on the order of a map. Figures are from `go test ./internal/state -run - -bench .` on a shared 32-core AMD EPYC VM,
+with 4,000 hosts, 9,000 tenants and 123,000 VMs. Where an option has no figure, it was reasoned about and not built.
+
+## All or nothing: a draft, then its net effect
+
+A change has up to 5,000 edits, and the last can be refused. A dry run needs the same checks under a read lock.
+
+| option | one edit among 120,000 VMs | |
+| --- | --- | --- |
+| copy the copy-on-write trees, edit the copy, swap it in | 5.7 µs, 4,654 B | for each tree that the edit touches |
+| **a draft of the touched records over the state** | 2.0 µs, 416 B | |
+| edit in place with an undo log | not built | a dry run would need the write lock |
+
+The trial is in commit aaae914. The draft paid in a second way: hosts get the difference between each record before and
+after, so "remove a rule and add it again" and "create a VM and delete it" reach no host, and setting a group's rules to
+what they are changes nothing. References and quotas are checked once, on the result. Hosts and addresses are chosen last.
+
+Indexes (names, members, referrers, hosts' loads) are never stored. Commands and `Load` build them through the same
+functions, and the property test works them all out again after every command.
+
+| one change, with its encoding, decoding, idempotency key, audit entry and confirmation | µs |
+| --- | --- |
+| a rule of a small tenant, drawn from 9,000 | 27 |
+| a rule of a group with 24,000 members | 18 |
+| a member of that group | 23 |
+| create or delete a VM | 32 |
+
+The large group is the cheapest: it stays in the cache, and one command confirms twenty of its changes. The profile is flat;
+about a quarter is CBOR. Building the whole fleet takes 2.0 s.
+
+## At most once, with no clock
+
+A submitter that loses its leader proposes the same bytes again, and both copies may commit. The memory of request ids has to be
+trimmed, so a copy that comes after its id has gone must be refused by its age.
+
+The first plan dated a request by the proposer's wall clock. But controllers' clocks need not agree: one that is an hour
+ahead would move the horizon past every other controller's requests. A request is now dated by **the version that its submitter had
+applied**. Ids are kept for 262,144 versions (13 s at 20,000 a second), and an older request is refused. Refused commands are
+remembered too. Otherwise a create that was answered "no address" could succeed from its second copy, with nobody told.
+
+## Idempotency keys and the audit trail: bounded and fair
+
+| option | why not |
+| --- | --- |
+| one queue for all | a runaway tenant flushes everyone's keys |
+| a fixed number for each tenant | large enough for the busiest tenant, it is too large 9,000 times over |
+| one budget, evicting from the longest queue | idle tenants fill it. 200,000 entries over 9,000 tenants is 22 each, under 0.2 s of the busiest tenant's changes at peak: no retry would outlast a failover |
+| by age | needs the clocks to agree |
+
+Chosen: each tenant always keeps its newest entries (16 keys, 32 audit entries; 10,000 of each for the operator). Older ones share a budget
+in bytes, oldest out first, and one tenant can take only a share of it. For keys that is about three minutes at 2,000 changes a second and 20 s
+at 20,000. Two runaway tenants together can cut the others down to their newest 16. Whoever needs a long audit trail follows it into another store.
+
+## Snapshots
+
+VMs, groups and tokens are immutable records in copy-on-write B-trees, and the histories are slices that only grow at one end and are
+cut at the other, so a capture copies one header for each tenant and host. With both histories full:
+
+| capture, under the lock | write, in the background | size | load | heap |
+| --- | --- | --- | --- | --- |
+| 11.5 ms | 0.64 s | 92 MB | 2.0 s | 276 MB |
+
+The guess for the capture was 2 ms. It is cache misses, in five walks over maps of 9,000 or 4,000 entries. Most of the size is the histories, not the policy.
+
+## Placement
+
+Open hosts are in a B-tree by the used share of their scarcer resource, and a VM goes to the first that has room. That is O(log n), except
+for a VM too large for the less loaded hosts, when the walk can reach them all. A draft places on a copy of this tree, because skipping the hosts that
+it had already used would make a change of 1,000 VMs quadratic. Nothing is overcommitted.
+
+## Faults found
+
+- **A repeated revocation was confirmed too early.** Found by reading, and now a test. Removing a member twice leaves the second change with no
+  ops, and the ledger takes such a version as enforced at once, while hosts may still be passing the traffic. Confirming every change only after all
+  earlier ones would have put revocations behind grants. So only a change with no ops, or one that adds what was there, waits for its tenant's earlier changes.
+- **"Remove all labels" would have been lost in the log.** A pointer to a nil map encodes as null, and decodes as "leave alone". Also found by reading;
+  the tests now pass every command through its encoding.
+- The seeded property test (a twin that is reloaded at random and skips refused commands) has found no fault so far.
