@@ -31,17 +31,18 @@ const (
 
 // Change is the answer to a write.
 type Change struct {
-	Tenant   TenantID     `json:"tenant,omitempty" doc:"Absent for a change to the fleet."`
-	Epoch    Epoch        `json:"epoch"`
-	Version  Version      `json:"version"`
-	Stage    Stage        `json:"stage" enum:"committed,enforced"`
-	Results  []EditResult `json:"results,omitempty" doc:"One for each edit, in order."`
-	Starting []VMID       `json:"starting,omitempty" doc:"VMs that the change starts and that are not yet running."`
-	Progress *Progress    `json:"progress,omitempty" doc:"What a wait that timed out is waiting for."`
+	Tenant     TenantID     `json:"tenant,omitempty" doc:"Absent for a change to the fleet."`
+	Epoch      Epoch        `json:"epoch"`
+	Version    Version      `json:"version"`
+	Stage      Stage        `json:"stage" enum:"committed,enforced"`
+	Results    []EditResult `json:"results,omitempty" doc:"One for each edit, in order."`
+	PendingVMs []VMID       `json:"pending_vms,omitempty" doc:"VMs that have yet to start or stop as the change asks."`
+	Affected   []TenantID   `json:"affected,omitempty" doc:"For a drain: the tenants whose VMs it moves."`
+	Progress   *Progress    `json:"progress,omitempty" doc:"What a wait that timed out is waiting for."`
 }
 
 // Done reports whether there is nothing left to wait for.
-func (c *Change) Done() bool { return c.Stage == Enforced && len(c.Starting) == 0 }
+func (c *Change) Done() bool { return c.Stage == Enforced && len(c.PendingVMs) == 0 }
 
 // EditResult names what one edit made.
 type EditResult struct {
@@ -73,7 +74,7 @@ func (c *Change) Summary() string {
 	case c.Done():
 		return "enforced"
 	case c.Stage == Enforced:
-		return fmt.Sprintf("enforced; VMs still starting: %d", len(c.Starting))
+		return fmt.Sprintf("enforced; VMs still starting or stopping: %d", len(c.PendingVMs))
 	case c.Progress == nil:
 		return "committed"
 	}
@@ -171,11 +172,8 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions) (*Ch
 		if o.onProgress != nil {
 			o.onProgress(change)
 		}
-		vms := make([]string, len(change.Starting))
-		for i, vm := range change.Starting {
-			vms[i] = string(vm)
-		}
-		query := url.Values{"timeout": {o.hold()}, "epoch": {string(change.Epoch)}, "starting": {strings.Join(vms, ",")}}
+		query := url.Values{"timeout": {o.hold()}, "epoch": {string(change.Epoch)},
+			"pending_vms": {join(change.PendingVMs)}, "affected": {join(change.Affected)}}
 		next, err := get[Change](ctx, c, withQuery(path, query))
 		e, _ := errors.AsType[*Error](err)
 		if e != nil && e.Change != nil {
@@ -195,4 +193,12 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions) (*Ch
 		}
 	}
 	return change, nil
+}
+
+func join[T ~string](ids []T) string {
+	texts := make([]string, len(ids))
+	for i, id := range ids {
+		texts[i] = string(id)
+	}
+	return strings.Join(texts, ",")
 }

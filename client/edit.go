@@ -20,6 +20,7 @@ type Edit struct {
 	StartVM      VMID         `json:"start_vm,omitempty"`
 	StopVM       VMID         `json:"stop_vm,omitempty"`
 	RebootVM     VMID         `json:"reboot_vm,omitempty"`
+	MoveVM       *MoveVM      `json:"move_vm,omitempty"`
 	DeleteVM     VMID         `json:"delete_vm,omitempty"`
 }
 
@@ -52,4 +53,11 @@ type Member struct {
 type UpdateVM struct {
 	VM VMID `json:"vm"`
 	VMPatch
+}
+
+// MoveVM restarts a VM on another host, with its address. Operators only.
+type MoveVM struct {
+	VM          VMID   `json:"vm"`
+	Host        HostID `json:"host,omitempty" doc:"Absent lets placement choose."`
+	DiscardDisk bool   `json:"discard_disk,omitempty" doc:"Move it even if it has a local disk."`
 }

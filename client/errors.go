@@ -10,27 +10,28 @@ type Code string
 
 // The codes, with their HTTP statuses.
 const (
-	CodeMalformed    Code = "malformed"           // 400: the request cannot be parsed
-	CodeUnauthorized Code = "unauthorized"        // 401: no token, or an unknown, expired or revoked one
-	CodeForbidden    Code = "forbidden"           // 403: the route or field is the operator's
-	CodeNotFound     Code = "not_found"           // 404: missing, or another tenant's
-	CodeConflict     Code = "conflict"            // 409: not possible in the object's present state
-	CodeNameTaken    Code = "name_taken"          // 409
-	CodeInUse        Code = "in_use"              // 409: something still refers to it
-	CodeQuota        Code = "quota_exceeded"      // 409
-	CodeNoCapacity   Code = "no_capacity"         // 409: no host has room
-	CodeNoAddress    Code = "no_address"          // 409: every address is taken or waits for reuse
-	CodeVMFailed     Code = "vm_failed"           // 409: committed, but a VM did not come up
-	CodeStale        Code = "precondition_failed" // 412: If-Match names an older state
-	CodeTooLarge     Code = "too_large"           // 413
-	CodeInvalid      Code = "invalid"             // 422: a field has a bad value
-	CodeLimit        Code = "limit_exceeded"      // 422: past a fixed limit
-	CodeKeyReused    Code = "idempotency_key_reused"
-	CodeOverloaded   Code = "overloaded"   // 429
-	CodeWindowFull   Code = "window_full"  // 429: too many of the tenant's changes await enforcement
-	CodeInternal     Code = "internal"     // 500
-	CodeUnavailable  Code = "unavailable"  // 503: no quorum, or no controller answered
-	CodeWaitTimeout  Code = "wait_timeout" // 504: committed, but not yet enforced
+	CodeMalformed       Code = "malformed"              // 400: the request cannot be parsed
+	CodeUnauthorized    Code = "unauthorized"           // 401: no token, or an unknown, expired or revoked one
+	CodeForbidden       Code = "forbidden"              // 403: the route or field is the operator's
+	CodeNotFound        Code = "not_found"              // 404: missing, or another tenant's
+	CodeConflict        Code = "conflict"               // 409: not possible in the object's present state
+	CodeNameTaken       Code = "name_taken"             // 409
+	CodeInUse           Code = "in_use"                 // 409: something still refers to it
+	CodeQuota           Code = "quota_exceeded"         // 409
+	CodeNoCapacity      Code = "no_capacity"            // 409: no host has room
+	CodeNoAddress       Code = "no_address"             // 409: every address is taken or waits for reuse
+	CodeWouldLoseDisks  Code = "would_lose_disks"       // 409: a move would discard local disks
+	CodeHostUnreachable Code = "host_unreachable"       // 409: the VM's host did not answer
+	CodeVMFailed        Code = "vm_failed"              // 409: committed, but a VM did not come up
+	CodeStale           Code = "precondition_failed"    // 412: If-Match names an older state
+	CodeTooLarge        Code = "too_large"              // 413
+	CodeInvalid         Code = "invalid"                // 422: a field has a bad value
+	CodeKeyReused       Code = "idempotency_key_reused" // 422: the key was used for another request
+	CodeOverloaded      Code = "overloaded"             // 429
+	CodeWindowFull      Code = "window_full"            // 429: too many of the tenant's changes await enforcement
+	CodeInternal        Code = "internal"               // 500
+	CodeUnavailable     Code = "unavailable"            // 503: no quorum, or no controller answered
+	CodeWaitTimeout     Code = "wait_timeout"           // 504: committed, but not yet enforced
 )
 
 // Error is the body of every failed request, and the error that calls return.

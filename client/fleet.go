@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"net/http"
-	"time"
 )
 
 // Lease is the state of a host's right to pass traffic.
@@ -13,6 +12,7 @@ type Lease string
 // The states of a lease.
 const (
 	LeaseNone   Lease = "none"   // it has not joined, or has lost its lease
+	LeaseOff    Lease = "off"    // the operator has declared it off
 	LeaseHeld   Lease = "held"   // it is heard from and renews
 	LeaseQuiet  Lease = "quiet"  // it has not been heard from lately
 	LeaseFenced Lease = "fenced" // it can no longer renew, and is being waited out
@@ -30,11 +30,12 @@ type Host struct {
 	VMs           int     `json:"vms"`
 	Cordoned      bool    `json:"cordoned,omitempty" doc:"It gets no new VM."`
 	Revoked       bool    `json:"revoked,omitempty" doc:"Its certificate is no longer accepted."`
-	Lease         Lease   `json:"lease" enum:"none,held,quiet,fenced"`
+	Lease         Lease   `json:"lease" enum:"none,off,held,quiet,fenced"`
 	Acked         Version `json:"acked" doc:"The newest version that it has acknowledged."`
 	LagMS         int64   `json:"lag_ms" doc:"The age of the oldest change that it has yet to acknowledge."`
 	HeardAgoMS    int64   `json:"heard_ago_ms"`
 	Witness       bool    `json:"witness,omitempty"`
+	Awaited       bool    `json:"awaited,omitempty" doc:"It has not joined since a restore, so nothing can be confirmed."`
 	Cloned        bool    `json:"cloned,omitempty" doc:"Two machines have claimed to be this host."`
 }
 
@@ -93,11 +94,9 @@ func (c *Client) DrainHost(ctx context.Context, host HostID, r DrainRequest, opt
 
 // Pool is a range of addresses that all tenants' VMs draw from.
 type Pool struct {
-	CIDR    string `json:"cidr"`
-	Size    int    `json:"size"`
-	Used    int    `json:"used"`
-	Waiting int    `json:"waiting" doc:"Addresses of deleted VMs that some host may still allow."`
-	Free    int    `json:"free"`
+	CIDR  string `json:"cidr"`
+	Size  int    `json:"size"`
+	Ready bool   `json:"ready" doc:"Every host knows of it, so its addresses are handed out."`
 }
 
 // PoolSpec describes a new pool.
@@ -115,18 +114,11 @@ func (c *Client) AddPool(ctx context.Context, spec PoolSpec, opts ...WriteOption
 	return c.write(ctx, call{method: http.MethodPost, path: "/v1/pools", in: spec}, opts)
 }
 
-// ImageSpec describes a disk image that hosts fetch and verify.
-type ImageSpec struct {
-	Name   string `json:"name"`
-	URL    string `json:"url,omitempty" doc:"Shown to operators only."`
-	SHA256 string `json:"sha256"`
-}
-
-// Image is a registered disk image.
+// Image is a disk image that hosts fetch and verify.
 type Image struct {
-	ID ImageID `json:"id"`
-	ImageSpec
-	Created time.Time `json:"created"`
+	Name   ImageID `json:"name"`
+	URL    string  `json:"url,omitempty" doc:"Shown to operators only."`
+	SHA256 string  `json:"sha256" doc:"In hex."`
 }
 
 // Images lists the images that VMs can boot from.
@@ -135,8 +127,8 @@ func (c *Client) Images(ctx context.Context) iter.Seq2[Image, error] {
 }
 
 // AddImage registers an image. Operators only.
-func (c *Client) AddImage(ctx context.Context, spec ImageSpec) (*Image, error) {
-	return post[Image](ctx, c, "/v1/images", spec)
+func (c *Client) AddImage(ctx context.Context, image Image) (*Image, error) {
+	return post[Image](ctx, c, "/v1/images", image)
 }
 
 // RemoveImage forgets an image that no VM uses. Operators only.

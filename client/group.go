@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"iter"
 	"net/http"
 )
@@ -33,8 +34,14 @@ type Ports string
 // UnmarshalJSON takes 6 as well as "6".
 func (p *Protocol) UnmarshalJSON(b []byte) error { return textOrNumber(b, (*string)(p)) }
 
-// UnmarshalJSON takes 443 as well as "443".
-func (p *Ports) UnmarshalJSON(b []byte) error { return textOrNumber(b, (*string)(p)) }
+// UnmarshalJSON takes 443 as well as "443". It refuses "", which is more often
+// a script's unset variable than a wish to open every port.
+func (p *Ports) UnmarshalJSON(b []byte) error {
+	if string(b) == `""` {
+		return errors.New(`"ports" is empty: give a port or a range, or leave the field out to mean all ports`)
+	}
+	return textOrNumber(b, (*string)(p))
+}
 
 func textOrNumber(b []byte, text *string) error {
 	if len(b) > 0 && (b[0] == '-' || '0' <= b[0] && b[0] <= '9') {
@@ -51,6 +58,7 @@ type Rule struct {
 	Protocol  Protocol  `json:"protocol" doc:"tcp, udp, icmp, any, or an IP protocol number." example:"tcp"`
 	Ports     Ports     `json:"ports,omitempty" doc:"For tcp and udp: a port or a range. Absent means all." example:"8000-8999"`
 	ICMPType  *int      `json:"icmp_type,omitempty" doc:"For icmp. Absent means all; 0 is echo reply."`
+	ICMPCode  *int      `json:"icmp_code,omitempty" doc:"With icmp_type. Absent means all."`
 	CIDR      string    `json:"cidr,omitempty" example:"192.0.2.0/24"`
 	PeerGroup GroupID   `json:"peer_group,omitempty" doc:"A group of the same tenant."`
 	PeerName  string    `json:"peer_name,omitempty" doc:"The peer group's present name. Ignored in requests."`
@@ -63,6 +71,7 @@ type Group struct {
 	Description string  `json:"description,omitempty"`
 	Rules       []Rule  `json:"rules"`
 	Members     int     `json:"members"`
+	ETag        string  `json:"etag" doc:"For If-Match on this group's routes."`
 }
 
 // GroupSpec describes a new group.

@@ -1,7 +1,7 @@
 package client
 
 // Ids are opaque, and none is ever issued twice. In a request, the name of a
-// tenant, VM, group, host or image may stand for its id: GroupID("web"). The
+// tenant, VM, group or host may stand for its id: GroupID("web"). The
 // name is resolved once, so what is stored follows the object, not the name.
 type (
 	// TenantID identifies a tenant.
@@ -16,7 +16,7 @@ type (
 	HostID string
 	// TokenID identifies a token. It is not the token's secret.
 	TokenID string
-	// ImageID identifies a disk image.
+	// ImageID is the name of a disk image.
 	ImageID string
 	// ControllerID identifies a controller.
 	ControllerID string

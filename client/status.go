@@ -22,8 +22,16 @@ type Status struct {
 	Witnesses   []string      `json:"witnesses" doc:"Names of hosts."`
 	Tenants     int           `json:"tenants"`
 	VMs         int           `json:"vms"`
-	Pools       []Pool        `json:"pools"`
+	Addresses   AddressCounts `json:"addresses"`
+	Pending     int           `json:"pending" doc:"Changes that are committed and not yet enforced."`
 	Rollouts    []Rollout     `json:"rollouts" doc:"The oldest rollouts in flight."`
+}
+
+// AddressCounts covers all pools.
+type AddressCounts struct {
+	Total   int `json:"total"`
+	Free    int `json:"free"`
+	Waiting int `json:"waiting" doc:"Addresses of deleted VMs that some host may still allow."`
 }
 
 // Rollout is a tenant's oldest change that is not yet enforced.

@@ -20,11 +20,14 @@ type Tenant struct {
 
 // Quota caps what a tenant may hold. In a request, a nil field keeps its present value or the default.
 type Quota struct {
-	VMs       *int `json:"vms,omitempty"`
-	CPUs      *int `json:"cpus,omitempty"`
-	MemoryMiB *int `json:"memory_mib,omitempty"`
-	Groups    *int `json:"groups,omitempty"`
-	Rules     *int `json:"rules,omitempty"`
+	VMs             *int `json:"vms,omitempty"`
+	CPUs            *int `json:"cpus,omitempty"`
+	MemoryMiB       *int `json:"memory_mib,omitempty"`
+	Groups          *int `json:"groups,omitempty"`
+	Rules           *int `json:"rules,omitempty" doc:"In all its groups together."`
+	RulesPerGroup   *int `json:"rules_per_group,omitempty" doc:"Each way."`
+	GroupsPerVM     *int `json:"groups_per_vm,omitempty"`
+	MembersPerGroup *int `json:"members_per_group,omitempty"`
 }
 
 // Usage is what a tenant holds.
@@ -89,8 +92,7 @@ func (t *TenantClient) Change(ctx context.Context, edits []Edit, opts ...WriteOp
 type AuditEntry struct {
 	Version    Version    `json:"version"`
 	At         time.Time  `json:"at"`
-	Tenant     TenantID   `json:"tenant,omitempty"`
-	Actor      TokenID    `json:"actor"`
+	Actor      TokenID    `json:"actor,omitempty" doc:"Absent if the controllers acted by themselves."`
 	ActorName  string     `json:"actor_name,omitempty"`
 	Summary    string     `json:"summary"`
 	EnforcedAt *time.Time `json:"enforced_at,omitempty" doc:"Absent while it is being rolled out."`
@@ -107,7 +109,7 @@ func (t *TenantClient) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditE
 	return t.c.audit(ctx, t.path+"/audit", q)
 }
 
-// Audit lists everyone's writes, oldest first. Operators only.
+// Audit lists the writes to hosts, pools, tenants and tokens, oldest first. Operators only.
 func (c *Client) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditEntry, error] {
 	return c.audit(ctx, "/v1/audit", q)
 }

@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
 	"iter"
 	"net/http"
 	"time"
@@ -20,28 +23,50 @@ const (
 
 // Token is a credential. The controllers keep only its hash.
 type Token struct {
-	ID      TokenID    `json:"id"`
-	Name    string     `json:"name,omitempty"`
-	Role    Role       `json:"role"`
-	Tenant  TenantID   `json:"tenant,omitempty"`
-	Expires *time.Time `json:"expires,omitempty"`
-	Secret  string     `json:"secret,omitempty" doc:"Only in the answer to the request that made it."`
+	ID       TokenID    `json:"id"`
+	Name     string     `json:"name,omitempty"`
+	Role     Role       `json:"role"`
+	Tenant   TenantID   `json:"tenant,omitempty"`
+	Expires  *time.Time `json:"expires,omitempty"`
+	UsesLeft int        `json:"uses_left,omitempty" doc:"For a join token."`
+	Secret   string     `json:"secret,omitempty" doc:"Only in the answer to the request that made it."`
 }
 
 // TokenSpec describes a new token.
 type TokenSpec struct {
-	Name       string   `json:"name,omitempty"`
-	Role       Role     `json:"role" enum:"operator,tenant,host-join,controller-join"`
-	Tenant     TenantID `json:"tenant,omitempty" doc:"For the role tenant."`
-	TTLSeconds int      `json:"ttl_seconds,omitempty" doc:"Absent means an hour for a join token, and no expiry for the others."`
+	Name         string   `json:"name,omitempty"`
+	Role         Role     `json:"role" enum:"operator,tenant,host-join,controller-join"`
+	Tenant       TenantID `json:"tenant,omitempty" doc:"For the role tenant."`
+	TTLSeconds   int      `json:"ttl_seconds,omitempty" doc:"Absent means an hour for a join token, and no expiry for the others."`
+	Uses         int      `json:"uses,omitempty" doc:"For a join token: how many machines it may enrol. Absent means one controller, or any number of hosts."`
+	SecretSHA256 string   `json:"secret_sha256,omitempty" doc:"The hash, in hex, of a long random secret that the caller made. With it, a retry cannot lose the secret."`
 }
 
-// CreateToken makes a token. Operators only.
+// NewSecret returns a secret for a token. The prefix lets secret scanners find one that has leaked.
+func NewSecret() string { return "pal_" + rand.Text() }
+
+// CreateToken makes a token. A tenant can make tokens for itself. The secret is
+// made here and only its hash is sent, so that an answer lost in a failover loses nothing.
 func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (*Token, error) {
-	return post[Token](ctx, c, "/v1/tokens", spec)
+	var secret string
+	if spec.SecretSHA256 == "" {
+		secret = NewSecret()
+		spec.SecretSHA256 = fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))
+	}
+	token, err := post[Token](ctx, c, "/v1/tokens", spec)
+	if err != nil {
+		return nil, err
+	}
+	token.Secret = secret
+	return token, nil
 }
 
-// Tokens lists all tokens, without their secrets.
+// Tokens lists the tenant's tokens, without their secrets.
+func (t *TenantClient) Tokens(ctx context.Context) iter.Seq2[Token, error] {
+	return list[Token](ctx, t.c, t.path+"/tokens", nil)
+}
+
+// Tokens lists the operator and join tokens, without their secrets.
 func (c *Client) Tokens(ctx context.Context) iter.Seq2[Token, error] {
 	return list[Token](ctx, c, "/v1/tokens", nil)
 }

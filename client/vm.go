@@ -19,23 +19,29 @@ const (
 	VMStopping VMState = "stopping"
 	VMStopped  VMState = "stopped"
 	VMFailed   VMState = "failed"
+	VMCrashed  VMState = "crashed"
+	// VMUnreachable means that the VM's host has no lease, and so passes no traffic.
+	VMUnreachable VMState = "unreachable"
 )
 
 // VM is a virtual machine.
 type VM struct {
-	ID        VMID              `json:"id"`
-	Tenant    TenantID          `json:"tenant"`
-	Name      string            `json:"name,omitempty"`
-	State     VMState           `json:"state"`
-	Reason    string            `json:"reason,omitempty" doc:"Why it is not running."`
-	Address   string            `json:"address"`
-	Groups    []GroupID         `json:"groups"`
-	CPUs      int               `json:"cpus"`
-	MemoryMiB int               `json:"memory_mib"`
-	Image     ImageID           `json:"image,omitempty"`
-	Labels    map[string]string `json:"labels,omitempty"`
-	Host      HostID            `json:"host,omitempty" doc:"Shown to operators only."`
-	Created   time.Time         `json:"created"`
+	ID         VMID              `json:"id"`
+	Tenant     TenantID          `json:"tenant"`
+	Name       string            `json:"name,omitempty"`
+	State      VMState           `json:"state"`
+	Reason     string            `json:"reason,omitempty" doc:"Why it is not running."`
+	Address    string            `json:"address"`
+	Groups     []GroupID         `json:"groups"`
+	GroupNames []string          `json:"group_names,omitempty" doc:"In the order of groups."`
+	CPUs       int               `json:"cpus"`
+	MemoryMiB  int               `json:"memory_mib"`
+	Image      ImageID           `json:"image,omitempty"`
+	Labels     map[string]string `json:"labels,omitempty"`
+	Host       HostID            `json:"host,omitempty" doc:"Shown to operators only."`
+	HostName   string            `json:"host_name,omitempty" doc:"Shown to operators only."`
+	Created    time.Time         `json:"created"`
+	ETag       string            `json:"etag" doc:"For If-Match on this VM's routes."`
 }
 
 // VMSpec describes a new VM. Every field has a default.
@@ -53,9 +59,11 @@ type VMSpec struct {
 
 // VMPatch alters the fields that are set.
 type VMPatch struct {
-	Name   *string            `json:"name,omitempty"`
-	Labels *map[string]string `json:"labels,omitempty" doc:"Replaces all its labels."`
-	Groups *[]GroupID         `json:"groups,omitempty" doc:"Replaces all its memberships."`
+	Name      *string            `json:"name,omitempty"`
+	Labels    *map[string]string `json:"labels,omitempty" doc:"Replaces all its labels."`
+	Groups    *[]GroupID         `json:"groups,omitempty" doc:"Replaces all its memberships."`
+	CPUs      int                `json:"cpus,omitempty" doc:"Only while it is stopped. Give memory_mib too."`
+	MemoryMiB int                `json:"memory_mib,omitempty" doc:"Only while it is stopped. Give cpus too."`
 }
 
 // VMFilter narrows a list of VMs. The zero value keeps them all.

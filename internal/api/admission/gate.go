@@ -1,0 +1,185 @@
+// Package admission decides which requests a controller works on, and which it turns away.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// ErrOverloaded is the answer to a request that is turned away.
+var ErrOverloaded = errors.New("overloaded")
+
+const (
+	// stall is a gap between completions that shows an election, not overload.
+	stall = 150 * time.Millisecond
+	// standing is how long a queue may last, with work completing, before it counts as overload.
+	// A burst, or the backlog of an election, drains sooner.
+	standing = time.Second
+	// In overload, a request that has queued for longer than this is refused.
+	patience           = 50 * time.Millisecond
+	revocationPatience = 500 * time.Millisecond
+)
+
+// Gate bounds the work in progress. Requests beyond the bound queue by tenant,
+// and tenants take turns by deficit round robin, so each gets an equal share of
+// the work whatever it sends. A request is refused only if a queue has been
+// standing and the request itself has waited long, which spares any tenant that
+// asks for less than its share.
+//
+// The caller bounds how many requests can be queued: see Budget.
+type Gate struct {
+	capacity, perTenant int
+	now                 func() time.Time
+
+	mu      sync.Mutex
+	busy    int // below capacity when anything starts, so never over it by more than one request
+	queued  int
+	tenants map[id.Tenant]*tenant // those with work queued or in progress
+	turns   list.List             // of *tenant: those with a queue and room of their own
+	// calm is when the queues were last empty or the work last stalled; lastLeft, when work last completed.
+	calm, lastLeft time.Time
+}
+
+type tenant struct {
+	id                  id.Tenant
+	busy                int
+	credit              int // earned by one a turn, and spent on a request's cost
+	revocations, others list.List
+	turn                *list.Element
+}
+
+type waiter struct {
+	cost    int
+	since   time.Time
+	verdict chan error
+}
+
+// NewGate returns a gate that starts work while less than capacity is in progress, and less than perTenant of its tenant's.
+func NewGate(capacity, perTenant int, now func() time.Time) *Gate {
+	return &Gate{capacity: capacity, perTenant: perTenant, now: now, tenants: map[id.Tenant]*tenant{}}
+}
+
+// Enter waits for the request's turn. Unless it fails, the caller must Leave with the same cost.
+func (g *Gate) Enter(ctx context.Context, who id.Tenant, cost int, revocation bool) error {
+	g.mu.Lock()
+	t := g.tenants[who]
+	if t == nil {
+		t = &tenant{id: who}
+		g.tenants[who] = t
+	}
+	// Whenever there is room, dispatch has emptied the queues that could use it, so this passes nobody.
+	if g.busy < g.capacity && t.busy < g.perTenant {
+		g.busy += cost
+		t.busy += cost
+		g.mu.Unlock()
+		return nil
+	}
+	w := &waiter{cost: cost, since: g.now(), verdict: make(chan error, 1)}
+	if g.queued++; g.queued == 1 {
+		g.calm = w.since
+	}
+	queue := &t.others
+	if revocation {
+		queue = &t.revocations
+	}
+	place := queue.PushBack(w)
+	g.review(t)
+	g.mu.Unlock()
+
+	select {
+	case err := <-w.verdict:
+		return err
+	case <-ctx.Done():
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	select {
+	case err := <-w.verdict:
+		return err
+	default:
+		queue.Remove(place)
+		g.queued--
+		g.review(t)
+		return ctx.Err()
+	}
+}
+
+// Leave ends work that Enter admitted.
+func (g *Gate) Leave(who id.Tenant, cost int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t := g.tenants[who]
+	g.busy -= cost
+	t.busy -= cost
+	g.review(t)
+	now := g.now()
+	if now.Sub(g.lastLeft) > stall {
+		g.calm = now
+	}
+	g.lastLeft = now
+	g.dispatch(now)
+}
+
+// Queued returns the number of requests that wait for their turn.
+func (g *Gate) Queued() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.queued
+}
+
+func (g *Gate) dispatch(now time.Time) {
+	overloaded := now.Sub(g.calm) > standing
+	for g.busy < g.capacity && g.turns.Len() > 0 {
+		t := g.turns.Front().Value.(*tenant)
+		g.turns.MoveToBack(t.turn)
+		if overloaded {
+			g.shed(&t.others, now.Add(-patience))
+			g.shed(&t.revocations, now.Add(-revocationPatience))
+		}
+		queue := &t.revocations
+		if queue.Len() == 0 {
+			queue = &t.others
+		}
+		if first := queue.Front(); first != nil {
+			t.credit++
+			if w := first.Value.(*waiter); w.cost <= t.credit {
+				t.credit -= w.cost
+				g.busy += w.cost
+				t.busy += w.cost
+				g.answer(queue, nil)
+			}
+		}
+		g.review(t)
+	}
+}
+
+func (g *Gate) shed(queue *list.List, before time.Time) {
+	for queue.Len() > 0 && queue.Front().Value.(*waiter).since.Before(before) {
+		g.answer(queue, ErrOverloaded)
+	}
+}
+
+func (g *Gate) answer(queue *list.List, verdict error) {
+	queue.Remove(queue.Front()).(*waiter).verdict <- verdict
+	g.queued--
+}
+
+// review puts a tenant into or out of the round, and forgets an idle one.
+func (g *Gate) review(t *tenant) {
+	waits := t.revocations.Len()+t.others.Len() > 0
+	switch due := waits && t.busy < g.perTenant; {
+	case due && t.turn == nil:
+		t.turn = g.turns.PushBack(t)
+	case !due && t.turn != nil:
+		g.turns.Remove(t.turn)
+		t.turn = nil
+	}
+	if !waits && t.busy == 0 {
+		delete(g.tenants, t.id)
+	}
+}

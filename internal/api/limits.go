@@ -1,0 +1,76 @@
+package api
+
+import (
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+// What one controller takes on at once. journal/admission.md has the reasons for the numbers.
+const (
+	// Writes hold slots from submission to commit, and none while they wait for hosts.
+	writeSlots          = 512
+	writeSlotsPerTenant = 64
+	editsPerSlot        = 8
+
+	readSlots          = 512
+	readSlotsPerTenant = 32
+
+	fileSlots = 4
+
+	// An open request holds one unit, and one more for each unitBytes of its body.
+	openUnits          = 60_000
+	openUnitsPerTenant = 20_000
+	unitBytes          = 8 << 10
+)
+
+// reserve takes the request's share of memory before its body is read.
+func (c *caller) reserve() error {
+	size := c.request.ContentLength
+	if size > maxBody {
+		return tooLarge()
+	}
+	if size < 0 {
+		size = maxBody
+	}
+	units := 1 + int(size/unitBytes)
+	if !c.server.open.Take(c.account(), units) {
+		return overloaded()
+	}
+	c.units = units
+	return nil
+}
+
+func (c *caller) release() {
+	if c.units > 0 {
+		c.server.open.Return(c.account(), c.units)
+	}
+}
+
+func tooLarge() *client.Error {
+	return fail(client.CodeTooLarge, "", "the request's body is over %d MiB: split it into several changes", maxBody>>20)
+}
+
+func overloaded() *client.Error {
+	return fail(client.CodeOverloaded, "", "the controller has more of your requests than it can serve, and did not act on this one: send fewer, and retry in a second")
+}
+
+// weigh returns a command's cost in slots, and whether it may take access away.
+func weigh(cmd *state.Command) (cost int, revokes bool) {
+	if cmd.Change == nil {
+		return 1, cmd.RevokeToken != nil || cmd.RevokeHost != nil || cmd.DeleteTenant != nil || cmd.DeclareHostOff != nil
+	}
+	steps := len(cmd.Change.Edits)
+	for i := range cmd.Change.Edits {
+		switch e := &cmd.Change.Edits[i]; {
+		case e.CreateGroup != nil:
+			steps += len(e.CreateGroup.Rules)
+		case e.SetRules != nil:
+			steps += len(e.SetRules.Rules)
+			revokes = true
+		case e.RemoveRule != nil, e.RemoveMember != nil, e.DeleteGroup != nil, e.DeleteVM != nil, e.StopVM != nil,
+			e.UpdateVM != nil && e.UpdateVM.Groups != nil:
+			revokes = true
+		}
+	}
+	return min(1+steps/editsPerSlot, 2*writeSlotsPerTenant), revokes
+}

@@ -1,0 +1,103 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// access says who may call a route.
+type access string
+
+const (
+	operators         access = "operator"
+	members           access = "tenant" // operators, and tenants for what is their own
+	joiningHosts      access = "host-join"
+	joiningController access = "controller-join"
+	public            access = "public" // it tells nothing about the cluster
+)
+
+// accessKey is the OpenAPI extension that records a route's access.
+const accessKey = "x-palisade-access"
+
+// tenantPath begins the routes about one tenant.
+const tenantPath = "/v1/tenants/{tenant}"
+
+// op declares a route, given as "METHOD /path".
+func op(name, pattern string, who access, summary string) huma.Operation {
+	method, path, _ := strings.Cut(pattern, " ")
+	o := huma.Operation{
+		OperationID: name, Method: method, Path: path, Summary: summary,
+		Extensions:   map[string]any{accessKey: who},
+		MaxBodyBytes: maxBody, BodyReadTimeout: bodyTimeout,
+		// The schema check would decode each body a second time, and refuse
+		// spellings such as "TCP" or 443. Handlers and the state machine check every field.
+		SkipValidateBody: true,
+		// A misspelt parameter must not pass for its default.
+		RejectUnknownQueryParameters: true,
+	}
+	if who != public {
+		o.Security = []map[string][]string{{"token": {}}}
+	}
+	return o
+}
+
+// route registers a handler. It runs only for a caller that the operation admits: see callerOf.
+func route[I, O any](s *Server, o huma.Operation, handle func(context.Context, *I) (*O, error)) {
+	huma.Register(s.api, o, func(ctx context.Context, in *I) (*O, error) {
+		out, err := handle(ctx, in)
+		if err != nil {
+			return nil, callerOf(ctx).refused(err)
+		}
+		return out, nil
+	})
+}
+
+// adapter puts the gatekeeper before every route that huma registers, so that none can be left open by omission.
+type adapter struct{ *Server }
+
+func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
+	who := o.Extensions[accessKey].(access)
+	hasTenant := strings.HasPrefix(o.Path, tenantPath)
+	a.mux.HandleFunc(o.Method+" "+o.Path, func(w http.ResponseWriter, r *http.Request) {
+		c := &caller{server: a.Server, request: r, header: w.Header()}
+		defer c.release()
+		if err := c.admit(who, hasTenant); err != nil {
+			c.writeError(w, err)
+			return
+		}
+		// The API speaks only JSON, whatever a tool such as curl calls it.
+		delete(r.Header, "Content-Type")
+		delete(r.Header, "Accept")
+		handle(humago.NewContext(o, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)), w))
+	})
+}
+
+func (s *Server) noRoute(w http.ResponseWriter, r *http.Request) {
+	c := &caller{server: s, request: r, header: w.Header()}
+	c.writeError(w, fail(client.CodeNotFound, "", "there is no route %.10s %.100q: /openapi.json lists the routes", r.Method, r.URL.Path))
+}
+
+// reply is a JSON answer.
+type reply[T any] struct{ Body T }
+
+// InTenant is the input that every route under tenantPath shares. caller.tenant is its resolved form.
+type InTenant struct {
+	Tenant string `path:"tenant" doc:"An id, a name, or self."`
+}
+
+// Keyed is the input of every write.
+type Keyed struct {
+	IdempotencyKey string `header:"Idempotency-Key" doc:"A request repeated with the same key is applied once."`
+}
+
+// Paged is the input of every list.
+type Paged struct {
+	Cursor string `query:"cursor" doc:"The previous page's next."`
+	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+}

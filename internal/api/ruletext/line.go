@@ -1,0 +1,109 @@
+package ruletext
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// Parse reads and checks a line of the form "ingress TRAFFIC from PEER" or "egress TRAFFIC to PEER".
+func Parse(line string) (client.Rule, *Error) {
+	words := strings.Fields(strings.ToLower(line))
+	if len(words) < 4 || (words[len(words)-2] != "from" && words[len(words)-2] != "to") {
+		return client.Rule{}, wrong("", `%.80q is not a rule such as "ingress tcp/443 from 0.0.0.0/0" or "egress any to web"`, line)
+	}
+	direction, link, peer := client.Direction(words[0]), words[len(words)-2], words[len(words)-1]
+	r, err := parseTraffic(strings.Join(words[1:len(words)-2], " "))
+	if err != nil {
+		return r, err
+	}
+	r.Direction = direction
+	// No group's name has only digits and dots, or holds a slash or a colon.
+	if strings.ContainsAny(peer, "/:") || strings.Trim(peer, "0123456789.") == "" {
+		r.CIDR = peer
+	} else {
+		r.PeerGroup = client.GroupID(peer)
+	}
+	if _, _, err := Compile(r); err != nil {
+		return r, err
+	}
+	if want := linkOf(direction); link != want {
+		return r, wrong("direction", "an %s rule says %q, not %q: its peer is the other end", direction, want, link)
+	}
+	return r, nil
+}
+
+func linkOf(d client.Direction) string {
+	if d == client.Egress {
+		return "to"
+	}
+	return "from"
+}
+
+// parseTraffic splits "tcp", "tcp/443", "udp/5000-5100", "icmp/8" or "icmp/3/4".
+func parseTraffic(text string) (client.Rule, *Error) {
+	name, detail, hasDetail := strings.Cut(text, "/")
+	r := client.Rule{Protocol: client.Protocol(fold(name))}
+	proto, err := ParseProtocol(r.Protocol)
+	swapped, isName := protocols[fold(detail)]
+	switch {
+	case isName && HasPorts(swapped):
+		return r, wrong("protocol", "the protocol comes first: write %s/%.20s", fold(detail), fold(name))
+	case err != nil:
+		return r, wrong("protocol", "%.40q is not traffic such as tcp/443, udp/5000-5100, icmp/8 or any", text)
+	case !hasDetail:
+		return r, nil
+	case fold(detail) == "":
+		return r, wrong("ports", "nothing follows the slash in %.40q: give a port, or leave the slash out to mean all", text)
+	case proto != policy.ICMP:
+		r.Ports = client.Ports(fold(detail))
+		return r, nil
+	}
+	fields := []**int{&r.ICMPType, &r.ICMPCode}
+	for i, part := range strings.SplitN(detail, "/", len(fields)) {
+		n, err := strconv.Atoi(fold(part))
+		if err != nil {
+			return r, wrong("icmp_type", "%.40q is not icmp/TYPE or icmp/TYPE/CODE, in numbers", text)
+		}
+		*fields[i] = &n
+	}
+	return r, nil
+}
+
+// ParseFlow reads the traffic of a single flow: "tcp/443", or "icmp" for an echo request.
+// The port is as in policy.Flow.
+func ParseFlow(text string) (proto policy.Proto, port uint16, _ *Error) {
+	const echoRequest = 8
+	r, err := parseTraffic(text)
+	if err != nil {
+		return 0, 0, err
+	}
+	proto, lo, hi, err := compileTraffic(r)
+	switch {
+	case err != nil:
+		return 0, 0, err
+	case proto == policy.AnyProto || HasPorts(proto) && lo != hi:
+		return 0, 0, wrong("ports", "%.40q covers many flows: give one protocol and port, such as tcp/443", text)
+	case proto == policy.ICMP && r.ICMPType == nil:
+		lo = policy.ICMPPort(echoRequest, 0)
+	}
+	return proto, lo, nil
+}
+
+// Format writes a rule as a line that Parse reads. A peer group appears by name, if the rule carries that.
+func Format(r client.Rule) string {
+	traffic := string(r.Protocol)
+	if r.Ports != "" {
+		traffic += "/" + string(r.Ports)
+	}
+	for _, n := range []*int{r.ICMPType, r.ICMPCode} {
+		if n != nil {
+			traffic += "/" + strconv.Itoa(*n)
+		}
+	}
+	return fmt.Sprintf("%s %s %s %s", r.Direction, traffic, linkOf(r.Direction), cmp.Or(r.PeerName, string(r.PeerGroup), r.CIDR))
+}

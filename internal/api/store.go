@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/api/admission"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+// submit commits a command as the caller's. The state machine's refusal is returned as a *state.Error.
+func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
+	c := callerOf(ctx)
+	cmd.Actor = c.token.ID
+	cmd.IdempotencyKey = c.request.Header.Get("Idempotency-Key")
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+
+	cost, revokes := weigh(cmd)
+	if err := s.writes.Enter(ctx, c.account(), cost, revokes); err != nil {
+		return state.Result{}, turnedAway(err)
+	}
+	defer s.writes.Leave(c.account(), cost)
+	result, err := s.backend.Submit(ctx, cmd)
+	switch {
+	case err != nil:
+		return result, noQuorum()
+	case result.Err != nil:
+		return result, result.Err
+	}
+	return result, nil
+}
+
+// turnedAway words a gate's error. A gate that serves nobody for quorumTimeout has no quorum behind it.
+func turnedAway(err error) error {
+	if errors.Is(err, admission.ErrOverloaded) {
+		return overloaded()
+	}
+	return noQuorum()
+}
+
+// read runs f on a linearizable view, if the caller's token holds in that view.
+func (s *Server) read(ctx context.Context, f func(*state.State) error) error {
+	c := callerOf(ctx)
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if err := s.reads.Enter(ctx, c.account(), 1, false); err != nil {
+		return turnedAway(err)
+	}
+	defer s.reads.Leave(c.account(), 1)
+	var outcome error
+	err := s.backend.Read(ctx, func(st *state.State) {
+		if st.Authenticate(c.hash, state.TimeOf(c.began)) == nil {
+			outcome = unknownToken()
+		} else {
+			outcome = f(st)
+		}
+	})
+	if err != nil {
+		return noQuorum()
+	}
+	return outcome
+}
+
+// readFresh is a linearizable read on nobody's behalf.
+func (s *Server) readFresh(ctx context.Context, f func(*state.State)) error {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if s.backend.Read(ctx, f) != nil {
+		return noQuorum()
+	}
+	return nil
+}
+
+// view answers with what f finds in a linearizable read. The tenant in the path, if any, exists.
+func view[T any](ctx context.Context, s *Server, f func(*state.State, *caller) (T, error)) (*reply[T], error) {
+	c, out := callerOf(ctx), &reply[T]{}
+	return out, s.read(ctx, func(st *state.State) (err error) {
+		if _, ok := st.Tenant(c.tenant); c.tenant != 0 && !ok {
+			return missing("tenant", c.tenant.String())
+		}
+		out.Body, err = f(st, c)
+		return err
+	})
+}
+
+// page converts a page of the state's objects.
+func page[S, T any](st *state.State, p state.Page[S], convert func(S) T) client.Page[T] {
+	out := client.Page[T]{Items: make([]T, len(p.Items)), Next: p.Next, Version: client.Version(st.Ledger().Version())}
+	for i, item := range p.Items {
+		out.Items[i] = convert(item)
+	}
+	return out
+}
+
+// fold gives a name or an id the form in which it is compared.
+func fold[T ~string](ref T) string { return strings.ToLower(strings.TrimSpace(string(ref))) }
+
+// labour runs work on a whole policy file. That can take a core for a second, so few may run at once.
+func (s *Server) labour(ctx context.Context, work func() error) error {
+	account := callerOf(ctx).account()
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if s.files.Enter(ctx, account, 1, false) != nil {
+		return overloaded()
+	}
+	defer s.files.Leave(account, 1)
+	return work()
+}
