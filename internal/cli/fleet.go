@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+const hostHeader = "NAME ID RACK LEASE LAG VMS CPUS MIB NOTES"
+
+func hostRow(h client.Host) []any {
+	var notes []string
+	for _, note := range []struct {
+		text string
+		on   bool
+	}{{"witness", h.Witness}, {"cordoned", h.Cordoned}, {"revoked", h.Revoked}, {"cloned", h.Cloned}, {"awaited", h.Awaited}} {
+		if note.on {
+			notes = append(notes, note.text)
+		}
+	}
+	return []any{
+		h.Name, h.ID, h.Rack, h.Lease, time.Duration(h.LagMS) * time.Millisecond, h.VMs,
+		fmt.Sprintf("%d/%d", h.UsedCPUs, h.CPUs), fmt.Sprintf("%d/%d", h.UsedMemoryMiB, h.MemoryMiB), strings.Join(notes, ","),
+	}
+}
+
+func hostCommand() *cobra.Command {
+	action := func(name, short string, call func(*client.Client, context.Context, client.HostID) (*client.Host, error)) *cobra.Command {
+		return Command(name+" HOST", short, func(s *Session, args []string) error {
+			h, err := call(s.Client, s.Context(), client.HostID(args[0]))
+			if err != nil {
+				return err
+			}
+			return s.Print(h, func(t Table) {
+				t.header(hostHeader)
+				t.Row(hostRow(*h)...)
+			})
+		})
+	}
+	off := action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", (*client.Client).DeclareHostOff)
+	off.Long = off.Short + ".\n\nIf it is in fact running, it may go on passing traffic that has been revoked. Check its power first."
+
+	var request client.DrainRequest
+	drain := writeCommand("drain HOST", "Cordon a host and restart its VMs elsewhere, with their addresses", func(s *Session, args []string) error {
+		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+			return s.Client.DrainHost(ctx, client.HostID(args[0]), request, opts...)
+		})
+	})
+	drain.Flags().BoolVar(&request.DiscardDisks, "discard-disks", false, "also move VMs that would lose their local disks")
+
+	return parent("host", "Watch, drain and remove hosts", drain, off,
+		action("show", "Show a host", (*client.Client).Host),
+		action("cordon", "Keep new VMs off a host", (*client.Client).CordonHost),
+		action("uncordon", "Let a host take new VMs again", (*client.Client).UncordonHost),
+		action("revoke", "Stop accepting a host's certificate", (*client.Client).RevokeHost),
+		Command("list", "List hosts", func(s *Session, _ []string) error {
+			return PrintList(s, s.Client.Hosts(s.Context()), hostHeader, hostRow)
+		}),
+		Command("vms HOST", "List a host's VMs", func(s *Session, args []string) error {
+			return PrintList(s, s.Client.HostVMs(s.Context(), client.HostID(args[0])), "TENANT NAME ID STATE ADDRESS IMAGE", func(v client.VM) []any {
+				return []any{v.Tenant, v.Name, v.ID, v.State, v.Address, v.Image}
+			})
+		}),
+		Command("remove HOST", "Forget a host that has no VMs", func(s *Session, args []string) error {
+			return s.printDone(s.Client.RemoveHost(s.Context(), client.HostID(args[0])), "removed %s", args[0])
+		}),
+	)
+}
+
+func poolCommand() *cobra.Command {
+	return parent("pool", "Add addresses for VMs",
+		writeCommand("add CIDR", "Add a pool, and wait until every host knows of it", func(s *Session, args []string) error {
+			return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+				return s.Client.AddPool(ctx, client.PoolSpec{CIDR: args[0]}, opts...)
+			})
+		}),
+		Command("list", "List pools", func(s *Session, _ []string) error {
+			return PrintList(s, s.Client.Pools(s.Context()), "CIDR SIZE READY", func(p client.Pool) []any { return []any{p.CIDR, p.Size, p.Ready} })
+		}),
+	)
+}
+
+func imageCommand() *cobra.Command {
+	return parent("image", "Register disk images; tenants can list them",
+		Command("add NAME URL SHA256", "Register an image, which hosts fetch and verify", func(s *Session, args []string) error {
+			image, err := s.Client.AddImage(s.Context(), client.Image{Name: client.ImageID(args[0]), URL: args[1], SHA256: args[2]})
+			if err != nil {
+				return err
+			}
+			return s.Print(image, func(t Table) { t.Line("registered %s", image.Name) })
+		}),
+		Command("list", "List images", func(s *Session, _ []string) error {
+			return PrintList(s, s.Client.Images(s.Context()), "NAME SHA256 URL", func(i client.Image) []any { return []any{i.Name, i.SHA256, i.URL} })
+		}),
+		Command("remove NAME", "Forget an image that no VM uses", func(s *Session, args []string) error {
+			return s.printDone(s.Client.RemoveImage(s.Context(), client.ImageID(args[0])), "removed %s", args[0])
+		}),
+	)
+}

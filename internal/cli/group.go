@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+const ruleHelp = `A rule is "ingress TRAFFIC from PEER" or "egress TRAFFIC to PEER", with or without quotes.
+TRAFFIC is tcp/443, udp/5000-5100, tcp (all ports), icmp, icmp/8, any, or a protocol number.
+PEER is a group, an address, or a block such as 0.0.0.0/0. Several rules make one atomic change.`
+
+func groupCommand() *cobra.Command {
+	return parent("group", "Create, show and delete security groups",
+		groupCreate(), groupUpdate(),
+		Command("list", "List groups", func(s *Session, _ []string) error {
+			return PrintList(s, s.Tenant.Groups(s.Context()), "NAME ID RULES MEMBERS DESCRIPTION", func(g client.Group) []any {
+				return []any{g.Name, g.ID, len(g.Rules), g.Members, g.Description}
+			})
+		}),
+		Command("show GROUP", "Show a group and its rules", func(s *Session, args []string) error {
+			g, err := s.Tenant.Group(s.Context(), client.GroupID(args[0]))
+			if err != nil {
+				return err
+			}
+			return s.Print(g, func(t Table) {
+				t.Row("name", g.Name)
+				t.Row("id", g.ID)
+				t.Row("description", g.Description)
+				t.Row("members", g.Members)
+				t.Line("")
+				drawRules(t, g.Rules)
+			})
+		}),
+		editCommand("delete GROUP...", "Delete groups; name together those that refer to each other", func(_ *Session, args []string) ([]client.Edit, error) {
+			return each(args, func(g client.GroupID) client.Edit { return client.Edit{DeleteGroup: g} }), nil
+		}),
+	)
+}
+
+func drawRules(t Table, rules []client.Rule) {
+	t.Row("ID", "RULE")
+	for _, r := range rules {
+		t.Row(r.ID, ruletext.Format(r))
+	}
+}
+
+func groupCreate() *cobra.Command {
+	var description string
+	cmd := editCommand("create NAME [RULE...]", "Create a group", func(_ *Session, args []string) ([]client.Edit, error) {
+		rules, err := parseRules(args[1:])
+		return []client.Edit{{CreateGroup: &client.GroupSpec{Name: args[0], Description: description, Rules: rules}}}, err
+	})
+	cmd.Long = cmd.Short + ".\n\n" + ruleHelp
+	cmd.Flags().StringVar(&description, "description", "", "what it is for")
+	return cmd
+}
+
+func groupUpdate() *cobra.Command {
+	var name, description string
+	cmd := editCommand("update GROUP", "Rename or describe a group", func(s *Session, args []string) ([]client.Edit, error) {
+		update := &client.UpdateGroup{Group: client.GroupID(args[0])}
+		if s.Flags().Changed("name") {
+			update.Name = &name
+		}
+		if s.Flags().Changed("description") {
+			update.Description = &description
+		}
+		return []client.Edit{{UpdateGroup: update}}, nil
+	})
+	cmd.Flags().StringVar(&name, "name", "", "its new name")
+	cmd.Flags().StringVar(&description, "description", "", "what it is for")
+	cmd.MarkFlagsOneRequired("name", "description")
+	return cmd
+}
+
+func ruleCommand() *cobra.Command {
+	add := editCommand("add GROUP RULE...", "Allow traffic", func(_ *Session, args []string) ([]client.Edit, error) {
+		return additions(client.GroupID(args[0]), args[1:])
+	})
+	add.Example = "  palisade rule add db ingress tcp/5432 from web"
+	remove := editCommand("remove GROUP RULE...", "Revoke rules, given in full or by id", func(_ *Session, args []string) ([]client.Edit, error) {
+		return removals(client.GroupID(args[0]), args[1:])
+	})
+	replace := editCommand("replace GROUP OLD NEW...", "Swap one rule for others; what both allow loses no packet", func(_ *Session, args []string) ([]client.Edit, error) {
+		group, rules := client.GroupID(args[0]), splitRules(args[1:])
+		if len(rules) < 2 {
+			return nil, errors.New("give the old rule, and then the new one")
+		}
+		out, err := removals(group, rules[:1])
+		if err != nil {
+			return nil, err
+		}
+		in, err := additions(group, rules[1:])
+		return append(out, in...), err
+	})
+	list := Command("list GROUP", "List a group's rules", func(s *Session, args []string) error {
+		g, err := s.Tenant.Group(s.Context(), client.GroupID(args[0]))
+		if err != nil {
+			return err
+		}
+		return s.Print(g.Rules, func(t Table) { drawRules(t, g.Rules) })
+	})
+	for _, cmd := range []*cobra.Command{add, remove, replace} {
+		cmd.Long = cmd.Short + ".\n\n" + ruleHelp
+	}
+	return parent("rule", "Allow and revoke traffic", add, remove, replace, list)
+}
+
+// splitRules finds the rules among arguments, however they were quoted. A rule
+// ends with the word after "from" or "to", and an id is a rule by itself.
+func splitRules(args []string) (rules []string) {
+	words := strings.Fields(strings.Join(args, " "))
+	for len(words) > 0 {
+		n := len(words)
+		if _, isID := id.ParseRule(words[0]); isID {
+			n = 1
+		} else if i := slices.IndexFunc(words, isLink); i >= 0 {
+			n = min(n, i+2)
+		}
+		rules, words = append(rules, strings.Join(words[:n], " ")), words[n:]
+	}
+	return rules
+}
+
+func isLink(word string) bool {
+	return strings.EqualFold(word, "from") || strings.EqualFold(word, "to")
+}
+
+func parseRules(args []string) (rules []client.Rule, _ error) {
+	for _, text := range splitRules(args) {
+		r, err := ruletext.Parse(text)
+		if err != nil {
+			return nil, err
+		}
+		rules = append(rules, r)
+	}
+	return rules, nil
+}
+
+func additions(group client.GroupID, args []string) (edits []client.Edit, _ error) {
+	rules, err := parseRules(args)
+	for _, r := range rules {
+		edits = append(edits, client.Edit{AddRule: &client.AddRule{Group: group, Rule: r}})
+	}
+	return edits, err
+}
+
+func removals(group client.GroupID, args []string) (edits []client.Edit, _ error) {
+	for _, text := range splitRules(args) {
+		removal := &client.RemoveRule{Group: group}
+		if _, isID := id.ParseRule(text); isID {
+			removal.ID = client.RuleID(text)
+		} else if r, err := ruletext.Parse(text); err != nil {
+			return nil, fmt.Errorf("%w (or give the rule's id)", err)
+		} else {
+			removal.Rule = &r
+		}
+		edits = append(edits, client.Edit{RemoveRule: removal})
+	}
+	return edits, nil
+}
+
+func memberCommand() *cobra.Command {
+	action := func(use, short string, edit func(*client.Member) client.Edit) *cobra.Command {
+		return editCommand(use, short, func(_ *Session, args []string) ([]client.Edit, error) {
+			return each(args[1:], func(v client.VMID) client.Edit { return edit(&client.Member{Group: client.GroupID(args[0]), VM: v}) }), nil
+		})
+	}
+	return parent("member", "Put VMs in groups, and take them out",
+		action("add GROUP VM...", "Put VMs in a group", func(m *client.Member) client.Edit { return client.Edit{AddMember: m} }),
+		action("remove GROUP VM...", "Take VMs out of a group", func(m *client.Member) client.Edit { return client.Edit{RemoveMember: m} }),
+		Command("list GROUP", "List a group's VMs", func(s *Session, args []string) error {
+			return s.printVMs(s.Tenant.Members(s.Context(), client.GroupID(args[0])))
+		}),
+	)
+}

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+	"unicode/utf16"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// output is the value of --output.
+type output string
+
+const (
+	outputTable output = "table"
+	outputJSON  output = "json"
+)
+
+func (o *output) String() string { return string(*o) }
+func (o *output) Type() string   { return "format" }
+
+func (o *output) Set(text string) error {
+	if *o = output(strings.ToLower(text)); *o != outputTable && *o != outputJSON {
+		return errors.New("use table or json")
+	}
+	return nil
+}
+
+func (s *Session) wantsJSON() bool { return rootFlag(s.Command, "output") == string(outputJSON) }
+
+// Harmless spells out whatever could move a terminal's cursor, retitle it or reorder its text.
+// An operator reads what tenants and their guests wrote.
+func Harmless(text string) string { return escape(text, "", goEscape) }
+
+func goEscape(r rune) string { return strings.Trim(strconv.QuoteRuneToGraphic(r), "'") }
+
+func jsonEscape(r rune) (text string) {
+	for _, unit := range utf16.AppendRune(nil, r) {
+		text += fmt.Sprintf(`\u%04x`, unit)
+	}
+	return text
+}
+
+func escape(text, keep string, spell func(rune) string) string {
+	var b strings.Builder
+	for _, r := range text {
+		if unicode.IsGraphic(r) || strings.ContainsRune(keep, r) {
+			b.WriteRune(r)
+		} else {
+			b.WriteString(spell(r))
+		}
+	}
+	return b.String()
+}
+
+// Table collects lines of cells, which are aligned and made harmless.
+type Table struct{ w io.Writer }
+
+// Row adds a line. An empty cell shows as a dash, so that columns can be split on spaces.
+func (t Table) Row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		if when, ok := cell.(time.Time); ok {
+			cell = when.Local().Format(time.DateTime)
+		}
+		if texts[i] = Harmless(fmt.Sprint(cell)); texts[i] == "" {
+			texts[i] = "-"
+		}
+	}
+	fmt.Fprintln(t.w, strings.Join(texts, "\t"))
+}
+
+func (t Table) header(words string) { fmt.Fprintln(t.w, strings.ReplaceAll(words, " ", "\t")) }
+
+// Line adds a line of prose, which ends the columns above it.
+func (t Table) Line(format string, args ...any) {
+	fmt.Fprintln(t.w, Harmless(fmt.Sprintf(format, args...)))
+}
+
+// Print writes v as JSON if the user asked for that, and else whatever draw puts in a table.
+func (s *Session) Print(v any, draw func(Table)) error {
+	if s.wantsJSON() {
+		return s.printJSON(v, "  ")
+	}
+	w := tabwriter.NewWriter(s.OutOrStdout(), 0, 0, 2, ' ', 0)
+	draw(Table{w})
+	return w.Flush()
+}
+
+func (s *Session) printJSON(v any, indent string) error {
+	var b strings.Builder
+	e := json.NewEncoder(&b)
+	e.SetIndent("", indent)
+	e.SetEscapeHTML(false)
+	if err := e.Encode(v); err != nil {
+		return err
+	}
+	_, err := io.WriteString(s.OutOrStdout(), escape(b.String(), "\n", jsonEscape))
+	return err
+}
+
+// PrintList writes a whole list under a header, given as words.
+func PrintList[T any](s *Session, items iter.Seq2[T, error], header string, row func(T) []any) error {
+	all, err := client.All(items)
+	if err != nil {
+		return err
+	}
+	return s.Print(all, func(t Table) {
+		t.header(header)
+		for _, item := range all {
+			t.Row(row(item)...)
+		}
+	})
+}
+
+// printDone reports a write that has no answer but success.
+func (s *Session) printDone(err error, format string, args ...any) error {
+	if err != nil {
+		return err
+	}
+	return s.Print(struct{}{}, func(t Table) { t.Line(format, args...) })
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func applyCommand() *cobra.Command {
+	var path, ifMatch string
+	var dryRun bool
+	cmd := writeCommand("apply", "Make the groups and rules match a YAML or JSON file, as one change", func(s *Session, _ []string) error {
+		file, err := s.readText(path)
+		if err != nil {
+			return err
+		}
+		if dryRun {
+			err = s.plan(file)
+		} else {
+			err = s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+				return s.Tenant.Apply(ctx, file, append(opts, client.IfMatch(ifMatch))...)
+			})
+		}
+		if e, ok := errors.AsType[*client.Error](err); ok && e.Line != 0 {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return err
+	})
+	cmd.Long = cmd.Short + ".\n\nGroups that the file leaves out are deleted, except the default group, which is left alone.\n`palisade export` writes such a file."
+	cmd.Flags().StringVarP(&path, "file", "f", "", "the file, or - for standard input")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what access would open and close, and change nothing")
+	cmd.Flags().StringVar(&ifMatch, "if-match", "", "refuse if anything has changed since export or --dry-run printed this `etag`")
+	_ = cmd.MarkFlagRequired("file") // it is defined above
+	return cmd
+}
+
+func (s *Session) plan(file string) error {
+	plan, err := s.Tenant.Plan(s.Context(), file)
+	if err != nil {
+		return err
+	}
+	return s.Print(plan, func(t Table) {
+		for _, name := range plan.Creates {
+			t.Row("create", name)
+		}
+		for _, name := range plan.Deletes {
+			t.Row("delete", name)
+		}
+		for _, a := range plan.Closes {
+			t.Row("close", a.Group, a.Rule, fmt.Sprintf("VMs: %d", a.Members))
+		}
+		for _, a := range plan.Opens {
+			t.Row("open", a.Group, a.Rule, fmt.Sprintf("VMs: %d", a.Members))
+		}
+		switch {
+		case plan.Edits == 0:
+			t.Line("the tenant already matches the file")
+			return
+		case len(plan.Opens)+len(plan.Closes) == 0:
+			t.Line("no access would open or close")
+		}
+		t.Line("nothing was changed; to apply exactly this, use --if-match %s", strings.Trim(plan.ETag, `"`))
+	})
+}
+
+func exportCommand() *cobra.Command {
+	return Command("export", "Write the groups and rules as a file for apply", func(s *Session, _ []string) error {
+		policy, err := s.Tenant.Export(s.Context())
+		if err != nil {
+			return err
+		}
+		if s.wantsJSON() {
+			return s.printJSON(policy, "  ")
+		}
+		header := fmt.Sprintf("# To lose nobody else's changes: palisade apply -f FILE --if-match %s\n", strings.Trim(policy.ETag, `"`))
+		_, err = io.WriteString(s.OutOrStdout(), header+escape(policy.File, "\n", goEscape))
+		return err
+	})
+}
+
+func explainCommand() *cobra.Command {
+	cmd := Command("explain FROM TO TRAFFIC", "Say whether a flow is allowed, and why", func(s *Session, args []string) error {
+		e, err := s.Tenant.Explain(s.Context(), args[0], args[1], args[2])
+		if err != nil {
+			return err
+		}
+		verdict := map[bool]string{true: "allowed", false: "denied"}
+		return s.Print(e, func(t Table) {
+			t.Line("%s at version %d: %s from %s to %s", verdict[e.Allowed], e.Version, args[2], e.Egress.Address, e.Ingress.Address)
+			t.Row("egress", verdict[e.Egress.Allowed], e.Egress.Reason)
+			t.Row("ingress", verdict[e.Ingress.Allowed], e.Ingress.Reason)
+			for _, obstacle := range e.Obstacles {
+				t.Line("in the way: %s", obstacle)
+			}
+		})
+	})
+	cmd.Example = "  palisade explain web-1 db-1 tcp/5432\n  palisade explain 203.0.113.9 web-1 tcp/443"
+	return cmd
+}

@@ -1,0 +1,174 @@
+// Package cli holds the commands that talk to the API. They use the public client and nothing else.
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/settings"
+)
+
+// The sections of the root command's help.
+const (
+	tenantSection   = "tenant"
+	OperatorSection = "operator"
+)
+
+// New returns the root command with every API command under it. Its caller prints the error that Execute returns.
+func New() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "palisade",
+		Short:         "Run tenants' VMs on your own servers, and keep the tenants apart",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	flags := root.PersistentFlags()
+	flags.String("config", "", "the file with the cluster's endpoints, CA and token (default $PALISADE_CONFIG, or palisade/config.json in your settings)")
+	flags.StringSlice("endpoint", nil, "controllers to use instead of the file's (default $PALISADE_ENDPOINT)")
+	flags.StringP("tenant", "t", "", "the tenant to act on, with an operator's token (default $PALISADE_TENANT)")
+	flags.VarP(new(outputTable), "output", "o", "table or json")
+
+	section := func(id, title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: id, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = id
+			root.AddCommand(cmd)
+		}
+	}
+	section(tenantSection, "Within a tenant:", vmCommand(), groupCommand(), ruleCommand(), memberCommand(), applyCommand(), exportCommand(),
+		explainCommand(), auditCommand(), waitCommand(), tokenCommand(), rawCommand())
+	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), imageCommand())
+	return root
+}
+
+// Access returns the config file's content, as the flags and the environment amend it.
+// A token comes from the file or $PALISADE_TOKEN and never from a flag, which other users could see.
+func Access(cmd *cobra.Command) (access.Access, error) {
+	path := cmp.Or(rootFlag(cmd, "config"), access.DefaultPath())
+	a, err := access.Load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return a, fmt.Errorf("there is no config file at %s: set PALISADE_CONFIG to the file that your operator, `palisade init` or `palisade up` gave you", path)
+	}
+	if endpoints, _ := cmd.Root().PersistentFlags().GetStringSlice("endpoint"); len(endpoints) > 0 {
+		a.Endpoints = endpoints
+	} else if list := os.Getenv("PALISADE_ENDPOINT"); list != "" {
+		a.Endpoints = strings.Split(list, ",")
+	}
+	a.Token = cmp.Or(os.Getenv("PALISADE_TOKEN"), a.Token)
+	return a, err
+}
+
+func rootFlag(cmd *cobra.Command, name string) string {
+	return cmd.Root().PersistentFlags().Lookup(name).Value.String()
+}
+
+// Session is what a running command works with.
+type Session struct {
+	*cobra.Command
+	Client *client.Client
+	// Tenant is the one that --tenant names, or the token's own.
+	Tenant *client.TenantClient
+}
+
+// tenantFlag returns the tenant that the user named, if any.
+func tenantFlag(cmd *cobra.Command) client.TenantID {
+	return client.TenantID(cmp.Or(rootFlag(cmd, "tenant"), os.Getenv("PALISADE_TENANT")))
+}
+
+// Command returns a command that calls the API. The words of use after the first say
+// what arguments it takes: NAME is required, [NAME] is not, and NAME... repeats.
+func Command(use, short string, run func(s *Session, args []string) error) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Args: argsOf(use),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a, err := Access(cmd)
+			if err != nil {
+				return err
+			}
+			c, err := a.Client()
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			return explainError(run(&Session{Command: cmd, Client: c, Tenant: c.Tenant(cmp.Or(tenantFlag(cmd), client.Self))}, args))
+		},
+	}
+}
+
+func argsOf(use string) cobra.PositionalArgs {
+	words := strings.Fields(use)[1:]
+	required := len(words) - strings.Count(use, "[")
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < required || len(args) > len(words) && !strings.Contains(use, "...") {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		return nil
+	}
+}
+
+// parent returns a command that only holds others. A misspelt one among them is an error, not a page of help.
+func parent(name, short string, children ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: name, Short: short, Aliases: []string{name + "s"}, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(children...)
+	return cmd
+}
+
+// printedError is an error as a terminal may show it.
+type printedError struct {
+	text  string
+	cause error
+}
+
+func (e printedError) Error() string { return e.text }
+func (e printedError) Unwrap() error { return e.cause }
+
+func explainError(err error) error {
+	if err == nil {
+		return nil
+	}
+	text := err.Error()
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		text = strings.Replace(text, e.Error(), e.Message, 1) // the field is the JSON's, which the user did not write
+		if e.InDoubt {
+			text += "; the change may or may not have been made"
+		}
+		if e.RequestID != "" {
+			text += fmt.Sprintf(" [%s, request %s]", e.Code, e.RequestID)
+		}
+	}
+	return printedError{Harmless(text), err}
+}
+
+// maxInput is over the API's limit, so that the limit is stated in one place.
+const maxInput = 8 << 20
+
+// readText reads a text file, or standard input for "-", in whichever Unicode form it was saved.
+func (s *Session) readText(path string) (string, error) {
+	in := s.InOrStdin()
+	if path != "-" {
+		f, err := os.Open(path)
+		if err != nil {
+			return "", err
+		}
+		defer f.Close()
+		in = f
+	}
+	limited := &io.LimitedReader{R: in, N: maxInput}
+	text, err := settings.ReadText(limited)
+	if limited.N == 0 {
+		return "", fmt.Errorf("%s is over %d MiB, which is more than a request can hold", path, maxInput>>20)
+	}
+	return string(text), err
+}

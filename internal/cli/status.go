@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// rolloutsShown is how many of the oldest rollouts the table has room for.
+const rolloutsShown = 10
+
+func statusCommand() *cobra.Command {
+	return Command("status", "Say whether the cluster is healthy, and what is holding what up", func(s *Session, _ []string) error {
+		status, err := s.Client.Status(s.Context())
+		if err != nil {
+			return err
+		}
+		if err := s.Print(status, func(t Table) { drawStatus(t, status) }); err != nil || status.Healthy {
+			return err
+		}
+		return errors.New("the cluster is not healthy")
+	})
+}
+
+func drawStatus(t Table, status *client.Status) {
+	if status.Healthy {
+		t.Line("healthy")
+	}
+	for _, problem := range status.Problems {
+		t.Line("problem: %s", problem)
+	}
+	var controllers, hosts []string
+	for _, c := range status.Controllers {
+		switch {
+		case c.Leader:
+			c.Name += " (leader)"
+		case !c.Voter:
+			c.Name += " (no vote)"
+		}
+		controllers = append(controllers, c.Name)
+	}
+	for _, lease := range slices.Sorted(maps.Keys(status.Hosts)) {
+		hosts = append(hosts, fmt.Sprintf("%d %s", status.Hosts[lease], lease))
+	}
+	t.Line("")
+	t.Row("version", status.Version)
+	t.Row("controllers", strings.Join(controllers, ", "))
+	t.Row("host leases", strings.Join(hosts, ", "))
+	t.Row("witnesses", strings.Join(status.Witnesses, ", "))
+	t.Row("tenants", status.Tenants)
+	t.Row("VMs", status.VMs)
+	t.Row("addresses", fmt.Sprintf("%d of %d free, %d waiting for reuse", status.Addresses.Free, status.Addresses.Total, status.Addresses.Waiting))
+	t.Row("changes in flight", status.Pending)
+	if len(status.Rollouts) == 0 {
+		return
+	}
+	t.Line("")
+	t.header("TENANT VERSION AGE CHANGES PROGRESS")
+	for _, r := range status.Rollouts[:min(len(status.Rollouts), rolloutsShown)] {
+		t.Row(r.Name, r.Version, time.Duration(r.AgeMS)*time.Millisecond, r.Pending, &r.Progress)
+	}
+}

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func tenantCommand() *cobra.Command {
+	create := Command("create NAME", "Create a tenant, closed to ingress and open to egress", func(s *Session, args []string) error {
+		return s.printTenant(s.Client.CreateTenant(s.Context(), client.TenantSpec{Name: args[0], Quota: quotaOf(s.Command)}))
+	})
+	quota := Command("quota TENANT", "Alter a tenant's quota", func(s *Session, args []string) error {
+		q := quotaOf(s.Command)
+		if q == (client.Quota{}) {
+			return errors.New("nothing to change: give a limit such as --vms 100; `palisade tenant show` shows the present ones")
+		}
+		return s.printTenant(s.Client.Tenant(client.TenantID(args[0])).SetQuota(s.Context(), q))
+	})
+	for _, limit := range limitsOf(&client.Quota{}, client.Usage{}) {
+		create.Flags().Int(limit.flag, 0, "the most "+limit.what)
+		quota.Flags().Int(limit.flag, 0, "the most "+limit.what)
+	}
+	return parent("tenant", "Create tenants and set their quotas", create, quota, tenantDelete(),
+		Command("list", "List tenants", func(s *Session, _ []string) error {
+			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED", func(t client.Tenant) []any {
+				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created}
+			})
+		}),
+		Command("show [TENANT]", "Show a tenant's usage and quota; a tenant can see its own", func(s *Session, args []string) error {
+			if len(args) > 0 {
+				s.Tenant = s.Client.Tenant(client.TenantID(args[0]))
+			}
+			return s.printTenant(s.Tenant.Get(s.Context()))
+		}),
+	)
+}
+
+type limit struct {
+	flag, what string
+	quota      **int
+	used       any
+}
+
+func limitsOf(q *client.Quota, u client.Usage) []limit {
+	return []limit{
+		{"vms", "VMs", &q.VMs, u.VMs},
+		{"cpus", "CPUs", &q.CPUs, u.CPUs},
+		{"memory", "MiB of memory", &q.MemoryMiB, u.MemoryMiB},
+		{"groups", "groups", &q.Groups, u.Groups},
+		{"rules", "rules", &q.Rules, u.Rules},
+		{"rules-per-group", "rules a group, each way", &q.RulesPerGroup, ""},
+		{"groups-per-vm", "groups a VM", &q.GroupsPerVM, ""},
+		{"members-per-group", "members a group", &q.MembersPerGroup, ""},
+	}
+}
+
+func quotaOf(cmd *cobra.Command) (q client.Quota) {
+	for _, limit := range limitsOf(&q, client.Usage{}) {
+		if n, _ := cmd.Flags().GetInt(limit.flag); cmd.Flags().Changed(limit.flag) {
+			*limit.quota = &n
+		}
+	}
+	return q
+}
+
+func (s *Session) printTenant(tenant *client.Tenant, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.Print(tenant, func(t Table) {
+		t.Line("tenant %s (%s)", tenant.Name, tenant.ID)
+		t.Row("RESOURCE", "USED", "QUOTA")
+		for _, limit := range limitsOf(&tenant.Quota, tenant.Usage) {
+			t.Row(limit.flag, limit.used, *cmp.Or(*limit.quota, new(0)))
+		}
+	})
+}
+
+func tenantDelete() *cobra.Command {
+	var withVMs bool
+	cmd := writeCommand("delete TENANT", "Delete a tenant with its groups and tokens", func(s *Session, args []string) error {
+		tenant, err := s.Client.Tenant(client.TenantID(args[0])).Get(s.Context())
+		if err != nil {
+			return err
+		}
+		if tenant.Usage.VMs > 0 && !withVMs {
+			return fmt.Errorf("tenant %s has VMs (%d): add --with-vms to delete them and their disks too", tenant.Name, tenant.Usage.VMs)
+		}
+		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+			return s.Client.Tenant(tenant.ID).Delete(ctx, opts...)
+		})
+	})
+	cmd.Flags().BoolVar(&withVMs, "with-vms", false, "delete its VMs too")
+	return cmd
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func tokenCommand() *cobra.Command {
+	return parent("token", "Create and revoke API tokens", tokenCreate(),
+		Command("list", "List a tenant's tokens, or else the operators'", func(s *Session, _ []string) error {
+			me, err := s.Client.WhoAmI(s.Context())
+			if err != nil {
+				return err
+			}
+			tokens := s.Tenant.Tokens(s.Context())
+			if me.Role == client.RoleOperator && tenantFlag(s.Command) == "" {
+				tokens = s.Client.Tokens(s.Context())
+			}
+			return PrintList(s, tokens, "ID NAME ROLE EXPIRES IN-USE-HERE", func(t client.Token) []any {
+				var expires any = "never"
+				if t.Expires != nil {
+					expires = *t.Expires
+				}
+				return []any{t.ID, t.Name, t.Role, expires, map[bool]string{true: "yes"}[t.ID == me.ID]}
+			})
+		}),
+		Command("revoke ID", "Revoke a token", func(s *Session, args []string) error {
+			return s.printDone(s.Client.RevokeToken(s.Context(), client.TokenID(args[0])), "revoked %s", args[0])
+		}),
+	)
+}
+
+func tokenCreate() *cobra.Command {
+	var operator bool
+	var ttl time.Duration
+	var save string
+	cmd := Command("create [NAME]", "Create a token for a tenant, or with --operator for an operator", func(s *Session, args []string) error {
+		spec := client.TokenSpec{Role: client.RoleTenant, Tenant: tenantFlag(s.Command), TTLSeconds: int(math.Ceil(ttl.Seconds()))}
+		if operator {
+			spec.Role = client.RoleOperator
+		}
+		if len(args) > 0 {
+			spec.Name = args[0]
+		}
+		if _, err := os.Lstat(save); err == nil {
+			return fmt.Errorf("%s exists, and may hold the only copy of a token: choose another file", save)
+		}
+		token, err := s.Client.CreateToken(s.Context(), spec)
+		if err != nil {
+			return err
+		}
+		if save == "" {
+			return s.Print(token, func(t Table) {
+				fmt.Fprintf(s.ErrOrStderr(), "created %s; its secret is shown only now\n", token.ID)
+				t.Line("%s", token.Secret)
+			})
+		}
+		a, err := Access(s.Command)
+		if err == nil {
+			err = a.WithToken(token.Secret).Save(save)
+		}
+		if err != nil {
+			return errors.Join(err, s.Client.RevokeToken(s.Context(), token.ID))
+		}
+		token.Secret = ""
+		return s.Print(token, func(t Table) { t.Line("created %s; to use it, set PALISADE_CONFIG=%s", token.ID, save) })
+	})
+	cmd.Flags().BoolVar(&operator, "operator", false, "it may do everything, in every tenant")
+	cmd.Flags().DurationVar(&ttl, "ttl", 0, "how long it lasts (default: for ever)")
+	cmd.Flags().StringVar(&save, "save", "", "write a whole config `file` to hand to its user, instead of printing the secret")
+	return cmd
+}

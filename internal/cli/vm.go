@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func vmCommand() *cobra.Command {
+	action := func(name, short string, edit func(client.VMID) client.Edit) *cobra.Command {
+		return editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) { return each(args, edit), nil })
+	}
+	return parent("vm", "Create, run and delete VMs",
+		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmConsoleLog(),
+		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
+		action("stop", "Stop VMs, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
+		action("reboot", "Reboot VMs", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
+		action("delete", "Delete VMs, with their disks", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} }),
+	)
+}
+
+// maxCount is the most VMs that one change creates.
+const maxCount = 1000
+
+func vmCreate() *cobra.Command {
+	var spec client.VMSpec
+	var count int
+	var groups, keyFiles []string
+	var userDataFile string
+	cmd := editCommand("create NAME...", "Create VMs, and wait until they run", func(s *Session, names []string) (_ []client.Edit, err error) {
+		if s.Flags().Changed("count") {
+			if len(names) > 1 || count < 1 || count > maxCount {
+				return nil, fmt.Errorf("--count takes one name, and a number from 1 to %d", maxCount)
+			}
+			stem := names[0]
+			names = make([]string, count)
+			for i := range names {
+				names[i] = fmt.Sprintf("%s-%d", stem, i+1)
+			}
+		}
+		if s.Flags().Changed("group") {
+			spec.Groups = groupIDs(groups)
+		}
+		for _, path := range keyFiles {
+			keys, err := s.readText(path)
+			if err != nil {
+				return nil, err
+			}
+			spec.SSHKeys = slices.AppendSeq(spec.SSHKeys, strings.Lines(keys))
+		}
+		if userDataFile != "" {
+			spec.UserData, err = s.readText(userDataFile)
+		}
+		return each(names, func(name string) client.Edit {
+			named := spec
+			named.Name = name
+			return client.Edit{CreateVM: &named}
+		}), err
+	})
+	f := cmd.Flags()
+	f.IntVar(&count, "count", 1, "create NAME-1, NAME-2 and so on")
+	f.StringSliceVarP(&groups, "group", "g", nil, `its groups (default: the group named default; "" for none)`)
+	f.IntVar(&spec.CPUs, "cpus", 0, "virtual CPUs (default 1)")
+	f.IntVar(&spec.MemoryMiB, "memory", 0, "memory in MiB (default 512)")
+	f.StringToStringVarP(&spec.Labels, "label", "l", nil, "labels, as key=value")
+	f.StringVar((*string)(&spec.Image), "image", "", "the image to boot")
+	f.StringArrayVar(&keyFiles, "ssh-key", nil, "a `file` of public keys")
+	f.StringVar(&userDataFile, "user-data", "", "a `file` for cloud-init")
+	f.StringVar((*string)(&spec.Host), "host", "", "the host to place it on (operators only)")
+	return cmd
+}
+
+func groupIDs(names []string) []client.GroupID {
+	ids := make([]client.GroupID, len(names))
+	for i, name := range names {
+		ids[i] = client.GroupID(name)
+	}
+	return ids
+}
+
+func vmUpdate() *cobra.Command {
+	var name string
+	var groups, unlabel []string
+	var labels map[string]string
+	var cpus, memory int
+	cmd := editCommand("update VM", "Change a VM's name, labels, groups or size", func(s *Session, args []string) ([]client.Edit, error) {
+		vm, err := s.Tenant.VM(s.Context(), client.VMID(args[0]))
+		if err != nil {
+			return nil, err
+		}
+		var patch client.VMPatch
+		changed := s.Flags().Changed
+		if changed("name") {
+			patch.Name = &name
+		}
+		if changed("group") {
+			patch.Groups = new(groupIDs(groups))
+		}
+		if changed("label") || changed("remove-label") {
+			merged := map[string]string{}
+			maps.Copy(merged, vm.Labels)
+			maps.Copy(merged, labels)
+			maps.DeleteFunc(merged, func(key, _ string) bool { return slices.Contains(unlabel, key) })
+			patch.Labels = &merged
+		}
+		if changed("cpus") || changed("memory") {
+			patch.CPUs, patch.MemoryMiB = vm.CPUs, vm.MemoryMiB
+		}
+		if changed("cpus") {
+			patch.CPUs = cpus
+		}
+		if changed("memory") {
+			patch.MemoryMiB = memory
+		}
+		if patch == (client.VMPatch{}) {
+			return nil, errors.New("nothing to change: give --name, --group, --label, --remove-label, --cpus or --memory")
+		}
+		return []client.Edit{{UpdateVM: &client.UpdateVM{VM: vm.ID, VMPatch: patch}}}, nil
+	})
+	f := cmd.Flags()
+	f.StringVar(&name, "name", "", "its new name")
+	f.StringSliceVarP(&groups, "group", "g", nil, `all its groups ("" for none)`)
+	f.StringToStringVarP(&labels, "label", "l", nil, "labels to set, as key=value")
+	f.StringSliceVar(&unlabel, "remove-label", nil, "keys of labels to remove")
+	f.IntVar(&cpus, "cpus", 0, "virtual CPUs, while it is stopped")
+	f.IntVar(&memory, "memory", 0, "memory in MiB, while it is stopped")
+	return cmd
+}
+
+func vmMove() *cobra.Command {
+	var discard bool
+	cmd := editCommand("move VM [HOST]", "Restart a VM on another host, with its address (operators only)", func(_ *Session, args []string) ([]client.Edit, error) {
+		move := &client.MoveVM{VM: client.VMID(args[0]), DiscardDisk: discard}
+		if len(args) > 1 {
+			move.Host = client.HostID(args[1])
+		}
+		return []client.Edit{{MoveVM: move}}, nil
+	})
+	cmd.Flags().BoolVar(&discard, "discard-disk", false, "move it even though it loses its local disk")
+	return cmd
+}
+
+func vmList() *cobra.Command {
+	var filter client.VMFilter
+	cmd := Command("list", "List VMs", func(s *Session, _ []string) error {
+		filter.State = client.VMState(strings.ToLower(string(filter.State)))
+		return s.printVMs(s.Tenant.VMs(s.Context(), filter))
+	})
+	cmd.Flags().StringVarP(&filter.Label, "label", "l", "", "only VMs with this label: key, or key=value")
+	cmd.Flags().StringVar((*string)(&filter.State), "state", "", "only VMs in this state")
+	return cmd
+}
+
+func (s *Session) printVMs(vms iter.Seq2[client.VM, error]) error {
+	return PrintList(s, vms, "NAME ID STATE ADDRESS CPUS MIB GROUPS HOST LABELS", func(v client.VM) []any {
+		return []any{v.Name, v.ID, v.State, v.Address, v.CPUs, v.MemoryMiB, strings.Join(v.GroupNames, ","), v.HostName, labelText(v.Labels)}
+	})
+}
+
+func labelText(labels map[string]string) string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		pairs = append(pairs, key+"="+labels[key])
+	}
+	return strings.Join(pairs, ",")
+}
+
+func vmShow() *cobra.Command {
+	return Command("show VM", "Show a VM", func(s *Session, args []string) error {
+		v, err := s.Tenant.VM(s.Context(), client.VMID(args[0]))
+		if err != nil {
+			return err
+		}
+		return s.Print(v, func(t Table) {
+			t.Row("name", v.Name)
+			t.Row("id", v.ID)
+			t.Row("state", strings.TrimSuffix(string(v.State)+": "+v.Reason, ": "))
+			t.Row("address", v.Address)
+			t.Row("groups", strings.Join(v.GroupNames, ", "))
+			t.Row("size", fmt.Sprintf("%d CPUs, %d MiB", v.CPUs, v.MemoryMiB))
+			t.Row("image", v.Image)
+			t.Row("labels", labelText(v.Labels))
+			if v.Host != "" {
+				t.Row("host", v.HostName)
+			}
+			t.Row("created", v.Created)
+		})
+	})
+}
+
+func vmConsoleLog() *cobra.Command {
+	return Command("console-log VM", "Show the end of a VM's console output", func(s *Session, args []string) error {
+		log, err := s.Tenant.ConsoleLog(s.Context(), client.VMID(args[0]))
+		if err != nil {
+			return err
+		}
+		if s.wantsJSON() {
+			return s.printJSON(log, "  ")
+		}
+		_, err = io.WriteString(s.OutOrStdout(), escape(strings.ReplaceAll(log.Text, "\r\n", "\n"), "\n\t", goEscape))
+		return err
+	})
+}

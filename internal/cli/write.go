@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// writeCommand returns a command that commits a change and waits for it.
+func writeCommand(use, short string, run func(s *Session, args []string) error) *cobra.Command {
+	cmd := Command(use, short, run)
+	cmd.Flags().Bool("no-wait", false, "return once the change is committed; \"palisade wait\" waits for it later")
+	cmd.Flags().String("idempotency-key", "", "makes it safe to run the command again")
+	timeoutFlag(cmd)
+	return cmd
+}
+
+func timeoutFlag(cmd *cobra.Command) {
+	cmd.Flags().Duration("timeout", 5*time.Minute, "how long to wait; a committed change goes on regardless")
+}
+
+// editCommand returns a command whose arguments become the edits of one change.
+func editCommand(use, short string, edits func(s *Session, args []string) ([]client.Edit, error)) *cobra.Command {
+	return writeCommand(use, short, func(s *Session, args []string) error {
+		list, err := edits(s, args)
+		if err != nil {
+			return err
+		}
+		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+			return s.Tenant.Change(ctx, list, opts...)
+		})
+	})
+}
+
+// each makes one edit of each argument.
+func each[T ~string](args []string, edit func(T) client.Edit) []client.Edit {
+	edits := make([]client.Edit, len(args))
+	for i, arg := range args {
+		edits[i] = edit(T(arg))
+	}
+	return edits
+}
+
+// write runs a write with the command's flags and a progress line, and prints what became of it.
+func (s *Session) write(do func(context.Context, []client.WriteOption) (*client.Change, error)) error {
+	timeout, _ := s.Flags().GetDuration("timeout")
+	if timeout <= 0 {
+		return errors.New("--timeout must be more than zero; --no-wait returns at commit")
+	}
+	ctx, cancel := context.WithTimeout(s.Context(), timeout)
+	defer cancel()
+	line := newProgressLine(s)
+	key, _ := s.Flags().GetString("idempotency-key")
+	opts := []client.WriteOption{client.OnProgress(line.show), client.IdempotencyKey(key)}
+	if noWait, _ := s.Flags().GetBool("no-wait"); noWait {
+		opts = append(opts, client.NoWait())
+	}
+
+	began := time.Now()
+	change, err := do(ctx, opts)
+	line.clear()
+	if change == nil {
+		return err
+	}
+	// Even if the wait failed, the user needs the version and the ids.
+	return errors.Join(err, s.Print(change, func(t Table) {
+		for _, r := range change.Results {
+			switch {
+			case r.Address != "":
+				t.Row(r.VM, r.Address)
+			case r.Group != "":
+				t.Row(r.Group)
+			case r.Rule != "":
+				t.Row(r.Rule)
+			}
+		}
+		if change.Done() {
+			t.Line("version %d enforced in %v", change.Version, time.Since(began).Round(time.Millisecond))
+		} else if change.Stage == client.Enforced {
+			t.Line("version %d %s", change.Version, change.Summary())
+		} else {
+			t.Line("version %d committed, not yet enforced", change.Version)
+		}
+	}))
+}
+
+// progressLine rewrites one line on a terminal. Elsewhere it adds a line a second.
+type progressLine struct {
+	s     *Session
+	width int // 0 unless standard error is a terminal
+	shown time.Time
+}
+
+func newProgressLine(s *Session) *progressLine {
+	line := &progressLine{s: s}
+	if f, ok := s.ErrOrStderr().(*os.File); ok {
+		line.width, _, _ = term.GetSize(int(f.Fd()))
+	}
+	return line
+}
+
+const eraseLine = "\r\x1b[K"
+
+func (p *progressLine) show(change *client.Change) {
+	text := Harmless(fmt.Sprintf("version %d: %s", change.Version, change.Summary()))
+	switch {
+	case p.width > 0:
+		fmt.Fprintf(p.s.ErrOrStderr(), "%s%.*s", eraseLine, p.width-1, text)
+	case time.Since(p.shown) >= time.Second:
+		fmt.Fprintln(p.s.ErrOrStderr(), text)
+	default:
+		return
+	}
+	p.shown = time.Now()
+}
+
+func (p *progressLine) clear() {
+	if p.width > 0 && !p.shown.IsZero() {
+		fmt.Fprint(p.s.ErrOrStderr(), eraseLine)
+	}
+}
+
+func waitCommand() *cobra.Command {
+	var fleet bool
+	cmd := Command("wait VERSION", "Wait until a committed change is enforced", func(s *Session, args []string) error {
+		version, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil {
+			return fmt.Errorf("%q is not a version: give the number that the write printed", args[0])
+		}
+		change := &client.Change{Version: client.Version(version), Stage: client.Committed}
+		if !fleet {
+			if change.Tenant = tenantFlag(s.Command); change.Tenant == "" {
+				change.Tenant = client.Self
+			}
+		}
+		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+			done, err := s.Client.Wait(ctx, change, opts...)
+			if err != nil && client.CodeOf(err) != client.CodeWaitTimeout {
+				return nil, err
+			}
+			return done, err
+		})
+	})
+	cmd.Flags().BoolVar(&fleet, "fleet", false, "the change added a pool, and belongs to no tenant")
+	timeoutFlag(cmd)
+	return cmd
+}
