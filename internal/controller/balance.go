@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/wire"
+)
+
+const (
+	balanceEvery = 250 * time.Millisecond
+	// movesPerRound makes a replica that has come back take its share of 4,000 hosts in about 20 s.
+	movesPerRound = 8
+	// settleTime is how long a replica must have served, and a host have stayed, before the one is sent to the other.
+	settleTime = 5 * time.Second
+)
+
+// balance spreads hosts over the replicas that can serve them.
+type balance struct {
+	mu    sync.Mutex
+	peers map[consensus.NodeID]peerLoad
+}
+
+// load is what a replica that can reach a quorum tells the others.
+type load struct {
+	Addr  string `cbor:"1,keyasint"`
+	Hosts int    `cbor:"2,keyasint"`
+}
+
+type peerLoad struct {
+	load
+	since, heard time.Time
+}
+
+func (b *balance) hear(from consensus.NodeID, l load) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.peers == nil {
+		b.peers = map[consensus.NodeID]peerLoad{}
+	}
+	p := peerLoad{l, b.peers[from].since, time.Now()}
+	if p.since.IsZero() {
+		p.since = p.heard
+	}
+	b.peers[from] = p
+}
+
+// lightest returns the settled peer with the fewest hosts.
+func (b *balance) lightest() (best load, found bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for node, p := range b.peers {
+		if time.Since(p.heard) > 3*balanceEvery {
+			delete(b.peers, node)
+		} else if time.Since(p.since) > settleTime && (!found || p.Hosts < best.Hosts) {
+			best, found = p.load, true
+		}
+	}
+	return best, found
+}
+
+func (c *controller) balanceLoop(ctx context.Context) {
+	tick := time.NewTicker(balanceEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return
+		}
+		readCtx, cancel := context.WithTimeout(ctx, balanceEvery)
+		err := c.log.Read(readCtx)
+		cancel()
+		if err != nil {
+			continue
+		}
+		own := load{c.Node.Advertise.Hosts, c.hosts.count()}
+		c.broadcast(encodeMessage(loadMessage, own))
+		// The slack keeps a fleet that is nearly even, or small, from moving at all.
+		if to, ok := c.balance.lightest(); ok && own.Hosts > to.Hosts+to.Hosts/5+4*movesPerRound {
+			for _, conn := range c.hosts.settled(movesPerRound) {
+				go func() { _ = conn.Send(&wire.Down{Move: to.Addr}) }()
+			}
+		}
+	}
+}
+
+func (h *hosts) count() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.conns)
+}
+
+// settled picks up to n connections that are not new.
+func (h *hosts) settled(n int) []*hostConn {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var picked []*hostConn
+	for _, conns := range h.conns {
+		if conn := conns[len(conns)-1]; time.Since(conn.since) > settleTime {
+			if picked = append(picked, conn); len(picked) == n {
+				break
+			}
+		}
+	}
+	return picked
+}

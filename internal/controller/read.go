@@ -1,0 +1,39 @@
+package controller
+
+import (
+	"context"
+	"io"
+
+	"github.com/palisade-cloud/palisade/internal/backup"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+// Read shows a state that holds every command committed before the call.
+func (c *controller) Read(ctx context.Context, read func(*state.State)) error {
+	if err := c.log.Read(ctx); err != nil {
+		return err
+	}
+	c.replica.View(read)
+	return nil
+}
+
+// Peek shows this replica's state, however old.
+func (c *controller) Peek(read func(*state.State)) { c.replica.View(read) }
+
+// Progress reports on one change.
+func (c *controller) Progress(t id.Tenant, v id.Version) rollout.Progress {
+	return c.replica.Progress(c.Now(), t, v)
+}
+
+// Fleet reports on every host.
+func (c *controller) Fleet() rollout.Overview { return c.replica.Overview(c.Now()) }
+
+// Backup writes an archive that holds every command committed before the call.
+func (c *controller) Backup(ctx context.Context, w io.Writer) error {
+	if err := c.log.Read(ctx); err != nil {
+		return err
+	}
+	return backup.Write(w, c.Node.CA, c.replica.Snapshot())
+}

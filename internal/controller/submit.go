@@ -1,0 +1,107 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/replica"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+// proposeAgain is how long a proposal may go unanswered under one leader before it is taken for lost.
+const proposeAgain = 700 * time.Millisecond
+
+// submissions are the commands that this controller's clients wait for.
+type submissions struct {
+	mu   sync.Mutex
+	open map[state.RequestID]*submission
+	// current says that the replica has caught up since it started.
+	current atomic.Bool
+}
+
+type submission struct {
+	// wake is raised when result is set, or else to have the command proposed again.
+	wake   signal
+	result *state.Result
+}
+
+func (s *submissions) add(request state.RequestID) *submission {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil {
+		s.open = map[state.RequestID]*submission{}
+	}
+	sub := &submission{wake: newSignal()}
+	s.open[request] = sub
+	return sub
+}
+
+func (s *submissions) remove(request state.RequestID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.open, request)
+}
+
+func (s *submissions) result(sub *submission) *state.Result {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return sub.result
+}
+
+// resolve hands each submission the result of its first copy in the log.
+func (s *submissions) resolve(results []replica.Applied) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range results {
+		if sub := s.open[results[i].Request]; sub != nil && sub.result == nil {
+			sub.result = &results[i].Result
+			sub.wake.raise()
+		}
+	}
+}
+
+func (s *submissions) retryAll() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sub := range s.open {
+		sub.wake.raise()
+	}
+}
+
+// Submit logs a command and returns its result. It proposes the same bytes until they
+// are applied, and the state machine runs only the first copy. After an error the command may yet apply.
+func (c *controller) Submit(ctx context.Context, command *state.Command) (state.Result, error) {
+	// A request is dated by its replica's version, which at a start can be far behind.
+	if !c.submissions.current.Load() {
+		if err := c.log.Read(ctx); err != nil {
+			return state.Result{}, err
+		}
+		c.submissions.current.Store(true)
+	}
+	command.At, command.Request.Nonce = state.TimeOf(time.Now()), rand.Uint64()|1
+	c.replica.View(func(s *state.State) { command.Request.After = s.Ledger().Version() })
+	data, sub := command.Encode(), c.submissions.add(command.Request)
+	defer c.submissions.remove(command.Request)
+	again := time.NewTimer(proposeAgain)
+	defer again.Stop()
+	for {
+		if err := c.log.Propose(data); err != nil && !errors.Is(err, consensus.ErrNoLeader) && !errors.Is(err, consensus.ErrBusy) {
+			return state.Result{}, err
+		}
+		select {
+		case <-sub.wake:
+		case <-again.C:
+		case <-ctx.Done():
+			return state.Result{}, ctx.Err()
+		}
+		if result := c.submissions.result(sub); result != nil {
+			return *result, nil
+		}
+		again.Reset(proposeAgain)
+	}
+}
