@@ -1,0 +1,157 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/internal/lab/bench"
+	"github.com/palisade-cloud/palisade/internal/lab/check"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+)
+
+var errFailed = errors.New("the run failed")
+
+type benchFlags struct {
+	bench.Options
+	workload.Override
+	seed           int64
+	duration       time.Duration
+	listen, record string
+}
+
+func benchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench FILE",
+		Short: "Run a workload against a real cluster, and check every promise",
+		Long: "Run a workload against a real cluster, and check every promise. A summary goes to standard error,\n" +
+			"and the report to standard output as one line of JSON. docs/lab.md describes the file and the report.",
+		Example: "  palisade-lab bench workloads/laptop.json\n  palisade-lab bench workloads/kestrel-peak.json --hosts 400 --duration 30s",
+		Args:    cobra.ExactArgs(1),
+		RunE:    f.run,
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.Int64Var(&f.seed, "seed", 0, "use this seed in place of the file's")
+	flags.IntVar(&f.Hosts, "hosts", 0, "scale the fleet, with its tenants and VMs, to this many hosts")
+	flags.Float64Var(&f.Rate, "rate", 0, "changes a second in the first phase; the others keep their ratio to it")
+	flags.DurationVar(&f.duration, "duration", 0, "scale the phases, and the faults' starts, to this length")
+	flags.IntVar(&f.Replicas, "replicas", 0, "add this many controllers that serve but do not vote")
+	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 0, "pack this many hosts into a worker (default: one worker a core)")
+	flags.BoolVar(&f.ColdStart, "cold-start", false, "end by cutting the power of every node, and time their return")
+	flags.StringVar(&f.record, "record", "", "save the record in this `FILE`, for the check command")
+	flags.StringVar(&f.ProfileDir, "profile", "", "write profiles of the controllers, a worker and the driver to this `FOLDER`")
+	flags.StringVar(&f.Dir, "dir", "", "keep the nodes' disks and logs in this new `FOLDER` (default: a temporary one)")
+	flags.TextVar(&f.Address, "address", netip.Addr{}, "the `IP` that controllers and hosts bind (default: a random one on loopback)")
+	flags.StringVar(&f.listen, "listen", "", "start no parts, and wait at this `IP:PORT` for those of the controller and hosts commands")
+	flags.IntVar(&f.Workers, "workers", 0, "with --listen, how many hosts commands to wait for")
+	palisadeFlag(cmd, &f.Palisade)
+	cmd.MarkFlagsRequiredTogether("listen", "workers")
+	cmd.MarkFlagsMutuallyExclusive("listen", "hosts-per-process")
+	cmd.MarkFlagsMutuallyExclusive("listen", "address")
+	return cmd
+}
+
+func palisadeFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "palisade", "", "the palisade `PROGRAM` that controllers run (default: the one beside this program)")
+}
+
+// findPalisade resolves the value of --palisade.
+func findPalisade(path string) (string, error) {
+	if path == "" {
+		self, err := os.Executable()
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(filepath.Dir(self), "palisade")
+	}
+	found, err := exec.LookPath(path)
+	if err != nil {
+		return "", fmt.Errorf("%w; run `make build` and then bin/palisade-lab, or give --palisade", err)
+	}
+	return found, nil
+}
+
+func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
+	spec, err := workload.Load(args[0])
+	if err != nil {
+		return err
+	}
+	if cmd.Flags().Changed("seed") {
+		spec.Seed = f.seed
+	}
+	if f.Seconds = f.duration.Seconds(); min(f.Replicas, f.HostsPerProcess) < 0 || f.listen != "" && f.Workers < 1 {
+		return errors.New("--replicas and --hosts-per-process cannot be negative, and --workers is at least 1")
+	}
+	if err := f.Apply(spec); err != nil {
+		return fmt.Errorf("%s, as the flags alter it: %w", args[0], err)
+	}
+	if f.listen != "" {
+		f.Listener, err = net.Listen("tcp", f.listen)
+	} else if f.Lab, err = os.Executable(); err == nil {
+		f.Palisade, err = findPalisade(f.Palisade)
+	}
+	if err != nil {
+		return err
+	}
+	var saved *renameio.PendingFile
+	if f.record != "" {
+		// Made now, so that a bad path does not cost a whole run.
+		if saved, err = renameio.NewPendingFile(f.record, renameio.WithTempDir(filepath.Dir(f.record))); err != nil {
+			return fmt.Errorf("--record: %w", err)
+		}
+		defer saved.Cleanup() //nolint:errcheck // It only removes the temporary file of a run that failed.
+	}
+
+	f.Progress = cmd.ErrOrStderr()
+	report, rec, err := bench.Run(cmd.Context(), spec, f.Options)
+	if err != nil {
+		return err
+	}
+	report.WriteSummary(f.Progress)
+	if err = json.NewEncoder(cmd.OutOrStdout()).Encode(report); err == nil && saved != nil {
+		if err = rec.Save(saved); err == nil {
+			err = saved.CloseAtomicallyReplace()
+		}
+	}
+	if !report.Passed {
+		err = errors.Join(err, errFailed)
+	}
+	return err
+}
+
+func checkCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "check FILE",
+		Short: "Check a record that bench --record saved",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			rec, err := record.Load(file)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			result := check.Run(rec)
+			bench.WriteJudgement(cmd.ErrOrStderr(), result)
+			if err = json.NewEncoder(cmd.OutOrStdout()).Encode(result); err == nil && !bench.Passes(result) {
+				err = errFailed
+			}
+			return err
+		},
+	}
+}

@@ -1,0 +1,179 @@
+// Package bench drives a workload against a real cluster, records what an
+// outside observer can see, and reports on it.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/lab/check"
+	"github.com/palisade-cloud/palisade/internal/lab/fault"
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+)
+
+// Options say how to run a workload.
+type Options struct {
+	// Palisade and Lab are the paths of the two programs.
+	Palisade, Lab string
+	// Dir, if set, holds the nodes' folders and logs, and is kept.
+	Dir string
+	// Address is what the parts on this machine bind. Zero picks a loopback address.
+	Address netip.Addr
+	// HostsPerProcess is zero for one worker a core.
+	HostsPerProcess int
+	// Replicas is how many controllers to add that do not vote.
+	Replicas int
+
+	// Listener, if set, is where parts that someone else starts will call: one
+	// keeper for each controller, and Workers workers.
+	Listener net.Listener
+	Workers  int
+
+	// ProfileDir, if set, receives profiles of the controllers, a worker and the driver.
+	ProfileDir string
+	// ColdStart ends the run by cutting the power of everything and timing its return.
+	ColdStart bool
+	// Progress receives a line now and then.
+	Progress io.Writer
+}
+
+// run is the state of one run of a workload.
+type run struct {
+	Options
+	spec *workload.Spec
+	// fail ends the run with an error.
+	fail  context.CancelCauseFunc
+	began time.Time
+
+	parts
+	board    *fault.Board
+	access   access.Access
+	operator *client.Client
+	// replicas holds a client for each controller alone.
+	replicas []*client.Client
+	hosts    []fleet.Identity // by index
+	pools    []record.Prefix
+
+	start record.Time // of the first phase
+
+	// mu guards all below, and the world from the first phase on.
+	mu      sync.Mutex
+	world   *workload.World
+	names   names
+	changes *workload.Generator
+	prober  *workload.Prober
+	log     changeLog
+	reads   []record.Read
+	faults  []injected
+	// edited is the last change sent, for reads to aim at.
+	edited *workload.Change
+}
+
+// Run runs a workload, and checks and reports on it. The error is for a run
+// that could not be finished: a broken promise is in the report.
+func Run(ctx context.Context, spec *workload.Spec, o Options) (report *Report, rec *record.Record, err error) {
+	r := &run{Options: o, spec: spec, began: time.Now(), board: fault.NewBoard(), world: workload.NewWorld(spec)}
+	ctx, r.fail = context.WithCancelCause(ctx)
+	defer r.fail(nil)
+	if r.Dir == "" {
+		if r.Dir, err = os.MkdirTemp("", "palisade-lab-"); err != nil {
+			return nil, nil, err
+		}
+		defer func() {
+			if errors.Is(err, context.Canceled) || err == nil && report.Check.Held() {
+				err = errors.Join(err, os.RemoveAll(r.Dir))
+			} else {
+				r.say("the logs are kept in %s", r.Dir)
+			}
+		}()
+	}
+	report, rec, err = r.measure(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	r.fail(nil)
+	if err = errors.Join(err, r.dismiss()); err != nil {
+		return nil, nil, err
+	}
+	r.say("checking %d changes and %d probes", len(rec.Changes), len(rec.Sends))
+	report.judge(check.Run(rec))
+	return report, rec, nil
+}
+
+func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
+	if err := r.gather(ctx); err != nil {
+		return nil, nil, err
+	}
+	loadBegan := time.Now()
+	for _, step := range []func(context.Context) error{r.startControllers, r.startHosts, r.load} {
+		if err := step(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	report := &Report{
+		Workload: r.spec.Name, Seed: r.spec.Seed, Hosts: r.spec.Fleet.Hosts, VMs: r.spec.Tenants.VMs,
+		Filter: "userspace", LoadS: round(time.Since(loadBegan).Seconds()),
+	}
+	rec := &record.Record{
+		Pools: r.pools, Changes: r.firstLoad(),
+		Timing: record.Timing{
+			Lease: rollout.DefaultTiming.Lease, Suspect: 1500 * time.Millisecond, MassSuspect: 30 * time.Second,
+			Hosts: r.spec.Fleet.Hosts, Slack: 5 * time.Second,
+		},
+	}
+	if err := r.checkpoint(ctx); err != nil {
+		return nil, nil, err
+	}
+	if err := r.phases(ctx, report); err != nil {
+		return nil, nil, err
+	}
+	rec.Start, rec.End, rec.Reads = r.start, fleet.Now(), r.reads
+	outcomes := r.log.outcomes.TakeAll()
+	rec.Changes = appendChanges(rec.Changes, outcomes, r.log.edits.TakeAll())
+
+	r.say("reading the final state")
+	leases, err := r.collect(ctx, rec)
+	if err = errors.Join(err, r.readFinal(ctx, rec), r.readDigests(ctx, rec)); err != nil {
+		return nil, nil, err
+	}
+	r.recordFaults(rec, leases)
+	r.summarise(report, outcomes, leases)
+	if r.ColdStart {
+		err = r.coldStart(ctx, report)
+	}
+	return report, rec, err
+}
+
+func (r *run) say(format string, args ...any) {
+	fmt.Fprintf(r.Progress, "%6.1fs  %s\n", time.Since(r.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// sleep reports false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// until sleeps until a time that counts from the start of the first phase.
+func (r *run) until(ctx context.Context, at time.Duration) bool {
+	return sleep(ctx, r.start.Add(at).Sub(fleet.Now()))
+}

@@ -1,0 +1,203 @@
+package bench_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/lab/bench"
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+	"github.com/palisade-cloud/palisade/internal/local"
+)
+
+var full = flag.Bool("full", false, "run the scenarios on 4,000 hosts, one at a time; that needs 32 cores and 64 GB")
+
+const workloads = "../../../workloads/"
+
+// bin holds the two programs.
+var bin string
+
+func TestMain(m *testing.M) {
+	var err error
+	if bin, err = os.MkdirTemp("", "palisade-bin-"); err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(bin)
+	if out, err := exec.Command("go", "build", "-o", bin, "../../../cmd/palisade", "../../../cmd/palisade-lab").CombinedOutput(); err != nil {
+		log.Panicf("%v: %s", err, out)
+	}
+	m.Run()
+}
+
+func options(t *testing.T) bench.Options {
+	return bench.Options{Palisade: filepath.Join(bin, "palisade"), Lab: filepath.Join(bin, "palisade-lab"), Progress: t.Output()}
+}
+
+func load(t *testing.T, name string) *workload.Spec {
+	t.Helper()
+	spec, err := workload.Load(workloads + name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return spec
+}
+
+// scenario returns a fleet under its usual load for so many seconds.
+func scenario(t *testing.T, seconds float64) *workload.Spec {
+	t.Helper()
+	name := "kestrel-peak.json"
+	if !*full {
+		t.Parallel()
+		name = "laptop.json"
+	}
+	spec := load(t, name)
+	spec.Name, spec.Phases[0].Seconds = t.Name(), seconds
+	return spec
+}
+
+func mustPass(t *testing.T, spec *workload.Spec, o bench.Options) (*bench.Report, *record.Record) {
+	t.Helper()
+	report, rec, err := bench.Run(t.Context(), spec, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.WriteSummary(t.Output()); !report.Passed {
+		t.FailNow()
+	}
+	for i, f := range report.Faults {
+		if f.RecoveredS == bench.Never {
+			t.Errorf("some host never recovered from fault %d", i)
+		}
+	}
+	return report, rec
+}
+
+func mustEnforceAll(t *testing.T, report *bench.Report) {
+	t.Helper()
+	if c := report.Changes; c.Due == 0 || c.Enforced != c.Due {
+		t.Errorf("changes: %+v; not enforced: %v", c, report.NotEnforced)
+	}
+}
+
+// lab runs the program and returns the last line of its standard output.
+func lab(t *testing.T, args ...string) ([]byte, error) {
+	cmd := exec.CommandContext(t.Context(), filepath.Join(bin, "palisade-lab"), args...)
+	cmd.Stderr = t.Output()
+	out, err := cmd.Output()
+	out = bytes.TrimSpace(out)
+	return out[bytes.LastIndexByte(out, '\n')+1:], err
+}
+
+func TestLaptopWithTheLeaderKilled(t *testing.T) {
+	t.Parallel()
+	laptop, err := os.ReadFile(workloads + "laptop.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var file map[string]any
+	if err := json.Unmarshal(laptop, &file); err != nil {
+		t.Fatal(err)
+	}
+	// The leader dies while it is waiting out the lease of the host that is cut off.
+	file["faults"] = append(file["faults"].([]any), map[string]any{"at_s": 8, "for_s": 4, "kind": "kill", "target": "leader"})
+	text, _ := json.Marshal(file)
+	path, saved := filepath.Join(t.TempDir(), "workload.json"), filepath.Join(t.TempDir(), "record")
+	if err := os.WriteFile(path, text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+
+	line, err := lab(t, "bench", path, "--record", saved)
+	var report bench.Report
+	if err = errors.Join(err, json.Unmarshal(line, &report)); err != nil {
+		t.Fatal(err)
+	}
+	mustEnforceAll(t, &report)
+	if report.AddressesReusedAcrossTenants == 0 || report.Probes.DeniedAtFaultyHosts == 0 || report.EnforcedMs.Bystanders.Count == 0 {
+		t.Errorf("the run missed part of its purpose: %s", line)
+	}
+
+	again, err := lab(t, "check", saved)
+	if first, _ := json.Marshal(report.Check); err != nil || !bytes.Equal(again, first) {
+		t.Errorf("checking the saved record gave %v and\n%s\nbut the run gave\n%s", err, again, first)
+	}
+}
+
+func TestPartsStartedApart(t *testing.T) {
+	t.Parallel()
+	spec := load(t, "laptop.json")
+	spec.Faults = []workload.Fault{{AtS: 0.5, ForS: 1, Kind: workload.Pause, Target: workload.Hosts, Count: 2}}
+	if err := (workload.Override{Hosts: 10, Seconds: 4}).Apply(spec); err != nil {
+		t.Fatal(err)
+	}
+	spec.ProbesPerS, spec.Fleet.RTTMs = 500, 2
+	o, address := options(t), local.LoopbackBlock().Next()
+	o.Workers, o.Replicas, o.ColdStart = 2, 1, true
+	var err error
+	if o.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+		t.Fatal(err)
+	}
+	var parts sync.WaitGroup
+	t.Cleanup(parts.Wait)
+	serve := func(part io.Closer) {
+		parts.Go(func() {
+			if err := fleet.Serve(t.Context(), "tcp", o.Listener.Addr().String(), part); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	dir := t.TempDir()
+	for i := range spec.Fleet.Controllers + o.Replicas {
+		keeper, err := fleet.NewKeeper(o.Palisade, folder(t, dir), fmt.Sprintf("%v:%d", address, 7000+10*i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		serve(keeper)
+	}
+	for range o.Workers {
+		serve(fleet.NewWorker(folder(t, dir), address, slog.New(slog.DiscardHandler)))
+	}
+
+	report, rec := mustPass(t, spec, o)
+	parts.Wait()
+	mustEnforceAll(t, report)
+	if len(rec.Machines) != o.Workers || report.Check.BlindSpot == 0 || report.ColdStartS == 0 || report.EnforcedMs.All.P50 < 4 {
+		t.Errorf("machines %+v, blind spot %v, cold start %v s, times %+v", rec.Machines, report.Check.BlindSpot, report.ColdStartS, report.EnforcedMs.All)
+	}
+}
+
+func folder(t *testing.T, in string) string {
+	dir, err := os.MkdirTemp(in, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestBadInputIsRefusedByName(t *testing.T) {
+	for want, args := range map[string][]string{
+		"no such file":    {"bench", "missing.json"},
+		"faults[1].count": {"bench", workloads + "outage-two-witnesses.json", "--hosts", "1"},
+		"--record":        {"bench", workloads + "laptop.json", "--record", "missing/record"},
+		"--palisade":      {"bench", workloads + "laptop.json", "--palisade", "missing/palisade"},
+		"not the record":  {"check", workloads + "laptop.json"},
+	} {
+		out, err := exec.Command(filepath.Join(bin, "palisade-lab"), args...).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), want) {
+			t.Errorf("%v: got %v and %q, want an error with %q", args, err, out, want)
+		}
+	}
+}

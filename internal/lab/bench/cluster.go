@@ -1,0 +1,219 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/lab/fault"
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+	"github.com/palisade-cloud/palisade/internal/node"
+)
+
+// patience is how long a step outside the phases may go without getting anywhere.
+const patience = 90 * time.Second
+
+func controllerName(i int) string { return fmt.Sprint("controller-", i+1) }
+
+// addresses are where others reach a controller.
+func (r *run) addresses(i int) node.Addresses {
+	addrs, _ := node.ParseAddresses(r.keepers[i].Controller) // its keeper has parsed the same
+	return addrs
+}
+
+// hitsControllers tells whether the workload has a controller fault of one of some kinds.
+func hitsControllers(spec *workload.Spec, kinds ...workload.FaultKind) bool {
+	return slices.ContainsFunc(spec.Faults, func(f workload.Fault) bool { return f.Target.IsController() && slices.Contains(kinds, f.Kind) })
+}
+
+func (r *run) startControllers(ctx context.Context) error {
+	staging := filepath.Join(r.Dir, "founders")
+	defer os.RemoveAll(staging)
+	founders := make([]node.Founder, len(r.keepers))
+	for i := range founders {
+		spec := node.ControllerSpec{Name: controllerName(i), Voter: i < r.spec.Fleet.Controllers, Listen: r.addresses(i), Advertise: r.addresses(i)}
+		if r.spec.Fleet.RTTMs > 0 || hitsControllers(r.spec, workload.Partition, workload.Isolate, workload.Slow) {
+			spec.Listen = fleet.BehindProxy(spec.Advertise)
+		}
+		founders[i] = node.Founder{Dir: filepath.Join(staging, spec.Name), ControllerSpec: spec}
+	}
+	if err := node.Found(func(a access.Access) error { r.access = a; return nil }, founders...); err != nil {
+		return err
+	}
+	for i, founder := range founders {
+		files, err := readFolder(founder.Dir)
+		if err != nil {
+			return err
+		}
+		installation := fleet.Installation{Index: i, Files: files, Profile: r.ProfileDir != "", Skewable: hitsControllers(r.spec, workload.Clock)}
+		if err := tell(ctx, r.keepers[i:i+1], "Install", installation); err != nil {
+			return err
+		}
+	}
+	r.board.Post(r.conditions())
+	if err := errors.Join(tell(ctx, r.keepers, "Impose", r.conditions()), r.connect()); err != nil {
+		return err
+	}
+	go r.watchParts(ctx)
+	return r.awaitControllers(ctx)
+}
+
+func readFolder(dir string) (map[string][]byte, error) {
+	entries, err := os.ReadDir(dir)
+	files := map[string][]byte{}
+	for _, entry := range entries {
+		if err == nil && entry.Type().IsRegular() {
+			files[entry.Name()], err = os.ReadFile(filepath.Join(dir, entry.Name()))
+		}
+	}
+	return files, err
+}
+
+// connect makes the API clients, whose connections obey the faults.
+func (r *run) connect() (err error) {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(r.access.CA))
+	config := client.Config{
+		Endpoints: r.access.Endpoints, Token: r.access.Token, TLS: &tls.Config{RootCAs: roots},
+		// A change is retried through any outage, so that its outcome becomes known.
+		RetryFor: r.spec.Length() + patience,
+		Dial: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			return r.board.Dial(ctx, fault.ClientToController(slices.Index(r.access.Endpoints, addr)), addr)
+		},
+	}
+	if r.operator, err = client.New(config); err != nil {
+		return err
+	}
+	r.replicas = make([]*client.Client, len(r.keepers))
+	for i := range r.replicas {
+		config.Endpoints = r.access.Endpoints[i : i+1]
+		if r.replicas[i], err = client.New(config); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) awaitControllers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for i, replica := range r.replicas {
+		if err := replica.Ready(ctx); err != nil {
+			return fmt.Errorf("%s did not become ready: %w", controllerName(i), err)
+		}
+	}
+	return nil
+}
+
+// watchParts ends the run if a controller or an agent ends by itself.
+func (r *run) watchParts(ctx context.Context) {
+	for sleep(ctx, time.Second) {
+		if _, err := status(ctx, slices.Concat(r.keepers, r.workers)); err != nil {
+			r.fail(err)
+		}
+	}
+}
+
+func (r *run) startHosts(ctx context.Context) error {
+	token, err := r.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleHostJoin})
+	if err != nil {
+		return fmt.Errorf("make a join token: %w", err)
+	}
+	var controllers []string
+	for i := range r.keepers {
+		controllers = append(controllers, r.addresses(i).Hosts)
+	}
+	// No create is to be refused for want of room.
+	cpus := 2*r.spec.Tenants.VMs/r.spec.Fleet.Hosts + 64 + workload.MaxEdits/r.spec.Fleet.Hosts
+	specs := make([]map[record.Host]node.HostSpec, len(r.workers))
+	for i := range specs {
+		specs[i] = map[record.Host]node.HostSpec{}
+	}
+	for h := range workload.HostIx(r.spec.Fleet.Hosts) {
+		specs[r.workerOf(h)][hostNumber(h)] = node.HostSpec{
+			Name: hostName(h), Rack: fmt.Sprint("rack-", r.spec.Rack(h)+1), CPUs: cpus, MemoryMiB: cpus * vmMemoryMiB,
+		}
+	}
+	enrolled, err := callAll[map[record.Host]fleet.Identity](ctx, r.workers, "Enrol", func(i int) any {
+		return fleet.Enrolment{Invitation: r.access.WithToken(token.Secret), Controllers: controllers, Hosts: specs[i]}
+	})
+	if err != nil {
+		return err
+	}
+	for h := range workload.HostIx(r.spec.Fleet.Hosts) {
+		r.hosts = append(r.hosts, enrolled[r.workerOf(h)][hostNumber(h)])
+	}
+	r.say("%d controllers are up, and %d hosts in %d processes are enrolled", len(r.keepers), len(r.hosts), len(r.workers))
+	if err := tell(ctx, r.workers, "Impose", r.conditions()); err != nil {
+		return err
+	}
+	return r.awaitHosts(ctx, 0)
+}
+
+// awaitHosts returns once every host holds a lease and they run so many VMs.
+func (r *run) awaitHosts(ctx context.Context, vms int) error {
+	var best fleet.Status
+	for advanced := time.Now(); time.Since(advanced) < patience; sleep(ctx, 100*time.Millisecond) {
+		s, err := status(ctx, r.workers)
+		if err != nil || s.Leased == len(r.hosts) && s.VMs >= vms {
+			return err
+		}
+		if s.Leased+s.VMs > best.Leased+best.VMs {
+			best, advanced = s, time.Now()
+		}
+	}
+	return fmt.Errorf("only %d of %d hosts got a lease, and %d of %d VMs run", best.Leased, len(r.hosts), best.VMs, vms)
+}
+
+// checkpoint saves the disks that a fault may roll back to.
+func (r *run) checkpoint(ctx context.Context) error {
+	// A controller is frozen while its disk is copied, so they take turns.
+	for i := 0; hitsControllers(r.spec, workload.Rollback) && i < r.spec.Fleet.Controllers; i++ {
+		if err := errors.Join(tell(ctx, r.keepers[i:i+1], "Checkpoint", fleet.None{}), r.awaitControllers(ctx)); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(r.spec.Faults, func(f workload.Fault) bool { return f.Kind == workload.Rollback && !f.Target.IsController() }) {
+		return tell(ctx, r.workers, "Checkpoint", fleet.None{})
+	}
+	return nil
+}
+
+// coldStart cuts the power of every node, and times the return of every VM's network.
+func (r *run) coldStart(ctx context.Context, report *Report) error {
+	off := r.conditions()
+	for h := range r.hosts {
+		off.Hosts[hostNumber(workload.HostIx(h))] = fault.Condition{Down: true, Loses: fault.Memory}
+	}
+	for i := range r.keepers {
+		off.Controllers[i] = fault.Condition{Down: true}
+	}
+	if err := errors.Join(tell(ctx, r.keepers, "Impose", off), tell(ctx, r.workers, "Impose", off)); err != nil {
+		return err
+	}
+	vms := 0
+	for _, t := range r.world.Tenants {
+		vms += len(t.VMs)
+	}
+	r.say("starting everything from cold")
+	began := time.Now()
+	if err := r.impose(ctx); err != nil {
+		return err
+	}
+	if err := errors.Join(r.awaitHosts(ctx, vms), r.awaitControllers(ctx)); err != nil {
+		return fmt.Errorf("cold start: %w", err)
+	}
+	report.ColdStartS = round(time.Since(began).Seconds())
+	return nil
+}

@@ -1,0 +1,156 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+)
+
+// tenantsAtOnce is how many tenants are loaded, or read back, at a time.
+const tenantsAtOnce = 128
+
+// load makes the world in the cluster, and returns once all of it is enforced and runs.
+func (r *run) load(ctx context.Context) error {
+	r.say("every host holds a lease; loading %d tenants with %d groups and %d VMs", len(r.world.Tenants), len(r.world.Groups), len(r.world.VMs))
+	if err := r.addPools(ctx); err != nil {
+		return err
+	}
+	w := r.world
+	r.names = names{
+		tenants: make([]*client.TenantClient, len(w.Tenants)), asOperator: make([]*client.TenantClient, len(w.Tenants)),
+		groups: make([]client.GroupID, len(w.Groups)), vms: make([]client.VMID, len(w.VMs)),
+		groupOf: map[client.GroupID]workload.GroupIx{}, hostOf: map[client.HostID]workload.HostIx{},
+	}
+	err := forEach(ctx, len(w.Tenants), tenantsAtOnce, func(ctx context.Context, t int) error {
+		if err := r.loadTenant(ctx, workload.TenantIx(t)); err != nil {
+			return fmt.Errorf("load tenant %d: %w", t+1, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for g, groupID := range r.names.groups {
+		r.names.groupOf[groupID] = workload.GroupIx(g)
+	}
+	for h, host := range r.hosts {
+		r.names.hostOf[client.HostID(host.ID.String())] = workload.HostIx(h)
+	}
+	return r.awaitHosts(ctx, len(w.VMs))
+}
+
+// addPools adds exactly as many addresses as the workload has: one pool for
+// each bit of their number.
+func (r *run) addPools(ctx context.Context) error {
+	want := uint32(r.spec.Tenants.VMs + r.spec.SpareAddresses)
+	for made := uint32(0); made < want; {
+		size := bits.Len32(want-made) - 1
+		pool := prefix(workload.PoolBase+made, 32-size)
+		if _, err := r.operator.AddPool(ctx, client.PoolSpec{CIDR: pool.String()}); err != nil {
+			return fmt.Errorf("add the pool %v: %w", pool, err)
+		}
+		r.pools = append(r.pools, record.PrefixOf(pool))
+		made += 1 << size
+	}
+	return nil
+}
+
+func allGroups(t *workload.Tenant) []workload.GroupIx {
+	if t.Large == workload.None {
+		return t.Groups
+	}
+	return append(slices.Clip(t.Groups), t.Large)
+}
+
+// firstEdits are the rules and VMs of a tenant that no change has touched yet.
+func firstEdits(w *workload.World, t *workload.Tenant) (edits []workload.Edit) {
+	for _, g := range allGroups(t) {
+		for _, rule := range w.Groups[g].Rules() {
+			edits = append(edits, workload.Edit{Kind: workload.RuleAdd, Group: g, Rule: rule})
+		}
+	}
+	for _, v := range t.VMs {
+		edits = append(edits, workload.Edit{Kind: workload.VMCreate, VM: v, Groups: w.VMs[v].Groups()})
+	}
+	return edits
+}
+
+// loadTenant writes only to the tenant's own entries of the world and the names.
+func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
+	const plenty = 1 << 30
+	created, err := r.operator.CreateTenant(ctx, client.TenantSpec{
+		Name:  fmt.Sprint("tenant-", tenantNumber(t)),
+		Quota: client.Quota{VMs: new(plenty), CPUs: new(plenty), MemoryMiB: new(plenty), Groups: new(plenty), Rules: new(plenty)},
+	})
+	if err != nil {
+		return err
+	}
+	token, err := r.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: created.ID})
+	if err != nil {
+		return err
+	}
+	api, tenant := r.operator.Tenant(created.ID), &r.world.Tenants[t]
+	r.names.asOperator[t], r.names.tenants[t] = api, r.operator.WithToken(token.Secret).Tenant(created.ID)
+
+	for groups := range slices.Chunk(allGroups(tenant), workload.MaxEdits) {
+		edits := make([]client.Edit, len(groups))
+		for i, g := range groups {
+			edits[i].CreateGroup = &client.GroupSpec{Name: groupName(g)}
+		}
+		change, err := api.Change(ctx, edits, client.NoWait())
+		if err != nil {
+			return err
+		}
+		for i, g := range groups {
+			r.names.groups[g] = change.Results[i].Group
+		}
+	}
+	for edits := range slices.Chunk(firstEdits(r.world, tenant), workload.MaxEdits) {
+		if err := r.loadEdits(ctx, api, edits); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) loadEdits(ctx context.Context, api *client.TenantClient, edits []workload.Edit) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	request := make([]client.Edit, len(edits))
+	for i, e := range edits {
+		if request[i] = r.names.apiEdit(e); e.Kind == workload.VMCreate {
+			request[i].CreateVM.Host = client.HostID(r.hosts[r.world.VMs[e.VM].Host].ID.String())
+		}
+	}
+	change, err := api.Change(ctx, request)
+	if err != nil {
+		return err
+	}
+	for i, e := range edits {
+		if e.Kind == workload.VMCreate {
+			addr, err := parseAddr(change.Results[i].Address)
+			if err != nil {
+				return err
+			}
+			r.names.vms[e.VM], r.world.VMs[e.VM].Addr = change.Results[i].VM, uint32(addr)
+		}
+	}
+	return nil
+}
+
+// firstLoad is the load as the record has it. It must precede every change.
+func (r *run) firstLoad() []record.Change {
+	changes := make([]record.Change, len(r.world.Tenants))
+	for t := range changes {
+		changes[t] = record.Change{Tenant: tenantNumber(workload.TenantIx(t)), Outcome: record.Initial}
+		for _, e := range firstEdits(r.world, &r.world.Tenants[t]) {
+			changes[t].Edits = appendEdit(changes[t].Edits, r.world, e)
+		}
+	}
+	return changes
+}

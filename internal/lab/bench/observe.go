@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+)
+
+const (
+	readGap = 50 * time.Millisecond
+	// readPatience outlasts a failover, so that a deposed leader has its chance to answer.
+	readPatience = 10 * time.Second
+)
+
+// sendReads reads objects that are being changed, to put linearizability to the test.
+func (r *run) sendReads(ctx context.Context) error {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for at := readGap; at < r.spec.Length() && r.until(ctx, at); at += readGap {
+		r.mu.Lock()
+		c := r.edited
+		r.edited = nil
+		if c != nil && c.Kind != workload.VMCreate {
+			e := c.Edits[0]
+			vm := r.names.vms[e.VM]
+			wg.Go(func() {
+				// Once in the race with the change, and once when it has most likely been confirmed.
+				r.read(ctx, c.Tenant, e, vm)
+				sleep(ctx, readGap)
+				r.read(ctx, c.Tenant, e, vm)
+			})
+		}
+		r.mu.Unlock()
+	}
+	return nil
+}
+
+// read records what the API says of the object that e edits. A read that fails says nothing.
+func (r *run) read(ctx context.Context, t workload.TenantIx, e workload.Edit, vmID client.VMID) {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	api, read := r.names.asOperator[t], record.Read{Tenant: tenantNumber(t), Sent: fleet.Now()}
+	var nonsense error
+	if e.Kind == workload.RuleAdd || e.Kind == workload.RuleRemove {
+		group, err := api.Group(ctx, r.names.groups[e.Group])
+		if err != nil {
+			return
+		}
+		read.Group = groupNumber(e.Group)
+		read.Facts, nonsense = r.names.appendReadRules(nil, group)
+	} else {
+		read.VM = vmNumber(e.VM)
+		if vm, err := api.VM(ctx, vmID); err == nil {
+			read.Facts, nonsense = r.names.appendReadVM(nil, vm)
+		} else if client.CodeOf(err) != client.CodeNotFound {
+			return
+		}
+	}
+	if read.Answered = fleet.Now(); nonsense != nil {
+		r.fail(nonsense)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reads = append(r.reads, read)
+}
+
+// readFinal lists every tenant's state.
+func (r *run) readFinal(ctx context.Context, rec *record.Record) error {
+	rec.Final = make([]record.Final, len(r.world.Tenants))
+	return forEach(ctx, len(rec.Final), tenantsAtOnce, func(ctx context.Context, t int) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		facts, err := r.names.readTenant(ctx, r.names.asOperator[t])
+		if err != nil {
+			return fmt.Errorf("read back tenant %d: %w", t+1, err)
+		}
+		rec.Final[t] = record.Final{Tenant: tenantNumber(workload.TenantIx(t)), Facts: facts}
+		return nil
+	})
+}
+
+func (n *names) readTenant(ctx context.Context, api *client.TenantClient) (facts []record.Edit, err error) {
+	for group, err := range api.Groups(ctx) {
+		// Every tenant is born with the group "default", which the load leaves empty.
+		if err == nil && group.Name != "default" {
+			facts, err = n.appendReadRules(facts, &group)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for vm, err := range api.VMs(ctx, client.VMFilter{}) {
+		if err == nil {
+			facts, err = n.appendReadVM(facts, &vm)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return facts, nil
+}
+
+// readDigests asks all replicas until they answer for one version. The cluster
+// is idle by now, but for its own upkeep.
+func (r *run) readDigests(ctx context.Context, rec *record.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var newest record.Version
+	for {
+		digests := make([]record.Digest, len(r.replicas))
+		err := forEach(ctx, len(digests), len(digests), func(ctx context.Context, i int) error {
+			d, err := r.replicas[i].Digest(ctx, client.Version(newest))
+			if err != nil {
+				return fmt.Errorf("compare the replicas: %s: %w", controllerName(i), err)
+			}
+			digests[i] = record.Digest{Replica: controllerName(i), Version: record.Version(d.Version), Sum: d.SHA256}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		rec.Digests = append(rec.Digests, digests...)
+		for _, d := range digests {
+			newest = max(newest, d.Version)
+		}
+		if !slices.ContainsFunc(digests, func(d record.Digest) bool { return d.Version != newest }) {
+			return nil
+		}
+	}
+}
+
+// collect fetches what the hosts saw, onto the driver's clock. It returns each host's leases.
+func (r *run) collect(ctx context.Context, rec *record.Record) ([][]fleet.Lease, error) {
+	leases := make([][]fleet.Lease, len(r.hosts))
+	var mu sync.Mutex
+	return leases, forEach(ctx, len(r.workers), 32, func(ctx context.Context, w int) error {
+		var clock conversion
+		if r.clocks != nil {
+			if err := r.clocks[w].sample(ctx, r.workers[w]); err != nil {
+				return err
+			}
+			clock = r.clocks[w].since(r.start)
+			machine := record.Machine{Name: r.workers[w].Address, Uncertainty: clock.uncertainty()}
+			for h := w; h < len(r.hosts); h += len(r.workers) {
+				machine.Hosts = append(machine.Hosts, hostNumber(workload.HostIx(h)))
+			}
+			mu.Lock()
+			rec.Machines = append(rec.Machines, machine)
+			mu.Unlock()
+		}
+		// Leases keep coming, so it stops at the first that is newer than the record.
+		for caughtUp := false; ; {
+			e, err := fleet.Call[fleet.Entries](ctx, r.workers[w], "Collect", fleet.None{})
+			if err != nil || e.Empty() || caughtUp && len(e.Sends)+len(e.Fates) == 0 {
+				return err
+			}
+			for i := range e.Sends {
+				e.Sends[i].At = clock.local(e.Sends[i].At)
+			}
+			for i := range e.Fates {
+				e.Fates[i].At = clock.local(e.Fates[i].At)
+			}
+			for _, l := range e.Leases {
+				l.Asked, l.At, l.Until = clock.local(l.Asked), clock.local(l.At), clock.local(l.Until)
+				leases[l.Host-1] = append(leases[l.Host-1], l)
+				caughtUp = caughtUp || l.At > rec.End
+			}
+			mu.Lock()
+			rec.Sends, rec.Fates = append(rec.Sends, e.Sends...), append(rec.Fates, e.Fates...)
+			mu.Unlock()
+		}
+	})
+}

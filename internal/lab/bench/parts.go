@@ -1,0 +1,188 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+	"github.com/palisade-cloud/palisade/internal/local"
+	"github.com/palisade-cloud/palisade/internal/node"
+)
+
+// parts are the other processes of a run.
+type parts struct {
+	keepers, workers []*fleet.Remote
+	// spawned are those that this process started.
+	spawned []*local.Process
+	// clocks has an entry for each worker, unless all share this machine's clock.
+	clocks []*remoteClock
+}
+
+func (p *parts) workerOf(h workload.HostIx) int { return int(h) % len(p.workers) }
+
+// gather waits for all parts to call, having started them unless someone else does.
+func (r *run) gather(ctx context.Context) (err error) {
+	listener, keepers, workers := r.Listener, r.spec.Fleet.Controllers+r.Replicas, r.Workers
+	if listener != nil {
+		r.say("waiting at %s for %d controllers and %d workers", listener.Addr(), keepers, workers)
+	} else {
+		workers = defaultWorkers(r.spec.Fleet.Hosts)
+		if r.HostsPerProcess > 0 {
+			workers = (r.spec.Fleet.Hosts + r.HostsPerProcess - 1) / r.HostsPerProcess
+		}
+		if listener, err = r.spawn(keepers, workers); err != nil {
+			return err
+		}
+		go r.watchSpawned(ctx)
+	}
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for range keepers + workers {
+		conn, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		part, err := fleet.Greet(ctx, conn)
+		if err != nil {
+			return err
+		}
+		if part.Controller != "" {
+			r.keepers = append(r.keepers, part)
+		} else {
+			r.workers = append(r.workers, part)
+		}
+	}
+	if len(r.keepers) != keepers {
+		return fmt.Errorf("%d controllers and %d workers called, but the run needs %d and %d", len(r.keepers), len(r.workers), keepers, workers)
+	}
+	slices.SortFunc(r.keepers, func(a, b *fleet.Remote) int { return cmp.Compare(a.Controller, b.Controller) })
+	if r.Listener != nil {
+		for _, w := range r.workers {
+			r.clocks = append(r.clocks, followClock(ctx, w))
+		}
+	}
+	return nil
+}
+
+// defaultWorkers gives each core a process, so that a collection or a large
+// snapshot holds up few hosts, but does not split a small fleet further than helps.
+func defaultWorkers(hosts int) int { return min(runtime.GOMAXPROCS(0), (hosts+9)/10) }
+
+// spawn starts all parts on this machine, and returns where they will call.
+func (r *run) spawn(keepers, workers int) (net.Listener, error) {
+	if !r.Address.IsValid() {
+		// An address of its own keeps other programs from the ports of a node that is down.
+		r.Address = local.LoopbackBlock().Next()
+	}
+	if err := os.MkdirAll(r.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	socket := filepath.Join(r.Dir, "driver")
+	listener, err := net.Listen("unix", socket)
+	if err != nil {
+		return nil, err
+	}
+	start := func(name string, procs int, args ...string) error {
+		dir := filepath.Join(r.Dir, name)
+		p := &local.Process{Name: name, Dir: dir, Binary: r.Lab, Args: append(args, "--driver", socket, "--dir", dir)}
+		if procs > 0 {
+			p.Env = []string{fmt.Sprint("GOMAXPROCS=", procs)}
+		}
+		r.spawned = append(r.spawned, p)
+		if err := os.Mkdir(dir, 0o700); err != nil {
+			return err
+		}
+		return p.Start()
+	}
+	for i := 0; i < keepers && err == nil; i++ {
+		address := netip.AddrPortFrom(r.Address, uint16(node.APIPort+10*i))
+		err = start(fmt.Sprint("controller-", i+1), 0, "controller", "--address", address.String(), "--palisade", r.Palisade)
+	}
+	// Idle Ps spin before they sleep, so the workers together get about two for each core.
+	procs := min(runtime.GOMAXPROCS(0), max(2, 2*runtime.GOMAXPROCS(0)/workers), (r.spec.Fleet.Hosts/workers+19)/10)
+	for i := 0; i < workers && err == nil; i++ {
+		err = start(fmt.Sprint("worker-", i+1), procs, "hosts", "--address", r.Address.String())
+	}
+	if err != nil {
+		listener.Close()
+	}
+	return listener, err
+}
+
+func (r *run) watchSpawned(ctx context.Context) {
+	for sleep(ctx, 250*time.Millisecond) {
+		for _, p := range r.spawned {
+			if err := p.Err(); err != nil {
+				r.fail(err)
+			}
+		}
+	}
+}
+
+// dismiss hangs up on the parts, which ends them.
+func (p *parts) dismiss() error {
+	for _, part := range slices.Concat(p.workers, p.keepers) {
+		part.Close()
+	}
+	errs := make([]error, len(p.spawned))
+	var wg sync.WaitGroup
+	for i, process := range p.spawned {
+		wg.Go(func() { errs[i] = process.Stop() })
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// callAll makes one call to each of some parts at once.
+func callAll[Result any](ctx context.Context, parts []*fleet.Remote, method string, args func(i int) any) ([]Result, error) {
+	results := make([]Result, len(parts))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, part := range parts {
+		group.Go(func() (err error) {
+			results[i], err = fleet.Call[Result](ctx, part, method, args(i))
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+// tell makes the same call, which has no result, to each of some parts.
+func tell(ctx context.Context, parts []*fleet.Remote, method string, args any) error {
+	_, err := callAll[fleet.None](ctx, parts, method, func(int) any { return args })
+	return err
+}
+
+// status sums up some parts. MaxRSS is that of the largest.
+func status(ctx context.Context, parts []*fleet.Remote) (sum fleet.Status, err error) {
+	all, err := callAll[fleet.Status](ctx, parts, "Status", func(int) any { return fleet.None{} })
+	for _, s := range all {
+		sum.CPU += s.CPU
+		sum.MaxRSS = max(sum.MaxRSS, s.MaxRSS)
+		sum.Leased += s.Leased
+		sum.VMs += s.VMs
+	}
+	return sum, err
+}
+
+// forEach calls do for 0 to n-1, so many at a time, until one fails.
+func forEach(ctx context.Context, n, atOnce int, do func(ctx context.Context, i int) error) error {
+	group, inner := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := 0; i < n && inner.Err() == nil; i++ {
+		group.Go(func() error { return do(inner, i) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}

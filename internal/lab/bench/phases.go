@@ -1,0 +1,122 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+)
+
+// grace is how long changes may take after the last phase and the last fault.
+// It is past the longest wait that the promises allow.
+const grace = 40 * time.Second
+
+// phases runs the load, the probes and the faults, and waits for the last answer.
+func (r *run) phases(ctx context.Context, report *Report) error {
+	r.changes, r.prober = workload.NewGenerator(r.world), workload.NewProber(r.world)
+	r.say("loaded in %.1f s; running for %v", report.LoadS, r.spec.Length())
+	runtime.GC()
+	before, err := r.usage(ctx)
+	if err != nil {
+		return err
+	}
+	r.start = fleet.Now()
+
+	answering, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var jobs, flying sync.WaitGroup
+	for _, job := range []func(context.Context) error{
+		func(context.Context) error { r.sendChanges(answering, &flying); return nil },
+		r.sendProbes, r.sendReads, r.injectFaults, r.profile, r.showProgress,
+		func(ctx context.Context) error {
+			r.until(ctx, r.spec.Length())
+			after, err := r.usage(ctx)
+			report.setUsage(before, after, fleet.Now().Sub(r.start))
+			return err
+		},
+	} {
+		jobs.Go(func() {
+			if err := job(ctx); err != nil {
+				r.fail(err)
+			}
+		})
+	}
+	jobs.Wait()
+	timer := time.AfterFunc(grace, giveUp)
+	defer timer.Stop()
+	flying.Wait()
+	r.awaitRecovery(ctx)
+	return ctx.Err()
+}
+
+// awaitRecovery leaves time to see the last fault's recovery and the last probes' fates.
+func (r *run) awaitRecovery(ctx context.Context) {
+	settled := r.spec.Length() + 200*time.Millisecond + workload.Seconds(r.spec.Fleet.RTTMs/1000)
+	for _, f := range r.faults {
+		settled = max(settled, f.undone.Sub(r.start)+10*time.Second)
+	}
+	r.until(ctx, settled)
+}
+
+// usages are those of the controllers, the workers and the driver.
+type usages struct{ controllers, workers, driver fleet.Usage }
+
+func (r *run) usage(ctx context.Context) (usages, error) {
+	controllers, err1 := status(ctx, r.keepers)
+	workers, err2 := status(ctx, r.workers)
+	return usages{controllers.Usage, workers.Usage, fleet.OwnUsage()}, errors.Join(err1, err2)
+}
+
+func (r *run) showProgress(ctx context.Context) error {
+	const every = 5 * time.Second
+	for at := every; at <= r.spec.Length() && r.until(ctx, at); at += every {
+		r.mu.Lock()
+		recent, waiting := r.log.recent, r.log.waiting
+		r.log.recent = make([]time.Duration, 0, len(recent))
+		r.mu.Unlock()
+		t := timesOf(recent)
+		r.say("at %3.0f s: %d changes answered (p50 %s, p99 %s, max %s ms), %d waiting", at.Seconds(), t.Count, t.P50, t.P99, t.Max, waiting)
+	}
+	return nil
+}
+
+// profile profiles the middle half of the phases, for at most 30 s.
+func (r *run) profile(ctx context.Context) error {
+	if r.ProfileDir == "" || !r.until(ctx, r.spec.Length()/4) {
+		return nil
+	}
+	if err := os.MkdirAll(r.ProfileDir, 0o755); err != nil {
+		return err
+	}
+	length := min(r.spec.Length()/2, 30*time.Second)
+	var wg sync.WaitGroup
+	take := func(name string, from func() (fleet.Profiles, error)) {
+		wg.Go(func() {
+			p, err := from()
+			if path := filepath.Join(r.ProfileDir, name); err == nil {
+				err = errors.Join(os.WriteFile(path+".cpu", p.CPU, 0o644), os.WriteFile(path+".heap", p.Heap, 0o644))
+			}
+			if err != nil {
+				r.say("no profile of %s: %v", name, err) // a fault may have ended it
+			}
+		})
+	}
+	take("driver", func() (fleet.Profiles, error) { return fleet.OwnProfiles(ctx, length) })
+	for i, part := range slices.Concat(r.keepers, r.workers[:1]) {
+		name := "worker"
+		if i < len(r.keepers) {
+			name = controllerName(i)
+		}
+		take(name, func() (fleet.Profiles, error) { return fleet.Call[fleet.Profiles](ctx, part, "Profile", length) })
+	}
+	wg.Wait()
+	r.say("profiles are in %s", r.ProfileDir)
+	return nil
+}

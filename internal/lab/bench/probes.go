@@ -1,0 +1,62 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+	"github.com/palisade-cloud/palisade/internal/packet"
+)
+
+// probeTick is how often workers are sent orders. It bounds how soon after a
+// confirmation a probe can leave, and each tick costs a message to each worker.
+const probeTick = 5 * time.Millisecond
+
+func (r *run) sendProbes(ctx context.Context) error {
+	orders := make([][]fleet.Order, len(r.workers))
+	var tag record.Tag
+	for at := probeTick; at <= r.spec.Length() && r.until(ctx, at); at += probeTick {
+		due := record.Tag(at.Seconds() * r.spec.ProbesPerS)
+		for tries := 4 * (due - tag); tag < due && tries > 0; tries-- {
+			if o, ok := r.nextOrder(); ok {
+				tag++
+				o.Tag = tag
+				w := r.workerOf(workload.HostIx(o.Host - 1))
+				orders[w] = append(orders[w], o)
+			}
+		}
+		tag = due
+		for w, worker := range r.workers {
+			if len(orders[w]) > 0 {
+				worker.Send(orders[w])
+				orders[w] = orders[w][:0]
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) nextOrder() (o fleet.Order, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.prober.Next()
+	o.Send = record.Send{
+		From: vmNumber(p.From), To: vmNumber(p.To), Host: hostNumber(r.world.VMs[p.From].Host), Dst: record.Addr(r.world.VMs[p.To].Addr),
+		SrcPort: p.FromPort, DstPort: p.ToPort, Proto: record.Proto(p.Proto),
+	}
+	switch p.Step {
+	case workload.Open:
+		o.Role, o.TCPFlags = record.Opens, packet.SYN
+	case workload.Accept:
+		o.Role, o.TCPFlags = record.Replies, packet.SYN|packet.ACK
+	case workload.Back:
+		o.Role, o.TCPFlags = record.Replies, packet.ACK
+	case workload.Forward:
+		if o.Role, o.TCPFlags = record.Opens, packet.ACK; p.Proto == workload.TCP {
+			o.Role = record.Continues
+		}
+	}
+	return o, p.From != p.To
+}

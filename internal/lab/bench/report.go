@@ -1,0 +1,212 @@
+package bench
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/lab/check"
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+)
+
+// Report is the result of a run. docs/lab.md describes each key.
+type Report struct {
+	Workload string  `json:"workload"`
+	Seed     int64   `json:"seed"`
+	Hosts    int     `json:"hosts"`
+	VMs      int     `json:"vms"`
+	Filter   string  `json:"filter"`
+	LoadS    float64 `json:"load_s"`
+	// ColdStartS is set only if it was asked for.
+	ColdStartS float64 `json:"cold_start_s,omitempty"`
+	Load
+	// NotEnforced counts the changes that were not enforced, by cause.
+	NotEnforced map[string]int `json:"not_enforced,omitempty"`
+
+	Probes                       check.Probes `json:"probes"`
+	AddressesReusedAcrossTenants int          `json:"addresses_reused_across_tenants"`
+	HealthyLeasesLost            int          `json:"healthy_leases_lost"`
+
+	Controllers Resources `json:"controllers"`
+	Workers     Resources `json:"workers"`
+	Driver      Resources `json:"driver"`
+
+	Phases []Load        `json:"phases"`
+	Faults []FaultReport `json:"faults"`
+
+	Check *check.Result `json:"check"`
+	// Passed means that every promise held, in a run that could have shown otherwise.
+	Passed bool `json:"passed"`
+}
+
+// Load is what became of the changes that were due in some stretch of time.
+type Load struct {
+	Changes    Changes `json:"changes"`
+	EnforcedMs Classes `json:"enforced_ms"`
+}
+
+// Changes counts changes. Lost is known only for the whole run.
+type Changes struct {
+	Due          int    `json:"due"`
+	Enforced     int    `json:"enforced"`
+	Refused      int    `json:"refused"`
+	Unanswered   int    `json:"unanswered"`
+	Lost         int    `json:"lost"`
+	SendLagP99Ms Figure `json:"send_lag_p99_ms"`
+}
+
+// Classes are the times to enforced of kinds of change. A change that both ends
+// and starts facts is among the revocations and among the grants.
+type Classes struct {
+	All          Times `json:"all"`
+	Revocations  Times `json:"revocations"`
+	Grants       Times `json:"grants"`
+	LargeGroup   Times `json:"large_group"`
+	SmallTenants Times `json:"small_tenants"`
+	VMCreate     Times `json:"vm_create"`
+	Bystanders   Times `json:"bystanders"`
+}
+
+// Times are percentiles in milliseconds.
+type Times struct {
+	Count int    `json:"count"`
+	P50   Figure `json:"p50"`
+	P99   Figure `json:"p99"`
+	P999  Figure `json:"p999"`
+	Max   Figure `json:"max"`
+}
+
+// Figure is a measured time, or Never.
+type Figure float64
+
+// Never stands for the time of something that did not happen. JSON has no
+// infinity, and a null would pass for a small number in some comparisons.
+const Never Figure = 1e12
+
+func (f Figure) String() string {
+	if f == Never {
+		return "never"
+	}
+	return strconv.FormatFloat(float64(f), 'f', 1, 64)
+}
+
+func figure(d, unit time.Duration) Figure {
+	if d == never {
+		return Never
+	}
+	return Figure(round(float64(d) / float64(unit)))
+}
+
+func round(x float64) float64 { return math.Round(x*100) / 100 }
+
+// Resources are the mean cores of some processes together over the phases, and
+// the most memory that any one of them has held.
+type Resources struct {
+	Cores    float64 `json:"cores"`
+	MaxRSSMB int64   `json:"max_rss_mb"`
+}
+
+// FaultReport covers the changes that were due while one fault lasted.
+type FaultReport struct {
+	Kind    workload.FaultKind `json:"kind"`
+	Targets string             `json:"targets"`
+	Load
+	RecoveredS Figure `json:"recovered_s"`
+}
+
+// timesOf sorts its argument. A percentile is the nearest rank, never an interpolation.
+func timesOf(d []time.Duration) Times {
+	if len(d) == 0 {
+		return Times{}
+	}
+	slices.Sort(d)
+	at := func(perMille int) Figure { return figure(d[(len(d)*perMille+999)/1000-1], time.Millisecond) }
+	return Times{len(d), at(500), at(990), at(999), at(1000)}
+}
+
+const smallTenant = 100 // VMs at most
+
+// loadOf sums up the outcomes that keep accepts.
+func (r *run) loadOf(outcomes []outcome, keep func(*outcome) bool) (l Load) {
+	var lag, all, revocations, grants, large, small, creates, bystanders []time.Duration
+	for i := range outcomes {
+		o := &outcomes[i]
+		if !keep(o) {
+			continue
+		}
+		switch l.Changes.Due++; o.state {
+		case record.Enforced:
+			l.Changes.Enforced++
+		case record.Refused:
+			l.Changes.Refused++
+		default:
+			l.Changes.Unanswered++
+		}
+		lag, all = append(lag, o.sent.Sub(o.due)), append(all, o.took())
+		if o.tenant == workload.None {
+			continue
+		}
+		count := func(class *[]time.Duration, belongs bool) {
+			if belongs {
+				*class = append(*class, o.took())
+			}
+		}
+		count(&revocations, o.kind != workload.RuleAdd && o.kind != workload.MemberAdd && o.kind != workload.VMCreate)
+		count(&grants, o.kind != workload.RuleRemove && o.kind != workload.MemberRemove && o.kind != workload.VMDelete)
+		count(&large, o.large)
+		count(&small, r.world.Tenants[o.tenant].Size <= smallTenant)
+		count(&creates, o.kind == workload.VMCreate)
+		count(&bystanders, r.isBystander(o))
+	}
+	l.Changes.SendLagP99Ms = timesOf(lag).P99
+	l.EnforcedMs = Classes{timesOf(all), timesOf(revocations), timesOf(grants), timesOf(large), timesOf(small), timesOf(creates), timesOf(bystanders)}
+	return l
+}
+
+func (f *injected) lasts(at record.Time) bool { return f.beginning <= at && at < f.undone }
+
+func (r *run) isBystander(o *outcome) (is bool) {
+	for i := range r.faults {
+		if f := &r.faults[i]; len(f.hosts) > 0 && f.lasts(o.due) {
+			if f.tenants[o.tenant] {
+				return false
+			}
+			is = true
+		}
+	}
+	return is
+}
+
+func (r *run) summarise(report *Report, outcomes []outcome, leases [][]fleet.Lease) {
+	report.Load, report.NotEnforced = r.loadOf(outcomes, func(*outcome) bool { return true }), r.log.errors
+	for i := range r.spec.Phases {
+		report.Phases = append(report.Phases, r.loadOf(outcomes, func(o *outcome) bool { return int(o.phase) == i }))
+	}
+	report.Faults = []FaultReport{}
+	for i := range r.faults {
+		f := &r.faults[i]
+		report.Faults = append(report.Faults, FaultReport{
+			Kind: f.Kind, Targets: f.describeTargets(), RecoveredS: figure(r.recovery(f, leases), time.Second),
+			Load: r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) }),
+		})
+	}
+}
+
+func (r *Report) setUsage(before, after usages, over time.Duration) {
+	resources := func(before, after fleet.Usage) Resources {
+		return Resources{round(float64(after.CPU-before.CPU) / float64(over)), after.MaxRSS >> 20}
+	}
+	r.Controllers, r.Workers, r.Driver = resources(before.controllers, after.controllers), resources(before.workers, after.workers), resources(before.driver, after.driver)
+}
+
+func (r *Report) judge(result *check.Result) {
+	r.Check, r.Passed = result, Passes(result)
+	r.Probes, r.Changes.Lost = result.Probes, result.LostChanges
+	r.AddressesReusedAcrossTenants, r.HealthyLeasesLost = result.AddressesReusedAcrossTenants, result.HealthyLeasesLost
+}
+
+// Passes tells whether every promise held, in a run that could have shown otherwise.
+func Passes(result *check.Result) bool { return result.Held() && result.Inconclusive() == "" }

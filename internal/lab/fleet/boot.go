@@ -1,0 +1,142 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/filter/userspace"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/packet"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+// vmName is the pattern of VMs' names. A guest knows itself by its name, so
+// the record does not rest on the ids that the product gives.
+const vmName = "vm-%d"
+
+// VMName is the name to give the VM that the record calls v.
+func VMName(v record.VM) string { return fmt.Sprintf(vmName, v) }
+
+// ParseVMName is the inverse of VMName.
+func ParseVMName(name string) (v record.VM, err error) {
+	if _, err := fmt.Sscanf(name, vmName, &v); err != nil {
+		return 0, fmt.Errorf("%q is not one of the bench's VMs", name)
+	}
+	return v, nil
+}
+
+// A boot is what a packed host has from power-on to power-off: a filter and
+// its guests. It stands for the kernel, so it outlives agents. It is the
+// agent's vm.Driver.
+type boot struct {
+	host    record.Host
+	journal *journal
+	filter  *userspace.Filter
+
+	mu       sync.Mutex
+	guests   map[id.VM]*guest
+	byNumber map[record.VM]*guest // those that run
+}
+
+type guest struct {
+	number record.VM
+	status vm.Status
+	addr   policy.Addr
+	port   *userspace.Port
+}
+
+func newBoot(h *packedHost, tunnel userspace.Conn) *boot {
+	b := &boot{host: h.number, journal: &h.worker.journal, guests: map[id.VM]*guest{}, byNumber: map[record.VM]*guest{}}
+	b.filter = userspace.Serve(tunnel, userspace.Config{Host: h.enrolled.ID, Now: h.clock.Now, Observe: b.dropped})
+	return b
+}
+
+func (b *boot) note(bytes []byte, fate record.Fate) {
+	if probe, ok := packet.ParseProbe(bytes); ok {
+		fate.Tag, fate.Host, fate.At = record.Tag(probe.Tag), b.host, Now()
+		b.journal.fates.Put(fate)
+	}
+}
+
+func (b *boot) dropped(d userspace.Drop) {
+	fate := record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason)<<4 | uint8(d.Verdict)}
+	if d.Inbound {
+		fate.Verdict = record.DroppedAtDestination
+	}
+	b.note(d.Packet, fate)
+}
+
+func (b *boot) send(o Order) {
+	b.mu.Lock()
+	g := b.byNumber[o.From]
+	b.mu.Unlock()
+	if g == nil {
+		return
+	}
+	bytes := packet.Probe{Tag: uint64(o.Tag), Header: packet.Header{
+		Src: g.addr, Dst: policy.Addr(o.Dst), Proto: uint8(o.Proto), SrcPort: o.SrcPort, DstPort: o.DstPort, Flags: o.TCPFlags,
+	}}.Append(make([]byte, 0, 64))
+	o.Src, o.At = record.Addr(g.addr), Now()
+	g.port.Send(bytes)
+	b.journal.sends.Put(o.Send)
+}
+
+func (b *boot) running() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.byNumber)
+}
+
+// List implements vm.Driver.
+func (b *boot) List() []vm.Status {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	list := make([]vm.Status, 0, len(b.guests))
+	for _, g := range b.guests {
+		list = append(list, g.status)
+	}
+	return list
+}
+
+// Start implements vm.Driver.
+func (b *boot) Start(_ context.Context, spec vm.Spec) error {
+	number, err := ParseVMName(spec.Name)
+	if err != nil {
+		return err
+	}
+	g := &guest{number: number, addr: spec.Addr, status: vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running}}
+	g.port = b.filter.Plug(spec.Tenant, spec.ID, spec.Addr, func(bytes []byte) {
+		b.note(bytes, record.Fate{Verdict: record.Delivered, VM: number})
+	})
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.guests[spec.ID], b.byNumber[number] = g, g
+	return nil
+}
+
+// Stop implements vm.Driver.
+func (b *boot) Stop(_ context.Context, v id.VM) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if g := b.guests[v]; g != nil {
+		g.port.Close()
+		g.status.Phase = vm.Stopped
+		delete(b.byNumber, g.number)
+	}
+	return nil
+}
+
+// Destroy implements vm.Driver.
+func (b *boot) Destroy(ctx context.Context, v id.VM) error {
+	err := b.Stop(ctx, v)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.guests, v)
+	return err
+}
+
+// Call implements vm.Driver. These guests send only what the bench orders.
+func (*boot) Call(context.Context, vm.Call) (vm.Answer, error) { return vm.Answer{}, vm.ErrUnsupported }

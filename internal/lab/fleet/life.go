@@ -1,0 +1,193 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/filter"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/lab/fault"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+// An agentLife is one run of a packed host's agent. It stands between the agent
+// and all that the agent can touch, and so does what signals would do to a
+// process: a frozen agent stops at its next call, and after a kill none of its
+// calls has any effect, so it cannot shut down in good order.
+type agentLife struct {
+	host *packedHost
+	*boot
+	witness *fault.Socket
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	done   chan struct{}
+	err    error // set before done is closed
+
+	controller atomic.Int32 // the one that it dialled last
+	// renewed says that a replica's grant has arrived since the last Extend.
+	renewed atomic.Bool
+
+	armed []armedAt // the newest few
+}
+
+type armedAt struct {
+	ticket filter.Ticket
+	at     record.Time
+}
+
+func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
+	a := &agentLife{host: h, boot: b, witness: witness, done: make(chan struct{})}
+	a.ctx, a.cancel = context.WithCancel(h.worker.ctx)
+	go func() {
+		defer close(a.done)
+		a.err = agent.Run(a.ctx, agent.Config{
+			Host: h.ID, Dir: h.dir, Controllers: h.enrolled.Controllers, TLS: h.enrolled.TLS(),
+			Filter: a, Driver: a, Tunnel: h.Tunnel, Witness: witnessSocket{witness, a},
+			Dial: a.dial, Now: a.now, WrapLink: a.wrapLink,
+			Log: h.worker.log.With("name", fmt.Sprint("host-", h.number)),
+		})
+	}()
+	return a
+}
+
+func (a *agentLife) kill() {
+	a.cancel()
+	a.witness.Close()
+	<-a.done
+}
+
+func (a *agentLife) ended() bool {
+	select {
+	case <-a.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// step returns nil once the agent may take its next step.
+func (a *agentLife) step() error {
+	return a.host.worker.board.Await(a.ctx, func(c *fault.Conditions) bool { return !c.Hosts[a.host.number].Frozen })
+}
+
+func (a *agentLife) now() time.Time {
+	_ = a.step() // a dead agent may read the clock
+	return a.host.clock.Now()
+}
+
+func (a *agentLife) dial(ctx context.Context, addr string) (net.Conn, error) {
+	w := a.host.worker
+	controller := slices.Index(w.controllers, addr)
+	if controller < 0 {
+		return nil, fmt.Errorf("%s is not one of the run's controllers", addr)
+	}
+	a.controller.Store(int32(controller))
+	return w.board.Dial(ctx, fault.HostToController(a.host.number, controller), addr)
+}
+
+// State implements filter.Filter.
+func (a *agentLife) State() (filter.State, error) {
+	if err := a.step(); err != nil {
+		return filter.State{}, err
+	}
+	return a.filter.State()
+}
+
+// Apply implements filter.Filter.
+func (a *agentLife) Apply(u *policy.Update) error {
+	time.Sleep(a.host.worker.board.Now().Hosts[a.host.number].Delay)
+	if err := a.step(); err != nil {
+		return err
+	}
+	return a.filter.Apply(u)
+}
+
+// Remember implements filter.Filter.
+func (a *agentLife) Remember(memo []byte) error {
+	if err := a.step(); err != nil {
+		return err
+	}
+	return a.filter.Remember(memo)
+}
+
+// Arm implements filter.Filter.
+func (a *agentLife) Arm(length time.Duration) (filter.Ticket, error) {
+	if err := a.step(); err != nil {
+		return 0, err
+	}
+	at := Now()
+	ticket, err := a.filter.Arm(length)
+	if a.armed = append(a.armed, armedAt{ticket, at}); len(a.armed) > 64 {
+		a.armed = slices.Delete(a.armed, 0, 32)
+	}
+	return ticket, err
+}
+
+// Extend implements filter.Filter.
+func (a *agentLife) Extend(t filter.Ticket) error {
+	if err := a.step(); err != nil {
+		return err
+	}
+	lease := Lease{Host: a.host.number, At: Now(), FromReplica: a.renewed.Swap(false)}
+	err := a.filter.Extend(t)
+	left := a.filter.LeaseLeft()
+	lease.Until = Now().Add(a.host.clock.Real(left))
+	if i := slices.IndexFunc(a.armed, func(armed armedAt) bool { return armed.ticket == t }); i >= 0 && left > 0 {
+		lease.Asked = a.armed[i].at
+		a.journal.leases.Put(lease)
+	}
+	return err
+}
+
+// Start implements vm.Driver.
+func (a *agentLife) Start(ctx context.Context, spec vm.Spec) error {
+	if err := a.step(); err != nil {
+		return err
+	}
+	return a.boot.Start(ctx, spec)
+}
+
+// Stop implements vm.Driver.
+func (a *agentLife) Stop(ctx context.Context, v id.VM) error {
+	if err := a.step(); err != nil {
+		return err
+	}
+	return a.boot.Stop(ctx, v)
+}
+
+// Destroy implements vm.Driver.
+func (a *agentLife) Destroy(ctx context.Context, v id.VM) error {
+	if err := a.step(); err != nil {
+		return err
+	}
+	return a.boot.Destroy(ctx, v)
+}
+
+// witnessSocket belongs to the agent, not to the kernel, so it freezes with it.
+type witnessSocket struct {
+	*fault.Socket
+	agent *agentLife
+}
+
+func (s witnessSocket) ReadFrom(p []byte) (int, net.Addr, error) {
+	n, from, err := s.Socket.ReadFrom(p)
+	if s.agent.step() != nil {
+		return 0, nil, net.ErrClosed
+	}
+	return n, from, err
+}
+
+func (s witnessSocket) WriteTo(p []byte, to net.Addr) (int, error) {
+	if s.agent.step() != nil {
+		return 0, net.ErrClosed
+	}
+	return s.Socket.WriteTo(p, to)
+}

@@ -1,0 +1,132 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/palisade-cloud/palisade/internal/lab/fault"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/node"
+)
+
+// A packedHost is a host inside the worker's process: the real agent and
+// userspace filter, with sockets, a disk and a clock of its own.
+type packedHost struct {
+	Identity
+	worker   *Worker
+	number   record.Host
+	enrolled *node.Enrolment
+	dir      string
+	clock    fault.Clock
+
+	condition fault.Condition
+	boot      atomic.Pointer[boot] // nil while it is powered off
+	agent     *agentLife           // nil while it is down
+	// witness is bound and waits for the next agent, or is nil.
+	witness *fault.Socket
+}
+
+func newPackedHost(w *Worker, number record.Host, enrolled *node.Enrolment) (*packedHost, Identity, error) {
+	anyPort := netip.AddrPortFrom(w.address, 0)
+	h := &packedHost{
+		Identity: Identity{ID: enrolled.ID, Tunnel: anyPort, Witness: anyPort},
+		worker:   w, number: number, enrolled: enrolled, dir: filepath.Join(w.dir, fmt.Sprint("host-", number)),
+	}
+	err := errors.Join(os.Mkdir(h.dir, 0o700), h.prepare())
+	return h, h.Identity, err
+}
+
+// bind opens a socket at *addr and notes its port there: a host that comes back
+// must have the addresses that the cluster knows.
+func (h *packedHost) bind(addr *netip.AddrPort) (*fault.Socket, error) {
+	udp, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(*addr))
+	if err != nil {
+		return nil, err
+	}
+	*addr = netip.AddrPortFrom(addr.Addr(), udp.LocalAddr().(*net.UDPAddr).AddrPort().Port())
+	return &fault.Socket{UDPConn: udp, Board: h.worker.board, Host: h.number}, nil
+}
+
+// prepare does what must precede an agent's start, if it is not done yet.
+func (h *packedHost) prepare() (err error) {
+	if h.boot.Load() == nil {
+		tunnel, err := h.bind(&h.Tunnel)
+		if err != nil {
+			return err
+		}
+		h.boot.Store(newBoot(h, tunnel))
+	}
+	if h.witness == nil {
+		h.witness, err = h.bind(&h.Witness)
+	}
+	return err
+}
+
+func (h *packedHost) become(is fault.Condition) error {
+	was := h.condition
+	if h.condition = is; is.Rate != was.Rate {
+		h.clock.SetRate(is.Rate)
+	}
+	if is.Down {
+		if h.kill(); is.Loses >= fault.Memory {
+			h.powerOff()
+		}
+		return loseDisk(h.dir, was.Loses, is.Loses)
+	}
+	if h.agent != nil {
+		return nil
+	}
+	if err := h.prepare(); err != nil {
+		return err
+	}
+	h.agent, h.witness = startAgent(h, h.boot.Load(), h.witness), nil
+	return nil
+}
+
+func (h *packedHost) kill() {
+	if h.agent != nil {
+		h.agent.kill()
+		h.agent = nil
+	}
+}
+
+func (h *packedHost) powerOff() {
+	if b := h.boot.Swap(nil); b != nil {
+		b.filter.Close()
+		now := Now()
+		h.worker.journal.leases.Put(Lease{Host: h.number, At: now, Until: now})
+	}
+}
+
+func (h *packedHost) send(o Order) {
+	if b := h.boot.Load(); b != nil {
+		b.send(o)
+	}
+}
+
+func (h *packedHost) checkpoint() error { return saveDisk(h.dir) }
+
+func (h *packedHost) status(s *Status) error {
+	if b := h.boot.Load(); b != nil {
+		if s.VMs += b.running(); b.filter.LeaseLeft() > 0 {
+			s.Leased++
+		}
+	}
+	if h.agent != nil && h.agent.ended() {
+		return errors.Join(fmt.Errorf("the agent of host-%d ended by itself", h.number), h.agent.err)
+	}
+	return nil
+}
+
+func (h *packedHost) close() {
+	h.kill()
+	h.powerOff()
+	if h.witness != nil {
+		h.witness.Close()
+	}
+}

@@ -1,0 +1,198 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"runtime/pprof"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/lab/fault"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/node"
+)
+
+// A host is one server of the fleet, however it is made. It notes its packets
+// and its leases in the worker's journal.
+type host interface {
+	// become puts the host in a condition. A new host is down until the first call.
+	become(fault.Condition) error
+	// send has a VM send a probe, if that VM is running here.
+	send(Order)
+	// checkpoint keeps a copy of the disk for a rollback.
+	checkpoint() error
+	// status counts this host into s. It fails if the agent has ended by itself.
+	status(s *Status) error
+	close()
+}
+
+// Worker runs hosts for a driver.
+type Worker struct {
+	common
+	address netip.Addr
+	dir     string
+	log     *slog.Logger
+	board   *fault.Board
+	journal journal
+
+	ctx  context.Context
+	stop context.CancelFunc
+
+	// mu is held to alter hosts, or the condition of any. Probes need neither:
+	// they follow Enrol, and hosts is fixed from then on.
+	mu    sync.Mutex
+	hosts map[record.Host]host
+	// controllers are the addresses that serve hosts, by the controllers' indexes.
+	controllers []string
+}
+
+// NewWorker returns a worker whose hosts keep their disks under dir, and take
+// datagrams at address.
+func NewWorker(dir string, address netip.Addr, log *slog.Logger) *Worker {
+	w := &Worker{address: address, dir: dir, log: log, board: fault.NewBoard(), hosts: map[record.Host]host{}}
+	w.description.Address = address.String()
+	w.ctx, w.stop = context.WithCancel(context.Background())
+	return w
+}
+
+// Enrolment tells a worker which hosts to make.
+type Enrolment struct {
+	Invitation access.Access
+	// Controllers are the addresses that serve hosts, by the controllers' indexes.
+	Controllers []string
+	Hosts       map[record.Host]node.HostSpec
+}
+
+// Identity is what the cluster and the network know a host by.
+type Identity struct {
+	ID              id.Host
+	Tunnel, Witness netip.AddrPort
+}
+
+// Enrol makes hosts and enrols them through the API. The first Impose starts them.
+func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c, err := e.Invitation.Client()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	w.controllers = e.Controllers
+	for number, spec := range e.Hosts {
+		enrolled, err := node.Enrol(w.ctx, c, e.Invitation, spec)
+		if err != nil {
+			return fmt.Errorf("enrol %s: %w", spec.Name, err)
+		}
+		h, identity, err := newPackedHost(w, number, enrolled)
+		if err != nil {
+			return fmt.Errorf("make %s: %w", spec.Name, err)
+		}
+		w.hosts[number], (*identities)[number] = h, identity
+	}
+	return nil
+}
+
+func (w *Worker) eachHost(do func(record.Host, host) error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var group errgroup.Group
+	for number, h := range w.hosts {
+		group.Go(func() error { return do(number, h) })
+	}
+	return group.Wait()
+}
+
+// Impose puts every host in its condition.
+func (w *Worker) Impose(all fault.Conditions, _ *None) error {
+	w.board.Post(all)
+	return w.eachHost(func(number record.Host, h host) error {
+		return errors.Join(w.ctx.Err(), h.become(all.Hosts[number]))
+	})
+}
+
+// Checkpoint keeps a copy of every host's disk for a rollback.
+func (w *Worker) Checkpoint(None, *None) error {
+	return w.eachHost(func(_ record.Host, h host) error { return h.checkpoint() })
+}
+
+// Order is a probe to send. The sender fills in At and Src.
+type Order struct {
+	record.Send
+	TCPFlags uint8
+}
+
+// Send sends probes.
+func (w *Worker) Send(orders []Order, _ *None) error {
+	for _, o := range orders {
+		w.hosts[o.Host].send(o)
+	}
+	return nil
+}
+
+// Status is the state of a part.
+type Status struct {
+	Usage
+	// Leased counts a worker's hosts that hold a lease, and VMs those that run on them.
+	Leased, VMs int
+}
+
+// Status fails if an agent has ended by itself.
+func (w *Worker) Status(_ None, s *Status) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s.Usage = OwnUsage()
+	for _, h := range w.hosts {
+		if err := h.status(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Collect hands over the oldest entries of the journal.
+func (w *Worker) Collect(_ None, e *Entries) error {
+	*e = Entries{w.journal.sends.Take(), w.journal.fates.Take(), w.journal.leases.Take()}
+	return nil
+}
+
+// Profiles are one process's, in pprof's format.
+type Profiles struct{ CPU, Heap []byte }
+
+// Profile returns the worker's profiles.
+func (w *Worker) Profile(length time.Duration, p *Profiles) (err error) {
+	*p, err = OwnProfiles(w.ctx, length)
+	return err
+}
+
+// OwnProfiles profiles this process's CPU for a time, then its heap.
+func OwnProfiles(ctx context.Context, length time.Duration) (Profiles, error) {
+	var cpu, heap bytes.Buffer
+	if err := pprof.StartCPUProfile(&cpu); err != nil {
+		return Profiles{}, err
+	}
+	select {
+	case <-time.After(length):
+	case <-ctx.Done():
+	}
+	pprof.StopCPUProfile()
+	err := pprof.WriteHeapProfile(&heap)
+	return Profiles{cpu.Bytes(), heap.Bytes()}, err
+}
+
+// Close ends the hosts.
+func (w *Worker) Close() error {
+	w.stop()
+	return w.eachHost(func(_ record.Host, h host) error {
+		h.close()
+		return nil
+	})
+}
