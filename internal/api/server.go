@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/api/admission"
 	"github.com/palisade-cloud/palisade/internal/consensus"
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/pki"
 	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/state"
 	"github.com/palisade-cloud/palisade/internal/vm"
@@ -46,6 +47,9 @@ type Backend interface {
 // Options are the parts of a Server that its caller may supply.
 type Options struct {
 	Log *slog.Logger
+	// Authority and Cluster are what enrolment hands on to new hosts and controllers.
+	Authority *pki.Authority
+	Cluster   pki.Cluster
 	// Registry, if set, is served at /metrics with the API's own collectors added.
 	Registry *prometheus.Registry
 }
@@ -112,6 +116,8 @@ func (s *Server) routes() {
 	s.hostRoutes()
 	s.poolRoutes()
 	s.imageRoutes()
+	s.enrolRoutes()
+	s.controllerRoutes()
 	s.statusRoutes()
 	s.metricsRoutes()
 }

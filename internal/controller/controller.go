@@ -94,7 +94,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.readLoop, c.balanceLoop, c.begin} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.readLoop, c.balanceLoop, c.begin, c.takeSeat, c.pruneLoop} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { return c.serveHosts(ctx, listeners[1]) })
@@ -114,7 +114,7 @@ func (c *controller) run(ctx context.Context) error {
 const apiDrain = 300 * time.Millisecond
 
 func (c *controller) serveAPI(ctx context.Context, l net.Listener) error {
-	server := api.NewServer(api.New(c, api.Options{Log: c.Log}))
+	server := api.NewServer(api.New(c, api.Options{Log: c.Log, Authority: c.Node.CA, Cluster: c.Node.Cluster}))
 	server.TLSConfig = c.Node.APITLS()
 	server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
 	failed := make(chan error, 1)

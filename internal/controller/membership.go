@@ -1,0 +1,83 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+const (
+	membershipRetry   = 100 * time.Millisecond
+	membershipTimeout = 10 * time.Second
+	pruneEvery        = 2 * time.Second
+)
+
+// takeSeat makes the cluster's view of this controller match its folder: its addresses, which hosts
+// learn, and its vote. A joiner asks for its own vote, so none is ever given to a machine that is not running.
+func (c *controller) takeSeat(ctx context.Context) {
+	for pause := membershipRetry; ; pause = min(2*pause, membershipTimeout) {
+		err := c.trySeat(ctx)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		c.Log.Warn("cannot take this controller's place in the cluster yet", "err", err)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *controller) trySeat(ctx context.Context) error {
+	record, recorded := c.Node.Record(), false
+	if err := c.log.Read(ctx); err != nil {
+		return err
+	}
+	err := c.Await(ctx, id.Fleet, func(s *state.State) bool {
+		recorded = slices.ContainsFunc(s.Controllers(), func(r *state.Controller) bool { return *r == record })
+		return s.Ledger().Epoch() != 0
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
+	if !recorded {
+		if result, err := c.Submit(ctx, &state.Command{PutController: &record}); err != nil {
+			return err
+		} else if result.Err != nil {
+			return result.Err
+		}
+	}
+	return c.log.AddMember(ctx, consensus.Member{ID: c.Node.ID, Addr: record.PeerAddr, Voter: c.Node.Voter})
+}
+
+// pruneLoop has the leader forget the records of removed members, such as one declared gone, so that
+// hosts stop trying its address and its name is free again.
+func (c *controller) pruneLoop(ctx context.Context) {
+	tick := time.NewTicker(pruneEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return
+		}
+		status := c.log.Status()
+		if status.Leader != c.Node.ID {
+			continue
+		}
+		var records []*state.Controller
+		c.Peek(func(s *state.State) { records = s.Controllers() })
+		for _, r := range records {
+			if slices.Contains(status.Removed, consensus.NodeID(r.Node)) {
+				_, _ = c.Submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: r.Node}}) // else next time
+			}
+		}
+	}
+}
