@@ -3,15 +3,14 @@ package node
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/access"
-	"github.com/palisade-cloud/palisade/internal/consensus"
 	"github.com/palisade-cloud/palisade/internal/backup"
+	"github.com/palisade-cloud/palisade/internal/consensus"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/pki"
 	"github.com/palisade-cloud/palisade/internal/state"
@@ -56,7 +55,7 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 
 // found claims the folders, lets begin say how the state starts, and only then makes them controllers'.
 func found(authority *pki.Authority, founders []Founder, keep func(access.Access) error, begin func(s *controllerSettings, token [32]byte) error) (err error) {
-	operator := access.Access{CA: string(authority.CertificatePEM()), Token: newSecret()}
+	operator := access.Access{CA: string(authority.CertificatePEM()), Token: client.NewSecret()}
 	s := controllerSettings{Cluster: pki.Cluster(random())}
 	folders := make([]folder, len(founders))
 	for i, f := range founders {
@@ -81,8 +80,6 @@ func found(authority *pki.Authority, founders []Founder, keep func(access.Access
 	}
 	return nil
 }
-
-func newSecret() string { return "pal_" + rand.Text() }
 
 func createController(dir string, spec ControllerSpec) (folder, error) {
 	if err := spec.Advertise.CheckReachable(); err != nil {

@@ -90,7 +90,7 @@ func TestOneProcessOwnsAFolder(t *testing.T) {
 
 func TestAddressesAsTyped(t *testing.T) {
 	for text, want := range map[string]Addresses{
-		" 192.0.2.1 ":    {"192.0.2.1:7443", "192.0.2.1:7444", "192.0.2.1:7445"},
+		"192.0.2.1\r\n":  {"192.0.2.1:7443", "192.0.2.1:7444", "192.0.2.1:7445"},
 		"192.0.2.1:9000": {"192.0.2.1:9000", "192.0.2.1:9001", "192.0.2.1:9002"},
 	} {
 		if got, err := ParseAddresses(text); got != want || err != nil {

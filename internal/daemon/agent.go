@@ -1,0 +1,153 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/node"
+)
+
+func agentCommand() *cobra.Command {
+	var (
+		flags serviceFlags
+		plane dataPlaneFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "agent",
+		Short: "Run a host's agent, or enrol this machine as a host",
+		Long:  "Run the agent of the host whose folder `palisade agent join` made.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			h, err := node.OpenHost(flags.dir)
+			if err != nil {
+				return err
+			}
+			defer h.Close()
+			ctx := cmd.Context()
+			log, err := flags.start(ctx, h.Name)
+			if err != nil {
+				return err
+			}
+			return untilStopped(ctx, runAgent(ctx, h, plane, log))
+		},
+	}
+	flags.register(cmd, hostDir)
+	plane.register(cmd)
+	cmd.AddCommand(agentJoinCommand())
+	return cmd
+}
+
+func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, log *slog.Logger) error {
+	witness, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(h.Witness))
+	if err != nil {
+		return err
+	}
+	defer witness.Close()
+	plane, err := flags.open(h, log)
+	if err != nil {
+		return err
+	}
+	defer plane.close()
+
+	// The agent knows which controllers exist by now, so renewals follow wherever it last connected.
+	var latest atomic.Pointer[string]
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := h.Dial(ctx, addr)
+		if err == nil {
+			latest.Store(&addr)
+		}
+		return conn, err
+	}
+	go keepRenewed(ctx, h, &latest, log)
+
+	return agent.Run(ctx, agent.Config{
+		Host: h.ID, Dir: h.DataDir(), Controllers: h.Controllers, TLS: h.TLS(), Dial: dial,
+		Filter: plane.filter, Driver: plane.driver, Tunnel: h.Tunnel, Witness: witness, Log: log,
+	})
+}
+
+// keepRenewed renews the host's certificate whenever it is due. There are months to spare, so a
+// failure only waits for the next round.
+func keepRenewed(ctx context.Context, h *node.Host, controller *atomic.Pointer[string], log *slog.Logger) {
+	for pause := time.Second; ; pause = min(2*pause, time.Hour) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+		addr := controller.Load()
+		if addr == nil || !h.Due() {
+			continue
+		}
+		if err := h.RenewFrom(ctx, *addr); err != nil {
+			log.Warn("cannot renew the certificate", "controller", *addr, "error", err)
+		} else {
+			log.Info("renewed the certificate")
+		}
+	}
+}
+
+func agentJoinCommand() *cobra.Command {
+	var (
+		dir, address string
+		witnessPort  uint16
+		spec         node.HostSpec
+		token        joinFlag
+	)
+	cmd := &cobra.Command{
+		Use:   "join --address IP --token-file FILE",
+		Short: "Enrol this machine as a host",
+		Long:  "Enrol this machine as a host, with a token from `palisade join-token`. Its key is made here and never leaves.",
+		Args:  noTokenArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			tunnel, err := node.ParseEndpoint(address, node.TunnelPort)
+			if err != nil {
+				return fmt.Errorf("--address: %w", err)
+			}
+			network := node.HostNetwork{Tunnel: tunnel, Witness: netip.AddrPortFrom(tunnel.Addr(), witnessPort)}
+			if err := network.Check(); err != nil {
+				return err
+			}
+			invitation, err := token.read(cmd)
+			if err != nil {
+				return err
+			}
+			spec.Name = strings.ToLower(strings.TrimSpace(spec.Name))
+			id, err := node.CreateHost(cmd.Context(), dir, invitation, spec, network)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Enrolled as %s (%s). Start it with:\n  %s\n", spec.Name, id, startHint("agent", dir, hostDir))
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", hostDir, "the folder to make")
+	flags.StringVar(&address, "address", "", fmt.Sprintf("this machine's `IP[:PORT]` for VM traffic from other hosts (UDP port %d)", node.TunnelPort))
+	flags.Uint16Var(&witnessPort, "witness-port", node.WitnessPort, "the UDP port on which other hosts ask this one to extend their leases")
+	flags.StringVar(&spec.Name, "name", machineName(), "the host's name")
+	flags.StringVar(&spec.Rack, "rack", "", "the rack, or whatever else fails as one; witnesses are spread over racks")
+	flags.IntVar(&spec.CPUs, "cpus", runtime.NumCPU(), "the CPUs to offer to VMs")
+	flags.IntVar(&spec.MemoryMiB, "memory-mib", spareMemoryMiB(), "the memory to offer to VMs")
+	cobra.CheckErr(cmd.MarkFlagRequired("address"))
+	token.register(cmd)
+	return cmd
+}
+
+// spareMemoryMiB leaves a tenth of the machine's memory to its own programs.
+func spareMemoryMiB() int {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // fails only for a bad pointer
+	return int(info.Totalram * uint64(info.Unit) >> 20 * 9 / 10)
+}

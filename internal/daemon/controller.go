@@ -1,0 +1,103 @@
+package daemon
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/internal/controller"
+	"github.com/palisade-cloud/palisade/internal/node"
+)
+
+func controllerCommand() *cobra.Command {
+	var flags serviceFlags
+	cmd := &cobra.Command{
+		Use:   "controller",
+		Short: "Run a controller, or change the set of controllers",
+		Long:  "Run the controller whose folder `palisade init`, `palisade controller join` or `palisade restore` made.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			n, err := node.OpenController(flags.dir)
+			if err != nil {
+				return err
+			}
+			defer n.Close()
+			ctx := cmd.Context()
+			log, err := flags.start(ctx, n.Name)
+			if err != nil {
+				return err
+			}
+			return untilStopped(ctx, controller.Run(ctx, controller.Config{Node: n, Log: log}))
+		},
+	}
+	flags.register(cmd, controllerDir)
+	cmd.AddCommand(controllerJoinCommand(), controllerListCommand(), controllerRemoveCommand(), declareGoneCommand(), salvageCommand())
+	return cmd
+}
+
+// controllerFlags describe a new controller.
+type controllerFlags struct {
+	dir, name, address, listen string
+	apiNames                   []string
+}
+
+func (f *controllerFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", controllerDir, "the folder to make")
+	flags.StringVar(&f.name, "name", machineName(), "the controller's name")
+	flags.StringVar(&f.address, "address", "", fmt.Sprintf("the `IP[:PORT]` at which others reach its API (port %d); hosts use the next port, and controllers the one after", node.APIPort))
+	flags.StringVar(&f.listen, "listen", "", "the `IP[:PORT]` to bind, if it is not --address")
+	flags.StringSliceVar(&f.apiNames, "api-name", nil, "a further DNS `name` or address for the API's certificate")
+	cobra.CheckErr(cmd.MarkFlagRequired("address"))
+}
+
+func (f *controllerFlags) spec(voter bool) (spec node.ControllerSpec, err error) {
+	spec = node.ControllerSpec{Name: strings.ToLower(strings.TrimSpace(f.name)), Voter: voter}
+	for _, name := range f.apiNames {
+		spec.APINames = append(spec.APINames, strings.ToLower(strings.TrimSpace(name)))
+	}
+	if spec.Advertise, err = node.ParseAddresses(f.address); err != nil {
+		return spec, fmt.Errorf("--address: %w", err)
+	}
+	if spec.Listen, err = node.ParseAddresses(cmp.Or(f.listen, f.address)); err != nil {
+		return spec, fmt.Errorf("--listen: %w", err)
+	}
+	return spec, spec.Listen.CheckLocal()
+}
+
+func controllerJoinCommand() *cobra.Command {
+	var (
+		flags     controllerFlags
+		token     joinFlag
+		nonVoting bool
+	)
+	cmd := &cobra.Command{
+		Use:   "join --address IP --token-file FILE",
+		Short: "Make this machine a controller of a running cluster",
+		Long: "Make this machine a controller of a running cluster, with a token from `palisade join-token --controller`.\n" +
+			"It begins to vote once it has been started and has caught up.",
+		Args: noTokenArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			spec, err := flags.spec(!nonVoting)
+			if err != nil {
+				return err
+			}
+			invitation, err := token.read(cmd)
+			if err != nil {
+				return err
+			}
+			id, err := node.JoinController(cmd.Context(), flags.dir, invitation, spec)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Joined as %s (%s). Start it with:\n  %s\n", spec.Name, id, startHint("controller", flags.dir, controllerDir))
+			return nil
+		},
+	}
+	flags.register(cmd)
+	token.register(cmd)
+	cmd.Flags().BoolVar(&nonVoting, "non-voting", false, "serve hosts and clients, but never vote")
+	return cmd
+}

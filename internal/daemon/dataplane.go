@@ -1,0 +1,62 @@
+package daemon
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/internal/filter"
+	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/vm"
+	"github.com/palisade-cloud/palisade/internal/vm/process"
+)
+
+// A dataPlane is a host's filter and the VMs behind it.
+type dataPlane struct {
+	filter filter.Filter
+	driver vm.Driver
+	close  func()
+}
+
+type dataPlaneFlags struct{ filter, vms string }
+
+func (f *dataPlaneFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.filter, "filter", "userspace", "the packet filter: userspace, which needs no root")
+	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: a process behind the userspace filter")
+}
+
+func (f dataPlaneFlags) open(h *node.Host, _ *slog.Logger) (dataPlane, error) {
+	switch [2]string{strings.ToLower(strings.TrimSpace(f.filter)), strings.ToLower(strings.TrimSpace(f.vms))} {
+	case [2]string{"userspace", ""}, [2]string{"userspace", "process"}:
+		return openUserspace(h)
+	}
+	return dataPlane{}, fmt.Errorf("--filter %q does not go with --vms %q; see --help", f.filter, f.vms)
+}
+
+const vmProcessName = "vm-process"
+
+func openUserspace(h *node.Host) (dataPlane, error) {
+	tunnel, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(h.Tunnel))
+	if err != nil {
+		return dataPlane{}, err
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return dataPlane{}, err
+	}
+	d := process.Open(process.Config{Host: h.ID, Tunnel: tunnel, Command: []string{self, vmProcessName}})
+	return dataPlane{d.Filter(), d, func() { d.Close() }}, nil
+}
+
+func vmProcessCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    vmProcessName,
+		Short:  "Be a simulated VM; the agent starts these",
+		Hidden: true,
+		RunE:   func(*cobra.Command, []string) error { return process.Main() },
+	}
+}

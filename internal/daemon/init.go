@@ -1,0 +1,95 @@
+package daemon
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/backup"
+	"github.com/palisade-cloud/palisade/internal/node"
+)
+
+// foundingFlags describe the first controller of a cluster, new or restored.
+type foundingFlags struct{ controllerFlags }
+
+// found makes the controller's folder by calling create, which hands the operator's access to its
+// second argument before it commits to anything: a cluster whose only token was lost is of no use.
+func (f *foundingFlags) found(cmd *cobra.Command, create func(node.Founder, func(access.Access) error) error) error {
+	spec, err := f.spec(true)
+	if err != nil {
+		return err
+	}
+	path := configPath(cmd)
+	err = create(node.Founder{Dir: f.dir, ControllerSpec: spec}, func(operator access.Access) error {
+		// An earlier cluster's file is set aside, never overwritten: its token may exist nowhere else.
+		aside := path + time.Now().Format(".20060102-150405.000")
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+			if err := os.Rename(path, aside); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Moved the old %s to %s.\n", path, aside)
+		} else if err == nil {
+			return fmt.Errorf("--config: %s is not an ordinary file", path)
+		}
+		return operator.Save(path)
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Made the controller %s in %s, and put the operator's token in %s.\nStart it with:\n  %s\n",
+		spec.Name, f.dir, path, startHint("controller", f.dir, controllerDir))
+	return nil
+}
+
+func initCommand() *cobra.Command {
+	var flags foundingFlags
+	cmd := &cobra.Command{
+		Use:   "init --address IP",
+		Short: "Make a new cluster, with this machine as its first controller",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return flags.found(cmd, func(founder node.Founder, keep func(access.Access) error) error { return node.Found(keep, founder) })
+		},
+	}
+	flags.register(cmd)
+	return cmd
+}
+
+func restoreCommand() *cobra.Command {
+	var (
+		flags  foundingFlags
+		oldOff bool
+	)
+	cmd := &cobra.Command{
+		Use:   "restore FILE --address IP --old-cluster-is-off",
+		Short: "Rebuild a cluster from a backup, with this machine as its first controller",
+		Long: "Rebuild a cluster from a backup, in a new epoch. Whatever was changed after the backup is undone, revocations\n" +
+			"included. Nothing is confirmed, and no address is handed out, until every host in the backup has taken the\n" +
+			"restored policy or has been declared off.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			b, err := backup.Read(args[0])
+			if err != nil {
+				return err
+			}
+			taken := b.Taken.Format(time.RFC3339)
+			if !oldOff {
+				return fmt.Errorf("stop every old controller for good, and power off every host enrolled after %s, then add --old-cluster-is-off: "+
+					"the restored cluster cannot see them, and they could go on passing traffic that it has revoked", taken)
+			}
+			if err := flags.found(cmd, func(founder node.Founder, keep func(access.Access) error) error {
+				return node.Restore(keep, founder, b)
+			}); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "It holds the state of %s. Repeat every revocation made since then, of rules, tokens and hosts.\n", taken)
+			return nil
+		},
+	}
+	flags.register(cmd)
+	cmd.Flags().BoolVar(&oldOff, "old-cluster-is-off", false, "declare that the old controllers, and all hosts enrolled since the backup, are off")
+	return cmd
+}

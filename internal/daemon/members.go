@@ -1,0 +1,75 @@
+package daemon
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/cli"
+)
+
+// apiAddresses lists the controllers' API addresses.
+func apiAddresses(s *cli.Session) (endpoints []string, err error) {
+	for c, err := range s.Client.Controllers(s.Context()) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Addresses.API != "" {
+			endpoints = append(endpoints, c.Addresses.API)
+		}
+	}
+	slices.Sort(endpoints)
+	return endpoints, nil
+}
+
+func controllerListCommand() *cobra.Command {
+	var save bool
+	cmd := cli.Command("list", "List the controllers", func(s *cli.Session, _ []string) error {
+		if save {
+			if err := saveEndpoints(s); err != nil {
+				return err
+			}
+		}
+		return cli.PrintList(s, s.Client.Controllers(s.Context()), "NAME ID ROLE API HOSTS PEERS", func(c client.Controller) []any {
+			role := "non-voting"
+			if c.Leader {
+				role = "leader"
+			} else if c.Voter {
+				role = "voter"
+			}
+			return []any{c.Name, c.ID, role, c.Addresses.API, c.Addresses.Hosts, c.Addresses.Peers}
+		})
+	})
+	cmd.Flags().BoolVar(&save, "save", false, "write their addresses to your config file, so that the CLI works while any of them is up")
+	return cmd
+}
+
+func configPath(cmd *cobra.Command) string {
+	return cmp.Or(cmd.Flag("config").Value.String(), access.DefaultPath())
+}
+
+func saveEndpoints(s *cli.Session) error {
+	path := configPath(s.Command)
+	saved, err := access.Load(path) // as it is on disk: a token from the environment stays there
+	if err != nil {
+		return err
+	}
+	if saved.Endpoints, err = apiAddresses(s); err != nil {
+		return err
+	}
+	return saved.Save(path)
+}
+
+func controllerRemoveCommand() *cobra.Command {
+	return cli.Command("remove CONTROLLER", "Take a controller out of the cluster, for good", func(s *cli.Session, args []string) error {
+		if err := s.Client.RemoveController(s.Context(), client.ControllerID(args[0])); err != nil {
+			return err
+		}
+		return s.Print(struct{}{}, func(t cli.Table) {
+			t.Line("Removed %s. Its folder still holds the cluster's keys: erase it.", args[0])
+		})
+	})
+}
