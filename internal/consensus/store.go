@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -25,6 +26,7 @@ func init() { wal.SegmentSizeBytes = 16 << 20 }
 
 // store is the durable log. It is read only when it is opened.
 type store struct {
+	lock      io.Closer
 	wal       *wal.WAL
 	stopPurge chan struct{}
 	purged    <-chan struct{}
@@ -37,7 +39,17 @@ type label struct {
 	Cluster string `cbor:"2,keyasint"`
 }
 
-func openStore(dataDir, cluster string) (*store, core.Saved, error) {
+func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
+	// The library's own lock comes too late: it reads the log first, and a log being written looks damaged.
+	lock, err := lockFolder(dataDir)
+	if err != nil {
+		return nil, core.Saved{}, err
+	}
+	defer func() {
+		if err != nil {
+			_ = lock.Close()
+		}
+	}()
 	dir := filepath.Join(dataDir, "log")
 	if !wal.Exist(dir) {
 		if err := createLog(dir, label{storeFormat, cluster}); err != nil {
@@ -50,8 +62,6 @@ func openStore(dataDir, cluster string) (*store, core.Saved, error) {
 	}
 	_, ofSystem := errors.AsType[*fs.PathError](err)
 	switch {
-	case errors.Is(err, fileutil.ErrLocked):
-		return nil, saved, fmt.Errorf("%s is in use by another process", dataDir)
 	case ofSystem:
 		return nil, saved, err
 	case err != nil:
@@ -64,9 +74,20 @@ func openStore(dataDir, cluster string) (*store, core.Saved, error) {
 	if err != nil {
 		return nil, saved, errors.Join(err, log.Close())
 	}
-	s := &store{wal: log, stopPurge: make(chan struct{})}
+	s := &store{lock: lock, wal: log, stopPurge: make(chan struct{})}
 	s.purged, s.purgeErr = fileutil.PurgeFileWithDoneNotify(zap.NewNop(), dir, ".wal", 1, 5*time.Second, s.stopPurge)
 	return s, saved, nil
+}
+
+func lockFolder(dir string) (io.Closer, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if errors.Is(err, fileutil.ErrLocked) {
+		err = fmt.Errorf("%s is in use by another process", dir)
+	}
+	return lock, err
 }
 
 func createLog(dir string, l label) error {
@@ -165,5 +186,5 @@ func (s *store) startAt(at core.Position, hard *pb.HardState) error {
 func (s *store) close() error {
 	close(s.stopPurge)
 	<-s.purged
-	return s.wal.Close()
+	return errors.Join(s.wal.Close(), s.lock.Close())
 }

@@ -1,8 +1,8 @@
 // Package core is one replica's part in consensus, with no I/O, clock or randomness of its own. It wraps
 // etcd's Raft in the restarted-voter rule, because a voter cannot tell that its disk is an old copy:
 //
-//   - Every replica starts unsure, and is silent for two maximum election timeouts. A candidate discards
-//     votes older than one, so no ballot that the replica has forgotten is still open when it speaks.
+//   - Every replica starts unsure, and is silent for two maximum election timeouts. Votes, and an unsure
+//     voter's acknowledgements, lapse after one. So no quorum adds up answers from both sides of a restart.
 //   - A quorum is a majority of all voters counting only sure ones, or else every voter.
 //   - A replica becomes sure when it sees committed a marker that it proposed after starting. Its log then
 //     holds everything committed before. It casts no further vote in that term, and never repeats a vote.
@@ -103,6 +103,8 @@ type Core struct {
 	members Membership
 	err     error
 	ticks   uint64
+	started time.Time
+	uptime  time.Duration // as of the last call of Effects
 
 	boot        Boot
 	silentUntil time.Time
@@ -126,7 +128,7 @@ type Core struct {
 
 // New starts a replica.
 func New(cfg Config, now time.Time) (*Core, error) {
-	c := &Core{cfg: cfg, members: cfg.Members, hard: cfg.Saved.Hard, boot: Boot(cfg.Rand.Uint64() | 1)}
+	c := &Core{cfg: cfg, started: now, members: cfg.Members, hard: cfg.Saved.Hard, boot: Boot(cfg.Rand.Uint64() | 1)}
 	if slices.Contains(c.members.Removed, cfg.ID) {
 		return nil, ErrRemoved
 	}
@@ -208,7 +210,7 @@ func (c *Core) Receive(now time.Time, m Message) {
 func (c *Core) receiveRaft(now time.Time, m Message) {
 	switch m.Raft.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
-		c.follow(m.Raft)
+		c.follow(m.Raft, m.Sent)
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		c.acknowledged(m)
 	case pb.MsgVote:
@@ -291,6 +293,7 @@ func (c *Core) request(m Message) {
 
 func (c *Core) seal(to NodeID, m Message) Message {
 	m.From, m.To, m.Boot, m.Sure, m.MembersVersion = c.cfg.ID, to, c.boot, c.sure, c.members.Version
+	m.Sent, m.Echo = c.uptime, c.election.echo
 	return m
 }
 
@@ -310,7 +313,7 @@ func (c *Core) observe() {
 		return
 	}
 	if term != c.term {
-		c.election.matched = 0
+		c.election.matched, c.election.echo = 0, 0
 	}
 	if term != c.term || c.leader == c.cfg.ID {
 		c.resetElectionTimer()

@@ -73,6 +73,7 @@ func (p Position) asSnapshot() *pb.Snapshot {
 
 // Effects returns the work that has come up since the last call. now must be read before any of it is done.
 func (c *Core) Effects(now time.Time) Effects {
+	c.uptime = now.Sub(c.started)
 	for c.err == nil {
 		c.sendRead()
 		if c.leads() {

@@ -12,8 +12,9 @@ import (
 // election is the state of a replica that does not lead. The library's own election timer draws from a
 // source that cannot be seeded, so it is never ticked.
 type election struct {
-	quiet, timeout int    // ticks since the leader was heard, and at which to campaign
-	matched        uint64 // the log agrees with this term's leader's up to here
+	quiet, timeout int           // ticks since the leader was heard, and at which to campaign
+	matched        uint64        // the log agrees with this term's leader's up to here
+	echo           time.Duration // when that leader sent its latest message, by its clock
 	ballot         *ballot
 }
 
@@ -50,7 +51,7 @@ func (c *Core) campaign() {
 }
 
 // follow takes a message of a leader.
-func (c *Core) follow(m *pb.Message) {
+func (c *Core) follow(m *pb.Message, sent time.Duration) {
 	switch m.GetType() {
 	case pb.MsgHeartbeat:
 		// The leader may remember entries that our disk has since lost, or replaced with older ones.
@@ -70,7 +71,7 @@ func (c *Core) follow(m *pb.Message) {
 	}
 	c.step(m)
 	if m.GetTerm() == c.term {
-		c.election.quiet = 0
+		c.election.quiet, c.election.echo = 0, max(c.election.echo, sent)
 	}
 }
 

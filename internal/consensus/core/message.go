@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -19,6 +20,10 @@ type Message struct {
 	Boot           Boot   `cbor:"1,keyasint"`
 	Sure           bool   `cbor:"2,keyasint,omitempty"` // when the message was made, which may be before it is sent
 	MembersVersion uint64 `cbor:"3,keyasint,omitempty"`
+
+	// Sent is the sender's uptime, and Echo the latest Sent that it has had from this term's leader.
+	Sent time.Duration `cbor:"9,keyasint,omitempty"`
+	Echo time.Duration `cbor:"10,keyasint,omitempty"`
 
 	Raft    *pb.Message `cbor:"-"`
 	Members *Membership `cbor:"4,keyasint,omitempty"` // a committed list that the receiver may lack

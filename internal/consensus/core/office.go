@@ -34,8 +34,9 @@ type office struct {
 type follower struct {
 	boot        Boot
 	sure        bool
-	match, read uint64 // log index; the library's count of reads
-	heard       uint64 // tick
+	match, read uint64        // log index; the library's count of reads
+	heard       uint64        // tick
+	echo        time.Duration // it was still in this term after this uptime of ours
 }
 
 // Propose passes a command to the leader. It may still be lost.
@@ -173,7 +174,7 @@ func (c *Core) acknowledged(m Message) {
 		}
 		f = follower{boot: m.Boot}
 	}
-	f.sure, f.heard = f.sure || m.Sure, c.ticks
+	f.sure, f.heard, f.echo = f.sure || m.Sure, c.ticks, max(f.echo, m.Echo)
 	if read := m.Raft.GetContext(); len(read) == 8 {
 		f.read = max(f.read, binary.LittleEndian.Uint64(read))
 	}
@@ -194,6 +195,9 @@ func (c *Core) agreedBy(m Membership, own uint64, measure func(follower) uint64)
 			return own, c.sure
 		}
 		f := c.office.followers[id]
+		if !f.sure && c.uptime-f.echo > voteLifetime {
+			return 0, false // or disks that went back one by one, each repaired in turn, could add up to every voter
+		}
 		return measure(f), f.sure
 	})
 }

@@ -166,6 +166,53 @@ var serviceScenarios = map[string]scenario{
 	},
 }
 
+// Four of five disks go back, one after another and each repaired before the next. A deposed leader hears from
+// each voter while it has forgotten the newer term, and so from every voter.
+func TestOldAnswersDoNotAddUpToEveryVoter(t *testing.T) {
+	promise := broken(func() {
+		w := newWorld(0, 5)
+		nodes := w.settle(w.nodes...)
+		w.run(time.Second)
+		deposed, rest := nodes[0], nodes[1:]
+		old := map[*node]memory.Data{}
+		for _, n := range rest {
+			old[n] = n.disk.Data.Copy()
+		}
+		w.propose(deposed)
+		deposed.Sync(w.clock(deposed))
+		appends := deposed.Outbox()
+		deposed.paused = true
+		w.isolate(deposed)
+		w.write(rest[0], 3)
+
+		var answers []memory.Packet
+		for _, n := range rest {
+			w.setBack(n, old[n])
+			n.paused = true
+			w.run(2 * core.Silence)
+			for _, p := range appends {
+				if p.To == n.id {
+					n.Receive(w.clock(n), p)
+				}
+			}
+			n.Sync(w.clock(n))
+			answers = append(answers, n.Outbox()...)
+			n.paused = false
+			w.settle(rest...)
+		}
+		require(len(answers) >= len(rest), "the scenario needs an answer from each")
+		for _, p := range answers {
+			deposed.Receive(w.clock(deposed), p)
+		}
+		deposed.paused = false
+		clear(w.cut)
+		w.verify(nodes...)
+	})
+	if promise != nil {
+		t.Fatal(promise)
+	}
+}
+
 func TestScenarios(t *testing.T) {
 	for _, scenarios := range []map[string]scenario{diskScenarios, serviceScenarios} {
 		for name, s := range scenarios {
