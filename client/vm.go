@@ -105,28 +105,6 @@ func (t *TenantClient) ConsoleLog(ctx context.Context, vm VMID) (*ConsoleLog, er
 	return fetch[ConsoleLog](ctx, t.c, call{method: http.MethodGet, path: t.path + "/vms" + segment(vm) + "/console-log", slow: hostCallTime})
 }
 
-// ProbeRequest asks a simulated VM to send one real packet.
-type ProbeRequest struct {
-	From     VMID     `json:"from"`
-	To       string   `json:"to" doc:"A VM of the same tenant, or an IPv4 address."`
-	Protocol Protocol `json:"protocol" doc:"tcp, udp or icmp."`
-	Port     int      `json:"port,omitempty" doc:"For tcp and udp."`
-}
-
-// Probe says what became of the packet.
-type Probe struct {
-	Delivered bool    `json:"delivered" doc:"It reached the other VM."`
-	Answered  bool    `json:"answered" doc:"The reply came back."`
-	Detail    string  `json:"detail" doc:"Where and why it was dropped, if it was."`
-	Address   string  `json:"address" doc:"The address that it was sent to."`
-	RTTMS     float64 `json:"rtt_ms,omitempty"`
-}
-
-// Probe sends a packet from a VM and reports its fate.
-func (t *TenantClient) Probe(ctx context.Context, p ProbeRequest) (*Probe, error) {
-	return fetch[Probe](ctx, t.c, call{method: http.MethodPost, path: t.path + "/probe", in: p, slow: hostCallTime})
-}
-
 // Explanation says whether policy allows a flow, and why.
 type Explanation struct {
 	Allowed   bool     `json:"allowed" doc:"By the newest committed version."`

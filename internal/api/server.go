@@ -112,6 +112,7 @@ func (s *Server) routes() {
 	s.vmRoutes()
 	s.policyRoutes()
 	s.explainRoutes()
+	s.probeRoutes()
 	s.auditRoutes()
 	s.hostRoutes()
 	s.poolRoutes()

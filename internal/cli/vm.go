@@ -19,7 +19,7 @@ func vmCommand() *cobra.Command {
 		return editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) { return each(args, edit), nil })
 	}
 	return parent("vm", "Create, run and delete VMs",
-		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmConsoleLog(),
+		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmConsoleLog(), vmProbe(),
 		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
 		action("stop", "Stop VMs, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
 		action("reboot", "Reboot VMs", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
