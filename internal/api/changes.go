@@ -97,7 +97,7 @@ func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, ed
 	})
 	if e, ok := errors.AsType[*state.Error](err); ok && e.Edit > 0 {
 		refusal, at := fromState(e), origins[e.Edit-1]
-		refusal.Field = locate(at.edit, at.kind, e.Field)
+		refusal.Field = locate(at.edit, at.kind, refusal.Field)
 		return nil, refusal
 	}
 	return out, err

@@ -82,8 +82,11 @@ func fromState(e *state.Error) *client.Error {
 	if !known {
 		code = client.CodeConflict
 	}
-	return fail(code, e.Field, "%s", e.Message)
+	return fail(code, stateFields.Replace(e.Field), "%s", e.Message)
 }
+
+// stateFields renames the fields that the API calls otherwise.
+var stateFields = strings.NewReplacer("peer", "peer_group", "quotas", "quota")
 
 // under puts an error's field inside another.
 func under(outer string, e *client.Error) *client.Error {

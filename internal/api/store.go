@@ -22,8 +22,8 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	if err := s.writes.Enter(ctx, c.account(), cost, revokes); err != nil {
 		return state.Result{}, turnedAway(err)
 	}
-	defer s.writes.Leave(c.account(), cost)
 	result, err := s.backend.Submit(ctx, cmd)
+	s.writes.Leave(c.account(), cost, err == nil)
 	switch {
 	case err != nil:
 		return result, noQuorum()
@@ -49,9 +49,9 @@ func (s *Server) read(ctx context.Context, f func(*state.State) error) error {
 	if err := s.reads.Enter(ctx, c.account(), 1, false); err != nil {
 		return turnedAway(err)
 	}
-	defer s.reads.Leave(c.account(), 1)
-	var outcome error
-	err := s.backend.Read(ctx, func(st *state.State) {
+	var outcome, err error
+	defer func() { s.reads.Leave(c.account(), 1, err == nil) }()
+	err = s.backend.Read(ctx, func(st *state.State) {
 		if st.Authenticate(c.hash, state.TimeOf(c.began)) == nil {
 			outcome = unknownToken()
 		} else {
@@ -106,6 +106,6 @@ func (s *Server) labour(ctx context.Context, work func() error) error {
 	if s.files.Enter(ctx, account, 1, false) != nil {
 		return overloaded()
 	}
-	defer s.files.Leave(account, 1)
+	defer s.files.Leave(account, 1, true)
 	return work()
 }

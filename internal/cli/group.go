@@ -14,7 +14,7 @@ import (
 )
 
 const ruleHelp = `A rule is "ingress TRAFFIC from PEER" or "egress TRAFFIC to PEER", with or without quotes.
-TRAFFIC is tcp/443, udp/5000-5100, tcp (all ports), icmp, icmp/8, any, or a protocol number.
+TRAFFIC is tcp/443, udp/5000-5100, tcp (all ports), icmp, icmp/8, any, or ip/47 for another IP protocol.
 PEER is a group, an address, or a block such as 0.0.0.0/0. Several rules make one atomic change.`
 
 func groupCommand() *cobra.Command {

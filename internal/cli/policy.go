@@ -79,7 +79,7 @@ func exportCommand() *cobra.Command {
 			return s.printJSON(policy, "  ")
 		}
 		header := fmt.Sprintf("# To lose nobody else's changes: palisade apply -f FILE --if-match %s\n", strings.Trim(policy.ETag, `"`))
-		_, err = io.WriteString(s.OutOrStdout(), header+escape(policy.File, "\n", goEscape))
+		_, err = io.WriteString(s.OutOrStdout(), header+policy.File)
 		return err
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -169,6 +170,11 @@ func (s *Session) readText(path string) (string, error) {
 	text, err := settings.ReadText(limited)
 	if limited.N == 0 {
 		return "", fmt.Errorf("%s is over %d MiB, which is more than a request can hold", path, maxInput>>20)
+	}
+	for i, line := range strings.Split(string(text), "\n") {
+		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
+			return "", fmt.Errorf("%s: line %d is not UTF-8 text: save the file as UTF-8", path, i+1)
+		}
 	}
 	return string(text), err
 }

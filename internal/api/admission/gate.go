@@ -109,8 +109,9 @@ func (g *Gate) Enter(ctx context.Context, who id.Tenant, cost int, revocation bo
 	}
 }
 
-// Leave ends work that Enter admitted.
-func (g *Gate) Leave(who id.Tenant, cost int) {
+// Leave ends work that Enter admitted. Work that was not done, because it timed out, is no
+// sign of overload: a controller that has lost its quorum must say that, so that clients leave it.
+func (g *Gate) Leave(who id.Tenant, cost int, done bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	t := g.tenants[who]
@@ -121,7 +122,9 @@ func (g *Gate) Leave(who id.Tenant, cost int) {
 	if now.Sub(g.lastLeft) > stall {
 		g.calm = now
 	}
-	g.lastLeft = now
+	if done {
+		g.lastLeft = now
+	}
 	g.dispatch(now)
 }
 

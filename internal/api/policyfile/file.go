@@ -12,12 +12,14 @@ package policyfile
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"go.yaml.in/yaml/v3"
 
@@ -53,6 +55,10 @@ func wrong(n *yaml.Node, format string, args ...any) *Error {
 // Parse reads a file. Applying a file deletes what it leaves out, so nothing in it is ever skipped:
 // an empty file, a second document, and a repeated or unknown key are all errors.
 func Parse(text string) ([]Group, *Error) {
+	if json.Valid([]byte(text)) {
+		// Some JSON writers escape the slash of a CIDR, which the YAML library does not accept.
+		text = strings.NewReplacer(`\\`, `\\`, `\/`, `/`).Replace(text)
+	}
 	d := yaml.NewDecoder(strings.NewReader(text))
 	var root *yaml.Node
 	for {
@@ -237,12 +243,18 @@ func fold(name string) string { return strings.ToLower(strings.TrimSpace(name)) 
 // Format writes a file that Parse reads.
 func Format(groups []Group) (string, error) {
 	type body struct {
-		Description string   `yaml:"description,omitempty"`
-		Rules       []string `yaml:"rules"`
+		Description *yaml.Node `yaml:"description,omitempty"`
+		Rules       []string   `yaml:"rules"`
 	}
 	bodies := make(map[string]body, len(groups))
 	for _, g := range groups {
-		b := body{Description: g.Description}
+		var b body
+		if g.Description != "" {
+			b.Description = &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: g.Description}
+			if strings.ContainsFunc(g.Description, isInvisible) {
+				b.Description.Style = yaml.DoubleQuotedStyle
+			}
+		}
 		for _, r := range g.Rules {
 			b.Rules = append(b.Rules, ruletext.Format(r.Rule))
 		}
@@ -252,5 +264,16 @@ func Format(groups []Group) (string, error) {
 	e := yaml.NewEncoder(&out)
 	e.SetIndent(2)
 	err := errors.Join(e.Encode(map[string]any{"groups": bodies}), e.Close())
-	return out.String(), err
+	// Invisible characters can only be in double quotes, where an escape reads back the same and cannot reorder a terminal's text.
+	var text strings.Builder
+	for _, r := range out.String() {
+		if r != '\n' && isInvisible(r) {
+			fmt.Fprintf(&text, `\U%08X`, r)
+		} else {
+			text.WriteRune(r)
+		}
+	}
+	return text.String(), err
 }
+
+func isInvisible(r rune) bool { return !unicode.IsGraphic(r) }

@@ -10,6 +10,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
+const digits = "0123456789"
+
 // Parse reads and checks a line of the form "ingress TRAFFIC from PEER" or "egress TRAFFIC to PEER".
 func Parse(line string) (client.Rule, *Error) {
 	words := strings.Fields(strings.ToLower(line))
@@ -22,8 +24,8 @@ func Parse(line string) (client.Rule, *Error) {
 		return r, err
 	}
 	r.Direction = direction
-	// No group's name has only digits and dots, or holds a slash or a colon.
-	if strings.ContainsAny(peer, "/:") || strings.Trim(peer, "0123456789.") == "" {
+	// No group's name is four numbers with dots between, or holds a slash or a colon.
+	if strings.ContainsAny(peer, "/:") || strings.Count(peer, ".") == 3 && strings.Trim(peer, digits+".") == "" {
 		r.CIDR = peer
 	} else {
 		r.PeerGroup = client.GroupID(peer)
@@ -44,9 +46,15 @@ func linkOf(d client.Direction) string {
 	return "from"
 }
 
-// parseTraffic splits "tcp", "tcp/443", "udp/5000-5100", "icmp/8" or "icmp/3/4".
+// parseTraffic splits "tcp", "tcp/443", "udp/5000-5100", "icmp/8", "icmp/3/4" or "ip/47".
 func parseTraffic(text string) (client.Rule, *Error) {
 	name, detail, hasDetail := strings.Cut(text, "/")
+	if !hasDetail && isNumber(name) {
+		return client.Rule{}, wrong("protocol", "%.20s alone could be a port or a protocol: write tcp/%.20[1]s, udp/%.20[1]s, or ip/%.20[1]s for the IP protocol", name)
+	}
+	if fold(name) == "ip" && isNumber(fold(detail)) {
+		name, detail, hasDetail = detail, "", false
+	}
 	r := client.Rule{Protocol: client.Protocol(fold(name))}
 	proto, err := ParseProtocol(r.Protocol)
 	swapped, isName := protocols[fold(detail)]
@@ -74,6 +82,8 @@ func parseTraffic(text string) (client.Rule, *Error) {
 	return r, nil
 }
 
+func isNumber(text string) bool { return text != "" && strings.Trim(text, digits) == "" }
+
 // ParseFlow reads the traffic of a single flow: "tcp/443", or "icmp" for an echo request.
 // The port is as in policy.Flow.
 func ParseFlow(text string) (proto policy.Proto, port uint16, _ *Error) {
@@ -94,9 +104,12 @@ func ParseFlow(text string) (proto policy.Proto, port uint16, _ *Error) {
 	return proto, lo, nil
 }
 
-// Format writes a rule as a line that Parse reads. A peer group appears by name, if the rule carries that.
+// Format writes a rule from Describe as a line that Parse reads. A peer group appears by name, if the rule carries that.
 func Format(r client.Rule) string {
 	traffic := string(r.Protocol)
+	if isNumber(traffic) {
+		traffic = "ip/" + traffic
+	}
 	if r.Ports != "" {
 		traffic += "/" + string(r.Ports)
 	}

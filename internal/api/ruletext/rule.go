@@ -144,6 +144,9 @@ func parsePorts(text string) (lo, hi uint16, _ *Error) {
 // ParseCIDR reads an IPv4 block. An address alone is a block of one.
 func ParseCIDR(text string) (policy.Prefix, *Error) {
 	block := strings.TrimSpace(text)
+	if block == "0.0.0.0" {
+		return policy.Prefix{}, wrong("cidr", "0.0.0.0 alone is one address that nothing has: write 0.0.0.0/0 to mean anywhere")
+	}
 	if !strings.Contains(block, "/") {
 		block += "/32"
 	}

@@ -1,0 +1,202 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// controllers plays a handler for each endpoint, with no network, so that tests can run on a fake clock.
+type controllers struct {
+	handlers map[string]http.HandlerFunc
+	mu       sync.Mutex
+	requests []*http.Request
+}
+
+func (c *controllers) RoundTrip(r *http.Request) (*http.Response, error) {
+	c.mu.Lock()
+	c.requests = append(c.requests, r)
+	c.mu.Unlock()
+	w := httptest.NewRecorder()
+	c.handlers[r.Host](w, r)
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	return w.Result(), nil
+}
+
+func connect(t *testing.T, cfg client.Config, handlers ...http.HandlerFunc) (*client.TenantClient, *controllers) {
+	played := &controllers{handlers: map[string]http.HandlerFunc{}}
+	for i, h := range handlers {
+		cfg.Endpoints = append(cfg.Endpoints, fmt.Sprintf("c%d.test", i))
+		played.handlers[cfg.Endpoints[i]] = h
+	}
+	cfg.HTTPClient = &http.Client{Transport: played}
+	c, err := client.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c.Tenant(client.Self), played
+}
+
+func answering(status int, body any) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Retry-After", "3")
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(body)
+	}
+}
+
+// inTurn answers with each handler once, and then always with the last.
+func inTurn(handlers ...http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		h := handlers[0]
+		handlers = handlers[min(1, len(handlers)-1):]
+		h(w, r)
+	}
+}
+
+var (
+	enforced   = answering(http.StatusOK, client.Change{Tenant: "t-1", Version: 7, Stage: client.Enforced})
+	noQuorum   = answering(http.StatusServiceUnavailable, client.Error{Code: client.CodeUnavailable})
+	overloaded = answering(http.StatusTooManyRequests, client.Error{Code: client.CodeOverloaded})
+)
+
+func paused(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+
+func TestAWriteFailsOverUnderOneKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, played := connect(t, client.Config{}, enforced, paused, noQuorum)
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 3 {
+			t.Fatalf("%v, after %d requests", err, len(played.requests))
+		}
+		for _, r := range played.requests {
+			if key := r.Header.Get("Idempotency-Key"); key == "" || key != played.requests[0].Header.Get("Idempotency-Key") {
+				t.Errorf("the attempt on %s has the key %q", r.Host, key)
+			}
+		}
+
+		began := time.Now()
+		for range 100 {
+			if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if time.Since(began) > 0 || len(played.requests) != 103 {
+			t.Errorf("later calls took %v and %d requests", time.Since(began), len(played.requests)-3)
+		}
+	})
+}
+
+func TestAControllerThatRecoversIsUsedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, played := connect(t, client.Config{}, enforced, inTurn(noQuorum, enforced))
+		for range 100 {
+			if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if last := played.requests[len(played.requests)-2:]; last[0].Host == last[1].Host {
+			t.Errorf("only %s is used", last[0].Host)
+		}
+	})
+}
+
+func TestAnOutageEndsInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, _ := connect(t, client.Config{RetryFor: 5 * time.Second}, paused, noQuorum)
+		began := time.Now()
+		_, err := tenant.DeleteVM(t.Context(), "a")
+		if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != client.CodeUnavailable || !e.InDoubt || time.Since(began) > 8*time.Second {
+			t.Errorf("%+v after %v", e, time.Since(began))
+		}
+	})
+}
+
+func TestOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		patient, _ := connect(t, client.Config{}, inTurn(overloaded, enforced))
+		if _, err := patient.DeleteVM(t.Context(), "a"); err != nil || time.Since(began) < 3*time.Second {
+			t.Errorf("%v after %v, with a Retry-After of 3 s", err, time.Since(began))
+		}
+		hasty, _ := connect(t, client.Config{NoRetryOverloaded: true}, inTurn(overloaded, noQuorum, overloaded, enforced))
+		if _, err := hasty.DeleteVM(t.Context(), "a"); client.CodeOf(err) != client.CodeOverloaded {
+			t.Errorf("got %v, want the 429", err)
+		}
+		// Here the first attempt may have committed, so a 429 would be a false "nothing happened".
+		if _, err := hasty.DeleteVM(t.Context(), "a"); err != nil {
+			t.Errorf("a write in doubt ended with %v", err)
+		}
+	})
+}
+
+func TestAWaitOutlivesItsController(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committed := &client.Change{Tenant: "t-1", Epoch: "e", Version: 7, Stage: client.Committed, Results: []client.EditResult{{VM: "vm-1"}},
+			Progress: &client.Progress{Hosts: 40, Done: 37, Waiting: []client.Holder{{Name: "host-12", LosesLeaseInMS: 3100}}}}
+		timedOut := answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: committed})
+		tenant, played := connect(t, client.Config{}, inTurn(timedOut, enforced), inTurn(timedOut, paused))
+		var lines []string
+		done, err := tenant.CreateVM(t.Context(), client.VMSpec{}, client.OnProgress(func(c *client.Change) { lines = append(lines, c.Summary()) }))
+		if err != nil || !done.Done() || done.Results[0].VM != "vm-1" || !slices.Contains(lines, "37 of 40 hosts; host-12 loses its lease in 3.1 s") {
+			t.Errorf("%+v, %v, after %q", done, err, lines)
+		}
+		for _, r := range played.requests[1:] {
+			if r.Method != http.MethodGet || r.URL.Path != "/v1/tenants/t-1/changes/7" || r.URL.Query().Get("epoch") != "e" {
+				t.Errorf("after the commit came %s %s", r.Method, r.URL)
+			}
+		}
+	})
+}
+
+func TestListsFollowCursors(t *testing.T) {
+	tenant, played := connect(t, client.Config{}, inTurn(
+		answering(http.StatusOK, client.Page[client.VM]{Items: []client.VM{{Name: "a"}}, Next: "a&b"}),
+		answering(http.StatusOK, client.Page[client.VM]{Items: []client.VM{{Name: "b"}}}),
+	))
+	vms, err := client.All(tenant.VMs(t.Context(), client.VMFilter{Label: "k=v"}))
+	if query := played.requests[1].URL.Query(); err != nil || len(vms) != 2 || query.Get("cursor") != "a&b" || query.Get("label") != "k=v" {
+		t.Errorf("%v, %v, by %v", vms, err, query)
+	}
+}
+
+func TestANameCannotChangeTheRoute(t *testing.T) {
+	tenant, played := connect(t, client.Config{}, enforced)
+	for _, name := range []client.VMID{"", ".", "..", "../groups/x", "a?b"} {
+		_, _ = tenant.VM(t.Context(), name)
+		rest, ok := strings.CutPrefix(played.requests[len(played.requests)-1].URL.RequestURI(), "/v1/tenants/self/vms/")
+		if !ok || strings.Trim(rest, ".") == "" || strings.ContainsAny(rest, "/?") {
+			t.Errorf("%q became %q", name, rest)
+		}
+	}
+}
+
+func TestAnUntrustedControllerIsNotRetried(t *testing.T) {
+	server := httptest.NewTLSServer(enforced)
+	defer server.Close()
+	c, err := client.New(client.Config{Endpoints: []string{server.URL}, RetryFor: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := c.Ready(ctx); client.CodeOf(err) != client.CodeUntrusted {
+		t.Errorf("got %v", err)
+	}
+	if _, err := client.New(client.Config{Endpoints: []string{"http://c0.test"}}); err == nil {
+		t.Error("a token could be sent in the clear")
+	}
+}

@@ -1,0 +1,155 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// stream is Poisson arrivals spread over some tenants, and what became of them.
+type stream struct {
+	perSecond      float64
+	first, tenants int
+	cost           int
+	revocation     bool
+
+	served, refused int
+	slowestServed   time.Duration
+	slowestRefusal  time.Duration // once the overload has been found
+}
+
+// simulate runs streams against a log that takes 2 ms and can commit 10,000 units a second,
+// and that stops for the election, which begins after the first second.
+func simulate(t *testing.T, length, election time.Duration, streams ...*stream) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, start := NewGate(512, 64, time.Now), time.Now()
+		var mu sync.Mutex
+		var free time.Time
+		commit := func(cost int) {
+			mu.Lock()
+			if free.Before(time.Now()) {
+				free = time.Now()
+			}
+			if at := free.Sub(start); at > time.Second && at < time.Second+election {
+				free = start.Add(time.Second + election)
+			}
+			free = free.Add(time.Duration(cost) * 100 * time.Microsecond)
+			done := free.Add(2 * time.Millisecond)
+			mu.Unlock()
+			time.Sleep(time.Until(done))
+		}
+		var all sync.WaitGroup
+		for i, s := range streams {
+			random := rand.New(rand.NewPCG(1, uint64(i)))
+			request := func(who id.Tenant, cost int) {
+				began := time.Now()
+				err := gate.Enter(t.Context(), who, cost, s.revocation)
+				if err == nil {
+					commit(cost)
+					gate.Leave(who, cost, true)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil {
+					s.served, s.slowestServed = s.served+1, max(s.slowestServed, time.Since(began))
+				} else if s.refused++; began.Sub(start) > standing+100*time.Millisecond {
+					s.slowestRefusal = max(s.slowestRefusal, time.Since(began))
+				}
+			}
+			all.Go(func() {
+				for time.Since(start) < length {
+					time.Sleep(time.Duration(random.ExpFloat64() / s.perSecond * float64(time.Second)))
+					who := id.Tenant(s.first + random.IntN(max(s.tenants, 1)))
+					all.Go(func() { request(who, max(s.cost, 1)) })
+				}
+			})
+		}
+		all.Wait()
+		if gate.busy != 0 || gate.queued != 0 || len(gate.tenants) != 0 {
+			t.Errorf("the idle gate holds %d units, %d requests and %d tenants", gate.busy, gate.queued, len(gate.tenants))
+		}
+	})
+	for _, s := range streams {
+		t.Logf("%+v", *s)
+	}
+}
+
+func TestAnElectionAtPeakRefusesNothing(t *testing.T) {
+	t.Parallel()
+	many, hot := &stream{perSecond: 3000, first: 10, tenants: 9000}, &stream{perSecond: 1000, first: 1}
+	simulate(t, 3*time.Second, time.Second, many, hot)
+	if many.refused+hot.refused > 0 {
+		t.Error("requests were refused")
+	}
+}
+
+func TestARunawayIsRefusedAndOthersAreNotSlowed(t *testing.T) {
+	t.Parallel()
+	runaway, others := &stream{perSecond: 12_000, first: 1}, &stream{perSecond: 1000, first: 10, tenants: 9000}
+	simulate(t, 1500*time.Millisecond, 0, runaway, others)
+	if runaway.refused == 0 || runaway.slowestRefusal > 2*patience || others.refused > 0 || others.slowestServed > 15*time.Millisecond {
+		t.Error("the runaway was not the one to pay")
+	}
+}
+
+func TestLargeChangesEarnNoLargerShare(t *testing.T) {
+	t.Parallel()
+	large, small := &stream{perSecond: 500, first: 1, tenants: 8, cost: 32}, &stream{perSecond: 3000, first: 10, tenants: 8}
+	simulate(t, 2*time.Second, 0, large, small)
+	if large.refused == 0 || small.refused > 0 {
+		t.Error("tenants that asked for less than their share were refused")
+	}
+}
+
+func TestRevocationsAreRefusedLast(t *testing.T) {
+	t.Parallel()
+	grants, revocations := &stream{perSecond: 8000, first: 1, tenants: 500}, &stream{perSecond: 6000, first: 1, tenants: 500, revocation: true}
+	simulate(t, 1500*time.Millisecond, 0, grants, revocations)
+	if grants.refused == 0 || revocations.refused > 0 {
+		t.Error("revocations were refused while grants were served")
+	}
+}
+
+func TestTimeoutsAreNotOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(100, 100, time.Now)
+		var all sync.WaitGroup
+		for range 1000 {
+			time.Sleep(5 * time.Millisecond)
+			all.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+				defer cancel()
+				if err := gate.Enter(ctx, 1, 1, false); errors.Is(err, ErrOverloaded) {
+					t.Error("a gate with no quorum behind it blamed the client")
+				} else if err == nil {
+					<-ctx.Done()
+					gate.Leave(1, 1, false)
+				}
+			})
+		}
+		all.Wait()
+	})
+}
+
+func TestHeavyTenantsLeaveSomeBudget(t *testing.T) {
+	b := NewBudget(1000, 400)
+	for who := range id.Tenant(5) {
+		for b.Take(who, 1) {
+			if b.held[who] > 400 {
+				t.Fatal("one tenant went past its limit")
+			}
+		}
+	}
+	if !b.Take(99, 1) {
+		t.Error("five tenants took everything")
+	}
+	if b.Return(0, 400); !b.Take(0, 100) {
+		t.Error("what was returned is not free")
+	}
+}

@@ -1,0 +1,69 @@
+package policyfile
+
+import (
+	"strings"
+	"testing"
+)
+
+const clean = `groups:
+  db:
+    rules: []
+  web:
+    description: front ends
+    rules:
+      - ingress tcp/443 from 0.0.0.0/0
+      - ingress icmp/0 from db
+`
+
+var variants = map[string]string{
+	"clean":       clean,
+	"CRLF, BOM":   "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+	"markers":     "# policy\n---\n" + strings.ReplaceAll(clean, "\n", "  \n\n") + "---\n",
+	"letter case": "Groups:\n db:\n web:\n  Description: front ends\n  RULES:\n  - Ingress TCP/443 From 0.0.0.0/0\n  - INGRESS ICMP/0 FROM DB",
+	"JSON": "{\n\t\"groups\": {\n\t\t\"db\": {},\n\t\t\"web\": {\"description\": \"front ends\", \"rules\": [\n" +
+		`{"direction": "ingress", "protocol": "tcp", "ports": 443, "cidr": "0.0.0.0\/0"},` +
+		`{"direction": "ingress", "protocol": "icmp", "icmp_type": 0, "peer_group": "db"}]}}}`,
+}
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	for name, text := range variants {
+		groups, bad := Parse(text)
+		if got, err := Format(groups); bad != nil || err != nil || got != clean {
+			t.Errorf("%s: %v, %v\n%s", name, bad, err, got)
+		}
+	}
+}
+
+func TestErrorsGiveTheLine(t *testing.T) {
+	const web = "groups:\n  web:\n    rules:\n"
+	for text, want := range map[string]string{
+		"# nothing\n":                      "line 1: the file is empty",
+		"groups:\n":                        "line 1: the file lists no groups",
+		"groups:\n  web:\n  WEB:\n":        `line 3: "WEB" was already given on line 2`,
+		"groups:\n  web:\ndb:\n":           `line 3: "db" is not a key here`,
+		"groups:\n  web:\n    rule: []\n":  `line 3: "rule" is not a key here`,
+		"groups:\n  - web\n":               "line 2: expected",
+		"groups:\n  web:\n\trules:\n":      "tabs",
+		"groups: {}\n---\ngroups: {}\n":    "line 3: a second document",
+		"groups:\n  a: &x {}\n  b: *x\n":   "line 3: aliases",
+		web + "      ingress any from a\n": "line 4: expected a list",
+		web + "      - ingress any\n":      "line 4:",
+		web + "      - direction: ingress\n        protocol: tcp\n        ports:\n        cidr: 0.0.0.0/0\n":  "line 6: ports has no value",
+		web + "      - direction: ingress\n        protocol: any\n        ports: 80\n        cidr: 1.1.1.1\n": "line 6: the protocol any has no ports",
+	} {
+		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v, want %q", text, err, want)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, text := range variants {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if _, err := Parse(text); err != nil && (err.Line < 1 || err.Message == "") {
+			t.Errorf("the error %v points nowhere", err)
+		}
+	})
+}
