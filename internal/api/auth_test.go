@@ -164,7 +164,7 @@ func TestAStaleReplicaJudgesTokensByTheLog(t *testing.T) {
 	c, ctx := apitest.Start(t), t.Context()
 	old := c.NewTenant("old")
 	var saved bytes.Buffer
-	if err := c.Backend.Backup(ctx, &saved); err != nil {
+	if err := c.Backup(ctx, &saved); err != nil {
 		t.Fatal(err)
 	}
 	fresh := c.NewTenant("fresh")

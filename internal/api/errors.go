@@ -130,8 +130,6 @@ func (c *caller) writeError(w http.ResponseWriter, err error) {
 }
 
 // huma takes the form of its own errors from package variables.
-//
-//nolint:reassign // there is no other way to set them
 func init() {
 	huma.DefaultArrayNullable = false
 	huma.NewError = func(status int, message string, details ...error) huma.StatusError {

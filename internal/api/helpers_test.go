@@ -50,7 +50,7 @@ func send(t testing.TB, c *apitest.Cluster, token, request, body string, headers
 }
 
 // refusal checks an error's code and words.
-func refusal(t *testing.T, err error, code client.Code, words ...string) *client.Error {
+func refusal(t *testing.T, err error, code client.Code, words ...string) client.Error {
 	t.Helper()
 	e, ok := errors.AsType[*client.Error](err)
 	if !ok || e.Code != code {
@@ -61,7 +61,7 @@ func refusal(t *testing.T, err error, code client.Code, words ...string) *client
 			t.Errorf("%q does not say %q", e, word)
 		}
 	}
-	return e
+	return *e
 }
 
 func errOf[T any](_ T, err error) error { return err }

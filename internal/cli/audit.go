@@ -27,7 +27,7 @@ func auditCommand() *cobra.Command {
 		for e, err := range entries {
 			switch {
 			case s.Context().Err() != nil:
-				return nil //nolint:nilerr // an interrupt is how following ends
+				return nil // an interrupt is how following ends
 			case err != nil:
 				return err
 			case s.wantsJSON():

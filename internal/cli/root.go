@@ -54,7 +54,7 @@ func New() *cobra.Command {
 // Access returns the config file's content, as the flags and the environment amend it.
 // A token comes from the file or $PALISADE_TOKEN and never from a flag, which other users could see.
 func Access(cmd *cobra.Command) (access.Access, error) {
-	path := cmp.Or(rootFlag(cmd, "config"), access.DefaultPath())
+	path := ConfigPath(cmd)
 	a, err := access.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return a, fmt.Errorf("there is no config file at %s: set PALISADE_CONFIG to the file that your operator, `palisade init` or `palisade up` gave you", path)
@@ -66,6 +66,11 @@ func Access(cmd *cobra.Command) (access.Access, error) {
 	}
 	a.Token = cmp.Or(os.Getenv("PALISADE_TOKEN"), a.Token)
 	return a, err
+}
+
+// ConfigPath names the config file.
+func ConfigPath(cmd *cobra.Command) string {
+	return cmp.Or(rootFlag(cmd, "config"), access.DefaultPath())
 }
 
 func rootFlag(cmd *cobra.Command, name string) string {

@@ -17,8 +17,14 @@ import (
 const rolloutsShown = 10
 
 func statusCommand() *cobra.Command {
-	return Command("status", "Say whether the cluster is healthy, and what is holding what up", func(s *Session, _ []string) error {
+	var wait time.Duration
+	cmd := Command("status", "Say whether the cluster is healthy, and what is holding what up", func(s *Session, _ []string) error {
+		giveUp := time.Now().Add(wait)
 		status, err := s.Client.Status(s.Context())
+		for time.Now().Before(giveUp) && s.Context().Err() == nil && (err == nil && !status.Healthy || client.CodeOf(err) == client.CodeUnavailable) {
+			time.Sleep(200 * time.Millisecond)
+			status, err = s.Client.Status(s.Context())
+		}
 		if err != nil {
 			return err
 		}
@@ -27,6 +33,8 @@ func statusCommand() *cobra.Command {
 		}
 		return errors.New("the cluster is not healthy")
 	})
+	cmd.Flags().DurationVar(&wait, "wait", 0, "how long to wait for the cluster to become healthy")
+	return cmd
 }
 
 func drawStatus(t Table, status *client.Status) {

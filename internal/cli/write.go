@@ -82,11 +82,12 @@ func (s *Session) write(do func(context.Context, []client.WriteOption) (*client.
 				t.Row(r.Rule)
 			}
 		}
-		if change.Done() {
+		switch {
+		case change.Done():
 			t.Line("version %d enforced in %v", change.Version, time.Since(began).Round(time.Millisecond))
-		} else if change.Stage == client.Enforced {
+		case change.Stage == client.Enforced:
 			t.Line("version %d %s", change.Version, change.Summary())
-		} else {
+		default:
 			t.Line("version %d committed, not yet enforced", change.Version)
 		}
 	}))
