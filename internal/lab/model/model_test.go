@@ -1,0 +1,108 @@
+package model
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+var large = flag.Bool("large", false, "also check the large sizes")
+
+func holds[S comparable](t *testing.T, name string, m Model[S]) {
+	t.Run(name, func(t *testing.T) {
+		if strings.HasPrefix(name, "large") && !*large {
+			t.Skip("needs -large")
+		}
+		r := Explore(m)
+		if t.Logf("%d states, depth %d", r.States, r.Depth); r.Broken != "" {
+			t.Fatal(describe(r))
+		}
+	})
+}
+
+func fails[S comparable, F ~string](t *testing.T, flaw F, m Model[S]) {
+	t.Run(string(flaw), func(t *testing.T) {
+		r := Explore(m)
+		if r.Broken == "" {
+			t.Fatalf("not caught in %d states", r.States)
+		}
+		t.Log(describe(r))
+	})
+}
+
+func describe(r Result) string {
+	text := fmt.Sprintf("%s (%d steps, %d states searched)", r.Broken, len(r.Trace), r.States)
+	for _, step := range r.Trace {
+		text += "\n" + step.String()
+	}
+	return text
+}
+
+var (
+	oneRollback = Voters{Voters: 3, Terms: 2, Entries: 2, Restarts: 1, Copies: true}
+	fiveWiped   = Voters{Voters: 5, Terms: 2, Entries: 2, Restarts: 3, Deposed: true}
+)
+
+func TestRestartedVoterRule(t *testing.T) {
+	holds(t, "one rollback", oneRollback)
+	holds(t, "power cut of all", Voters{Voters: 3, Terms: 2, Entries: 1, Restarts: 3})
+	holds(t, "large: three terms", Voters{Voters: 3, Terms: 3, Entries: 2, Restarts: 2, Copies: true})
+	holds(t, "large: late appends", Voters{Voters: 3, Terms: 2, Entries: 3, Restarts: 3, Copies: true, Late: true})
+	holds(t, "large: five voters", fiveWiped)
+}
+
+func TestVoterFlawsAreCaught(t *testing.T) {
+	for _, flaw := range []VoterFlaw{PlainRaft, OnlyVotesGated, OnlyAcksGated, OldMarker, UncommittedMarker, RepeatedVote} {
+		m := oneRollback
+		m.Flaw = flaw
+		fails(t, flaw, m)
+	}
+	if m := fiveWiped; *large {
+		m.Flaw = AnswersNeverLapse
+		fails(t, m.Flaw, m)
+	}
+}
+
+var (
+	three        = Of(0, 1, 2)
+	panelChanges = Leases{Panels: []Mask{three, Of(1, 2, 3), Of(2, 3)}, Sessions: 2}
+	witnessFault = Leases{Panels: []Mask{three}, Sessions: 2, WitnessFaults: 1}
+	rebooting    = Leases{Panels: []Mask{Of(0)}, Sessions: 4, Reboots: 1}
+	cloned       = Leases{Panels: []Mask{Of(0), Of(1)}, Sessions: 2, Clone: true}
+)
+
+func TestLeases(t *testing.T) {
+	holds(t, "panel changes", panelChanges)
+	holds(t, "witness fault", witnessFault)
+	holds(t, "reboot", rebooting)
+	holds(t, "clone", cloned)
+	holds(t, "large: five seats", Leases{Panels: []Mask{Of(0, 1, 2, 3, 4), Of(1, 2, 3, 4, 5)}, Sessions: 2, WitnessFaults: 1})
+	holds(t, "large: growing fleet", Leases{Panels: []Mask{0, Of(0), Of(0, 1), three}, Sessions: 3, Reboots: 1, WitnessFaults: 1})
+	holds(t, "large: all together", Leases{Panels: []Mask{three, Of(1, 2, 3)}, Sessions: 2, Reboots: 1, Clone: true, WitnessFaults: 1})
+}
+
+// Each flaw is tried at a size at which TestLeases shows that the sound protocol holds.
+func TestLeaseFlawsAreCaught(t *testing.T) {
+	for flaw, m := range map[LeaseFlaw]Leases{
+		LeaseFromReceipt:    witnessFault,
+		LeaseWithoutRead:    witnessFault,
+		AckBeforeApply:      witnessFault,
+		FenceSkipsWitnesses: witnessFault,
+		FenceOneSeatShort:   witnessFault,
+		MixedVouches:        witnessFault,
+		VouchAfterRestart:   witnessFault,
+		SeatStaysOff:        witnessFault,
+		CloneAcksForSeat:    witnessFault,
+		AckBeforeMemo:       panelChanges,
+		FenceSkipsOldPanel:  panelChanges,
+		PanelChangesOverlap: panelChanges,
+		PanelWithoutFence:   panelChanges,
+		AnyTokenAcks:        cloned,
+		JoinDropsOlder:      cloned,
+		JoinWithoutCompare:  rebooting,
+	} {
+		m.Flaw = flaw
+		fails(t, flaw, m)
+	}
+}
