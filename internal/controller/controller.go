@@ -33,6 +33,7 @@ type Config struct {
 type controller struct {
 	Config
 	replica *replica.Replica
+	api     *api.Server
 	log     *consensus.Node
 	// opened is closed once log is set. Its callbacks can run before that.
 	opened chan struct{}
@@ -67,6 +68,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c := &controller{Config: cfg, opened: make(chan struct{}), stepWanted: newSignal(), readWanted: newSignal()}
 	c.replica = replica.New(c.Now(), replica.Config{Timing: c.Timing, Pacing: c.Pacing, WantStep: c.stepWanted.raise, WantRead: c.readWanted.raise})
+	c.api = api.New(c, api.Options{Log: c.Log, Authority: c.Node.CA, Cluster: c.Node.Cluster})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err
 	}
@@ -114,7 +116,7 @@ func (c *controller) run(ctx context.Context) error {
 const apiDrain = 300 * time.Millisecond
 
 func (c *controller) serveAPI(ctx context.Context, l net.Listener) error {
-	server := api.NewServer(api.New(c, api.Options{Log: c.Log, Authority: c.Node.CA, Cluster: c.Node.Cluster}))
+	server := api.NewServer(c.api)
 	server.TLSConfig = c.Node.APITLS()
 	server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
 	failed := make(chan error, 1)
@@ -141,7 +143,7 @@ func (m machine) Apply(commands [][]byte) {
 	}
 	m.submissions.resolve(results)
 	m.waiters.check(m.replica, results)
-	m.logOutcomes(results)
+	m.noteOutcomes(results)
 }
 
 func (m machine) Snapshot() func(io.Writer) error { return m.replica.Snapshot() }
@@ -155,9 +157,10 @@ func (m machine) Restore(from io.Reader) error {
 	return nil
 }
 
-func (c *controller) logOutcomes(results []replica.Applied) {
+func (c *controller) noteOutcomes(results []replica.Applied) {
 	for i := range results {
 		r := &results[i]
+		c.api.Count(&r.Outcome)
 		if len(r.Outcome.Fenced) > 0 {
 			c.Log.Warn("fenced hosts that held up a change", "hosts", r.Outcome.Fenced, "version", r.Version)
 		}
