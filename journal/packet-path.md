@@ -60,7 +60,7 @@ it, and its packets would then count as a new flow in the other direction.
 
 Each VM may have 65,536 flows, in two generations of a plain map. A packet moves its flow to the young
 one, and when that is full the old one is cleared. There is no list, no timer, and no walk whose order could
-matter, so the simulation stays deterministic. Evicting is cheap to get wrong, because the peer's host restores the record.
+matter, so the simulation stays deterministic. An eviction does little harm, because the peer's host restores the record.
 Expired records are swept when the table has doubled.
 
 Making a new map at each turn cost 433 bytes of garbage for each new flow. Reusing the old one cut that to 30.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -112,6 +113,9 @@ func (s *Server) callHost(ctx context.Context, v *state.VM, call vm.Call) (vm.An
 	defer cancel()
 	call.VM = v.ID
 	answer, err := s.backend.CallHost(ctx, v.Host, call)
+	if errors.Is(err, vm.ErrNotRunning) || errors.Is(err, vm.ErrUnsupported) {
+		return answer, fail(client.CodeConflict, "", "%s: %v", v.Name, err)
+	}
 	if err != nil {
 		return answer, fail(client.CodeHostUnreachable, "", "the host of VM %s could not serve the request: %v", v.Name, err)
 	}
