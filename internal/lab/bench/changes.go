@@ -82,14 +82,15 @@ func appendChanges(to []record.Change, outcomes []outcome, edits []record.Edit) 
 }
 
 // sendChanges starts each change when it is due, however many are still in flight.
-func (r *run) sendChanges(ctx context.Context, flying *sync.WaitGroup) {
+// Their answers are waited for until answering ends.
+func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup) {
 	for a := range r.spec.Arrivals() {
 		if !r.until(ctx, a.Due) {
 			return
 		}
 		o := outcome{due: r.start.Add(a.Due), phase: int32(a.Phase), tenant: workload.None}
 		if c, request := r.draw(a, &o); c != nil {
-			flying.Go(func() { r.makeChange(ctx, c, request, o) })
+			flying.Go(func() { r.makeChange(ctx, answering, c, request, o) })
 		}
 	}
 }
@@ -114,12 +115,12 @@ func (r *run) draw(a workload.Arrival, o *outcome) (*workload.Change, []client.E
 	return c, request
 }
 
-func (r *run) makeChange(ctx context.Context, c *workload.Change, request []client.Edit, o outcome) {
+func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, request []client.Edit, o outcome) {
 	api := r.names.tenants[c.Tenant]
 	o.sent = fleet.Now()
-	reply, err := api.Change(ctx, request)
-	for client.CodeOf(err) == client.CodeNoAddress && sleep(ctx, 50*time.Millisecond+rand.N(100*time.Millisecond)) {
-		reply, err = api.Change(ctx, request)
+	reply, err := api.Change(answering, request)
+	for client.CodeOf(err) == client.CodeNoAddress && sleep(answering, 50*time.Millisecond+rand.N(100*time.Millisecond)) {
+		reply, err = api.Change(answering, request)
 	}
 	o.answered = fleet.Now()
 
@@ -152,14 +153,10 @@ type placedVM struct {
 	host workload.HostIx
 }
 
-// locate finds where the cluster has placed new VMs. It goes on when the wait
-// for the change is given up, because the record is no use without it.
+// locate finds where the cluster has placed new VMs.
 func (r *run) locate(ctx context.Context, t workload.TenantIx, results []client.EditResult) ([]placedVM, error) {
-	asking, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(5*time.Second, cancel) })()
 	made := make([]placedVM, len(results))
-	return made, forEach(asking, len(made), 16, func(ctx context.Context, i int) error {
+	return made, forEach(ctx, len(made), 16, func(ctx context.Context, i int) error {
 		vm, err := r.names.asOperator[t].VM(ctx, results[i].VM)
 		if err != nil {
 			return fmt.Errorf("read %s, whose creation was acknowledged: %w", results[i].VM, err)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,9 @@ const grace = 40 * time.Second
 func (r *run) phases(ctx context.Context, report *Report) error {
 	r.changes, r.prober = workload.NewGenerator(r.world), workload.NewProber(r.world)
 	r.say("loaded in %.1f s; running for %v", report.LoadS, r.spec.Length())
+	// The driver's heap is small and each collection scans the stack of every
+	// request in flight, so at the default pace it would collect most of the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	runtime.GC()
 	before, err := r.usage(ctx)
 	if err != nil {
@@ -33,7 +37,7 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 	defer giveUp()
 	var jobs, flying sync.WaitGroup
 	for _, job := range []func(context.Context) error{
-		func(context.Context) error { r.sendChanges(answering, &flying); return nil },
+		func(ctx context.Context) error { r.sendChanges(ctx, answering, &flying); return nil },
 		r.sendProbes, r.sendReads, r.injectFaults, r.profile, r.showProgress,
 		func(ctx context.Context) error {
 			r.until(ctx, r.spec.Length())
