@@ -32,7 +32,7 @@ func AddCommands(root *cobra.Command) {
 	for group, commands := range map[string][]*cobra.Command{
 		cli.OperatorSection: {joinTokenCommand(), backupCommand()},
 		"machine":           {initCommand(), controllerCommand(), agentCommand(), restoreCommand()},
-		"local":             {upCommand()},
+		"local":             {upCommand(), demoCommand()},
 		"":                  {vmProcessCommand()},
 	} {
 		for _, cmd := range commands {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/access"
 	"github.com/palisade-cloud/palisade/internal/backup"
+	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
 
@@ -22,7 +23,7 @@ func (f *foundingFlags) found(cmd *cobra.Command, create func(node.Founder, func
 	if err != nil {
 		return err
 	}
-	path := configPath(cmd)
+	path := cli.ConfigPath(cmd)
 	err = create(node.Founder{Dir: f.dir, ControllerSpec: spec}, func(operator access.Access) error {
 		// An earlier cluster's file is set aside, never overwritten: its token may exist nowhere else.
 		aside := path + time.Now().Format(".20060102-150405.000")

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -47,12 +46,8 @@ func controllerListCommand() *cobra.Command {
 	return cmd
 }
 
-func configPath(cmd *cobra.Command) string {
-	return cmp.Or(cmd.Flag("config").Value.String(), access.DefaultPath())
-}
-
 func saveEndpoints(s *cli.Session) error {
-	path := configPath(s.Command)
+	path := cli.ConfigPath(s.Command)
 	saved, err := access.Load(path) // as it is on disk: a token from the environment stays there
 	if err != nil {
 		return err

@@ -1,0 +1,132 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/local"
+)
+
+// cutHost runs acme's db.
+const cutHost = "host-3"
+
+// reuse deletes a VM that a cut-off host still allows, and asks for its address on behalf of another
+// tenant. The address must not be given while that host still passes packets.
+func (d *demo) reuse(ctx context.Context) error {
+	i := slices.IndexFunc(d.cluster.Hosts, func(h *local.Host) bool { return h.Name == cutHost })
+	d.network.Cut(d.cluster.Hosts[i].Address)
+	d.say("%s, which runs db, is silently cut off from the controllers; VM traffic still reaches it", cutHost)
+
+	deleted, err := d.acme.DeleteVM(ctx, "web-1", client.NoWait())
+	if err != nil {
+		return err
+	}
+	d.say("acme deletes web-1: version %d is committed, but %s still allows its address, %s", deleted.Version, cutHost, d.webAddress)
+
+	var lastPassed, given time.Time
+	var address string
+	all, running := errgroup.WithContext(ctx)
+	all.Go(func() error { return d.narrateWait(running, deleted) })
+	all.Go(func() (err error) { lastPassed, err = d.watchCutHost(running); return err })
+	all.Go(func() (err error) { address, given, err = d.askForAddress(running); return err })
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	switch {
+	case address != d.webAddress:
+		return fmt.Errorf("globex got %s, though only %s was free", address, d.webAddress)
+	case lastPassed.IsZero():
+		return fmt.Errorf("%s passed no packet after it was cut off, so this run shows nothing", cutHost)
+	case !lastPassed.Before(given):
+		return fmt.Errorf("the address was REUSED TOO EARLY: %s passed a packet sent %v after that", cutHost, lastPassed.Sub(given))
+	}
+	d.say("the last packet that %s passed was sent %.0f ms before the address was given away", cutHost, given.Sub(lastPassed).Seconds()*1000)
+	if err := d.expect(ctx, d.globex, "heir", d.dbAddress, sql, false); err != nil {
+		return err
+	}
+
+	d.network.Heal()
+	d.say("the cut is healed")
+	if err := d.awaitDB(ctx); err != nil {
+		return err
+	}
+	return d.expect(ctx, d.globex, "heir", d.dbAddress, sql, false)
+}
+
+// narrateWait tells what the delete is waiting for, now and then.
+func (d *demo) narrateWait(ctx context.Context, deleted *client.Change) error {
+	var told time.Time
+	_, err := d.cluster.Client.Wait(ctx, deleted, client.OnProgress(func(c *client.Change) {
+		if c.Progress != nil && time.Since(told) > 2*time.Second {
+			told = time.Now()
+			d.say("the delete waits: %s", c.Summary())
+		}
+	}))
+	if err == nil {
+		d.say("the delete is enforced: %s's lease has run out", cutHost)
+	}
+	return err
+}
+
+// watchCutHost sends packets that the policy allows to db, until several in a row get no answer. It
+// returns the time just before the last answered one was sent.
+func (d *demo) watchCutHost(ctx context.Context) (lastPassed time.Time, err error) {
+	for silent := 0; silent < 2; {
+		before := time.Now()
+		probe, err := d.acme.Probe(ctx, client.ProbeRequest{From: "web-2", To: d.dbAddress, Traffic: sql})
+		if err != nil {
+			return time.Time{}, fmt.Errorf("waiting for %s to go dark: %w", cutHost, err)
+		}
+		if silent++; probe.Answered > 0 {
+			if lastPassed.IsZero() {
+				d.say("web-2 -> db tcp/5432: still answered, under %s's lease", cutHost)
+			}
+			lastPassed, silent = before, 0
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	return lastPassed, nil
+}
+
+// askForAddress creates a VM for globex as soon as there is an address. given is a time at which the
+// address was not yet the new VM's: the moment before the request that got it.
+func (d *demo) askForAddress(ctx context.Context) (address string, given time.Time, err error) {
+	for refused := false; ; refused = true {
+		given = time.Now()
+		made, err := d.globex.Change(ctx, []client.Edit{createVM("heir", "host-1")})
+		if err == nil {
+			d.say("globex's new VM, heir, gets %s", made.Results[0].Address)
+			return made.Results[0].Address, given, nil
+		} else if client.CodeOf(err) != client.CodeNoAddress {
+			return "", given, err
+		}
+		if !refused {
+			d.say("globex asks for a VM, and is refused: %v", err)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// recovery is how long a host may stay dark once it can reach the controllers again.
+const recovery = 5 * time.Second
+
+// awaitDB sends allowed packets to db until one is answered.
+func (d *demo) awaitDB(ctx context.Context) error {
+	for healed := time.Now(); ; {
+		probe, err := d.acme.Probe(ctx, client.ProbeRequest{From: "web-2", To: d.dbAddress, Traffic: sql})
+		switch {
+		case err != nil:
+			return err
+		case probe.Answered > 0:
+			d.say("web-2 -> db %s: answered again, under %s's new lease", sql, cutHost)
+			return nil
+		case time.Since(healed) > recovery:
+			return fmt.Errorf("%s is still dark %v after the cut was healed: %s", cutHost, recovery, probe.Summary)
+		}
+	}
+}
