@@ -1,0 +1,140 @@
+// Package namespace makes Linux network namespaces, and wires them together.
+package namespace
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+)
+
+// Net is a network namespace. It has no name, and ends with its last process and handle.
+type Net struct{ handle netns.NsHandle }
+
+// New makes a namespace that has only a loopback device.
+func New() (*Net, error) {
+	n := &Net{netns.None()}
+	err := visit(func() (err error) {
+		if n.handle, err = netns.New(); err != nil {
+			return fmt.Errorf("making a network namespace: %w", err)
+		}
+		return LoopbackUp()
+	})
+	if err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+// Current returns the calling thread's namespace.
+func Current() (*Net, error) {
+	handle, err := netns.Get()
+	return &Net{handle}, err
+}
+
+// Of returns a process's namespace.
+func Of(pid int) (*Net, error) {
+	handle, err := netns.GetFromPid(pid)
+	return &Net{handle}, err
+}
+
+// Close gives up the handle.
+func (n *Net) Close() error { return n.handle.Close() }
+
+// Do runs f in the namespace. Sockets that f opens and processes that it starts stay there; goroutines do not.
+func (n *Net) Do(f func() error) error {
+	return visit(func() error {
+		if err := netns.Set(n.handle); err != nil {
+			return fmt.Errorf("entering a network namespace: %w", err)
+		}
+		return f()
+	})
+}
+
+// visit puts the thread back in its own namespace after f.
+func visit(f func() error) error {
+	runtime.LockOSThread()
+	home, err := netns.Get()
+	if err != nil {
+		runtime.UnlockOSThread()
+		return err
+	}
+	defer func() {
+		if now, err := netns.Get(); err != nil || !now.Equal(home) && netns.Set(home) != nil {
+			panic("a thread cannot return to its network namespace")
+		} else {
+			now.Close()
+		}
+		home.Close()
+		runtime.UnlockOSThread()
+	}()
+	return f()
+}
+
+// LoopbackUp brings up the calling thread's loopback device.
+func LoopbackUp() error {
+	const index = 1
+	return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: index}})
+}
+
+// End describes one end of a veth pair.
+type End struct {
+	Name string
+	MAC  net.HardwareAddr
+}
+
+// Link makes a veth pair between the calling thread's namespace and another. Both ends are down.
+func Link(here, there End, other *Net, mtu int) error {
+	veth := netlink.NewVeth(netlink.LinkAttrs{Name: here.Name, HardwareAddr: here.MAC, MTU: mtu, TxQLen: -1, NumTxQueues: 1, NumRxQueues: 1})
+	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = there.Name, there.MAC, netlink.NsFd(other.handle)
+	if err := netlink.LinkAdd(veth); err != nil {
+		return fmt.Errorf("making the veth pair %s: %w", here.Name, err)
+	}
+	return nil
+}
+
+// Up brings up a device of the calling thread's namespace, without IPv6.
+func Up(name string) (netlink.Link, error) {
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return nil, fmt.Errorf("finding %s: %w", name, err)
+	}
+	if err := os.WriteFile("/proc/sys/net/ipv6/conf/"+name+"/disable_ipv6", []byte("1"), 0); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return link, netlink.LinkSetUp(link)
+}
+
+// AwaitCarrier waits until the end of a veth pair that came up first has noticed
+// the other. Until then it drops what it is given to send.
+func AwaitCarrier(name string) error {
+	for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(time.Millisecond) {
+		if link, err := netlink.LinkByName(name); err != nil || link.Attrs().OperState == netlink.OperUp {
+			return err
+		}
+	}
+	return fmt.Errorf("%s has no carrier", name)
+}
+
+// Configure gives a device its one address, and sends everything else to a gateway.
+//
+// The gateway's entry is permanent, because all namespaces share the kernel's limit of about a thousand others.
+func Configure(name string, addr, gateway netip.Addr, gatewayMAC net.HardwareAddr) error {
+	link, err := Up(name)
+	if err != nil {
+		return err
+	}
+	index := link.Attrs().Index
+	return errors.Join(
+		netlink.AddrAdd(link, &netlink.Addr{IPNet: netlink.NewIPNet(addr.AsSlice())}),
+		netlink.NeighSet(&netlink.Neigh{LinkIndex: index, IP: gateway.AsSlice(), HardwareAddr: gatewayMAC, State: netlink.NUD_PERMANENT}),
+		netlink.RouteAdd(&netlink.Route{LinkIndex: index, Gw: gateway.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}),
+	)
+}
