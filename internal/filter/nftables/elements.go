@@ -1,0 +1,186 @@
+package nftables
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// tenant stages the elements for one tenant's allow lists.
+type tenant struct {
+	*compiler
+	id     id.Tenant
+	lists  *policy.Lists
+	locals map[policy.Addr]id.VM
+}
+
+// Member implements policy.ListSink.
+func (t *tenant) Member(was, is policy.VM) {
+	if len(is.Groups) > MaxGroups {
+		t.err = fmt.Errorf("%s is in %d groups, and this filter has room for %d", is.ID, len(is.Groups), MaxGroups)
+	}
+	t.list(t.id, was, false)
+	t.list(t.id, is, true)
+	if t.locals[is.Addr] != 0 {
+		delete(t.locals, is.Addr)
+		t.localsChanged = true
+	}
+	if is.ID != 0 && is.Host == t.host {
+		t.locals[is.Addr] = is.ID
+		t.localsChanged = true
+	}
+}
+
+// list puts a VM in the directory, or takes it out.
+func (m *mirror) list(t id.Tenant, vm policy.VM, present bool) {
+	if vm.ID == 0 {
+		return
+	}
+	m.set(macs.key().tenant(t).addr(vm.Addr), vm.ID.MAC(), present)
+	m.set(homes.key().tenant(t).addr(vm.Addr).mac(vm.ID), number(uint32(vm.Host)), present)
+	for n, g := range vm.Groups {
+		m.set(slots.key().tenant(t).addr(vm.Addr).number(uint32(n)), number(uint32(g)), present)
+	}
+}
+
+// Entry implements policy.ListSink.
+func (t *tenant) Entry(local policy.Addr, side policy.Side, peer policy.Peer, allowed policy.Services) {
+	k := entries.key().addr(local)
+	switch {
+	case peer.Group != 0:
+		k = k.number(entryKind(side, kindGroup)).number(uint32(peer.Group))
+	case peer.Exception:
+		k = k.number(entryKind(side, kindException)).addr(peer.CIDR.Addr)
+	default:
+		k = k.number(entryKind(side, peer.CIDR.Bits)).addr(peer.CIDR.Addr)
+	}
+	old := t.entries[k]
+	switch {
+	case len(allowed) > 0:
+		t.entries[k] = entry{t.id, t.acquire(allowed)}
+		t.put(k, number(t.entries[k].list.number))
+	case old.tenant != t.id: // The address has gone to another tenant earlier in this update.
+		return
+	default:
+		delete(t.entries, k)
+		t.delete(k)
+	}
+	if old.list != nil {
+		t.release(old.list)
+	}
+}
+
+type entry struct {
+	tenant id.Tenant
+	list   *serviceList
+}
+
+// serviceList is a set of services in the kernel. Entries that allow the same share one.
+type serviceList struct {
+	number   uint32
+	name     string
+	services policy.Services
+	users    int
+}
+
+func (c *compiler) acquire(allowed policy.Services) *serviceList {
+	var name []byte
+	for _, r := range allowed {
+		name = binary.LittleEndian.AppendUint64(name, uint64(r.Lo)<<32|uint64(r.Hi))
+	}
+	l := c.serviceLists[string(name)]
+	if l == nil {
+		for c.lastList++; c.listNumbers[c.lastList]; c.lastList++ {
+		}
+		l = &serviceList{number: c.lastList, name: string(name), services: allowed}
+		c.serviceLists[l.name], c.listNumbers[l.number] = l, true
+		for k := range l.keys() {
+			c.put(k, value{})
+		}
+	}
+	l.users++
+	return l
+}
+
+func (c *compiler) release(l *serviceList) {
+	if l.users--; l.users == 0 {
+		delete(c.serviceLists, l.name)
+		delete(c.listNumbers, l.number)
+		for k := range l.keys() {
+			c.delete(k)
+		}
+	}
+}
+
+// keys cuts the list's ranges into the largest blocks that the rules look for.
+func (l *serviceList) keys() iter.Seq[key] {
+	block := func(fixed uint32, s policy.Service) key {
+		return services.key().number(l.number).number(fixed).field(byte(s.Proto())).field(portBytes(s.Port())...)
+	}
+	return func(yield func(key) bool) {
+		for _, r := range l.services {
+			if r == policy.EveryService {
+				yield(block(everyService, 0))
+				return
+			}
+			for s := r.Lo; s <= r.Hi; {
+				free := uint32(16)
+				for s&(1<<free-1) != 0 || s+1<<free-1 > r.Hi {
+					free -= portStep
+				}
+				if !yield(block(16-free, s)) {
+					return
+				}
+				s += 1 << free
+			}
+		}
+	}
+}
+
+// stageLocals writes anew the few elements that describe the VMs on this host.
+func (c *compiler) stageLocals() {
+	c.clear(id.Fleet, ports, locals)
+	here, claims := map[id.VM]bool{}, map[policy.Addr]id.VM{}
+	for _, t := range c.tenants {
+		for addr, vm := range t.locals {
+			zone := uint32(c.zones.of(vm))
+			reply := vm.MAC()
+			reply[0] |= macReply | macSure | macByAddress
+			c.put(ports.key().port(vm).mac(vm).addr(addr), number(markOurs|zone))
+			c.put(clients.key().port(vm).mac(vm).addr(addr), value{})
+			c.put(clients.key().port(vm).mac(vm).addr(0), value{})
+			c.put(sockets.key().port(vm).number(zone), value{})
+			c.put(zones.key().number(zone), value{})
+			c.put(tenants.key().addr(addr), bigEndian(uint32(t.id)<<8))
+			c.put(senders.key().number(zone), vm.MAC())
+			c.put(senders.key().number(zone|markReply), reply)
+			c.put(receivers.key().tenant(t.id).addr(addr).mac(vm), number(markOurs|zone))
+			c.put(locals.key().addr(addr), number(markOurs|zone))
+			if other := claims[addr]; other != 0 {
+				c.err = fmt.Errorf("%s and %s both have the address %s", vm, other, addr)
+			}
+			here[vm], claims[addr] = true, vm
+		}
+	}
+	c.zones.keep(here)
+}
+
+// stageHost writes where a host's tunnel is now, in place of where it was.
+func (c *compiler) stageHost(h id.Host, was policy.Endpoint) {
+	fleet := &c.policy.Fleet
+	is, present := fleet.Tunnel(h)
+	c.delete(hosts.key().number(uint32(h)).addr(was.Addr))
+	c.set(hosts.key().number(uint32(h)).addr(is.Addr), value{}, present)
+	c.set(hostAddrs.key().number(uint32(h)), bigEndian(uint32(is.Addr)), present)
+	c.set(hostPorts.key().number(uint32(h)), bigEndian(uint32(is.Port)<<16), present)
+	c.stageReserved(was.Addr, is.Addr)
+}
+
+func (c *compiler) stageReserved(addrs ...policy.Addr) {
+	for _, a := range addrs {
+		c.set(reserved.key().addr(a), value{}, c.policy.Fleet.Reserved(a))
+	}
+}
