@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 // searchLimit bounds the search of one object's history, which is exponential in
 // its unanswered changes. Reads that it gives up on are not counted as checked.
 const searchLimit = 20 * time.Second
+
+// overlap bounds the reads of one object that are checked while they overlap. Those that
+// pile up in an outage add little, and each one doubles the search.
+const overlap = 4
 
 // object is a group's rules or a VM. Linearizability is local, so each is checked alone.
 type object struct {
@@ -29,16 +34,16 @@ func objectOf(e *record.Edit) object {
 // objectState is an object after some writes. The API gave each write its place in
 // the order, which leaves only reads and unanswered writes to search for.
 type objectState struct {
-	version record.Version
-	vm      vmState
-	rules   []*record.Rule
+	writes int // acknowledged ones
+	vm     vmState
+	rules  []*record.Rule
 }
 
 func (o object) facts(s objectState) []record.Edit {
 	return append(vmFacts(o.vm, s.vm), ruleFacts(o.group, s.rules)...)
 }
 
-func (o object) model(initial objectState) porcupine.Model {
+func (o object) model(initial objectState, writes []*record.Change) porcupine.Model {
 	return porcupine.Model{
 		Init: func() any { return initial },
 		Step: func(state, input, _ any) (bool, any) {
@@ -48,10 +53,10 @@ func (o object) model(initial objectState) porcupine.Model {
 			}
 			change := input.(*record.Change)
 			if change.Outcome != record.Unknown {
-				if change.Version < s.version {
+				if change != writes[s.writes] {
 					return false, s
 				}
-				s.version = change.Version
+				s.writes++
 			}
 			for i := range change.Edits {
 				switch e := &change.Edits[i]; {
@@ -66,7 +71,7 @@ func (o object) model(initial objectState) porcupine.Model {
 		},
 		Equal: func(a, b any) bool {
 			x, y := a.(objectState), b.(objectState)
-			return x.version == y.version && len(difference(o.facts(x), o.facts(y))) == 0
+			return x.writes == y.writes && slices.Equal(x.rules, y.rules) && x.vm.deleted == y.vm.deleted && slices.Equal(x.vm.groups, y.vm.groups)
 		},
 	}
 }
@@ -77,8 +82,12 @@ func (t *tenant) checkReads() {
 		return
 	}
 	histories, reads := map[object][]porcupine.Operation{}, map[object]int{}
+	slices.SortStableFunc(t.reads, func(a, b *record.Read) int { return cmp.Compare(a.Answered, b.Answered) })
 	for _, r := range t.reads {
 		o := object{r.Group, r.VM}
+		if n := reads[o]; n >= overlap && histories[o][n-overlap].Return >= int64(r.Sent) {
+			continue
+		}
 		histories[o] = append(histories[o], porcupine.Operation{Input: r, Call: int64(r.Sent), Return: int64(r.Answered)})
 		reads[o]++
 	}
@@ -106,7 +115,14 @@ func (t *tenant) checkReads() {
 				continue
 			}
 		}
-		switch porcupine.CheckOperationsTimeout(o.model(initial), ops, searchLimit) {
+		var writes []*record.Change
+		for _, op := range ops[reads[o]:] {
+			if c := op.Input.(*record.Change); acknowledged(c) {
+				writes = append(writes, c)
+			}
+		}
+		slices.SortFunc(writes, func(a, b *record.Change) int { return cmp.Compare(a.Version, b.Version) })
+		switch porcupine.CheckOperationsTimeout(o.model(initial, writes), ops, searchLimit) {
 		case porcupine.Illegal:
 			t.report(Linearizable, t.id, record.Time(ops[0].Call), "no order of the %d writes explains the %d reads of group %d or VM %d",
 				len(ops)-reads[o], reads[o], o.group, o.vm)
