@@ -69,6 +69,8 @@ type memo struct {
 	// Leased says that a replica has given the session a lease. Witnesses only extend one.
 	Leased bool       `cbor:"4,keyasint,omitempty"`
 	Panel  wire.Panel `cbor:"5,keyasint"`
+	// Key is kept only by mutant.VouchAfterRestart, which could not vouch without it.
+	Key wire.Key `cbor:"6,keyasint,omitzero"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.
@@ -121,7 +123,7 @@ func (c *Core) checkFilter(now time.Time) error {
 	c.token, c.memo, c.held, c.lease = s.Token, memo{}, nil, lease{}
 	var m memo
 	if cbor.Unmarshal(s.Memo, &m) == nil && m.Epoch == s.Epoch {
-		c.memo = m
+		c.memo, c.key = m, m.Key
 	}
 	return nil
 }

@@ -174,7 +174,9 @@ func (c *Core) stand(s *wire.Standing, panel *wire.Panel) error {
 		m = memo{Epoch: c.epoch}
 	}
 	if s != nil {
-		c.key = s.Key
+		if c.key = s.Key; mutant.On(mutant.VouchAfterRestart) {
+			m.Key = s.Key
+		}
 		if s.Session != m.Session {
 			m.Session, m.Lease, m.Leased = s.Session, s.Lease, false
 			c.link.served = false
