@@ -21,3 +21,9 @@ const (
 	VouchAfterRestart    Mutant = "vouch-after-restart"
 	MixedVouches         Mutant = "mixed-vouches"
 )
+
+// All lists every fault.
+var All = []Mutant{
+	NoBarrier, FloorAndHeadOnly, FactsIntersected, LeaseFromReceipt, LeaseWithoutRead, AckBeforeApply, EarlyReuse,
+	EstablishedNotJudged, NoRestartedVoterRule, FenceSkipsWitnesses, FenceSkipsOldPanel, VouchAfterRestart, MixedVouches,
+}

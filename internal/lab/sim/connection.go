@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/replica"
+	"github.com/palisade-cloud/palisade/internal/wire"
+)
+
+// connection is an agent's link to a controller.
+type connection struct {
+	id       agent.LinkID
+	agent    *process
+	server   *controller
+	up, down pipe
+	// served is nil before the controller has accepted the link, and once it has lost it.
+	served *replica.Link
+	wakes  int
+}
+
+// copied takes a message through its real encoding.
+func copied[T any](w *world, m *T) func() *T {
+	b, err := cbor.Marshal(m)
+	w.must(err)
+	return func() *T {
+		decoded := new(T)
+		w.must(cbor.Unmarshal(b, decoded))
+		return decoded
+	}
+}
+
+func dial(p *process, id agent.LinkID, c *controller) *connection {
+	l := &connection{id: id, agent: p, server: c, up: pipe{net: c.w.net, from: p.node, to: c.node}, down: pipe{net: c.w.net, from: c.node, to: p.node}}
+	accepted := false
+	l.toServer(func() {
+		if accepted {
+			return
+		}
+		accepted, l.served, c.links = true, c.replica.Connect(p.host.id, p.host.key, l.wake), append(c.links, l)
+		greeted := false
+		l.toAgent(func(now time.Time) {
+			if !greeted {
+				greeted = true
+				p.core.Connected(now, id)
+			}
+		})
+	})
+	return l
+}
+
+func (l *connection) toServer(receive func()) {
+	l.up.send(func() {
+		if l.server.raft == nil {
+			l.reset()
+		} else {
+			l.server.do(receive)
+		}
+	})
+}
+
+func (l *connection) toAgent(receive func(now time.Time)) {
+	l.down.send(func() {
+		if l.agent.link == l {
+			l.agent.handle(receive)
+		}
+	})
+}
+
+// reset tells the agent that the controller's end is gone.
+func (l *connection) reset() {
+	l.toAgent(func(now time.Time) { l.agent.core.Disconnected(now, l.id, io.EOF) })
+}
+
+func (l *connection) sendUp(m *wire.Up) {
+	decode := copied(l.server.w, m)
+	l.toServer(func() {
+		if l.served == nil {
+			l.reset()
+		} else if err := l.served.Receive(decode()); err != nil {
+			l.end(err)
+		}
+	})
+}
+
+func (l *connection) sendDown(m *wire.Down) {
+	decode := copied(l.server.w, m)
+	l.toAgent(func(now time.Time) { l.agent.core.Receive(now, l.id, decode()) })
+}
+
+func (l *connection) wake(at time.Time) {
+	l.wakes++
+	wakes, c := l.wakes, l.server
+	c.later(c.until(at), func() {
+		if wakes != l.wakes || l.served == nil {
+			return
+		}
+		if update, err := l.served.Next(c.clock()); err != nil {
+			l.end(err)
+		} else if update != nil {
+			l.sendDown(&wire.Down{Update: update})
+		}
+	})
+}
+
+// end closes the controller's end.
+func (l *connection) end(cause error) {
+	if l.served == nil {
+		return
+	}
+	if refusal, ok := errors.AsType[replica.Refusal](cause); ok {
+		l.server.w.saw(CloneRefused)
+		l.sendDown(&wire.Down{Refusal: string(refusal)})
+	}
+	l.served.Close()
+	l.served = nil
+	l.reset()
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/consensus/memory"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+func (w *world) control(kind record.FaultKind, c *controller) (end func()) {
+	defer w.tracef("  it hits %s", c.name)
+	return w.begin(kind, true)
+}
+
+func (w *world) crash(c *controller) { w.lasting(w.length(), w.control("crash", c), c.stop()) }
+
+// damage wipes a disk or rolls it back, while that leaves the damaged a minority.
+func (w *world) damage(c *controller) {
+	damaged := 1
+	for _, other := range w.controllers {
+		if other != c && other.voter && other.damaged {
+			damaged++
+		}
+	}
+	if c.voter && 2*damaged >= w.voters {
+		return
+	}
+	kind, data := record.FaultKind("wipe"), memory.Data{}
+	if len(c.copies) > 0 && w.chance(0.7) {
+		kind, data = "rollback", pick(w.schedule, c.copies...).Copy()
+	}
+	w.lasting(w.spread(time.Millisecond, 3*time.Second), w.control(kind, c), c.stop())
+	c.disk.Data, c.damaged = data, true
+}
+
+func (w *world) pauseController(c *controller) {
+	w.lasting(w.length(), w.control("pause-controller", c), c.pause())
+}
+
+// depose cuts a controller from its peers, while hosts and clients still reach it.
+func (w *world) depose(c *controller) {
+	w.lasting(w.length(), w.control("depose", c), w.net.sever([]*node{c.node}, w.controllerNodes(c)))
+}
+
+func (w *world) cutPeer(c *controller) {
+	from, to := []*node{c.node}, some(w.schedule, 1+w.rng.IntN(2), w.controllerNodes(c))
+	if w.chance(0.5) {
+		from, to = to, from
+	}
+	w.lasting(w.length(), w.control("one-way-peer-cut", c), w.net.cut(from, to))
+}
+
+func (w *world) outage(*controller) {
+	d := w.length()
+	for _, c := range w.controllers {
+		w.lasting(d+w.spread(time.Millisecond, 3*time.Second), w.control("outage", c), c.stop())
+	}
+}
+
+func (w *world) cutFromHosts(c *controller) {
+	nodes := pick(w.schedule, []*node{c.node}, w.controllerNodes(nil))
+	w.lasting(w.length(), w.control("cut-from-hosts", c), w.net.sever(nodes, w.machineNodes()))
+}
+
+func (w *world) slowDisk(c *controller) {
+	d, delay := w.length(), w.spread(10*time.Millisecond, 3*time.Second)
+	c.syncDelay += delay
+	w.lasting(d, func() { c.syncDelay -= delay })
+	w.lasting(d+delay, w.control("slow-disk", c))
+}
+
+func (w *world) handOver(c *controller) {
+	if c.raft != nil {
+		w.control("hand-over", c)()
+		c.later(0, func() {
+			c.raft.HandTo(pick(w.schedule, w.controllers...).id)
+			c.flush()
+		})
+	}
+}

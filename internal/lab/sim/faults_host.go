@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+func (w *world) killAgent(h *host) {
+	d := w.length()
+	if w.chance(0.3) {
+		h.saved = agent.Saved{}
+	}
+	w.lasting(d, w.begin("kill", d > mild, h), h.stopAgent())
+}
+
+func (w *world) pauseAgent(h *host) {
+	d := w.length()
+	w.lasting(d, w.begin("pause", d > mild, h), h.pause())
+}
+
+// trapAgent freezes or kills an agent between two of its calls of the filter, or fails one.
+func (w *world) trapAgent(h *host) {
+	if w.chance(0.5) {
+		defer w.change(pick(w.schedule, w.tenants...)) // so that the next call is likely to be its Apply
+	}
+	h.trap = func() error {
+		switch d := w.length(); {
+		case w.healing:
+		case w.chance(0.2):
+			w.lasting(d, w.begin("kill-in-call", d > mild, h), h.stopAgent())
+		case w.chance(0.25):
+			w.begin("filter-error", false, h)()
+			return errInjected
+		default:
+			end, wake := w.begin("pause-in-call", d > mild, h), h.pause()
+			w.frozen = true // calls nest on one stack, so only one can be frozen
+			w.pass(d)
+			w.frozen = false
+			end()
+			wake()
+		}
+		return nil
+	}
+}
+
+func (w *world) reboot(h *host) { w.lasting(w.length(), w.begin("reboot", true, h), h.powerOff()) }
+
+func (w *world) flushFilter(h *host) {
+	if h.filter != nil {
+		w.begin("flush", true, h)()
+		h.newFilter()
+		h.flushed = true
+	}
+}
+
+func (w *world) cutOff(kind record.FaultKind, d time.Duration, from []*node, hosts ...*host) {
+	var nodes []*node
+	for _, h := range hosts {
+		if nodes = append(nodes, h.node); h.cloned {
+			kind = "cut" // its clone still hears the controllers
+		}
+	}
+	w.lasting(d, w.begin(kind, true, hosts...), w.net.sever(nodes, from))
+}
+
+// partition cuts a host, and often some others, from the controllers.
+func (w *world) partition(h *host) {
+	hosts := append(some(w.schedule, pick(w.schedule, 0, 0, 1, 2, 3), w.hosts), h)
+	hosts = slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return !slices.Contains(hosts, h) })
+	w.cutOff(record.Partition, w.length(), w.controllerNodes(nil), hosts...)
+}
+
+func (w *world) isolate(h *host) {
+	w.cutOff(record.Isolate, w.length(), append(w.controllerNodes(nil), w.machineNodes()...), h)
+}
+
+func (w *world) cutOneWay(h *host) {
+	all := append(w.controllerNodes(nil), w.machineNodes()...)
+	from, to := []*node{h.node}, some(w.schedule, 1+w.rng.IntN(len(all)), all)
+	if w.chance(0.5) {
+		from, to = to, from
+	}
+	w.lasting(w.length(), w.begin("one-way-cut", true, h), w.net.cut(from, to))
+}
+
+// slow and scramble last until the last message that they held has arrived.
+func (w *world) slow(h *host) {
+	d, lag := w.length(), w.spread(10*time.Millisecond, 3*time.Second)
+	h.lag += lag
+	w.lasting(d, func() { h.lag -= lag })
+	w.lasting(d+lag, w.begin("slow", true, h))
+}
+
+func (w *world) scramble(h *host) {
+	d, most := w.length(), w.spread(10*time.Millisecond, 6*time.Second)
+	h.scramble += most
+	w.lasting(d, func() { h.scramble -= most })
+	w.lasting(d+most, w.begin("scramble", true, h))
+}
+
+func (w *world) wildClock(h *host) {
+	if w.now <= h.wildUntil {
+		return
+	}
+	d, usual := w.length(), h.rate
+	h.setRate(pick(w.schedule, 0.4, 0.8, 1.5, 4))
+	h.wildUntil = w.now.Add(d + 2*w.timing.Lease)
+	i := len(w.rec.Faults)
+	w.lasting(d, w.begin(record.Clock, true, h), func() { h.setRate(usual) })
+	w.rec.Faults[i].Rate = h.rate
+}
+
+// clone starts a second machine with the host's credentials. The clone may take
+// the host's token and seat, so the operator later stops both and declares the host off.
+func (w *world) clone(h *host) {
+	if h.faults > 0 || w.net.nodes == maxNodes {
+		return
+	}
+	h.cloned = true
+	twin := w.newMachine(h, h.name+"-clone")
+	w.lasting(w.length(), w.begin("clone", true, h), func() {
+		twin.powerOff()
+		h.cloned = false
+		w.declareOff(h)
+	})
+}
+
+// declareOff keeps the power off until the operator's word for that is logged.
+func (w *world) declareOff(h *host) {
+	if h.cloned {
+		return
+	}
+	end, boot := w.begin("declare-off", true, h), h.powerOff()
+	w.after(w.spread(time.Millisecond, 3*time.Second), func() {
+		w.submit(state.Command{DeclareHostOff: &state.HostCommand{Host: h.id}}, func(state.Result) { w.lasting(w.length(), end, boot) })
+	})
+}

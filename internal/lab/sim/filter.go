@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/filter"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// A process is also its agent's filter.Filter, so that a fault can strike just before or just after any call.
+
+var errInjected = errors.New("a simulated fault")
+
+func (p *process) call(op func() error) error {
+	if err := p.spring(); err != nil {
+		return err
+	}
+	if err := op(); err != nil {
+		return err
+	}
+	return p.spring()
+}
+
+func (p *process) spring() (err error) {
+	if trap := p.trap; trap != nil && !p.ended() && !p.w.frozen && p.chance(0.25) {
+		p.trap = nil
+		err = trap()
+	}
+	if p.ended() {
+		return errInjected
+	}
+	return err
+}
+
+// write is a call that needs the filter's tables. A filter starts its new life only in State.
+func (p *process) write(op func() error) error {
+	return p.call(func() error {
+		if p.flushed {
+			return errInjected
+		}
+		return op()
+	})
+}
+
+// State implements filter.Filter.
+func (p *process) State() (s filter.State, err error) {
+	err = p.call(func() error {
+		s, err = p.filter.State()
+		return err
+	})
+	if err == nil && s.Token == p.token {
+		p.flushed = false
+	}
+	return s, err
+}
+
+// Apply implements filter.Filter.
+func (p *process) Apply(u *policy.Update) error {
+	return p.write(func() error {
+		if u.Reset && p.leased() {
+			p.w.saw(ResetUnderLease)
+		}
+		return p.filter.Apply(u)
+	})
+}
+
+// Remember implements filter.Filter.
+func (p *process) Remember(memo []byte) error {
+	return p.write(func() error { return p.filter.Remember(memo) })
+}
+
+// Arm implements filter.Filter.
+func (p *process) Arm(length time.Duration) (t filter.Ticket, err error) {
+	err = p.write(func() error {
+		t, err = p.filter.Arm(length)
+		return err
+	})
+	return t, err
+}
+
+// Extend implements filter.Filter.
+func (p *process) Extend(t filter.Ticket) error {
+	return p.write(func() error {
+		if p.polled {
+			p.w.saw(Vouched)
+		}
+		p.w.checkLapse(p.host)
+		defer p.w.checkLease(p.machine)
+		return p.filter.Extend(t)
+	})
+}

@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/filter/userspace"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/vm"
+	"github.com/palisade-cloud/palisade/internal/wire"
+)
+
+const (
+	firstMachine policy.Addr = 192<<24 | 168<<16
+	tunnelPort               = 4789
+	witnessPort              = 4790
+)
+
+// host is an enrolled identity. One machine has it, or with a clone two.
+type host struct {
+	*machine
+	health
+	id     id.Host
+	key    [32]byte
+	cloned bool
+}
+
+// machine is a server. Its filter and VMs stand for the kernel and its guests, and outlive the agent.
+type machine struct {
+	*node
+	w    *world
+	host *host
+	addr policy.Addr
+
+	filter *userspace.Core // nil while the power is off
+	token  id.Token
+	// flushed is set from the loss of the filter's tables until the agent asks for its state.
+	flushed bool
+	guests  []*guest
+	saved   agent.Saved
+	agent   *process // nil while it is down
+	// stops and outages count the faults that keep the agent, and the power, off.
+	stops, outages int
+	// trap, if set, springs at one of the agent's next calls of the filter.
+	trap func() error
+	// wildUntil is when a lease that a faulty clock timed has surely ended.
+	wildUntil record.Time
+}
+
+type guest struct {
+	vm.Spec
+	port *userspace.Port
+}
+
+func (w *world) newMachine(h *host, name string) *machine {
+	m := &machine{node: w.net.newNode(name), w: w, host: h, addr: firstMachine + policy.Addr(len(w.machines))}
+	w.machines = append(w.machines, m)
+	m.newFilter()
+	m.startAgent()
+	return m
+}
+
+// newFilter starts a new life of the filter, as a boot or a flush of its tables does.
+func (m *machine) newFilter() {
+	m.token, m.flushed = id.Token(m.rng.Uint64()|1), false
+	m.filter = userspace.NewCore(userspace.Config{
+		Host: m.host.id, Token: m.token, Now: m.clock, Send: m.tunnel, Observe: m.dropped,
+		Uplink: func(b []byte) { m.arrived(0, b) },
+	})
+	for _, g := range m.guests {
+		m.plug(g)
+	}
+}
+
+func (m *machine) plug(g *guest) {
+	g.port = m.filter.Plug(g.Tenant, g.ID, g.Addr, func(b []byte) { m.arrived(g.ID, b) })
+}
+
+func (m *machine) leased() bool { return m.filter != nil && m.filter.LeaseLeft() > 0 }
+
+func (m *machine) startAgent() {
+	p := &process{machine: m}
+	m.agent = p
+	cfg := agent.CoreConfig{
+		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
+		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Witness: policy.Endpoint{Addr: m.addr, Port: witnessPort},
+	}
+	for _, c := range m.w.controllers {
+		cfg.Controllers = append(cfg.Controllers, c.name)
+	}
+	m.later(0, func() {
+		var err error
+		if p.core, err = agent.NewCore(m.clock(), cfg); err == nil {
+			p.handle(func(time.Time) {})
+		} else if !p.ended() {
+			m.stopAgent()()
+		}
+	})
+}
+
+func (m *machine) stopAgent() (restart func()) {
+	if m.stops++; m.stops == 1 {
+		if m.outages == 0 {
+			m.agent.Hangup()
+		}
+		m.endProcess()
+		m.agent = nil
+	}
+	return func() {
+		if m.stops--; m.stops == 0 {
+			m.startAgent()
+		}
+	}
+}
+
+func (m *machine) powerOff() (boot func()) {
+	m.outages++
+	restart := m.stopAgent()
+	m.filter, m.guests = nil, nil
+	return func() {
+		if m.outages--; m.outages == 0 {
+			m.newFilter()
+		}
+		restart()
+	}
+}
+
+// process is one run of an agent, and its agent.Env. A process that is killed in
+// mid-call runs on to the end of that call, but nothing that it does has any effect.
+type process struct {
+	*machine
+	core    *agent.Core
+	link    *connection
+	timerAt time.Time
+	polled  bool // it is handling a datagram
+}
+
+func (p *process) ended() bool { return p.agent != p }
+
+// handle gives the core an event, then has it do whatever is due.
+func (p *process) handle(event func(now time.Time)) {
+	if p.ended() || p.core == nil {
+		return
+	}
+	p.do(func() {
+		event(p.clock())
+		if !p.core.Due().After(p.clock()) {
+			p.core.Tick(p.clock())
+		}
+		if due := p.core.Due(); !p.ended() && (p.timerAt.IsZero() || due.Before(p.timerAt)) {
+			p.timerAt = due
+			p.after(p.until(due), func() {
+				if p.timerAt.Equal(due) {
+					p.handle(func(time.Time) { p.timerAt = time.Time{} })
+				}
+			})
+		}
+	})
+}
+
+// Connect implements agent.Env.
+func (p *process) Connect(link agent.LinkID, addr string) {
+	if !p.ended() {
+		p.link = dial(p, link, p.w.controllers[slices.IndexFunc(p.w.controllers, func(c *controller) bool { return c.name == addr })])
+	}
+}
+
+// Hangup implements agent.Env.
+func (p *process) Hangup() {
+	if l := p.link; l != nil && !p.ended() {
+		p.link = nil
+		l.toServer(func() { l.end(nil) })
+	}
+}
+
+// Send implements agent.Env.
+func (p *process) Send(m *wire.Up) {
+	if p.link != nil && !p.ended() {
+		p.link.sendUp(m)
+	}
+}
+
+// SendDatagram implements agent.Env.
+func (p *process) SendDatagram(to policy.Endpoint, b []byte) {
+	if p.ended() {
+		return
+	}
+	peer, b := p.w.machines[to.Addr-firstMachine], slices.Clone(b)
+	p.w.net.datagram(p.node, peer.node, 0.01, func() {
+		if q := peer.agent; q != nil {
+			q.handle(func(now time.Time) {
+				q.polled = true
+				q.core.Datagram(now, policy.Endpoint{Addr: p.addr, Port: witnessPort}, b)
+				q.polled = false
+			})
+		}
+	})
+}
+
+// Assign implements agent.Env. VMs start at once, but are reported late.
+func (p *process) Assign(specs []vm.Spec) {
+	if p.ended() {
+		return
+	}
+	same := func(g *guest, s vm.Spec) bool { return g.ID == s.ID && g.Boot == s.Boot }
+	p.guests = slices.DeleteFunc(p.guests, func(g *guest) bool {
+		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return same(g, s) })
+		if gone {
+			g.port.Close()
+		}
+		return gone
+	})
+	for _, s := range specs {
+		if !slices.ContainsFunc(p.guests, func(g *guest) bool { return same(g, s) }) {
+			g := &guest{Spec: s}
+			p.guests = append(p.guests, g)
+			p.plug(g)
+		}
+	}
+	p.after(p.spread(time.Millisecond, 2*time.Second), func() {
+		p.handle(func(time.Time) {
+			var statuses []vm.Status
+			for _, g := range p.guests {
+				statuses = append(statuses, vm.Status{ID: g.ID, Boot: g.Boot, Phase: vm.Running})
+			}
+			p.core.Report(statuses)
+		})
+	})
+}
+
+// Save implements agent.Env.
+func (p *process) Save(s agent.Saved) error {
+	if !p.ended() {
+		p.saved = s
+	}
+	return nil
+}

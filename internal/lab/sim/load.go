@@ -1,0 +1,215 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+// The policy is drawn from few groups, ports and peers, so that changes collide:
+// rules overlap, come back after a revocation, and decide the flows that are probed.
+const (
+	lowPort, highPort = 80, 81
+	// maxWaiting bounds the requests that pile up in an outage.
+	maxWaiting = 12
+	everything = 1000 // a page size
+)
+
+type tenant struct {
+	id     id.Tenant
+	groups []id.Group
+}
+
+// draft is a change in the product's terms and in the checker's.
+type draft struct {
+	edits  []state.Edit
+	record []record.Edit
+}
+
+func (w *world) vmsOf(t id.Tenant) []*state.VM { return w.truth.VMs(t, "", everything, nil).Items }
+
+func recordRule(r policy.Rule) record.Rule {
+	proto := record.Proto(r.Proto)
+	if r.Proto == policy.AnyProto {
+		proto = record.AnyProto
+	}
+	return record.Rule{
+		Egress: r.Direction == policy.Egress, Proto: proto, Low: r.Lo, High: r.Hi,
+		CIDR: record.Prefix{Addr: record.Addr(r.CIDR.Addr), Bits: r.CIDR.Bits}, PeerGroup: record.Group(r.Peer),
+	}
+}
+
+func (d *draft) addRule(g id.Group, r policy.Rule) {
+	d.edits = append(d.edits, state.Edit{AddRule: &state.AddRule{Group: state.GroupRef{ID: g}, Rule: state.RuleSpec{Rule: r}}})
+	d.record = append(d.record, record.Edit{Op: record.AddRule, Group: record.Group(g), Rule: recordRule(r)})
+}
+
+func (d *draft) removeRule(g id.Group, r policy.Rule) {
+	d.edits = append(d.edits, state.Edit{RemoveRule: &state.RemoveRule{Group: state.GroupRef{ID: g}, Rule: &state.RuleSpec{Rule: r}}})
+	d.record = append(d.record, record.Edit{Op: record.RemoveRule, Group: record.Group(g), Rule: recordRule(r)})
+}
+
+func (d *draft) setMember(g id.Group, vm id.VM, in bool) {
+	member := &state.Member{Group: state.GroupRef{ID: g}, VM: state.VMRef{ID: vm}}
+	edit, op := state.Edit{RemoveMember: member}, record.RemoveMember
+	if in {
+		edit, op = state.Edit{AddMember: member}, record.AddMember
+	}
+	d.edits, d.record = append(d.edits, edit), append(d.record, record.Edit{Op: op, Group: record.Group(g), VM: record.VM(vm)})
+}
+
+func (w *world) drawRule(t *tenant) policy.Rule {
+	s := w.schedule
+	r := policy.Rule{Direction: pick(s, policy.Ingress, policy.Egress), Proto: pick(s, policy.TCP, policy.UDP, policy.UDP, policy.AnyProto), Hi: 65535}
+	if r.Proto != policy.AnyProto {
+		r.Lo = pick[uint16](s, lowPort, highPort)
+		r.Hi = pick(s, r.Lo, highPort)
+	}
+	if w.chance(0.4) {
+		r.Peer = pick(s, t.groups...)
+	} else if w.chance(0.2) {
+		r.CIDR = policy.Prefix{Addr: w.pool.Addr, Bits: w.pool.Bits + 1}
+	}
+	return r
+}
+
+func (w *world) send(t *tenant, d draft) {
+	sent := w.now
+	w.submit(state.Command{Change: &state.Change{Tenant: t.id, Edits: d.edits}}, func(r state.Result) {
+		if r.Err != nil {
+			return
+		}
+		for _, made := range r.VMs {
+			if d.edits[0].CreateVM != nil {
+				d.record = append(d.record, w.created(w.truth.FindVM(made), d.edits[0].CreateVM.Groups)...)
+			}
+		}
+		w.recordChange(t.id, sent, r.Version, d.record)
+		w.burst(t.id)
+	})
+}
+
+func (w *world) created(vm *state.VM, groups []state.GroupRef) []record.Edit {
+	w.owners[vm.Addr] = append(w.owners[vm.Addr], vm.ID)
+	edits := []record.Edit{{Op: record.CreateVM, VM: record.VM(vm.ID), Addr: record.Addr(vm.Addr), Host: record.Host(vm.Host)}}
+	for _, g := range groups {
+		edits = append(edits, record.Edit{Op: record.AddMember, VM: record.VM(vm.ID), Group: record.Group(g.ID)})
+	}
+	return edits
+}
+
+// change makes one request, or two that belong together.
+func (w *world) change(t *tenant) {
+	if len(w.truth.waiting) >= maxWaiting {
+		return
+	}
+	s, vms := w.schedule, w.vmsOf(t.id)
+	g := pick(s, t.groups...)
+	rules := w.truth.Group(t.id, state.GroupRef{ID: g}).Rules
+	var d draft
+	switch draw := w.rng.IntN(100); {
+	case len(vms) == 0 || draw < 14:
+		w.createVM(t)
+		return
+	case draw < 22:
+		vm := pick(s, vms...).ID
+		d = draft{[]state.Edit{{DeleteVM: &state.VMRef{ID: vm}}}, []record.Edit{{Op: record.DeleteVM, VM: record.VM(vm)}}}
+		w.after(w.spread(time.Millisecond, time.Second), func() { w.createVM(pick(s, w.tenants...)) })
+	case draw < 27:
+		vm, to := pick(s, vms...).ID, pick(s, w.hosts...).id
+		d = draft{
+			[]state.Edit{{MoveVM: &state.MoveVM{VM: state.VMRef{ID: vm}, Host: to, LoseDisk: true}}},
+			[]record.Edit{{Op: record.MoveVM, VM: record.VM(vm), Host: record.Host(to)}},
+		}
+	case draw < 45:
+		vm := pick(s, vms...).ID
+		for _, g := range some(s, 1+w.rng.IntN(2), t.groups) {
+			d.setMember(g, vm, w.chance(0.6))
+		}
+	case w.rng.IntN(6) >= len(rules):
+		d.addRule(g, w.drawRule(t))
+	default:
+		w.revoke(t, g, pick(s, rules...))
+		return
+	}
+	w.send(t, d)
+}
+
+// revoke removes a rule. It may swap it for a wider or narrower one, or grant it again soon after.
+func (w *world) revoke(t *tenant, g id.Group, r policy.Rule) {
+	var d, again draft
+	d.removeRule(g, r)
+	switch w.rng.IntN(3) {
+	case 0:
+		if r.Proto == policy.AnyProto {
+			r.Proto, r.Lo, r.Hi = policy.UDP, lowPort, highPort
+		} else {
+			r.Proto, r.Lo, r.Hi = policy.AnyProto, 0, 65535
+		}
+		d.addRule(g, r)
+	case 1:
+		w.after(w.spread(time.Millisecond, time.Second), func() {
+			// With another revocation in the same change, packets show whether it has taken effect.
+			if other := pick(w.schedule, t.groups...); other != g {
+				for _, r := range some(w.schedule, 2, w.truth.Group(t.id, state.GroupRef{ID: other}).Rules) {
+					again.removeRule(other, r)
+				}
+			}
+			again.addRule(g, r)
+			w.send(t, again)
+		})
+	}
+	w.send(t, d)
+}
+
+func (w *world) createVM(t *tenant) {
+	create := &state.CreateVM{}
+	for _, g := range some(w.schedule, 1+w.rng.IntN(2), t.groups) {
+		create.Groups = append(create.Groups, state.GroupRef{ID: g})
+	}
+	w.send(t, draft{edits: []state.Edit{{CreateVM: create}}})
+}
+
+// read asks any controller for a group's rules.
+func (w *world) read(t *tenant) {
+	via, g, sent := pick(w.schedule, w.controllers...), pick(w.schedule, t.groups...), w.now
+	if via.raft == nil {
+		return
+	}
+	via.later(0, func() {
+		via.read(func() {
+			via.replica.View(func(s *state.State) {
+				w.rec.Reads = append(w.rec.Reads, record.Read{
+					Tenant: record.Tenant(t.id), Group: record.Group(g), Sent: sent, Answered: w.now, Facts: ruleFacts(s, t.id, g),
+				})
+			})
+		})
+	})
+}
+
+func ruleFacts(s *state.State, t id.Tenant, g id.Group) (facts []record.Edit) {
+	if group := s.Group(t, state.GroupRef{ID: g}); group != nil {
+		for _, r := range group.Rules {
+			facts = append(facts, record.Edit{Op: record.AddRule, Group: record.Group(g), Rule: recordRule(r)})
+		}
+	}
+	return facts
+}
+
+func final(s *state.State, t *tenant) record.Final {
+	var facts []record.Edit
+	for _, g := range t.groups {
+		facts = slices.Concat(facts, ruleFacts(s, t.id, g))
+	}
+	for _, vm := range s.VMs(t.id, "", everything, nil).Items {
+		facts = append(facts, record.Edit{Op: record.CreateVM, VM: record.VM(vm.ID), Addr: record.Addr(vm.Addr), Host: record.Host(vm.Host)})
+		for _, g := range vm.Groups {
+			facts = append(facts, record.Edit{Op: record.AddMember, VM: record.VM(vm.ID), Group: record.Group(g)})
+		}
+	}
+	return record.Final{Tenant: record.Tenant(t.id), Facts: facts}
+}

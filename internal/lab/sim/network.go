@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"time"
+)
+
+// maxNodes bounds controllers, hosts and clones together.
+const maxNodes = 32
+
+// network carries datagrams and streams between nodes.
+type network struct {
+	*schedule
+	nodes int
+	// cuts counts the faults that silently drop what one node sends to another.
+	cuts    [maxNodes][maxNodes]int
+	blocked []*pipe
+	latency time.Duration
+}
+
+func (n *network) newNode(name string) *node {
+	n.nodes++
+	return &node{
+		schedule: n.schedule, name: name, index: n.nodes - 1, since: n.now, rate: pick(n.schedule, 0.99, 1, 1.01),
+		reading: time.Unix(1_800_000_000+n.rng.Int64N(1_000_000), 0),
+	}
+}
+
+func (n *network) open(from, to *node) bool { return n.cuts[from.index][to.index] == 0 }
+
+// cut drops what one side sends to the other.
+func (n *network) cut(from, to []*node) (heal func()) {
+	change := func(by int) {
+		for _, a := range from {
+			for _, b := range to {
+				if a != b {
+					n.cuts[a.index][b.index] += by
+				}
+			}
+		}
+	}
+	change(+1)
+	return func() {
+		change(-1)
+		blocked := n.blocked
+		n.blocked = nil
+		for _, p := range blocked {
+			p.flush()
+		}
+	}
+}
+
+func (n *network) sever(a, b []*node) (heal func()) {
+	there, back := n.cut(a, b), n.cut(b, a)
+	return func() { there(); back() }
+}
+
+func (n *network) delay(from, to *node) time.Duration {
+	return n.between(50*time.Microsecond, n.latency) + from.lag + to.lag
+}
+
+// datagram delivers a message out of order, now and then twice, and by chance lost never.
+// A stray copy may come seconds later, to a process that has restarted since.
+func (n *network) datagram(from, to *node, loss float64, deliver func()) {
+	if !n.open(from, to) || n.chance(loss) {
+		return
+	}
+	delay := n.delay(from, to) + n.between(0, max(from.scramble, to.scramble))
+	n.after(delay, deliver)
+	if n.chance(0.01) {
+		n.after(delay+n.spread(time.Millisecond, 10*time.Second), deliver)
+	}
+}
+
+// pipe is one direction of a connection. It keeps order, and holds what is sent across a cut until that heals.
+type pipe struct {
+	net      *network
+	from, to *node
+	last     time.Duration // when the latest message arrives, in true time
+	held     []func()
+}
+
+func (p *pipe) send(deliver func()) {
+	n := p.net
+	arrive := func() {
+		if p.held = append(p.held, deliver); len(p.held) == 1 {
+			p.flush()
+		}
+	}
+	if most := max(p.from.scramble, p.to.scramble); most > 0 {
+		for range pick(n.schedule, 0, 1, 1, 1, 1, 1, 1, 2, 2) {
+			n.after(n.spread(time.Millisecond, most), arrive)
+		}
+		return
+	}
+	p.last = max(p.last, time.Duration(n.now)+n.delay(p.from, p.to))
+	n.after(p.last-time.Duration(n.now), arrive)
+}
+
+func (p *pipe) flush() {
+	if !p.net.open(p.from, p.to) {
+		p.net.blocked = append(p.net.blocked, p)
+		return
+	}
+	for _, deliver := range p.held {
+		p.net.after(0, deliver)
+	}
+	p.held = nil
+}

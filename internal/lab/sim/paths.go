@@ -1,0 +1,32 @@
+package sim
+
+// Path is something rare that a run did. Each kind of fault is one too.
+type Path string
+
+// The paths that a range of seeds must take to prove anything about them.
+const (
+	Fenced              Path = "a session was fenced"
+	LeaseLost           Path = "a lease was waited out"
+	PanelChanged        Path = "the panel changed"
+	Vouched             Path = "witnesses extended a lease"
+	OutageOutlasted     Path = "a healthy host outlasted a lease with no controller"
+	ResetUnderLease     Path = "a leased filter was reloaded"
+	CloneRefused        Path = "a clone was refused"
+	RivalLeaders        Path = "two controllers believed that they led"
+	SnapshotSent        Path = "a replica was sent a snapshot"
+	RequestLoggedTwice  Path = "a request was logged twice"
+	Rescued             Path = "a VM was moved off a lost host"
+	AddressReused       Path = "an address went to another tenant"
+	HeldPacketDelivered Path = "a packet was delivered after over a lease in flight"
+)
+
+// HealthyFenced breaks no promise if the host joins again in time, but the rarer it is the better.
+const HealthyFenced Path = "a healthy host was fenced"
+
+// RarePaths lists the paths that must be taken.
+var RarePaths = []Path{
+	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, CloneRefused,
+	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, AddressReused, HeldPacketDelivered,
+}
+
+func (w *world) saw(p Path) { w.outcome.Paths[p] = true }

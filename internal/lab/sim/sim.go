@@ -1,0 +1,281 @@
+// Package sim runs a whole small cluster in one goroutine, from a seed: the real
+// consensus core, state machine, rollout, replica, agent and userspace filter, on
+// simulated clocks, networks and disks. It draws faults under load, heals them,
+// demands progress, and has package check judge the record. A seed replays exactly.
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/lab/check"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/replica"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+// What the simulation checks by looking inside, beside the promises that its record shows.
+const (
+	LeaseOutlived check.Promise = "No lease outlives its session"
+	FloorInForce  check.Promise = "The floor is the version in force"
+	Progress      check.Promise = "Progress once healed"
+	NoCrash       check.Promise = "No crash"
+)
+
+// Outcome is what one seed did.
+type Outcome struct {
+	Seed uint64
+	// Violations is empty if every promise held. Those that the record alone shows are also in Check.
+	Violations []check.Violation
+	Check      *check.Result
+	Paths      map[Path]bool
+	Simulated  time.Duration
+	Changes    int
+}
+
+type world struct {
+	*schedule
+	traffic
+	net     *network
+	truth   truth
+	rec     record.Record
+	outcome Outcome
+	trace   io.Writer
+
+	controllers []*controller
+	hosts       []*host
+	machines    []*machine // by address
+	tenants     []*tenant
+
+	// The seed's choice of cluster.
+	members       []core.Member
+	voters        int
+	timing        rollout.Timing
+	pacing        replica.Pacing
+	pool          policy.Prefix
+	snapshotEvery int
+	peerLoss      float64
+
+	// The seed's choice of faults.
+	hostMenu     []func(*world, *host)
+	controlMenu  []func(*world, *controller)
+	controlShare float64
+	ambushes     int
+
+	// controlFaults counts those in progress, and spell those since the controllers were last well.
+	controlFaults, spell   int
+	regrouped, lastRunning record.Time
+	// healing is set while no new fault may begin, and frozen while an agent is held in mid-call.
+	healing, frozen bool
+}
+
+// Run simulates one seed. If trace is not nil, it gets the faults, the log's commands and the agents' messages.
+func Run(seed uint64, trace io.Writer) Outcome {
+	s := &schedule{now: 1, rng: rand.New(rand.NewPCG(seed, 0))}
+	w := &world{
+		schedule: s, net: &network{schedule: s}, trace: trace, healing: true,
+		traffic: traffic{owners: map[policy.Addr][]id.VM{}},
+		truth:   truth{State: state.New(), waiting: map[uint64]func(state.Result){}},
+		outcome: Outcome{Seed: seed, Paths: map[Path]bool{}},
+	}
+	w.play()
+	return w.judge()
+}
+
+func (w *world) play() {
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.fail(NoCrash, "%v\n%s", cause, debug.Stack())
+		}
+	}()
+	for _, act := range []func(){w.configure, w.found, w.storm, w.heal} {
+		if !w.halted {
+			act()
+		}
+	}
+}
+
+// fail ends the run at its first violation, since what follows one proves nothing.
+func (w *world) fail(p check.Promise, format string, args ...any) {
+	if !w.halted {
+		w.halted = true
+		w.outcome.Violations = append(w.outcome.Violations, check.Violation{Promise: p, At: time.Duration(w.now), Text: fmt.Sprintf(format, args...)})
+		w.rec.End = w.now
+	}
+}
+
+func (w *world) must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (w *world) configure() {
+	s := w.schedule
+	w.timing, w.pacing = rollout.DefaultTiming, replica.DefaultPacing
+	w.timing.MassSuspect = pick(s, w.timing.MassSuspect, 3*time.Second, 3*time.Second)
+	w.pacing.SmallTenant = pick(s, w.pacing.SmallTenant, 1)
+	w.pool = policy.Prefix{Addr: 10 << 24, Bits: pick[uint8](s, 30, 29, 29, 28)}
+	w.snapshotEvery, w.peerLoss = pick(s, 0, 40, 150), pick(s, 0, 0.002, 0.01)
+	w.net.latency = pick(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
+	// A run with few kinds of fault piles them up in ways that an even mix never would.
+	w.hostMenu, w.controlMenu = some(s, 1+w.rng.IntN(8), hostFaults), some(s, 1+w.rng.IntN(5), controlFaults)
+	w.controlShare, w.ambushes = pick(s, 0, 0.2, 0.5, 0.9), pick(s, 0, 1, 3, 6)
+
+	w.voters = pick(s, 1, 3, 3, 3, 3, 5)
+	for i := range w.voters + pick(s, 0, 0, 0, 1) {
+		c := &controller{node: w.net.newNode(fmt.Sprint("controller-", i+1)), w: w, id: core.NodeID(i + 1), voter: i < w.voters}
+		w.controllers, w.members = append(w.controllers, c), append(w.members, core.Member{ID: c.id, Addr: c.name, Voter: c.voter})
+	}
+	for _, c := range w.controllers {
+		c.start()
+	}
+}
+
+// await lets time pass until a condition holds, and fails the run if it does not in time.
+func (w *world) await(limit time.Duration, what string, done func() bool) {
+	for end := w.now.Add(limit); !w.halted && !done(); w.pass(10 * time.Millisecond) {
+		if w.now > end {
+			w.fail(Progress, "waited %v for %s", limit, what)
+		}
+	}
+}
+
+func (w *world) administer(c state.Command) (result state.Result) {
+	w.submit(c, func(r state.Result) { result = r })
+	w.await(10*time.Second, "a command to be logged", func() bool { return result.Version != 0 })
+	if result.Err != nil {
+		panic(result.Err)
+	}
+	return result
+}
+
+// found sets the cluster up through its log, with no faults.
+func (w *world) found() {
+	w.truth.operator = w.administer(state.Command{Genesis: &state.Genesis{Epoch: id.Epoch(w.rng.Uint64() | 1), Secret: [32]byte{1}}}).Token
+	w.administer(state.Command{AddPool: &state.AddPool{Prefix: w.pool}})
+	racks := 1 + w.rng.IntN(8)
+	for i := range 1 + w.rng.IntN(8) {
+		name := fmt.Sprint("host-", i+1)
+		h := &host{key: state.HashToken(name), health: health{excused: 1}}
+		h.id = w.administer(state.Command{EnrolHost: &state.EnrolHost{
+			Name: name, Rack: fmt.Sprint("rack-", i%racks), Key: h.key, Capacity: state.Size{CPUs: 64, MemoryMiB: 1 << 20},
+		}}).Host
+		w.tracef("%s is host %d", name, h.id)
+		h.machine = w.newMachine(h, name)
+		w.hosts = append(w.hosts, h)
+	}
+	w.every(func() time.Duration { return watchEvery }, w.watch)
+	for i := range 1 + w.rng.IntN(3) {
+		t := &tenant{id: w.administer(state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("tenant-", i)}}).Tenant}
+		t.groups = w.administer(state.Command{Change: &state.Change{Tenant: t.id, Edits: []state.Edit{
+			{CreateGroup: &state.CreateGroup{Name: "a"}}, {CreateGroup: &state.CreateGroup{Name: "b"}},
+		}}}).Groups
+		w.tenants = append(w.tenants, t)
+	}
+	if w.halted {
+		return
+	}
+	for range 1 << (32 - w.pool.Bits) {
+		t := pick(w.schedule, w.tenants...)
+		var d draft
+		d.addRule(pick(w.schedule, t.groups...), w.drawRule(t))
+		w.send(t, d)
+		w.after(w.between(100*time.Millisecond, time.Second), func() { w.createVM(t) })
+	}
+	w.pass(pick(w.schedule, time.Second, recovery+time.Second, recovery+time.Second))
+}
+
+// storm runs the load, and strikes at random.
+func (w *world) storm() {
+	s := w.schedule
+	w.healing = false
+	poisson := func(mean time.Duration) func() time.Duration {
+		return func() time.Duration { return time.Duration(w.rng.ExpFloat64() * float64(mean)) }
+	}
+	w.every(poisson(20*time.Millisecond), func() bool { w.probe(); return true })
+	w.every(poisson(pick(s, 150*time.Millisecond, 400*time.Millisecond, 2*time.Second)), func() bool {
+		t := pick(s, w.tenants...)
+		w.change(t)
+		w.after(w.spread(time.Millisecond, 50*time.Millisecond), func() { w.read(t) })
+		return !w.healing
+	})
+	w.every(poisson(pick(s, 700*time.Millisecond, 2*time.Second, 5*time.Second, 12*time.Second)), func() bool {
+		w.strike(pick(s, w.hosts...))
+		return !w.healing
+	})
+	w.pass(w.between(5*time.Second, 30*time.Second))
+}
+
+// heal lets the faults run out. Then every change must be confirmed, every host leased and every replica alike.
+func (w *world) heal() {
+	w.healing = true
+	w.await(2*time.Minute, "the faults to end", func() bool {
+		return w.controlWell() && !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.shaken() })
+	})
+	for _, t := range w.tenants {
+		w.change(t)
+	}
+	w.pass(watchEvery + time.Second)
+	ledger := w.truth.Ledger()
+	w.await(2*w.timing.Lease, "every change to be confirmed", func() bool { return len(w.truth.waiting)+len(w.truth.unconfirmed) == 0 })
+	w.await(2*w.timing.Lease, "a full panel, and one session a host", func() bool {
+		return len(ledger.Panel().Seats) == min(len(w.hosts), rollout.PanelSize) && ledger.PreviousPanel().ID == 0 &&
+			!slices.ContainsFunc(w.hosts, func(h *host) bool { return len(ledger.Host(h.id).Sessions) != 1 || !ledger.Live(h.id) })
+	})
+	w.await(w.timing.Lease, "every replica to catch up", func() bool {
+		return len(w.truth.unconfirmed) == 0 && !slices.ContainsFunc(w.controllers, func(c *controller) (behind bool) {
+			c.replica.View(func(s *state.State) { behind = s.Ledger().Version() < ledger.Version() })
+			return behind
+		})
+	})
+	if w.halted {
+		return
+	}
+	w.digest("the log", w.truth.State)
+	for _, c := range w.controllers {
+		c.replica.View(func(s *state.State) { w.digest(c.name, s) })
+	}
+	pick(w.schedule, w.controllers...).replica.View(func(s *state.State) {
+		for _, t := range w.tenants {
+			w.rec.Final = append(w.rec.Final, final(s, t))
+		}
+	})
+	w.rec.End = w.now
+}
+
+func (w *world) digest(name string, s *state.State) {
+	hash := sha256.New()
+	w.must(s.Snapshot()(hash))
+	w.rec.Digests = append(w.rec.Digests, record.Digest{Replica: name, Version: record.Version(s.Ledger().Version()), Sum: string(hash.Sum(nil))})
+}
+
+func (w *world) judge() Outcome {
+	rec := &w.rec
+	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}}
+	// Up to two quiet hosts never count as many, as if they were 5% of the fleet.
+	rec.Timing = record.Timing{Lease: w.timing.Lease, Suspect: 1500 * time.Millisecond, MassSuspect: w.timing.MassSuspect + w.timing.Suspect, Hosts: 40, Slack: time.Second}
+	for _, p := range w.sent {
+		rec.Sends = append(rec.Sends, p.Send)
+	}
+	for _, h := range w.hosts {
+		if h.excused != 0 {
+			rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: record.Host(h.id), From: h.excused, To: record.Forever})
+		}
+	}
+	o := &w.outcome
+	o.Check, o.Simulated, o.Changes = check.Run(rec), time.Duration(rec.End), len(rec.Changes)
+	if o.Violations = slices.Concat(o.Violations, o.Check.Violations, w.checkFloors()); o.Check.AddressesReusedAcrossTenants > 0 {
+		w.saw(AddressReused)
+	}
+	return *o
+}

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/filter/userspace"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/packet"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+const (
+	outside policy.Addr = 203<<24 | 113<<8 | 7
+	// remembered is how many flows that have worked are tried again. They are the ones that a revocation closes.
+	remembered = 24
+)
+
+// probe is a packet that can be sent again: the record's entry, and the machine where its sender runs.
+type probe struct {
+	record.Send
+	at     *machine
+	tenant id.Tenant
+}
+
+type traffic struct {
+	sent   []probe // by tag
+	worked []probe
+	// owners lists the VMs that have had each address, oldest first.
+	owners map[policy.Addr][]id.VM
+}
+
+// burst probes a tenant's flows right after one of its changes has moved on.
+func (w *world) burst(t id.Tenant) {
+	w.after(w.spread(time.Microsecond, 3*time.Millisecond), func() {
+		for _, p := range w.worked {
+			if p.tenant == t && (w.chance(0.3) || slices.ContainsFunc(w.hosts, func(h *host) bool { return h.faults > 0 })) {
+				w.after(w.between(0, time.Millisecond), func() { w.emit(p) })
+			}
+		}
+	})
+}
+
+// probe sends one packet: again on a flow that has worked, or on a new one.
+func (w *world) probe() {
+	s := w.schedule
+	if len(w.worked) > 0 && w.chance(0.3) {
+		w.emit(pick(s, w.worked...))
+		return
+	}
+	m := pick(s, w.machines...)
+	if len(m.guests) == 0 {
+		return
+	}
+	g := pick(s, m.guests...)
+	p := probe{at: m, tenant: g.Tenant, Send: record.Send{
+		From: record.VM(g.ID), Src: record.Addr(g.Addr), Dst: record.Addr(outside),
+		Proto: pick(s, record.TCP, record.UDP, record.UDP), SrcPort: uint16(1024 + len(w.sent)), DstPort: pick[uint16](s, lowPort, highPort),
+	}}
+	switch addr, vms := w.pool.Addr+policy.Addr(w.rng.IntN(1<<(32-w.pool.Bits))), w.vmsOf(g.Tenant); {
+	case w.chance(0.2): // to the outside
+	case w.chance(0.15):
+		p.From, p.To, p.Src, p.Dst = 0, p.From, p.Dst, p.Src
+	case w.chance(0.7) && len(vms) > 0:
+		to := pick(s, vms...)
+		p.To, p.Dst = record.VM(to.ID), record.Addr(to.Addr)
+	case len(w.owners[addr]) > 0:
+		p.To, p.Dst = record.VM(w.owners[addr][len(w.owners[addr])-1]), record.Addr(addr)
+	}
+	if p.Src != p.Dst {
+		w.emit(p)
+	}
+}
+
+// emit sends a probe, if its sender still runs where it did. That may be a VM which was deleted or moved long ago.
+func (w *world) emit(p probe) {
+	m := p.at
+	i := slices.IndexFunc(m.guests, func(g *guest) bool { return record.VM(g.ID) == p.From || p.From == 0 && record.VM(g.ID) == p.To })
+	if i < 0 {
+		return
+	}
+	p.Tag, p.At, p.Host = record.Tag(len(w.sent)), w.now, record.Host(m.host.id)
+	if p.From == 0 && !w.placed(p.To, m) {
+		return // the operator's network would not route it there
+	}
+	w.sent = append(w.sent, p)
+	h := packet.Header{Src: policy.Addr(p.Src), Dst: policy.Addr(p.Dst), Proto: uint8(p.Proto), SrcPort: p.SrcPort, DstPort: p.DstPort}
+	if p.Proto == record.TCP {
+		h.Flags = [...]uint8{record.Opens: packet.SYN, record.Continues: packet.ACK, record.Replies: packet.ACK}[p.Role]
+	}
+	b := packet.Probe{Header: h, Tag: uint64(p.Tag)}.Append(nil)
+	if p.From == 0 {
+		m.filter.FromUplink(b)
+	} else {
+		m.guests[i].port.Send(b)
+	}
+}
+
+func (w *world) placed(vm record.VM, m *machine) bool {
+	v := w.truth.FindVM(id.VM(vm))
+	return v != nil && v.Host == m.host.id
+}
+
+// tunnel carries a datagram to another host. Some are held in flight for longer than a lease.
+func (m *machine) tunnel(to netip.AddrPort, datagram []byte) {
+	w, datagram := m.w, slices.Clone(datagram)
+	peer, held := w.machines[policy.AddrFrom(to.Addr())-firstMachine], time.Duration(0)
+	if w.chance(0.1) && !w.healing {
+		held = w.spread(time.Millisecond, 12*time.Second)
+	}
+	w.net.datagram(m.node, peer.node, 0, func() {
+		w.after(held, func() {
+			if peer.filter != nil {
+				peer.filter.Receive(netip.AddrPortFrom(m.addr.IP(), tunnelPort), datagram)
+			}
+		})
+	})
+}
+
+func (m *machine) fate(b []byte, f record.Fate) probe {
+	parsed, _ := packet.ParseProbe(b)
+	p := m.w.sent[parsed.Tag]
+	f.Tag, f.At, f.Host = p.Tag, m.now, record.Host(m.host.id)
+	if f.Verdict == record.DroppedAtSource && p.at != m {
+		f.Verdict = record.DroppedAtDestination
+	}
+	m.w.rec.Fates = append(m.w.rec.Fates, f)
+	return p
+}
+
+func (m *machine) dropped(d userspace.Drop) {
+	m.fate(d.Packet, record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason)})
+}
+
+// arrived takes a delivery to a VM, or with zero to the outside, and often answers it.
+func (m *machine) arrived(vm id.VM, b []byte) {
+	w := m.w
+	p := m.fate(b, record.Fate{Verdict: record.Delivered, VM: record.VM(vm)})
+	if m.now.Sub(p.At) > w.timing.Lease {
+		w.saw(HeldPacketDelivered)
+	}
+	alike := func(q probe) bool {
+		return q.From == p.From && q.To == p.To && q.Proto == p.Proto && min(q.SrcPort, q.DstPort) == min(p.SrcPort, p.DstPort)
+	}
+	if i := slices.IndexFunc(w.worked, alike); i >= 0 {
+		w.worked[i] = p
+	} else if len(w.worked) < remembered {
+		w.worked = append(w.worked, p)
+	} else {
+		w.worked[w.rng.IntN(remembered)] = p
+	}
+	if w.chance(0.6) {
+		return
+	}
+	answer := probe{at: m, tenant: p.tenant, Send: record.Send{
+		From: record.VM(vm), To: p.From, Src: p.Dst, Dst: p.Src, SrcPort: p.DstPort, DstPort: p.SrcPort, Proto: p.Proto, Role: record.Replies,
+	}}
+	if p.Role == record.Replies {
+		if answer.Role = record.Opens; p.Proto == record.TCP {
+			answer.Role = record.Continues
+		}
+	}
+	w.after(w.spread(100*time.Microsecond, 2*time.Second), func() { w.emit(answer) })
+}

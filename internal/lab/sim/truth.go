@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/lab/check"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/state"
+)
+
+// truth is the log, applied at the instant when the first replica applies it.
+// No client could be answered or see a confirmation sooner, so a record stamped
+// from here holds the product to the tightest times.
+type truth struct {
+	*state.State
+	log      [][]byte
+	operator state.TokenID
+	waiting  map[uint64]func(state.Result) // by the request's nonce
+	// unconfirmed holds places in the record's Changes.
+	unconfirmed []int
+	// floored is when the floor reached each of those changes.
+	floored []record.Time
+}
+
+// submit proposes a command through one controller after another, until it is logged.
+func (w *world) submit(c state.Command, done func(state.Result)) {
+	c.Request, c.Actor = state.RequestID{After: w.truth.Ledger().Version(), Nonce: w.rng.Uint64() | 1}, w.truth.operator
+	w.truth.waiting[c.Request.Nonce] = done
+	encoded := c.Encode()
+	propose := func() bool {
+		if w.truth.waiting[c.Request.Nonce] == nil {
+			return false
+		}
+		if via := pick(w.schedule, w.controllers...); via.raft != nil {
+			via.later(0, func() {
+				_ = via.raft.Propose(encoded) // refused or lost, it is proposed again
+				via.flush()
+			})
+		}
+		return true
+	}
+	propose()
+	w.every(func() time.Duration { return 200 * time.Millisecond }, propose)
+}
+
+// committed is told of each command that a replica applies, and how many came before it.
+func (w *world) committed(by *controller, before int, encoded []byte) {
+	t := &w.truth
+	if before < len(t.log) {
+		if !bytes.Equal(t.log[before], encoded) {
+			w.fail(check.NothingLost, "%s gives version %d a second meaning", by.name, before+1)
+		}
+		return
+	}
+	t.log = append(t.log, encoded)
+	c, err := state.Decode(encoded)
+	w.must(err)
+	panel := t.Ledger().Panel().ID
+	result := t.Apply(c)
+	w.traceCommand(c, &result)
+	if done := t.waiting[c.Request.Nonce]; done != nil {
+		delete(t.waiting, c.Request.Nonce)
+		done(result)
+	} else if c.Request.Nonce != 0 {
+		w.saw(RequestLoggedTwice)
+	}
+	if len(result.Outcome.Lost) > 0 || c.DeclareHostOff != nil {
+		w.recordRescues(result.Version)
+	}
+	t.unconfirmed = slices.DeleteFunc(t.unconfirmed, func(i int) bool {
+		change := &w.rec.Changes[i]
+		tenant, v := id.Tenant(change.Tenant), id.Version(change.Version)
+		enforced := t.Enforced(tenant, v)
+		if t.floored[i] == record.Forever && (enforced || t.Ledger().Floor(tenant) >= v) {
+			t.floored[i] = w.now
+		}
+		if enforced {
+			change.Outcome, change.Confirmed = record.Enforced, w.now
+			w.burst(tenant)
+		}
+		return enforced
+	})
+	for _, m := range w.machines {
+		w.checkLease(m)
+	}
+	w.react(&result.Outcome, t.Ledger().Panel().ID != panel && panel != 0)
+}
+
+func (w *world) recordChange(tenant id.Tenant, sent record.Time, v id.Version, edits []record.Edit) {
+	w.tracef("v%d of tenant %d: %v", v, tenant, edits)
+	w.truth.unconfirmed = append(w.truth.unconfirmed, len(w.rec.Changes))
+	w.truth.floored = append(w.truth.floored, record.Forever)
+	w.rec.Changes = append(w.rec.Changes, record.Change{
+		Tenant: record.Tenant(tenant), Outcome: record.Committed, Version: record.Version(v), Due: sent, Sent: sent, Answered: w.now, Edits: edits,
+	})
+}
+
+// recordRescues records the moves that the controllers make by themselves, of VMs that a lost host never ran.
+func (w *world) recordRescues(v id.Version) {
+	for _, t := range w.tenants {
+		var moves []record.Edit
+		for _, vm := range w.vmsOf(t.id) {
+			if vm.Placed == v {
+				w.saw(Rescued)
+				moves = append(moves, record.Edit{Op: record.MoveVM, VM: record.VM(vm.ID), Host: record.Host(vm.Host)})
+			}
+		}
+		if moves != nil {
+			w.recordChange(t.id, w.now, v, moves)
+		}
+	}
+}
+
+// checkFloors judges the packets again, with each step of the firewall pinned to the instant
+// when the floor moved. One firewall needs only some choice of instants, and a fault can hide
+// for long among the many; the design says that this choice always works.
+func (w *world) checkFloors() (violations []check.Violation) {
+	pinned := record.Record{Pools: w.rec.Pools, Sends: w.rec.Sends, Fates: w.rec.Fates, Faults: w.rec.Faults, Timing: record.Timing{Lease: w.timing.Lease}}
+	for i, c := range w.rec.Changes {
+		c.Outcome, c.Sent, c.Confirmed = record.Enforced, w.truth.floored[i], w.truth.floored[i]
+		pinned.Changes = append(pinned.Changes, c)
+	}
+	for _, v := range check.Run(&pinned).Violations {
+		if v.Promise == check.OneFirewall {
+			v.Promise = FloorInForce
+			violations = append(violations, v)
+		}
+	}
+	return violations
+}
+
+// checkLease holds the invariant on which every barrier rests: a filter has no
+// lease once the log has no session for its token.
+func (w *world) checkLease(m *machine) {
+	if !m.leased() || w.now <= m.wildUntil {
+		return
+	}
+	if !slices.ContainsFunc(w.truth.Ledger().Host(m.host.id).Sessions, func(s rollout.Session) bool { return s.Token == m.token }) {
+		w.fail(LeaseOutlived, "%s has %v of lease left, and the log calls all its sessions lost", m.name, m.filter.LeaseLeft())
+	}
+}
