@@ -1,0 +1,250 @@
+package qemu
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/vm"
+	"github.com/palisade-cloud/palisade/internal/vm/vmtest"
+)
+
+// These tests boot guests. `make test-qemu` builds the image, and runs them as root in a new network namespace.
+
+const patience = 3 * time.Minute
+
+var guestImage []byte
+
+func TestMain(m *testing.M) {
+	if path := os.Getenv("PALISADE_TEST_GUEST"); path != "" {
+		if err := prepare(path); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+	}
+	os.Exit(m.Run())
+}
+
+func prepare(imagePath string) error {
+	loopback, err := netlink.LinkByName("lo")
+	if err != nil {
+		return err
+	}
+	if loopback.Attrs().Flags&net.FlagUp != 0 {
+		return fmt.Errorf("this is not a new network namespace: use make test-qemu")
+	}
+	if guestImage, err = os.ReadFile(imagePath); err != nil {
+		return err
+	}
+	return netlink.LinkSetUp(loopback)
+}
+
+func needGuest(t *testing.T) vm.Image {
+	if guestImage == nil {
+		t.Skip("it boots a guest: run make test-qemu")
+	}
+	t.Parallel()
+	image, _ := serve(t, guestImage)
+	return image
+}
+
+// host is a driver that a test can replace, as a restart of the agent does.
+type host struct {
+	*Driver
+	t *testing.T
+}
+
+func newHost(t *testing.T) *host {
+	h := &host{t: t}
+	h.open(Config{Dir: t.TempDir(), DNS: []netip.Addr{netip.MustParseAddr("192.0.2.53")}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	t.Cleanup(func() {
+		for _, s := range h.List() {
+			must(t, h.Destroy(t.Context(), s.ID))
+		}
+		h.Close()
+	})
+	return h
+}
+
+func (h *host) open(cfg Config) {
+	d, err := Open(cfg)
+	must(h.t, err)
+	h.Driver = d
+}
+
+// restartAround calls during, unless it is nil, while there is no driver.
+func (h *host) restartAround(during func()) {
+	h.Close()
+	if during != nil {
+		during()
+	}
+	h.open(h.cfg)
+}
+
+func (h *host) pid(v id.VM) int { return h.find(v).record.Load().PID }
+
+func eventually(t *testing.T, done func() (bool, any)) {
+	t.Helper()
+	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		if ok, seen := done(); ok {
+			return
+		} else if time.Since(start) > patience {
+			t.Fatalf("gave up waiting, having seen: %v", seen)
+		}
+	}
+}
+
+func (h *host) awaitConsole(v id.VM, want string) string {
+	h.t.Helper()
+	var text string
+	eventually(h.t, func() (bool, any) {
+		answer, err := h.Call(h.t.Context(), vm.Call{VM: v, Console: true})
+		must(h.t, err)
+		text = string(answer.Console)
+		return strings.Contains(text, want), text
+	})
+	return text
+}
+
+func (h *host) awaitStatus(want vm.Status) {
+	h.t.Helper()
+	eventually(h.t, func() (bool, any) { return slices.Contains(h.List(), want), h.List() })
+}
+
+func specOf(v id.VM, image vm.Image, userData string) vm.Spec {
+	return vm.Spec{ID: v, Addr: 0x0a4d0400 + policy.Addr(v), Boot: 1, CPUs: 1, MemoryMB: 192, Image: &image, UserData: userData}
+}
+
+func TestConformance(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	vmtest.Run(t, vmtest.Harness{
+		Driver: h, Template: specOf(0, image, ""),
+		Crash:  func(v id.VM) { must(t, syscall.Kill(h.pid(v), syscall.SIGKILL)) },
+		Reopen: func() vm.Driver { h.restartAround(nil); return h },
+	})
+}
+
+func TestAGuestsLife(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x11, image, `echo "user data runs"`)
+	spec.Name, spec.SSHKeys = "web-1", []string{`ssh-ed25519 AAAA "me": x`}
+	started := time.Now()
+	must(t, h.Start(t.Context(), spec))
+	t.Logf("started in %v", time.Since(started))
+	text := h.awaitConsole(spec.ID, "user data runs")
+	t.Logf("booted in %v", time.Since(started))
+	for _, want := range []string{
+		"address " + spec.Addr.String() + "/32 mtu 1450 dns [192.0.2.53]", "boot 1 is up",
+		`{"instance-id":"vm-0000000011","local-hostname":"web-1","public-keys":["ssh-ed25519 AAAA \"me\": x"]}`,
+	} {
+		if !strings.Contains(text, want) {
+			t.Errorf("the console lacks %q:\n%s", want, text)
+		}
+	}
+
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.pid(spec.ID)))
+	must(t, err)
+	for _, want := range []string{fmt.Sprintf(`Uid:(\s+%d){4}`, firstUID+0x11), `CapPrm:\s+0+\n`, `NoNewPrivs:\s+1`, `Seccomp:\s+2`} {
+		if !regexp.MustCompile(want).Match(status) {
+			t.Errorf("QEMU's status lacks %s:\n%s", want, status)
+		}
+	}
+
+	// The disk survives a clean stop, and a new agent.
+	must(t, h.Stop(t.Context(), spec.ID))
+	h.awaitConsole(spec.ID, "guest: shutting down")
+	h.restartAround(nil)
+	spec.Boot++
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 2 is up")
+
+	// It does not survive a delete, and the image has not been written to.
+	must(t, h.Destroy(t.Context(), spec.ID))
+	if left, _ := os.ReadDir(h.guestsDir()); len(left) != 0 {
+		t.Errorf("left behind: %v", left)
+	}
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 1 is up")
+}
+
+func TestAGuestThatEndsShowsWhy(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	for i, c := range []struct{ script, reason string }{
+		{"echo c >/proc/sysrq-trigger", "the guest's kernel panicked"},
+		{"poweroff -f", "the guest powered itself off"},
+	} {
+		spec := specOf(0x21+id.VM(i), image, "sleep 1; "+c.script)
+		must(t, h.Start(t.Context(), spec))
+		h.awaitConsole(spec.ID, "is up")
+		// It ends while no agent is there to see it.
+		g := h.find(spec.ID)
+		h.restartAround(func() {
+			eventually(t, func() (bool, any) {
+				status, err := g.monitor(patience, "query-status")
+				return status != "running", err
+			})
+		})
+		h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: c.reason})
+	}
+}
+
+func TestAGuestThatIgnoresThePowerButtonIsCutOff(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x31, image, "rm /etc/acpi/PWRF/*; echo deaf")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "deaf")
+	h.grace = time.Second
+	must(t, h.Stop(t.Context(), spec.ID))
+	if h.find(spec.ID).alive() || h.List()[0].Phase != vm.Stopped {
+		t.Errorf("the guest is %+v", h.List())
+	}
+}
+
+func TestAfterAHostRebootAGuestIsStoppedNotCrashed(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x41, image, "")
+	must(t, h.Start(t.Context(), spec))
+	g := h.find(spec.ID)
+	h.restartAround(func() {
+		must(t, g.cutPower())
+		must(t, g.update(func(r *record) { r.HostBoot = "earlier" }))
+	})
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Stopped})
+}
+
+func TestAStartThatFailsSaysWhy(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	dir := t.TempDir()
+	secret, overlay := filepath.Join(dir, "secret"), filepath.Join(dir, "overlay")
+	must(t, os.WriteFile(secret, make([]byte, 4096), 0o600))
+	must(t, exec.Command(diskTool, "create", "-f", "qcow2", "-F", "raw", "-b", secret, overlay).Run())
+	content, err := os.ReadFile(overlay)
+	must(t, err)
+	backed, _ := serve(t, content)
+	vast := specOf(0x52, image, "")
+	vast.CPUs = 9999
+
+	for want, spec := range map[string]vm.Spec{"names another file": specOf(0x51, backed, ""), "CPUs": vast, "needs an image": {ID: 0x53}} {
+		if err := h.Start(t.Context(), spec); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	// What a failed start leaves is listed, so that the agent removes it with the VM.
+	if list := h.List(); len(list) != 2 || list[0].Phase != vm.Failed || list[1].Phase != vm.Failed {
+		t.Errorf("the driver lists %+v", list)
+	}
+}
