@@ -141,7 +141,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	}
 	rec.Start, rec.End, rec.Reads = r.start, fleet.Now(), r.reads
 	outcomes := r.log.outcomes.TakeAll()
-	rec.Changes = appendChanges(rec.Changes, outcomes, r.log.edits.TakeAll())
+	rec.Changes = appendChanges(append(rec.Changes, r.log.moves...), outcomes, r.log.edits.TakeAll())
 
 	r.say("reading the final state")
 	leases, err := r.collect(ctx, rec)

@@ -3,9 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -43,6 +41,9 @@ type changeLog struct {
 	edits    fleet.Shelf[record.Edit]
 	// errors counts the changes that were not enforced, by cause.
 	errors map[string]int
+	// placements are those of the VMs created, and moves what the cluster made of some afterwards.
+	placements []placement
+	moves      []record.Change
 
 	// For showing progress.
 	waiting int
@@ -116,14 +117,18 @@ func (r *run) draw(a workload.Arrival, o *outcome) (*workload.Change, []client.E
 }
 
 func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, request []client.Edit, o outcome) {
-	api := r.names.tenants[c.Tenant]
-	o.sent = fleet.Now()
-	reply, err := api.Change(answering, request)
-	for client.CodeOf(err) == client.CodeNoAddress && sleep(answering, 50*time.Millisecond+rand.N(100*time.Millisecond)) {
-		reply, err = api.Change(answering, request)
+	var reply *client.Change
+	var made []createdVM
+	var err error
+	if o.sent = fleet.Now(); c.Kind == workload.VMCreate {
+		reply, made, err = r.create(ctx, answering, c.Tenant, request, &o)
+	} else {
+		reply, err = r.names.tenants[c.Tenant].Change(answering, request)
+		o.answered = fleet.Now()
 	}
-	o.answered = fleet.Now()
-
+	if ctx.Err() != nil {
+		return
+	}
 	var cause string
 	switch refusal, _ := errors.AsType[*client.Error](err); {
 	case err == nil:
@@ -135,40 +140,13 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 	default:
 		o.state, cause = record.Unknown, "in doubt after "+string(client.CodeOf(err))
 	}
-	var made []placedVM
 	if reply != nil {
-		if o.version = record.Version(reply.Version); c.Kind == workload.VMCreate {
-			if made, err = r.locate(ctx, c.Tenant, reply.Results); err != nil {
-				r.fail(err)
-				return
-			}
-		}
+		o.version = record.Version(reply.Version)
 	}
 	r.settle(c, o, made, cause)
 }
 
-type placedVM struct {
-	id   client.VMID
-	addr record.Addr
-	host workload.HostIx
-}
-
-// locate finds where the cluster has placed new VMs.
-func (r *run) locate(ctx context.Context, t workload.TenantIx, results []client.EditResult) ([]placedVM, error) {
-	made := make([]placedVM, len(results))
-	return made, forEach(ctx, len(made), 16, func(ctx context.Context, i int) error {
-		vm, err := r.names.asOperator[t].VM(ctx, results[i].VM)
-		if err != nil {
-			return fmt.Errorf("read %s, whose creation was acknowledged: %w", results[i].VM, err)
-		}
-		addr, badAddr := parseAddr(results[i].Address)
-		host, badHost := lookUp(r.names.hostOf, vm.Host)
-		made[i] = placedVM{vm.ID, addr, host}
-		return errors.Join(badAddr, badHost)
-	})
-}
-
-func (r *run) settle(c *workload.Change, o outcome, made []placedVM, cause string) {
+func (r *run) settle(c *workload.Change, o outcome, made []createdVM, cause string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, vm := range made {
@@ -176,7 +154,22 @@ func (r *run) settle(c *workload.Change, o outcome, made []placedVM, cause strin
 		for len(r.names.vms) <= int(v) {
 			r.names.vms = append(r.names.vms, "")
 		}
-		r.names.vms[v], r.world.VMs[v].Addr, r.world.VMs[v].Host = vm.id, uint32(vm.addr), vm.host
+		r.names.vms[v], r.world.VMs[v].Addr, r.world.VMs[v].Host = vm.id, uint32(vm.addr), vm.placed
+		r.log.placements = append(r.log.placements, placement{c.Tenant, vm.placed, o.sent})
+	}
+	edits := make([]record.Edit, 0, 8)
+	for _, e := range c.Edits {
+		edits = appendEdit(edits, r.world, e)
+	}
+	r.log.put(o, edits, cause)
+	for i, vm := range made {
+		if v := c.Edits[i].VM; vm.runs != vm.placed {
+			r.world.VMs[v].Host = vm.runs
+			r.log.moves = append(r.log.moves, record.Change{
+				Tenant: tenantNumber(c.Tenant), Outcome: record.Unknown, Due: o.due, Sent: o.sent,
+				Edits: []record.Edit{{Op: record.MoveVM, VM: vmNumber(v), Host: hostNumber(vm.runs)}},
+			})
+		}
 	}
 	switch o.state {
 	case record.Enforced, record.Committed:
@@ -186,9 +179,4 @@ func (r *run) settle(c *workload.Change, o outcome, made []placedVM, cause strin
 	default:
 	}
 	r.prober.Answered(c, o.state == record.Enforced)
-	edits := make([]record.Edit, 0, 8)
-	for _, e := range c.Edits {
-		edits = appendEdit(edits, r.world, e)
-	}
-	r.log.put(o, edits, cause)
 }

@@ -25,7 +25,7 @@ type injected struct {
 	controllers []int
 	// witnesses says how many of hosts were known to be on the panel, of seats.
 	witnesses, seats int
-	// tenants are those that had a VM on one of hosts when it began or ended.
+	// tenants are those that had a VM on one of hosts while it lasted.
 	tenants map[workload.TenantIx]bool
 	active  bool
 	// It was in full effect from begun to undoing, and in none before beginning or after undone.

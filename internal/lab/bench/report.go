@@ -181,6 +181,13 @@ func (r *run) isBystander(o *outcome) (is bool) {
 }
 
 func (r *run) summarise(report *Report, outcomes []outcome, leases [][]fleet.Lease) {
+	for _, f := range r.faults {
+		for _, p := range r.log.placements {
+			if f.lasts(p.at) && slices.Contains(f.hosts, p.host) {
+				f.tenants[p.tenant] = true
+			}
+		}
+	}
 	report.Load, report.NotEnforced = r.loadOf(outcomes, func(*outcome) bool { return true }), r.log.errors
 	for i := range r.spec.Phases {
 		report.Phases = append(report.Phases, r.loadOf(outcomes, func(o *outcome) bool { return int(o.phase) == i }))
