@@ -79,4 +79,6 @@ it had already used would make a change of 1,000 VMs quadratic. Nothing is overc
   earlier ones would have put revocations behind grants. So only a change with no ops, or one that adds what was there, waits for its tenant's earlier changes.
 - **"Remove all labels" would have been lost in the log.** A pointer to a nil map encodes as null, and decodes as "leave alone". Also found by reading;
   the tests now pass every command through its encoding.
+- **One refused request could stall every tenant for 150 ms.** Each of 5,000 added rules copied the group's list, and the quota is only checked at the
+  end. A draft now copies the list once: 5.9 ms, and 0.5 MB of garbage in place of 266 MB (`BenchmarkRefuseTheLargestChange`).
 - The seeded property test (a twin that is reloaded at random and skips refused commands) has found no fault so far.

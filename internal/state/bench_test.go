@@ -108,3 +108,17 @@ func BenchmarkBuildKestrel(b *testing.B) {
 		kestrel(b)
 	}
 }
+
+// BenchmarkRefuseTheLargestChange is how long one tenant can hold up all others with a request that gets it nothing.
+func BenchmarkRefuseTheLargestChange(b *testing.B) {
+	f := newFixture(b, 1, "10.0.0.0/24")
+	c := f.edits()
+	c.Actor = f.operator
+	for port := range uint16(MaxEdits) {
+		c.Change.Edits = append(c.Change.Edits, addRule("default", tcp(MaxEdits-port, "default")))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		equal(b, "refusal", f.Apply(&c).Err.Code, CodeQuota)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // notedEdits is how many of a change's edits its audit entry spells out.
@@ -174,7 +175,12 @@ func (ed *editor) editGroup(ref GroupRef) (*Group, *Error) {
 	if ed.ifVersion != 0 && ed.ifVersion != g.Version {
 		return nil, mismatch("group "+g.Name, g.Version, ed.ifVersion)
 	}
-	return ed.groups.edit(g.ID, g), nil
+	edited := ed.groups.edit(g.ID, g)
+	if edited != g {
+		// Copied once, with room for one more, so that a long change edits them in place.
+		edited.Rules = append(make([]policy.Rule, 0, len(g.Rules)+1), g.Rules...)
+	}
+	return edited, nil
 }
 
 // editVM is editGroup for a VM.

@@ -75,8 +75,11 @@ func (ed *editor) addRule(a *AddRule) *Error {
 	if err != nil {
 		return err.within("rule")
 	}
-	ed.regrants = ed.regrants || slices.Contains(g.Rules, r)
-	g.Rules = with(g.Rules, r, true, compareRules)
+	if i, found := slices.BinarySearchFunc(g.Rules, r, compareRules); found {
+		ed.regrants = true
+	} else {
+		g.Rules = slices.Insert(g.Rules, i, r)
+	}
 	ed.made.Rules = append(ed.made.Rules, RuleID(g.ID, r))
 	ed.noteRule("allow", g, r)
 	return nil
@@ -87,23 +90,20 @@ func (ed *editor) removeRule(rm *RemoveRule) *Error {
 	if err != nil {
 		return err
 	}
-	var r policy.Rule
+	var i int
 	if rm.Rule != nil {
-		if r, err = ed.rule(*rm.Rule); err != nil {
+		r, err := ed.rule(*rm.Rule)
+		if err != nil {
 			return err.within("rule")
 		}
-		if !slices.Contains(g.Rules, r) {
+		if i = slices.Index(g.Rules, r); i < 0 {
 			return refuse(CodeNotFound, "rule", "group %s has no rule for %s", g.Name, ed.describe(r))
 		}
-	} else {
-		i := slices.IndexFunc(g.Rules, func(r policy.Rule) bool { return RuleID(g.ID, r) == rm.ID })
-		if i < 0 {
-			return refuse(CodeNotFound, "rule", "group %s has no rule %s", g.Name, rm.ID)
-		}
-		r = g.Rules[i]
+	} else if i = slices.IndexFunc(g.Rules, func(r policy.Rule) bool { return RuleID(g.ID, r) == rm.ID }); i < 0 {
+		return refuse(CodeNotFound, "rule", "group %s has no rule %s", g.Name, rm.ID)
 	}
-	g.Rules = with(g.Rules, r, false, compareRules)
-	ed.noteRule("revoke", g, r)
+	ed.noteRule("revoke", g, g.Rules[i])
+	g.Rules = slices.Delete(g.Rules, i, i+1)
 	return nil
 }
 
@@ -126,8 +126,14 @@ func (ed *editor) setMember(m *Member, in bool) *Error {
 	if err != nil {
 		return err
 	}
-	ed.regrants = ed.regrants || (in && slices.Contains(v.Groups, g.ID))
-	v.Groups = with(v.Groups, g.ID, in, cmp.Compare[id.Group])
+	switch i, found := slices.BinarySearch(v.Groups, g.ID); {
+	case in && found:
+		ed.regrants = true
+	case in:
+		v.Groups = slices.Concat(v.Groups[:i], []id.Group{g.ID}, v.Groups[i:])
+	case found:
+		v.Groups = slices.Concat(v.Groups[:i], v.Groups[i+1:])
+	}
 	if in {
 		ed.note("add VM", v.Name, "to group", g.Name)
 	} else {

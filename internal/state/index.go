@@ -178,18 +178,6 @@ func walkChanges[T comparable](was, now []T, compare func(T, T) int, visit func(
 	}
 }
 
-// with returns a sorted set with the item in or out. It never writes to the set that it is given.
-func with[T any](set []T, item T, in bool, compare func(T, T) int) []T {
-	switch i, found := slices.BinarySearchFunc(set, item, compare); {
-	case found == in:
-		return set
-	case in:
-		return slices.Concat(set[:i], []T{item}, set[i:])
-	default:
-		return slices.Concat(set[:i], set[i+1:])
-	}
-}
-
 func sortedSet[T cmp.Ordered](items []T) []T {
 	slices.Sort(items)
 	return slices.Compact(items)
