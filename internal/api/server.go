@@ -18,6 +18,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/api/admission"
 	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/console"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/pki"
 	"github.com/palisade-cloud/palisade/internal/rollout"
@@ -100,6 +101,8 @@ func New(backend Backend, opts Options) *Server {
 	s.metrics = newMetrics(s)
 	s.api = huma.NewAPI(humaConfig(), adapter{s})
 	s.routes()
+	s.mux.Handle("GET "+console.Path, console.Handler())
+	s.mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	s.mux.HandleFunc("/", s.noRoute)
 	return s
 }
