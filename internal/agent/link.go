@@ -29,6 +29,7 @@ type link struct {
 	addr string
 	// waitingSince is when the agent began to wait for an answer, or zero if it waits for none.
 	waitingSince time.Time
+	heard        time.Time // when the last update came
 	moved        bool // a controller sent the agent here
 
 	seq    uint64
@@ -127,6 +128,10 @@ func (c *Core) hangup() {
 
 func (c *Core) giveUpDue() (time.Time, bool) {
 	wait := min(patience+time.Duration(c.dialer.failures)*patience/4, maxPatience)
+	// A controller that still sends updates is busy, not gone, and to reconnect would make it busier.
+	if c.link.heard.After(c.link.waitingSince) {
+		wait += min(c.link.heard.Sub(c.link.waitingSince), maxPatience)
+	}
 	return c.link.waitingSince.Add(wait), !c.link.waitingSince.IsZero()
 }
 

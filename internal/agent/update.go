@@ -28,6 +28,7 @@ func (c *Core) update(now time.Time, u *wire.Update) error {
 	if c.link.seq++; u.Seq != c.link.seq {
 		return fmt.Errorf("%w: update %d came in place of %d", policy.ErrOutOfOrder, u.Seq, c.link.seq)
 	}
+	c.link.heard = now
 	if err := c.stage(u.Chunks); err != nil {
 		return err
 	}
@@ -46,11 +47,14 @@ func (c *Core) update(now time.Time, u *wire.Update) error {
 		c.held = nil
 		return err
 	}
-	c.Env.Send(&wire.Up{Ack: u.Seq})
-
 	if u.Standing != nil {
 		c.link.current, c.link.latest, c.link.waitingSince = true, u.Standing.Latest, time.Time{}
 	}
+	if err := c.renewed(now, u.Renewed, len(u.Loading) > 0); err != nil {
+		return err
+	}
+	c.Env.Send(&wire.Up{Ack: u.Seq})
+
 	if u.VMs != nil {
 		c.Env.Assign(*u.VMs)
 	}
@@ -60,7 +64,7 @@ func (c *Core) update(now time.Time, u *wire.Update) error {
 			c.Log.Warn("cannot save the controllers' addresses", "err", err)
 		}
 	}
-	return c.renewed(now, u.Renewed, len(u.Loading) > 0)
+	return nil
 }
 
 func (c *Core) stage(chunks []wire.Chunk) error {

@@ -186,7 +186,10 @@ func (l *Link) Next(now time.Time) (*wire.Update, error) {
 		return nil, err
 	}
 	l.flight, l.sentAt = update.Seq, now
-	l.flying = rollout.Ack{Host: l.host, Token: l.hello.Token, Head: update.To, Loading: update.Loading}
+	l.flying = rollout.Ack{Host: l.host, Token: l.hello.Token, Head: update.To, Loading: update.Loading, Leased: l.flying.Leased}
+	if update.Renewed != 0 && len(update.Loading) == 0 {
+		l.flying.Leased = l.record.Live().ID
+	}
 	if slices.ContainsFunc(l.stream.loads, func(ld load) bool { return !ld.done() }) {
 		l.urgency.Store(atOnce)
 	}

@@ -61,6 +61,8 @@ type Outcome struct {
 	Enforced []Mark
 	// Lost lists the hosts that are left with no lease at all.
 	Joined, Fenced, Lost []id.Host
+	// Rebooted lists those of Joined whose filter is not the one that joined before.
+	Rebooted []id.Host
 }
 
 // Mark names one change.

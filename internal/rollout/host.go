@@ -161,6 +161,9 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 		h.Cloned = true
 		return
 	}
+	if h.Token != j.Token {
+		out.Rebooted = append(out.Rebooted, h.ID)
+	}
 	if h.Token != 0 && h.Token != j.Token {
 		h.Superseded = append(h.Superseded[max(0, len(h.Superseded)+1-supersededKept):], h.Token)
 	}

@@ -34,7 +34,7 @@ const (
 	HostLeased HostState = "leased"
 	HostQuiet  HostState = "quiet"  // not fenced, but not heard from for longer than its renewals allow
 	HostFenced HostState = "fenced" // no one renews its lease, which may not have run out yet
-	HostDown   HostState = "down"   // it has no lease, or has never joined
+	HostDown   HostState = "down"   // it has no lease, or not yet
 	HostOff    HostState = "off"    // declared off by the operator
 )
 
@@ -155,7 +155,7 @@ func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
 		status.State = HostFenced
 	case status.HeardAgo > t.timing.quietAfter():
 		status.State = HostQuiet
-	default:
+	case v.leased:
 		status.State = HostLeased
 	}
 	return status

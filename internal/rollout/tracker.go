@@ -18,6 +18,8 @@ type Ack struct {
 	// Loading are tenants new to the host. It denies them all traffic until they
 	// are loaded, which clears their revocations but opens none of their grants.
 	Loading []id.Tenant
+	// Leased is the latest session whose lease the acknowledging link has renewed.
+	Leased id.Session
 }
 
 // Tracker is one replica's knowledge of how far hosts have got. All that it holds
@@ -43,6 +45,7 @@ type sessionView struct {
 	Session
 	head         id.Version // acknowledged by the session's token
 	heard        time.Time
+	leased       bool
 	loading      []id.Tenant
 	loadingSince time.Time
 	// lostAt is when a fenced session's lease will surely be over, or zero while someone might still extend it.
@@ -159,7 +162,7 @@ func (t *Tracker) Hear(now time.Time, a *Ack) {
 			}
 			v.loading = a.Loading
 		}
-		v.head, v.heard = a.Head, now
+		v.head, v.heard, v.leased = a.Head, now, v.leased || a.Leased == v.ID
 	}
 	t.summarise(h.slot)
 }

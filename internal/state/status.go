@@ -92,7 +92,20 @@ func (w *write) rollOut(c *rollout.Command) {
 		}
 	}
 	w.settleAudit(id.Fleet)
+	for _, h := range slices.Concat(outcome.Lost, outcome.Rebooted) {
+		w.forgetRunning(w.hosts[h])
+	}
 	w.rescue(outcome.Lost)
+}
+
+// forgetRunning is for a host that has gone dark. Its VMs count as running
+// again only once it says so, which it does only when it has a lease.
+func (w *write) forgetRunning(h *host) {
+	for _, v := range w.vmsOn(h) {
+		if v.Reported == vm.Running {
+			w.setPhase(*v, 0, "")
+		}
+	}
 }
 
 func (w *write) followLease(h *host) {
