@@ -14,6 +14,8 @@ const (
 	reviewEvery = 25 * time.Millisecond
 	// stall is a gap between calls of Plan that means the leader itself was held up, and heard no one.
 	stall = 500 * time.Millisecond
+	// maxRedial is how long agents that found no controller can take to try again.
+	maxRedial = 3 * time.Second
 )
 
 // Coordinator is the leader's part of rollout. Make a new one on each gain of leadership.
@@ -22,6 +24,8 @@ type Coordinator struct {
 	planned, reviewed, panelReviewed time.Time
 	// No host is blamed for time before calm, when the leader last had reason to doubt itself.
 	calm time.Time
+	// witnessesAnswered is when enough witnesses were last in touch.
+	witnessesAnswered time.Time
 	// massSince is when many hosts went quiet at once, or zero.
 	massSince time.Time
 	// rejoined is when the last host came back after a restore, or zero.
@@ -34,7 +38,8 @@ func NewCoordinator(t *Tracker) *Coordinator { return &Coordinator{Tracker: t} }
 // Plan returns what the leader should log next, or nil. It returns the same again until that is applied.
 func (c *Coordinator) Plan(now time.Time) *Command {
 	if now.Sub(c.planned) > stall {
-		c.calm, c.massSince = now, time.Time{}
+		c.doubt(now, c.planned)
+		c.witnessesAnswered = now
 	}
 	c.planned = now
 	cmd := &Command{Losses: c.losses(now)}
@@ -51,6 +56,15 @@ func (c *Coordinator) Plan(now time.Time) *Command {
 		return nil
 	}
 	return cmd
+}
+
+// doubt notes that hosts may have been unable to reach the leader since a time.
+// The longer that was, the longer they now pause between tries.
+func (c *Coordinator) doubt(now, since time.Time) {
+	c.massSince = time.Time{}
+	if calm := now.Add(min(now.Sub(since), maxRedial)); calm.After(c.calm) {
+		c.calm = calm
+	}
 }
 
 // advances lists the tenants whose hosts have got far enough to move a floor or confirm a grant.

@@ -208,3 +208,24 @@ func TestASnapshotIsNotChangedByLaterCommands(t *testing.T) {
 		t.Error("the snapshot changed")
 	}
 }
+
+func TestANewLeaderGivesHostsTimeToFindIt(t *testing.T) {
+	w := newWorld(t, 12)
+	w.place(1, 12)
+	w.silent[12] = true
+	w.failOver()
+	w.rule(1, policy.RemoveRule)
+	if w.run(4 * time.Second); len(w.seen.Fenced) > 0 {
+		t.Errorf("fenced %v", w.seen.Fenced)
+	}
+}
+
+func TestASmallPanelDoesNotShrinkForAWitnessThatMayReturn(t *testing.T) {
+	w := newWorld(t, 3)
+	w.place(1, 3)
+	w.silent[3] = true
+	w.rule(1, policy.RemoveRule)
+	if w.run(4 * time.Second); len(w.seen.Fenced) != 1 || len(w.witnesses()) != 3 {
+		t.Errorf("fenced %v, witnesses %v", w.seen.Fenced, w.witnesses())
+	}
+}

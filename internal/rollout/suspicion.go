@@ -12,9 +12,10 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 	if !c.witnessesAnswer(now) {
 		// A fence that the witnesses cannot hear of frees no barrier. It would only
 		// send every host back to join at once when they can be reached again.
-		c.calm, c.massSince = now, time.Time{}
+		c.doubt(now, c.witnessesAnswered)
 		return
 	}
+	c.witnessesAnswered = now
 	patience := c.timing.Suspect
 	switch many := c.manyQuiet(now); {
 	case many && c.massSince.IsZero():
@@ -26,7 +27,7 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 		}
 	case !c.massSince.IsZero():
 		// The stragglers of a mass return get the time that any host gets.
-		c.calm, c.massSince = now, time.Time{}
+		c.doubt(now, now)
 	}
 	if now.Sub(c.calm) >= c.timing.Suspect {
 		for s := range c.holdingUp(now.Add(-patience)) {

@@ -40,7 +40,12 @@ func (c *Coordinator) nextPanel(now time.Time) *PanelChange {
 	slices.SortFunc(others, bySeniority)
 	chosen := spread(append(slices.Clone(sitting), others...))
 	unchanged := len(chosen) == len(l.panel.Seats) && len(sitting) == len(chosen) && racks(sitting) == racks(chosen)
-	if unchanged || len(chosen) == 0 {
+	// With no one to take its seat, a witness keeps it until its lease is lost: it may be about to join again.
+	mayReturn := slices.ContainsFunc(l.panel.Seats, func(s Seat) bool {
+		h := l.hosts[s.Host]
+		return h != nil && len(h.Sessions) > 0 && !slices.Contains(chosen, h)
+	})
+	if unchanged || len(chosen) == 0 || (len(chosen) < len(l.panel.Seats) && mayReturn) {
 		return nil
 	}
 	change := &PanelChange{Replaces: l.panel.ID}

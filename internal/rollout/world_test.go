@@ -32,7 +32,7 @@ func newWorld(t *testing.T, n id.Host) *world {
 		w.do(func() { w.AddHost(h, fmt.Sprint("rack", (h-1)/2)) })
 		w.join(h, id.Token(h))
 	}
-	w.run(2 * time.Second)
+	w.run(5 * time.Second)
 	return w
 }
 
