@@ -1,13 +1,17 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-.PHONY: build test lint clean
+.PHONY: build test mutants lint clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 test:
 	go test -race ./...
+
+# Passes only if the checks catch each deliberately broken variant of the product.
+mutants:
+	go test -tags mutants -p 1 -count 1 -timeout 30m -v -run '^TestMutants$$' ./internal/lab/sim ./cmd/palisade-lab
 
 lint:
 	go vet ./...
