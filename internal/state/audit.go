@@ -75,14 +75,3 @@ func (s *State) Audit(t id.Tenant, after id.Version, limit int) []AuditEntry {
 	_, from := s.audit.split(t, min(after, id.Forever-1)+1)
 	return slices.Clone(from[:min(len(from), max(limit, 0))])
 }
-
-// AuditBefore returns a trail's entries before a version, newest first. Zero starts at the newest.
-func (s *State) AuditBefore(t id.Tenant, before id.Version, limit int) []AuditEntry {
-	if before == 0 {
-		before = id.Forever
-	}
-	below, _ := s.audit.split(t, before)
-	entries := slices.Clone(below[len(below)-min(len(below), max(limit, 0)):])
-	slices.Reverse(entries)
-	return entries
-}

@@ -87,7 +87,7 @@ func TestAuditTrail(t *testing.T) {
 	c.Actor = f.must(Command{CreateToken: &CreateToken{Name: "ci", Role: RoleTenant, Tenant: f.tenant}}).Token
 	version, committed := f.must(c).Version, f.now
 	f.refused(f.edits(deleteVM("none")), CodeNotFound)
-	equal(t, "enforced early", f.AuditBefore(f.tenant, 0, 1)[0].Enforced, 0)
+	equal(t, "enforced early", f.Audit(f.tenant, version-1, 1)[0].Enforced, 0)
 	f.clear(f.tenant)
 
 	trail := f.Audit(f.tenant, start, 10)
@@ -98,5 +98,4 @@ func TestAuditTrail(t *testing.T) {
 	}
 	equal(t, "entry", fmt.Sprint(trail[1]), fmt.Sprint(want))
 	equal(t, "after the last", len(f.Audit(f.tenant, version, 10)), 0)
-	equal(t, "before the last", f.AuditBefore(f.tenant, version, 1)[0].Version, trail[0].Version)
 }

@@ -56,13 +56,13 @@ func describeTraffic(r policy.Rule) string {
 	name, named := protoNames[r.Proto]
 	switch {
 	case !named:
-		return "protocol " + strconv.Itoa(int(r.Proto))
+		return "ip/" + strconv.Itoa(int(r.Proto))
 	case r.Lo == 0 && r.Hi == math.MaxUint16:
 		return name
 	case r.Proto == policy.ICMP && r.Lo == r.Hi:
-		return fmt.Sprintf("icmp type %d code %d", r.Lo>>8, r.Lo&0xff)
+		return fmt.Sprintf("icmp/%d/%d", r.Lo>>8, r.Lo&0xff)
 	case r.Proto == policy.ICMP:
-		return fmt.Sprintf("icmp type %d", r.Lo>>8)
+		return fmt.Sprintf("icmp/%d", r.Lo>>8)
 	case r.Lo == r.Hi:
 		return name + "/" + strconv.Itoa(int(r.Lo))
 	}
