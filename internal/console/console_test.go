@@ -30,7 +30,7 @@ func startCluster(t *testing.T) *local.Cluster {
 	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "../../cmd/palisade").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	cluster, err := local.Start(t.Context(), local.Config{Dir: t.TempDir(), Binary: binary, Voters: 1, Hosts: 3, Pool: "10.64.0.0/24"})
+	cluster, err := local.Start(t.Context(), local.Config{Dir: t.TempDir(), Binary: binary, Voters: 3, Hosts: 3, Pool: "10.64.0.0/24"})
 	check(t, err)
 	t.Cleanup(func() { check(t, cluster.Stop()) })
 	return cluster
@@ -38,9 +38,14 @@ func startCluster(t *testing.T) *local.Cluster {
 
 func TestOnARealCluster(t *testing.T) {
 	b, cluster, ctx := newBrowser(t), startCluster(t), t.Context()
-	apitest.Must(cluster.Client.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
-	apitest.Must(cluster.Client.CreateTenant(ctx, client.TenantSpec{Name: "other"}))
-	acme := cluster.Client.Tenant("acme")
+	// The chart shows the writes of the controller that serves the page.
+	first := cluster.Access
+	first.Endpoints = first.Endpoints[:1]
+	operator := apitest.Must(first.Client())
+	defer operator.Close()
+	apitest.Must(operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
+	apitest.Must(operator.CreateTenant(ctx, client.TenantSpec{Name: "other"}))
+	acme := operator.Tenant("acme")
 	made := apitest.Must(acme.Change(ctx, []client.Edit{
 		{CreateGroup: &client.GroupSpec{Name: "web", Description: markup}},
 		{AddRule: &client.AddRule{Group: "web", Rule: client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "443", PeerGroup: "default"}}},
@@ -58,12 +63,6 @@ func TestOnARealCluster(t *testing.T) {
 	b.click("host-2")
 	b.see("main", "rack-2", "running")
 
-	// With most witnesses frozen, the revocation waits for as long as the test needs.
-	signal := func(s syscall.Signal) {
-		for _, h := range cluster.Hosts[1:] {
-			check(t, h.Signal(s))
-		}
-	}
 	b.click("Tenants")
 	b.click("acme")
 	b.see("table", "front", "app-2", made.Results[2].Address, "note="+markup)
@@ -73,6 +72,13 @@ func TestOnARealCluster(t *testing.T) {
 	b.enter("to", "front")
 	b.enter("traffic", "tcp/443\r")
 	b.see("main", "Allowed", "web: tcp/443 from default")
+
+	// With most witnesses frozen, the revocation waits for as long as the test needs.
+	signal := func(s syscall.Signal) {
+		for _, h := range cluster.Hosts[1:] {
+			check(t, h.Signal(s))
+		}
+	}
 	signal(syscall.SIGSTOP)
 	apitest.Must(acme.RemoveRule(ctx, "web", made.Results[1].Rule, client.NoWait()))
 	b.see(".verdict", "Denied", "not yet in force")
@@ -83,7 +89,7 @@ func TestOnARealCluster(t *testing.T) {
 	b.see("main", "Every change is enforced")
 
 	b.click("Sign out")
-	token := apitest.Must(cluster.Client.CreateToken(ctx, client.TokenSpec{Name: markup, Role: client.RoleTenant, Tenant: "acme"}))
+	token := apitest.Must(operator.CreateToken(ctx, client.TokenSpec{Name: markup, Role: client.RoleTenant, Tenant: "acme"}))
 	b.enter("token", token.Secret+"\r")
 	b.see("table", "front")
 	if text := b.text("body"); strings.Contains(text, "Fleet") || strings.Contains(text, "host-") {
@@ -98,14 +104,19 @@ func TestOnARealCluster(t *testing.T) {
 	b.see("main", "no such page")
 	b.visit("/tenants/acme")
 	b.see("table", "front")
-	check(t, cluster.Client.RevokeToken(ctx, token.ID))
+	check(t, operator.RevokeToken(ctx, token.ID))
 	b.see(".sign-in", "revoked")
 
 	b.enter("token", cluster.Access.Token+"\r")
 	b.see("table", "front")
+	cluster.Controllers[1].Kill()
+	cluster.Controllers[2].Kill()
+	b.see(".stale", "front")
+	b.visit("/")
+	b.do(chromedp.Reload())
+	b.see("main", "No quorum")
 	cluster.Controllers[0].Kill()
 	b.see(".error", "does not answer")
-	b.see(".stale", "front")
 }
 
 const largeFleet, largeGroup = 4000, 20_000

@@ -21,7 +21,7 @@ function verdict(tenant, { allowed, in_force, version, egress, ingress, obstacle
   return [
     el("div", { class: "title verdict" },
       el("strong", { class: allowed ? "allowed" : "denied" }, allowed ? "Allowed" : "Denied"),
-      in_force ? badge("in force", "good") : badge("not yet in force", "warn"),
+      in_force ? badge("in force") : badge("not yet in force", "warn"),
       muted(`at version ${number(version)}`)),
     obstacles && el("ul", { class: "problems" }, obstacles.map((obstacle) => el("li", {}, obstacle))),
     el("div", { class: "sides" }, side(tenant, "Egress from", egress), side(tenant, "Ingress to", ingress)),

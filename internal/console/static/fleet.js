@@ -25,18 +25,20 @@ export function fleetPage() {
 function summary(status) {
   const hosts = Object.values(status.hosts).reduce((sum, n) => sum + n, 0);
   const leader = status.controllers.find((controller) => controller.leader);
+  // Slow rollouts have a panel of their own.
+  const problems = status.problems.filter((problem) => !status.rollouts.some(({ version }) => problem.startsWith(`version ${version} `)));
   return [
     el("div", { class: "title" },
       el("h1", {}, "Fleet"),
       status.healthy ? badge("Healthy", "good") : badge(status.quorum ? "Needs attention" : "No quorum", status.quorum ? "warn" : "bad"),
       muted(`version ${number(status.version)}`)),
     el("dl", { class: "figures card" },
-      figure("Hosts with a lease", number(status.hosts.held ?? 0), `of ${number(hosts)}`),
+      figure("Hosts renewing", number(status.hosts.held ?? 0), `of ${number(hosts)}`),
       figure("VMs", number(status.vms), `in ${plural(status.tenants, "tenant")}`),
       figure("Changes pending", number(status.pending), "not yet enforced"),
       figure("Free addresses", number(status.addresses.free), `${number(status.addresses.waiting)} waiting for reuse`),
       figure("Controllers", number(status.controllers.length), leader ? `${leader.name} leads` : "no leader")),
-    status.problems.length > 0 && el("ul", { class: "problems" }, status.problems.map((problem) => el("li", {}, problem))),
+    problems.length > 0 && el("ul", { class: "problems" }, problems.map((problem) => el("li", {}, problem))),
   ];
 }
 
