@@ -34,6 +34,6 @@ type Epoch string
 // Page is one page of a list.
 type Page[T any] struct {
 	Items   []T     `json:"items"`
-	Next    string  `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last."`
+	Next    string  `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last. A page that has one may still be short, or empty."`
 	Version Version `json:"version" doc:"The version that this page was read at."`
 }

@@ -76,7 +76,20 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 			status, _ := st.Status(v)
 			return string(status) == in.State
 		}
-		return c.vmPage(st, st.VMs(c.tenant, in.Cursor, in.Limit, keep)), nil
+		// The filter looks at one full page of VMs at most, however few match: a scan
+		// of a large tenant under the state's lock would hold up everyone's changes.
+		scanned := st.VMs(c.tenant, in.Cursor, client.MaxPage, nil)
+		found := state.Page[*state.VM]{Next: scanned.Next}
+		for i, v := range scanned.Items {
+			if len(found.Items) == in.Limit {
+				found.Next = st.VMs(c.tenant, in.Cursor, i, nil).Next
+				break
+			}
+			if keep(v) {
+				found.Items = append(found.Items, v)
+			}
+		}
+		return c.vmPage(st, found), nil
 	})
 }
 

@@ -84,6 +84,9 @@ func (b *Backend) playHosts() {
 	if b.faults.HostsSilent || len(b.unsettled) == 0 {
 		return
 	}
+	slices.Sort(b.unsettled)
+	slices.Sort(b.reassigned)
+	b.unsettled, b.reassigned = slices.Compact(b.unsettled), slices.Compact(b.reassigned)
 	for range 2 { // one round moves the floors, and the next acknowledges them
 		var c rollout.Command
 		for _, t := range b.unsettled {

@@ -1,0 +1,66 @@
+# Prometheus alert rules. Scrape /metrics on every controller, under the job name "palisade".
+groups:
+  - name: palisade
+    rules:
+      - alert: PalisadeControllerDown
+        expr: up{job="palisade"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} cannot be scraped."
+      - alert: PalisadeNoLeader
+        expr: absent(palisade_is_leader == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads. Traffic flows on the last policy, but nothing can be changed or revoked."
+      - alert: PalisadeFrequentElections
+        expr: max(delta(palisade_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "The controllers keep electing leaders. Look at their disks and their network."
+      - alert: PalisadeRolloutStuck
+        expr: max(palisade_oldest_rollout_seconds) > 45
+        labels: {severity: critical}
+        annotations:
+          summary: "A change has waited longer than any dead host's lease. `palisade status` names what holds it up."
+      - alert: PalisadeSlowEnforcement
+        expr: histogram_quantile(0.99, sum by (le) (rate(palisade_time_to_enforced_seconds_bucket[5m]))) > 0.25
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of time to enforced is {{ $value | humanizeDuration }}."
+      - alert: PalisadeHostsWithoutLease
+        expr: max(palisade_hosts{lease=~"none|fenced|quiet"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some hosts are silent or hold no lease, so their VMs pass no traffic."
+      - alert: PalisadeRepeatedFencing
+        expr: max(increase(palisade_fences_total[15m])) > 10 + 0.05 * max(sum by (instance) (palisade_hosts))
+        labels: {severity: warning}
+        annotations:
+          summary: "Many hosts have been fenced. Unless agents are being restarted, suspect the controllers' network."
+      - alert: PalisadeWitnessesSilent
+        expr: min(palisade_witnesses_answer) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Too few witnesses answer, so a dead host would hold up its tenants' changes without end."
+      - alert: PalisadeClonedHost
+        expr: max(palisade_hosts_cloned) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Two machines use one host's identity. Revoke it, and enrol each machine afresh."
+      - alert: PalisadeAddressesLow
+        expr: max(palisade_addresses{state="free"}) < 0.05 * max(sum by (instance) (palisade_addresses))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Under 5% of the addresses are free. Add a pool."
+      - alert: PalisadeShedding
+        expr: sum(rate(palisade_api_errors_total{code="overloaded"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controllers are turning requests away. Their logs name the tenants."
