@@ -48,7 +48,7 @@ func (m Leases) update(s *LeaseState, i int, version uint8) {
 	h.head, s.acked[h.token] = version, max(s.acked[h.token], version)
 }
 
-// leaseSteps covers renewals by a replica and by the witnesses. Requests and answers may take any time.
+// leaseSteps covers renewals by a replica and by the witnesses.
 func (m Leases) leaseSteps(s LeaseState, i int, visit func(Step, LeaseState)) {
 	h, armed := s.machines[i], ticket{true, s.waiting}
 	extend := func(h *machine, t ticket) {
@@ -61,15 +61,6 @@ func (m Leases) leaseSteps(s LeaseState, i int, visit func(Step, LeaseState)) {
 		next := s
 		next.machines[i].renewal, next.machines[i].grantedAt = armed, 0
 		visit(Step{"machine %[1]d asks a replica", i, 0}, next)
-	}
-	read := s.version
-	if m.Flaw == LeaseWithoutRead {
-		read = h.head
-	}
-	if v := s.views[read]; h.renewal.running && h.grantedAt == 0 && !v.fenced && v.latest == h.session {
-		next := s
-		next.machines[i].grantedAt = read
-		visit(Step{"a replica grants machine %[1]d a lease at version %[2]d", i, int(read)}, next)
 	}
 	if h.grantedAt != 0 {
 		next := s
@@ -86,21 +77,36 @@ func (m Leases) leaseSteps(s LeaseState, i int, visit func(Step, LeaseState)) {
 		}
 		visit(Step{"machine %[1]d asks panel %[2]d", i, int(h.panel)}, next)
 	}
-	if !h.poll.running {
-		return
-	}
-	seats := m.Panels[h.panel]
-	for w, seat := range s.witnesses {
-		if seats.has(w) && seat.knows < h.session && (seat.informed || m.Flaw == VouchAfterRestart && !s.off.has(w)) {
-			next := s
-			next.machines[i].vouched |= Of(w)
-			visit(Step{"witness %[1]d vouches for machine %[2]d", w, i}, next)
-		}
-	}
-	if (h.vouched & seats).size() >= majority(seats.size()) {
+	if seats := m.Panels[h.panel]; h.poll.running && (h.vouched&seats).size() >= majority(seats.size()) {
 		extend(&s.machines[i], h.poll)
 		s.machines[i].poll = ticket{}
 		visit(Step{"machine %[1]d uses the witnesses' lease", i, 0}, s)
+	}
+}
+
+// answer has a replica and the witnesses answer a machine's open requests. It follows Link.describe and
+// Roster.Answer.
+func (m Leases) answer(s *LeaseState, h *machine) {
+	read := s.version
+	if m.Flaw == LeaseWithoutRead {
+		read = h.head
+	}
+	if v := s.views[read]; !h.renewal.running {
+		h.grantedAt = 0
+	} else if h.grantedAt == 0 && !v.fenced && v.latest == h.session {
+		h.grantedAt = read
+	}
+	if !h.poll.running {
+		if m.Flaw != MixedVouches {
+			h.vouched = 0
+		}
+		return
+	}
+	for w, seat := range s.witnesses {
+		answers := seat.informed || m.Flaw == VouchAfterRestart && !s.off.has(w)
+		if m.Panels[h.panel].has(w) && answers && seat.knows < h.session {
+			h.vouched |= Of(w)
+		}
 	}
 }
 

@@ -1,7 +1,7 @@
 package model
 
 const (
-	maxVersions  = 8
+	maxVersions  = 10
 	maxSessions  = 4
 	maxWitnesses = 6
 	maxTokens    = 4 // the first boot, the clone, two reboots
@@ -13,7 +13,8 @@ const (
 // There is no clock. A lease runs for ever, except that the end of a fence's wait ends every lease that was armed
 // before the wait began; that is what the drift margin is for. The leader is as hasty as it may be: it hears each
 // acknowledgement, starts each wait and moves the floor at once, and takes every version for a revocation. A slower
-// or a new leader only does the same later. Witnesses' own leases are left out, so no barrier waits for them.
+// or a new leader only does the same later. Likewise whoever may grant or vouch does so at once, and the answer
+// takes any time. Witnesses' own leases are left out, so no barrier waits for them.
 type Leases struct {
 	// Panels are named in this order, each a set of witnesses. The first is in force at the start.
 	Panels []Mask
@@ -264,14 +265,8 @@ func (m Leases) hasten(s *LeaseState) {
 			s.joins[token] = 0 // it can never succeed
 		}
 	}
-	for i := range s.machines { // forget answers to requests that have ended
-		h := &s.machines[i]
-		if !h.renewal.running {
-			h.grantedAt = 0
-		}
-		if !h.poll.running && m.Flaw != MixedVouches {
-			h.vouched = 0
-		}
+	for i := range s.machines {
+		m.answer(s, &s.machines[i])
 	}
 }
 

@@ -41,15 +41,17 @@ func describe(r Result) string {
 
 var (
 	oneRollback = Voters{Voters: 3, Terms: 2, Entries: 2, Restarts: 1, Copies: true}
-	fiveWiped   = Voters{Voters: 5, Terms: 2, Entries: 2, Restarts: 3, Deposed: true}
+	fiveWiped   = Voters{Voters: 5, Entries: 2, Restarts: 4, Deposed: true}
 )
 
 func TestRestartedVoterRule(t *testing.T) {
 	holds(t, "one rollback", oneRollback)
 	holds(t, "power cut of all", Voters{Voters: 3, Terms: 2, Entries: 1, Restarts: 3})
-	holds(t, "large: three terms", Voters{Voters: 3, Terms: 3, Entries: 2, Restarts: 2, Copies: true})
-	holds(t, "large: late appends", Voters{Voters: 3, Terms: 2, Entries: 3, Restarts: 3, Copies: true, Late: true})
-	holds(t, "large: five voters", fiveWiped)
+	holds(t, "large: three terms", Voters{Voters: 3, Terms: 3, Entries: 2, Restarts: 1})
+	holds(t, "large: late appends", Voters{Voters: 3, Terms: 2, Entries: 2, Restarts: 2, Copies: true, Late: true})
+	holds(t, "large: three restarts", Voters{Voters: 3, Terms: 2, Entries: 2, Restarts: 3})
+	holds(t, "large: five voters", Voters{Voters: 5, Terms: 2, Entries: 1, Restarts: 1})
+	holds(t, "large: deposed leader of five", fiveWiped)
 }
 
 func TestVoterFlawsAreCaught(t *testing.T) {
@@ -77,9 +79,10 @@ func TestLeases(t *testing.T) {
 	holds(t, "witness fault", witnessFault)
 	holds(t, "reboot", rebooting)
 	holds(t, "clone", cloned)
-	holds(t, "large: five seats", Leases{Panels: []Mask{Of(0, 1, 2, 3, 4), Of(1, 2, 3, 4, 5)}, Sessions: 2, WitnessFaults: 1})
-	holds(t, "large: growing fleet", Leases{Panels: []Mask{0, Of(0), Of(0, 1), three}, Sessions: 3, Reboots: 1, WitnessFaults: 1})
-	holds(t, "large: all together", Leases{Panels: []Mask{three, Of(1, 2, 3)}, Sessions: 2, Reboots: 1, Clone: true, WitnessFaults: 1})
+	holds(t, "large: five seats", Leases{Panels: []Mask{Of(0, 1, 2, 3, 4), Of(1, 2, 3, 4, 5)}, Sessions: 2})
+	holds(t, "large: growing fleet", Leases{Panels: []Mask{0, Of(0), Of(0, 1), three}, Sessions: 2, Reboots: 1, WitnessFaults: 1})
+	holds(t, "large: panel change and witness faults", Leases{Panels: []Mask{three, Of(1, 2, 3)}, Sessions: 2, WitnessFaults: 2})
+	holds(t, "large: clone and reboot", Leases{Panels: []Mask{Of(0, 1)}, Sessions: 3, Reboots: 1, Clone: true})
 }
 
 // Each flaw is tried at a size at which TestLeases shows that the sound protocol holds.

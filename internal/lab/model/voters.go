@@ -7,7 +7,7 @@ const (
 
 // Voters models Raft under the restarted-voter rule, with a fixed set of voters.
 //
-// A request and its answer are one step, but the asker keeps the answer and may act on it at any later time, which
+// A request and its answer are one step, but the asker keeps the answer for any length of time, which
 // covers late answers and paused leaders. A restart and the silence after it are one step too, which ends what
 // the silence outlasts: the restarted voter's votes, and all that unsure voters have said. Every entry logged
 // after a restart may serve as that voter's marker.
@@ -20,7 +20,9 @@ type Voters struct {
 	Copies bool
 	// Late lets one append arrive at any later time, whatever has become of its sender.
 	Late bool
-	// Deposed starts with voter 0 leading term 1 unaware that voter 1 has won term 2. Otherwise voter 0 leads.
+	// Deposed narrows the search to one situation, so that it can go deep with five voters: voter 0 leads term 1
+	// unaware that voter 1 has won term 2, and logs one entry; it never restarts, nobody campaigns, and appends
+	// are whole and answered.
 	Deposed bool
 	Flaw    VoterFlaw
 }
@@ -170,6 +172,17 @@ func (m Voters) quorum(agree, sure Mask, ungated VoterFlaw) bool {
 
 // Next gives every voter its turn.
 func (m Voters) Next(s VoterState, visit func(Step, VoterState)) {
+	m.steps(s, func(step Step, next VoterState) {
+		for i := range m.Voters {
+			if next.voters[i].role == leader {
+				m.commit(&next, i)
+			}
+		}
+		visit(step, next)
+	})
+}
+
+func (m Voters) steps(s VoterState, visit func(Step, VoterState)) {
 	for i, v := range s.voters[:m.Voters] {
 		switch v.role {
 		case candidate:
@@ -178,7 +191,7 @@ func (m Voters) Next(s VoterState, visit func(Step, VoterState)) {
 			m.lead(s, i, visit)
 		default:
 		}
-		if int(v.term) < m.Terms {
+		if int(v.term) < m.Terms && !m.Deposed {
 			next := s
 			c := &next.voters[i]
 			c.term, c.vote, c.office = v.term+1, Of(i), office{role: candidate, votes: Of(i)}
@@ -196,7 +209,7 @@ func (m Voters) Next(s VoterState, visit func(Step, VoterState)) {
 			next.voters[i].take(s.lateTerm, s.late)
 			visit(Step{"%[1]d takes the late append", i, 0}, next)
 		}
-		if int(s.restarts) < m.Restarts {
+		if int(s.restarts) < m.Restarts && (!m.Deposed || i != 0) {
 			m.fail(s, i, visit)
 		}
 	}
@@ -265,7 +278,7 @@ func (m Voters) canvass(s VoterState, i int, visit func(Step, VoterState)) {
 
 func (m Voters) lead(s VoterState, i int, visit func(Step, VoterState)) {
 	l, length := s.voters[i], s.voters[i].log.length()
-	if length < m.Entries {
+	if length < m.Entries && (!m.Deposed || i != 0 || length == 0) {
 		next := s
 		next.voters[i].log[length] = l.term
 		for j := range m.Voters {
@@ -283,8 +296,11 @@ func (m Voters) lead(s VoterState, i int, visit func(Step, VoterState)) {
 	for j, v := range s.voters[:m.Voters] {
 		for n := 0; n <= length && j != i && v.term <= l.term; n++ {
 			next := s
-			next.voters[j].take(l.term, l.log.prefix(n))
-			visit(Step{"%[1]d takes entries from %[2]d, and its answer is lost", j, i}, next)
+			if next.voters[j].take(l.term, l.log.prefix(n)); !m.Deposed {
+				visit(Step{"%[1]d takes entries from %[2]d, and its answer is lost", j, i}, next)
+			} else if n < length {
+				continue
+			}
 			if n > 0 && l.log[n-1] == l.term { // only an entry of the leader's own term commits by count
 				next.voters[i].acked[j] = uint8(n)
 				next.voters[i].hear(j, v.sure)
@@ -292,22 +308,32 @@ func (m Voters) lead(s VoterState, i int, visit func(Step, VoterState)) {
 			}
 		}
 	}
+}
+
+// commit has leader i commit all that it may, since waiting could only hide a fault, and forget spent answers.
+func (m Voters) commit(s *VoterState, i int) {
+	l := &s.voters[i]
 	l.hear(i, l.sure)
-	for n := 1; n <= length; n++ {
+	for n := 1; n <= l.log.length(); n++ {
 		holders := Of(i)
 		for j, acked := range l.acked {
 			if int(acked) >= n {
 				holders |= Of(j)
 			}
 		}
-		if entries := l.log.prefix(n); l.log[n-1] == l.term && m.quorum(holders, l.sureVoice, OnlyVotesGated) {
-			next := s
-			if entries.holds(s.committed) {
-				next.committed = entries
-			} else if !s.committed.holds(entries) {
-				next.broken = commitReplaced
-			}
-			visit(Step{"%[1]d commits entry %[2]d", i, n}, next)
+		if l.log[n-1] != l.term || !m.quorum(holders, l.sureVoice, OnlyVotesGated) {
+			continue
+		}
+		if entries := l.log.prefix(n); entries.holds(s.committed) {
+			s.committed = entries
+		} else if !s.committed.holds(entries) {
+			s.broken = commitReplaced
+		}
+	}
+	for j, acked := range l.acked {
+		if s.committed.holds(l.log.prefix(int(acked))) {
+			l.acked[j] = 0
+			l.hear(j, false)
 		}
 	}
 }
