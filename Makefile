@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-.PHONY: build test mutants lint clean
+.PHONY: build test check-api mutants lint clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -12,6 +12,11 @@ test:
 # Passes only if the checks catch each deliberately broken variant of the product.
 mutants:
 	go test -tags mutants -p 1 -count 1 -timeout 30m -v -run '^TestMutants$$' ./internal/lab/sim ./cmd/palisade-lab
+
+# Outside tools judge the alert rules and the OpenAPI document. promtool comes with Prometheus.
+check-api:
+	promtool check rules packaging/alerts.yml
+	scripts/openapi-client/check.sh
 
 lint:
 	go vet ./...

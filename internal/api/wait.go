@@ -144,12 +144,18 @@ func (s *Server) awaitVMs(ctx context.Context, g *goal) {
 	}
 }
 
-// statusOf counts a deleted VM as stopped: a later change has overtaken the one waited for.
+// statusOf is a VM's status as a wait sees it.
 func statusOf(st *state.State, v id.VM) (state.Status, string) {
-	if record := st.FindVM(v); record != nil {
-		return st.Status(record)
+	record := st.FindVM(v)
+	if record == nil {
+		return state.StatusStopped, "" // a later change has overtaken the one waited for
 	}
-	return state.StatusStopped, ""
+	status, reason := st.Status(record)
+	if h := st.Ledger().Host(record.Host); status == state.StatusUnreachable && h != nil && len(h.Sessions) > 0 {
+		// The host is only fenced. Within a lease it joins again, or the VM is moved or fails.
+		return state.StatusStarting, reason
+	}
+	return status, reason
 }
 
 func inTransit(s state.Status) bool { return s == state.StatusStarting || s == state.StatusStopping }

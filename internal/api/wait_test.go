@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -76,6 +77,18 @@ func TestWritesWaitForTheirVMs(t *testing.T) {
 	change, err := acme.CreateVM(t.Context(), client.VMSpec{Name: "b"})
 	if refusal(t, err, client.CodeVMFailed, "VM b", "its rules could not be installed"); change.Results[0].VM == "" {
 		t.Errorf("the failed create does not name its VM: %+v", change)
+	}
+}
+
+func TestAWaitGivesUpOnAHostOnlyWhenItsLeaseIsLost(t *testing.T) {
+	c, acme := withVM(t)
+	host := must(c.Operator.Tenant(acme.ID).VM(t.Context(), "a")).HostName
+	wait := fmt.Sprintf("GET /v1/tenants/self/changes/1?timeout=0&pending_vms=%s", must(acme.VM(t.Context(), "a")).ID)
+	for _, want := range []client.Code{client.CodeWaitTimeout, client.CodeVMFailed} {
+		c.Fence(host)
+		if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != want {
+			t.Errorf("got %s, want %s", got.body, want)
+		}
 	}
 }
 

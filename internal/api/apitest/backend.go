@@ -61,6 +61,19 @@ func (b *Backend) AddHost(name string) {
 	b.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Lease: time.Second}}})
 }
 
+// Fence fences a host's session, or if it is fenced already, writes its lease off.
+func (b *Backend) Fence(name string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h, _ := b.state.HostNamed(name)
+	session := []rollout.SessionRef{{Host: h.ID, Session: b.state.Ledger().Host(h.ID).Latest}}
+	c := &rollout.Command{Losses: session}
+	if b.state.Ledger().Live(h.ID) {
+		c = &rollout.Command{Fences: session}
+	}
+	b.apply(&state.Command{Rollout: c})
+}
+
 // Set replaces the faults. Hosts that are no longer silent catch up.
 func (b *Backend) Set(f Faults) {
 	b.mu.Lock()
