@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-.PHONY: build test check-api mutants lint clean
+.PHONY: build test check-api mutants lint dist test-dist clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -21,6 +21,13 @@ check-api:
 lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
+
+dist:
+	packaging/dist.sh
+
+# Needs root, for the namespaces that stand in for machines.
+test-dist: dist
+	packaging/test/run.sh
 
 clean:
 	rm -rf bin dist

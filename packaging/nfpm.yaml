@@ -1,0 +1,21 @@
+name: palisade
+arch: ${ARCH}
+version: ${VERSION}
+section: admin
+priority: optional
+maintainer: Palisade project <palisade@palisade.invalid>
+homepage: https://github.com/palisade-cloud/palisade
+license: Apache-2.0
+description: |-
+  control plane for tenant virtual machines
+  Runs tenants' VMs on your own Linux servers through one API, and rolls
+  access rules out to every host without a moment of wrongly allowed traffic.
+contents:
+  - {src: "${STAGE}/palisade", dst: /usr/bin/palisade, expand: true}
+  - {src: packaging/*.service, dst: /lib/systemd/system/}
+  - {src: dist/completions/palisade.bash, dst: /usr/share/bash-completion/completions/palisade}
+  - {src: dist/completions/palisade.zsh, dst: /usr/share/zsh/vendor-completions/_palisade}
+  - {src: dist/completions/palisade.fish, dst: /usr/share/fish/vendor_completions.d/palisade.fish}
+  - {src: LICENSE, dst: /usr/share/doc/palisade/copyright}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/palisade/CHANGELOG.md}
+  - {src: docs/*.md, dst: /usr/share/doc/palisade/}
