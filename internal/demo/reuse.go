@@ -112,21 +112,17 @@ func (d *demo) askForAddress(ctx context.Context) (address string, given time.Ti
 	}
 }
 
-// recovery is how long a host may stay dark once it can reach the controllers again.
-const recovery = 5 * time.Second
-
-// awaitDB sends allowed packets to db until one is answered.
+// awaitDB waits until the API says that db runs, which means that its first connection will work.
 func (d *demo) awaitDB(ctx context.Context) error {
-	for healed := time.Now(); ; {
-		probe, err := d.acme.Probe(ctx, client.ProbeRequest{From: "web-2", To: d.dbAddress, Traffic: sql})
-		switch {
-		case err != nil:
+	for {
+		db, err := d.acme.VM(ctx, "db")
+		if err != nil {
 			return err
-		case probe.Answered > 0:
-			d.say("web-2 -> db %s: answered again, under %s's new lease", sql, cutHost)
-			return nil
-		case time.Since(healed) > recovery:
-			return fmt.Errorf("%s is still dark %v after the cut was healed: %s", cutHost, recovery, probe.Summary)
 		}
+		if db.State == client.VMRunning {
+			d.say("%s has caught up and has a new lease", cutHost)
+			return d.expect(ctx, d.acme, "web-2", "db", sql, true)
+		}
+		time.Sleep(5 * time.Millisecond)
 	}
 }
