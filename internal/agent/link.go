@@ -30,7 +30,7 @@ type link struct {
 	// waitingSince is when the agent began to wait for an answer, or zero if it waits for none.
 	waitingSince time.Time
 	heard        time.Time // when the last update came
-	moved        bool // a controller sent the agent here
+	moved        bool      // a controller sent the agent here
 
 	seq    uint64
 	staged map[id.Tenant][]byte

@@ -187,6 +187,12 @@ func (l *Link) Next(now time.Time) (*wire.Update, error) {
 	}
 	l.flight, l.sentAt = update.Seq, now
 	l.flying = rollout.Ack{Host: l.host, Token: l.hello.Token, Head: update.To, Loading: update.Loading, Leased: l.flying.Leased}
+	// An agent that has moved to another address must join before it acknowledges, or it would speak for a seat at the old one.
+	if slices.ContainsFunc(l.record.Sessions, func(s rollout.Session) bool {
+		return s.Token == l.hello.Token && s.Witness != l.hello.Witness && s.Witness.Port != 0
+	}) {
+		l.flying.Head = 0
+	}
 	if update.Renewed != 0 && len(update.Loading) == 0 {
 		l.flying.Leased = l.record.Live().ID
 	}

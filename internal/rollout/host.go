@@ -145,6 +145,8 @@ func (l *Ledger) DeclareOff(host id.Host) {
 		return
 	}
 	h.Sessions, h.Superseded, h.Token, h.Cloned, h.Awaited, h.Off = nil, nil, 0, false, false, true
+	// A join that the host asked for before it was stopped must not bring it back.
+	h.Latest = id.Session(l.version)
 	l.markSeats(host, func(s *Seat) { s.Off = true })
 	l.events.Hosts = append(l.events.Hosts, host)
 }
@@ -169,6 +171,12 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	}
 	if s := h.Live(); s != nil {
 		s.FencedAt = l.version
+	}
+	for i := range h.Sessions {
+		// A filter that has left an address no longer speaks for whatever answers there.
+		if s := &h.Sessions[i]; s.Token == j.Token && s.Witness != j.Witness {
+			s.Witness = policy.Endpoint{}
+		}
 	}
 	if h.Tunnel != j.Tunnel && h.Tunnel != (policy.Endpoint{}) {
 		l.events.Fleet = true

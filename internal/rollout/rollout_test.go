@@ -229,3 +229,12 @@ func TestASmallPanelDoesNotShrinkForAWitnessThatMayReturn(t *testing.T) {
 		t.Errorf("fenced %v, witnesses %v", w.seen.Fenced, w.witnesses())
 	}
 }
+
+func TestAJoinAskedBeforeAHostWasDeclaredOffIsIgnored(t *testing.T) {
+	w := newWorld(t, 3)
+	late := joinOf(3, 3, w.Host(3).Latest)
+	w.do(func() { w.DeclareOff(3) })
+	if w.apply(late); w.Live(3) || !w.Host(3).Off {
+		t.Errorf("the host is back: %+v", w.Host(3))
+	}
+}
