@@ -115,7 +115,7 @@ func (f *Filter) listRules() (generation uint32, rules []byte, err error) {
 		}
 		main, mainErr := f.conn.Describe(table, leaseChain)
 		other, otherErr := f.conn.Describe(gate, leaseChain)
-		rules = append(main, other...)
+		rules = slices.Concat(main, other)
 		return errors.Join(mainErr, otherErr)
 	})
 	return generation, rules, err

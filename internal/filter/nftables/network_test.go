@@ -154,7 +154,7 @@ func (h *testHost) FromOutside(b []byte) {
 		h.testNetwork.mu.Unlock()
 		if answers && from == p.Dst {
 			p.Dst = h.Tunnel().Addr
-			b = p.Header.Append(nil, p.Payload)
+			b = p.Append(nil, p.Payload)
 		}
 	}
 	_ = h.uplink.Send(namespace.UplinkMAC, namespace.HubMAC, unix.ETH_P_IP, b) // A lost packet fails the case.
