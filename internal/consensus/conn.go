@@ -38,6 +38,8 @@ type hello struct {
 	Cluster  string `cbor:"2,keyasint"`
 	Lane     lane   `cbor:"3,keyasint"`
 	Addr     string `cbor:"4,keyasint"` // where the sender listens, for a receiver whose member list is behind
+	Sure     bool   `cbor:"5,keyasint"`
+	Commit   uint64 `cbor:"6,keyasint"`
 }
 
 // conn carries length-prefixed frames from the dialling end to the accepting end.
@@ -69,7 +71,8 @@ func (t *transport) greet(secure *tls.Conn, purpose lane) (_ *conn, err error) {
 	if c.peer, err = t.cfg.Identify(secure.ConnectionState()); err != nil {
 		return nil, err
 	}
-	frame, err := cbor.Marshal(hello{protocolVersion, t.cfg.Cluster, purpose, t.address(t.cfg.ID)})
+	status := t.Status()
+	frame, err := cbor.Marshal(hello{protocolVersion, t.cfg.Cluster, purpose, t.address(t.cfg.ID), status.Sure, status.Commit})
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,8 @@ type (
 	Machine = core.Machine
 	// Status is a replica's view of the cluster.
 	Status = core.Status
+	// Peer is how another member stands.
+	Peer = core.Peer
 )
 
 // Reasons for refusing a call, and for stopping.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -181,6 +182,30 @@ type stuckSnapshots struct {
 func (s stuckSnapshots) Snapshot() func(io.Writer) error {
 	encode := s.list.Snapshot()
 	return func(w io.Writer) error { <-s.release; return encode(w) }
+}
+
+func TestRollCallIsFreshOnAnyReplica(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3).start(1, 2, 3)
+	c.settle(1, 2, 3)
+	want := func(via NodeID, standing string) {
+		t.Helper()
+		got := ""
+		for _, peer := range c.replicas[via].RollCall(c.ctx()) {
+			got += fmt.Sprintf("%d:%t,%t ", peer.ID, peer.Reachable, peer.Sure)
+		}
+		if got != standing {
+			t.Errorf("replica %d found (reachable, sure) %q, want %q", via, got, standing)
+		}
+	}
+	for id := range c.replicas {
+		want(id, "1:true,true 2:true,true 3:true,true ")
+	}
+	c.crash(2, 3)
+	want(1, "1:true,true 2:false,false 3:false,false ")
+	c.start(2) // with replica 3 down it stays unsure
+	want(1, "1:true,true 2:true,false 3:false,false ")
+	want(2, "1:true,true 2:true,false 3:false,false ")
 }
 
 func TestSendReachesEveryMember(t *testing.T) {
