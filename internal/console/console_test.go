@@ -60,6 +60,7 @@ func TestOnARealCluster(t *testing.T) {
 	b.seeCount(".racks .cell.held", 3)
 	b.see(".racks", "rack-3")
 	b.see("main", "Every change is enforced", "Last busy second")
+	b.seeCount(".chart path[d^=M]", 2)
 	b.click("host-2")
 	b.see("main", "rack-2", "running")
 

@@ -22,13 +22,13 @@ export function latencyChart({ points, now }) {
     svg("text", { x: x(ago), y: height - 4, "text-anchor": anchor }, ago ? `${duration(ago)} ago` : "now"));
 
   // A second with no write breaks the line, and a second on its own is a dot.
-  const line = (name) => svg("path", {
-    class: name,
-    d: samples.map((sample, i) => {
-      const follows = i > 0 && samples[i - 1].ago - sample.ago <= 1000;
-      return `${follows ? "L" : "M"}${x(sample.ago).toFixed(1)} ${y(sample[`${name}_ms`]).toFixed(1)}h0`;
-    }).join(""),
-  });
+  const follows = (i) => samples[i - 1]?.ago - samples[i]?.ago <= 1000;
+  const line = (name) => {
+    const at = samples.map((sample) => ({ cx: x(sample.ago).toFixed(1), cy: y(sample[`${name}_ms`]).toFixed(1) }));
+    return svg("g", { class: name },
+      svg("path", { d: at.map(({ cx, cy }, i) => `${follows(i) ? "L" : "M"}${cx} ${cy}`).join("") }),
+      at.map((point, i) => !follows(i) && !follows(i + 1) && svg("circle", { ...point, r: 3.5 })));
+  };
 
   const last = samples.at(-1);
   const caption = `Last busy second: ${plural(last.count, "change")}, p50 ${duration(last.p50_ms)}, p99 ${duration(last.p99_ms)}`;
