@@ -22,11 +22,20 @@ func (s *Server) controllerRoutes() {
 	route(s, op("list-controllers", "GET /v1/controllers", operators, "List the controllers, on one page"),
 		func(ctx context.Context, _ *Paged) (*reply[client.Page[client.Controller]], error) {
 			return view(ctx, s, func(st *state.State, _ *caller) (client.Page[client.Controller], error) {
-				return client.Page[client.Controller]{Items: describeControllers(st, s.backend.Consensus().Status()), Version: client.Version(st.Ledger().Version())}, nil
+				return client.Page[client.Controller]{Items: describeControllers(st, s.backend.Consensus().Status()), Version: client.Version(st.Ledger().Version())}, announced(st)
 			})
 		})
 	route(s, op("remove-controller", "DELETE /v1/controllers/{controller}", operators, "Remove a controller for good"), s.removeController)
 	route(s, op("backup", "GET /v1/backup", operators, "Download a backup: a zip archive of the state and the cluster's keys"), s.backup)
+}
+
+// announced has clients come back in a moment if no controller of a new or restored cluster has yet
+// recorded its addresses, as a join token or a host with none would be of no use.
+func announced(st *state.State) error {
+	if len(st.Controllers()) == 0 {
+		return fail(client.CodeUnavailable, "", "the cluster is still starting: try again")
+	}
+	return nil
 }
 
 func (s *Server) removeController(ctx context.Context, in *struct {

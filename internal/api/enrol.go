@@ -31,6 +31,9 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 	if enrol.Key, err = pki.Fingerprint(key); err != nil {
 		return nil, err
 	}
+	if err := s.read(ctx, announced); err != nil {
+		return nil, err
+	}
 	result, err := s.submit(ctx, &state.Command{EnrolHost: enrol})
 	if err != nil {
 		return nil, err

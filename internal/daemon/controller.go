@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -53,10 +54,15 @@ func (f *controllerFlags) register(cmd *cobra.Command) {
 	cobra.CheckErr(cmd.MarkFlagRequired("address"))
 }
 
+var apiName = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
+
 func (f *controllerFlags) spec(voter bool) (spec node.ControllerSpec, err error) {
 	spec = node.ControllerSpec{Name: strings.ToLower(strings.TrimSpace(f.name)), Voter: voter}
 	for _, name := range f.apiNames {
-		spec.APINames = append(spec.APINames, strings.ToLower(strings.TrimSpace(name)))
+		if name = strings.ToLower(strings.TrimSpace(name)); !apiName.MatchString(name) {
+			return spec, fmt.Errorf("--api-name: %q is not a DNS name or an IPv4 address; give it with no scheme or port", name)
+		}
+		spec.APINames = append(spec.APINames, name)
 	}
 	if spec.Advertise, err = node.ParseAddresses(f.address); err != nil {
 		return spec, fmt.Errorf("--address: %w", err)

@@ -34,7 +34,7 @@ const (
 	racks      = 3
 )
 
-// Config describes a cluster. Only Dir, Binary and Env count once the folder holds one.
+// Config describes a cluster. Once the folder holds one, its size and addresses stay as they are.
 type Config struct {
 	Dir string
 	// Binary is the palisade program, and Env is added to its environment.
@@ -44,7 +44,7 @@ type Config struct {
 	Voters   int // 1, 3 or 5
 	Replicas int // controllers that do not vote
 	Hosts    int
-	// Pool, if set, is the first address pool.
+	// Pool, if set, is added unless the cluster has an address pool.
 	Pool string
 	// Advertise, if set, says where others are told to find a controller. The caller runs proxies there.
 	Advertise func(listen node.Addresses) (node.Addresses, error)
@@ -142,7 +142,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if err := c.addPool(ctx, l.Pool); err != nil {
+	if err := c.addPool(ctx, c.cfg.Pool); err != nil {
 		return err
 	}
 	if err := c.startHosts(ctx); err != nil {

@@ -19,7 +19,6 @@ type layout struct {
 	Block       netip.Addr            `json:"block"`
 	Controllers []node.ControllerSpec `json:"controllers"`
 	Hosts       int                   `json:"hosts"`
-	Pool        string                `json:"pool,omitempty"`
 }
 
 func (l layout) address(n int) netip.Addr {
@@ -40,7 +39,7 @@ func (c *Cluster) loadOrFound() (layout, error) {
 		return l, err
 	}
 
-	l = layout{Format: format, Block: LoopbackBlock(), Hosts: c.cfg.Hosts, Pool: c.cfg.Pool}
+	l = layout{Format: format, Block: LoopbackBlock(), Hosts: c.cfg.Hosts}
 	var founders []node.Founder
 	for i := range c.cfg.Voters + c.cfg.Replicas {
 		listen := node.AddressesAt(netip.AddrPortFrom(l.address(i+1), node.APIPort))
