@@ -61,6 +61,8 @@ type run struct {
 	board    *fault.Board
 	access   access.Access
 	operator *client.Client
+	// clients act for the tenants, each over connections of its own.
+	clients []*client.Client
 	// replicas holds a client for each controller alone.
 	replicas []*client.Client
 	hosts    []fleet.Identity // by index

@@ -80,6 +80,18 @@ func readFolder(dir string) (map[string][]byte, error) {
 	return files, err
 }
 
+// Real tenants do not share one connection, and HTTP/2 serves each from a single
+// goroutine at either end. The first tenants, which are the largest, get a client
+// each, and the rest share a few.
+const ownClients, sharedClients = 16, 48
+
+func (r *run) clientOf(t workload.TenantIx) *client.Client {
+	if t >= ownClients {
+		t = ownClients + t%sharedClients
+	}
+	return r.clients[t]
+}
+
 // connect makes the API clients, whose connections obey the faults.
 func (r *run) connect() (err error) {
 	roots := x509.NewCertPool()
@@ -94,6 +106,12 @@ func (r *run) connect() (err error) {
 	}
 	if r.operator, err = client.New(config); err != nil {
 		return err
+	}
+	r.clients = make([]*client.Client, ownClients+sharedClients)
+	for i := range r.clients {
+		if r.clients[i], err = client.New(config); err != nil {
+			return err
+		}
 	}
 	r.replicas = make([]*client.Client, len(r.keepers))
 	for i := range r.replicas {

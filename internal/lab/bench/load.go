@@ -83,19 +83,20 @@ func firstEdits(w *workload.World, t *workload.Tenant) (edits []workload.Edit) {
 // loadTenant writes only to the tenant's own entries of the world and the names.
 func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
 	const plenty = 1 << 30
-	created, err := r.operator.CreateTenant(ctx, client.TenantSpec{
+	c := r.clientOf(t)
+	created, err := c.CreateTenant(ctx, client.TenantSpec{
 		Name:  fmt.Sprint("tenant-", tenantNumber(t)),
 		Quota: client.Quota{VMs: new(plenty), CPUs: new(plenty), MemoryMiB: new(plenty), Groups: new(plenty), Rules: new(plenty)},
 	})
 	if err != nil {
 		return err
 	}
-	token, err := r.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: created.ID})
+	token, err := c.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: created.ID})
 	if err != nil {
 		return err
 	}
-	api, tenant := r.operator.Tenant(created.ID), &r.world.Tenants[t]
-	r.names.asOperator[t], r.names.tenants[t] = api, r.operator.WithToken(token.Secret).Tenant(created.ID)
+	api, tenant := c.Tenant(created.ID), &r.world.Tenants[t]
+	r.names.asOperator[t], r.names.tenants[t] = api, c.WithToken(token.Secret).Tenant(created.ID)
 
 	for groups := range slices.Chunk(allGroups(tenant), workload.MaxEdits) {
 		edits := make([]client.Edit, len(groups))
