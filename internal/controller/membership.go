@@ -47,14 +47,15 @@ func (c *controller) trySeat(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
-	if !recorded {
-		if result, err := c.Submit(ctx, &state.Command{PutController: &record}); err != nil {
-			return err
-		} else if result.Err != nil {
-			return result.Err
-		}
+	if err := c.log.AddMember(ctx, consensus.Member{ID: c.Node.ID, Addr: record.PeerAddr, Voter: c.Node.Voter}); err != nil || recorded {
+		return err
 	}
-	return c.log.AddMember(ctx, consensus.Member{ID: c.Node.ID, Addr: record.PeerAddr, Voter: c.Node.Voter})
+	// The record comes last. Until it replaces the one that enrolment made, the join shows as unfinished.
+	result, err := c.Submit(ctx, &state.Command{PutController: &record})
+	if err == nil && result.Err != nil {
+		return result.Err
+	}
+	return err
 }
 
 // pruneLoop has the leader forget the records of removed members, such as one declared gone, so that
