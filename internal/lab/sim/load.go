@@ -53,6 +53,11 @@ func (d *draft) removeRule(g id.Group, r policy.Rule) {
 	d.record = append(d.record, record.Edit{Op: record.RemoveRule, Group: record.Group(g), Rule: recordRule(r)})
 }
 
+func (d *draft) deleteVM(vm id.VM) {
+	d.edits = append(d.edits, state.Edit{DeleteVM: &state.VMRef{ID: vm}})
+	d.record = append(d.record, record.Edit{Op: record.DeleteVM, VM: record.VM(vm)})
+}
+
 func (d *draft) setMember(g id.Group, vm id.VM, in bool) {
 	member := &state.Member{Group: state.GroupRef{ID: g}, VM: state.VMRef{ID: vm}}
 	edit, op := state.Edit{RemoveMember: member}, record.RemoveMember
@@ -116,8 +121,7 @@ func (w *world) change(t *tenant) {
 		w.createVM(t)
 		return
 	case draw < 22:
-		vm := pick(s, vms...).ID
-		d = draft{[]state.Edit{{DeleteVM: &state.VMRef{ID: vm}}}, []record.Edit{{Op: record.DeleteVM, VM: record.VM(vm)}}}
+		d.deleteVM(pick(s, vms...).ID)
 		w.after(w.spread(time.Millisecond, time.Second), func() { w.createVM(pick(s, w.tenants...)) })
 	case draw < 27:
 		vm, to := pick(s, vms...).ID, pick(s, w.hosts...).id
@@ -125,6 +129,8 @@ func (w *world) change(t *tenant) {
 			[]state.Edit{{MoveVM: &state.MoveVM{VM: state.VMRef{ID: vm}, Host: to, LoseDisk: true}}},
 			[]record.Edit{{Op: record.MoveVM, VM: record.VM(vm), Host: record.Host(to)}},
 		}
+	case draw < 29:
+		d = w.erase(t)
 	case draw < 45:
 		vm := pick(s, vms...).ID
 		for _, g := range some(s, 1+w.rng.IntN(2), t.groups) {
@@ -137,6 +143,23 @@ func (w *world) change(t *tenant) {
 		return
 	}
 	w.send(t, d)
+}
+
+// erase ends all of a tenant's facts, so that controllers and hosts forget it and must learn it anew.
+func (w *world) erase(t *tenant) (d draft) {
+	for _, vm := range w.vmsOf(t.id) {
+		d.deleteVM(vm.ID)
+		w.after(w.spread(time.Millisecond, 3*time.Second), func() { w.createVM(t) })
+	}
+	for _, g := range t.groups {
+		for _, r := range w.truth.Group(t.id, state.GroupRef{ID: g}).Rules {
+			var again draft
+			d.removeRule(g, r)
+			again.addRule(g, r)
+			w.after(w.spread(time.Millisecond, 3*time.Second), func() { w.send(t, again) })
+		}
+	}
+	return d
 }
 
 // revoke removes a rule. It may swap it for a wider or narrower one, or grant it again soon after.

@@ -16,6 +16,7 @@ const (
 	SnapshotSent        Path = "a replica was sent a snapshot"
 	RequestLoggedTwice  Path = "a request was logged twice"
 	Rescued             Path = "a VM was moved off a lost host"
+	TenantForgotten     Path = "a tenant was left with no facts"
 	AddressReused       Path = "an address went to another tenant"
 	HeldPacketDelivered Path = "a packet was delivered after over a lease in flight"
 )
@@ -26,7 +27,7 @@ const HealthyFenced Path = "a healthy host was fenced"
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
 	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, CloneRefused,
-	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, AddressReused, HeldPacketDelivered,
+	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, HeldPacketDelivered,
 }
 
 func (w *world) saw(p Path) { w.outcome.Paths[p] = true }

@@ -162,7 +162,13 @@ func (w *world) administer(c state.Command) (result state.Result) {
 // found sets the cluster up through its log, with no faults.
 func (w *world) found() {
 	w.truth.operator = w.administer(state.Command{Genesis: &state.Genesis{Epoch: id.Epoch(w.rng.Uint64() | 1), Secret: [32]byte{1}}}).Token
-	w.administer(state.Command{AddPool: &state.AddPool{Prefix: w.pool}})
+	// The upper half of the pool may come later, under faults. Until a host knows it, it takes it for the outside.
+	half := policy.Prefix{Addr: w.pool.Addr, Bits: w.pool.Bits + 1}
+	w.administer(state.Command{AddPool: &state.AddPool{Prefix: half}})
+	half.Addr += 1 << (32 - half.Bits)
+	w.after(pick(w.schedule, 0, w.between(0, 20*time.Second)), func() {
+		w.submit(state.Command{AddPool: &state.AddPool{Prefix: half}}, func(state.Result) {})
+	})
 	racks := 1 + w.rng.IntN(8)
 	for i := range 1 + w.rng.IntN(8) {
 		name := fmt.Sprint("host-", i+1)
@@ -179,6 +185,7 @@ func (w *world) found() {
 		t := &tenant{id: w.administer(state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("tenant-", i)}}).Tenant}
 		t.groups = w.administer(state.Command{Change: &state.Change{Tenant: t.id, Edits: []state.Edit{
 			{CreateGroup: &state.CreateGroup{Name: "a"}}, {CreateGroup: &state.CreateGroup{Name: "b"}},
+			{SetRules: &state.SetRules{Group: state.GroupRef{Name: "default"}}},
 		}}}).Groups
 		w.tenants = append(w.tenants, t)
 	}

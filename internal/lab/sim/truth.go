@@ -87,6 +87,9 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	for _, m := range w.machines {
 		w.checkLease(m)
 	}
+	if !w.healing && slices.ContainsFunc(t.Ledger().Events().Edits, func(e rollout.Edit) bool { return e.Gone }) {
+		w.saw(TenantForgotten)
+	}
 	w.react(&result.Outcome, t.Ledger().Panel().ID != panel && panel != 0)
 }
 
