@@ -88,6 +88,9 @@ func (m *machine) startAgent() {
 		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
 		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Witness: policy.Endpoint{Addr: m.addr, Port: witnessPort},
 	}
+	if m.chance(0.5) {
+		cfg.Prepare = p.prepare
+	}
 	for _, c := range m.w.controllers {
 		cfg.Controllers = append(cfg.Controllers, c.name)
 	}
@@ -158,6 +161,13 @@ func (p *process) handle(event func(now time.Time)) {
 				}
 			})
 		}
+	})
+}
+
+// prepare stands for a filter that needs time in the background for a large tenant.
+func (p *process) prepare(link agent.LinkID, tenant id.Tenant, _ []byte) {
+	p.after(p.spread(time.Millisecond, 400*time.Millisecond), func() {
+		p.handle(func(time.Time) { p.core.Prepared(link, tenant) })
 	})
 }
 
