@@ -47,7 +47,7 @@ var (
 func TestRestartedVoterRule(t *testing.T) {
 	holds(t, "one rollback", oneRollback)
 	holds(t, "power cut of all", Voters{Voters: 3, Terms: 2, Entries: 1, Restarts: 3})
-	holds(t, "large: three terms", Voters{Voters: 3, Terms: 3, Entries: 2, Restarts: 1})
+	holds(t, "large: three terms", Voters{Voters: 3, Terms: 3, Entries: 2, Restarts: 1, Copies: true})
 	holds(t, "large: late appends", Voters{Voters: 3, Terms: 2, Entries: 2, Restarts: 2, Copies: true, Late: true})
 	holds(t, "large: three restarts", Voters{Voters: 3, Terms: 2, Entries: 2, Restarts: 3})
 	holds(t, "large: five voters", Voters{Voters: 5, Terms: 2, Entries: 1, Restarts: 1})

@@ -1,0 +1,75 @@
+# The store
+
+## The problem
+
+Every change, floor, fence and join is a commit, and every lease renewal is a linearizable read. A confirmation takes up to three commits, so a commit
+must cost a few milliseconds at 2,000 to 20,000 commands a second. A failover must be far shorter than a lease, and the simulation must run the same code.
+Early trials chose etcd's Raft library, because it alone lets the application see every message (see [restarted-voter.md](restarted-voter.md)). They left open where its log lives.
+
+Figures are from `go test ./internal/consensus -run - -bench .` on a shared 32-core VM with ext4. Three replicas share one process and one disk, over mutual TLS on loopback,
+with 200-byte commands. "Cores" is all three together and the load. Times are p50/p99 in ms, from proposal to `Apply` on the leader. Where there are two, they are two runs.
+
+## Pebble or etcd's wal
+
+Both were built behind the same three functions. Pebble is commit 7c8a773, and 9a18e15 replaced it.
+
+| load average under 5, no pacing | Pebble | wal |
+| --- | --- | --- |
+| one synced write of 2 KB | 0.30/0.72, 0.31/0.81 | 0.28/0.82, 0.28/0.58 |
+| its CPU time | 202, 200 µs | 148, 134 µs |
+| commit at 2,000/s | 0.83/2.9, 1.0/2.8 | 0.90/2.8, 0.64/1.9 |
+| commit at 20,000/s | 1.5/4.7, 1.4/3.5 | 1.2/3.1, 1.3/2.9 |
+| slowest commit at 20,000/s | 18, 16 | 5.7, 5.8 |
+| test binary | 26.9 MB | 23.7 MB |
+
+We expected speed not to decide, and Pebble's atomic batches to win on simplicity. Damage decided. The test for a flipped bit in the middle of the log failed on Pebble, which opened without
+complaint. So we wrote 20 entries, and flipped one bit in each byte from the fifth to the sixth in turn:
+
+| | refused | harmless | opened with 15 or 16 entries gone |
+| --- | --- | --- | --- |
+| Pebble, in the format that marks syncs | 0 | 0 | 282 |
+| wal | 240 | 5 | 11 |
+| wal with `checkTail` | 251 | 5 | 0 |
+
+Pebble took all damage in this short log for a torn tail. The wal checks each record, but a damaged length, or a zeroed sector, looks torn to it too. With several voters that is only an old disk, which the
+restarted-voter rule covers. With one it silently loses acknowledged changes. `checkTail` uses the fact that each sync covers one state record: two of them past the damage prove that it was once synced.
+Damage within the very last write still cannot always be told from a tear.
+
+The wal's price is two repairs at start that Pebble's batches did not need. It keeps entries that were overruled at or before a snapshot, and it can tear between entries and their term.
+
+**Faults that tests found.** A second process on the same folder was told that the log was corrupt, since the wal reads before it locks and a log being written looks damaged. The folder now has its own lock.
+One test was itself wrong: it zeroed a tail from the middle of a sector, which no disk does and the wal rightly refuses. It now tears at sector boundaries, and leaves holes too.
+
+## Pacing
+
+Latency was good at once, but three replicas used over two cores at 2,000/s, hardly less than at 20,000/s. The profile had 41% in system calls and 13% in futexes: the cost is for each entry,
+not each command. So one entry holds many commands, and entries keep a least distance.
+
+| least gap | 2,000/s | cores | 20,000/s | cores |
+| --- | --- | --- | --- | --- |
+| only the write under way | 0.60/2.7, 0.60/1.6 | 2.2, 2.2 | 1.2/2.7, 1.2/2.4 | 3.0, 3.1 |
+| **1 ms** | 1.7/5.0, 1.8/3.5 | 1.4, 1.3 | 1.7/7.8, 1.6/4.0 | 2.0, 2.1 |
+| 2 ms | 3.0/4.4, 2.9/4.5 | 1.0, 1.0 | 3.2/4.7, 3.3/4.8 | 1.2, 1.4 |
+
+One millisecond saves over a third of the CPU at peak for about a millisecond. The second saves less and costs as much. A command that finds the log idle does not wait. Followers apply 0.1 to 0.2 ms after the leader.
+On the same machine at a load average of 55 to 70, commits took 1.7/6.5 and 1.8/7.9 at 2,000/s, and 28/156 and 2.2/8.0 at 20,000/s. We did not find what held up the slow run.
+
+## What may not hold up what
+
+- The core runs under a mutex on whichever goroutine has news, and puts its effects in queues. The disk, the machine and each connection have their own goroutine, so a slow sync, `Apply` or `Restore` stops no heartbeat.
+  The one exception is the write of a changed member list.
+- Heartbeats that outlive the disk would let a leader with a hung disk keep office and commit nothing. It hands over after two seconds.
+- Raft's messages, the replicas' side channel and snapshots use separate connections.
+- Snapshots are written in the background and synced every MiB. With each replica writing 32 MB every two seconds, on the busy machine, commit p99 was 6.4 and 7.1 ms, and the slowest 18 and 12.
+  With one sync at the end they were 10.1 and 7.4, and 21 and 18. That is a small gain, close to the noise.
+
+## Elections
+
+The library draws its timeouts from a source that cannot be seeded, so it is never ticked as a follower: the core keeps the timer, 300 to 500 ms, and calls for the campaign. The timer counts ticks, not time,
+so a replica that was itself stalled does not blame its leader. A test stalls the leader, followers, and all three for 200 ms with no election.
+
+| on the busy machine | median | worst |
+| --- | --- | --- |
+| leader's crash to a survivor's next read, 10 times | 373 ms | 456 ms |
+| leader leaving office in a graceful stop to the same, 10 times | 7 ms | 19 ms |
+| a read on a follower | 0.30 ms | 0.61 ms (p99) |
