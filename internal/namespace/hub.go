@@ -20,22 +20,38 @@ var (
 )
 
 // Hub is a namespace that routes between machines, each a namespace too.
-type Hub struct {
-	*Net
-	gateway netip.Addr
+type Hub struct{ *Net }
+
+// HubAddr is one of the hub's 256 addresses. Like the machines', they are from a block that is set aside for tests.
+func HubAddr(n byte) netip.Addr { return netip.AddrFrom4([4]byte{198, 18, 0, n}) }
+
+// MachineAddr is the address for a hub's machine, counted from zero.
+func MachineAddr(n int) netip.Addr {
+	return netip.AddrFrom4([4]byte{198, 18, byte(1 + n/250), byte(1 + n%250)})
 }
 
-// NewHub makes a router of a namespace that the caller has made. Every address of own becomes the hub's.
-func NewHub(n *Net, own netip.Prefix) (*Hub, error) {
-	h := &Hub{n, own.Addr().Next()}
-	return h, n.Do(func() error {
+// OwnHub makes a hub of the namespace that Isolate put this process in.
+func OwnHub() (*Hub, error) {
+	if !Isolated() {
+		return nil, errors.New("this process is in the machine's own network namespace, which must stay as it is")
+	}
+	n, err := Current()
+	if err != nil {
+		return nil, err
+	}
+	return NewHub(n)
+}
+
+// NewHub makes a router of a namespace that the caller has made.
+func NewHub(n *Net) (*Hub, error) {
+	return &Hub{n}, n.Do(func() error {
 		lo, err := netlink.LinkByName("lo")
 		if err != nil {
 			return err
 		}
 		// On the loopback device, an address with a prefix makes the whole block local.
-		block := &net.IPNet{IP: h.gateway.AsSlice(), Mask: net.CIDRMask(own.Bits(), 32)}
-		return errors.Join(netlink.AddrReplace(lo, &netlink.Addr{IPNet: block}), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+		block := &net.IPNet{IP: HubAddr(1).AsSlice(), Mask: net.CIDRMask(24, 32)}
+		return errors.Join(LoopbackUp(), netlink.AddrReplace(lo, &netlink.Addr{IPNet: block}), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
 	})
 }
 
@@ -49,8 +65,8 @@ func (h *Hub) Add(addr netip.Addr) (*Net, error) {
 		return nil, err
 	}
 	err = h.Do(func() error {
-		if old, err := netlink.LinkByName(PortOf(addr)); err == nil {
-			_ = netlink.LinkDel(old) // The kernel may be deleting it already, with its namespace.
+		if err := DeleteDevice(PortOf(addr)); err != nil {
+			return err
 		}
 		if err := Link(End{PortOf(addr), HubMAC}, End{Uplink, UplinkMAC}, machine, 1500); err != nil {
 			return err
@@ -66,7 +82,7 @@ func (h *Hub) Add(addr netip.Addr) (*Net, error) {
 		)
 	})
 	if err == nil {
-		err = machine.Do(func() error { return Configure(Uplink, addr, h.gateway, HubMAC) })
+		err = machine.Do(func() error { return Configure(Uplink, addr, HubAddr(1), HubMAC) })
 	}
 	if err == nil {
 		err = h.Do(func() error { return AwaitCarrier(PortOf(addr)) })

@@ -2,6 +2,7 @@
 package namespace
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
 )
 
 // Net is a network namespace. It has no name, and ends with its last process and handle.
@@ -110,6 +112,36 @@ func Up(name string) (netlink.Link, error) {
 		return nil, err
 	}
 	return link, netlink.LinkSetUp(link)
+}
+
+// DeleteDevice deletes a device of the calling thread's namespace, if it is there.
+func DeleteDevice(name string) error {
+	link, err := netlink.LinkByName(name)
+	if err == nil {
+		err = netlink.LinkDel(link)
+	}
+	if errors.As(err, new(netlink.LinkNotFoundError)) || errors.Is(err, unix.ENODEV) {
+		return nil
+	}
+	return err
+}
+
+// Life names the calling thread's namespace, and differs from that of any other, even after a reboot.
+func Life() (string, error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", err
+	}
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return "", err
+	}
+	defer unix.Close(fd)
+	cookie, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+	if err != nil {
+		return "", fmt.Errorf("naming the network namespace, which takes Linux 5.14: %w", err)
+	}
+	return fmt.Sprintf("%s/%d", bytes.TrimSpace(boot), cookie), nil
 }
 
 // AwaitCarrier waits until the end of a veth pair that came up first has noticed

@@ -64,5 +64,11 @@ func (w *Wire) Receive(handle func(payload []byte)) error {
 	}
 }
 
+// Attached reports whether the device still exists.
+func (w *Wire) Attached() bool {
+	addr, err := w.conn.Getsockname()
+	return err == nil && addr.(*unix.SockaddrLinklayer).Ifindex > 0
+}
+
 // Close closes the wire.
 func (w *Wire) Close() error { return w.conn.Close() }

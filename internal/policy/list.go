@@ -8,9 +8,9 @@ import (
 // list is one allow list of one VM.
 //
 // A peer's entry holds what its pieces allow at every version, which covers a
-// rule swapped for another with the same peer. A flow can also be handed from
-// one peer's piece to another's, or rely on a membership that does not last the
-// window. The VMs to which that can happen get exceptions.
+// rule swapped for another with the same peer. handover.go deals with a flow that
+// passes from one peer's piece to another's. A VM whose memberships do not last
+// the window gets an exception.
 type list struct {
 	*Lists
 	local Addr
@@ -19,7 +19,10 @@ type list struct {
 	pieces   map[Peer][]piece
 	changing map[Peer]struct{} // the peers with a partial piece
 	blocks   map[Prefix]struct{}
-	// handedOver holds the members of both peers of a handover.
+	// phased holds the entries of the later phases. crowded says that there are more handovers
+	// than those can hold, and handedOver holds the VMs that need exceptions for that.
+	phased     map[Peer]Services
+	crowded    bool
 	handedOver map[Addr]struct{}
 	entries    map[Peer]Services // what the sink has been told
 }
@@ -71,23 +74,23 @@ func (l *list) update(pieces map[Peer][]piece, addrs map[Addr]bool) {
 		l.store(peer, p)
 	}
 	before := l.handedOver
-	redone := l.settleHandovers()
-	maps.Copy(redone, pieces)
-
+	if len(pieces) > 0 || l.crowded {
+		l.settleHandovers()
+	}
 	for a := range addrs {
 		l.except(a)
 	}
 	for _, affected := range []map[Addr]struct{}{before, l.handedOver} {
 		for a := range affected {
 			_, was := before[a]
-			if _, is := l.handedOver[a]; was != is || l.concerns(redone, a) {
+			if _, is := l.handedOver[a]; was != is || l.concerns(pieces, a) {
 				l.except(a)
 			}
 		}
 	}
-	if len(redone) > 0 {
+	if len(pieces) > 0 {
 		for a := range l.unsettled {
-			if l.concerns(redone, a) {
+			if l.concerns(pieces, a) {
 				l.except(a)
 			}
 		}
@@ -109,57 +112,8 @@ func (l *list) store(peer Peer, pieces []piece) {
 		l.changing[peer] = struct{}{}
 	} else {
 		delete(l.changing, peer)
-		l.set(peer, always(pieces))
 	}
-}
-
-// settleHandovers sets the entries of the changing peers, and returns those that it altered.
-//
-// A peer takes as its own the pieces of the partners that it lies inside. That is all
-// that a chain of blocks needs, since blocks nest, and it makes narrowing one rule
-// cost one entry, however large the group.
-func (l *list) settleHandovers() map[Peer][]piece {
-	partners := map[Peer][]Peer{}
-	for a := range l.changing {
-		for b := range l.changing {
-			if a != b && handsOver(l.pieces[a], l.pieces[b]) {
-				partners[a], partners[b] = append(partners[a], b), append(partners[b], a)
-			}
-		}
-	}
-	altered := map[Peer][]piece{}
-	l.handedOver = map[Addr]struct{}{}
-	for peer := range l.changing {
-		pieces := l.pieces[peer]
-		for other := range partners {
-			if len(partners[peer]) > 0 && other != peer && l.inside(peer, other) {
-				pieces = slices.Concat(pieces, l.pieces[other])
-			}
-		}
-		if services := always(pieces); !slices.Equal(l.entries[peer], services) {
-			l.set(peer, services)
-			altered[peer] = nil
-		}
-		for _, other := range partners[peer] {
-			lonePair := len(partners[peer]) == 1 && len(partners[other]) == 1
-			if !lonePair || !l.inside(peer, other) && !l.inside(other, peer) {
-				l.noteShared(peer, other)
-			}
-		}
-	}
-	return altered
-}
-
-// handsOver reports whether a service that ends among the first pieces goes on in one that started among the second.
-func handsOver(first, second []piece) bool {
-	for _, a := range first {
-		for _, b := range second {
-			if b.From > 0 && b.From <= a.To && a.To < b.To && a.overlaps(b.ServiceRange) {
-				return true
-			}
-		}
-	}
-	return false
+	l.set(peer, always(pieces))
 }
 
 func (l *list) picks(peer Peer, a Addr) bool {
@@ -167,28 +121,6 @@ func (l *list) picks(peer Peer, a Addr) bool {
 		return peer.CIDR.Contains(a)
 	}
 	return slices.Contains(l.members[a].Groups, peer.Group)
-}
-
-// inside reports whether everything that one peer picks, the other does too.
-func (l *list) inside(inner, outer Peer) bool {
-	if inner.Group == 0 {
-		return outer.Group == 0 && outer.CIDR.Bits <= inner.CIDR.Bits && outer.CIDR.Contains(inner.CIDR.Addr)
-	}
-	return !slices.ContainsFunc(l.inGroup[inner.Group], func(a Addr) bool { return !l.picks(outer, a) })
-}
-
-// noteShared adds the members that a group shares with another peer to handedOver.
-// It leaves the work to the other if that is a smaller group.
-func (l *list) noteShared(peer, other Peer) {
-	members := l.inGroup[peer.Group]
-	if other.Group != 0 && len(l.inGroup[other.Group]) < len(members) {
-		return
-	}
-	for _, a := range members {
-		if l.picks(other, a) {
-			l.handedOver[a] = struct{}{}
-		}
-	}
 }
 
 // concerns reports whether any of the peers picks a VM at some version.

@@ -26,16 +26,22 @@ type Peer struct {
 	Group id.Group
 	CIDR  Prefix
 	// Exception marks an entry for one VM that no single entry of the others allows
-	// over the whole window. A Reachable list has only these and groups.
+	// over the whole window. A Reachable list has only these, groups and the block of all addresses.
 	Exception bool
+	// Phase is zero for most entries. A peer is on a list for a service if an entry of phase
+	// zero allows it, or if for each phase from 1 to Phases an entry of that phase does.
+	Phase uint8
 }
+
+// Phases is how many stretches a list can cut the window into.
+const Phases = 4
 
 // ListSink is told how allow lists change. It may keep what it is given.
 type ListSink interface {
 	// Member reports a change at an address. A VM is a member while the whole window has it
 	// at that address on one host, and its Groups, in order, are the steady ones: those
 	// that it is in throughout. ID is zero for none.
-	Member(was, is VM)
+	Member(VM)
 	// Entry sets an entry in the list of a member on this host. No services removes it.
 	Entry(local Addr, side Side, peer Peer, services Services)
 }
@@ -174,8 +180,7 @@ func (l *Lists) updateMember(a Addr) {
 			l.locals[a] = newLocal(l, a)
 		}
 	}
-	was.Addr = a
-	l.sink.Member(was, is)
+	l.sink.Member(is)
 }
 
 func (l *Lists) leave(g id.Group, a Addr) {

@@ -27,7 +27,7 @@ func newPlainFilter() *plainFilter {
 	return &plainFilter{members: map[Addr]VM{}, entries: map[entryKey]Services{}}
 }
 
-func (p *plainFilter) Member(_, is VM) {
+func (p *plainFilter) Member(is VM) {
 	p.members[is.Addr] = is
 	p.writes++
 }
@@ -47,9 +47,18 @@ func (p *plainFilter) allows(local Addr, side Side, other Addr, s Service) bool 
 	for _, bits := range listPrefixes {
 		peers = append(peers, Peer{CIDR: blockOf(other, bits)})
 	}
-	return slices.ContainsFunc(peers, func(peer Peer) bool {
-		return slices.ContainsFunc(p.entries[entryKey{local, side, peer}], ServiceRange{s, s}.overlaps)
-	})
+	inPhase := func(phase uint8) bool {
+		return slices.ContainsFunc(peers, func(peer Peer) bool {
+			peer.Phase = phase
+			return slices.ContainsFunc(p.entries[entryKey{local, side, peer}], ServiceRange{s, s}.overlaps)
+		})
+	}
+	for phase := range uint8(Phases) {
+		if !inPhase(phase + 1) {
+			return inPhase(0)
+		}
+	}
+	return true
 }
 
 var listPrefixes = []uint8{0, 29, 30, 32}
@@ -152,20 +161,25 @@ func (p *plainFilter) compare(t *testing.T, table *Table) (allowed int) {
 }
 
 func TestListsAgreeWithTheTable(t *testing.T) {
-	allowed, exceptions := 0, 0
+	allowed, exceptions, phased, crowded := 0, 0, 0, 0
 	for seed := range uint64(40) {
 		h := &listHistory{Rand: rand.New(rand.NewPCG(seed, 0)), table: NewTable(), vms: map[Addr]VM{}}
 		kept := newPlainFilter()
 		lists := NewLists(h.table, listHost, kept)
 		for v := id.Version(1); v <= 100; v++ {
 			ops := AppendChange(nil, v, h.change()...)
-			h.table.edit(new(Decoder), ops, v-min(v, id.Version(h.IntN(3+int(seed%4)*8))))
+			h.table.edit(new(Decoder), ops, v-min(v, id.Version(seed%4*10)+id.Version(h.IntN(4))))
 			lists.Edited(ops)
 			allowed += kept.compare(t, h.table)
 			for key := range kept.entries {
 				if key.peer.Exception {
 					exceptions++
+				} else if key.peer.Phase > 0 {
+					phased++
 				}
+			}
+			for _, local := range lists.locals {
+				crowded += len(local[Accepts].handedOver) + len(local[Reachable].handedOver)
 			}
 			if h.IntN(20) == 0 {
 				if lists.Clear(); len(kept.entries) > 0 {
@@ -177,8 +191,8 @@ func TestListsAgreeWithTheTable(t *testing.T) {
 			}
 		}
 	}
-	if allowed < 10000 || exceptions < 1000 {
-		t.Errorf("%d flows allowed and %d exceptions: too few to prove much", allowed, exceptions)
+	if allowed < 10000 || min(exceptions, phased, crowded) < 100 {
+		t.Errorf("%d flows allowed, %d exceptions, %d entries in phases and %d VMs listed: too few to prove much", allowed, exceptions, phased, crowded)
 	}
 }
 
@@ -207,7 +221,7 @@ func TestListEditsCostWhatTheyChange(t *testing.T) {
 		lists.Edited(encoded)
 		table.Advance(v, nil)
 		lists.Edited(nil)
-		if sink.writes == 0 || sink.writes > 4 {
+		if sink.writes == 0 || sink.writes > 12 {
 			t.Errorf("change %d took %d writes", i, sink.writes)
 		}
 	}

@@ -1,6 +1,7 @@
 package nftables
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -77,11 +78,9 @@ func (c *compiler) update(u *policy.Update) error {
 }
 
 func (c *compiler) reset() {
-	c.clear(id.Fleet, hostAddrs, services)
-	for p := range c.held {
-		if p.set.inDirectory() {
-			c.idle[p.tenant] = time.Time{}
-		}
+	c.clear(hostAddrs, services)
+	for name := range c.directory.held {
+		c.idle[name] = time.Time{}
 	}
 	c.tenants, c.localsChanged = map[id.Tenant]*tenant{}, true
 	c.entries, c.serviceLists, c.listNumbers = map[key]entry{}, map[string]*serviceList{}, map[uint32]bool{}
@@ -97,7 +96,7 @@ func (c *compiler) drop(name id.Tenant) {
 
 func (c *compiler) load(l policy.Load) {
 	delete(c.idle, l.Tenant)
-	c.clear(l.Tenant, macs, slots)
+	c.directory.clear(l.Tenant, math.MaxInt)
 	t := &tenant{compiler: c, id: l.Tenant, locals: map[policy.Addr]id.VM{}}
 	t.lists = policy.NewLists(l.Table, c.host, t)
 	c.tenants[l.Tenant] = t
@@ -105,34 +104,24 @@ func (c *compiler) load(l policy.Load) {
 
 // prepare stages some VMs of a tenant that is about to be loaded, unless packets may be using its part of the directory.
 func (c *compiler) prepare(name id.Tenant, vms []policy.VM, now time.Time) {
-	for _, v := range c.held[part{set: tenants}] {
-		if v == bigEndian(uint32(name)<<8) {
-			return
-		}
-	}
-	if c.tenants[name] != nil {
+	if c.unknown || c.tenants[name] != nil {
 		return
 	}
 	c.idle[name] = now.Add(time.Minute)
 	for _, vm := range vms {
-		c.list(name, vm, true)
+		c.directory.stage(name, vm)
 	}
 }
 
-// tidy stages the deletion of a few milliseconds' worth of idle elements.
+// tidy stages the deletion of a few milliseconds' worth of idle VMs.
 func (c *compiler) tidy(now time.Time) {
-	const step = 2000
+	left := 500
 	for name, from := range c.idle {
 		if now.Before(from) {
 			continue
 		}
-		for set := macs; set.inDirectory(); set++ {
-			for k := range c.held[part{set, name}] {
-				if len(c.staged) == step {
-					return
-				}
-				c.delete(k)
-			}
+		if left -= c.directory.clear(name, left); left == 0 {
+			return
 		}
 		delete(c.idle, name)
 	}

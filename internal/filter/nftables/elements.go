@@ -18,12 +18,11 @@ type tenant struct {
 }
 
 // Member implements policy.ListSink.
-func (t *tenant) Member(was, is policy.VM) {
+func (t *tenant) Member(is policy.VM) {
 	if len(is.Groups) > MaxGroups {
 		t.err = fmt.Errorf("%s is in %d groups, and this filter has room for %d", is.ID, len(is.Groups), MaxGroups)
 	}
-	t.list(t.id, was, false)
-	t.list(t.id, is, true)
+	t.directory.stage(t.id, is)
 	if t.locals[is.Addr] != 0 {
 		delete(t.locals, is.Addr)
 		t.localsChanged = true
@@ -34,29 +33,15 @@ func (t *tenant) Member(was, is policy.VM) {
 	}
 }
 
-// list puts a VM in the directory, or takes it out.
-func (m *mirror) list(t id.Tenant, vm policy.VM, present bool) {
-	if vm.ID == 0 {
-		return
-	}
-	m.set(macs.key().tenant(t).addr(vm.Addr), vm.ID.MAC(), present)
-	m.set(homes.key().tenant(t).addr(vm.Addr).mac(vm.ID), number(uint32(vm.Host)), present)
-	for n, g := range vm.Groups {
-		m.set(slots.key().tenant(t).addr(vm.Addr).number(uint32(n)), number(uint32(g)), present)
-	}
-}
-
 // Entry implements policy.ListSink.
 func (t *tenant) Entry(local policy.Addr, side policy.Side, peer policy.Peer, allowed policy.Services) {
-	k := entries.key().addr(local)
-	switch {
-	case peer.Group != 0:
-		k = k.number(entryKind(side, kindGroup)).number(uint32(peer.Group))
-	case peer.Exception:
-		k = k.number(entryKind(side, kindException)).addr(peer.CIDR.Addr)
-	default:
-		k = k.number(entryKind(side, peer.CIDR.Bits)).addr(peer.CIDR.Addr)
+	kind, which := peer.CIDR.Bits, bigEndian(uint32(peer.CIDR.Addr))
+	if peer.Group != 0 {
+		kind, which = kindGroup, number(uint32(peer.Group))
+	} else if peer.Exception {
+		kind = kindException
 	}
+	k := entries.key().addr(local).number(uint32(kind)<<kindShift | uint32(side)<<sideShift | uint32(peer.Phase)<<phaseShift).field(which[:4]...)
 	old := t.entries[k]
 	switch {
 	case len(allowed) > 0:
@@ -142,7 +127,7 @@ func (l *serviceList) keys() iter.Seq[key] {
 
 // stageLocals writes anew the few elements that describe the VMs on this host.
 func (c *compiler) stageLocals() {
-	c.clear(id.Fleet, ports, locals)
+	c.clear(ports, locals)
 	here, claims := map[id.VM]bool{}, map[policy.Addr]id.VM{}
 	for _, t := range c.tenants {
 		for addr, vm := range t.locals {

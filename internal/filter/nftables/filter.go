@@ -23,6 +23,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/filter"
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/namespace"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
@@ -114,7 +115,7 @@ func (f *Filter) open() (err error) {
 		return err
 	}
 	f.flowLimit = max(flows/flowShares, 1)
-	if f.boot, err = bootID(); err != nil {
+	if f.boot, err = namespace.Life(); err != nil {
 		return err
 	}
 	if err := plumb(f.tunnel); err != nil {
@@ -182,7 +183,7 @@ func (f *Filter) Apply(u *policy.Update) error {
 	if newPools {
 		b.SetRules(table, poolChains(f.compiler.policy.Fleet.Pools)...)
 	}
-	if f.compiler.flush(&b) {
+	if forgot := f.compiler.forget(&b); f.compiler.flush(&b) || forgot {
 		f.restamp(&b)
 	}
 	f.record.epoch, f.record.head = u.Epoch, u.To

@@ -1,7 +1,6 @@
 package nftables
 
 import (
-	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -21,24 +20,33 @@ const (
 	stampBits = 1<<30 - 1
 	// turned, in a flow's mark, says that the VM here sent first, and then admitted the other end as the initiator.
 	turned = 1 << 30
-	// allowed, in a packet's mark during a verdict, says that a list has the flow.
-	allowed = 1 << 31
-	// inGroup, there too, says for a moment that the peer has one more group.
-	inGroup = 1 << 30
+	// latest is the key of stampOf that gives the stamp's short form.
+	latest = 1<<32 - 1
 	// attempts is how many transactions in a row must each fall within a few microseconds to drop a packet.
 	attempts = 6
+)
+
+// A rule can keep nothing for the next, so during a verdict the packet's mark holds the variables.
+const (
+	shortStamp = 1<<16 - 1
+
+	// Together these say which kind of entry to look for.
+	kindShift, kindBits   = 16, 63 << kindShift
+	sideShift, sideBits   = 22, 3 << sideShift
+	phaseShift, phaseBits = 24, 7 << phaseShift
+
+	pastLastGroup = 1 << 30
+	allowed       = 1 << 31 // the list has the flow
 )
 
 // MaxGroups is the most groups that one VM can be in.
 const MaxGroups = 16
 
-// The kinds of peer in an entry's key, after the prefix lengths 0 to 32.
+// The kinds of peer, after the prefix lengths 0 to 32.
 const (
 	kindGroup     = 33
 	kindException = 34
 )
-
-func entryKind(side policy.Side, kind uint8) uint32 { return uint32(side)<<8 | uint32(kind) }
 
 // A range of ports is stored as blocks whose sizes are powers of four.
 const (
@@ -47,100 +55,8 @@ const (
 	everyService = 255
 )
 
-// The bits of a packet's tracking state.
-const (
-	stateRelated   = 4
-	stateUntracked = 1 | 64 // invalid, or exempt
-)
-
-var (
-	flowMark  = nft.CT(unix.NFT_CT_MARK, 4)
-	flowState = nft.CT(unix.NFT_CT_STATE, 4)
-	direction = nft.CT(unix.NFT_CT_DIRECTION, 1)
-	replyZone = nft.CT(unix.NFT_CT_ZONE, 2, nft.Reply)
-
-	untracked = flowState.And(nft.U32(stateUntracked)).IsNot(nft.U32(0)...)
-	isTurned  = bitsAre(flowMark, turned, turned)
-	isAllowed = bitsAre(mark, allowed, allowed)
-)
-
-// admit decides which end of a packet's flow the VM on this host is, and has the flow judged.
-//
-// The responder's host judges a whole flow, both ways. A packet that comes through the
-// tunnel as the initiator's is judged as such whatever tracking says, and one that comes as a
-// reply has been judged by its sender. So no packet passes on two egress rules alone.
-func (p *program) admit() {
-	p.hook("admit", "filter", unix.NF_INET_PRE_ROUTING, afterTracking).
-		Rule(bitsAre(mark, markStage, markOurs), fromPort, nft.Goto("to_tunnel")).
-		Rule(bitsAre(mark, markStage, markOurs), nft.Goto("from_tunnel")).
-		Rule(bitsAre(mark, markStage, markOurs|markOutside), fromPort, nft.Goto("to_outside")).
-		Rule(bitsAre(mark, markStage, markOurs|markOutside), nft.Goto("from_outside")).
-		Rule(flowZone.In(sets[zones]), nft.Goto("from_outside")) // an answer to the host's address
-
-	pass := func(zone nft.Value, flags uint32) nft.Step {
-		return slices.Concat(marking(zone, markJudged|flags), nft.Accept)
-	}
-	isICMP, asInitiator := protocol.Is(unix.IPPROTO_ICMP), bitsAre(mark, markReply, 0)
-	passLone := func(local nft.Value, flags uint32) nft.Step {
-		return slices.Concat(isAllowed, mark.Becomes(sets[locals].At(local)), pass(mark, flags))
-	}
-
-	// Conntrack starts no flow for an ICMP message that asks nothing, so such a packet is judged by itself.
-	p.chain("lone_to_tunnel").Rule(isICMP, nft.Jump("lone_initiator")).Rule(passLone(source, 0)).Rule(nft.Drop)
-	p.chain("lone_from_tunnel").Rule(isICMP, asInitiator, nft.Jump("lone_responder")).Rule(passLone(dest, 0)).Rule(nft.Drop)
-	p.chain("lone_from_outside").Rule(isICMP, nft.Jump("lone_responder")).Rule(passLone(dest, markOutside)).Rule(nft.Drop)
-
-	judged(p.chain("to_tunnel").Rule(untracked, nft.Goto("lone_to_tunnel")), "sent", nft.Goto("send"))
-	p.chain("send").
-		Rule(direction.Is(nft.Reply), pass(flowZone, markReply)).
-		Rule(isTurned, pass(flowZone, markReply)).
-		Rule(pass(flowZone, 0))
-
-	judged(p.chain("from_tunnel").
-		Rule(untracked, nft.Goto("lone_from_tunnel")).
-		Rule(direction.Is(nft.Original), bitsAre(mark, markReply, markReply), nft.Drop).
-		Rule(asInitiator, direction.Is(nft.Reply), bitsAre(flowMark, turned, 0), nft.Goto("turn")),
-		"received", pass(flowZone, 0))
-	p.chain("turn").
-		Rule(bitsAre(flowState, stateRelated, 0), nft.Jump("turned_responder")).
-		Rule(isAllowed, pass(flowZone, 0)).
-		Rule(nft.Drop)
-
-	// Link-local addresses are the host's own business, and often give out its credentials.
-	linkLocal := policy.PrefixFrom(netip.MustParsePrefix("169.254.0.0/16"))
-	judged(p.chain("to_outside").
-		Rule(untracked, nft.Drop).
-		Rule(nft.Join(inName, flowZone).NotIn(sets[sockets]), nft.Drop). // a flow of the address's last owner
-		Rule(inPrefix(dest, linkLocal), nft.Drop).
-		Rule(isUDP, destPort.Is(portBytes(p.tunnel.Port)...), nft.Drop),
-		"sent", pass(flowZone, markOutside))
-
-	judged(p.chain("from_outside").
-		Rule(source.In(sets[reserved]), nft.Drop).
-		Rule(nft.Jump(poolSource)).
-		Rule(untracked, nft.Goto("lone_from_outside")).
-		Rule(replyZone.IsNot(0, 0), nft.Drop), // an ICMP error about a flow between VMs
-		"received", pass(flowZone, markOutside))
-
-	for _, way := range []struct {
-		name      string
-		responder byte // the direction of the packet, if the VM here is its flow's responder
-	}{{"sent", nft.Reply}, {"received", nft.Original}} {
-		p.chain(way.name).
-			Rule(isTurned, nft.Goto("turned_responder")).
-			Rule(direction.Is(way.responder), nft.Goto("responder")).
-			Rule(nft.Goto("initiator"))
-	}
-	p.roles()
-}
-
-// judged ends a chain with a verdict, by the flow's stamp if it can.
-func judged(c *nft.Chain, way string, pass nft.Step) {
-	c.Rule(flowMark.And(nft.U32(stampBits)).In(currentStamp), pass).
-		Rule(nft.Jump(way)).
-		Rule(isAllowed, pass).
-		Rule(nft.Drop)
-}
+// assign writes some bits of the mark.
+func assign(bits, value uint32) nft.Step { return mark.Becomes(with(mark, ^bits, value)) }
 
 // role says where to find what a verdict needs.
 type role struct {
@@ -184,48 +100,62 @@ func (p *program) verdict(r role) {
 	}
 	c.Rule(nft.Drop)
 
-	c = p.chain(r.name+"_attempt").Rule(mark.Becomes(constant(0)), mark.Becomes(stampOf.At(constant(0))))
-	if r.peerIsVM == nil {
-		c.Rule(nft.Jump(p.list(r, policy.Sends, "_sends")))
-	} else {
-		c.Rule(nft.Jump(p.list(r, policy.Accepts, "_accepts")))
-		c.Rule(isAllowed, r.peerIsVM, mark.Becomes(mark.And(nft.U32(stampBits))), nft.Jump(p.list(r, policy.Reachable, "_reachable")))
+	ask := func(side policy.Side) nft.Step {
+		return slices.Concat(assign(^uint32(shortStamp), uint32(side)<<sideShift), nft.Jump(r.name+"_list"))
 	}
-	c.Rule(mark.And(nft.U32(stampBits)).NotIn(currentStamp), mark.Becomes(constant(0)), nft.Return).
-		Rule(isAllowed, r.remember, nft.Return).
-		Rule(r.forget, nft.Drop)
+	c = p.chain(r.name+"_attempt").Rule(mark.Becomes(constant(0)), mark.Becomes(stampOf.At(constant(latest))))
+	if r.peerIsVM == nil {
+		c.Rule(ask(policy.Sends))
+	} else {
+		c.Rule(ask(policy.Accepts)).Rule(isAllowed, r.peerIsVM, ask(policy.Reachable))
+	}
+	stillCurrent := mark.Becomes(stampOf.At(mark.And(nft.U32(shortStamp))))
+	c.Rule(isAllowed, stillCurrent, r.remember, mark.Becomes(constant(allowed)), nft.Return).
+		Rule(stillCurrent, r.forget, nft.Drop).
+		Rule(mark.Becomes(constant(0)))
 
-	// The service list is in scratch.
-	found := slices.Concat(mark.Becomes(with(mark, stampBits, allowed)), nft.Return)
-	c = p.chain(r.name+"_service").
-		Rule(isAllowed, nft.Return).
+	p.list(r)
+}
+
+// list makes the chains that set the allowed bit if one allow list has the flow.
+//
+// Each map is read by one rule, which the others call. The kernel checks every element
+// of a map against every rule that reads it, whenever either is added.
+func (p *program) list(r role) {
+	list, phase, groups := p.chain(r.name+"_list"), p.chain(r.name+"_phase"), p.chain(r.name+"_groups")
+	group, entry, service := p.chain(r.name+"_group"), p.chain(r.name+"_entry"), p.chain(r.name+"_service")
+
+	list.Rule(nft.Jump(phase.Name)).Rule(isAllowed, nft.Return)
+	for n := uint32(1); n <= policy.Phases; n++ {
+		list.Rule(assign(allowed|phaseBits, n<<phaseShift), nft.Jump(phase.Name)).Rule(bitsAre(mark, allowed, 0), nft.Return)
+	}
+
+	try := func(kind uint32, peer nft.Value) nft.Step {
+		return slices.Concat(scratch.Becomes(peer), assign(kindBits, kind<<kindShift), nft.Jump(entry.Name))
+	}
+	phase.Rule(try(0, constant(0))).Rule(isAllowed, nft.Return).
+		Rule(nft.Jump(groups.Name)).Rule(isAllowed, nft.Return).
+		Rule(try(kindException, r.peer)).
+		Rule(bitsAre(mark, sideBits, uint32(policy.Reachable)<<sideShift), nft.Return)
+	for bits := uint8(32); bits > 0; bits-- {
+		phase.Rule(try(uint32(bits), r.peer.And(prefixMask(bits))))
+	}
+
+	// The slot's number is where the kind goes.
+	for n := range uint32(MaxGroups) {
+		groups.Rule(assign(kindBits|pastLastGroup, n<<kindShift|pastLastGroup), nft.Jump(group.Name)).
+			Rule(mark.And(nft.U32(pastLastGroup|allowed)).IsNot(nft.U32(0)...), nft.Return)
+	}
+	group.Rule(scratch.Becomes(sets[tenants].At(r.local)), scratch.Becomes(sets[slots].At(scratch, r.peer, mark.And(nft.U32(kindBits)))),
+		assign(kindBits|pastLastGroup, kindGroup<<kindShift), nft.Goto(entry.Name))
+
+	entry.Rule(scratch.Becomes(sets[entries].At(r.local, mark.And(nft.U32(kindBits|sideBits|phaseBits)), scratch)), nft.Goto(service.Name))
+
+	found := slices.Concat(assign(allowed, allowed), nft.Return)
+	service.Rule(isAllowed, nft.Return).
 		Rule(nft.Join(scratch, constant(everyService), nft.Const([]byte{0}), nft.Const([]byte{0, 0})).In(sets[services]), found)
 	for bits := 16; bits >= 0; bits -= portStep {
 		port := r.port.And(portBytes(0xffff << (16 - bits)))
-		c.Rule(nft.Join(scratch, constant(uint32(bits)), r.protocol, port).In(sets[services]), found)
+		service.Rule(nft.Join(scratch, constant(uint32(bits)), r.protocol, port).In(sets[services]), found)
 	}
-}
-
-// list makes a chain that sets the allowed bit if any entry of one list has the flow.
-func (p *program) list(r role, side policy.Side, suffix string) string {
-	try := func(kind uint8, peer nft.Value) nft.Step {
-		return slices.Concat(scratch.Becomes(sets[entries].At(r.local, constant(entryKind(side, kind)), peer)), nft.Jump(r.name+"_service"))
-	}
-	groups := p.chain(r.name + suffix + "_groups")
-	for n := range uint32(MaxGroups) {
-		groups.Rule(scratch.Becomes(sets[tenants].At(r.local)), scratch.Becomes(sets[slots].At(scratch, r.peer, constant(n))),
-			mark.Becomes(with(mark, ^uint32(inGroup), inGroup))).
-			Rule(bitsAre(mark, inGroup, 0), nft.Return).
-			Rule(mark.Becomes(with(mark, ^uint32(inGroup), 0)), try(kindGroup, scratch))
-	}
-
-	c := p.chain(r.name + suffix)
-	if side != policy.Reachable {
-		c.Rule(try(0, constant(0))).Rule(isAllowed, nft.Return)
-	}
-	c.Rule(nft.Jump(groups.Name)).Rule(isAllowed, nft.Return).Rule(try(kindException, r.peer))
-	for bits := uint8(32); bits > 0 && side != policy.Reachable; bits-- {
-		c.Rule(try(bits, r.peer.And(prefixMask(bits))))
-	}
-	return c.Name
 }

@@ -70,3 +70,10 @@ func (f *Filter) Extend(ticket filter.Ticket) error {
 	f.record.deadline = a.deadline
 	return f.commit(&b)
 }
+
+// LeaseLeft is how much longer packets pass if nothing extends the lease. It still answers after Close.
+func (f *Filter) LeaseLeft() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return max(0, f.record.deadline-tickMargin-sinceBoot())
+}

@@ -88,10 +88,6 @@ func (f *Filter) read() error {
 	if err != nil {
 		return err
 	}
-	if m.count != r.elements {
-		// A set that is still growing its hash table can be listed wrongly, too.
-		return fmt.Errorf("%w: they have %d elements in place of %d", nft.ErrInterrupted, m.count, r.elements)
-	}
 	f.resume(r, memo, m)
 	return nil
 }
@@ -137,7 +133,7 @@ func (f *Filter) check() error {
 	}
 	if err == nil {
 		err = errors.Join(f.compiler.spotCheck(f.conn),
-			f.conn.Has(table, stampOf, nft.U32(0)), f.conn.Has(table, currentStamp, nft.U32(f.record.stamp)),
+			f.conn.Has(table, stampOf, nft.U32(latest)), f.conn.Has(table, currentStamp, nft.U32(f.record.stamp)),
 			f.conn.Has(table, notes, nft.U32(noteLife)))
 	}
 	if err != nil {
@@ -149,7 +145,7 @@ func (f *Filter) check() error {
 
 // commit makes a batch, with the record as it now is.
 func (f *Filter) commit(b *nft.Batch) error {
-	f.record.zone, f.record.elements = f.zones.last, f.compiler.count
+	f.record.zone = f.zones.last
 	b.Delete(table, notes, nft.U32(noteProgress))
 	note(b, noteProgress, f.record.progress())
 	if err := f.conn.Commit(b); err != nil {
@@ -161,13 +157,15 @@ func (f *Filter) commit(b *nft.Batch) error {
 }
 
 func putStamp(b *nft.Batch, stamp uint32) {
-	b.Put(table, stampOf, nft.Element{Key: nft.U32(0), Value: nft.U32(stamp)})
+	b.Put(table, stampOf, nft.Element{Key: nft.U32(latest), Value: nft.U32(stamp & shortStamp)})
+	b.Put(table, stampOf, nft.Element{Key: nft.U32(stamp & shortStamp), Value: nft.U32(stamp)})
 	b.Put(table, currentStamp, nft.Element{Key: nft.U32(stamp)})
 }
 
 // restamp voids every verdict made so far, and those under way.
 func (f *Filter) restamp(b *nft.Batch) {
-	b.Delete(table, stampOf, nft.U32(0))
+	b.Delete(table, stampOf, nft.U32(latest))
+	b.Delete(table, stampOf, nft.U32(f.record.stamp&shortStamp))
 	b.Delete(table, currentStamp, nft.U32(f.record.stamp))
 	f.record.stamp = f.record.stamp%stampBits + 1
 	putStamp(b, f.record.stamp)

@@ -1,32 +1,17 @@
 package nftables
 
 import (
-	"encoding/binary"
-	"maps"
-
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
-	"github.com/palisade-cloud/palisade/internal/id"
 )
-
-// part is one tenant's share of a set of the directory, or the whole of another set under id.Fleet.
-type part struct {
-	set    setID
-	tenant id.Tenant
-}
-
-func (k *key) part() part {
-	if !k.set.inDirectory() {
-		return part{set: k.set}
-	}
-	return part{k.set, id.Tenant(binary.BigEndian.Uint32(k.bytes[:]) >> 8)}
-}
 
 // mirror holds the elements that the kernel has, and those that it should have
 // next. Only the difference is sent, so callers may delete and put back freely.
 type mirror struct {
-	held   map[part]map[key]value
-	count  int // of held elements
-	staged map[key]change
+	held      [setCount]map[key]value // for all sets but the directory's
+	staged    map[key]change
+	directory directory
+	// unknown says that the large sets hold what an earlier agent left, which a Reset replaces.
+	unknown bool
 }
 
 type change struct {
@@ -35,77 +20,96 @@ type change struct {
 }
 
 func newMirror() *mirror {
-	return &mirror{held: map[part]map[key]value{}, staged: map[key]change{}}
+	m := &mirror{staged: map[key]change{}, directory: newDirectory()}
+	for set := range m.held {
+		m.held[set] = map[key]value{}
+	}
+	return m
 }
 
-func (m *mirror) put(k key, v value) { m.staged[k] = change{v, true} }
-func (m *mirror) delete(k key)       { m.staged[k] = change{} }
-
+func (m *mirror) put(k key, v value)               { m.staged[k] = change{v, true} }
+func (m *mirror) delete(k key)                     { m.staged[k] = change{} }
 func (m *mirror) set(k key, v value, present bool) { m.staged[k] = change{v, present} }
 
-// clear deletes all that the kernel has in these sets, or in a tenant's parts of them.
-func (m *mirror) clear(tenant id.Tenant, from, to setID) {
-	for set := from; set <= to; set++ {
-		for k := range m.held[part{set, tenant}] {
+// clear deletes all that the kernel has in some sets.
+func (m *mirror) clear(from, to setID) {
+	for _, held := range m.held[from : to+1] {
+		for k := range held {
 			m.delete(k)
 		}
 	}
 }
 
-func (m *mirror) hold(k key, c change) {
-	p := k.part()
-	held := m.held[p]
-	if held == nil {
-		held = map[key]value{}
-		m.held[p] = held
+type element struct {
+	key
+	value value
+}
+
+// difference is what a transaction does to the sets. Sorted by set, it takes few messages.
+type difference struct{ gone, come [setCount][]element }
+
+func (d *difference) note(k key, was, is change) {
+	if was.present == is.present && (!is.present || was.value == is.value) {
+		return
 	}
-	m.count -= len(held)
-	if c.present {
-		held[k] = c.value
-	} else {
-		delete(held, k)
+	if was.present {
+		d.gone[k.set] = append(d.gone[k.set], element{key: k})
 	}
-	if m.count += len(held); len(held) == 0 {
-		delete(m.held, p)
+	if is.present {
+		d.come[k.set] = append(d.come[k.set], element{k, is.value})
 	}
 }
 
 // flush adds the staged changes to a batch, and takes them for made. It reports whether there were any.
-func (m *mirror) flush(b *nft.Batch) bool {
-	var gone, come [setCount][]key
-	changed := false
-	for k, c := range m.staged {
-		v, present := m.held[k.part()][k]
-		if present == c.present && (!present || v == c.value) {
-			continue
-		}
-		if changed = true; present {
-			gone[k.set] = append(gone[k.set], k)
-		}
-		if c.present {
-			come[k.set] = append(come[k.set], k)
-		}
-		m.hold(k, c)
+func (m *mirror) flush(b *nft.Batch) (changed bool) {
+	if len(m.staged)+len(m.directory.staged) == 0 {
+		return false
 	}
+	var d difference
+	m.directory.flush(&d)
+	for k, is := range m.staged {
+		held := m.held[k.set]
+		v, present := held[k]
+		if d.note(k, change{v, present}, is); is.present {
+			held[k] = is.value
+		} else {
+			delete(held, k)
+		}
+	}
+	m.staged = map[key]change{} // A map that has once been large stays slow to walk.
+
 	for id, set := range sets {
-		for i := range gone[id] {
-			b.Delete(table, set, gone[id][i].data())
+		for i := range d.gone[id] {
+			b.Delete(table, set, d.gone[id][i].data())
 		}
-		for i := range come[id] {
-			k := &come[id][i]
-			v := m.held[k.part()][*k]
-			b.Put(table, set, nft.Element{Key: k.data(), Value: v[:set.Value.Size]})
+		for i := range d.come[id] {
+			e := &d.come[id][i]
+			b.Put(table, set, nft.Element{Key: e.data(), Value: e.value[:set.Value.Size]})
 		}
+		changed = changed || len(d.gone[id])+len(d.come[id]) > 0
 	}
-	// A map that has once been large stays slow to walk.
-	m.staged = map[key]change{}
 	return changed
 }
 
-// readMirror lists what the kernel has.
+// forget starts a batch by emptying the sets that are unknown, and reports whether any are.
+func (m *mirror) forget(b *nft.Batch) (changed bool) {
+	for id, set := range sets {
+		if m.unknown && setID(id).large() {
+			b.Flush(table, set)
+		}
+	}
+	changed, m.unknown = m.unknown, false
+	return changed
+}
+
+// readMirror lists the small sets.
 func readMirror(c *nft.Conn) (*mirror, error) {
 	m := newMirror()
+	m.unknown = true
 	for id, set := range sets {
+		if setID(id).large() {
+			continue
+		}
 		elements, err := c.Elements(table, set)
 		if err != nil {
 			return nil, err
@@ -113,20 +117,24 @@ func readMirror(c *nft.Conn) (*mirror, error) {
 		for _, e := range elements {
 			var v value
 			copy(v[:], e.Value)
-			m.hold(setID(id).key().field(e.Key...), change{v, true})
+			m.held[id][setID(id).key().field(e.Key...)] = v
 		}
 	}
 	return m, nil
 }
 
-// spotCheck looks for one element of each part, which finds any set that has been flushed.
+// spotCheck looks for one element of each set, which finds any that has been flushed.
 func (m *mirror) spotCheck(c *nft.Conn) error {
-	for held := range maps.Values(m.held) {
+	keys := m.directory.sample()
+	for _, held := range m.held {
 		for k := range held {
-			if err := c.Has(table, sets[k.set], k.data()); err != nil {
-				return err
-			}
+			keys = append(keys, k)
 			break
+		}
+	}
+	for _, k := range keys {
+		if err := c.Has(table, sets[k.set], k.data()); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -49,14 +49,15 @@ type outsideFlow struct {
 	port  uint16 // the VM's, or the echo's id
 }
 
-var hubBlock = netip.MustParsePrefix("198.18.0.0/24")
-
 func newTestNetwork(t testing.TB, outside filtertest.Deliver) *testNetwork {
 	n, err := namespace.New()
 	must(t, err)
 	t.Cleanup(func() { n.Close() })
-	hub, err := namespace.NewHub(n, hubBlock)
+	hub, err := namespace.NewHub(n)
 	must(t, err)
+	// Otherwise the hub would quote a case's packets in errors of its own.
+	outsideBlock := &net.IPNet{IP: filtertest.Outside.Addr.IP().AsSlice(), Mask: net.CIDRMask(int(filtertest.Outside.Bits), 32)}
+	must(t, n.Do(func() error { return netlink.RouteAdd(&netlink.Route{Dst: outsideBlock, Type: unix.RTN_BLACKHOLE}) }))
 	return &testNetwork{t: t, hub: hub, outside: outside, inside: map[outsideFlow]policy.Addr{}}
 }
 
@@ -82,7 +83,7 @@ func (n *testNetwork) AddHost(host id.Host) filtertest.Host { return n.addHost(h
 
 func (n *testNetwork) addHost(host id.Host) *testHost {
 	n.hosts++
-	addr := netip.AddrFrom4([4]byte{198, 18, 1, n.hosts})
+	addr := namespace.MachineAddr(int(n.hosts))
 	h := &testHost{testNetwork: n, cfg: Config{Host: host, Tunnel: netip.AddrPortFrom(addr, 4788+uint16(n.hosts)), Log: slog.New(slog.DiscardHandler)}}
 	var err error
 	h.net, err = n.hub.Add(addr)
@@ -184,21 +185,14 @@ type testPort struct {
 
 func (h *testHost) Plug(_ id.Tenant, vm id.VM, addr policy.Addr, deliver filtertest.Deliver) filtertest.Port {
 	h.ports++
-	mac, p := vm.MAC(), &testPort{host: h, vm: vm}
-	guest := namespace.End{Name: fmt.Sprint("guest", h.ports), MAC: mac[:]}
-	must(h.t, h.net.Do(func() error {
-		if err := namespace.Link(namespace.End{Name: PortName(vm)}, guest, h.guests, packet.MTU); err != nil {
-			return err
-		}
-		return Attach(vm, addr)
-	}))
-	must(h.t, h.guests.Do(func() (err error) {
-		if _, err = namespace.Up(guest.Name); err == nil {
-			p.wire, err = namespace.Tap(guest.Name)
+	p, device := &testPort{host: h, vm: vm}, fmt.Sprint("guest", h.ports)
+	up := func() (err error) {
+		if _, err = namespace.Up(device); err == nil {
+			p.wire, err = namespace.Tap(device)
 		}
 		return err
-	}))
-	must(h.t, h.net.Do(func() error { return namespace.AwaitCarrier(PortName(vm)) }))
+	}
+	must(h.t, h.net.Do(func() error { return Plug(vm, addr, h.guests, device, func() error { return h.guests.Do(up) }) }))
 	h.listen(p.wire, deliver)
 	return p
 }
@@ -225,15 +219,23 @@ func (p *testPort) SendFrame(from [6]byte, etherType uint16, payload []byte) {
 }
 
 func (p *testPort) Close() {
-	must(p.host.t, p.host.net.Do(func() error {
-		link, err := netlink.LinkByName(PortName(p.vm))
-		if err != nil {
-			return err
-		}
-		return netlink.LinkDel(link)
-	}))
+	must(p.host.t, p.host.net.Do(func() error { return Unplug(p.vm) }))
 }
 
 func TestConformance(t *testing.T) {
 	filtertest.Run(t, func(t *testing.T, outside filtertest.Deliver) filtertest.Network { return newTestNetwork(t, outside) })
+}
+
+// restart is an agent's end and the next one's start.
+func (h *testHost) restart() {
+	h.t.Helper()
+	must(h.t, h.Close())
+	h.open()
+}
+
+func (h *testHost) lease(length time.Duration) {
+	h.t.Helper()
+	ticket, err := h.Arm(length)
+	must(h.t, err)
+	must(h.t, h.Extend(ticket))
 }

@@ -14,7 +14,9 @@ import (
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/namespace"
 	"github.com/palisade-cloud/palisade/internal/packet"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -70,6 +72,47 @@ func Attach(vm id.VM, addr policy.Addr) error {
 		return fmt.Errorf("attaching the port %s: %w", name, err)
 	}
 	return nil
+}
+
+// Plug gives a VM a veth pair whose far end is the device of that name in its own
+// namespace. up must bring that end up. When Plug returns, packets can pass both ways.
+func Plug(vm id.VM, addr policy.Addr, guest *namespace.Net, device string, up func() error) error {
+	mac := vm.MAC()
+	err := namespace.Link(namespace.End{Name: PortName(vm)}, namespace.End{Name: device, MAC: mac[:]}, guest, packet.MTU)
+	if err != nil {
+		return err
+	}
+	if err := Attach(vm, addr); err != nil {
+		return err
+	}
+	if err := up(); err != nil {
+		return err
+	}
+	return namespace.AwaitCarrier(PortName(vm))
+}
+
+// Unplug deletes a VM's port, if it has one.
+func Unplug(vm id.VM) error { return namespace.DeleteDevice(PortName(vm)) }
+
+// Remove takes the filter and all its ports out of the calling thread's network
+// namespace, as a reboot would. The routing rules stay, and lead nowhere.
+func Remove() error {
+	conn, err := nft.Dial()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var b nft.Batch
+	b.DeleteTable(table)
+	b.DeleteTable(gate)
+	errs := []error{conn.Commit(&b), namespace.DeleteDevice(tunnelName)}
+	devices, err := net.Interfaces()
+	for _, d := range devices {
+		if strings.HasPrefix(d.Name, portPrefix) {
+			errs = append(errs, namespace.DeleteDevice(d.Name))
+		}
+	}
+	return errors.Join(append(errs, err)...)
 }
 
 func oneAddress(a netip.Addr) *net.IPNet { return netlink.NewIPNet(a.AsSlice()) }

@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +30,6 @@ type record struct {
 	zone     uint16 // the last given out
 	ticket   uint32 // the last armed
 	deadline time.Duration
-	elements int
 }
 
 // The keys of the notes. The memo takes those from noteMemo on.
@@ -43,7 +41,7 @@ const (
 
 const (
 	lifeText     = "format %d boot %s host %x token %x"
-	progressText = "epoch %x head %d stamp %x zone %x ticket %x lease %x size %d"
+	progressText = "epoch %x head %d stamp %x zone %x ticket %x lease %x"
 )
 
 func note(b *nft.Batch, n int, text string) {
@@ -55,7 +53,7 @@ func (r *record) life() string {
 }
 
 func (r *record) progress() string {
-	return fmt.Sprintf(progressText, r.epoch, r.head, r.stamp, r.zone, r.ticket, int64(r.deadline), r.elements)
+	return fmt.Sprintf(progressText, r.epoch, r.head, r.stamp, r.zone, r.ticket, int64(r.deadline))
 }
 
 func memoNotes(memo []byte) (texts []string) {
@@ -77,12 +75,7 @@ func readRecord(c *nft.Conn) (r record, memo []byte, err error) {
 		}
 	}
 	_, lifeErr := fmt.Sscanf(texts[noteLife], lifeText, &r.format, &r.boot, &r.host, &r.token)
-	_, progressErr := fmt.Sscanf(texts[noteProgress], progressText, &r.epoch, &r.head, &r.stamp, &r.zone, &r.ticket, &r.deadline, &r.elements)
+	_, progressErr := fmt.Sscanf(texts[noteProgress], progressText, &r.epoch, &r.head, &r.stamp, &r.zone, &r.ticket, &r.deadline)
 	memo, memoErr := base64.StdEncoding.DecodeString(strings.Join(texts[noteMemo:], ""))
 	return r, memo, errors.Join(lifeErr, progressErr, memoErr)
-}
-
-func bootID() (string, error) {
-	b, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return strings.TrimSpace(string(b)), err
 }

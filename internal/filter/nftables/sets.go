@@ -16,7 +16,7 @@ var (
 	gate = nft.Table{Family: unix.NFPROTO_NETDEV, Name: "palisade"}
 )
 
-// setID names a set whose elements the filter mirrors in memory.
+// setID names a set whose elements come from the policy.
 type setID uint8
 
 const (
@@ -42,19 +42,24 @@ const (
 	locals    // address : mark
 
 	// The allow lists.
-	entries  // address . side and kind of peer . group or address : service list
+	entries  // address . phase, side and kind of peer . group or address : service list
 	services // service list . fixed bits . protocol . port
 
 	setCount
 )
 
-func (s setID) inDirectory() bool { return s <= slots }
+// large reports whether a set can have too many elements to list, which takes the kernel quadratic time.
+func (s setID) large() bool { return s <= slots || s >= entries }
+
+// MaxVMs is the most VMs that one host's tenants can have between them, with twice as many memberships.
+// A hash table that grows would set no limit, but a large load outruns its growth and takes three times as long.
+const MaxVMs = 3 << 18
 
 // A tenant is stored as it is sent: a VXLAN identifier and the zero byte after it.
 var sets = [setCount]*nft.Set{
-	macs:      {Name: "macs", Key: nft.Tuple(nft.Number, nft.IPv4), Value: nft.MAC},
-	homes:     {Name: "homes", Key: nft.Tuple(nft.Number, nft.IPv4, nft.MAC), Value: nft.Number},
-	slots:     {Name: "slots", Key: nft.Tuple(nft.Number, nft.IPv4, nft.Number), Value: nft.Number},
+	macs:      {Name: "macs", Key: nft.Tuple(nft.Number, nft.IPv4), Value: nft.MAC, Capacity: MaxVMs},
+	homes:     {Name: "homes", Key: nft.Tuple(nft.Number, nft.IPv4, nft.MAC), Value: nft.Number, Capacity: MaxVMs},
+	slots:     {Name: "slots", Key: nft.Tuple(nft.Number, nft.IPv4, nft.Number), Value: nft.Number, Capacity: 2 * MaxVMs},
 	hostAddrs: {Name: "host_addrs", Key: nft.Number, Value: nft.IPv4},
 	hostPorts: {Name: "host_ports", Key: nft.Number, Value: nft.Port},
 	hosts:     {Name: "hosts", Key: nft.Tuple(nft.Number, nft.IPv4)},
@@ -71,9 +76,9 @@ var sets = [setCount]*nft.Set{
 	services:  {Name: "services", Key: nft.Tuple(nft.Number, nft.Number, nft.Protocol, nft.Port)},
 }
 
-// The sets that are not mirrored.
+// The other sets.
 var (
-	// stampOf gives the stamp for the key zero, and currentStamp holds only it.
+	// currentStamp holds only the stamp. stampOf gives its short form for the key latest, and the stamp for that.
 	stampOf      = &nft.Set{Name: "stamp_of", Key: nft.Number, Value: nft.Number}
 	currentStamp = &nft.Set{Name: "current_stamp", Key: nft.Number}
 	// tickets holds the armed leases until they run out.

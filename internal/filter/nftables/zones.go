@@ -28,7 +28,7 @@ func (z *zoneTable) restore(m *mirror, last uint16) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
 	z.byVM, z.inUse, z.last, z.dirty = map[id.VM]uint16{}, map[uint16]bool{}, last, true
-	for k, mac := range m.held[part{set: senders}] {
+	for k, mac := range m.held[senders] {
 		zone := uint16(value(k.bytes[:]).number())
 		z.byVM[id.VMFromMAC(mac)], z.inUse[zone] = zone, true
 	}

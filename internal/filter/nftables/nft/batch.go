@@ -44,6 +44,8 @@ type Set struct {
 	Name       string
 	Key, Value Type
 	Flags      uint32 // NFT_SET_TIMEOUT or NFT_SET_EVAL
+	// Capacity, unless zero, gives the set a hash table that never grows, and is the most that it holds.
+	Capacity uint32
 }
 
 // Element is a member of a set.
@@ -119,6 +121,9 @@ func (b *Batch) AddSet(t Table, s *Set) {
 		flags |= unix.NFT_SET_MAP
 		body = body.u32(unix.NFTA_SET_DATA_TYPE, s.Value.id).u32(unix.NFTA_SET_DATA_LEN, uint32(s.Value.Size))
 	}
+	if s.Capacity > 0 {
+		body = body.nest(unix.NFTA_SET_DESC, attrs{}.u32(unix.NFTA_SET_DESC_SIZE, s.Capacity))
+	}
 	// Without these notes the nft program prints numbers with their bytes reversed.
 	const keyOrder, valueOrder, hostOrder = 0, 1, 1
 	var notes []byte
@@ -155,6 +160,11 @@ func (b *Batch) SetRules(t Table, chains ...*Chain) {
 				t.named().string(unix.NFTA_RULE_CHAIN, c.Name).nest(unix.NFTA_RULE_EXPRESSIONS, attrs(r)))
 		}
 	}
+}
+
+// Flush removes all of a set's elements.
+func (b *Batch) Flush(t Table, s *Set) {
+	b.add(unix.NFT_MSG_DELSETELEM, 0, t, t.named().string(unix.NFTA_SET_ELEM_LIST_SET, s.Name))
 }
 
 // Put adds an element whose key is not in the set.
