@@ -93,7 +93,7 @@ func TestProbeAndAnswer(t *testing.T) {
 				t.Errorf("%+v came back as %+v", p, got)
 			}
 		}
-		if _, ok := ParseProbe(h.Append(nil, []byte(probeMagic))); ok {
+		if _, ok := ParseProbe(h.Append(nil, []byte(ProbeMagic))); ok {
 			t.Errorf("%+v with no tag passed for a probe", h)
 		}
 	}

@@ -2,11 +2,11 @@ package packet
 
 import "bytes"
 
-// probeMagic starts a probe's payload. Its last byte is the format's version.
-const probeMagic = "palisade\x01"
+// ProbeMagic starts a probe's payload. Its last byte is the format's version.
+const ProbeMagic = "palisade\x01"
 
 // probeLen covers the magic, the tag and the answer flag.
-const probeLen = len(probeMagic) + 8 + 1
+const probeLen = len(ProbeMagic) + 8 + 1
 
 // Probe is a tagged packet, which can be recognised wherever it is delivered
 // or dropped.
@@ -20,7 +20,7 @@ type Probe struct {
 // Append appends the probe's packet to dst.
 func (p Probe) Append(dst []byte) []byte {
 	var payload [probeLen]byte
-	n := copy(payload[:], probeMagic)
+	n := copy(payload[:], ProbeMagic)
 	be.PutUint64(payload[n:], p.Tag)
 	if p.Answer {
 		payload[n+8] = 1
@@ -56,7 +56,7 @@ func ParseProbe(b []byte) (Probe, bool) {
 	if err != nil || p.IsFragment() {
 		return Probe{}, false
 	}
-	rest, ok := bytes.CutPrefix(p.Payload, []byte(probeMagic))
+	rest, ok := bytes.CutPrefix(p.Payload, []byte(ProbeMagic))
 	if !ok || len(p.Payload) < probeLen {
 		return Probe{}, false
 	}
