@@ -33,13 +33,16 @@ func AddCommands(root *cobra.Command) {
 		cli.OperatorSection: {joinTokenCommand(), backupCommand()},
 		"machine":           {initCommand(), controllerCommand(), agentCommand(), restoreCommand()},
 		"local":             {upCommand(), demoCommand()},
-		"":                  {vmProcessCommand()},
+		"":                  {vmProcessCommand(), vmNamespaceCommand()},
 	} {
 		for _, cmd := range commands {
 			cmd.GroupID = group
 			root.AddCommand(cmd)
 		}
 	}
+	vms, _, err := root.Find([]string{"vm"})
+	cobra.CheckErr(err)
+	vms.AddCommand(vmExecCommand())
 }
 
 // serviceFlags are those that both daemons take.

@@ -25,14 +25,16 @@ type dataPlane struct {
 type dataPlaneFlags struct{ filter, vms string }
 
 func (f *dataPlaneFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.filter, "filter", "userspace", "the packet filter: userspace, which needs no root")
-	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: a process behind the userspace filter")
+	cmd.Flags().StringVar(&f.filter, "filter", "nftables", "the packet filter: nftables, or userspace, which needs no root")
+	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: netns behind nftables, or a process behind the userspace filter")
 }
 
-func (f dataPlaneFlags) open(h *node.Host, _ *slog.Logger) (dataPlane, error) {
+func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) {
 	switch [2]string{strings.ToLower(strings.TrimSpace(f.filter)), strings.ToLower(strings.TrimSpace(f.vms))} {
 	case [2]string{"userspace", ""}, [2]string{"userspace", "process"}:
 		return openUserspace(h)
+	case [2]string{"nftables", ""}, [2]string{"nftables", "netns"}:
+		return openKernel(h, log, openNamespaces)
 	}
 	return dataPlane{}, fmt.Errorf("--filter %q does not go with --vms %q; see --help", f.filter, f.vms)
 }

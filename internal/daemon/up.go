@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/local"
+	"github.com/palisade-cloud/palisade/internal/namespace"
 )
 
 const upUsage = `Palisade is up, with %d controllers and %d hosts. Their data and logs are in %s.
@@ -29,6 +30,7 @@ Ctrl-C stops them all; the same command starts them again. In another terminal:
 
 func upCommand() *cobra.Command {
 	var cfg local.Config
+	var filter string
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster on this machine, with no root",
@@ -42,10 +44,20 @@ func upCommand() *cobra.Command {
 			if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 				return err
 			}
+			if err := isolateCluster(cmd, &cfg, filter); err != nil {
+				return err
+			}
 			ctx := cmd.Context()
 			cluster, err := local.Start(ctx, cfg)
 			if err != nil {
 				return untilStopped(ctx, err)
+			}
+			if namespace.Isolated() {
+				var doors local.Network
+				defer doors.Close()
+				if err := cluster.OpenDoors(&doors); err != nil {
+					return errors.Join(err, cluster.Stop())
+				}
 			}
 			flags := cmd.Flags()
 			if flags.Changed("hosts") && len(cluster.Hosts) != cfg.Hosts ||
@@ -60,6 +72,7 @@ func upCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", ".palisade", "the cluster's folder")
+	flags.StringVar(&filter, "filter", "userspace", "userspace, or nftables: hosts and VMs are then network namespaces, and vm exec runs programs in them")
 	flags.IntVar(&cfg.Voters, "controllers", 3, "voting controllers: 1, 3 or 5")
 	flags.IntVar(&cfg.Replicas, "replicas", 0, "further controllers that do not vote")
 	flags.IntVar(&cfg.Hosts, "hosts", 6, "hosts")

@@ -44,6 +44,10 @@ type Config struct {
 	Voters   int // 1, 3 or 5
 	Replicas int // controllers that do not vote
 	Hosts    int
+	// Kernel makes each host a network namespace, with the nftables filter. The process must be namespace.Isolated.
+	Kernel bool
+	// AgentArgs are added to each agent's own.
+	AgentArgs []string
 	// Pool, if set, is added unless the cluster has an address pool.
 	Pool string
 	// Advertise, if set, says where others are told to find a controller. The caller runs proxies there.
@@ -99,15 +103,21 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{cfg: cfg, lock: flock.New(filepath.Join(cfg.Dir, "lock"))}
-	if got, err := c.lock.TryLock(); err != nil {
+	if err := c.claim(); err != nil {
 		return nil, err
-	} else if !got {
-		return nil, fmt.Errorf("a cluster is already running in %s", cfg.Dir)
 	}
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
 	return c, nil
+}
+
+func (c *Cluster) claim() error {
+	got, err := c.lock.TryLock()
+	if err == nil && !got {
+		err = fmt.Errorf("a cluster is already running in %s", c.cfg.Dir)
+	}
+	return err
 }
 
 // AccessPath is the file with which the CLI acts as the operator of the cluster in dir.
@@ -126,6 +136,14 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	for i := range l.Hosts {
 		c.Hosts = append(c.Hosts, &Host{NewAgent(c.cfg.Binary, c.dir(fmt.Sprintf("host-%d", i+1))), l.address(firstHostAddress + i + 1)})
+	}
+	if l.Kernel {
+		if err := c.addMachines(); err != nil {
+			return err
+		}
+	}
+	for _, h := range c.Hosts {
+		h.Args = append(h.Args, c.cfg.AgentArgs...)
 	}
 	for _, p := range c.Processes() {
 		p.Env = slices.Clone(c.cfg.Env)
@@ -258,7 +276,13 @@ func (c *Cluster) Stop() error {
 	for _, p := range c.Processes() {
 		all.Go(p.Stop)
 	}
-	return errors.Join(all.Wait(), c.lock.Close())
+	err := all.Wait()
+	for _, h := range c.Hosts {
+		if h.Net != nil {
+			h.Net.Close() // Its VMs end with it.
+		}
+	}
+	return errors.Join(err, c.lock.Close())
 }
 
 // LoopbackBlock returns the first address of a random block of 256 on the loopback interface. Nodes

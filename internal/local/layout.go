@@ -19,6 +19,7 @@ type layout struct {
 	Block       netip.Addr            `json:"block"`
 	Controllers []node.ControllerSpec `json:"controllers"`
 	Hosts       int                   `json:"hosts"`
+	Kernel      bool                  `json:"kernel,omitempty"`
 }
 
 func (l layout) address(n int) netip.Addr {
@@ -39,10 +40,13 @@ func (c *Cluster) loadOrFound() (layout, error) {
 		return l, err
 	}
 
-	l = layout{Format: format, Block: LoopbackBlock(), Hosts: c.cfg.Hosts}
+	l = layout{Format: format, Block: LoopbackBlock(), Hosts: c.cfg.Hosts, Kernel: c.cfg.Kernel}
 	var founders []node.Founder
 	for i := range c.cfg.Voters + c.cfg.Replicas {
 		listen := node.AddressesAt(netip.AddrPortFrom(l.address(i+1), node.APIPort))
+		if l.Kernel {
+			listen = reachableFromMachines(listen, i+1)
+		}
 		spec := node.ControllerSpec{Name: fmt.Sprintf("controller-%d", i+1), Voter: i < c.cfg.Voters, Listen: listen, Advertise: listen}
 		if c.cfg.Advertise != nil {
 			if spec.Advertise, err = c.cfg.Advertise(listen); err != nil {

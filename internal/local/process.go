@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/namespace"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
 
@@ -28,6 +29,8 @@ type Process struct {
 	Binary string
 	Args   []string
 	Env    []string
+	// Net, if set, is the network namespace to run in.
+	Net *namespace.Net
 
 	mu  sync.Mutex
 	run *run // the latest, or nil
@@ -80,7 +83,11 @@ func (p *Process) Start() error {
 	go func() {
 		// Pdeathsig follows the parent thread, not the process, so the thread is kept for the child's life.
 		runtime.LockOSThread()
-		err := cmd.Start()
+		start := cmd.Start
+		if p.Net != nil {
+			start = func() error { return p.Net.Do(cmd.Start) }
+		}
+		err := start()
 		started <- err
 		if err == nil {
 			r.err = cmd.Wait()

@@ -21,6 +21,11 @@ func (n *Network) Proxy(from, to string) error {
 	if err != nil {
 		return err
 	}
+	n.serve(listener, to)
+	return nil
+}
+
+func (n *Network) serve(listener net.Listener, to string) {
 	n.mu.Lock()
 	n.listeners = append(n.listeners, listener)
 	n.mu.Unlock()
@@ -33,7 +38,6 @@ func (n *Network) Proxy(from, to string) error {
 			go n.forward(conn, to)
 		}
 	}()
-	return nil
 }
 
 func (n *Network) forward(front net.Conn, to string) {

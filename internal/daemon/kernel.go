@@ -1,0 +1,130 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/cli"
+	"github.com/palisade-cloud/palisade/internal/filter/nftables"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/local"
+	"github.com/palisade-cloud/palisade/internal/namespace"
+	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/vm"
+	"github.com/palisade-cloud/palisade/internal/vm/netns"
+)
+
+const vmNamespaceName = "vm-namespace"
+
+// namespacesDir is where a host keeps its namespace VMs. It is not among the agent's data: they run on if that is lost.
+func namespacesDir(hostDir string) string { return filepath.Join(hostDir, "namespaces") }
+
+type closingDriver interface {
+	vm.Driver
+	Close() error
+}
+
+// openKernel puts a driver's VMs behind the nftables filter. Both outlive the agent.
+func openKernel(h *node.Host, log *slog.Logger, openDriver func(*node.Host) (closingDriver, error)) (dataPlane, error) {
+	f, err := nftables.Open(nftables.Config{Host: h.ID, Tunnel: h.Tunnel, Log: log})
+	if err != nil {
+		return dataPlane{}, err
+	}
+	d, err := openDriver(h)
+	if err != nil {
+		f.Close()
+		return dataPlane{}, err
+	}
+	return dataPlane{f, d, func() { d.Close(); f.Close() }}, nil
+}
+
+func openNamespaces(h *node.Host) (closingDriver, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return netns.Open(netns.Config{Dir: namespacesDir(filepath.Dir(h.DataDir())), Command: []string{self, vmNamespaceName}})
+}
+
+// isolateCluster returns only if the local cluster is to run in this process. One whose
+// hosts are namespaces runs in a copy of the program, away from the machine's network.
+func isolateCluster(cmd *cobra.Command, cfg *local.Config, filter string) error {
+	filter = strings.ToLower(strings.TrimSpace(filter))
+	if cfg.Kernel = filter == "nftables"; !cfg.Kernel && filter != "userspace" {
+		return fmt.Errorf("--filter is userspace or nftables, not %q", filter)
+	}
+	if namespace.Isolated() {
+		// The doors are for this process alone.
+		return unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)
+	}
+	doors, err := local.Doors(*cfg)
+	switch {
+	case err != nil:
+		return err
+	case cmd.Flags().Changed("filter") && cfg.Kernel != (doors != nil):
+		return fmt.Errorf("%s holds a cluster with the other filter; remove it or choose another --dir", cfg.Dir)
+	case doors == nil:
+		return nil
+	}
+	status, err := namespace.Isolate(doors...)
+	if err == nil {
+		os.Exit(status)
+	}
+	return err
+}
+
+func vmNamespaceCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    vmNamespaceName,
+		Short:  "Be the first process of a namespace VM; the agent starts these",
+		Hidden: true,
+		RunE:   func(*cobra.Command, []string) error { return netns.Main() },
+	}
+}
+
+func vmExecCommand() *cobra.Command {
+	var dir string
+	cmd := cli.Command("exec VM PROGRAM...", "Run a program in a namespace VM on this machine", func(s *cli.Session, args []string) error {
+		v, err := s.Tenant.VM(s.Context(), client.VMID(args[0]))
+		if err != nil {
+			return err
+		}
+		program := args[1:]
+		if program[0] == "--" && len(program) > 1 {
+			program = program[1:]
+		}
+		// A local cluster's hosts are beside its config file.
+		dirs, _ := filepath.Glob(filepath.Join(filepath.Dir(cli.ConfigPath(s.Command)), "host-*"))
+		vmID, _ := id.ParseVM(string(v.ID))
+		for _, dir := range append(dirs, dir) {
+			pid, err := netns.PID(namespacesDir(dir), vmID)
+			if errors.Is(err, vm.ErrNotRunning) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			line := netns.Enter(pid, program...)
+			path, err := exec.LookPath(line[0])
+			if err != nil {
+				return fmt.Errorf("%w; it is part of util-linux", err)
+			}
+			return syscall.Exec(path, line, os.Environ())
+		}
+		return fmt.Errorf("%s is not running as a namespace on this machine: that takes `palisade up --filter nftables`, or the VM's own host", v.Name)
+	})
+	cmd.Example = "  palisade vm exec web ping 10.64.0.2\n  palisade vm exec db iperf3 --server"
+	cmd.Flags().SetInterspersed(false)
+	cmd.Flags().StringVar(&dir, "dir", hostDir, "the agent's folder, on a host")
+	return cmd
+}
