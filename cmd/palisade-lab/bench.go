@@ -28,6 +28,7 @@ type benchFlags struct {
 	seed           int64
 	duration       time.Duration
 	listen, record string
+	filter         string
 }
 
 func benchCommand() *cobra.Command {
@@ -57,6 +58,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&f.listen, "listen", "", "start no parts, and wait at this `IP:PORT` for those of the controller and hosts commands")
 	flags.IntVar(&f.Workers, "workers", 0, "with --listen, how many hosts commands to wait for")
 	palisadeFlag(cmd, &f.Palisade)
+	f.registerKernel(cmd)
 	cmd.MarkFlagsRequiredTogether("listen", "workers")
 	cmd.MarkFlagsMutuallyExclusive("listen", "hosts-per-process")
 	cmd.MarkFlagsMutuallyExclusive("listen", "address")
@@ -96,6 +98,9 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	if err := f.Apply(spec); err != nil {
 		return fmt.Errorf("%s, as the flags alter it: %w", args[0], err)
+	}
+	if err := f.isolate(spec); err != nil {
+		return err
 	}
 	if f.listen != "" {
 		f.Listener, err = net.Listen("tcp", f.listen)

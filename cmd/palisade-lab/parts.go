@@ -75,6 +75,7 @@ func skewedControllerCommand() *cobra.Command {
 }
 
 func hostsCommand() *cobra.Command {
+	var kernel bool
 	var f partFlags
 	cmd := &cobra.Command{
 		Use:   "hosts",
@@ -87,10 +88,12 @@ func hostsCommand() *cobra.Command {
 				if err != nil || !address.Is4() || address.IsUnspecified() {
 					return nil, fmt.Errorf("%q is not an IPv4 address of this machine", f.address)
 				}
-				return fleet.NewWorker(dir, address, log), nil
+				return fleet.NewWorker(dir, address, kernel, log), nil
 			})
 		},
 	}
 	f.register(cmd, "the `IP` at which other hosts reach these")
+	cmd.Flags().BoolVar(&kernel, "kernel", false, "run one host on nftables, in the namespace that the bench command has made for it")
+	cobra.CheckErr(cmd.Flags().MarkHidden("kernel"))
 	return cmd
 }

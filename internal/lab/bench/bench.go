@@ -33,6 +33,8 @@ type Options struct {
 	Address netip.Addr
 	// HostsPerProcess is zero for one worker a core.
 	HostsPerProcess int
+	// KernelHosts is how many hosts use nftables. With any, the process must be namespace.Isolated.
+	KernelHosts int
 	// Replicas is how many controllers to add that do not vote.
 	Replicas int
 
@@ -126,7 +128,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	}
 	report := &Report{
 		Workload: r.spec.Name, Seed: r.spec.Seed, Hosts: r.spec.Fleet.Hosts, VMs: r.spec.Tenants.VMs,
-		Filter: "userspace", LoadS: round(time.Since(loadBegan).Seconds()),
+		Filter: r.filterName(), LoadS: round(time.Since(loadBegan).Seconds()),
 	}
 	rec := &record.Record{
 		Pools: r.pools, Changes: r.firstLoad(),

@@ -168,7 +168,7 @@ func TestPartsStartedApart(t *testing.T) {
 		serve(keeper)
 	}
 	for range o.Workers {
-		serve(fleet.NewWorker(folder(t, dir), address, slog.New(slog.DiscardHandler)))
+		serve(fleet.NewWorker(folder(t, dir), address, false, slog.New(slog.DiscardHandler)))
 	}
 
 	report, rec := mustPass(t, spec, o)

@@ -25,13 +25,20 @@ import (
 // parts are the other processes of a run.
 type parts struct {
 	keepers, workers []*fleet.Remote
+	// kernel is how many of the workers, the first, have one host each.
+	kernel int
 	// spawned are those that this process started.
 	spawned []*local.Process
 	// clocks has an entry for each worker, unless all share this machine's clock.
 	clocks []*remoteClock
 }
 
-func (p *parts) workerOf(h workload.HostIx) int { return int(h) % len(p.workers) }
+func (p *parts) workerOf(h workload.HostIx) int {
+	if int(h) < p.kernel {
+		return int(h)
+	}
+	return p.kernel + int(h)%(len(p.workers)-p.kernel)
+}
 
 // gather waits for all parts to call, having started them unless someone else does.
 func (r *run) gather(ctx context.Context) (err error) {
@@ -39,13 +46,15 @@ func (r *run) gather(ctx context.Context) (err error) {
 	if listener != nil {
 		r.say("waiting at %s for %d controllers and %d workers", listener.Addr(), keepers, workers)
 	} else {
-		workers = defaultWorkers(r.spec.Fleet.Hosts)
+		packed := r.spec.Fleet.Hosts - r.KernelHosts
+		workers = defaultWorkers(packed)
 		if r.HostsPerProcess > 0 {
-			workers = (r.spec.Fleet.Hosts + r.HostsPerProcess - 1) / r.HostsPerProcess
+			workers = (packed + r.HostsPerProcess - 1) / r.HostsPerProcess
 		}
 		if listener, err = r.spawn(keepers, workers); err != nil {
 			return err
 		}
+		workers += r.KernelHosts
 		go r.watchSpawned(ctx)
 	}
 	defer listener.Close()
@@ -59,9 +68,12 @@ func (r *run) gather(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		if part.Controller != "" {
+		switch {
+		case part.Controller != "":
 			r.keepers = append(r.keepers, part)
-		} else {
+		case part.Kernel:
+			r.workers, r.kernel = slices.Insert(r.workers, 0, part), r.kernel+1
+		default:
 			r.workers = append(r.workers, part)
 		}
 	}
@@ -95,26 +107,30 @@ func (r *run) spawn(keepers, workers int) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	start := func(name string, procs int, args ...string) error {
+	describe := func(name string, procs int, args ...string) *local.Process {
 		dir := filepath.Join(r.Dir, name)
 		p := &local.Process{Name: name, Dir: dir, Binary: r.Lab, Args: append(args, "--driver", socket, "--dir", dir)}
 		if procs > 0 {
 			p.Env = []string{fmt.Sprint("GOMAXPROCS=", procs)}
 		}
 		r.spawned = append(r.spawned, p)
-		if err := os.Mkdir(dir, 0o700); err != nil {
+		return p
+	}
+	start := func(p *local.Process) error {
+		if err := os.Mkdir(p.Dir, 0o700); err != nil {
 			return err
 		}
 		return p.Start()
 	}
+	err = r.spawnKernelHosts(describe, start)
 	for i := 0; i < keepers && err == nil; i++ {
 		address := netip.AddrPortFrom(r.Address, uint16(node.APIPort+10*i))
-		err = start(fmt.Sprint("controller-", i+1), 0, "controller", "--address", address.String(), "--palisade", r.Palisade)
+		err = start(describe(fmt.Sprint("controller-", i+1), 0, "controller", "--address", address.String(), "--palisade", r.Palisade))
 	}
 	// Idle Ps spin before they sleep, so the workers together get about two for each core.
-	procs := min(runtime.GOMAXPROCS(0), max(2, 2*runtime.GOMAXPROCS(0)/workers), (r.spec.Fleet.Hosts/workers+19)/10)
+	procs := min(runtime.GOMAXPROCS(0), max(2, 2*runtime.GOMAXPROCS(0)/max(workers, 1)), (r.spec.Fleet.Hosts/max(workers, 1)+19)/10)
 	for i := 0; i < workers && err == nil; i++ {
-		err = start(fmt.Sprint("worker-", i+1), procs, "hosts", "--address", r.Address.String())
+		err = start(describe(fmt.Sprint("worker-", i+1), procs, "hosts", "--address", r.Address.String()))
 	}
 	if err != nil {
 		listener.Close()

@@ -66,6 +66,7 @@ func (c *checker) splitPackets() {
 		switch at, known := index[fate.Tag]; {
 		case !known:
 			c.report(SoundRecord, 0, fate.At, "packet %d has a fate but was never sent", fate.Tag)
+		case fates[at] != nil && fate.Verdict == record.DroppedAtSource: // It got further: a kernel host notes each stage.
 		case fates[at] == nil || fates[at].Verdict != record.Delivered:
 			fates[at] = fate
 		case fate.Verdict == record.Delivered:

@@ -34,7 +34,7 @@ func ParseVMName(name string) (v record.VM, err error) {
 type boot struct {
 	host    record.Host
 	journal *journal
-	filter  *userspace.Filter
+	path    dataPath
 
 	mu       sync.Mutex
 	guests   map[id.VM]*guest
@@ -45,13 +45,27 @@ type guest struct {
 	number record.VM
 	status vm.Status
 	addr   policy.Addr
-	port   *userspace.Port
+	port   port
 }
 
-func newBoot(h *packedHost, tunnel userspace.Conn) *boot {
-	b := &boot{host: h.number, journal: &h.worker.journal, guests: map[id.VM]*guest{}, byNumber: map[record.VM]*guest{}}
-	b.filter = userspace.Serve(tunnel, userspace.Config{Host: h.enrolled.ID, Now: h.clock.Now, Observe: b.dropped})
-	return b
+func newBoot(h *packedHost) (b *boot, err error) {
+	b = &boot{host: h.number, journal: &h.worker.journal, guests: map[id.VM]*guest{}, byNumber: map[record.VM]*guest{}}
+	if h.worker.description.Kernel {
+		b.path, err = newKernelPath(h, b)
+	} else {
+		b.path, err = newUserspacePath(h, b)
+	}
+	return b, err
+}
+
+func (b *boot) powerOff() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var plugged []port
+	for _, g := range b.byNumber {
+		plugged = append(plugged, g.port)
+	}
+	return b.path.close(plugged)
 }
 
 func (b *boot) note(bytes []byte, fate record.Fate) {
@@ -108,9 +122,12 @@ func (b *boot) Start(_ context.Context, spec vm.Spec) error {
 		return err
 	}
 	g := &guest{number: number, addr: spec.Addr, status: vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running}}
-	g.port = b.filter.Plug(spec.Tenant, spec.ID, spec.Addr, func(bytes []byte) {
+	g.port, err = b.path.plug(spec, func(bytes []byte) {
 		b.note(bytes, record.Fate{Verdict: record.Delivered, VM: number})
 	})
+	if err != nil {
+		return err
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.guests[spec.ID], b.byNumber[number] = g, g
@@ -120,11 +137,14 @@ func (b *boot) Start(_ context.Context, spec vm.Spec) error {
 // Stop implements vm.Driver.
 func (b *boot) Stop(_ context.Context, v id.VM) error {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	if g := b.guests[v]; g != nil {
-		g.port.Close()
+	g := b.guests[v]
+	if g != nil {
 		g.status.Phase = vm.Stopped
 		delete(b.byNumber, g.number)
+	}
+	b.mu.Unlock()
+	if g != nil {
+		g.port.Close() // The kernel takes its time, and other guests go on sending.
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ import (
 type agentLife struct {
 	host *packedHost
 	*boot
+	filter  leasedFilter
 	witness *fault.Socket
 
 	ctx    context.Context
@@ -48,9 +49,18 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 	a.ctx, a.cancel = context.WithCancel(h.worker.ctx)
 	go func() {
 		defer close(a.done)
+		var release func()
+		if a.filter, release, a.err = b.path.open(); a.err != nil {
+			return
+		}
+		defer release()
+		var driven filter.Filter = a
+		if ahead, ok := a.filter.(filter.Preparer); ok {
+			driven = preparingLife{a, ahead}
+		}
 		a.err = agent.Run(a.ctx, agent.Config{
 			Host: h.ID, Dir: h.dir, Controllers: h.enrolled.Controllers, TLS: h.enrolled.TLS(),
-			Filter: a, Driver: a, Tunnel: h.Tunnel, Witness: witnessSocket{witness, a},
+			Filter: driven, Driver: a, Tunnel: h.Tunnel, Witness: witnessSocket{witness, a},
 			Dial: a.dial, Now: a.now, WrapLink: a.wrapLink,
 			Log: h.worker.log.With("name", fmt.Sprint("host-", h.number)),
 		})

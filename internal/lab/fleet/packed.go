@@ -15,7 +15,7 @@ import (
 )
 
 // A packedHost is a host inside the worker's process: the real agent and
-// userspace filter, with sockets, a disk and a clock of its own.
+// filter, with sockets, a disk and a clock of its own.
 type packedHost struct {
 	Identity
 	worker   *Worker
@@ -55,11 +55,11 @@ func (h *packedHost) bind(addr *netip.AddrPort) (*fault.Socket, error) {
 // prepare does what must precede an agent's start, if it is not done yet.
 func (h *packedHost) prepare() (err error) {
 	if h.boot.Load() == nil {
-		tunnel, err := h.bind(&h.Tunnel)
+		b, err := newBoot(h)
 		if err != nil {
 			return err
 		}
-		h.boot.Store(newBoot(h, tunnel))
+		h.boot.Store(b)
 	}
 	if h.witness == nil {
 		h.witness, err = h.bind(&h.Witness)
@@ -71,6 +71,11 @@ func (h *packedHost) become(is fault.Condition) error {
 	was := h.condition
 	if h.condition = is; is.Rate != was.Rate {
 		h.clock.SetRate(is.Rate)
+	}
+	if b := h.boot.Load(); b != nil {
+		if err := b.path.impose(h.worker.board.Now()); err != nil {
+			return err
+		}
 	}
 	if is.Down {
 		if h.kill(); is.Loses >= fault.Memory {
@@ -84,8 +89,9 @@ func (h *packedHost) become(is fault.Condition) error {
 	if err := h.prepare(); err != nil {
 		return err
 	}
-	h.agent, h.witness = startAgent(h, h.boot.Load(), h.witness), nil
-	return nil
+	b := h.boot.Load()
+	h.agent, h.witness = startAgent(h, b, h.witness), nil
+	return b.path.impose(h.worker.board.Now())
 }
 
 func (h *packedHost) kill() {
@@ -97,8 +103,10 @@ func (h *packedHost) kill() {
 
 func (h *packedHost) powerOff() {
 	if b := h.boot.Swap(nil); b != nil {
-		b.filter.Close()
 		now := Now()
+		if err := b.powerOff(); err != nil {
+			h.worker.log.Error("cannot cut the power", "err", err)
+		}
 		h.worker.journal.leases.Put(Lease{Host: h.number, At: now, Until: now})
 	}
 }
@@ -113,7 +121,7 @@ func (h *packedHost) checkpoint() error { return saveDisk(h.dir) }
 
 func (h *packedHost) status(s *Status) error {
 	if b := h.boot.Load(); b != nil {
-		if s.VMs += b.running(); b.filter.LeaseLeft() > 0 {
+		if s.VMs += b.running(); b.path.leaseLeft() > 0 {
 			s.Leased++
 		}
 	}

@@ -42,6 +42,8 @@ type Description struct {
 	Controller string
 	// Address is where a worker's hosts take datagrams.
 	Address string
+	// Kernel says that a worker has a network namespace to itself, and runs one host on nftables.
+	Kernel bool
 }
 
 // Usage is what some processes have used since they started.

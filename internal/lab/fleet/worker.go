@@ -56,9 +56,9 @@ type Worker struct {
 
 // NewWorker returns a worker whose hosts keep their disks under dir, and take
 // datagrams at address.
-func NewWorker(dir string, address netip.Addr, log *slog.Logger) *Worker {
+func NewWorker(dir string, address netip.Addr, kernel bool, log *slog.Logger) *Worker {
 	w := &Worker{address: address, dir: dir, log: log, board: fault.NewBoard(), hosts: map[record.Host]host{}}
-	w.description.Address = address.String()
+	w.description.Address, w.description.Kernel = address.String(), kernel
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	return w
 }
