@@ -83,20 +83,18 @@ func BenchmarkKestrelReads(b *testing.B) {
 	})
 }
 
-// load is Poisson arrivals of changes, each adding a rule or removing one that an earlier change added.
+// load is Poisson arrivals of changes, each of which swaps a rule for another.
 type load struct {
 	perSecond int
 	tenants   []*client.TenantClient
 
 	mu      sync.Mutex
-	added   map[*client.TenantClient][]client.RuleID
-	serial  int
 	took    []time.Duration
 	refused map[client.Code]int
 }
 
 func (l *load) run(ctx context.Context, length time.Duration) {
-	l.added, l.refused = map[*client.TenantClient][]client.RuleID{}, map[client.Code]int{}
+	l.refused = map[client.Code]int{}
 	var all sync.WaitGroup
 	start := time.Now()
 	for due := start; due.Sub(start) < length; due = due.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(l.perSecond))) {
@@ -108,27 +106,14 @@ func (l *load) run(ctx context.Context, length time.Duration) {
 }
 
 func (l *load) change(ctx context.Context, t *client.TenantClient, due time.Time) {
-	l.mu.Lock()
-	l.serial++
-	cidr := fmt.Sprintf("198.%d.%d.%d", byte(l.serial>>16), byte(l.serial>>8), byte(l.serial))
-	edit := client.Edit{AddRule: &client.AddRule{Group: "default", Rule: client.Rule{Direction: client.Ingress, Protocol: client.TCP, CIDR: cidr}}}
-	if rules := l.added[t]; len(rules) > 0 {
-		edit, l.added[t] = client.Edit{RemoveRule: &client.RemoveRule{Group: "default", ID: rules[0]}}, rules[1:]
-	}
-	l.mu.Unlock()
-	change, err := t.Change(ctx, []client.Edit{edit})
+	rules := []client.Rule{{Direction: client.Ingress, Protocol: client.TCP, Ports: client.Ports(strconv.Itoa(rand.IntN(1 << 16))), CIDR: "192.0.2.0/24"}}
+	_, err := t.Change(ctx, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "default", GroupPatch: client.GroupPatch{Rules: &rules}}}})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {
 		l.refused[client.CodeOf(err)]++
-		if edit.RemoveRule != nil {
-			l.added[t] = append(l.added[t], edit.RemoveRule.ID)
-		}
-		return
-	}
-	l.took = append(l.took, time.Since(due))
-	if edit.AddRule != nil {
-		l.added[t] = append(l.added[t], change.Results[0].Rule)
+	} else {
+		l.took = append(l.took, time.Since(due))
 	}
 }
 

@@ -68,6 +68,9 @@ func (c *caller) admit(who access, hasTenant bool) error {
 }
 
 func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.Error {
+	if st.Ledger().Epoch() == 0 {
+		return starting()
+	}
 	if c.token = st.Authenticate(c.hash, state.TimeOf(c.began)); c.token == nil {
 		return unknownToken()
 	}

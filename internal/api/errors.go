@@ -76,6 +76,10 @@ func noQuorum() *client.Error {
 	return fail(client.CodeUnavailable, "", "this controller cannot reach a majority of the controllers: try another, or retry; repeat a write with the same Idempotency-Key")
 }
 
+func starting() *client.Error {
+	return fail(client.CodeUnavailable, "", "the cluster is still starting: try again")
+}
+
 // fromState words the state machine's refusal for the API.
 func fromState(e *state.Error) *client.Error {
 	code, known := stateCodes[e.Code]

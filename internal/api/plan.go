@@ -58,6 +58,7 @@ func (p *plan) add(line int, e state.Edit) {
 // reach works out the edits. Groups are created before any rule is set, so that they may refer to each other.
 // The default group cannot be deleted, so a file that leaves it out leaves it alone.
 func (p *plan) reach(file []policyfile.Group) error {
+	slices.SortFunc(file, func(a, b policyfile.Group) int { return cmp.Compare(fold(a.Name), fold(b.Name)) })
 	existing := map[string]*state.Group{}
 	for _, g := range p.current.groups {
 		existing[fold(g.Name)] = g

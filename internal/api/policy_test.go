@@ -67,7 +67,7 @@ func TestAPlanShowsOnlyAccessThatChanges(t *testing.T) {
 	for _, check := range [][2][]string{
 		{plan.Creates, {"cache"}},
 		{plan.Deletes, {"db"}},
-		{lines(plan.Opens), {"web: ingress tcp/70-79 from 0.0.0.0/0", "web: egress any to cache", "cache: ingress icmp/8 from web"}},
+		{lines(plan.Opens), {"cache: ingress icmp/8 from web", "web: ingress tcp/70-79 from 0.0.0.0/0", "web: egress any to cache"}},
 		{lines(plan.Closes), {"web: ingress tcp/86-90 from 0.0.0.0/0", "web: egress tcp/5432 to db", "db: ingress tcp/5432 from web"}},
 	} {
 		if !slices.Equal(check[0], check[1]) {

@@ -37,7 +37,7 @@ func (s *Server) statusRoutes() {
 			if err := s.readFresh(ctx, func(st *state.State) { begun = st.Ledger().Epoch() != 0 }); err != nil || begun {
 				return nil, err
 			}
-			return nil, fail(client.CodeUnavailable, "", "the cluster is still starting: try again")
+			return nil, starting()
 		})
 	route(s, op("get-openapi", "GET /openapi.json", members, "This document"),
 		func(context.Context, *struct{}) (*reply[any], error) { return &reply[any]{Body: s.OpenAPI()}, nil })
@@ -96,6 +96,7 @@ func describeControllers(st *state.State, cluster consensus.Status) []client.Con
 			out[i].Addresses.API, out[i].Addresses.Hosts = record.APIAddr, record.HostsAddr
 		}
 	}
+	slices.SortFunc(out, func(a, b client.Controller) int { return strings.Compare(a.Name, b.Name) })
 	return out
 }
 

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,8 +57,7 @@ func wrong(n *yaml.Node, format string, args ...any) *Error {
 // an empty file, a second document, and a repeated or unknown key are all errors.
 func Parse(text string) ([]Group, *Error) {
 	if json.Valid([]byte(text)) {
-		// Some JSON writers escape the slash of a CIDR, which the YAML library does not accept.
-		text = strings.NewReplacer(`\\`, `\\`, `\/`, `/`).Replace(text)
+		text = jsonString.ReplaceAllStringFunc(text, requote)
 	}
 	d := yaml.NewDecoder(strings.NewReader(text))
 	var root *yaml.Node
@@ -66,7 +66,7 @@ func Parse(text string) ([]Group, *Error) {
 		if err := d.Decode(&document); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, syntaxError(err)
+			return nil, syntaxError(err, text)
 		}
 		switch n := document.Content[0]; {
 		case isNull(n):
@@ -95,12 +95,26 @@ func Parse(text string) ([]Group, *Error) {
 	return groups, err
 }
 
-func syntaxError(err error) *Error {
+var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// requote rewrites the two escapes that JSON has and the YAML library lacks: the slash and the surrogate pair.
+func requote(quoted string) string {
+	var text string
+	_ = json.Unmarshal([]byte(quoted), &text) // the whole file is valid
+	return strconv.Quote(text)
+}
+
+func syntaxError(err error, text string) *Error {
 	e := &Error{Line: 1, Message: strings.TrimPrefix(err.Error(), "yaml: ")}
 	if _, err := fmt.Sscanf(e.Message, "line %d:", &e.Line); err == nil {
 		_, e.Message, _ = strings.Cut(e.Message, ": ")
 	}
-	if strings.Contains(e.Message, "cannot start any token") {
+	switch {
+	case strings.Contains(text, "```"):
+		e.Message += " (remove the ``` lines)"
+	case strings.Contains(text, "\u00a0"):
+		e.Message += " (the file has no-break spaces, as text from a web page may: make them plain ones)"
+	case strings.Contains(text, "\t"):
 		e.Message += " (YAML is indented with spaces, not tabs)"
 	}
 	e.Message = "this is not valid YAML or JSON: " + e.Message

@@ -34,6 +34,12 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestJSONEscapes(t *testing.T) {
+	if groups, err := Parse(`{"groups": {"web": {"description": "\ud83d\ude00 \"a\\/b\""}}}`); err != nil || groups[0].Description != `😀 "a\/b"` {
+		t.Errorf("%+v, %v", groups, err)
+	}
+}
+
 func TestErrorsGiveTheLine(t *testing.T) {
 	const web = "groups:\n  web:\n    rules:\n"
 	for text, want := range map[string]string{
@@ -42,6 +48,7 @@ func TestErrorsGiveTheLine(t *testing.T) {
 		"groups:\n  web:\n  WEB:\n":        `line 3: "WEB" was already given on line 2`,
 		"groups:\n  web:\ndb:\n":           `line 3: "db" is not a key here`,
 		"groups:\n  web:\n    rule: []\n":  `line 3: "rule" is not a key here`,
+		"groups:\n  web:\u00a0{}\n  db:\n": "no-break spaces",
 		"groups:\n  - web\n":               "line 2: expected",
 		"groups:\n  web:\n\trules:\n":      "tabs",
 		"groups: {}\n---\ngroups: {}\n":    "line 3: a second document",
