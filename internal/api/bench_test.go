@@ -86,7 +86,9 @@ func BenchmarkKestrelReads(b *testing.B) {
 // load is Poisson arrivals of changes, each of which swaps a rule for another.
 type load struct {
 	perSecond int
-	tenants   []*client.TenantClient
+	// loops each send a change as soon as the last is answered, and ignore Retry-After.
+	loops   int
+	tenants []*client.TenantClient
 
 	mu      sync.Mutex
 	took    []time.Duration
@@ -97,7 +99,14 @@ func (l *load) run(ctx context.Context, length time.Duration) {
 	l.refused = map[client.Code]int{}
 	var all sync.WaitGroup
 	start := time.Now()
-	for due := start; due.Sub(start) < length; due = due.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(l.perSecond))) {
+	for range l.loops {
+		all.Go(func() {
+			for time.Since(start) < length {
+				l.change(ctx, l.tenants[rand.IntN(len(l.tenants))], time.Now())
+			}
+		})
+	}
+	for due := start; l.perSecond > 0 && due.Sub(start) < length; due = due.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(l.perSecond))) {
 		time.Sleep(time.Until(due))
 		all.Go(func() { l.change(ctx, l.tenants[rand.IntN(len(l.tenants))], due) })
 	}
@@ -119,7 +128,7 @@ func (l *load) change(ctx context.Context, t *client.TenantClient, due time.Time
 
 func (l *load) String() string {
 	at := func(p int) time.Duration { return l.took[(len(l.took)-1)*p/100].Round(100 * time.Microsecond) }
-	return fmt.Sprintf("%d/s over %d tenants: %d enforced, p50 %v, p99 %v, max %v; refused %v", l.perSecond, len(l.tenants), len(l.took), at(50), at(99), at(100), l.refused)
+	return fmt.Sprintf("%d/s and %d loops over %d tenants: %d enforced, p50 %v, p99 %v, max %v; refused %v", l.perSecond, l.loops, len(l.tenants), len(l.took), at(50), at(99), at(100), l.refused)
 }
 
 func cpuSeconds(ctx context.Context, c *local.Cluster) (sum float64) {
@@ -137,24 +146,25 @@ func cpuSeconds(ctx context.Context, c *local.Cluster) (sum float64) {
 // Its CPU figure is for all that the three do: HTTP, the log, applying and the push to hosts.
 func BenchmarkWrites(b *testing.B) {
 	for _, shape := range []struct {
-		name          string
-		rate, runaway int
-		http1         bool
+		name                  string
+		rate, runaway, greedy int // changes a second of 100 tenants; loops, and the other tenants that share them
+		http1                 bool
+		conns                 int
 	}{
 		{name: "peak", rate: 2000},
 		{name: "burst", rate: 8000},
 		{name: "burst-http1", rate: 8000, http1: true},
 		{name: "tenfold", rate: 20_000},
-		{name: "tenfold-http1", rate: 20_000, http1: true},
-		{name: "overload", rate: 50_000},
-		{name: "runaway", rate: 2000, runaway: 30_000},
+		{name: "tenfold-8", rate: 20_000, conns: 8},
+		{name: "runaway", rate: 2000, runaway: 4000, greedy: 1},
+		{name: "overload", rate: 2000, runaway: 8000, greedy: 20},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			c, ctx := startCluster(b, 5), b.Context()
 			roots := x509.NewCertPool()
 			roots.AppendCertsFromPEM([]byte(c.Access.CA))
 			connect := func(first, tenants int) (clients []*client.TenantClient) {
-				cfg := client.Config{Endpoints: c.Access.Endpoints, Token: c.Access.Token, TLS: &tls.Config{RootCAs: roots}, NoRetryOverloaded: true}
+				cfg := client.Config{Endpoints: c.Access.Endpoints, Token: c.Access.Token, TLS: &tls.Config{RootCAs: roots}, NoRetryOverloaded: true, Connections: shape.conns}
 				if shape.http1 {
 					cfg.HTTPClient = &http.Client{Transport: &http.Transport{TLSClientConfig: cfg.TLS, MaxConnsPerHost: 2000, MaxIdleConnsPerHost: 2000}}
 				}
@@ -166,7 +176,7 @@ func BenchmarkWrites(b *testing.B) {
 				}
 				return clients
 			}
-			many, runaway := &load{perSecond: shape.rate, tenants: connect(1, 100)}, &load{perSecond: shape.runaway, tenants: connect(0, 1)}
+			many, runaway := &load{perSecond: shape.rate, tenants: connect(0, 100)}, &load{loops: shape.runaway, tenants: connect(100, shape.greedy)}
 			for _, t := range many.tenants {
 				for must(client.All(t.VMs(ctx, client.VMFilter{})))[0].State != client.VMRunning {
 					time.Sleep(100 * time.Millisecond)

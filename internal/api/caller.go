@@ -22,6 +22,7 @@ type caller struct {
 	header  http.Header // of the response
 	began   time.Time
 
+	epoch  id.Epoch
 	hash   [32]byte
 	token  *state.Token // nil on a public route
 	tenant id.Tenant    // the one in the path; id.Fleet if there is none
@@ -68,7 +69,7 @@ func (c *caller) admit(who access, hasTenant bool) error {
 }
 
 func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.Error {
-	if st.Ledger().Epoch() == 0 {
+	if c.epoch = st.Ledger().Epoch(); c.epoch == 0 {
 		return starting()
 	}
 	if c.token = st.Authenticate(c.hash, state.TimeOf(c.began)); c.token == nil {

@@ -92,8 +92,8 @@ func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, ed
 			origins = append(origins, origin{i, kind})
 		}
 	}
-	out, err := s.commit(ctx, w, &state.Command{Change: change}, func(st *state.State, r *state.Result) (goal, []client.EditResult) {
-		return outcome(st, c.tenant, edits, r.Made)
+	out, err := s.commit(ctx, w, &state.Command{Change: change}, func(r *state.Result) (goal, []client.EditResult) {
+		return s.outcome(c.tenant, edits, r.Made)
 	})
 	if e, ok := errors.AsType[*state.Error](err); ok && e.Edit > 0 {
 		refusal, at := fromState(e), origins[e.Edit-1]
@@ -110,7 +110,7 @@ type origin struct {
 }
 
 // outcome deals out what a change made among its edits, and finds the VMs to wait for.
-func outcome(st *state.State, tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []client.EditResult) {
+func (s *Server) outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []client.EditResult) {
 	g := goal{tenant: tenant}
 	results := make([]client.EditResult, len(edits))
 	for i := range edits {
@@ -132,7 +132,8 @@ func outcome(st *state.State, tenant id.Tenant, edits []client.Edit, made state.
 			if ref == "" {
 				continue
 			}
-			if v := st.VM(tenant, vmRef(ref)); v != nil {
+			var v *state.VM
+			if s.backend.Peek(func(st *state.State) { v = st.VM(tenant, vmRef(ref)) }); v != nil {
 				g.vms = append(g.vms, v.ID)
 				r.VM = client.VMID(v.ID.String())
 			}

@@ -82,6 +82,9 @@ func TestOnARealCluster(t *testing.T) {
 		for range c.Controllers { // so that one of them goes to the leader first
 			must(acme.CreateVM(ctx, client.VMSpec{Labels: map[string]string{"late": ""}}))
 		}
+		if problems := must(c.Client.Status(ctx)).Problems; !slices.Contains(problems, "controller "+name+" cannot be reached") {
+			t.Errorf("the problems are %q", problems)
+		}
 		wake()
 		for _, controller := range c.Controllers {
 			if vms := must(client.All(only(c, controller).Tenant("acme").VMs(ctx, client.VMFilter{Label: "late"}))); len(vms) != 3 {

@@ -108,7 +108,7 @@ func (s *Server) drainHost(ctx context.Context, in *struct {
 		return nil, err
 	}
 	drain := &state.DrainHost{Host: h, LoseDisks: in.Body != nil && in.Body.DiscardDisks}
-	return s.commit(ctx, in.Waiting, &state.Command{DrainHost: drain}, func(_ *state.State, r *state.Result) (goal, []client.EditResult) {
+	return s.commit(ctx, in.Waiting, &state.Command{DrainHost: drain}, func(r *state.Result) (goal, []client.EditResult) {
 		moved := make([]client.EditResult, len(r.VMs))
 		for i, v := range r.VMs {
 			moved[i].VM = client.VMID(v.String())

@@ -142,7 +142,7 @@ func (s *Server) applyPolicy(ctx context.Context, in *struct {
 			return nil, fail(client.CodeStale, "If-Match", "the groups or rules have changed since that etag was read: export them again, and redo your edit")
 		}
 		out, err := s.commit(ctx, in.Waiting, &state.Command{Change: &p.change},
-			func(*state.State, *state.Result) (goal, []client.EditResult) { return goal{tenant: c.tenant}, nil })
+			func(*state.Result) (goal, []client.EditResult) { return goal{tenant: c.tenant}, nil })
 		refusal, refused := errors.AsType[*state.Error](err)
 		switch {
 		case !refused:

@@ -30,6 +30,6 @@ func (s *Server) poolRoutes() {
 				return nil, fail(client.CodeInvalid, "cidr", "%s", err.Message)
 			}
 			return s.commit(ctx, in.Waiting, &state.Command{AddPool: &state.AddPool{Prefix: prefix}},
-				func(*state.State, *state.Result) (goal, []client.EditResult) { return goal{tenant: id.Fleet}, nil })
+				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: id.Fleet}, nil })
 		})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -34,7 +35,7 @@ func op(name, pattern string, who access, summary string) huma.Operation {
 	o := huma.Operation{
 		OperationID: name, Method: method, Path: path, Summary: summary,
 		Extensions:   map[string]any{accessKey: who},
-		MaxBodyBytes: maxBody, BodyReadTimeout: bodyTimeout,
+		MaxBodyBytes: maxBody,
 		// The schema check would decode each body a second time, and refuse
 		// spellings such as "TCP" or 443. Handlers and the state machine check every field.
 		SkipValidateBody: true,
@@ -74,9 +75,18 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 		// The API speaks only JSON, whatever a tool such as curl calls it.
 		delete(r.Header, "Content-Type")
 		delete(r.Header, "Accept")
-		handle(humago.NewContext(o, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)), w))
+		handle(exchange{humago.NewContext(o, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)), w)})
 	})
 }
+
+// exchange leaves read deadlines to the server's ReadTimeout. On HTTP/2, each
+// one that huma set would be a message to the goroutine that a whole connection shares.
+type exchange struct{ humaContext }
+
+type humaContext = huma.Context
+
+func (exchange) SetReadDeadline(time.Time) error { return nil }
+func (e exchange) Unwrap() huma.Context          { return e.humaContext }
 
 func (s *Server) noRoute(w http.ResponseWriter, r *http.Request) {
 	c := &caller{server: s, request: r, header: w.Header()}

@@ -61,8 +61,6 @@ const (
 	quorumTimeout = 2 * time.Second
 	// maxBody holds a change of state.MaxEdits edits several times over.
 	maxBody = 4 << 20
-	// bodyTimeout bounds the upload of a request's body.
-	bodyTimeout = 20 * time.Second
 )
 
 // Server is the API's http.Handler.
@@ -136,6 +134,7 @@ func NewServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    128 << 10, // a wait may name thousands of VMs
 		HTTP2: &http.HTTP2Config{

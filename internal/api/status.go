@@ -21,7 +21,8 @@ import (
 
 const (
 	// slowRollout is an age that no rollout among healthy hosts reaches.
-	slowRollout = time.Second
+	slowRollout     = time.Second
+	rollCallTimeout = 500 * time.Millisecond
 	// namedInProblem is how many hosts or rollouts one status names.
 	namedInProblem = 5
 )
@@ -44,12 +45,19 @@ func (s *Server) statusRoutes() {
 }
 
 func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status], error) {
+	rollCall := make(chan []consensus.Peer, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, rollCallTimeout)
+		defer cancel()
+		rollCall <- s.backend.Consensus().RollCall(ctx)
+	}()
 	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
 	err := s.read(ctx, func(*state.State) error { return nil })
 	if err != nil && client.CodeOf(err) != client.CodeUnavailable {
 		return nil, err
 	}
 	fleet, cluster := s.backend.Fleet(), s.backend.Consensus().Status()
+	cluster.Peers = <-rollCall // its own are known to the leader alone
 	out := client.Status{Quorum: err == nil, Pending: fleet.Pending, Hosts: map[client.Lease]int{}, Witnesses: []string{}, Rollouts: []client.Rollout{}}
 	for _, r := range fleet.Rollouts {
 		out.Rollouts = append(out.Rollouts, client.Rollout{

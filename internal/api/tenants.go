@@ -32,7 +32,7 @@ func (s *Server) tenantRoutes() {
 		}) (*reply[client.Change], error) {
 			tenant := callerOf(ctx).tenant
 			return s.commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant}},
-				func(*state.State, *state.Result) (goal, []client.EditResult) { return goal{tenant: tenant}, nil })
+				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: tenant}, nil })
 		})
 }
 

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -48,12 +47,13 @@ type goal struct {
 	version  id.Version
 	affected []id.Tenant // the other tenants that it changed
 	vms      []id.VM     // that it starts or stops
+	enforced bool        // known to be
 }
 
 // commit submits a command, and waits as the request asks. describe turns the
-// result into a goal and the edits' results; it runs under the backend's read lock.
+// result into a goal and the edits' results.
 func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
-	describe func(*state.State, *state.Result) (goal, []client.EditResult)) (*reply[client.Change], error) {
+	describe func(*state.Result) (goal, []client.EditResult)) (*reply[client.Change], error) {
 	hold, waits, err := w.hold()
 	if err != nil {
 		return nil, err
@@ -62,9 +62,7 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 	if err != nil {
 		return nil, err
 	}
-	var g goal
-	var results []client.EditResult
-	s.backend.Peek(func(st *state.State) { g, results = describe(st, &result) })
+	g, results := describe(&result)
 	g.version = result.Version
 
 	c := callerOf(ctx)
@@ -123,7 +121,8 @@ func (s *Server) awaitEnforced(ctx context.Context, g *goal) bool {
 	await := func(t id.Tenant) bool {
 		return s.backend.Await(ctx, t, func(st *state.State) bool { return st.Enforced(t, g.version) }) == nil
 	}
-	return await(g.tenant) && !slices.ContainsFunc(g.affected, func(t id.Tenant) bool { return !await(t) })
+	g.enforced = await(g.tenant) && !slices.ContainsFunc(g.affected, func(t id.Tenant) bool { return !await(t) })
+	return g.enforced
 }
 
 // awaitVMs returns when no VM is starting or stopping, or ctx ends.
@@ -162,15 +161,17 @@ func inTransit(s state.Status) bool { return s == state.StatusStarting || s == s
 
 // report says how far a change has come. If the caller asked to wait, anything short of done is an error.
 func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited bool) (*reply[client.Change], error) {
-	out := &reply[client.Change]{Body: client.Change{Version: client.Version(g.version), Stage: client.Enforced, Results: results}}
+	out := &reply[client.Change]{Body: client.Change{Epoch: formatEpoch(c.epoch), Version: client.Version(g.version), Stage: client.Enforced, Results: results}}
 	change := &out.Body
 	if g.tenant != id.Fleet {
 		change.Tenant = client.TenantID(g.tenant.String())
 	}
+	if g.enforced && len(g.vms) == 0 {
+		return out, nil // without the state's lock, which under load means waiting for a batch of commands
+	}
 	var behind id.Tenant
 	var failure *client.Error
 	s.backend.Peek(func(st *state.State) {
-		change.Epoch = epochOf(st)
 		for _, t := range g.affected {
 			if !st.Enforced(t, g.version) {
 				change.Stage, behind = client.Committed, t
@@ -222,6 +223,6 @@ func (s *Server) progress(p rollout.Progress, nameHosts bool) client.Progress {
 	return out
 }
 
-func epochOf(st *state.State) client.Epoch {
-	return client.Epoch(fmt.Sprintf("%016x", uint64(st.Ledger().Epoch())))
-}
+func epochOf(st *state.State) client.Epoch { return formatEpoch(st.Ledger().Epoch()) }
+
+func formatEpoch(e id.Epoch) client.Epoch { return client.Epoch(strconv.FormatUint(uint64(e), 16)) }
