@@ -16,6 +16,9 @@ import (
 // callLife is how long a replica keeps the way back for a call's answer.
 const callLife = time.Minute
 
+// callsPerHost keeps calls to an agent that is not reading from filling its socket, which would block a sender.
+const callsPerHost = 64
+
 // calls carries API clients' requests to hosts. Every replica is offered
 // each call, and one that has the host's connection passes it on.
 type calls struct {
@@ -64,20 +67,28 @@ func driverError(text string) error {
 
 func (c *controller) carry(origin consensus.NodeID, m *relayedCall) {
 	conn := c.hosts.newest(m.Host)
-	if conn == nil {
+	if conn == nil || conn.calls.Load() >= callsPerHost {
 		return
 	}
+	conn.calls.Add(1)
 	key := carriedCall{conn, m.Call.Nonce}
 	c.calls.carried.Store(key, origin)
-	time.AfterFunc(callLife, func() { c.calls.carried.Delete(key) })
+	time.AfterFunc(callLife, func() { c.calls.forget(key) })
 	go func() { _ = conn.Send(&wire.Down{Call: &m.Call}) }()
 }
 
 func (c *controller) answered(conn *hostConn, a *wire.Answer) {
-	origin, _ := c.calls.carried.LoadAndDelete(carriedCall{conn, a.Nonce})
-	if origin, ok := origin.(consensus.NodeID); ok {
+	if origin, ok := c.calls.forget(carriedCall{conn, a.Nonce}); ok {
 		c.log.Send(origin, encodeMessage(answerMessage, a))
 	}
+}
+
+func (c *calls) forget(key carriedCall) (origin consensus.NodeID, ok bool) {
+	value, _ := c.carried.LoadAndDelete(key)
+	if origin, ok = value.(consensus.NodeID); ok {
+		key.conn.calls.Add(-1)
+	}
+	return origin, ok
 }
 
 func (c *calls) answer(a *wire.Answer) {

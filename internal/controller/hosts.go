@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -30,13 +31,19 @@ type hosts struct {
 
 type hostConn struct {
 	*wire.Conn[wire.Up, wire.Down]
+	raw   net.Conn // closing it does not wait, as closing the TLS may
+	host  id.Host
+	link  *replica.Link
 	since time.Time
-	// Either of these has the sender ask the link for its next update.
-	ready signal
-	timer *time.Timer
+	calls atomic.Int32 // carried, and not yet answered
+
+	// Its sender's lock guards these.
+	due    time.Time
+	listed bool
 }
 
-func (h *hosts) add(host id.Host, conn *hostConn) (remove func()) {
+func (h *hosts) add(conn *hostConn) (remove func()) {
+	host := conn.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.conns == nil {
@@ -102,27 +109,23 @@ func (c *controller) serveHost(ctx context.Context, conn *tls.Conn) error {
 	if pki.IsRenewal(conn.ConnectionState()) {
 		return c.renewCertificate(ctx, conn, host, key)
 	}
-	h := &hostConn{Conn: wire.NewControllerConn(conn), since: time.Now(), ready: newSignal(), timer: time.NewTimer(time.Hour)}
-	defer h.timer.Stop()
-	link := c.replica.Connect(host, key, func(at time.Time) {
-		if wait := at.Sub(c.Now()); wait > 0 {
-			h.timer.Reset(wait)
-		} else {
-			h.timer.Stop()
-			h.ready.raise()
-		}
-	})
-	defer link.Close()
-	defer c.hosts.add(host, h)()
+	h := &hostConn{Conn: wire.NewControllerConn(conn), host: host, since: time.Now(), raw: conn.NetConn()}
+	sender := c.senders[int(host)%len(c.senders)]
+	h.link = c.replica.Connect(host, key, func(at time.Time) { sender.schedule(h, at) })
+	defer h.link.Close()
+	defer c.hosts.add(h)()
+	err = c.receive(h)
+	c.end(h, err)
+	return err
+}
 
-	received := make(chan error, 1)
-	go func() { received <- c.receive(h, link) }()
-	err = c.send(h, link, received)
-	if refusal, ok := errors.AsType[replica.Refusal](err); ok {
-		c.Log.Warn("refused a host", "host", host, "from", conn.RemoteAddr(), "reason", refusal)
+// end closes a connection, first telling the agent if the cause is one that it should know.
+func (c *controller) end(h *hostConn, cause error) {
+	if refusal, ok := errors.AsType[replica.Refusal](cause); ok {
+		c.Log.Warn("refused a host", "host", h.host, "from", h.RemoteAddr(), "reason", refusal)
 		_ = h.Send(&wire.Down{Refusal: string(refusal)})
 	}
-	return err
+	_ = h.raw.Close()
 }
 
 func (c *controller) renewCertificate(ctx context.Context, conn *tls.Conn, host id.Host, key [32]byte) error {
@@ -135,27 +138,7 @@ func (c *controller) renewCertificate(ctx context.Context, conn *tls.Conn, host 
 	return c.Node.CA.Renew(conn)
 }
 
-// send runs until the link or the receiver fails.
-func (c *controller) send(h *hostConn, link *replica.Link, received <-chan error) error {
-	var m wire.Down
-	for {
-		select {
-		case <-h.ready:
-		case <-h.timer.C:
-		case err := <-received:
-			return err
-		}
-		var err error
-		if m.Update, err = link.Next(c.Now()); err == nil && m.Update != nil {
-			err = h.Send(&m)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (c *controller) receive(h *hostConn, link *replica.Link) error {
+func (c *controller) receive(h *hostConn) error {
 	for {
 		m, err := h.Receive()
 		if err != nil {
@@ -168,7 +151,7 @@ func (c *controller) receive(h *hostConn, link *replica.Link) error {
 		if m.Answer != nil {
 			c.answered(h, m.Answer)
 		} else if err == nil {
-			err = link.Receive(m)
+			err = h.link.Receive(m)
 		}
 		if err != nil {
 			return err

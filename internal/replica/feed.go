@@ -90,6 +90,8 @@ func (f *tenantFeed) snapshot(l *rollout.Ledger) snapshot {
 type feed struct {
 	tenants   map[id.Tenant]*tenantFeed
 	directory history
+	// reassignedAt is, by slot, the last version that changed a host's VMs.
+	reassignedAt []id.Version
 
 	trimmedAt time.Time
 	trimTo    id.Version // the version at trimmedAt
@@ -105,7 +107,7 @@ func newFeed(now time.Time, l *rollout.Ledger) *feed {
 }
 
 // record takes in the ledger's latest command.
-func (f *feed) record(l *rollout.Ledger) {
+func (f *feed) record(l *rollout.Ledger, reassigned []id.Host) {
 	v, events := l.Version(), l.Events()
 	for _, e := range events.Edits {
 		t := f.tenants[e.Tenant]
@@ -123,6 +125,16 @@ func (f *feed) record(l *rollout.Ledger) {
 	for _, h := range events.Hosts {
 		f.directory.add(v, appendEntry(nil, h, l.Host(h)))
 	}
+	for _, host := range reassigned {
+		if h := l.Host(host); h != nil {
+			f.reassignedAt = grown(f.reassignedAt, h.Slot())
+			f.reassignedAt[h.Slot()] = v
+		}
+	}
+}
+
+func (f *feed) reassignedSince(h *rollout.Host, v id.Version) bool {
+	return int(h.Slot()) < len(f.reassignedAt) && f.reassignedAt[h.Slot()] > v
 }
 
 // appendEntry describes a host, which is nil if it was removed.

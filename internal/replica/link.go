@@ -29,9 +29,6 @@ var (
 	errProtocol  = errors.New("the agent broke the protocol")
 )
 
-// linksPerHost leaves room for a clone beside the real host. One more ends the oldest.
-const linksPerHost = 2
-
 // Link is one agent's connection. One goroutine calls Receive, and one Next.
 // It holds at most one update and a few references, however slow its agent is.
 type Link struct {
@@ -43,12 +40,10 @@ type Link struct {
 	key  [32]byte
 	wake func(time.Time)
 
-	// stream is guarded by mu, but for its stale flags, which the replica's write lock also lets one set.
+	mu     sync.Mutex
 	stream stream
-
-	mu    sync.Mutex
-	err   error
-	hello *wire.Hello
+	err    error
+	hello  *wire.Hello
 	// record is set once a read has shown that the replica is at least as new as the host.
 	record *rollout.Host
 	// flight is the Seq of the update that is not yet acknowledged, or zero; its acknowledgement would mean flying.
@@ -71,12 +66,7 @@ func (r *Replica) Connect(host id.Host, key [32]byte, wake func(at time.Time)) *
 // Close ends the link.
 func (l *Link) Close() {
 	l.fail(ErrStartOver)
-	l.r.mu.Lock()
-	defer l.r.mu.Unlock()
-	if l.record != nil && int(l.record.Slot()) < len(l.r.links) {
-		links := &l.r.links[l.record.Slot()]
-		*links = slices.DeleteFunc(*links, func(other *Link) bool { return other == l })
-	}
+	l.r.links.remove(l)
 }
 
 func (l *Link) fail(err error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
 )
 
 // Pacing trades latency for CPU. A message and its acknowledgement cost about
@@ -48,22 +49,10 @@ type news struct {
 	witnesses bool
 }
 
-// note gathers the latest command's news, and marks what links must send again.
-func (r *Replica) note(n *news, reassigned []id.Host) {
-	events := r.state.Ledger().Events()
+func (n *news) note(events *rollout.Events, reassigned []id.Host) {
 	for _, e := range events.Edits {
 		if e.Awaited {
 			n.tenants = append(n.tenants, e.Tenant)
-		}
-	}
-	for _, h := range events.Hosts {
-		for _, l := range r.linksOf(h) {
-			l.stream.standingStale = true
-		}
-	}
-	for _, h := range reassigned {
-		for _, l := range r.linksOf(h) {
-			l.stream.vmsStale = true
 		}
 	}
 	n.hosts = append(append(n.hosts, events.Hosts...), reassigned...)
@@ -74,15 +63,14 @@ func (r *Replica) note(n *news, reassigned []id.Host) {
 func (r *Replica) announce(n *news) {
 	ledger := r.state.Ledger()
 	if n.fleet {
-		r.wakeSlots(ledger.Members(id.Fleet), paced)
+		r.links.want(ledger.Members(id.Fleet), paced)
 	}
-	var large []id.Tenant
-	for _, t := range n.tenants {
+	slices.Sort(n.tenants)
+	for _, t := range slices.Compact(n.tenants) {
 		if members := ledger.Members(t); len(members) <= r.cfg.Pacing.SmallTenant {
-			r.wakeSlots(members, soon)
-		} else if !slices.Contains(large, t) {
-			large = append(large, t)
-			r.wakeSlots(members, paced)
+			r.links.want(members, soon)
+		} else {
+			r.links.want(members, paced)
 		}
 	}
 	if n.witnesses {
@@ -90,26 +78,9 @@ func (r *Replica) announce(n *news) {
 			n.hosts = append(n.hosts, seat.Host)
 		}
 	}
-	for _, h := range n.hosts {
-		for _, l := range r.linksOf(h) {
-			l.want(soon)
+	for _, host := range n.hosts {
+		if h := ledger.Host(host); h != nil {
+			r.links.want([]int32{h.Slot()}, soon)
 		}
 	}
-}
-
-func (r *Replica) wakeSlots(slots []int32, u urgency) {
-	for _, s := range slots {
-		if int(s) < len(r.links) {
-			for _, l := range r.links[s] {
-				l.want(u)
-			}
-		}
-	}
-}
-
-func (r *Replica) linksOf(host id.Host) []*Link {
-	if h := r.state.Ledger().Host(host); h != nil && int(h.Slot()) < len(r.links) {
-		return r.links[h.Slot()]
-	}
-	return nil
 }

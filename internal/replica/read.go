@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/palisade-cloud/palisade/internal/mutant"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
@@ -11,7 +9,6 @@ import (
 type Read struct {
 	links    []*Link
 	renewals []wire.Renew // the zero value stands for a greeting
-	greets   bool
 }
 
 func (l *Link) awaitRead() {
@@ -45,7 +42,7 @@ func (r *Replica) BeginRead() *Read {
 	read := &Read{links: links, renewals: make([]wire.Renew, len(links))}
 	for i, l := range links {
 		l.mu.Lock()
-		l.queued, read.renewals[i], read.greets = false, l.asked, read.greets || l.record == nil
+		l.queued, read.renewals[i] = false, l.asked
 		l.mu.Unlock()
 	}
 	return read
@@ -53,13 +50,8 @@ func (r *Replica) BeginRead() *Read {
 
 // EndRead answers the requests, now that the state is at least as new as when they arrived.
 func (r *Replica) EndRead(read *Read) {
-	if read.greets {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-	} else {
-		r.mu.RLock()
-		defer r.mu.RUnlock()
-	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
 	for i, l := range read.links {
 		switch {
 		case !r.state.Admits(l.host, l.key):
@@ -75,27 +67,17 @@ func (r *Replica) EndRead(read *Read) {
 	}
 }
 
-// admit starts a link's stream. It needs the write lock.
+// admit starts a link's stream.
 func (r *Replica) admit(l *Link) {
 	record := r.state.Ledger().Host(l.host)
-	l.mu.Lock()
-	fresh := l.err == nil && l.record == nil
-	if fresh {
-		l.record = record
-		l.stream = newStream(r.state.Ledger(), r.feed, record, l.hello)
-	}
-	l.mu.Unlock()
-	if !fresh {
-		return
-	}
-	for int(record.Slot()) >= len(r.links) {
-		r.links = append(r.links, nil)
-	}
-	links := &r.links[record.Slot()]
-	if len(*links) == linksPerHost {
-		(*links)[0].fail(ErrStartOver)
-		*links = slices.Delete(*links, 0, 1)
-	}
-	*links = append(*links, l)
+	r.links.add(record.Slot(), l, func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.err != nil || l.record != nil {
+			return false
+		}
+		l.record, l.stream = record, newStream(r.state.Ledger(), r.feed, record, l.hello)
+		return true
+	})
 	l.want(atOnce)
 }

@@ -24,15 +24,16 @@ type Config struct {
 }
 
 // Replica is one controller's state and the hosts that it serves.
-// Locks are taken in the order mu, soft, a Link's, inbox.
+// Locks are taken in the order mu, soft, links, a Link's, inbox.
 type Replica struct {
 	cfg Config
 
 	// mu guards the state, and all that must change together with it.
-	mu    sync.RWMutex
+	mu    stateLock
 	state *state.State
 	feed  *feed
-	links [][]*Link // by the host's slot, oldest first
+
+	links links
 
 	soft    sync.Mutex
 	tracker *rollout.Tracker
@@ -49,12 +50,8 @@ func New(now time.Time, cfg Config) *Replica {
 }
 
 func (r *Replica) adopt(now time.Time, s *state.State) {
-	for _, links := range r.links {
-		for _, l := range links {
-			l.fail(ErrStartOver)
-		}
-	}
-	r.state, r.feed, r.links = s, newFeed(now, s.Ledger()), nil
+	r.links.endAll()
+	r.state, r.feed = s, newFeed(now, s.Ledger())
 	r.tracker, r.stepper = rollout.NewTracker(now, s.Ledger(), r.cfg.Timing), stepper{}
 }
 
@@ -98,9 +95,9 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 			r.adopt(now, r.state)
 			continue
 		}
-		r.feed.record(r.state.Ledger())
+		r.feed.record(r.state.Ledger(), result.Reassigned)
 		r.tracker.Applied(now)
-		r.note(&news, result.Reassigned)
+		news.note(r.state.Ledger().Events(), result.Reassigned)
 		if c.Rollout != nil && c.Rollout.Join == nil {
 			r.stepper.proposedAt = time.Time{}
 		}

@@ -118,7 +118,7 @@ func (r *Replica) Step(now time.Time, leading bool) Effects {
 		out.Propose = append(out.Propose, encode(now, state.Command{Reports: reports}))
 	}
 	if now.Sub(s.sharedAt) >= shareEvery {
-		s.sharedAt, out.ToAll = now, encodeAcks(r.unshared())
+		s.sharedAt, out.ToAll = now, encodeAcks(r.links.unshared())
 	}
 	if !leading {
 		s.coordinator, s.proposedAt, out.ToLeader = nil, time.Time{}, encodeAcks(in.acks)
@@ -146,20 +146,6 @@ func encodeAcks(acks []rollout.Ack) []byte {
 	}
 	b, _ := cbor.Marshal(acks) // numbers always encode
 	return b
-}
-
-func (r *Replica) unshared() []rollout.Ack {
-	var acks []rollout.Ack
-	for _, links := range r.links {
-		for _, l := range links {
-			l.mu.Lock()
-			if !l.shared && l.acked.Head != 0 {
-				l.shared, acks = true, append(acks, l.acked)
-			}
-			l.mu.Unlock()
-		}
-	}
-	return acks
 }
 
 func (r *Replica) isNews(report state.VMReport) bool {

@@ -35,8 +35,6 @@ type stream struct {
 	// listedAt is the version at which held, loads and drops last matched the host's tenants.
 	listedAt id.Version
 
-	standingStale, vmsStale bool
-
 	update wire.Update // reused, with its Edits
 }
 

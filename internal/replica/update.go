@@ -14,7 +14,7 @@ const keptEdits = 16 << 10
 // build makes the link's next update, or returns nil if the host lacks nothing.
 func (l *Link) build() (*wire.Update, error) {
 	s, ledger := &l.stream, l.r.state.Ledger()
-	if (s.whole || s.standingStale) && l.record.Cloned && slices.Contains(l.record.Superseded, l.hello.Token) {
+	if (s.whole || l.record.ChangedAt() > s.sent) && l.record.Cloned && slices.Contains(l.record.Superseded, l.hello.Token) {
 		return nil, refusedClone
 	}
 	u := &s.update
@@ -27,7 +27,7 @@ func (l *Link) build() (*wire.Update, error) {
 		if !changed && u.Renewed == 0 && len(u.Edits)+len(u.Chunks)+len(u.Drops)+len(u.Directory) == 0 {
 			return nil, nil
 		}
-		s.sent, s.whole, s.standingStale, s.vmsStale = u.To, false, false, false
+		s.sent, s.whole = u.To, false
 	}
 	s.seq++
 	return u, nil
@@ -42,7 +42,7 @@ func (l *Link) describe(u *wire.Update) bool {
 		}
 		l.covered = wire.Renew{}
 	}
-	if s.whole || s.standingStale {
+	if s.whole || l.record.ChangedAt() > s.sent {
 		u.Standing = &wire.Standing{Latest: l.record.Latest, Key: witness.KeyFor(ledger.Secret(), l.host)}
 		// An agent that comes back at other addresses must join again to make them known.
 		if live := l.record.Live(); live != nil && live.Token == l.hello.Token && live.Witness == l.hello.Witness && l.record.Tunnel == l.hello.Tunnel {
@@ -62,7 +62,7 @@ func (l *Link) describe(u *wire.Update) bool {
 	if addrs, at := state.HostsAddrs(); s.whole || at > s.sent {
 		u.Controllers = addrs
 	}
-	if s.whole || s.vmsStale {
+	if s.whole || l.r.feed.reassignedSince(l.record, s.sent) {
 		specs, _ := state.Assignments(l.host)
 		u.VMs = new(append([]vm.Spec{}, specs...)) // never nil, which would be sent as no list at all
 	}

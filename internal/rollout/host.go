@@ -39,6 +39,7 @@ type Host struct {
 	slot      slot
 	tenants   []id.Tenant // sorted
 	tenantsAt id.Version
+	changedAt id.Version
 }
 
 // Session is one join of a host. It counts in the barriers logged after it, until its lease is lost.
@@ -61,6 +62,14 @@ func (h *Host) Live() *Session {
 
 // Slot is a small number that no other host of this Ledger value has, or has had.
 func (h *Host) Slot() int32 { return h.slot }
+
+// ChangedAt is the last version that changed the host's sessions or Cloned, or zero if none has since the ledger was loaded.
+func (h *Host) ChangedAt() id.Version { return h.changedAt }
+
+func (l *Ledger) changed(h *Host) {
+	h.changedAt = l.version
+	l.events.Hosts = append(l.events.Hosts, h.ID)
+}
 
 // Tenants returns the tenants that the host must hold, and the version at which the list last changed.
 func (h *Host) Tenants() ([]id.Tenant, id.Version) { return h.tenants, h.tenantsAt }
@@ -100,7 +109,7 @@ func (l *Ledger) AddHost(h id.Host, rack string) {
 		l.insert(&Host{ID: h})
 	}
 	l.hosts[h].Rack = rack
-	l.events.Hosts = append(l.events.Hosts, h)
+	l.changed(l.hosts[h])
 }
 
 func (l *Ledger) insert(h *Host) {
@@ -133,7 +142,7 @@ func (l *Ledger) RemoveHost(host id.Host) error {
 	l.hold(l.windows[id.Fleet], h, -1)
 	delete(l.hosts, host)
 	l.slots[h.slot] = nil
-	l.events.Hosts = append(l.events.Hosts, host)
+	l.changed(h)
 	return nil
 }
 
@@ -148,7 +157,7 @@ func (l *Ledger) DeclareOff(host id.Host) {
 	// A join that the host asked for before it was stopped must not bring it back.
 	h.Latest = id.Session(l.version)
 	l.markSeats(host, func(s *Seat) { s.Off = true })
-	l.events.Hosts = append(l.events.Hosts, host)
+	l.changed(h)
 }
 
 // join starts a session, unless another has begun since the agent asked.
@@ -158,7 +167,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	if h == nil || h.Latest != j.After {
 		return
 	}
-	l.events.Hosts = append(l.events.Hosts, h.ID)
+	l.changed(h)
 	if slices.Contains(h.Superseded, j.Token) {
 		h.Cloned = true
 		return
@@ -190,7 +199,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 func (l *Ledger) fence(ref SessionRef, out *Outcome) {
 	if h := l.hosts[ref.Host]; l.Live(ref.Host) && h.Live().ID == ref.Session {
 		h.Live().FencedAt = l.version
-		l.events.Hosts = append(l.events.Hosts, h.ID)
+		l.changed(h)
 		out.Fenced = append(out.Fenced, h.ID)
 	}
 }
@@ -205,7 +214,7 @@ func (l *Ledger) lose(ref SessionRef, out *Outcome) {
 		return
 	}
 	h.Sessions = slices.Delete(h.Sessions, i, i+1)
-	l.events.Hosts = append(l.events.Hosts, h.ID)
+	l.changed(h)
 	if len(h.Sessions) == 0 {
 		out.Lost = append(out.Lost, h.ID)
 	}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/rollout"
+)
+
+// linksPerHost leaves room for a clone beside the real host. One more ends the oldest.
+const linksPerHost = 2
+
+// links are the admitted links. They have their own lock, so that hosts that come and go do not hold up commands.
+type links struct {
+	mu     sync.Mutex
+	bySlot [][linksPerHost]*Link // the newest first
+}
+
+// grown returns the slice, made long enough to have the slot.
+func grown[T any](s []T, slot int32) []T {
+	return append(s, make([]T, max(0, int(slot)+1-len(s)))...)
+}
+
+// add adds a link if start, which cannot run beside its removal, says so.
+func (ls *links) add(slot int32, l *Link, start func() bool) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if !start() {
+		return
+	}
+	ls.bySlot = grown(ls.bySlot, slot)
+	held := &ls.bySlot[slot]
+	if oldest := held[linksPerHost-1]; oldest != nil {
+		oldest.fail(ErrStartOver)
+	}
+	copy(held[1:], held[:])
+	held[0] = l
+}
+
+func (ls *links) remove(l *Link) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l.record != nil && int(l.record.Slot()) < len(ls.bySlot) {
+		// What is deleted leaves nil at the end.
+		_ = slices.DeleteFunc(ls.bySlot[l.record.Slot()][:], func(other *Link) bool { return other == l })
+	}
+}
+
+func (ls *links) want(slots []int32, u urgency) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for _, s := range slots {
+		if int(s) >= len(ls.bySlot) {
+			continue
+		}
+		for _, l := range &ls.bySlot[s] {
+			if l != nil {
+				l.want(u)
+			}
+		}
+	}
+}
+
+// each needs the lock.
+func (ls *links) each(visit func(*Link)) {
+	for i := range ls.bySlot {
+		for _, l := range &ls.bySlot[i] {
+			if l != nil {
+				visit(l)
+			}
+		}
+	}
+}
+
+func (ls *links) endAll() {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.each(func(l *Link) { l.fail(ErrStartOver) })
+	ls.bySlot = nil
+}
+
+// unshared returns the latest acknowledgements that it has not returned before.
+func (ls *links) unshared() (acks []rollout.Ack) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.each(func(l *Link) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if !l.shared && l.acked.Head != 0 {
+			l.shared, acks = true, append(acks, l.acked)
+		}
+	})
+	return acks
+}
