@@ -126,7 +126,7 @@ func (l *list) picks(peer Peer, a Addr) bool {
 // concerns reports whether any of the peers picks a VM at some version.
 func (l *list) concerns(peers map[Peer][]piece, a Addr) bool {
 	for peer := range peers {
-		if l.picks(peer, a) || slices.ContainsFunc(l.table.varied[a], func(s VMSpan) bool { return slices.Contains(s.Groups, peer.Group) }) {
+		if l.picks(peer, a) || slices.ContainsFunc(l.table.varied.get(a), func(s VMSpan) bool { return slices.Contains(s.Groups, peer.Group) }) {
 			return true
 		}
 	}

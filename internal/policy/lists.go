@@ -77,12 +77,12 @@ func NewLists(t *Table, host id.Host, sink ListSink) *Lists {
 			}
 		}
 	}
-	for a, spans := range t.varied {
+	for a, spans := range t.varied.all() {
 		for _, s := range spans {
 			await(s.Span, untidy{addr: a})
 		}
 	}
-	for g, rules := range t.rules {
+	for g, rules := range t.rules.all() {
 		for _, r := range rules {
 			await(r.Span, untidy{group: g})
 		}
@@ -152,7 +152,7 @@ func (t *Table) Member(a Addr) VM {
 
 func (l *Lists) updateMember(a Addr) {
 	was, is := l.members[a], l.table.Member(a)
-	if is.ID != 0 && len(l.table.varied[a]) > 1 {
+	if is.ID != 0 && len(l.table.varied.get(a)) > 1 {
 		l.unsettled[a] = struct{}{}
 	} else {
 		delete(l.unsettled, a)
@@ -284,7 +284,7 @@ func (l *Lists) ownPieces(spans []VMSpan, d Direction) map[Peer][]piece {
 	pieces := map[Peer][]piece{}
 	for _, g := range groupsEver(spans) {
 		lives(spans, g, func(life Span) {
-			for _, r := range l.table.rules[g] {
+			for _, r := range l.table.rules.get(g) {
 				if r.Direction == d {
 					peer := Peer{Group: r.Peer, CIDR: r.CIDR}
 					pieces[peer] = appendWithin(pieces[peer], piece{r.services(), l.fromFloor(r.Span)}, life)
@@ -298,7 +298,7 @@ func (l *Lists) ownPieces(spans []VMSpan, d Direction) map[Peer][]piece {
 // piecesTowards cuts a group's egress rules to the versions at which they lead to a VM.
 func (l *Lists) piecesTowards(a Addr, spans []VMSpan, g id.Group) []piece {
 	var pieces []piece
-	for _, r := range l.table.rules[g] {
+	for _, r := range l.table.rules.get(g) {
 		switch p := (piece{r.services(), l.fromFloor(r.Span)}); {
 		case r.Direction != Egress:
 		case r.Peer != 0:

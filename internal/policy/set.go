@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 
 	"github.com/palisade-cloud/palisade/internal/id"
 )
@@ -46,18 +45,18 @@ type Set struct {
 	Head  id.Version // never goes down within an epoch
 	Fleet Fleet
 
-	tables  map[id.Tenant]*Table
+	tables  flat[id.Tenant, *Table]
 	decoder Decoder
 }
 
 // Check reports the error that Apply would return.
 func (s *Set) Check(u *Update) error {
-	continues := s.tables != nil && u.Epoch == s.Epoch && u.From == s.Head
+	continues := s.Epoch != 0 && u.Epoch == s.Epoch && u.From == s.Head
 	if (!u.Reset && !continues) || (u.Epoch == s.Epoch && u.To < s.Head) {
 		return fmt.Errorf("%w: from %d to %d at head %d", ErrOutOfOrder, u.From, u.To, s.Head)
 	}
 	for _, e := range u.Edits {
-		if u.Reset || s.tables[e.Tenant] == nil {
+		if u.Reset || s.tables.get(e.Tenant) == nil {
 			return fmt.Errorf("%w: it edits %s, which is not held", ErrOutOfOrder, e.Tenant)
 		}
 		if _, err := countVMs(e.Ops); err != nil {
@@ -73,7 +72,7 @@ func (s *Set) Apply(u *Update) error {
 		return err
 	}
 	if u.Reset {
-		*s = Set{Epoch: u.Epoch, tables: make(map[id.Tenant]*Table, len(u.Loads))}
+		*s = Set{Epoch: u.Epoch}
 	}
 	s.Head = u.To
 	if u.Network != nil {
@@ -83,26 +82,26 @@ func (s *Set) Apply(u *Update) error {
 		s.Fleet.route(r)
 	}
 	for _, e := range u.Edits {
-		s.tables[e.Tenant].edit(&s.decoder, e.Ops, e.Floor)
+		s.tables.get(e.Tenant).edit(&s.decoder, e.Ops, e.Floor)
 	}
 	for _, t := range u.Drops {
-		delete(s.tables, t)
+		s.tables.remove(t)
 	}
 	for _, l := range u.Loads {
-		s.tables[l.Tenant] = l.Table
+		s.tables.set(l.Tenant, l.Table)
 	}
 	return nil
 }
 
 // Table returns a tenant's window, or nil if the host does not hold it.
-func (s *Set) Table(t id.Tenant) *Table { return s.tables[t] }
+func (s *Set) Table(t id.Tenant) *Table { return s.tables.get(t) }
 
 // Tables yields every held tenant, in no order.
-func (s *Set) Tables() iter.Seq2[id.Tenant, *Table] { return maps.All(s.tables) }
+func (s *Set) Tables() iter.Seq2[id.Tenant, *Table] { return s.tables.all() }
 
 // Judge is the verdict on a flow of one tenant. A pool address is never taken for the outside.
 func (s *Set) Judge(tenant id.Tenant, f Flow) Verdict {
-	t := s.tables[tenant]
+	t := s.tables.get(tenant)
 	if t == nil {
 		return UnknownTenant
 	}

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -16,7 +15,7 @@ func (t *Table) Encode() []byte {
 		op      Op
 	}
 	var later []edit
-	b := make([]byte, 0, 32*t.Len()+8*ruleSize*len(t.rules))
+	b := make([]byte, 0, 32*t.Len()+8*ruleSize*t.rules.count)
 	add := func(life Span, start, end Op) {
 		if life.From <= t.floor {
 			b = appendOp(b, &start)
@@ -28,15 +27,15 @@ func (t *Table) Encode() []byte {
 		}
 	}
 	for _, a := range slices.Sorted(t.Addrs()) {
-		if s, ok := t.steady[a]; ok {
+		if s, ok := t.steady.lookup(a); ok {
 			b = appendOp(b, &Op{Kind: PutVM, VM: s.vm(a)})
 		}
-		for _, s := range t.varied[a] {
+		for _, s := range t.varied.get(a) {
 			add(s.Span, Op{Kind: PutVM, VM: s.VM}, Op{Kind: DeleteVM, VM: s.VM})
 		}
 	}
-	for _, g := range slices.Sorted(maps.Keys(t.rules)) {
-		for _, r := range t.rules[g] {
+	for _, g := range slices.Sorted(t.rules.keys) {
+		for _, r := range t.rules.get(g) {
 			add(r.Span, Op{Kind: AddRule, Group: g, Rule: r.Rule}, Op{Kind: RemoveRule, Group: g, Rule: r.Rule})
 		}
 	}
@@ -53,8 +52,8 @@ func LoadTable(ops []byte, floor id.Version) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := newTable(vms)
-	t.floor = floor
+	t := &Table{floor: floor}
+	t.steady.reserve(vms)
 	t.edit(new(Decoder), ops, floor)
 	return t, nil
 }

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -15,9 +14,9 @@ type Table struct {
 	floor id.Version
 	// An address is in at most one of steady and varied. Nearly all are in steady,
 	// which holds no pointer: they are the same over the whole window, and have few groups.
-	steady map[Addr]steadyVM
-	varied map[Addr][]VMSpan // in the order of their versions
-	rules  map[id.Group][]RuleSpan
+	steady flat[Addr, steadyVM]
+	varied flat[Addr, []VMSpan] // in the order of their versions
+	rules  flat[id.Group, []RuleSpan]
 	// untidy lists, in the order of versions, the places to tidy once the floor gets there.
 	untidy []untidy
 }
@@ -42,25 +41,21 @@ type untidy struct {
 }
 
 // NewTable returns a table with no facts, which admits nothing.
-func NewTable() *Table { return newTable(0) }
-
-func newTable(vms int) *Table {
-	return &Table{steady: make(map[Addr]steadyVM, vms), varied: map[Addr][]VMSpan{}, rules: map[id.Group][]RuleSpan{}}
-}
+func NewTable() *Table { return new(Table) }
 
 // Floor is the oldest version of the window.
 func (t *Table) Floor() id.Version { return t.floor }
 
 // Len is the number of addresses that are bound at some version of the window.
-func (t *Table) Len() int { return len(t.steady) + len(t.varied) }
+func (t *Table) Len() int { return t.steady.count + t.varied.count }
 
 // Empty reports whether no fact lives at any version of the window.
-func (t *Table) Empty() bool { return t.Len()+len(t.rules) == 0 }
+func (t *Table) Empty() bool { return t.Len()+t.rules.count == 0 }
 
 // Bound reports whether the address is bound at some version of the window.
 func (t *Table) Bound(a Addr) bool {
-	_, steady := t.steady[a]
-	return steady || len(t.varied[a]) > 0
+	_, steady := t.steady.lookup(a)
+	return steady || len(t.varied.get(a)) > 0
 }
 
 // Apply makes one edit at a version no older than any before it.
@@ -72,11 +67,11 @@ func (t *Table) Apply(v id.Version, op *Op) {
 	case DeleteVM:
 		t.rebind(v, op.VM.Addr, nil)
 	case AddRule:
-		if rules := t.rules[op.Group]; liveRule(rules, &op.Rule) < 0 {
-			t.rules[op.Group] = append(rules, RuleSpan{op.Rule, Span{v, id.Forever}})
+		if rules := t.rules.get(op.Group); liveRule(rules, &op.Rule) < 0 {
+			t.rules.set(op.Group, append(rules, RuleSpan{op.Rule, Span{v, id.Forever}}))
 		}
 	case RemoveRule:
-		rules := t.rules[op.Group]
+		rules := t.rules.get(op.Group)
 		if i := liveRule(rules, &op.Rule); i >= 0 {
 			rules[i].To = v
 			t.untidy = append(t.untidy, untidy{version: v, group: op.Group})
@@ -107,8 +102,8 @@ func (t *Table) rebind(v id.Version, a Addr, next *VM) {
 		vm.Groups = slices.Clone(vm.Groups)
 		spans = append(spans, VMSpan{vm, Span{v, id.Forever}})
 	}
-	delete(t.steady, a)
-	t.varied[a] = spans
+	t.steady.remove(a)
+	t.varied.set(a, spans)
 	t.untidy = append(t.untidy, untidy{version: v, addr: a})
 }
 
@@ -118,7 +113,7 @@ func (t *Table) settle(vm *VM) bool {
 	if copy(s.groups[:], vm.Groups) < len(vm.Groups) {
 		return false
 	}
-	t.steady[vm.Addr] = s
+	t.steady.set(vm.Addr, s)
 	return true
 }
 
@@ -140,67 +135,63 @@ func (t *Table) Advance(floor id.Version, ended func(*VM)) {
 }
 
 func (t *Table) tidyGroup(g id.Group) {
-	rules := slices.DeleteFunc(t.rules[g], func(r RuleSpan) bool { return r.To <= t.floor })
+	rules := slices.DeleteFunc(t.rules.get(g), func(r RuleSpan) bool { return r.To <= t.floor })
 	if len(rules) == 0 {
-		delete(t.rules, g)
+		t.rules.remove(g)
 	} else {
-		t.rules[g] = rules
+		t.rules.set(g, rules)
 	}
 }
 
 func (t *Table) tidyAddr(a Addr, ended func(*VM)) {
-	spans := t.varied[a]
+	spans := t.varied.get(a)
 	for ; len(spans) > 0 && spans[0].To <= t.floor; spans = spans[1:] {
 		if ended != nil {
 			ended(&spans[0].VM)
 		}
 	}
 	if len(spans) == 0 || (spans[0].From <= t.floor && spans[0].To == id.Forever && t.settle(&spans[0].VM)) {
-		delete(t.varied, a)
+		t.varied.remove(a)
 	} else {
-		t.varied[a] = spans
+		t.varied.set(a, spans)
 	}
 }
 
 // Spans returns what the address is bound to over the window, oldest first. The caller must not modify it.
 func (t *Table) Spans(a Addr) []VMSpan {
-	if s, ok := t.steady[a]; ok {
+	if s, ok := t.steady.lookup(a); ok {
 		vm := s.vm(a)
 		return append(make([]VMSpan, 0, 2), VMSpan{
 			VM{ID: vm.ID, Addr: a, Host: vm.Host, Groups: slices.Clone(vm.Groups)}, Span{0, id.Forever},
 		})
 	}
-	return t.varied[a]
+	return t.varied.get(a)
 }
 
 // Rules returns a group's rules over the window. The caller must not modify it.
-func (t *Table) Rules(g id.Group) []RuleSpan { return t.rules[g] }
+func (t *Table) Rules(g id.Group) []RuleSpan { return t.rules.get(g) }
 
 // Addrs yields, in no order, every address that is bound at some version of the window.
 func (t *Table) Addrs() iter.Seq[Addr] {
 	return func(yield func(Addr) bool) {
-		for a := range t.steady {
+		for a := range t.steady.keys {
 			if !yield(a) {
 				return
 			}
 		}
-		maps.Keys(t.varied)(yield)
+		t.varied.keys(yield)
 	}
 }
 
 // Groups yields, in no order, every group that has a rule at some version of the window.
-func (t *Table) Groups() iter.Seq[id.Group] { return maps.Keys(t.rules) }
+func (t *Table) Groups() iter.Seq[id.Group] { return t.rules.keys }
 
 // Clone returns a copy that later edits of either leave alone.
 func (t *Table) Clone() *Table {
-	c := &Table{floor: t.floor, steady: maps.Clone(t.steady), varied: maps.Clone(t.varied), rules: maps.Clone(t.rules), untidy: slices.Clone(t.untidy)}
-	for a, spans := range c.varied {
-		c.varied[a] = slices.Clone(spans)
+	return &Table{
+		floor: t.floor, untidy: slices.Clone(t.untidy),
+		steady: t.steady.clone(nil), varied: t.varied.clone(slices.Clone), rules: t.rules.clone(slices.Clone),
 	}
-	for g, rules := range c.rules {
-		c.rules[g] = slices.Clone(rules)
-	}
-	return c
 }
 
 // Effect says whether a change ends facts, starts facts, or both.

@@ -52,10 +52,10 @@ type binding struct {
 // Any other address gives a zero VM.
 func (t *Table) find(a Addr, b *binding) (id.VM, id.Host) {
 	var ok bool
-	if b.steady, ok = t.steady[a]; ok {
+	if b.steady, ok = t.steady.lookup(a); ok {
 		return b.steady.vm(a).ID, b.steady.host
 	}
-	b.varied = t.varied[a]
+	b.varied = t.varied.get(a)
 	next := t.floor
 	for i := range b.varied {
 		s := &b.varied[i]
@@ -118,7 +118,7 @@ func (t *Table) covers(stretch Span, groups []id.Group, d Direction, f *Flow, pe
 	for advanced := true; advanced; {
 		advanced = false
 		for _, g := range groups {
-			rules := t.rules[g]
+			rules := t.rules.get(g)
 			for i := range rules {
 				r := &rules[i]
 				joins := r.Has(reached)

@@ -1,0 +1,30 @@
+package policy
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestFlatAgreesWithAMap(t *testing.T) {
+	for seed := range uint64(40) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		var f flat[Addr, int]
+		want, keys := map[Addr]int{}, 1+r.IntN(300)
+		for i := range 3000 {
+			if k := Addr(r.IntN(keys)); r.IntN(2) == i/500%2 || r.IntN(4) == 0 {
+				f.remove(k)
+				delete(want, k)
+			} else {
+				f.set(k, i+1)
+				want[k] = i + 1
+			}
+			if k := Addr(r.IntN(keys)); f.get(k) != want[k] || f.count != len(want) {
+				t.Fatalf("seed %d, step %d: key %d has %d of %d, want %d of %d", seed, i, k, f.get(k), f.count, want[k], len(want))
+			}
+		}
+		if got := maps.Collect(f.all()); !maps.Equal(got, want) {
+			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
+		}
+	}
+}
