@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/wire"
@@ -15,16 +16,21 @@ const sendTimeout = time.Second
 // timedConn gives every write a deadline, and closes without TLS's farewell, which could block.
 type timedConn struct {
 	*tls.Conn
+	movedAt atomic.Int64 // when the deadline was last moved, in Unix nanoseconds
 }
 
-func (c timedConn) Write(b []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
-		return 0, err
+func (c *timedConn) Write(b []byte) (int, error) {
+	// Moving it costs a tenth of a small write, so it is done only when it has come close.
+	if now := time.Now(); time.Duration(now.UnixNano()-c.movedAt.Load()).Abs() > sendTimeout/2 {
+		c.movedAt.Store(now.UnixNano())
+		if err := c.SetWriteDeadline(now.Add(sendTimeout)); err != nil {
+			return 0, err
+		}
 	}
 	return c.Conn.Write(b)
 }
 
-func (c timedConn) Close() error { return c.NetConn().Close() }
+func (c *timedConn) Close() error { return c.NetConn().Close() }
 
 func (d *daemon) Connect(l LinkID, addr string) {
 	var ctx context.Context
@@ -57,7 +63,7 @@ func (d *daemon) open(ctx context.Context, addr string) (Link, error) {
 		cfg = cfg.Clone()
 		cfg.ServerName, _, _ = net.SplitHostPort(addr)
 	}
-	conn := timedConn{tls.Client(raw, cfg)}
+	conn := &timedConn{Conn: tls.Client(raw, cfg)}
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = conn.Close()
 		return nil, err

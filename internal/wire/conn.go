@@ -18,19 +18,26 @@ const (
 
 const frameHeader = 4
 
-// Conn carries messages as frames: a four-byte length, then CBOR.
+// Conn carries messages as frames: a four-byte length, then the message in its short form if it has one, or else in CBOR.
 // Any number of goroutines may send, and one may receive.
 type Conn[In, Out any] struct {
 	net.Conn
-	limit  uint32
+	limit uint32
+	// The short forms.
+	pack   func([]byte, *Out) ([]byte, bool)
+	unpack func([]byte, *In) bool
 	header [frameHeader]byte
 }
 
 // NewAgentConn is the agent's end of a connection.
-func NewAgentConn(c net.Conn) *Conn[Down, Up] { return &Conn[Down, Up]{Conn: c, limit: MaxDown} }
+func NewAgentConn(c net.Conn) *Conn[Down, Up] {
+	return &Conn[Down, Up]{Conn: c, limit: MaxDown, pack: packUp, unpack: unpackDown}
+}
 
 // NewControllerConn is the controller's end of a connection.
-func NewControllerConn(c net.Conn) *Conn[Up, Down] { return &Conn[Up, Down]{Conn: c, limit: MaxUp} }
+func NewControllerConn(c net.Conn) *Conn[Up, Down] {
+	return &Conn[Up, Down]{Conn: c, limit: MaxUp, pack: packDown, unpack: unpackUp}
+}
 
 // Buffers are pooled so that an idle connection holds none.
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -41,7 +48,9 @@ func (c *Conn[In, Out]) Send(m *Out) error {
 	defer buffers.Put(b)
 	b.Reset()
 	b.WriteString("size")
-	if err := cbor.MarshalToBuffer(m, b); err != nil {
+	if short, ok := c.pack(b.AvailableBuffer(), m); ok {
+		b.Write(short)
+	} else if err := cbor.MarshalToBuffer(m, b); err != nil {
 		return err
 	}
 	le.PutUint32(b.Bytes(), uint32(b.Len()-frameHeader))
@@ -67,6 +76,9 @@ func (c *Conn[In, Out]) Receive() (*In, error) {
 		return nil, err
 	}
 	m := new(In)
+	if c.unpack(body, m) {
+		return m, nil
+	}
 	if err := cbor.Unmarshal(body, m); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,57 @@
+package wire
+
+import (
+	"net"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+func carry[In, Out any](t *testing.T, from *Conn[In, Out], to *Conn[Out, In], m *Out) {
+	t.Helper()
+	sent := make(chan error)
+	go func() { sent <- from.Send(m) }()
+	got, err := to.Receive()
+	if sendErr := <-sent; err != nil || sendErr != nil {
+		t.Fatal(err, sendErr)
+	}
+	if diff := cmp.Diff(m, got, cmpopts.EquateEmpty()); diff != "" {
+		t.Error(diff)
+	}
+}
+
+// A field that Plain overlooked would be lost on the way.
+func TestEveryFieldOfAnUpdateArrives(t *testing.T) {
+	a, b := net.Pipe()
+	agent, controller := NewAgentConn(a), NewControllerConn(b)
+	for i := range reflect.TypeFor[Update]().NumField() {
+		u := new(Update)
+		switch field := reflect.ValueOf(u).Elem().Field(i); field.Kind() {
+		case reflect.Pointer:
+			field.Set(reflect.New(field.Type().Elem()))
+		case reflect.Slice:
+			field.Set(reflect.MakeSlice(field.Type(), 1, 1))
+		default:
+			field.SetUint(uint64(i + 1))
+		}
+		if u.VMs != nil {
+			*u.VMs = []vm.Spec{}
+		}
+		carry(t, controller, agent, &Down{Update: u})
+	}
+	carry(t, agent, controller, &Up{Ack: 7})
+	carry(t, agent, controller, &Up{Renew: &Renew{Session: 1, Nonce: 2}})
+}
+
+func TestAnOversizedFrameIsRefusedUnread(t *testing.T) {
+	a, b := net.Pipe()
+	go func() { _, _ = a.Write(le.AppendUint32(nil, MaxUp+1)) }()
+	if _, err := NewControllerConn(b).Receive(); err == nil || !strings.Contains(err.Error(), "over the limit") {
+		t.Errorf("got %v", err)
+	}
+}
