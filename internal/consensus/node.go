@@ -43,7 +43,7 @@ var (
 )
 
 // pace trades a little of a busy cluster's commit time for about a third of its CPU. An idle one does not wait.
-const pace = time.Millisecond
+const pace = 2 * time.Millisecond
 
 // Config is what a Node starts from.
 type Config struct {

@@ -11,8 +11,8 @@ import (
 
 // Each loop rests between rounds, so that under load its rounds grow and their number does not.
 const (
-	stepRest = time.Millisecond
-	readRest = 10 * time.Millisecond
+	stepRest = 2 * time.Millisecond
+	readRest = 20 * time.Millisecond
 	// readTimeout is past the time after which every agent in a read has gone elsewhere.
 	readTimeout = 3 * time.Second
 )

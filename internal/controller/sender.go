@@ -95,7 +95,7 @@ func (c *controller) sendUpdate(h *hostConn) {
 	case err != nil:
 		go c.end(h, err)
 	case u == nil:
-	case u.Chunks != nil || u.VMs != nil || u.Network != nil || len(u.Edits)+len(u.Directory) > inlineLimit:
+	case !u.Plain() || len(u.Edits) > inlineLimit:
 		go send()
 	default:
 		send()

@@ -12,11 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
-// A host that has missed more than this, in time or in one tenant's bytes, gets snapshots instead.
-const (
-	historyAge   = 30 * time.Second // up to twice this is kept
-	historyBytes = 8 << 20
-)
+// historyBytes bounds one tenant's history, however recent.
+const historyBytes = 8 << 20
 
 // history is recent changes, encoded once for all the hosts that need them.
 type history struct {
@@ -148,8 +145,8 @@ func appendEntry(b []byte, host id.Host, h *rollout.Host) []byte {
 	return wire.AppendEntry(b, e)
 }
 
-func (f *feed) trim(now time.Time, current id.Version) {
-	if now.Sub(f.trimmedAt) < historyAge {
+func (f *feed) trim(now time.Time, current id.Version, age time.Duration) {
+	if now.Sub(f.trimmedAt) < age {
 		return
 	}
 	f.directory.forget(f.trimTo)

@@ -16,10 +16,17 @@ type Pacing struct {
 	// A change of a tenant with at most SmallTenant hosts waits only for SmallGap.
 	SmallGap    time.Duration
 	SmallTenant int
+	// An update carries at most Chunk bytes of one tenant's snapshot, and begins no new piece past four times that.
+	Chunk int
+	// History is how long changes are kept; some stay for twice that. A host that is further behind gets snapshots.
+	History time.Duration
 }
 
 // DefaultPacing is what a cluster runs with.
-var DefaultPacing = Pacing{Gap: 30 * time.Millisecond, SmallGap: 2 * time.Millisecond, SmallTenant: 128}
+var DefaultPacing = Pacing{
+	Gap: 35 * time.Millisecond, SmallGap: 2 * time.Millisecond, SmallTenant: 100,
+	Chunk: 128 << 10, History: 30 * time.Second,
+}
 
 // urgency says how soon a link should send its next update.
 type urgency = int32

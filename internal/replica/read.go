@@ -76,7 +76,7 @@ func (r *Replica) admit(l *Link) {
 		if l.err != nil || l.record != nil {
 			return false
 		}
-		l.record, l.stream = record, newStream(r.state.Ledger(), r.feed, record, l.hello)
+		l.record, l.stream = record, newStream(r.state.Ledger(), r.feed, record, l.hello, r.cfg.Pacing.Chunk)
 		return true
 	})
 	l.want(atOnce)

@@ -102,7 +102,7 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 			r.stepper.proposedAt = time.Time{}
 		}
 	}
-	r.feed.trim(now, r.state.Ledger().Version())
+	r.feed.trim(now, r.state.Ledger().Version(), r.cfg.Pacing.History)
 	r.soft.Unlock()
 	r.mu.Unlock()
 

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/state"
@@ -57,12 +55,9 @@ func (r *Replica) post(add func(*mail)) {
 
 // Hear takes what another replica's Step sent.
 func (r *Replica) Hear(payload []byte) error {
-	var acks []rollout.Ack
-	if err := cbor.Unmarshal(payload, &acks); err != nil {
-		return err
-	}
-	r.post(func(in *mail) { in.relayed = append(in.relayed, acks...) })
-	return nil
+	var err error
+	r.post(func(in *mail) { in.relayed, err = appendDecoded(in.relayed, payload) })
+	return err
 }
 
 // stepper is what Step keeps between calls.
@@ -138,14 +133,6 @@ func (r *Replica) Step(now time.Time, leading bool) Effects {
 func encode(now time.Time, c state.Command) []byte {
 	c.At = state.TimeOf(now)
 	return c.Encode()
-}
-
-func encodeAcks(acks []rollout.Ack) []byte {
-	if len(acks) == 0 {
-		return nil
-	}
-	b, _ := cbor.Marshal(acks) // numbers always encode
-	return b
 }
 
 func (r *Replica) isNews(report state.VMReport) bool {

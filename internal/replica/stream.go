@@ -9,12 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
-// An update carries at most chunkSize of one tenant's snapshot, and begins no new piece past chunkBudget.
-const (
-	chunkSize   = 128 << 10
-	chunkBudget = 512 << 10
-)
-
 // prepareSize is the snapshot, of about 500 VMs, past which a slow filter prepares.
 const prepareSize = 16 << 10
 
@@ -28,6 +22,7 @@ type stream struct {
 	// whole says that the next update repeats all that is otherwise sent only when it changes.
 	whole    bool
 	prepares bool
+	chunk    int
 
 	held  []*tenantFeed
 	loads []load
@@ -50,8 +45,8 @@ type load struct {
 
 func (l *load) done() bool { return l.begun && l.offset == len(l.snapshot.bytes) }
 
-func newStream(ledger *rollout.Ledger, f *feed, h *rollout.Host, hello *wire.Hello) stream {
-	s := stream{sent: hello.Head, whole: true, prepares: hello.Prepares, reset: hello.Epoch != ledger.Epoch() || hello.Head > ledger.Version()}
+func newStream(ledger *rollout.Ledger, f *feed, h *rollout.Host, hello *wire.Hello, chunk int) stream {
+	s := stream{sent: hello.Head, whole: true, chunk: chunk, prepares: hello.Prepares, reset: hello.Epoch != ledger.Epoch() || hello.Head > ledger.Version()}
 	if s.reset {
 		return s
 	}
@@ -144,7 +139,7 @@ func (s *stream) prepared(t id.Tenant) {
 }
 
 func (s *stream) sendChunks(u *wire.Update, ledger *rollout.Ledger) {
-	budget := chunkBudget
+	budget := 4 * s.chunk
 	for i := range s.loads {
 		l := &s.loads[i]
 		if l.begun && l.snapshot.version < l.base {
@@ -157,7 +152,7 @@ func (s *stream) sendChunks(u *wire.Update, ledger *rollout.Ledger) {
 			l.snapshot, l.offset, l.begun = l.tenantFeed.snapshot(ledger), 0, true
 		}
 		rest := l.snapshot.bytes[l.offset:]
-		chunk := wire.Chunk{Tenant: l.tenant, Size: len(l.snapshot.bytes), Offset: l.offset, Data: rest[:min(len(rest), chunkSize)]}
+		chunk := wire.Chunk{Tenant: l.tenant, Size: len(l.snapshot.bytes), Offset: l.offset, Data: rest[:min(len(rest), s.chunk)]}
 		l.offset += len(chunk.Data)
 		l.preparing = s.prepares && !s.reset && l.done() && chunk.Size > prepareSize
 		chunk.Prepare = l.preparing

@@ -11,7 +11,6 @@ import (
 
 // Ack says that a host's filter holds every version up to Head.
 type Ack struct {
-	_     struct{} `cbor:",toarray"`
 	Host  id.Host
 	Token id.Token
 	Head  id.Version
