@@ -82,6 +82,9 @@ func found(authority *pki.Authority, founders []Founder, keep func(access.Access
 }
 
 func createController(dir string, spec ControllerSpec) (folder, error) {
+	if err := state.CheckControllerName(spec.Name); err != nil {
+		return folder{}, err
+	}
 	if err := spec.Advertise.CheckReachable(); err != nil {
 		return folder{}, err
 	}

@@ -67,6 +67,10 @@ func TestOneProcessOwnsAFolder(t *testing.T) {
 	_, err := OpenController(f.Dir)
 	wantError(t, err, "palisade init")
 
+	misnamed := f
+	misnamed.Name = "ctl 1"
+	wantError(t, Found(discard, misnamed), "a name starts with")
+
 	refusal := errors.New("nowhere to keep the token")
 	if err := Found(func(access.Access) error { return refusal }, f); !errors.Is(err, refusal) {
 		t.Fatal(err)

@@ -55,7 +55,7 @@ type Command struct {
 	PutController *Controller `cbor:"13,keyasint,omitempty"` // or no actor: a controller describing itself
 
 	// The rest need an operator's token.
-	RemoveController *RemoveController `cbor:"14,keyasint,omitempty"`
+	RemoveController *RemoveController `cbor:"14,keyasint,omitempty"` // or no actor: the leader forgetting a removed member
 	CreateTenant     *CreateTenant     `cbor:"15,keyasint,omitempty"`
 	SetQuotas        *SetQuotas        `cbor:"16,keyasint,omitempty"`
 	DeleteTenant     *DeleteTenant     `cbor:"17,keyasint,omitempty"`

@@ -26,6 +26,14 @@ func hostsAddrs(controllers []*Controller) (addrs []string) {
 	return addrs
 }
 
+// CheckControllerName refuses a name that no controller could announce itself by.
+func CheckControllerName(name string) error {
+	if _, err := cleanWord("name", name); err != nil {
+		return err
+	}
+	return nil
+}
+
 func (w *write) putController(c Controller) *Error {
 	var err *Error
 	if c.Name, err = cleanWord("name", c.Name); err != nil {

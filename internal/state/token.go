@@ -36,7 +36,7 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 	if kinds != 1 {
 		return nil, refuse(CodeInvalid, "", "a command must ask for one thing, and this asks for %d", kinds)
 	}
-	if c.Actor == 0 && c.PutController != nil {
+	if c.Actor == 0 && (c.PutController != nil || c.RemoveController != nil) {
 		return nil, nil
 	}
 	t := s.Token(c.Actor)
