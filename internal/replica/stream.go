@@ -9,8 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
-// prepareSize is the snapshot, of about 500 VMs, past which a slow filter prepares.
-const prepareSize = 16 << 10
+// A slow filter prepares a snapshot of over this part of a chunk, which by default is about 500 VMs.
+const preparePart = 8
 
 // stream is what a link's agent has been sent.
 type stream struct {
@@ -154,7 +154,7 @@ func (s *stream) sendChunks(u *wire.Update, ledger *rollout.Ledger) {
 		rest := l.snapshot.bytes[l.offset:]
 		chunk := wire.Chunk{Tenant: l.tenant, Size: len(l.snapshot.bytes), Offset: l.offset, Data: rest[:min(len(rest), s.chunk)]}
 		l.offset += len(chunk.Data)
-		l.preparing = s.prepares && !s.reset && l.done() && chunk.Size > prepareSize
+		l.preparing = s.prepares && !s.reset && l.done() && chunk.Size > s.chunk/preparePart
 		chunk.Prepare = l.preparing
 		u.Chunks = append(u.Chunks, chunk)
 		budget -= len(chunk.Data)

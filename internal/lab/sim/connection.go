@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"io"
+	"net"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/agent"
 	"github.com/palisade-cloud/palisade/internal/replica"
@@ -21,15 +21,26 @@ type connection struct {
 	// served is nil before the controller has accepted the link, and once it has lost it.
 	served *replica.Link
 	wakes  int
+	// continues says that the agent greeted with tables that updates could continue from.
+	continues bool
 }
 
-// copied takes a message through its real encoding.
-func copied[T any](w *world, m *T) func() *T {
-	b, err := cbor.Marshal(m)
-	w.must(err)
-	return func() *T {
-		decoded := new(T)
-		w.must(cbor.Unmarshal(b, decoded))
+// frame is a connection that holds one message.
+type frame struct {
+	net.Conn
+	bytes bytes.Buffer
+}
+
+func (f *frame) Read(b []byte) (int, error)  { return f.bytes.Read(b) }
+func (f *frame) Write(b []byte) (int, error) { return f.bytes.Write(b) }
+
+// encode takes a message through its real encoding. Each call of decode gives a new copy.
+func encode[In, Out any](w *world, m *Out, sender func(net.Conn) *wire.Conn[In, Out], receiver func(net.Conn) *wire.Conn[Out, In]) (decode func() *Out) {
+	var sent frame
+	w.must(sender(&sent).Send(m))
+	return func() *Out {
+		decoded, err := receiver(&frame{bytes: sent.bytes}).Receive()
+		w.must(err)
 		return decoded
 	}
 }
@@ -77,7 +88,8 @@ func (l *connection) reset() {
 }
 
 func (l *connection) sendUp(m *wire.Up) {
-	decode := copied(l.server.w, m)
+	l.continues = l.continues || m.Hello != nil && m.Hello.Epoch != 0
+	decode := encode(l.server.w, m, wire.NewAgentConn, wire.NewControllerConn)
 	l.toServer(func() {
 		if l.served == nil {
 			l.reset()
@@ -88,7 +100,7 @@ func (l *connection) sendUp(m *wire.Up) {
 }
 
 func (l *connection) sendDown(m *wire.Down) {
-	decode := copied(l.server.w, m)
+	decode := encode(l.server.w, m, wire.NewControllerConn, wire.NewAgentConn)
 	l.toAgent(func(now time.Time) { l.agent.core.Receive(now, l.id, decode()) })
 }
 
@@ -102,9 +114,19 @@ func (l *connection) wake(at time.Time) {
 		if update, err := l.served.Next(c.clock()); err != nil {
 			l.end(err)
 		} else if update != nil {
+			l.count(update)
 			l.sendDown(&wire.Down{Update: update})
 		}
 	})
+}
+
+func (l *connection) count(u *wire.Update) {
+	if len(u.Loading) > 0 {
+		l.server.w.saw(Loading)
+	}
+	if u.Reset != 0 && l.continues {
+		l.server.w.saw(FellBehind)
+	}
 }
 
 // end closes the controller's end.

@@ -11,6 +11,8 @@ const (
 	Vouched             Path = "witnesses extended a lease"
 	OutageOutlasted     Path = "a healthy host outlasted a lease with no controller"
 	ResetUnderLease     Path = "a leased filter was reloaded"
+	Loading             Path = "a host acknowledged while it loaded a tenant"
+	FellBehind          Path = "a host fell behind the history"
 	CloneRefused        Path = "a clone was refused"
 	RivalLeaders        Path = "two controllers believed that they led"
 	SnapshotSent        Path = "a replica was sent a snapshot"
@@ -26,7 +28,7 @@ const HealthyFenced Path = "a healthy host was fenced"
 
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
-	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, CloneRefused,
+	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, HeldPacketDelivered,
 }
 

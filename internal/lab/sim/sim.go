@@ -124,6 +124,8 @@ func (w *world) configure() {
 	w.timing, w.pacing = rollout.DefaultTiming, replica.DefaultPacing
 	w.timing.MassSuspect = pick(s, w.timing.MassSuspect, 3*time.Second, 3*time.Second)
 	w.pacing.SmallTenant = pick(s, w.pacing.SmallTenant, 1)
+	// The tenants are tiny and the runs short, so only tiny limits are ever reached.
+	w.pacing.Chunk, w.pacing.History = pick(s, w.pacing.Chunk, 200, 40), pick(s, w.pacing.History, 2*time.Second)
 	w.pool = policy.Prefix{Addr: 10 << 24, Bits: pick[uint8](s, 30, 29, 29, 28)}
 	w.snapshotEvery, w.peerLoss = pick(s, 0, 40, 150), pick(s, 0, 0.002, 0.01)
 	w.net.latency = pick(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)

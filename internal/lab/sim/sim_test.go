@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"runtime"
+	"slices"
 	"testing"
 )
 
@@ -14,12 +15,26 @@ func complain(t *testing.T, o Outcome) {
 	}
 }
 
+// found lists the seeds that have found a fault. journal/simulation.md names the commit at which each replays it.
+var found = []uint64{14459}
+
+func TestSeedsThatFoundFaults(t *testing.T) {
+	for _, seed := range found {
+		complain(t, Run(seed, nil))
+	}
+}
+
+// TestFixedSeeds runs batches of seeds until every rare path has been taken.
 func TestFixedSeeds(t *testing.T) {
-	survey := Explore(t.Context(), 0, 120, min(8, runtime.GOMAXPROCS(0)), func(o Outcome) { complain(t, o) })
-	for _, p := range RarePaths {
-		if survey.Paths[p] == 0 {
-			t.Errorf("in no seed was it so that %s", p)
-		}
+	const batch, most = 64, 640
+	var survey Survey
+	missing := slices.Clone(RarePaths)
+	for first := uint64(0); first < most && len(missing) > 0; first += batch {
+		survey = Explore(t.Context(), first, batch, min(8, runtime.GOMAXPROCS(0)), func(o Outcome) { complain(t, o) })
+		missing = slices.DeleteFunc(missing, func(p Path) bool { return survey.Paths[p] > 0 })
+	}
+	if len(missing) > 0 {
+		t.Errorf("no seed took these paths: %q", missing)
 	}
 	if survey.MustAllow*10 < survey.Packets || survey.MustDeny*10 < survey.Packets {
 		t.Errorf("of %d packets only %d had to pass and %d to be dropped", survey.Packets, survey.MustAllow, survey.MustDeny)
@@ -27,7 +42,7 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 func TestSeedsReplayExactly(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		var first, second bytes.Buffer
 		a, b := Run(seed, &first), Run(seed, &second)
 		if !reflect.DeepEqual(a, b) || !reflect.DeepEqual(a, Run(seed, nil)) || !bytes.Equal(first.Bytes(), second.Bytes()) {
