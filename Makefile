@@ -1,13 +1,22 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-.PHONY: build test check-api mutants lint dist test-dist clean
+.PHONY: build test test-qemu check-api mutants lint dist test-dist clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 test:
 	go test -race ./...
+
+# Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
+# Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.
+test-qemu: build bin/guest.qcow2
+	PALISADE_TEST_GUEST=$(CURDIR)/bin/guest.qcow2 PALISADE_TEST_PROGRAM=$(CURDIR)/bin/palisade PALISADE_REQUIRE_KERNEL_TESTS=1 \
+		go test -count 1 -timeout 20m -v -exec 'unshare --pid --mount-proc --kill-child' ./internal/vm/qemu
+
+bin/guest.qcow2: $(wildcard internal/vm/qemu/testdata/*.sh)
+	internal/vm/qemu/testdata/build-guest.sh $@
 
 # Passes only if the checks catch each deliberately broken variant of the product.
 mutants:

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/vm"
 	"github.com/palisade-cloud/palisade/internal/vm/process"
+	"github.com/palisade-cloud/palisade/internal/vm/qemu"
 )
 
 // A dataPlane is a host's filter and the VMs behind it.
@@ -22,11 +24,15 @@ type dataPlane struct {
 	close  func()
 }
 
-type dataPlaneFlags struct{ filter, vms string }
+type dataPlaneFlags struct {
+	filter, vms string
+	guestDNS    []net.IP
+}
 
 func (f *dataPlaneFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.filter, "filter", "nftables", "the packet filter: nftables, or userspace, which needs no root")
-	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: netns behind nftables, or a process behind the userspace filter")
+	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: netns or qemu behind nftables, or a process behind the userspace filter")
+	cmd.Flags().IPSliceVar(&f.guestDNS, "guest-dns", nil, "the resolvers that QEMU guests are told of")
 }
 
 func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) {
@@ -35,6 +41,11 @@ func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) 
 		return openUserspace(h)
 	case [2]string{"nftables", ""}, [2]string{"nftables", "netns"}:
 		return openKernel(h, log, openNamespaces)
+	case [2]string{"nftables", "qemu"}:
+		return openKernel(h, log, func(h *node.Host) (closingDriver, error) {
+			// Guests' disks are not among the agent's data, which it can do without.
+			return qemu.Open(qemu.Config{Dir: filepath.Join(filepath.Dir(h.DataDir()), "qemu"), DNS: f.guestDNS, Log: log})
+		})
 	}
 	return dataPlane{}, fmt.Errorf("--filter %q does not go with --vms %q; see --help", f.filter, f.vms)
 }

@@ -6,16 +6,15 @@ import (
 	"encoding/binary"
 	"math"
 	"net"
-	"net/netip"
 	"time"
 
 	"github.com/insomniacslk/dhcp/dhcpv4"
-	raw "github.com/mdlayher/packet"
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/namespace"
 	"github.com/palisade-cloud/palisade/internal/packet"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -23,55 +22,42 @@ import (
 // dhcpPause follows each request, so that a guest's flood costs the agent little.
 const dhcpPause = 20 * time.Millisecond
 
-// toDHCPServer keeps the guest's other traffic in the kernel. It sees packets from their IP header on.
+// toDHCPServer keeps the guest's other traffic in the kernel.
 var toDHCPServer = []bpf.Instruction{
-	bpf.LoadAbsolute{Off: 9, Size: 1},
+	bpf.LoadAbsolute{Off: namespace.EthernetLen + 9, Size: 1},
 	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: packet.UDP, SkipTrue: 3},
-	bpf.LoadAbsolute{Off: 22, Size: 2},
+	bpf.LoadAbsolute{Off: namespace.EthernetLen + 22, Size: 2},
 	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: dhcpv4.ServerPort, SkipTrue: 1},
-	bpf.RetConstant{Val: packet.MTU},
+	bpf.RetConstant{Val: namespace.EthernetLen + packet.MTU},
 	bpf.RetConstant{Val: 0},
 }
 
 // dhcpServer tells one guest its address. The tap device says who asks, so it keeps no leases.
 type dhcpServer struct {
-	conn *raw.Conn
+	wire *namespace.Wire
 	mac  net.HardwareAddr
 	addr policy.Addr
 	dns  []net.IP
 }
 
-func listenDHCP(vmID id.VM, addr policy.Addr, dns []netip.Addr) (*dhcpServer, error) {
-	tap, err := net.InterfaceByName(nftables.PortName(vmID))
-	if err != nil {
-		return nil, err
-	}
-	filter, err := bpf.Assemble(toDHCPServer)
+func listenDHCP(vmID id.VM, addr policy.Addr, dns []net.IP) (*dhcpServer, error) {
+	wire, err := namespace.Tap(nftables.PortName(vmID), toDHCPServer...)
 	if err != nil {
 		return nil, err
 	}
 	mac := vmID.MAC()
-	s := &dhcpServer{mac: mac[:], addr: addr}
-	for _, a := range dns {
-		s.dns = append(s.dns, a.AsSlice())
-	}
-	s.conn, err = raw.Listen(tap, raw.Datagram, unix.ETH_P_IP, &raw.Config{Filter: filter})
-	return s, err
+	return &dhcpServer{wire: wire, mac: mac[:], addr: addr, dns: dns}, nil
 }
 
+// serve returns when ctx ends or the tap device is gone.
 func (s *dhcpServer) serve(ctx context.Context) {
-	defer s.conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = s.conn.SetDeadline(time.Now()) })()
-	buf := make([]byte, packet.MTU)
-	for sleep(ctx, dhcpPause) == nil {
-		n, _, err := s.conn.ReadFrom(buf)
-		if err != nil {
-			continue
+	context.AfterFunc(ctx, func() { s.wire.Close() })
+	_ = s.wire.Receive(func(b []byte) {
+		if reply := s.answer(b); reply != nil {
+			_ = s.wire.Send(s.mac, nftables.GatewayMAC, unix.ETH_P_IP, reply) // the guest asks again
 		}
-		if reply := s.answer(buf[:n]); reply != nil {
-			_, _ = s.conn.WriteTo(reply, &raw.Addr{HardwareAddr: s.mac}) // the guest asks again
-		}
-	}
+		time.Sleep(dhcpPause)
+	})
 }
 
 // answer returns the IP packet that answers b, or nil.

@@ -10,7 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/netip"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,7 +36,7 @@ type Config struct {
 	// Dir holds the cached images and the guests' disks.
 	Dir string
 	// DNS lists the resolvers that DHCP names.
-	DNS []netip.Addr
+	DNS []net.IP
 	Log *slog.Logger
 }
 
@@ -62,6 +62,9 @@ var _ vm.Driver = (*Driver)(nil)
 func Open(cfg Config) (*Driver, error) {
 	if runtime.GOARCH != "amd64" {
 		return nil, errors.New("QEMU guests need an amd64 host")
+	}
+	if i := slices.IndexFunc(cfg.DNS, func(ip net.IP) bool { return ip.To4() == nil }); i >= 0 {
+		return nil, fmt.Errorf("guests have only IPv4, so they cannot use the resolver %s", cfg.DNS[i])
 	}
 	for _, tool := range []string{emulator, diskTool} {
 		if _, err := exec.LookPath(tool); err != nil {
@@ -186,9 +189,10 @@ func (d *Driver) Call(_ context.Context, call vm.Call) (vm.Answer, error) {
 }
 
 // Close leaves the guests running.
-func (d *Driver) Close() {
+func (d *Driver) Close() error {
 	d.cancel()
 	d.watches.Wait()
+	return nil
 }
 
 // Each guest's QEMU runs as a user of its own, so that one that breaks out of

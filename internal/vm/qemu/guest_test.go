@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,50 +14,38 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vishvananda/netlink"
-
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/namespace/namespacetest"
 	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/vm"
 	"github.com/palisade-cloud/palisade/internal/vm/vmtest"
 )
 
-// These tests boot guests. `make test-qemu` builds the image, and runs them as root in a new network namespace.
+// These tests boot guests. `make test-qemu` builds the image and the program, and runs them as root.
 
 const patience = 3 * time.Minute
 
-var guestImage []byte
+var imagePath, programPath = os.Getenv("PALISADE_TEST_GUEST"), os.Getenv("PALISADE_TEST_PROGRAM")
 
 func TestMain(m *testing.M) {
-	if path := os.Getenv("PALISADE_TEST_GUEST"); path != "" {
-		if err := prepare(path); err != nil {
-			fmt.Fprintln(os.Stderr, err)
-			os.Exit(1)
-		}
+	if imagePath != "" {
+		namespacetest.Main(m)
 	}
 	os.Exit(m.Run())
 }
 
-func prepare(imagePath string) error {
-	loopback, err := netlink.LinkByName("lo")
-	if err != nil {
-		return err
-	}
-	if loopback.Attrs().Flags&net.FlagUp != 0 {
-		return fmt.Errorf("this is not a new network namespace: use make test-qemu")
-	}
-	if guestImage, err = os.ReadFile(imagePath); err != nil {
-		return err
-	}
-	return netlink.LinkSetUp(loopback)
-}
-
-func needGuest(t *testing.T) vm.Image {
-	if guestImage == nil {
+func guestImage(t *testing.T) []byte {
+	if imagePath == "" {
 		t.Skip("it boots a guest: run make test-qemu")
 	}
 	t.Parallel()
-	image, _ := serve(t, guestImage)
+	content, err := os.ReadFile(imagePath)
+	must(t, err)
+	return content
+}
+
+func needGuest(t *testing.T) vm.Image {
+	image, _ := serve(t, guestImage(t))
 	return image
 }
 
@@ -68,9 +55,12 @@ type host struct {
 	t *testing.T
 }
 
-func newHost(t *testing.T) *host {
+func newHost(t *testing.T) *host { return hostIn(t, t.TempDir()) }
+
+// hostIn destroys the folder's guests when the test ends.
+func hostIn(t *testing.T, dir string) *host {
 	h := &host{t: t}
-	h.open(Config{Dir: t.TempDir(), DNS: []netip.Addr{netip.MustParseAddr("192.0.2.53")}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	h.open(Config{Dir: dir, DNS: []net.IP{net.IPv4(192, 0, 2, 53)}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
 	t.Cleanup(func() {
 		for _, s := range h.List() {
 			must(t, h.Destroy(t.Context(), s.ID))

@@ -5,7 +5,10 @@ ip link set "$interface" mtu "$mtu"
 ip addr add "$ip/$mask" dev "$interface"
 set -- $staticroutes
 while [ $# -gt 0 ]; do
-	ip route add "$1" via "$2" dev "$interface"
+	case $2 in
+	0.0.0.0) ip route add "$1" dev "$interface" ;;
+	*) ip route add "$1" via "$2" dev "$interface" ;;
+	esac
 	shift 2
 done
 echo "guest: address $ip/$mask mtu $mtu dns [$dns]" >/dev/console
