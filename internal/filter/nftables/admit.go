@@ -34,10 +34,11 @@ var (
 // reply has been judged by its sender. So no packet passes on two egress rules alone.
 func (p *program) admit() {
 	p.hook("admit", "filter", unix.NF_INET_PRE_ROUTING, afterTracking).
+		Rule(bitsAre(mark, markStage|markLocal, markOurs|markDirect|markLocal), nft.Goto("to_neighbour")).
 		Rule(bitsAre(mark, markStage, markOurs), fromPort, nft.Goto("to_tunnel")).
 		Rule(bitsAre(mark, markStage, markOurs), nft.Goto("from_tunnel")).
-		Rule(bitsAre(mark, markStage, markOurs|markOutside), fromPort, nft.Goto("to_outside")).
-		Rule(bitsAre(mark, markStage, markOurs|markOutside), nft.Goto("from_outside")).
+		Rule(bitsAre(mark, markStage, markOurs|markDirect), fromPort, nft.Goto("to_outside")).
+		Rule(bitsAre(mark, markStage, markOurs|markDirect), nft.Goto("from_outside")).
 		Rule(flowZone.In(sets[zones]), nft.Goto("from_outside")) // an answer to the host's address
 
 	pass := func(zone nft.Value, flags uint32) nft.Step {
@@ -51,7 +52,7 @@ func (p *program) admit() {
 	// Conntrack starts no flow for an ICMP message that asks nothing, so such a packet is judged by itself.
 	p.chain("lone_to_tunnel").Rule(isICMP, nft.Jump("lone_initiator")).Rule(passLone(source, 0)).Rule(nft.Drop)
 	p.chain("lone_from_tunnel").Rule(isICMP, asInitiator, nft.Jump("lone_responder")).Rule(passLone(dest, 0)).Rule(nft.Drop)
-	p.chain("lone_from_outside").Rule(isICMP, nft.Jump("lone_responder")).Rule(passLone(dest, markOutside)).Rule(nft.Drop)
+	p.chain("lone_from_outside").Rule(isICMP, nft.Jump("lone_responder")).Rule(passLone(dest, markDirect)).Rule(nft.Drop)
 
 	judged(p.chain("to_tunnel").Rule(untracked, nft.Goto("lone_to_tunnel")), "sent", nft.Goto("send"))
 	p.chain("send").
@@ -69,6 +70,9 @@ func (p *program) admit() {
 		Rule(isAllowed, pass(flowZone, 0)).
 		Rule(nft.Drop)
 
+	judged(p.chain("to_neighbour").Rule(untracked, nft.Goto("lone_to_tunnel")),
+		"responder", slices.Concat(mark.Becomes(sets[locals].At(dest)), pass(mark, markDirect|markLocal)))
+
 	// Link-local addresses are the host's own business, and often give out its credentials.
 	linkLocal := policy.PrefixFrom(netip.MustParsePrefix("169.254.0.0/16"))
 	judged(p.chain("to_outside").
@@ -76,14 +80,14 @@ func (p *program) admit() {
 		Rule(nft.Join(inName, flowZone).NotIn(sets[sockets]), nft.Drop). // a flow of the address's last owner
 		Rule(inPrefix(dest, linkLocal), nft.Drop).
 		Rule(isUDP, destPort.Is(portBytes(p.tunnel.Port)...), nft.Drop),
-		"sent", pass(flowZone, markOutside))
+		"sent", pass(flowZone, markDirect))
 
 	judged(p.chain("from_outside").
 		Rule(source.In(sets[reserved]), nft.Drop).
 		Rule(nft.Jump(poolSource)).
 		Rule(untracked, nft.Goto("lone_from_outside")).
 		Rule(replyZone.IsNot(0, 0), nft.Drop), // an ICMP error about a flow between VMs
-		"received", pass(flowZone, markOutside))
+		"received", pass(flowZone, markDirect))
 
 	for _, way := range []struct {
 		name      string

@@ -127,11 +127,14 @@ func (l *serviceList) keys() iter.Seq[key] {
 
 // stageLocals writes anew the few elements that describe the VMs on this host.
 func (c *compiler) stageLocals() {
-	c.clear(ports, locals)
-	here, claims := map[id.VM]bool{}, map[policy.Addr]id.VM{}
+	c.clear(ports, neighbours)
+	here, claims := map[owner]bool{}, map[policy.Addr]id.VM{}
+	for _, t := range c.tenants {
+		c.stageNeighbours(t, here)
+	}
 	for _, t := range c.tenants {
 		for addr, vm := range t.locals {
-			zone := uint32(c.zones.of(vm))
+			zone := uint32(c.zones.of(owner{vm}))
 			reply := vm.MAC()
 			reply[0] |= macReply | macSure | macByAddress
 			c.put(ports.key().port(vm).mac(vm).addr(addr), number(markOurs|zone))
@@ -147,10 +150,23 @@ func (c *compiler) stageLocals() {
 			if other := claims[addr]; other != 0 {
 				c.err = fmt.Errorf("%s and %s both have the address %s", vm, other, addr)
 			}
-			here[vm], claims[addr] = true, vm
+			here[owner{vm}], claims[addr] = true, vm
 		}
 	}
 	c.zones.keep(here)
+}
+
+// stageNeighbours gives a zone to each pair of a tenant's VMs here, so that their packets need no tunnel. A pair
+// that finds zones short when it forms goes through the tunnel, to this same host, for as long as it lasts.
+func (c *compiler) stageNeighbours(t *tenant, here map[owner]bool) {
+	for a, first := range t.locals {
+		for b, second := range t.locals {
+			if pair := pairOf(first, second); first != second && c.zones.admits(pair) {
+				c.put(neighbours.key().addr(a).addr(b), number(markOurs|markDirect|markLocal|uint32(c.zones.of(pair))))
+				here[pair] = true
+			}
+		}
+	}
 }
 
 // stageHost writes where a host's tunnel is now, in place of where it was.

@@ -47,7 +47,7 @@ func (f *Filter) begin() error {
 	f.resume(r, nil, newMirror())
 	f.armed = map[filter.Ticket]armed{}
 	// The zones start over, so the old flows must be gone before any is given out.
-	return errors.Join(f.conn.ForgetFlows(f.zones.isFree), f.describe())
+	return errors.Join(f.zones.clean(f.conn), f.describe())
 }
 
 // install writes the rules, and leaves the lease and the pools as they are.

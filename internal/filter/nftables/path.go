@@ -15,11 +15,12 @@ const (
 	markOurs    = 0x1a100000
 	markOursAll = 0xfff00000
 	markJudged  = 0x00080000
-	markOutside = 0x00040000 // the other end is not a VM
+	markDirect  = 0x00040000 // it does not use the tunnel: the other end is outside, or on this host
 	markReply   = 0x00020000 // in the tunnel, the packet is the responder's
+	markLocal   = 0x00010000 // both ends are on this host
 	markZone    = 0x0000ffff // the zone of the VM on this host
 
-	markStage = markOursAll | markJudged | markOutside
+	markStage = markOursAll | markJudged | markDirect
 )
 
 // The flags in the first byte of a tunnelled frame's source address. See packet.Role.
@@ -57,8 +58,9 @@ var (
 
 	// A zone has 16 bits. The kernel pads it with zeros, and takes it from the first
 	// two bytes of a mark: on a little-endian machine both are plain numbers.
-	flowZone   = nft.CT(unix.NFT_CT_ZONE, 4, nft.Original)
-	markedZone = mark.And(nft.U32(markZone))
+	flowZone     = nft.CT(unix.NFT_CT_ZONE, 4, nft.Original)
+	markedZone   = mark.And(nft.U32(markZone))
+	zoneBothWays = nft.CT(unix.NFT_CT_ZONE, 4).Becomes(markedZone)
 
 	fromPort   = inName.Is([]byte(portPrefix)...)
 	toPort     = outName.Is([]byte(portPrefix)...)
@@ -134,26 +136,29 @@ func gateChain() *nft.Chain {
 //
 // A flow between VMs is in the zone both ways. A flow with the outside is in it only in
 // its original direction, since its answers come back to the host's address.
+// Two VMs of a tenant on this host share a zone of their own, which ends with either.
 func (p *program) classify() {
 	const moreFragments = 0x20
 	zoneOneWay := flowZone.Becomes(markedZone)
 	p.hook("classify", "filter", unix.NF_INET_PRE_ROUTING, beforeReassembly).
 		Rule(fromPort, nft.Goto("classify_port")).
-		Rule(fromTunnel, nft.Goto(betweenVMs)).
+		Rule(fromTunnel, zoneBothWays, nft.Accept).
 		Rule(p.forTunnel(), nft.Payload(network, 6, 1).And([]byte{moreFragments}).Is(0), nft.NoTrack, nft.Accept).
-		Rule(mark.Becomes(sets[locals].At(dest)), marking(mark, markOutside), zoneOneWay)
-	p.chain(betweenVMs).Rule(nft.CT(unix.NFT_CT_ZONE, 4).Becomes(markedZone), nft.Accept)
+		Rule(mark.Becomes(sets[locals].At(dest)), marking(mark, markDirect), zoneOneWay)
 
 	sender := nft.Join(inName, sourceMAC, source)
 	p.chain("classify_port").
-		Rule(dhcpRequest(), sender.In(sets[clients]), nft.NoTrack, mark.Becomes(constant(markOurs|markJudged|markOutside)), nft.Accept).
-		Rule(mark.Becomes(sets[ports].At(sender)), nft.Jump(poolDest)).
-		Rule(bitsAre(mark, markStage, markOurs), dest.NotIn(sets[reserved]), marking(mark, markOutside), zoneOneWay, nft.Accept).
+		Rule(dhcpRequest(), sender.In(sets[clients]), nft.NoTrack, mark.Becomes(constant(markOurs|markJudged|markDirect)), nft.Accept).
+		Rule(mark.Becomes(sets[ports].At(sender)), nft.Goto("classify_dest")).
+		Rule(nft.Drop)
+	p.chain("classify_dest").
+		Rule(mark.Becomes(sets[neighbours].At(source, dest)), zoneBothWays, nft.Accept).
+		Rule(nft.Jump(poolDest)).
+		Rule(dest.NotIn(sets[reserved]), marking(mark, markDirect), zoneOneWay, nft.Accept).
 		Rule(nft.Drop)
 }
 
 const (
-	betweenVMs = "between_vms"
 	poolDest   = "pool_dest"
 	poolSource = "pool_source"
 	poolStray  = "pool_stray"
@@ -163,7 +168,7 @@ const (
 func poolChains(pools []policy.Prefix) []*nft.Chain {
 	to, from, stray := &nft.Chain{Name: poolDest}, &nft.Chain{Name: poolSource}, &nft.Chain{Name: poolStray}
 	for _, pool := range pools {
-		to.Rule(inPrefix(dest, pool), nft.Goto(betweenVMs))
+		to.Rule(inPrefix(dest, pool), zoneBothWays, nft.Accept)
 		from.Rule(inPrefix(source, pool), nft.Drop)
 		stray.Rule(inPrefix(dest, pool), nft.Drop)
 	}
@@ -184,37 +189,39 @@ func (p *program) forward() {
 	// The kernel looks up every flow of a list to count it, so one list for a VM would cost milliseconds a packet.
 	const listLength = 64
 	notPort := []byte(portPrefix)
+	const judged = markOurs | markJudged
+	outside := bitsAre(mark, markStage|markLocal, judged|markDirect)
+	toOwnPort := nft.Join(outName, markedZone).In(sets[sockets])
+	leave := nft.Jump(leaseChain)
 	p.hook("forward", "filter", unix.NF_INET_FORWARD, 0).
-		Rule(bitsAre(mark, markOursAll|markJudged, markOurs|markJudged), nft.Goto("judged")).
+		Rule(bitsAre(nft.CT(unix.NFT_CT_STATUS, 4), confirmed, 0), bitsAre(mark, markOursAll|markJudged, judged),
+			flowCounts.OverLimit(nft.Join(markedZone, nft.Random(max(p.flowLimit/listLength, 1))), listLength), nft.Drop).
+		// Without a mark, the tunnel device can use its cached route.
+		Rule(toTunnel, bitsAre(mark, markStage, judged), fromPort, scratch.Becomes(mark), mark.Becomes(constant(0)), leave).
+		Rule(bitsAre(mark, markStage, judged), toOwnPort, leave).
+		Rule(bitsAre(mark, markStage|markLocal, judged|markDirect|markLocal), toOwnPort, leave).
+		Rule(outside, inName.IsNot(notPort...), toOwnPort, leave).
+		Rule(outside, fromPort, outName.IsNot(notPort...), outName.IsNot(interfaceName(tunnelName)...), leave).
 		Rule(fromPort, nft.Drop).Rule(toPort, nft.Drop).Rule(fromTunnel, nft.Drop).Rule(toTunnel, nft.Drop).
 		Rule(nft.Jump(poolStray)) // It would go back to the router that sent it.
-	p.chain("judged").
-		Rule(fromPort, toTunnel, bitsAre(mark, markOutside, 0), nft.Goto("leave")).
-		Rule(inName.IsNot(notPort...), nft.Join(outName, markedZone).In(sets[sockets]), nft.Goto("leave")).
-		Rule(fromPort, bitsAre(mark, markOutside, markOutside), outName.IsNot(notPort...), outName.IsNot(interfaceName(tunnelName)...), nft.Goto("leave")).
-		Rule(nft.Drop)
-	p.chain("leave").
-		Rule(bitsAre(nft.CT(unix.NFT_CT_STATUS, 4), confirmed, 0), flowCounts.OverLimit(nft.Join(markedZone, nft.Random(max(p.flowLimit/listLength, 1))), listLength), nft.Drop).
-		Rule(nft.Jump(leaseChain)).
-		Rule(nft.Drop)
 	p.hook("masquerade", "nat", unix.NF_INET_POST_ROUTING, sourceNAT).
-		Rule(bitsAre(mark, markStage, markOurs|markJudged|markOutside), fromPort, nft.Masquerade)
+		Rule(outside, fromPort, nft.Masquerade)
 }
 
 // encapsulate addresses the datagrams that the tunnel device makes, which it sends blank to this host.
 // The kernel so needs no route or neighbour for each remote VM, and one transaction changes everything.
 func (p *program) encapsulate() {
 	p.hook("encapsulate", "route", unix.NF_INET_LOCAL_OUT, beforeReassembly).
-		Rule(bitsAre(mark, markStage, markOurs|markJudged), nft.Goto("address"))
+		Rule(bitsAre(scratch, markStage, markOurs|markJudged), nft.Goto("address"))
 	p.chain("address").
 		Rule(p.forTunnel(), nft.NoTrack,
 			innerTenant.Becomes(sets[tenants].At(innerSource)),
-			innerSourceMAC.Becomes(sets[senders].At(mark.And(nft.U32(markZone|markReply)))),
+			innerSourceMAC.Becomes(sets[senders].At(scratch.And(nft.U32(markZone|markReply)))),
 			innerDestMAC.Becomes(sets[macs].At(innerTenant, innerDest)),
-			mark.Becomes(sets[homes].At(innerTenant, innerDest, innerDestMAC)),
-			dest.Becomes(sets[hostAddrs].At(mark)),
-			destPort.Becomes(sets[hostPorts].At(mark)),
-			mark.Becomes(constant(0)), nft.Accept).
+			scratch.Becomes(sets[homes].At(innerTenant, innerDest, innerDestMAC)),
+			dest.Becomes(sets[hostAddrs].At(scratch)),
+			destPort.Becomes(sets[hostPorts].At(scratch)),
+			scratch.Becomes(constant(0)), nft.Accept).
 		Rule(nft.Drop)
 }
 
@@ -222,10 +229,10 @@ func (p *program) encapsulate() {
 // its tenant has both its VMs, one here and one on the host that sent it. The mark goes with the frame.
 func (p *program) decapsulate() {
 	p.hook("input", "filter", unix.NF_INET_LOCAL_IN, 0).
-		Rule(fromPort, dhcpRequest(), nft.Accept).
-		Rule(fromPort, nft.Drop).
+		Rule(fromPort, nft.Goto("input_port")).
 		Rule(isUDP, destPort.Is(portBytes(p.tunnel.Port)...), nft.Goto("decapsulate")).
 		Rule(fromTunnel, nft.Drop)
+	p.chain("input_port").Rule(dhcpRequest(), nft.Accept).Rule(nft.Drop)
 	sender := innerSourceMAC.Bits([]byte{0, 255, 255, 255, 255, 255}, []byte{2, 0, 0, 0, 0, 0})
 	p.chain("decapsulate").
 		Rule(dest.Is(addrBytes(p.tunnel.Addr)...), innerType.Is(portBytes(unix.ETH_P_IP)...),

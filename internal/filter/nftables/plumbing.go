@@ -184,7 +184,7 @@ func addRules() error {
 	for i, set := range []func(*netlink.Rule){
 		func(r *netlink.Rule) { marked(r, judged, markStage); r.IifName, r.Table = tunnelName, portRoutes },
 		func(r *netlink.Rule) { marked(r, judged, markStage); r.Table = tunnelRoutes },
-		func(r *netlink.Rule) { marked(r, judged|markOutside, markStage); r.Table = portRoutes },
+		func(r *netlink.Rule) { marked(r, judged|markDirect, markStage); r.Table = portRoutes },
 		// The kernel answers ARP for the gateway only if it has a route there, and back.
 		func(r *netlink.Rule) { r.Src, r.Table = oneAddress(Gateway), portRoutes },
 		func(r *netlink.Rule) { r.Dst, r.Table = oneAddress(Gateway), tunnelRoutes },

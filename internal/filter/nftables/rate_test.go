@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/namespace"
 	"github.com/palisade-cloud/palisade/internal/packet"
@@ -40,18 +42,23 @@ func shell(script string, args ...any) error {
 	return nil
 }
 
-// talker makes a VM with an IP stack, and returns a UDP socket in it.
-func talker(b *testing.B, host *namespace.Net, vm policy.VM, plain bool) *net.UDPConn {
+// socket is a UDP socket that Go does not poll: waking a poller would cost more than the packet.
+type socket struct {
+	fd   int
+	addr *unix.SockaddrInet4
+}
+
+// talker makes a VM with an IP stack, and returns a socket in it.
+func talker(b *testing.B, host *namespace.Net, vm policy.VM, plain bool) socket {
 	guest, err := namespace.New()
 	must(b, err)
 	b.Cleanup(func() { guest.Close() })
-	var conn *net.UDPConn
+	conn := socket{addr: &unix.SockaddrInet4{Addr: vm.Addr.IP().As4(), Port: 53}}
 	up := func() error {
 		return guest.Do(func() (err error) {
-			if err = namespace.Configure("eth0", vm.Addr.IP(), Gateway, GatewayMAC); err == nil {
-				conn, err = net.ListenUDP("udp4", &net.UDPAddr{IP: vm.Addr.IP().AsSlice(), Port: 53})
-			}
-			return err
+			conn.fd, err = unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+			return errors.Join(err, namespace.Configure("eth0", vm.Addr.IP(), Gateway, GatewayMAC), unix.Bind(conn.fd, conn.addr),
+				unix.SetsockoptTimeval(conn.fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Sec: 10}))
 		})
 	}
 	must(b, host.Do(func() error {
@@ -64,12 +71,12 @@ func talker(b *testing.B, host *namespace.Net, vm policy.VM, plain bool) *net.UD
 			shell(plainPort, name, vm.Addr, net.HardwareAddr(mac[:])),
 			up(), namespace.AwaitCarrier(name))
 	}))
-	b.Cleanup(func() { conn.Close() })
+	b.Cleanup(func() { unix.Close(conn.fd) })
 	return conn
 }
 
 // talkers builds two hosts, and returns sockets in a VM on the first, in another there, and in one on the second.
-func talkers(b *testing.B, plain bool) (conns [3]*net.UDPConn) {
+func talkers(b *testing.B, plain bool) (conns [3]socket) {
 	n, c := newTestNetwork(b, nil), newCrowd()
 	vms := []policy.VM{c.vms[0][0], c.vms[0][crowdHosts], c.vms[0][1]}
 	c.rules[0] = append(c.rules[0], add(large, allEgress), add(large, ingress(large, policy.UDP, 53, 53)))
@@ -101,20 +108,19 @@ func talkers(b *testing.B, plain bool) (conns [3]*net.UDPConn) {
 // from VM to VM. Short turns with the plain ruleset and with the filter alternate, so that both meet the same noise.
 func BenchmarkPacketRate(b *testing.B) {
 	const burst, turn = 100, 50
-	both := [2][3]*net.UDPConn{talkers(b, true), talkers(b, false)}
+	both := [2][3]socket{talkers(b, true), talkers(b, false)}
 	for peer, name := range []string{1: "OneHost", 2: "TwoHosts"}[1:] {
 		b.Run(name, func(b *testing.B) {
 			runtime.LockOSThread()
 			buf := make([]byte, 18)
-			carry := func(from, to *net.UDPConn, n int) (sending time.Duration) {
-				must(b, to.SetReadDeadline(time.Now().Add(patience)))
-				addr, start := to.LocalAddr().(*net.UDPAddr).AddrPort(), time.Now()
+			carry := func(from, to socket, n int) (sending time.Duration) {
+				start := time.Now()
 				for range n {
-					_, _ = from.WriteToUDPAddrPort(buf, addr) // The read misses it.
+					_ = unix.Sendto(from.fd, buf, 0, to.addr) // The read misses it.
 				}
 				sending = time.Since(start)
 				for range n {
-					_, err := to.Read(buf)
+					_, err := unix.Read(to.fd, buf)
 					must(b, err)
 				}
 				return sending

@@ -32,14 +32,15 @@ const (
 	reserved  // address
 
 	// The VMs on this host.
-	ports     // port . MAC . address : mark
-	clients   // port . MAC . an address that its DHCP client may have
-	sockets   // port . zone
-	zones     // zone
-	tenants   // address : tenant
-	senders   // zone and reply bit : source MAC in the tunnel
-	receivers // tenant . address . MAC : mark
-	locals    // address : mark
+	ports      // port . MAC . address : mark
+	clients    // port . MAC . an address that its DHCP client may have
+	sockets    // port . zone
+	zones      // zone
+	tenants    // address : tenant
+	senders    // zone and reply bit : source MAC in the tunnel
+	receivers  // tenant . address . MAC : mark
+	locals     // address : mark
+	neighbours // address . address : mark
 
 	// The allow lists.
 	entries  // address . phase, side and kind of peer . group or address : service list
@@ -57,23 +58,24 @@ const MaxVMs = 3 << 18
 
 // A tenant is stored as it is sent: a VXLAN identifier and the zero byte after it.
 var sets = [setCount]*nft.Set{
-	macs:      {Name: "macs", Key: nft.Tuple(nft.Number, nft.IPv4), Value: nft.MAC, Capacity: MaxVMs},
-	homes:     {Name: "homes", Key: nft.Tuple(nft.Number, nft.IPv4, nft.MAC), Value: nft.Number, Capacity: MaxVMs},
-	slots:     {Name: "slots", Key: nft.Tuple(nft.Number, nft.IPv4, nft.Number), Value: nft.Number, Capacity: 2 * MaxVMs},
-	hostAddrs: {Name: "host_addrs", Key: nft.Number, Value: nft.IPv4},
-	hostPorts: {Name: "host_ports", Key: nft.Number, Value: nft.Port},
-	hosts:     {Name: "hosts", Key: nft.Tuple(nft.Number, nft.IPv4)},
-	reserved:  {Name: "reserved", Key: nft.IPv4},
-	ports:     {Name: "ports", Key: nft.Tuple(nft.Interface, nft.MAC, nft.IPv4), Value: nft.Number},
-	clients:   {Name: "dhcp_clients", Key: nft.Tuple(nft.Interface, nft.MAC, nft.IPv4)},
-	sockets:   {Name: "sockets", Key: nft.Tuple(nft.Interface, nft.Number)},
-	zones:     {Name: "zones", Key: nft.Number},
-	tenants:   {Name: "tenants", Key: nft.IPv4, Value: nft.Number},
-	senders:   {Name: "senders", Key: nft.Number, Value: nft.MAC},
-	receivers: {Name: "receivers", Key: nft.Tuple(nft.Number, nft.IPv4, nft.MAC), Value: nft.Number},
-	locals:    {Name: "locals", Key: nft.IPv4, Value: nft.Number},
-	entries:   {Name: "entries", Key: nft.Tuple(nft.IPv4, nft.Number, nft.Number), Value: nft.Number},
-	services:  {Name: "services", Key: nft.Tuple(nft.Number, nft.Number, nft.Protocol, nft.Port)},
+	macs:       {Name: "macs", Key: nft.Tuple(nft.Number, nft.IPv4), Value: nft.MAC, Capacity: MaxVMs},
+	homes:      {Name: "homes", Key: nft.Tuple(nft.Number, nft.IPv4, nft.MAC), Value: nft.Number, Capacity: MaxVMs},
+	slots:      {Name: "slots", Key: nft.Tuple(nft.Number, nft.IPv4, nft.Number), Value: nft.Number, Capacity: 2 * MaxVMs},
+	hostAddrs:  {Name: "host_addrs", Key: nft.Number, Value: nft.IPv4},
+	hostPorts:  {Name: "host_ports", Key: nft.Number, Value: nft.Port},
+	hosts:      {Name: "hosts", Key: nft.Tuple(nft.Number, nft.IPv4)},
+	reserved:   {Name: "reserved", Key: nft.IPv4},
+	ports:      {Name: "ports", Key: nft.Tuple(nft.Interface, nft.MAC, nft.IPv4), Value: nft.Number},
+	clients:    {Name: "dhcp_clients", Key: nft.Tuple(nft.Interface, nft.MAC, nft.IPv4)},
+	sockets:    {Name: "sockets", Key: nft.Tuple(nft.Interface, nft.Number)},
+	zones:      {Name: "zones", Key: nft.Number},
+	tenants:    {Name: "tenants", Key: nft.IPv4, Value: nft.Number},
+	senders:    {Name: "senders", Key: nft.Number, Value: nft.MAC},
+	receivers:  {Name: "receivers", Key: nft.Tuple(nft.Number, nft.IPv4, nft.MAC), Value: nft.Number},
+	locals:     {Name: "locals", Key: nft.IPv4, Value: nft.Number},
+	neighbours: {Name: "neighbours", Key: nft.Tuple(nft.IPv4, nft.IPv4), Value: nft.Number},
+	entries:    {Name: "entries", Key: nft.Tuple(nft.IPv4, nft.Number, nft.Number), Value: nft.Number},
+	services:   {Name: "services", Key: nft.Tuple(nft.Number, nft.Number, nft.Protocol, nft.Port)},
 }
 
 // The other sets.

@@ -13,62 +13,100 @@ import (
 // firstZone starts the conntrack zones that Palisade takes for its own.
 const firstZone = 0xc000
 
-// zoneTable gives each VM on the host a conntrack zone, so that flows belong to a VM and
-// not to its address. Zones are given out in turn, long after their last flows were deleted.
+// owner is one VM, or a pair in order.
+type owner [2]id.VM
+
+func pairOf(a, b id.VM) owner { return owner{min(a, b), max(a, b)} }
+
+// zoneTable gives out conntrack zones, so that flows belong to VMs and not to their addresses.
+// A zone is given out again only after its last flows have been deleted.
 type zoneTable struct {
-	mu    sync.Mutex
-	byVM  map[id.VM]uint16
-	inUse map[uint16]bool
+	mu      sync.Mutex
+	byOwner map[owner]uint16
+	// taken holds the zones that are in use, as true, and those that have yet to be swept.
+	taken map[uint16]bool
 	last  uint16
-	dirty bool // a zone that is not in use may have flows
+	// unknown says that any zone may have flows.
+	unknown bool
 }
 
 // restore starts from the zones that an earlier agent gave out.
 func (z *zoneTable) restore(m *mirror, last uint16) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
-	z.byVM, z.inUse, z.last, z.dirty = map[id.VM]uint16{}, map[uint16]bool{}, last, true
-	for k, mac := range m.held[senders] {
-		zone := uint16(value(k.bytes[:]).number())
-		z.byVM[id.VMFromMAC(mac)], z.inUse[zone] = zone, true
+	z.byOwner, z.taken, z.last, z.unknown = map[owner]uint16{}, map[uint16]bool{}, last, true
+	note := func(o owner, mark value) {
+		zone := uint16(mark.number() & markZone)
+		z.byOwner[o], z.taken[zone] = zone, true
+	}
+	at := map[[4]byte]id.VM{}
+	for k, mark := range m.held[receivers] { // tenant . address . MAC
+		vm := id.VMFromMAC([6]byte(k.bytes[8:]))
+		at[[4]byte(k.bytes[4:])] = vm
+		note(owner{vm}, mark)
+	}
+	for k, mark := range m.held[neighbours] {
+		note(pairOf(at[[4]byte(k.bytes[:])], at[[4]byte(k.bytes[4:])]), mark)
 	}
 }
 
-func (z *zoneTable) of(vm id.VM) uint16 {
+// admits reports whether a pair has a zone, or is new and can be spared one.
+// Pairs and unswept zones get half of all, and the rest are far more than a host has VMs.
+func (z *zoneTable) admits(pair owner) bool {
 	z.mu.Lock()
 	defer z.mu.Unlock()
-	for z.byVM[vm] == 0 {
-		if z.last = max(z.last+1, firstZone); !z.inUse[z.last] {
-			z.byVM[vm], z.inUse[z.last] = z.last, true
-		}
-	}
-	return z.byVM[vm]
+	isNew := z.byOwner[owner{pair[0]}] == 0 || z.byOwner[owner{pair[1]}] == 0
+	return z.byOwner[pair] != 0 || isNew && len(z.taken) < (1<<16-firstZone)/2
 }
 
-// keep frees the zones of all other VMs.
-func (z *zoneTable) keep(here map[id.VM]bool) {
+func (z *zoneTable) of(o owner) uint16 {
 	z.mu.Lock()
 	defer z.mu.Unlock()
-	maps.DeleteFunc(z.byVM, func(vm id.VM, zone uint16) bool {
-		if !here[vm] {
-			delete(z.inUse, zone)
-			z.dirty = true
+	for tried := 0; z.byOwner[o] == 0; tried++ {
+		z.last = max(z.last+1, firstZone)
+		// If sweeping has failed for very long, an unswept zone is better than none.
+		if inUse, taken := z.taken[z.last]; !taken || !inUse && tried > 1<<16 {
+			z.byOwner[o], z.taken[z.last] = z.last, true
 		}
-		return !here[vm]
+	}
+	return z.byOwner[o]
+}
+
+// keep retires the zones of all other owners.
+func (z *zoneTable) keep(here map[owner]bool) {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	maps.DeleteFunc(z.byOwner, func(o owner, zone uint16) bool {
+		z.taken[zone] = here[o]
+		return !here[o]
 	})
 }
 
-func (z *zoneTable) isFree(zone uint16) bool {
+func (z *zoneTable) isIdle(zone uint16) bool {
 	z.mu.Lock()
 	defer z.mu.Unlock()
-	return zone >= firstZone && !z.inUse[zone]
+	return zone >= firstZone && !z.taken[zone]
 }
 
-func (z *zoneTable) setDirty(dirty bool) (was bool) {
+// clean deletes the flows of the zones that are not in use, if they may have any, and frees them.
+func (z *zoneTable) clean(conn *nft.Conn) error {
+	z.mu.Lock()
+	retired, unknown := maps.Clone(z.taken), z.unknown
+	z.mu.Unlock()
+	if maps.DeleteFunc(retired, func(_ uint16, inUse bool) bool { return inUse }); len(retired) == 0 && !unknown {
+		return nil
+	}
+	if err := conn.ForgetFlows(z.isIdle); err != nil {
+		return err
+	}
 	z.mu.Lock()
 	defer z.mu.Unlock()
-	was, z.dirty = z.dirty, dirty
-	return was
+	z.unknown = z.unknown && !unknown
+	maps.DeleteFunc(z.taken, func(zone uint16, inUse bool) bool {
+		_, swept := retired[zone]
+		return swept && !inUse
+	})
+	return nil
 }
 
 // sweep deletes the flows of VMs that have gone, or a tenant could fill the table by replacing
@@ -82,12 +120,8 @@ func (z *zoneTable) sweep(conn *nft.Conn, log *slog.Logger, stop <-chan struct{}
 			return
 		case <-tick.C:
 		}
-		if !z.setDirty(false) {
-			continue
-		}
-		if err := conn.ForgetFlows(z.isFree); err != nil {
+		if err := z.clean(conn); err != nil {
 			log.Warn("cannot delete the tracked flows of VMs that have gone", "err", err)
-			z.setDirty(true)
 		}
 	}
 }
