@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/local"
+)
+
+func (r *rig) restore(file, name string, flags ...string) []string {
+	return append([]string{"restore", file, "--dir", r.path(name), "--name", name, "--address", r.Controllers[0].Advertise.API}, flags...)
+}
+
+// Hosts that are ahead of the backup have acknowledged versions that the restored cluster has yet to
+// give a meaning. None of that may count, and a host that is silent must hold everything up.
+func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
+	r := newRig(t, 1, 3)
+	file := r.path("backup")
+	r.run("backup", file)
+	r.run("-t", "acme", "rule", "add", "default", "ingress tcp/22 from default")
+	lost, err := r.acme.CreateVM(r.ctx, client.VMSpec{Name: "newer", Host: "host-3"})
+	r.ok(err)
+	if !r.answered("tcp/22") {
+		t.Fatal("the hosts are not ahead")
+	}
+
+	silent := r.Hosts[2]
+	r.ok(silent.Signal(syscall.SIGSTOP))
+	r.Controllers[0].Kill()
+	whole, err := os.ReadFile(file)
+	r.ok(err)
+	r.ok(os.WriteFile(r.path("part"), whole[:len(whole)/2], 0o600))
+	r.refused("not a whole backup", "", r.restore(r.path("part"), "new", "--old-cluster-is-off")...)
+	r.refused("--old-cluster-is-off", "", r.restore(file, "new")...)
+	r.run(r.restore(file, "new", "--old-cluster-is-off")...)
+	r.start(local.NewController(self, r.path("new")))
+	r.reconnect()
+
+	r.ok(r.Await(r.ctx, "two hosts to join the new epoch", func(s *client.Status) bool { return s.Hosts[client.LeaseHeld] == 2 }))
+	r.eventually("the restored rule is in force", func() bool { return r.answered("tcp/5432") })
+	if r.answered("tcp/22") {
+		t.Error("a rule of the lost history is still in force")
+	}
+
+	rule := client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "5432", PeerGroup: "default"}
+	revoked, err := r.acme.Change(r.ctx, []client.Edit{{RemoveRule: &client.RemoveRule{Group: "default", Rule: &rule}}}, client.NoWait())
+	r.ok(err)
+	if revoked.Epoch == lost.Epoch || revoked.Version <= lost.Version {
+		t.Errorf("the restored cluster is at %v, and the lost one was at %v", revoked, lost)
+	}
+	pastALease, cancel := context.WithTimeout(r.ctx, 8*time.Second)
+	defer cancel()
+	if _, err := r.Client.Wait(pastALease, revoked); client.CodeOf(err) != client.CodeWaitTimeout {
+		t.Errorf("with host-3 unaccounted for, a revocation ended with %v", err)
+	}
+	if _, err := r.acme.CreateVM(r.ctx, client.VMSpec{}, client.NoWait()); client.CodeOf(err) != client.CodeNoAddress {
+		t.Errorf("with host-3 unaccounted for, a create ended with %v", err)
+	}
+	r.refused("since the restore (start them, or declare them off): host-3", "", "status")
+
+	r.ok(silent.Signal(syscall.SIGCONT))
+	_, err = r.Client.Wait(r.ctx, revoked)
+	r.ok(err)
+	if r.answered("tcp/5432") {
+		t.Error("a confirmed revocation is not in force")
+	}
+	r.eventually("the VM of the lost history is destroyed", func() bool { return len(descendants(fmt.Sprint(silent.PID()))) == 0 })
+	heir, err := r.acme.CreateVM(r.ctx, client.VMSpec{Name: "newer", Host: "host-3"})
+	r.ok(err)
+	if was, is := lost.Results[0], heir.Results[0]; is.VM == was.VM || is.Address != was.Address {
+		t.Errorf("the lost VM was %v and its heir is %v: want a new id at the same address", was, is)
+	}
+}
+
+func TestSalvageKeepsWhatNoBackupHas(t *testing.T) {
+	r := newRig(t, 3, 3)
+	for _, c := range r.Controllers {
+		r.ok(c.Stop())
+	}
+	r.Hosts[2].Kill()
+	r.run("controller", "salvage", r.path("salvaged"), "--dir", r.Controllers[1].Dir)
+	out := r.run(r.restore(r.path("salvaged"), "new", "--old-cluster-is-off")...)
+	if !strings.Contains(out, "Moved the old") {
+		t.Errorf("the old operator's file was not set aside:\n%s", out)
+	}
+	r.start(local.NewController(self, r.path("new")))
+	r.reconnect()
+	r.eventually("the dead host can be declared off", func() bool { _, err := r.try("", "host", "declare-off", "host-3"); return err == nil })
+	r.run("-t", "acme", "rule", "add", "default", "ingress tcp/22 from default")
+	if !r.answered("tcp/5432") || !r.answered("tcp/22") {
+		t.Error("the salvaged rule and the new one are not both in force")
+	}
+
+	// An old controller that wakes up knows the new one's address, and must get nowhere with it.
+	r.ok(r.Controllers[1].Start())
+	r.join("second")
+	r.awaitMembers("new second")
+}
