@@ -1,0 +1,150 @@
+#!/bin/bash
+# Installs the .deb and follows docs/deployment.md and docs/operations.md as a new operator would, by running
+# the very commands in them. Each machine is a set of namespaces, and so is the whole: the install, the
+# network and every process vanish at the end. Needs root. Run it by `make test-dist`.
+set -euo pipefail
+repo=$(cd "$(dirname "$0")/../.." && pwd)
+
+if [ $$ != 1 ]; then
+	work=$(mktemp -d)
+	trap 'rm -rf "$work"' EXIT
+	GOBIN=$work/gobin go -C "$repo" install ./cmd/palisade
+	chmod -R a+rX "$work"
+	timeout 10m unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$work" </dev/null
+	exit
+fi
+
+work=$1
+export MACHINES=$work/machines HOME=$work/operator PATH=$repo/packaging/test/bin:/usr/sbin:/usr/bin
+unset PALISADE_CONFIG PALISADE_TOKEN PALISADE_TENANT PALISADE_ENDPOINT XDG_CONFIG_HOME
+mkdir "$HOME" "$work/overlay" && cd "$HOME"
+trap '[ $? = 0 ] || tail -n 15 "$MACHINES"/*/home/*.log' EXIT
+
+fail() { echo "FAILED: $*" >&2 && exit 1; }
+
+install_package() {
+	mount -t tmpfs tmpfs "$work/overlay"
+	for dir in usr var; do
+		mkdir "$work/overlay/$dir"{,.work}
+		mount -t overlay overlay -o "lowerdir=/$dir,upperdir=$work/overlay/$dir,workdir=$work/overlay/$dir.work" /$dir
+	done
+	dpkg --install "$repo"/dist/palisade_*_"$(dpkg --print-architecture)".deb
+	systemd-analyze verify /lib/systemd/system/palisade-{controller,agent}.service
+	palisade --version | grep -F "$(sed -n 's/^## //p' "$repo/CHANGELOG.md" | head -n 1)"
+}
+
+make_machine() {
+	local name=$1 address=$2 pid
+	mkdir -p "$MACHINES/$name"/{home,lib} /var/lib/palisade
+	unshare --net --mount --uts sleep infinity &
+	pid=$! && echo $pid >"$MACHINES/$name/pid"
+	until [ "$(cat /proc/$pid/comm)" = sleep ]; do sleep 0.01; done
+	ip link add "$name" up master lan type veth peer name eth0 netns $pid
+	ssh "$name" "set -e; hostname $name; mount -t tmpfs tmpfs /run; mount --bind $MACHINES/$name/lib /var/lib/palisade
+		ip link set lo up; ip link set eth0 up; ip address add $address/24 dev eth0"
+}
+
+# commands prints the shell blocks of a page, each line after the heading that it is under and a tab.
+commands() { awk '/^## /{h=substr($0,4)} /^```$/{on=0} on{print h "\t" $0} /^```sh$/{on=1}' "$repo/docs/$1.md"; }
+
+follow() {
+	local script
+	script=$(commands "$1" | sed -n "s/^$2\t//p")
+	[ -n "$script" ] || fail "docs/$1.md has no commands under \"$2\""
+	printf '\n=== %s\n' "$2"
+	echo "$2" >>"$work/followed"
+	bash -euo pipefail -c "$script"
+}
+
+acme() { palisade --config acme.json "$@"; }
+answered() { { acme vm probe web db "$@" -o json || true; } | jq -e .answered; }
+expect() { [ "$2" = "$3" ] || fail "$1: got \"$2\", want \"$3\""; }
+place() { palisade host vms "$2" | grep -q "$(acme vm show "$1" -o json | jq -r .id)" || palisade -t acme vm move "$1" "$2"; }
+voters() { palisade controller list -o json | jq -r '[.[] | select(.voter) | .name] | sort | join(" ")'; }
+
+# begin_stream has web, on host-2, ping db 200 times a second. end_stream fails if a ping went unanswered.
+begin_stream() {
+	ssh host-2 "exec palisade --config $HOME/acme.json vm exec web stdbuf -oL ping -n -i 0.005 $address" >pings &
+	stream=$!
+	timeout 10 sh -c 'until grep -q "bytes from" pings; do sleep 0.05; done'
+}
+answered_pings() { sed -n 's/.*bytes from.*icmp_seq=\([0-9]*\).*/\1/p' pings | sort -n; }
+end_stream() {
+	local before last
+	before=$(answered_pings | tail -n 1)
+	sleep 0.5
+	kill -INT $(cat /proc/$stream/task/$stream/children) # ping itself, which runs as a child in the VM's namespace
+	wait $stream || true
+	last=$(answered_pings | tail -n 1)
+	[ "$last" -gt "$before" ] || fail "the pings had stopped $1"
+	expect "pings, of $last, unanswered $1" "$(seq "$last" | grep -vxFf <(answered_pings) | xargs)" ""
+	echo "All $last pings were answered $1."
+}
+
+crash() { kill -KILL "$(ssh "$1" cat /run/palisade-controller.pid)"; }
+
+ip link set lo up
+install_package
+for binary in /usr/bin/palisade "$work/gobin/palisade"; do
+	(cd / && setpriv --reuid 65534 --regid 65534 --clear-groups "$binary" demo)
+done
+
+ip link add lan up type bridge
+ip address add 192.0.2.100/24 dev lan
+for n in 1 2 3 4; do make_machine ctl-$n 192.0.2.$n; done
+for n in 1 2 3 4 5; do make_machine host-$n 192.0.2.1$n; done
+
+follow deployment "Start the first controller"
+follow deployment "Add two more controllers"
+expect voters "$(voters)" "ctl-1 ctl-2 ctl-3"
+follow deployment "Enrol the hosts"
+follow deployment "Add addresses and a tenant"
+follow deployment "Try it as the tenant"
+expect "answers on a closed port" "$(answered tcp/22)" 0
+follow operations "Watch it"
+
+place db host-1
+place web host-2
+address=$(acme vm show db -o json | jq -r .address)
+acme rule add default ingress icmp from default
+begin_stream
+follow operations "Restart or upgrade"
+end_stream "through a restart of every controller and agent"
+
+follow operations "Drain a host"
+expect "VMs left on the drained host" "$(palisade host show host-1 -o json | jq .vms)" 0
+expect "the moved VM's address" "$(acme vm show db -o json | jq -r .address)" "$address"
+expect "answers from the moved VM" "$(answered tcp/5432)" 1
+follow operations "Remove a host"
+
+follow operations "Back up"
+acme rule add default ingress tcp/22 from default
+expect "answers by a rule that is newer than the backup" "$(answered tcp/22)" 1
+follow operations "Restore"
+follow deployment "Add two more controllers"
+expect "answers by a rule that the restore undid" "$(answered tcp/22)" 0
+expect "answers by a rule in the backup" "$(answered tcp/5432)" 1
+
+crash ctl-3
+follow operations "Replace a controller"
+expect voters "$(voters)" "ctl-1 ctl-2 ctl-4"
+
+begin_stream
+for c in ctl-1 ctl-2 ctl-4; do crash $c; done
+for c in ctl-1 ctl-2; do ssh $c systemctl restart palisade-controller; done
+if palisade status --wait 5s; then fail "two restarted voters served without the third"; fi
+follow operations "A voter is gone for good"
+end_stream "through an outage of the whole control plane"
+expect voters "$(voters)" "ctl-1 ctl-2"
+
+acme rule add default ingress tcp/80 from default
+crash ctl-1
+follow operations "Most voters are lost"
+for c in ctl-1 ctl-2 ctl-3; do ssh $c rm -r /var/lib/palisade/controller.old; done
+follow operations "Restore"
+expect "answers by the last rule before the loss" "$(answered tcp/80)" 1
+
+unfollowed=$({ commands deployment && commands operations; } | cut -f1 | grep -vxFf "$work/followed" || true)
+expect "sections whose commands were not run" "$unfollowed" ""
+if grep -E 'pal_|palisade-join-|PRIVATE KEY' "$MACHINES"/*/home/*.log; then fail "a log holds a secret"; fi
+echo "The deployment and operations guides work as written."
