@@ -19,4 +19,5 @@ contents:
   - {src: dist/completions/palisade.fish, dst: /usr/share/fish/vendor_completions.d/palisade.fish}
   - {src: LICENSE, dst: /usr/share/doc/palisade/copyright}
   - {src: CHANGELOG.md, dst: /usr/share/doc/palisade/CHANGELOG.md}
+  - {src: packaging/alerts.yml, dst: /usr/share/palisade/alerts.yml}
   - {src: docs/*.md, dst: /usr/share/doc/palisade/}

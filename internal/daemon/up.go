@@ -15,6 +15,7 @@ import (
 )
 
 const upUsage = `Palisade is up, with %d controllers and %d hosts. Their data and logs are in %s.
+The web console is at https://%s/, and takes the token in operator.json there.
 Ctrl-C stops them all; the same command starts them again. In another terminal:
 
   export PALISADE_CONFIG=%s
@@ -65,7 +66,7 @@ func upCommand() *cobra.Command {
 				return errors.Join(fmt.Errorf("%s holds a cluster of %d controllers and %d hosts; for another size, remove it or choose another --dir",
 					cfg.Dir, len(cluster.Controllers), len(cluster.Hosts)), cluster.Stop())
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), upUsage, len(cluster.Controllers), len(cluster.Hosts), cfg.Dir, shellWord(local.AccessPath(cfg.Dir)))
+			fmt.Fprintf(cmd.OutOrStdout(), upUsage, len(cluster.Controllers), len(cluster.Hosts), cfg.Dir, cluster.Access.Endpoints[0], shellWord(local.AccessPath(cfg.Dir)))
 			reportFailures(ctx, cmd, cluster)
 			return cluster.Stop()
 		},
