@@ -7,7 +7,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -32,8 +31,6 @@ type Config struct {
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// HTTPClient, if set, is used as it is, and TLS and Dial are not.
 	HTTPClient *http.Client
-	// Connections is how many are kept to each controller. Default 1.
-	Connections int
 	// AttemptTimeout is how long a silent controller is given before the next is
 	// tried. The default, 2.5 s, is just over the longest that a working one is silent.
 	AttemptTimeout time.Duration
@@ -53,8 +50,7 @@ type Client struct {
 
 // pool is what clients with different tokens share.
 type pool struct {
-	// lanes are taken in turn. One goroutine at each end serves an HTTP/2 connection, so one is a bottleneck.
-	lanes     []*http.Client
+	http      *http.Client
 	endpoints []*endpoint
 	turn      atomic.Uint64
 }
@@ -79,7 +75,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.RetryFor == 0 {
 		cfg.RetryFor = 15 * time.Second
 	}
-	p := &pool{}
+	p := &pool{http: cfg.HTTPClient}
 	for _, text := range cfg.Endpoints {
 		base := strings.TrimRight(strings.TrimSpace(text), "/")
 		if !strings.Contains(base, "://") {
@@ -90,8 +86,8 @@ func New(cfg Config) (*Client, error) {
 		}
 		p.endpoints = append(p.endpoints, &endpoint{base: base})
 	}
-	for range max(cfg.Connections, 1) {
-		p.lanes = append(p.lanes, cmp.Or(cfg.HTTPClient, &http.Client{Transport: newTransport(cfg)}))
+	if p.http == nil {
+		p.http = &http.Client{Transport: newTransport(cfg)}
 	}
 	return (&Client{cfg: cfg, pool: p}).WithToken(cfg.Token), nil
 }
@@ -126,11 +122,7 @@ func (c *Client) WithToken(token string) *Client {
 }
 
 // Close drops the idle connections.
-func (c *Client) Close() {
-	for _, lane := range c.lanes {
-		lane.CloseIdleConnections()
-	}
-}
+func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // pick takes the working endpoints in turn. One that has failed gets a single
 // call every shunFor, so a dead controller delays few callers.

@@ -111,7 +111,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		return &Error{Code: CodeMalformed, Message: err.Error(), cause: err}
 	}
 	r.setHeaders(req.Header, c.authorization)
-	resp, err := c.lanes[mathrand.N(len(c.lanes))].Do(req)
+	resp, err := c.http.Do(req)
 	if err != nil {
 		if e := untrusted(to, err); e != nil {
 			return e

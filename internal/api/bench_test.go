@@ -149,13 +149,11 @@ func BenchmarkWrites(b *testing.B) {
 		name                  string
 		rate, runaway, greedy int // changes a second of 100 tenants; loops, and the other tenants that share them
 		http1                 bool
-		conns                 int
 	}{
 		{name: "peak", rate: 2000},
 		{name: "burst", rate: 8000},
 		{name: "burst-http1", rate: 8000, http1: true},
 		{name: "tenfold", rate: 20_000},
-		{name: "tenfold-8", rate: 20_000, conns: 8},
 		{name: "runaway", rate: 2000, runaway: 4000, greedy: 1},
 		{name: "overload", rate: 2000, runaway: 8000, greedy: 20},
 	} {
@@ -164,7 +162,7 @@ func BenchmarkWrites(b *testing.B) {
 			roots := x509.NewCertPool()
 			roots.AppendCertsFromPEM([]byte(c.Access.CA))
 			connect := func(first, tenants int) (clients []*client.TenantClient) {
-				cfg := client.Config{Endpoints: c.Access.Endpoints, Token: c.Access.Token, TLS: &tls.Config{RootCAs: roots}, NoRetryOverloaded: true, Connections: shape.conns}
+				cfg := client.Config{Endpoints: c.Access.Endpoints, Token: c.Access.Token, TLS: &tls.Config{RootCAs: roots}, NoRetryOverloaded: true}
 				if shape.http1 {
 					cfg.HTTPClient = &http.Client{Transport: &http.Transport{TLSClientConfig: cfg.TLS, MaxConnsPerHost: 2000, MaxIdleConnsPerHost: 2000}}
 				}
