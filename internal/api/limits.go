@@ -2,20 +2,25 @@ package api
 
 import (
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/api/admission"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // What one controller takes on at once. journal/admission.md has the reasons for the numbers.
-const (
+var (
 	// Writes hold slots from submission to commit, and none while they wait for hosts.
-	writeSlots          = 512
-	writeSlotsPerTenant = 64
-	editsPerSlot        = 8
+	allWrites    = admission.Limit{Min: 128, Max: 512, Rate: 8000}
+	tenantWrites = admission.Limit{Min: 8, Max: 128, Rate: 1500}
 
-	readSlots          = 512
-	readSlotsPerTenant = 32
+	allReads    = admission.Limit{Min: 512, Max: 512}
+	tenantReads = admission.Limit{Min: 8, Max: 32, Rate: 500}
 
-	fileSlots = 4
+	allFiles    = admission.Limit{Min: 4, Max: 4}
+	tenantFiles = admission.Limit{Min: 1, Max: 1}
+)
+
+const (
+	editsPerSlot = 8
 
 	// An open request holds one unit, and one more for each unitBytes of its body.
 	openUnits          = 60_000
@@ -72,5 +77,5 @@ func weigh(cmd *state.Command) (cost int, revokes bool) {
 			revokes = true
 		}
 	}
-	return min(1+steps/editsPerSlot, 2*writeSlotsPerTenant), revokes
+	return min(1+steps/editsPerSlot, tenantWrites.Max), revokes
 }

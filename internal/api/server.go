@@ -92,9 +92,9 @@ func New(backend Backend, opts Options) *Server {
 		logBudget:  rate.NewLimiter(20, 200),
 		open:       admission.NewBudget(openUnits, openUnitsPerTenant),
 		unattended: admission.NewBudget(openUnits, openUnitsPerTenant),
-		reads:      admission.NewGate(readSlots, readSlotsPerTenant, time.Now),
-		writes:     admission.NewGate(writeSlots, writeSlotsPerTenant, time.Now),
-		files:      admission.NewGate(fileSlots, 1, time.Now),
+		reads:      admission.NewGate(allReads, tenantReads),
+		writes:     admission.NewGate(allWrites, tenantWrites),
+		files:      admission.NewGate(allFiles, tenantFiles),
 	}
 	s.metrics = newMetrics(s)
 	s.api = huma.NewAPI(humaConfig(), adapter{s})

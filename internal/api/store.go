@@ -19,11 +19,12 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	defer cancel()
 
 	cost, revokes := weigh(cmd)
-	if err := s.writes.Enter(ctx, c.account(), cost, revokes); err != nil {
+	ticket, err := s.writes.Enter(ctx, c.account(), cost, revokes)
+	if err != nil {
 		return state.Result{}, turnedAway(err)
 	}
 	result, err := s.backend.Submit(ctx, cmd)
-	s.writes.Leave(c.account(), cost, err == nil)
+	s.writes.Leave(ticket, err == nil)
 	switch {
 	case err != nil:
 		return result, noQuorum()
@@ -46,11 +47,12 @@ func (s *Server) read(ctx context.Context, f func(*state.State) error) error {
 	c := callerOf(ctx)
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	if err := s.reads.Enter(ctx, c.account(), 1, false); err != nil {
+	ticket, err := s.reads.Enter(ctx, c.account(), 1, false)
+	if err != nil {
 		return turnedAway(err)
 	}
-	var outcome, err error
-	defer func() { s.reads.Leave(c.account(), 1, err == nil) }()
+	var outcome error
+	defer func() { s.reads.Leave(ticket, err == nil) }()
 	err = s.backend.Read(ctx, func(st *state.State) {
 		if st.Authenticate(c.hash, state.TimeOf(c.began)) == nil {
 			outcome = unknownToken()
@@ -100,12 +102,12 @@ func fold[T ~string](ref T) string { return strings.ToLower(strings.TrimSpace(st
 
 // labour runs work on a whole policy file. That can take a core for a second, so few may run at once.
 func (s *Server) labour(ctx context.Context, work func() error) error {
-	account := callerOf(ctx).account()
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	if s.files.Enter(ctx, account, 1, false) != nil {
+	ticket, err := s.files.Enter(ctx, callerOf(ctx).account(), 1, false)
+	if err != nil {
 		return overloaded()
 	}
-	defer s.files.Leave(account, 1, true)
+	defer s.files.Leave(ticket, true)
 	return work()
 }

@@ -23,7 +23,19 @@ const (
 	// In overload, a request that has queued for longer than this is refused.
 	patience           = 50 * time.Millisecond
 	revocationPatience = 500 * time.Millisecond
+	// smoothing is how many completions the latency is averaged over.
+	smoothing = 32
 )
+
+// Limit is how much work may be in progress: as little as sustains Rate a second
+// at the present latency, within Min and Max. Work in progress is a queue in the
+// log, and every tenant's confirmation passes through that queue several times,
+// so it must be short; but a slow disk or link must not be taken for overload.
+type Limit struct{ Min, Max, Rate int }
+
+func (l Limit) at(latency time.Duration) int {
+	return min(max(int(latency.Seconds()*float64(l.Rate)), l.Min), l.Max)
+}
 
 // Gate bounds the work in progress. Requests beyond the bound queue by tenant,
 // and tenants take turns by deficit round robin, so each gets an equal share of
@@ -33,14 +45,15 @@ const (
 //
 // The caller bounds how many requests can be queued: see Budget.
 type Gate struct {
-	capacity, perTenant int
-	now                 func() time.Time
+	all, each Limit
 
-	mu      sync.Mutex
-	busy    int // below capacity when anything starts, so never over it by more than one request
-	queued  int
-	tenants map[id.Tenant]*tenant // those with work queued or in progress
-	turns   list.List             // of *tenant: those with a queue and room of their own
+	mu                  sync.Mutex
+	latency             time.Duration // of recent work, smoothed
+	capacity, perTenant int           // all and each, at that latency
+	busy                int           // below capacity whenever anything starts
+	queued              int
+	tenants             map[id.Tenant]*tenant // those with work queued or in progress
+	turns               list.List             // of *tenant: those with a queue and room of their own
 	// calm is when the queues were last empty or the work last stalled; lastLeft, when work last completed.
 	calm, lastLeft time.Time
 }
@@ -53,33 +66,46 @@ type tenant struct {
 	turn                *list.Element
 }
 
+func (t *tenant) waits() bool { return t.revocations.Len()+t.others.Len() > 0 }
+
 type waiter struct {
 	cost    int
 	since   time.Time
 	verdict chan error
 }
 
-// NewGate returns a gate that starts work while less than capacity is in progress, and less than perTenant of its tenant's.
-func NewGate(capacity, perTenant int, now func() time.Time) *Gate {
-	return &Gate{capacity: capacity, perTenant: perTenant, now: now, tenants: map[id.Tenant]*tenant{}}
+// Ticket stands for work that a gate has admitted.
+type Ticket struct {
+	tenant *tenant
+	cost   int
+	began  time.Time
 }
 
-// Enter waits for the request's turn. Unless it fails, the caller must Leave with the same cost.
-func (g *Gate) Enter(ctx context.Context, who id.Tenant, cost int, revocation bool) error {
+// NewGate returns a gate with one limit for all work, and one for each tenant's.
+func NewGate(all, each Limit) *Gate {
+	return &Gate{all: all, each: each, capacity: all.Min, perTenant: each.Min, tenants: map[id.Tenant]*tenant{}}
+}
+
+// Enter waits for the request's turn. Unless it fails, the caller must Leave.
+func (g *Gate) Enter(ctx context.Context, who id.Tenant, cost int, revocation bool) (Ticket, error) {
+	t, err := g.await(ctx, who, cost, revocation)
+	return Ticket{t, cost, time.Now()}, err
+}
+
+func (g *Gate) await(ctx context.Context, who id.Tenant, cost int, revocation bool) (*tenant, error) {
 	g.mu.Lock()
 	t := g.tenants[who]
 	if t == nil {
 		t = &tenant{id: who}
 		g.tenants[who] = t
 	}
-	// Whenever there is room, dispatch has emptied the queues that could use it, so this passes nobody.
-	if g.busy < g.capacity && t.busy < g.perTenant {
+	if g.busy < g.capacity && t.busy < g.perTenant && !t.waits() {
 		g.busy += cost
 		t.busy += cost
 		g.mu.Unlock()
-		return nil
+		return t, nil
 	}
-	w := &waiter{cost: cost, since: g.now(), verdict: make(chan error, 1)}
+	w := &waiter{cost: cost, since: time.Now(), verdict: make(chan error, 1)}
 	if g.queued++; g.queued == 1 {
 		g.calm = w.since
 	}
@@ -93,32 +119,33 @@ func (g *Gate) Enter(ctx context.Context, who id.Tenant, cost int, revocation bo
 
 	select {
 	case err := <-w.verdict:
-		return err
+		return t, err
 	case <-ctx.Done():
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	select {
 	case err := <-w.verdict:
-		return err
+		return t, err
 	default:
 		queue.Remove(place)
 		g.queued--
 		g.review(t)
-		return ctx.Err()
+		return t, ctx.Err()
 	}
 }
 
 // Leave ends work that Enter admitted. Work that was not done, because it timed out, is no
 // sign of overload: a controller that has lost its quorum must say that, so that clients leave it.
-func (g *Gate) Leave(who id.Tenant, cost int, done bool) {
+func (g *Gate) Leave(ticket Ticket, done bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	t := g.tenants[who]
-	g.busy -= cost
-	t.busy -= cost
-	g.review(t)
-	now := g.now()
+	now := time.Now()
+	g.latency += (now.Sub(ticket.began) - g.latency) / smoothing
+	g.capacity, g.perTenant = g.all.at(g.latency), g.each.at(g.latency)
+	g.busy -= ticket.cost
+	ticket.tenant.busy -= ticket.cost
+	g.review(ticket.tenant)
 	if now.Sub(g.lastLeft) > stall {
 		g.calm = now
 	}
@@ -174,7 +201,7 @@ func (g *Gate) answer(queue *list.List, verdict error) {
 
 // review puts a tenant into or out of the round, and forgets an idle one.
 func (g *Gate) review(t *tenant) {
-	waits := t.revocations.Len()+t.others.Len() > 0
+	waits := t.waits()
 	switch due := waits && t.busy < g.perTenant; {
 	case due && t.turn == nil:
 		t.turn = g.turns.PushBack(t)

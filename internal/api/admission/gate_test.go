@@ -24,11 +24,13 @@ type stream struct {
 	slowestRefusal  time.Duration // once the overload has been found
 }
 
-// simulate runs streams against a log that takes 2 ms and can commit 10,000 units a second,
+const quick = 2 * time.Millisecond
+
+// simulate runs streams against a log that has some latency and can commit 10,000 units a second,
 // and that stops for the election, which begins after the first second.
-func simulate(t *testing.T, length, election time.Duration, streams ...*stream) {
+func simulate(t *testing.T, length, latency, election time.Duration, streams ...*stream) {
 	synctest.Test(t, func(t *testing.T) {
-		gate, start := NewGate(512, 64, time.Now), time.Now()
+		gate, start := NewGate(Limit{128, 512, 8000}, Limit{8, 128, 1500}), time.Now()
 		var mu sync.Mutex
 		var free time.Time
 		commit := func(cost int) {
@@ -40,7 +42,7 @@ func simulate(t *testing.T, length, election time.Duration, streams ...*stream) 
 				free = start.Add(time.Second + election)
 			}
 			free = free.Add(time.Duration(cost) * 100 * time.Microsecond)
-			done := free.Add(2 * time.Millisecond)
+			done := free.Add(latency)
 			mu.Unlock()
 			time.Sleep(time.Until(done))
 		}
@@ -49,10 +51,10 @@ func simulate(t *testing.T, length, election time.Duration, streams ...*stream) 
 			random := rand.New(rand.NewPCG(1, uint64(i)))
 			request := func(who id.Tenant, cost int) {
 				began := time.Now()
-				err := gate.Enter(t.Context(), who, cost, s.revocation)
+				ticket, err := gate.Enter(t.Context(), who, cost, s.revocation)
 				if err == nil {
 					commit(cost)
-					gate.Leave(who, cost, true)
+					gate.Leave(ticket, true)
 				}
 				mu.Lock()
 				defer mu.Unlock()
@@ -83,7 +85,16 @@ func simulate(t *testing.T, length, election time.Duration, streams ...*stream) 
 func TestAnElectionAtPeakRefusesNothing(t *testing.T) {
 	t.Parallel()
 	many, hot := &stream{perSecond: 3000, first: 10, tenants: 9000}, &stream{perSecond: 1000, first: 1}
-	simulate(t, 3*time.Second, time.Second, many, hot)
+	simulate(t, 3*time.Second, quick, time.Second, many, hot)
+	if many.refused+hot.refused > 0 {
+		t.Error("requests were refused")
+	}
+}
+
+func TestASlowLogAtPeakRefusesNothing(t *testing.T) {
+	t.Parallel()
+	many, hot := &stream{perSecond: 2500, first: 10, tenants: 9000}, &stream{perSecond: 1000, first: 1}
+	simulate(t, 3*time.Second, 80*time.Millisecond, 0, many, hot)
 	if many.refused+hot.refused > 0 {
 		t.Error("requests were refused")
 	}
@@ -92,7 +103,7 @@ func TestAnElectionAtPeakRefusesNothing(t *testing.T) {
 func TestARunawayIsRefusedAndOthersAreNotSlowed(t *testing.T) {
 	t.Parallel()
 	runaway, others := &stream{perSecond: 12_000, first: 1}, &stream{perSecond: 1000, first: 10, tenants: 9000}
-	simulate(t, 1500*time.Millisecond, 0, runaway, others)
+	simulate(t, 1500*time.Millisecond, quick, 0, runaway, others)
 	if runaway.refused == 0 || runaway.slowestRefusal > 2*patience || others.refused > 0 || others.slowestServed > 15*time.Millisecond {
 		t.Error("the runaway was not the one to pay")
 	}
@@ -101,7 +112,7 @@ func TestARunawayIsRefusedAndOthersAreNotSlowed(t *testing.T) {
 func TestLargeChangesEarnNoLargerShare(t *testing.T) {
 	t.Parallel()
 	large, small := &stream{perSecond: 500, first: 1, tenants: 8, cost: 32}, &stream{perSecond: 3000, first: 10, tenants: 8}
-	simulate(t, 2*time.Second, 0, large, small)
+	simulate(t, 2*time.Second, quick, 0, large, small)
 	if large.refused == 0 || small.refused > 0 {
 		t.Error("tenants that asked for less than their share were refused")
 	}
@@ -110,7 +121,7 @@ func TestLargeChangesEarnNoLargerShare(t *testing.T) {
 func TestRevocationsAreRefusedLast(t *testing.T) {
 	t.Parallel()
 	grants, revocations := &stream{perSecond: 8000, first: 1, tenants: 500}, &stream{perSecond: 6000, first: 1, tenants: 500, revocation: true}
-	simulate(t, 1500*time.Millisecond, 0, grants, revocations)
+	simulate(t, 1500*time.Millisecond, quick, 0, grants, revocations)
 	if grants.refused == 0 || revocations.refused > 0 {
 		t.Error("revocations were refused while grants were served")
 	}
@@ -118,18 +129,18 @@ func TestRevocationsAreRefusedLast(t *testing.T) {
 
 func TestTimeoutsAreNotOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(100, 100, time.Now)
+		gate := NewGate(Limit{Min: 100, Max: 100}, Limit{Min: 100, Max: 100})
 		var all sync.WaitGroup
 		for range 1000 {
 			time.Sleep(5 * time.Millisecond)
 			all.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 				defer cancel()
-				if err := gate.Enter(ctx, 1, 1, false); errors.Is(err, ErrOverloaded) {
+				if ticket, err := gate.Enter(ctx, 1, 1, false); errors.Is(err, ErrOverloaded) {
 					t.Error("a gate with no quorum behind it blamed the client")
 				} else if err == nil {
 					<-ctx.Done()
-					gate.Leave(1, 1, false)
+					gate.Leave(ticket, false)
 				}
 			})
 		}
