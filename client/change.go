@@ -37,7 +37,6 @@ type Change struct {
 	Stage      Stage        `json:"stage" enum:"committed,enforced"`
 	Results    []EditResult `json:"results,omitempty" doc:"One for each edit, in order."`
 	PendingVMs []VMID       `json:"pending_vms,omitempty" doc:"VMs that have yet to start or stop as the change asks."`
-	Affected   []TenantID   `json:"affected,omitempty" doc:"For a drain: the tenants whose VMs it moves."`
 	Progress   *Progress    `json:"progress,omitempty" doc:"What a wait that timed out is waiting for."`
 }
 
@@ -172,8 +171,7 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions) (*Ch
 		if o.onProgress != nil {
 			o.onProgress(change)
 		}
-		query := url.Values{"timeout": {o.hold()}, "epoch": {string(change.Epoch)},
-			"pending_vms": {join(change.PendingVMs)}, "affected": {join(change.Affected)}}
+		query := url.Values{"timeout": {o.hold()}, "epoch": {string(change.Epoch)}, "pending_vms": {join(change.PendingVMs)}}
 		next, err := get[Change](ctx, c, withQuery(path, query))
 		e, _ := errors.AsType[*Error](err)
 		if e != nil && e.Change != nil {
@@ -195,7 +193,7 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions) (*Ch
 	return change, nil
 }
 
-func join[T ~string](ids []T) string {
+func join(ids []VMID) string {
 	texts := make([]string, len(ids))
 	for i, id := range ids {
 		texts[i] = string(id)

@@ -121,6 +121,13 @@ func (c *Client) WithToken(token string) *Client {
 	return d
 }
 
+// WithRetryFor returns a client with another Config.RetryFor, over the same connections.
+func (c *Client) WithRetryFor(d time.Duration) *Client {
+	other := *c
+	other.cfg.RetryFor = d
+	return &other
+}
+
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

@@ -75,8 +75,8 @@ func (c *Client) do(ctx context.Context, r call) error {
 		case err.Status == http.StatusTooManyRequests && (inDoubt || !c.cfg.NoRetryOverloaded):
 			pause = err.RetryAfter + jitter(250*time.Millisecond)
 		default:
-			// The state machine's verdict covers earlier attempts. A 401 or a 500 is not its verdict.
-			err.InDoubt = write && err.Status == http.StatusInternalServerError || inDoubt && err.Code == CodeUnauthorized
+			// A refusal settles only its own attempt: an earlier one may still be on its way to the log.
+			err.InDoubt = err.Change == nil && (inDoubt || write && err.Status == http.StatusInternalServerError)
 			return err
 		}
 		if now = now.Add(pause); now.After(giveUp) || !sleep(ctx, pause) {

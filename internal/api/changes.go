@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,7 +27,6 @@ type Resuming struct {
 	Version    uint64   `path:"version"`
 	Epoch      string   `query:"epoch" doc:"If given, a restore from backup since the change is noticed."`
 	PendingVMs []string `query:"pending_vms" maxItems:"5000"`
-	Affected   []string `query:"affected" maxItems:"5000"`
 }
 
 func (s *Server) changeRoutes() {
@@ -50,7 +50,7 @@ func (s *Server) changeRoutes() {
 		}) (*reply[client.Change], error) {
 			return s.waitFor(ctx, &in.Resuming)
 		})
-	route(s, op("wait-for-fleet-change", "GET /v1/changes/{version}", operators, "Wait for a drain or a new pool"), s.waitFor)
+	route(s, op("wait-for-any-change", "GET /v1/changes/{version}", operators, "Wait for any committed change, such as a drain"), s.waitFor)
 }
 
 // editOne serves a route that stands for one edit. The edit's field called body is the request's body.
@@ -161,12 +161,8 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 				g.vms = append(g.vms, v)
 			}
 		}
-		for _, text := range in.Affected {
-			t, ok := id.ParseTenant(text)
-			if !ok || c.tenant != id.Fleet {
-				return fail(client.CodeInvalid, "affected", "pass the list from a drain's answer, and only to /v1/changes")
-			}
-			g.affected = append(g.affected, t)
+		if c.tenant == id.Fleet {
+			g.affected = slices.DeleteFunc(st.Ledger().Tenants(), func(t id.Tenant) bool { return st.Enforced(t, g.version) })
 		}
 		return nil
 	})

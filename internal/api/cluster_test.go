@@ -75,6 +75,13 @@ func TestOnARealCluster(t *testing.T) {
 		}
 	})
 
+	t.Run("no controller lets a live host be declared off", func(t *testing.T) {
+		time.Sleep(4 * time.Second) // idle for longer than a host must be silent, so that only renewals can show it alive
+		for _, controller := range c.Controllers {
+			refusal(t, errOf(only(c, controller).DeclareHostOff(ctx, "host-2")), client.CodeConflict, "heard from")
+		}
+	})
+
 	t.Run("a frozen leader hangs no caller and doubles no write", func(t *testing.T) {
 		members := must(client.All(c.Client.Controllers(ctx)))
 		name := members[slices.IndexFunc(members, func(m client.Controller) bool { return m.Leader })].Name

@@ -109,7 +109,7 @@ func (q *question) answer() (out client.Explanation, holdUp string) {
 
 	table := q.st.Ledger().Table(q.tenant)
 	switch {
-	case q.st.Ledger().Oldest(q.tenant) == 0:
+	case q.st.Ledger().Oldest(q.tenant) == id.Forever:
 	case out.Allowed && table.Judge(policy.Flow{From: q.from.policyEnd(), To: q.to.policyEnd(), Proto: q.proto, Port: q.port}) != policy.Allow:
 		holdUp = "the grant stays shut until every host has applied the tenant's earlier revocations"
 	case !out.Allowed && q.lately(table, policy.Egress, q.from, q.to) && q.lately(table, policy.Ingress, q.to, q.from):

@@ -160,6 +160,12 @@ func (s *Server) hostForPlacement(ctx context.Context, ref client.HostID) (id.Ho
 	case !callerOf(ctx).isOperator():
 		return 0, fail(client.CodeForbidden, "host", "only an operator can choose a VM's host: leave it out")
 	}
+	// A change may name a thousand hosts, so only a miss is worth a linearizable read.
+	var h state.Host
+	var err error
+	if s.backend.Peek(func(st *state.State) { h, err = findHost(st, ref) }); err == nil {
+		return h.ID, nil
+	}
 	return s.resolveHost(ctx, ref)
 }
 

@@ -26,6 +26,7 @@ func (s *Server) policyRoutes() {
 // immutable, so the work on them is done outside the state's lock.
 type tenantPolicy struct {
 	version id.Version
+	settled bool // every change up to version is enforced
 	groups  []*state.Group
 	names   map[id.Group]string
 	members map[id.Group]int
@@ -35,6 +36,7 @@ func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 	found, err := view(ctx, s, func(st *state.State, c *caller) (*tenantPolicy, error) {
 		t, _ := st.Tenant(c.tenant)
 		p := &tenantPolicy{version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
+		p.settled = st.Ledger().Oldest(t.ID) > p.version
 		p.names, p.members = make(map[id.Group]string, len(p.groups)), make(map[id.Group]int, len(p.groups))
 		for _, g := range p.groups {
 			p.names[g.ID], p.members[g.ID] = g.Name, st.MemberCount(g.ID)
@@ -137,7 +139,7 @@ func (s *Server) applyPolicy(ctx context.Context, in *struct {
 			return nil, err
 		case len(p.change.Edits) == 0:
 			// This is also where the retry of an apply that succeeded ends up, so If-Match is not held against it.
-			return s.resume(ctx, in.Waiting, &goal{tenant: c.tenant, version: p.current.version})
+			return s.confirmPolicy(ctx, in.Waiting, p.current)
 		case ifMatch != 0 && ifMatch != p.current.version:
 			return nil, fail(client.CodeStale, "If-Match", "the groups or rules have changed since that etag was read: export them again, and redo your edit")
 		}
@@ -153,6 +155,19 @@ func (s *Server) applyPolicy(ctx context.Context, in *struct {
 			return nil, fail(client.CodeConflict, "", "other changes to the tenant keep overtaking this one, and nothing was applied: try again")
 		}
 	}
+}
+
+// confirmPolicy answers an apply that has nothing to change. The file may match only by
+// changes that are still rolling out, and a change with no effect waits for all of those.
+func (s *Server) confirmPolicy(ctx context.Context, w Waiting, p *tenantPolicy) (*reply[client.Change], error) {
+	c := callerOf(ctx)
+	if p.settled {
+		return s.resume(ctx, w, &goal{tenant: c.tenant, version: p.version})
+	}
+	c.request.Header.Del("Idempotency-Key") // it may belong to the apply that made those changes
+	nothing := state.Edit{UpdateGroup: &state.UpdateGroup{Group: state.GroupRef{Name: state.DefaultGroupName}}}
+	return s.commit(ctx, w, &state.Command{Change: &state.Change{Tenant: c.tenant, Edits: []state.Edit{nothing}}},
+		func(*state.Result) (goal, []client.EditResult) { return goal{tenant: c.tenant}, nil })
 }
 
 // atLine points an error at a line of the request's file. Zero is the file as a whole.

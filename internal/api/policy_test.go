@@ -45,6 +45,16 @@ func TestApplyIsOneChangeAndExportWritesItBack(t *testing.T) {
 	}
 }
 
+func TestAnApplyWithNothingToChangeWaitsForWhatMadeItSo(t *testing.T) {
+	c, acme := withVM(t)
+	c.Set(apitest.Faults{HostsSilent: true})
+	must(acme.AddRule(t.Context(), "web", rule("ingress any from web"), client.NoWait()))
+	must(acme.CreateGroup(t.Context(), group("empty"), client.NoWait())) // concerns no host
+	if change := must(acme.Apply(t.Context(), must(acme.Export(t.Context())).File, client.NoWait())); change.Done() {
+		t.Error("the file is called enforced while one of its rules is not")
+	}
+}
+
 func TestAPlanShowsOnlyAccessThatChanges(t *testing.T) {
 	_, acme := withWeb(t)
 	ctx := t.Context()

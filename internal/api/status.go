@@ -128,6 +128,11 @@ func controllerProblems(st *state.State, cluster consensus.Status, quorum bool) 
 	if !quorum {
 		problems = append(problems, "this controller cannot reach a quorum, so it can change nothing, and what follows is what it last knew")
 	}
+	for _, c := range st.Controllers() {
+		if c.Key != [32]byte{} { // a joiner clears it as its last step
+			problems = append(problems, fmt.Sprintf("controller %s has yet to finish joining: start it, or remove it", c.Name))
+		}
+	}
 	for _, p := range cluster.Peers {
 		switch name := controllerName(st, p.ID); {
 		case !p.Reachable:

@@ -175,7 +175,6 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 		for _, t := range g.affected {
 			if !st.Enforced(t, g.version) {
 				change.Stage, behind = client.Committed, t
-				change.Affected = append(change.Affected, client.TenantID(t.String()))
 			}
 		}
 		if !st.Enforced(g.tenant, g.version) {

@@ -151,9 +151,13 @@ func TestDrainAndRemoveAHost(t *testing.T) {
 	refusal(t, errOf(c.Operator.DeclareHostOff(ctx, "host-1")), client.CodeConflict, "heard from")
 
 	c.Set(apitest.Faults{HostsSilent: true})
+	drain := must(c.Operator.DrainHost(ctx, "host-1", client.DrainRequest{}, client.NoWait()))
+	if byVersion := send(t, c, c.Access.Token, fmt.Sprintf("GET /v1/changes/%d?timeout=0", drain.Version), ""); byVersion.err.Code != client.CodeWaitTimeout {
+		t.Errorf("with its tenants' hosts silent, the drain is %s", byVersion.body)
+	}
 	var seen client.Change
-	must(c.Operator.DrainHost(ctx, "host-1", client.DrainRequest{}, releasing(c, &seen)))
-	if v := must(c.Operator.Tenant(acme.ID).VM(ctx, "a")); v.HostName == "host-1" || v.Address != address || v.State != client.VMRunning || len(seen.Affected) != 1 {
+	must(c.Operator.Wait(ctx, drain, releasing(c, &seen)))
+	if v := must(c.Operator.Tenant(acme.ID).VM(ctx, "a")); v.HostName == "host-1" || v.Address != address || v.State != client.VMRunning || len(seen.PendingVMs) != 1 {
 		t.Errorf("the drain waited for %+v, and left %+v", seen, v)
 	}
 	if h := must(c.Operator.Host(ctx, "HOST-1")); !h.Cordoned || h.VMs != 0 {

@@ -134,7 +134,7 @@ func TestAWaitShowsProgressAndCanBeResumed(t *testing.T) {
 	acme.sees("vm create a", "enforced")
 	c.Set(apitest.Faults{HostsSilent: true})
 	version := strings.Fields(acme.sees("vm delete a --no-wait", "committed, not yet enforced"))[1]
-	operator.fails("wait -t acme --timeout 3s "+version, `version \d+: 2 of 3 hosts; host-1 loses its lease in 3.1 s\n.*stopped waiting`)
+	operator.fails("wait --timeout 3s "+version, `version \d+: 2 of 3 hosts; host-1 loses its lease in 3.1 s\n.*stopped waiting`)
 	operator.fails("status", "not healthy")
 	c.Set(apitest.Faults{})
 	acme.sees("wait "+version, "version "+version+" enforced")

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -77,6 +78,9 @@ func rootFlag(cmd *cobra.Command, name string) string {
 	return cmd.Root().PersistentFlags().Lookup(name).Value.String()
 }
 
+// retryFor outlasts a failover, and no more: someone is waiting to hear that the cluster is down.
+const retryFor = 5 * time.Second
+
 // Session is what a running command works with.
 type Session struct {
 	*cobra.Command
@@ -105,6 +109,7 @@ func Command(use, short string, run func(s *Session, args []string) error) *cobr
 				return err
 			}
 			defer c.Close()
+			c = c.WithRetryFor(retryFor)
 			return explainError(run(&Session{Command: cmd, Client: c, Tenant: c.Tenant(cmp.Or(tenantFlag(cmd), client.Self))}, args))
 		},
 	}

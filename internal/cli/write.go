@@ -130,18 +130,17 @@ func (p *progressLine) clear() {
 }
 
 func waitCommand() *cobra.Command {
-	var fleet bool
 	cmd := Command("wait VERSION", "Wait until a committed change is enforced", func(s *Session, args []string) error {
 		version, err := strconv.ParseUint(args[0], 10, 64)
 		if err != nil {
 			return fmt.Errorf("%q is not a version: give the number that the write printed", args[0])
 		}
 		change := &client.Change{Version: client.Version(version), Stage: client.Committed}
-		if !fleet {
-			if change.Tenant = tenantFlag(s.Command); change.Tenant == "" {
-				change.Tenant = client.Self
-			}
+		me, err := s.Client.WhoAmI(s.Context())
+		if err != nil {
+			return err
 		}
+		change.Tenant = me.Tenant // an operator has none, and waits for the version in whichever tenants it changed
 		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			done, err := s.Client.Wait(ctx, change, opts...)
 			if err != nil && client.CodeOf(err) != client.CodeWaitTimeout {
@@ -150,7 +149,6 @@ func waitCommand() *cobra.Command {
 			return done, err
 		})
 	})
-	cmd.Flags().BoolVar(&fleet, "fleet", false, "the change added a pool, and belongs to no tenant")
 	timeoutFlag(cmd)
 	return cmd
 }
