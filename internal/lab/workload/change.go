@@ -91,7 +91,10 @@ func (g *Generator) Draw(a Arrival) *Change {
 	for try := range tries {
 		if a.kind != policyChange {
 			c.Kind, c.Tenant = a.kind, TenantIx(g.bySize.draw(g.rng))
-			g.fill(c, None, phase.VMBatch)
+			// Deletes that were cut short would free fewer addresses than the creates take.
+			if a.kind == VMCreate || len(g.Tenants[c.Tenant].VMs) >= phase.VMBatch || try >= tries/2 {
+				g.fill(c, None, phase.VMBatch)
+			}
 		} else {
 			if try%triesForTenant == 0 {
 				c.Tenant = draws.ranked[draws.rank.draw(g.rng)]

@@ -192,6 +192,21 @@ func TestEveryChangeAltersThePolicyInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestBatchesDeleteAsManyVMsAsTheyCreate(t *testing.T) {
+	spec := load(t, "laptop.json")
+	p := &spec.Phases[0]
+	p.ChangesPerS, p.VMChurnPerMin, p.VMBatch = 0, 3000, 20
+	g, vms := NewGenerator(loaded(spec)), map[Kind]int{}
+	for a := range spec.Arrivals() {
+		c := g.Draw(a)
+		vms[c.Kind] += len(c.Edits)
+		commit(g, c)
+	}
+	if vms[VMCreate] != vms[VMDelete] || vms[VMCreate] < 700 {
+		t.Errorf("%d VMs created and %d deleted", vms[VMCreate], vms[VMDelete])
+	}
+}
+
 func TestProbesTryBothOutcomes(t *testing.T) {
 	for _, restricted := range []float64{0.15, 1} {
 		spec := load(t, "laptop.json")
