@@ -44,15 +44,23 @@ func (p *program) admit() {
 	pass := func(zone nft.Value, flags uint32) nft.Step {
 		return slices.Concat(marking(zone, markJudged|flags), nft.Accept)
 	}
-	isICMP, asInitiator := protocol.Is(unix.IPPROTO_ICMP), bitsAre(mark, markReply, 0)
+	asInitiator := bitsAre(mark, markReply, 0)
 	passLone := func(local nft.Value, flags uint32) nft.Step {
 		return slices.Concat(isAllowed, mark.Becomes(sets[locals].At(local)), pass(mark, flags))
 	}
 
-	// Conntrack starts no flow for an ICMP message that asks nothing, so such a packet is judged by itself.
-	p.chain("lone_to_tunnel").Rule(isICMP, nft.Jump("lone_initiator")).Rule(passLone(source, 0)).Rule(nft.Drop)
-	p.chain("lone_from_tunnel").Rule(isICMP, asInitiator, nft.Jump("lone_responder")).Rule(passLone(dest, 0)).Rule(nft.Drop)
-	p.chain("lone_from_outside").Rule(isICMP, nft.Jump("lone_responder")).Rule(passLone(dest, markDirect)).Rule(nft.Drop)
+	// Conntrack starts no flow for an ICMP message that asks nothing, and disowns a TCP segment
+	// that surprises it. Such a packet is judged by itself, as if it opened a flow.
+	alone := func(name, role string, may, pass nft.Step) {
+		p.chain(name).
+			Rule(may, protocol.Is(unix.IPPROTO_ICMP), nft.Jump("icmp_"+role)).
+			Rule(may, protocol.Is(unix.IPPROTO_TCP), nft.Jump("tcp_"+role)).
+			Rule(pass).
+			Rule(nft.Drop)
+	}
+	alone("lone_to_tunnel", "initiator", nil, passLone(source, 0))
+	alone("lone_from_tunnel", "responder", asInitiator, passLone(dest, 0))
+	alone("lone_from_outside", "responder", nil, passLone(dest, markDirect))
 
 	judged(p.chain("to_tunnel").Rule(untracked, nft.Goto("lone_to_tunnel")), "sent", nft.Goto("send"))
 	p.chain("send").
@@ -65,7 +73,9 @@ func (p *program) admit() {
 		Rule(direction.Is(nft.Original), bitsAre(mark, markReply, markReply), nft.Drop).
 		Rule(asInitiator, direction.Is(nft.Reply), bitsAre(flowMark, turned, 0), nft.Goto("turn")),
 		"received", pass(flowZone, 0))
+	const syn, ack = 0x02, 0x10
 	p.chain("turn").
+		Rule(protocol.Is(unix.IPPROTO_TCP), nft.Payload(transport, 13, 1).And([]byte{syn | ack}).IsNot(syn), nft.Drop).
 		Rule(bitsAre(flowState, stateRelated, 0), nft.Jump("turned_responder")).
 		Rule(isAllowed, pass(flowZone, 0)).
 		Rule(nft.Drop)

@@ -207,6 +207,20 @@ func TestNoErrorsAboutARefusedFlow(t *testing.T) {
 	p.dropped(shot{p.client, p.server, unreachable.Append(nil, append(back.bytes[:28:28], 0, 3))}, "an error about it")
 }
 
+func TestSegmentThatSurprisesConntrack(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	rule := ingress(blues, policy.TCP, 80, 80)
+	p.enforce(add(servers, rule))
+	segment := func(flags, label uint8) shot {
+		return aim(p.client, p.server, packet.Header{Proto: packet.TCP, SrcPort: 4000, DstPort: 80, Flags: flags}, label)
+	}
+	p.passes(segment(packet.SYN, 1), "a SYN")
+	p.passes(segment(packet.ACK, 2), "an ACK with no SYN-ACK before it")
+	p.enforce(remove(servers, rule))
+	p.dropped(segment(packet.ACK, 3), "the same after a revocation")
+}
+
 func TestPortRanges(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)

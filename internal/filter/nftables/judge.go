@@ -85,8 +85,10 @@ func (p *program) roles() {
 		tracked("initiator", first, second, secondPort, nil, 0),
 		tracked("responder", second, first, secondPort, betweenVMs, 0),
 		tracked("turned_responder", first, second, firstPort, betweenVMs, turned),
-		{name: "lone_initiator", local: source, peer: dest, protocol: protocol, port: typeAndCode},
-		{name: "lone_responder", local: dest, peer: source, protocol: protocol, port: typeAndCode, peerIsVM: fromTunnel},
+		{name: "icmp_initiator", local: source, peer: dest, protocol: protocol, port: typeAndCode},
+		{name: "icmp_responder", local: dest, peer: source, protocol: protocol, port: typeAndCode, peerIsVM: fromTunnel},
+		{name: "tcp_initiator", local: source, peer: dest, protocol: protocol, port: destPort},
+		{name: "tcp_responder", local: dest, peer: source, protocol: protocol, port: destPort, peerIsVM: fromTunnel},
 	} {
 		p.verdict(r)
 	}
