@@ -3,6 +3,8 @@ package policy
 import (
 	"maps"
 	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/id"
 )
 
 // list is one allow list of one VM.
@@ -27,15 +29,22 @@ type list struct {
 	entries    map[Peer]Services // what the sink has been told
 }
 
-func newLocal(l *Lists, a Addr) *[sides]list {
-	var lists [sides]list
+// local is a VM on the host.
+type local struct {
+	spans  []VMSpan
+	groups []id.Group // at any version
+	lists  [sides]list
+}
+
+func newLocal(l *Lists, a Addr) *local {
+	var v local
 	for side := range sides {
-		lists[side] = list{
+		v.lists[side] = list{
 			Lists: l, local: a, side: side, pieces: map[Peer][]piece{},
 			changing: map[Peer]struct{}{}, blocks: map[Prefix]struct{}{}, entries: map[Peer]Services{},
 		}
 	}
-	return &lists
+	return &v
 }
 
 func (l *list) set(peer Peer, services Services) {
@@ -54,18 +63,8 @@ func (l *list) clear() {
 	}
 }
 
-// replacing makes pieces remove the peers that it does not name.
-func (l *list) replacing(pieces map[Peer][]piece) map[Peer][]piece {
-	for peer := range l.pieces {
-		if _, ok := pieces[peer]; !ok {
-			pieces[peer] = nil
-		}
-	}
-	return pieces
-}
-
 // update takes new pieces for some peers, and the news that the VMs at some addresses have changed.
-func (l *list) update(pieces map[Peer][]piece, addrs map[Addr]bool) {
+func (l *list) update(pieces map[Peer][]piece, addrs []Addr) {
 	maps.DeleteFunc(pieces, func(peer Peer, p []piece) bool { return slices.Equal(l.pieces[peer], p) })
 	if len(pieces)+len(addrs) == 0 {
 		return
@@ -74,10 +73,10 @@ func (l *list) update(pieces map[Peer][]piece, addrs map[Addr]bool) {
 		l.store(peer, p)
 	}
 	before := l.handedOver
-	if len(pieces) > 0 || l.crowded {
+	if l.crowded || len(pieces) > 0 && (len(l.changing) > 1 || len(l.phased) > 0) {
 		l.settleHandovers()
 	}
-	for a := range addrs {
+	for _, a := range addrs {
 		l.except(a)
 	}
 	for _, affected := range []map[Addr]struct{}{before, l.handedOver} {
@@ -133,11 +132,17 @@ func (l *list) concerns(peers map[Peer][]piece, a Addr) bool {
 	return false
 }
 
+// plainSuffices reports whether no rule changes, and the VM is at some version in its steady groups alone.
+func (l *list) plainSuffices(a Addr) bool {
+	steady := len(l.members[a].Groups)
+	return len(l.changing) == 0 && slices.ContainsFunc(l.table.varied.get(a), func(s VMSpan) bool { return s.From < s.To && len(s.Groups) == steady })
+}
+
 // except gives an address the exception that it needs, if any.
 func (l *list) except(a Addr) {
 	var exact Services
 	_, unsettled := l.unsettled[a]
-	if _, handedOver := l.handedOver[a]; unsettled || handedOver {
+	if _, handedOver := l.handedOver[a]; handedOver || unsettled && !l.plainSuffices(a) {
 		var pieces []piece
 		var plain []ServiceRange
 		for block := range l.blocks {

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -58,19 +57,30 @@ type Lists struct {
 	inGroup map[id.Group][]Addr // steady members
 	// unsettled holds the members whose groups change within the window.
 	unsettled map[Addr]struct{}
-	locals    map[Addr]*[sides]list
+	locals    map[Addr]*local
 	// pending lists, in the order of versions, what to look at again once the floor gets there.
-	pending []untidy
+	pending []touch
 	decoder Decoder
 }
+
+// touch names a group's rules with one direction and peer or, if group is zero, an address.
+type touch struct {
+	version   id.Version
+	addr      Addr
+	group     id.Group
+	direction Direction
+	peer      Peer
+}
+
+func peerOf(r *Rule) Peer { return Peer{Group: r.Peer, CIDR: r.CIDR} }
 
 // NewLists tells the sink the whole of a table's lists. Call Edited after every later change to the table.
 func NewLists(t *Table, host id.Host, sink ListSink) *Lists {
 	l := &Lists{
 		table: t, host: host, sink: sink, members: make(map[Addr]VM, t.Len()),
-		inGroup: map[id.Group][]Addr{}, unsettled: map[Addr]struct{}{}, locals: map[Addr]*[sides]list{},
+		inGroup: map[id.Group][]Addr{}, unsettled: map[Addr]struct{}{}, locals: map[Addr]*local{},
 	}
-	await := func(life Span, place untidy) {
+	await := func(life Span, place touch) {
 		for _, place.version = range [...]id.Version{life.From, life.To} {
 			if place.version > t.floor && place.version != id.Forever {
 				l.pending = append(l.pending, place)
@@ -79,52 +89,56 @@ func NewLists(t *Table, host id.Host, sink ListSink) *Lists {
 	}
 	for a, spans := range t.varied.all() {
 		for _, s := range spans {
-			await(s.Span, untidy{addr: a})
+			await(s.Span, touch{addr: a})
 		}
 	}
 	for g, rules := range t.rules.all() {
 		for _, r := range rules {
-			await(r.Span, untidy{group: g})
+			await(r.Span, touch{group: g, direction: r.Direction, peer: peerOf(&r.Rule)})
 		}
 	}
-	slices.SortFunc(l.pending, func(a, b untidy) int { return cmp.Compare(a.version, b.version) })
+	slices.SortFunc(l.pending, func(a, b touch) int { return cmp.Compare(a.version, b.version) })
 	for a := range t.Addrs() {
 		l.updateMember(a)
 	}
 	for a := range l.locals {
-		l.updateLocal(a, nil, map[Addr]bool{a: true})
+		l.updateLocal(a, nil, []Addr{a})
 	}
 	return l
 }
 
 // Edited catches up with the table after it has taken these ops, and perhaps a new floor.
 func (l *Lists) Edited(ops []byte) {
-	groups, addrs := map[id.Group]bool{}, map[Addr]bool{}
-	touch := func(place untidy) {
-		if place.group != 0 {
-			groups[place.group] = true
+	var rules []touch
+	var addrs []Addr
+	note := func(t touch) {
+		if t.group != 0 {
+			rules = append(rules, t)
 		} else {
-			addrs[place.addr] = true
+			addrs = append(addrs, t.addr)
 		}
-	}
-	for l.decoder.Reset(ops); l.decoder.Next(); {
-		op, place := &l.decoder.Op, untidy{version: l.decoder.Version}
-		if op.Kind == PutVM || op.Kind == DeleteVM {
-			place.addr = op.VM.Addr
-		} else {
-			place.group = op.Group
-		}
-		touch(place)
-		l.pending = append(l.pending, place)
 	}
 	for ; len(l.pending) > 0 && l.pending[0].version <= l.table.floor; l.pending = l.pending[1:] {
-		touch(l.pending[0])
+		note(l.pending[0])
 	}
-	for a := range addrs {
+	for l.decoder.Reset(ops); l.decoder.Next(); {
+		op, t := &l.decoder.Op, touch{version: l.decoder.Version}
+		if op.Kind == PutVM || op.Kind == DeleteVM {
+			t.addr = op.VM.Addr
+		} else {
+			t.group, t.direction, t.peer = op.Group, op.Rule.Direction, peerOf(&op.Rule)
+		}
+		if note(t); t.version > l.table.floor {
+			l.pending = append(l.pending, t)
+		}
+	}
+	slices.Sort(addrs)
+	addrs = slices.Compact(addrs)
+	for _, a := range addrs {
 		l.updateMember(a)
 	}
 	for a := range l.locals {
-		l.updateLocal(a, groups, addrs)
+		l.updateLocal(a, rules, addrs)
 	}
 }
 
@@ -193,37 +207,66 @@ func (l *Lists) leave(g id.Group, a Addr) {
 }
 
 func (l *Lists) dropLocal(a Addr) {
-	if lists := l.locals[a]; lists != nil {
-		for side := range lists {
-			lists[side].clear()
+	if v := l.locals[a]; v != nil {
+		for side := range sides {
+			v.lists[side].clear()
 		}
 		delete(l.locals, a)
 	}
 }
 
-// updateLocal brings one VM's lists up to date with these groups' rules and these addresses.
-func (l *Lists) updateLocal(a Addr, groups map[id.Group]bool, addrs map[Addr]bool) {
-	lists, spans := l.locals[a], l.spans(a)
-	ownChanged := addrs[a]
-	for _, s := range spans {
-		ownChanged = ownChanged || slices.ContainsFunc(s.Groups, func(g id.Group) bool { return groups[g] })
-	}
-	for side, d := range [...]Direction{Accepts: Ingress, Sends: Egress} {
-		var pieces map[Peer][]piece
-		if ownChanged {
-			pieces = lists[side].replacing(l.ownPieces(spans, d))
+// updateLocal brings one VM's lists up to date with these rules and these addresses.
+func (l *Lists) updateLocal(a Addr, rules []touch, addrs []Addr) {
+	v := l.locals[a]
+	var changed [sides]map[Peer][]piece
+	redo := func(side Side, peer Peer) {
+		if changed[side] == nil {
+			changed[side] = map[Peer][]piece{}
 		}
-		lists[side].update(pieces, addrs)
+		if _, done := changed[side][peer]; done {
+			return
+		}
+		if side == Reachable {
+			changed[side][peer] = l.piecesTowards(a, v.spans, peer.Group)
+		} else {
+			changed[side][peer] = l.ownPieces(v, side, peer)
+		}
 	}
+	if slices.Contains(addrs, a) {
+		v.spans = l.spans(a)
+		v.groups = groupsEver(v.spans)
+		for side := range sides {
+			for peer := range v.lists[side].pieces {
+				redo(side, peer)
+			}
+		}
+		for _, g := range v.groups {
+			for _, r := range l.table.rules.get(g) {
+				redo(ownSide(r.Direction), peerOf(&r.Rule))
+			}
+		}
+		for g := range l.table.Groups() {
+			redo(Reachable, Peer{Group: g})
+		}
+	}
+	for _, t := range rules {
+		if slices.Contains(v.groups, t.group) {
+			redo(ownSide(t.direction), t.peer)
+		}
+		if t.direction == Egress {
+			redo(Reachable, Peer{Group: t.group})
+		}
+	}
+	for side := range sides {
+		v.lists[side].update(changed[side], addrs)
+	}
+}
 
-	pieces, which := map[Peer][]piece{}, maps.Keys(groups)
-	if addrs[a] {
-		pieces, which = lists[Reachable].replacing(pieces), l.table.Groups()
+func ownSide(d Direction) Side {
+	if d == Ingress {
+		return Accepts
 	}
-	for g := range which {
-		pieces[Peer{Group: g}] = l.piecesTowards(a, spans, g)
-	}
-	lists[Reachable].update(pieces, addrs)
+	return Sends
 }
 
 // spans returns an address's forms, with lives as pieces have them.
@@ -279,18 +322,15 @@ func appendWithin(pieces []piece, p piece, life Span) []piece {
 	return pieces
 }
 
-// ownPieces cuts a VM's rules of one direction to its memberships.
-func (l *Lists) ownPieces(spans []VMSpan, d Direction) map[Peer][]piece {
-	pieces := map[Peer][]piece{}
-	for _, g := range groupsEver(spans) {
-		lives(spans, g, func(life Span) {
-			for _, r := range l.table.rules.get(g) {
-				if r.Direction == d {
-					peer := Peer{Group: r.Peer, CIDR: r.CIDR}
-					pieces[peer] = appendWithin(pieces[peer], piece{r.services(), l.fromFloor(r.Span)}, life)
-				}
+// ownPieces cuts a VM's rules for one peer to its memberships.
+func (l *Lists) ownPieces(v *local, side Side, peer Peer) (pieces []piece) {
+	for _, g := range v.groups {
+		rules := l.table.rules.get(g)
+		for i := range rules {
+			if r := &rules[i]; peerOf(&r.Rule) == peer && ownSide(r.Direction) == side {
+				lives(v.spans, g, func(life Span) { pieces = appendWithin(pieces, piece{r.services(), l.fromFloor(r.Span)}, life) })
 			}
-		})
+		}
 	}
 	return pieces
 }

@@ -179,7 +179,7 @@ func TestListsAgreeWithTheTable(t *testing.T) {
 				}
 			}
 			for _, local := range lists.locals {
-				crowded += len(local[Accepts].handedOver) + len(local[Reachable].handedOver)
+				crowded += len(local.lists[Accepts].handedOver) + len(local.lists[Reachable].handedOver)
 			}
 			if h.IntN(20) == 0 {
 				if lists.Clear(); len(kept.entries) > 0 {

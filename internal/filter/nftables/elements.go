@@ -23,13 +23,14 @@ func (t *tenant) Member(is policy.VM) {
 		t.err = fmt.Errorf("%s is in %d groups, and this filter has room for %d", is.ID, len(is.Groups), MaxGroups)
 	}
 	t.directory.stage(t.id, is)
-	if t.locals[is.Addr] != 0 {
-		delete(t.locals, is.Addr)
-		t.localsChanged = true
+	if is.Host != t.host {
+		is.ID = 0
 	}
-	if is.ID != 0 && is.Host == t.host {
-		t.locals[is.Addr] = is.ID
+	if t.locals[is.Addr] != is.ID {
 		t.localsChanged = true
+		if t.locals[is.Addr] = is.ID; is.ID == 0 {
+			delete(t.locals, is.Addr)
+		}
 	}
 }
 

@@ -170,6 +170,9 @@ func (f *Filter) Apply(u *policy.Update) error {
 	if err := f.check(); err != nil {
 		return err
 	}
+	if !u.Reset && f.compiler.tenants == nil {
+		return fmt.Errorf("%w: the filter needs a snapshot first", policy.ErrOutOfOrder)
+	}
 	if err := f.compiler.policy.Check(u); err != nil {
 		return err
 	}
