@@ -61,3 +61,10 @@ is lost in the crash that it should explain. A guest can write without end, so t
 An unanswered ping proves little, because the answer to a forged address would go elsewhere anyway. So each guest prints its
 kernel's count of echo requests, and the test demands the exact number of honest ones. The forger pins its gateway's ARP entry, so that its
 packets really leave. Likewise TCP would hide a drop during an agent restart, so that step checks a ping stream for gaps.
+
+## A check with a real distribution
+
+The test guest reads its lease and its NoCloud disk with scripts written for it, so it could share a misreading with the agent.
+As a one-off check, a Debian 12 disk was made with `debootstrap` and cloud-init 22.4, once with `dhclient` and once with netplan and
+`systemd-networkd`, and booted on a two-host cluster. Both took the /32, the on-link gateway, the MTU, the host name, the key and the user data,
+got answers to 4,000-byte pings across hosts, and stopped by the power button in 7 to 8 s. Emulated, each needed about 100 s to get that far, so it is not part of the suite.
