@@ -72,6 +72,11 @@ func TestJoinTokens(t *testing.T) {
 	}
 	// ctl has joined and was never started. The only voter must still serve.
 	r.run("tenant", "create", "globex")
+	r.refused("ctl has yet to finish joining", "", "status")
+	r.run("controller", "remove", "ctl")
+	if left, err := client.All(r.Client.Controllers(r.ctx)); err != nil || len(left) != 1 {
+		t.Errorf("after removing it: %v, %v", left, err)
+	}
 }
 
 // age replaces a stopped host's certificate with one that has a week left, and returns it.

@@ -170,12 +170,13 @@ func HashToken(secret string) [32]byte { return sha256.Sum256([]byte(secret)) }
 
 // Controller is a replica's record. The addresses are host:port.
 type Controller struct {
-	Node      uint64   `cbor:"1,keyasint"`
-	Name      string   `cbor:"2,keyasint"`
-	APIAddr   string   `cbor:"3,keyasint"`
-	HostsAddr string   `cbor:"4,keyasint"`
-	PeerAddr  string   `cbor:"5,keyasint"`
-	Key       [32]byte `cbor:"6,keyasint"`
+	Node      uint64 `cbor:"1,keyasint"`
+	Name      string `cbor:"2,keyasint"`
+	APIAddr   string `cbor:"3,keyasint"`
+	HostsAddr string `cbor:"4,keyasint"`
+	PeerAddr  string `cbor:"5,keyasint"`
+	// Key ties an enrolment to the request that made it. The controller clears it once it has its seat.
+	Key [32]byte `cbor:"6,keyasint"`
 }
 
 // Pool is a range of addresses for VMs.
