@@ -265,6 +265,11 @@ func TestNoNeedlessDrop(t *testing.T) {
 		}},
 		{"a reply", NoNeedlessDrop, "reply", func(s *script) { s.packet(1, 2, 80, pass); s.reply(3, 4, drop) }},
 		{"a reply after a reboot", "", "", func(s *script) { s.packet(1, 2, 80, pass); s.fault("reboot", 2, 3, 4); s.reply(5, 6, drop) }},
+		{"after a reply that a wild clock left unjudged", "", "", func(s *script) {
+			s.fault(record.Clock, 2, 0, 9).Rate = 0.5
+			s.reply(1, 2, pass)
+			s.packet(20_000, 20_001, 80, drop)
+		}},
 		{"at a faulty host", "", "", func(s *script) { s.fault("pause", 2, 0, 9); s.packet(1, 2, 80, dropFar) }},
 		{"a healthy host's lease", NoNeedlessDrop, "lost its lease", func(s *script) { s.Lapses = []record.Span{{Host: 1, From: ms(5), To: ms(6)}} }},
 		{"a faulty host's lease", "", "", func(s *script) {

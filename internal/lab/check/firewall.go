@@ -60,6 +60,8 @@ func (w *firewall) judge(f *flight) {
 		return
 	}
 	if w.hosts.wild.touch(f.Host, f.start, f.end) || f.fate != nil && w.hosts.wild.touch(f.fate.Host, f.start, f.end) {
+		// A reply that is not judged may have opened a flow the other way round.
+		f.conn.murky = f.conn.murky || f.Role == record.Replies
 		return
 	}
 	w.checkReuse(f)

@@ -16,7 +16,7 @@ func complain(t *testing.T, o Outcome) {
 }
 
 // found lists the seeds that have found a fault. journal/simulation.md names the commit at which each replays it.
-var found = []uint64{14459}
+var found = []uint64{14459, 107479}
 
 func TestSeedsThatFoundFaults(t *testing.T) {
 	for _, seed := range found {
