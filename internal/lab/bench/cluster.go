@@ -37,6 +37,15 @@ func hitsControllers(spec *workload.Spec, kinds ...workload.FaultKind) bool {
 	return slices.ContainsFunc(spec.Faults, func(f workload.Fault) bool { return f.Target.IsController() && slices.Contains(kinds, f.Kind) })
 }
 
+// kept returns the keepers that must last the run. An outside fault may end any of
+// them with its machine, and whoever causes it starts the controller again by hand.
+func (r *run) kept() []*fleet.Remote {
+	if hitsControllers(r.spec, workload.Outside) {
+		return nil
+	}
+	return r.keepers
+}
+
 func (r *run) startControllers(ctx context.Context) error {
 	staging := filepath.Join(r.Dir, "founders")
 	defer os.RemoveAll(staging)
@@ -49,6 +58,9 @@ func (r *run) startControllers(ctx context.Context) error {
 		founders[i] = node.Founder{Dir: filepath.Join(staging, spec.Name), ControllerSpec: spec}
 	}
 	if err := node.Found(func(a access.Access) error { r.access = a; return nil }, founders...); err != nil {
+		return err
+	}
+	if err := r.access.Save(filepath.Join(r.Dir, "config.json")); err != nil {
 		return err
 	}
 	for i, founder := range founders {
@@ -137,7 +149,7 @@ func (r *run) awaitControllers(ctx context.Context) error {
 // watchParts ends the run if a controller or an agent ends by itself.
 func (r *run) watchParts(ctx context.Context) {
 	for sleep(ctx, time.Second) {
-		if _, err := status(ctx, slices.Concat(r.keepers, r.workers)); err != nil {
+		if _, err := status(ctx, slices.Concat(r.kept(), r.workers)); err != nil {
 			r.fail(err)
 		}
 	}

@@ -103,6 +103,10 @@ func (r *run) injectFaults(ctx context.Context) error {
 		if !r.until(ctx, workload.Seconds(s.at)) {
 			return nil
 		}
+		if f.Kind == workload.Outside {
+			r.markOutside(s.n, s.begins)
+			continue
+		}
 		if s.begins {
 			if fresh := r.look(ctx, f); fresh != nil {
 				view = fresh
@@ -126,6 +130,17 @@ func (r *run) injectFaults(ctx context.Context) error {
 		r.aimProbes(f)
 	}
 	return nil
+}
+
+// markOutside only notes the time. The fault names no host, so every host must keep its lease and its packets.
+func (r *run) markOutside(n int, begins bool) {
+	if f, now := &r.faults[n], fleet.Now(); begins {
+		f.beginning, f.begun = now, now
+		r.say("fault %d begins: someone else's", n)
+	} else {
+		f.undoing, f.undone = now, now
+		r.say("fault %d ends", n)
+	}
 }
 
 // look asks who leads and who the witnesses are. Without a quorum it settles
@@ -236,6 +251,9 @@ func firstOf[T any](n int, from []T, avoid func(T) bool) []T {
 }
 
 func (f *injected) describeTargets() string {
+	if f.Kind == workload.Outside {
+		return string(f.Target)
+	}
 	if len(f.hosts) > 5 {
 		return fmt.Sprint(len(f.hosts), " hosts")
 	}

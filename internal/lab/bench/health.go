@@ -22,7 +22,7 @@ func (r *run) recordFaults(rec *record.Record, leases [][]fleet.Lease) {
 		f := &r.faults[i]
 		entry := record.Fault{
 			Kind: record.FaultKind(f.Kind), From: f.begun, To: f.undoing, Rate: f.Rate,
-			Control: len(f.controllers) > 0 || 2*f.witnesses >= f.seats && f.witnesses > 0,
+			Control: f.Target.IsController() || 2*f.witnesses >= f.seats && f.witnesses > 0,
 		}
 		for _, h := range f.hosts {
 			entry.Hosts = append(entry.Hosts, hostNumber(h))
@@ -104,7 +104,7 @@ func appendLapses(to []record.Span, leases []fleet.Lease, end record.Time) []rec
 func (r *run) recovery(f *injected, leases [][]fleet.Lease) (longest time.Duration) {
 	for i, ofHost := range leases {
 		h := workload.HostIx(i)
-		if len(f.controllers) == 0 && !slices.Contains(f.hosts, h) {
+		if !f.Target.IsController() && !slices.Contains(f.hosts, h) {
 			continue
 		}
 		at := record.Forever

@@ -189,6 +189,7 @@ func status(ctx context.Context, parts []*fleet.Remote) (sum fleet.Status, err e
 		sum.MaxRSS = max(sum.MaxRSS, s.MaxRSS)
 		sum.Leased += s.Leased
 		sum.VMs += s.VMs
+		sum.Updates += s.Updates
 	}
 	return sum, err
 }

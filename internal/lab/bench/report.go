@@ -30,6 +30,9 @@ type Report struct {
 	AddressesReusedAcrossTenants int          `json:"addresses_reused_across_tenants"`
 	HealthyLeasesLost            int          `json:"healthy_leases_lost"`
 
+	// UpdatesPerS is how many updates all hosts together received.
+	UpdatesPerS int `json:"updates_per_s"`
+
 	Controllers Resources `json:"controllers"`
 	Workers     Resources `json:"workers"`
 	Driver      Resources `json:"driver"`
@@ -206,6 +209,7 @@ func (r *Report) setUsage(before, after usages, over time.Duration) {
 	resources := func(before, after fleet.Usage) Resources {
 		return Resources{round(float64(after.CPU-before.CPU) / float64(over)), after.MaxRSS >> 20}
 	}
+	r.UpdatesPerS = int(float64(after.updates-before.updates) / over.Seconds())
 	r.Controllers, r.Workers, r.Driver = resources(before.controllers, after.controllers), resources(before.workers, after.workers), resources(before.driver, after.driver)
 }
 

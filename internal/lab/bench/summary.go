@@ -50,6 +50,7 @@ func (r *Report) WriteSummary(w io.Writer) {
 	for i, f := range r.Faults {
 		fmt.Fprintf(w, "fault %d, %s of %s: seconds to recover: %v\n", i, f.Kind, f.Targets, f.RecoveredS)
 	}
+	fmt.Fprintf(w, "hosts received %d updates a second\n", r.UpdatesPerS)
 	fmt.Fprintf(w, "cores (and MB of the largest process): controllers %.2f (%d), workers %.2f (%d), driver %.2f (%d)\n",
 		r.Controllers.Cores, r.Controllers.MaxRSSMB, r.Workers.Cores, r.Workers.MaxRSSMB, r.Driver.Cores, r.Driver.MaxRSSMB)
 	WriteJudgement(w, r.Check)

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/prometheus/procfs"
 
 	"github.com/palisade-cloud/palisade/internal/consensus"
@@ -75,7 +76,7 @@ func (k *Keeper) Install(in Installation, _ *None) error {
 	defer k.mu.Unlock()
 	k.index = in.Index
 	for name, data := range in.Files {
-		if err := os.WriteFile(filepath.Join(k.process.Dir, filepath.Base(name)), data, 0o600); err != nil {
+		if err := renameio.WriteFile(filepath.Join(k.process.Dir, filepath.Base(name)), data, 0o600); err != nil {
 			return err
 		}
 	}

@@ -43,10 +43,14 @@ func (l *link) scramble() time.Duration {
 
 func (l *link) Receive() (*wire.Down, error) {
 	m, err := l.next()
-	if err == nil && m.Update != nil && m.Update.Renewed != 0 {
+	if err != nil || m.Update == nil {
+		return m, err
+	}
+	l.agent.host.worker.updates.Add(1)
+	if m.Update.Renewed != 0 {
 		l.agent.renewed.Store(true)
 	}
-	return m, err
+	return m, nil
 }
 
 func (l *link) next() (*wire.Down, error) {

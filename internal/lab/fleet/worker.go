@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +43,7 @@ type Worker struct {
 	log     *slog.Logger
 	board   *fault.Board
 	journal journal
+	updates atomic.Int64
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -143,13 +145,15 @@ type Status struct {
 	Usage
 	// Leased counts a worker's hosts that hold a lease, and VMs those that run on them.
 	Leased, VMs int
+	// Updates counts all that its hosts have received.
+	Updates int64
 }
 
 // Status fails if an agent has ended by itself.
 func (w *Worker) Status(_ None, s *Status) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s.Usage = OwnUsage()
+	s.Usage, s.Updates = OwnUsage(), w.updates.Load()
 	for _, h := range w.hosts {
 		if err := h.status(s); err != nil {
 			return err

@@ -105,6 +105,8 @@ const (
 	Slow      FaultKind = "slow"
 	Scramble  FaultKind = "scramble"
 	Clock     FaultKind = "clock"
+	// Outside is a time in which someone else does things to the controllers' machines. The bench does nothing.
+	Outside FaultKind = "outside"
 )
 
 // Target says what a fault hits.
@@ -128,7 +130,7 @@ func (t Target) IsController() bool { return t == Leader || t == Followers || t 
 type Fault struct {
 	AtS     float64   `json:"at_s" minimum:"0" maximum:"1000000"`
 	ForS    float64   `json:"for_s" minimum:"0" maximum:"1000000"`
-	Kind    FaultKind `json:"kind" enum:"kill,reboot,wipe,rollback,pause,partition,isolate,slow,scramble,clock"`
+	Kind    FaultKind `json:"kind" enum:"kill,reboot,wipe,rollback,pause,partition,isolate,slow,scramble,clock,outside"`
 	Target  Target    `json:"target" required:"false" enum:"hosts,racks,witnesses,leader,followers,controllers"`
 	Count   int       `json:"count" required:"false" minimum:"1"`
 	SameAs  *int      `json:"same_as" required:"false" minimum:"0"`
