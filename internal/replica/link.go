@@ -148,7 +148,9 @@ func (l *Link) acknowledge(seq uint64) {
 	}
 	l.flight = 0
 	if l.flying.Head != 0 {
-		l.acked, l.shared = l.flying, false
+		// The latest stands for all that are not yet shared.
+		routine := l.flying.Routine && (l.shared || l.acked.Routine)
+		l.acked, l.acked.Routine, l.shared = l.flying, routine, false
 		l.r.post(func(in *mail) { in.acks = append(in.acks, l.flying) })
 	}
 	l.schedule()
@@ -170,13 +172,15 @@ func (l *Link) Next(now time.Time) (*wire.Update, error) {
 		return nil, nil
 	}
 	l.urgency.Store(idle)
+	l.r.links.rest(l.record.Slot())
 	update, err := l.build()
 	if update == nil {
 		l.err = err
 		return nil, err
 	}
 	l.flight, l.sentAt = update.Seq, now
-	l.flying = rollout.Ack{Host: l.host, Token: l.hello.Token, Head: update.To, Loading: update.Loading, Leased: l.flying.Leased}
+	routine := update.Renewed == 0 && l.flying.Head != 0 && len(l.flying.Loading) == 0
+	l.flying = rollout.Ack{Host: l.host, Token: l.hello.Token, Head: update.To, Loading: update.Loading, Leased: l.flying.Leased, Routine: routine}
 	// An agent that has moved to another address must join before it acknowledges, or it would speak for a seat at the old one.
 	if slices.ContainsFunc(l.record.Sessions, func(s rollout.Session) bool {
 		return s.Token == l.hello.Token && s.Witness != l.hello.Witness && s.Witness.Port != 0

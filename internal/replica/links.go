@@ -14,6 +14,30 @@ const linksPerHost = 2
 type links struct {
 	mu     sync.Mutex
 	bySlot [][linksPerHost]*Link // the newest first
+	// resting is, by slot, whether a link may be idle. A large tenant changes many
+	// times between two updates of a host, and only the first need touch the link.
+	resting []bool
+
+	restedMu sync.Mutex // taken after a Link's
+	rested   []int32    // slots that are yet to be marked resting
+}
+
+// rest notes that a link has become idle. The caller holds the state's lock, so the next change finds the note.
+func (ls *links) rest(slot int32) {
+	ls.restedMu.Lock()
+	defer ls.restedMu.Unlock()
+	ls.rested = append(ls.rested, slot)
+}
+
+// markResting needs the lock.
+func (ls *links) markResting() {
+	ls.restedMu.Lock()
+	defer ls.restedMu.Unlock()
+	for _, s := range ls.rested {
+		ls.resting = grown(ls.resting, s)
+		ls.resting[s] = true
+	}
+	ls.rested = ls.rested[:0]
 }
 
 // grown returns the slice, made long enough to have the slot.
@@ -49,7 +73,13 @@ func (ls *links) remove(l *Link) {
 func (ls *links) want(slots []int32, u urgency) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
+	ls.markResting()
 	for _, s := range slots {
+		if int(s) < len(ls.resting) && ls.resting[s] {
+			ls.resting[s] = false
+		} else if u == paced {
+			continue
+		}
 		if int(s) >= len(ls.bySlot) {
 			continue
 		}
@@ -83,6 +113,7 @@ func (ls *links) endAll() {
 func (ls *links) unshared() (acks []rollout.Ack) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
+	ls.markResting() // or the notes would pile up while nothing changes
 	ls.each(func(l *Link) {
 		l.mu.Lock()
 		defer l.mu.Unlock()

@@ -34,6 +34,7 @@ type inbox struct {
 type mail struct {
 	acks    []rollout.Ack // from this replica's links
 	relayed []rollout.Ack // from other replicas'
+	reaches []rollout.Reach
 	joins   []rollout.Join
 	reports []state.VMReport
 }
@@ -56,7 +57,7 @@ func (r *Replica) post(add func(*mail)) {
 // Hear takes what another replica's Step sent.
 func (r *Replica) Hear(payload []byte) error {
 	var err error
-	r.post(func(in *mail) { in.relayed, err = appendDecoded(in.relayed, payload) })
+	r.post(func(in *mail) { err = in.addRelayed(payload) })
 	return err
 }
 
@@ -96,13 +97,14 @@ func (r *Replica) Step(now time.Time, leading bool) Effects {
 	in := r.inbox.mail
 	r.inbox.mail, r.inbox.posted = s.spare, false
 	r.inbox.mu.Unlock()
-	s.spare = mail{acks: in.acks[:0], relayed: in.relayed[:0]}
+	s.spare = mail{acks: in.acks[:0], relayed: in.relayed[:0], reaches: in.reaches[:0]}
 
 	for _, acks := range [][]rollout.Ack{in.acks, in.relayed} {
 		for i := range acks {
 			r.tracker.Hear(now, &acks[i])
 		}
 	}
+	r.tracker.HearReaches(in.reaches)
 	r.tracker.Tick(now)
 
 	var out Effects
@@ -113,10 +115,10 @@ func (r *Replica) Step(now time.Time, leading bool) Effects {
 		out.Propose = append(out.Propose, encode(now, state.Command{Reports: reports}))
 	}
 	if now.Sub(s.sharedAt) >= shareEvery {
-		s.sharedAt, out.ToAll = now, encodeAcks(r.links.unshared())
+		s.sharedAt, out.ToAll = now, encodeAcks(r.tracker.Gather(r.links.unshared()))
 	}
 	if !leading {
-		s.coordinator, s.proposedAt, out.ToLeader = nil, time.Time{}, encodeAcks(in.acks)
+		s.coordinator, s.proposedAt, out.ToLeader = nil, time.Time{}, encodeAcks(r.tracker.Gather(in.acks))
 		return out
 	}
 	if s.coordinator == nil {

@@ -70,6 +70,8 @@ func (c *Coordinator) doubt(now, since time.Time) {
 // advances lists the tenants whose hosts have got far enough to move a floor or confirm a grant.
 func (c *Coordinator) advances() []Advance {
 	var list []Advance
+	loaded := map[*window]bool{}
+	c.eachLoad(func(_ slot, _ *sessionView, w *window) { loaded[w] = true })
 	for _, w := range c.ledger.rolling {
 		toClear, toOpen := id.Forever, id.Forever
 		if n := w.reached(); n < len(w.pending) {
@@ -79,7 +81,7 @@ func (c *Coordinator) advances() []Advance {
 			toOpen = first.FloorAt
 		}
 		a := Advance{Tenant: w.tenant, Cleared: c.cleared(w, min(toClear, toOpen))}
-		if !c.anyLoads(w) {
+		if !loaded[w] {
 			a.Opened = a.Cleared
 		}
 		if a.Cleared >= toClear || a.Opened >= toOpen {
@@ -102,10 +104,6 @@ func (c *Coordinator) cleared(w *window, needed id.Version) id.Version {
 		}
 	}
 	return cleared
-}
-
-func (c *Coordinator) anyLoads(w *window) bool {
-	return len(c.loading) > 0 && slices.ContainsFunc(w.members, func(s slot) bool { return c.loads(s, w.tenant) })
 }
 
 func (c *Coordinator) losses(now time.Time) []SessionRef {

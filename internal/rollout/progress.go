@@ -149,7 +149,7 @@ func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
 		return status
 	}
 	v := &views[len(views)-1]
-	status.Acked, status.HeardAgo = v.head, now.Sub(v.heard)
+	status.Acked, status.HeardAgo = max(v.head, t.told[h.slot]), now.Sub(v.heard)
 	switch {
 	case v.FencedAt != 0:
 		status.State = HostFenced

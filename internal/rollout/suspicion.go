@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -53,11 +52,11 @@ func (t *Tracker) witnessesAnswer(now time.Time) bool {
 // It counts a host from half of the time to suspect it, so that it knows before the first is due a fence.
 func (t *Tracker) manyQuiet(now time.Time) bool {
 	behind := t.holdingUp(now.Add(-t.timing.Suspect / 2))
-	live, quiet := 0, 0
-	for h := range t.ledger.Hosts() {
-		if v := t.live(h.slot); v != nil {
+	live, quiet, silentBefore := 0, len(behind), now.Sub(t.began)-t.timing.quietAfter()
+	for s, heard := range t.heard {
+		if heard != noSession && t.ledger.slots[s] != nil {
 			live++
-			if behind[h.slot] || now.Sub(v.heard) > t.timing.quietAfter() {
+			if heard < silentBefore && !behind[slot(s)] {
 				quiet++
 			}
 		}
@@ -75,15 +74,19 @@ func (t *Tracker) holdingUp(since time.Time) map[slot]bool {
 			continue
 		}
 		for _, s := range w.members {
-			if t.reached[s] >= owed && len(t.loading) == 0 {
+			if t.reached[s] >= owed {
 				continue
 			}
-			v := t.live(s)
-			if v != nil && (v.reached() < owed || (v.loadingSince.Before(since) && slices.Contains(v.loading, w.tenant))) {
+			if v := t.live(s); v != nil && v.reached() < owed {
 				found[s] = true
 			}
 		}
 	}
+	t.eachLoad(func(s slot, v *sessionView, w *window) {
+		if v == t.live(s) && v.loadingSince.Before(since) && w.owed(due) != 0 {
+			found[s] = true
+		}
+	})
 	return found
 }
 

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -19,6 +20,8 @@ type Ack struct {
 	Loading []id.Tenant
 	// Leased is the latest session whose lease the acknowledging link has renewed.
 	Leased id.Session
+	// Routine says that the update neither renewed a lease nor ended a load. It is not passed on.
+	Routine bool
 }
 
 // Tracker is one replica's knowledge of how far hosts have got. All that it holds
@@ -27,15 +30,21 @@ type Tracker struct {
 	ledger *Ledger
 	timing Timing
 
-	// Both are indexed by slot. reached is the version up to which the host holds
-	// up no barrier, apart from the rest so that a scan of a tenant's hosts is quick.
-	reached []id.Version
+	// These are indexed by slot. All but views are small and flat, so that
+	// a scan of a tenant's hosts, or a batch of Reaches, stays in the cache.
 	views   []view
+	reached []id.Version    // up to which the host holds up no barrier
+	told    []id.Version    // the newest Reach
+	heard   []time.Duration // from began until its live session was last heard, or noSession
+	slots   map[id.Host]slot
+	began   time.Time
 
 	loading  map[slot]struct{} // hosts that are loading a tenant
 	fenced   map[slot]struct{} // hosts with a fenced session
 	timeline []sample          // when this replica applied versions, oldest first
 }
+
+const noSession = time.Duration(math.MaxInt64)
 
 // view is what has been heard of a host's sessions, in the order of Host.Sessions.
 type view []sessionView
@@ -62,7 +71,7 @@ type sample struct {
 
 // NewTracker starts to follow a ledger. Call Applied after each of its commands.
 func NewTracker(now time.Time, l *Ledger, timing Timing) *Tracker {
-	t := &Tracker{ledger: l, timing: timing, loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}}
+	t := &Tracker{ledger: l, timing: timing, began: now, slots: map[id.Host]slot{}, loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}}
 	for h := range l.Hosts() {
 		t.follow(now, h)
 	}
@@ -111,7 +120,9 @@ func (t *Tracker) age(now time.Time, v id.Version) time.Duration {
 func (t *Tracker) follow(now time.Time, h *Host) {
 	for int(h.slot) >= len(t.views) {
 		t.views, t.reached = append(t.views, nil), append(t.reached, id.Forever)
+		t.told, t.heard = append(t.told, 0), append(t.heard, noSession)
 	}
+	t.slots[h.ID] = h.slot
 	old, next := t.views[h.slot], make(view, len(h.Sessions))
 	delete(t.fenced, h.slot)
 	for i, s := range h.Sessions {
@@ -135,7 +146,10 @@ func (t *Tracker) summarise(s slot) {
 		v := &t.views[s][i]
 		reached, loading = min(reached, v.reached()), loading || len(v.loading) > 0
 	}
-	t.reached[s] = reached
+	t.reached[s], t.heard[s] = max(reached, t.told[s]), noSession
+	if v := t.live(s); v != nil {
+		t.heard[s] = v.heard.Sub(t.began)
+	}
 	if loading {
 		t.loading[s] = struct{}{}
 	} else if len(t.loading) > 0 {
@@ -169,6 +183,19 @@ func (t *Tracker) Hear(now time.Time, a *Ack) {
 // loads reports whether the host is still loading the tenant.
 func (t *Tracker) loads(s slot, tenant id.Tenant) bool {
 	return slices.ContainsFunc(t.views[s], func(v sessionView) bool { return slices.Contains(v.loading, tenant) })
+}
+
+// eachLoad visits the tenants with unconfirmed changes that one of their hosts is still loading.
+func (t *Tracker) eachLoad(visit func(slot, *sessionView, *window)) {
+	for s := range t.loading {
+		for i := range t.views[s] {
+			for _, tenant := range t.views[s][i].loading {
+				if w := t.ledger.rolling[tenant]; w != nil && w.holds[s].forms > 0 {
+					visit(s, &t.views[s][i], w)
+				}
+			}
+		}
+	}
 }
 
 // live returns the view of the host's unfenced session, or nil.

@@ -1,0 +1,61 @@
+package rollout
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// bystander returns a host that is no witness.
+func (w *world) bystander() id.Host {
+	h := id.Host(1)
+	for w.Panel().Has(h) {
+		h++
+	}
+	return h
+}
+
+func TestAReachConfirmsAChangeAndNoLaterOne(t *testing.T) {
+	w := newWorld(t, 12)
+	h := w.bystander()
+	w.place(1, h)
+	w.silent[h] = true
+	first, second := w.rule(1, policy.RemoveRule), w.rule(1, policy.RemoveRule)
+	w.stillPending(1, first, atOnce)
+	w.tracker.HearReaches([]Reach{{h, first}, {h, first - 1}, {999, second}})
+	w.enforcedAfter(1, first, 0, atOnce)
+	w.stillPending(1, second, atOnce)
+}
+
+func TestOnlyAPlainAcknowledgementBecomesAReach(t *testing.T) {
+	w := newWorld(t, 12)
+	h, witness := w.bystander(), w.witnesses()[0]
+	gathered := func(a Ack) bool {
+		a.Head = w.Version()
+		reaches, whole := w.tracker.Gather([]Ack{a})
+		if len(reaches)+len(whole) != 1 {
+			t.Fatalf("one acknowledgement became %v and %v", reaches, whole)
+		}
+		return slices.Equal(reaches, []Reach{{a.Host, a.Head}})
+	}
+	if !gathered(Ack{Host: h, Token: id.Token(h), Routine: true}) {
+		t.Error("a plain acknowledgement was kept whole")
+	}
+	for name, a := range map[string]Ack{
+		"a renewal":       {Host: h, Token: id.Token(h)},
+		"a load":          {Host: h, Token: id.Token(h), Routine: true, Loading: []id.Tenant{1}},
+		"another filter":  {Host: h, Token: 77, Routine: true},
+		"a witness":       {Host: witness, Token: id.Token(witness), Routine: true},
+		"an unknown host": {Host: 999, Token: 1, Routine: true},
+	} {
+		if gathered(a) {
+			t.Errorf("%s became a Reach", name)
+		}
+	}
+	w.join(h, 77)
+	if gathered(Ack{Host: h, Token: 77, Routine: true}) {
+		t.Error("a rebooted host spoke for the lease of its former filter")
+	}
+}
