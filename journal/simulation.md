@@ -1,0 +1,83 @@
+# The simulation
+
+## The problem
+
+The protocol's dangerous moments last milliseconds and need two or three faults at once: a pause between two calls of the
+filter, witnesses cut off just as a fence is logged, a rollback beside a deposed leader. A real run meets a few faults a minute
+and cannot be replayed. A model can be searched whole, but is not the code. So the product's own cores run in one goroutine,
+on simulated time, and a seed decides everything.
+
+## Decisions
+
+**Events, not goroutines.** Every core takes the time as an argument and returns its effects, so a heap of events drives them.
+Running the real daemons under `testing/synctest` would cover more code, but the Go scheduler would then choose the order, and a
+seed would not replay. That was not built.
+
+**A pause inside a call.** The lease must survive a pause of the agent at any instruction. The simulated filter can, just before
+or after any call, run the rest of the world for some seconds from inside that call. This needs no coroutine and no change to the
+agent. Calls nest on one stack, so one agent at most is frozen that way at a time.
+
+**Health comes from the faults alone.** Had a host counted as healthy once it held a lease again, a host that never recovered
+would never have been owed anything. It counts as healthy after 5 s free of faults with the controllers well, whatever it holds.
+
+**Few kinds of fault a seed, and ambushes.** Each seed draws from a small part of the menu, so that faults of one kind pile up.
+It also strikes within moments of a fence, a join, a loss or a change of panel.
+
+**Stamps from the log.** A change counts as confirmed at the instant when the first replica applies the command that confirms it.
+No client could hear sooner, so the checker gets the tightest times.
+
+## Is it sharp enough?
+
+Seeds of 0 to 999 that failed with each mutant on, at 07561cc:
+
+| Mutant | Seeds | Mutant | Seeds |
+| --- | --- | --- | --- |
+| established-not-judged | 750 | no-restarted-voter-rule | 7 |
+| no-barrier | 710 | lease-without-read | 6 |
+| facts-intersected | 295 | lease-from-receipt | 5 |
+| early-reuse | 130 | vouch-after-restart | 5 |
+| floor-and-head-only | 38 | ack-before-apply | 4 |
+| fence-skips-witnesses | 22 | fence-skips-old-panel, mixed-vouches | 3 each |
+
+With the time to suspect a host raised to 3.5 s, 6 of 500 seeds broke Bounded wait, so that check is alive too.
+
+Three things were not sharp at first.
+
+- **`floor-and-head-only` survived 1,500 seeds.** One firewall asks only for *some* choice of instants, and the checker could
+  nearly always assume that the regrant had already happened. A load aimed at it, a regrant together with another revocation,
+  caught it in 1 seed of 1,500. What worked was to judge the packets a second time with each step pinned to the instant when the
+  floor moved, which is the design's own argument for the promise: 36 of 1,000.
+- **`vouch-after-restart` survived 1,500 seeds, rightly.** A restarted agent has no witness key until a replica has spoken to it,
+  after a linearizable read, so the mutant changed nothing. It now also keeps the key across the restart.
+- **Loads in pieces and catch-ups by snapshot never ran.** Simulated tenants are far below 128 KiB, and runs rarely outlast 30 s
+  of history. Both limits became settings, which seeds draw as low as 40 bytes and 2 s.
+
+## Faults found
+
+A seed replays only on the commit that it was found at, since any change shifts the draws. The first three were found before
+the simulation's first commit.
+
+| Seed | What happened | Outcome |
+| --- | --- | --- |
+| 6238 | After an outage the new leader waited 1.25 s before it fenced, and agents paused up to 1.5 s between tries. Two healthy hosts were fenced. In a second outage one went dark. | Fixed in 68548b1: the leader's patience grows with the time for which it could not be reached. |
+| 3652, 6238 | A fenced witness lost its seat at once, though it was about to join again. A panel of three shrank to one, whose death would have stalled every barrier. | Fixed in 68548b1: with no one to take the seat, it stays until the lease is lost. |
+| 1178, 2650 | A paused follower got its healthy hosts fenced: an agent needs up to 2.2 s to leave a silent controller. They joined again in time, unless the quorum went in that moment. | Left as it is; see below. |
+| 14459 at 77e676b | A join that was in flight when its machine was stopped reached the log after the host was declared off. The dead machine came back to life in the ledger, became the only witness, and every barrier waited for ever. | Fixed in bcd8654: declaring a host off voids the joins asked before. |
+| 107479 at 07561cc | A false alarm of the checker. | See [checker.md](checker.md). |
+
+None of them let a packet through wrongly.
+
+The fence after a follower's pause stays because the cure, more patience, would break the 6.5 s of Bounded wait, and one such
+fault costs no lease. Outage-proof traffic covers only unfenced hosts, so the simulation excuses a host that one fault of the
+controllers gets fenced when a second overlaps it. It counts such fences: a healthy host was fenced in 47 of 2,000 seeds before
+68548b1, and in 69 of 6,000 after.
+
+Seed 249 showed a limit, not a fault. A clone took the only seat of a one-host fleet and was then stopped, and barriers waited
+until the host was declared off. The simulated operator now stops both machines and declares the host off.
+
+## Wrong guesses of the simulation
+
+- A flushed filter took a lease that the agent had asked for under its old token (seed 68). A real filter starts its new life only
+  when its state is read, and refuses other calls until then. The simulated one now does too.
+- Packets came from a host where the record had no such VM (seed 174). The controllers move a VM that a lost host never ran, also
+  when the host is declared off, and the record had left that move out.
