@@ -1,0 +1,81 @@
+# The API and its client
+
+## A slow rollout must not look like a dead controller
+
+A revocation may rightly take 7 s, and a frozen controller never answers. One long request cannot tell them apart: a
+client's timeout is either too short for the first or too long for the second. So the client waits in holds of 1 s. The
+controller answers each with the committed change and its progress, and the client asks again by version, on any
+controller. A working controller is then never silent for over 2 s (its wait for a quorum), and 2.5 s of silence means
+"try the next". The same answers feed the progress line, so there is no streaming protocol.
+
+A timed-out wait is a 504 with the change inside, not a 202. A script that checks only for success must not take
+"committed" for "enforced". The cost is that a blind retry with no idempotency key can create a second VM; the message
+says not to send it again.
+
+Since slow changes leave their request before they are enforced, timing the requests would have left exactly those out
+of the time-to-enforced histogram. A goroutine goes on timing each one.
+
+## Tokens without a read
+
+A linearizable read before each write would add a round of the log to it. Instead the token is looked up in the
+replica's own copy, and the state machine checks it again when the command applies. Only a miss pays for a read, so a
+token made a moment ago elsewhere still works. `/metrics`, `/v1/latency`, and `/v1/status` without a quorum trust the
+local copy: they are needed most when no read is possible.
+
+Only a token's hash is stored, so the retry of a create whose answer was lost cannot give the secret back. Deriving
+the secret from the idempotency key would let a reused key revive a revoked token. So the client makes the secret
+and sends its hash. A caller that lets the controller make it gets, on a replay, a conflict that names the token to revoke.
+
+## HTTP/2, one connection
+
+All figures are from `BenchmarkWrites` (three controllers, five hosts) on a busy 32-core machine; p50/p99 in ms.
+
+| changes a second | HTTP/2, one connection | the alternative |
+| --- | --- | --- |
+| 8,000 | 11/20, 1,070 µs of CPU a change | HTTP/1.1: 13/872, 970 µs |
+| 20,000 | 555/951 and 129/398 | eight connections (commit a580c34): 1,155/2,910 and 510/1,095, with refusals |
+
+HTTP/1.1 needs a connection for each waiting request, so a hiccup becomes a storm of handshakes; that is the likely
+source of its tail. I expected one connection to be a bottleneck, as one goroutine serves it at each end. Eight were
+slower both times, and were removed.
+
+The CPU figure is for all that three controllers do, and is 570 µs at 20,000 a second. In a profile at that rate the
+request's own goroutine took about 200 µs, of which decoding JSON was 43 (half of that growing the new goroutine's
+stack) and the handler proper 70; the connection's goroutine took 50 more. **The aim of 100 µs a change is missed**,
+though the machine's load inflates these figures. The cost is spread over net/http, huma and JSON with no one hot spot.
+huma's schema check is off, since it decodes each body twice and would refuse `TCP` or a port given as a number. Its
+per-request read deadlines and two turns at the state's lock were removed after that profile; the gain was within the noise.
+
+## Reads at full size
+
+`BenchmarkKestrelReads`: 4,000 hosts, 9,000 tenants, 120,000 VMs, a group of 20,000; over HTTPS on four cores. The log
+and the hosts are played, so add one linearizable read or commit, and for `status` the real survey of leases.
+
+| | ms |
+| --- | --- |
+| `explain`; `status`; `/metrics` | 0.4; 1.1; 2.4 |
+| a page of 1,000 hosts, tenants, VMs, members, groups | 3.3, 3.8, 6.8, 6.5, 11.7 |
+| `apply` that changes 100 of 6,100 rules; `export` | 51; 63 |
+
+A filter that matched nothing scanned 24,000 VMs in 27 ms, under the lock that every change needs. A page now scans
+1,000 at most (1.9 ms) and may come back empty with a cursor.
+
+## Apply
+
+The controller works out the edits from a read, and commits them on condition that the policy has not changed since;
+if it has, it starts over. Without the condition two applies could leave a mix of two files. A file that already
+matches succeeds whatever `If-Match` says, since that is what the retry of a successful apply looks like.
+
+## Faults found
+
+- A follower's `status` said "healthy" with a controller dead, because only the leader knew of its peers. A rolling
+  restart that trusted it lost its quorum. It now asks every member.
+- A create on a slow host was reported as failed when the host was merely fenced, and then ran. A fault workload found it.
+- A wait for a drain by version alone, and an apply whose file matched only by changes still rolling out, said
+  "enforced" too early. Both were found by reading.
+- I took a refusal to settle all earlier attempts. It does not: a frozen controller may wake and propose its copy, and a
+  refusal leaves no receipt. Such an error is now marked as in doubt.
+- Just after a cluster's start, the first token got a 401 instead of a 503.
+- `ingress 22 from web` was read as IP protocol 22, and `0.0.0.0` as one address. Both are now refused with the likely meaning.
+- JSON is not quite YAML: the library refused `\/`, which some writers put in every CIDR, and the surrogate pairs that
+  Python writes for emoji.
