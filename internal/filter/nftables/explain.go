@@ -27,7 +27,7 @@ func features() []feature {
 		{"NFT_CONNLIMIT", forward, unix.NFPROTO_IPV4, flowCounts.OverLimit(nft.Join(mark, mark), 1)},
 		{"NFT_NUMGEN", forward, unix.NFPROTO_IPV4, mark.Becomes(nft.Random(2))},
 		{"NFT_MASQ", nft.Hook{Type: "nat", Number: unix.NF_INET_POST_ROUTING}, unix.NFPROTO_IPV4, append(nft.Return, nft.Masquerade...)},
-		{"payload writes (some kernels refuse them in a user namespace)", forward, unix.NFPROTO_IPV4, append(nft.Return, dest.Becomes(dest)...)},
+		{"payload writes (recent ones allow them to root alone)", forward, unix.NFPROTO_IPV4, append(nft.Return, dest.Becomes(dest)...)},
 	}
 }
 

@@ -91,6 +91,30 @@ func TestRestartDropsNothing(t *testing.T) {
 	p.dropped(aim(p.client, p.server, udp(4000, 54), 4), "what was revoked while the agent was away")
 }
 
+func TestLeaseEndsByItsDeadline(t *testing.T) {
+	t.Parallel()
+	const length = 500 * time.Millisecond
+	p := newPair(t)
+	p.enforce(add(servers, ingress(blues, policy.UDP, 53, 53)))
+	h := p.hosts[0]
+	h.Wipe()
+	h.state()
+	must(t, h.Apply(p.snapshot()))
+	ticket, err := h.Arm(length)
+	deadline := time.Now().Add(length)
+	must(t, errors.Join(err, h.Extend(ticket)))
+	early, margin := aim(p.client, p.server, udp(4000, 53), 1), length
+	for ; time.Until(deadline) > 0; time.Sleep(time.Millisecond) {
+		before, left := early.arrived(), time.Until(deadline)
+		early.send()
+		if h.Settle(); early.arrived() > before {
+			margin = left
+		}
+	}
+	p.dropped(aim(p.client, p.server, udp(4000, 53), 2), "a packet of an open flow, at the deadline")
+	t.Logf("the last packet passed %v before the deadline", margin)
+}
+
 func TestOneAgentAtATime(t *testing.T) {
 	t.Parallel()
 	h := newTestNetwork(t, nil).addHost(1)

@@ -1,0 +1,282 @@
+package kerneltest
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/cli"
+	"github.com/palisade-cloud/palisade/internal/daemon"
+	"github.com/palisade-cloud/palisade/internal/local"
+	"github.com/palisade-cloud/palisade/internal/namespace"
+	"github.com/palisade-cloud/palisade/internal/namespace/namespacetest"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+)
+
+const webServer = "be-a-web-server"
+
+// The test binary doubles as the program, and as a web server for curl.
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-test.") {
+		namespacetest.Main(m)
+	}
+	var err error
+	if os.Args[1] == webServer {
+		err = serveWeb(":80", func() { fmt.Println("listening") })
+	} else {
+		root := cli.New()
+		daemon.AddCommands(root)
+		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		err = root.ExecuteContext(ctx)
+		stop()
+	}
+	if err != nil {
+		fmt.Println(err)
+		os.Exit(1)
+	}
+}
+
+func serveWeb(addr string, ready func()) error {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	ready()
+	return http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprintln(w, "hello", r.RemoteAddr) }))
+}
+
+var self, _ = os.Executable()
+
+type user struct {
+	*testing.T
+	ctx context.Context
+	dir string
+}
+
+func newUser(t *testing.T) user {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	return user{t, ctx, t.TempDir()}
+}
+
+func (u user) ok(err error) {
+	u.Helper()
+	if err != nil {
+		u.Fatal(err)
+	}
+}
+
+func (u user) command(line string, args ...any) *exec.Cmd {
+	cmd := exec.CommandContext(u.ctx, self, strings.Fields(fmt.Sprintf(line, args...))...)
+	cmd.Env = append(os.Environ(), "PALISADE_CONFIG="+local.AccessPath(u.dir), "PALISADE_TENANT=acme", "PALISADE_TOKEN=", "PALISADE_ENDPOINT=", "GORACE=atexit_sleep_ms=0")
+	return cmd
+}
+
+func (u user) run(line string, args ...any) string {
+	u.Helper()
+	out, err := u.command(line, args...).CombinedOutput()
+	if err != nil {
+		u.Fatalf("%s: %v: %s", fmt.Sprintf(line, args...), err, out)
+	}
+	return string(out)
+}
+
+// fails runs a command that must fail and say this.
+func (u user) fails(saying, line string, args ...any) {
+	u.Helper()
+	if out, err := u.command(line, args...).CombinedOutput(); err == nil || !strings.Contains(string(out), saying) {
+		u.Errorf("%s: %v: %s", fmt.Sprintf(line, args...), err, out)
+	}
+}
+
+// running is a command whose output is read as it comes.
+type running struct {
+	user
+	*exec.Cmd
+	lines *bufio.Scanner
+}
+
+func (u user) start(line string, args ...any) running {
+	cmd := u.command(line, args...)
+	out, w, err := os.Pipe()
+	u.ok(err)
+	cmd.Stdout, cmd.Stderr = w, w
+	u.ok(cmd.Start())
+	w.Close()
+	context.AfterFunc(u.ctx, func() { out.Close() })
+	u.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	return running{u, cmd, bufio.NewScanner(out)}
+}
+
+// await returns the next line that has the text.
+func (r running) await(text string) string {
+	r.Helper()
+	var all []string
+	for r.lines.Scan() {
+		if all = append(all, r.lines.Text()); strings.Contains(r.lines.Text(), text) {
+			return r.lines.Text()
+		}
+	}
+	r.Fatalf("%q ended without %q: %q", r.Args[1:], text, all)
+	return ""
+}
+
+func (u user) create(tenant, name, host string) (address string) {
+	u.Helper()
+	out, err := u.command("-t %s vm create %s --host %s", tenant, name, host).Output()
+	u.ok(err)
+	return strings.Fields(string(out))[1]
+}
+
+const (
+	oneEcho = "vm exec %s ping -n -c 1 -W 20 %s"
+	noEcho  = "vm exec %s ping -n -c 2 -i 0.05 -W 0.3 %s"
+	allLost = "100% packet loss"
+)
+
+func TestCluster(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	cluster, err := local.Start(u.ctx, local.Config{Dir: u.dir, Binary: self, Voters: 1, Hosts: 3, Pool: "10.64.0.0/24", Kernel: true})
+	u.ok(err)
+	t.Cleanup(func() { u.ok(cluster.Stop()) })
+	u.run("tenant create acme")
+	u.run("tenant create rival")
+	web, db, spy := u.create("acme", "web", "host-1"), u.create("acme", "db", "host-2"), u.create("rival", "spy", "host-2")
+	step := func(name string, f func(u user)) {
+		if !t.Run(name, func(t *testing.T) { f(user{t, u.ctx, u.dir}) }) {
+			t.FailNow()
+		}
+	}
+
+	step("DenyThenAllow", func(u user) {
+		u.start("vm exec db %s %s", self, webServer).await("listening")
+		u.fails(allLost, noEcho, "web", db)
+		u.fails("imed out", "vm exec web curl -sS --noproxy * -m 0.5 http://%s", db)
+		u.run("rule add default ingress icmp from default")
+		u.run("rule add default ingress tcp/80 from default")
+		u.run(oneEcho, "web", db)
+		u.run("vm exec web ping -n -c 1 -W 20 -s 5000 %s", db)
+		if out := u.run("vm exec web curl -sS --noproxy * http://%s", db); !strings.Contains(out, "hello "+web) {
+			u.Errorf("curl got %q", out)
+		}
+		u.run("vm probe web db tcp/80")
+	})
+
+	step("Outside", func(u user) {
+		outside, ready := namespace.HubAddr(200).String()+":8080", make(chan struct{})
+		go serveWeb(outside, func() { close(ready) }) //nolint:errcheck // It lasts as long as the test program.
+		<-ready
+		if out := u.run("vm exec web curl -sS --noproxy * http://%s", outside); !strings.Contains(out, "hello "+cluster.Hosts[0].Address.String()) {
+			u.Errorf("curl got %q", out)
+		}
+		for _, addr := range []any{cluster.Hosts[0].Address, cluster.Hosts[1].Address, namespace.HubAddr(1)} {
+			u.fails(allLost, noEcho, "web", addr)
+		}
+	})
+
+	step("TheWall", func(u user) {
+		for _, tenant := range []string{"acme", "rival"} {
+			u.run("-t %s rule add default ingress any from 0.0.0.0/0", tenant)
+		}
+		u.fails(allLost, noEcho, "web", spy)
+		u.fails(allLost, "-t rival "+noEcho, "spy", db)
+		u.fails("imed out", "-t rival vm exec spy curl -sS --noproxy * -m 0.5 http://%s", db)
+		u.run("rule remove default ingress any from 0.0.0.0/0")
+	})
+
+	step("RevocationInMidStream", func(u user) {
+		const rule = "default ingress tcp/5201 from default"
+		u.run("rule add " + rule)
+		server := u.start("vm exec db iperf3 --server --one-off --forceflush --interval 0.2")
+		server.await("listening")
+		u.start("vm exec web iperf3 --client %s --time 120 --bitrate 100M --bidir", db)
+		for strings.Contains(server.await("[RX-S]"), " 0.00 Bytes") {
+		}
+		u.run("rule remove " + rule)
+		// This is InSegs, the TCP segments that the VM has received.
+		arrived := func() string { return u.run("vm exec web awk /^Tcp:.[0-9]/{print($11)} /proc/net/snmp") }
+		before := arrived()
+		for range 3 {
+			for !strings.Contains(server.await("[RX-S]"), " 0.00 Bytes") {
+			}
+		}
+		if after := arrived(); after != before || strings.TrimSpace(before) == "0" {
+			u.Errorf("the client had %s segments at the revocation, and later %s", before, after)
+		}
+	})
+
+	step("AgentRestart", func(u user) {
+		// The count outlasts a lease, so the new agents must have renewed it.
+		ping := u.start("vm exec web ping -n -c 600 -i 0.01 -W 20 %s", db)
+		ping.await("icmp_seq=1 ")
+		cluster.Hosts[0].Kill()
+		u.ok(cluster.Hosts[0].Start())
+		u.ok(cluster.Hosts[1].Stop())
+		u.ok(cluster.Hosts[1].Start())
+		if summary := ping.await("packets transmitted"); !strings.Contains(summary, "600 received") {
+			u.Error(summary)
+		}
+	})
+
+	step("Flush", func(u user) {
+		u.ok(cluster.Hosts[1].Signal(syscall.SIGSTOP))
+		u.ok(cluster.Hosts[1].Net.Do(exec.Command("nft", "flush", "ruleset").Run))
+		u.fails(allLost, noEcho, "web", db)
+		u.fails(allLost, noEcho, "db", cluster.Hosts[1].Address)
+		u.ok(cluster.Hosts[1].Signal(syscall.SIGCONT))
+		u.run("vm exec web ping -n -c 1 -i 0.1 -w 60 %s", db)
+	})
+
+	step("LeaseOutlivesNoAgent", func(u user) {
+		cache, queue := u.create("acme", "cache", "host-1"), u.create("acme", "queue", "host-2")
+		cluster.Hosts[0].Kill()
+		u.ok(cluster.Hosts[1].Signal(syscall.SIGSTOP))
+		deadline := time.Now().Add(rollout.DefaultTiming.Lease)
+		u.run(oneEcho, "web", cache)
+		u.run(oneEcho, "db", queue)
+		time.Sleep(time.Until(deadline))
+		u.fails(allLost, noEcho, "web", cache)
+		u.fails(allLost, noEcho, "db", queue)
+
+		u.ok(cluster.Hosts[0].Start())
+		u.ok(cluster.Hosts[1].Signal(syscall.SIGCONT))
+		u.ok(cluster.Await(u.ctx, "new leases", func(s *client.Status) bool { return s.Hosts[client.LeaseHeld] == 3 }))
+		u.run("vm exec web ping -n -c 1 -i 0.1 -w 60 %s", db)
+	})
+}
+
+func TestUpLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	for life := range 2 {
+		up := u.start("up --filter nftables --controllers 1 --hosts 1 --dir %s", u.dir)
+		up.await("Palisade is up")
+		if life == 0 {
+			u.run("tenant create acme")
+			u.run("vm create web")
+		}
+		// After a restart the agent starts the VM again, in its own time.
+		for u.command("vm exec web true").Run() != nil {
+			u.ok(u.ctx.Err())
+		}
+		program := u.start("vm exec web ping -n 127.0.0.1")
+		program.await("icmp_seq=1")
+		u.ok(up.Process.Signal(syscall.SIGTERM))
+		u.ok(up.Wait())
+		if program.Wait(); u.ctx.Err() != nil { //nolint:errcheck // It is killed.
+			t.Fatal("a program in a VM outlives the cluster")
+		}
+	}
+	u.fails("the other filter", "up --filter userspace --dir %s", u.dir)
+}
