@@ -8,6 +8,7 @@ build:
 
 test:
 	go test -race ./...
+	@go test -race -run '^$$' -v ./internal/vm/netns | grep SKIPPED || true
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.

@@ -34,7 +34,7 @@ func handovers(pieces map[Peer][]piece) (all []handover) {
 	for peer, ofPeer := range pieces {
 		for _, p := range ofPeer {
 			for i := 0; i < len(starts) && p.To != id.Forever; i++ {
-				if s := &starts[i]; s.piece.From <= p.To && p.To < s.To && s.Peer != peer && p.overlaps(s.ServiceRange) {
+				if s := &starts[i]; s.From <= p.To && p.To < s.To && s.Peer != peer && p.overlaps(s.ServiceRange) {
 					all = append(all, handover{peer, s.Peer, p.To})
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -134,6 +135,9 @@ func TestTamperingIsRepaired(t *testing.T) {
 			p := newPair(t)
 			p.enforce(add(servers, ingress(blues, policy.UDP, 53, 53)))
 			h := p.hosts[1]
+			var escaped atomic.Bool
+			h.outside = func([]byte) { escaped.Store(true) }
+			h.watch()
 			before := h.state()
 			h.nft(command)
 			p.dropped(aim(p.client, p.server, udp(4000, 53), 1), "an allowed flow, with the tables damaged")
@@ -150,8 +154,8 @@ func TestTamperingIsRepaired(t *testing.T) {
 			must(t, h.Apply(p.snapshot()))
 			h.lease(time.Hour)
 			p.passes(aim(p.client, p.server, udp(4000, 53), 4), "after the repair")
-			if len(p.outside) > 0 {
-				t.Errorf("a VM's packet reached its host, or left it untunnelled: %x", <-p.outside)
+			if escaped.Load() {
+				t.Error("a VM's packet reached its host, or left it untunnelled")
 			}
 		})
 	}

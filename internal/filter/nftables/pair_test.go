@@ -2,6 +2,7 @@ package nftables
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,7 +34,6 @@ type pair struct {
 	client, server *guest
 	log            []byte
 	head           id.Version
-	outside        chan []byte
 }
 
 type guest struct {
@@ -45,13 +45,7 @@ type guest struct {
 }
 
 func newPair(t testing.TB) *pair {
-	p := &pair{t: t, outside: make(chan []byte, 100)}
-	n := newTestNetwork(t, func(b []byte) {
-		select {
-		case p.outside <- bytes.Clone(b):
-		default:
-		}
-	})
+	p, n := &pair{t: t}, newTestNetwork(t, nil)
 	p.hosts = [2]*testHost{n.addHost(1), n.addHost(2)}
 	p.client, p.server = p.plug(0, blues), p.plug(1, servers)
 	p.commit(p.client.in(blues), p.server.in(servers), add(blues, allEgress), add(greens, allEgress), add(servers, allEgress))
@@ -132,7 +126,8 @@ func udp(from, to uint16) packet.Header {
 }
 
 func (s shot) send()          { s.from.port.SendFrame(s.from.ID.MAC(), 0x0800, s.bytes) }
-func (s shot) arrived() int64 { return s.to.got[s.bytes[len(s.bytes)-1]].Load() }
+func (s shot) label() byte    { return s.bytes[len(s.bytes)-1] }
+func (s shot) arrived() int64 { return s.to.got[s.label()].Load() }
 
 func eventually(done func() bool) bool {
 	for start := time.Now(); !done(); time.Sleep(50 * time.Microsecond) {
@@ -162,30 +157,36 @@ func (p *pair) dropped(s shot, what string) {
 	})
 }
 
-// stream sends each packet again and again from a goroutine of its own, until the function that
-// it returns is called. That fails the test unless every open one arrived, and no closed one.
+// stream sends the packets in turn until the function that it returns is called.
+// That fails the test unless every open one arrived, and no closed one.
 func (p *pair) stream(open, closed []shot) (stop func()) {
 	// So few are under way that no socket's buffer can overflow and pass for a drop.
 	const underWay = 100
 	var quit atomic.Bool
-	var senders sync.WaitGroup
-	for i, s := range append(open, closed...) {
-		senders.Go(func() {
-			sent := s.arrived()
-			for ; !quit.Load(); sent++ {
-				if i < len(open) && !eventually(func() bool { return sent-s.arrived() < underWay }) {
-					break
-				}
+	var sender sync.WaitGroup
+	all, rounds := slices.Concat(open, closed), int64(0)
+	for _, s := range all {
+		s.to.got[s.label()].Store(0)
+	}
+	within := func(lag int64) bool {
+		return eventually(func() bool { return !slices.ContainsFunc(open, func(s shot) bool { return rounds-s.arrived() > lag }) })
+	}
+	sender.Go(func() {
+		for ; !quit.Load() && within(underWay); rounds++ {
+			for _, s := range all {
 				s.send()
 			}
-			if i < len(open) && !eventually(func() bool { return s.arrived() == sent }) || i >= len(open) && s.arrived() > 0 {
-				p.t.Errorf("stream %d (of %d open ones, then the closed): %d packets of %d arrived", i, len(open), s.arrived(), sent)
-			}
-			p.t.Logf("stream %d sent %d packets", i, sent)
-		})
-	}
+		}
+	})
 	return func() {
 		quit.Store(true)
-		senders.Wait()
+		sender.Wait()
+		within(0)
+		for i, s := range all {
+			if n := s.arrived(); i < len(open) && n != rounds || i >= len(open) && n > 0 {
+				p.t.Errorf("of %d packets labelled %d, %d arrived", rounds, s.label(), n)
+			}
+		}
+		p.t.Logf("%d packets were sent", rounds*int64(len(all)))
 	}
 }
