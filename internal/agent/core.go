@@ -84,7 +84,7 @@ type Core struct {
 	held   map[id.Tenant]bool
 	epoch  id.Epoch
 	head   id.Version
-	edits  []policy.Edit // reused
+	next   policy.Update // reused, with its Edits
 	roster *witness.Roster
 	key    wire.Key
 	// informed says that this agent has had a replica's lease, and so knows every fence that an earlier one acknowledged.

@@ -125,7 +125,7 @@ func (c *Core) apply(u *wire.Update) error {
 	if err := c.Filter.Apply(p); err != nil {
 		return err
 	}
-	clear(c.edits)
+	defer func() { clear(p.Edits[:cap(p.Edits)]); *p = policy.Update{Edits: p.Edits} }()
 	if p.Reset {
 		c.informed = c.informed && c.epoch == p.Epoch
 		c.held, c.epoch, c.roster = map[id.Tenant]bool{}, p.Epoch, witness.NewRoster(p.Epoch)
@@ -145,18 +145,20 @@ func (c *Core) apply(u *wire.Update) error {
 }
 
 func (c *Core) forFilter(u *wire.Update, entries []wire.Entry) (p *policy.Update, err error) {
-	p = &policy.Update{Epoch: cmp.Or(u.Reset, c.epoch), From: u.From, To: u.To, Reset: u.Reset != 0, Network: u.Network, Drops: u.Drops}
+	p = &c.next
+	*p = policy.Update{Edits: p.Edits[:0], Epoch: cmp.Or(u.Reset, c.epoch), From: u.From, To: u.To, Reset: u.Reset != 0, Network: u.Network, Drops: u.Drops}
 	if !p.Reset && c.held == nil {
 		return nil, fmt.Errorf("%w: the host has nothing to continue from", policy.ErrOutOfOrder)
 	}
 	for _, e := range entries {
 		p.Routes = append(p.Routes, e.Route)
 	}
-	if c.edits, err = wire.ParseEdits(c.edits[:0], u.Edits); err != nil {
+	edits, err := wire.ParseEdits(p.Edits, u.Edits)
+	if err != nil {
 		return nil, err
 	}
-	p.Edits = c.edits[:0]
-	for _, e := range c.edits {
+	p.Edits = edits[:0]
+	for _, e := range edits {
 		snapshot, loaded := c.link.staged[e.Tenant]
 		if !loaded {
 			p.Edits = append(p.Edits, e)

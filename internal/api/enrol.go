@@ -43,7 +43,7 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 		return nil, err
 	}
 	out := &reply[client.HostEnrolment]{Body: client.HostEnrolment{Host: client.HostID(result.Host.String()), Certificate: string(certificate)}}
-	s.backend.Peek(func(st *state.State) { out.Body.Controllers, _ = st.HostsAddrs() })
+	s.backend.Peek(func(st *state.State) { out.Body.Controllers = st.HostsAddrs(0) })
 	return out, nil
 }
 

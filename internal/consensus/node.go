@@ -75,7 +75,7 @@ type Config struct {
 	OnLeader func(NodeID)
 	Log      *slog.Logger
 
-	// SnapshotEvery is the number of commands between snapshots; 0 means 100,000.
+	// SnapshotEvery is the number of commands between snapshots; 0 means 250,000.
 	SnapshotEvery int
 }
 
@@ -115,7 +115,7 @@ type readers struct {
 // in the background.
 func Open(cfg Config) (*Node, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, 100_000)
+	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, 250_000)
 	n := &Node{cfg: cfg}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"os"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,6 +13,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
+
+// controllerGC makes collections rare. During one, every host's goroutine must help
+// with the marking before it can read an acknowledgement, which stalls all rollouts.
+const controllerGC = 300
 
 func controllerCommand() *cobra.Command {
 	var flags serviceFlags
@@ -29,6 +35,9 @@ func controllerCommand() *cobra.Command {
 			log, err := flags.start(ctx, n.Name)
 			if err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(controllerGC)
 			}
 			return untilStopped(ctx, controller.Run(ctx, controller.Config{Node: n, Log: log}))
 		},

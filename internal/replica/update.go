@@ -59,8 +59,8 @@ func (l *Link) describe(u *wire.Update) bool {
 	if network, at := ledger.Network(); s.whole || at > s.sent {
 		u.Network = new(network)
 	}
-	if addrs, at := state.HostsAddrs(); s.whole || at > s.sent {
-		u.Controllers = addrs
+	if u.Controllers = state.HostsAddrs(s.sent); s.whole {
+		u.Controllers = state.HostsAddrs(0)
 	}
 	if s.whole || l.r.feed.reassignedSince(l.record, s.sent) {
 		specs, _ := state.Assignments(l.host)

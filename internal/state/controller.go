@@ -14,9 +14,12 @@ import (
 // Controllers returns the replicas' records, by node id. The caller must not modify them.
 func (s *State) Controllers() []*Controller { return s.controllers }
 
-// HostsAddrs returns where hosts can reach the replicas, and the version at which that last changed.
-func (s *State) HostsAddrs() (addrs []string, changedAt id.Version) {
-	return hostsAddrs(s.controllers), s.controllersChanged
+// HostsAddrs returns where hosts can reach the replicas, or nil unless that has changed since a version.
+func (s *State) HostsAddrs(since id.Version) []string {
+	if s.controllersChanged <= since {
+		return nil
+	}
+	return hostsAddrs(s.controllers)
 }
 
 func hostsAddrs(controllers []*Controller) (addrs []string) {

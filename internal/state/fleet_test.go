@@ -187,7 +187,7 @@ func TestControllersAreReservedAddresses(t *testing.T) {
 	f.Apply(&Command{PutController: &c})
 	network, _ := f.ledger.Network()
 	equal(t, "reserved", fmt.Sprint(network.Controllers), "[192.0.2.1]")
-	equal(t, "for hosts", fmt.Sprint(f.HostsAddrs()), fmt.Sprint([]string{c.HostsAddr}, put))
+	equal(t, "for hosts", fmt.Sprint(f.HostsAddrs(put-1), f.HostsAddrs(put)), fmt.Sprint([]string{c.HostsAddr}, []string{}))
 	f.refused(Command{AddPool: &AddPool{prefix("192.0.2.0/24")}}, CodeConflict, "controller")
 
 	join := f.must(Command{CreateToken: &CreateToken{Role: RoleJoinController, Uses: 1, Expires: f.now + 100}}).Token

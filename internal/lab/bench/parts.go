@@ -89,9 +89,14 @@ func (r *run) gather(ctx context.Context) (err error) {
 	return nil
 }
 
-// defaultWorkers gives each core a process, so that a collection or a large
-// snapshot holds up few hosts, but does not split a small fleet further than helps.
-func defaultWorkers(hosts int) int { return min(runtime.GOMAXPROCS(0), (hosts+9)/10) }
+// defaultWorkers does not split a small fleet further than helps.
+func defaultWorkers(hosts int) int { return min(max(2, runtime.NumCPU()/2), (hosts+9)/10) }
+
+// coreShare is the GOMAXPROCS of one of several processes that share a part of the machine.
+// If each took every core for its own, their idle threads would spin against each other's busy ones.
+func coreShare(part float64, processes int) int {
+	return max(2, int(part*float64(runtime.NumCPU()))/max(processes, 1))
+}
 
 // spawn starts all parts on this machine, and returns where they will call.
 func (r *run) spawn(keepers, workers int) (net.Listener, error) {
@@ -125,12 +130,10 @@ func (r *run) spawn(keepers, workers int) (net.Listener, error) {
 	err = r.spawnKernelHosts(describe, start)
 	for i := 0; i < keepers && err == nil; i++ {
 		address := netip.AddrPortFrom(r.Address, uint16(node.APIPort+10*i))
-		err = start(describe(fmt.Sprint("controller-", i+1), 0, "controller", "--address", address.String(), "--palisade", r.Palisade))
+		err = start(describe(fmt.Sprint("controller-", i+1), coreShare(0.6, keepers), "controller", "--address", address.String(), "--palisade", r.Palisade))
 	}
-	// Idle Ps spin before they sleep, so the workers together get about two for each core.
-	procs := min(runtime.GOMAXPROCS(0), max(2, 2*runtime.GOMAXPROCS(0)/max(workers, 1)), (r.spec.Fleet.Hosts/max(workers, 1)+19)/10)
 	for i := 0; i < workers && err == nil; i++ {
-		err = start(describe(fmt.Sprint("worker-", i+1), procs, "hosts", "--address", r.Address.String()))
+		err = start(describe(fmt.Sprint("worker-", i+1), coreShare(1, workers), "hosts", "--address", r.Address.String()))
 	}
 	if err != nil {
 		listener.Close()

@@ -22,6 +22,9 @@ const grace = 40 * time.Second
 // phases runs the load, the probes and the faults, and waits for the last answer.
 func (r *run) phases(ctx context.Context, report *Report) error {
 	r.changes, r.prober = workload.NewGenerator(r.world), workload.NewProber(r.world)
+	if err := tell(ctx, r.workers, "Settle", fleet.None{}); err != nil {
+		return err
+	}
 	r.say("loaded in %.1f s; running for %v", report.LoadS, r.spec.Length())
 	// The driver's heap is small and each collection scans the stack of every
 	// request in flight, so at the default pace it would collect most of the time.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -119,6 +121,14 @@ func (w *Worker) Impose(all fault.Conditions, _ *None) error {
 	return w.eachHost(func(number record.Host, h host) error {
 		return errors.Join(w.ctx.Err(), h.become(all.Hosts[number]))
 	})
+}
+
+// Settle collects the garbage of the first load, and makes the rest of a host's 15 MB its headroom.
+// A real agent collects its own few megabytes in a moment, but here one collection holds up hundreds of hosts.
+func (w *Worker) Settle(None, *None) error {
+	debug.SetGCPercent(150)
+	runtime.GC()
+	return nil
 }
 
 // Checkpoint keeps a copy of every host's disk for a rollback.
