@@ -116,9 +116,14 @@ func stretch(pieces map[Peer][]piece, versions Span) map[Peer][]piece {
 }
 
 func (l *list) settlePhase(phase uint8, pieces map[Peer][]piece) {
-	left := handovers(pieces)
 	listed := map[[2]Peer]bool{}
-	for _, h := range left {
+	var blocks []Peer
+	for _, h := range handovers(pieces) {
+		for _, peer := range [...]Peer{h.from, h.to} {
+			if peer.Group == 0 && !slices.Contains(blocks, peer) {
+				blocks = append(blocks, peer)
+			}
+		}
 		if listed[[2]Peer{h.from, h.to}] {
 			continue
 		}
@@ -132,8 +137,8 @@ func (l *list) settlePhase(phase uint8, pieces map[Peer][]piece) {
 	}
 	for peer, own := range pieces {
 		// Blocks nest, so among them it is enough that each takes on the pieces of those around it.
-		for other := range pieces {
-			if len(left) > 0 && peer.Group|other.Group == 0 && other.CIDR.Bits < peer.CIDR.Bits && other.CIDR.Contains(peer.CIDR.Addr) {
+		for _, other := range blocks {
+			if peer.Group == 0 && other.CIDR.Bits < peer.CIDR.Bits && other.CIDR.Contains(peer.CIDR.Addr) {
 				own = slices.Concat(own, pieces[other])
 			}
 		}

@@ -136,7 +136,9 @@ func (f *Filter) check() error {
 			f.conn.Has(table, stampOf, nft.U32(latest)), f.conn.Has(table, currentStamp, nft.U32(f.record.stamp)),
 			f.conn.Has(table, notes, nft.U32(noteLife)))
 	}
-	if err != nil {
+	if errors.Is(err, nft.ErrInterrupted) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", errTampered, err)
 	}
 	f.generation = generation
