@@ -44,8 +44,8 @@ is narrowed to a group. Only VMs that both peers pick may keep it.
 | list the VMs that both pick (ebb5a35) | 39 / 644 |
 | cut the window there into phases that must each allow the flow (bb333ca) | 3.7 / 10.0 |
 
-The first row was taken at a load average of 1,000 and the second at 130, so the gap is overstated. But a 20,000-member
-group against a wide prefix wrote thousands of elements in the first, and writes a handful in the second. I had guessed
+The first row was taken at a load average of 1,000 and the second at 130, so the gap is overstated. But the first costs the
+size of a group, here 20,000, and the second a few entries. I had guessed
 that such handovers were rare. A VM that changes groups brings every pair of its old and new rules into play.
 
 There are four phases. Past three cuts in one window, the cheapest handovers fall back to listing VMs. A seeded test

@@ -233,20 +233,25 @@ func (l *Lists) updateLocal(a Addr, rules []touch, addrs []Addr) {
 		}
 	}
 	if slices.Contains(addrs, a) {
+		arrived, before := v.spans == nil, v.groups
 		v.spans = l.spans(a)
 		v.groups = groupsEver(v.spans)
-		for side := range sides {
+		for _, side := range [...]Side{Accepts, Sends} {
 			for peer := range v.lists[side].pieces {
 				redo(side, peer)
 			}
 		}
-		for _, g := range v.groups {
-			for _, r := range l.table.rules.get(g) {
-				redo(ownSide(r.Direction), peerOf(&r.Rule))
+		for g, rules := range l.table.rules.all() {
+			own := slices.Contains(v.groups, g)
+			for i := range rules {
+				r := &rules[i]
+				if own {
+					redo(ownSide(r.Direction), peerOf(&r.Rule))
+				}
+				if r.Direction == Egress && (arrived || slices.Contains(before, r.Peer) || slices.Contains(v.groups, r.Peer)) {
+					redo(Reachable, Peer{Group: g})
+				}
 			}
-		}
-		for g := range l.table.Groups() {
-			redo(Reachable, Peer{Group: g})
 		}
 	}
 	for _, t := range rules {
