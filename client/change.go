@@ -109,6 +109,7 @@ type writeOptions struct {
 func NoWait() WriteOption { return func(o *writeOptions) { o.noWait = true } }
 
 // IdempotencyKey replaces the random key, so that even a new process can repeat the write safely.
+// A key has one answer for good, so a CodeWindowFull is returned and not retried.
 func IdempotencyKey(key string) WriteOption { return func(o *writeOptions) { o.key = key } }
 
 // IfMatch refuses the write unless the tenant's groups and rules are still as they were when etag was read.

@@ -53,6 +53,8 @@ type pool struct {
 	http      *http.Client
 	endpoints []*endpoint
 	turn      atomic.Uint64
+	// version is the VersionHeader of a recent answer.
+	version atomic.Pointer[[]string]
 }
 
 type endpoint struct {
@@ -76,6 +78,7 @@ func New(cfg Config) (*Client, error) {
 		cfg.RetryFor = 15 * time.Second
 	}
 	p := &pool{http: cfg.HTTPClient}
+	p.version.Store(&[]string{"0"})
 	for _, text := range cfg.Endpoints {
 		base := strings.TrimRight(strings.TrimSpace(text), "/")
 		if !strings.Contains(base, "://") {

@@ -143,6 +143,34 @@ func TestOverload(t *testing.T) {
 	})
 }
 
+func TestOnlyAVerdictEndsDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for code, want := range map[client.Code]bool{client.CodeNotFound: false, client.CodeUnauthorized: true} {
+			tenant, _ := connect(t, client.Config{}, inTurn(paused, answering(http.StatusBadRequest, client.Error{Code: code})))
+			for _, key := range []string{"", "of an earlier call"} {
+				_, err := tenant.DeleteVM(t.Context(), "a", client.IdempotencyKey(key))
+				if e, _ := errors.AsType[*client.Error](err); e == nil || e.InDoubt != want {
+					t.Errorf("with the key %q: %+v", key, e)
+				}
+			}
+		}
+	})
+}
+
+func TestAFullWindowIsRetriedUnderANewKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		full := answering(http.StatusTooManyRequests, client.Error{Code: client.CodeWindowFull})
+		tenant, played := connect(t, client.Config{}, inTurn(full, enforced, full, enforced))
+		_, err := tenant.DeleteVM(t.Context(), "a")
+		if key := func(i int) string { return played.requests[i].Header.Get("Idempotency-Key") }; err != nil || key(0) == key(1) {
+			t.Errorf("%v, under the key %s", err, key(0))
+		}
+		if _, err := tenant.DeleteVM(t.Context(), "a", client.IdempotencyKey("mine")); client.CodeOf(err) != client.CodeWindowFull {
+			t.Errorf("under the caller's key: %v", err)
+		}
+	})
+}
+
 func TestAWaitOutlivesItsController(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		committed := &client.Change{Tenant: "t-1", Epoch: "e", Version: 7, Stage: client.Committed, Results: []client.EditResult{{VM: "vm-1"}},

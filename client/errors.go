@@ -23,16 +23,28 @@ const (
 	CodeWouldLoseDisks  Code = "would_lose_disks"       // 409: a move would discard local disks
 	CodeHostUnreachable Code = "host_unreachable"       // 409: the VM's host did not answer
 	CodeVMFailed        Code = "vm_failed"              // 409: committed, but a VM did not come up
+	CodeAlreadyApplied  Code = "already_applied"        // 409: committed by an earlier attempt, whose answer cannot be given again
 	CodeStale           Code = "precondition_failed"    // 412: If-Match names an older state
 	CodeTooLarge        Code = "too_large"              // 413
 	CodeInvalid         Code = "invalid"                // 422: a field has a bad value
 	CodeKeyReused       Code = "idempotency_key_reused" // 422: the key was used for another request
+	CodeOutdated        Code = "outdated"               // 428: send the attempt again with this answer's VersionHeader
 	CodeOverloaded      Code = "overloaded"             // 429
 	CodeWindowFull      Code = "window_full"            // 429: too many of the tenant's changes await enforcement
 	CodeInternal        Code = "internal"               // 500
 	CodeUnavailable     Code = "unavailable"            // 503: no quorum, or no controller answered
 	CodeWaitTimeout     Code = "wait_timeout"           // 504: committed, but not yet enforced
 )
+
+// Settles reports whether a write's error is the answer to its idempotency key,
+// and so to every attempt. The others say only that one attempt got no verdict.
+func (c Code) Settles() bool {
+	switch c {
+	case CodeUnauthorized, CodeUntrusted, CodeOutdated, CodeOverloaded, CodeInternal, CodeUnavailable:
+		return false
+	}
+	return true
+}
 
 // Error is the body of every failed request, and the error that calls return.
 type Error struct {
@@ -42,7 +54,7 @@ type Error struct {
 	Line      int     `json:"line,omitempty" doc:"The line at fault, in a policy file."`
 	Message   string  `json:"message" doc:"What is wrong, and what to do."`
 	RequestID string  `json:"request_id,omitempty" doc:"Finds the request in the controller's log."`
-	Change    *Change `json:"change,omitempty" doc:"With wait_timeout and vm_failed: the change, which is committed."`
+	Change    *Change `json:"change,omitempty" doc:"With wait_timeout, vm_failed and already_applied: the change, which is committed."`
 
 	// RetryAfter is how long the controller asked the caller to stay away.
 	RetryAfter time.Duration `json:"-"`
@@ -50,7 +62,8 @@ type Error struct {
 	// verdict. Repeating the call with the same IdempotencyKey settles it.
 	InDoubt bool `json:"-"`
 
-	cause error
+	cause   error
+	foreign bool // it came from a proxy
 }
 
 func (e *Error) Error() string {

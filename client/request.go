@@ -19,6 +19,10 @@ import (
 	"time"
 )
 
+// VersionHeader dates an attempt at a write, with the value from an earlier
+// answer. An attempt that is held up until its key is forgotten then does nothing.
+const VersionHeader = "Palisade-Version"
+
 // call is one logical request, which may take several attempts.
 type call struct {
 	method, path string // path includes the query
@@ -45,7 +49,9 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 	}
 	write := r.method != http.MethodGet
-	if write && r.key == "" {
+	// A caller's key may have been sent by an earlier call.
+	callersKey := r.key != ""
+	if write && !callersKey {
 		r.key = rand.Text()
 	}
 	var failed *endpoint
@@ -72,15 +78,21 @@ func (c *Client) do(ctx context.Context, r call) error {
 			if rounds := (attempt + 1) / len(c.endpoints); rounds > 0 {
 				pause = jitter(20 * time.Millisecond << min(rounds, 4))
 			}
-		case err.Status == http.StatusTooManyRequests && (inDoubt || !c.cfg.NoRetryOverloaded):
+		case err.Code == CodeOutdated:
+			pause = min(time.Duration(attempt)*time.Millisecond, time.Second)
+		case err.Code == CodeOverloaded && (inDoubt || !c.cfg.NoRetryOverloaded):
+			pause = err.RetryAfter + jitter(250*time.Millisecond)
+		case err.Code == CodeWindowFull && !callersKey && !c.cfg.NoRetryOverloaded:
+			// That key is refused for good, with all its attempts.
+			r.key, inDoubt = rand.Text(), false
 			pause = err.RetryAfter + jitter(250*time.Millisecond)
 		default:
-			// A refusal settles only its own attempt: an earlier one may still be on its way to the log.
-			err.InDoubt = err.Change == nil && (inDoubt || write && err.Status == http.StatusInternalServerError)
+			verdict := err.Code.Settles() && !err.foreign
+			err.InDoubt = write && !verdict && (inDoubt || callersKey || err.Code == CodeInternal)
 			return err
 		}
 		if now = now.Add(pause); now.After(giveUp) || !sleep(ctx, pause) {
-			err.InDoubt = inDoubt
+			err.InDoubt = inDoubt || callersKey
 			if ctx.Err() != nil {
 				err.cause = ctx.Err()
 			}
@@ -111,6 +123,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		return &Error{Code: CodeMalformed, Message: err.Error(), cause: err}
 	}
 	r.setHeaders(req.Header, c.authorization)
+	if r.key != "" {
+		req.Header[VersionHeader] = *c.version.Load()
+	}
 	resp, err := c.http.Do(req)
 	if err != nil {
 		if e := untrusted(to, err); e != nil {
@@ -119,6 +134,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		return unreachable(err)
 	}
 	defer func() { _ = resp.Body.Close() }()
+	if version := resp.Header[VersionHeader]; version != nil {
+		c.version.Store(&version)
+	}
 
 	if w, ok := r.out.(io.Writer); ok && resp.StatusCode == http.StatusOK {
 		// Part of a stream cannot be taken back, so it is not retried.
@@ -170,9 +188,11 @@ func (r *call) setHeaders(h http.Header, authorization []string) {
 func refusal(resp *http.Response, body []byte) *Error {
 	e := &Error{}
 	if json.Unmarshal(body, e) != nil || e.Code == "" {
-		e = &Error{Code: CodeMalformed, Message: "the server answered " + resp.Status + ", and not as Palisade's API does"}
+		e = &Error{Code: CodeMalformed, Message: "the server answered " + resp.Status + ", and not as Palisade's API does", foreign: true}
 		if resp.StatusCode >= http.StatusInternalServerError {
 			e.Code = CodeUnavailable
+		} else if resp.StatusCode == http.StatusTooManyRequests {
+			e.Code = CodeOverloaded
 		}
 	}
 	e.Status = resp.StatusCode

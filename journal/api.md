@@ -26,6 +26,21 @@ Only a token's hash is stored, so the retry of a create whose answer was lost ca
 the secret from the idempotency key would let a reused key revive a revoked token. So the client makes the secret
 and sends its hash. A caller that lets the controller make it gets, on a replay, a conflict that names the token to revoke.
 
+## Only the log answers a key
+
+The audit found a refused write that applied later ([the state machine's side](state-machine.md#a-key-remembers-refusals-too)). Reading the
+handlers for the same kind of fault found answers that never reached the log: an unknown host or tenant name, a host too alive to declare
+off, a stale `If-Match` on a policy file, and, not a refusal at all, an apply with nothing to change, whose older attempt could undo whatever
+came next. Each now commits a small `Settle` command before it answers. This is done once, around every route, and a write that succeeds pays
+nothing for it. A request that cannot be parsed needs none, as all its attempts fail alike.
+
+A request is identified by a hash of its method, path, `If-Match` and body. It used to be a hash of the command, but a policy file or a quota
+patch compiles to another command once the state has moved, and the retry was told that it had reused its key.
+
+For `window_full` there were three choices. Leaving the key open lets an older attempt apply after the caller gives up. Deriving a chain of
+keys lets a second run go on from a refusal that the first reported. So the refusal is final, and the client draws a new key only if the
+key was its own.
+
 ## HTTP/2, one connection
 
 All figures are from `BenchmarkWrites` (three controllers, five hosts) on a busy 32-core machine; p50/p99 in ms.

@@ -55,6 +55,23 @@ Chosen: each tenant always keeps its newest entries (16 keys, 32 audit entries; 
 in bytes, oldest out first, and one tenant can take only a share of it. For keys that is about three minutes at 2,000 changes a second and 20 s
 at 20,000. Two runaway tenants together can cut the others down to their newest 16. Whoever needs a long audit trail follows it into another store.
 
+## A key remembers refusals too
+
+At first a refused request left no receipt, "so that it can be tried again". The black-box audit (seed 102, two of five controllers
+paused) showed what that costs: a write's first attempt sat in a paused controller, its retry was refused with `not_found`, and six
+seconds later the controller woke and the first attempt **applied**. A grant opened that the tenant had been told was refused. Marking such a
+refusal as in doubt only moved the hole, since nothing could then settle it: 95 of 300 refused writes applied in a directed test. Now
+the first verdict is the key's for good, a dry pool and a full window included, and the same test gives 0 of 300.
+
+Keys are forgotten, and an attempt can wait longer than that in a socket. The request id does not help: a controller dates a request when it
+reads it, which may be after it has caught up. So the client dates each attempt, with a version from an earlier answer, and an attempt with an
+unknown key runs only if every receipt since its date is still held. A replay moves its receipt to the back of the queue; otherwise an
+attempt sent between a lost answer and its replay would be dated after the receipt. Receipts are filed under the actor, not the tenant
+changed, so an operator's outlive a tenant whose name is then reused.
+
+The same audit found that a replayed stop, start, reboot or move looked its VM up by name again, and so answered with nothing, or with
+a newer VM of that name. The receipt now holds those ids.
+
 ## Snapshots
 
 VMs, groups and tokens are immutable records in copy-on-write B-trees, and the histories are slices that only grow at one end and are

@@ -27,6 +27,8 @@ type caller struct {
 	token  *state.Token // nil on a public route
 	tenant id.Tenant    // the one in the path; id.Fleet if there is none
 	units  int          // held in server.open
+
+	attempt *attempt // nil unless the request is a write with a key
 }
 
 type callerKey struct{}

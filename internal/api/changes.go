@@ -93,7 +93,7 @@ func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, ed
 		}
 	}
 	out, err := s.commit(ctx, w, &state.Command{Change: change}, func(r *state.Result) (goal, []client.EditResult) {
-		return s.outcome(c.tenant, edits, r.Made)
+		return outcome(c.tenant, edits, r.Made)
 	})
 	if e, ok := errors.AsType[*state.Error](err); ok && e.Edit > 0 {
 		refusal, at := fromState(e), origins[e.Edit-1]
@@ -110,7 +110,7 @@ type origin struct {
 }
 
 // outcome deals out what a change made among its edits, and finds the VMs to wait for.
-func (s *Server) outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []client.EditResult) {
+func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []client.EditResult) {
 	g := goal{tenant: tenant}
 	results := make([]client.EditResult, len(edits))
 	for i := range edits {
@@ -124,19 +124,9 @@ func (s *Server) outcome(tenant id.Tenant, edits []client.Edit, made state.Made)
 			g.vms = append(g.vms, made.VMs[0])
 			r.VM, made.VMs = client.VMID(made.VMs[0].String()), made.VMs[1:]
 			r.Address, made.Addrs = made.Addrs[0].String(), made.Addrs[1:]
-		default:
-			ref := e.StartVM + e.StopVM + e.RebootVM // at most one is set
-			if e.MoveVM != nil {
-				ref = e.MoveVM.VM
-			}
-			if ref == "" {
-				continue
-			}
-			var v *state.VM
-			if s.backend.Peek(func(st *state.State) { v = st.VM(tenant, vmRef(ref)) }); v != nil {
-				g.vms = append(g.vms, v.ID)
-				r.VM = client.VMID(v.ID.String())
-			}
+		case e.StartVM != "", e.StopVM != "", e.RebootVM != "", e.MoveVM != nil:
+			g.vms = append(g.vms, made.Handled[0])
+			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
 		}
 	}
 	return g, results

@@ -59,6 +59,10 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
+	// Membership is not the state machine's, so the key is asked about before it changes.
+	if earlier, err := s.submit(ctx, &state.Command{Settle: &state.Settle{}}); err != nil || earlier.Replayed {
+		return nil, err
+	}
 	// The member goes first: one that outlived its record would only announce itself again.
 	err = s.changeMembers(ctx, func(ctx context.Context, n *consensus.Node) error {
 		status := n.Status()

@@ -32,6 +32,8 @@ var statuses = map[client.Code]int{
 	client.CodeWouldLoseDisks:  http.StatusConflict,
 	client.CodeHostUnreachable: http.StatusConflict,
 	client.CodeVMFailed:        http.StatusConflict,
+	client.CodeAlreadyApplied:  http.StatusConflict,
+	client.CodeOutdated:        http.StatusPreconditionRequired,
 	client.CodeStale:           http.StatusPreconditionFailed,
 	client.CodeTooLarge:        http.StatusRequestEntityTooLarge,
 	client.CodeInvalid:         http.StatusUnprocessableEntity,
@@ -84,7 +86,7 @@ func starting() *client.Error {
 func fromState(e *state.Error) *client.Error {
 	code, known := stateCodes[e.Code]
 	if !known {
-		code = client.CodeConflict
+		code = client.Code(e.Code) // it has the same name here, or was settled from here
 	}
 	return fail(code, stateFields.Replace(e.Field), "%s", e.Message)
 }

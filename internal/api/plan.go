@@ -123,7 +123,7 @@ func without(a, b []state.RuleSpec) (rest []state.RuleSpec) {
 
 // locate points the state machine's refusal at the line that caused it.
 func (p *plan) locate(refusal *state.Error) *client.Error {
-	if refusal.Edit == 0 {
+	if refusal.Edit == 0 || refusal.Edit > len(p.lines) { // a replayed refusal is of an earlier plan
 		return fromState(refusal)
 	}
 	return atLine(p.lines[refusal.Edit-1], fromState(refusal))

@@ -143,7 +143,7 @@ func (s *Server) applyPolicy(ctx context.Context, in *struct {
 		case ifMatch != 0 && ifMatch != p.current.version:
 			return nil, fail(client.CodeStale, "If-Match", "the groups or rules have changed since that etag was read: export them again, and redo your edit")
 		}
-		out, err := s.commit(ctx, in.Waiting, &state.Command{Change: &p.change},
+		out, err := s.commit(ctx, in.Waiting, &state.Command{Change: &p.change, Replans: true},
 			func(*state.Result) (goal, []client.EditResult) { return goal{tenant: c.tenant}, nil })
 		refusal, refused := errors.AsType[*state.Error](err)
 		switch {
@@ -162,9 +162,16 @@ func (s *Server) applyPolicy(ctx context.Context, in *struct {
 func (s *Server) confirmPolicy(ctx context.Context, w Waiting, p *tenantPolicy) (*reply[client.Change], error) {
 	c := callerOf(ctx)
 	if p.settled {
-		return s.resume(ctx, w, &goal{tenant: c.tenant, version: p.version})
+		g := &goal{tenant: c.tenant, version: p.version}
+		if c.attempt != nil { // or an attempt that was held up could undo whatever comes next
+			result, err := s.submit(ctx, &state.Command{Settle: &state.Settle{Version: p.version}})
+			if err != nil {
+				return nil, err
+			}
+			g.version = result.Version
+		}
+		return s.resume(ctx, w, g)
 	}
-	c.request.Header.Del("Idempotency-Key") // it may belong to the apply that made those changes
 	nothing := state.Edit{UpdateGroup: &state.UpdateGroup{Group: state.GroupRef{Name: state.DefaultGroupName}}}
 	return s.commit(ctx, w, &state.Command{Change: &state.Change{Tenant: c.tenant, Edits: []state.Edit{nothing}}},
 		func(*state.Result) (goal, []client.EditResult) { return goal{tenant: c.tenant}, nil })

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,7 +54,8 @@ func route[I, O any](s *Server, o huma.Operation, handle func(context.Context, *
 	huma.Register(s.api, o, func(ctx context.Context, in *I) (*O, error) {
 		out, err := handle(ctx, in)
 		if err != nil {
-			return nil, callerOf(ctx).refused(err)
+			c := callerOf(ctx)
+			return nil, c.refused(c.settle(err))
 		}
 		return out, nil
 	})
@@ -65,10 +67,20 @@ type adapter struct{ *Server }
 func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 	who := o.Extensions[accessKey].(access)
 	hasTenant := strings.HasPrefix(o.Path, tenantPath)
+	keyed := slices.ContainsFunc(o.Parameters, func(p *huma.Param) bool { return p.Name == keyHeader })
 	a.mux.HandleFunc(o.Method+" "+o.Path, func(w http.ResponseWriter, r *http.Request) {
 		c := &caller{server: a.Server, request: r, header: w.Header()}
 		defer c.release()
+		if keyed {
+			if err := c.beginAttempt(); err != nil {
+				c.writeError(w, err)
+				return
+			}
+		}
 		if err := c.admit(who, hasTenant); err != nil {
+			if client.CodeOf(err) == client.CodeNotFound { // the tenant may exist for another attempt
+				err = c.settleUnread(w, err)
+			}
 			c.writeError(w, err)
 			return
 		}
@@ -103,7 +115,8 @@ type InTenant struct {
 
 // Keyed is the input of every write.
 type Keyed struct {
-	IdempotencyKey string `header:"Idempotency-Key" doc:"A request repeated with the same key is applied once."`
+	IdempotencyKey string `header:"Idempotency-Key" doc:"A request repeated with the same key gets the first answer again, be it a refusal, and changes nothing."`
+	SentAfter      string `header:"Palisade-Version" doc:"This header of any earlier answer, or 0. It stops an attempt that is held up until its key is forgotten."`
 }
 
 // Paged is the input of every list.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -14,7 +15,9 @@ import (
 func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
 	c := callerOf(ctx)
 	cmd.Actor = c.token.ID
-	cmd.IdempotencyKey = c.request.Header.Get("Idempotency-Key")
+	if c.attempt != nil {
+		c.attempt.label(cmd)
+	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 
@@ -25,10 +28,14 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	}
 	result, err := s.backend.Submit(ctx, cmd)
 	s.writes.Leave(ticket, err == nil)
-	switch {
-	case err != nil:
+	if err != nil {
 		return result, noQuorum()
-	case result.Err != nil:
+	}
+	if c.attempt != nil {
+		c.attempt.settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
+		c.header[client.VersionHeader] = []string{strconv.FormatUint(uint64(result.Version), 10)}
+	}
+	if result.Err != nil {
 		return result, result.Err
 	}
 	return result, nil

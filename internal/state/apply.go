@@ -6,13 +6,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/id"
 )
 
-// Apply runs the next command of the log. A refused command uses up its version
-// and its request id, and changes nothing else.
+// Apply runs the next command of the log. A refused command uses up its version,
+// its request id and its idempotency key, and changes nothing else.
 func (s *State) Apply(c *Command) Result {
 	w := &write{State: s, at: c.At, version: s.ledger.Next()}
 	w.result.Version = w.version
 	if err := w.run(c); err != nil {
-		return Result{Version: w.version, Err: err}
+		return Result{Version: w.version, Err: err, Replayed: w.result.Replayed}
 	}
 	w.result.Touched = sortedSet(w.result.Touched)
 	w.result.Reassigned = sortedSet(w.result.Reassigned)
@@ -50,35 +50,21 @@ func (w *write) run(c *Command) *Error {
 	if w.actor, err = w.authorise(c); err != nil {
 		return err
 	}
-	var fresh receipt
 	if c.IdempotencyKey != "" && w.actor != nil {
-		if fresh, err = newReceipt(c, w.actor); err != nil {
-			return err
-		}
-		if old := w.receipts.lookUp(fresh.Key); old != nil {
-			return old.replay(fresh, &w.result)
-		}
+		return w.once(c, repeated)
 	}
 	if repeated != nil {
 		return repeated
 	}
-	if err := w.dispatch(c); err != nil {
-		return err
-	}
-	if fresh != (receipt{}) {
-		owner := w.actor.Tenant
-		if c.Change != nil {
-			owner = c.Change.Tenant
-		}
-		w.receipts.add(owner, fresh.answered(&w.result))
-	}
-	return nil
+	return w.dispatch(c)
 }
 
 func (w *write) dispatch(c *Command) *Error {
 	switch {
 	case c.Change != nil:
 		return w.change(c.Change)
+	case c.Settle != nil:
+		return w.settleKey(c.Settle)
 	case c.CreateToken != nil:
 		return w.createToken(c.CreateToken)
 	case c.RevokeToken != nil:

@@ -35,15 +35,26 @@ type Command struct {
 	// Actor is checked when the command applies, so that a token revoked while
 	// the command was on its way does nothing.
 	Actor TokenID `cbor:"3,keyasint,omitempty"`
-	// IdempotencyKey is the client's name for the request. Once it has
-	// succeeded, the same key returns the same result and changes nothing.
+	// IdempotencyKey is the client's name for the request. Once it has been
+	// applied or refused, the same key returns the same result and changes nothing.
 	IdempotencyKey string `cbor:"4,keyasint,omitempty"`
+	// Digest is a hash of the request as the client sent it. The command would
+	// not do: what a request compiles to can differ from one attempt to the next.
+	Digest uint64 `cbor:"26,keyasint,omitempty"`
+	// SentAfter, if set, is a version that the client had seen when it sent this
+	// attempt. The attempt does not run if a later answer to its key may have been forgotten.
+	SentAfter *id.Version `cbor:"27,keyasint,omitempty"`
+	// Replans says that the submitter meets a version mismatch with another command under the same key.
+	Replans bool `cbor:"28,keyasint,omitempty"`
 
 	// Controllers issue these four themselves, with no actor.
 	Genesis *Genesis         `cbor:"5,keyasint,omitempty"`
 	Restore *Restore         `cbor:"6,keyasint,omitempty"`
 	Rollout *rollout.Command `cbor:"7,keyasint,omitempty"`
 	Reports []VMReport       `cbor:"8,keyasint,omitempty"`
+
+	// Any token may issue this.
+	Settle *Settle `cbor:"29,keyasint,omitempty"`
 
 	// A tenant's token may issue these for its own tenant.
 	Change      *Change      `cbor:"9,keyasint,omitempty"`
@@ -83,6 +94,14 @@ type Restore struct {
 	AtLeast id.Version `cbor:"2,keyasint,omitempty"`
 	// OperatorToken, unless zero, is added: whoever restores may hold no token that is in the backup.
 	OperatorToken [32]byte `cbor:"3,keyasint,omitzero"`
+}
+
+// Settle gives an idempotency key an answer that was reached outside the log,
+// unless it has one. With neither field set, it only asks for the key's answer.
+type Settle struct {
+	Refusal *Error `cbor:"1,keyasint,omitempty"`
+	// Version is that at which a request with nothing to change already held.
+	Version id.Version `cbor:"2,keyasint,omitempty"`
 }
 
 // VMReport is what a host says about one of its VMs.

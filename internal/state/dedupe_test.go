@@ -37,12 +37,11 @@ func TestIdempotencyKeys(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	keyed := func(actor TokenID, edits ...Edit) Command {
 		c := f.edits(edits...)
-		c.Actor, c.IdempotencyKey = actor, "key"
+		c.Actor, c.IdempotencyKey, c.Digest = actor, "key", uint64(len(edits))
 		return c
 	}
 	edits := []Edit{createGroup("web"), addRule("web", allowAll), createVMs("", 2)}
 	token := f.tenantToken(f.tenant)
-	f.refused(keyed(token, deleteVM("none")), CodeNotFound)
 	first := f.must(keyed(token, edits...))
 	f.State = reload(t, f.State)
 	again := f.must(keyed(f.tenantToken(f.tenant), edits...))
@@ -52,6 +51,44 @@ func TestIdempotencyKeys(t *testing.T) {
 
 	f.tenant = f.newTenant("other")
 	equal(t, "replayed for another tenant", f.must(keyed(f.tenantToken(f.tenant), edits...)).Replayed, false)
+}
+
+func TestARefusalIsItsKeysAnswer(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/32")
+	f.change(createVM("a"))
+	late := f.edits(createVM("b"))
+	late.IdempotencyKey = "key"
+	f.refused(late, CodePoolDry)
+	f.change(deleteVM("a"))
+	f.clear(f.tenant)
+	f.State = reload(t, f.State)
+	f.refused(late, CodePoolDry)
+	late.IdempotencyKey = "another"
+	f.must(late)
+}
+
+func TestAnAttemptCannotOutliveTheAnswerToItsKey(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.receipts.share = 0 // only the newest keys are kept
+	token := f.tenantToken(f.tenant)
+	attempt := func(key string, edit Edit) Command {
+		c := f.edits(edit)
+		c.Actor, c.IdempotencyKey, c.SentAfter = token, key, new(f.ledger.Version())
+		return c
+	}
+	grant := addRule("web", allowAll)
+	early := attempt("key", grant)
+	f.refused(attempt("key", grant), CodeNotFound) // this answer is lost
+	f.must(attempt("web", createGroup("web")))
+	late := attempt("key", grant)
+	f.refused(attempt("key", grant), CodeNotFound)
+	for i := range 2 * f.receipts.kept {
+		f.must(attempt(fmt.Sprint(i), createGroup(fmt.Sprint("g", i))))
+		if i >= f.receipts.kept-1 {
+			f.refused(early, CodeOutdated)
+			f.refused(late, CodeOutdated)
+		}
+	}
 }
 
 type weighed id.Version

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"net/netip"
@@ -68,7 +69,7 @@ func (f *fixture) must(c Command) Result {
 func (f *fixture) refused(c Command, code Code, words ...string) Error {
 	f.t.Helper()
 	untouched := reload(f.t, f.State)
-	untouched.Apply(&Command{Request: c.Request})
+	untouched.receipts.retention = f.receipts.retention
 	r := f.run(c)
 	if r.Err == nil || r.Err.Code != code {
 		f.t.Fatalf("got %+v, want a refusal with %s", r.Err, code)
@@ -78,10 +79,22 @@ func (f *fixture) refused(c Command, code Code, words ...string) Error {
 			f.t.Errorf("the refusal %q does not say %q", r.Err.Message, word)
 		}
 	}
-	if !bytes.Equal(snapshot(f.t, f.State), snapshot(f.t, untouched)) {
+	c.Actor, c.At = cmp.Or(c.Actor, f.operator), f.now
+	if skipRefused(untouched, c, r.Err); !bytes.Equal(snapshot(f.t, f.State), snapshot(f.t, untouched)) {
 		f.t.Fatalf("the refusal %q changed the state", r.Err.Message)
 	}
 	return *r.Err
+}
+
+// skipRefused uses up all that a refused command may: its version, its request id and its key.
+func skipRefused(s *State, c Command, refusal *Error) {
+	if _, err := s.authorise(&c); err != nil {
+		c.IdempotencyKey = ""
+	}
+	s.Apply(&Command{
+		Request: c.Request, Actor: c.Actor, IdempotencyKey: c.IdempotencyKey, Digest: c.Digest, SentAfter: c.SentAfter,
+		Settle: &Settle{Refusal: refusal},
+	})
 }
 
 func (f *fixture) edits(edits ...Edit) Command {

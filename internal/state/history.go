@@ -23,6 +23,13 @@ type retention struct {
 	share, budget      int // in weight
 }
 
+func (r retention) keptFor(t id.Tenant) int {
+	if t == id.Fleet {
+		return r.keptForFleet
+	}
+	return r.kept
+}
+
 // history keeps recent entries for each tenant. It reads no clock, since
 // controllers' clocks need not agree.
 type history[T entry] struct {
@@ -64,11 +71,7 @@ func (h *history[T]) push(t id.Tenant, e T) {
 		h.queues[t] = q
 	}
 	q.entries = append(q.entries, e)
-	kept := h.kept
-	if t == id.Fleet {
-		kept = h.keptForFleet
-	}
-	if i := len(q.entries) - 1 - kept; i >= 0 {
+	if i := len(q.entries) - 1 - h.keptFor(t); i >= 0 {
 		if i == 0 {
 			h.oldest.Set(queueHead{q.entries[0].version(), t})
 		}
@@ -129,4 +132,10 @@ func (h *history[T]) find(t id.Tenant, v id.Version) *T {
 		return &from[0]
 	}
 	return nil
+}
+
+// holdsAllAfter reports whether it is sure that none of a tenant's entries above a version has been dropped.
+func (h *history[T]) holdsAllAfter(t id.Tenant, v id.Version) bool {
+	q := h.queues[t]
+	return q == nil || len(q.entries) < h.keptFor(t) || q.entries[0].version() <= v
 }

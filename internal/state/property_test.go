@@ -107,6 +107,7 @@ func (r *randomCommands) next() Command {
 	c.Request = RequestID{After: now, Nonce: r.Uint64()}
 	if r.IntN(3) == 0 {
 		c.IdempotencyKey = fmt.Sprint(r.IntN(1000))
+		c.Digest = r.Uint64()
 	}
 	r.last = c
 	return c
@@ -133,7 +134,7 @@ func TestRandomHistories(t *testing.T) {
 				got := r.run(c)
 				if got.Err != nil {
 					outcomes[got.Err.Code]++
-					twin.Apply(&Command{Request: c.Request})
+					skipRefused(twin, c, got.Err)
 				} else if want := twin.Apply(&c); !reflect.DeepEqual(got, want) {
 					t.Fatalf("step %d: the twins answered %+v and %+v", step, got, want)
 				}

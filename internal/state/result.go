@@ -13,7 +13,7 @@ import (
 type Result struct {
 	// Version is the command's own or, for a replay, that of the original.
 	Version id.Version
-	// Err is set if the command was refused, and then nothing else is.
+	// Err is set if the command was refused, and then nothing below Replayed is.
 	Err *Error
 	// Replayed says that the idempotency key had been used for this request before.
 	Replayed bool
@@ -36,6 +36,8 @@ type Made struct {
 	Affected []id.Tenant `cbor:"7,keyasint,omitempty"`
 	// Addrs are those of a change's VMs, and zero for one that the same change deleted.
 	Addrs []policy.Addr `cbor:"8,keyasint,omitempty"`
+	// Handled has a VM for each start, stop, reboot and move: by the time of a replay, its name may be another's.
+	Handled []id.VM `cbor:"9,keyasint,omitempty"`
 }
 
 // Preview is what a change would do.
@@ -73,21 +75,18 @@ const (
 	// though an earlier copy may have.
 	CodeDuplicate Code = "duplicate_request"
 	CodeStale     Code = "stale_request"
+	// CodeOutdated says the same of an attempt whose Command.SentAfter is too old.
+	CodeOutdated Code = "outdated"
 )
-
-// Retryable reports whether the same request can succeed later with nobody's help.
-func (c Code) Retryable() bool {
-	return c == CodePoolDry || c == CodeWindowFull || c == CodeNotReady || c == CodeDuplicate || c == CodeStale
-}
 
 // Error is a refusal.
 type Error struct {
-	Code Code
+	Code Code `cbor:"1,keyasint"`
 	// Edit counts from 1 to the edit at fault, and is 0 if no one edit is.
-	Edit int
+	Edit int `cbor:"2,keyasint,omitempty"`
 	// Field is the path to the input at fault, within that edit, such as "rules[2].peer".
-	Field   string
-	Message string
+	Field   string `cbor:"3,keyasint,omitempty"`
+	Message string `cbor:"4,keyasint"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -32,7 +32,7 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 	kinds := set(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil,
-		c.AddImage != nil, c.RemoveImage != nil)
+		c.AddImage != nil, c.RemoveImage != nil, c.Settle != nil)
 	if kinds != 1 {
 		return nil, refuse(CodeInvalid, "", "a command must ask for one thing, and this asks for %d", kinds)
 	}
@@ -44,7 +44,7 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 		return nil, refuse(CodeUnauthenticated, "", "the token is unknown, revoked or expired; ask for a new one")
 	}
 	switch {
-	case t.Role == RoleOperator,
+	case t.Role == RoleOperator, c.Settle != nil,
 		t.Role == RoleTenant && (c.Change != nil || c.CreateToken != nil || c.RevokeToken != nil),
 		t.Role == RoleJoinHost && c.EnrolHost != nil,
 		t.Role == RoleJoinController && c.PutController != nil:

@@ -138,8 +138,17 @@ func (ed *editor) updateVM(u *UpdateVM) *Error {
 	return v.Size.check()
 }
 
-func (ed *editor) startVM(ref VMRef) *Error {
+// handleVM is editVM for an edit whose result names the VM.
+func (ed *editor) handleVM(ref VMRef) (*VM, *Error) {
 	v, err := ed.editVM(ref)
+	if err == nil {
+		ed.made.Handled = append(ed.made.Handled, v.ID)
+	}
+	return v, err
+}
+
+func (ed *editor) startVM(ref VMRef) *Error {
+	v, err := ed.handleVM(ref)
 	if err != nil {
 		return err
 	}
@@ -152,7 +161,7 @@ func (ed *editor) startVM(ref VMRef) *Error {
 }
 
 func (ed *editor) stopVM(ref VMRef) *Error {
-	v, err := ed.editVM(ref)
+	v, err := ed.handleVM(ref)
 	if err != nil {
 		return err
 	}
@@ -165,7 +174,7 @@ func (ed *editor) stopVM(ref VMRef) *Error {
 }
 
 func (ed *editor) rebootVM(ref VMRef) *Error {
-	v, err := ed.editVM(ref)
+	v, err := ed.handleVM(ref)
 	if err != nil {
 		return err
 	}
@@ -181,7 +190,7 @@ func (ed *editor) moveVM(m *MoveVM) *Error {
 	if !ed.operator {
 		return refuse(CodeForbidden, "", "only an operator can move a VM")
 	}
-	v, err := ed.editVM(m.VM)
+	v, err := ed.handleVM(m.VM)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,132 @@
+package state
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// receipt is the one answer that an idempotency key gets. A refusal is kept
+// like a success, since another attempt may still be on its way to the log.
+type receipt struct {
+	_       struct{}        `cbor:",toarray"`
+	Version id.Version      // at which the answer was last given
+	Key     [16]byte        // a hash of the key and its scope
+	Digest  uint64          // of what was asked
+	Applied id.Version      // 0 for a refusal
+	Answer  cbor.ByteString // a Made or an Error, encoded, which is a fraction of the size
+}
+
+func (r receipt) version() id.Version { return r.Version }
+func (r receipt) weight() int         { return 56 + len(r.Answer) }
+
+// receipts holds about 400,000 spare keys: three minutes' worth at 2,000 changes a second, and 20 s at 20,000.
+type receipts struct {
+	*history[receipt]
+	byKey map[[16]byte]queueHead
+}
+
+func newReceipts() receipts {
+	byKey := map[[16]byte]queueHead{}
+	limits := retention{kept: 16, keptForFleet: 10_000, share: 14 << 20, budget: 28 << 20}
+	return receipts{newHistory(limits, func(r *receipt) {
+		if byKey[r.Key].version == r.Version {
+			delete(byKey, r.Key)
+		}
+	}), byKey}
+}
+
+func (rs receipts) add(t id.Tenant, r receipt) {
+	rs.byKey[r.Key] = queueHead{r.Version, t}
+	rs.push(t, r)
+}
+
+func (rs receipts) lookUp(key [16]byte) *receipt {
+	if at, ok := rs.byKey[key]; ok {
+		return rs.find(at.tenant, at.version)
+	}
+	return nil
+}
+
+// once runs a command unless its key has had an answer. repeated is set if this copy of the command must not run.
+func (w *write) once(c *Command, repeated *Error) *Error {
+	if len(c.IdempotencyKey) > MaxTextLength {
+		return refuse(CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", MaxTextLength)
+	}
+	owner, key := w.actor.Tenant, scopedKey(w.actor, c.IdempotencyKey)
+	if old := w.receipts.lookUp(key); old != nil {
+		// Moved to the back, so that it is newer than the date of every attempt sent before this answer.
+		again := *old
+		again.Version = w.version
+		w.receipts.add(owner, again)
+		return again.replay(c.Digest, &w.result)
+	}
+	if repeated != nil {
+		return repeated
+	}
+	if c.SentAfter != nil && !w.receipts.holdsAllAfter(owner, *c.SentAfter) {
+		return refuse(CodeOutdated, "", "the attempt is dated before the oldest idempotency key that is remembered; send it again with a newer date")
+	}
+	err := w.dispatch(c)
+	fresh := receipt{Version: w.version, Key: key, Digest: c.Digest}
+	switch {
+	case c.LeavesKeyOpen(err):
+		return err
+	case err != nil:
+		fresh.Answer = cbor.ByteString(marshal(err))
+	default:
+		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(marshal(&w.result.Made))
+	}
+	w.receipts.add(owner, fresh)
+	return err
+}
+
+// LeavesKeyOpen reports whether the command, having met err (or none), is no answer to its idempotency key.
+func (c *Command) LeavesKeyOpen(err *Error) bool {
+	if err != nil {
+		return c.Replans && err.Code == CodeVersionMismatch
+	}
+	return c.Settle != nil && c.Settle.Version == 0
+}
+
+func (w *write) settleKey(s *Settle) *Error {
+	if s.Version != 0 {
+		w.result.Version = s.Version
+	}
+	return s.Refusal
+}
+
+// scopedKey lets a tenant's tokens share their keys, as do the operators', so that a retry survives a change of token.
+func scopedKey(actor *Token, key string) [16]byte {
+	scope := uint64(actor.Tenant)
+	if actor.Role.Joins() {
+		scope = 1<<63 | uint64(actor.ID)
+	}
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), scope), key...))
+	return [16]byte(sum[:])
+}
+
+func (r receipt) replay(digest uint64, result *Result) *Error {
+	if digest != r.Digest {
+		return refuse(CodeKeyReused, "idempotency_key", "this idempotency key was used for a different request; use a new one for each")
+	}
+	result.Replayed = true
+	if r.Applied == 0 {
+		refusal := new(Error)
+		r.decode(refusal)
+		refusal.Message += " (this is the answer that the idempotency key got before; use a new key to try afresh)"
+		return refusal
+	}
+	result.Version = r.Applied
+	r.decode(&result.Made)
+	return nil
+}
+
+func (r receipt) decode(into any) {
+	if err := decoding.Unmarshal([]byte(r.Answer), into); err != nil {
+		panic(err) // once wrote it, and snapshots have checksums
+	}
+}
