@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,7 +37,8 @@ type controller struct {
 	api     *api.Server
 	log     *consensus.Node
 	// opened is closed once log is set. Its callbacks can run before that.
-	opened chan struct{}
+	opened  chan struct{}
+	leading atomic.Bool
 
 	stepWanted, readWanted signal
 
@@ -165,16 +167,20 @@ func (c *controller) noteOutcomes(results []replica.Applied) {
 	for i := range results {
 		r := &results[i]
 		c.api.Count(&r.Outcome)
+		if !c.leading.Load() {
+			continue // the leader has said it, and this may be the replay of an old log
+		}
 		if len(r.Outcome.Fenced) > 0 {
-			c.Log.Warn("fenced hosts that held up a change", "hosts", r.Outcome.Fenced, "version", r.Version)
+			c.Log.Warn("fenced hosts that held up a change", "hosts", fmt.Sprint(r.Outcome.Fenced), "version", r.Version)
 		}
 		if len(r.Outcome.Lost) > 0 {
-			c.Log.Warn("hosts have lost their lease", "hosts", r.Outcome.Lost, "version", r.Version)
+			c.Log.Warn("hosts have lost their lease", "hosts", fmt.Sprint(r.Outcome.Lost), "version", r.Version)
 		}
 	}
 }
 
 func (c *controller) onLeader(leader consensus.NodeID) {
+	c.leading.Store(leader == c.Node.ID)
 	if leader != 0 {
 		c.submissions.retryAll()
 	}

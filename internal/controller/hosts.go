@@ -151,7 +151,7 @@ func (c *controller) receive(h *hostConn) error {
 		if m.Answer != nil {
 			c.answered(h, m.Answer)
 		} else if err == nil {
-			err = h.link.Receive(m)
+			err = h.link.Receive(c.Now(), m)
 		}
 		if err != nil {
 			return err

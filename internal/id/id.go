@@ -4,6 +4,7 @@ package id
 
 import (
 	"fmt"
+	"log/slog"
 	"math"
 	"strconv"
 	"strings"
@@ -62,6 +63,15 @@ func (v VM) String() string     { return format("vm-", uint64(v), VMBits) }
 func (g Group) String() string  { return format("g-", uint64(g), 32) }
 func (h Host) String() string   { return format("h-", uint64(h), 32) }
 func (r Rule) String() string   { return format("r-", uint64(r), 64) }
+
+// LogValue makes logs show the id as the API does.
+func (t Tenant) LogValue() slog.Value { return slog.StringValue(t.String()) }
+
+// LogValue makes logs show the id as the API does.
+func (v VM) LogValue() slog.Value { return slog.StringValue(v.String()) }
+
+// LogValue makes logs show the id as the API does.
+func (h Host) LogValue() slog.Value { return slog.StringValue(h.String()) }
 
 // ParseTenant reads what Tenant.String writes, in any letter case.
 func ParseTenant(s string) (Tenant, bool) { return parse[Tenant]("t-", s, TenantBits) }

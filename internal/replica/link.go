@@ -47,11 +47,12 @@ type Link struct {
 	// record is set once a read has shown that the replica is at least as new as the host.
 	record *rollout.Host
 	// flight is the Seq of the update that is not yet acknowledged, or zero; its acknowledgement would mean flying.
-	flight uint64
-	flying rollout.Ack
-	sentAt time.Time
-	acked  rollout.Ack
-	shared bool // whether every replica has been told of acked
+	flight    uint64
+	flying    rollout.Ack
+	sentAt    time.Time
+	roundTrip time.Duration // smoothed, from an update to its acknowledgement
+	acked     rollout.Ack
+	shared    bool // whether every replica has been told of acked
 	// A renewal is asked, then covered by a read that began after it, then granted in an update.
 	asked, covered wire.Renew
 	queued         bool // in the inbox's list for the next read
@@ -92,12 +93,12 @@ func (l *Link) want(u urgency) {
 
 func (l *Link) schedule() {
 	if u := l.urgency.Load(); u != idle && l.flight == 0 && l.err == nil {
-		l.wake(l.sentAt.Add(l.r.cfg.Pacing.gap(u)))
+		l.wake(l.sentAt.Add(l.r.cfg.Pacing.gap(u, l.roundTrip)))
 	}
 }
 
 // Receive handles an agent's message, other than an Answer. After an error the link is of no more use.
-func (l *Link) Receive(m *wire.Up) error {
+func (l *Link) Receive(now time.Time, m *wire.Up) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
@@ -109,7 +110,7 @@ func (l *Link) Receive(m *wire.Up) error {
 	case l.record == nil:
 		return errProtocol
 	case m.Ack != 0:
-		l.acknowledge(m.Ack)
+		l.acknowledge(now, m.Ack)
 	case m.Prepared != 0:
 		l.stream.prepared(m.Prepared)
 		l.urgency.Store(atOnce)
@@ -142,11 +143,12 @@ func (l *Link) greet(h *wire.Hello) error {
 	return nil
 }
 
-func (l *Link) acknowledge(seq uint64) {
+func (l *Link) acknowledge(now time.Time, seq uint64) {
 	if seq != l.flight {
 		return
 	}
 	l.flight = 0
+	l.roundTrip += (min(now.Sub(l.sentAt), l.r.cfg.Pacing.Gap) - l.roundTrip) / 4
 	if l.flying.Head != 0 {
 		// The latest stands for all that are not yet shared.
 		routine := l.flying.Routine && (l.shared || l.acked.Routine)
@@ -167,7 +169,7 @@ func (l *Link) Next(now time.Time) (*wire.Update, error) {
 	if l.err != nil || u == idle || l.flight != 0 {
 		return nil, l.err
 	}
-	if now.Before(l.sentAt.Add(l.r.cfg.Pacing.gap(u))) {
+	if now.Before(l.sentAt.Add(l.r.cfg.Pacing.gap(u, l.roundTrip))) {
 		l.schedule()
 		return nil, nil
 	}

@@ -13,7 +13,9 @@ import (
 type Pacing struct {
 	// Gap is the least time from one of a host's updates to the next.
 	Gap time.Duration
-	// A change of a tenant with at most SmallTenant hosts waits only for SmallGap.
+	// A change of a tenant with at most SmallTenant hosts waits only for SmallGap, or for
+	// three of the host's round trips if that is longer. Those grow when the host or the
+	// replica is short of CPU, which is when batches pay.
 	SmallGap    time.Duration
 	SmallTenant int
 	// An update carries at most Chunk bytes of one tenant's snapshot, and begins no new piece past four times that.
@@ -24,7 +26,7 @@ type Pacing struct {
 
 // DefaultPacing is what a cluster runs with.
 var DefaultPacing = Pacing{
-	Gap: 35 * time.Millisecond, SmallGap: 2 * time.Millisecond, SmallTenant: 100,
+	Gap: 32 * time.Millisecond, SmallGap: 2 * time.Millisecond, SmallTenant: 100,
 	Chunk: 128 << 10, History: 30 * time.Second,
 }
 
@@ -38,12 +40,12 @@ const (
 	atOnce
 )
 
-func (p *Pacing) gap(u urgency) time.Duration {
+func (p *Pacing) gap(u urgency, roundTrip time.Duration) time.Duration {
 	switch u {
 	case paced:
 		return p.Gap
 	case soon:
-		return p.SmallGap
+		return min(max(p.SmallGap, 3*roundTrip), p.Gap)
 	}
 	return 0
 }

@@ -137,7 +137,7 @@ func (p *pair) step() {
 	}
 	var err error
 	for ; len(p.up) > 0 && err == nil; p.up = p.up[1:] {
-		err = p.link.Receive(p.up[0])
+		err = p.link.Receive(p.now, p.up[0])
 	}
 	p.stepReplica(10 * time.Millisecond)
 	if p.link == nil {

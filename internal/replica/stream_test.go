@@ -143,7 +143,7 @@ func TestRefusalsSayWhy(t *testing.T) {
 		protocol int
 	}{"version 99 of the host protocol": {hostKey, 99}, "not enrolled": {[32]byte{3}, wire.Protocol}} {
 		link := p.Replica.Connect(p.here, c.key, func(time.Time) {})
-		err := link.Receive(&wire.Up{Hello: &wire.Hello{Protocol: c.protocol, Token: 1}})
+		err := link.Receive(p.now, &wire.Up{Hello: &wire.Hello{Protocol: c.protocol, Token: 1}})
 		if p.stepReplica(time.Second); err == nil {
 			_, err = link.Next(p.now)
 		}
@@ -169,7 +169,7 @@ func FuzzHostProtocol(f *testing.F) {
 		var down wire.Down
 		if upwards && cbor.Unmarshal(data, &up) == nil {
 			fresh := p.Replica.Connect(p.here, hostKey, func(time.Time) {})
-			_ = fresh.Receive(&up)
+			_ = fresh.Receive(p.now, &up)
 			p.Send(&up)
 			p.step()
 			_, _ = fresh.Next(p.now)

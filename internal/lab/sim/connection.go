@@ -93,7 +93,7 @@ func (l *connection) sendUp(m *wire.Up) {
 	l.toServer(func() {
 		if l.served == nil {
 			l.reset()
-		} else if err := l.served.Receive(decode()); err != nil {
+		} else if err := l.served.Receive(l.server.clock(), decode()); err != nil {
 			l.end(err)
 		}
 	})
