@@ -12,7 +12,7 @@ import (
 )
 
 // tenantsAtOnce is how many tenants are loaded, or read back, at a time.
-const tenantsAtOnce = 128
+func (r *run) tenantsAtOnce() int { return max(128, 32*len(r.keepers)) }
 
 // load makes the world in the cluster, and returns once all of it is enforced and runs.
 func (r *run) load(ctx context.Context) error {
@@ -26,7 +26,7 @@ func (r *run) load(ctx context.Context) error {
 		groups: make([]client.GroupID, len(w.Groups)), vms: make([]client.VMID, len(w.VMs)),
 		groupOf: map[client.GroupID]workload.GroupIx{}, hostOf: map[client.HostID]workload.HostIx{},
 	}
-	err := forEach(ctx, len(w.Tenants), tenantsAtOnce, func(ctx context.Context, t int) error {
+	err := forEach(ctx, len(w.Tenants), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
 		if err := r.loadTenant(ctx, workload.TenantIx(t)); err != nil {
 			return fmt.Errorf("load tenant %d: %w", t+1, err)
 		}

@@ -74,7 +74,7 @@ func (r *run) read(ctx context.Context, t workload.TenantIx, e workload.Edit, vm
 // readFinal lists every tenant's state.
 func (r *run) readFinal(ctx context.Context, rec *record.Record) error {
 	rec.Final = make([]record.Final, len(r.world.Tenants))
-	return forEach(ctx, len(rec.Final), tenantsAtOnce, func(ctx context.Context, t int) error {
+	return forEach(ctx, len(rec.Final), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		facts, err := r.names.readTenant(ctx, r.names.asOperator[t])
