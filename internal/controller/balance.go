@@ -15,6 +15,9 @@ const (
 	movesPerRound = 8
 	// settleTime is how long a replica must have served, and a host have stayed, before the one is sent to the other.
 	settleTime = 5 * time.Second
+	// A leader with so many settled peers leaves the hosts to them, which adds a fifth at most to the
+	// load of each. Every change passes the leader three times or more, and would queue behind its updates.
+	peersToSpareLeader = 5
 )
 
 // balance spreads hosts over the replicas that can serve them.
@@ -47,18 +50,20 @@ func (b *balance) hear(from consensus.NodeID, l load) {
 	b.peers[from] = p
 }
 
-// lightest returns the settled peer with the fewest hosts.
-func (b *balance) lightest() (best load, found bool) {
+// lightest returns the settled peer with the fewest hosts, and how many are settled.
+func (b *balance) lightest() (best load, settled int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for node, p := range b.peers {
 		if time.Since(p.heard) > 3*balanceEvery {
 			delete(b.peers, node)
-		} else if time.Since(p.since) > settleTime && (!found || p.Hosts < best.Hosts) {
-			best, found = p.load, true
+		} else if time.Since(p.since) > settleTime {
+			if settled++; settled == 1 || p.Hosts < best.Hosts {
+				best = p.load
+			}
 		}
 	}
-	return best, found
+	return best, settled
 }
 
 func (c *controller) balanceLoop(ctx context.Context) {
@@ -77,9 +82,15 @@ func (c *controller) balanceLoop(ctx context.Context) {
 			continue
 		}
 		own := load{c.Node.Advertise.Hosts, c.hosts.count()}
-		c.broadcast(encodeMessage(loadMessage, own))
+		to, peers := c.balance.lightest()
+		fair := to.Hosts + to.Hosts/5
+		if peers >= peersToSpareLeader && c.log.Leader() == c.Node.ID {
+			fair = 0
+		} else {
+			c.broadcast(encodeMessage(loadMessage, own))
+		}
 		// The slack keeps a fleet that is nearly even, or small, from moving at all.
-		if to, ok := c.balance.lightest(); ok && own.Hosts > to.Hosts+to.Hosts/5+4*movesPerRound {
+		if peers > 0 && own.Hosts > fair+4*movesPerRound {
 			for _, conn := range c.hosts.settled(movesPerRound) {
 				go func() { _ = conn.Send(&wire.Down{Move: to.Addr}) }()
 			}
