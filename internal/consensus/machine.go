@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"io"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -11,11 +12,16 @@ import (
 // snapshotBytes of commands call for a snapshot, however few they are: the log is also held in memory.
 const snapshotBytes = 64 << 20
 
+// A large machine gets one command more between snapshots for every so many bytes
+// of its last one, so that saving it takes a bounded share of the time.
+const savedBytesPerCommand = 500
+
 // applier is the one goroutine that calls the machine.
 type applier struct {
 	*Node
 	commands, bytes int // since the last snapshot
 	snapshotting    atomic.Bool
+	savedBytes      atomic.Int64 // in the last snapshot
 }
 
 func (n *Node) runMachine() {
@@ -52,7 +58,8 @@ func (a *applier) run(task core.Task) error {
 			a.bytes += len(command)
 		}
 		a.cfg.Machine.Apply(task.Commands)
-		if (a.commands >= a.cfg.SnapshotEvery || a.bytes >= snapshotBytes) && a.snapshotting.CompareAndSwap(false, true) {
+		every := max(a.cfg.SnapshotEvery, int(a.savedBytes.Load()/savedBytesPerCommand))
+		if (a.commands >= every || a.bytes >= snapshotBytes) && a.snapshotting.CompareAndSwap(false, true) {
 			a.commands, a.bytes = 0, 0
 			encode := a.cfg.Machine.Snapshot()
 			a.workers.Go(func() { a.save(task.Last, encode) })
@@ -66,6 +73,9 @@ func (a *applier) save(at core.Position, encode func(io.Writer) error) {
 	if err := a.snapshots.save(at, encode); err != nil {
 		a.diskFailed(err)
 		return
+	}
+	if info, err := os.Stat(a.snapshots.path(at)); err == nil { // the leader's may have replaced it
+		a.savedBytes.Store(info.Size())
 	}
 	a.post(func(time.Time) { a.core.Snapshotted(at) })
 }

@@ -75,7 +75,7 @@ type Config struct {
 	OnLeader func(NodeID)
 	Log      *slog.Logger
 
-	// SnapshotEvery is the number of commands between snapshots; 0 means 250,000.
+	// SnapshotEvery is the least number of commands between snapshots; 0 means 250,000.
 	SnapshotEvery int
 }
 

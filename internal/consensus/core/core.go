@@ -89,7 +89,7 @@ type Config struct {
 	Saved Saved
 	// SaveMembers stores a member list durably, apart from the data disk, before it is used.
 	SaveMembers func(Membership) error
-	// Pace is the least time between two entries of commands. Unless it is 0, the driver must heed Effects.Wake.
+	// Pace, for each five members, is the least time between two entries of commands. Unless it is 0, the driver must heed Effects.Wake.
 	Pace time.Duration
 	Rand *rand.Rand // must not repeat an earlier run's numbers
 	Log  *slog.Logger

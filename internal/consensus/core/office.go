@@ -124,7 +124,8 @@ func (c *Core) logWaiting(now time.Time) {
 		c.out.Wake = o.nextEntry
 		return
 	}
-	o.nextEntry = now.Add(c.cfg.Pace)
+	// Each entry costs the leader messages to and from every member, so a large cluster makes fewer.
+	o.nextEntry = now.Add(c.cfg.Pace * time.Duration(max(1, len(c.members.Members)/5)))
 	for len(o.waiting) > 0 {
 		n, size := 0, 0
 		for n < min(len(o.waiting), maxBatchCount) && size < maxBatchBytes {
