@@ -70,7 +70,19 @@ func (c *remoteClock) since(t record.Time) conversion {
 	for len(samples) > 1 && samples[1].at.Add(samples[1].offset) <= t {
 		samples = samples[1:]
 	}
-	return samples
+	return conversion(samples).sharpest()
+}
+
+// sharpest leaves out the samples that a busy moment made so doubtful that a longer gap tells more.
+func (c conversion) sharpest() conversion {
+	best := c
+	for limit := c.uncertainty(); limit > 0; limit = limit * 9 / 10 {
+		kept := slices.DeleteFunc(slices.Clone(c), func(s clockSample) bool { return s.doubt > limit && s != c[0] && s != c[len(c)-1] })
+		if kept.uncertainty() < best.uncertainty() {
+			best = kept
+		}
+	}
+	return best
 }
 
 // local interpolates between samples. With none, the clocks are the same.
