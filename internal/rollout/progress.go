@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -85,15 +86,32 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 		return progress
 	}
 	p := w.find(v)
-	var behind []slot
-	for _, s := range members {
-		if t.reached[s] < max(v, p.FloorAt) || (p.Effect.Grants && t.loads(s, tenant)) {
-			behind = append(behind, s)
+	// Every client that waits asks this each second, and commands wait meanwhile. So it
+	// reads only the flat array, and keeps no more hosts in order than it will name.
+	needed, furthest := max(v, p.FloorAt), make([]slot, 0, MaxWaiting+1)
+	waitsFor := func(s slot) {
+		progress.Done--
+		i := len(furthest)
+		for i > 0 && t.reached[s] < t.reached[furthest[i-1]] {
+			i--
+		}
+		if i < MaxWaiting {
+			furthest = slices.Insert(furthest, i, s)[:min(len(furthest)+1, MaxWaiting)]
 		}
 	}
-	progress.Done -= len(behind)
-	slices.SortFunc(behind, func(a, b slot) int { return cmp.Compare(t.reached[a], t.reached[b]) })
-	for _, s := range behind[:min(len(behind), MaxWaiting)] {
+	for _, s := range members {
+		if t.reached[s] < needed {
+			waitsFor(s)
+		}
+	}
+	if p.Effect.Grants {
+		for _, s := range slices.Sorted(maps.Keys(t.loading)) {
+			if t.reached[s] >= needed && w.holds[s].forms > 0 && t.loads(s, tenant) {
+				waitsFor(s)
+			}
+		}
+	}
+	for _, s := range furthest {
 		oldest := &t.views[s][0]
 		waiting := Waiting{Host: t.ledger.slots[s].ID, Fenced: oldest.FencedAt != 0}
 		if !oldest.lostAt.IsZero() {
