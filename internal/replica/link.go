@@ -161,7 +161,7 @@ func (l *Link) acknowledge(now time.Time, seq uint64) {
 // Next returns the update to send now, or nil. It is valid until the next call.
 // An error ends the link, and should be sent to the agent if it is a Refusal.
 func (l *Link) Next(now time.Time) (*wire.Update, error) {
-	l.r.mu.RLock()
+	l.r.mu.RLockAhead()
 	defer l.r.mu.RUnlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()

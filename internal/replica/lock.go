@@ -20,3 +20,6 @@ func (l *stateLock) RLock() {
 	defer l.turnstile.Unlock()
 	l.RWMutex.RLock()
 }
+
+// RLockAhead passes the crowd. It is for the few goroutines that every rollout waits for.
+func (l *stateLock) RLockAhead() { l.RWMutex.RLock() }

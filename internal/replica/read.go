@@ -50,7 +50,7 @@ func (r *Replica) BeginRead() *Read {
 
 // EndRead answers the requests, now that the state is at least as new as when they arrived.
 func (r *Replica) EndRead(read *Read) {
-	r.mu.RLock()
+	r.mu.RLockAhead()
 	defer r.mu.RUnlock()
 	for i, l := range read.links {
 		switch {

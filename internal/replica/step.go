@@ -87,7 +87,7 @@ type Effects struct {
 
 // Step passes acknowledgements on and, on the leader, plans what to log. One goroutine calls it.
 func (r *Replica) Step(now time.Time, leading bool) Effects {
-	r.mu.RLock()
+	r.mu.RLockAhead()
 	defer r.mu.RUnlock()
 	r.soft.Lock()
 	defer r.soft.Unlock()
