@@ -153,6 +153,21 @@ func TestRefusalsSayWhy(t *testing.T) {
 	}
 }
 
+func TestARevokedHostIsFencedAndSentNothingMore(t *testing.T) {
+	p := newPair(t)
+	tenant := p.tenant("acme")
+	p.createVMs(tenant, p.here, 1)
+	p.run(time.Second)
+	revoked := p.must(state.Command{RevokeHost: &state.HostCommand{Host: p.here}}).Version
+	p.allowOnly(tenant, 80)
+	p.run(time.Second)
+	p.View(func(s *state.State) {
+		if s.Ledger().Live(p.here) || p.set.Head >= revoked {
+			t.Errorf("live %v, head %d, revoked at %d", s.Ledger().Live(p.here), p.set.Head, revoked)
+		}
+	})
+}
+
 // Whatever one message says, in either direction, the pair must recover.
 func FuzzHostProtocol(f *testing.F) {
 	seeds := newPair(f)

@@ -14,7 +14,11 @@ const keptEdits = 16 << 10
 // build makes the link's next update, or returns nil if the host lacks nothing.
 func (l *Link) build() (*wire.Update, error) {
 	s, ledger := &l.stream, l.r.state.Ledger()
-	if (s.whole || l.record.ChangedAt() > s.sent) && l.record.Cloned && slices.Contains(l.record.Superseded, l.hello.Token) {
+	switch {
+	case !s.whole && l.record.ChangedAt() <= s.sent:
+	case !l.r.state.Admits(l.host, l.key):
+		return nil, refusedUnknown
+	case l.record.Cloned && slices.Contains(l.record.Superseded, l.hello.Token):
 		return nil, refusedClone
 	}
 	u := &s.update

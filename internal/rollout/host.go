@@ -160,6 +160,17 @@ func (l *Ledger) DeclareOff(host id.Host) {
 	l.changed(h)
 }
 
+// Shut fences a host that the operator has shut out, so that the witnesses stop vouching for it too.
+func (l *Ledger) Shut(host id.Host) {
+	if h := l.hosts[host]; h != nil {
+		// As in DeclareOff, a join that is on its way must fail.
+		if h.Latest = id.Session(l.version); h.Live() != nil {
+			h.Live().FencedAt = l.version
+		}
+		l.changed(h)
+	}
+}
+
 // join starts a session, unless another has begun since the agent asked.
 // A request that was held up could otherwise supersede the token of a later boot.
 func (l *Ledger) join(j *Join, out *Outcome) {

@@ -109,9 +109,11 @@ func (w *write) commitMoves(d *draft, why string) []id.Tenant {
 	return tenants
 }
 
-// revokeHost shuts the host out of the controllers. Its lease is lost in the usual way.
+// revokeHost shuts the host out of the controllers. Its lease is then waited out as any fenced one is.
 func (w *write) revokeHost(h *host) *Error {
 	w.updateHost(h, func() { h.Revoked = true })
+	w.ledger.Shut(h.ID)
+	w.followLease(h)
 	w.record(id.Fleet, "revoke host "+h.Name)
 	return nil
 }
