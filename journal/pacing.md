@@ -1,0 +1,71 @@
+# Getting 2,000 changes a second to 4,000 hosts
+
+Every figure here is `kestrel-peak.json` with a shortened phase (10 to 25 s) on a 32-core VM that ran nothing else, unless it says otherwise.
+Times are p50/p99 in ms for all changes. A row with one figure is one run. [docs/performance.md](../docs/performance.md) has the final, full-length runs.
+
+## The shape of the problem
+
+The two largest tenants are on nearly every host and make 240 changes a second between them. Sent eagerly that is a million messages a second. With a gap
+G between one host's updates it is 4,000/G, whatever the change rate. A grant behind a revocation takes two rounds, about one change in six is such a grant of a
+paced tenant, and so p99 is 2G plus three commits plus the slowest of 4,000 round trips, twice. For 100 ms, G can be at most about 35 ms: 115,000 messages a
+second, and as many acknowledgements.
+
+We looked for a design with fewer. Waves in step instead of a clock for each host give the same two gaps at worst, and bursts. Waking only the hosts that a change
+concerns does not help either: edits of the large groups alone are 40 a second and concern every host.
+
+## What we guessed, and what it was
+
+We guessed 20 µs of controller CPU for a message and its acknowledgement, from the early trials. It was about 35 µs on 8 cores and over 60 µs with 32 busy. The
+profile is flat: every structure of a connection has left the caches by its next message. Huge pages gave a tenth (1,000 hosts on 8 cores: 17/87 to 15/82).
+
+| step | result | cores: controllers, hosts |
+| --- | --- | --- |
+| a goroutine and a timer for each host, G = 30 | 129/367, 89/271, 108/315 | 11.0, 14.9 |
+| four senders, and a lock whose writer never waits for a crowd | 96/260, 92/255, 98/280 | 10.4, 14.6 |
+| flat tables, short frames, Raft rounds 2 ms apart, G = 35 | 61/182 | 10.8, 13.6 |
+
+**The convoy.** On a shared machine the first version did not slow down, it collapsed: 47,000 changes waiting and 1,000 reconnects a second. Go's `RWMutex` admits every
+waiting reader when the writer unlocks, so the next command waited until a thousand goroutines had been scheduled. Renewals then took over 1.2 s, agents went
+to another controller, and each handshake took the write lock. Three things changed: few senders, a turnstile in front of the lock, and an agent stays with a controller that still sends it updates.
+
+**Tables.** Applying edits was two fifths of the hosts' CPU, 3 µs an edit, nearly all of it cache misses in built-in maps. A table in one array halves the misses.
+
+## The gap
+
+Then the surprise. On the third row's code:
+
+| G | all | small tenants | controllers' cores |
+| --- | --- | --- | --- |
+| 25 | 75/202 | 57/149 | 11.0 |
+| 35 | 61/182 | 40/119 | 10.8 |
+| 45 | 49/168 | 31/88 | 10.7 |
+| 60 | 43/191 | 28/82 | 10.3 |
+
+Less than half the messages saved 7% of the CPU. It was not going on messages. `vmstat` showed 100 to 150 runnable threads and 400,000 switches a second: three
+controllers with 32 Ps each and 32 host processes, all spinning for work. That is the bench's doing, since real controllers do not share a machine with 4,000 hosts, so the
+bench now gives each process a share of the cores.
+
+| Ps: each controller; host processes | all | small tenants | cores: controllers, hosts |
+| --- | --- | --- | --- |
+| 6; 32 of 2 | 49/152 | 30/103 | 7.9, 15.5 |
+| 32; 8 of 8 | 33/118 | 22/52 | 12.1, 12.1 |
+| 4; 16 of 1, pinned | 26/147 | 15/101 | 7.6, 11.4 |
+| 4; 4 of 4, pinned | 29/151 | 17/110 | 7.8, 10.3 |
+| 4; 2 of 8, pinned | 21/142 | 14/108 | 7.3, 9.6 |
+| 3; 8 of 2 | 47/224 | 23/186 | 6.8, 10.9 |
+| 4; 4 of 4 | 37/188 | 19/147 | 8.3, 10.8 |
+| 3; 2 of 7 | 35/178 | 19/142 | 6.8, 9.4 |
+
+The last two runs also failed the bench's check, and we had not kept the reason. Both had taken over a minute to load, in processes of 10 to 19 GB; we did not use such large ones again.
+
+**Collections.** Medians were now good and tails were not. Each controller collected every 4 s, for 100 ms, and most of that work was assists. A goroutine that allocates during a collection
+must first scan 64 KB, `crypto/tls` allocates on every read, and a controller has 1,333 readers. So for a tenth of a second no acknowledgement got through. The controller now
+runs with `GOGC=300`, which doubles its memory to about 1.1 GB. The runs that followed were on a contended machine and prove little: 71/492 at G = 35, and 36/191 at G = 30 with a best five seconds of 27/95.
+
+G is 32 ms. That is arithmetic more than measurement: two gaps and about 25 ms must fit in 100.
+
+## Small tenants
+
+A tenant on at most 100 hosts does not wait out the gap. At peak that adds about a fifth to the messages, and it is the difference between the two columns above.
+At a fixed 2 ms it hurt where hosts were short of CPU: 50 nftables hosts on 8 shared cores had a p99 of 153 to 167 ms, and 94 to 112 at 20 ms. So the small gap is three of the host's own
+round trips, from 2 ms up to G. Round trips grow when either end is saturated, and no constant has to know the hardware.
