@@ -12,8 +12,9 @@ import (
 
 // The bits of a packet's tracking state.
 const (
-	stateRelated   = 4
-	stateUntracked = 1 | 64 // invalid, or exempt
+	stateRelated    = 4
+	stateUntracked  = 1 | 64 // invalid, or exempt
+	statusConfirmed = 1 << 3
 )
 
 var (
@@ -23,8 +24,10 @@ var (
 	replyZone = nft.CT(unix.NFT_CT_ZONE, 2, nft.Reply)
 
 	untracked = flowState.And(nft.U32(stateUntracked)).IsNot(nft.U32(0)...)
-	isTurned  = bitsAre(flowMark, turned, turned)
-	isAllowed = bitsAre(mark, allowed, allowed)
+	// unconfirmed tests that no packet of the flow has passed.
+	unconfirmed = bitsAre(nft.CT(unix.NFT_CT_STATUS, 4), statusConfirmed, 0)
+	isTurned    = bitsAre(flowMark, turned, turned)
+	isAllowed   = bitsAre(mark, allowed, allowed)
 )
 
 // admit decides which end of a packet's flow the VM on this host is, and has the flow judged.
@@ -70,12 +73,10 @@ func (p *program) admit() {
 
 	judged(p.chain("from_tunnel").
 		Rule(untracked, nft.Goto("lone_from_tunnel")).
-		Rule(direction.Is(nft.Original), bitsAre(mark, markReply, markReply), nft.Drop).
+		Rule(bitsAre(mark, markReply, markReply), unconfirmed, nft.Drop).
 		Rule(asInitiator, direction.Is(nft.Reply), bitsAre(flowMark, turned, 0), nft.Goto("turn")),
 		"received", pass(flowZone, 0))
-	const syn, ack = 0x02, 0x10
 	p.chain("turn").
-		Rule(protocol.Is(unix.IPPROTO_TCP), nft.Payload(transport, 13, 1).And([]byte{syn | ack}).IsNot(syn), nft.Drop).
 		Rule(bitsAre(flowState, stateRelated, 0), nft.Jump("turned_responder")).
 		Rule(isAllowed, pass(flowZone, 0)).
 		Rule(nft.Drop)

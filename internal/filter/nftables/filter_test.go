@@ -249,6 +249,17 @@ func TestSegmentThatSurprisesConntrack(t *testing.T) {
 	p.dropped(segment(packet.ACK, 3), "the same after a revocation")
 }
 
+func TestStraySegmentDoesNotMakeItsSenderTheInitiator(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	p.enforce(add(servers, ingress(blues, policy.TCP, 80, 80)))
+	there := packet.Header{Proto: packet.TCP, SrcPort: 4000, DstPort: 80, Flags: packet.ACK}
+	back := packet.Header{Proto: packet.TCP, SrcPort: 80, DstPort: 4000, Flags: packet.ACK}
+	p.dropped(aim(p.server, p.client, back, 1), "a segment of no flow")
+	p.passes(aim(p.client, p.server, there, 2), "the client's segment")
+	p.passes(aim(p.server, p.client, back, 3), "the answer")
+}
+
 func TestPortRanges(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)

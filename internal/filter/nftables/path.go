@@ -185,7 +185,6 @@ func (p *program) forTunnel() nft.Step {
 
 // forward checks that a judged packet is leaving by the way that it was judged for, and then the lease.
 func (p *program) forward() {
-	const confirmed = 1 << 3 // IPS_CONFIRMED
 	// The kernel looks up every flow of a list to count it, so one list for a VM would cost milliseconds a packet.
 	const listLength = 64
 	notPort := []byte(portPrefix)
@@ -194,7 +193,7 @@ func (p *program) forward() {
 	toOwnPort := nft.Join(outName, markedZone).In(sets[sockets])
 	leave := nft.Jump(leaseChain)
 	p.hook("forward", "filter", unix.NF_INET_FORWARD, 0).
-		Rule(bitsAre(nft.CT(unix.NFT_CT_STATUS, 4), confirmed, 0), bitsAre(mark, markOursAll|markJudged, judged),
+		Rule(unconfirmed, bitsAre(mark, markOursAll|markJudged, judged),
 			flowCounts.OverLimit(nft.Join(markedZone, nft.Random(max(p.flowLimit/listLength, 1))), listLength), nft.Drop).
 		// Without a mark, the tunnel device can use its cached route.
 		Rule(toTunnel, bitsAre(mark, markStage, judged), fromPort, scratch.Becomes(mark), mark.Becomes(constant(0)), leave).

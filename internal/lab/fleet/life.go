@@ -146,8 +146,9 @@ func (a *agentLife) Extend(t filter.Ticket) error {
 	if err := a.step(); err != nil {
 		return err
 	}
-	lease := Lease{Host: a.host.number, At: Now(), FromReplica: a.renewed.Swap(false)}
+	lease := Lease{Host: a.host.number, FromReplica: a.renewed.Swap(false)}
 	err := a.filter.Extend(t)
+	lease.At = Now() // Until the call returns, the kernel may not have it.
 	left := a.filter.LeaseLeft()
 	lease.Until = Now().Add(a.host.clock.Real(left))
 	if i := slices.IndexFunc(a.armed, func(armed armedAt) bool { return armed.ticket == t }); i >= 0 && left > 0 {
