@@ -22,6 +22,9 @@ replica's own copy, and the state machine checks it again when the command appli
 token made a moment ago elsewhere still works. `/metrics`, `/v1/latency`, and `/v1/status` without a quorum trust the
 local copy: they are needed most when no read is possible.
 
+Before the cluster's first command applies, no token is known, and `/v1/status` was once seen to answer 401 to the operator's during
+a start. A script gives up on that. The answer is now 503 until there is an epoch.
+
 Only a token's hash is stored, so the retry of a create whose answer was lost cannot give the secret back. Deriving
 the secret from the idempotency key would let a reused key revive a revoked token. So the client makes the secret
 and sends its hash. A caller that lets the controller make it gets, on a replay, a conflict that names the token to revoke.

@@ -2,9 +2,11 @@ package api_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/api"
 	"github.com/palisade-cloud/palisade/internal/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
@@ -177,4 +180,23 @@ func TestAStaleReplicaJudgesTokensByTheLog(t *testing.T) {
 	must(c.Operator.Tenant("fresh").Get(ctx))
 	refusal(t, errOf(old.Get(ctx)), client.CodeUnauthorized)
 	refusal(t, errOf(old.CreateGroup(ctx, group("web"))), client.CodeUnauthorized)
+}
+
+// unborn is a controller whose log works, but does not yet hold the cluster's first command.
+type unborn struct{ api.Backend }
+
+func (unborn) Peek(f func(*state.State)) { f(state.New()) }
+
+func (u unborn) Read(_ context.Context, f func(*state.State)) error {
+	u.Peek(f)
+	return nil
+}
+
+func TestAStartingClusterCallsNoTokenUnknown(t *testing.T) {
+	c := apitest.Start(t)
+	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/status", nil)
+	r.Header.Set("Authorization", "Bearer "+c.Access.Token)
+	if api.New(unborn{c.Backend}, api.Options{}).ServeHTTP(w, r); w.Code != http.StatusServiceUnavailable {
+		t.Errorf("got %d %s", w.Code, w.Body)
+	}
 }
