@@ -139,7 +139,7 @@ func (o *writeOptions) hold() string {
 // the Change is returned even beside an error.
 func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change, error) {
 	o := optionsOf(opts)
-	r.key, r.ifMatch = o.key, o.ifMatch
+	r.key, r.ifMatch, r.thread = o.key, o.ifMatch, new(thread)
 	if o.noWait {
 		r.path += "?wait=committed"
 	} else {
@@ -148,7 +148,7 @@ func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change
 	change, err := fetch[Change](ctx, c, r)
 	if e, ok := errors.AsType[*Error](err); ok && e.Change != nil {
 		if e.Code == CodeWaitTimeout {
-			return c.wait(ctx, e.Change, o)
+			return c.wait(ctx, e.Change, o, r.thread)
 		}
 		return e.Change, err
 	}
@@ -159,10 +159,10 @@ func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change
 // running. If ctx ends first, the error has CodeWaitTimeout and says what the
 // change was waiting for. The Change is never nil.
 func (c *Client) Wait(ctx context.Context, change *Change, opts ...WriteOption) (*Change, error) {
-	return c.wait(ctx, change, optionsOf(opts))
+	return c.wait(ctx, change, optionsOf(opts), new(thread))
 }
 
-func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions) (*Change, error) {
+func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions, t *thread) (*Change, error) {
 	path := "/v1"
 	if change.Tenant != "" {
 		path = c.Tenant(change.Tenant).path
@@ -173,7 +173,7 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions) (*Ch
 			o.onProgress(change)
 		}
 		query := url.Values{"timeout": {o.hold()}, "epoch": {string(change.Epoch)}, "pending_vms": {join(change.PendingVMs)}}
-		next, err := get[Change](ctx, c, withQuery(path, query))
+		next, err := fetch[Change](ctx, c, call{method: http.MethodGet, path: withQuery(path, query), thread: t})
 		e, _ := errors.AsType[*Error](err)
 		if e != nil && e.Change != nil {
 			next = e.Change

@@ -190,6 +190,16 @@ func TestAWaitOutlivesItsController(t *testing.T) {
 	})
 }
 
+func TestAWaitStaysWithTheControllerThatAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		timedOut := answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: &client.Change{Version: 7, Stage: client.Committed}})
+		tenant, played := connect(t, client.Config{}, paused, inTurn(timedOut, timedOut, enforced), paused)
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 3 {
+			t.Errorf("%v, after %d requests", err, len(played.requests))
+		}
+	})
+}
+
 func TestListsFollowCursors(t *testing.T) {
 	tenant, played := connect(t, client.Config{}, inTurn(
 		answering(http.StatusOK, client.Page[client.VM]{Items: []client.VM{{Name: "a"}}, Next: "a&b"}),

@@ -31,7 +31,12 @@ type call struct {
 	out          any // decoded from JSON, unless it is a *[]byte or an io.Writer
 	key, ifMatch string
 	slow         time.Duration // how much longer than usual the answer may take
+	thread       *thread       // optional
 }
+
+// thread keeps the calls for one change on the controller that last answered.
+// Taking turns would lead every slow change to a frozen one, sooner or later.
+type thread struct{ at *endpoint }
 
 // Do sends any request, with the usual failover and retries. The body in is
 // encoded as JSON unless it is nil or a []byte; the answer is decoded into out
@@ -54,12 +59,19 @@ func (c *Client) do(ctx context.Context, r call) error {
 	if write && !callersKey {
 		r.key = rand.Text()
 	}
+	if r.thread == nil {
+		r.thread = new(thread)
+	}
 	var failed *endpoint
 	inDoubt := false
 	now := time.Now()
 	giveUp := now.Add(c.cfg.RetryFor)
 	for attempt := 0; ; attempt++ {
-		to := c.pick(now, failed)
+		to := r.thread.at
+		if to == nil || attempt > 0 {
+			to = c.pick(now, failed)
+		}
+		r.thread.at = to
 		err := c.attempt(ctx, to, &r, body)
 		if err == nil || err.Code != CodeUnavailable {
 			to.shunnedUntil.Store(0)

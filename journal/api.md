@@ -8,6 +8,12 @@ controller answers each with the committed change and its progress, and the clie
 controller. A working controller is then never silent for over 2 s (its wait for a quorum), and 2.5 s of silence means
 "try the next". The same answers feed the progress line, so there is no streaming protocol.
 
+The bench showed changes taking 3.5 to 4.6 s while the leader was paused or cut off, though a new one served within about 1 s. The
+2.5 s timeout was blamed, but it was only part: each new hold went to the next controller in turn, so a change that had already waited
+one or two holds was then led to the frozen one. A wait now stays with the controller that last answered. With 40 hosts, 100 changes a
+second and four leader faults, one run each on a heavily loaded machine, p99 fell from 3,605 to 2,576 ms and p99.9 from 4,603 to 2,622 ms; the slowest took
+4,634 and 3,033 ms. The timeout is unchanged: under 2 s it would abandon controllers that are rightly waiting out an election.
+
 A timed-out wait is a 504 with the change inside, not a 202. A script that checks only for success must not take
 "committed" for "enforced". The cost is that a blind retry with no idempotency key can create a second VM; the message
 says not to send it again.
