@@ -68,3 +68,13 @@ The test guest reads its lease and its NoCloud disk with scripts written for it,
 As a one-off check, a Debian 12 disk was made with `debootstrap` and cloud-init 22.4, once with `dhclient` and once with netplan and
 `systemd-networkd`, and booted on a two-host cluster. Both took the /32, the on-link gateway, the MTU, the host name, the key and the user data,
 got answers to 4,000-byte pings across hosts, and stopped by the power button in 7 to 8 s. Emulated, each needed about 100 s to get that far, so it is not part of the suite.
+
+## A restore must not delete disks
+
+The agent destroyed every VM that its assignment lacked. After a restore that is every guest created since the backup, so recovering the
+controllers would have deleted tenants' disks. No test failed: it was found in review, and the manual even said so.
+
+Absence means "deleted" only within one epoch. Tombstones in the state would say it outright, but would have to be kept for as long as any host is
+down. Instead the agent records the epoch that knows all its VMs. An assignment from another epoch has the VMs that it lacks set aside: tap device
+removed, power button, folder moved to `kept/`. The new epoch is recorded only after the last of them, so a crash or a lost record can
+keep a disk too many but never one too few.

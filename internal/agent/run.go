@@ -73,7 +73,7 @@ type daemon struct {
 func Run(ctx context.Context, cfg Config) error {
 	d := &daemon{Config: cfg.withDefaults(), ctx: ctx, hangup: func() {}, timer: time.NewTimer(0)}
 	defer d.timer.Stop()
-	d.keeper = newKeeper(d.Driver, func(list []vm.Status) { d.do(func(time.Time) { d.core.Report(list) }) }, d.Log)
+	d.keeper = newKeeper(d.Driver, d.Dir, func(list []vm.Status) { d.do(func(time.Time) { d.core.Report(list) }) }, d.Log)
 	if err := d.start(); err != nil {
 		return err
 	}
@@ -197,6 +197,6 @@ func (d *daemon) SendDatagram(to policy.Endpoint, b []byte) {
 	_, _ = d.Witness.WriteTo(b, net.UDPAddrFromAddrPort(to.IP()))
 }
 
-func (d *daemon) Assign(specs []vm.Spec) { d.keeper.assign(specs) }
+func (d *daemon) Assign(specs []vm.Spec) { d.keeper.assign(d.core.epoch, specs) }
 
 func (d *daemon) Save(s Saved) error { return save(d.Dir, s) }

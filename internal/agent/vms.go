@@ -2,10 +2,15 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/vm"
@@ -14,19 +19,39 @@ import (
 const (
 	vmPoll  = time.Second
 	vmRetry = 5 * time.Second
+	// epochName is the file that names the epoch which knows of every VM here. Without it no disk is removed.
+	epochName = "vms-epoch"
 )
+
+// DiskDriver is a vm.Driver whose VMs hold data.
+type DiskDriver interface {
+	// SetAside takes a VM off the network, stops it and forgets it, but keeps its disk for the operator.
+	SetAside(ctx context.Context, vm id.VM) error
+}
+
+// assignment is the VMs that a host should have, according to one history of the cluster.
+type assignment struct {
+	epoch id.Epoch
+	specs []vm.Spec
+}
 
 // keeper makes the driver's VMs match the host's assignment. It touches none before it has been given one.
 type keeper struct {
 	driver vm.Driver
+	disks  DiskDriver // nil if VMs hold no data
+	dir    string
 	report func([]vm.Status)
 	log    *slog.Logger
 
-	assigned chan []vm.Spec // holds only the newest
+	assigned chan assignment // holds only the newest
 	finished chan outcome
 	workers  sync.WaitGroup
 
 	want     []vm.Spec
+	epoch    id.Epoch // of want
+	recorded bool     // epochName names epoch
+	// strays came from another epoch. That this one does not want them is no sign that anyone deleted them.
+	strays   map[id.VM]bool
 	busy     map[id.VM]work
 	failed   map[id.VM]outcome
 	reported []vm.Status
@@ -44,27 +69,29 @@ type outcome struct {
 	at   time.Time
 }
 
-func newKeeper(driver vm.Driver, report func([]vm.Status), log *slog.Logger) *keeper {
+func newKeeper(driver vm.Driver, dir string, report func([]vm.Status), log *slog.Logger) *keeper {
+	disks, _ := driver.(DiskDriver)
 	return &keeper{
-		driver: driver, report: report, log: log,
-		assigned: make(chan []vm.Spec, 1), finished: make(chan outcome),
-		busy: map[id.VM]work{}, failed: map[id.VM]outcome{},
+		driver: driver, disks: disks, dir: dir, report: report, log: log,
+		assigned: make(chan assignment, 1), finished: make(chan outcome),
+		busy: map[id.VM]work{}, failed: map[id.VM]outcome{}, strays: map[id.VM]bool{},
 	}
 }
 
 // assign never blocks. One goroutine calls it at a time.
-func (k *keeper) assign(specs []vm.Spec) {
+func (k *keeper) assign(epoch id.Epoch, specs []vm.Spec) {
 	select {
 	case <-k.assigned:
 	default:
 	}
-	k.assigned <- specs
+	k.assigned <- assignment{epoch, specs}
 }
 
 func (k *keeper) run(ctx context.Context) {
 	defer k.workers.Wait()
 	select {
-	case k.want = <-k.assigned:
+	case a := <-k.assigned:
+		k.accept(a)
 	case <-ctx.Done():
 		return
 	}
@@ -73,13 +100,51 @@ func (k *keeper) run(ctx context.Context) {
 	for {
 		k.reconcile(ctx)
 		select {
-		case k.want = <-k.assigned:
+		case a := <-k.assigned:
+			k.accept(a)
 		case o := <-k.finished:
 			k.finish(o)
 		case <-poll.C:
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (k *keeper) accept(a assignment) {
+	if k.disks != nil && a.epoch != k.epoch {
+		saved, _ := os.ReadFile(filepath.Join(k.dir, epochName))
+		if k.recorded = string(saved) == epochText(a.epoch); !k.recorded {
+			for _, s := range k.driver.List() {
+				k.strays[s.ID] = true
+			}
+			for v := range k.busy {
+				k.strays[v] = true
+			}
+		}
+	}
+	k.epoch, k.want = a.epoch, a.specs
+	for _, spec := range k.want {
+		delete(k.strays, spec.ID)
+	}
+}
+
+func epochText(e id.Epoch) string { return fmt.Sprintf("format 1 epoch %x\n", uint64(e)) }
+
+// recordEpoch waits for the last stray to be set aside, so that an agent that is restarted before then finds the rest again.
+func (k *keeper) recordEpoch(have map[id.VM]vm.Status) {
+	for v := range k.strays {
+		_, exists := have[v]
+		if _, busy := k.busy[v]; !exists && !busy {
+			delete(k.strays, v)
+		}
+	}
+	if k.disks == nil || k.recorded || len(k.strays) > 0 {
+		return
+	}
+	err := renameio.WriteFile(filepath.Join(k.dir, epochName), []byte(epochText(k.epoch)), 0o600, renameio.WithTempDir(k.dir))
+	if k.recorded = err == nil; err != nil {
+		k.log.Warn("cannot record the VMs' epoch", "err", err)
 	}
 }
 
@@ -97,6 +162,7 @@ func (k *keeper) reconcile(ctx context.Context) {
 	for _, s := range k.driver.List() {
 		have[s.ID] = s
 	}
+	k.recordEpoch(have)
 	// A new VM may have an old one's address or memory, so it waits until that one is gone.
 	clearing := k.destroyUnwanted(ctx, have)
 	statuses := make([]vm.Status, 0, len(k.want))
@@ -136,7 +202,7 @@ func (k *keeper) boot(ctx context.Context, spec vm.Spec, phase vm.Phase) error {
 	return k.driver.Start(ctx, spec)
 }
 
-// destroyUnwanted reports whether any VM is being destroyed.
+// destroyUnwanted reports whether any VM is being destroyed or set aside.
 func (k *keeper) destroyUnwanted(ctx context.Context, have map[id.VM]vm.Status) (clearing bool) {
 	wanted := make(map[id.VM]bool, len(k.want))
 	for _, spec := range k.want {
@@ -144,7 +210,11 @@ func (k *keeper) destroyUnwanted(ctx context.Context, have map[id.VM]vm.Status) 
 	}
 	for v := range have {
 		if _, busy := k.busy[v]; !wanted[v] && !busy {
-			k.begin(ctx, v, 0, true, func(ctx context.Context) error { return k.driver.Destroy(ctx, v) })
+			remove := k.driver.Destroy
+			if k.strays[v] {
+				remove = k.disks.SetAside
+			}
+			k.begin(ctx, v, 0, true, func(ctx context.Context) error { return remove(ctx, v) })
 		}
 	}
 	for v := range k.failed {

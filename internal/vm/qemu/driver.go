@@ -169,10 +169,53 @@ func (d *Driver) Destroy(_ context.Context, vmID id.VM) error {
 	if err := g.destroy(); err != nil {
 		return err
 	}
-	d.mu.Lock()
-	delete(d.guests, vmID)
-	d.mu.Unlock()
+	d.forget(vmID)
 	return d.images.prune(time.Now())
+}
+
+// SetAside takes a guest off the network at once, shuts it down, and moves its
+// folder to where the driver never looks again.
+func (d *Driver) SetAside(ctx context.Context, vmID id.VM) error {
+	g := d.find(vmID)
+	if g == nil {
+		return nil
+	}
+	if err := g.unplug(); err != nil {
+		return err
+	}
+	if err := g.stop(ctx); err != nil {
+		return err
+	}
+	// The same VM can be set aside by two restores.
+	kept := filepath.Join(d.cfg.Dir, "kept", vmID.String()+time.Now().UTC().Format("-20060102T150405Z"))
+	if err := os.MkdirAll(filepath.Dir(kept), 0o700); err != nil {
+		return err
+	}
+	if err := os.Rename(g.dir, kept); err == nil {
+		g.log.Warn("the restored cluster does not have this guest here, so it is stopped and its disk is kept", "folder", kept)
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	// If a power cut undid the move, the guest would pass for a deleted one.
+	if err := errors.Join(syncDir(filepath.Dir(kept)), syncDir(d.cfg.Dir), syncDir(d.guestsDir())); err != nil {
+		return err
+	}
+	d.forget(vmID)
+	return nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (d *Driver) forget(vmID id.VM) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.guests, vmID)
 }
 
 // Call implements vm.Driver. A real guest sends no probes.

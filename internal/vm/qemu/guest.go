@@ -181,6 +181,13 @@ func (g *guest) pressPower(overdue bool) (done bool, err error) {
 	return false, nil
 }
 
+// unplug cuts the guest off, since its address may be another's before it has shut down.
+func (g *guest) unplug() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return removeTap(g.id)
+}
+
 func (g *guest) destroy() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()

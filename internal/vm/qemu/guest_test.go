@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/namespace/namespacetest"
 	"github.com/palisade-cloud/palisade/internal/policy"
@@ -22,6 +24,9 @@ import (
 )
 
 // These tests boot guests. `make test-qemu` builds the image and the program, and runs them as root.
+
+// Without this the agent would destroy guests that a restore does not know.
+var _ agent.DiskDriver = (*Driver)(nil)
 
 const patience = 3 * time.Minute
 
@@ -169,6 +174,33 @@ func TestAGuestsLife(t *testing.T) {
 	}
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 1 is up")
+}
+
+func TestAGuestThatIsSetAsideKeepsItsDisk(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x61, image, "")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 1 is up")
+	g := h.find(spec.ID)
+	must(t, h.SetAside(t.Context(), spec.ID))
+	h.restartAround(nil)
+	kept, err := filepath.Glob(filepath.Join(h.cfg.Dir, "kept", spec.ID.String()+"-*"))
+	if _, tapErr := net.InterfaceByName(nftables.PortName(spec.ID)); err != nil || len(kept) != 1 || len(h.List()) != 0 || tapErr == nil {
+		t.Fatalf("kept %v (%v), listed %v, and the tap device: %v", kept, err, h.List(), tapErr)
+	}
+	if console, _ := os.ReadFile(filepath.Join(kept[0], consoleFile)); !strings.Contains(string(console), "guest: shutting down") {
+		t.Errorf("the guest did not shut down cleanly:\n%s", console)
+	}
+
+	// The manual's way to make one image of the two files. It boots with what the guest wrote.
+	disk, flat := filepath.Join(kept[0], diskFile), g.dir+".qcow2"
+	must(t, exec.Command(diskTool, "rebase", "-u", "-b", baseFile, "-F", "qcow2", disk).Run())
+	must(t, exec.Command(diskTool, "convert", "-O", "qcow2", disk, flat).Run())
+	content, err := os.ReadFile(flat)
+	must(t, err)
+	saved, _ := serve(t, content)
+	must(t, h.Start(t.Context(), specOf(0x62, saved, "")))
+	h.awaitConsole(0x62, "boot 2 is up")
 }
 
 func TestAGuestThatEndsShowsWhy(t *testing.T) {
