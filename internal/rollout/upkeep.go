@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/experiment"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
@@ -12,7 +13,7 @@ import (
 // witnesses that answer, and spreads the seats over as many racks as it can.
 func (c *Coordinator) nextPanel(now time.Time) *PanelChange {
 	l := c.ledger
-	if l.panelChanging() {
+	if l.panelChanging() || experiment.PlainLeases {
 		return nil
 	}
 	var sitting, others []*Host
