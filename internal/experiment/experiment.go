@@ -3,6 +3,7 @@ package experiment
 
 import (
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,3 +22,16 @@ func Duration(variable string, usual time.Duration) time.Duration {
 	}
 	return d
 }
+
+// Delivery is "whole" (as when it is empty, but bytes are counted), "scoped" or "silent".
+var Delivery = os.Getenv("PALISADE_DELIVERY")
+
+var (
+	// Scoped sends a group's ingress rules only to hosts with a VM in it. Only the userspace filter can work so.
+	Scoped = Delivery == "scoped" || Silent
+	// Silent also sends no update that scoping has emptied. The replica acknowledges it for the host.
+	Silent = Delivery == "silent"
+)
+
+// Received counts the bytes of the host protocol that this process has read, while Delivery is set.
+var Received atomic.Int64
