@@ -108,6 +108,32 @@ func responderJudgesTheWholeFlow(w *world) {
 	}
 }
 
+// The responder's host alone must also see an initiator leave the group that gave it its egress.
+func responderSeesTheInitiatorsGroups(w *world) {
+	a, b := w.pair(w.h2)
+	w.enforce(red, add(servers, allIngress))
+	flows := w.openAll(a, b)
+	w.change(red, a.in(spare))
+	w.push(w.h2)
+	for _, f := range flows {
+		f.dropped()
+	}
+	w.refused(a, b, https)
+}
+
+// An initiator's host that checks only egress tracks a flow that the responder's host then refuses.
+// If it took the next packet back for a reply, that would pass on two egress rules alone.
+func refusedFlowHasNoReplies(w *world) {
+	w.pairs(func(a, b *guest) {
+		for _, s := range services {
+			f := w.flow(a, b, s)
+			f.out.dropped()
+			w.net.Settle()
+			f.dropped()
+		}
+	})
+}
+
 func flowSurvivesAWipe(w *world) {
 	a, b := w.pair(w.h2)
 	w.allowServices()

@@ -78,6 +78,8 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"RepliesNeedTheirFlow", repliesNeedTheirFlow},
 		{"RevocationCutsOpenFlows", revocationCutsOpenFlows},
 		{"ResponderJudgesTheWholeFlow", responderJudgesTheWholeFlow},
+		{"ResponderSeesTheInitiatorsGroups", responderSeesTheInitiatorsGroups},
+		{"RefusedFlowHasNoReplies", refusedFlowHasNoReplies},
 		{"FlowSurvivesAWipeOfEitherHost", flowSurvivesAWipe},
 		{"FloodSparesNeighbours", floodSparesNeighbours},
 		{"RelatedICMP", relatedICMP},
