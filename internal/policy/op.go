@@ -17,8 +17,6 @@ const (
 	DeleteVM   OpKind = 3 // ends the binding of VM.Addr
 	AddRule    OpKind = 4
 	RemoveRule OpKind = 5
-	// forgetIngress drops Group's ingress rules from the whole window. Only a Scope writes it.
-	forgetIngress OpKind = 6
 )
 
 // Op is one edit of a tenant's facts.
@@ -93,7 +91,7 @@ func opSize(b []byte) int {
 		}
 	case DeleteVM:
 		n = deleteVMSize
-	case AddRule, RemoveRule, forgetIngress:
+	case AddRule, RemoveRule:
 		n = ruleSize
 	}
 	if n > len(b) {

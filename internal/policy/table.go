@@ -66,8 +66,6 @@ func (t *Table) Apply(v id.Version, op *Op) {
 		t.rebind(v, op.VM.Addr, &op.VM)
 	case DeleteVM:
 		t.rebind(v, op.VM.Addr, nil)
-	case forgetIngress:
-		t.forgetIngress(op.Group)
 	case AddRule:
 		if rules := t.rules.get(op.Group); liveRule(rules, &op.Rule) < 0 {
 			t.rules.set(op.Group, append(rules, RuleSpan{op.Rule, Span{v, id.Forever}}))

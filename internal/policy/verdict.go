@@ -16,8 +16,6 @@ type Flow struct {
 	From, To End
 	Proto    Proto
 	Port     uint16 // the responder's port, or ICMPPort, or zero
-	// EgressOnly leaves the ingress rules to the responder's host.
-	EgressOnly bool
 }
 
 // Verdict is a window's answer for a flow. The zero value denies.
@@ -106,7 +104,7 @@ func (t *Table) Judge(f Flow) Verdict {
 		if fromVM != 0 && !t.covers(stretch, fromGroups, Egress, &f, f.To.Addr, toGroups) {
 			return NoEgressRule
 		}
-		if toVM != 0 && !f.EgressOnly && !t.covers(stretch, toGroups, Ingress, &f, f.From.Addr, fromGroups) {
+		if toVM != 0 && !t.covers(stretch, toGroups, Ingress, &f, f.From.Addr, fromGroups) {
 			return NoIngressRule
 		}
 		v = stretch.To

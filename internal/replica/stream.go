@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/experiment"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/rollout"
@@ -31,13 +30,6 @@ type stream struct {
 	// listedAt is the version at which held, loads and drops last matched the host's tenants.
 	listedAt id.Version
 
-	host   id.Host
-	scopes map[id.Tenant]*scope
-	ops    []byte // reused
-	// head is the agent's. It is behind sent while the changes between are withheld.
-	head     id.Version
-	withheld bool
-
 	update wire.Update // reused, with its Edits
 }
 
@@ -54,7 +46,7 @@ type load struct {
 func (l *load) done() bool { return l.begun && l.offset == len(l.snapshot.bytes) }
 
 func newStream(ledger *rollout.Ledger, f *feed, h *rollout.Host, hello *wire.Hello, chunk int) stream {
-	s := stream{host: h.ID, head: hello.Head, sent: hello.Head, whole: true, chunk: chunk, prepares: hello.Prepares, reset: hello.Epoch != ledger.Epoch() || hello.Head > ledger.Version()}
+	s := stream{sent: hello.Head, whole: true, chunk: chunk, prepares: hello.Prepares, reset: hello.Epoch != ledger.Epoch() || hello.Head > ledger.Version()}
 	if s.reset {
 		return s
 	}
@@ -88,7 +80,6 @@ func (s *stream) relist(f *feed, h *rollout.Host, version id.Version) {
 			return false
 		}
 		s.drops = append(s.drops, t.tenant)
-		delete(s.scopes, t.tenant)
 		return true
 	})
 	s.loads = slices.DeleteFunc(s.loads, func(l load) bool { return gone(l.tenantFeed) })
@@ -117,7 +108,7 @@ func (s *stream) policy(u *wire.Update, ledger *rollout.Ledger, f *feed, h *roll
 	}
 	for _, t := range s.held {
 		if t.touched > s.sent {
-			s.appendEdit(u, ledger, t, s.sent)
+			u.Edits = wire.AppendEdit(u.Edits, policy.Edit{Tenant: t.tenant, Floor: t.floor, Ops: t.since(s.sent)})
 		}
 	}
 	s.loads = slices.DeleteFunc(s.loads, func(l load) bool {
@@ -125,7 +116,7 @@ func (s *stream) policy(u *wire.Update, ledger *rollout.Ledger, f *feed, h *roll
 			u.Loading = append(u.Loading, l.tenant)
 			return false
 		}
-		s.appendEdit(u, ledger, l.tenantFeed, l.snapshot.version)
+		u.Edits = wire.AppendEdit(u.Edits, policy.Edit{Tenant: l.tenant, Floor: l.floor, Ops: l.since(l.snapshot.version)})
 		s.held = append(s.held, l.tenantFeed)
 		return true
 	})
@@ -135,7 +126,7 @@ func (s *stream) policy(u *wire.Update, ledger *rollout.Ledger, f *feed, h *roll
 			u.Directory = appendEntry(u.Directory, other.ID, other)
 		}
 	} else {
-		u.From, u.Drops, u.Directory = s.head, s.drops, f.directory.since(s.sent)
+		u.From, u.Drops, u.Directory = s.sent, s.drops, f.directory.since(s.sent)
 	}
 	u.To, s.reset, s.drops = ledger.Version(), false, nil
 	return true
@@ -159,11 +150,6 @@ func (s *stream) sendChunks(u *wire.Update, ledger *rollout.Ledger) {
 		}
 		if !l.begun {
 			l.snapshot, l.offset, l.begun = l.tenantFeed.snapshot(ledger), 0, true
-			if experiment.Scoped {
-				var held *policy.Scope
-				held, l.snapshot.bytes = policy.ScopeSnapshot(s.host, l.snapshot.bytes)
-				s.setScope(l.tenant, held)
-			}
 		}
 		rest := l.snapshot.bytes[l.offset:]
 		chunk := wire.Chunk{Tenant: l.tenant, Size: len(l.snapshot.bytes), Offset: l.offset, Data: rest[:min(len(rest), s.chunk)]}

@@ -29,10 +29,9 @@ func (l *Link) build() (*wire.Update, error) {
 	if s.policy(u, ledger, l.r.feed, l.record) {
 		changed := l.describe(u)
 		if !changed && u.Renewed == 0 && len(u.Edits)+len(u.Chunks)+len(u.Drops)+len(u.Directory) == 0 {
-			l.acknowledgeWithheld(u.To)
 			return nil, nil
 		}
-		s.sent, s.head, s.whole, s.withheld = u.To, u.To, false, false
+		s.sent, s.whole = u.To, false
 	}
 	s.seq++
 	return u, nil

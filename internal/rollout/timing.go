@@ -1,10 +1,6 @@
 package rollout
 
-import (
-	"time"
-
-	"github.com/palisade-cloud/palisade/internal/experiment"
-)
+import "time"
 
 // Timing is the protocol's clock settings.
 type Timing struct {
@@ -19,11 +15,7 @@ type Timing struct {
 }
 
 // DefaultTiming is what a cluster runs with.
-var DefaultTiming = Timing{
-	Lease:       experiment.Duration("PALISADE_LEASE", 5*time.Second),
-	Suspect:     experiment.Duration("PALISADE_SUSPECT", 1250*time.Millisecond),
-	MassSuspect: 30 * time.Second,
-}
+var DefaultTiming = Timing{Lease: 5 * time.Second, Suspect: 1250 * time.Millisecond, MassSuspect: 30 * time.Second}
 
 // RenewalsPerLease is how often an agent renews within one lease.
 const RenewalsPerLease = 5

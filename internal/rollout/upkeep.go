@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/experiment"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
@@ -13,7 +12,7 @@ import (
 // witnesses that answer, and spreads the seats over as many racks as it can.
 func (c *Coordinator) nextPanel(now time.Time) *PanelChange {
 	l := c.ledger
-	if l.panelChanging() || experiment.PlainLeases {
+	if l.panelChanging() {
 		return nil
 	}
 	var sitting, others []*Host

@@ -8,8 +8,6 @@ import (
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
-
-	"github.com/palisade-cloud/palisade/internal/experiment"
 )
 
 // The largest frames that each side accepts.
@@ -76,9 +74,6 @@ func (c *Conn[In, Out]) Receive() (*In, error) {
 	body := b.AvailableBuffer()[:size]
 	if _, err := io.ReadFull(c.Conn, body); err != nil {
 		return nil, err
-	}
-	if experiment.Delivery != "" {
-		experiment.Received.Add(int64(size) + frameHeader)
 	}
 	m := new(In)
 	if c.unpack(body, m) {

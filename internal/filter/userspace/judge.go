@@ -1,7 +1,6 @@
 package userspace
 
 import (
-	"github.com/palisade-cloud/palisade/internal/experiment"
 	"github.com/palisade-cloud/palisade/internal/mutant"
 	"github.com/palisade-cloud/palisade/internal/packet"
 	"github.com/palisade-cloud/palisade/internal/policy"
@@ -34,10 +33,6 @@ func (c *Core) judgeSent(j *journey, p *Port, peer policy.End) (packet.Role, ref
 	switch {
 	case !r.refused():
 		p.flows.record(key, s, j)
-		// A scoped peer cannot check this VM's ingress rules, so it must not take for a reply what they refuse.
-		if experiment.Scoped && !s.sure && peer.VM != 0 && c.judge(p, key, state{}).refused() {
-			return packet.Role{Sure: true}, r
-		}
 	case !s.sure && peer.VM != 0 && !c.judge(p, key, state{}).refused():
 		// This may answer a flow that the host has forgotten. The peer's host knows.
 		return packet.Role{Reply: true}, refusal{}
@@ -86,10 +81,6 @@ func (c *Core) judge(p *Port, key flowKey, s state) refusal {
 	flow := policy.Flow{From: key.peer, To: p.end, Proto: policy.Proto(key.proto), Port: key.local.service()}
 	if s.initiator {
 		flow.From, flow.To, flow.Port = p.end, key.peer, key.remote.service()
-		if experiment.Scoped && c.set.Table(p.tenant) != nil {
-			_, host := c.set.Table(p.tenant).Lookup(key.peer.Addr)
-			flow.EgressOnly = host != c.cfg.Host
-		}
 	}
 	return refusalOf(c.set.Judge(p.tenant, flow))
 }

@@ -193,7 +193,6 @@ func status(ctx context.Context, parts []*fleet.Remote) (sum fleet.Status, err e
 		sum.Leased += s.Leased
 		sum.VMs += s.VMs
 		sum.Updates += s.Updates
-		sum.UpdateBytes += s.UpdateBytes
 	}
 	return sum, err
 }

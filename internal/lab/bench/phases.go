@@ -75,13 +75,13 @@ func (r *run) awaitRecovery(ctx context.Context) {
 // usages are those of the controllers, the workers and the driver.
 type usages struct {
 	controllers, workers, driver fleet.Usage
-	updates, bytes               int64
+	updates                      int64
 }
 
 func (r *run) usage(ctx context.Context) (usages, error) {
 	controllers, err1 := status(ctx, r.kept())
 	workers, err2 := status(ctx, r.workers)
-	return usages{controllers.Usage, workers.Usage, fleet.OwnUsage(), workers.Updates, workers.UpdateBytes}, errors.Join(err1, err2)
+	return usages{controllers.Usage, workers.Usage, fleet.OwnUsage(), workers.Updates}, errors.Join(err1, err2)
 }
 
 func (r *run) showProgress(ctx context.Context) error {

@@ -32,9 +32,6 @@ type Report struct {
 
 	// UpdatesPerS is how many updates all hosts together received.
 	UpdatesPerS int `json:"updates_per_s"`
-	// These are set only while PALISADE_DELIVERY is.
-	LoadBytes       int64 `json:"load_bytes,omitempty"`
-	UpdateBytesPerS int   `json:"update_bytes_per_s,omitempty"`
 
 	Controllers Resources `json:"controllers"`
 	Workers     Resources `json:"workers"`
@@ -212,7 +209,6 @@ func (r *Report) setUsage(before, after usages, over time.Duration) {
 	resources := func(before, after fleet.Usage) Resources {
 		return Resources{round(float64(after.CPU-before.CPU) / float64(over)), after.MaxRSS >> 20}
 	}
-	r.LoadBytes, r.UpdateBytesPerS = before.bytes, int(float64(after.bytes-before.bytes)/over.Seconds())
 	r.UpdatesPerS = int(float64(after.updates-before.updates) / over.Seconds())
 	r.Controllers, r.Workers, r.Driver = resources(before.controllers, after.controllers), resources(before.workers, after.workers), resources(before.driver, after.driver)
 }

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-cloud/palisade/internal/access"
-	"github.com/palisade-cloud/palisade/internal/experiment"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -157,8 +156,7 @@ type Status struct {
 	// Leased counts a worker's hosts that hold a lease, and VMs those that run on them.
 	Leased, VMs int
 	// Updates counts all that its hosts have received.
-	Updates     int64
-	UpdateBytes int64
+	Updates int64
 }
 
 // Status fails if an agent has ended by itself.
@@ -166,7 +164,6 @@ func (w *Worker) Status(_ None, s *Status) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.Usage, s.Updates = OwnUsage(), w.updates.Load()
-	s.UpdateBytes = experiment.Received.Load()
 	for _, h := range w.hosts {
 		if err := h.status(s); err != nil {
 			return err
