@@ -47,6 +47,7 @@ type Set struct {
 
 	tables  flat[id.Tenant, *Table]
 	decoder Decoder
+	warmed uint32
 }
 
 // Check reports the error that Apply would return.
@@ -75,6 +76,7 @@ func (s *Set) Apply(u *Update) error {
 		*s = Set{Epoch: u.Epoch}
 	}
 	s.Head = u.To
+	s.warm(u.Edits)
 	if u.Network != nil {
 		s.Fleet.Network = *u.Network
 	}
