@@ -14,6 +14,8 @@ const (
 	joinMemory   = 10 * time.Second
 	joinPause    = 100 * time.Millisecond
 	maxJoinPause = 2 * time.Second
+	// maxJoinGap cuts that pause short if the host has spent the time since its last join reaching a controller.
+	maxJoinGap = 3 * time.Second
 )
 
 type joins struct {
@@ -32,9 +34,10 @@ func (c *Core) join(now time.Time) {
 		if j.recent++; now.Sub(j.last) > joinMemory {
 			j.recent = 0
 		}
+		left := maxJoinGap - now.Sub(j.last)
 		j.after, j.last = c.link.latest, now
 		if j.recent > 0 {
-			j.at = now.Add(min(joinPause<<min(j.recent-1, 10), maxJoinPause))
+			j.at = now.Add(min(joinPause<<min(j.recent-1, 10), maxJoinPause, left))
 			return
 		}
 	}

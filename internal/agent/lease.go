@@ -110,7 +110,7 @@ func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading bool) error {
 		}
 	}
 	if !c.link.served {
-		c.link.served = true
+		c.link.served, c.link.fenced = true, false
 		c.Log.Info("leased", "controller", c.link.addr, "session", c.memo.Session, "version", c.head)
 		c.sendReports(slices.Collect(maps.Values(c.statuses)))
 	}

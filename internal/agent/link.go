@@ -38,6 +38,10 @@ type link struct {
 	current bool
 	latest  id.Session
 	served  bool
+	// fenced says that the session was fenced on this connection, which has not renewed a lease since.
+	fenced bool
+	// prepared are the tenants that the filter is ready for, and that the controller has yet to load.
+	prepared []id.Tenant
 }
 
 type dialer struct {
@@ -129,7 +133,8 @@ func (c *Core) hangup() {
 func (c *Core) giveUpDue() (time.Time, bool) {
 	wait := min(patience+time.Duration(c.dialer.failures)*patience/4, maxPatience)
 	// A controller that still sends updates is busy, not gone, and to reconnect would make it busier.
-	if c.link.heard.After(c.link.waitingSince) {
+	// But it may only hear its peers and not be heard, and no witness keeps a fenced host alive meanwhile.
+	if c.link.heard.After(c.link.waitingSince) && !c.link.fenced {
 		wait += min(c.link.heard.Sub(c.link.waitingSince), maxPatience)
 	}
 	return c.link.waitingSince.Add(wait), !c.link.waitingSince.IsZero()

@@ -55,6 +55,13 @@ func (c *Core) update(now time.Time, u *wire.Update) error {
 	}
 	c.Env.Send(&wire.Up{Ack: u.Seq})
 
+	// No timer covers a Prepared, so one that went astray would keep the host loading, and fenced, for ever.
+	c.link.prepared = slices.DeleteFunc(c.link.prepared, func(t id.Tenant) bool { return !slices.Contains(u.Loading, t) })
+	if c.link.fenced {
+		for _, t := range c.link.prepared {
+			c.Env.Send(&wire.Up{Prepared: t})
+		}
+	}
 	if u.VMs != nil {
 		c.Env.Assign(*u.VMs)
 	}
@@ -76,6 +83,7 @@ func (c *Core) stage(chunks []wire.Chunk) error {
 		if chunk.Offset == 0 && chunk.Size >= 0 && chunk.Size <= wire.MaxDown {
 			// The changes since the snapshot are appended to it, and rarely outgrow this.
 			have = make([]byte, 0, chunk.Size+chunk.Size/16)
+			c.link.prepared = slices.DeleteFunc(c.link.prepared, func(t id.Tenant) bool { return t == chunk.Tenant })
 		}
 		if have == nil || len(have) != chunk.Offset {
 			return fmt.Errorf("%w: a piece of %s is missing", policy.ErrOutOfOrder, chunk.Tenant)
@@ -91,6 +99,7 @@ func (c *Core) stage(chunks []wire.Chunk) error {
 // Prepared says that the work that CoreConfig.Prepare began has ended, well or not.
 func (c *Core) Prepared(l LinkID, tenant id.Tenant) {
 	if l == c.link.id {
+		c.link.prepared = append(c.link.prepared, tenant)
 		c.Env.Send(&wire.Up{Prepared: tenant})
 	}
 }
@@ -196,6 +205,7 @@ func (c *Core) stand(s *wire.Standing, panel *wire.Panel) error {
 	}
 	if m.Session == 0 && c.memo.Session != 0 {
 		c.Log.Warn("the session is fenced; joining again", "session", c.memo.Session)
+		c.link.fenced = true
 	}
 	return c.remember(m)
 }
