@@ -28,7 +28,7 @@ type history struct {
 // stepInfo bounds the instant of a step. Each of the times rises with the step.
 type stepInfo struct {
 	change *record.Change
-	grants bool
+	effect
 	// earliest is when this step and all before it had been requested.
 	earliest record.Time
 	// latest is when this step or a later one was confirmed or, if reuse is set,
@@ -38,6 +38,9 @@ type stepInfo struct {
 	// settled is when this step and all before it had been confirmed.
 	settled record.Time
 }
+
+// effect says whether a change started any fact, and whether it ended any.
+type effect struct{ grants, revokes bool }
 
 type vmState struct {
 	created, deleted bool
@@ -156,13 +159,13 @@ func (t *tenant) replay() {
 	}
 	slices.SortFunc(h.steps[1:], func(a, b stepInfo) int { return cmp.Compare(a.change.Version, b.change.Version) })
 	for k := step(1); k <= h.last(); k++ {
-		h.steps[k].grants = h.apply(k, h.steps[k].change)
+		h.steps[k].effect = h.apply(k, h.steps[k].change)
 	}
 	h.bound()
 }
 
-// apply makes a change at a step, and reports whether it started any fact.
-func (h *history) apply(k step, c *record.Change) (grants bool) {
+// apply makes a change at a step.
+func (h *history) apply(k step, c *record.Change) (did effect) {
 	for i := range c.Edits {
 		e := &c.Edits[i]
 		if e.Op == record.CreateVM {
@@ -179,18 +182,19 @@ func (h *history) apply(k step, c *record.Change) (grants bool) {
 		case editsRules(e):
 			timelineOf(h.groups, e.Group).edit(k, func(old []*record.Rule) []*record.Rule {
 				rules := editRules(old, e)
-				grants = grants || len(rules) > len(old)
+				did = effect{did.grants || len(rules) > len(old), did.revokes || len(rules) < len(old)}
 				return rules
 			})
 		default:
 			timelineOf(h.vms, e.VM).edit(k, func(old vmState) vmState {
 				v := editVM(old, e)
-				grants = grants || len(v.groups) > len(old.groups) || v.host != old.host
+				did.grants = did.grants || len(v.groups) > len(old.groups) || v.host != old.host
+				did.revokes = did.revokes || len(v.groups) < len(old.groups) || v.deleted != old.deleted
 				return v
 			})
 		}
 	}
-	return grants
+	return did
 }
 
 // bound fills in the times of the steps.
