@@ -28,7 +28,9 @@ profile is flat: every structure of a connection has left the caches by its next
 waiting reader when the writer unlocks, so the next command waited until a thousand goroutines had been scheduled. Renewals then took over 1.2 s, agents went
 to another controller, and each handshake took the write lock. Three things changed: few senders, a turnstile in front of the lock, and an agent stays with a controller that still sends it updates.
 
-**Tables.** Applying edits was two fifths of the hosts' CPU, 3 µs an edit, nearly all of it cache misses in built-in maps. A table in one array halves the misses.
+**Tables.** Applying edits was two fifths of the hosts' CPU, 3 µs an edit, nearly all of it cache misses in built-in maps. A table in one array makes a lookup one miss. It was not measured apart from the two changes beside it, and edits
+were still two fifths of a later profile. Reading all of an update's memory ahead, so that the misses overlap (16e900e), was faster in 7 of 8 pairs of
+`BenchmarkColdUpdate` on a busy machine, by a median of 20%. That is one core in twenty, and only when hosts are packed, so it was removed.
 
 ## The gap
 

@@ -47,7 +47,6 @@ type Set struct {
 
 	tables  flat[id.Tenant, *Table]
 	decoder Decoder
-	warmed uint32
 }
 
 // Check reports the error that Apply would return.
@@ -76,7 +75,6 @@ func (s *Set) Apply(u *Update) error {
 		*s = Set{Epoch: u.Epoch}
 	}
 	s.Head = u.To
-	s.warm(u.Edits)
 	if u.Network != nil {
 		s.Fleet.Network = *u.Network
 	}
