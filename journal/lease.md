@@ -40,3 +40,12 @@ suspected only when the first had been waited out, and the tenant would wait two
 spell in which many hosts were quiet. The last matters when a replica's hosts move: as they return, the quiet share falls below 5%, and the stragglers would all be overdue
 at once. Hosts count as quiet from half the time to suspect them, because the first of a mass partition fall due a few milliseconds before the rest, and would be under 5%.
 "Over 5%" also needs "more than two", or one dead host in a fleet of ten would cost 30 s.
+
+## A fault found by reading
+
+The wait for a fenced lease began at a time that the controller read *before* it took the state's lock. A step that waited there, behind a
+snapshot or a pause of the process, then saw a fence or a witness's acknowledgement that was newer than its "now". The wait came out short by that long,
+and the 105 ms of margin are nearly all spent on drift. The simulation could not find this, since its steps take no time. A test that holds a step up for 1 s saw the
+lease written off while the host could still have it. A step now takes the clock itself, and reads it once it holds all that it will act on.
+
+The other cure was to start the wait one step later. That needs no clock inside the replica, but costs up to 25 ms of the 145 that the bounded wait has for its commits.

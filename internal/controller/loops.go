@@ -29,7 +29,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 			return
 		}
 		leader := c.log.Leader()
-		out := c.replica.Step(c.Now(), leader == c.Node.ID)
+		out := c.replica.Step(c.Now, leader == c.Node.ID)
 		if out.Lead != nil {
 			_ = c.log.ProposeAsLeader(out.Lead)
 		}

@@ -120,7 +120,7 @@ func (p *pair) stepReplica(d time.Duration) {
 	if read := p.BeginRead(); read != nil {
 		p.EndRead(read)
 	}
-	out := p.Step(p.now, true)
+	out := p.Step(func() time.Time { return p.now }, true)
 	for _, data := range append(out.Propose, out.Lead) {
 		if data != nil {
 			p.commit(data)

@@ -1,7 +1,7 @@
 // Package replica is all that a controller does with its copy of the state:
 // it applies commands, streams policy to hosts, renews their leases and, when it leads, plans rollouts.
 //
-// It does no I/O, reads no clock and starts no goroutine. Its methods are safe for
+// It does no I/O, has no clock of its own and starts no goroutine. Its methods are safe for
 // concurrent use, so that the daemon can serve thousands of links side by side.
 package replica
 

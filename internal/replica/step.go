@@ -86,7 +86,8 @@ type Effects struct {
 }
 
 // Step passes acknowledgements on and, on the leader, plans what to log. One goroutine calls it.
-func (r *Replica) Step(now time.Time, leading bool) Effects {
+// It takes a clock, not a time, because it may have to wait for the state.
+func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
 	r.mu.RLockAhead()
 	defer r.mu.RUnlock()
 	r.soft.Lock()
@@ -98,6 +99,8 @@ func (r *Replica) Step(now time.Time, leading bool) Effects {
 	r.inbox.mail, r.inbox.posted = s.spare, false
 	r.inbox.mu.Unlock()
 	s.spare = mail{acks: in.acks[:0], relayed: in.relayed[:0], reaches: in.reaches[:0]}
+	// The wait for a fenced lease starts at now, which must therefore come after all that this step knows.
+	now := clock()
 
 	for _, acks := range [][]rollout.Ack{in.acks, in.relayed} {
 		for i := range acks {

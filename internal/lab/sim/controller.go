@@ -91,7 +91,7 @@ func (c *controller) wantStep() {
 
 func (c *controller) step() {
 	leader, _ := c.raft.Leader()
-	effects := c.replica.Step(c.clock(), leader == c.id)
+	effects := c.replica.Step(c.clock, leader == c.id)
 	// A refused proposal is one more that was lost.
 	for _, command := range effects.Propose {
 		_ = c.raft.Propose(command)
