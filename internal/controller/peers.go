@@ -4,6 +4,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
 // messageKind is the first byte of a message between replicas. Kinds that a release does not know are ignored.
@@ -55,7 +56,7 @@ func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
 
 func decodeFor[T any](body []byte, handle func(*T)) error {
 	m := new(T)
-	if err := cbor.Unmarshal(body, m); err != nil {
+	if err := wire.Unmarshal(body, m); err != nil {
 		return err
 	}
 	handle(m)

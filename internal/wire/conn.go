@@ -39,6 +39,12 @@ func NewControllerConn(c net.Conn) *Conn[Up, Down] {
 	return &Conn[Up, Down]{Conn: c, limit: MaxUp, pack: packDown, unpack: unpackUp}
 }
 
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // these options are valid
+
+// Unmarshal reads CBOR that holds this package's types. It takes text that is not UTF-8, as the encoder does:
+// a driver's errors quote other programs, and one such report would otherwise end every link of its host.
+func Unmarshal(b []byte, v any) error { return decoding.Unmarshal(b, v) }
+
 // Buffers are pooled so that an idle connection holds none.
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -79,7 +85,7 @@ func (c *Conn[In, Out]) Receive() (*In, error) {
 	if c.unpack(body, m) {
 		return m, nil
 	}
-	if err := cbor.Unmarshal(body, m); err != nil {
+	if err := Unmarshal(body, m); err != nil {
 		return nil, err
 	}
 	return m, nil

@@ -48,6 +48,14 @@ func TestEveryFieldOfAnUpdateArrives(t *testing.T) {
 	carry(t, agent, controller, &Up{Renew: &Renew{Session: 1, Nonce: 2}})
 }
 
+// A driver's errors quote other programs, whose output may be in any encoding, or cut in mid-letter.
+func TestTextThatIsNotUTF8DoesNotEndTheConnection(t *testing.T) {
+	a, b := net.Pipe()
+	agent, controller := NewAgentConn(a), NewControllerConn(b)
+	carry(t, agent, controller, &Up{Reports: []vm.Status{{ID: 1, Phase: vm.Failed, Reason: "acc\xe8s refus\xe9"}}})
+	carry(t, agent, controller, &Up{Answer: &Answer{Nonce: 1, Error: "\xa9"}})
+}
+
 func TestAnOversizedFrameIsRefusedUnread(t *testing.T) {
 	a, b := net.Pipe()
 	go func() { _, _ = a.Write(le.AppendUint32(nil, MaxUp+1)) }()
