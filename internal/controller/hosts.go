@@ -139,19 +139,21 @@ func (c *controller) renewCertificate(ctx context.Context, conn *tls.Conn, host 
 }
 
 func (c *controller) receive(h *hostConn) error {
+	var movedAt time.Time
 	for {
 		m, err := h.Receive()
 		if err != nil {
 			return err
 		}
-		// Acknowledgements are too many to move the deadline for each, and a live agent also renews.
-		if m.Ack == 0 {
-			err = h.SetDeadline(time.Now().Add(silenceTimeout))
+		// Messages are too many to move the deadline for each.
+		now := c.Now()
+		if now.Sub(movedAt) >= time.Second {
+			movedAt, err = now, h.SetDeadline(time.Now().Add(silenceTimeout))
 		}
 		if m.Answer != nil {
 			c.answered(h, m.Answer)
 		} else if err == nil {
-			err = h.link.Receive(c.Now(), m)
+			err = h.link.Receive(now, m)
 		}
 		if err != nil {
 			return err
