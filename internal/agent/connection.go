@@ -22,10 +22,10 @@ type timedConn struct {
 func (c *timedConn) Write(b []byte) (int, error) {
 	// Moving it costs a tenth of a small write, so it is done only when it has come close.
 	if now := time.Now(); time.Duration(now.UnixNano()-c.movedAt.Load()).Abs() > sendTimeout/2 {
-		c.movedAt.Store(now.UnixNano())
 		if err := c.SetWriteDeadline(now.Add(sendTimeout)); err != nil {
 			return 0, err
 		}
+		c.movedAt.Store(now.UnixNano()) // not before, or another writer could meet the old deadline
 	}
 	return c.Conn.Write(b)
 }
