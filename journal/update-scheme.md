@@ -60,3 +60,14 @@ the audit trail has the time. The leader has one such command in flight, so thei
 The starting design has a restarted agent carry on from saved state, without ever writing older state to the filter. Saved rules allow nothing
 without a lease, and a lease needs a controller, which can send a snapshot. So the agent saves none, and empty, stale and corrupt state are all one
 case. The price is about 2 MB from a controller for each restart at Kestrel size.
+
+## Faults found by reading the daemons
+
+The simulation has no sockets and no filter that prepares slowly, so it found none of these. Each has a test that failed first.
+
+- **A host whose snapshots took over 30 s was cut off, and started again.** To save a call for each message, acknowledgements did not move the connection's
+  deadline, since "a live agent also renews". It does not until its filter is up to date. Any message now moves the deadline, at most once a second.
+- **A revocation waited for a renewal if one of its hosts was preparing that tenant.** The host lacked nothing, so it was sent nothing, and had no version
+  to acknowledge for up to a second. It now gets an empty update.
+- **One byte that is not UTF-8 in a VM's failure ended its host's link.** The CBOR library writes such text and by default refuses to read it. An agent repeats
+  its reports on each new link, so no report of that host would have arrived again.

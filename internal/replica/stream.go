@@ -132,6 +132,12 @@ func (s *stream) policy(u *wire.Update, ledger *rollout.Ledger, f *feed, h *roll
 	return true
 }
 
+// loadChanged reports whether a tenant that is still loading has changed. The host needs
+// none of that yet, but the tenant's revocations clear only once it has acknowledged their versions.
+func (s *stream) loadChanged() bool {
+	return slices.ContainsFunc(s.loads, func(l load) bool { return l.touched > s.sent })
+}
+
 func (s *stream) prepared(t id.Tenant) {
 	for i := range s.loads {
 		s.loads[i].preparing = s.loads[i].preparing && s.loads[i].tenant != t

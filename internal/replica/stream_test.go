@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -80,6 +81,24 @@ func TestASlowFilterPreparesBeforeATenantCounts(t *testing.T) {
 	p.agent.Prepared(p.linkID, large)
 	if p.holdsExactly(large); !p.enforced(large, create) {
 		t.Error("the create was never enforced")
+	}
+}
+
+func TestARevocationDoesNotWaitForAHostThatIsPreparingItsTenant(t *testing.T) {
+	p := newPair(t)
+	p.startAgent(true, agent.Saved{})
+	large := p.tenant("large")
+	p.createVMs(large, p.there, 2000)
+	p.run(time.Second)
+	p.createVMs(large, p.here, 1)
+	p.run(50 * time.Millisecond)
+	for i := range 3 {
+		name := fmt.Sprint("doomed-", i)
+		p.edit(large, state.Edit{CreateVM: &state.CreateVM{Name: name, Host: p.there}})
+		revocation := p.edit(large, state.Edit{DeleteVM: &state.VMRef{Name: name}})
+		if p.run(100 * time.Millisecond); !p.enforced(large, revocation) || p.set.Table(large) != nil {
+			t.Errorf("revocation %d: enforced %v, loaded %v", i, p.enforced(large, revocation), p.set.Table(large) != nil)
+		}
 	}
 }
 

@@ -27,7 +27,7 @@ func (l *Link) build() (*wire.Update, error) {
 	}
 	*u = wire.Update{Seq: s.seq + 1, Edits: u.Edits[:0]}
 	if s.policy(u, ledger, l.r.feed, l.record) {
-		changed := l.describe(u)
+		changed := l.describe(u) || s.loadChanged()
 		if !changed && u.Renewed == 0 && len(u.Edits)+len(u.Chunks)+len(u.Drops)+len(u.Directory) == 0 {
 			return nil, nil
 		}
