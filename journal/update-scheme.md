@@ -71,3 +71,5 @@ The simulation has no sockets and no filter that prepares slowly, so it found no
   to acknowledge for up to a second. It now gets an empty update.
 - **One byte that is not UTF-8 in a VM's failure ended its host's link.** The CBOR library writes such text and by default refuses to read it. An agent repeats
   its reports on each new link, so no report of that host would have arrived again.
+- **A replica that had been cut off could log an old report over a newer one,** and leave a crashed VM "running". It proposed each report until the state showed it, even after
+  the host had gone elsewhere. It now drops the reports of a host that has left. A proposal that is already on its way can still overtake, since reports carry no order.

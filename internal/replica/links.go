@@ -70,6 +70,12 @@ func (ls *links) remove(l *Link) {
 	}
 }
 
+func (ls *links) has(slot int32) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return int(slot) < len(ls.bySlot) && ls.bySlot[slot][0] != nil
+}
+
 func (ls *links) want(slots []int32, u urgency) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()

@@ -140,8 +140,9 @@ func encode(now time.Time, c state.Command) []byte {
 	return c.Encode()
 }
 
+// isNews is false once the report's host has left. It repeats its reports wherever it is served next, and those are newer.
 func (r *Replica) isNews(report state.VMReport) bool {
-	return r.state.ReportChanges(report.Host, report.Status)
+	return r.state.ReportChanges(report.Host, report.Status) && r.links.has(r.state.Ledger().Host(report.Host).Slot())
 }
 
 // reportsDue returns the VM reports to propose now. Each is proposed until the state shows it.

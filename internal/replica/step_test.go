@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/state"
+	"github.com/palisade-cloud/palisade/internal/vm"
 )
 
 // A step can wait long for the state, and then finds a fence that is newer than its call.
@@ -48,4 +49,30 @@ func TestAStepThatIsHeldUpDoesNotShortenTheWaitForALease(t *testing.T) {
 	if !writtenOffAfter(time.Second) {
 		t.Error("the lease was never written off")
 	}
+}
+
+// A replica that is cut off keeps what it could not log. By the time that it can, the host has told another of newer things.
+func TestAReportIsDroppedOnceItsHostHasGoneElsewhere(t *testing.T) {
+	p := newPair(t)
+	p.createVMs(p.tenant("acme"), p.here, 1)
+	p.run(time.Second)
+	var spec vm.Spec
+	p.View(func(s *state.State) { specs, _ := s.Assignments(p.here); spec = specs[0] })
+
+	p.agent.Report([]vm.Status{{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running}})
+	if err := p.link.Receive(p.now, p.up[len(p.up)-1]); err != nil {
+		t.Fatal(err)
+	}
+	if lost := p.Step(func() time.Time { return p.now }, false); len(lost.Propose) != 1 {
+		t.Fatalf("it proposed %d commands", len(lost.Propose))
+	}
+	p.Hangup()
+	crashed := state.Command{Reports: []state.VMReport{{Host: p.here, Status: vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Crashed}}}}
+	p.commit(crashed.Encode())
+	p.stepReplica(time.Second)
+	p.View(func(s *state.State) {
+		if got := s.FindVM(spec.ID).Reported; got != vm.Crashed {
+			t.Errorf("the crashed VM is in phase %v", got)
+		}
+	})
 }
