@@ -1,0 +1,275 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// The promises. journal/audit.md says what each check does.
+const (
+	oneFirewall    = "one firewall"
+	theWall        = "the wall"
+	cleanReuse     = "clean reuse"
+	confined       = "VMs are confined"
+	noNeedlessDrop = "no needless drop"
+	outageProof    = "outage-proof traffic"
+	runningWorks   = "running works"
+	neverQueue     = "revocations never queue"
+	boundedWait    = "bounded wait"
+	bystanders     = "bystanders do not wait"
+	oneOrder       = "one order of versions"
+	nothingLost    = "linearizable, nothing lost"
+	idempotent     = "idempotent retries"
+	apiIsolation   = "API isolation"
+	badInput       = "bad input is refused"
+	recovers       = "recovers by itself"
+)
+
+var promises = []string{oneFirewall, theWall, cleanReuse, confined, noNeedlessDrop, outageProof, runningWorks,
+	neverQueue, boundedWait, bystanders, oneOrder, nothingLost, idempotent, apiIsolation, badInput, recovers}
+
+const (
+	barrier = 6500 * time.Millisecond // guarantees.md
+	healing = 5 * time.Second         // lab.md: a host is healthy this long after its fault
+	// The manual gives no figure for the next three.
+	telling = 500 * time.Millisecond // for a client to learn that a barrier has passed
+	atOnce  = time.Second            // well short of the time that it takes to fence a host
+	flight  = time.Second            // after which a datagram counts as dropped
+)
+
+type verdict struct {
+	checked map[string]int
+	broken  map[string][]string
+	figures map[string]int
+}
+
+// expect counts one check of a promise. It calls why only if that fails.
+func (v *verdict) expect(promise string, held bool, why func() string) {
+	v.checked[promise]++
+	if !held {
+		v.broken[promise] = append(v.broken[promise], why())
+	}
+}
+
+// print reports whether every promise was put to the test, and held.
+func (v *verdict) print(w io.Writer) bool {
+	const examples = 8
+	passed := true
+	for _, p := range promises {
+		broken := v.broken[p]
+		fmt.Fprintf(w, "%-28s %8d checked %6d broken\n", p, v.checked[p], len(broken))
+		for i := 0; i < len(broken); i += len(broken)/examples + 1 {
+			fmt.Fprintln(w, "    "+broken[i])
+		}
+		if v.checked[p] == 0 {
+			fmt.Fprintln(w, "    the run did not test this")
+		}
+		passed = passed && v.checked[p] > 0 && len(broken) == 0
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.figures)) {
+		fmt.Fprintf(w, "%8d %s\n", v.figures[name], name)
+	}
+	return passed
+}
+
+type checker struct {
+	*record
+	verdict
+	accepted  []*change
+	tenants   []*history
+	succeeded map[string]instant // by VM: when its address was known to have gone to another
+}
+
+func check(r *record) *verdict {
+	c := &checker{record: r, accepted: acceptedInOrder(r.Changes), succeeded: map[string]instant{},
+		verdict: verdict{map[string]int{}, map[string][]string{}, map[string]int{}}}
+	for t := range r.TenantHosts {
+		c.tenants = append(c.tenants, newHistory(c.accepted, t))
+	}
+	c.order()
+	c.verdicts()
+	c.reads()
+	c.addresses()
+	c.waits()
+	c.deliveries()
+	c.drops()
+	for _, a := range r.Answers {
+		c.expect(a.Promise, a.Got == a.Want, func() string { return fmt.Sprintf("%s: got %q, want %q", a.What, a.Got, a.Want) })
+	}
+	for _, f := range r.Faults {
+		c.figures["faults"]++
+		c.expect(recovers, f.Recovered != 0, func() string { return fmt.Sprintf("not healthy after %s at %v", f.Kind, f.Start) })
+		if f.Controllers && !f.Outage {
+			served := slices.ContainsFunc(c.accepted, func(ch *change) bool { return ch.Asked > f.Start+atOnce && ch.Answered < f.Start+healing })
+			c.expect(recovers, served, func() string { return fmt.Sprintf("a majority took no write in %s at %v", f.Kind, f.Start) })
+		}
+	}
+	return &c.verdict
+}
+
+func (c *change) String() string {
+	return fmt.Sprintf("tenant %d version %d (asked %v, answered %v, confirmed %v)", c.Tenant, c.Version, c.Asked, c.Answered, c.Confirmed)
+}
+
+// during names the last fault that began before t.
+func (c *checker) during(t instant) string {
+	for _, f := range slices.Backward(c.Faults) {
+		if f.Start <= t {
+			return fmt.Sprintf(" [%v into %s %v]", (t - f.Start).Round(time.Millisecond), f.Kind, f.Hosts)
+		}
+	}
+	return ""
+}
+
+func (c *checker) anyFault(f func(*fault) bool) bool { return slices.ContainsFunc(c.Faults, f) }
+
+func (c *checker) stableLeader(from, to instant) bool {
+	return !c.anyFault(func(f *fault) bool { return f.Controllers && f.overlaps(from, to, healing) })
+}
+
+// order checks that no version is given twice, and that versions follow real time across tenants.
+func (c *checker) order() {
+	later := anyLater(c.accepted, answered)
+	for i, ch := range c.accepted {
+		c.expect(oneOrder, i == 0 || c.accepted[i-1].Version != ch.Version, func() string { return "given twice: " + ch.String() })
+		c.expect(oneOrder, ch.Asked <= later[i], func() string { return "a higher version was answered before " + ch.String() })
+	}
+	c.figures["changes accepted"] = len(c.accepted)
+}
+
+// destination is the host on which a change places a VM, if it does.
+func (c *change) destination() string {
+	for _, e := range c.Edits {
+		if e.CreateVM != nil {
+			return string(e.CreateVM.Host)
+		}
+		if e.MoveVM != nil {
+			return string(e.MoveVM.Host)
+		}
+	}
+	return ""
+}
+
+// verdicts checks that each write was accepted or refused with reason.
+func (c *checker) verdicts() {
+	for _, ch := range c.Changes {
+		h := c.tenants[ch.Tenant]
+		c.expect(recovers, ch.Confirmed != 0 || ch.Refused != "", func() string { return "never finished: " + ch.String() })
+		host := ch.destination()
+		if ch.FailedVM {
+			c.figures["VMs that failed to start"]++
+			sick := func(f *fault) bool {
+				return !f.Harmless && f.touches(host) && f.overlaps(ch.Asked, ch.Confirmed, healing)
+			}
+			c.expect(runningWorks, c.anyFault(sick), func() string { return "its VM failed on a healthy host: " + ch.String() })
+		}
+		switch {
+		case ch.Version != 0:
+			_, missing := h.steps[h.stepAt(ch.Version-1)].apply(ch)
+			c.expect(oneOrder, !missing.vm, func() string { return "names a VM that did not exist: " + ch.String() })
+		case ch.Refused == "":
+		case host != "" && (ch.Refused == client.CodeNoAddress || ch.Refused == client.CodeNoCapacity):
+			c.figures["refusals for "+string(ch.Refused)]++
+		default:
+			reason := h.find(h.laterAnswered.step(ch.Asked), h.allAsked.step(ch.Answered), func(p policy) bool {
+				_, missing := p.apply(ch)
+				return missing != gaps{}
+			})
+			c.expect(oneOrder, ch.Refused == client.CodeNotFound && reason >= 0, func() string {
+				return fmt.Sprintf("refused as %s for no reason: %v%s", ch.Refused, ch, c.during(ch.Asked))
+			})
+		}
+	}
+}
+
+// reads checks that each read shows exactly the version that it names, and that this
+// is no older than any write or read that had returned before it began.
+func (c *checker) reads() {
+	seen := slices.Clone(c.accepted)
+	for _, r := range c.Reads {
+		seen = append(seen, &change{Version: r.Version, Answered: r.Answered})
+	}
+	seen = acceptedInOrder(seen)
+	known := anyLater(seen, answered)
+	for _, r := range c.Reads {
+		h := c.tenants[r.Tenant]
+		step := h.stepAt(r.Version)
+		what := func(format string, args ...any) func() string {
+			return func() string {
+				return fmt.Sprintf("%s read tenant %d at version %d at %v%s: ", r.Controller, r.Tenant, r.Version, r.Asked, c.during(r.Asked)) + fmt.Sprintf(format, args...)
+			}
+		}
+		if k := known.step(r.Asked); k > 0 {
+			c.expect(nothingLost, r.Version >= seen[k-1].Version, what("version %d was known", seen[k-1].Version))
+		}
+		c.expect(nothingLost, step <= h.allAsked.step(r.Answered), what("it covers a change that was not yet asked for"))
+		want := h.steps[step].text(r.VMs)
+		c.expect(nothingLost, r.Text == want, what("got %q, want %q", r.Text, want))
+	}
+	c.figures["reads"] = len(c.Reads)
+}
+
+// addresses checks that an address has one owner at a time.
+func (c *checker) addresses() {
+	type owner struct {
+		vm     string
+		tenant int
+	}
+	owners, deleted := map[netip.Addr]owner{}, map[string]bool{}
+	for _, ch := range c.accepted {
+		for i, e := range ch.Edits {
+			deleted[string(e.DeleteVM)] = true
+			if e.CreateVM == nil {
+				continue
+			}
+			if old, ok := owners[ch.address(i)]; ok {
+				c.expect(cleanReuse, deleted[old.vm], func() string { return fmt.Sprintf("%s still had the address given by %v", old.vm, ch) })
+				c.succeeded[old.vm] = ch.Answered
+				if old.tenant != ch.Tenant {
+					c.figures["addresses reused across tenants"]++
+				}
+			}
+			owners[ch.address(i)] = owner{e.CreateVM.Name, ch.Tenant}
+		}
+	}
+}
+
+func grants(e client.Edit) bool {
+	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.UpdateGroup != nil && e.UpdateGroup.Rules != nil
+}
+
+// onlyRevokes is false for a change that alters nothing: the manual gives that no bound of its own.
+func (c *checker) onlyRevokes(ch *change) bool {
+	h := c.tenants[ch.Tenant]
+	before, after := h.steps[h.stepAt(ch.Version)-1], h.steps[h.stepAt(ch.Version)]
+	before.stamp = after.stamp
+	return !slices.ContainsFunc(ch.Edits, grants) && before.text(true)+before.text(false) != after.text(true)+after.text(false)
+}
+
+// waits checks the time from commit to confirmation.
+func (c *checker) waits() {
+	for _, ch := range c.accepted {
+		if ch.Confirmed == 0 || !c.stableLeader(ch.Asked, ch.Confirmed) {
+			continue
+		}
+		took := ch.Confirmed - ch.Answered
+		promise, limit, figure := boundedWait, barrier+telling, "ms, the longest wait of a revocation"
+		hit := func(f *fault) bool {
+			return f.overlaps(ch.Asked, ch.Confirmed, healing) && f.touches(c.TenantHosts[ch.Tenant]...)
+		}
+		switch {
+		case !c.anyFault(hit):
+			promise, limit, figure = bystanders, atOnce, "ms, the longest wait of a bystander"
+		case !c.onlyRevokes(ch):
+			limit, figure = limit+barrier, "ms, the longest wait of a grant"
+		}
+		c.figures[figure] = max(c.figures[figure], int(took.Milliseconds()))
+		c.expect(promise, took <= limit, func() string { return fmt.Sprintf("%v waited %v%s", ch, took, c.during(ch.Answered)) })
+	}
+}

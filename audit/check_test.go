@@ -1,0 +1,131 @@
+package main
+
+import (
+	"io"
+	"maps"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+const second = time.Second
+
+// The guests of the sample.
+const (
+	web = iota
+	db
+	old
+	stranger
+)
+
+func ingress(port client.Ports) client.Rule {
+	return client.Rule{Direction: client.Ingress, Protocol: client.UDP, Ports: port, CIDR: "0.0.0.0/0"}
+}
+
+func (r *record) commit(tenant int, asked, confirmed instant, edits ...client.Edit) *change {
+	c := &change{Tenant: tenant, Edits: edits, Asked: asked, Answered: asked + 1, Confirmed: confirmed, Version: client.Version(10 * (len(r.Changes) + 1))}
+	r.Changes = append(r.Changes, c)
+	return c
+}
+
+func (r *record) create(tenant int, at instant, name, address string) {
+	spec := &client.VMSpec{Name: name, Host: "host0", Groups: []client.GroupID{"default"}}
+	r.commit(tenant, at, at+2, client.Edit{CreateVM: spec}).Results = []client.EditResult{{Address: address}}
+	r.Guests = append(r.Guests, &guest{tenant, name, "host0", netip.MustParseAddr(address), at, forever})
+}
+
+func (r *record) drop(kind packetKind, from, to int, port uint16, at instant) *packet {
+	p := &packet{Kind: kind, Protocol: client.UDP, Port: port, From: from, To: to, Sent: at}
+	r.Packets = append(r.Packets, p)
+	return p
+}
+
+func (r *record) deliver(kind packetKind, from, to int, port uint16, at instant) {
+	r.drop(kind, from, to, port, at).Arrivals = []arrival{{to, at + 10}}
+}
+
+// sample keeps every promise. Port 1 is open until a revocation at 20 s, and port 2 from a
+// grant just after it. A dead host holds both up until 26 s. At 40 s an address changes tenants.
+func sample() *record {
+	r := &record{Format: recordFormat, TenantHosts: [][]string{{"host0", "host1"}, {"host0"}}}
+	r.create(0, 1*second, "web", "10.0.0.1")
+	r.create(0, 2*second, "db", "10.0.0.2")
+	r.create(0, 3*second, "old", "10.0.0.3")
+	r.commit(0, 4*second, 4*second+2, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: ingress("1")}})
+	r.commit(0, 20*second, 26*second, client.Edit{RemoveRule: &client.RemoveRule{Group: "default", Rule: new(ingress("1"))}})
+	r.commit(0, 20*second+5, 26*second, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: ingress("2")}})
+	r.commit(0, 39*second, 39*second+2, client.Edit{DeleteVM: "old"})
+	r.create(1, 40*second, "stranger", "10.0.0.3")
+	r.Faults = []*fault{{Start: 19 * second, End: 28 * second, Recovered: 29 * second, Hosts: []string{"host1"}}}
+	r.Reads = []read{{Asked: 30 * second, Answered: 31 * second, Version: 65, Text: "default: egress any/ 0.0.0.0/0\ndefault: ingress udp/2 0.0.0.0/0\nstamp "}}
+	r.deliver(request, web, db, 1, 10*second)
+	r.deliver(echo, db, web, 1, 10*second+20)
+	r.deliver(request, web, db, 1, 20*second+100) // the revocation is still on its way
+	r.drop(request, web, db, 2, 22*second)        // the grant is still shut
+	r.deliver(request, web, db, 2, 27*second)
+	r.drop(reply, db, web, 1, 27*second)
+	return r
+}
+
+func TestCheckerNamesTheBrokenPromise(t *testing.T) {
+	for name, test := range map[string]struct {
+		doctor func(*record)
+		want   []string
+	}{
+		"nothing":                       {func(*record) {}, nil},
+		"packet before its grant":       {func(r *record) { r.deliver(request, web, db, 2, 19*second) }, []string{oneFirewall}},
+		"reply after a revocation":      {func(r *record) { r.deliver(reply, db, web, 1, 27*second) }, []string{oneFirewall}},
+		"revoked rule after grant used": {func(r *record) { r.deliver(request, db, web, 2, 20*second+50) }, []string{oneFirewall}},
+		"both in flight together":       {func(r *record) { r.deliver(request, db, web, 2, 20*second+95) }, nil},
+		"revocation behind a barrier":   {func(r *record) { r.deliver(request, web, db, 1, 24*second) }, []string{neverQueue}},
+		"another tenant":                {func(r *record) { r.deliver(request, stranger, db, 2, 50*second) }, []string{theWall}},
+		"last owner of an address":      {func(r *record) { r.deliver(request, old, db, 2, 50*second) }, []string{cleanReuse, oneFirewall}},
+		"address given twice":           {func(r *record) { r.create(1, 50*second, "twin", "10.0.0.1") }, []string{cleanReuse}},
+		"forged source":                 {func(r *record) { r.deliver(forged, web, db, 2, 50*second) }, []string{confined}},
+		"allowed packet lost":           {func(r *record) { r.drop(request, web, db, 2, 27*second) }, []string{noNeedlessDrop}},
+		"first packet lost":             {func(r *record) { r.drop(first, web, db, 2, 50*second) }, []string{runningWorks}},
+		"VM fails on a healthy host":    {func(r *record) { r.Changes[7].FailedVM = true }, []string{runningWorks}},
+		"dark in an outage": {func(r *record) {
+			r.Faults[0].Outage = true
+			r.drop(request, web, db, 2, 27*second)
+		}, []string{outageProof}},
+		"slow revocation":     {func(r *record) { r.Changes[4].Confirmed += 2 * second }, []string{boundedWait}},
+		"slow bystander":      {func(r *record) { r.Changes[7].Confirmed += 2 * second }, []string{bystanders}},
+		"version given twice": {func(r *record) { r.Changes[7].Version = 70 }, []string{oneOrder}},
+		"version from before": {func(r *record) { r.commit(1, 50*second, 50*second+2).Version = 75 }, []string{oneOrder}},
+		"refusal without cause": {func(r *record) {
+			c := r.commit(0, 50*second, 0, client.Edit{DeleteVM: "web"})
+			c.Version, c.Refused = 0, client.CodeNotFound
+		}, []string{oneOrder}},
+		"stale read":       {func(r *record) { r.Reads[0].Asked, r.Reads[0].Answered = 50*second, 51*second }, []string{nothingLost}},
+		"change lost":      {func(r *record) { r.Reads[0].Text = "default: egress any/ 0.0.0.0/0\nstamp " }, []string{nothingLost}},
+		"applied twice":    {func(r *record) { r.Answers = []answer{{idempotent, "a retry", "7", "9"}} }, []string{idempotent}},
+		"never recovering": {func(r *record) { r.Faults[0].Recovered = 0 }, []string{recovers}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := sample()
+			test.doctor(r)
+			path := filepath.Join(t.TempDir(), "record")
+			if err := r.save(path); err != nil {
+				t.Fatal(err)
+			}
+			r, err := loadRecord(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if broken := check(r).broken; !slices.Equal(slices.Sorted(maps.Keys(broken)), test.want) {
+				t.Errorf("want %q broken, got %q", test.want, broken)
+			}
+		})
+	}
+}
+
+func TestRunThatTestsNothingFails(t *testing.T) {
+	if check(&record{}).print(io.Discard) {
+		t.Error("an empty record passed")
+	}
+}

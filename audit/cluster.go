@@ -1,0 +1,160 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+const (
+	hostCount = 7 // two more than the witnesses
+	pool      = "10.64.0.0/27"
+	patience  = 45 * time.Second // for a cluster with no fault on it to become healthy
+)
+
+type cluster struct {
+	palisade, dir      string
+	controllers, hosts []*machine
+	operator           *client.Client
+	direct             []*client.Client // the operator, at one controller each and with no retries
+}
+
+// build follows docs/deployment.md.
+func (c *cluster) build(ctx context.Context, controllers int) error {
+	if err := startRouter(); err != nil {
+		return err
+	}
+	config := filepath.Join(c.dir, "operator.json")
+	if err := os.Setenv("PALISADE_CONFIG", config); err != nil {
+		return err
+	}
+	for i := range controllers {
+		m := c.machine("ctl", i, 1, "controller")
+		c.controllers = append(c.controllers, m)
+		enrol := func(m *machine) error { return c.join(m, "controller") }
+		if i == 0 {
+			enrol = func(m *machine) error {
+				return m.run(c.palisade, "init", "--address", m.address, "--dir", m.dir, "--name", m.name)
+			}
+		}
+		wait := func(*machine) error { return run(c.palisade, "status", "--wait", "1m") }
+		if err := each([]*machine{m}, (*machine).powerOn, enrol, (*machine).mountDisk, (*machine).start, wait); err != nil {
+			return err
+		}
+	}
+	if err := run(c.palisade, "controller", "list", "--save"); err != nil {
+		return err
+	}
+	for i := range hostCount {
+		c.hosts = append(c.hosts, c.machine("host", i, 11, "agent"))
+	}
+	enrol := func(m *machine) error {
+		return c.join(m, "agent", "--rack", m.name, "--cpus", "64", "--memory-mib", "65536")
+	}
+	if err := each(c.hosts, (*machine).powerOn, enrol, (*machine).start); err != nil {
+		return err
+	}
+	if err := c.connect(config); err != nil {
+		return err
+	}
+	if _, err := c.operator.AddPool(ctx, client.PoolSpec{CIDR: pool}); err != nil {
+		return err
+	}
+	return c.awaitHealth(ctx)
+}
+
+func (c *cluster) machine(kind string, i, base int, daemon string) *machine {
+	name := fmt.Sprint(kind, i)
+	dir := filepath.Join(c.dir, name)
+	return &machine{name: name, address: fmt.Sprint("192.0.2.", base+i), dir: dir, command: []string{c.palisade, daemon, "--dir", dir}}
+}
+
+func (c *cluster) join(m *machine, role string, flags ...string) error {
+	token, err := output(exec.Command(c.palisade, "join-token", fmt.Sprint("--controller=", role == "controller")))
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(m.dir+".token", []byte(token), 0o600); err != nil {
+		return err
+	}
+	return m.run(append([]string{c.palisade, role, "join", "--address", m.address, "--dir", m.dir, "--name", m.name, "--token-file", m.dir + ".token"}, flags...)...)
+}
+
+func (c *cluster) connect(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var file struct {
+		Endpoints []string
+		CA, Token string
+	}
+	if err := json.Unmarshal(text, &file); err != nil {
+		return err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(file.CA))
+	cfg := client.Config{Endpoints: file.Endpoints, Token: file.Token, TLS: &tls.Config{RootCAs: roots}}
+	if c.operator, err = client.New(cfg); err != nil {
+		return err
+	}
+	for _, m := range c.controllers {
+		cfg.Endpoints, cfg.RetryFor = []string{m.address + ":7443"}, time.Nanosecond
+		direct, err := client.New(cfg)
+		if err != nil {
+			return err
+		}
+		c.direct = append(c.direct, direct)
+	}
+	return nil
+}
+
+// awaitHealth waits until every controller says that all is well.
+func (c *cluster) awaitHealth(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for i, direct := range c.direct {
+		for {
+			s, err := direct.Status(ctx)
+			if err == nil && s.Healthy && s.Hosts[client.LeaseHeld] == hostCount {
+				break
+			}
+			if !sleep(ctx, 200*time.Millisecond) {
+				return fmt.Errorf("%s is not healthy: %+v (%w)", c.controllers[i].name, s, err)
+			}
+		}
+	}
+	return nil
+}
+
+// leaderFirst lists the controllers.
+func (c *cluster) leaderFirst(ctx context.Context) ([]*machine, error) {
+	s, err := c.operator.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, ctl := range s.Controllers {
+		if i := slices.IndexFunc(c.controllers, func(m *machine) bool { return m.name == ctl.Name }); ctl.Leader {
+			return slices.Concat(c.controllers[i:], c.controllers[:i]), nil
+		}
+	}
+	return c.controllers, nil
+}
+
+// sleep reports whether ctx outlived the pause.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// tryGuards makes requests that must be refused. That they also changed
+// nothing shows in the reads that follow.
+func (a *audit) tryGuards(ctx context.Context) error {
+	mine, theirs := a.tenants[0], a.tenants[1]
+	api := a.operator.WithToken(mine.token)
+	group, err1 := a.operator.Tenant(theirs.id).Group(ctx, "steady")
+	vms, err2 := client.All(a.operator.Tenant(theirs.id).VMs(ctx, client.VMFilter{}))
+	tokens, err3 := client.All(a.operator.Tenant(theirs.id).Tokens(ctx))
+	ownVMs, err4 := client.All(api.Tenant(client.Self).VMs(ctx, client.VMFilter{}))
+	if err := errors.Join(err1, err2, err3, err4); err != nil {
+		return err
+	}
+	if len(vms) == 0 || len(ownVMs) == 0 {
+		return errors.New("a tenant has no VMs")
+	}
+	a.answer(apiIsolation, "a VM's host, as its tenant sees it", "", string(ownVMs[0].Host)+ownVMs[0].HostName)
+
+	// A request is "METHOD PATH [BODY]". SELF is the caller's own path, and ID the thing in question.
+	do := func(c *client.Client, request, id string) (client.Code, string) {
+		parts := strings.SplitN(strings.NewReplacer("SELF", "/v1/tenants/self", "ID", id).Replace(request), " ", 3)
+		var body any
+		if len(parts) == 3 {
+			body = []byte(parts[2])
+		}
+		err := c.Do(ctx, parts[0], parts[1], body, nil)
+		return client.CodeOf(err), strings.ReplaceAll(fmt.Sprint(err), id, "ID")
+	}
+	for id, requests := range map[string][]string{
+		string(theirs.id): {"GET /v1/tenants/ID", "GET /v1/tenants/ID/vms", "GET /v1/tenants/ID/groups", "GET /v1/tenants/ID/policy",
+			"GET /v1/tenants/ID/audit", "GET /v1/tenants/ID/tokens", "GET /v1/tenants/ID/changes/1", `POST /v1/tenants/ID/groups {"name":"x"}`},
+		string(group.ID): {"GET SELF/groups/ID", "GET SELF/groups/ID/members", "DELETE SELF/groups/ID", `PATCH SELF/groups/ID {"name":"x"}`,
+			`POST SELF/vms {"groups":["ID"]}`, `POST SELF/groups/red/rules {"direction":"ingress","protocol":"any","peer_group":"ID"}`},
+		string(group.Rules[0].ID): {"DELETE SELF/groups/steady/rules/ID"},
+		string(vms[0].ID): {"GET SELF/vms/ID", "DELETE SELF/vms/ID", "POST SELF/vms/ID/stop", "GET SELF/vms/ID/console-log", "PUT SELF/groups/red/members/ID",
+			"GET SELF/explain?from=ID&to=10.64.0.1&traffic=tcp/1", `POST SELF/probe {"from":"ID","to":"10.64.0.1","traffic":"tcp/1"}`},
+		string(tokens[0].ID): {"DELETE /v1/tokens/ID"},
+	} {
+		missing := id[:len(id)-5] + "00000"
+		for _, request := range requests {
+			code, text := do(api, request, id)
+			_, want := do(api, request, missing)
+			a.answer(apiIsolation, request, fmt.Sprint(client.CodeNotFound, ": ", want), fmt.Sprint(code, ": ", text))
+		}
+	}
+	expect := func(promise string, want client.Code, c *client.Client, requests ...string) {
+		for _, request := range requests {
+			code, _ := do(c, request, string(theirs.id))
+			a.answer(promise, request, string(want), string(code))
+		}
+	}
+	expect(apiIsolation, client.CodeForbidden, api, "GET /v1/tenants", "GET /v1/hosts", "GET /v1/pools", "GET /v1/controllers", "GET /v1/status",
+		"GET /v1/audit", "GET /v1/digest", "GET /v1/backup", "GET /v1/latency", "GET /metrics", "POST /v1/hosts/host0/cordon",
+		`PATCH SELF/quota {"vms":9}`, `POST /v1/tokens {"role":"operator"}`, `POST /v1/tokens {"role":"host-join"}`, `POST SELF/vms {"host":"host0"}`)
+	const addRule = `POST SELF/groups/red/rules {"direction":"ingress",`
+	expect(badInput, client.CodeInvalid, api, addRule+`"protocol":"tcp","cidr":"10.0.0.1/8"}`, addRule+`"protocol":"any","ports":8080,"cidr":"10.0.0.0/8"}`,
+		addRule+`"protocol":"tcp","ports":"9-1","cidr":"10.0.0.0/8"}`, addRule+`"protocol":"tcp","ports":65536,"cidr":"10.0.0.0/8"}`,
+		addRule+`"protocol":"tcp","port":80,"cidr":"10.0.0.0/8"}`,
+		`PATCH SELF/groups/steady {"rules":[{"direction":"egress","protocol":"any","cidr":"0.0.0.0/0"},{"direction":"egress","protocol":"any","cidr":"x"}]}`)
+
+	_, refused := submit(ctx, api.Tenant(client.Self), []client.Edit{{CreateGroup: &client.GroupSpec{Name: "x"}}}, "change-0", client.NoWait())
+	a.answer(idempotent, "an old key on another request", string(client.CodeKeyReused), string(refused))
+
+	token, err := api.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: mine.id})
+	if err != nil {
+		return err
+	}
+	for _, direct := range a.direct {
+		expect(apiIsolation, "", direct.WithToken(token.Secret), http.MethodGet+" SELF")
+	}
+	if err := api.RevokeToken(ctx, token.ID); err != nil {
+		return err
+	}
+	for _, direct := range a.direct {
+		expect(apiIsolation, client.CodeUnauthorized, direct.WithToken(token.Secret), "GET SELF", `POST SELF/groups {"name":"x"}`)
+	}
+	return nil
+}
+
+// tryInfrastructure has a VM whose rules allow everything send to each machine of the cluster.
+func (a *audit) tryInfrastructure(ctx context.Context) error {
+	t := a.tenants[0]
+	spec := &client.VMSpec{Name: "open", Host: client.HostID(t.hosts[0].name), Groups: []client.GroupID{"default"}}
+	var address netip.Addr
+	if c := a.write(ctx, t, []client.Edit{{CreateVM: spec}}, func(c *change) { address = c.address(0) }); c.Confirmed == 0 {
+		return fmt.Errorf("cannot make a VM: %s", c.Refused)
+	}
+	ns, err := a.enter(t.hosts[0], t.name, spec.Name)
+	if err != nil {
+		return err
+	}
+	return each(slices.Concat(a.hosts, a.controllers), func(m *machine) error {
+		var from, to *net.UDPConn
+		listen := func(conn **net.UDPConn, at string) func() error {
+			return func() (err error) {
+				*conn, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.ParseIP(at)})
+				return err
+			}
+		}
+		if err := errors.Join(within(listen(&from, address.String()), ns), within(listen(&to, m.address), m.boot.Load().net)); err != nil {
+			return err
+		}
+		defer from.Close()
+		defer to.Close()
+		if _, err := from.WriteTo([]byte{0}, to.LocalAddr()); err != nil {
+			return err
+		}
+		_ = to.SetDeadline(time.Now().Add(flight / 4))
+		_, err := to.Read(make([]byte, 1))
+		a.answer(confined, "a VM on "+t.hosts[0].name+" reaches "+m.name, "false", fmt.Sprint(err == nil))
+		return nil
+	})
+}
+
+// tryLateRetries repeats writes after the VM that they name has gone, and its name has passed to another.
+func (a *audit) tryLateRetries(ctx context.Context) error {
+	made, err := a.operator.CreateTenant(ctx, client.TenantSpec{Name: "late"})
+	if err != nil {
+		return err
+	}
+	api := a.operator.Tenant(made.ID)
+	create := client.Edit{CreateVM: &client.VMSpec{Name: "phoenix"}}
+	edits := []client.Edit{create, {StopVM: "phoenix"}, {StartVM: "phoenix"}, {DeleteVM: "phoenix"}, create}
+	answers := make([]string, len(edits))
+	for round := range 2 {
+		for i, edit := range edits {
+			key := fmt.Sprint("late-", i)
+			got, err := api.Change(ctx, []client.Edit{edit}, client.IdempotencyKey(key))
+			if got == nil {
+				return err
+			}
+			if text := fmt.Sprint(got.Version, got.Results, err); round == 0 {
+				answers[i] = text
+			} else {
+				a.answer(idempotent, key+" again", answers[i], text)
+			}
+		}
+	}
+	return nil
+}

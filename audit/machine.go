@@ -1,0 +1,202 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// The audit's own namespace is the router between all machines, and is where
+// the clients sit. So a cut is silent, and clients reach both of its sides.
+const router = "192.0.2.254"
+
+const routerRules = `table ip audit {
+	set cuts { type ipv4_addr . ipv4_addr; }
+	chain forward { type filter hook forward priority 0; ip saddr . ip daddr @cuts drop; }
+}`
+
+func output(cmd *exec.Cmd) (string, error) {
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("%v: %w: %s", cmd.Args, err, &stderr)
+	}
+	return string(out), err
+}
+
+func run(args ...string) error {
+	_, err := output(exec.Command(args[0], args[1:]...))
+	return err
+}
+
+func ipBatch(format string, args ...any) error {
+	cmd := exec.Command("ip", "-batch", "-")
+	cmd.Stdin = strings.NewReader(fmt.Sprintf(format, args...))
+	_, err := output(cmd)
+	return err
+}
+
+func startRouter() error {
+	return errors.Join(ipBatch("link set lo up\n"), run("nft", routerRules), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+}
+
+// cut drops what any machine of from sends to any of to.
+func cut(from, to []*machine) error {
+	var pairs []string
+	for _, a := range from {
+		for _, b := range to {
+			pairs = append(pairs, a.address+" . "+b.address)
+		}
+	}
+	return run("nft", "add element ip audit cuts {"+strings.Join(pairs, ",")+"}")
+}
+
+func separate(a, b []*machine) error { return errors.Join(cut(a, b), cut(b, a)) }
+
+func mend() error { return run("nft", "flush set ip audit cuts") }
+
+// within runs f on a thread that has entered the namespaces, and ends with f.
+func within(f func() error, namespaces ...*os.File) error {
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		for _, ns := range namespaces {
+			if err := unix.Setns(int(ns.Fd()), 0); err != nil {
+				done <- err
+				return
+			}
+		}
+		done <- f()
+	}()
+	return <-done
+}
+
+// machine is a controller or a host: a folder, and while it has power, a
+// network and a process namespace.
+type machine struct {
+	name, address, dir string
+	command            []string // its daemon
+	boot               atomic.Pointer[boot]
+	daemon             *exec.Cmd
+}
+
+type boot struct {
+	init     *exec.Cmd
+	net, pid *os.File
+}
+
+func (m *machine) powerOn() (err error) {
+	// An init that ignores SIGCHLD reaps its orphans.
+	b := &boot{init: exec.Command("env", "--ignore-signal=CHLD", "sleep", "infinity")}
+	b.init.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWPID}
+	if err := b.init.Start(); err != nil {
+		return err
+	}
+	pid := b.init.Process.Pid
+	if b.net, err = os.Open(fmt.Sprintf("/proc/%d/ns/net", pid)); err != nil {
+		return err
+	}
+	if b.pid, err = os.Open(fmt.Sprintf("/proc/%d/ns/pid", pid)); err != nil {
+		return err
+	}
+	if err := ipBatch("link add %[1]s type veth peer name eth0 netns %[2]d\naddr add %[3]s peer %[4]s dev %[1]s\nlink set %[1]s up\n", m.name, pid, router, m.address); err != nil {
+		return err
+	}
+	m.boot.Store(b)
+	return within(func() error {
+		return ipBatch("link set lo up\naddr add %s peer %[2]s dev eth0\nlink set eth0 up\nroute add default via %[2]s\n", m.address, router)
+	}, b.net)
+}
+
+// powerOff ends the daemon, the VMs and the filter, and closes no connection.
+func (m *machine) powerOff() error {
+	b := m.boot.Swap(nil)
+	err := errors.Join(ipBatch("link del %s\n", m.name), b.init.Process.Kill(), m.kill())
+	_ = b.init.Wait() // it was killed
+	return err
+}
+
+// launch starts a program on the machine.
+func (m *machine) launch(stdin, out *os.File, args ...string) (*exec.Cmd, error) {
+	b := m.boot.Load()
+	if b == nil {
+		return nil, errors.New(m.name + " is off")
+	}
+	cmd := exec.Command("unshare", append([]string{"--mount-proc"}, args...)...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, out, out
+	return cmd, within(cmd.Start, b.net, b.pid)
+}
+
+func (m *machine) run(args ...string) error {
+	return within(func() error { return run(args...) }, m.boot.Load().net)
+}
+
+func (m *machine) start() error {
+	log, err := os.OpenFile(m.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	m.daemon, err = m.launch(os.Stdin, log, m.command...)
+	return err
+}
+
+// kill ends the daemon. It is an error if that had ended by itself.
+func (m *machine) kill() error {
+	_ = m.daemon.Process.Kill() // Wait says what became of it
+	if err := m.daemon.Wait(); m.daemon.ProcessState.ExitCode() != -1 {
+		return errors.Join(fmt.Errorf("%s ended by itself; see %s.log", m.name, m.dir), err)
+	}
+	return nil
+}
+
+func (m *machine) pause() error  { return m.daemon.Process.Signal(unix.SIGSTOP) }
+func (m *machine) resume() error { return m.daemon.Process.Signal(unix.SIGCONT) }
+
+// mountDisk puts the machine's folder on a file system of its own, so that it can lose power.
+// That file system writes nothing back unasked for 30 s, and never commits its journal unasked.
+func (m *machine) mountDisk() error {
+	return errors.Join(run("mkfs.ext4", "-q", "-d", m.dir, m.disk(), "1G"), m.mount())
+}
+
+func (m *machine) disk() string { return m.dir + ".img" }
+func (m *machine) mount() error { return run("mount", "-o", "loop,commit=3600", m.disk(), m.dir) }
+
+// dropUnsynced carries on from a copy of the device, which lacks whatever was only in the page cache.
+func (m *machine) dropUnsynced() error {
+	next := m.disk() + ".next"
+	return errors.Join(run("cp", "--sparse=always", m.disk(), next), run("umount", "--lazy", m.dir), os.Rename(next, m.disk()), m.mount())
+}
+
+func (m *machine) data() string { return filepath.Join(m.dir, "data") }
+func (m *machine) wipe() error  { return os.RemoveAll(m.data()) }
+
+// snapshot copies the disk of a machine that is frozen meanwhile.
+func (m *machine) snapshot() error {
+	return errors.Join(os.RemoveAll(m.dir+".old"), m.pause(), run("cp", "-a", m.data(), m.dir+".old"), m.resume())
+}
+
+func (m *machine) rollBack() error {
+	return errors.Join(m.wipe(), run("cp", "-a", m.dir+".old", m.data()), run("find", m.dir, "-type", "f,d", "-exec", "sync", "{}", "+"))
+}
+
+func each(machines []*machine, steps ...func(*machine) error) error {
+	for _, step := range steps {
+		for _, m := range machines {
+			if err := step(m); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// policy is one version of a tenant, as the manual describes it. Everything
+// goes by name, and the audit never uses a name twice. Its slices are never
+// written to, so versions share them.
+type policy struct {
+	rules map[client.GroupID][]client.Rule
+	vms   map[string]modelVM
+	stamp string // the default group's description, which each change sets to a value of its own
+}
+
+type modelVM struct {
+	address netip.Addr
+	host    string
+	groups  []client.GroupID
+}
+
+func newTenantPolicy() policy {
+	return policy{vms: map[string]modelVM{}, rules: map[client.GroupID][]client.Rule{
+		"default": {{Direction: client.Egress, Protocol: client.Any, CIDR: "0.0.0.0/0"}},
+	}}
+}
+
+func without[T comparable](set []T, x T) []T {
+	return slices.DeleteFunc(slices.Clone(set), func(y T) bool { return x == y })
+}
+
+func with[T comparable](set []T, x T) []T { return append(without(set, x), x) }
+
+// gaps says what a change names that is not there. A missing VM must be
+// refused. The manual does not say if removing what is absent is an error.
+type gaps struct{ vm, fact bool }
+
+func (p policy) apply(c *change) (policy, gaps) {
+	p.rules, p.vms = maps.Clone(p.rules), maps.Clone(p.vms)
+	var missing gaps
+	alter := func(name client.VMID, f func(*modelVM)) {
+		vm, ok := p.vms[string(name)]
+		if missing.vm = missing.vm || !ok; ok {
+			f(&vm)
+			p.vms[string(name)] = vm
+		}
+	}
+	for i, e := range c.Edits {
+		switch {
+		case e.CreateGroup != nil:
+			p.rules[client.GroupID(e.CreateGroup.Name)] = nil
+		case e.UpdateGroup != nil && e.UpdateGroup.Rules != nil:
+			p.rules[e.UpdateGroup.Group] = *e.UpdateGroup.Rules
+		case e.UpdateGroup != nil:
+			p.stamp = *e.UpdateGroup.Description
+		case e.AddRule != nil:
+			p.rules[e.AddRule.Group] = with(p.rules[e.AddRule.Group], e.AddRule.Rule)
+		case e.RemoveRule != nil:
+			g, rule := e.RemoveRule.Group, *e.RemoveRule.Rule
+			missing.fact = missing.fact || !slices.Contains(p.rules[g], rule)
+			p.rules[g] = without(p.rules[g], rule)
+		case e.AddMember != nil:
+			alter(e.AddMember.VM, func(vm *modelVM) { vm.groups = with(vm.groups, e.AddMember.Group) })
+		case e.RemoveMember != nil:
+			alter(e.RemoveMember.VM, func(vm *modelVM) {
+				missing.fact = missing.fact || !slices.Contains(vm.groups, e.RemoveMember.Group)
+				vm.groups = without(vm.groups, e.RemoveMember.Group)
+			})
+		case e.CreateVM != nil:
+			p.vms[e.CreateVM.Name] = modelVM{c.address(i), string(e.CreateVM.Host), e.CreateVM.Groups}
+		case e.MoveVM != nil:
+			alter(e.MoveVM.VM, func(vm *modelVM) { vm.host = string(e.MoveVM.Host) })
+		case e.DeleteVM != "":
+			alter(e.DeleteVM, func(*modelVM) {})
+			delete(p.vms, string(e.DeleteVM))
+		}
+	}
+	return p, missing
+}
+
+// address is what edit i was given, or else the zero address.
+func (c *change) address(i int) (a netip.Addr) {
+	if i < len(c.Results) {
+		a, _ = netip.ParseAddr(c.Results[i].Address)
+	}
+	return a
+}
+
+// allows judges a flow between two guests of this tenant.
+func (p policy) allows(initiator, responder *guest, protocol client.Protocol, port uint16) bool {
+	a, b := p.vms[initiator.VM], p.vms[responder.VM]
+	return a.host == initiator.Host && b.host == responder.Host &&
+		p.hasRule(a, client.Egress, b, protocol, port) && p.hasRule(b, client.Ingress, a, protocol, port)
+}
+
+func (p policy) hasRule(vm modelVM, way client.Direction, peer modelVM, protocol client.Protocol, port uint16) bool {
+	for _, g := range vm.groups {
+		for _, r := range p.rules[g] {
+			if r.Direction != way || r.Protocol != client.Any && r.Protocol != protocol || !hasPort(r.Ports, port) {
+				continue
+			}
+			if slices.Contains(peer.groups, r.PeerGroup) || r.CIDR != "" && netip.MustParsePrefix(r.CIDR).Contains(peer.address) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func hasPort(ports client.Ports, port uint16) bool {
+	from, to, _ := strings.Cut(string(ports), "-")
+	low, _ := strconv.Atoi(from)
+	high, _ := strconv.Atoi(cmp.Or(to, from))
+	return ports == "" || low <= int(port) && int(port) <= high
+}
+
+func sortedLines(lines []string) string {
+	slices.Sort(lines)
+	return strings.Join(lines, "\n")
+}
+
+// text prints the VMs, or else the groups, so that equal policies print alike.
+func (p policy) text(vms bool) string {
+	var lines []string
+	if vms {
+		for name, vm := range p.vms {
+			lines = append(lines, fmt.Sprint(name, " ", vm.address, " ", vm.host, " ", slices.Sorted(slices.Values(vm.groups))))
+		}
+		return sortedLines(lines)
+	}
+	for g, rules := range p.rules {
+		for _, r := range rules {
+			lines = append(lines, fmt.Sprintf("%s: %s %s/%s %s%s", g, r.Direction, r.Protocol, r.Ports, r.CIDR, r.PeerGroup))
+		}
+	}
+	return sortedLines(append(lines, "stamp "+p.stamp))
+}

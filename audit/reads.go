@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func (p *policy) readVMs(ctx context.Context, operator *client.Client, tenant client.TenantID) (client.Version, error) {
+	var page client.Page[client.VM]
+	err := operator.Do(ctx, http.MethodGet, "/v1/tenants/"+string(tenant)+"/vms", nil, &page)
+	for _, vm := range page.Items {
+		seen := modelVM{host: vm.HostName}
+		seen.address, _ = netip.ParseAddr(vm.Address) // a bad one will not match the model's
+		for _, g := range vm.GroupNames {
+			seen.groups = append(seen.groups, client.GroupID(g))
+		}
+		p.vms[vm.Name] = seen
+	}
+	return page.Version, err
+}
+
+func (p *policy) readGroups(ctx context.Context, tenant *client.Client) (client.Version, error) {
+	var page client.Page[client.Group]
+	err := tenant.Do(ctx, http.MethodGet, "/v1/tenants/self/groups", nil, &page)
+	for _, g := range page.Items {
+		for i, r := range g.Rules {
+			g.Rules[i].PeerGroup = client.GroupID(r.PeerName)
+		}
+		if p.rules[client.GroupID(g.Name)] = g.Rules; g.Name == "default" {
+			p.stamp = g.Description
+		}
+	}
+	return page.Version, err
+}
+
+// compareControllers reads everything from each controller, once nothing changes any more.
+func (a *audit) compareControllers(ctx context.Context) error {
+	digests := map[client.Version]string{}
+	for i, direct := range a.direct {
+		for _, t := range a.tenants {
+			if err := errors.Join(a.readOnce(ctx, t, i, true), a.readOnce(ctx, t, i, false)); err != nil {
+				return err
+			}
+		}
+		d, err := direct.Digest(ctx, 0)
+		if err != nil {
+			return err
+		}
+		if other, ok := digests[d.Version]; ok {
+			a.answer(oneOrder, fmt.Sprint("the digest of version ", d.Version), other, d.SHA256)
+		}
+		digests[d.Version] = d.SHA256
+	}
+	return nil
+}
+
+// readOnce lists a tenant's VMs, or else its groups, at one controller.
+func (a *audit) readOnce(ctx context.Context, t *tenant, controller int, vms bool) error {
+	r := read{Tenant: t.index, Controller: a.controllers[controller].name, VMs: vms, Asked: now()}
+	seen := policy{rules: map[client.GroupID][]client.Rule{}, vms: map[string]modelVM{}}
+	var err error
+	if vms {
+		r.Version, err = seen.readVMs(ctx, a.direct[controller], t.id)
+	} else {
+		r.Version, err = seen.readGroups(ctx, a.direct[controller].WithToken(t.token))
+	}
+	r.Answered, r.Text = now(), seen.text(vms)
+	if err == nil {
+		a.note(func(all *record) { all.Reads = append(all.Reads, r) })
+	} else if !transient(client.CodeOf(err)) && !errors.Is(err, context.Canceled) {
+		a.answer(nothingLost, fmt.Sprintf("a read at %s at %v", r.Controller, r.Asked), "a list", err.Error())
+	}
+	return err
+}
+
+func (a *audit) keepReading(load context.Context, controller int, rng *rand.Rand) {
+	for sleep(load, 40*time.Millisecond) {
+		t, vms := pick(rng, a.tenants), rng.IntN(2) == 0
+		a.work.Go(func() { _ = a.readOnce(load, t, controller, vms) }) // it may be down
+	}
+}

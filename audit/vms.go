@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// afterlife is how long a guest goes on sending once its VM is gone from its host.
+const afterlife = 10 * time.Second
+
+// vm is one placement of a VM.
+type vm struct {
+	host    *machine
+	moved   bool          // a VM moves only once, so that its host tells its placements apart
+	gone    chan struct{} // closed when the change that ends it is done
+	sockets *sockets      // under the audit's lock
+}
+
+// churn creates, moves and deletes a tenant's VMs until load ends.
+func (a *audit) churn(ctx, load context.Context, t *tenant, rng *rand.Rand) {
+	for n := 0; sleep(load, time.Duration(rng.Int64N(int64(1500*time.Millisecond)))); n++ {
+		a.note(func(*record) {
+			host := pick(rng, t.hosts)
+			if len(t.running) <= fewestVMs || t.vms < mostVMs && rng.IntN(2) == 0 {
+				if t.vms < mostVMs {
+					t.vms++
+					spec := &client.VMSpec{Name: fmt.Sprintf("vm%d-%d", t.index, n), Host: client.HostID(host.name), Groups: []client.GroupID{"steady", pick(rng, groups)}}
+					a.work.Go(func() { a.place(ctx, t, spec.Name, host, nil, client.Edit{CreateVM: spec}) })
+				}
+				return
+			}
+			name := pick(rng, slices.Sorted(maps.Keys(t.running)))
+			old := t.running[name]
+			delete(t.running, name)
+			if !old.moved && old.host != host && rng.IntN(3) == 0 {
+				move := &client.MoveVM{VM: client.VMID(name), Host: client.HostID(host.name)}
+				a.work.Go(func() { a.place(ctx, t, name, host, old, client.Edit{MoveVM: move}) })
+				return
+			}
+			t.vms--
+			a.work.Go(func() {
+				a.write(ctx, t, []client.Edit{{DeleteVM: client.VMID(name)}}, nil)
+				close(old.gone)
+			})
+		})
+	}
+}
+
+// place creates a VM, or moves it from old. The guest sends from its first
+// instant. Once it is reported running, it tries a datagram each way with every other.
+func (a *audit) place(ctx context.Context, t *tenant, name string, host *machine, old *vm, edit client.Edit) {
+	v := &vm{host: host, moved: old != nil, gone: make(chan struct{})}
+	attached := make(chan struct{}, 1)
+	c := a.write(ctx, t, []client.Edit{edit}, func(*change) {
+		g := guest{Tenant: t.index, VM: name, Host: host.name}
+		a.note(func(*record) { g.Address = t.view.vms[name].address })
+		go a.inhabit(ctx, t, v, g, attached)
+	})
+	if c.Version == 0 {
+		a.note(func(*record) {
+			if old == nil {
+				t.vms--
+			} else {
+				t.running[name] = old
+			}
+		})
+		return
+	}
+	if old != nil {
+		close(old.gone)
+	}
+	select {
+	case <-attached:
+	case <-ctx.Done():
+		a.answer(runningWorks, "vm exec "+name, "success", "failure")
+		return
+	}
+	var own *sockets
+	var peers []*sockets
+	a.note(func(*record) {
+		for _, other := range t.running {
+			peers = append(peers, other.sockets)
+		}
+		own, t.running[name] = v.sockets, v
+	})
+	if c.FailedVM {
+		return
+	}
+	for _, peer := range peers {
+		a.send(own, packet{Kind: first, Port: steadyPort, To: peer.index})
+		a.send(peer, packet{Kind: first, Port: steadyPort, To: own.index})
+	}
+}
+
+// inhabit keeps sockets open in a VM, through its host's reboots.
+func (a *audit) inhabit(ctx context.Context, t *tenant, v *vm, g guest, attached chan<- struct{}) {
+	var s *sockets
+	var in *boot
+	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 300*time.Millisecond) {
+		b := v.host.boot.Load()
+		if s != nil && b != in {
+			a.detach(s)
+			s = nil
+		}
+		if s == nil {
+			if ns, err := a.enter(v.host, t.name, g.VM); err == nil {
+				if s, err = a.attach(ns, g); err != nil {
+					fmt.Fprintln(a.execLog, g.VM, err)
+				} else {
+					a.note(func(*record) { in, v.sockets = b, s })
+					select {
+					case attached <- struct{}{}:
+					default:
+					}
+				}
+			}
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		case <-v.gone:
+			if s != nil && sleep(ctx, afterlife) {
+				a.detach(s)
+			}
+			return
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+const (
+	tenantCount = 4
+	tenantHosts = 3
+	fewestVMs   = 4
+	mostVMs     = 7
+	mostOpen    = 200 // unfinished changes of one tenant
+)
+
+var groups = []client.GroupID{"red", "green", "blue"}
+
+type tenant struct {
+	index int
+	name  string
+	id    client.TenantID
+	token string
+	hosts []*machine
+
+	// Under the audit's lock. view has the accepted changes in the order of their
+	// answers, which is close enough to aim the next ones by.
+	view    policy
+	running map[string]*vm // those that no change is moving or deleting
+	vms     int            // those that are, or are being, created
+	open    int
+}
+
+func (a *audit) addTenant(ctx context.Context, rng *rand.Rand) error {
+	t := &tenant{index: len(a.tenants), name: fmt.Sprint("tenant", len(a.tenants)), view: newTenantPolicy(), running: map[string]*vm{}}
+	made, err := a.operator.CreateTenant(ctx, client.TenantSpec{Name: t.name})
+	if err != nil {
+		return err
+	}
+	token, err := a.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: made.ID})
+	if err != nil {
+		return err
+	}
+	t.id, t.token = made.ID, token.Secret
+	var names []string
+	for i := range tenantHosts {
+		host := a.hosts[(2*t.index+i)%hostCount]
+		t.hosts, names = append(t.hosts, host), append(names, host.name)
+	}
+	a.tenants, a.record.TenantHosts = append(a.tenants, t), append(a.record.TenantHosts, names)
+	var edits []client.Edit
+	for _, g := range with(groups, "steady") {
+		edits = append(edits, client.Edit{CreateGroup: &client.GroupSpec{Name: string(g)}})
+	}
+	if c := a.write(ctx, t, append(edits, swapSteadyRules(rng)), nil); c.Confirmed == 0 {
+		return fmt.Errorf("cannot make the groups: %s", c.Refused)
+	}
+	return nil
+}
+
+func setRules(g client.GroupID, rules []client.Rule) client.Edit {
+	return client.Edit{UpdateGroup: &client.UpdateGroup{Group: g, GroupPatch: client.GroupPatch{Rules: &rules}}}
+}
+
+// swapSteadyRules keeps the steady port open, by other rules than before.
+func swapSteadyRules(rng *rand.Rand) client.Edit {
+	var rules []client.Rule
+	for _, way := range []client.Direction{client.Ingress, client.Egress} {
+		for _, protocol := range []client.Protocol{client.UDP, client.TCP} {
+			r := pick(rng, []client.Rule{{PeerGroup: "steady"}, {CIDR: "0.0.0.0/0"}, {CIDR: pool}})
+			r.Direction, r.Protocol, r.Ports = way, protocol, pick(rng, []client.Ports{"5000", "4999-5000"})
+			rules = append(rules, r)
+		}
+	}
+	return setRules("steady", rules)
+}
+
+func randomRule(rng *rand.Rand) client.Rule {
+	r := client.Rule{PeerGroup: pick(rng, groups)}
+	if rng.IntN(3) == 0 {
+		r = client.Rule{CIDR: pick(rng, []string{"0.0.0.0/0", "10.64.0.0/28", "10.64.0.16/28", "10.64.0.8/29"})}
+	}
+	r.Direction = pick(rng, []client.Direction{client.Ingress, client.Egress})
+	r.Protocol = pick(rng, []client.Protocol{client.UDP, client.UDP, client.TCP})
+	r.Ports = pick(rng, []client.Ports{"5001", "5002", "5001-5002"})
+	return r
+}
+
+func policyEdit(rng *rand.Rand, view policy) client.Edit {
+	g, n := pick(rng, groups), rng.IntN(10)
+	rules := view.rules[g]
+	switch {
+	case n == 0:
+		return swapSteadyRules(rng)
+	case n == 1:
+		rules = nil
+		for range 1 + rng.IntN(6) {
+			rules = with(rules, randomRule(rng))
+		}
+		return setRules(g, rules)
+	case n < 6 && len(view.vms) > 0:
+		name := pick(rng, slices.Sorted(maps.Keys(view.vms)))
+		member := &client.Member{Group: g, VM: client.VMID(name)}
+		if slices.Contains(view.vms[name].groups, g) {
+			return client.Edit{RemoveMember: member}
+		}
+		return client.Edit{AddMember: member}
+	case rng.IntN(9) < len(rules):
+		return client.Edit{RemoveRule: &client.RemoveRule{Group: g, Rule: new(pick(rng, rules))}}
+	}
+	return client.Edit{AddRule: &client.AddRule{Group: g, Rule: randomRule(rng)}}
+}
+
+// changePolicy starts changes until load ends, without waiting for earlier ones.
+func (a *audit) changePolicy(ctx, load context.Context, t *tenant, rng *rand.Rand) {
+	for sleep(load, time.Duration(rng.ExpFloat64()*float64(80*time.Millisecond))) {
+		a.note(func(*record) {
+			if t.open >= mostOpen {
+				return
+			}
+			edits := []client.Edit{policyEdit(rng, t.view)}
+			if rng.IntN(3) == 0 {
+				edits = append(edits, policyEdit(rng, t.view))
+			}
+			a.work.Go(func() { a.write(ctx, t, edits, nil) })
+		})
+	}
+}
+
+// submit repeats a write under its key until it has a verdict, or ctx ends.
+func submit(ctx context.Context, api *client.TenantClient, edits []client.Edit, key string, how client.WriteOption) (*client.Change, client.Code) {
+	for {
+		got, err := api.Change(ctx, edits, client.IdempotencyKey(key), how)
+		if got != nil {
+			return got, ""
+		}
+		if code := client.CodeOf(err); !transient(code) {
+			return nil, code
+		}
+		if !sleep(ctx, 100*time.Millisecond) {
+			return nil, ""
+		}
+	}
+}
+
+func transient(code client.Code) bool {
+	return code == client.CodeUnavailable || code == client.CodeOverloaded || code == client.CodeInternal
+}
+
+// write makes a change, calls committed if it is accepted, and waits until it is done.
+func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, committed func(*change)) *change {
+	caller := a.operator // only an operator may choose a VM's host
+	if committed == nil {
+		caller = caller.WithToken(t.token)
+	}
+	c := &change{Tenant: t.index}
+	var serial int
+	a.note(func(r *record) { serial, r.Changes, t.open = len(r.Changes), append(r.Changes, c), t.open+1 })
+	defer a.note(func(*record) { t.open-- })
+	key := fmt.Sprint("change-", serial)
+	c.Edits = slices.Concat(edits, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "default", GroupPatch: client.GroupPatch{Description: &key}}}})
+	progress := func(got *client.Change) {
+		c.Answered = cmp.Or(c.Answered, now())
+		if got.Stage == client.Enforced {
+			c.Confirmed = cmp.Or(c.Confirmed, now())
+		}
+	}
+	how := client.NoWait() // the API can wait in the write, or in a request of its own
+	if committed == nil && serial%3 == 0 {
+		how = client.OnProgress(progress)
+	}
+	c.Asked = now()
+	got, refused := submit(ctx, caller.Tenant(t.id), c.Edits, key, how)
+	c.Answered, c.Refused = cmp.Or(c.Answered, now()), refused
+	if got == nil {
+		return c
+	}
+	c.Version, c.Results = got.Version, got.Results
+	a.note(func(*record) { t.view, _ = t.view.apply(c) })
+	if committed != nil {
+		committed(c)
+	}
+	if serial%8 == 0 {
+		a.work.Go(func() {
+			sleep(ctx, time.Duration(serial%11)*time.Second)
+			again, refused := submit(ctx, caller.Tenant(t.id), c.Edits, key, client.NoWait())
+			result := string(refused)
+			if again != nil {
+				result = fmt.Sprint(again.Version, again.Results)
+			}
+			a.answer(idempotent, key+" again", fmt.Sprint(c.Version, c.Results), result)
+		})
+	}
+	for {
+		var err error
+		got, err = caller.Wait(ctx, got, client.OnProgress(progress))
+		if progress(got); !transient(client.CodeOf(err)) {
+			if c.FailedVM = client.CodeOf(err) == client.CodeVMFailed; !c.FailedVM {
+				a.answer(recovers, "the wait for "+c.String(), "<nil>", fmt.Sprint(err))
+			}
+			return c
+		}
+	}
+}
