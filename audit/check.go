@@ -25,6 +25,7 @@ const (
 	bystanders     = "bystanders do not wait"
 	oneOrder       = "one order of versions"
 	nothingLost    = "linearizable, nothing lost"
+	refusalsHold   = "a refusal changes nothing"
 	idempotent     = "idempotent retries"
 	apiIsolation   = "API isolation"
 	badInput       = "bad input is refused"
@@ -32,7 +33,7 @@ const (
 )
 
 var promises = []string{oneFirewall, theWall, cleanReuse, confined, noNeedlessDrop, outageProof, runningWorks,
-	neverQueue, boundedWait, bystanders, oneOrder, nothingLost, idempotent, apiIsolation, badInput, recovers}
+	neverQueue, boundedWait, bystanders, oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, recovers}
 
 const (
 	barrier = 6500 * time.Millisecond // guarantees.md
@@ -143,17 +144,17 @@ func (c *checker) order() {
 	c.figures["changes accepted"] = len(c.accepted)
 }
 
-// destination is the host on which a change places a VM, if it does.
-func (c *change) destination() string {
+// placement is the VM that a change creates or moves, if any, and its host.
+func (c *change) placement() (vm, host string) {
 	for _, e := range c.Edits {
 		if e.CreateVM != nil {
-			return string(e.CreateVM.Host)
+			return e.CreateVM.Name, string(e.CreateVM.Host)
 		}
 		if e.MoveVM != nil {
-			return string(e.MoveVM.Host)
+			return string(e.MoveVM.VM), string(e.MoveVM.Host)
 		}
 	}
-	return ""
+	return "", ""
 }
 
 // verdicts checks that each write was accepted or refused with reason.
@@ -161,11 +162,11 @@ func (c *checker) verdicts() {
 	for _, ch := range c.Changes {
 		h := c.tenants[ch.Tenant]
 		c.expect(recovers, ch.Confirmed != 0 || ch.Refused != "", func() string { return "never finished: " + ch.String() })
-		host := ch.destination()
+		_, host := ch.placement()
 		if ch.FailedVM {
 			c.figures["VMs that failed to start"]++
 			sick := func(f *fault) bool {
-				return !f.Harmless && f.touches(host) && f.overlaps(ch.Asked, ch.Confirmed, healing)
+				return !f.Harmless && f.touches(host) && f.overlaps(ch.Asked, ch.Finished, healing)
 			}
 			c.expect(runningWorks, c.anyFault(sick), func() string { return "its VM failed on a healthy host: " + ch.String() })
 		}
@@ -264,7 +265,7 @@ func (c *checker) waits() {
 			return f.overlaps(ch.Asked, ch.Confirmed, healing) && f.touches(c.TenantHosts[ch.Tenant]...)
 		}
 		switch {
-		case !c.anyFault(hit):
+		case !c.anyFault(hit) && c.anyFault(func(f *fault) bool { return f.overlaps(ch.Asked, ch.Confirmed, healing) }):
 			promise, limit, figure = bystanders, atOnce, "ms, the longest wait of a bystander"
 		case !c.onlyRevokes(ch):
 			limit, figure = limit+barrier, "ms, the longest wait of a grant"

@@ -128,6 +128,15 @@ func (c *checker) undisturbed(from, to instant, a, b *guest) bool {
 
 // drops checks that every datagram that had to arrive did. TCP would hide a loss.
 func (c *checker) drops() {
+	running := make([]instant, len(c.Guests)) // a guest can have sockets while its VM is still starting
+	for i, g := range c.Guests {
+		running[i] = g.Up
+		for _, ch := range c.accepted {
+			if vm, host := ch.placement(); vm == g.VM && host == g.Host {
+				running[i] = max(g.Up, ch.Finished)
+			}
+		}
+	}
 	for _, p := range c.Packets {
 		if p.Protocol != client.UDP || p.Kind == forged || p.Kind == reply {
 			continue
@@ -137,7 +146,7 @@ func (c *checker) drops() {
 		sick := func(f *fault) bool {
 			return !f.Harmless && f.overlaps(start, end, healing) && f.touches(from.Host, to.Host)
 		}
-		if from.Tenant != to.Tenant || max(from.Up, to.Up) > start || min(from.Down, to.Down) < end || c.anyFault(sick) {
+		if from.Tenant != to.Tenant || max(running[p.From], running[p.To]) > start || min(from.Down, to.Down) < end || c.anyFault(sick) {
 			continue
 		}
 		h, allowed := c.tenants[from.Tenant], c.allowedBy(p, p.To)

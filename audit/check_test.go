@@ -94,7 +94,7 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 			r.drop(request, web, db, 2, 27*second)
 		}, []string{outageProof}},
 		"slow revocation":     {func(r *record) { r.Changes[4].Confirmed += 2 * second }, []string{boundedWait}},
-		"slow bystander":      {func(r *record) { r.Changes[7].Confirmed += 2 * second }, []string{bystanders}},
+		"slow bystander":      {func(r *record) { r.Faults[0].End, r.Changes[7].Confirmed = 41*second, 42*second }, []string{bystanders}},
 		"version given twice": {func(r *record) { r.Changes[7].Version = 70 }, []string{oneOrder}},
 		"version from before": {func(r *record) { r.commit(1, 50*second, 50*second+2).Version = 75 }, []string{oneOrder}},
 		"refusal without cause": {func(r *record) {

@@ -126,30 +126,3 @@ func (a *audit) tryInfrastructure(ctx context.Context) error {
 		return nil
 	})
 }
-
-// tryLateRetries repeats writes after the VM that they name has gone, and its name has passed to another.
-func (a *audit) tryLateRetries(ctx context.Context) error {
-	made, err := a.operator.CreateTenant(ctx, client.TenantSpec{Name: "late"})
-	if err != nil {
-		return err
-	}
-	api := a.operator.Tenant(made.ID)
-	create := client.Edit{CreateVM: &client.VMSpec{Name: "phoenix"}}
-	edits := []client.Edit{create, {StopVM: "phoenix"}, {StartVM: "phoenix"}, {DeleteVM: "phoenix"}, create}
-	answers := make([]string, len(edits))
-	for round := range 2 {
-		for i, edit := range edits {
-			key := fmt.Sprint("late-", i)
-			got, err := api.Change(ctx, []client.Edit{edit}, client.IdempotencyKey(key))
-			if got == nil {
-				return err
-			}
-			if text := fmt.Sprint(got.Version, got.Results, err); round == 0 {
-				answers[i] = text
-			} else {
-				a.answer(idempotent, key+" again", answers[i], text)
-			}
-		}
-	}
-	return nil
-}

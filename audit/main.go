@@ -159,5 +159,6 @@ func (a *audit) run(only *regexp.Regexp) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.tryGuards(ctx), a.tryInfrastructure(ctx), a.tryLateRetries(ctx), a.compareControllers(ctx), each(slices.Concat(a.hosts, a.controllers), (*machine).kill))
+	timer.Reset(2 * patience)
+	return errors.Join(a.tryGuards(ctx), a.tryInfrastructure(ctx), a.tryLateRetries(ctx), a.tryLateAttempts(ctx), a.compareControllers(ctx), each(slices.Concat(a.hosts, a.controllers), (*machine).kill))
 }

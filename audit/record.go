@@ -42,6 +42,7 @@ type change struct {
 	Tenant                     int
 	Edits                      []client.Edit
 	Asked, Answered, Confirmed instant
+	Finished                   instant        // when the wait ended: its VMs were running, or had failed
 	Version                    client.Version // zero unless it was accepted
 	Results                    []client.EditResult
 	FailedVM                   bool // the wait ended with vm_failed

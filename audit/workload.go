@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -134,14 +135,15 @@ func (a *audit) changePolicy(ctx, load context.Context, t *tenant, rng *rand.Ran
 }
 
 // submit repeats a write under its key until it has a verdict, or ctx ends.
+// The manual says that this settles a write that is in doubt.
 func submit(ctx context.Context, api *client.TenantClient, edits []client.Edit, key string, how client.WriteOption) (*client.Change, client.Code) {
 	for {
 		got, err := api.Change(ctx, edits, client.IdempotencyKey(key), how)
 		if got != nil {
 			return got, ""
 		}
-		if code := client.CodeOf(err); !transient(code) {
-			return nil, code
+		if e, ok := errors.AsType[*client.Error](err); ok && !e.InDoubt && !transient(e.Code) {
+			return nil, e.Code
 		}
 		if !sleep(ctx, 100*time.Millisecond) {
 			return nil, ""
@@ -201,6 +203,7 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 		var err error
 		got, err = caller.Wait(ctx, got, client.OnProgress(progress))
 		if progress(got); !transient(client.CodeOf(err)) {
+			c.Finished = now()
 			if c.FailedVM = client.CodeOf(err) == client.CodeVMFailed; !c.FailedVM {
 				a.answer(recovers, "the wait for "+c.String(), "<nil>", fmt.Sprint(err))
 			}
