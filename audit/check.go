@@ -37,7 +37,7 @@ var promises = []string{oneFirewall, theWall, cleanReuse, confined, noNeedlessDr
 
 const (
 	barrier = 6500 * time.Millisecond // guarantees.md
-	healing = 5 * time.Second         // lab.md: a host is healthy this long after its fault
+	healing = 5 * time.Second         // lab.md: a host is healthy this long after its fault, given a quorum
 	// The manual gives no figure for the next three.
 	telling = 500 * time.Millisecond // for a client to learn that a barrier has passed
 	atOnce  = time.Second            // well short of the time that it takes to fence a host
@@ -93,6 +93,7 @@ func check(r *record) *verdict {
 	for t := range r.TenantHosts {
 		c.tenants = append(c.tenants, newHistory(c.accepted, t))
 	}
+	c.extendOutages()
 	c.order()
 	c.verdicts()
 	c.reads()
@@ -116,6 +117,21 @@ func check(r *record) *verdict {
 
 func (c *change) String() string {
 	return fmt.Sprintf("tenant %d version %d (asked %v, answered %v, confirmed %v)", c.Tenant, c.Version, c.Asked, c.Answered, c.Confirmed)
+}
+
+// extendOutages ends each outage when there was a quorum again: at the first write to be answered after it.
+func (c *checker) extendOutages() {
+	for _, f := range c.Faults {
+		quorum := forever
+		for _, ch := range c.accepted {
+			if ch.Answered >= f.End {
+				quorum = min(quorum, ch.Answered)
+			}
+		}
+		if f.Outage && quorum < f.Recovered {
+			f.End = quorum
+		}
+	}
 }
 
 // during names the last fault that began before t.
