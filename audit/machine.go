@@ -172,10 +172,12 @@ func (m *machine) mountDisk() error {
 func (m *machine) disk() string { return m.dir + ".img" }
 func (m *machine) mount() error { return run("mount", "-o", "loop,commit=3600", m.disk(), m.dir) }
 
+func (m *machine) unmount() error { return run("umount", "--lazy", m.dir) }
+
 // dropUnsynced carries on from a copy of the device, which lacks whatever was only in the page cache.
 func (m *machine) dropUnsynced() error {
 	next := m.disk() + ".next"
-	return errors.Join(run("cp", "--sparse=always", m.disk(), next), run("umount", "--lazy", m.dir), os.Rename(next, m.disk()), m.mount())
+	return errors.Join(run("cp", "--sparse=always", m.disk(), next), m.unmount(), os.Rename(next, m.disk()), m.mount())
 }
 
 func (m *machine) data() string { return filepath.Join(m.dir, "data") }

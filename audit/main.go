@@ -119,7 +119,7 @@ func runAudit() error {
 		return err
 	}
 	log.Print("PASSED")
-	return os.RemoveAll(a.dir)
+	return errors.Join(each(a.controllers, (*machine).unmount), os.RemoveAll(a.dir))
 }
 
 func (a *audit) run(only *regexp.Regexp) error {

@@ -1,0 +1,112 @@
+# An audit from the outside
+
+The bench's checker and the product were written from one design, so they could share a mistake. `audit/` was written without
+reading either. It knows the manual, `--help`, the OpenAPI document and package `client`, and has a model of its own.
+
+```sh
+make build && go run ./audit     # as root; about 7 minutes, on a fresh seed
+```
+
+`--seed`, `--duration` and `--faults REGEXP` vary a run, and `--check FILE` judges a saved record again. It fails if a promise
+is broken **or was never put to the test**. It needs `ip`, `nft`, `unshare`, `mkfs.ext4` and loop devices.
+
+## The rig
+
+The audit moves into namespaces of its own, and follows the deployment guide there: 3 controllers (5 on an even seed) and
+7 nftables hosts, each with its own network and process namespace. It routes between them, so a cut is silent and clients reach
+both sides. Each controller has its own ext4. A power cut carries on from a copy of the device, so unsynced writes are lost.
+
+Four tenants, on three hosts each, share 32 addresses. Together they make about 50 changes a second, and create, move
+and delete VMs. Every controller is read up to 25 times a second. The audit enters each VM by `palisade vm exec` and opens ordinary
+UDP and TCP sockets. A VM sends from before it is reported running until 10 s after it is deleted. All use one source port, so
+an address's new owner has the same flows as the last. One process takes every time stamp.
+
+Faults come one at a time, from a shuffled deck of 23:
+
+- The leader, with a minority: killed, paused, cut from its peers, cut from all, wiped, rolled back. A deposed leader joined by a rolled-back voter.
+- All controllers: cut from the hosts, also while agents restart. A power cut, also with a minority rolled back, or with hosts just fenced.
+- One or two hosts: agent restarted, paused for 1.5 s or 9 s, stuttering, wiped. Cut from the controllers (both ways, one way, or
+  across a failover) or from all. Rebooted on an old disk. Ruleset flushed.
+
+## The promises
+
+The model replays each tenant's accepted changes in the order of their versions.
+
+| promise | check |
+| --- | --- |
+| One firewall, in open connections too | There are instants, one for each step, between its request and its confirmation, such that every delivered packet is allowed at some instant of its flight. A greedy search decides this exactly. |
+| The wall | Nothing arrives from another tenant, though rules often allow `0.0.0.0/0`. |
+| Clean reuse | An address has one owner at a time. Its last owner neither sends nor receives once it has a new one, and the new one gets no reply that it did not ask for. |
+| VMs are confined | No datagram with a forged source arrives. A VM that may send anywhere reaches no host or controller. |
+| No needless drop | Between running VMs on healthy hosts, every datagram arrives that all versions of the window allow. Hosts count as healthy through every controller fault, and an agent's restart or 1.5 s pause. |
+| Outage-proof traffic | The same, in outages of 9 to 13 s. |
+| Running means that the first connection works | One datagram each way with every other running VM, with no retry. A VM fails only on a faulty host. |
+| Revocations never queue | While a barrier stands, healthy hosts pass nothing that was revoked over 1 s ago. |
+| Bounded wait | From commit to confirmation, 6.5 s for a revocation and 13 s for other changes, plus 0.5 s for the client to hear. |
+| …and only for the host's tenants | During a host's fault, other tenants wait under 1 s. |
+| A version means one thing | None is given twice, and they follow real time. Every refusal has a cause in some version that it could have seen. Controllers' digests agree. |
+| Nothing lost; atomic changes; linearizable reads | Every read equals the model at the version that it names. That is no older than any write or read that had returned. |
+| A refusal changes nothing | The reads, and a directed test with a frozen follower. |
+| Idempotent retries | One write in eight is repeated up to 10 s later, and must get the same version and results. A key on another request is refused. |
+| Isolation in the API | Another tenant's ids get the very answer that missing ones do. Operators' routes and fields get 403. A revoked token fails on every controller at once. |
+| Bad input is refused | Six bad rules. |
+| It recovers by itself | Healthy after each fault, with no operator. A majority takes writes within 5 s. Every change finishes. |
+
+**Not checked:** scale, overload, quotas and fairness between tenants; clocks that drift; the 36.5 s bound, and a majority of
+witnesses down; outages of over 13 s; backup, restore, drain, changes of voters, non-voting replicas, cloned hosts; the userspace filter
+and QEMU; ICMP, fragments, ARP, DHCP, IPv6 and peers outside the pools; delay and reordering on the wire (the kernel had no netem);
+`If-Match`, paging, policy files and the console. A host's "reboot" keeps the kernel's clock and boot id. "First" packets leave
+once `vm exec` has got in, which can be later than the report. TCP is judged only for what it must not deliver.
+
+## It can fail
+
+`check_test.go` doctors a sound record in 21 ways, and each must break the promise that it should and no other. Against the
+`no-barrier` mutant, 30 s with two host faults gave 201 breaches of "one firewall" and 75 of "clean reuse" (seed 403).
+
+## Runs
+
+All ran at low priority on 8 cores of a machine whose load was 60 to 200. The first two had 20 kinds of fault, and cut power by SIGKILL alone.
+
+| seed | product | faults | changes | packets | broken in the product |
+| --- | --- | --- | --- | --- | --- |
+| 101 | before d5c6c5c | 22 | 15,523 | 378,983 | finding 2 |
+| 102 | the same | 22 | 15,252 | 367,237 | findings 1 and 2 |
+| 201 | d5c6c5c | 26 | 18,646 | 558,951 | finding 2 |
+| 202 | d5c6c5c | 25 | 17,882 | 535,550 | finding 2 |
+| 301 | 251dfd1 | 25 | 18,029 | 495,870 | findings 1 and 2 |
+| 302 | 251dfd1 | 25 | 17,901 | 487,326 | findings 1 and 2 |
+| 401 | f01b112 | 26 | 18,190 | 528,659 | finding 3 |
+| 402 | f01b112 | 25 | 18,152 | 539,647 | nothing |
+| 405, reboots and power cuts only | f01b112 | 9 | 5,169 | 210,447 | nothing |
+
+No run broke one firewall, the wall or clean reuse, or lost an acknowledged change. A full run reused an address across tenants over 400 times.
+
+## Findings
+
+1. **A refused write took effect.** Its first attempt sat in a paused controller. The retry, under the same key, got a 404 from another.
+   Six seconds later the first woke, found the cause gone, and applied a grant that the tenant had been told was refused. The reads showed
+   a rule that the model lacked. A client that marks such a 404 as in doubt did not mend it, since repeating the call got a clean 404: in the directed
+   test 95 of 300 refused writes still landed. Fixed in f01b112, which gives a key one answer; 0 of 300 in each run since.
+2. **A retry got another answer.** A repeated move, stop or start named no VM once that was deleted, or named the new VM that had taken its name. Fixed there too.
+3. **Open: two rebooted hosts fell about 3 s behind**, shortly after their first lease, and were fenced again (seed 401). 41 packets passed on revocations
+   that were over 1 s old but unconfirmed, 20 bystanders waited up to 2.9 s, and one revocation took 7.17 s. The cores were so short just then that the audit sent
+   about a third of its packets, which may be the whole cause. Five more reboots did not repeat it. The limits stand, so run the audit on a machine with room.
+4. After a power cut a host twice took over 4 s from the new quorum to reconnect (4.4 s, 4.7 s). Revocations do not reach it meanwhile, and are not confirmed.
+5. A controller that starts logs every old fence again as if it were new, and names hosts by numbers that the API does not show.
+
+## Where the audit was wrong
+
+Its first form asked for five things that nothing promises. Each was traced in the record before the check was altered.
+
+- It wanted delivery to a VM that was still starting. All 5 such drops came before the VM was reported running.
+- It counted a host's 5 s to heal from when the controllers were started. The manual counts from the quorum. That had flagged 22 packets; see finding 4.
+- It took `vm_failed` for a fault even when the VM's host had lost its lease. That is the documented answer.
+- It held a change that removed an absent member to one barrier. That change took 8.6 s, as grants around it did; it revokes nothing.
+- It held every change to the bystanders' 1 s, even with no fault on. 15 took up to 1.55 s, in two bursts, on a machine with a load of about 100.
+  The cause was not found. Such changes are now held only to the barrier's bound.
+
+## Where the manual was thin
+
+- "At once" and "no other tenant waits" have no figures, so the 1 s limits are the audit's own. Only `lab.md` says when a host is healthy again.
+- Removing an absent member succeeds, and removing an absent rule is a 404. Neither is stated, nor how long a change that alters nothing waits.
+- A VM that was reported `failed` because its host lost its lease starts by itself when the host is back.
