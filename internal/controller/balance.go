@@ -18,18 +18,30 @@ const (
 	// A leader with so many settled peers leaves the hosts to them, which adds a fifth at most to the
 	// load of each. Every change passes the leader three times or more, and would queue behind its updates.
 	peersToSpareLeader = 5
+
+	// Hosts get a change only once their replica has applied it, so one slow machine would slow nearly every tenant.
+	// A replica whose Lag is lagSlack over twice a peer's for lagRounds sends hosts away, and asks for none for lagPenalty.
+	lagSlack   = 50 * time.Millisecond
+	lagRounds  = 4
+	lagPenalty = time.Minute
 )
 
 // balance spreads hosts over the replicas that can serve them.
 type balance struct {
 	mu    sync.Mutex
 	peers map[consensus.NodeID]peerLoad
+
+	// Only plan uses these.
+	lagging     int // rounds in a row
+	closedUntil time.Time
 }
 
 // load is what a replica that can reach a quorum tells the others.
 type load struct {
 	Addr  string `cbor:"1,keyasint"`
 	Hosts int    `cbor:"2,keyasint"`
+	// Lag is how long it took to apply all that was committed, up to balanceEvery.
+	Lag time.Duration `cbor:"3,keyasint"`
 }
 
 type peerLoad struct {
@@ -75,27 +87,40 @@ func (c *controller) balanceLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		began := time.Now()
 		readCtx, cancel := context.WithTimeout(ctx, balanceEvery)
 		err := c.log.Read(readCtx)
 		cancel()
-		if err != nil {
-			continue
-		}
-		own := load{c.Node.Advertise.Hosts, c.hosts.count()}
+		own := load{c.Node.Advertise.Hosts, c.hosts.count(), time.Since(began)}
 		to, peers := c.balance.lightest()
-		fair := to.Hosts + to.Hosts/5
-		if peers >= peersToSpareLeader && c.log.Leader() == c.Node.ID {
-			fair = 0
-		} else {
+		moves, open := c.balance.plan(time.Now(), own, to, peers, c.log.Leader() == c.Node.ID)
+		if open && err == nil {
 			c.broadcast(encodeMessage(loadMessage, own))
 		}
-		// The slack keeps a fleet that is nearly even, or small, from moving at all.
-		if peers > 0 && own.Hosts > fair+4*movesPerRound {
-			for _, conn := range c.hosts.settled(movesPerRound) {
-				go func() { _ = conn.Send(&wire.Down{Move: to.Addr}) }()
-			}
+		for _, conn := range c.hosts.settled(moves) {
+			go func() { _ = conn.Send(&wire.Down{Move: to.Addr}) }()
 		}
 	}
+}
+
+// plan says how many hosts to send to the lightest of the settled peers this round, and whether to ask for any.
+func (b *balance) plan(now time.Time, own, lightest load, peers int, leading bool) (moves int, open bool) {
+	if b.lagging++; peers == 0 || own.Hosts <= 4*movesPerRound || own.Lag < 2*lightest.Lag+lagSlack {
+		b.lagging = 0
+	}
+	if b.lagging >= lagRounds {
+		b.closedUntil = now.Add(lagPenalty)
+		return max(movesPerRound, own.Hosts/8), false
+	}
+	fair, spared := lightest.Hosts+lightest.Hosts/5, leading && peers >= peersToSpareLeader
+	if spared {
+		fair = 0
+	}
+	// The slack keeps a fleet that is nearly even, or small, from moving at all.
+	if peers > 0 && own.Hosts > fair+4*movesPerRound {
+		moves = movesPerRound
+	}
+	return moves, !spared && now.After(b.closedUntil)
 }
 
 func (h *hosts) count() int {
@@ -110,10 +135,11 @@ func (h *hosts) settled(n int) []*hostConn {
 	defer h.mu.Unlock()
 	var picked []*hostConn
 	for _, conns := range h.conns {
+		if len(picked) == n {
+			break
+		}
 		if conn := conns[len(conns)-1]; time.Since(conn.since) > settleTime {
-			if picked = append(picked, conn); len(picked) == n {
-				break
-			}
+			picked = append(picked, conn)
 		}
 	}
 	return picked

@@ -1,0 +1,49 @@
+package controller
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWhoSendsHostsAway(t *testing.T) {
+	const quick, slow = 10 * time.Millisecond, balanceEvery
+	for name, c := range map[string]struct {
+		own, lightest load
+		peers         int
+		leading       bool
+		moves         int
+		open          bool
+	}{
+		"nearly even":              {load{Hosts: 1100, Lag: quick}, load{Hosts: 1000, Lag: quick}, 2, false, 0, true},
+		"over its share":           {load{Hosts: 2000, Lag: quick}, load{Lag: quick}, 2, false, movesPerRound, true},
+		"alone":                    {load{Hosts: 2000, Lag: slow}, load{}, 0, false, 0, true},
+		"the leader of three":      {load{Hosts: 1000, Lag: quick}, load{Hosts: 1000, Lag: quick}, 2, true, 0, true},
+		"the leader of many":       {load{Hosts: 1000, Lag: quick}, load{Hosts: 1000, Lag: quick}, 9, true, movesPerRound, false},
+		"slower than its peers":    {load{Hosts: 800, Lag: slow}, load{Hosts: 1000, Lag: quick}, 2, false, 100, false},
+		"as slow as its peers are": {load{Hosts: 800, Lag: slow}, load{Hosts: 1000, Lag: slow / 2}, 2, false, 0, true},
+	} {
+		var b balance
+		moves, open := 0, false
+		for range lagRounds {
+			moves, open = b.plan(time.Unix(1, 0), c.own, c.lightest, c.peers, c.leading)
+		}
+		if moves != c.moves || open != c.open {
+			t.Errorf("%s: moves %d hosts and is open=%v, want %d and %v", name, moves, open, c.moves, c.open)
+		}
+	}
+}
+
+func TestAReplicaThatLaggedAsksForHostsOnlyLater(t *testing.T) {
+	var b balance
+	now, peer := time.Unix(1, 0), load{Hosts: 1000}
+	for round := 1; round <= lagRounds; round++ {
+		if moves, _ := b.plan(now, load{Hosts: 1000, Lag: balanceEvery}, peer, 2, false); (moves > 0) != (round == lagRounds) {
+			t.Fatalf("round %d moves %d hosts", round, moves)
+		}
+	}
+	for after, want := range map[time.Duration]bool{lagPenalty / 2: false, 2 * lagPenalty: true} {
+		if _, open := b.plan(now.Add(after), load{}, peer, 2, false); open != want {
+			t.Errorf("%v after it lagged, open is %v", after, open)
+		}
+	}
+}
