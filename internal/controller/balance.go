@@ -20,8 +20,9 @@ const (
 	peersToSpareLeader = 5
 
 	// Hosts get a change only once their replica has applied it, so one slow machine would slow nearly every tenant.
-	// A replica whose Lag is lagSlack over twice a peer's for lagRounds sends hosts away, and asks for none for lagPenalty.
-	lagSlack   = 50 * time.Millisecond
+	// A replica whose Lag is lagSlack over twice a peer's for lagRounds sends
+	// a quarter of its hosts away, and asks for none for lagPenalty.
+	lagSlack   = 100 * time.Millisecond
 	lagRounds  = 4
 	lagPenalty = time.Minute
 )
@@ -109,8 +110,8 @@ func (b *balance) plan(now time.Time, own, lightest load, peers int, leading boo
 		b.lagging = 0
 	}
 	if b.lagging >= lagRounds {
-		b.closedUntil = now.Add(lagPenalty)
-		return max(movesPerRound, own.Hosts/8), false
+		b.lagging, b.closedUntil = 0, now.Add(lagPenalty)
+		return own.Hosts / 4, false
 	}
 	fair, spared := lightest.Hosts+lightest.Hosts/5, leading && peers >= peersToSpareLeader
 	if spared {

@@ -19,7 +19,7 @@ func TestWhoSendsHostsAway(t *testing.T) {
 		"alone":                    {load{Hosts: 2000, Lag: slow}, load{}, 0, false, 0, true},
 		"the leader of three":      {load{Hosts: 1000, Lag: quick}, load{Hosts: 1000, Lag: quick}, 2, true, 0, true},
 		"the leader of many":       {load{Hosts: 1000, Lag: quick}, load{Hosts: 1000, Lag: quick}, 9, true, movesPerRound, false},
-		"slower than its peers":    {load{Hosts: 800, Lag: slow}, load{Hosts: 1000, Lag: quick}, 2, false, 100, false},
+		"slower than its peers":    {load{Hosts: 800, Lag: slow}, load{Hosts: 1000, Lag: quick}, 2, false, 200, false},
 		"as slow as its peers are": {load{Hosts: 800, Lag: slow}, load{Hosts: 1000, Lag: slow / 2}, 2, false, 0, true},
 	} {
 		var b balance
