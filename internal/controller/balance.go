@@ -25,6 +25,8 @@ const (
 	lagSlack   = 100 * time.Millisecond
 	lagRounds  = 4
 	lagPenalty = time.Minute
+	// tooLate is a Lag at which all hosts must go at once, before the leader blames them for it.
+	tooLate = 600 * time.Millisecond
 )
 
 // balance spreads hosts over the replicas that can serve them.
@@ -32,7 +34,7 @@ type balance struct {
 	mu    sync.Mutex
 	peers map[consensus.NodeID]peerLoad
 
-	// Only plan uses these.
+	// Only balanceLoop uses these.
 	lagging     int // rounds in a row
 	closedUntil time.Time
 }
@@ -41,7 +43,7 @@ type balance struct {
 type load struct {
 	Addr  string `cbor:"1,keyasint"`
 	Hosts int    `cbor:"2,keyasint"`
-	// Lag is how long it took to apply all that was committed, up to balanceEvery.
+	// Lag is how long it took to apply all that was committed, up to tooLate.
 	Lag time.Duration `cbor:"3,keyasint"`
 }
 
@@ -89,19 +91,40 @@ func (c *controller) balanceLoop(ctx context.Context) {
 			return
 		}
 		began := time.Now()
-		readCtx, cancel := context.WithTimeout(ctx, balanceEvery)
+		readCtx, cancel := context.WithTimeout(ctx, tooLate)
 		err := c.log.Read(readCtx)
 		cancel()
 		own := load{c.Node.Advertise.Hosts, c.hosts.count(), time.Since(began)}
+		if refuges := c.balance.refuges(time.Now(), own); len(refuges) > 0 {
+			c.move(c.hosts.pick(own.Hosts, 0), refuges...)
+			continue
+		}
 		to, peers := c.balance.lightest()
 		moves, open := c.balance.plan(time.Now(), own, to, peers, c.log.Leader() == c.Node.ID)
 		if open && err == nil {
 			c.broadcast(encodeMessage(loadMessage, own))
 		}
-		for _, conn := range c.hosts.settled(moves) {
-			go func() { _ = conn.Send(&wire.Down{Move: to.Addr}) }()
+		c.move(c.hosts.pick(moves, settleTime), to.Addr)
+	}
+}
+
+func (c *controller) move(conns []*hostConn, to ...string) {
+	for i, conn := range conns {
+		go func() { _ = conn.Send(&wire.Down{Move: to[i%len(to)]}) }()
+	}
+}
+
+// refuges returns, if this replica is too late, the peers that have been prompt while it waited.
+// When the whole cluster stalls there is none.
+func (b *balance) refuges(now time.Time, own load) (addrs []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, p := range b.peers {
+		if own.Lag >= tooLate && now.Sub(p.heard)+p.Lag < tooLate/2 {
+			b.closedUntil, addrs = now.Add(lagPenalty), append(addrs, p.Addr)
 		}
 	}
+	return addrs
 }
 
 // plan says how many hosts to send to the lightest of the settled peers this round, and whether to ask for any.
@@ -130,8 +153,8 @@ func (h *hosts) count() int {
 	return len(h.conns)
 }
 
-// settled picks up to n connections that are not new.
-func (h *hosts) settled(n int) []*hostConn {
+// pick picks up to n connections of at least an age.
+func (h *hosts) pick(n int, age time.Duration) []*hostConn {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var picked []*hostConn
@@ -139,7 +162,7 @@ func (h *hosts) settled(n int) []*hostConn {
 		if len(picked) == n {
 			break
 		}
-		if conn := conns[len(conns)-1]; time.Since(conn.since) > settleTime {
+		if conn := conns[len(conns)-1]; time.Since(conn.since) >= age {
 			picked = append(picked, conn)
 		}
 	}

@@ -1,8 +1,11 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/consensus"
 )
 
 func TestWhoSendsHostsAway(t *testing.T) {
@@ -45,5 +48,23 @@ func TestAReplicaThatLaggedAsksForHostsOnlyLater(t *testing.T) {
 		if _, open := b.plan(now.Add(after), load{}, peer, 2, false); open != want {
 			t.Errorf("%v after it lagged, open is %v", after, open)
 		}
+	}
+}
+
+func TestOnlyAReplicaThatIsLateAloneSendsAllItsHostsAway(t *testing.T) {
+	now := time.Unix(100, 0)
+	b := balance{peers: map[consensus.NodeID]peerLoad{
+		1: {load: load{Addr: "stalled too"}, heard: now.Add(-tooLate)},
+		2: {load: load{Addr: "slow too", Lag: tooLate * 2 / 3}, heard: now},
+	}}
+	if got := b.refuges(now, load{Lag: tooLate}); got != nil {
+		t.Errorf("in a stall of the whole cluster, hosts go to %v", got)
+	}
+	b.peers[3] = peerLoad{load: load{Addr: "prompt", Lag: time.Millisecond}, heard: now}
+	if got := b.refuges(now, load{Lag: tooLate / 2}); got != nil {
+		t.Errorf("a replica that is not too late sends its hosts to %v", got)
+	}
+	if got := b.refuges(now, load{Lag: tooLate}); !slices.Equal(got, []string{"prompt"}) {
+		t.Errorf("hosts go to %v", got)
 	}
 }
