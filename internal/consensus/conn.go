@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/palisade-cloud/palisade/internal/pause"
 )
 
 const (
@@ -113,7 +115,7 @@ func (t *transport) dial(to NodeID, purpose lane) (*conn, error) {
 }
 
 func (c *conn) sendPulse() {
-	for sleep(c.ctx, pulse) {
+	for pause.For(c.ctx, pulse) == nil {
 		if _, err := c.tls.Write([]byte{0}); err != nil {
 			return // the reader finds out too, after it has drained what arrived
 		}
@@ -147,14 +149,4 @@ func (c *conn) read(buffer []byte) ([]byte, error) {
 	frame := slices.Grow(buffer[:0], int(size))[:size]
 	_, err = io.ReadFull(c.r, frame)
 	return frame, err
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/pause"
 )
 
 // AddMember adds a replica, or changes its address or role, and waits until that is committed. A new voter
@@ -91,10 +92,8 @@ func (n *Node) until(ctx context.Context, try func() (done bool, err error)) err
 		if done || err != nil {
 			return err
 		}
-		select {
-		case <-time.After(core.TickInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := pause.For(ctx, core.TickInterval); err != nil {
+			return err
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/pause"
 )
 
 const (
@@ -143,7 +144,7 @@ func pump[T any](t *transport, to NodeID, purpose lane, q *queue[T], encode func
 					t.cfg.Log.Warn("cannot reach a replica", "replica", to, "error", err)
 				}
 				complained = true
-				sleep(t.ctx, redialAfter)
+				_ = pause.For(t.ctx, redialAfter)
 				continue
 			}
 			complained = false
@@ -164,7 +165,7 @@ func (t *transport) sendSnapshots(to NodeID, p *peer) {
 			t.fail(err)
 		} else if err != nil && t.Err() == nil {
 			t.cfg.Log.Warn("cannot send a snapshot", "replica", to, "error", err)
-			sleep(t.ctx, pulse)
+			_ = pause.For(t.ctx, pulse)
 		}
 		t.post(func(time.Time) { t.core.SnapshotSent(to, err == nil) })
 	}
@@ -199,7 +200,7 @@ func (t *transport) accept() {
 	for t.Err() == nil {
 		plain, err := t.cfg.Listener.Accept()
 		if err != nil {
-			sleep(t.ctx, redialAfter) // out of file descriptors, or closing
+			_ = pause.For(t.ctx, redialAfter) // out of file descriptors, or closing
 			continue
 		}
 		t.workers.Go(func() {

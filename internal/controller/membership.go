@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/consensus"
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/pause"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
 
@@ -19,15 +20,13 @@ const (
 // takeSeat makes the cluster's view of this controller match its folder: its addresses, which hosts
 // learn, and its vote. A joiner asks for its own vote, so none is ever given to a machine that is not running.
 func (c *controller) takeSeat(ctx context.Context) {
-	for pause := membershipRetry; ; pause = min(2*pause, membershipTimeout) {
+	for wait := membershipRetry; ; wait = min(2*wait, membershipTimeout) {
 		err := c.trySeat(ctx)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
 		c.Log.Warn("cannot take this controller's place in the cluster yet", "err", err)
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if pause.For(ctx, wait) != nil {
 			return
 		}
 	}
@@ -61,14 +60,7 @@ func (c *controller) trySeat(ctx context.Context) error {
 // pruneLoop has the leader forget the records of removed members, such as one declared gone, so that
 // hosts stop trying its address and its name is free again.
 func (c *controller) pruneLoop(ctx context.Context) {
-	tick := time.NewTicker(pruneEvery)
-	defer tick.Stop()
-	for {
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
-			return
-		}
+	for pause.For(ctx, pruneEvery) == nil {
 		status := c.log.Status()
 		if status.Leader != c.Node.ID {
 			continue

@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/agent"
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/pause"
 )
 
 func agentCommand() *cobra.Command {
@@ -80,12 +81,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, log *slog
 // keepRenewed renews the host's certificate whenever it is due. There are months to spare, so a
 // failure only waits for the next round.
 func keepRenewed(ctx context.Context, h *node.Host, controller *atomic.Pointer[string], log *slog.Logger) {
-	for pause := time.Second; ; pause = min(2*pause, time.Hour) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
-		}
+	for wait := time.Second; pause.For(ctx, wait) == nil; wait = min(2*wait, time.Hour) {
 		addr := controller.Load()
 		if addr == nil || !h.Due() {
 			continue

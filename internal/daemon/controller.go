@@ -3,8 +3,8 @@ package daemon
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"os"
+	"regexp"
 	"runtime/debug"
 	"strings"
 

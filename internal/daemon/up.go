@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/local"
 	"github.com/palisade-cloud/palisade/internal/namespace"
+	"github.com/palisade-cloud/palisade/internal/pause"
 )
 
 const upUsage = `Palisade is up, with %d controllers and %d hosts. Their data and logs are in %s.
@@ -85,12 +86,7 @@ func upCommand() *cobra.Command {
 // kill one and see what the rest do.
 func reportFailures(ctx context.Context, cmd *cobra.Command, cluster *local.Cluster) {
 	told := map[*local.Process]bool{}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(250 * time.Millisecond):
-		}
+	for pause.For(ctx, 250*time.Millisecond) == nil {
 		for _, p := range cluster.Processes() {
 			if p.PID() == 0 && !told[p] {
 				told[p] = true

@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/access"
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/pause"
 )
 
 // The limits of a local cluster, whose nodes share one block of 256 loopback addresses.
@@ -238,10 +239,8 @@ func (c *Cluster) Await(ctx context.Context, what string, done func(*client.Stat
 		if err := c.Err(); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return errors.Join(fmt.Errorf("waiting for %s: %w", what, ctx.Err()), last)
-		case <-time.After(25 * time.Millisecond):
+		if err := pause.For(ctx, 25*time.Millisecond); err != nil {
+			return errors.Join(fmt.Errorf("waiting for %s: %w", what, err), last)
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/namespace"
+	"github.com/palisade-cloud/palisade/internal/pause"
 	"github.com/palisade-cloud/palisade/internal/vm"
 )
 
@@ -119,10 +120,8 @@ func (d *Driver) end(ctx context.Context, v id.VM) error {
 			return err
 		}
 		_ = unix.Kill(pid, unix.SIGKILL) // fails only if it has just ended
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(2 * time.Millisecond):
+		if err := pause.For(ctx, 2*time.Millisecond); err != nil {
+			return err
 		}
 	}
 }

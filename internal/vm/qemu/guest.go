@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/pause"
 	"github.com/palisade-cloud/palisade/internal/vm"
 )
 
@@ -112,7 +113,7 @@ func (g *guest) watch() error {
 	g.unwatch = cancel
 	g.driver.watches.Go(func() { dhcp.serve(ctx) })
 	g.driver.watches.Go(func() {
-		for sleep(ctx, pollEvery) == nil {
+		for pause.For(ctx, pollEvery) == nil {
 			g.mu.Lock()
 			if ctx.Err() == nil {
 				if err := errors.Join(g.check(), trimLog(g.path(consoleFile)), trimLog(g.path(errorsFile))); err != nil {
@@ -157,7 +158,7 @@ func (g *guest) stop(ctx context.Context) error {
 		if done, err := g.pressPower(time.Now().After(deadline)); done || err != nil {
 			return err
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := pause.For(ctx, pollEvery); err != nil {
 			return err
 		}
 	}
@@ -210,13 +211,4 @@ func (g *guest) cutPower() error {
 	}
 	g.unwatch()
 	return removeTap(g.id)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
 }

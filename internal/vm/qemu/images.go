@@ -19,6 +19,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/pause"
 	"github.com/palisade-cloud/palisade/internal/vm"
 )
 
@@ -98,7 +99,7 @@ func (c *imageCache) begin(image vm.Image, cached string) *fetch {
 		f.err = c.download(image, cached)
 		close(f.done)
 		if f.err != nil {
-			_ = sleep(c.ctx, retryAfter)
+			_ = pause.For(c.ctx, retryAfter)
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/palisade-cloud/palisade/internal/packet"
+	"github.com/palisade-cloud/palisade/internal/pause"
 	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/vm"
 )
@@ -119,10 +120,8 @@ func (r *Responder) probe(ctx context.Context, spec *vm.Probe) (vm.Answer, error
 
 	start := time.Now()
 	for seq := range spec.Count {
-		select {
-		case <-ctx.Done():
-			return vm.Answer{}, ctx.Err()
-		case <-time.After(time.Until(start.Add(time.Duration(seq) * spec.Interval))):
+		if err := pause.For(ctx, time.Until(start.Add(time.Duration(seq)*spec.Interval))); err != nil {
+			return vm.Answer{}, err
 		}
 		r.mu.Lock()
 		p := packet.Probe{Header: pr.next, Tag: uint64(spec.Tag)<<32 | uint64(seq)}
