@@ -70,17 +70,6 @@ func (n *Node) changeMembers(ctx context.Context, step func(core.Membership) (*c
 	return err
 }
 
-// TransferLeadership waits until the given voter leads. Any replica may be asked.
-func (n *Node) TransferLeadership(ctx context.Context, to NodeID) error {
-	return n.until(ctx, func() (bool, error) {
-		if member, _ := n.core.Members().Find(to); !member.Voter {
-			return false, fmt.Errorf("replica %d is not a voter", to)
-		}
-		n.core.HandTo(to)
-		return n.Leader() == to, nil
-	})
-}
-
 // until runs try on the core, once a tick, until it is done or fails.
 func (n *Node) until(ctx context.Context, try func() (done bool, err error)) error {
 	for {

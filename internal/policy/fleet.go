@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"iter"
-	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -32,9 +30,6 @@ func (f *Fleet) Tunnel(h id.Host) (Endpoint, bool) {
 	e, ok := f.tunnels[h]
 	return e, ok
 }
-
-// Tunnels yields every host and its tunnel, in no order.
-func (f *Fleet) Tunnels() iter.Seq2[id.Host, Endpoint] { return maps.All(f.tunnels) }
 
 // InPool reports whether the address is one that VMs are given.
 func (f *Fleet) InPool(a Addr) bool {
