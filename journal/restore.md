@@ -53,7 +53,8 @@ The 5.3 s is one lease and its margin, which must pass so that no lease of the o
   now asks every controller at the time of the call.
 - **Three pings of 1,011 seemed lost in a rolling restart, and were not.** 44 further runs lost none. The script had ended
   the parent of `ping` and not `ping`, so the file grew between counting its lines and reading its highest number. It now
-  ends `ping`, and names each missing number.
+  ends `ping`, and names each missing number. The old fault shows on a bare loopback too: with only the parent
+  ended, 9 runs of 10 seemed to lose one or two pings, and none had. The new check fails when one reply is dropped, and when the stream ends dark.
 - **`status` was healthy while a new controller had yet to get its vote**, which is just when an operator would go on to
   remove an old one. A join now shows as unfinished until the joiner has its seat.
 - **A healed host's VMs showed as running before their first packet could pass.** The demo failed on this in both of its
