@@ -134,24 +134,38 @@ func (c *Client) WithRetryFor(d time.Duration) *Client {
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// pick takes the working endpoints in turn. One that has failed gets a single
-// call every shunFor, so a dead controller delays few callers.
-func (p *pool) pick(now time.Time, failed *endpoint) *endpoint {
-	n := uint64(len(p.endpoints))
-	turn := p.turn.Add(1)
+// pick takes the working endpoints in turn. One that has failed is asked every shunFor
+// whether it is ready, in the background, so a dead controller delays no further caller.
+func (c *Client) pick(now time.Time, failed *endpoint) *endpoint {
+	n := uint64(len(c.endpoints))
+	turn := c.turn.Add(1)
 	for i := range n {
-		e := p.endpoints[(turn+i)%n]
+		e := c.endpoints[(turn+i)%n]
 		until := e.shunnedUntil.Load()
 		if until == 0 {
 			return e
 		}
-		// A call that has already lost time is not spent on a trial.
-		if failed == nil && now.UnixNano() >= until && e.shunnedUntil.CompareAndSwap(until, now.Add(shunFor).UnixNano()) {
-			return e
+		if now.UnixNano() >= until && e.shunnedUntil.CompareAndSwap(until, now.Add(shunFor).UnixNano()) {
+			go c.try(e)
 		}
 	}
-	if p.endpoints[turn%n] == failed {
+	if c.endpoints[turn%n] == failed {
 		turn++
 	}
-	return p.endpoints[turn%n]
+	return c.endpoints[turn%n]
+}
+
+func (c *Client) try(e *endpoint) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.cfg.AttemptTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.base+"/readyz", nil)
+	if err != nil {
+		return
+	}
+	if response, err := c.http.Do(request); err == nil {
+		if response.StatusCode < http.StatusMultipleChoices {
+			e.shunnedUntil.Store(0)
+		}
+		response.Body.Close()
+	}
 }

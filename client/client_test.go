@@ -114,6 +114,26 @@ func TestAControllerThatRecoversIsUsedAgain(t *testing.T) {
 	})
 }
 
+func TestASilentControllerDelaysOnlyTheFirstCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, _ := connect(t, client.Config{}, enforced, paused)
+		delayed := 0
+		for range 100 {
+			began := time.Now()
+			if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil {
+				t.Fatal(err)
+			}
+			if time.Since(began) > 0 {
+				delayed++
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		if time.Sleep(3 * time.Second); delayed != 1 {
+			t.Errorf("%d calls were delayed", delayed)
+		}
+	})
+}
+
 func TestAnOutageEndsInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, _ := connect(t, client.Config{RetryFor: 5 * time.Second}, paused, noQuorum)
