@@ -62,7 +62,7 @@ The last two runs also failed the bench's check, and we had not kept the reason.
 
 **Collections.** Medians were now good and tails were not. Each controller collected every 4 s, for 100 ms, and most of that work was assists. A goroutine that allocates during a collection
 must first scan 64 KB, `crypto/tls` allocates on every read, and a controller has 1,333 readers. So for a tenth of a second no acknowledgement got through. The controller now
-runs with `GOGC=300`, which doubles its memory to about 1.1 GB. The runs that followed were on a contended machine and prove little: 71/492 at G = 35, and 36/191 at G = 30 with a best five seconds of 27/95.
+runs with `GOGC=200`. We first took 300, which looked like 1.1 GB in short runs and passed 2 GB after seven minutes, as the audit trails filled. The runs that followed, at 300, were on a contended machine and prove little: 71/492 at G = 35, and 36/191 at G = 30 with a best five seconds of 27/95.
 
 G is 32 ms. That is arithmetic more than measurement: two gaps and about 25 ms must fit in 100.
 

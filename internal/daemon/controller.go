@@ -16,7 +16,7 @@ import (
 
 // controllerGC makes collections rare. During one, every host's goroutine must help
 // with the marking before it can read an acknowledgement, which stalls all rollouts.
-const controllerGC = 300
+const controllerGC = 200
 
 func controllerCommand() *cobra.Command {
 	var flags serviceFlags
