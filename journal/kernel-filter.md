@@ -108,6 +108,24 @@ Between two hosts the excess is about two thirds nftables and one third routing:
 the second lookup after the rewrite. No one step stands out. To reach the goal, established flows would have to skip the
 IP stack, and this kernel has no flow table.
 
+Giving the small sets fixed hash tables too gained less than one point, and was not kept.
+
+## Beside OVN
+
+Fifty agents on 8 cores are bound by CPU. The goal was a p99 twenty times lower than OVN's.
+
+| p99 ms at 2,000 changes a second | OVN, just before | Palisade |
+| --- | --- | --- |
+| first run | 2,000 | 346 |
+| redo only the entries that an edit names (6c6c913) | not run | 153 to 193 |
+| the same with 10 ms, then 20 ms, between a host's updates in place of 2 | not run | 134; 94 to 112 |
+| later, still at 2 ms (the first pair shared its cores with a benchmark of mine) | 2,846; 1,673 | 140; 151 |
+| the gap follows the host's round trip (79a6ce6), with other work on the cores | 1,880; 4,701 | 540; 189 |
+| the same, both at nice -19 | 2,664; 2,187; 1,793 | 84; 107; 67 |
+
+I expected the kernel's transactions to be the cost. They took a third of the filter's time, and working out the lists took
+more. One thread for each agent in place of two changed nothing.
+
 ## Faults that tests found
 
 - `nft list ruleset` aborted on a rule that used one map's result in another's key. Results now pass through the packet's
@@ -115,6 +133,12 @@ IP stack, and this kernel has no flow table.
 - A packet from outside for a pool address with no VM went back out of the uplink, to the router that sent it.
 - A run dropped three allowed ACKs. A brief revocation had stopped the SYN-ACK, the probe went on regardless, and conntrack
   called it invalid. Such a segment is now judged by itself (48e3fe0).
+- On cores that other work had filled, a run dropped 39 allowed replies. It kept no record, so the cause is inferred: probes
+  that were sent out of order let a responder's ACK precede the SYN, and its host took it for the initiator. A test of that
+  order now passes, because any admitted packet corrects the flow's roles (ceae6da). A SYN cannot do so, since conntrack calls
+  it invalid: the responder's packets are dropped until the initiator sends something else. That is still open.
+- Another starved run dropped 19 packets. The ten that it listed fell within the moment when a returning host got its lease,
+  which the bench noted before the kernel had it. It now notes it after. A starved run also overran the bound on waiting.
 - A faster `policy.Set` began to accept an edit after a restart with no snapshot, which emptied the sets. The restart test
   caught it, and the filter now checks for itself.
 - VMs outlived `palisade up`. A socket pair made in the host's namespace kept that namespace alive from inside each VM.
