@@ -48,7 +48,7 @@ The workload matters as much. With the `early-reuse` mutant `laptop.json` kept e
 
 ## Faults of the checker itself
 
-The simulation found both.
+The simulation found all three.
 
 - **An exponential search.** Porcupine took 42 of the 72 CPU-seconds of 400 seeds. Reads pile up in an outage, and the model let
   a write be tried ahead of an older version, to fail only later. Writes now must come in the order of their versions, and at most
@@ -56,6 +56,8 @@ The simulation found both.
 - **A false alarm, seed 107479 at 07561cc.** A stray reply reached an address's new owner and, as the rules allowed, opened a flow the
   other way round. The checker knows that case, but had skipped the packet because its host's clock had lately been wild. It later
   called the revocation of that flow a needless drop. An unjudged reply now ends the must-allow claims of its connection.
+- **A false alarm, seed 1039646 at 251dfd1.** A change that altered nothing was given the time of one barrier. It is confirmed only
+  with every change before it, and a grant among those passes two.
 
 ## Speed
 

@@ -54,7 +54,7 @@ Three things were not sharp at first.
 
 ## Faults found
 
-A seed replays only on the commit that it was found at, since any change shifts the draws. The first three were found before
+A seed replays only on the commit that it was found at, since any change shifts the draws. The first three rows were found before
 the simulation's first commit.
 
 | Seed | What happened | Outcome |
@@ -63,9 +63,14 @@ the simulation's first commit.
 | 3652, 6238 | A fenced witness lost its seat at once, though it was about to join again. A panel of three shrank to one, whose death would have stalled every barrier. | Fixed in 68548b1: with no one to take the seat, it stays until the lease is lost. |
 | 1178, 2650 | A paused follower got its healthy hosts fenced: an agent needs up to 2.2 s to leave a silent controller. They joined again in time, unless the quorum went in that moment. | Left as it is; see below. |
 | 14459 at 77e676b | A join that was in flight when its machine was stopped reached the log after the host was declared off. The dead machine came back to life in the ledger, became the only witness, and every barrier waited for ever. | Fixed in bcd8654: declaring a host off voids the joins asked before. |
-| 107479 at 07561cc | A false alarm of the checker. | See [checker.md](checker.md). |
+| 1031862, 1035400, 1044992, 1045331 at 251dfd1 | One fault cost a healthy host its lease. A follower heard its leader but was not heard. It kept sending updates, so its agents took it for busy and stayed, though their joins went nowhere and, once they were fenced, no witness would help. The patience for a busy controller was new: it had just been added for load. | Fixed in 35718ec: a fenced host has no such patience. |
+| 1003553, 1024407, 1032653 at 251dfd1 | The agent's word that it had prepared a tenant was lost, and nothing repeated it. The host stayed loading, and joined and was fenced for ever. | Fixed in 35718ec: a fenced host says it again. |
+| 1011904 at 251dfd1 | A timeout, a pause before dialling and a pause before joining added up: the host had no lease until 5.9 s after its fault had ended. | Fixed in 35718ec: time spent reaching a controller counts towards the last pause. |
+| 107479 at 07561cc, 1039646 at 251dfd1 | False alarms of the checker. | See [checker.md](checker.md). |
 
-None of them let a packet through wrongly.
+None of them let a packet through wrongly. The nine seeds at 251dfd1 came from a run of 45,793, so the rarer kinds show once in
+10,000 to 50,000 seeds, and the fixed seeds of `make test` would never meet them. Each passed once the fixes were applied to that commit.
+Since a seed does not survive other changes, the first two of those faults also have scripted tests, which fail without the fix.
 
 The fence after a follower's pause stays because the cure, more patience, would break the 6.5 s of Bounded wait, and one such
 fault costs no lease. Outage-proof traffic covers only unfenced hosts, so the simulation excuses a host that one fault of the
