@@ -49,3 +49,42 @@ and the 105 ms of margin are nearly all spent on drift. The simulation could not
 lease written off while the host could still have it. A step now takes the clock itself, and reads it once it holds all that it will act on.
 
 The other cure was to start the wait one step later. That needs no clock inside the replica, but costs up to 25 ms of the 145 that the bounded wait has for its commits.
+
+## The two times, measured
+
+Commit 65ec4ef reads them from `PALISADE_LEASE` and `PALISADE_SUSPECT`, and ebdb09e removes that. Every run is `palisade-lab bench FILE --seed N --dir D`, on eight cores of a
+shared machine. Fences are counted in the controllers' logs. There are three workloads:
+
+- **Dead host.** `laptop.json` (40 hosts) at 50 changes a second with no VM churn, and a `reboot` of one host that lasts 16 s. Seeds 4211 to 4213, the six settings side by side.
+- **Pauses.** The same fleet and load. Eight agents `pause`, one after another, two each for 0.4, 0.8, 1.6 and 2 s. All count as healthy. Seeds 4601 to 4603, side by side.
+- **Burst.** The fleet of `burst.json`, with 5 s at twenty times the rate between 2 s and 8 s of calm. Three runs with `--hosts 200 --rate 250` on cores that other
+  jobs also saturated (seeds 4501 to 4503), and one with `--hosts 500 --rate 400` (seed 4511), the settings in turn.
+
+| lease | suspect | dead host: slowest change, s | pauses: fenced, of 8 | pauses: leases lost (packets dropped) | four bursts: fenced, leases lost |
+| --- | --- | --- | --- | --- | --- |
+| 2 s | 1.25 s | 3.36, 3.32, 3.32 | 4, 4, 4 | 2, 2, 2 (46, 34, 64) | 0, 0 |
+| 5 s | 0.25 s | 5.42, 5.44, 5.41 | 8, 7, 8 | 0 | 0, 0 |
+| 5 s | 0.5 s | 5.68, 5.65, 5.66 | 6, 6, 6 | 0 | 0, 0 |
+| **5 s** | **1.25 s** | **6.40, 6.43, 6.41** | **4, 4, 4** | **0** | **0, 0** |
+| 5 s | 3 s | 8.15, 8.13, 8.21 | 0, 0, 0 | 0 | 0, 0 |
+| 10 s | 1.25 s | 11.52, 11.53, 11.51 | 4, 4, 4 | 0 | 0, 0 |
+
+The wait is the two times and 0.1 to 0.3 s. On saturated cores (seeds 4201 to 4203) the default's was 6.76, 7.26 and 7.57 s, which is past the promise.
+
+**The lease decides what a pause costs, and the time to suspect does not.** A fenced host joins again while its old lease serves, so at 5 s even eight fences
+dropped no packet. A 2 s lease cannot outlast a 2 s pause. A 10 s lease bought nothing here.
+
+**We expected a short time to suspect to fence healthy hosts in a burst. None of the 24 runs fenced one**, though their p99 to enforced ran from 0.3 s to 46 s, and most
+broke Bounded wait. Overload makes many hosts late together, and the leader then doubts itself. To check that this is the reason, a scratch build raised the threshold in
+`manyQuiet` from 5% of the hosts to all of them. It ran beside the real one on the 200-host burst, each on two cores, with seeds 4531 and 4532:
+
+| suspect | | fences | healthy leases lost | allowed packets dropped |
+| --- | --- | --- | --- | --- |
+| 0.25 s | as built | 0, 0 | 0, 0 | 0, 0 |
+| 0.25 s | without the 5% rule | 1,006, 1,255 | 210, 182 | 1,317, 420 |
+| 1.25 s | as built | 0, 0 | 0, 0 | 0, 0 |
+| 1.25 s | without the 5% rule | 247, 245 | 113, 0 | 238, 0 |
+
+So that rule protects a loaded fleet, and the time to suspect is a second line behind it. We keep 5 s and 1.25 s. Suspecting at 0.25 s would save a dead host's tenants one second
+in 6.4. In return nearly every pause of 0.4 s would be logged as a fence and a join, and where the 5% rule does not apply there would be four or five times the fences.
+A load that makes just under 5% of a large fleet late was not measured.

@@ -102,3 +102,5 @@ The conformance suite passed at its first run, which proves little, so it was ru
 
 Its first version asked that either host alone enforce any revocation. That is more than the promises need: the responder's
 host judges the whole flow, and the kernel filter at the initiator checks only egress. The case now asks for exactly that.
+That left two things untested, which now have cases: a flow that only the responder's host refused has no replies, and that host alone sees an
+initiator leave its group. The first is [a real trap](scoped-delivery.md#what-the-checker-found). Both filters passed both.

@@ -26,6 +26,20 @@ for three reasons that no measurement would change:
 **The window** (chosen). A host admits a flow only if every version from the tenant's floor to its head allows it. This
 intersects verdicts, not facts. Revocations take one round and wait for nothing; grants take one round, or two behind a revocation.
 
+## The rewrite, measured
+
+Both schemes ran side by side from one build with `-tags mutants`, the first with `PALISADE_MUTANT=facts-intersected`, on eight cores that other jobs kept saturated:
+`palisade-lab bench workloads/laptop.json --seed N --hosts-per-process 20`. That is 40 hosts for 20 s at 100 changes a second, 15% of them replacements of a rule by
+an overlapping one, with one host cut off for 9 s.
+
+| needless drops, of the probes that had to be allowed | seed 4301 | seed 4302 | seed 4303 |
+| --- | --- | --- | --- |
+| in-place rewrite | 235 of 20,028 | 206 of 19,933 | 351 of 16,463 |
+| **the window** | **0** of 19,143 | **0** of 19,905 | **0** of 19,279 |
+
+Neither allowed a packet wrongly. The rewrite's 1 to 2% is no estimate for ordinary traffic, since most probes aim at changes and faults. The mutant also flatters it: it
+intersects only rules, and still bridges a VM's move from one group to another.
+
 ## Making the window cheap
 
 The starting design gave every fact an interval, memberships included. That is 142,000 intervals on each of 4,000 packed hosts, and

@@ -28,3 +28,22 @@ since no witness hears of it. When the network heals, the witnesses learn of 4,0
 
 **Hosts ask after half a missed renewal.** Asking when the lease is nearly over saves datagrams, but then a two-second restart of the agent during an outage outlasts what is left.
 A vouch costs 3.7 µs (`BenchmarkAnswer`, on a busy machine), so 4,000 hosts asking every 1.5 s are 1% of a witness's core.
+
+## Against plain leases
+
+Commit 65ec4ef has the alternatives, and ebdb09e removes them: with `PALISADE_PLAIN_LEASES=1` the leader never names a panel, and
+`PALISADE_LEASE=60s` sets the length. The workload is `laptop.json` (40 hosts) for 95 s, at 10 changes and 1,000 probes a second with no VM churn,
+and one fault of 75 s from the fifth second: either `kill` of all three controllers, or `isolate` of one host.
+Each cell is `palisade-lab bench FILE --seed N --hosts-per-process 40` with seeds 4101, 4102 and 4103. The variants ran side by side, on eight cores that other jobs kept saturated.
+
+| | outage: allowed packets dropped | outage: healthy leases lost | one host cut off: slowest revocation |
+| --- | --- | --- | --- |
+| plain 5 s leases | 35,636, 32,971, 36,791 (70 to 78%) | 40, 40, 40 | 6.42, 6.10, 6.49 s |
+| plain 60 s leases | 10,700, 10,303, 12,544 (19 to 23%) | 40, 40, 40 | 62.6, 62.3, 62.9 s |
+| **5 s leases and witnesses** | **0, 0, 0** (of 55,000 to 60,000) | **0, 0, 0** | **6.40, 6.10, 6.51 s** |
+
+The shares are of the probes that had to be allowed over the whole run. No variant allowed a packet wrongly.
+
+A twelve times longer lease made the wait ten times longer and only put the darkness off: in the first run hosts began to go dark 53 s into the outage
+instead of 4 s. The witnesses' acknowledgement of a fence costs too little to show beside plain 5 s leases.
+One wait passed the promised 6.5 s, by 11 ms, in a run whose median change took 143 ms on those cores. The bound has no room for a starved controller.
