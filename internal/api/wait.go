@@ -169,7 +169,7 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 	if g.enforced && len(g.vms) == 0 {
 		return out, nil // without the state's lock, which under load means waiting for a batch of commands
 	}
-	var behind id.Tenant
+	behind, awaited := id.Fleet, g.version
 	var failure *client.Error
 	s.backend.Peek(func(st *state.State) {
 		for _, t := range g.affected {
@@ -179,6 +179,9 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 		}
 		if !st.Enforced(g.tenant, g.version) {
 			change.Stage, behind = client.Committed, g.tenant
+		}
+		if st.Ledger().Enforced(behind, g.version) { // it altered nothing, so what holds it up is an earlier change
+			awaited = st.Ledger().Oldest(behind)
 		}
 		for _, v := range g.vms {
 			status, reason := statusOf(st, v)
@@ -195,7 +198,7 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 		return out, nil
 	}
 	if change.Stage == client.Committed {
-		change.Progress = new(s.progress(s.backend.Progress(behind, g.version), c.isOperator()))
+		change.Progress = new(s.progress(s.backend.Progress(behind, awaited), c.isOperator()))
 		failure = nil
 	}
 	if failure == nil {

@@ -135,6 +135,8 @@ func TestAWaitShowsProgressAndCanBeResumed(t *testing.T) {
 	c.Set(apitest.Faults{HostsSilent: true})
 	version := strings.Fields(acme.sees("vm delete a --no-wait", "committed, not yet enforced"))[1]
 	operator.fails("wait --timeout 3s "+version, `version \d+: 2 of 3 hosts; host-1 loses its lease in 3.1 s\n.*stopped waiting`)
+	// A change that alters nothing waits for that one, and so for the same host.
+	operator.fails("rule add default egress any to 0.0.0.0/0 -t acme --timeout 3s", `2 of 3 hosts; host-1 loses its lease`)
 	operator.fails("status", "not healthy")
 	c.Set(apitest.Faults{})
 	acme.sees("wait "+version, "version "+version+" enforced")

@@ -186,9 +186,12 @@ func (b *Backend) Await(ctx context.Context, _ id.Tenant, done func(*state.State
 }
 
 // Progress blames the first host.
-func (b *Backend) Progress(id.Tenant, id.Version) rollout.Progress {
+func (b *Backend) Progress(t id.Tenant, v id.Version) rollout.Progress {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
+	if b.state.Ledger().Enforced(t, v) {
+		return rollout.Progress{Hosts: len(b.hosts), Done: len(b.hosts)}
+	}
 	waiting := rollout.Waiting{Host: b.hosts[0], Fenced: true, LosesLeaseIn: 3100 * time.Millisecond}
 	return rollout.Progress{Hosts: len(b.hosts), Done: len(b.hosts) - 1, Waiting: []rollout.Waiting{waiting}}
 }
