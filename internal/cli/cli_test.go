@@ -159,10 +159,15 @@ func TestApplyReadsFilesAsEditorsSaveThem(t *testing.T) {
 	if out, errs, _ := acme.run(acme.sees("export", "café"), "apply", "--dry-run", "-f", "-"); !strings.Contains(out, "already matches") {
 		t.Errorf("the export gives %s%s", out, errs)
 	}
+	acme.sees("group create 007 --description true", "enforced")
+	if out, errs, _ := acme.run(acme.sees("export -o json", `"007": \{`), "apply", "--dry-run", "-f", "-"); !strings.Contains(out, "already matches") {
+		t.Errorf("the JSON export gives %s%s", out, errs)
+	}
 	save(utf.UTF8, policy+"      - ingress tcp/80 from nobody\r\n")
 	acme.fails("apply -f "+path, "policy.yaml: line 6: ")
 	save(utf.UTF8, "groups: {}")
 	acme.fails("apply -f "+path+" "+etag, "precondition_failed")
+	acme.fails("apply --dry-run -f "+path+" "+etag, "would refuse")
 	save(encoding.Nop, strings.Replace(policy, "é", "\xe9", 1))
 	acme.fails("apply -f "+path, "line 3 is not UTF-8")
 }

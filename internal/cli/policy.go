@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -21,7 +21,7 @@ func applyCommand() *cobra.Command {
 			return err
 		}
 		if dryRun {
-			err = s.plan(file)
+			err = s.plan(file, ifMatch)
 		} else {
 			err = s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 				return s.Tenant.Apply(ctx, file, append(opts, client.IfMatch(ifMatch))...)
@@ -40,10 +40,15 @@ func applyCommand() *cobra.Command {
 	return cmd
 }
 
-func (s *Session) plan(file string) error {
+func bareETag(etag string) string { return strings.Trim(etag, `" `) }
+
+func (s *Session) plan(file, ifMatch string) error {
 	plan, err := s.Tenant.Plan(s.Context(), file)
 	if err != nil {
 		return err
+	}
+	if want, now := bareETag(ifMatch), bareETag(plan.ETag); want != "" && want != "*" && want != now && plan.Edits > 0 {
+		return fmt.Errorf("apply would refuse --if-match %s, since the etag is now %s: export again, and redo your edit", want, now)
 	}
 	return s.Print(plan, func(t Table) {
 		for _, name := range plan.Creates {
@@ -65,7 +70,7 @@ func (s *Session) plan(file string) error {
 		case len(plan.Opens)+len(plan.Closes) == 0:
 			t.Line("no access would open or close")
 		}
-		t.Line("nothing was changed; to apply exactly this, use --if-match %s", strings.Trim(plan.ETag, `"`))
+		t.Line("nothing was changed; to apply exactly this, use --if-match %s", bareETag(plan.ETag))
 	})
 }
 
@@ -75,12 +80,17 @@ func exportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if s.wantsJSON() {
-			return s.printJSON(policy, "  ")
+		advice := "To lose nobody else's changes: palisade apply -f FILE --if-match " + bareETag(policy.ETag)
+		if !s.wantsJSON() {
+			_, err = fmt.Fprintf(s.OutOrStdout(), "# %s\n%s", advice, policy.File)
+			return err
 		}
-		header := fmt.Sprintf("# To lose nobody else's changes: palisade apply -f FILE --if-match %s\n", strings.Trim(policy.ETag, `"`))
-		_, err = io.WriteString(s.OutOrStdout(), header+policy.File)
-		return err
+		var file map[string]any
+		if err := yaml.Unmarshal([]byte(policy.File), &file); err != nil {
+			return err
+		}
+		fmt.Fprintln(s.ErrOrStderr(), advice) // JSON has no comments
+		return s.printJSON(file, "  ")
 	})
 }
 
