@@ -58,16 +58,27 @@ func (s *Server) vmRoutes() {
 	action("delete-vm", "DELETE "+one, "Delete a VM", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} })
 }
 
+// hasLabel matches "key" or "key=value" as names are matched.
+func hasLabel(v *state.VM, label string) bool {
+	key, value, hasValue := strings.Cut(label, "=")
+	key, value = strings.TrimSpace(key), strings.TrimSpace(value)
+	for k, got := range v.Labels {
+		if strings.EqualFold(k, key) && (!hasValue || strings.EqualFold(got, value)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Server) listVMs(ctx context.Context, in *struct {
 	InTenant
 	Paged
-	Label string `query:"label" doc:"Only VMs with this label: key, or key=value."`
+	Label string `query:"label" doc:"Only VMs with this label: key, or key=value, in any letter case."`
 	State string `query:"state" enum:"starting,running,stopping,stopped,failed,crashed,unreachable"`
 }) (*reply[client.Page[client.VM]], error) {
-	key, value, hasValue := strings.Cut(in.Label, "=")
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 		keep := func(v *state.VM) bool {
-			if got, has := v.Labels[key]; in.Label != "" && (!has || hasValue && got != value) {
+			if in.Label != "" && !hasLabel(v, in.Label) {
 				return false
 			}
 			if in.State == "" {

@@ -97,6 +97,17 @@ func TestATenantsDay(t *testing.T) {
 	acme.sees("api get v1/whoami", `"role": "tenant"`)
 }
 
+func TestLabelsMatchInAnyLetterCase(t *testing.T) {
+	_, _, acme := setUp(t)
+	acme.sees("vm create a -l Tier=Front,Env=test", "enforced")
+	if out, errs, _ := acme.run("", "vm", "list", "-l", "tier = front", "--state", " Running"); !strings.Contains(out, "Tier=Front") {
+		t.Errorf("the filter finds %s%s", out, errs)
+	}
+	acme.sees("vm list -l tier=back", `^NAME[^\n]*\n$`)
+	acme.sees("vm update a -l tier=back --remove-label ENV", "enforced")
+	acme.sees("vm show a", `labels +tier=back\n`)
+}
+
 func TestAnOperatorsDay(t *testing.T) {
 	_, operator, acme := setUp(t)
 	operator.sees("status", `^healthy.*3 held`)

@@ -105,11 +105,7 @@ func vmUpdate() *cobra.Command {
 			patch.Groups = new(groupIDs(groups))
 		}
 		if changed("label") || changed("remove-label") {
-			merged := map[string]string{}
-			maps.Copy(merged, vm.Labels)
-			maps.Copy(merged, labels)
-			maps.DeleteFunc(merged, func(key, _ string) bool { return slices.Contains(unlabel, key) })
-			patch.Labels = &merged
+			patch.Labels = new(relabel(vm.Labels, labels, unlabel))
 		}
 		if changed("cpus") || changed("memory") {
 			patch.CPUs, patch.MemoryMiB = vm.CPUs, vm.MemoryMiB
@@ -135,6 +131,23 @@ func vmUpdate() *cobra.Command {
 	return cmd
 }
 
+// relabel sets and then removes labels. Keys match in any letter case.
+func relabel(old, set map[string]string, remove []string) map[string]string {
+	labels := map[string]string{}
+	drop := func(key string) {
+		maps.DeleteFunc(labels, func(k, _ string) bool { return strings.EqualFold(strings.TrimSpace(k), strings.TrimSpace(key)) })
+	}
+	maps.Copy(labels, old)
+	for key := range set {
+		drop(key)
+	}
+	maps.Copy(labels, set)
+	for _, key := range remove {
+		drop(key)
+	}
+	return labels
+}
+
 func vmMove() *cobra.Command {
 	var discard bool
 	cmd := editCommand("move VM [HOST]", "Restart a VM on another host, with its address (operators only)", func(_ *Session, args []string) ([]client.Edit, error) {
@@ -151,7 +164,7 @@ func vmMove() *cobra.Command {
 func vmList() *cobra.Command {
 	var filter client.VMFilter
 	cmd := Command("list", "List VMs", func(s *Session, _ []string) error {
-		filter.State = client.VMState(strings.ToLower(string(filter.State)))
+		filter.State = client.VMState(strings.ToLower(strings.TrimSpace(string(filter.State))))
 		return s.printVMs(s.Tenant.VMs(s.Context(), filter))
 	})
 	cmd.Flags().StringVarP(&filter.Label, "label", "l", "", "only VMs with this label: key, or key=value")
