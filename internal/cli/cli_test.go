@@ -134,6 +134,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	acme.fails("vm delete", "usage: palisade vm delete VM")
 	acme.fails("vm list -o yaml", "table or json")
 	acme.fails("rule add default ingress tcp/22 from 10.0.0.1/8", "10.0.0.1/32")
+	acme.fails("vm create 10.64.0.1", "taken for an address")
 	acme.fails("host list", "forbidden")
 	user{t, filepath.Join(t.TempDir(), "none")}.fails("vm list", "PALISADE_CONFIG")
 	t.Setenv("PALISADE_TOKEN", "pal_WRONG")

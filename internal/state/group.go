@@ -10,7 +10,7 @@ import (
 )
 
 func (ed *editor) createGroup(c *CreateGroup) *Error {
-	name, err := cleanGroupName(c.Name)
+	name, err := cleanEndName(c.Name, id.ParseGroup)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (ed *editor) updateGroup(u *UpdateGroup) *Error {
 		ed.note("describe group", g.Name)
 		return nil
 	}
-	name, err := cleanGroupName(*u.Name)
+	name, err := cleanEndName(*u.Name, id.ParseGroup)
 	if err != nil {
 		return err
 	}

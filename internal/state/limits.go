@@ -6,8 +6,6 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
-
-	"github.com/palisade-cloud/palisade/internal/id"
 )
 
 // Limits that no quota lifts. They bound the time that one command holds up all others.
@@ -96,10 +94,11 @@ func cleanName[ID any](name string, parseID func(string) (ID, bool)) (string, *E
 	return name, err
 }
 
-func cleanGroupName(name string) (string, *Error) {
-	name, err := cleanName(name, id.ParseGroup)
+// cleanEndName is cleanName for groups and VMs, in whose place a rule or a flow can give an address.
+func cleanEndName[ID any](name string, parseID func(string) (ID, bool)) (string, *Error) {
+	name, err := cleanName(name, parseID)
 	if err == nil && strings.Count(name, ".") == 3 && strings.Trim(name, "0123456789.") == "" {
-		return "", refuse(CodeInvalid, "name", "%q would be taken for an address in rules; choose another name", name)
+		return "", refuse(CodeInvalid, "name", "%q would be taken for an address; choose another name", name)
 	}
 	return name, err
 }

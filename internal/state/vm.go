@@ -30,7 +30,7 @@ func (ed *editor) createVMs(c *CreateVM) *Error {
 			if c.Count > 1 {
 				name += "-" + strconv.Itoa(n+1)
 			}
-			if name, err = cleanName(name, id.ParseVM); err != nil {
+			if name, err = cleanEndName(name, id.ParseVM); err != nil {
 				return err
 			}
 		}
@@ -106,7 +106,7 @@ func (ed *editor) updateVM(u *UpdateVM) *Error {
 	}
 	words := []string{"update VM", v.Name}
 	if u.Name != nil && *u.Name != v.Name {
-		name, err := cleanName(*u.Name, id.ParseVM)
+		name, err := cleanEndName(*u.Name, id.ParseVM)
 		if err != nil {
 			return err
 		}
