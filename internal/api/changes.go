@@ -140,7 +140,7 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 			return fail(client.CodeConflict, "epoch", "the cluster has been restored from a backup since that change: read the tenant, and make the change again if it is missing")
 		}
 		if g.version == 0 || g.version > st.Ledger().Version() {
-			return missing("version", strconv.FormatUint(in.Version, 10))
+			return fail(client.CodeNotFound, "version", "no change has the version %d: give the number that the write returned", in.Version)
 		}
 		for _, text := range in.PendingVMs {
 			v, ok := id.ParseVM(text)

@@ -42,6 +42,9 @@ func tokenCreate() *cobra.Command {
 	var ttl time.Duration
 	var save string
 	cmd := Command("create [NAME]", "Create a token for a tenant, or with --operator for an operator", func(s *Session, args []string) error {
+		if s.Flags().Changed("ttl") && ttl <= 0 {
+			return errors.New("--ttl must be more than zero; leave it out for a token that never expires")
+		}
 		spec := client.TokenSpec{Role: client.RoleTenant, Tenant: tenantFlag(s.Command), TTLSeconds: int(math.Ceil(ttl.Seconds()))}
 		if operator {
 			spec.Role = client.RoleOperator

@@ -36,6 +36,9 @@ func vmCreate() *cobra.Command {
 	var groups, keyFiles []string
 	var userDataFile string
 	cmd := editCommand("create NAME...", "Create VMs, and wait until they run", func(s *Session, names []string) (_ []client.Edit, err error) {
+		if err := s.checkSize(); err != nil {
+			return nil, err
+		}
 		if s.Flags().Changed("count") {
 			if len(names) > 1 || count < 1 || count > maxCount {
 				return nil, fmt.Errorf("--count takes one name, and a number from 1 to %d", maxCount)
@@ -78,6 +81,16 @@ func vmCreate() *cobra.Command {
 	return cmd
 }
 
+// checkSize refuses a zero, which a request would leave out.
+func (s *Session) checkSize() error {
+	for _, name := range []string{"cpus", "memory"} {
+		if n, _ := s.Flags().GetInt(name); n < 1 && s.Flags().Changed(name) {
+			return fmt.Errorf("--%s must be at least 1", name)
+		}
+	}
+	return nil
+}
+
 func groupIDs(names []string) []client.GroupID {
 	ids := make([]client.GroupID, len(names))
 	for i, name := range names {
@@ -92,6 +105,9 @@ func vmUpdate() *cobra.Command {
 	var labels map[string]string
 	var cpus, memory int
 	cmd := editCommand("update VM", "Change a VM's name, labels, groups or size", func(s *Session, args []string) ([]client.Edit, error) {
+		if err := s.checkSize(); err != nil {
+			return nil, err
+		}
 		vm, err := s.Tenant.VM(s.Context(), client.VMID(args[0]))
 		if err != nil {
 			return nil, err

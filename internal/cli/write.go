@@ -111,6 +111,9 @@ func newProgressLine(s *Session) *progressLine {
 const eraseLine = "\r\x1b[K"
 
 func (p *progressLine) show(change *client.Change) {
+	if change.Epoch == "" {
+		return // a version that the user typed, which no controller has yet confirmed to exist
+	}
 	text := Harmless(fmt.Sprintf("version %d: %s", change.Version, change.Summary()))
 	switch {
 	case p.width > 0:
