@@ -59,11 +59,13 @@ type VMSpec struct {
 
 // VMPatch alters the fields that are set.
 type VMPatch struct {
-	Name      *string            `json:"name,omitempty"`
-	Labels    *map[string]string `json:"labels,omitempty" doc:"Replaces all its labels."`
-	Groups    *[]GroupID         `json:"groups,omitempty" doc:"Replaces all its memberships."`
-	CPUs      int                `json:"cpus,omitempty" doc:"Only while it is stopped. Give memory_mib too."`
-	MemoryMiB int                `json:"memory_mib,omitempty" doc:"Only while it is stopped. Give cpus too."`
+	Name         *string            `json:"name,omitempty"`
+	Labels       *map[string]string `json:"labels,omitempty" doc:"Replaces all its labels."`
+	SetLabels    map[string]string  `json:"set_labels,omitempty" doc:"Sets these, and keeps its other labels."`
+	RemoveLabels []string           `json:"remove_labels,omitempty" doc:"Keys, in any letter case."`
+	Groups       *[]GroupID         `json:"groups,omitempty" doc:"Replaces all its memberships."`
+	CPUs         int                `json:"cpus,omitempty" doc:"Only while it is stopped."`
+	MemoryMiB    int                `json:"memory_mib,omitempty" doc:"Only while it is stopped."`
 }
 
 // VMFilter narrows a list of VMs. The zero value keeps them all.

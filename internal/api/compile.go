@@ -68,7 +68,7 @@ func (c compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, err
 		out.CreateVM = compileVM(e.CreateVM)
 		out.CreateVM.Host, err = c.host(e.CreateVM.Host)
 	case e.UpdateVM != nil:
-		out.UpdateVM, err = compileVMUpdate(e.UpdateVM)
+		out.UpdateVM = compileVMUpdate(e.UpdateVM)
 	case e.MoveVM != nil:
 		out.MoveVM = &state.MoveVM{VM: vmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk}
 		out.MoveVM.Host, err = c.host(e.MoveVM.Host)
@@ -145,18 +145,15 @@ func compileVM(v *client.VMSpec) *state.CreateVM {
 	}
 }
 
-func compileVMUpdate(u *client.UpdateVM) (*state.UpdateVM, error) {
-	out := &state.UpdateVM{VM: vmRef(u.VM), Name: u.Name, Labels: u.Labels}
+func compileVMUpdate(u *client.UpdateVM) *state.UpdateVM {
+	out := &state.UpdateVM{VM: vmRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels}
 	if u.Groups != nil {
 		out.Groups = new(groupRefs(*u.Groups))
 	}
-	if (u.CPUs == 0) != (u.MemoryMiB == 0) {
-		return nil, fail(client.CodeInvalid, "cpus", "a new size needs both cpus and memory_mib")
-	}
-	if u.CPUs != 0 {
+	if u.CPUs != 0 || u.MemoryMiB != 0 {
 		out.Size = &state.Size{CPUs: u.CPUs, MemoryMiB: u.MemoryMiB}
 	}
-	return out, nil
+	return out
 }
 
 // No name has the form of an id, so a reference is one or the other.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"unicode"
 
@@ -106,6 +107,21 @@ func TestLabelsMatchInAnyLetterCase(t *testing.T) {
 	acme.sees("vm list -l tier=back", `^NAME[^\n]*\n$`)
 	acme.sees("vm update a -l tier=back --remove-label ENV", "enforced")
 	acme.sees("vm show a", `labels +tier=back\n`)
+}
+
+func TestUpdatesAtOnceLoseNoLabel(t *testing.T) {
+	_, _, acme := setUp(t)
+	acme.sees("vm create a", "enforced")
+	var updates sync.WaitGroup
+	for _, key := range strings.Split("abcdefgh", "") {
+		updates.Go(func() {
+			if _, errs, ok := acme.run("", "vm", "update", "a", "-l", key+"=1"); !ok {
+				t.Error(errs)
+			}
+		})
+	}
+	updates.Wait()
+	acme.sees("vm show a", "a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1")
 }
 
 func TestAnOperatorsDay(t *testing.T) {

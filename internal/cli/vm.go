@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -100,68 +99,27 @@ func groupIDs(names []string) []client.GroupID {
 }
 
 func vmUpdate() *cobra.Command {
+	var patch client.VMPatch
 	var name string
-	var groups, unlabel []string
-	var labels map[string]string
-	var cpus, memory int
+	var groups []string
 	cmd := editCommand("update VM", "Change a VM's name, labels, groups or size", func(s *Session, args []string) ([]client.Edit, error) {
-		if err := s.checkSize(); err != nil {
-			return nil, err
-		}
-		vm, err := s.Tenant.VM(s.Context(), client.VMID(args[0]))
-		if err != nil {
-			return nil, err
-		}
-		var patch client.VMPatch
-		changed := s.Flags().Changed
-		if changed("name") {
+		if s.Flags().Changed("name") {
 			patch.Name = &name
 		}
-		if changed("group") {
+		if s.Flags().Changed("group") {
 			patch.Groups = new(groupIDs(groups))
 		}
-		if changed("label") || changed("remove-label") {
-			patch.Labels = new(relabel(vm.Labels, labels, unlabel))
-		}
-		if changed("cpus") || changed("memory") {
-			patch.CPUs, patch.MemoryMiB = vm.CPUs, vm.MemoryMiB
-		}
-		if changed("cpus") {
-			patch.CPUs = cpus
-		}
-		if changed("memory") {
-			patch.MemoryMiB = memory
-		}
-		if patch == (client.VMPatch{}) {
-			return nil, errors.New("nothing to change: give --name, --group, --label, --remove-label, --cpus or --memory")
-		}
-		return []client.Edit{{UpdateVM: &client.UpdateVM{VM: vm.ID, VMPatch: patch}}}, nil
+		return []client.Edit{{UpdateVM: &client.UpdateVM{VM: client.VMID(args[0]), VMPatch: patch}}}, s.checkSize()
 	})
 	f := cmd.Flags()
 	f.StringVar(&name, "name", "", "its new name")
 	f.StringSliceVarP(&groups, "group", "g", nil, `all its groups ("" for none)`)
-	f.StringToStringVarP(&labels, "label", "l", nil, "labels to set, as key=value")
-	f.StringSliceVar(&unlabel, "remove-label", nil, "keys of labels to remove")
-	f.IntVar(&cpus, "cpus", 0, "virtual CPUs, while it is stopped")
-	f.IntVar(&memory, "memory", 0, "memory in MiB, while it is stopped")
+	f.StringToStringVarP(&patch.SetLabels, "label", "l", nil, "labels to set, as key=value")
+	f.StringSliceVar(&patch.RemoveLabels, "remove-label", nil, "keys of labels to remove")
+	f.IntVar(&patch.CPUs, "cpus", 0, "virtual CPUs, while it is stopped")
+	f.IntVar(&patch.MemoryMiB, "memory", 0, "memory in MiB, while it is stopped")
+	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory")
 	return cmd
-}
-
-// relabel sets and then removes labels. Keys match in any letter case.
-func relabel(old, set map[string]string, remove []string) map[string]string {
-	labels := map[string]string{}
-	drop := func(key string) {
-		maps.DeleteFunc(labels, func(k, _ string) bool { return strings.EqualFold(strings.TrimSpace(k), strings.TrimSpace(key)) })
-	}
-	maps.Copy(labels, old)
-	for key := range set {
-		drop(key)
-	}
-	maps.Copy(labels, set)
-	for _, key := range remove {
-		drop(key)
-	}
-	return labels
 }
 
 func vmMove() *cobra.Command {

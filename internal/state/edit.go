@@ -122,6 +122,9 @@ type UpdateVM struct {
 	Labels *map[string]string `cbor:"3,keyasint,omitzero"`
 	Groups *[]GroupRef        `cbor:"4,keyasint,omitzero"`
 	Size   *Size              `cbor:"5,keyasint,omitzero"`
+	// These leave the other labels alone, and apply after Labels. Keys match in any letter case.
+	SetLabels    map[string]string `cbor:"6,keyasint,omitempty"`
+	RemoveLabels []string          `cbor:"7,keyasint,omitempty"`
 }
 
 // MoveVM restarts a VM on another host with its address. It is for operators.

@@ -3,6 +3,8 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -115,8 +117,8 @@ func (ed *editor) updateVM(u *UpdateVM) *Error {
 		}
 		words = append(words, "(name "+name+")")
 	}
-	if u.Labels != nil {
-		if v.Labels, err = cleanLabels(*u.Labels); err != nil {
+	if u.Labels != nil || len(u.SetLabels)+len(u.RemoveLabels) > 0 {
+		if v.Labels, err = u.relabel(v.Labels); err != nil {
 			return err
 		}
 		words = append(words, "(labels)")
@@ -136,6 +138,25 @@ func (ed *editor) updateVM(u *UpdateVM) *Error {
 	}
 	ed.note(words...)
 	return v.Size.check()
+}
+
+// relabel returns the labels after the update, and does not alter those that it is given.
+func (u *UpdateVM) relabel(old map[string]string) (map[string]string, *Error) {
+	if u.Labels != nil {
+		old = *u.Labels
+	}
+	dropped := map[string]bool{}
+	for _, key := range slices.AppendSeq(slices.Clone(u.RemoveLabels), maps.Keys(u.SetLabels)) {
+		dropped[fold(key)] = true
+	}
+	labels := map[string]string{}
+	for key, value := range old {
+		if !dropped[fold(key)] {
+			labels[key] = value
+		}
+	}
+	maps.Copy(labels, u.SetLabels)
+	return cleanLabels(labels)
 }
 
 // handleVM is editVM for an edit whose result names the VM.
