@@ -288,7 +288,7 @@ func TestWaits(t *testing.T) {
 	run(t, []story{
 		{"one lease", "", "", func(s *script) { stall(s, 2, 7000); s.packet(3000, 3001, 80, pass) }},
 		{"two leases", BoundedWait, "", func(s *script) { stall(s, 2, 12_000) }},
-		{"two leases for a repeated grant", "", "", func(s *script) { stall(s, 2, 7000); s.change(11, 12_000, allEgress) }},
+		{"two leases for a repeated grant", "", "", func(s *script) { stall(s, 2, 7000); s.change(11, 12_000, allEgress, deleteB) }},
 		{"for another tenant's host", BoundedWait, "", func(s *script) { stall(s, 3, 7000) }},
 		{"with no stable leader", "", "", func(s *script) { stall(s, 2, 12_000); s.Faults[0].Control = true }},
 		{"a revocation held back by a barrier", NeverQueue, "", func(s *script) {

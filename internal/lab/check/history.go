@@ -39,8 +39,8 @@ type stepInfo struct {
 	settled record.Time
 }
 
-// effect says whether a change started any fact, and whether it ended any.
-type effect struct{ grants, revokes bool }
+// effect says whether a change started any fact, and whether any of its edits altered nothing.
+type effect struct{ grants, repeats bool }
 
 type vmState struct {
 	created, deleted bool
@@ -182,14 +182,14 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 		case editsRules(e):
 			timelineOf(h.groups, e.Group).edit(k, func(old []*record.Rule) []*record.Rule {
 				rules := editRules(old, e)
-				did = effect{did.grants || len(rules) > len(old), did.revokes || len(rules) < len(old)}
+				did = effect{did.grants || len(rules) > len(old), did.repeats || len(rules) == len(old)}
 				return rules
 			})
 		default:
 			timelineOf(h.vms, e.VM).edit(k, func(old vmState) vmState {
 				v := editVM(old, e)
 				did.grants = did.grants || len(v.groups) > len(old.groups) || v.host != old.host
-				did.revokes = did.revokes || len(v.groups) < len(old.groups) || v.deleted != old.deleted
+				did.repeats = did.repeats || len(v.groups) == len(old.groups) && v.host == old.host && v.deleted == old.deleted
 				return v
 			})
 		}

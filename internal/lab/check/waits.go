@@ -54,8 +54,8 @@ func (t *tenant) deadline(s *stepInfo) record.Time {
 		// The lease is counted twice over the drift of 1%: on the host, and on the leader.
 		hold := t.suspicion(f.From, max(f.To, due)) + timing.Lease*102/100
 		// A grant passes one barrier for the revocations before it, and one for its floor.
-		// A change that alters nothing waits for every change before it, grants included.
-		if s.grants || !s.revokes {
+		// An edit that alters nothing waits for every change before it, grants included.
+		if s.grants || s.repeats {
 			hold *= 2
 		}
 		if f.To.Add(hold) >= sent {
