@@ -57,7 +57,8 @@ The simulation found all three.
   other way round. The checker knows that case, but had skipped the packet because its host's clock had lately been wild. It later
   called the revocation of that flow a needless drop. An unjudged reply now ends the must-allow claims of its connection.
 - **A false alarm, seed 1039646 at 251dfd1.** A change that altered nothing was given the time of one barrier. It is confirmed only
-  with every change before it, and a grant among those passes two.
+  with every change before it, and a grant among those passes two. The first fix was too narrow: seed 2026909 at 56e5f8c showed the
+  same for a revocation that also repeats a pending grant. Any edit that alters nothing now earns the second barrier.
 
 ## Speed
 

@@ -66,7 +66,7 @@ the simulation's first commit.
 | 1031862, 1035400, 1044992, 1045331 at 251dfd1 | One fault cost a healthy host its lease. A follower heard its leader but was not heard. It kept sending updates, so its agents took it for busy and stayed, though their joins went nowhere and, once they were fenced, no witness would help. The patience for a busy controller was new: it had just been added for load. | Fixed in 35718ec: a fenced host has no such patience. |
 | 1003553, 1024407, 1032653 at 251dfd1 | The agent's word that it had prepared a tenant was lost, and nothing repeated it. The host stayed loading, and joined and was fenced for ever. | Fixed in 35718ec: a fenced host says it again. |
 | 1011904 at 251dfd1 | A timeout, a pause before dialling and a pause before joining added up: the host had no lease until 5.9 s after its fault had ended. | Fixed in 35718ec: time spent reaching a controller counts towards the last pause. |
-| 107479 at 07561cc, 1039646 at 251dfd1 | False alarms of the checker. | See [checker.md](checker.md). |
+| 107479 at 07561cc, 1039646 at 251dfd1, 2026909 at 56e5f8c | False alarms of the checker. | See [checker.md](checker.md). |
 
 None of them let a packet through wrongly. The nine seeds at 251dfd1 came from a run of 45,793, so the rarer kinds show once in
 10,000 to 50,000 seeds, and the fixed seeds of `make test` would never meet them. Each passed once the fixes were applied to that commit.
@@ -79,6 +79,24 @@ controllers gets fenced when a second overlaps it. It counts such fences: a heal
 
 Seed 249 showed a limit, not a fault. A clone took the only seat of a one-host fleet and was then stopped, and barriers waited
 until the host was declared off. The simulated operator now stops both machines and declares the host off.
+
+## The long run
+
+At 56e5f8c, `palisade-lab sim --seed 2000000 --count 100000`, in 20 parts on 12 shared cores, took 17 minutes. It covered 944 simulated
+hours, 7.4 million changes and 191 million packets, of which 62 million had to pass and 42 million to be dropped. One seed failed,
+2026909, by the checker's mistake; it passes on that commit with the checker corrected.
+
+| Path | Seeds | Path | Seeds |
+| --- | --- | --- | --- |
+| a host acknowledged while loading | 63,524 | a host fell behind the history | 14,866 |
+| witnesses extended a lease | 59,745 | a clone was refused | 9,135 |
+| an address went to another tenant | 42,778 | two controllers believed that they led | 8,453 |
+| the panel changed | 41,519 | a replica was sent a snapshot | 6,093 |
+| a packet was delivered after over a lease | 38,874 | a healthy host outlasted a lease with no controller | 3,832 |
+| a lease was waited out | 22,113 | a healthy host was fenced | 1,452 |
+
+A controller is paused only between events, never inside one as an agent is. The simulation therefore cannot find a fault that
+needs a controller to stall between reading its clock and using the reading.
 
 ## Wrong guesses of the simulation
 
