@@ -28,10 +28,10 @@ func (s *Server) auditRoutes() {
 
 func (s *Server) audit(ctx context.Context, in *AuditRange) (*reply[client.Page[client.AuditEntry]], error) {
 	after := in.After
-	if in.Cursor != "" {
+	if in.last != "" {
 		var err error
-		if after, err = strconv.ParseUint(in.Cursor, 10, 64); err != nil {
-			return nil, fail(client.CodeInvalid, "cursor", "this is not a cursor of this list: pass the previous page's next")
+		if after, err = strconv.ParseUint(in.last, 10, 64); err != nil {
+			return nil, fail(client.CodeInvalid, "cursor", notACursor)
 		}
 	}
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.AuditEntry], error) {
@@ -39,7 +39,7 @@ func (s *Server) audit(ctx context.Context, in *AuditRange) (*reply[client.Page[
 		if len(p.Items) == in.Limit {
 			p.Next = strconv.FormatUint(uint64(p.Items[in.Limit-1].Version), 10)
 		}
-		return page(st, p, describeAudit), nil
+		return page(c, st, p, describeAudit), nil
 	})
 }
 

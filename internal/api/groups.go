@@ -89,15 +89,15 @@ func (s *Server) listGroups(ctx context.Context, in *struct {
 	Paged
 }) (*reply[client.Page[client.Group]], error) {
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Group], error) {
-		groups := st.Groups(c.tenant, in.Cursor, in.Limit)
+		groups := st.Groups(c.tenant, in.last, in.Limit)
 		rules := 0
 		for i, g := range groups.Items {
 			if rules += len(g.Rules); rules > rulesPerPage {
-				groups = st.Groups(c.tenant, in.Cursor, i+1)
+				groups = st.Groups(c.tenant, in.last, i+1)
 				break
 			}
 		}
-		return page(st, groups, func(g *state.Group) client.Group { return describeGroup(st, g) }), nil
+		return page(c, st, groups, func(g *state.Group) client.Group { return describeGroup(st, g) }), nil
 	})
 }
 
@@ -125,7 +125,7 @@ func (s *Server) listMembers(ctx context.Context, in *struct {
 		if g == nil {
 			return client.Page[client.VM]{}, missing("group", string(in.Group))
 		}
-		return c.vmPage(st, st.Members(c.tenant, g.ID, in.Cursor, in.Limit)), nil
+		return c.vmPage(st, st.Members(c.tenant, g.ID, in.last, in.Limit)), nil
 	})
 }
 

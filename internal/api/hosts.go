@@ -45,7 +45,7 @@ func (s *Server) hostRoutes() {
 		}) (*reply[client.Page[client.VM]], error) {
 			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 				h, err := findHost(st, in.Host)
-				return c.vmPage(st, st.HostVMs(h.ID, in.Cursor, in.Limit)), err
+				return c.vmPage(st, st.HostVMs(h.ID, in.last, in.Limit)), err
 			})
 		})
 
@@ -119,8 +119,8 @@ func (s *Server) drainHost(ctx context.Context, in *struct {
 
 func (s *Server) listHosts(ctx context.Context, in *Paged) (*reply[client.Page[client.Host]], error) {
 	fleet := s.backend.Fleet()
-	return view(ctx, s, func(st *state.State, _ *caller) (client.Page[client.Host], error) {
-		return page(st, st.Hosts(in.Cursor, in.Limit), func(h state.Host) client.Host { return describeHost(h, fleet) }), nil
+	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Host], error) {
+		return page(c, st, st.Hosts(in.last, in.Limit), func(h state.Host) client.Host { return describeHost(h, fleet) }), nil
 	})
 }
 

@@ -13,7 +13,7 @@ func (s *Server) imageRoutes() {
 	route(s, op("list-images", "GET /v1/images", members, "List the images that VMs can boot from"),
 		func(ctx context.Context, in *Paged) (*reply[client.Page[client.Image]], error) {
 			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Image], error) {
-				return page(st, st.Images(in.Cursor, in.Limit), c.describeImage), nil
+				return page(c, st, st.Images(in.last, in.Limit), c.describeImage), nil
 			})
 		})
 	route(s, op("add-image", "POST /v1/images", operators, "Register an image, which hosts fetch and verify"),

@@ -13,8 +13,8 @@ func (s *Server) poolRoutes() {
 	// Pools are few, so the first page holds them all.
 	route(s, op("list-pools", "GET /v1/pools", operators, "List address pools"),
 		func(ctx context.Context, _ *Paged) (*reply[client.Page[client.Pool]], error) {
-			return view(ctx, s, func(st *state.State, _ *caller) (client.Page[client.Pool], error) {
-				return page(st, state.Page[state.Pool]{Items: st.Pools()}, func(p state.Pool) client.Pool {
+			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Pool], error) {
+				return page(c, st, state.Page[state.Pool]{Items: st.Pools()}, func(p state.Pool) client.Pool {
 					return client.Pool{CIDR: p.Prefix.String(), Size: p.Size(), Ready: st.Enforced(id.Fleet, p.Added)}
 				}), nil
 			})

@@ -118,9 +118,3 @@ type Keyed struct {
 	IdempotencyKey string `header:"Idempotency-Key" doc:"A request repeated with the same key gets the first answer again, be it a refusal, and changes nothing."`
 	SentAfter      string `header:"Palisade-Version" doc:"This header of any earlier answer, or 0. It stops an attempt that is held up until its key is forgotten."`
 }
-
-// Paged is the input of every list.
-type Paged struct {
-	Cursor string `query:"cursor" doc:"The previous page's next."`
-	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
-}

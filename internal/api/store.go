@@ -95,15 +95,6 @@ func view[T any](ctx context.Context, s *Server, f func(*state.State, *caller) (
 	})
 }
 
-// page converts a page of the state's objects.
-func page[S, T any](st *state.State, p state.Page[S], convert func(S) T) client.Page[T] {
-	out := client.Page[T]{Items: make([]T, len(p.Items)), Next: p.Next, Version: client.Version(st.Ledger().Version())}
-	for i, item := range p.Items {
-		out.Items[i] = convert(item)
-	}
-	return out
-}
-
 // fold gives a name or an id the form in which it is compared.
 func fold[T ~string](ref T) string { return strings.ToLower(strings.TrimSpace(string(ref))) }
 

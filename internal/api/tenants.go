@@ -11,8 +11,8 @@ import (
 func (s *Server) tenantRoutes() {
 	route(s, op("list-tenants", "GET /v1/tenants", operators, "List tenants"),
 		func(ctx context.Context, in *Paged) (*reply[client.Page[client.Tenant]], error) {
-			return view(ctx, s, func(st *state.State, _ *caller) (client.Page[client.Tenant], error) {
-				return page(st, st.Tenants(in.Cursor, in.Limit), describeTenant), nil
+			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Tenant], error) {
+				return page(c, st, st.Tenants(in.last, in.Limit), describeTenant), nil
 			})
 		})
 	route(s, op("get-tenant", "GET "+tenantPath, members, "Read a tenant, with its quota and usage"),

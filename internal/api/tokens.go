@@ -28,7 +28,7 @@ var roles = map[state.Role]client.Role{
 func (s *Server) tokenRoutes() {
 	list := func(ctx context.Context, in *Paged) (*reply[client.Page[client.Token]], error) {
 		return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Token], error) {
-			return page(st, st.Tokens(c.tenant, in.Cursor, in.Limit), describeToken), nil
+			return page(c, st, st.Tokens(c.tenant, in.last, in.Limit), describeToken), nil
 		})
 	}
 	route(s, op("list-tokens", "GET /v1/tokens", operators, "List the operator and join tokens"), list)

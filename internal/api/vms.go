@@ -89,11 +89,11 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 		}
 		// The filter looks at one full page of VMs at most, however few match: a scan
 		// of a large tenant under the state's lock would hold up everyone's changes.
-		scanned := st.VMs(c.tenant, in.Cursor, client.MaxPage, nil)
+		scanned := st.VMs(c.tenant, in.last, client.MaxPage, nil)
 		found := state.Page[*state.VM]{Next: scanned.Next}
 		for i, v := range scanned.Items {
 			if len(found.Items) == in.Limit {
-				found.Next = st.VMs(c.tenant, in.Cursor, i, nil).Next
+				found.Next = st.VMs(c.tenant, in.last, i, nil).Next
 				break
 			}
 			if keep(v) {
@@ -147,7 +147,7 @@ func (s *Server) callHost(ctx context.Context, v *state.VM, call vm.Call) (vm.An
 }
 
 func (c *caller) vmPage(st *state.State, p state.Page[*state.VM]) client.Page[client.VM] {
-	return page(st, p, func(v *state.VM) client.VM { return c.describeVM(st, v) })
+	return page(c, st, p, func(v *state.VM) client.VM { return c.describeVM(st, v) })
 }
 
 func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
