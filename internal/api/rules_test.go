@@ -223,3 +223,19 @@ func TestPagesSurviveChurn(t *testing.T) {
 		t.Errorf("the pages hold %v", got)
 	}
 }
+
+func TestTheDefaultQuotaIsTwentyThousandRules(t *testing.T) {
+	acme := apitest.Start(t).NewTenant("acme")
+	room := 20_000 - must(acme.Get(t.Context())).Usage.Rules
+	edits := make([]client.Edit, 100)
+	for i := range edits {
+		edits[i].CreateGroup = &client.GroupSpec{Name: fmt.Sprint("group", i)}
+	}
+	for i := range room {
+		g := edits[i%len(edits)].CreateGroup
+		g.Rules = append(g.Rules, rule(fmt.Sprintf("ingress tcp/%d from default", i+1)))
+	}
+	must(acme.Change(t.Context(), edits))
+	oneMore := []client.Edit{{CreateGroup: new(group("more", "ingress tcp/22 from default"))}}
+	refusal(t, errOf(acme.Change(t.Context(), oneMore)), client.CodeQuota, "20000")
+}

@@ -33,11 +33,12 @@ const (
 // DefaultGroupName is the group that every tenant has, and that VMs join when none is named.
 const DefaultGroupName = "default"
 
-// DefaultQuotas are those of a tenant that is given no others.
+// DefaultQuotas are those of a tenant that is given no others. The one on rules bounds
+// how long a tenant can hold up the updates of a kernel host that it shares.
 func DefaultQuotas() Quotas {
 	return Quotas{
 		VMs: 100_000, CPUs: 400_000, MemoryMiB: 1 << 30,
-		Groups: 10_000, Rules: 250_000, RulesPerGroup: 200, GroupsPerVM: MaxGroupsPerVM, MembersPerGroup: 100_000,
+		Groups: 10_000, Rules: 20_000, RulesPerGroup: 200, GroupsPerVM: MaxGroupsPerVM, MembersPerGroup: 100_000,
 	}
 }
 
