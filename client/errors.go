@@ -14,6 +14,7 @@ const (
 	CodeUnauthorized    Code = "unauthorized"           // 401: no token, or an unknown, expired or revoked one
 	CodeForbidden       Code = "forbidden"              // 403: the route or field is the operator's
 	CodeNotFound        Code = "not_found"              // 404: missing, or another tenant's
+	CodeWrongMethod     Code = "method_not_allowed"     // 405: the Allow header lists the path's methods
 	CodeConflict        Code = "conflict"               // 409: not possible in the object's present state
 	CodeNameTaken       Code = "name_taken"             // 409
 	CodeInUse           Code = "in_use"                 // 409: something still refers to it

@@ -23,6 +23,7 @@ var statuses = map[client.Code]int{
 	client.CodeUnauthorized:    http.StatusUnauthorized,
 	client.CodeForbidden:       http.StatusForbidden,
 	client.CodeNotFound:        http.StatusNotFound,
+	client.CodeWrongMethod:     http.StatusMethodNotAllowed,
 	client.CodeConflict:        http.StatusConflict,
 	client.CodeNameTaken:       http.StatusConflict,
 	client.CodeInUse:           http.StatusConflict,

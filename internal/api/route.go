@@ -102,7 +102,21 @@ func (e exchange) Unwrap() huma.Context          { return e.humaContext }
 
 func (s *Server) noRoute(w http.ResponseWriter, r *http.Request) {
 	c := &caller{server: s, request: r, header: w.Header()}
+	if allow := s.methodsFor(r); allow != "" {
+		w.Header().Set("Allow", allow)
+		c.writeError(w, fail(client.CodeWrongMethod, "", "%.100q does not take %.10s, only %s", r.URL.Path, r.Method, allow))
+		return
+	}
 	c.writeError(w, fail(client.CodeNotFound, "", "there is no route %.10s %.100q: /openapi.json lists the routes", r.Method, r.URL.Path))
+}
+
+// methodsFor lists the methods that have a route at r's path. The mux's own 405 is not JSON.
+func (s *Server) methodsFor(r *http.Request) string {
+	methods := []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete}
+	return strings.Join(slices.DeleteFunc(methods, func(method string) bool {
+		_, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL})
+		return pattern == "/"
+	}), ", ")
 }
 
 // reply is a JSON answer.

@@ -239,3 +239,12 @@ func TestTheDefaultQuotaIsTwentyThousandRules(t *testing.T) {
 	oneMore := []client.Edit{{CreateGroup: new(group("more", "ingress tcp/22 from default"))}}
 	refusal(t, errOf(acme.Change(t.Context(), oneMore)), client.CodeQuota, "20000")
 }
+
+func TestAWrongMethodIsToldTheRightOnes(t *testing.T) {
+	c := apitest.Start(t)
+	for request, want := range map[string]string{"DELETE /v1/tenants": "GET, HEAD, POST", "GET /v1/tenants/self/probe": "POST", "POST /healthz": "GET, HEAD"} {
+		if got := send(t, c, c.Access.Token, request, ""); got.status != http.StatusMethodNotAllowed || got.header.Get("Allow") != want {
+			t.Errorf("%s: %d with Allow %q, want 405 with %q", request, got.status, got.header.Get("Allow"), want)
+		}
+	}
+}
