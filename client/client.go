@@ -14,10 +14,14 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 )
+
+// DefaultPort is that of an endpoint that names none.
+const DefaultPort = 7443
 
 // Config says where the controllers are and how to talk to them.
 type Config struct {
@@ -84,10 +88,14 @@ func New(cfg Config) (*Client, error) {
 		if !strings.Contains(base, "://") {
 			base = "https://" + base
 		}
-		if u, err := url.Parse(base); err != nil || u.Scheme != "https" || u.Host == "" {
+		u, err := url.Parse(base)
+		if err != nil || u.Scheme != "https" || u.Host == "" {
 			return nil, fmt.Errorf("endpoint %q is not of the form https://host:port", text)
 		}
-		p.endpoints = append(p.endpoints, &endpoint{base: base})
+		if u.Port() == "" {
+			u.Host = net.JoinHostPort(u.Hostname(), strconv.Itoa(DefaultPort))
+		}
+		p.endpoints = append(p.endpoints, &endpoint{base: u.String()})
 	}
 	if p.http == nil {
 		p.http = &http.Client{Transport: newTransport(cfg)}

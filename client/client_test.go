@@ -39,7 +39,7 @@ func (c *controllers) RoundTrip(r *http.Request) (*http.Response, error) {
 func connect(t *testing.T, cfg client.Config, handlers ...http.HandlerFunc) (*client.TenantClient, *controllers) {
 	played := &controllers{handlers: map[string]http.HandlerFunc{}}
 	for i, h := range handlers {
-		cfg.Endpoints = append(cfg.Endpoints, fmt.Sprintf("c%d.test", i))
+		cfg.Endpoints = append(cfg.Endpoints, fmt.Sprintf("c%d.test:7443", i))
 		played.handlers[cfg.Endpoints[i]] = h
 	}
 	cfg.HTTPClient = &http.Client{Transport: played}
@@ -256,5 +256,20 @@ func TestAnUntrustedControllerIsNotRetried(t *testing.T) {
 	}
 	if _, err := client.New(client.Config{Endpoints: []string{"http://c0.test"}}); err == nil {
 		t.Error("a token could be sent in the clear")
+	}
+}
+
+func TestAnEndpointWithNoPortMeansTheDefault(t *testing.T) {
+	for endpoint, want := range map[string]string{
+		"c.test": "c.test:7443", " https://c.test/ ": "c.test:7443", "[::1]": "[::1]:7443", "c.test:443": "c.test:443",
+	} {
+		played := &controllers{handlers: map[string]http.HandlerFunc{want: answering(http.StatusOK, client.Tenant{})}}
+		c, err := client.New(client.Config{Endpoints: []string{endpoint}, HTTPClient: &http.Client{Transport: played}})
+		if err == nil {
+			_, err = c.Tenant(client.Self).Get(t.Context())
+		}
+		if err != nil || played.requests[0].Host != want {
+			t.Errorf("%q did not reach %s: %v", endpoint, want, err)
+		}
 	}
 }

@@ -7,11 +7,13 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+
+	"github.com/palisade-cloud/palisade/client"
 )
 
 // The default ports. A controller takes three in a row, from APIPort.
 const (
-	APIPort     = 7443
+	APIPort     = client.DefaultPort
 	WitnessPort = 7446
 	TunnelPort  = 4789
 )
