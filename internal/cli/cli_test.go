@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 	"unicode"
 
 	"golang.org/x/text/encoding"
@@ -220,4 +221,30 @@ func TestUsersTextCannotDriveTheTerminal(t *testing.T) {
 	if out, errs, _ := acme.run(acme.sees("export", ""), "apply", "--dry-run", "-f", "-"); !strings.Contains(out, "already matches") {
 		t.Errorf("escaping changed the export: %s%s", out, errs)
 	}
+}
+
+func TestSizesAndLifetimesTakeUnits(t *testing.T) {
+	_, operator, acme := setUp(t)
+	acme.sees("vm create a --memory 2G", "enforced")
+	acme.sees("vm show a", "2048 MiB")
+	acme.sees("vm stop a", "enforced")
+	for text, want := range map[string]string{"1.5gb": "1536", "768M": "768", "1GiB": "1024", "640": "640"} {
+		acme.sees("vm update a --memory "+text, "enforced")
+		acme.sees("vm show a", " "+want+" MiB")
+	}
+	operator.sees("tenant quota acme --memory 1T", `memory +\d+ +1048576`)
+	for _, text := range []string{"lots", "100K", "1.5", "-1G", "1e30G"} {
+		acme.fails("vm create b --memory "+text, "such as 512, 512M or 8G")
+	}
+	for text, want := range map[string]time.Duration{"30d": 720 * time.Hour, "1D12h": 36 * time.Hour, "1.5h": 90 * time.Minute} {
+		var token client.Token
+		before := time.Now().Add(-time.Second)
+		if err := json.Unmarshal([]byte(acme.sees("token create -o json --ttl "+text, "expires")), &token); err != nil {
+			t.Fatal(err)
+		}
+		if made := token.Expires.Add(-want); made.Before(before) || made.After(time.Now().Add(time.Second)) {
+			t.Errorf("--ttl %s lasts until %v", text, token.Expires)
+		}
+	}
+	acme.fails("token create --ttl 30", "such as 90m, 12h or 30d")
 }

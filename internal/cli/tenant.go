@@ -23,8 +23,13 @@ func tenantCommand() *cobra.Command {
 		return s.printTenant(s.Client.Tenant(client.TenantID(args[0])).SetQuota(s.Context(), q))
 	})
 	for _, limit := range limitsOf(&client.Quota{}, client.Usage{}) {
-		create.Flags().Int(limit.flag, 0, "the most "+limit.what)
-		quota.Flags().Int(limit.flag, 0, "the most "+limit.what)
+		for _, cmd := range []*cobra.Command{create, quota} {
+			if limit.flag == "memory" {
+				cmd.Flags().Var(new(mebibytes), limit.flag, "the most "+limit.what)
+			} else {
+				cmd.Flags().Int(limit.flag, 0, "the most "+limit.what)
+			}
+		}
 	}
 	return parent("tenant", "Create tenants and set their quotas", create, quota, tenantDelete(),
 		Command("list", "List tenants", func(s *Session, _ []string) error {
@@ -51,7 +56,7 @@ func limitsOf(q *client.Quota, u client.Usage) []limit {
 	return []limit{
 		{"vms", "VMs", &q.VMs, u.VMs},
 		{"cpus", "CPUs", &q.CPUs, u.CPUs},
-		{"memory", "MiB of memory", &q.MemoryMiB, u.MemoryMiB},
+		{"memory", "memory, in MiB or such as 64G", &q.MemoryMiB, u.MemoryMiB},
 		{"groups", "groups", &q.Groups, u.Groups},
 		{"rules", "rules", &q.Rules, u.Rules},
 		{"rules-per-group", "rules a group, each way", &q.RulesPerGroup, ""},
@@ -62,7 +67,7 @@ func limitsOf(q *client.Quota, u client.Usage) []limit {
 
 func quotaOf(cmd *cobra.Command) (q client.Quota) {
 	for _, limit := range limitsOf(&q, client.Usage{}) {
-		if n, _ := cmd.Flags().GetInt(limit.flag); cmd.Flags().Changed(limit.flag) {
+		if n := numberFlag(cmd, limit.flag); cmd.Flags().Changed(limit.flag) {
 			*limit.quota = &n
 		}
 	}

@@ -76,7 +76,7 @@ func tokenCreate() *cobra.Command {
 		return s.Print(token, func(t Table) { t.Line("created %s; to use it, set PALISADE_CONFIG=%s", token.ID, save) })
 	})
 	cmd.Flags().BoolVar(&operator, "operator", false, "it may do everything, in every tenant")
-	cmd.Flags().DurationVar(&ttl, "ttl", 0, "how long it lasts (default: for ever)")
+	cmd.Flags().Var((*Lifetime)(&ttl), "ttl", "how long it lasts, such as 12h or 30d (default: for ever)")
 	cmd.Flags().StringVar(&save, "save", "", "write a whole config `file` to hand to its user, instead of printing the secret")
 	return cmd
 }

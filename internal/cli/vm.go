@@ -71,7 +71,7 @@ func vmCreate() *cobra.Command {
 	f.IntVar(&count, "count", 1, "create NAME-1, NAME-2 and so on")
 	f.StringSliceVarP(&groups, "group", "g", nil, `its groups (default: the group named default; "" for none)`)
 	f.IntVar(&spec.CPUs, "cpus", 0, "virtual CPUs (default 1)")
-	f.IntVar(&spec.MemoryMiB, "memory", 0, "memory in MiB (default 512)")
+	f.Var((*mebibytes)(&spec.MemoryMiB), "memory", "memory, in MiB or such as 8G (default 512)")
 	f.StringToStringVarP(&spec.Labels, "label", "l", nil, "labels, as key=value")
 	f.StringVar((*string)(&spec.Image), "image", "", "the image to boot")
 	f.StringArrayVar(&keyFiles, "ssh-key", nil, "a `file` of public keys")
@@ -83,7 +83,7 @@ func vmCreate() *cobra.Command {
 // checkSize refuses a zero, which a request would leave out.
 func (s *Session) checkSize() error {
 	for _, name := range []string{"cpus", "memory"} {
-		if n, _ := s.Flags().GetInt(name); n < 1 && s.Flags().Changed(name) {
+		if numberFlag(s.Command, name) < 1 && s.Flags().Changed(name) {
 			return fmt.Errorf("--%s must be at least 1", name)
 		}
 	}
@@ -117,7 +117,7 @@ func vmUpdate() *cobra.Command {
 	f.StringToStringVarP(&patch.SetLabels, "label", "l", nil, "labels to set, as key=value")
 	f.StringSliceVar(&patch.RemoveLabels, "remove-label", nil, "keys of labels to remove")
 	f.IntVar(&patch.CPUs, "cpus", 0, "virtual CPUs, while it is stopped")
-	f.IntVar(&patch.MemoryMiB, "memory", 0, "memory in MiB, while it is stopped")
+	f.Var((*mebibytes)(&patch.MemoryMiB), "memory", "memory, in MiB or such as 8G, while it is stopped")
 	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory")
 	return cmd
 }

@@ -17,7 +17,7 @@ func joinTokenCommand() *cobra.Command {
 	var (
 		controller bool
 		spec       = client.TokenSpec{Role: client.RoleHostJoin}
-		ttl        time.Duration
+		ttl        = time.Hour
 	)
 	cmd := cli.Command("join-token", "Make a token with which new hosts, or a new controller, join", func(s *cli.Session, _ []string) error {
 		if ttl < time.Second {
@@ -46,7 +46,7 @@ func joinTokenCommand() *cobra.Command {
 		"A controller's token gives the authority's key, so guard it as you would the operator's own."
 	cmd.Example = "  palisade join-token | ssh host-1 palisade agent join --address 192.0.2.11"
 	cmd.Flags().BoolVar(&controller, "controller", false, "for a controller, not for hosts")
-	cmd.Flags().DurationVar(&ttl, "ttl", time.Hour, "how long it can be used")
+	cmd.Flags().Var((*cli.Lifetime)(&ttl), "ttl", "how long it can be used")
 	cmd.Flags().IntVar(&spec.Uses, "uses", 0, "how many machines may join with it (default: any number of hosts, or one controller)")
 	return cmd
 }
