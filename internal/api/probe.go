@@ -33,6 +33,7 @@ func (s *Server) probeRoutes() {
 // probing is a probe's two ends, and what the state said of them before it began.
 type probing struct {
 	from, to probeEnd
+	proto    policy.Proto
 	// denial is the newest version's reason against the flow, if it has one.
 	denial string
 }
@@ -117,6 +118,7 @@ func (c *caller) findProbeEnds(st *state.State, in client.ProbeRequest, spec *vm
 			e.hostName = hostName(st, e.vm.Host)
 		}
 	}
+	p.proto = spec.Proto
 	q := question{st: st, tenant: c.tenant, proto: spec.Proto, port: spec.Port, traffic: fold(in.Traffic)}
 	for _, side := range []client.Side{q.side(policy.Ingress, p.to.end, p.from.end), q.side(policy.Egress, p.from.end, p.to.end)} {
 		if !side.Allowed {
@@ -161,6 +163,8 @@ func (p probing) guess(out *client.Probe, traced bool) string {
 		return "delivered, but no answer came back"
 	case p.denial != "":
 		return "not answered: " + p.denial
+	case p.to.vm == nil && p.proto != policy.ICMP:
+		return fmt.Sprintf("sent, and the rules allow it; whether it arrived is unknown, since only a simulated VM answers a TCP or UDP probe: try icmp to %s", p.to)
 	case !traced:
 		return fmt.Sprintf("not answered, and %s's host could not be asked why", p.to)
 	default:

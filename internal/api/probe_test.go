@@ -45,9 +45,10 @@ func probeCluster(t *testing.T) (*apitest.Cluster, *apitest.Tenant) {
 
 func TestAProbeSaysWhatBecameOfItsPackets(t *testing.T) {
 	c, tenant := probeCluster(t)
+	to := "b"
 	probe := func(token, traffic string, hosts scriptedHosts) (out client.Probe) {
 		hosts.Backend = c.Backend
-		req := httptest.NewRequest(http.MethodPost, "/v1/tenants/acme/probe", strings.NewReader(`{"from":"a","to":"b","traffic":"`+traffic+`"}`))
+		req := httptest.NewRequest(http.MethodPost, "/v1/tenants/acme/probe", strings.NewReader(`{"from":"a","to":"`+to+`","traffic":"`+traffic+`"}`))
 		req.Header.Set("Authorization", "Bearer "+token)
 		w := httptest.NewRecorder()
 		api.New(hosts, api.Options{}).ServeHTTP(w, req)
@@ -81,6 +82,13 @@ func TestAProbeSaysWhatBecameOfItsPackets(t *testing.T) {
 	if forTenant, forOperator := probe(tenant.Token.Secret, "icmp", droppedFar), probe(c.Access.Token, "icmp", droppedFar); forTenant.Drops[0].HostName != "" ||
 		!strings.Contains(forOperator.Summary, "b's host (host-") {
 		t.Errorf("a tenant sees %+v, and an operator %+v", forTenant, forOperator)
+	}
+	// Silence from outside says nothing about TCP or UDP.
+	to = "203.0.113.9"
+	for traffic, want := range map[string]string{"tcp/443": "arrived is unknown", "udp/53": "arrived is unknown", "icmp": "not answered"} {
+		if got := probe(tenant.Token.Secret, traffic, scriptedHosts{probe: one}); !strings.Contains(got.Summary, want) {
+			t.Errorf("%s to the outside: got %q, want %q", traffic, got.Summary, want)
+		}
 	}
 }
 

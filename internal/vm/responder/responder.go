@@ -57,7 +57,8 @@ func (r *Responder) Receive(b []byte) {
 	if !ok || p.Dst != r.addr {
 		return
 	}
-	if p.Answer {
+	// Any machine answers an echo request, and returns its payload as it came.
+	if p.Answer || p.Proto == packet.ICMP && p.Type == packet.EchoReply {
 		r.noteAnswer(p)
 		return
 	}
