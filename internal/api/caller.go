@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
@@ -109,7 +110,7 @@ func (a access) admits(role state.Role) bool {
 // findTenant resolves a tenant that the caller may see. An operator's id is not
 // looked up, so that the deletion of a tenant can be retried and waited for.
 func (c *caller) findTenant(st *state.State, ref string) (id.Tenant, bool) {
-	ref = fold(ref)
+	ref = fold.Text(ref)
 	if ref == string(client.Self) {
 		return c.token.Tenant, !c.isOperator()
 	}
@@ -127,7 +128,7 @@ func unknownToken() *client.Error {
 }
 
 func noTenant(ref string) *client.Error {
-	if fold(ref) == string(client.Self) {
+	if fold.Text(ref) == string(client.Self) {
 		return fail(client.CodeNotFound, "tenant", "an operator's token belongs to no tenant: name one (--tenant on the command line)")
 	}
 	return missing("tenant", ref)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
@@ -136,7 +137,7 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 	c := callerOf(ctx)
 	g := &goal{tenant: c.tenant, version: id.Version(in.Version)}
 	err := s.read(ctx, func(st *state.State) error {
-		if in.Epoch != "" && client.Epoch(fold(in.Epoch)) != epochOf(st) {
+		if in.Epoch != "" && client.Epoch(fold.Text(in.Epoch)) != epochOf(st) {
 			return fail(client.CodeConflict, "epoch", "the cluster has been restored from a backup since that change: read the tenant, and make the change again if it is missing")
 		}
 		if g.version == 0 || g.version > st.Ledger().Version() {

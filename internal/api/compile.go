@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
@@ -162,14 +163,14 @@ func groupRef[T ~string](ref T) state.GroupRef {
 	if g, ok := id.ParseGroup(string(ref)); ok {
 		return state.GroupRef{ID: g}
 	}
-	return state.GroupRef{Name: fold(ref)}
+	return state.GroupRef{Name: fold.Text(ref)}
 }
 
 func vmRef[T ~string](ref T) state.VMRef {
 	if v, ok := id.ParseVM(string(ref)); ok {
 		return state.VMRef{ID: v}
 	}
-	return state.VMRef{Name: fold(ref)}
+	return state.VMRef{Name: fold.Text(ref)}
 }
 
 func groupRefs(refs []client.GroupID) []state.GroupRef {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
@@ -47,7 +48,7 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 		// A join that broke off may have left a record with no member, and a founder that never ran has no record.
 		target, _ = node.ParseID(client.ControllerID(in.Controller))
 		for _, record := range st.Controllers() {
-			if fold(record.Name) == fold(in.Controller) {
+			if fold.Text(record.Name) == fold.Text(in.Controller) {
 				target = consensus.NodeID(record.Node)
 			}
 		}

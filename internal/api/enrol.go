@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/pki"
 	"github.com/palisade-cloud/palisade/internal/state"
@@ -27,7 +28,7 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, fail(client.CodeInvalid, "csr", "%.200s", err)
 	}
-	enrol := &state.EnrolHost{Name: fold(in.Body.Name), Rack: fold(in.Body.Rack), Capacity: state.Size{CPUs: in.Body.CPUs, MemoryMiB: in.Body.MemoryMiB}}
+	enrol := &state.EnrolHost{Name: fold.Text(in.Body.Name), Rack: fold.Text(in.Body.Rack), Capacity: state.Size{CPUs: in.Body.CPUs, MemoryMiB: in.Body.MemoryMiB}}
 	if enrol.Key, err = pki.Fingerprint(key); err != nil {
 		return nil, err
 	}
@@ -75,7 +76,7 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 	// Repeating a record costs no use of the token, and the answer is the authority's key. So the record
 	// holds a hash that only this request's own retries can match.
 	record := &state.Controller{
-		Node: uint64(joiner), Name: fold(in.Body.Name), APIAddr: at.API, HostsAddr: at.Hosts, PeerAddr: at.Peers,
+		Node: uint64(joiner), Name: fold.Text(in.Body.Name), APIAddr: at.API, HostsAddr: at.Hosts, PeerAddr: at.Peers,
 		Key: sha256.Sum256([]byte(cmp.Or(in.IdempotencyKey, rand.Text()))),
 	}
 	if _, err := s.submit(ctx, &state.Command{PutController: record}); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/state"
@@ -31,7 +32,7 @@ func (s *Server) explain(ctx context.Context, in *struct {
 	var holdUp string
 	var oldest id.Version
 	out, err := view(ctx, s, func(st *state.State, c *caller) (out client.Explanation, err error) {
-		q := question{st: st, tenant: c.tenant, proto: proto, port: port, traffic: fold(in.Traffic)}
+		q := question{st: st, tenant: c.tenant, proto: proto, port: port, traffic: fold.Text(in.Traffic)}
 		if q.from, err = c.findEnd(st, "from", in.From); err != nil {
 			return out, err
 		}

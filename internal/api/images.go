@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
 
@@ -35,7 +36,7 @@ func (s *Server) imageRoutes() {
 			Keyed
 			Image string `path:"image"`
 		}) (*struct{}, error) {
-			_, err := s.submit(ctx, &state.Command{RemoveImage: &state.RemoveImage{Name: fold(in.Image)}})
+			_, err := s.submit(ctx, &state.Command{RemoveImage: &state.RemoveImage{Name: fold.Text(in.Image)}})
 			return nil, err
 		})
 }

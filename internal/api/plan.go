@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/api/policyfile"
 	"github.com/palisade-cloud/palisade/internal/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
@@ -38,7 +39,7 @@ func (p *tenantPolicy) rulesOf(g *state.Group) []state.RuleSpec {
 
 func (p *tenantPolicy) byName(spec state.RuleSpec) state.RuleSpec {
 	if name, ok := p.names[spec.Rule.Peer]; ok {
-		spec.Rule.Peer, spec.PeerName = 0, fold(name)
+		spec.Rule.Peer, spec.PeerName = 0, fold.Text(name)
 	}
 	return spec
 }
@@ -58,15 +59,15 @@ func (p *plan) add(line int, e state.Edit) {
 // reach works out the edits. Groups are created before any rule is set, so that they may refer to each other.
 // The default group cannot be deleted, so a file that leaves it out leaves it alone.
 func (p *plan) reach(file []policyfile.Group) error {
-	slices.SortFunc(file, func(a, b policyfile.Group) int { return cmp.Compare(fold(a.Name), fold(b.Name)) })
+	slices.SortFunc(file, func(a, b policyfile.Group) int { return cmp.Compare(fold.Text(a.Name), fold.Text(b.Name)) })
 	existing := map[string]*state.Group{}
 	for _, g := range p.current.groups {
-		existing[fold(g.Name)] = g
+		existing[fold.Text(g.Name)] = g
 	}
 	kept := map[string]bool{state.DefaultGroupName: true}
 	for _, want := range file {
-		kept[fold(want.Name)] = true
-		switch g := existing[fold(want.Name)]; {
+		kept[fold.Text(want.Name)] = true
+		switch g := existing[fold.Text(want.Name)]; {
 		case g == nil:
 			p.creates = append(p.creates, want.Name)
 			p.add(want.Line, state.Edit{CreateGroup: &state.CreateGroup{Name: want.Name, Description: want.Description}})
@@ -76,7 +77,7 @@ func (p *plan) reach(file []policyfile.Group) error {
 	}
 	for _, want := range file {
 		r := rewrite{name: want.Name}
-		if g := existing[fold(want.Name)]; g != nil {
+		if g := existing[fold.Text(want.Name)]; g != nil {
 			r.members, r.before = p.current.members[g.ID], p.current.rulesOf(g)
 		}
 		for _, rule := range want.Rules {
@@ -98,7 +99,7 @@ func (p *plan) reach(file []policyfile.Group) error {
 		}
 	}
 	for _, g := range p.current.groups {
-		if !kept[fold(g.Name)] {
+		if !kept[fold.Text(g.Name)] {
 			p.deletes = append(p.deletes, g.Name)
 			p.rewrites = append(p.rewrites, rewrite{name: g.Name, members: p.current.members[g.ID], before: p.current.rulesOf(g)})
 			p.add(0, state.Edit{DeleteGroup: &state.GroupRef{ID: g.ID}})

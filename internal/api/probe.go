@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/packet"
 	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/state"
@@ -119,7 +120,7 @@ func (c *caller) findProbeEnds(st *state.State, in client.ProbeRequest, spec *vm
 		}
 	}
 	p.proto = spec.Proto
-	q := question{st: st, tenant: c.tenant, proto: spec.Proto, port: spec.Port, traffic: fold(in.Traffic)}
+	q := question{st: st, tenant: c.tenant, proto: spec.Proto, port: spec.Port, traffic: fold.Text(in.Traffic)}
 	for _, side := range []client.Side{q.side(policy.Ingress, p.to.end, p.from.end), q.side(policy.Egress, p.from.end, p.to.end)} {
 		if !side.Allowed {
 			p.denial = side.Reason

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/api/admission"
@@ -94,9 +93,6 @@ func view[T any](ctx context.Context, s *Server, f func(*state.State, *caller) (
 		return err
 	})
 }
-
-// fold gives a name or an id the form in which it is compared.
-func fold[T ~string](ref T) string { return strings.ToLower(strings.TrimSpace(string(ref))) }
 
 // labour runs work on a whole policy file. That can take a core for a second, so few may run at once.
 func (s *Server) labour(ctx context.Context, work func() error) error {

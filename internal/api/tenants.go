@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
@@ -40,7 +41,7 @@ func (s *Server) createTenant(ctx context.Context, in *struct {
 	Keyed
 	Body client.TenantSpec
 }) (*reply[client.Tenant], error) {
-	if fold(in.Body.Name) == string(client.Self) {
+	if fold.Text(in.Body.Name) == string(client.Self) {
 		return nil, fail(client.CodeInvalid, "name", `"self" stands for the caller's own tenant: choose another name`)
 	}
 	result, err := s.submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: new(patched(state.DefaultQuotas(), in.Body.Quota))}})

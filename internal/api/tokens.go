@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
 
@@ -91,7 +92,7 @@ func (s *Server) createToken(ctx context.Context, in *struct {
 func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*state.CreateToken, error) {
 	create := &state.CreateToken{Name: spec.Name, Uses: spec.Uses}
 	for role, name := range roles {
-		if string(name) == fold(spec.Role) {
+		if string(name) == fold.Text(spec.Role) {
 			create.Role = role
 		}
 	}
@@ -149,7 +150,7 @@ func describeToken(t *state.Token) client.Token {
 }
 
 func parseSHA256(field, text string) (sum [32]byte, _ error) {
-	b, err := hex.DecodeString(strings.TrimPrefix(fold(text), "sha256:"))
+	b, err := hex.DecodeString(strings.TrimPrefix(fold.Text(text), "sha256:"))
 	if err != nil || len(b) != len(sum) {
 		return sum, fail(client.CodeInvalid, field, "this is not a SHA-256 hash: give its 64 hexadecimal digits, as sha256sum prints them")
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/state"
@@ -30,7 +31,7 @@ func (w Waiting) hold() (hold time.Duration, waits bool, _ error) {
 	if w.Timeout == "" {
 		return defaultHold, waits, nil
 	}
-	text := fold(w.Timeout)
+	text := fold.Text(w.Timeout)
 	if _, err := strconv.ParseFloat(text, 64); err == nil {
 		text += "s"
 	}

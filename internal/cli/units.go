@@ -9,6 +9,8 @@ import (
 	"github.com/docker/go-units"
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/internal/fold"
 )
 
 // mebibytes is a flag for an amount of memory. A bare number is in MiB.
@@ -52,7 +54,7 @@ func (l *Lifetime) String() string {
 
 // Set takes Go's forms, which have fractions, and Prometheus's, which have days.
 func (l *Lifetime) Set(text string) error {
-	text = strings.ToLower(strings.TrimSpace(text))
+	text = fold.Text(text)
 	if d, err := time.ParseDuration(text); err == nil {
 		*l = Lifetime(d)
 		return nil

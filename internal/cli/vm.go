@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/fold"
 )
 
 func vmCommand() *cobra.Command {
@@ -138,7 +139,7 @@ func vmMove() *cobra.Command {
 func vmList() *cobra.Command {
 	var filter client.VMFilter
 	cmd := Command("list", "List VMs", func(s *Session, _ []string) error {
-		filter.State = client.VMState(strings.ToLower(strings.TrimSpace(string(filter.State))))
+		filter.State = client.VMState(fold.Text(filter.State))
 		return s.printVMs(s.Tenant.VMs(s.Context(), filter))
 	})
 	cmd.Flags().StringVarP(&filter.Label, "label", "l", "", "only VMs with this label: key, or key=value")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -209,7 +210,7 @@ func missing[ID id.Group | id.VM](field, kind string, key ID, name string) *Erro
 type nameIndex[ID any] interface{ Get(string) (ID, bool) }
 
 func lookUp[ID any](edited map[string]ID, stored nameIndex[ID], name string) ID {
-	name = fold(name)
+	name = fold.Text(name)
 	key, ok := edited[name]
 	if !ok {
 		key, _ = stored.Get(name)
@@ -225,9 +226,9 @@ func takeName[ID id.Group | id.VM](edited *map[string]ID, stored nameIndex[ID], 
 	if *edited == nil {
 		*edited = map[string]ID{}
 	}
-	(*edited)[fold(was)] = 0
+	(*edited)[fold.Text(was)] = 0
 	if now != "" {
-		(*edited)[fold(now)] = key
+		(*edited)[fold.Text(now)] = key
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -59,7 +60,7 @@ func (w *write) putController(c Controller) *Error {
 		case old.Node == c.Node && w.actor != nil && w.actor.Role.Joins():
 			return refuse(CodeConflict, "node", "node %d is controller %s already", c.Node, old.Name)
 		case old.Node == c.Node:
-		case fold(old.Name) == fold(c.Name):
+		case fold.Text(old.Name) == fold.Text(c.Name):
 			return refuse(CodeNameTaken, "name", "there is a controller called %s already; choose another name, or remove that one first", c.Name)
 		default:
 			others = append(others, old)

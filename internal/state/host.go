@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 )
 
@@ -33,7 +34,7 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 	if err := e.Capacity.check(); err != nil {
 		return err
 	}
-	known, _ := w.hostNames.Get(fold(name))
+	known, _ := w.hostNames.Get(fold.Text(name))
 	h := w.hosts[known]
 	switch {
 	case h == nil:
@@ -134,7 +135,7 @@ func (w *write) removeHost(h *host) *Error {
 		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
 	}
 	w.openHosts.Delete(h.slot())
-	w.hostNames.Delete(fold(h.Name))
+	w.hostNames.Delete(fold.Text(h.Name))
 	delete(w.hosts, h.ID)
 	w.record(id.Fleet, fmt.Sprintf("remove host %s (%s)", h.Name, h.ID))
 	return nil

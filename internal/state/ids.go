@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -18,7 +19,7 @@ func (t TokenID) String() string { return fmt.Sprintf("tok-%012x", uint64(t)) }
 
 // ParseTokenID reads what TokenID.String writes, in any letter case.
 func ParseTokenID(s string) (TokenID, bool) {
-	digits, ok := strings.CutPrefix(fold(s), "tok-")
+	digits, ok := strings.CutPrefix(fold.Text(s), "tok-")
 	if !ok || len(digits) != tokenBits/4 {
 		return 0, false
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	"net/url"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 )
 
@@ -30,7 +31,7 @@ func (w *write) addImage(image Image) *Error {
 	if old := w.Image(image.Name); old != nil && *old != image {
 		return refuse(CodeNameTaken, "name", "there is another image called %s already", old.Name)
 	}
-	w.images.Set(fold(image.Name), &image)
+	w.images.Set(fold.Text(image.Name), &image)
 	w.record(id.Fleet, "add image "+image.Name)
 	return nil
 }
@@ -43,7 +44,7 @@ func (w *write) removeImage(name string) *Error {
 	if n := w.imageUses[image.Name]; n > 0 {
 		return refuse(CodeInUse, "image", "%d VMs use image %s; delete them first", n, image.Name)
 	}
-	w.images.Delete(fold(name))
+	w.images.Delete(fold.Text(name))
 	w.record(id.Fleet, "remove image "+image.Name)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -15,13 +16,13 @@ import (
 
 func (s *State) storeTenant(t Tenant) {
 	s.tenants[t.ID] = &tenant{Tenant: t}
-	s.tenantNames.Set(fold(t.Name), t.ID)
+	s.tenantNames.Set(fold.Text(t.Name), t.ID)
 }
 
 func (s *State) storeHost(record Host) {
 	h := &host{Host: record}
 	s.hosts[h.ID] = h
-	s.hostNames.Set(fold(h.Name), h.ID)
+	s.hostNames.Set(fold.Text(h.Name), h.ID)
 	s.updateHost(h, func() {})
 }
 
@@ -154,11 +155,11 @@ func rename[ID comparable](names *btree.Map[string, ID], object ID, was, now str
 		return
 	}
 	// Another object of the same change may have taken the old name already.
-	if holder, _ := names.Get(fold(was)); holder == object {
-		names.Delete(fold(was))
+	if holder, _ := names.Get(fold.Text(was)); holder == object {
+		names.Delete(fold.Text(was))
 	}
 	if now != "" {
-		names.Set(fold(now), object)
+		names.Set(fold.Text(now), object)
 	}
 }
 

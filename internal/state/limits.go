@@ -67,9 +67,6 @@ func (a Size) check() *Error {
 	return nil
 }
 
-// fold gives the form in which names are compared.
-func fold(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
-
 // cleanWord trims a name and checks that it is safe in a path, a host name and a terminal.
 func cleanWord(field, word string) (string, *Error) {
 	word = strings.TrimSpace(word)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -24,13 +25,13 @@ func (s *State) Tenant(target id.Tenant) (Tenant, bool) {
 
 // TenantNamed returns a tenant by name.
 func (s *State) TenantNamed(name string) (Tenant, bool) {
-	t, _ := s.tenantNames.Get(fold(name))
+	t, _ := s.tenantNames.Get(fold.Text(name))
 	return s.Tenant(t)
 }
 
 // Tenants lists the tenants.
 func (s *State) Tenants(cursor string, limit int) Page[Tenant] {
-	return page(&s.tenantNames, cursor, limit, fold, func(_ string, t id.Tenant) (Tenant, bool) { return s.Tenant(t) })
+	return page(&s.tenantNames, cursor, limit, fold.Text, func(_ string, t id.Tenant) (Tenant, bool) { return s.Tenant(t) })
 }
 
 func (s *State) findGroup(target id.Group) *Group {
@@ -41,7 +42,7 @@ func (s *State) findGroup(target id.Group) *Group {
 // Group returns one of a tenant's groups, or nil.
 func (s *State) Group(owner id.Tenant, ref GroupRef) *Group {
 	if t := s.tenants[owner]; t != nil && ref.ID == 0 {
-		ref.ID, _ = t.groupNames.Get(fold(ref.Name))
+		ref.ID, _ = t.groupNames.Get(fold.Text(ref.Name))
 	}
 	if g := s.findGroup(ref.ID); g != nil && g.Tenant == owner {
 		return g
@@ -55,7 +56,7 @@ func (s *State) Groups(owner id.Tenant, cursor string, limit int) Page[*Group] {
 	if t == nil {
 		return Page[*Group]{}
 	}
-	return page(&t.groupNames, cursor, limit, fold, func(_ string, g id.Group) (*Group, bool) { return s.groups.Get(g) })
+	return page(&t.groupNames, cursor, limit, fold.Text, func(_ string, g id.Group) (*Group, bool) { return s.groups.Get(g) })
 }
 
 // MemberCount returns how many VMs are in a group.
@@ -84,7 +85,7 @@ func (s *State) FindVM(target id.VM) *VM {
 // VM returns one of a tenant's VMs, or nil.
 func (s *State) VM(owner id.Tenant, ref VMRef) *VM {
 	if t := s.tenants[owner]; t != nil && ref.ID == 0 {
-		ref.ID, _ = t.vmNames.Get(fold(ref.Name))
+		ref.ID, _ = t.vmNames.Get(fold.Text(ref.Name))
 	}
 	if v := s.FindVM(ref.ID); v != nil && v.Tenant == owner {
 		return v
@@ -106,7 +107,7 @@ func (s *State) VMs(owner id.Tenant, cursor string, limit int, keep func(*VM) bo
 	if t == nil {
 		return Page[*VM]{}
 	}
-	return page(&t.vmNames, cursor, limit, fold, func(_ string, key id.VM) (*VM, bool) {
+	return page(&t.vmNames, cursor, limit, fold.Text, func(_ string, key id.VM) (*VM, bool) {
 		v := s.FindVM(key)
 		return v, keep == nil || keep(v)
 	})
@@ -122,13 +123,13 @@ func (s *State) Host(target id.Host) (Host, bool) {
 
 // HostNamed returns a host by name.
 func (s *State) HostNamed(name string) (Host, bool) {
-	h, _ := s.hostNames.Get(fold(name))
+	h, _ := s.hostNames.Get(fold.Text(name))
 	return s.Host(h)
 }
 
 // Hosts lists the hosts.
 func (s *State) Hosts(cursor string, limit int) Page[Host] {
-	return page(&s.hostNames, cursor, limit, fold, func(_ string, h id.Host) (Host, bool) { return s.Host(h) })
+	return page(&s.hostNames, cursor, limit, fold.Text, func(_ string, h id.Host) (Host, bool) { return s.Host(h) })
 }
 
 // HostVMs lists the VMs on a host, by id.
@@ -161,13 +162,13 @@ func (s *State) Pools() []Pool { return slices.Clone(s.addresses.pools) }
 
 // Image returns an image by name, or nil.
 func (s *State) Image(name string) *Image {
-	image, _ := s.images.Get(fold(name))
+	image, _ := s.images.Get(fold.Text(name))
 	return image
 }
 
 // Images lists the images.
 func (s *State) Images(cursor string, limit int) Page[*Image] {
-	return page(&s.images, cursor, limit, fold, func(_ string, image *Image) (*Image, bool) { return image, true })
+	return page(&s.images, cursor, limit, fold.Text, func(_ string, image *Image) (*Image, bool) { return image, true })
 }
 
 // Counts sizes up the state, at a cost that does not grow with it.

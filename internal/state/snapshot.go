@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/rollout"
@@ -185,7 +186,7 @@ func (s *State) load(p *part) (err error) {
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		maps.Copy(s.followers, h.Followers)
 		for _, image := range h.Images {
-			s.images.Set(fold(image.Name), image)
+			s.images.Set(fold.Text(image.Name), image)
 		}
 	}
 	for _, h := range p.Hosts {

@@ -30,7 +30,7 @@ type State struct {
 
 	tenants            map[id.Tenant]*tenant
 	hosts              map[id.Host]*host
-	images             btree.Map[string, *Image] // by fold(Name)
+	images             btree.Map[string, *Image] // by fold.Text(Name)
 	controllers        []*Controller             // by Node, and replaced whole
 	controllersChanged id.Version
 	addresses          addresses

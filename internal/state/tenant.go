@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -22,7 +23,7 @@ func (w *write) createTenant(c *CreateTenant) *Error {
 	if err := quotas.check(); err != nil {
 		return err
 	}
-	if _, taken := w.tenantNames.Get(fold(name)); taken {
+	if _, taken := w.tenantNames.Get(fold.Text(name)); taken {
 		return refuse(CodeNameTaken, "name", "there is a tenant called %s already", name)
 	}
 	if len(w.tenants) >= MaxTenants {
@@ -76,7 +77,7 @@ func (w *write) deleteTenant(target id.Tenant) *Error {
 		w.dropToken(token)
 	}
 	delete(w.tenants, target)
-	w.tenantNames.Delete(fold(t.Name))
+	w.tenantNames.Delete(fold.Text(t.Name))
 	w.receipts.forget(target)
 	w.audit.forget(target)
 	w.touch(target)

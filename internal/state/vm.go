@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/vm"
 )
@@ -147,11 +148,11 @@ func (u *UpdateVM) relabel(old map[string]string) (map[string]string, *Error) {
 	}
 	dropped := map[string]bool{}
 	for _, key := range slices.AppendSeq(slices.Clone(u.RemoveLabels), maps.Keys(u.SetLabels)) {
-		dropped[fold(key)] = true
+		dropped[fold.Text(key)] = true
 	}
 	labels := map[string]string{}
 	for key, value := range old {
-		if !dropped[fold(key)] {
+		if !dropped[fold.Text(key)] {
 			labels[key] = value
 		}
 	}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/fold"
 )
 
 // Group is a group as a file gives it. Line is zero unless it was read from one.
@@ -230,10 +231,10 @@ func eachPair(n *yaml.Node, visit func(key, value *yaml.Node) *Error) *Error {
 		if key.Kind != yaml.ScalarNode {
 			return expected(key, "a name")
 		}
-		if line := seen[fold(key.Value)]; line != 0 {
+		if line := seen[fold.Text(key.Value)]; line != 0 {
 			return wrong(key, "%.80q was already given on line %d: merge the two", key.Value, line)
 		}
-		seen[fold(key.Value)] = key.Line
+		seen[fold.Text(key.Value)] = key.Line
 		if err := visit(key, pair[1]); err != nil {
 			return err
 		}
@@ -244,15 +245,13 @@ func eachPair(n *yaml.Node, visit func(key, value *yaml.Node) *Error) *Error {
 func fields(n *yaml.Node, known ...string) (map[string]*yaml.Node, *Error) {
 	found := map[string]*yaml.Node{}
 	return found, eachPair(n, func(key, value *yaml.Node) *Error {
-		if !slices.Contains(known, fold(key.Value)) {
+		if !slices.Contains(known, fold.Text(key.Value)) {
 			return wrong(key, "%.80q is not a key here: use %s, and check the indentation", key.Value, strings.Join(known, ", "))
 		}
-		found[fold(key.Value)] = value
+		found[fold.Text(key.Value)] = value
 		return nil
 	})
 }
-
-func fold(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
 // Format writes a file that Parse reads.
 func Format(groups []Group) (string, error) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
@@ -52,28 +53,28 @@ func parseTraffic(text string) (client.Rule, *Error) {
 	if !hasDetail && isNumber(name) {
 		return client.Rule{}, wrong("protocol", "%.20s alone could be a port or a protocol: write tcp/%.20[1]s, udp/%.20[1]s, or ip/%.20[1]s for the IP protocol", name)
 	}
-	if fold(name) == "ip" && isNumber(fold(detail)) {
+	if fold.Text(name) == "ip" && isNumber(fold.Text(detail)) {
 		name, detail, hasDetail = detail, "", false
 	}
-	r := client.Rule{Protocol: client.Protocol(fold(name))}
+	r := client.Rule{Protocol: client.Protocol(fold.Text(name))}
 	proto, err := ParseProtocol(r.Protocol)
-	swapped, isName := protocols[fold(detail)]
+	swapped, isName := protocols[fold.Text(detail)]
 	switch {
 	case isName && HasPorts(swapped):
-		return r, wrong("protocol", "the protocol comes first: write %s/%.20s", fold(detail), fold(name))
+		return r, wrong("protocol", "the protocol comes first: write %s/%.20s", fold.Text(detail), fold.Text(name))
 	case err != nil:
 		return r, wrong("protocol", "%.40q is not traffic such as tcp/443, udp/5000-5100, icmp/8 or any", text)
 	case !hasDetail:
 		return r, nil
-	case fold(detail) == "":
+	case fold.Text(detail) == "":
 		return r, wrong("ports", "nothing follows the slash in %.40q: give a port, or leave the slash out to mean all", text)
 	case proto != policy.ICMP:
-		r.Ports = client.Ports(fold(detail))
+		r.Ports = client.Ports(fold.Text(detail))
 		return r, nil
 	}
 	fields := []**int{&r.ICMPType, &r.ICMPCode}
 	for i, part := range strings.SplitN(detail, "/", len(fields)) {
-		n, err := strconv.Atoi(fold(part))
+		n, err := strconv.Atoi(fold.Text(part))
 		if err != nil {
 			return r, wrong("icmp_type", "%.40q is not icmp/TYPE or icmp/TYPE/CODE, in numbers", text)
 		}

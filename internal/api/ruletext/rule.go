@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -26,12 +27,10 @@ func wrong(field, format string, args ...any) *Error {
 	return &Error{Field: field, Message: fmt.Sprintf(format, args...)}
 }
 
-func fold[T ~string](s T) string { return strings.ToLower(strings.TrimSpace(string(s))) }
-
 // Compile checks a rule. If its peer is a group given by name, that name is
 // returned for the caller to resolve.
 func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
-	switch fold(in.Direction) {
+	switch fold.Text(in.Direction) {
 	case "ingress":
 		r.Direction = policy.Ingress
 	case "egress":
@@ -42,7 +41,7 @@ func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 	if r.Proto, r.Lo, r.Hi, err = compileTraffic(in); err != nil {
 		return r, "", err
 	}
-	switch group := fold(in.PeerGroup); {
+	switch group := fold.Text(in.PeerGroup); {
 	case group != "" && in.CIDR != "":
 		err = wrong("cidr", "a rule has one peer: give cidr or peer_group, not both")
 	case group != "":
@@ -98,7 +97,7 @@ var protocols = map[string]policy.Proto{
 
 // ParseProtocol reads a protocol's name or number.
 func ParseProtocol(text client.Protocol) (policy.Proto, *Error) {
-	name := fold(text)
+	name := fold.Text(text)
 	if p, ok := protocols[name]; ok {
 		return p, nil
 	}
