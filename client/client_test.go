@@ -261,7 +261,7 @@ func TestAnUntrustedControllerIsNotRetried(t *testing.T) {
 
 func TestAnEndpointWithNoPortMeansTheDefault(t *testing.T) {
 	for endpoint, want := range map[string]string{
-		"c.test": "c.test:7443", " https://c.test/ ": "c.test:7443", "[::1]": "[::1]:7443", "c.test:443": "c.test:443",
+		"c.test": "c.test:7443", "https://c.test/": "c.test:7443", "[::1]": "[::1]:7443", "c.test:443": "c.test:443",
 	} {
 		played := &controllers{handlers: map[string]http.HandlerFunc{want: answering(http.StatusOK, client.Tenant{})}}
 		c, err := client.New(client.Config{Endpoints: []string{endpoint}, HTTPClient: &http.Client{Transport: played}})

@@ -188,6 +188,9 @@ func TestARepeatedEditWaitsForTheFirst(t *testing.T) {
 
 func TestAFullWindowTakesOnlyRevocations(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
+	quotas := DefaultQuotas()
+	quotas.Rules = 250_000 // enough to fill the window
+	f.must(Command{SetQuotas: &SetQuotas{f.tenant, quotas}})
 	rules := make([]RuleSpec, 200)
 	for i := range rules {
 		rules[i] = tcp(uint16(i), "0.0.0.0/0")
