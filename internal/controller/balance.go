@@ -15,13 +15,13 @@ const (
 	movesPerRound = 8
 	// settleTime is how long a replica must have served, and a host have stayed, before the one is sent to the other.
 	settleTime = 5 * time.Second
-	// A leader with so many settled peers leaves the hosts to them, which adds a fifth at most to the
-	// load of each. Every change passes the leader three times or more, and would queue behind its updates.
-	peersToSpareLeader = 5
+	// With so many settled peers a replica can stay without hosts, which adds a fifth at most to the load of each.
+	// The leader does: every change passes it three times or more, and would queue behind its updates.
+	peersToSpare = 5
 
 	// Hosts get a change only once their replica has applied it, so one slow machine would slow nearly every tenant.
 	// A replica whose Lag is lagSlack over twice a peer's for lagRounds sends
-	// a quarter of its hosts away, and asks for none for lagPenalty.
+	// a quarter of its hosts away, and asks for none for lagPenalty if it can be spared.
 	lagSlack   = 100 * time.Millisecond
 	lagRounds  = 4
 	lagPenalty = time.Minute
@@ -136,15 +136,15 @@ func (b *balance) plan(now time.Time, own, lightest load, peers int, leading boo
 		b.lagging, b.closedUntil = 0, now.Add(lagPenalty)
 		return own.Hosts / 4, false
 	}
-	fair, spared := lightest.Hosts+lightest.Hosts/5, leading && peers >= peersToSpareLeader
-	if spared {
+	fair, spare := lightest.Hosts+lightest.Hosts/5, peers >= peersToSpare
+	if spare && leading {
 		fair = 0
 	}
 	// The slack keeps a fleet that is nearly even, or small, from moving at all.
 	if peers > 0 && own.Hosts > fair+4*movesPerRound {
 		moves = movesPerRound
 	}
-	return moves, !spared && now.After(b.closedUntil)
+	return moves, !spare || !leading && now.After(b.closedUntil)
 }
 
 func (h *hosts) count() int {

@@ -45,9 +45,12 @@ func TestAReplicaThatLaggedAsksForHostsOnlyLater(t *testing.T) {
 		}
 	}
 	for after, want := range map[time.Duration]bool{lagPenalty / 2: false, 2 * lagPenalty: true} {
-		if _, open := b.plan(now.Add(after), load{}, peer, 2, false); open != want {
+		if _, open := b.plan(now.Add(after), load{}, peer, peersToSpare, false); open != want {
 			t.Errorf("%v after it lagged, open is %v", after, open)
 		}
+	}
+	if _, open := b.plan(now.Add(time.Second), load{}, peer, 2, false); !open {
+		t.Error("one of three replicas leaves its share to the others, though it has caught up")
 	}
 }
 
