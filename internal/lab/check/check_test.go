@@ -264,6 +264,10 @@ func TestNoNeedlessDrop(t *testing.T) {
 			s.packet(21, 22, 81, drop)
 		}},
 		{"a reply", NoNeedlessDrop, "reply", func(s *script) { s.packet(1, 2, 80, pass); s.reply(3, 4, drop) }},
+		{"noted at the destination, then at the source", NoNeedlessDrop, "dropped on host 2", func(s *script) {
+			p, _ := s.packet(1, 2, 80, dropFar)
+			s.Fates = append(s.Fates, record.Fate{Tag: p.Tag, At: ms(3), Host: 1, Verdict: drop})
+		}},
 		{"a reply after a reboot", "", "", func(s *script) { s.packet(1, 2, 80, pass); s.fault("reboot", 2, 3, 4); s.reply(5, 6, drop) }},
 		{"after a reply that a wild clock left unjudged", "", "", func(s *script) {
 			s.fault(record.Clock, 2, 0, 9).Rate = 0.5
