@@ -61,6 +61,28 @@ The two hosts agree on the initiator by one bit. Conntrack's own idea of directi
 port and the refused end sends first, its entry takes the allowed caller's packets for replies. The receiver therefore
 judges an unmarked packet as the initiator's whatever conntrack says, and notes that in the flow's mark.
 
+## Stray segments
+
+A conformance case confirmed the cause that was only inferred below. A server's stray ACK leaves an established flow on
+its host, with the server as the initiator. Conntrack then calls both the client's SYN and the SYN-ACK invalid. Neither has
+a flow whose mark could be turned, so the SYN-ACK left as an initiator's packet and the client's host dropped it.
+
+A rule cannot delete a flow. Taking every invalid SYN-ACK for a reply would let an address's next owner answer a call to
+the last. So an invalid SYN that the policy admits is noted for a minute in a dynamic set. What the VM sends back on those
+ports is judged as the responder's, against the whole policy, and the first such packet that has a flow turns it.
+
+That was not enough where the client's rules admit the stray segment. Both hosts then ended up as the responder, and beside
+a userspace host the client's ACK was dropped. Now a TCP reply also turns a flow the other way, and an initiator's packet
+turns it back. Without that last rule a test leaks a packet on two egress rules alone.
+
+| two runs each, on 4 busy cores | before | after |
+| --- | --- | --- |
+| share of the plain rate, two hosts | 60.6%, 60.9% | 57.6%, 59.6% |
+| first load, ms | 766, 830 | 850, 878 |
+
+A caller from outside still gets no answer: a trial case lost the SYN-ACK. There the stray segment's flow is masqueraded,
+so turning it would send the answers from the wrong address.
+
 ## Failing closed
 
 A rule that drops cannot survive a flush, so the rules must be what opens the way. Only a packet with the filter's mark
@@ -136,7 +158,7 @@ more. One thread for each agent in place of two changed nothing.
 - On cores that other work had filled, a run dropped 39 allowed replies. It kept no record, so the cause is inferred: probes
   that were sent out of order let a responder's ACK precede the SYN, and its host took it for the initiator. A test of that
   order now passes, because any admitted packet corrects the flow's roles (ceae6da). A SYN cannot do so, since conntrack calls
-  it invalid: the responder's packets are dropped until the initiator sends something else. That is still open.
+  it invalid: the responder's packets are dropped until the initiator sends something else. See "Stray segments".
 - Another starved run dropped 19 packets. The ten that it listed fell within the moment when a returning host got its lease,
   which the bench noted before the kernel had it. It now notes it after. A starved run also overran the bound on waiting.
 - A faster `policy.Set` began to accept an edit after a restart with no snapshot, which emptied the sets. The restart test

@@ -231,3 +231,64 @@ func fragments(w *world) {
 		}
 	})
 }
+
+// stray is the responder's half of an earlier connection on the same ports.
+func (f flow) stray() *half {
+	old := *f.back
+	old.header.Flags, old.header.Seq = packet.ACK, 1<<30
+	return &old
+}
+
+// A server may still be sending on a connection that both hosts have forgotten when its client calls again from the same port.
+func straySegmentsSpoilNoCall(w *world) {
+	afterStrays := func(a, b *guest, s service) flow {
+		f := w.flow(a, b, s)
+		old := f.stray()
+		old.dropped()
+		old.dropped()
+		w.net.Settle()
+		return f
+	}
+	w.pairs(func(a, b *guest) {
+		w.allowServices()
+		f, unanswered := afterStrays(a, b, https), afterStrays(a, b, https)
+		f.passes()
+		f.back.passes()
+		f.passes()
+		unanswered.out.passes()
+
+		// A call opens the way for its own answers alone, and a refused call for none.
+		afterStrays(a, b, https).back.dropped()
+		refused := afterStrays(a, b, ssh)
+		refused.out.dropped()
+		w.net.Settle()
+		refused.back.dropped()
+		refused.back.dropped()
+		w.net.Settle()
+
+		w.enforce(red, remove(servers, from(clients, https)))
+		f.dropped()
+		unanswered.back.dropped()
+		unanswered.back.dropped()
+		w.net.Settle()
+	})
+}
+
+// Where the server may call too, its stray segment arrives, and both hosts take it for the initiator's.
+// After the call the flow lives and dies by the client's rules alone.
+func callOverrulesAnAdmittedStray(w *world) {
+	a, b := w.pair(w.h2)
+	w.enforce(red, add(servers, from(clients, https)), add(clients, allIngress))
+	f := w.flow(a, b, https)
+	old := f.stray()
+	old.passes()
+	f.passes()
+	f.back.passes()
+	f.passes()
+
+	w.enforce(red, remove(clients, allIngress))
+	f.passes()
+	w.enforce(red, remove(servers, from(clients, https)))
+	f.dropped()
+	old.dropped()
+}

@@ -80,6 +80,8 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ResponderJudgesTheWholeFlow", responderJudgesTheWholeFlow},
 		{"ResponderSeesTheInitiatorsGroups", responderSeesTheInitiatorsGroups},
 		{"RefusedFlowHasNoReplies", refusedFlowHasNoReplies},
+		{"StraySegmentsSpoilNoCall", straySegmentsSpoilNoCall},
+		{"CallOverrulesAnAdmittedStray", callOverrulesAnAdmittedStray},
 		{"FlowSurvivesAWipeOfEitherHost", flowSurvivesAWipe},
 		{"FloodSparesNeighbours", floodSparesNeighbours},
 		{"RelatedICMP", relatedICMP},

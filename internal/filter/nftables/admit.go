@@ -3,6 +3,7 @@ package nftables
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,8 +15,19 @@ import (
 const (
 	stateRelated    = 4
 	stateUntracked  = 1 | 64 // invalid, or exempt
+	statusAnswered  = 1 << 1
 	statusConfirmed = 1 << 3
 )
+
+const (
+	tcpSYN, tcpACK = 0x02, 0x10
+	// callLife is how long an admitted SYN waits for its answer. A repeated SYN starts it again.
+	callLife = time.Minute
+)
+
+func tcpFlagsAre(mask, want byte) nft.Step {
+	return slices.Concat(protocol.Is(unix.IPPROTO_TCP), nft.Payload(transport, 13, 1).And([]byte{mask}).Is(want))
+}
 
 var (
 	flowMark  = nft.CT(unix.NFT_CT_MARK, 4)
@@ -26,7 +38,9 @@ var (
 	untracked = flowState.And(nft.U32(stateUntracked)).IsNot(nft.U32(0)...)
 	// unconfirmed tests that no packet of the flow has passed.
 	unconfirmed = bitsAre(nft.CT(unix.NFT_CT_STATUS, 4), statusConfirmed, 0)
+	unanswered  = bitsAre(nft.CT(unix.NFT_CT_STATUS, 4), statusAnswered, 0)
 	isTurned    = bitsAre(flowMark, turned, turned)
+	notTurned   = bitsAre(flowMark, turned, 0)
 	isAllowed   = bitsAre(mark, allowed, allowed)
 )
 
@@ -47,7 +61,7 @@ func (p *program) admit() {
 	pass := func(zone nft.Value, flags uint32) nft.Step {
 		return slices.Concat(marking(zone, markJudged|flags), nft.Accept)
 	}
-	asInitiator := bitsAre(mark, markReply, 0)
+	asInitiator, asReply := bitsAre(mark, markReply, 0), bitsAre(mark, markReply, markReply)
 	passLone := func(local nft.Value, flags uint32) nft.Step {
 		return slices.Concat(isAllowed, mark.Becomes(sets[locals].At(local)), pass(mark, flags))
 	}
@@ -65,21 +79,47 @@ func (p *program) admit() {
 	alone("lone_from_tunnel", "responder", asInitiator, passLone(dest, 0))
 	alone("lone_from_outside", "responder", nil, passLone(dest, markDirect))
 
-	judged(p.chain("to_tunnel").Rule(untracked, nft.Goto("lone_to_tunnel")), "sent", nft.Goto("send"))
+	// A VM's stray segment leaves a flow that has the VM as its initiator. Conntrack then disowns a SYN
+	// to those ports, and the SYN-ACK, so neither can turn the flow. The SYN is noted in calls instead.
+	// That admits nothing: it only has what the VM sends back judged as the responder's.
+	p.chain("lone_call").
+		Rule(nft.Jump("tcp_responder")).
+		Rule(isAllowed, scratch.Becomes(sets[locals].At(dest)),
+			calls.Keep(nft.Join(scratch.And(nft.U32(markZone)), dest, destPort, source, sourcePort), callLife)).
+		Rule(scratch.Becomes(constant(0)), passLone(dest, 0)).
+		Rule(nft.Drop)
+	answersCall := slices.Concat(tcpFlagsAre(tcpACK, tcpACK), nft.Join(markedZone, source, sourcePort, dest, destPort).In(calls))
+	p.chain("lone_answer").Rule(nft.Jump("tcp_answer")).Rule(passLone(source, markReply)).Rule(nft.Drop)
+	p.chain("answer").Rule(nft.Jump("turned_responder")).Rule(isAllowed, nft.Goto("send")).Rule(nft.Drop)
+	p.chain("untracked_from_tunnel").
+		Rule(asInitiator, tcpFlagsAre(tcpSYN|tcpACK, tcpSYN), nft.Goto("lone_call")).
+		// If the stray segment was let in here, this host disowns the SYN-ACK too. It passes only as that segment did.
+		Rule(tcpFlagsAre(tcpSYN|tcpACK, tcpSYN|tcpACK), assign(markReply, 0)).
+		Rule(nft.Goto("lone_from_tunnel"))
+
+	judged(p.chain("to_tunnel").
+		Rule(untracked, answersCall, nft.Goto("lone_answer")).
+		Rule(untracked, nft.Goto("lone_to_tunnel")).
+		Rule(unanswered, notTurned, answersCall, nft.Goto("answer")),
+		"sent", nft.Goto("send"))
 	p.chain("send").
-		Rule(direction.Is(nft.Reply), pass(flowZone, markReply)).
-		Rule(isTurned, pass(flowZone, markReply)).
+		Rule(direction.Is(nft.Reply), notTurned, pass(flowZone, markReply)).
+		Rule(direction.Is(nft.Original), isTurned, pass(flowZone, markReply)).
 		Rule(pass(flowZone, 0))
 
 	judged(p.chain("from_tunnel").
-		Rule(untracked, nft.Goto("lone_from_tunnel")).
-		Rule(bitsAre(mark, markReply, markReply), unconfirmed, nft.Drop).
-		Rule(asInitiator, direction.Is(nft.Reply), bitsAre(flowMark, turned, 0), nft.Goto("turn")),
+		Rule(untracked, nft.Goto("untracked_from_tunnel")).
+		Rule(asReply, unconfirmed, nft.Drop).
+		Rule(asInitiator, direction.Is(nft.Reply), notTurned, nft.Goto("turn_to_turned_responder")).
+		Rule(asInitiator, direction.Is(nft.Original), isTurned, nft.Goto("turn_to_responder")).
+		Rule(asReply, direction.Is(nft.Original), notTurned, protocol.Is(unix.IPPROTO_TCP), nft.Goto("turn_to_turned_initiator")),
 		"received", pass(flowZone, 0))
-	p.chain("turn").
-		Rule(bitsAre(flowState, stateRelated, 0), nft.Jump("turned_responder")).
-		Rule(isAllowed, pass(flowZone, 0)).
-		Rule(nft.Drop)
+	for _, role := range []string{"turned_responder", "responder", "turned_initiator"} {
+		p.chain("turn_to_"+role).
+			Rule(bitsAre(flowState, stateRelated, 0), nft.Jump(role)).
+			Rule(isAllowed, pass(flowZone, 0)).
+			Rule(nft.Drop)
+	}
 
 	judged(p.chain("to_neighbour").Rule(untracked, nft.Goto("lone_to_tunnel")),
 		"responder", slices.Concat(mark.Becomes(sets[locals].At(dest)), pass(mark, markDirect|markLocal)))
@@ -105,6 +145,7 @@ func (p *program) admit() {
 		responder byte // the direction of the packet, if the VM here is its flow's responder
 	}{{"sent", nft.Reply}, {"received", nft.Original}} {
 		p.chain(way.name).
+			Rule(isTurned, direction.Is(way.responder), nft.Goto("turned_initiator")).
 			Rule(isTurned, nft.Goto("turned_responder")).
 			Rule(direction.Is(way.responder), nft.Goto("responder")).
 			Rule(nft.Goto("initiator"))

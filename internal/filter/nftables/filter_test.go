@@ -260,6 +260,32 @@ func TestStraySegmentDoesNotMakeItsSenderTheInitiator(t *testing.T) {
 	p.passes(aim(p.server, p.client, back, 3), "the answer")
 }
 
+// A flow that was turned to the client's must not let the server start anything on two egress rules.
+func TestTurnedFlowStillJudgesAnInitiator(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	callBack := ingress(servers, policy.TCP, 4000, 4000)
+	p.enforce(add(servers, ingress(blues, policy.TCP, 80, 80)), add(blues, callBack))
+	there := func(flags, label uint8) shot {
+		return aim(p.client, p.server, packet.Header{Proto: packet.TCP, SrcPort: 4000, DstPort: 80, Flags: flags}, label)
+	}
+	back := func(label uint8) shot {
+		return aim(p.server, p.client, packet.Header{Proto: packet.TCP, SrcPort: 80, DstPort: 4000, Flags: packet.ACK}, label)
+	}
+	p.passes(back(1), "a stray segment that the client admits")
+	p.passes(there(packet.SYN, 2), "the client's call")
+	p.enforce(remove(blues, callBack))
+	p.passes(back(3), "the answer")
+
+	p.hosts[1].Wipe()
+	p.hosts[1].state()
+	must(t, p.hosts[1].Apply(p.snapshot()))
+	p.hosts[1].lease(time.Hour)
+	p.dropped(back(4), "a segment that the server's host sends as the initiator's")
+	p.enforce(add(blues, callBack))
+	p.passes(back(5), "the same, once the client admits it")
+}
+
 func TestPortRanges(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)

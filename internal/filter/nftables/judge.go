@@ -18,7 +18,7 @@ import (
 // packets need no other verdict while that is current.
 const (
 	stampBits = 1<<30 - 1
-	// turned, in a flow's mark, says that the VM here sent first, and then admitted the other end as the initiator.
+	// turned, in a flow's mark, says that the initiator is not the end that conntrack saw first.
 	turned = 1 << 30
 	// latest is the key of stampOf that gives the stamp's short form.
 	latest = 1<<32 - 1
@@ -85,10 +85,12 @@ func (p *program) roles() {
 		tracked("initiator", first, second, secondPort, nil, 0),
 		tracked("responder", second, first, secondPort, betweenVMs, 0),
 		tracked("turned_responder", first, second, firstPort, betweenVMs, turned),
+		tracked("turned_initiator", second, first, firstPort, nil, turned),
 		{name: "icmp_initiator", local: source, peer: dest, protocol: protocol, port: typeAndCode},
 		{name: "icmp_responder", local: dest, peer: source, protocol: protocol, port: typeAndCode, peerIsVM: fromTunnel},
 		{name: "tcp_initiator", local: source, peer: dest, protocol: protocol, port: destPort},
 		{name: "tcp_responder", local: dest, peer: source, protocol: protocol, port: destPort, peerIsVM: fromTunnel},
+		{name: "tcp_answer", local: source, peer: dest, protocol: protocol, port: sourcePort, peerIsVM: fromPort},
 	} {
 		p.verdict(r)
 	}

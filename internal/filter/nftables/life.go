@@ -34,7 +34,7 @@ func (f *Filter) begin() error {
 	b.DeleteTable(table)
 	b.DeleteTable(gate)
 	b.AddTable(table)
-	for _, s := range slices.Concat(sets[:], []*nft.Set{stampOf, currentStamp, tickets, flowCounts, notes}) {
+	for _, s := range slices.Concat(sets[:], []*nft.Set{stampOf, currentStamp, tickets, flowCounts, calls, notes}) {
 		b.AddSet(table, s)
 	}
 	f.install(&b)

@@ -42,10 +42,11 @@ var (
 	outName  = nft.Meta(unix.NFT_META_OIFNAME, unix.IFNAMSIZ)
 	protocol = nft.Meta(unix.NFT_META_L4PROTO, 1)
 
-	sourceMAC = nft.Payload(unix.NFT_PAYLOAD_LL_HEADER, 6, 6)
-	source    = nft.Payload(network, 12, 4)
-	dest      = nft.Payload(network, 16, 4)
-	destPort  = nft.Payload(transport, 2, 2)
+	sourceMAC  = nft.Payload(unix.NFT_PAYLOAD_LL_HEADER, 6, 6)
+	source     = nft.Payload(network, 12, 4)
+	dest       = nft.Payload(network, 16, 4)
+	sourcePort = nft.Payload(transport, 0, 2)
+	destPort   = nft.Payload(transport, 2, 2)
 
 	// A VXLAN datagram, counted from its UDP header.
 	innerTenant    = nft.Payload(transport, 12, 4)

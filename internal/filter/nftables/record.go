@@ -14,7 +14,7 @@ import (
 
 // format is the version of the sets' layout and of the record. An agent takes over
 // tables of its own format with no drop, whatever their rules, and replaces any others.
-const format = 1
+const format = 2
 
 // record is what the next agent needs besides the elements. Every transaction rewrites it.
 type record struct {

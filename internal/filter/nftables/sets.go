@@ -87,6 +87,8 @@ var (
 	tickets = &nft.Set{Name: "tickets", Key: nft.Number, Flags: unix.NFT_SET_TIMEOUT}
 	// flowCounts counts each zone's tracked flows, in several lists.
 	flowCounts = &nft.Set{Name: "flow_counts", Key: nft.Tuple(nft.Number, nft.Number), Flags: unix.NFT_SET_EVAL}
+	// calls holds the SYNs that were admitted though conntrack disowned them: zone . VM . its port . caller . its port
+	calls = &nft.Set{Name: "calls", Key: nft.Tuple(nft.Number, nft.IPv4, nft.Port, nft.IPv4, nft.Port), Flags: unix.NFT_SET_EVAL | unix.NFT_SET_TIMEOUT}
 	// notes holds the record and the memo, as comments. No rule reads it.
 	notes = &nft.Set{Name: "notes", Key: nft.Number}
 )

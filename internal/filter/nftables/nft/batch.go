@@ -43,7 +43,7 @@ func Tuple(fields ...Type) (t Type) {
 type Set struct {
 	Name       string
 	Key, Value Type
-	Flags      uint32 // NFT_SET_TIMEOUT or NFT_SET_EVAL
+	Flags      uint32 // NFT_SET_TIMEOUT, NFT_SET_EVAL or both
 	// Capacity, unless zero, gives the set a hash table that never grows, and is the most that it holds.
 	Capacity uint32
 }

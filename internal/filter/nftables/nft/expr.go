@@ -3,6 +3,7 @@ package nft
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -169,6 +170,13 @@ func (s *Set) OverLimit(key Value, limit uint32) Step {
 	counter := attrs{}.string(unix.NFTA_EXPR_NAME, "connlimit").nest(unix.NFTA_EXPR_DATA, attrs{}.u32(count, limit).u32(flags, over))
 	return append(key.load(first), step("dynset", attrs{}.string(unix.NFTA_DYNSET_SET_NAME, s.Name).
 		u32(unix.NFTA_DYNSET_OP, unix.NFT_DYNSET_OP_ADD).u32(unix.NFTA_DYNSET_SREG_KEY, first).nest(unix.NFTA_DYNSET_EXPR, counter))...)
+}
+
+// Keep puts a key in a dynamic set until the timeout has passed from now. It fails if the set is full.
+func (s *Set) Keep(key Value, timeout time.Duration) Step {
+	return append(key.load(first), step("dynset", attrs{}.string(unix.NFTA_DYNSET_SET_NAME, s.Name).
+		u32(unix.NFTA_DYNSET_OP, unix.NFT_DYNSET_OP_UPDATE).u32(unix.NFTA_DYNSET_SREG_KEY, first).
+		bytes(unix.NFTA_DYNSET_TIMEOUT, binary.BigEndian.AppendUint64(nil, uint64(timeout.Milliseconds()))))...)
 }
 
 func verdict(code int32, chain string) Step {
