@@ -73,3 +73,11 @@ so a replica that was itself stalled does not blame its leader. A test stalls th
 | leader's crash to a survivor's next read, 10 times | 373 ms | 456 ms |
 | leader leaving office in a graceful stop to the same, 10 times | 7 ms | 19 ms |
 | a read on a follower | 0.30 ms | 0.61 ms (p99) |
+
+## How often to take a snapshot
+
+For speed we had made snapshots rare: every 250,000 commands or 64 MB. `outage-two-witnesses.json` at 4,000 hosts (seed 598047798) then failed with 1,191 needless
+drops. Two hosts that had rebooted in the outage were still dark 5 s after the controllers were started. Raft had its quorum after 1 s, but there had never been a snapshot, and each replica spent
+6 s replaying the fleet's whole load. Replay goes by bytes, not commands: one change can create a thousand VMs. A snapshot is now taken every 8 MB of
+commands, or a tenth of the last snapshot's size if that is more. The same seed then passed, with every host served after 3.3 s in place of 6.6 s. The price is a snapshot about
+every half minute at peak.

@@ -9,12 +9,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/consensus/core"
 )
 
-// snapshotBytes of commands call for a snapshot, however few they are: the log is also held in memory.
-const snapshotBytes = 64 << 20
+// snapshotBytes of commands call for a snapshot, however few they are. A restart
+// replays them, at about a second for this many, and answers no one meanwhile.
+const snapshotBytes = 8 << 20
 
-// A large machine gets one command more between snapshots for every so many bytes
-// of its last one, so that saving it takes a bounded share of the time.
-const savedBytesPerCommand = 500
+// A large machine waits for commands of this fraction of its last snapshot's size,
+// so that saving it takes a bounded share of the time.
+const savedBytesPerLogByte = 10
 
 // applier is the one goroutine that calls the machine.
 type applier struct {
@@ -58,8 +59,8 @@ func (a *applier) run(task core.Task) error {
 			a.bytes += len(command)
 		}
 		a.cfg.Machine.Apply(task.Commands)
-		every := max(a.cfg.SnapshotEvery, int(a.savedBytes.Load()/savedBytesPerCommand))
-		if (a.commands >= every || a.bytes >= snapshotBytes) && a.snapshotting.CompareAndSwap(false, true) {
+		enough := max(snapshotBytes, int(a.savedBytes.Load()/savedBytesPerLogByte))
+		if (a.commands >= a.cfg.SnapshotEvery || a.bytes >= enough) && a.snapshotting.CompareAndSwap(false, true) {
 			a.commands, a.bytes = 0, 0
 			encode := a.cfg.Machine.Snapshot()
 			a.workers.Go(func() { a.save(task.Last, encode) })
