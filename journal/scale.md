@@ -1,0 +1,147 @@
+# Five times Kestrel, and faults on real machines
+
+[docs/scale.md](../docs/scale.md) has the machines and the final figures. This is how they came about. All runs are of seed 1 unless
+they say otherwise, and a share of a core comes from a CPU profile of 20 or 30 s.
+
+## The runs at 20,000 hosts
+
+| run | controllers | what was new | changes a second | result |
+| --- | --- | --- | --- | --- |
+| 1 | 10 | | 10,000 | Collapsed at once: about 2,000 answered a second, 324,000 waiting after 40 s. |
+| 2 | 16 | Huge pages; 28 workers in place of 84 | 2,000, then 5,000 | p50 210 ms; collapsed at 5,000. |
+| 3 | 16 | Reaches, flat scans, resting links | 2,000, 5,000, 10,000 for 10 s | p99 474, 1,286, 1,572 ms. Every promise held. |
+| 4 | 16 | Timers; gaps of 60 and 45 ms | 5,000, then 10,000 | p50 190 to 440 ms; collapsed at 10,000. |
+| 5 | 16 | A leader with no hosts; fewer entries and snapshots | 10,000 | p50 about 240 ms for 30 s, then collapsed for good. |
+| 6 | 16 | Cheap progress; senders pass the queue | 10,000 | No collapse, but p50 2 to 3 s throughout. |
+| 7 | 21 | A lagging replica sheds hosts | 10,000 | p50 176, p99 2,571 ms. **128 healthy leases lost**, 524 packets wrongly denied, 29 changes over the bounded wait. |
+| 8 | 21 | A late replica sends all its hosts away | 10,000 | p50 167, p99 1,001 ms. Held. |
+| 9 | 21 | A follower killed from 60 to 90 s | 10,000 | p99 19 s. **Collapsed from 85 s**; no lease lost. |
+| 10 | 21 | Seed 2 | 10,000 | p50 219, p99 2,768 ms. **175 changes over the bounded wait.** |
+| 11 | 21 | Seed 3 | 10,000 | p50 218, p99 1,080 ms. **4 healthy leases lost** during the first load; we did not find why. |
+| 12 | 21 | Run 9 at half the rate | 5,000 | p50 181, p99 598, slowest 1,475 ms. **8 healthy leases lost**, again in the first load. |
+
+Runs 1, 2 and 4 to 6 were stopped before the check. Two more were stopped early, to take a newer build.
+
+### The machines (run 1)
+
+The profiles showed seconds in `memmove` and in one-line accessors of the allocator. That was the first touch of memory: 8 GB took 19 s on
+these virtual machines. We turned huge pages on. The driver's tunnel was full too, and probes' orders cost a message to each worker every 5 ms, so we
+used fewer workers.
+
+### One leader was the limit (run 2)
+
+`Step` and `Apply` exclude each other, and on the leader they added up to 96% of the time:
+
+| share of a core, on the leader | run 2 (under 5,000 a second) | run 3 (5,000) | run 7 (10,000) |
+| --- | --- | --- | --- |
+| Hearing acknowledgements | 42% | 18% | 18% |
+| Planning | 22% | 5% | 10% |
+| Applying commands | 32% | 35% | 50% |
+
+An acknowledgement cost a map, a host, a slice and a session: all cache misses. We weighed three ways to gather them, and built the last.
+
+- *The least version for each tenant.* Apart from the five largest, the mean tenant has about ten VMs, so one host or none on
+  each of 20 replicas: nothing to gather. And the leader must know that the replicas' sets of hosts cover the tenant's, while hosts move.
+- *One mark for each replica.* One slow host would hold up tenants that it does not have. With a list of exceptions it is as long as before.
+- *A Reach: a host and a version.* The serving replica does the work on sessions, tokens and loads. The result names no replica, so a move
+  cannot make it false. Renewals, loads, witnesses and hosts with a fenced session still go whole.
+
+We expected a Reach to cost 20 ns. It costs over 200 here, so the leader's work is smaller but still linear. The first way would suit the largest
+tenants, but the same acknowledgements are needed for the small ones.
+
+Two scans went with it. One host that was loading any tenant sent the leader through the sessions of every member of every tenant. And each
+change of a large tenant touched all its links, 17% of a core on every replica, although nearly all were already due. That is 6% now.
+
+### The leader queued behind its own hosts (run 4)
+
+Timers showed a commit taking 23 to 34 ms on the leader and 40 to 60 ms at a follower. A grant behind a revocation needs three. We guessed
+that fewer updates would help, but gaps of 60 and 45 ms gave the same p50 as 35 ms had. Three changes together brought the commit to 15 ms at twice the
+rate, and we did not measure them apart: the leader sheds its hosts, entries are 2 ms apart for each five members, and a snapshot (240 MB) waits for one command for each 500
+bytes of the last. The price of that is a longer replay after a restart.
+
+### Asking for progress fed the backlog (run 5)
+
+A wait that passes 1 s is answered with its progress, and asked again. `Progress` sorted all of a tenant's late hosts, up to 15,000, under the state's lock: 21% of
+a core, beside about 65% for applying. So one bad second never ended. One dead host would have done the same. It now reads one flat array and keeps 20 hosts.
+Senders also queued behind hundreds of requests for that lock, and now pass them.
+
+### One slow machine (runs 6 and 7)
+
+One of 16 replicas applied the log 1.5 s late, and nearly every tenant had a host on it. Balancing counted only hosts, and a replica whose read timed out skipped its round,
+so the slowest was the one that never shed any.
+
+The first fix shed an eighth of the hosts each round, at 50 ms over twice a peer's lag. Seven of the 18 replicas that we looked at had emptied themselves, and the rest had full tunnels.
+It was also too slow for a real stall. The leader's log shows hosts fenced in waves 3 s apart, some of them twice. We read that as a late replica: an agent stays while updates
+still come, joins again through the same replica, and is fenced again before its first renewal. A host that had been there under 5 s could not be moved at all. Now a
+replica that is 600 ms late sends every host away. The same seed then held, through a stall at the same second.
+
+That leaves a replica that freezes whole. It can send no one away, and with 20 replicas it serves 5% of the hosts, just where the leader stops suspecting itself. We did not try that at this size.
+
+### What is left (runs 8 to 12)
+
+Every run has a bad stretch near 45 s and a worse one near 90 s, which is the spacing of snapshots. All replicas save at once, and the first write to a tenant afterwards copies it. We
+did not profile those seconds alone, so that cause is an inference. In run 9 the killed replica came back during such a stretch, and the backlog never cleared. Two things still feed a backlog: every
+waiter of a tenant is tested after each of its commands (7% of a core in run 5), and waiting clients ask again each second, which filled the driver's tunnel in run 5. None of this is fixed.
+
+Nor are the leases lost in the first load. Both times they went about 50 s before its end, and run 7's log shows some dozens of hosts fenced at a like point. The bench then has 672 tenants being
+created at once, the five largest among them. We suspect hosts that were fenced for being slow over those tenants, and then again before their first renewal.
+
+## Kestrel's peak
+
+| run | p50 | p99 | |
+| --- | --- | --- | --- |
+| 30 s, 8 machines for hosts | 64 ms | 159 ms | gap of 35 ms |
+| 120 s, 6 machines | 78 | 195 | gap of 35 ms |
+| seeds 1, 2, 3 | 91, 75, 68 | 196, 173, 156 | gap of 32 ms; the figures in the docs |
+
+The machines differ more than the seeds: with no fault, this cluster's p50 over 5 s wandered between 55 and 105 ms. A grant behind a revocation takes up to
+three gaps and three commits, so 100 ms leaves no room for hops of several milliseconds.
+
+### Memory over time
+
+`kestrel-peak` with 2,000 probes a second, and each controller's resident memory read every minute. The table gives the largest, in MiB.
+
+| minute | 1 | 3 | 5 | 10 | 15 | 20 | 23 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `GOGC` 300 | 1,055 | 1,500 | 1,962 | 2,134 | 2,351 | 2,387 | 2,387 |
+| `GOGC` 200 | 778 | 1,245 | 1,548 | 1,732 | 1,827 | | |
+
+The first run passed 2 GB in its seventh minute, and was stopped, unchecked, to try the second setting.
+
+## Faults
+
+The bench could not outlive a controller's machine. We thought of having its keeper call back after a power cut, but then the bench would be restarting
+the controller, and could not replace one. An `outside` fault only marks a time, and the operator's own commands do the rest.
+
+| run | faults | verdict | blind spot |
+| --- | --- | --- | --- |
+| 320 s | clocks, slow disks, loss, five partitions | held | 98 ms |
+| 270 s | three power cuts, a full disk, a replaced machine | held | 23 ms |
+| 150 s | a full disk | held | 14 ms |
+| 300 s | nine faults, after the lag rules | **one healthy lease lost**, 74 packets denied | 19 ms |
+| 300 s | the same nine, fixed, but begun 15 to 20 s late by our mistake | no lease lost; **2,782 changes over the bounded wait**, since the last power cut fell after its window | 20 ms |
+| 300 s | the same nine, fixed, on time | held; one host was fenced under packet loss, and kept its lease | 25 ms |
+
+- The first full disk tested nothing. It lasted 12 s, and the log had reserved more than that. The second lasted until the controller stopped.
+- In the first run the faults came 6 s later than planned, and ended 1.5 s after their windows.
+- One slow sample of a clock set the first run's blind spot. The bench now leaves out a sample when the longer gap costs less than its doubt.
+- While the dead machine was away, p99 stayed at 2.5 s. Each of 64 clients spent a change on trying it every 2 s, which is 1.6% of them. The client now tries it in the background.
+- The lost lease came from our own rule for lagging replicas. After two partitions in a row, p50 stayed near 500 ms for 20 s, and when all hosts were then cut off, one got no vouch, as a fenced
+  host does. The power cuts had dropped the logs, so we ran the partitions again and counted: 0, 917 and 3,083 hosts on the three replicas. One that has lagged refused hosts for a minute, which
+  sixteen can afford and three cannot. Now it refuses only if five peers take hosts. That second run fenced no one, and was stopped there, so the fence is an inference.
+
+## What would break next, at 100,000 hosts
+
+This is arithmetic on run 7's profiles, for 3 million VMs and 50,000 changes a second.
+
+| part | now | then | remedy |
+| --- | --- | --- | --- |
+| Applying the log | 55% of one goroutine | 275% | **The first to break, at under twice today's rate.** Decoding and hashing a command, about a sixth, could run beside it. Past that, tenants must be split between logs. |
+| The leader's acknowledgements and plans | 28%, in turn with applying | 140% | Tenants' floors are independent, so each log's leader takes its own. Sessions, fences and pools need one more log that all follow. |
+| Memory | 5.5 GB a replica | 27 GB | The same split. |
+| Snapshots | 240 MB | 1.2 GB, and a replay of minutes | The same split. |
+| Updates | 590,000 a second on 20 replicas | 3 million on 100 | Relays that hold only their hosts' tenants, and neither state nor log. |
+| Sharing acknowledgements | 5% of a core on each replica | 25%, over 10,000 connections | Share with the voters only. |
+| The directory of hosts on every host | 20,000 entries | 100,000; all joining at once sends 10¹⁰ | Send a host only its tenants' hosts, and the roster only to witnesses. |
+
+The slowest replica matters more as well: with 100 of them, one is nearly always in a collection or a snapshot.
