@@ -101,12 +101,14 @@ three gaps and three commits, so 100 ms leaves no room for hops of several milli
 
 `kestrel-peak` with 2,000 probes a second, and each controller's resident memory read every minute. The table gives the largest, in MiB.
 
-| minute | 1 | 3 | 5 | 10 | 15 | 20 | 23 |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| `GOGC` 300 | 1,055 | 1,500 | 1,962 | 2,134 | 2,351 | 2,387 | 2,387 |
-| `GOGC` 200 | 778 | 1,245 | 1,548 | 1,732 | 1,827 | | |
+| minute | 1 | 3 | 5 | 10 | 15 | 20 | 23 | 27 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `GOGC` 300 | 1,055 | 1,500 | 1,962 | 2,134 | 2,351 | 2,387 | 2,387 | |
+| `GOGC` 200 | 778 | 1,245 | 1,548 | 1,732 | 1,827 | 1,838 | 1,893 | 1,946 |
 
-The first run passed 2 GB in its seventh minute, and was stopped, unchecked, to try the second setting.
+The first run passed 2 GB in its seventh minute, and was stopped, unchecked, to try the second setting. That run enforced 3,254,839 changes, with a p99 of
+158 ms, and every promise held. Its memory peaked at 1,968 MiB, but was not flat: it still rose by about 10 MiB a minute. Each tenant keeps its newest audit entries and receipts, and quiet
+tenants fill theirs slowly, so it may level off. We did not run long enough to see, and took no heap profile.
 
 ## Faults
 
