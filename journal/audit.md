@@ -58,6 +58,13 @@ and QEMU; ICMP, fragments, ARP, DHCP, IPv6 and peers outside the pools; delay an
 `If-Match`, paging, policy files and the console. A host's "reboot" keeps the kernel's clock and boot id. "First" packets leave
 once `vm exec` has got in, which can be later than the report. TCP is judged only for what it must not deliver.
 
+A second reading of the manual found more that it does not check:
+
+- Limits at their edge. An agent is away for 1 or 1.5 s, not the promised 2 s. No wait is timed during a controller's fault or for 5 s after, though a leader is stable after 3 s.
+- A full or corrupt disk; `declare-off`, `declare-gone`, salvage, revoking or removing a host; an upgrade; certificates and tokens that expire; the cap on a tenant's window.
+- That witnesses are replaced, that the hosts listed under "What still goes dark" do go dark, and that `status` names what is wrong.
+- An untunnelled packet from a pool address, and a VM that aims at the tunnel's or the API's own port. It tries one other UDP port of each machine.
+
 ## It can fail
 
 `check_test.go` doctors a sound record in 21 ways, and each must break the promise that it should and no other. Against the
@@ -65,7 +72,8 @@ once `vm exec` has got in, which can be later than the report. TCP is judged onl
 
 ## Runs
 
-All ran at low priority on 8 cores of a machine whose load was 60 to 200. The first two had 20 kinds of fault, and cut power by SIGKILL alone.
+Each had 8 cores of a shared machine. The last two ran side by side at a load of 22 to 39, the others at low priority and a load of 60 to 200.
+The first two had 20 kinds of fault, and cut power by SIGKILL alone.
 
 | seed | product | faults | changes | packets | broken in the product |
 | --- | --- | --- | --- | --- | --- |
@@ -78,8 +86,13 @@ All ran at low priority on 8 cores of a machine whose load was 60 to 200. The fi
 | 401 | f01b112 | 26 | 18,190 | 528,659 | finding 3 |
 | 402 | f01b112 | 25 | 18,152 | 539,647 | nothing |
 | 405, reboots and power cuts only | f01b112 | 9 | 5,169 | 210,447 | nothing |
+| 401 | 9e95aa5 | 26 | 18,459 | 685,332 | nothing |
+| 721208 | 9e95aa5 | 25 | 18,269 | 676,005 | nothing |
 
 No run broke one firewall, the wall or clean reuse, or lost an acknowledged change. A full run reused an address across tenants over 400 times.
+
+The runs at 9e95aa5 were made once each, with no limit changed. Each met all 23 kinds of fault and tested every promise. The longest waits
+were 6.42 s for a revocation, 7.86 s for a grant (behind a stuttering agent) and 86 ms for a bystander.
 
 ## Findings
 
@@ -88,15 +101,18 @@ No run broke one firewall, the wall or clean reuse, or lost an acknowledged chan
    a rule that the model lacked. A client that marks such a 404 as in doubt did not mend it, since repeating the call got a clean 404: in the directed
    test 95 of 300 refused writes still landed. Fixed in f01b112, which gives a key one answer; 0 of 300 in each run since.
 2. **A retry got another answer.** A repeated move, stop or start named no VM once that was deleted, or named the new VM that had taken its name. Fixed there too.
-3. **Open: two rebooted hosts fell about 3 s behind**, shortly after their first lease, and were fenced again (seed 401). 41 packets passed on revocations
+3. **Not seen again: two rebooted hosts fell about 3 s behind**, shortly after their first lease, and were fenced again (seed 401). 41 packets passed on revocations
    that were over 1 s old but unconfirmed, 20 bystanders waited up to 2.9 s, and one revocation took 7.17 s. The cores were so short just then that the audit sent
    about a third of its packets, which may be the whole cause. Five more reboots did not repeat it. The limits stand, so run the audit on a machine with room.
+   With room, at 9e95aa5, seed 401 passed, and so did a second double reboot in seed 721208. Both the load and the product had changed, so that does not prove the cause.
 4. After a power cut a host twice took over 4 s from the new quorum to reconnect (4.4 s, 4.7 s). Revocations do not reach it meanwhile, and are not confirmed.
-5. A controller that starts logs every old fence again as if it were new, and names hosts by numbers that the API does not show.
+   The seven power cuts at 9e95aa5 showed no packet that passed for this reason.
+5. A controller that started logged every old fence again as if it were new, and named hosts by numbers that the API does not show.
+   Fixed: only the leader logs fences, with the API's ids. At 9e95aa5 the controllers logged 33 such lines, and none twice.
 
 ## Where the audit was wrong
 
-Its first form asked for five things that nothing promises. Each was traced in the record before the check was altered.
+Five checks of its first form were altered after they failed. [The review](#a-review-of-the-altered-checks) disputes the second and the last.
 
 - It wanted delivery to a VM that was still starting. All 5 such drops came before the VM was reported running.
 - It counted a host's 5 s to heal from when the controllers were started. The manual counts from the quorum. That had flagged 22 packets; see finding 4.
@@ -104,6 +120,36 @@ Its first form asked for five things that nothing promises. Each was traced in t
 - It held a change that removed an absent member to one barrier. That change took 8.6 s, as grants around it did; it revokes nothing.
 - It held every change to the bystanders' 1 s, even with no fault on. 15 took up to 1.55 s, in two bursts, on a machine with a load of about 100.
   The cause was not found. Such changes are now held only to the barrier's bound.
+
+## A review of the altered checks
+
+A check that is altered after it fails may only have been taught to pass. These were read again against the promises, without the product's code.
+**None of the alterations touches one firewall, the wall, clean reuse or nothing lost. Four checks of time and availability are looser than their promise.**
+Each of the four was then tried in a stricter form, which is not in the tree.
+
+| alteration | was the old check wrong? | is the new one as strict as the promise? |
+| --- | --- | --- |
+| Audit: no delivery is owed to a starting VM | Yes. The promise begins at "running". | Yes. |
+| Audit: `vm_failed` on a host that lost its lease | Yes. | Yes. It needs a fault on that very host. |
+| Audit: healing counts from the quorum | Only for a host with a fault of its own. | **No**; see 1. |
+| Audit: no 1 s limit while no fault is on | Not shown. The figure was the audit's own, but the cause was never found. | **No**; see 2. |
+| Audit and checker: two barriers for an edit that alters nothing | Yes. To confirm a repeated grant before the first has opened would be a lie. | **No**; see 3. |
+| Simulation: a host is excused when controller faults overlap its fence | For outage-proof traffic, which covers only unfenced hosts. | **No**; see 4. |
+| Checker: no delivery is owed after a reply that a wild clock left unjudged | Yes. The reply may have opened the flow the other way round. | Nearly. It also counts a reply that was dropped at its source, and never expires. It costs only that connection's claims of delivery. |
+| `state`: a refusal may use up its idempotency key | Yes. It demanded the very forgetting that caused finding 1. | Yes. Whole snapshots are still compared. Both sides now record the refusal with the product's code, so a side effect of that would cancel out; the audit's reads cover it from outside. |
+
+1. "Revocations never queue" covers every reachable host, and asks for no stable leader. The audit now excuses every host for 5 s after the quorum
+   is back, so it would pass finding 4, which is a miss of that promise. It also dates the quorum by the product's first write, and bounds that only at 45 s.
+   Judged from 1 s after the quorum, an earlier saved record has 21 such packets, and the runs at 9e95aa5 have none. There the quorum took at most 1.6 s.
+2. With no fault on, nothing may hold a barrier, yet the audit allows 7 s or 13.5 s. A needless wait for a lease would pass. At 9e95aa5 the old limit
+   holds: the slowest of 4,279 such changes took 286 ms.
+3. The second barrier is given whether or not a grant is pending, and also when a single host is dead. Such a host can hold only one: it is out once its
+   lease is lost. Grants always had this excess. Held to one barrier behind a single dead, paused or cut-off host, none of 20,000 simulated seeds from 3000000
+   broke bounded wait. In the audit at 9e95aa5 no change took over 6.5 s, except behind the stuttering agent, which can hold both.
+4. The excuse applies to any second fault of the controllers, not only one that costs the quorum, and even if the host has already joined again. Without it
+   **18 of the same 20,000 seeds fail, each because a host with no fault of its own goes dark**; with it all 18 pass. The product chose to fence those hosts. In 3006373 the
+   controllers never lost touch with each other: the links to the hosts were cut five times in 6 s, and the first cut got the host fenced. That is safe, and is the price of
+   the 6.5 s bound, but it is an exception to "a healthy host keeps its lease".
 
 ## Where the manual was thin
 
