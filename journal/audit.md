@@ -145,9 +145,9 @@ Each of the four was then tried in a stricter form, which is not in the tree.
    holds: the slowest of 4,279 such changes took 286 ms.
 3. The second barrier is given whether or not a grant is pending, and also when a single host is dead. Such a host can hold only one: it is out once its
    lease is lost. Grants always had this excess. Held to one barrier behind a single dead, paused or cut-off host, none of 20,000 simulated seeds from 3000000
-   broke bounded wait. In the audit at 9e95aa5 no change took over 6.5 s, except behind the stuttering agent, which can hold both.
+   broke bounded wait. In the audit at 9e95aa5 no change under a stable leader took over 6.5 s, except behind the stuttering agent, which can hold both.
 4. The excuse applies to any second fault of the controllers, not only one that costs the quorum, and even if the host has already joined again. Without it
-   **18 of the same 20,000 seeds fail, each because a host with no fault of its own goes dark**; with it all 18 pass. The product chose to fence those hosts. In 3006373 the
+   **18 of the same 20,000 seeds fail, each because a healthy host goes dark**; with it all 18 pass. The product chose to fence those hosts. In 3006373 the
    controllers never lost touch with each other: the links to the hosts were cut five times in 6 s, and the first cut got the host fenced. That is safe, and is the price of
    the 6.5 s bound, but it is an exception to "a healthy host keeps its lease".
 
