@@ -71,3 +71,15 @@ G is 32 ms. That is arithmetic more than measurement: two gaps and about 25 ms m
 A tenant on at most 100 hosts does not wait out the gap. At peak that adds about a fifth to the messages, and it is the difference between the two columns above.
 At a fixed 2 ms it hurt where hosts were short of CPU: 50 nftables hosts on 8 shared cores had a p99 of 153 to 167 ms, and 94 to 112 at 20 ms. So the small gap is three of the host's own
 round trips, from 2 ms up to G. Round trips grow when either end is saturated, and no constant has to know the hardware.
+
+## Where it stands
+
+Full-length runs beside the baseline gave a p99 of 103, 109 and 124 ms. Two later changes, both needed, can only have cost some of that: `GOGC` went from 300 to 200 to stay under
+2 GB, and snapshots became more frequent so that a restart is quick ([store.md](store.md)). The three runs after them met a contended machine (313, 288 and 147 ms), so the cost is not known.
+Pinning each process to cores of its own was tried once more, on a noisy machine, and was worse (527 ms against 164).
+
+What we would try next, in order:
+
+1. **Overload.** At 20,000 changes a second nothing is refused quickly, since admission watches only the time to commit. It should also watch the age of the oldest rollout that no faulty host explains.
+2. **Snapshots of what changed.** Each one now encodes the whole state, on every replica at the same moment.
+3. **Acknowledgements without a goroutine each.** That would remove the assists, a read that finds nothing, and most of the scheduler's share.
