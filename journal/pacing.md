@@ -80,6 +80,7 @@ Pinning each process to cores of its own was tried once more, on a noisy machine
 
 What we would try next, in order:
 
-1. **Overload.** At 20,000 changes a second nothing is refused quickly, since admission watches only the time to commit. It should also watch the age of the oldest rollout that no faulty host explains.
+1. **Overload.** At 20,000 changes a second nothing is refused quickly, since admission watches only the time to commit. `hot-tenant.json` shows the same from one tenant:
+   8,000 a second in all, which spread over tenants gives a p99 of 0.5 s, gave small tenants 6.3 s and the runaway 50 s (seed 283608894). Admission should also watch the age of the oldest rollout that no faulty host explains.
 2. **Snapshots of what changed.** Each one now encodes the whole state, on every replica at the same moment.
 3. **Acknowledgements without a goroutine each.** That would remove the assists, a read that finds nothing, and most of the scheduler's share.
