@@ -171,3 +171,9 @@ more. One thread for each agent in place of two changed nothing.
 github.com/google/nftables v0.3.0, the newest release, cannot set a conntrack zone for one direction or read a flow's
 addresses, and expressions cannot be added from outside it. Package `nft` encodes the few messages that are needed on
 github.com/mdlayher/netlink.
+
+## Open: drops just after a reboot
+
+`host-faults.json --filter nftables` had passed. At 97bb381, with seed 1042823240 and a second bench running beside it, it failed with 16 needless drops in 136,148 probes, and none wrongly
+allowed. The ten that the report lists were all on host 1, from 24.46 to 24.68 s, and its reboot had ended at 24.0 s. One guess, untested, is that the host had its new lease before its VMs' ports
+were attached again. We have not run it again or changed the check. On the same commit `laptop.json` on nftables and `kestrel-peak.json` with 20 kernel hosts (p99 176 ms) passed.
