@@ -3,9 +3,7 @@ package daemon
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"regexp"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,10 +11,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
-
-// controllerGC makes collections rare. During one, every host's goroutine must help
-// with the marking before it can read an acknowledgement, which stalls all rollouts.
-const controllerGC = 200
 
 func controllerCommand() *cobra.Command {
 	var flags serviceFlags
@@ -36,9 +30,7 @@ func controllerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(controllerGC)
-			}
+			go paceCollector(ctx)
 			return untilStopped(ctx, controller.Run(ctx, controller.Config{Node: n, Log: log}))
 		},
 	}

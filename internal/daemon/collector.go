@@ -1,0 +1,41 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/pause"
+)
+
+// During a collection every host's goroutine must help with the marking before it can read an
+// acknowledgement, which stalls all rollouts. So a controller spends memory to make them rare:
+// it collects at heapGoal, unless that would take a GOGC outside these bounds.
+const (
+	heapGoal            = 1400e6
+	leastGOGC, mostGOGC = 200, 500
+)
+
+func gogcFor(liveBytes uint64) int {
+	return min(max(int(100*heapGoal/float64(liveBytes+1))-100, leastGOGC), mostGOGC)
+}
+
+// paceCollector follows the live heap until ctx ends. An operator's GOGC stands.
+func paceCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	live, set := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
+	for {
+		metrics.Read(live)
+		if want := gogcFor(live[0].Value.Uint64()); want != set { // setting it stops the world
+			set = want
+			debug.SetGCPercent(want)
+		}
+		if pause.For(ctx, 250*time.Millisecond) != nil {
+			return
+		}
+	}
+}
