@@ -62,6 +62,7 @@ type daemon struct {
 	// mu guards the core and all below. Whichever goroutine has an event runs the core.
 	mu     sync.Mutex
 	core   *Core
+	gate   *leaseGate
 	status Status
 	timer  *time.Timer
 	due    time.Time
@@ -71,19 +72,28 @@ type daemon struct {
 
 // Run is the agent. It returns when ctx ends, and leaves the filter and the VMs running.
 func Run(ctx context.Context, cfg Config) error {
-	d := &daemon{Config: cfg.withDefaults(), ctx: ctx, hangup: func() {}, timer: time.NewTimer(0)}
-	defer d.timer.Stop()
-	d.keeper = newKeeper(d.Driver, d.Dir, func(list []vm.Status) { d.do(func(time.Time) { d.core.Report(list) }) }, d.Log)
+	d := newDaemon(ctx, cfg)
 	if err := d.start(); err != nil {
 		return err
 	}
-	d.tasks.Go(func() { d.keeper.run(ctx) })
+	return d.run()
+}
+
+func newDaemon(ctx context.Context, cfg Config) *daemon {
+	d := &daemon{Config: cfg.withDefaults(), ctx: ctx, hangup: func() {}, timer: time.NewTimer(0)}
+	d.keeper = newKeeper(d.Driver, d.Dir, d.report, d.Log)
+	return d
+}
+
+func (d *daemon) run() error {
+	defer d.timer.Stop()
+	d.tasks.Go(func() { d.keeper.run(d.ctx) })
 	d.tasks.Go(d.hearWitnesses)
 	for {
 		select {
 		case <-d.timer.C:
 			d.do(func(time.Time) { d.due = time.Time{} })
-		case <-ctx.Done():
+		case <-d.ctx.Done():
 			err := d.Witness.SetReadDeadline(time.Unix(1, 0))
 			d.tasks.Wait()
 			if errors.Is(err, net.ErrClosed) {
@@ -129,10 +139,14 @@ func (d *daemon) start() error {
 	if err != nil {
 		d.Log.Warn("starting without the saved state", "err", err)
 	}
+	if d.gate, err = newLeaseGate(d.Filter, d.Driver); err != nil {
+		return err
+	}
+	d.keeper.booting = d.gate.shut
 	d.core, err = NewCore(d.Now(), CoreConfig{
 		Host: d.Host, Controllers: d.Controllers, Pinned: d.Pinned, Saved: saved,
 		Tunnel: policy.EndpointFrom(d.Tunnel), Witness: policy.EndpointFrom(bound),
-		Filter: d.Filter, Env: d, Log: d.Log, Prepare: d.preparer(),
+		Filter: d.gate, Env: d, Log: d.Log, Prepare: d.preparer(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // nonces need only be fresh: a key authenticates them
 	})
 	return err
@@ -198,5 +212,15 @@ func (d *daemon) SendDatagram(to policy.Endpoint, b []byte) {
 }
 
 func (d *daemon) Assign(specs []vm.Spec) { d.keeper.assign(d.core.epoch, specs) }
+
+// report opens the gate first, since "running" must mean that packets pass.
+func (d *daemon) report(list []vm.Status) {
+	d.do(func(time.Time) {
+		if err := d.gate.open(); err != nil {
+			d.Log.Error("cannot extend the lease in the filter", "err", err)
+		}
+		d.core.Report(list)
+	})
+}
 
 func (d *daemon) Save(s Saved) error { return save(d.Dir, s) }

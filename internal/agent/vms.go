@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,10 @@ import (
 const (
 	vmPoll  = time.Second
 	vmRetry = 5 * time.Second
+	// clearPatience is how long a start waits for VMs that are being destroyed.
+	clearPatience = 2 * time.Second
+	// bootPatience is how long a VM that is slow to start keeps a booting host's other VMs off the network.
+	bootPatience = 3 * time.Second
 	// epochName is the file that names the epoch which knows of every VM here. Without it no disk is removed.
 	epochName = "vms-epoch"
 )
@@ -47,6 +52,10 @@ type keeper struct {
 	finished chan outcome
 	workers  sync.WaitGroup
 
+	// booting holds the first report back until every VM has a status, or until bootPatience after firstAssigned.
+	booting       bool
+	firstAssigned time.Time
+
 	want     []vm.Spec
 	epoch    id.Epoch // of want
 	recorded bool     // epochName names epoch
@@ -54,12 +63,14 @@ type keeper struct {
 	strays   map[id.VM]bool
 	busy     map[id.VM]work
 	failed   map[id.VM]outcome
+	waiting  map[id.VM]time.Time // since when each start has been held up
 	reported []vm.Status
 }
 
 type work struct {
 	cancel     context.CancelFunc
 	destroying bool
+	began      time.Time
 }
 
 type outcome struct {
@@ -95,6 +106,7 @@ func (k *keeper) run(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
+	k.firstAssigned = time.Now()
 	poll := time.NewTicker(vmPoll)
 	defer poll.Stop()
 	for {
@@ -163,8 +175,9 @@ func (k *keeper) reconcile(ctx context.Context) {
 		have[s.ID] = s
 	}
 	k.recordEpoch(have)
-	// A new VM may have an old one's address or memory, so it waits until that one is gone.
-	clearing := k.destroyUnwanted(ctx, have)
+	// A new VM may need an old one's memory, so it gives that one time to go. It can have
+	// the address at once: the filter has already cut the old one off.
+	clearing, waiting := k.destroyUnwanted(ctx, have), map[id.VM]time.Time{}
 	statuses := make([]vm.Status, 0, len(k.want))
 	for _, spec := range k.want {
 		s := have[spec.ID]
@@ -177,15 +190,23 @@ func (k *keeper) reconcile(ctx context.Context) {
 		case !spec.Stopped && s.Boot == spec.Boot && (s.Phase == vm.Running || s.Phase == vm.Crashed):
 			statuses = append(statuses, s)
 			continue
-		case !clearing:
+		default:
+			if since := cmp.Or(k.waiting[spec.ID], time.Now()); clearing && time.Since(since) < clearPatience {
+				waiting[spec.ID] = since
+				break
+			}
 			k.begin(ctx, spec.ID, spec.Boot, false, func(ctx context.Context) error { return k.boot(ctx, spec, s.Phase) })
 		}
 		if o, ok := k.failed[spec.ID]; ok && o.boot == spec.Boot {
 			statuses = append(statuses, vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Failed, Reason: o.err.Error()})
 		}
 	}
-	if !slices.Equal(statuses, k.reported) {
-		k.reported = statuses
+	k.waiting = waiting
+	if k.booting && len(statuses) < len(k.want) && time.Since(k.firstAssigned) < bootPatience {
+		return
+	}
+	if k.booting || !slices.Equal(statuses, k.reported) {
+		k.booting, k.reported = false, statuses
 		k.report(statuses)
 	}
 }
@@ -202,7 +223,7 @@ func (k *keeper) boot(ctx context.Context, spec vm.Spec, phase vm.Phase) error {
 	return k.driver.Start(ctx, spec)
 }
 
-// destroyUnwanted reports whether any VM is being destroyed or set aside.
+// destroyUnwanted reports whether any VM is being destroyed or set aside, other than one that seems stuck.
 func (k *keeper) destroyUnwanted(ctx context.Context, have map[id.VM]vm.Status) (clearing bool) {
 	wanted := make(map[id.VM]bool, len(k.want))
 	for _, spec := range k.want {
@@ -226,7 +247,7 @@ func (k *keeper) destroyUnwanted(ctx context.Context, have map[id.VM]vm.Status) 
 		if !wanted[v] && !w.destroying {
 			w.cancel()
 		}
-		clearing = clearing || w.destroying
+		clearing = clearing || w.destroying && time.Since(w.began) < clearPatience
 	}
 	return clearing
 }
@@ -237,7 +258,7 @@ func (k *keeper) begin(ctx context.Context, v id.VM, boot uint32, destroying boo
 		return
 	}
 	workCtx, cancel := context.WithCancel(ctx)
-	k.busy[v] = work{cancel, destroying}
+	k.busy[v] = work{cancel, destroying, time.Now()}
 	k.workers.Go(func() {
 		defer cancel()
 		err := do(workCtx)

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/pause"
 	"github.com/palisade-cloud/palisade/internal/vm"
 )
 
@@ -22,7 +25,8 @@ type fateDriver struct {
 	vm.Driver
 	mu    sync.Mutex
 	fates fates
-	stuck bool // nothing can be set aside
+	stuck bool                    // nothing can be set aside
+	takes map[id.VM]time.Duration // to start or destroy
 }
 
 func (d *fateDriver) List() (list []vm.Status) {
@@ -36,7 +40,10 @@ func (d *fateDriver) List() (list []vm.Status) {
 	return list
 }
 
-func (d *fateDriver) set(v id.VM, fate string) error {
+func (d *fateDriver) set(ctx context.Context, v id.VM, fate string) error {
+	if takes := d.takes[v]; takes > 0 && pause.For(ctx, takes) != nil {
+		return ctx.Err()
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.stuck && fate == setAside {
@@ -46,19 +53,56 @@ func (d *fateDriver) set(v id.VM, fate string) error {
 	return nil
 }
 
-func (d *fateDriver) Start(_ context.Context, spec vm.Spec) error { return d.set(spec.ID, running) }
-func (d *fateDriver) Destroy(_ context.Context, v id.VM) error    { return d.set(v, destroyed) }
-func (d *fateDriver) SetAside(_ context.Context, v id.VM) error   { return d.set(v, setAside) }
+func (d *fateDriver) Start(ctx context.Context, spec vm.Spec) error {
+	return d.set(ctx, spec.ID, running)
+}
+func (d *fateDriver) Destroy(ctx context.Context, v id.VM) error  { return d.set(ctx, v, destroyed) }
+func (d *fateDriver) SetAside(ctx context.Context, v id.VM) error { return d.set(ctx, v, setAside) }
+
+func of(epoch id.Epoch, vms ...id.VM) assignment {
+	a := assignment{epoch: epoch}
+	for _, v := range vms {
+		a.specs = append(a.specs, vm.Spec{ID: v})
+	}
+	return a
+}
+
+func TestStartsWaitOnlySoLongForDestroys(t *testing.T) {
+	const brief, hung, hungLater, first, second, third id.VM = 1, 2, 3, 4, 5, 6
+	synctest.Test(t, func(t *testing.T) {
+		driver := &fateDriver{
+			fates: fates{brief: running, hung: running, hungLater: running},
+			takes: map[id.VM]time.Duration{brief: time.Second / 2, hung: time.Hour, hungLater: time.Hour},
+		}
+		k := newKeeper(driver, t.TempDir(), func([]vm.Status) {}, slog.New(slog.DiscardHandler))
+		go k.run(t.Context())
+		assign := func(vms ...id.VM) { k.assign(1, of(1, vms...).specs) }
+		after := func(d time.Duration, v id.VM, want bool, when string) {
+			t.Helper()
+			time.Sleep(d)
+			synctest.Wait()
+			if runs := slices.ContainsFunc(driver.List(), func(s vm.Status) bool { return s.ID == v }); runs != want {
+				t.Errorf("%s, %s runs: %v", when, v, runs)
+			}
+		}
+		assign(hung, hungLater, first)
+		after(time.Second/4, first, false, "while another may hold its memory")
+		after(time.Second/4, first, true, "once that one has gone")
+
+		after(time.Second/2, first, true, "at the next poll")
+		assign(hungLater, first, second)
+		after(clearPatience/2, second, false, "before a destroy seems stuck")
+		assign(first, second)
+		after(clearPatience/2, second, true, "after one destroy has hung and another has begun")
+
+		after(clearPatience/2, hungLater, true, "while its destroy hangs")
+		assign(first, second, third)
+		after(0, third, true, "beside destroys that have long hung")
+	})
+}
 
 func TestOnlyADeleteRemovesADisk(t *testing.T) {
 	const before, restored id.Epoch = 1, 2
-	of := func(epoch id.Epoch, vms ...id.VM) assignment {
-		a := assignment{epoch: epoch}
-		for _, v := range vms {
-			a.specs = append(a.specs, vm.Spec{ID: v})
-		}
-		return a
-	}
 	type life []assignment // of one agent
 	for name, test := range map[string]struct {
 		lives     []life
