@@ -6,51 +6,54 @@ import (
 	"github.com/palisade-cloud/palisade/internal/id"
 )
 
-// audit holds each tenant's trail, and under id.Fleet the operators'.
+// audit holds each tenant's trail, and under id.Fleet the operators'. A queue's pending lists,
+// in order, the entries that are not yet enforced. Those alone are ever written to.
 type audit struct {
-	*history[AuditEntry]
-	// pending lists, in order, the entries that are not yet enforced. Those
-	// alone are ever written to, so a snapshot copies from the first of them on.
-	pending map[id.Tenant][]id.Version
+	*history
+	scratch []byte
 }
-
-func (e AuditEntry) version() id.Version { return e.Version }
-func (e AuditEntry) weight() int         { return 96 + len(e.What) + 4*len(e.Awaits) }
 
 func newAudit() audit {
 	limits := retention{kept: 32, keptForFleet: 10_000, share: 2 << 20, budget: 24 << 20}
-	return audit{newHistory(limits, func(*AuditEntry) {}), map[id.Tenant][]id.Version{}}
+	return audit{history: newHistory(limits, func(packedEntry) {})}
 }
 
-func (a audit) add(t id.Tenant, e AuditEntry) {
-	a.push(t, e)
-	if e.Enforced == 0 {
-		dropped, _ := slices.BinarySearch(a.pending[t], a.queues[t].entries[0].Version)
-		a.pending[t] = append(a.pending[t][dropped:], e.Version)
+func (a *audit) add(t id.Tenant, e *AuditEntry) {
+	p := packer{bytes: a.scratch[:0]}
+	e.pack(&p)
+	a.scratch = p.bytes
+	a.addPacked(t, packedEntry{e.Version, uint32(96 + len(e.What) + 4*len(e.Awaits)), p.bytes})
+}
+
+func (a *audit) addPacked(t id.Tenant, e packedEntry) {
+	q := a.push(t, e)
+	var enforced Time
+	if packWord(unpacker(e.bytes), &enforced); enforced == 0 {
+		dropped, _ := slices.BinarySearch(q.pending, q.marks[0].version)
+		q.pending = append(q.pending[dropped:], e.version)
 	}
-}
-
-func (a audit) forget(t id.Tenant) {
-	a.history.forget(t)
-	delete(a.pending, t)
 }
 
 // record writes the command into a trail, at most once for each. An entry in
 // the operators' trail is enforced once it is for every tenant that it awaits.
 func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) {
-	e := AuditEntry{Version: w.version, What: what, Committed: w.at, Awaits: slices.Clone(awaits)}
+	e := AuditEntry{Version: w.version, What: what, Committed: w.at, Awaits: awaits}
 	if w.actor != nil {
 		e.Actor, e.ActorName = w.actor.ID, w.actor.Name
 	}
-	w.settle(t, &e)
-	w.audit.add(t, e)
+	if !w.waits(t, w.version) {
+		w.settle(&e)
+	}
+	w.audit.add(t, &e)
 	w.touch(t)
 }
 
-// settle marks the entry enforced if it is.
-func (w *write) settle(t id.Tenant, e *AuditEntry) bool {
-	waiting := func(t id.Tenant) bool { return !w.Enforced(t, e.Version) }
-	if (t != id.Fleet && waiting(t)) || slices.ContainsFunc(e.Awaits, waiting) {
+// waits reports whether an entry of a tenant's own trail is still to be enforced.
+func (w *write) waits(t id.Tenant, v id.Version) bool { return t != id.Fleet && !w.Enforced(t, v) }
+
+// settle marks the entry enforced unless it awaits a tenant.
+func (w *write) settle(e *AuditEntry) bool {
+	if slices.ContainsFunc(e.Awaits, func(t id.Tenant) bool { return !w.Enforced(t, e.Version) }) {
 		return false
 	}
 	// Two controllers' clocks may have given the two times.
@@ -59,19 +62,41 @@ func (w *write) settle(t id.Tenant, e *AuditEntry) bool {
 }
 
 func (w *write) settleAudit(t id.Tenant) {
-	pending := slices.DeleteFunc(w.audit.pending[t], func(v id.Version) bool {
-		e := w.audit.find(t, v)
-		return e == nil || w.settle(t, e)
+	q := w.audit.queues[t]
+	if q == nil || len(q.pending) == 0 {
+		return
+	}
+	q.pending = slices.DeleteFunc(q.pending, func(v id.Version) bool {
+		if v < q.marks[0].version {
+			return true
+		}
+		if w.waits(t, v) {
+			return false
+		}
+		packed, e := q.find(v), AuditEntry{Version: v}
+		if e.packProgress(unpacker(packed)); !w.settle(&e) {
+			return false
+		}
+		packWord(&packer{bytes: packed[:0]}, &e.Enforced)
+		return true
 	})
-	if len(pending) == 0 {
-		delete(w.audit.pending, t)
-	} else {
-		w.audit.pending[t] = pending
+	if len(q.pending) == 0 && cap(q.pending) > 64 {
+		q.pending = nil
 	}
 }
 
 // Audit returns a trail's entries after a version, oldest first. The operators' trail is that of id.Fleet.
 func (s *State) Audit(t id.Tenant, after id.Version, limit int) []AuditEntry {
-	_, from := s.audit.split(t, min(after, id.Forever-1)+1)
-	return slices.Clone(from[:min(len(from), max(limit, 0))])
+	q := s.audit.queues[t]
+	if q == nil {
+		return nil
+	}
+	first := q.search(min(after, id.Forever-1) + 1)
+	trail := make([]AuditEntry, min(len(q.marks)-first, max(limit, 0)))
+	for i := range trail {
+		e := q.at(first + i)
+		trail[i].Version = e.version
+		trail[i].pack(unpacker(e.bytes))
+	}
+	return trail
 }

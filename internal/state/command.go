@@ -208,7 +208,7 @@ var (
 		// A pointer to something empty must not come back as nil, which means "leave alone".
 		OmitEmpty:     cbor.OmitEmptyGoValue,
 		NilContainers: cbor.NilContainerAsEmpty,
-	}.EncMode())
+	}.UserBufferEncMode())
 	// Whatever Encode writes must decode, or one request would stop every
 	// replica: so text is checked in Apply, not here. An unknown field is an
 	// error, because a replica that skipped it would part from the others.

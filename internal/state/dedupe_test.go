@@ -91,28 +91,30 @@ func TestAnAttemptCannotOutliveTheAnswerToItsKey(t *testing.T) {
 	}
 }
 
-type weighed id.Version
-
-func (w weighed) version() id.Version { return id.Version(w) }
-func (w weighed) weight() int         { return 1 }
-
 func TestHistoryIsBoundedAndFair(t *testing.T) {
-	dropped, version := 0, weighed(0)
-	h := newHistory(retention{kept: 2, share: 10, budget: 20}, func(*weighed) { dropped++ })
+	dropped, version := 0, id.Version(0)
+	h := newHistory(retention{kept: 2, share: 10, budget: 20}, func(packedEntry) { dropped++ })
 	push := func(t id.Tenant, n int) {
 		for range n {
 			version++
-			h.push(t, version)
+			h.push(t, packedEntry{version, 1, fmt.Append(nil, "entry ", version)})
 		}
 	}
 	push(1, 7)
 	push(2, 1000)
-	equal(t, "beside one runaway tenant", [2]int{len(h.queues[1].entries), len(h.queues[2].entries)}, [2]int{7, 12})
+	equal(t, "beside one runaway tenant", [2]int{len(h.queues[1].marks), len(h.queues[2].marks)}, [2]int{7, 12})
 	push(3, 1000)
 	push(4, 1000)
-	equal(t, "beside three", fmt.Sprint(h.queues[1].entries, h.spare), "[6 7] 20")
+	equal(t, "beside three", fmt.Sprintf("%s %d", h.queues[1].bytes, h.spare), "entry 6entry 7 20")
+	for v := range version + 2 {
+		want := ""
+		if v > version-12 && v <= version {
+			want = fmt.Sprint("entry ", v)
+		}
+		equal(t, "found", string(h.queues[4].find(v)), want)
+	}
 	equal(t, "dropped", dropped, int(version)-20-4*2)
-	equal(t, "memory held", cap(h.queues[4].entries)+h.queues[4].cut < 100, true)
+	equal(t, "memory held", cap(h.queues[4].marks)+h.queues[4].cut < 100, true)
 	h.forget(4)
 	equal(t, "spare after a tenant is gone", h.spare, 10)
 }

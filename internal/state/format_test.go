@@ -4,21 +4,25 @@ import (
 	"bytes"
 	"encoding/hex"
 	"flag"
+	"fmt"
+	"math/rand/v2"
 	"os"
+	"reflect"
 	"strings"
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite the golden files; once a format is released they must not change")
+var update = flag.Bool("update", false, "rewrite the newest golden snapshot; once a format is released it must not change")
 
-const goldenCommands, goldenSnapshot = "testdata/format1/commands.hex", "testdata/format1/snapshot"
+const (
+	goldenCommands  = "testdata/format1/commands.hex"
+	goldenSnapshot1 = "testdata/format1/snapshot"
+	goldenSnapshot2 = "testdata/format2/snapshot"
+)
 
-// A log and a snapshot that format 1 wrote must mean the same for ever, or
+// A log and the snapshots of every format must mean the same for ever, or
 // replicas would part during an upgrade.
-func TestFormat1(t *testing.T) {
-	if *update {
-		writeGolden(t)
-	}
+func TestStoredFormats(t *testing.T) {
 	s := New()
 	for line := range strings.FieldsSeq(string(must(os.ReadFile(goldenCommands)))) {
 		data := must(hex.DecodeString(line))
@@ -26,26 +30,72 @@ func TestFormat1(t *testing.T) {
 		equal(t, "the command encoded again", hex.EncodeToString(c.Encode()), line)
 		s.Apply(c)
 	}
-	want := must(os.ReadFile(goldenSnapshot))
+	if *update {
+		equal(t, "write", os.WriteFile(goldenSnapshot2, snapshot(t, s), 0o644), nil)
+	}
+	want := must(os.ReadFile(goldenSnapshot2))
 	equal(t, "the log gives the snapshot", bytes.Equal(snapshot(t, s), want), true)
-	equal(t, "the snapshot loads and saves alike", bytes.Equal(snapshot(t, must(Load(bytes.NewReader(want)))), want), true)
+	for _, file := range []string{goldenSnapshot1, goldenSnapshot2} {
+		loaded := must(Load(bytes.NewReader(must(os.ReadFile(file)))))
+		equal(t, file+" loads as the same state", bytes.Equal(snapshot(t, loaded), want), true)
+	}
 }
 
-func writeGolden(t *testing.T) {
-	r := newRandomCommands(t, 1)
-	r.must(Command{Restore: &Restore{Epoch: r.ledger.Epoch()}})
-	r.must(Command{RevokeToken: &RevokeToken{r.tenantToken(r.tenant)}})
-	for range 400 {
-		r.run(r.next())
+// A field that pack left out would be missing from both sides of every comparison of snapshots.
+func TestPackingKeepsEveryField(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 20 {
+		testPacking(t, r, (*VM).pack, func(*VM) {})
+		testPacking(t, r, (*Group).pack, func(*Group) {})
+		testPacking(t, r, (*seenRequest).pack, func(*seenRequest) {})
+		testPacking(t, r, (*receipt).pack, func(r *receipt) { r.Version = 0 })
+		testPacking(t, r, (*AuditEntry).pack, func(e *AuditEntry) { e.Version = 0 })
 	}
-	r.run(Command{RemoveController: &RemoveController{2}})
-	r.must(Command{RevokeHost: &HostCommand{r.host()}})
-	var lines []byte
-	for _, data := range r.log {
-		lines = append(hex.AppendEncode(lines, data), '\n')
+}
+
+func testPacking[T any](t *testing.T, r *rand.Rand, pack func(*T, *packer), clearUnpacked func(*T)) {
+	var want, got T
+	fill(r, reflect.ValueOf(&want).Elem())
+	clearUnpacked(&want)
+	var out packer
+	pack(&want, &out)
+	in := unpacker(out.bytes)
+	if pack(&got, in); in.damaged || len(in.bytes) > 0 || !reflect.DeepEqual(got, want) {
+		t.Fatalf("packed %+v, and unpacked %+v", want, got)
 	}
-	equal(t, "write", os.WriteFile(goldenCommands, lines, 0o644), nil)
-	equal(t, "write", os.WriteFile(goldenSnapshot, snapshot(t, r.State), 0o644), nil)
+	for n := range out.bytes {
+		short := unpacker(out.bytes[:n])
+		pack(new(T), short)
+		equal(t, "a record cut short is damaged", short.damaged, true)
+	}
+}
+
+// fill sets every exported field at random.
+func fill(r *rand.Rand, v reflect.Value) {
+	switch kind := v.Kind(); {
+	case !v.CanSet():
+	case v.CanInt():
+		v.SetInt(int64(r.Uint64()))
+	case v.CanUint():
+		v.SetUint(r.Uint64())
+	case kind == reflect.Bool:
+		v.SetBool(r.IntN(2) == 0)
+	case kind == reflect.String:
+		v.SetString(fmt.Sprint(r.Uint64()))
+	case kind == reflect.Map:
+		v.Set(reflect.ValueOf(map[string]string{"a": "", fmt.Sprint(r.Uint64()): "b"}))
+	case kind == reflect.Struct:
+		for i := range v.NumField() {
+			fill(r, v.Field(i))
+		}
+	default:
+		if kind == reflect.Slice {
+			v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+		}
+		for i := range v.Len() {
+			fill(r, v.Index(i))
+		}
+	}
 }
 
 func TestDamagedSnapshotsAreRefused(t *testing.T) {

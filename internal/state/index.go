@@ -36,7 +36,7 @@ func (s *State) updateHost(h *host, edit func()) {
 }
 
 func (s *State) storeToken(t *Token) {
-	s.tokens.Set(t.ID, t)
+	s.tokens.set(t.ID, t)
 	s.tokenHashes[t.Hash] = t
 	if s.tokensOf[t.Tenant] == nil {
 		s.tokensOf[t.Tenant] = new(btree.Map[TokenID, *Token])
@@ -45,7 +45,7 @@ func (s *State) storeToken(t *Token) {
 }
 
 func (s *State) dropToken(t *Token) {
-	s.tokens.Delete(t.ID)
+	s.tokens.remove(t.ID)
 	delete(s.tokenHashes, t.Hash)
 	if s.tokensOf[t.Tenant].Delete(t.ID); s.tokensOf[t.Tenant].Len() == 0 {
 		delete(s.tokensOf, t.Tenant)
@@ -64,9 +64,9 @@ func (s *State) storeGroup(diff Diff[Group]) {
 	if diff.After != nil {
 		now = *diff.After
 		t.Usage.Groups++
-		s.groups.Set(g.ID, g)
+		s.groups.set(g.ID, g)
 	} else {
-		s.groups.Delete(g.ID)
+		s.groups.remove(g.ID)
 	}
 	rename(&t.groupNames, g.ID, was.Name, now.Name)
 	t.Usage.Rules += len(now.Rules) - len(was.Rules)
@@ -87,9 +87,9 @@ func (s *State) storeVM(diff Diff[VM]) {
 	}
 	if diff.After != nil {
 		now = *diff.After
-		s.vms.Set(v.ID, v)
+		s.vms.set(v.ID, v)
 	} else {
-		s.vms.Delete(v.ID)
+		s.vms.remove(v.ID)
 	}
 	rename(&t.vmNames, v.ID, was.Name, now.Name)
 	walkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {

@@ -84,7 +84,7 @@ func (r *randomCommands) next() Command {
 		}
 		return Command{Rollout: &rollout.Command{Fences: sessions, Losses: sessions}}
 	case n < 85:
-		if v := pick(r.Rand, r.vms.Values()); v != nil {
+		if v := pick(r.Rand, r.vms.capture().byID()); v != nil {
 			return Command{Reports: []VMReport{{v.Host, vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Phase(r.IntN(6))}}}}
 		}
 	case n < 88:
@@ -175,7 +175,7 @@ func checkIndexes(t *testing.T, s *State) {
 	t.Helper()
 	usage, used, members := map[id.Tenant]Usage{}, map[id.Host]Size{}, map[id.Group]int{}
 	referrers, owners := map[id.Group]map[id.Group]int{}, map[policy.Addr]id.VM{}
-	for _, g := range s.groups.Values() {
+	for _, g := range s.groups.capture().byID() {
 		u := usage[g.Tenant]
 		u.Groups, u.Rules = u.Groups+1, u.Rules+len(g.Rules)
 		usage[g.Tenant] = u
@@ -198,7 +198,7 @@ func checkIndexes(t *testing.T, s *State) {
 			}
 		}
 	}
-	for _, v := range s.vms.Values() {
+	for _, v := range s.vms.capture().byID() {
 		u := usage[v.Tenant]
 		u.VMs, u.Size = u.VMs+1, u.plus(v.Size)
 		usage[v.Tenant], used[v.Host] = u, used[v.Host].plus(v.Size)
@@ -227,7 +227,7 @@ func checkIndexes(t *testing.T, s *State) {
 			}
 		}
 	}
-	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.vms.Len())
+	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.vms.len())
 	for _, tenant := range s.tenants {
 		equal(t, "usage", tenant.Usage, usage[tenant.ID])
 		equal(t, "names", [2]int{tenant.vmNames.Len(), tenant.groupNames.Len()}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})

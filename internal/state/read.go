@@ -34,10 +34,7 @@ func (s *State) Tenants(cursor string, limit int) Page[Tenant] {
 	return page(&s.tenantNames, cursor, limit, fold.Text, func(_ string, t id.Tenant) (Tenant, bool) { return s.Tenant(t) })
 }
 
-func (s *State) findGroup(target id.Group) *Group {
-	g, _ := s.groups.Get(target)
-	return g
-}
+func (s *State) findGroup(target id.Group) *Group { return s.groups.get(target) }
 
 // Group returns one of a tenant's groups, or nil.
 func (s *State) Group(owner id.Tenant, ref GroupRef) *Group {
@@ -56,7 +53,7 @@ func (s *State) Groups(owner id.Tenant, cursor string, limit int) Page[*Group] {
 	if t == nil {
 		return Page[*Group]{}
 	}
-	return page(&t.groupNames, cursor, limit, fold.Text, func(_ string, g id.Group) (*Group, bool) { return s.groups.Get(g) })
+	return page(&t.groupNames, cursor, limit, fold.Text, func(_ string, g id.Group) (*Group, bool) { return s.findGroup(g), true })
 }
 
 // MemberCount returns how many VMs are in a group.
@@ -77,10 +74,7 @@ func (s *State) Members(owner id.Tenant, g id.Group, cursor string, limit int) P
 }
 
 // FindVM returns a VM of any tenant, or nil.
-func (s *State) FindVM(target id.VM) *VM {
-	v, _ := s.vms.Get(target)
-	return v
-}
+func (s *State) FindVM(target id.VM) *VM { return s.vms.get(target) }
 
 // VM returns one of a tenant's VMs, or nil.
 func (s *State) VM(owner id.Tenant, ref VMRef) *VM {
@@ -142,10 +136,7 @@ func (s *State) HostVMs(target id.Host, cursor string, limit int) Page[*VM] {
 }
 
 // Token returns a token by id, or nil.
-func (s *State) Token(target TokenID) *Token {
-	t, _ := s.tokens.Get(target)
-	return t
-}
+func (s *State) Token(target TokenID) *Token { return s.tokens.get(target) }
 
 // Tokens lists a tenant's tokens by id or, for id.Fleet, the operator and join tokens.
 func (s *State) Tokens(owner id.Tenant, cursor string, limit int) Page[*Token] {
@@ -174,7 +165,7 @@ func (s *State) Images(cursor string, limit int) Page[*Image] {
 // Counts sizes up the state, at a cost that does not grow with it.
 func (s *State) Counts() Counts {
 	c := Counts{
-		Tenants: len(s.tenants), VMs: s.vms.Len(), Groups: s.groups.Len(), Rules: s.ruleCount, Hosts: len(s.hosts),
+		Tenants: len(s.tenants), VMs: s.vms.len(), Groups: s.groups.len(), Rules: s.ruleCount, Hosts: len(s.hosts),
 		AddressesFree: len(s.addresses.freed),
 	}
 	for _, p := range s.addresses.pools {
@@ -187,7 +178,7 @@ func (s *State) Counts() Counts {
 
 func (s *State) pageOfVMs(set *btree.Map[id.VM, struct{}], cursor string, limit int) Page[*VM] {
 	after, _ := id.ParseVM(cursor)
-	return page(set, after, limit, id.VM.String, func(v id.VM, _ struct{}) (*VM, bool) { return s.vms.Get(v) })
+	return page(set, after, limit, id.VM.String, func(v id.VM, _ struct{}) (*VM, bool) { return s.FindVM(v), true })
 }
 
 func page[K cmp.Ordered, V, T any](index *btree.Map[K, V], after K, limit int, cursor func(K) string, item func(K, V) (T, bool)) Page[T] {

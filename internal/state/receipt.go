@@ -20,35 +20,49 @@ type receipt struct {
 	Answer  cbor.ByteString // a Made or an Error, encoded, which is a fraction of the size
 }
 
-func (r receipt) version() id.Version { return r.Version }
-func (r receipt) weight() int         { return 56 + len(r.Answer) }
-
 // receipts holds about 400,000 spare keys: three minutes' worth at 2,000 changes a second, and 20 s at 20,000.
 type receipts struct {
-	*history[receipt]
-	byKey map[[16]byte]queueHead
+	*history
+	// byKey needs no tenant: a key's scope decides whose queue it is in.
+	byKey   map[[16]byte]id.Version
+	scratch []byte
 }
 
 func newReceipts() receipts {
-	byKey := map[[16]byte]queueHead{}
+	byKey := map[[16]byte]id.Version{}
 	limits := retention{kept: 16, keptForFleet: 10_000, share: 14 << 20, budget: 28 << 20}
-	return receipts{newHistory(limits, func(r *receipt) {
-		if byKey[r.Key].version == r.Version {
-			delete(byKey, r.Key)
+	return receipts{byKey: byKey, history: newHistory(limits, func(e packedEntry) {
+		if key := keyOf(e); byKey[key] == e.version {
+			delete(byKey, key)
 		}
-	}), byKey}
+	})}
 }
 
-func (rs receipts) add(t id.Tenant, r receipt) {
-	rs.byKey[r.Key] = queueHead{r.Version, t}
-	rs.push(t, r)
+func keyOf(packedReceipt packedEntry) (key [16]byte) {
+	copy(key[:], packedReceipt.bytes)
+	return key
 }
 
-func (rs receipts) lookUp(key [16]byte) *receipt {
-	if at, ok := rs.byKey[key]; ok {
-		return rs.find(at.tenant, at.version)
+func (rs *receipts) add(t id.Tenant, r *receipt) {
+	p := packer{bytes: rs.scratch[:0]}
+	r.pack(&p)
+	rs.scratch = p.bytes
+	rs.addPacked(t, packedEntry{r.Version, uint32(56 + len(r.Answer)), p.bytes})
+}
+
+func (rs *receipts) addPacked(t id.Tenant, e packedEntry) {
+	rs.byKey[keyOf(e)] = e.version
+	rs.push(t, e)
+}
+
+func (rs *receipts) lookUp(t id.Tenant, key [16]byte) *receipt {
+	v, ok := rs.byKey[key]
+	if !ok {
+		return nil
 	}
-	return nil
+	r := &receipt{Version: v}
+	r.pack(unpacker(rs.queues[t].find(v)))
+	return r
 }
 
 // once runs a command unless its key has had an answer. repeated is set if this copy of the command must not run.
@@ -57,12 +71,11 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 		return refuse(CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", MaxTextLength)
 	}
 	owner, key := w.actor.Tenant, scopedKey(w.actor, c.IdempotencyKey)
-	if old := w.receipts.lookUp(key); old != nil {
+	if old := w.receipts.lookUp(owner, key); old != nil {
 		// Moved to the back, so that it is newer than the date of every attempt sent before this answer.
-		again := *old
-		again.Version = w.version
-		w.receipts.add(owner, again)
-		return again.replay(c.Digest, &w.result)
+		old.Version = w.version
+		w.receipts.add(owner, old)
+		return old.replay(c.Digest, &w.result)
 	}
 	if repeated != nil {
 		return repeated
@@ -80,7 +93,7 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 	default:
 		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(marshal(&w.result.Made))
 	}
-	w.receipts.add(owner, fresh)
+	w.receipts.add(owner, &fresh)
 	return err
 }
 

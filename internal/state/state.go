@@ -21,11 +21,10 @@ type State struct {
 	ledger *rollout.Ledger
 	issued counters
 
-	// Trees hold the records that are too many to copy for a snapshot.
-	vms    btree.Map[id.VM, *VM]
-	groups btree.Map[id.Group, *Group]
-	tokens btree.Map[TokenID, *Token]
-	// copying lets readers take snapshots: a copy marks what it shares.
+	vms    records[id.VM, VM]
+	groups records[id.Group, Group]
+	tokens records[TokenID, Token]
+	// copying lets readers take snapshots: the ledger marks what it shares.
 	copying sync.Mutex
 
 	tenants            map[id.Tenant]*tenant

@@ -73,7 +73,7 @@ func (w *write) report(reports []VMReport) {
 func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 	v.Reported, v.Reason = phase, reason
 	v.HasRun = v.HasRun || phase == vm.Running || phase == vm.Crashed
-	w.vms.Set(v.ID, &v)
+	w.vms.set(v.ID, &v)
 	w.touch(v.Tenant)
 }
 
