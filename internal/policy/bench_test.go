@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -8,9 +9,15 @@ import (
 	. "github.com/palisade-cloud/palisade/internal/policy"
 )
 
-// BenchmarkColdUpdate applies updates of twelve edits to one host after another, so that each finds its tables out of the caches.
+// BenchmarkColdUpdate applies updates to one host after another, so that each finds its tables out of the caches.
 func BenchmarkColdUpdate(b *testing.B) {
-	const hosts, tenants, vms, groups = 200, 4, 12_000, 500
+	for _, edits := range []int{12, 120} {
+		b.Run(fmt.Sprint(edits, " edits"), func(b *testing.B) { coldUpdate(b, edits) })
+	}
+}
+
+func coldUpdate(b *testing.B, edits int) {
+	const hosts, tenants, vms, groups = 400, 4, 12_000, 500
 	r := rand.New(rand.NewPCG(1, 1))
 	rule := func(kind OpKind, g, port int) Op {
 		return Op{Kind: kind, Group: id.Group(g + 1), Rule: Rule{Direction: Ingress, Proto: TCP, Lo: uint16(port), Hi: 9999}}
@@ -38,7 +45,10 @@ func BenchmarkColdUpdate(b *testing.B) {
 		if i%hosts == 0 {
 			u = Update{Epoch: 1, From: u.To, To: u.To + 1}
 			for t := range id.Tenant(tenants) {
-				ops := AppendChange(nil, u.To, vm(r.IntN(vms)), rule(AddRule, r.IntN(groups), r.IntN(24)), rule(RemoveRule, r.IntN(groups), r.IntN(24)))
+				var ops []byte
+				for range edits / tenants / 3 {
+					ops = AppendChange(ops, u.To, vm(r.IntN(vms)), rule(AddRule, r.IntN(groups), r.IntN(24)), rule(RemoveRule, r.IntN(groups), r.IntN(24)))
+				}
 				u.Edits = append(u.Edits, Edit{Tenant: t + 1, Floor: u.From, Ops: ops})
 			}
 		}

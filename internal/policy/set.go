@@ -81,6 +81,12 @@ func (s *Set) Apply(u *Update) error {
 	for _, r := range u.Routes {
 		s.Fleet.route(r)
 	}
+	w, _ := warmers.Get().(*warmer)
+	for _, e := range u.Edits {
+		w.note(s.tables.get(e.Tenant), e.Ops, e.Floor)
+	}
+	w.read()
+	warmers.Put(w)
 	for _, e := range u.Edits {
 		s.tables.get(e.Tenant).edit(&s.decoder, e.Ops, e.Floor)
 	}
