@@ -16,7 +16,7 @@ import (
 // callLife is how long a replica keeps the way back for a call's answer.
 const callLife = time.Minute
 
-// callsPerHost keeps calls to an agent that is not reading from filling its socket, which would block a sender.
+// callsPerHost bounds what an agent that is not reading costs.
 const callsPerHost = 64
 
 // calls carries API clients' requests to hosts. Every replica is offered
@@ -74,7 +74,7 @@ func (c *controller) carry(origin consensus.NodeID, m *relayedCall) {
 	key := carriedCall{conn, m.Call.Nonce}
 	c.calls.carried.Store(key, origin)
 	time.AfterFunc(callLife, func() { c.calls.forget(key) })
-	go func() { _ = conn.Send(&wire.Down{Call: &m.Call}) }()
+	_ = conn.Send(&wire.Down{Call: &m.Call}) // its pump notices a broken connection
 }
 
 func (c *controller) answered(conn *hostConn, a *wire.Answer) {

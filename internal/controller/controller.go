@@ -45,7 +45,6 @@ type controller struct {
 	submissions submissions
 	waiters     waiters
 	hosts       hosts
-	senders     []*sender
 	calls       calls
 	balance     balance
 }
@@ -69,7 +68,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	c := &controller{Config: cfg, senders: newSenders(), opened: make(chan struct{}), stepWanted: newSignal(), readWanted: newSignal()}
+	c := &controller{Config: cfg, opened: make(chan struct{}), stepWanted: newSignal(), readWanted: newSignal()}
 	c.replica = replica.New(c.Now(), replica.Config{Timing: c.Timing, Pacing: c.Pacing, WantStep: c.stepWanted.raise, WantRead: c.readWanted.raise})
 	c.api = api.New(c, api.Options{Log: c.Log, Authority: c.Node.CA, Cluster: c.Node.Cluster})
 	if err := c.run(ctx); ctx.Err() == nil {
@@ -101,9 +100,6 @@ func (c *controller) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, loop := range []func(context.Context){c.stepLoop, c.readLoop, c.balanceLoop, c.begin, c.takeSeat, c.pruneLoop} {
 		group.Go(func() error { loop(ctx); return nil })
-	}
-	for _, s := range c.senders {
-		group.Go(func() error { c.runSender(ctx, s); return nil })
 	}
 	group.Go(func() error { return c.serveHosts(ctx, listeners[1]) })
 	group.Go(func() error { return c.serveAPI(ctx, listeners[2]) })

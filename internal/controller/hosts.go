@@ -10,18 +10,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/pki"
+	"github.com/palisade-cloud/palisade/internal/poller"
 	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/state"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
-const (
-	handshakeTimeout = 10 * time.Second
-	// silenceTimeout ends the connection of a host that has said nothing, or taken nothing, for this long.
-	silenceTimeout = 30 * time.Second
-)
+const handshakeTimeout = 10 * time.Second
 
 // hosts are the agents connected to this controller.
 type hosts struct {
@@ -29,33 +28,31 @@ type hosts struct {
 	conns map[id.Host][]*hostConn // oldest first
 }
 
+// hostConn is an agent's connection. Its Send never blocks.
 type hostConn struct {
 	*wire.Conn[wire.Up, wire.Down]
-	raw   net.Conn // closing it does not wait, as closing the TLS may
+	raw   *poller.Conn
 	host  id.Host
 	link  *replica.Link
 	since time.Time
+	heard time.Time    // only its pump uses this
 	calls atomic.Int32 // carried, and not yet answered
-
-	// Its sender's lock guards these.
-	due    time.Time
-	listed bool
 }
 
-func (h *hosts) add(conn *hostConn) (remove func()) {
-	host := conn.host
+func (h *hosts) add(conn *hostConn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.conns == nil {
 		h.conns = map[id.Host][]*hostConn{}
 	}
-	h.conns[host] = append(h.conns[host], conn)
-	return func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		if h.conns[host] = slices.DeleteFunc(h.conns[host], func(c *hostConn) bool { return c == conn }); len(h.conns[host]) == 0 {
-			delete(h.conns, host)
-		}
+	h.conns[conn.host] = append(h.conns[conn.host], conn)
+}
+
+func (h *hosts) remove(conn *hostConn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.conns[conn.host] = slices.DeleteFunc(h.conns[conn.host], func(c *hostConn) bool { return c == conn }); len(h.conns[conn.host]) == 0 {
+		delete(h.conns, conn.host)
 	}
 }
 
@@ -70,14 +67,24 @@ func (h *hosts) newest(host id.Host) *hostConn {
 }
 
 func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
-	var conns sync.WaitGroup
-	defer conns.Wait()
+	pumps := make([]*pump, pumpCount())
+	for i := range pumps {
+		var err error
+		if pumps[i], err = newPump(c); err != nil {
+			return err
+		}
+		defer pumps[i].stop()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range pumps {
+		group.Go(func() error { return p.run(ctx) })
+	}
 	context.AfterFunc(ctx, func() { _ = l.Close() })
 	config := c.Node.HostsTLS()
 	for {
-		raw, err := l.Accept()
+		accepted, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
-			return nil
+			return group.Wait()
 		}
 		if err != nil {
 			// Such as too many open files, which passes.
@@ -85,21 +92,23 @@ func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		conns.Go(func() {
-			ctx, end := context.WithCancel(ctx)
-			defer end()
-			context.AfterFunc(ctx, func() { _ = raw.Close() })
-			err := c.serveHost(ctx, tls.Server(raw, config))
-			c.Log.Debug("a host's connection ended", "from", raw.RemoteAddr(), "err", err)
+		group.Go(func() error {
+			if err := c.greet(ctx, &poller.Conn{TCPConn: accepted.(*net.TCPConn)}, config, pumps); err != nil {
+				c.Log.Debug("a host's handshake failed", "from", accepted.RemoteAddr(), "err", err)
+				_ = accepted.Close()
+			}
+			return nil
 		})
 	}
 }
 
-func (c *controller) serveHost(ctx context.Context, conn *tls.Conn) error {
-	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return err
-	}
-	if err := conn.HandshakeContext(ctx); err != nil {
+// greet finds out which host has connected, and hands it to a pump.
+func (c *controller) greet(ctx context.Context, raw *poller.Conn, config *tls.Config, pumps []*pump) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = raw.TCPConn.Close() })()
+	conn := tls.Server(raw, config)
+	if err := conn.Handshake(); err != nil {
 		return err
 	}
 	host, key, err := pki.PeerHost(conn.ConnectionState())
@@ -107,56 +116,20 @@ func (c *controller) serveHost(ctx context.Context, conn *tls.Conn) error {
 		return err
 	}
 	if pki.IsRenewal(conn.ConnectionState()) {
+		defer raw.Close()
 		return c.renewCertificate(ctx, conn, host, key)
 	}
-	h := &hostConn{Conn: wire.NewControllerConn(conn), host: host, since: time.Now(), raw: conn.NetConn()}
-	sender := c.senders[int(host)%len(c.senders)]
-	h.link = c.replica.Connect(host, key, func(at time.Time) { sender.schedule(h, at) })
-	defer h.link.Close()
-	defer c.hosts.add(h)()
-	err = c.receive(h)
-	c.end(h, err)
-	return err
-}
-
-// end closes a connection, first telling the agent if the cause is one that it should know.
-func (c *controller) end(h *hostConn, cause error) {
-	if refusal, ok := errors.AsType[replica.Refusal](cause); ok {
-		c.Log.Warn("refused a host", "host", h.host, "from", h.RemoteAddr(), "reason", refusal)
-		_ = h.Send(&wire.Down{Refusal: string(refusal)})
-	}
-	_ = h.raw.Close()
+	h := &hostConn{Conn: wire.NewControllerConn(conn), raw: raw, host: host, since: time.Now()}
+	p := pumps[int(host)%len(pumps)]
+	h.link = c.replica.Connect(host, key, func(at time.Time) { p.schedule(h, at) })
+	p.adopt(h)
+	return nil
 }
 
 func (c *controller) renewCertificate(ctx context.Context, conn *tls.Conn, host id.Host, key [32]byte) error {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
 	admitted := false
 	if err := c.Read(ctx, func(s *state.State) { admitted = s.Admits(host, key) }); err != nil || !admitted {
 		return err
 	}
 	return c.Node.CA.Renew(conn)
-}
-
-func (c *controller) receive(h *hostConn) error {
-	var movedAt time.Time
-	for {
-		m, err := h.Receive()
-		if err != nil {
-			return err
-		}
-		// Messages are too many to move the deadline for each.
-		now := c.Now()
-		if now.Sub(movedAt) >= time.Second {
-			movedAt, err = now, h.SetDeadline(time.Now().Add(silenceTimeout))
-		}
-		if m.Answer != nil {
-			c.answered(h, m.Answer)
-		} else if err == nil {
-			err = h.link.Receive(now, m)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }

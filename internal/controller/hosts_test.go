@@ -1,19 +1,21 @@
 package controller
 
 import (
+	"errors"
+	"log/slog"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/poller"
 	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/state"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
-// admitHost connects an enrolled host. The channel tells why the controller stopped listening to it.
-func admitHost(t *testing.T) (*wire.Conn[wire.Down, wire.Up], <-chan error) {
+// admitHost connects an enrolled host to a pump. The function has the pump hear a message from it.
+func admitHost(t *testing.T, now func() time.Time) (*pump, func(*wire.Up)) {
 	t.Helper()
 	r := replica.New(time.Now(), replica.Config{Timing: rollout.DefaultTiming, Pacing: replica.DefaultPacing, WantStep: func() {}, WantRead: func() {}})
 	apply := func(c state.Command) state.Result {
@@ -27,36 +29,60 @@ func admitHost(t *testing.T) (*wire.Conn[wire.Down, wire.Up], <-chan error) {
 	operator := apply(state.Command{Genesis: &state.Genesis{Epoch: 7, OperatorToken: [32]byte{2}}}).Token
 	host := apply(state.Command{Actor: operator, EnrolHost: &state.EnrolHost{Name: "a", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}, Key: key}}).Host
 
-	near, far := net.Pipe()
-	t.Cleanup(func() { _ = far.Close() })
-	c := &controller{Config: Config{Now: time.Now}, replica: r}
-	ended := make(chan error, 1)
-	go func() {
-		defer near.Close()
-		ended <- c.receive(&hostConn{Conn: wire.NewControllerConn(near), link: r.Connect(host, key, func(time.Time) {})})
-	}()
-	agent := wire.NewAgentConn(far)
-	if err := agent.Send(&wire.Up{Hello: &wire.Hello{Protocol: wire.Protocol, Token: 1}}); err != nil {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
 		t.Fatal(err)
 	}
-	synctest.Wait()
+	defer listener.Close()
+	far, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = far.Close() })
+	near, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := newPump(&controller{Config: Config{Now: now, Log: slog.New(slog.DiscardHandler)}, replica: r})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(p.stop)
+	raw := &poller.Conn{TCPConn: near.(*net.TCPConn)}
+	p.adopt(&hostConn{Conn: wire.NewControllerConn(raw), raw: raw, host: host, link: r.Connect(host, key, func(time.Time) {})})
+	p.takeArrivals()
+
+	agent := wire.NewAgentConn(far)
+	say := func(m *wire.Up) {
+		t.Helper()
+		if err := errors.Join(agent.Send(m), p.poller.Wait(time.Minute)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	say(&wire.Up{Hello: &wire.Hello{Protocol: wire.Protocol, Token: 1}})
 	r.EndRead(r.BeginRead())
-	return agent, ended
+	return p, say
 }
 
 // A host that is taking its snapshots only acknowledges. To cut it off would make it start again, for ever.
 func TestAHostIsCutOffOnlyWhenItFallsSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		agent, ended := admitHost(t)
-		for seq, began := uint64(1), time.Now(); time.Since(began) < 3*silenceTimeout; seq++ {
-			time.Sleep(300 * time.Millisecond)
-			if agent.Send(&wire.Up{Ack: seq}) != nil {
-				t.Fatalf("cut off after %v of acknowledgements: %v", time.Since(began), <-ended)
-			}
+	now := time.Now()
+	p, say := admitHost(t, func() time.Time { return now })
+	connectedAfter := func(d time.Duration) bool {
+		now = now.Add(d)
+		p.sweep(now)
+		return p.hosts.count() == 1
+	}
+	for seq, began := uint64(1), now; now.Sub(began) < 3*silenceTimeout; seq++ {
+		if !connectedAfter(300 * time.Millisecond) {
+			t.Fatalf("cut off after %v of acknowledgements", now.Sub(began))
 		}
-		silent := time.Now()
-		if err := <-ended; time.Since(silent) > silenceTimeout || time.Since(silent) < silenceTimeout-time.Second {
-			t.Errorf("cut off after %v of silence: %v", time.Since(silent), err)
-		}
-	})
+		say(&wire.Up{Ack: seq})
+	}
+	if !connectedAfter(silenceTimeout - time.Second) {
+		t.Error("cut off before its time")
+	}
+	if connectedAfter(time.Second + time.Millisecond) {
+		t.Error("still connected after its time")
+	}
 }

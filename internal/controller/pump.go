@@ -2,102 +2,211 @@ package controller
 
 import (
 	"context"
+	"errors"
+	"net"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/poller"
+	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
-// inlineLimit is the most policy that a sender writes by itself. A link's previous update has been
-// acknowledged, so its socket's buffer is empty, and a write of this size cannot block.
-const inlineLimit = 8 << 10
+const (
+	// silenceTimeout ends the connection of a host that has said nothing for this long.
+	silenceTimeout = 30 * time.Second
+	sweepEvery     = time.Second
+	// updatesPerRound is how many updates are built in one hold of the state's lock, and sent before acknowledgements are read.
+	updatesPerRound = 128
+)
 
-// sender writes the updates of a share of the hosts. A goroutine and a timer for
-// each host would cost a wake-up for each update; a sender does many in one.
-type sender struct {
+var errSilent = errors.New("the host has gone silent")
+
+// pump is the one goroutine that reads and writes the connections of a share of the hosts.
+type pump struct {
+	*controller
+	poller *poller.Poller
+
+	// Only run uses these.
+	conns   map[*hostConn]struct{}
+	sweptAt time.Time
+	ready   []*hostConn
+	links   []*replica.Link
+	next    []replica.Outgoing
+
 	mu      sync.Mutex
-	waiting []*hostConn
-	wakeAt  time.Time // when run will next look, unless it is raised
-	raised  signal
+	arrived []*hostConn
+	// waiting can name a connection more than once. Its link knows whether it is really due.
+	waiting []appointment
+	wakeAt  time.Time // when run will next look, unless it is woken
 }
 
-func newSenders() []*sender {
-	senders := make([]*sender, min(max(runtime.GOMAXPROCS(0)/2, 1), 4))
-	for i := range senders {
-		senders[i] = &sender{raised: newSignal()}
-	}
-	return senders
+type appointment struct {
+	at   time.Time
+	conn *hostConn
 }
 
-func (s *sender) schedule(h *hostConn, at time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if h.due = at; !h.listed {
-		h.listed, s.waiting = true, append(s.waiting, h)
+// pumpCount leaves most cores to the log and the API, since a pump keeps its core while it waits.
+func pumpCount() int { return min((runtime.GOMAXPROCS(0)+2)/3, 8) }
+
+func newPump(c *controller) (*pump, error) {
+	p, err := poller.New()
+	return &pump{controller: c, poller: p, conns: map[*hostConn]struct{}{}}, err
+}
+
+// change edits the pump's lists, and has it look at them by a time.
+func (p *pump) change(by time.Time, edit func()) {
+	p.mu.Lock()
+	edit()
+	wake := by.Before(p.wakeAt)
+	if wake {
+		p.wakeAt = time.Time{}
 	}
-	if at.Before(s.wakeAt) {
-		s.wakeAt = time.Time{}
-		s.raised.raise()
+	p.mu.Unlock()
+	if wake {
+		p.poller.Wake()
 	}
 }
 
-// take appends the connections that are due to ready. If there is none, it says how long to sleep.
-func (s *sender) take(now time.Time, ready []*hostConn) ([]*hostConn, time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	next := now.Add(time.Hour)
-	s.waiting = slices.DeleteFunc(s.waiting, func(h *hostConn) bool {
-		if h.listed = h.due.After(now); !h.listed {
-			ready = append(ready, h)
-		} else if h.due.Before(next) {
-			next = h.due
-		}
-		return !h.listed
-	})
-	if s.wakeAt = (time.Time{}); len(ready) == 0 {
-		s.wakeAt = next
-	}
-	return ready, next.Sub(now)
+func (p *pump) adopt(h *hostConn) {
+	p.change(time.Time{}, func() { p.arrived = append(p.arrived, h) })
 }
 
-func (c *controller) runSender(ctx context.Context, s *sender) {
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	var ready []*hostConn
+func (p *pump) schedule(h *hostConn, at time.Time) {
+	p.change(at, func() { p.waiting = append(p.waiting, appointment{at, h}) })
+}
+
+func (p *pump) run(ctx context.Context) error {
+	context.AfterFunc(ctx, p.poller.Wake)
 	for ctx.Err() == nil {
-		var sleep time.Duration
-		clear(ready)
-		if ready, sleep = s.take(c.Now(), ready[:0]); len(ready) > 0 {
-			for _, h := range ready {
-				c.sendUpdate(h)
-			}
+		now := p.Now()
+		p.takeArrivals()
+		p.sweep(now)
+		p.send(now)
+		if err := p.poller.Wait(p.rest()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stop ends every connection, once run has returned and no more can arrive.
+func (p *pump) stop() {
+	p.takeArrivals()
+	for h := range p.conns {
+		p.end(h, net.ErrClosed)
+	}
+	p.poller.Close()
+}
+
+func (p *pump) takeArrivals() {
+	p.mu.Lock()
+	arrived := p.arrived
+	p.arrived = nil
+	p.mu.Unlock()
+	for _, h := range arrived {
+		if err := p.poller.Add(h.raw, func() { p.receive(h) }); err != nil {
+			p.Log.Error("cannot serve a host", "host", h.host, "err", err)
 			continue
 		}
-		timer.Reset(max(sleep, time.Millisecond))
-		select {
-		case <-timer.C:
-		case <-s.raised:
-		case <-ctx.Done():
+		p.conns[h], h.heard = struct{}{}, p.Now()
+		p.hosts.add(h)
+		p.receive(h) // the handshake may have read the first message too
+	}
+}
+
+func (p *pump) sweep(now time.Time) {
+	if now.Sub(p.sweptAt) < sweepEvery {
+		return
+	}
+	p.sweptAt = now
+	for h := range p.conns {
+		if now.Sub(h.heard) > silenceTimeout {
+			p.end(h, errSilent)
 		}
 	}
 }
 
-func (c *controller) sendUpdate(h *hostConn) {
-	u, err := h.link.Next(c.Now())
-	send := func() {
-		if err := h.Send(&wire.Down{Update: u}); err != nil {
-			c.end(h, err)
+// rest returns how long the pump has nothing to send.
+func (p *pump) rest() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := p.Now()
+	if p.wakeAt = now.Add(sweepEvery); len(p.arrived) > 0 {
+		p.wakeAt = now
+	}
+	for _, a := range p.waiting {
+		if a.at.Before(p.wakeAt) {
+			p.wakeAt = a.at
 		}
 	}
-	switch {
-	case err != nil:
-		go c.end(h, err)
-	case u == nil:
-	case !u.Plain() || len(u.Edits) > inlineLimit:
-		go send()
-	default:
-		send()
+	return p.wakeAt.Sub(now)
+}
+
+func (p *pump) send(now time.Time) {
+	p.mu.Lock()
+	p.wakeAt = time.Time{}
+	p.waiting = slices.DeleteFunc(p.waiting, func(a appointment) bool {
+		due := !a.at.After(now) && len(p.ready) < updatesPerRound
+		if due {
+			p.ready, p.links = append(p.ready, a.conn), append(p.links, a.conn.link)
+		}
+		return due
+	})
+	p.mu.Unlock()
+	if len(p.ready) == 0 {
+		return
 	}
+	p.next = p.replica.Next(now, p.links, p.next)
+	for i, h := range p.ready {
+		err := p.next[i].Err
+		if u := p.next[i].Update; u != nil {
+			err = h.Send(&wire.Down{Update: u})
+		}
+		if err != nil {
+			p.end(h, err)
+		}
+	}
+	clear(p.ready)
+	clear(p.links)
+	clear(p.next)
+	p.ready, p.links, p.next = p.ready[:0], p.links[:0], p.next[:0]
+}
+
+func (p *pump) receive(h *hostConn) {
+	for {
+		m, err := h.Receive()
+		switch {
+		case errors.Is(err, poller.ErrDrained):
+			return
+		case err != nil:
+		case m.Answer != nil:
+			p.answered(h, m.Answer)
+		default:
+			h.heard = p.Now()
+			err = h.link.Receive(h.heard, m)
+		}
+		if err != nil {
+			p.end(h, err)
+			return
+		}
+	}
+}
+
+// end closes a connection, first telling the agent if the cause is one that it should know.
+func (p *pump) end(h *hostConn, cause error) {
+	if _, open := p.conns[h]; !open {
+		return
+	}
+	if refusal, ok := errors.AsType[replica.Refusal](cause); ok {
+		p.Log.Warn("refused a host", "host", h.host, "from", h.RemoteAddr(), "reason", refusal)
+		_ = h.Send(&wire.Down{Refusal: string(refusal)})
+	}
+	p.Log.Debug("a host's connection ended", "from", h.RemoteAddr(), "err", cause)
+	delete(p.conns, h)
+	p.hosts.remove(h)
+	h.link.Close()
+	_ = h.raw.Close()
 }

@@ -158,11 +158,32 @@ func (l *Link) acknowledge(now time.Time, seq uint64) {
 	l.schedule()
 }
 
-// Next returns the update to send now, or nil. It is valid until the next call.
-// An error ends the link, and should be sent to the agent if it is a Refusal.
+// Outgoing is what a link has to send.
+type Outgoing struct {
+	// Update is nil if none is due. It is valid until the link's next one.
+	Update *wire.Update
+	// Err ends the link, and should be sent to the agent if it is a Refusal.
+	Err error
+}
+
+// Next appends what each link has to send now. It takes many, since each call may wait for a run of commands.
+func (r *Replica) Next(now time.Time, links []*Link, out []Outgoing) []Outgoing {
+	r.mu.RLockAhead()
+	defer r.mu.RUnlock()
+	for _, l := range links {
+		update, err := l.next(now)
+		out = append(out, Outgoing{update, err})
+	}
+	return out
+}
+
+// Next is Replica.Next for one link.
 func (l *Link) Next(now time.Time) (*wire.Update, error) {
-	l.r.mu.RLockAhead()
-	defer l.r.mu.RUnlock()
+	out := l.r.Next(now, []*Link{l}, nil)[0]
+	return out.Update, out.Err
+}
+
+func (l *Link) next(now time.Time) (*wire.Update, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	u := l.urgency.Load()

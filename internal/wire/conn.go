@@ -26,7 +26,11 @@ type Conn[In, Out any] struct {
 	// The short forms.
 	pack   func([]byte, *Out) ([]byte, bool)
 	unpack func([]byte, *In) bool
+
+	// The frame that is being received. body is nil until its header is whole.
 	header [frameHeader]byte
+	body   *bytes.Buffer
+	filled int
 }
 
 // NewAgentConn is the agent's end of a connection.
@@ -64,23 +68,24 @@ func (c *Conn[In, Out]) Send(m *Out) error {
 	return err
 }
 
-// Receive reads one message, which shares no memory with any other.
+// Receive reads one message, which shares no memory with any other. After a timeout it can be called again.
 func (c *Conn[In, Out]) Receive() (*In, error) {
-	if _, err := io.ReadFull(c.Conn, c.header[:]); err != nil {
+	if c.body == nil {
+		if err := c.fill(c.header[:]); err != nil {
+			return nil, err
+		}
+		if size := le.Uint32(c.header[:]); size > c.limit {
+			return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, c.limit)
+		}
+		c.body, _ = buffers.Get().(*bytes.Buffer)
+		c.body.Reset()
+		c.body.Grow(int(le.Uint32(c.header[:])))
+	}
+	body := c.body.AvailableBuffer()[:le.Uint32(c.header[:])]
+	if err := c.fill(body); err != nil {
 		return nil, err
 	}
-	size := le.Uint32(c.header[:])
-	if size > c.limit {
-		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, c.limit)
-	}
-	b, _ := buffers.Get().(*bytes.Buffer)
-	defer buffers.Put(b)
-	b.Reset()
-	b.Grow(int(size))
-	body := b.AvailableBuffer()[:size]
-	if _, err := io.ReadFull(c.Conn, body); err != nil {
-		return nil, err
-	}
+	defer func() { buffers.Put(c.body); c.body = nil }()
 	m := new(In)
 	if c.unpack(body, m) {
 		return m, nil
@@ -89,4 +94,13 @@ func (c *Conn[In, Out]) Receive() (*In, error) {
 		return nil, err
 	}
 	return m, nil
+}
+
+// fill reads the rest of a header or a body.
+func (c *Conn[In, Out]) fill(b []byte) error {
+	n, err := io.ReadFull(c.Conn, b[c.filled:])
+	if c.filled += n; err == nil {
+		c.filled = 0
+	}
+	return err
 }

@@ -1,7 +1,10 @@
 package wire
 
 import (
+	"bytes"
+	"errors"
 	"net"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -61,5 +64,41 @@ func TestAnOversizedFrameIsRefusedUnread(t *testing.T) {
 	go func() { _, _ = a.Write(le.AppendUint32(nil, MaxUp+1)) }()
 	if _, err := NewControllerConn(b).Receive(); err == nil || !strings.Contains(err.Error(), "over the limit") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// trickle gives one byte at a time, with a timeout before each.
+type trickle struct {
+	net.Conn
+	bytes.Buffer
+	ready bool
+}
+
+func (c *trickle) Write(b []byte) (int, error) { return c.Buffer.Write(b) }
+
+func (c *trickle) Read(b []byte) (int, error) {
+	if c.ready = !c.ready; c.ready {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return c.Buffer.Read(b[:1])
+}
+
+func TestReceiveCarriesOnAfterATimeout(t *testing.T) {
+	link := new(trickle)
+	sent := []*Up{{Ack: 7}, {Renew: &Renew{Session: 3, Nonce: 5}}, {Ack: 8}}
+	for _, m := range sent {
+		if err := NewAgentConn(link).Send(m); err != nil {
+			t.Fatal(err)
+		}
+	}
+	receiver := NewControllerConn(link)
+	for _, want := range sent {
+		got, err := receiver.Receive()
+		for errors.Is(err, os.ErrDeadlineExceeded) {
+			got, err = receiver.Receive()
+		}
+		if err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("received %+v and %v, not %+v", got, err, want)
+		}
 	}
 }
