@@ -22,7 +22,8 @@ type office struct {
 	asked        uint64   // the reads that the library has asked to have confirmed
 	waiting      [][]byte // commands for the next entry
 	waitingBytes int
-	nextEntry    time.Time
+	lastEntry    time.Time
+	urgent       bool // a waiting command is the leader's own
 	beat         bool // the heartbeats now queued are the timer's, not a read's
 
 	successor     NodeID // no command is logged while it is set
@@ -54,10 +55,12 @@ func (c *Core) Propose(command []byte) error {
 }
 
 // ProposeAsLeader is Propose for a command that must be logged in this replica's present term or not at all.
+// Rollouts wait for such commands, which are few, so they wait for one Pace less.
 func (c *Core) ProposeAsLeader(command []byte) error {
 	if !c.leads() {
 		return ErrNotLeader
 	}
+	c.office.urgent = true
 	return c.Propose(command)
 }
 
@@ -120,12 +123,16 @@ func (c *Core) logWaiting(now time.Time) {
 	if len(o.waiting) == 0 || o.successor != 0 || len(c.disk.pending) > 0 {
 		return
 	}
-	if now.Before(o.nextEntry) {
-		c.out.Wake = o.nextEntry
+	// Each entry costs the leader messages to and from every member, so a large cluster makes fewer.
+	paces := max(1, len(c.members.Members)/5)
+	if o.urgent {
+		paces--
+	}
+	if due := o.lastEntry.Add(c.cfg.Pace * time.Duration(paces)); now.Before(due) {
+		c.out.Wake = due
 		return
 	}
-	// Each entry costs the leader messages to and from every member, so a large cluster makes fewer.
-	o.nextEntry = now.Add(c.cfg.Pace * time.Duration(max(1, len(c.members.Members)/5)))
+	o.lastEntry, o.urgent = now, false
 	for len(o.waiting) > 0 {
 		n, size := 0, 0
 		for n < min(len(o.waiting), maxBatchCount) && size < maxBatchBytes {
