@@ -37,6 +37,15 @@ func (s snapshots) path(at core.Position) string {
 	return filepath.Join(s.dir, fmt.Sprintf(snapshotName, at.Index, at.Term))
 }
 
+// size is zero for a snapshot that is not there.
+func (s snapshots) size(at core.Position) int64 {
+	info, err := os.Stat(s.path(at))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
 // prune deletes the snapshots before keep.
 func (s snapshots) prune(keep core.Position) error {
 	return s.remove(func(name string) bool {
