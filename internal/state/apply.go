@@ -9,7 +9,8 @@ import (
 // Apply runs the next command of the log. A refused command uses up its version,
 // its request id and its idempotency key, and changes nothing else.
 func (s *State) Apply(c *Command) Result {
-	w := &write{State: s, at: c.At, version: s.ledger.Next()}
+	w := &s.writing
+	*w = write{State: s, at: c.At, version: s.ledger.Next()}
 	w.result.Version = w.version
 	if err := w.run(c); err != nil {
 		return Result{Version: w.version, Err: err, Replayed: w.result.Replayed}

@@ -100,7 +100,15 @@ func BenchmarkKestrel(b *testing.B) {
 		runtime.GC()
 		runtime.ReadMemStats(&m)
 		b.ReportMetric(float64(m.HeapAlloc-uint64(cap(data)))/1e6, "heap-MB")
+		b.ReportMetric(float64(m.HeapObjects), "objects")
 	})
+	b.Run("collect garbage", func(b *testing.B) {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+		for b.Loop() {
+			runtime.GC()
+		}
+	})
+	runtime.KeepAlive(f)
 }
 
 func BenchmarkBuildKestrel(b *testing.B) {

@@ -35,7 +35,7 @@ func (ed *editor) checkDeletedGroups() *Error {
 		names := referrers[g.id]
 		if use := ed.base.groupUses[g.id]; use != nil {
 			for from := range use.referrers {
-				if _, touched := ed.groups.index[from]; !touched {
+				if _, touched := ed.groups.find(from); !touched {
 					names = append(names, ed.base.findGroup(from).Name)
 				}
 			}
@@ -75,7 +75,7 @@ func (ed *editor) someMembers(g id.Group) []string {
 	}
 	if use := ed.base.groupUses[g]; use != nil {
 		use.members.Scan(func(v id.VM, _ struct{}) bool {
-			if _, touched := ed.vms.index[v]; !touched {
+			if _, touched := ed.vms.find(v); !touched {
 				names = append(names, ed.base.FindVM(v).Name)
 			}
 			return len(names) < listed

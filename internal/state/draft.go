@@ -29,30 +29,45 @@ func (w *write) newDraft() *draft {
 // overlay lists the objects that a draft has touched, in that order.
 type overlay[ID comparable, T any] struct {
 	diffs []Diff[T]
-	index map[ID]int
+	// Most drafts touch one object, and need no index.
+	first ID
+	later map[ID]int
+}
+
+// find returns an object's place in diffs.
+func (o *overlay[ID, T]) find(key ID) (int, bool) {
+	if len(o.diffs) > 0 && key == o.first {
+		return 0, true
+	}
+	i, ok := o.later[key]
+	return i, ok
 }
 
 func (d Diff[T]) either() *T { return cmp.Or(d.After, d.Before) }
 
 // get returns the draft's copy of an object, which is nil if it is deleted, or else the stored one.
 func (o *overlay[ID, T]) get(key ID, stored func(ID) *T) *T {
-	if i, ok := o.index[key]; ok {
+	if i, ok := o.find(key); ok {
 		return o.diffs[i].After
 	}
 	return stored(key)
 }
 
 func (o *overlay[ID, T]) add(key ID, diff Diff[T]) {
-	if o.index == nil {
-		o.index = map[ID]int{}
+	switch len(o.diffs) {
+	case 0:
+		o.first = key
+	case 1:
+		o.later = map[ID]int{key: 1}
+	default:
+		o.later[key] = len(o.diffs)
 	}
-	o.index[key] = len(o.diffs)
 	o.diffs = append(o.diffs, diff)
 }
 
 // edit returns a copy whose fields may be set. Its slices and maps are still shared.
 func (o *overlay[ID, T]) edit(key ID, current *T) *T {
-	if _, ok := o.index[key]; ok {
+	if _, ok := o.find(key); ok {
 		return current
 	}
 	edited := *current
@@ -61,7 +76,7 @@ func (o *overlay[ID, T]) edit(key ID, current *T) *T {
 }
 
 func (o *overlay[ID, T]) remove(key ID, current *T) {
-	if i, ok := o.index[key]; ok {
+	if i, ok := o.find(key); ok {
 		o.diffs[i].After = nil
 	} else {
 		o.add(key, Diff[T]{Before: current})

@@ -38,6 +38,8 @@ type State struct {
 	receipts           receipts
 	audit              audit
 
+	writing write // used again for each command
+
 	// The rest is indexes.
 	tenantNames btree.Map[string, id.Tenant]
 	hostNames   btree.Map[string, id.Host]
@@ -80,7 +82,7 @@ func New() *State {
 		tokenHashes: map[[32]byte]*Token{},
 		tokensOf:    map[id.Tenant]*btree.Map[TokenID, *Token]{},
 		imageUses:   map[string]int{},
-		openHosts:   btree.NewBTreeG(slot.before),
+		openHosts:   btree.NewBTreeGOptions(slot.before, btree.Options{Degree: 6}), // each placer copies the nodes that it touches
 	}
 }
 

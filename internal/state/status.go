@@ -17,6 +17,7 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 	if h == nil {
 		return nil, 0
 	}
+	specs = slices.Grow(specs, h.VMs)
 	for _, v := range s.vmsOn(h) {
 		spec := vm.Spec{
 			ID: v.ID, Tenant: v.Tenant, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
