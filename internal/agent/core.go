@@ -89,11 +89,14 @@ type Core struct {
 	key    wire.Key
 	// informed says that this agent has had a replica's lease, and so knows every fence that an earlier one acknowledged.
 	informed bool
+	// leasedUntil is about when the filter's lease ends, whichever session got it. It is zero at a restart.
+	leasedUntil time.Time
 
-	link   link
-	dialer dialer
-	lease  lease
-	joins  joins
+	link      link
+	dialer    dialer
+	lease     lease
+	joins     joins
+	summonses summonses
 
 	statuses map[id.VM]vm.Status
 }
@@ -120,7 +123,7 @@ func (c *Core) checkFilter(now time.Time) error {
 		c.Log.Warn("the filter lost its tables; loading them again")
 		c.disconnect(now, 0)
 	}
-	c.token, c.memo, c.held, c.lease = s.Token, memo{}, nil, lease{}
+	c.token, c.memo, c.held, c.lease, c.leasedUntil = s.Token, memo{}, nil, lease{}, time.Time{}
 	var m memo
 	if cbor.Unmarshal(s.Memo, &m) == nil && m.Epoch == s.Epoch {
 		c.memo, c.key = m, m.Key
@@ -159,6 +162,7 @@ type timer struct {
 
 var timers = [...]timer{
 	{(*Core).checkDue, (*Core).check},
+	{(*Core).heedDue, (*Core).heed},
 	{(*Core).giveUpDue, (*Core).giveUp},
 	{(*Core).dialDue, (*Core).dial},
 	{(*Core).joinDue, (*Core).join},

@@ -10,7 +10,7 @@ import (
 const (
 	// joinRetry is how soon a join is repeated, since a change of leader can lose it.
 	joinRetry = 300 * time.Millisecond
-	// A host that is fenced again within joinMemory waits longer each time before it joins.
+	// A host that is fenced again within joinMemory, with no lease in between, waits longer each time before it joins.
 	joinMemory   = 10 * time.Second
 	joinPause    = 100 * time.Millisecond
 	maxJoinPause = 2 * time.Second

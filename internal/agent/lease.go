@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/filter"
+	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/mutant"
 	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/wire"
@@ -21,6 +22,8 @@ type lease struct {
 	asked   []request
 	// granted is a first lease that waits for tenants to load.
 	granted *request
+	// awaited are those tenants: what is left of the ones that were loading when the session began.
+	awaited []id.Tenant
 
 	pollAt time.Time
 	polls  []poll
@@ -57,7 +60,7 @@ func (c *Core) extend(now time.Time, r request) error {
 		return err
 	}
 	if r.at.After(c.lease.from) {
-		c.lease.from = r.at
+		c.lease.from, c.leasedUntil = r.at, r.at.Add(c.memo.Lease)
 	}
 	return nil
 }
@@ -80,7 +83,7 @@ func (c *Core) renew(now time.Time) {
 }
 
 // renewed puts a replica's grant to use, now that the filter holds the version that came with it.
-func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading bool) error {
+func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading []id.Tenant) error {
 	l := &c.lease
 	if i := slices.IndexFunc(l.asked, func(r request) bool { return r.nonce == nonce }); i >= 0 {
 		r := l.asked[i]
@@ -91,9 +94,14 @@ func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading bool) error {
 		if now.Sub(r.at) < patience/2 {
 			c.dialer.failures = 0
 		}
+		if now.Sub(r.at) < hurry {
+			c.dialer.hurried = 0
+		}
 	}
-	// Barriers older than the session do not wait for it, so it must hold every tenant before it passes a packet.
-	if l.granted == nil || (loading && !c.memo.Leased) {
+	// Grants older than the session do not wait for it, so a host that is dark comes back only with their tenants.
+	// One whose lease still runs keeps it: it denies what it is loading, and its other tenants must not suffer.
+	l.awaited = slices.DeleteFunc(l.awaited, func(t id.Tenant) bool { return !slices.Contains(loading, t) })
+	if l.granted == nil || (len(l.awaited) > 0 && !c.memo.Leased && now.After(c.leasedUntil)) {
 		return nil
 	}
 	r := *l.granted
@@ -101,7 +109,7 @@ func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading bool) error {
 	if err := c.extend(now, r); err != nil {
 		return err
 	}
-	c.informed = true
+	c.informed, c.joins = true, joins{}
 	if !c.memo.Leased {
 		m := c.memo
 		m.Leased = true
@@ -136,8 +144,12 @@ func (c *Core) poll(now time.Time) {
 	}
 }
 
-// Datagram handles another host's request to this one as a witness, or a witness's vouch.
+// Datagram handles another host's request to this one as a witness, a witness's vouch, or a summons.
 func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
+	if by, ok := witness.Summoned(b, c.memo.Epoch, c.Host, c.memo.Panel, c.controllers); ok {
+		c.summoned(now, by)
+		return
+	}
 	if c.informed || mutant.On(mutant.VouchAfterRestart) {
 		if vouch := c.roster.Answer(c.Host, c.key, b); vouch != nil {
 			c.Env.SendDatagram(from, vouch)

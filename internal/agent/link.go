@@ -17,6 +17,10 @@ const (
 
 	minRedial = 20 * time.Millisecond
 	maxRedial = 1500 * time.Millisecond
+	// Witnesses are few, so they can look for a controller at a pace that would be a storm from all hosts.
+	// Once one is served, the other hosts are summoned through it.
+	scoutPatience = 200 * time.Millisecond
+	scoutRedial   = 40 * time.Millisecond
 	// refusedRedial is the pause after a controller has said no, which only an operator can change.
 	refusedRedial = 5 * time.Second
 	// shunned is how long the agent ignores requests to move after one has led nowhere.
@@ -31,6 +35,7 @@ type link struct {
 	waitingSince time.Time
 	heard        time.Time // when the last update came
 	moved        bool      // a controller sent the agent here
+	summoned     bool      // a controller called it here
 
 	seq    uint64
 	staged map[id.Tenant][]byte
@@ -48,8 +53,11 @@ type dialer struct {
 	links     LinkID
 	next      int // the place in the list of controllers
 	at        time.Time
-	failures  int // connections that ended, since one last answered in good time
+	failures  int  // connections that ended, since one last answered in good time
+	hurried   int  // those of them that a summons ended
+	refused   bool // the pause follows a refusal
 	moveTo    string
+	summoned  bool // moveTo is from a summons
 	stayUntil time.Time
 }
 
@@ -73,13 +81,13 @@ func (c *Core) dial(now time.Time) {
 	c.check(now)
 	d := &c.dialer
 	d.links++
-	c.link = link{id: d.links, addr: d.moveTo, moved: d.moveTo != "", waitingSince: now}
+	c.link = link{id: d.links, addr: d.moveTo, moved: d.moveTo != "" && !d.summoned, summoned: d.summoned, waitingSince: now}
 	if d.moveTo == "" {
 		list := c.controllers()
 		d.next++
 		c.link.addr = list[d.next%len(list)]
 	}
-	d.moveTo = ""
+	d.moveTo, d.summoned = "", false
 	c.Env.Connect(c.link.id, c.link.addr)
 }
 
@@ -121,6 +129,10 @@ func (c *Core) disconnect(now time.Time, pause time.Duration) {
 	}
 	c.hangup()
 	backoff := min(minRedial<<min(d.failures, 10), maxRedial)
+	if c.seated() {
+		backoff = min(backoff, scoutRedial)
+	}
+	d.refused = pause > 0
 	d.at = now.Add(pause + backoff/2 + time.Duration(c.Rand.Int64N(int64(backoff/2))))
 	d.failures++
 }
@@ -130,7 +142,21 @@ func (c *Core) hangup() {
 	c.link, c.lease.asked, c.lease.granted, c.lease.renewAt = link{}, nil, nil, time.Time{}
 }
 
+func (c *Core) seated() bool {
+	return slices.ContainsFunc(c.memo.Panel.Seats, func(s wire.Seat) bool { return s.Host == c.Host })
+}
+
+// scouting reports whether the agent is a witness that should soon try the next controller.
+// Its 8th, 16th, 32nd try and so on are patient, in case all controllers are slow.
+func (c *Core) scouting() bool {
+	f := c.dialer.failures
+	return c.link.seq == 0 && !c.link.summoned && f > 0 && (f < 8 || f&(f-1) != 0) && c.seated()
+}
+
 func (c *Core) giveUpDue() (time.Time, bool) {
+	if c.scouting() {
+		return c.link.waitingSince.Add(scoutPatience), c.link.id != 0
+	}
 	wait := min(patience+time.Duration(c.dialer.failures)*patience/4, maxPatience)
 	// A controller that still sends updates is busy, not gone, and to reconnect would make it busier.
 	// But it may only hear its peers and not be heard, and no witness keeps a fenced host alive meanwhile.
@@ -157,6 +183,10 @@ func (c *Core) Receive(now time.Time, l LinkID, m *wire.Down) {
 		if err := c.update(now, m.Update); err != nil {
 			c.Log.Error("cannot apply an update", "controller", c.link.addr, "err", err)
 			c.disconnect(now, 0)
+		}
+	case m.Forward != nil:
+		for _, d := range m.Forward {
+			c.Env.SendDatagram(d.To, d.Data)
 		}
 	case m.Refusal != "":
 		c.Log.Error("a controller refused this host", "controller", c.link.addr, "reason", m.Refusal)

@@ -43,14 +43,18 @@ func (c *Core) update(now time.Time, u *wire.Update) error {
 	if err := c.enter(u.Reset); err != nil {
 		return err
 	}
+	session := c.memo.Session
 	if err := c.apply(u); err != nil {
 		c.held = nil
 		return err
 	}
+	if c.memo.Session != session {
+		c.lease.awaited = slices.Clone(u.Loading)
+	}
 	if u.Standing != nil {
 		c.link.current, c.link.latest, c.link.waitingSince = true, u.Standing.Latest, time.Time{}
 	}
-	if err := c.renewed(now, u.Renewed, len(u.Loading) > 0); err != nil {
+	if err := c.renewed(now, u.Renewed, u.Loading); err != nil {
 		return err
 	}
 	c.Env.Send(&wire.Up{Ack: u.Seq})

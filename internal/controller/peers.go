@@ -15,6 +15,7 @@ const (
 	callMessage   messageKind = 2
 	answerMessage messageKind = 3
 	loadMessage   messageKind = 4
+	missedMessage messageKind = 5
 )
 
 func tagged(kind messageKind, body []byte) []byte { return append([]byte{byte(kind)}, body...) }
@@ -42,6 +43,8 @@ func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
 	switch body := payload[1:]; messageKind(payload[0]) {
 	case acksMessage:
 		err = c.replica.Hear(body)
+	case missedMessage:
+		err = c.replica.HearMissed(c.Now(), body)
 	case callMessage:
 		err = decodeFor(body, func(m *relayedCall) { c.carry(from, m) })
 	case answerMessage:

@@ -9,6 +9,7 @@ import (
 type Read struct {
 	links    []*Link
 	renewals []wire.Renew // the zero value stands for a greeting
+	missed   *missed
 }
 
 func (l *Link) awaitRead() {
@@ -33,13 +34,13 @@ func (l *Link) awaitRead() {
 // starts a linearizable read, and if that succeeds calls EndRead. If not, the agents ask again.
 func (r *Replica) BeginRead() *Read {
 	r.inbox.mu.Lock()
-	links := r.inbox.unread
-	r.inbox.unread = nil
+	links, missed := r.inbox.unread, r.inbox.missed
+	r.inbox.unread, r.inbox.missed = nil, nil
 	r.inbox.mu.Unlock()
-	if len(links) == 0 {
+	if len(links) == 0 && missed == nil {
 		return nil
 	}
-	read := &Read{links: links, renewals: make([]wire.Renew, len(links))}
+	read := &Read{links: links, renewals: make([]wire.Renew, len(links)), missed: missed}
 	for i, l := range links {
 		l.mu.Lock()
 		l.queued, read.renewals[i] = false, l.asked
@@ -50,6 +51,9 @@ func (r *Replica) BeginRead() *Read {
 
 // EndRead answers the requests, now that the state is at least as new as when they arrived.
 func (r *Replica) EndRead(read *Read) {
+	if read.missed != nil {
+		r.post(func(*mail) { r.inbox.summonable = read.missed })
+	}
 	r.mu.RLockAhead()
 	defer r.mu.RUnlock()
 	for i, l := range read.links {

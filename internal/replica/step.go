@@ -29,6 +29,8 @@ type inbox struct {
 	mail
 	posted bool
 	unread []*Link
+	// The leader's latest list is missed until a read has followed it, and then summonable.
+	missed, summonable *missed
 }
 
 type mail struct {
@@ -70,6 +72,9 @@ type stepper struct {
 	sharedAt   time.Time
 	spare      mail
 
+	messengers []id.Host // the newest last
+	rounds     int       // of summonses
+
 	// reports are the newest of each VM that the state does not show yet. The first sent of them have been proposed.
 	reports    []state.VMReport
 	sent       int
@@ -83,6 +88,8 @@ type Effects struct {
 	Lead    []byte
 	// ToLeader and ToAll go to other replicas' Hear.
 	ToLeader, ToAll []byte
+	// Missed goes to the HearMissed of every replica, this one included.
+	Missed []byte
 }
 
 // Step passes acknowledgements on and, on the leader, plans what to log. One goroutine calls it.
@@ -109,6 +116,7 @@ func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
 	}
 	r.tracker.HearReaches(in.reaches)
 	r.tracker.Tick(now)
+	s.noteMessengers(&in)
 
 	var out Effects
 	for i := range in.joins {
@@ -127,6 +135,7 @@ func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
 	if s.coordinator == nil {
 		s.coordinator = rollout.NewCoordinator(r.tracker)
 	}
+	out.Missed = encodeMissed(s.coordinator.Missed(now))
 	if now.Sub(s.proposedAt) >= proposalLost {
 		if plan := s.coordinator.Plan(now); plan != nil {
 			s.proposedAt, out.Lead = now, encode(now, state.Command{Rollout: plan})

@@ -28,6 +28,11 @@ type Coordinator struct {
 	witnessesAnswered time.Time
 	// massSince is when many hosts went quiet at once, or zero.
 	massSince time.Time
+	// outOfTouch is when too few witnesses had last just been heard.
+	outOfTouch time.Time
+	// missedAt is when Missed last made a list, and turn the slot after which the next looks for silent hosts.
+	missedAt time.Time
+	turn     int
 	// rejoined is when the last host came back after a restore, or zero.
 	rejoined time.Time
 }
@@ -39,7 +44,7 @@ func NewCoordinator(t *Tracker) *Coordinator { return &Coordinator{Tracker: t} }
 func (c *Coordinator) Plan(now time.Time) *Command {
 	if now.Sub(c.planned) > stall {
 		c.doubt(now, c.planned)
-		c.witnessesAnswered = now
+		c.witnessesAnswered, c.outOfTouch = now, now
 	}
 	c.planned = now
 	cmd := &Command{Losses: c.losses(now)}
@@ -70,8 +75,11 @@ func (c *Coordinator) doubt(now, since time.Time) {
 // advances lists the tenants whose hosts have got far enough to move a floor or confirm a grant.
 func (c *Coordinator) advances() []Advance {
 	var list []Advance
-	loaded := map[*window]bool{}
-	c.eachLoad(func(_ slot, _ *sessionView, w *window) { loaded[w] = true })
+	// A session that is loading a tenant holds up the grants that came after its join.
+	loading := map[*window]id.Version{}
+	c.eachLoad(func(_ slot, v *sessionView, w *window, _ time.Time) {
+		loading[w] = min(cmp.Or(loading[w], id.Forever), v.ID.Joined())
+	})
 	for _, w := range c.ledger.rolling {
 		toClear, toOpen := id.Forever, id.Forever
 		if n := w.reached(); n < len(w.pending) {
@@ -81,9 +89,7 @@ func (c *Coordinator) advances() []Advance {
 			toOpen = first.FloorAt
 		}
 		a := Advance{Tenant: w.tenant, Cleared: c.cleared(w, min(toClear, toOpen))}
-		if !loaded[w] {
-			a.Opened = a.Cleared
-		}
+		a.Opened = min(a.Cleared, cmp.Or(loading[w], id.Forever))
 		if a.Cleared >= toClear || a.Opened >= toOpen {
 			list = append(list, a)
 		}

@@ -106,7 +106,7 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	}
 	if p.Effect.Grants {
 		for _, s := range slices.Sorted(maps.Keys(t.loading)) {
-			if t.reached[s] >= needed && w.holds[s].forms > 0 && t.loads(s, tenant) {
+			if t.reached[s] >= needed && w.holds[s].forms > 0 && t.loads(s, tenant, needed) {
 				waitsFor(s)
 			}
 		}

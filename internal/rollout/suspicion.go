@@ -6,8 +6,18 @@ import (
 	"github.com/palisade-cloud/palisade/internal/id"
 )
 
+const (
+	// While a host is missed the witnesses are summoned too, so each is heard at least every touch.
+	touch = 3 * missEvery
+	// fairChance is how long they must have been in touch, for a host that is well to have found a controller too.
+	fairChance = 700 * time.Millisecond
+)
+
 // review adds the fences and the change of panel that are due.
 func (c *Coordinator) review(now time.Time, cmd *Command) {
+	if !c.witnessesHeard(now, touch) {
+		c.outOfTouch = now
+	}
 	if !c.witnessesAnswer(now) {
 		// A fence that the witnesses cannot hear of frees no barrier. It would only
 		// send every host back to join at once when they can be reached again.
@@ -28,6 +38,10 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 		// The stragglers of a mass return get the time that any host gets.
 		c.doubt(now, now)
 	}
+	if now.Sub(c.outOfTouch) < fairChance {
+		// The wait has an end, because witnesses of release 0.1 heed no summons.
+		patience = max(patience, 2*c.timing.Suspect)
+	}
 	if now.Sub(c.calm) >= c.timing.Suspect {
 		for s := range c.holdingUp(now.Add(-patience)) {
 			cmd.Fences = append(cmd.Fences, SessionRef{c.ledger.slots[s].ID, c.live(s).ID})
@@ -42,8 +56,12 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 
 // witnessesAnswer reports whether enough of each panel is in touch to acknowledge a fence.
 func (t *Tracker) witnessesAnswer(now time.Time) bool {
+	return t.witnessesHeard(now, t.timing.quietAfter())
+}
+
+func (t *Tracker) witnessesHeard(now time.Time, within time.Duration) bool {
 	answers := func(s Seat) bool {
-		return t.seated(s, func(v *sessionView) bool { return now.Sub(v.heard) < t.timing.quietAfter() })
+		return t.seated(s, func(v *sessionView) bool { return now.Sub(v.heard) < within })
 	}
 	return t.ledger.panel.blocked(answers) && t.ledger.previous.blocked(answers)
 }
@@ -82,8 +100,8 @@ func (t *Tracker) holdingUp(since time.Time) map[slot]bool {
 			}
 		}
 	}
-	t.eachLoad(func(s slot, v *sessionView, w *window) {
-		if v == t.live(s) && v.loadingSince.Before(since) && w.owed(due) != 0 {
+	t.eachLoad(func(s slot, v *sessionView, w *window, began time.Time) {
+		if v == t.live(s) && began.Before(since) && w.owed(due) > v.ID.Joined() {
 			found[s] = true
 		}
 	})

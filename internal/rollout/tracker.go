@@ -36,6 +36,7 @@ type Tracker struct {
 	reached []id.Version    // up to which the host holds up no barrier
 	told    []id.Version    // the newest Reach
 	heard   []time.Duration // from began until its live session was last heard, or noSession
+	served  []time.Duration // the same, but unheard if that session has not been heard, or all are fenced
 	slots   map[id.Host]slot
 	began   time.Time
 
@@ -44,20 +45,41 @@ type Tracker struct {
 	timeline []sample          // when this replica applied versions, oldest first
 }
 
-const noSession = time.Duration(math.MaxInt64)
+const noSession, unheard = time.Duration(math.MaxInt64), time.Duration(math.MinInt64)
 
 // view is what has been heard of a host's sessions, in the order of Host.Sessions.
 type view []sessionView
 
 type sessionView struct {
 	Session
-	head         id.Version // acknowledged by the session's token
-	heard        time.Time
-	leased       bool
-	loading      []id.Tenant
-	loadingSince time.Time
+	head    id.Version // acknowledged by the session's token
+	heard   time.Time
+	leased  bool
+	loading []load
 	// lostAt is when a fenced session's lease will surely be over, or zero while someone might still extend it.
 	lostAt time.Time
+}
+
+// load is a tenant that a host is loading. Each is timed by itself: a busy host may never be without one.
+type load struct {
+	tenant id.Tenant
+	began  time.Time
+}
+
+func (s *sessionView) load(tenant id.Tenant) int {
+	return slices.IndexFunc(s.loading, func(l load) bool { return l.tenant == tenant })
+}
+
+func (s *sessionView) setLoading(now time.Time, tenants []id.Tenant) {
+	var next []load
+	for _, tenant := range tenants {
+		l := load{tenant, now}
+		if i := s.load(tenant); i >= 0 {
+			l = s.loading[i]
+		}
+		next = append(next, l)
+	}
+	s.loading = next
 }
 
 // reached is the newest version whose barriers the session does not hold up.
@@ -120,7 +142,7 @@ func (t *Tracker) age(now time.Time, v id.Version) time.Duration {
 func (t *Tracker) follow(now time.Time, h *Host) {
 	for int(h.slot) >= len(t.views) {
 		t.views, t.reached = append(t.views, nil), append(t.reached, id.Forever)
-		t.told, t.heard = append(t.told, 0), append(t.heard, noSession)
+		t.told, t.heard, t.served = append(t.told, 0), append(t.heard, noSession), append(t.served, noSession)
 	}
 	t.slots[h.ID] = h.slot
 	old, next := t.views[h.slot], make(view, len(h.Sessions))
@@ -146,9 +168,14 @@ func (t *Tracker) summarise(s slot) {
 		v := &t.views[s][i]
 		reached, loading = min(reached, v.reached()), loading || len(v.loading) > 0
 	}
-	t.reached[s], t.heard[s] = max(reached, t.told[s]), noSession
+	t.reached[s], t.heard[s], t.served[s] = max(reached, t.told[s]), noSession, noSession
+	if len(t.views[s]) > 0 {
+		t.served[s] = unheard
+	}
 	if v := t.live(s); v != nil {
-		t.heard[s] = v.heard.Sub(t.began)
+		if t.heard[s] = v.heard.Sub(t.began); v.head != 0 {
+			t.served[s] = t.heard[s]
+		}
 	}
 	if loading {
 		t.loading[s] = struct{}{}
@@ -170,28 +197,25 @@ func (t *Tracker) Hear(now time.Time, a *Ack) {
 		}
 		// At one head the list of loading tenants only shrinks.
 		if a.Head > v.head || len(a.Loading) < len(v.loading) {
-			if len(v.loading) == 0 {
-				v.loadingSince = now
-			}
-			v.loading = a.Loading
+			v.setLoading(now, a.Loading)
 		}
 		v.head, v.heard, v.leased = a.Head, now, v.leased || a.Leased == v.ID
 	}
 	t.summarise(h.slot)
 }
 
-// loads reports whether the host is still loading the tenant.
-func (t *Tracker) loads(s slot, tenant id.Tenant) bool {
-	return slices.ContainsFunc(t.views[s], func(v sessionView) bool { return slices.Contains(v.loading, tenant) })
+// loads reports whether a session from before a version is still loading the tenant.
+func (t *Tracker) loads(s slot, tenant id.Tenant, before id.Version) bool {
+	return slices.ContainsFunc(t.views[s], func(v sessionView) bool { return v.ID.Joined() < before && v.load(tenant) >= 0 })
 }
 
 // eachLoad visits the tenants with unconfirmed changes that one of their hosts is still loading.
-func (t *Tracker) eachLoad(visit func(slot, *sessionView, *window)) {
+func (t *Tracker) eachLoad(visit func(s slot, v *sessionView, w *window, began time.Time)) {
 	for s := range t.loading {
 		for i := range t.views[s] {
-			for _, tenant := range t.views[s][i].loading {
-				if w := t.ledger.rolling[tenant]; w != nil && w.holds[s].forms > 0 {
-					visit(s, &t.views[s][i], w)
+			for _, l := range t.views[s][i].loading {
+				if w := t.ledger.rolling[l.tenant]; w != nil && w.holds[s].forms > 0 {
+					visit(s, &t.views[s][i], w, l.began)
 				}
 			}
 		}

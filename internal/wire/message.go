@@ -40,6 +40,14 @@ type Down struct {
 	Call    *Call  `cbor:"3,keyasint,omitempty"`
 	// Move asks the agent to go to this less busy controller.
 	Move string `cbor:"4,keyasint,omitempty"`
+	// Forward asks the agent to send these from its witness socket.
+	Forward []Datagram `cbor:"5,keyasint,omitempty"`
+}
+
+// Datagram is a controller's message to a host that it has no connection with.
+type Datagram struct {
+	To   policy.Endpoint `cbor:"1,keyasint"`
+	Data []byte          `cbor:"2,keyasint"`
 }
 
 // Hello says what the host's filter holds.

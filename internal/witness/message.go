@@ -33,9 +33,10 @@ type kind uint8
 const (
 	request kind = 1
 	vouch   kind = 2
+	summons kind = 3
 )
 
-// message is a request, or the vouch that repeats it. A witness that will not vouch is silent.
+// message is a request, the vouch that repeats it, or a summons. A witness that will not vouch is silent.
 type message struct {
 	Kind    kind
 	Epoch   id.Epoch

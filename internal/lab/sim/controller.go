@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/consensus/core"
@@ -107,7 +108,28 @@ func (c *controller) step() {
 			}
 		}
 	}
+	c.summon(effects.Missed)
 	c.flush()
+}
+
+func (c *controller) summon(missed []byte) {
+	for _, peer := range c.w.controllers {
+		hear := func() { c.w.must(peer.replica.HearMissed(peer.clock(), missed)) }
+		if missed != nil && peer == c {
+			hear()
+		} else if missed != nil {
+			c.send(peer, hear)
+		}
+	}
+	m, through := c.replica.Summon(c.clock(), c.name)
+	for _, host := range through {
+		for _, l := range slices.Backward(c.links) {
+			if l.served != nil && l.agent.host.id == host {
+				l.sendDown(m)
+				break
+			}
+		}
+	}
 }
 
 func (c *controller) tell(peer *controller, payload []byte) {

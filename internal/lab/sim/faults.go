@@ -42,7 +42,7 @@ func (w *world) begin(kind record.FaultKind, severe bool, hosts ...*host) (end f
 		f.Hosts = append(f.Hosts, record.Host(h.id))
 	}
 	if f.Control {
-		w.controlFaults, w.spell = w.controlFaults+1, w.spell+1
+		w.controlFaults++
 	}
 	w.rec.Faults = append(w.rec.Faults, f)
 	w.tracef("FAULT %d: %s%s", i, kind, names)
@@ -114,8 +114,7 @@ func (w *world) react(o *rollout.Outcome, newPanel bool) {
 		}
 	}
 	for _, fenced := range o.Fenced {
-		h := w.hostByID(fenced)
-		if h.fenced = w.now; !h.shaken() {
+		if !w.hostByID(fenced).shaken() {
 			w.saw(HealthyFenced)
 		}
 	}

@@ -27,8 +27,6 @@ type health struct {
 	// excused is when the host stopped being healthy, or zero while it is.
 	excused record.Time
 	lapsed  bool
-	// fenced is when the host's session was last fenced.
-	fenced record.Time
 }
 
 func (h *health) shaken() bool { return h.faults > 0 || h.rested < recovery }
@@ -63,13 +61,11 @@ func (w *world) assess() {
 		w.withoutWitnesses()
 	}
 	if w.controlWell() {
-		w.spell = 0
 		return
 	}
 	for _, h := range w.hosts {
 		// A shaken host may have been fenced, and cannot join again without the controllers.
-		// Nor can one that one fault of theirs got fenced, if a second then costs them the quorum.
-		if !witnesses || h.shaken() || w.spell > 1 && h.fenced != 0 && w.now.Sub(h.fenced) < recovery {
+		if !witnesses || h.shaken() {
 			w.excuse(h)
 		}
 	}

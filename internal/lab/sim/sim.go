@@ -71,8 +71,8 @@ type world struct {
 	controlShare float64
 	ambushes     int
 
-	// controlFaults counts those in progress, and spell those since the controllers were last well.
-	controlFaults, spell   int
+	// controlFaults counts those in progress.
+	controlFaults          int
 	regrouped, lastRunning record.Time
 	// healing is set while no new fault may begin, and frozen while an agent is held in mid-call.
 	healing, frozen bool

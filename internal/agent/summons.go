@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// gathering is how long the agent collects summonses before it heeds them. Every
+	// controller that serves sends one, and the quickest must not get the whole fleet.
+	gathering = 20 * time.Millisecond
+	// hurry takes the place of patience when the host is summoned. It doubles with each
+	// move that brings no prompt renewal, since the host itself may be what is slow.
+	hurry = 180 * time.Millisecond
+)
+
+var errSummoned = errors.New("it is late, and the leader misses this host")
+
+// summonses are those that the agent has yet to heed.
+type summonses struct {
+	first time.Time // zero if there is none
+	by    []string  // the controllers that they name
+}
+
+func (c *Core) summoned(now time.Time, by string) {
+	s := &c.summonses
+	if s.first.IsZero() {
+		s.first = now
+	}
+	if by != "" && !slices.Contains(s.by, by) {
+		s.by = append(s.by, by)
+	}
+}
+
+func (c *Core) heedDue() (time.Time, bool) {
+	return c.summonses.first.Add(gathering), !c.summonses.first.IsZero()
+}
+
+// heed tests the present controller with a renewal, and leaves it if that is still unanswered at a later summons.
+func (c *Core) heed(now time.Time) {
+	d, l, serving := &c.dialer, c.link, c.summonses.by
+	c.summonses = summonses{}
+	switch {
+	case l.id == 0 && d.refused:
+		return
+	case l.id == 0:
+	case l.waitingSince.IsZero():
+		c.lease.renewAt = now
+		return
+	case now.Sub(l.waitingSince) < hurry<<min(d.hurried, 5):
+		return
+	case l.summoned && !l.current && slices.Contains(serving, l.addr):
+		return // it serves, and has many to greet
+	default:
+		d.hurried++
+		c.Disconnected(now, l.id, errSummoned)
+	}
+	if len(serving) > 1 {
+		serving = slices.DeleteFunc(serving, func(addr string) bool { return addr == l.addr })
+	}
+	if d.at = now; len(serving) > 0 {
+		d.moveTo, d.summoned = serving[c.Rand.IntN(len(serving))], true
+	}
+}

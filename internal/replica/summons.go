@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/witness"
+)
+
+const (
+	// promptRead is how long a replica's read may take if it is to offer itself to the hosts that the leader misses.
+	promptRead = 200 * time.Millisecond
+	// messengers is how many hosts pass on each summons, since any of them may have failed.
+	// A list of over longList has one, and the next round makes up for its loss.
+	messengers = 3
+	longList   = 100
+)
+
+// missed is a list from the leader.
+type missed struct {
+	hosts []id.Host
+	heard time.Time
+}
+
+func encodeMissed(hosts []id.Host) (b []byte) {
+	for _, h := range hosts {
+		b = le.AppendUint32(b, uint32(h))
+	}
+	return b
+}
+
+// HearMissed takes the Missed of the leader's Step. A read then shows whether this replica could serve those hosts.
+func (r *Replica) HearMissed(now time.Time, payload []byte) error {
+	if len(payload)%4 != 0 {
+		return errors.New("a list of hosts is cut short")
+	}
+	m := &missed{heard: now}
+	for b := range slices.Chunk(payload, 4) {
+		m.hosts = append(m.hosts, id.Host(le.Uint32(b)))
+	}
+	r.inbox.mu.Lock()
+	defer r.inbox.mu.Unlock()
+	r.inbox.missed = m
+	r.cfg.WantRead()
+	return nil
+}
+
+// noteMessengers keeps the hosts that have acknowledged last, and so are the likeliest to be in touch.
+func (s *stepper) noteMessengers(in *mail) {
+	for _, a := range in.acks[max(0, len(in.acks)-messengers):] {
+		s.messengers = append(slices.DeleteFunc(s.messengers, func(h id.Host) bool { return h == a.Host }), a.Host)
+	}
+	s.messengers = slices.Delete(s.messengers, 0, max(0, len(s.messengers)-messengers))
+}
+
+// Summon returns a message, or nil, and the hosts of this replica to send it to. They pass it on to
+// those that the leader misses. Call it after each Step, with the address at which hosts reach this replica.
+func (r *Replica) Summon(now time.Time, addr string) (m *wire.Down, through []id.Host) {
+	r.inbox.mu.Lock()
+	missed := r.inbox.summonable
+	r.inbox.summonable = nil
+	r.inbox.mu.Unlock()
+	if missed == nil || now.Sub(missed.heard) > promptRead {
+		return nil, nil
+	}
+	r.mu.RLockAhead()
+	defer r.mu.RUnlock()
+	r.soft.Lock()
+	s := &r.stepper
+	s.rounds++
+	through, round := slices.Clone(s.messengers), s.rounds
+	r.soft.Unlock()
+
+	ledger := r.state.Ledger()
+	// A host may know either panel, so the seats take turns.
+	seats := slices.Concat(ledger.Panel().Seats, ledger.PreviousPanel().Seats)
+	if len(seats) == 0 || len(through) == 0 {
+		return nil, nil
+	}
+	m = &wire.Down{}
+	for _, host := range missed.hosts {
+		if h := ledger.Host(host); h != nil && len(h.Sessions) > 0 {
+			summons := witness.Summon(ledger.Secret(), ledger.Epoch(), host, seats[round%len(seats)].Host, addr)
+			m.Forward = append(m.Forward, wire.Datagram{To: h.Sessions[len(h.Sessions)-1].Witness, Data: summons})
+		}
+	}
+	if len(m.Forward) > longList {
+		through = through[len(through)-1:]
+	}
+	return m, through
+}

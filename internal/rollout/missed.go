@@ -1,0 +1,62 @@
+package rollout
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+const (
+	// missEvery is how often the leader lists the hosts that it misses.
+	missEvery = 100 * time.Millisecond
+	// missedAfter is how long a host may hold up a barrier before it is missed.
+	// That leaves it the time to change its controller twice before it is suspected.
+	missedAfter = 250 * time.Millisecond
+	// missedPerRound paces the handshakes of a fleet that comes back from an outage.
+	missedPerRound = 1000
+	// fewHosts can change their controller at once without adding to anyone's load.
+	fewHosts = 32
+)
+
+// Missed returns the hosts that should be summoned now: told which controllers serve, so that they test their own.
+//
+// From the leader, a host whose replica is dead, cut off or late looks like a dead host. Only the host can tell them apart.
+func (c *Coordinator) Missed(now time.Time) []id.Host {
+	if now.Sub(c.missedAt) < missEvery {
+		return nil
+	}
+	c.missedAt = now
+	missed := c.holdingUp(now.Add(-missedAfter))
+	if len(missed) > 0 {
+		// Many late hosts mean overload, which moving them would feed. None of them is about to be fenced.
+		many := max(fewHosts, len(c.ledger.hosts)/20)
+		if len(missed) > many {
+			missed = c.holdingUp(now.Add(-c.timing.Suspect / 2))
+		}
+		if len(missed) > many {
+			clear(missed)
+		}
+		// The witnesses' answers show that a host could have answered too.
+		for _, seat := range slices.Concat(c.ledger.panel.Seats, c.ledger.previous.Seats) {
+			if s, known := c.slots[seat.Host]; known {
+				missed[s] = true
+			}
+		}
+	}
+	silentBefore := now.Sub(c.began) - c.timing.quietAfter()
+	for left, room := len(c.served), missedPerRound; left > 0 && room > 0; left-- {
+		if c.turn = (c.turn + 1) % len(c.served); c.served[c.turn] < silentBefore {
+			missed[slot(c.turn)] = true
+			room--
+		}
+	}
+	var hosts []id.Host
+	for _, s := range slices.Sorted(maps.Keys(missed)) {
+		if h := c.ledger.slots[s]; h != nil {
+			hosts = append(hosts, h.ID)
+		}
+	}
+	return hosts
+}
