@@ -250,6 +250,15 @@ func TestCleanReuse(t *testing.T) {
 func TestNoNeedlessDrop(t *testing.T) {
 	wide := allow(80)
 	wide.Rule.High = 90
+	reversible := func(s *script) {
+		s.Changes[0].Edits = append(s.Changes[0].Edits,
+			record.Edit{Op: record.AddRule, Group: gb, Rule: allEgress.Rule}, record.Edit{Op: record.AddRule, Group: ga})
+	}
+	wildReply := func(s *script, v record.Verdict, droppedAt int) {
+		s.fault(record.Clock, 2, 0, 9).Rate = 0.5
+		s.reply(1, 2, v)
+		s.packet(droppedAt, droppedAt+1, 80, drop)
+	}
 	run(t, []story{
 		{"in a swap", NoNeedlessDrop, "", func(s *script) { s.change(10, 20, revoke(80), wide); s.packet(15, 16, 80, drop) }},
 		{"between a revocation and a regrant", "", "", func(s *script) {
@@ -269,11 +278,10 @@ func TestNoNeedlessDrop(t *testing.T) {
 			s.Fates = append(s.Fates, record.Fate{Tag: p.Tag, At: ms(3), Host: 1, Verdict: drop})
 		}},
 		{"a reply after a reboot", "", "", func(s *script) { s.packet(1, 2, 80, pass); s.fault("reboot", 2, 3, 4); s.reply(5, 6, drop) }},
-		{"after a reply that a wild clock left unjudged", "", "", func(s *script) {
-			s.fault(record.Clock, 2, 0, 9).Rate = 0.5
-			s.reply(1, 2, pass)
-			s.packet(20_000, 20_001, 80, drop)
-		}},
+		{"after a reply that a wild clock left unjudged", "", "", func(s *script) { reversible(s); wildReply(s, pass, 20_000) }},
+		{"unless it could open no flow", NoNeedlessDrop, "", func(s *script) { wildReply(s, pass, 20_000) }},
+		{"or was dropped at its source", NoNeedlessDrop, "", func(s *script) { reversible(s); wildReply(s, drop, 20_000) }},
+		{"or is long forgotten", NoNeedlessDrop, "", func(s *script) { reversible(s); wildReply(s, pass, 300_000) }},
 		{"at a faulty host", "", "", func(s *script) { s.fault("pause", 2, 0, 9); s.packet(1, 2, 80, dropFar) }},
 		{"a healthy host's lease", NoNeedlessDrop, "lost its lease", func(s *script) { s.Lapses = []record.Span{{Host: 1, From: ms(5), To: ms(6)}} }},
 		{"a faulty host's lease", "", "", func(s *script) {
@@ -292,7 +300,14 @@ func TestWaits(t *testing.T) {
 	run(t, []story{
 		{"one lease", "", "", func(s *script) { stall(s, 2, 7000); s.packet(3000, 3001, 80, pass) }},
 		{"two leases", BoundedWait, "", func(s *script) { stall(s, 2, 12_000) }},
-		{"two leases for a repeated grant", "", "", func(s *script) { stall(s, 2, 7000); s.change(11, 12_000, allEgress, deleteB) }},
+		{"two leases for a grant behind one dead host", BoundedWait, "", func(s *script) { stall(s, 2, 7000); s.change(11, 12_000, allow(81)) }},
+		{"and for a repeated grant", BoundedWait, "", func(s *script) { stall(s, 2, 7000); s.change(11, 12_000, allEgress, deleteB) }},
+		{"behind two hosts that fail in turn", "", "", func(s *script) {
+			stall(s, 2, 7000)
+			s.fault("kill", 1, 500, 60_000)
+			s.change(11, 12_000, allEgress, deleteB)
+		}},
+		{"behind a host that stutters", "", "", func(s *script) { stall(s, 2, 7000); s.change(11, 12_000, allow(81)); s.Faults[0].Kind = "slow" }},
 		{"for another tenant's host", BoundedWait, "", func(s *script) { stall(s, 3, 7000) }},
 		{"with no stable leader", "", "", func(s *script) { stall(s, 2, 12_000); s.Faults[0].Control = true }},
 		{"a revocation held back by a barrier", NeverQueue, "", func(s *script) {

@@ -6,8 +6,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
-// idle is how long a filter can be relied on to remember a silent connection.
-const idle = 10 * time.Second
+// A filter can be relied on to remember a silent connection for idle, and to have forgotten it after forgotten.
+const idle, forgotten = 10 * time.Second, 4 * time.Minute
 
 // checkDrop holds a packet that might be allowed to No needless drop.
 func (w *firewall) checkDrop(f *flight) {
@@ -28,14 +28,29 @@ func (w *firewall) checkDrop(f *flight) {
 	case owed && f.fate != nil && !f.delivered():
 		w.probes.DeniedAtFaultyHosts++
 	}
-	if f.Role == record.Replies && (!owed || !healthy) && !f.ended(record.DroppedAtSource) {
-		v, reversed := view{&w.history, w.rec.Pools, f.end, true}, f.opening(f.receiver())
-		conn.murky = conn.murky || v.first(&reversed, true, w.settledAt(f.start), w.newest(f.end)) != never
+	if !owed || !healthy {
+		w.noteReversal(f, w.settledAt(f.start))
 	}
 	if f.delivered() {
 		conn.proof = f
 		conn.replied = f.Role == record.Replies || conn.replied && f.Role == record.Continues
 	}
+}
+
+// noteReversal notes a reply that a step, from the given one on, lets open a flow the other way round.
+func (w *firewall) noteReversal(f *flight, from step) {
+	if f.Role == record.Replies && !f.ended(record.DroppedAtSource) {
+		v, reversed := view{&w.history, w.rec.Pools, f.end, true}, f.opening(f.receiver())
+		f.conn.murky = f.conn.murky || v.first(&reversed, true, from, w.newest(f.end)) != never
+	}
+}
+
+// age takes note of the connection's next packet. Only TCP is remembered through a long silence.
+func (c *connection) age(f *flight) {
+	if f.Proto != record.TCP && f.start.Sub(c.last) > forgotten {
+		c.murky, c.proof = false, nil
+	}
+	c.last = f.end
 }
 
 // owed reports whether the policy owes the packet its delivery, and whether both hosts were healthy.

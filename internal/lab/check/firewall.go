@@ -55,13 +55,13 @@ func (w *firewall) judge(f *flight) {
 			w.probes.Delivered++
 		}
 	}
+	f.conn.age(f)
 	if to := f.receiver().vm; f.delivered() && to != 0 && w.owners[to] != w.tenant {
 		w.wronglyAllowed(TheWall, f, "the receiver is not a VM of the sender's tenant")
 		return
 	}
 	if w.hosts.wild.touch(f.Host, f.start, f.end) || f.fate != nil && w.hosts.wild.touch(f.fate.Host, f.start, f.end) {
-		// A reply that is not judged may have opened a flow the other way round.
-		f.conn.murky = f.conn.murky || f.Role == record.Replies
+		w.noteReversal(f, 0) // that host may enforce any version
 		return
 	}
 	w.checkReuse(f)

@@ -108,6 +108,7 @@ type connection struct {
 	replied bool
 	// murky says that a host may have taken the responder for the initiator.
 	murky bool
+	last  record.Time // the end of its latest packet
 }
 
 type socket struct {

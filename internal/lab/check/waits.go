@@ -45,24 +45,43 @@ func (t *tenant) checkWaits() {
 
 // deadline is when a change is due under a stable leader.
 func (t *tenant) deadline(s *stepInfo) record.Time {
-	timing, sent := t.rec.Timing, s.change.Sent
-	due := sent.Add(timing.Slack)
+	due, stops := t.dueAfter(s.change.Sent, 1)
+	// A grant passes one barrier for the revocations before it, and one for its floor. An edit that alters nothing
+	// waits for every change before it, grants included. But a host that stops once is out when its lease is lost.
+	if (s.grants || s.repeats) && stops > 1 {
+		due, _ = t.dueAfter(s.change.Sent, 2)
+	}
+	return due
+}
+
+// dueAfter is when a change is due if each fault holds so many barriers.
+// It also counts how often the tenant's hosts can have stopped meanwhile, as far as that is once or more often.
+func (t *tenant) dueAfter(sent record.Time, barriers time.Duration) (due record.Time, stops int) {
+	timing := t.rec.Timing
+	due = sent.Add(timing.Slack)
 	for _, f := range t.hosts.faults {
-		if f.From > due || !slices.ContainsFunc(f.Hosts, func(h record.Host) bool { return t.placedOn[h] }) {
+		if f.From > due {
+			break
+		}
+		hit := 0
+		for _, h := range f.Hosts {
+			if t.placedOn[h] {
+				hit++
+			}
+		}
+		if hit == 0 {
 			continue
 		}
 		// The lease is counted twice over the drift of 1%: on the host, and on the leader.
-		hold := t.suspicion(f.From, max(f.To, due)) + timing.Lease*102/100
-		// A grant passes one barrier for the revocations before it, and one for its floor.
-		// An edit that alters nothing waits for every change before it, grants included.
-		if s.grants || s.repeats {
-			hold *= 2
-		}
+		hold := barriers * (t.suspicion(f.From, max(f.To, due)) + timing.Lease*102/100)
 		if f.To.Add(hold) >= sent {
 			due = max(due, max(sent, f.From).Add(hold+timing.Slack))
+			if stops += hit; !f.Kind.Silences() {
+				stops++
+			}
 		}
 	}
-	return due
+	return due, stops
 }
 
 // suspicion is the longest time to suspect a host that can apply between two times.

@@ -101,6 +101,15 @@ const (
 	Clock     FaultKind = "clock"
 )
 
+// Silences reports whether the kind stops a host from its start to its end. Under any other a host may answer now and then.
+func (k FaultKind) Silences() bool {
+	switch k {
+	case Partition, Isolate, "kill", "kill-in-call", "pause", "pause-in-call", "reboot", "wipe", "rollback", "flush", "declare-off":
+		return true
+	}
+	return false
+}
+
 // Fault is one injected fault. From is stamped once it is in full effect, and To
 // before it starts to be undone: nothing from the control plane reached a
 // partitioned or isolated host in between.

@@ -20,10 +20,10 @@ type controller struct {
 	voter bool
 	disk  memory.Disk
 	// copies are earlier states of the data disk. damaged is set from a wipe or a rollback until it is sure again.
-	copies    []memory.Data
-	damaged   bool
-	syncDelay time.Duration
-	stops     int
+	copies          []memory.Data
+	damaged         bool
+	syncDelay, late time.Duration
+	stops           int
 
 	// The rest belongs to one run of the process.
 	raft              *memory.Replica // nil while it is down
@@ -139,9 +139,16 @@ func (c *controller) tell(peer *controller, payload []byte) {
 }
 
 func (c *controller) send(peer *controller, receive func()) {
-	c.w.net.datagram(c.node, peer.node, c.w.peerLoss, func() {
+	arrive := func() {
 		if peer.raft != nil {
 			peer.do(receive)
+		}
+	}
+	c.w.net.datagram(c.node, peer.node, c.w.peerLoss, func() {
+		if peer.late > 0 {
+			c.after(peer.late, arrive)
+		} else {
+			arrive()
 		}
 	})
 }

@@ -14,11 +14,11 @@ var (
 	hostFaults = []func(*world, *host){
 		(*world).killAgent, (*world).pauseAgent, (*world).trapAgent, (*world).trapAgent, (*world).reboot, (*world).flushFilter,
 		(*world).partition, (*world).partition, (*world).isolate, (*world).cutOneWay, (*world).slow, (*world).scramble,
-		(*world).wildClock, (*world).clone, (*world).declareOff,
+		(*world).wildClock, (*world).clone, (*world).declareOff, (*world).slowLoads,
 	}
 	controlFaults = []func(*world, *controller){
 		(*world).crash, (*world).damage, (*world).damage, (*world).pauseController, (*world).depose, (*world).cutPeer,
-		(*world).outage, (*world).cutFromHosts, (*world).slowDisk, (*world).handOver,
+		(*world).outage, (*world).cutFromHosts, (*world).slowDisk, (*world).handOver, (*world).lateReplica,
 	}
 )
 
@@ -43,6 +43,7 @@ func (w *world) begin(kind record.FaultKind, severe bool, hosts ...*host) (end f
 	}
 	if f.Control {
 		w.controlFaults++
+		w.controlEvents++
 	}
 	w.rec.Faults = append(w.rec.Faults, f)
 	w.tracef("FAULT %d: %s%s", i, kind, names)
@@ -56,6 +57,8 @@ func (w *world) begin(kind record.FaultKind, severe bool, hosts ...*host) (end f
 		}
 		if f.Control {
 			w.controlFaults, w.regrouped = w.controlFaults-1, w.now.Add(regrouping)
+			w.controlEvents++
+			w.checkReturn()
 		}
 	}
 }

@@ -78,3 +78,11 @@ func (w *world) handOver(c *controller) {
 		})
 	}
 }
+
+// lateReplica holds up all that a controller hears from its peers. It goes on serving its hosts, from an old state.
+func (w *world) lateReplica(c *controller) {
+	d, delay := w.length(), w.spread(50*time.Millisecond, 3*time.Second)
+	c.late += delay
+	w.lasting(d, func() { c.late -= delay })
+	w.lasting(d+delay, w.control("late-replica", c))
+}

@@ -102,6 +102,24 @@ func (w *world) scramble(h *host) {
 	w.lasting(d+most, w.begin("scramble", true, h))
 }
 
+// slowLoads brings tenants to a host one after another, and makes each slow to load. The host stays healthy.
+// A load is shorter than the bounded wait, after which its tenant's grants are confirmed without it.
+func (w *world) slowLoads(h *host) {
+	if h.loadTime != 0 {
+		return
+	}
+	d, gap := w.length(), w.spread(100*time.Millisecond, 2*time.Second)
+	h.loadTime = w.between(300*time.Millisecond, 6*time.Second)
+	w.lasting(d, func() { h.loadTime = 0 })
+	w.lasting(d+h.loadTime, w.begin("slow-loads", false, h))
+	w.every(func() time.Duration { return gap }, func() bool {
+		if h.loadTime != 0 {
+			w.moveOnOrOff(pick(w.schedule, w.tenants...), h)
+		}
+		return h.loadTime != 0
+	})
+}
+
 func (w *world) wildClock(h *host) {
 	if w.now <= h.wildUntil {
 		return

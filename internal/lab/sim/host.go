@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,6 +47,8 @@ type machine struct {
 	stops, outages int
 	// trap, if set, springs at one of the agent's next calls of the filter.
 	trap func() error
+	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
+	loadTime time.Duration
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
 	wildUntil record.Time
 }
@@ -166,7 +169,7 @@ func (p *process) handle(event func(now time.Time)) {
 
 // prepare stands for a filter that needs time in the background for a large tenant.
 func (p *process) prepare(link agent.LinkID, tenant id.Tenant, _ []byte) {
-	p.after(p.spread(time.Millisecond, 400*time.Millisecond), func() {
+	p.after(cmp.Or(p.loadTime, p.spread(time.Millisecond, 400*time.Millisecond)), func() {
 		p.handle(func(time.Time) { p.core.Prepared(link, tenant) })
 	})
 }

@@ -58,6 +58,11 @@ func (d *draft) deleteVM(vm id.VM) {
 	d.record = append(d.record, record.Edit{Op: record.DeleteVM, VM: record.VM(vm)})
 }
 
+func (d *draft) moveVM(vm id.VM, to id.Host) {
+	d.edits = append(d.edits, state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: vm}, Host: to, LoseDisk: true}})
+	d.record = append(d.record, record.Edit{Op: record.MoveVM, VM: record.VM(vm), Host: record.Host(to)})
+}
+
 func (d *draft) setMember(g id.Group, vm id.VM, in bool) {
 	member := &state.Member{Group: state.GroupRef{ID: g}, VM: state.VMRef{ID: vm}}
 	edit, op := state.Edit{RemoveMember: member}, record.RemoveMember
@@ -124,11 +129,7 @@ func (w *world) change(t *tenant) {
 		d.deleteVM(pick(s, vms...).ID)
 		w.after(w.spread(time.Millisecond, time.Second), func() { w.createVM(pick(s, w.tenants...)) })
 	case draw < 27:
-		vm, to := pick(s, vms...).ID, pick(s, w.hosts...).id
-		d = draft{
-			[]state.Edit{{MoveVM: &state.MoveVM{VM: state.VMRef{ID: vm}, Host: to, LoseDisk: true}}},
-			[]record.Edit{{Op: record.MoveVM, VM: record.VM(vm), Host: record.Host(to)}},
-		}
+		d.moveVM(pick(s, vms...).ID, pick(s, w.hosts...).id)
 	case draw < 29:
 		d = w.erase(t)
 	case draw < 45:
@@ -141,6 +142,24 @@ func (w *world) change(t *tenant) {
 	default:
 		w.revoke(t, g, pick(s, rules...))
 		return
+	}
+	w.send(t, d)
+}
+
+// moveOnOrOff moves all of a tenant's VMs off a host, or one to it if it has none.
+func (w *world) moveOnOrOff(t *tenant, h *host) {
+	vms := w.vmsOf(t.id)
+	if len(vms) == 0 || len(w.truth.waiting) >= maxWaiting {
+		return
+	}
+	var d draft
+	for _, vm := range vms {
+		if vm.Host == h.id {
+			d.moveVM(vm.ID, pick(w.schedule, w.hosts...).id)
+		}
+	}
+	if d.edits == nil {
+		d.moveVM(pick(w.schedule, vms...).ID, h.id)
 	}
 	w.send(t, d)
 }

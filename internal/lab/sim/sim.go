@@ -28,6 +28,7 @@ const (
 	LeaseOutlived check.Promise = "No lease outlives its session"
 	FloorInForce  check.Promise = "The floor is the version in force"
 	Progress      check.Promise = "Progress once healed"
+	Reconnected   check.Promise = "Served soon after an outage"
 	NoCrash       check.Promise = "No crash"
 )
 
@@ -72,7 +73,9 @@ type world struct {
 	ambushes     int
 
 	// controlFaults counts those in progress.
-	controlFaults          int
+	controlFaults int
+	// controlEvents counts their beginnings and ends.
+	controlEvents          int
 	regrouped, lastRunning record.Time
 	// healing is set while no new fault may begin, and frozen while an agent is held in mid-call.
 	healing, frozen bool
