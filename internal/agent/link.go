@@ -36,6 +36,8 @@ type link struct {
 	heard        time.Time // when the last update came
 	moved        bool      // a controller sent the agent here
 	summoned     bool      // a controller called it here
+	scouting     bool      // the agent will not wait long for the first update
+	greeted      bool
 
 	seq    uint64
 	staged map[id.Tenant][]byte
@@ -81,7 +83,7 @@ func (c *Core) dial(now time.Time) {
 	c.check(now)
 	d := &c.dialer
 	d.links++
-	c.link = link{id: d.links, addr: d.moveTo, moved: d.moveTo != "" && !d.summoned, summoned: d.summoned, waitingSince: now}
+	c.link = link{id: d.links, addr: d.moveTo, moved: d.moveTo != "" && !d.summoned, summoned: d.summoned, scouting: c.scouts(), waitingSince: now}
 	if d.moveTo == "" {
 		list := c.controllers()
 		d.next++
@@ -96,11 +98,11 @@ func (c *Core) Connected(now time.Time, l LinkID) {
 	if l != c.link.id {
 		return
 	}
-	hello := &wire.Hello{Protocol: wire.Protocol, Token: c.token, Tunnel: c.Tunnel, Witness: c.Witness, Prepares: c.Prepare != nil}
+	hello := &wire.Hello{Protocol: wire.Protocol, Token: c.token, Tunnel: c.Tunnel, Witness: c.Witness, Prepares: c.Prepare != nil, Heeds: true}
 	if c.held != nil {
 		hello.Epoch, hello.Head, hello.Tenants = c.epoch, c.head, slices.Sorted(maps.Keys(c.held))
 	}
-	c.link.waitingSince = now
+	c.link.waitingSince, c.link.greeted = now, true
 	c.Env.Send(&wire.Up{Hello: hello})
 }
 
@@ -146,16 +148,18 @@ func (c *Core) seated() bool {
 	return slices.ContainsFunc(c.memo.Panel.Seats, func(s wire.Seat) bool { return s.Host == c.Host })
 }
 
-// scouting reports whether the agent is a witness that should soon try the next controller.
-// Its 8th, 16th, 32nd try and so on are patient, in case all controllers are slow.
-func (c *Core) scouting() bool {
-	f := c.dialer.failures
-	return c.link.seq == 0 && !c.link.summoned && f > 0 && (f < 8 || f&(f-1) != 0) && c.seated()
+// scouts draws whether a try is a witness's quick one. Some are patient, in case every controller
+// is slow; fewer as time goes on, since those would have shown it.
+func (c *Core) scouts() bool {
+	d := &c.dialer
+	return d.failures > 0 && !d.summoned && c.seated() && (d.failures < 4 || c.Rand.IntN(max(4, d.failures/2)) > 0)
 }
 
 func (c *Core) giveUpDue() (time.Time, bool) {
-	if c.scouting() {
-		return c.link.waitingSince.Add(scoutPatience), c.link.id != 0
+	if l := &c.link; l.scouting && !l.greeted {
+		return l.waitingSince.Add(scoutPatience), true
+	} else if l.scouting && l.seq == 0 {
+		return l.waitingSince.Add(2 * scoutPatience), true
 	}
 	wait := min(patience+time.Duration(c.dialer.failures)*patience/4, maxPatience)
 	// A controller that still sends updates is busy, not gone, and to reconnect would make it busier.

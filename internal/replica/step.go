@@ -74,6 +74,8 @@ type stepper struct {
 
 	messengers []id.Host // the newest last
 	rounds     int       // of summonses
+	// unreadSince is when this replica, as the leader, made the first list of missed hosts that no prompt read has followed.
+	unreadSince time.Time
 
 	// reports are the newest of each VM that the state does not show yet. The first sent of them have been proposed.
 	reports    []state.VMReport
@@ -133,9 +135,13 @@ func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
 		return out
 	}
 	if s.coordinator == nil {
-		s.coordinator = rollout.NewCoordinator(r.tracker)
+		s.coordinator, s.unreadSince = rollout.NewCoordinator(r.tracker), time.Time{}
 	}
-	out.Missed = encodeMissed(s.coordinator.Missed(now))
+	if out.Missed = encodeMissed(s.coordinator.Missed(now)); !s.unreadSince.IsZero() {
+		s.coordinator.Unread(now, s.unreadSince)
+	} else if out.Missed != nil {
+		s.unreadSince = now
+	}
 	if now.Sub(s.proposedAt) >= proposalLost {
 		if plan := s.coordinator.Plan(now); plan != nil {
 			s.proposedAt, out.Lead = now, encode(now, state.Command{Rollout: plan})

@@ -12,7 +12,7 @@ import (
 
 const (
 	// promptRead is how long a replica's read may take if it is to offer itself to the hosts that the leader misses.
-	promptRead = 200 * time.Millisecond
+	promptRead = 300 * time.Millisecond
 	// messengers is how many hosts pass on each summons, since any of them may have failed.
 	// A list of over longList has one, and the next round makes up for its loss.
 	messengers = 3
@@ -70,14 +70,14 @@ func (r *Replica) Summon(now time.Time, addr string) (m *wire.Down, through []id
 	defer r.mu.RUnlock()
 	r.soft.Lock()
 	s := &r.stepper
-	s.rounds++
+	s.rounds, s.unreadSince = s.rounds+1, time.Time{}
 	through, round := slices.Clone(s.messengers), s.rounds
 	r.soft.Unlock()
 
 	ledger := r.state.Ledger()
 	// A host may know either panel, so the seats take turns.
 	seats := slices.Concat(ledger.Panel().Seats, ledger.PreviousPanel().Seats)
-	if len(seats) == 0 || len(through) == 0 {
+	if len(seats) == 0 {
 		return nil, nil
 	}
 	m = &wire.Down{}
@@ -85,10 +85,28 @@ func (r *Replica) Summon(now time.Time, addr string) (m *wire.Down, through []id
 		if h := ledger.Host(host); h != nil && len(h.Sessions) > 0 {
 			summons := witness.Summon(ledger.Secret(), ledger.Epoch(), host, seats[round%len(seats)].Host, addr)
 			m.Forward = append(m.Forward, wire.Datagram{To: h.Sessions[len(h.Sessions)-1].Witness, Data: summons})
+			if ledger.Panel().Has(host) || ledger.PreviousPanel().Has(host) {
+				r.links.prod(h.Slot())
+			}
 		}
 	}
 	if len(m.Forward) > longList {
-		through = through[len(through)-1:]
+		through = through[max(0, len(through)-1):]
 	}
 	return m, through
+}
+
+// prod sends an update to an agent that heeds no summons. The leader fences no one promptly unless it hears the witnesses often.
+func (ls *links) prod(slot int32) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if int(slot) >= len(ls.bySlot) {
+		return
+	}
+	if l := ls.bySlot[slot][0]; l != nil && !l.hello.Heeds {
+		l.mu.Lock()
+		l.stream.whole = true
+		l.mu.Unlock()
+		l.want(atOnce)
+	}
 }

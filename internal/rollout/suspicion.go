@@ -15,7 +15,8 @@ const (
 
 // review adds the fences and the change of panel that are due.
 func (c *Coordinator) review(now time.Time, cmd *Command) {
-	if !c.witnessesHeard(now, touch) {
+	// Acknowledgements that were held up on their way can come as often as prompt ones.
+	if !c.witnessesHeard(now, touch, c.versionAt(now.Add(-2*touch))) {
 		c.outOfTouch = now
 	}
 	if !c.witnessesAnswer(now) {
@@ -39,8 +40,8 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 		c.doubt(now, now)
 	}
 	if now.Sub(c.outOfTouch) < fairChance {
-		// The wait has an end, because witnesses of release 0.1 heed no summons.
-		patience = max(patience, 2*c.timing.Suspect)
+		// The controllers are slow or out of reach. In this time a host finds one that works with no summons.
+		patience = max(patience, 2*c.timing.Lease)
 	}
 	if now.Sub(c.calm) >= c.timing.Suspect {
 		for s := range c.holdingUp(now.Add(-patience)) {
@@ -54,14 +55,21 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 	}
 }
 
-// witnessesAnswer reports whether enough of each panel is in touch to acknowledge a fence.
-func (t *Tracker) witnessesAnswer(now time.Time) bool {
-	return t.witnessesHeard(now, t.timing.quietAfter())
+// Unread says that the leader's own replica has made no prompt read since a time, and so has summoned no one.
+func (c *Coordinator) Unread(now, since time.Time) {
+	if now.Sub(since) > 2*touch {
+		c.outOfTouch = now
+	}
 }
 
-func (t *Tracker) witnessesHeard(now time.Time, within time.Duration) bool {
+// witnessesAnswer reports whether enough of each panel is in touch to acknowledge a fence.
+func (t *Tracker) witnessesAnswer(now time.Time) bool {
+	return t.witnessesHeard(now, t.timing.quietAfter(), 0)
+}
+
+func (t *Tracker) witnessesHeard(now time.Time, within time.Duration, at id.Version) bool {
 	answers := func(s Seat) bool {
-		return t.seated(s, func(v *sessionView) bool { return now.Sub(v.heard) < within })
+		return t.seated(s, func(v *sessionView) bool { return now.Sub(v.heard) < within && v.head >= at })
 	}
 	return t.ledger.panel.blocked(answers) && t.ledger.previous.blocked(answers)
 }

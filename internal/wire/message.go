@@ -62,6 +62,8 @@ type Hello struct {
 	Witness policy.Endpoint `cbor:"7,keyasint,omitzero"`
 	// Prepares says that the filter takes long to load a large tenant, and can do so beside other updates.
 	Prepares bool `cbor:"8,keyasint,omitempty"`
+	// Heeds says that the agent answers a summons. Those of release 0.1.0 do not.
+	Heeds bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Join asks for a session, unless the host has had one since After.

@@ -48,9 +48,11 @@ func (c *controller) start() {
 }
 
 // stop cuts the power, which loses the writes that were not synced.
-func (c *controller) stop() (restart func()) {
+func (c *controller) stop() (restart func()) { return c.halt(c.chance(0.5)) }
+
+// halt is a stop that, if silent, leaves the agents' connections hanging.
+func (c *controller) halt(silently bool) (restart func()) {
 	if c.stops++; c.stops == 1 {
-		silently := c.chance(0.5)
 		for _, l := range c.links {
 			if l.served = nil; !silently {
 				l.reset()

@@ -58,13 +58,13 @@ type world struct {
 	tenants     []*tenant
 
 	// The seed's choice of cluster.
-	members       []core.Member
-	voters        int
-	timing        rollout.Timing
-	pacing        replica.Pacing
-	pool          policy.Prefix
-	snapshotEvery int
-	peerLoss      float64
+	members                  []core.Member
+	voters, nonVoters, fleet int
+	timing                   rollout.Timing
+	pacing                   replica.Pacing
+	pool                     policy.Prefix
+	snapshotEvery            int
+	peerLoss                 float64
 
 	// The seed's choice of faults.
 	hostMenu     []func(*world, *host)
@@ -83,24 +83,35 @@ type world struct {
 
 // Run simulates one seed. If trace is not nil, it gets the faults, the log's commands and the agents' messages.
 func Run(seed uint64, trace io.Writer) Outcome {
+	w := newWorld(seed, trace)
+	w.voters, w.nonVoters = pick(w.schedule, 1, 3, 3, 3, 3, 5), pick(w.schedule, 0, 0, 0, 1)
+	w.fleet = 1 + w.rng.IntN(8)
+	return w.play(w.storm)
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
 	s := &schedule{now: 1, rng: rand.New(rand.NewPCG(seed, 0))}
-	w := &world{
+	return &world{
 		schedule: s, net: &network{schedule: s}, trace: trace, healing: true,
 		traffic: traffic{owners: map[policy.Addr][]id.VM{}},
 		truth:   truth{State: state.New(), waiting: map[uint64]func(state.Result){}},
 		outcome: Outcome{Seed: seed, Paths: map[Path]bool{}},
 	}
-	w.play()
+}
+
+// play founds the cluster, lets the storm rage, heals what it did and judges the record.
+func (w *world) play(storm func()) Outcome {
+	w.act(w.configure, w.found, storm, w.heal)
 	return w.judge()
 }
 
-func (w *world) play() {
+func (w *world) act(acts ...func()) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.fail(NoCrash, "%v\n%s", cause, debug.Stack())
 		}
 	}()
-	for _, act := range []func(){w.configure, w.found, w.storm, w.heal} {
+	for _, act := range acts {
 		if !w.halted {
 			act()
 		}
@@ -136,8 +147,7 @@ func (w *world) configure() {
 	w.hostMenu, w.controlMenu = some(s, 1+w.rng.IntN(8), hostFaults), some(s, 1+w.rng.IntN(5), controlFaults)
 	w.controlShare, w.ambushes = pick(s, 0, 0.2, 0.5, 0.9), pick(s, 0, 1, 3, 6)
 
-	w.voters = pick(s, 1, 3, 3, 3, 3, 5)
-	for i := range w.voters + pick(s, 0, 0, 0, 1) {
+	for i := range w.voters + w.nonVoters {
 		c := &controller{node: w.net.newNode(fmt.Sprint("controller-", i+1)), w: w, id: core.NodeID(i + 1), voter: i < w.voters}
 		w.controllers, w.members = append(w.controllers, c), append(w.members, core.Member{ID: c.id, Addr: c.name, Voter: c.voter})
 	}
@@ -175,7 +185,7 @@ func (w *world) found() {
 		w.submit(state.Command{AddPool: &state.AddPool{Prefix: half}}, func(state.Result) {})
 	})
 	racks := 1 + w.rng.IntN(8)
-	for i := range 1 + w.rng.IntN(8) {
+	for i := range w.fleet {
 		name := fmt.Sprint("host-", i+1)
 		h := &host{key: state.HashToken(name), health: health{excused: 1}}
 		h.id = w.administer(state.Command{EnrolHost: &state.EnrolHost{

@@ -15,15 +15,6 @@ func complain(t *testing.T, o Outcome) {
 	}
 }
 
-// found lists the seeds that have found a fault. journal/simulation.md names the commit at which each replays it.
-var found = []uint64{14459, 107479, 1003553, 1011904, 1024407, 1031862, 1032653, 1035400, 1039646, 1044992, 1045331, 2026909}
-
-func TestSeedsThatFoundFaults(t *testing.T) {
-	for _, seed := range found {
-		complain(t, Run(seed, nil))
-	}
-}
-
 // TestFixedSeeds runs batches of seeds until every rare path has been taken.
 func TestFixedSeeds(t *testing.T) {
 	const batch, most = 64, 640

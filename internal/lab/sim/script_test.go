@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/replica"
+)
+
+// A seed replays a fault only on the commit that it was found at. These scripts place the
+// same faults by hand, so they outlast any change. Their seeds choose only delays and clocks.
+
+const scriptSeeds = 6
+
+// script plays a story on three voters and eight hosts that are at rest. All of a run's checks apply.
+func script(t *testing.T, story func(w *world)) {
+	t.Helper()
+	for seed := range uint64(scriptSeeds) {
+		w := newWorld(seed, nil)
+		w.voters, w.fleet = 3, 8
+		o := w.play(func() {
+			w.pass(25 * time.Second) // the second half of the pool has come
+			story(w)
+		})
+		for _, v := range o.Violations {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
+
+// ordinary returns a host that is no witness, and has a VM of the first tenant.
+func (w *world) ordinary() *host {
+	h := w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return !w.truth.Ledger().Panel().Has(h.id) })]
+	w.bring(w.tenants[0], h)
+	w.pass(2 * time.Second)
+	return h
+}
+
+// bring gives a host a VM of a tenant, if the pool has run dry in place of another's.
+func (w *world) bring(t *tenant, h *host) {
+	if len(w.vmsOf(t.id)) == 0 {
+		for _, other := range w.tenants {
+			if vms := w.vmsOf(other.id); len(vms) > 1 {
+				var d draft
+				d.deleteVM(vms[0].ID)
+				w.send(other, d)
+			}
+		}
+		w.pass(time.Second)
+		w.createVM(t)
+		w.pass(time.Second)
+	}
+	var d draft
+	d.moveVM(w.vmsOf(t.id)[0].ID, h.id)
+	w.send(t, d)
+}
+
+// onFollower leaves the host with a controller that does not lead, and returns that and the leader.
+func (w *world) onFollower(h *host) (follower, leader *controller) {
+	for h.agent.link.server.leads() {
+		h.agent.link.end(nil)
+		w.pass(2 * time.Second)
+	}
+	return h.agent.link.server, w.controllers[slices.IndexFunc(w.controllers, (*controller).leads)]
+}
+
+// barrier logs a change of the first tenant that all its hosts must acknowledge.
+func (w *world) barrier() id.Version {
+	var d draft
+	t, port := w.tenants[0], uint16(1000+len(w.rec.Changes))
+	d.addRule(t.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: port, Hi: port})
+	before := len(w.rec.Changes)
+	w.send(t, d)
+	w.await(5*time.Second, "a change to be logged", func() bool { return len(w.rec.Changes) > before })
+	return id.Version(w.rec.Changes[len(w.rec.Changes)-1].Version)
+}
+
+func (w *world) blackout(d time.Duration, silently bool) {
+	for _, c := range w.controllers {
+		w.lasting(d, w.control("outage", c), c.halt(silently))
+	}
+}
+
+func (w *world) cutAllFromHosts(d time.Duration) {
+	w.lasting(d, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), w.machineNodes()))
+}
+
+func (w *world) expectNoFence() {
+	if w.outcome.Paths[Fenced] {
+		w.fail(Progress, "a host was fenced")
+	}
+}
+
+func TestAHostIsNotFencedForItsControllersFault(t *testing.T) {
+	for name, fault := range map[string]func(w *world, c, leader *controller) (undo func()){
+		"paused": func(_ *world, c, _ *controller) func() { return c.pause() },
+		"power cut": func(w *world, c, _ *controller) func() {
+			return w.net.sever([]*node{c.node}, slices.Concat(w.controllerNodes(c), w.machineNodes()))
+		},
+		"cut from hosts": func(w *world, c, _ *controller) func() { return w.net.sever([]*node{c.node}, w.machineNodes()) },
+		"cut from peers": func(w *world, c, _ *controller) func() { return w.net.sever([]*node{c.node}, w.controllerNodes(c)) },
+		"not heard":      func(w *world, c, leader *controller) func() { return w.net.cut([]*node{c.node}, []*node{leader.node}) },
+		"late": func(_ *world, c, _ *controller) func() {
+			c.late = 2 * time.Second
+			return func() { c.late = 0 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				c, leader := w.onFollower(w.ordinary())
+				w.lasting(4*time.Second, w.control("scripted", c), fault(w, c, leader))
+				w.barrier()
+				// A host that was fenced by now could not outlast what follows.
+				w.pass(1400 * time.Millisecond)
+				w.blackout(8*time.Second, true)
+				w.expectNoFence()
+			})
+		})
+	}
+}
+
+// The witnesses come back a moment before the host, just as it falls due.
+func TestAHostIsNotBlamedForTimeInWhichNoHostCouldAnswer(t *testing.T) {
+	script(t, func(w *world) {
+		h := w.ordinary()
+		w.cutAllFromHosts(300 * time.Millisecond)
+		w.lasting(1400*time.Millisecond, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), []*node{h.node}))
+		w.barrier()
+		w.pass(600 * time.Millisecond)
+		w.cutAllFromHosts(500 * time.Millisecond)
+		w.pass(time.Second)
+		w.cutAllFromHosts(8 * time.Second)
+		w.expectNoFence()
+	})
+}
+
+// The checker allows a second of slack. This allows none.
+func TestADeadHostHoldsABarrierForSixAndAHalfSeconds(t *testing.T) {
+	script(t, func(w *world) {
+		h := w.ordinary()
+		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
+		v := w.barrier()
+		w.await(6500*time.Millisecond, "the barrier", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
+	})
+}
+
+// checkReturn does the judging.
+func TestHostsAreServedSoonAfterAnOutage(t *testing.T) {
+	for _, d := range []time.Duration{3 * time.Second, 40 * time.Second} {
+		for name, outage := range map[string]func(*world){
+			"crash":     func(w *world) { w.blackout(d, false) },
+			"cut":       func(w *world) { w.cutAllFromHosts(d) },
+			"power cut": func(w *world) { w.blackout(d, true); w.cutAllFromHosts(d) },
+		} {
+			t.Run(fmt.Sprint(name, " of ", d), func(t *testing.T) { script(t, outage) })
+		}
+	}
+}
+
+// prepareSlowly gives a host no tenant, and an agent whose filter takes a time over each.
+func (w *world) prepareSlowly(d time.Duration) *host {
+	h := w.ordinary()
+	for _, t := range w.tenants {
+		for _, vm := range w.vmsOf(t.id) {
+			if vm.Host == h.id {
+				var move draft
+				move.moveVM(vm.ID, w.truth.Ledger().Panel().Seats[0].Host)
+				w.send(t, move)
+			}
+		}
+	}
+	for h.stopAgent()(); h.agent.core == nil || h.agent.core.Prepare == nil; w.pass(time.Second) {
+		h.stopAgent()()
+	}
+	h.loadTime = d
+	return h
+}
+
+func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
+	script(t, func(w *world) {
+		if w.pacing.Chunk == replica.DefaultPacing.Chunk {
+			return // no tenant counts as large
+		}
+		h := w.prepareSlowly(20 * time.Second)
+		w.lasting(25*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
+		w.bring(w.tenants[0], h)
+		w.pass(time.Second)
+		for range 2 {
+			v := w.barrier()
+			w.await(6500*time.Millisecond, "a grant", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
+		}
+		if !w.outcome.Paths[Fenced] {
+			w.fail(Progress, "the load held nothing up")
+		}
+	})
+}
