@@ -1,0 +1,139 @@
+package replica_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/state"
+	"github.com/palisade-cloud/palisade/internal/wire"
+)
+
+func (p *pair) seat() {
+	p.must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: []rollout.Seat{{Host: p.here}}}}})
+	for p.run(time.Second); len(p.up) > 0; {
+		p.step()
+	}
+}
+
+// summon has the leader miss the host, and the replica's read take a time.
+func (p *pair) summon(read time.Duration) (*wire.Down, []id.Host) {
+	if err := p.HearMissed(p.now, binary.LittleEndian.AppendUint32(nil, uint32(p.here))); err != nil {
+		p.t.Fatal(err)
+	}
+	p.stepReplica(read)
+	return p.Summon(p.now, "controller")
+}
+
+func TestOnlyAPromptReplicaSummons(t *testing.T) {
+	p := newPair(t)
+	p.seat()
+	if m, _ := p.summon(time.Second); m != nil {
+		t.Error("a replica that took a second over a read called hosts to itself")
+	}
+	if m, through := p.summon(time.Millisecond); m == nil || len(m.Forward) != 1 || !slices.Equal(through, []id.Host{p.here}) {
+		t.Errorf("got %+v through %v", m, through)
+	}
+}
+
+func TestASummonsCostsAServedHostOneRenewalAndAForgedOneNothing(t *testing.T) {
+	p := newPair(t)
+	p.seat()
+	renewals := func(datagram []byte) (n int) {
+		for seen := len(p.updates); len(p.updates) == seen; { // so that none is due by itself
+			p.step()
+		}
+		link, seen := p.linkID, len(p.updates)
+		p.agent.Datagram(p.now, policy.Endpoint{}, datagram)
+		if p.run(500 * time.Millisecond); p.linkID != link {
+			t.Error("the host left a controller that answers")
+		}
+		return len(p.updates) - seen
+	}
+	m, _ := p.summon(time.Millisecond)
+	summons := m.Forward[0].Data
+	if n := renewals(summons); n != 1 {
+		t.Errorf("a summons brought %d renewals", n)
+	}
+	summons[len(summons)-1]++
+	if n := renewals(summons); n != 0 {
+		t.Errorf("a forged summons brought %d renewals", n)
+	}
+}
+
+func TestAWitnessOfTheFirstReleaseIsSentAnUpdateInPlaceOfASummons(t *testing.T) {
+	for _, heeds := range []bool{true, false} {
+		p := newPair(t)
+		p.seat()
+		p.startAgent(false, agent.Saved{})
+		p.agent.Tick(p.now)
+		p.link = p.Replica.Connect(p.here, hostKey, func(time.Time) {})
+		p.agent.Connected(p.now, p.linkID)
+		p.up[0].Hello.Heeds = heeds
+		p.run(300 * time.Millisecond)
+		p.summon(time.Millisecond)
+		if u, err := p.link.Next(p.now); err != nil || (u == nil) != heeds {
+			t.Errorf("an agent that heeds (%v) was sent %+v, %v", heeds, u, err)
+		}
+	}
+}
+
+func TestAHostThatHadALeaseJoinsAgainWithNoPause(t *testing.T) {
+	p := newPair(t)
+	for i := range 8 {
+		p.fence()
+		if p.run(120 * time.Millisecond); !p.agent.Status().Served {
+			t.Fatalf("the host has no lease 120 ms after fence %d", i+1)
+		}
+	}
+}
+
+// A host that never gets as far as a lease pauses ever longer, but not on top of the time that it took to reach a controller.
+func TestThePauseBeforeAJoinCountsFromTheJoinBefore(t *testing.T) {
+	p := newPair(t)
+	joinsWithin := func(d time.Duration) bool {
+		old := p.agent.Status().Session
+		p.fence()
+		for end := p.now.Add(d); p.now.Before(end); p.step() {
+			if s := p.agent.Status().Session; s != old && s != 0 {
+				return true
+			}
+		}
+		return false
+	}
+	for range 7 {
+		if !joinsWithin(2500 * time.Millisecond) {
+			t.Fatal("the host did not join")
+		}
+	}
+	if p.now = p.now.Add(3 * time.Second); !joinsWithin(200 * time.Millisecond) {
+		t.Error("the host paused again, 3 s after its last join")
+	}
+}
+
+func TestADarkHostWaitsForTheLoadsThatItJoinedWithAndNoLaterOnes(t *testing.T) {
+	p := newPair(t)
+	p.startAgent(true, agent.Saved{})
+	first, second := p.tenant("first"), p.tenant("second")
+	p.createVMs(first, p.there, 2000)
+	p.createVMs(second, p.there, 2000)
+	p.run(time.Second)
+	p.createVMs(first, p.here, 1)
+	p.run(200 * time.Millisecond)
+	p.now = p.now.Add(6 * time.Second)
+	p.fence()
+	if p.run(500 * time.Millisecond); p.agent.Status().Served || p.agent.Status().Session == 0 {
+		t.Fatalf("before the load has ended: %+v", p.agent.Status())
+	}
+	p.createVMs(second, p.here, 1)
+	p.run(200 * time.Millisecond)
+	p.agent.Prepared(p.linkID, first)
+	if p.run(200 * time.Millisecond); !p.agent.Status().Served || p.set.Table(second) != nil {
+		t.Errorf("while only the second tenant loads: %+v", p.agent.Status())
+	}
+}

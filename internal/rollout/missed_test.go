@@ -1,0 +1,99 @@
+package rollout
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+func TestAHostIsMissedWithTheWitnessesLongBeforeItIsFenced(t *testing.T) {
+	w := newWorld(t, 12)
+	w.place(1, 12)
+	w.silent[12] = true
+	if got := w.coordinator.Missed(w.now); got != nil {
+		t.Errorf("missed %v at rest", got)
+	}
+	w.rule(1, policy.RemoveRule)
+	w.run(300 * time.Millisecond)
+	if got, want := w.coordinator.Missed(w.now), append(w.witnesses(), 12); !slices.Equal(got, want) {
+		t.Errorf("missed %v, want %v", got, want)
+	}
+}
+
+func TestManyLateHostsAreLeftAloneAndSilentOnesSummonedInTurns(t *testing.T) {
+	w := newWorld(t, 12)
+	var many []id.Host
+	for h := id.Host(13); h < 13+2*missedPerRound; h++ {
+		w.do(func() { w.AddHost(h, "rack0") })
+		w.join(h, id.Token(h))
+		many = append(many, h)
+	}
+	w.place(1, many[:200]...)
+	for _, h := range many {
+		w.silent[h] = true
+	}
+	w.rule(1, policy.RemoveRule)
+	w.run(time.Second)
+	if got := w.coordinator.Missed(w.now); !slices.Equal(got, w.witnesses()) {
+		t.Errorf("missed %d hosts while a tenth of the fleet was late", len(got))
+	}
+	seen := map[id.Host]bool{}
+	for range 2 {
+		w.run(time.Second)
+		got := w.coordinator.Missed(w.now)
+		if len(got) > missedPerRound+PanelSize {
+			t.Errorf("%d hosts in one round", len(got))
+		}
+		for _, h := range got {
+			seen[h] = true
+		}
+	}
+	if len(seen) != len(many)+PanelSize {
+		t.Errorf("two rounds named %d hosts", len(seen))
+	}
+}
+
+func TestALeaderThatCannotSummonWaitsTwoLeases(t *testing.T) {
+	w := newWorld(t, 12)
+	w.place(1, 12)
+	w.silent[12] = true
+	since := w.now
+	w.rule(1, policy.RemoveRule)
+	for len(w.seen.Fenced) == 0 && w.now.Sub(since) < time.Minute {
+		w.coordinator.Unread(w.now, since)
+		w.run(step)
+	}
+	if took := w.now.Sub(since); took < 10*time.Second || took > 11*time.Second {
+		t.Errorf("the fence came after %v", took)
+	}
+}
+
+// The tenant has an old change pending when it comes to a host that has long been loading others.
+func TestEachLoadIsTimedByItself(t *testing.T) {
+	w := newWorld(t, 12)
+	w.place(1, 10)
+	w.loading[12] = []id.Tenant{2}
+	w.silent[10] = true
+	w.rule(1, policy.RemoveRule)
+	w.run(2 * time.Second)
+	w.loading[12] = []id.Tenant{2, 1}
+	w.place(1, 12)
+	if w.run(time.Second); slices.Contains(w.seen.Fenced, 12) {
+		t.Error("the host was fenced within a second of the load's start")
+	}
+}
+
+func TestAHostThatJoinsAgainAndGoesOnLoadingHoldsAGrantForOneLease(t *testing.T) {
+	w := newWorld(t, 12)
+	w.loading[12] = []id.Tenant{1}
+	w.place(1, 12)
+	grant := w.rule(1, policy.AddRule)
+	w.run(2 * time.Second)
+	w.join(12, 12)
+	if w.enforcedAfter(1, grant, lease-time.Second, boundedWait-2*time.Second); len(w.seen.Fenced) != 1 {
+		t.Errorf("fenced %v", w.seen.Fenced)
+	}
+}
