@@ -100,13 +100,16 @@ func (p *Progress) String() string {
 type WriteOption func(*writeOptions)
 
 type writeOptions struct {
-	noWait       bool
-	key, ifMatch string
-	onProgress   func(*Change)
+	noWait, noRetry bool
+	key, ifMatch    string
+	onProgress      func(*Change)
 }
 
 // NoWait returns as soon as the change is committed. Client.Wait waits for it later.
 func NoWait() WriteOption { return func(o *writeOptions) { o.noWait = true } }
+
+// NoRetryOverloaded is Config.NoRetryOverloaded for one write.
+func NoRetryOverloaded() WriteOption { return func(o *writeOptions) { o.noRetry = true } }
 
 // IdempotencyKey replaces the random key, so that even a new process can repeat the write safely.
 // A key has one answer for good, so a CodeWindowFull is returned and not retried.
@@ -139,7 +142,7 @@ func (o *writeOptions) hold() string {
 // the Change is returned even beside an error.
 func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change, error) {
 	o := optionsOf(opts)
-	r.key, r.ifMatch, r.thread = o.key, o.ifMatch, new(thread)
+	r.key, r.ifMatch, r.noRetry, r.thread = o.key, o.ifMatch, o.noRetry, new(thread)
 	if o.noWait {
 		r.path += "?wait=committed"
 	} else {

@@ -32,6 +32,7 @@ type call struct {
 	key, ifMatch string
 	slow         time.Duration // how much longer than usual the answer may take
 	thread       *thread       // optional
+	noRetry      bool          // after a 429
 }
 
 // thread keeps the calls for one change on the controller that last answered.
@@ -63,7 +64,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		r.thread = new(thread)
 	}
 	var failed *endpoint
-	inDoubt := false
+	inDoubt, patient := false, !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
 	giveUp := now.Add(c.cfg.RetryFor)
 	for attempt := 0; ; attempt++ {
@@ -92,9 +93,9 @@ func (c *Client) do(ctx context.Context, r call) error {
 			}
 		case err.Code == CodeOutdated:
 			pause = min(time.Duration(attempt)*time.Millisecond, time.Second)
-		case err.Code == CodeOverloaded && (inDoubt || !c.cfg.NoRetryOverloaded):
+		case err.Code == CodeOverloaded && (inDoubt || patient):
 			pause = err.RetryAfter + jitter(250*time.Millisecond)
-		case err.Code == CodeWindowFull && !callersKey && !c.cfg.NoRetryOverloaded:
+		case err.Code == CodeWindowFull && !callersKey && patient:
 			// That key is refused for good, with all its attempts.
 			r.key, inDoubt = rand.Text(), false
 			pause = err.RetryAfter + jitter(250*time.Millisecond)

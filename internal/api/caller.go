@@ -27,6 +27,7 @@ type caller struct {
 	hash   [32]byte
 	token  *state.Token // nil on a public route
 	tenant id.Tenant    // the one in the path; id.Fleet if there is none
+	hosts  int          // that hold that tenant
 	units  int          // held in server.open
 
 	attempt *attempt // nil unless the request is a write with a key
@@ -89,7 +90,7 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	if !found {
 		return noTenant(ref)
 	}
-	c.tenant = tenant
+	c.tenant, c.hosts = tenant, len(st.Ledger().Members(tenant))
 	return nil
 }
 

@@ -59,23 +59,23 @@ func overloaded() *client.Error {
 	return fail(client.CodeOverloaded, "", "the controller has more of your requests than it can serve, and did not act on this one: send fewer, and retry in a second")
 }
 
-// weigh returns a command's cost in slots, and whether it may take access away.
-func weigh(cmd *state.Command) (cost int, revokes bool) {
+// weigh returns how many edits a command amounts to, and whether it may take access away.
+func weigh(cmd *state.Command) (edits int, revokes bool) {
 	if cmd.Change == nil {
 		return 1, cmd.RevokeToken != nil || cmd.RevokeHost != nil || cmd.DeleteTenant != nil || cmd.DeclareHostOff != nil
 	}
-	steps := len(cmd.Change.Edits)
+	edits = len(cmd.Change.Edits)
 	for i := range cmd.Change.Edits {
 		switch e := &cmd.Change.Edits[i]; {
 		case e.CreateGroup != nil:
-			steps += len(e.CreateGroup.Rules)
+			edits += len(e.CreateGroup.Rules)
 		case e.SetRules != nil:
-			steps += len(e.SetRules.Rules)
+			edits += len(e.SetRules.Rules)
 			revokes = true
 		case e.RemoveRule != nil, e.RemoveMember != nil, e.DeleteGroup != nil, e.DeleteVM != nil, e.StopVM != nil,
 			e.UpdateVM != nil && e.UpdateVM.Groups != nil:
 			revokes = true
 		}
 	}
-	return min(1+steps/editsPerSlot, tenantWrites.Max), revokes
+	return edits, revokes
 }

@@ -40,6 +40,8 @@ type Backend interface {
 	Await(ctx context.Context, tenant id.Tenant, done func(*state.State) bool) error
 	Progress(id.Tenant, id.Version) rollout.Progress
 	Fleet() rollout.Overview
+	// Lag is how long the typical host takes over an update.
+	Lag() time.Duration
 	CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
 	Backup(context.Context, io.Writer) error
 	Consensus() *consensus.Node
@@ -75,6 +77,7 @@ type Server struct {
 
 	open, unattended     *admission.Budget
 	reads, writes, files *admission.Gate
+	rollouts             *admission.Throttle
 }
 
 // New returns the API of a replica.
@@ -95,6 +98,7 @@ func New(backend Backend, opts Options) *Server {
 		reads:      admission.NewGate(allReads, tenantReads),
 		writes:     admission.NewGate(allWrites, tenantWrites),
 		files:      admission.NewGate(allFiles, tenantFiles),
+		rollouts:   admission.NewThrottle(backend.Lag),
 	}
 	s.metrics = newMetrics(s)
 	s.api = huma.NewAPI(humaConfig(), adapter{s})

@@ -20,8 +20,13 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 
-	cost, revokes := weigh(cmd)
-	ticket, err := s.writes.Enter(ctx, c.account(), cost, revokes)
+	edits, revokes := weigh(cmd)
+	if cmd.Change != nil {
+		if err := s.rollouts.Pass(ctx, c.account(), admission.Cost(edits, c.hosts), revokes); err != nil {
+			return state.Result{}, turnedAway(err)
+		}
+	}
+	ticket, err := s.writes.Enter(ctx, c.account(), min(1+edits/editsPerSlot, tenantWrites.Max), revokes)
 	if err != nil {
 		return state.Result{}, turnedAway(err)
 	}

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/backup"
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -29,6 +30,9 @@ func (c *controller) Progress(t id.Tenant, v id.Version) rollout.Progress {
 
 // Fleet reports on every host.
 func (c *controller) Fleet() rollout.Overview { return c.replica.Overview(c.Now()) }
+
+// Lag is how long the typical host of this controller takes over an update.
+func (c *controller) Lag() time.Duration { return c.replica.Lag(c.Now()) }
 
 // Backup writes an archive that holds every command committed before the call.
 func (c *controller) Backup(ctx context.Context, w io.Writer) error {

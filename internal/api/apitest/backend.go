@@ -211,6 +211,9 @@ func (b *Backend) Fleet() rollout.Overview {
 	return o
 }
 
+// Lag is zero, since the played hosts take no time.
+func (b *Backend) Lag() time.Duration { return 0 }
+
 // CallHost answers with the console.
 func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {
 	b.mu.RLock()

@@ -46,8 +46,8 @@ type changeLog struct {
 	moves      []record.Change
 
 	// For showing progress.
-	waiting int
-	recent  []time.Duration
+	waiting, refused int
+	recent           []time.Duration
 }
 
 func (l *changeLog) put(o outcome, edits []record.Edit, cause string) {
@@ -56,7 +56,11 @@ func (l *changeLog) put(o outcome, edits []record.Edit, cause string) {
 	for _, e := range edits {
 		l.edits.Put(e)
 	}
-	l.recent = append(l.recent, o.took())
+	if o.state == record.Refused {
+		l.refused++
+	} else {
+		l.recent = append(l.recent, o.took())
+	}
 	l.waiting--
 	if cause != "" {
 		if l.errors == nil {
@@ -123,7 +127,8 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 	if o.sent = fleet.Now(); c.Kind == workload.VMCreate {
 		reply, made, err = r.create(ctx, answering, c.Tenant, request, &o)
 	} else {
-		reply, err = r.names.tenants[c.Tenant].Change(answering, request)
+		// A change is one request. Retrying a 429 would hide the refusal, and add to the stated load.
+		reply, err = r.names.tenants[c.Tenant].Change(answering, request, client.NoRetryOverloaded())
 		o.answered = fleet.Now()
 	}
 	if ctx.Err() != nil {

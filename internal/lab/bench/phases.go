@@ -88,11 +88,11 @@ func (r *run) showProgress(ctx context.Context) error {
 	const every = 5 * time.Second
 	for at := every; at <= r.spec.Length() && r.until(ctx, at); at += every {
 		r.mu.Lock()
-		recent, waiting := r.log.recent, r.log.waiting
-		r.log.recent = make([]time.Duration, 0, len(recent))
+		recent, waiting, refused := r.log.recent, r.log.waiting, r.log.refused
+		r.log.recent, r.log.refused = make([]time.Duration, 0, len(recent)), 0
 		r.mu.Unlock()
 		t := timesOf(recent)
-		r.say("at %3.0f s: %d changes answered (p50 %s, p99 %s, max %s ms), %d waiting", at.Seconds(), t.Count, t.P50, t.P99, t.Max, waiting)
+		r.say("at %3.0f s: %d changes answered (p50 %s, p99 %s, max %s ms), %d refused, %d waiting", at.Seconds(), t.Count, t.P50, t.P99, t.Max, refused, waiting)
 	}
 	return nil
 }

@@ -49,6 +49,9 @@ type Report struct {
 type Load struct {
 	Changes    Changes `json:"changes"`
 	EnforcedMs Classes `json:"enforced_ms"`
+	// If any change was refused, AcceptedMs leaves those out, and RefusedMs is how long they took to be refused.
+	AcceptedMs *Classes `json:"accepted_ms,omitempty"`
+	RefusedMs  *Classes `json:"refused_ms,omitempty"`
 }
 
 // Changes counts changes. Lost is known only for the whole run.
@@ -134,27 +137,42 @@ const smallTenant = 100 // VMs at most
 
 // loadOf sums up the outcomes that keep accepts.
 func (r *run) loadOf(outcomes []outcome, keep func(*outcome) bool) (l Load) {
-	var lag, all, revocations, grants, large, small, creates, bystanders []time.Duration
+	var lag []time.Duration
+	var all, accepted, refused []*outcome
 	for i := range outcomes {
 		o := &outcomes[i]
 		if !keep(o) {
 			continue
 		}
-		switch l.Changes.Due++; o.state {
+		switch lag, all = append(lag, o.sent.Sub(o.due)), append(all, o); o.state {
 		case record.Enforced:
 			l.Changes.Enforced++
+			accepted = append(accepted, o)
 		case record.Refused:
-			l.Changes.Refused++
+			refused = append(refused, o)
 		default:
 			l.Changes.Unanswered++
+			accepted = append(accepted, o)
 		}
-		lag, all = append(lag, o.sent.Sub(o.due)), append(all, o.took())
-		if o.tenant == workload.None {
+	}
+	l.Changes.Due, l.Changes.Refused, l.Changes.SendLagP99Ms = len(all), len(refused), timesOf(lag).P99
+	l.EnforcedMs = r.classesOf(all, (*outcome).took)
+	if len(refused) > 0 {
+		l.AcceptedMs = new(r.classesOf(accepted, (*outcome).took))
+		l.RefusedMs = new(r.classesOf(refused, func(o *outcome) time.Duration { return max(o.answered, o.sent).Sub(o.due) }))
+	}
+	return l
+}
+
+func (r *run) classesOf(outcomes []*outcome, took func(*outcome) time.Duration) Classes {
+	var all, revocations, grants, large, small, creates, bystanders []time.Duration
+	for _, o := range outcomes {
+		if all = append(all, took(o)); o.tenant == workload.None {
 			continue
 		}
 		count := func(class *[]time.Duration, belongs bool) {
 			if belongs {
-				*class = append(*class, o.took())
+				*class = append(*class, took(o))
 			}
 		}
 		count(&revocations, o.kind != workload.RuleAdd && o.kind != workload.MemberAdd && o.kind != workload.VMCreate)
@@ -164,9 +182,7 @@ func (r *run) loadOf(outcomes []outcome, keep func(*outcome) bool) (l Load) {
 		count(&creates, o.kind == workload.VMCreate)
 		count(&bystanders, r.isBystander(o))
 	}
-	l.Changes.SendLagP99Ms = timesOf(lag).P99
-	l.EnforcedMs = Classes{timesOf(all), timesOf(revocations), timesOf(grants), timesOf(large), timesOf(small), timesOf(creates), timesOf(bystanders)}
-	return l
+	return Classes{timesOf(all), timesOf(revocations), timesOf(grants), timesOf(large), timesOf(small), timesOf(creates), timesOf(bystanders)}
 }
 
 func (f *injected) lasts(at record.Time) bool { return f.beginning <= at && at < f.undone }

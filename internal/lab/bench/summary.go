@@ -40,9 +40,18 @@ func (r *Report) WriteSummary(w io.Writer) {
 	row("bystanders", e.Bystanders)
 	for i := 0; i < len(r.Phases) && len(r.Phases) > 1; i++ {
 		row(fmt.Sprint("phase ", i), r.Phases[i].EnforcedMs.All)
+		row("  small tenants", r.Phases[i].EnforcedMs.SmallTenants)
 	}
 	for i, f := range r.Faults {
 		row(fmt.Sprint("during fault ", i), f.EnforcedMs.All)
+	}
+	if r.RefusedMs != nil {
+		row("accepted changes", r.AcceptedMs.All)
+		row("  small tenants", r.AcceptedMs.SmallTenants)
+		row("until refused", r.RefusedMs.All)
+		row("  revocations", r.RefusedMs.Revocations)
+		row("  grants", r.RefusedMs.Grants)
+		row("  small tenants", r.RefusedMs.SmallTenants)
 	}
 	table.Flush()
 
