@@ -129,14 +129,17 @@ func optionsOf(opts []WriteOption) *writeOptions {
 	return o
 }
 
-// hold is how long one request waits. It is short, so that a slow rollout can
-// be told from a controller that has stopped answering.
-func (o *writeOptions) hold() string {
+// hold is how long one request waits, after so many earlier ones. It is short, so that a slow rollout can be told from a
+// controller that has stopped answering. It grows, so that the changes behind a dead host do not multiply the requests.
+func (o *writeOptions) hold(earlier int) time.Duration {
 	if o.onProgress != nil {
-		return "200ms"
+		return 200 * time.Millisecond
 	}
-	return "1s"
+	return firstHold << min(earlier, 2)
 }
+
+// firstHold is the wait that Config.AttemptTimeout leaves room for.
+const firstHold = time.Second
 
 // write commits a change and waits for it. Once it is known to be committed,
 // the Change is returned even beside an error.
@@ -146,7 +149,7 @@ func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change
 	if o.noWait {
 		r.path += "?wait=committed"
 	} else {
-		r.path += "?timeout=" + o.hold()
+		r.path += "?timeout=" + o.hold(0).String()
 	}
 	change, err := fetch[Change](ctx, c, r)
 	if e, ok := errors.AsType[*Error](err); ok && e.Change != nil {
@@ -171,12 +174,13 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions, t *t
 		path = c.Tenant(change.Tenant).path
 	}
 	path += "/changes/" + strconv.FormatUint(uint64(change.Version), 10)
-	for !change.Done() {
+	for asked := 1; !change.Done(); asked++ {
 		if o.onProgress != nil {
 			o.onProgress(change)
 		}
-		query := url.Values{"timeout": {o.hold()}, "epoch": {string(change.Epoch)}, "pending_vms": {join(change.PendingVMs)}}
-		next, err := fetch[Change](ctx, c, call{method: http.MethodGet, path: withQuery(path, query), thread: t})
+		hold := o.hold(asked)
+		query := url.Values{"timeout": {hold.String()}, "epoch": {string(change.Epoch)}, "pending_vms": {join(change.PendingVMs)}}
+		next, err := fetch[Change](ctx, c, call{method: http.MethodGet, path: withQuery(path, query), thread: t, slow: max(hold-firstHold, 0)})
 		e, _ := errors.AsType[*Error](err)
 		if e != nil && e.Change != nil {
 			next = e.Change

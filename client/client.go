@@ -49,6 +49,7 @@ type Config struct {
 type Client struct {
 	cfg           Config
 	authorization []string
+	backingOff    *atomic.Int32 // calls with this token that wait out a 429
 	*pool
 }
 
@@ -125,7 +126,7 @@ func newTransport(cfg Config) *http.Transport {
 
 // WithToken returns a client that acts with another token over the same connections.
 func (c *Client) WithToken(token string) *Client {
-	d := &Client{cfg: c.cfg, pool: c.pool}
+	d := &Client{cfg: c.cfg, pool: c.pool, backingOff: new(atomic.Int32)}
 	if token = strings.TrimSpace(token); token != "" {
 		d.authorization = []string{"Bearer " + token}
 	}

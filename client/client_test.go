@@ -163,6 +163,47 @@ func TestOverload(t *testing.T) {
 	})
 }
 
+func TestARunawayCallerDoesNotMultiplyItsLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, played := connect(t, client.Config{}, overloaded)
+		const calls = 20_000
+		var all sync.WaitGroup
+		for range calls {
+			all.Go(func() {
+				if _, err := tenant.DeleteVM(t.Context(), "a"); client.CodeOf(err) != client.CodeOverloaded {
+					t.Errorf("got %v, want the 429", err)
+				}
+			})
+			time.Sleep(time.Second / 2000)
+		}
+		if all.Wait(); len(played.requests) > calls*5/4 {
+			t.Errorf("%d calls made %d requests", calls, len(played.requests))
+		}
+
+		tenant, played = connect(t, client.Config{}, overloaded)
+		if _, err := tenant.DeleteVM(t.Context(), "a", client.NoRetryOverloaded()); client.CodeOf(err) != client.CodeOverloaded || len(played.requests) != 1 {
+			t.Errorf("told not to retry: %v, after %d requests", err, len(played.requests))
+		}
+	})
+}
+
+func TestALongWaitTakesFewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		done := time.Now().Add(6500 * time.Millisecond)
+		tenant, played := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+			hold, _ := time.ParseDuration(r.URL.Query().Get("timeout"))
+			if time.Sleep(min(hold, time.Until(done))); time.Now().Before(done) {
+				answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: &client.Change{Version: 7, Stage: client.Committed}})(w, r)
+			} else {
+				enforced(w, r)
+			}
+		})
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 3 || time.Now().After(done) {
+			t.Errorf("%v, after %d requests and %v late", err, len(played.requests), time.Since(done))
+		}
+	})
+}
+
 func TestOnlyAVerdictEndsDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for code, want := range map[client.Code]bool{client.CodeNotFound: false, client.CodeUnauthorized: true} {

@@ -64,6 +64,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		r.thread = new(thread)
 	}
 	var failed *endpoint
+	refusals := 0
 	inDoubt, patient := false, !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
 	giveUp := now.Add(c.cfg.RetryFor)
@@ -82,6 +83,8 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 		now = time.Now()
 		var pause time.Duration
+		// Each call that waits out a 429 comes back, so a caller that never slows down would multiply its own load.
+		mayRetry := patient && c.backingOff.Load() < maxBackingOff
 		switch {
 		case err.Code == CodeUnavailable:
 			inDoubt = inDoubt || write && !neverSent(err.cause)
@@ -93,18 +96,18 @@ func (c *Client) do(ctx context.Context, r call) error {
 			}
 		case err.Code == CodeOutdated:
 			pause = min(time.Duration(attempt)*time.Millisecond, time.Second)
-		case err.Code == CodeOverloaded && (inDoubt || patient):
-			pause = err.RetryAfter + jitter(250*time.Millisecond)
-		case err.Code == CodeWindowFull && !callersKey && patient:
+		case err.Code == CodeOverloaded && (inDoubt || mayRetry):
+			pause, refusals = backOff(err, refusals), refusals+1
+		case err.Code == CodeWindowFull && !callersKey && mayRetry:
 			// That key is refused for good, with all its attempts.
 			r.key, inDoubt = rand.Text(), false
-			pause = err.RetryAfter + jitter(250*time.Millisecond)
+			pause, refusals = backOff(err, refusals), refusals+1
 		default:
 			verdict := err.Code.Settles() && !err.foreign
 			err.InDoubt = write && !verdict && (inDoubt || callersKey || err.Code == CodeInternal)
 			return err
 		}
-		if now = now.Add(pause); now.After(giveUp) || !sleep(ctx, pause) {
+		if now = now.Add(pause); now.After(giveUp) || !c.stayAway(ctx, pause, err) {
 			err.InDoubt = inDoubt || callersKey
 			if ctx.Err() != nil {
 				err.cause = ctx.Err()
@@ -112,6 +115,23 @@ func (c *Client) do(ctx context.Context, r call) error {
 			return err
 		}
 	}
+}
+
+// maxBackingOff is how many of a Client's calls may wait out a 429 at once. Further ones return it.
+const maxBackingOff = 1000
+
+// backOff spreads a call's retries further with each refusal.
+func backOff(refusal *Error, earlier int) time.Duration {
+	return refusal.RetryAfter + jitter(250*time.Millisecond<<min(earlier, 3))
+}
+
+// stayAway reports whether ctx outlived the pause after a failure.
+func (c *Client) stayAway(ctx context.Context, pause time.Duration, after *Error) bool {
+	if after.Status == http.StatusTooManyRequests {
+		c.backingOff.Add(1)
+		defer c.backingOff.Add(-1)
+	}
+	return sleep(ctx, pause)
 }
 
 func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte) *Error {
