@@ -55,6 +55,7 @@ type Client struct {
 
 // pool is what clients with different tokens share.
 type pool struct {
+	began     time.Time
 	http      *http.Client
 	endpoints []*endpoint
 	turn      atomic.Uint64
@@ -66,6 +67,7 @@ type endpoint struct {
 	base string
 	// shunnedUntil is 0 while the endpoint works, or else the time (Unix ns) of its next trial.
 	shunnedUntil atomic.Int64
+	answeredAt   atomic.Int64 // as a time.Duration since the pool began
 }
 
 // shunFor is the gap between trials of an endpoint that has failed.
@@ -82,7 +84,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.RetryFor == 0 {
 		cfg.RetryFor = 15 * time.Second
 	}
-	p := &pool{http: cfg.HTTPClient}
+	p := &pool{began: time.Now(), http: cfg.HTTPClient}
 	p.version.Store(&[]string{"0"})
 	for _, text := range cfg.Endpoints {
 		base := strings.TrimRight(strings.TrimSpace(text), "/")

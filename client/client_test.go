@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -132,6 +133,38 @@ func TestASilentControllerDelaysOnlyTheFirstCaller(t *testing.T) {
 			t.Errorf("%d calls were delayed", delayed)
 		}
 	})
+}
+
+// To send the write again would add to the load of a busy cluster, and leave it in doubt.
+func TestAControllerThatAnswersOthersIsGivenLonger(t *testing.T) {
+	for _, try := range []struct {
+		takes    time.Duration
+		attempts int
+	}{{4 * time.Second, 1}, {time.Minute, 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			var attempts atomic.Int32
+			tenant, _ := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+				if r.Header.Get("Idempotency-Key") == "slow" && attempts.Add(1) == 1 {
+					select {
+					case <-time.After(try.takes):
+					case <-r.Context().Done():
+					}
+				}
+				enforced(w, r)
+			})
+			var others sync.WaitGroup
+			others.Go(func() {
+				for range 200 {
+					time.Sleep(100 * time.Millisecond)
+					_, _ = tenant.DeleteVM(t.Context(), "b")
+				}
+			})
+			if _, err := tenant.DeleteVM(t.Context(), "a", client.IdempotencyKey("slow")); err != nil || int(attempts.Load()) != try.attempts {
+				t.Errorf("an answer that takes %v: %v, after %d attempts", try.takes, err, attempts.Load())
+			}
+			others.Wait()
+		})
+	}
 }
 
 func TestAnOutageEndsInDoubt(t *testing.T) {

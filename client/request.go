@@ -139,8 +139,8 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	defer cancel()
 	patience := c.cfg.AttemptTimeout + r.slow
 	var silent atomic.Bool
-	watchdog := time.AfterFunc(patience, func() { silent.Store(true); cancel() })
-	defer watchdog.Stop()
+	watchdog := c.watch(to, patience, func() { silent.Store(true); cancel() })
+	defer watchdog.stop()
 	unreachable := func(err error) *Error {
 		if u, ok := errors.AsType[*url.Error](err); ok {
 			err = u.Err
@@ -167,18 +167,19 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		return unreachable(err)
 	}
 	defer func() { _ = resp.Body.Close() }()
+	to.answeredAt.Store(int64(time.Since(c.began)))
 	if version := resp.Header[VersionHeader]; version != nil {
 		c.version.Store(&version)
 	}
 
 	if w, ok := r.out.(io.Writer); ok && resp.StatusCode == http.StatusOK {
 		// Part of a stream cannot be taken back, so it is not retried.
-		if _, err := io.Copy(w, watchedReader{resp.Body, watchdog, patience}); err != nil {
+		if _, err := io.Copy(w, watchedReader{resp.Body, watchdog}); err != nil {
 			return &Error{Code: CodeInternal, Message: "the download broke off: " + err.Error(), cause: err}
 		}
 		return nil
 	}
-	answer, err := io.ReadAll(watchedReader{resp.Body, watchdog, patience})
+	answer, err := io.ReadAll(watchedReader{resp.Body, watchdog})
 	if err != nil {
 		return unreachable(err)
 	}
@@ -233,21 +234,6 @@ func refusal(resp *http.Response, body []byte) *Error {
 		e.RetryAfter = time.Duration(seconds) * time.Second
 	}
 	return e
-}
-
-// watchedReader puts the watchdog back whenever bytes arrive.
-type watchedReader struct {
-	io.Reader
-	watchdog *time.Timer
-	patience time.Duration
-}
-
-func (r watchedReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	if err == nil {
-		r.watchdog.Reset(r.patience)
-	}
-	return n, err
 }
 
 func jitter(d time.Duration) time.Duration { return d/2 + mathrand.N(d/2) }
