@@ -3,13 +3,10 @@ package api
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
-	"reflect"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -166,38 +163,4 @@ func fromHuma(status int, message string, details []error) *client.Error {
 		}
 	}
 	return fail(client.CodeMalformed, "", "%s", message)
-}
-
-// fieldMark parts a field from its problem, since huma passes on only the text of a decoding error.
-const fieldMark = "\x00"
-
-func explainJSON(err error) error {
-	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return fmt.Errorf("%s%sexpected %s, not this %.40s", e.Field, fieldMark, jsonKind(e.Type), e.Value)
-	}
-	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("the body is not JSON at byte %d: %w", e.Offset, err)
-	}
-	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
-		return errors.New("the body ends before its JSON does")
-	}
-	if name, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
-		return fmt.Errorf("%.80s%sthere is no such field: /openapi.json lists the fields", strings.Trim(name, `"`), fieldMark)
-	}
-	return fmt.Errorf("%s%w", fieldMark, err)
-}
-
-func jsonKind(t reflect.Type) string {
-	switch t.Kind() {
-	case reflect.String:
-		return "a string"
-	case reflect.Slice:
-		return "an array"
-	case reflect.Struct, reflect.Map:
-		return "an object"
-	case reflect.Bool:
-		return "true or false"
-	default:
-		return "a whole number"
-	}
 }

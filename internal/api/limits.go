@@ -28,6 +28,11 @@ const (
 	unitBytes          = 8 << 10
 )
 
+// signal leaves out the slowest hosts, since waiting for a dead one costs no work.
+func (s *Server) signal() admission.Signal {
+	return admission.Signal{Delay: s.writes.Latency() + s.backend.Lag(), Hosts: int(s.fleet.Load())}
+}
+
 // reserve takes the request's share of memory before its body is read.
 func (c *caller) reserve() error {
 	size := c.request.ContentLength

@@ -3,13 +3,12 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -38,6 +37,7 @@ type Backend interface {
 	Peek(func(*state.State))
 	// Await returns once done holds. It tries again whenever a command touches the tenant.
 	Await(ctx context.Context, tenant id.Tenant, done func(*state.State) bool) error
+	AwaitEnforced(context.Context, id.Tenant, id.Version) error
 	Progress(id.Tenant, id.Version) rollout.Progress
 	Fleet() rollout.Overview
 	// Lag is how long the typical host takes over an update.
@@ -78,6 +78,7 @@ type Server struct {
 	open, unattended     *admission.Budget
 	reads, writes, files *admission.Gate
 	rollouts             *admission.Throttle
+	fleet                atomic.Int64 // how many hosts the latest request found
 }
 
 // New returns the API of a replica.
@@ -98,8 +99,8 @@ func New(backend Backend, opts Options) *Server {
 		reads:      admission.NewGate(allReads, tenantReads),
 		writes:     admission.NewGate(allWrites, tenantWrites),
 		files:      admission.NewGate(allFiles, tenantFiles),
-		rollouts:   admission.NewThrottle(backend.Lag),
 	}
+	s.rollouts = admission.NewThrottle(s.signal)
 	s.metrics = newMetrics(s)
 	s.api = huma.NewAPI(humaConfig(), adapter{s})
 	s.routes()
@@ -169,16 +170,3 @@ func humaConfig() huma.Config {
 }
 
 func marshal(w io.Writer, v any) error { return json.NewEncoder(w).Encode(v) }
-
-// unmarshal is strict, because a misspelt "ports" that was ignored would open every port.
-func unmarshal(data []byte, v any) error {
-	d := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	d.DisallowUnknownFields()
-	if err := d.Decode(v); err != nil {
-		return explainJSON(err)
-	}
-	if _, err := d.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("more text follows the JSON value")
-	}
-	return nil
-}

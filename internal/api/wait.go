@@ -119,9 +119,7 @@ func (s *Server) resume(ctx context.Context, w Waiting, g *goal) (*reply[client.
 }
 
 func (s *Server) awaitEnforced(ctx context.Context, g *goal) bool {
-	await := func(t id.Tenant) bool {
-		return s.backend.Await(ctx, t, func(st *state.State) bool { return st.Enforced(t, g.version) }) == nil
-	}
+	await := func(t id.Tenant) bool { return s.backend.AwaitEnforced(ctx, t, g.version) == nil }
 	g.enforced = await(g.tenant) && !slices.ContainsFunc(g.affected, func(t id.Tenant) bool { return !await(t) })
 	return g.enforced
 }

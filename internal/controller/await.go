@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -15,36 +16,51 @@ import (
 // The goroutine that applies commands tests them, so each is woken only once. Take mu inside a View.
 type waiters struct {
 	mu       sync.Mutex
-	byTenant map[id.Tenant][]*waiter
-	touched  []id.Tenant // reused by check
+	byTenant map[id.Tenant][]*waiter // in the order of from
+	touched  []id.Tenant             // reused by check
 }
 
 type waiter struct {
+	// from spares the test until the tenant's rollouts have come that far.
+	// Thousands of changes may wait behind a dead host, while the tenant goes on making more.
+	from id.Version
 	done func(*state.State) bool
 	met  chan struct{}
 }
 
 // Await returns once done holds. It tests it now, and after each run of commands that touches the tenant.
 func (c *controller) Await(ctx context.Context, tenant id.Tenant, done func(*state.State) bool) error {
-	var w *waiter
+	return c.await(ctx, tenant, &waiter{done: done})
+}
+
+// AwaitEnforced returns once a write to the tenant is in force on every host.
+func (c *controller) AwaitEnforced(ctx context.Context, tenant id.Tenant, v id.Version) error {
+	return c.await(ctx, tenant, &waiter{from: v, done: func(s *state.State) bool { return s.Enforced(tenant, v) }})
+}
+
+func (c *controller) await(ctx context.Context, tenant id.Tenant, w *waiter) error {
 	c.replica.View(func(s *state.State) {
-		if !done(s) {
-			w = &waiter{done, make(chan struct{})}
+		if !w.done(s) {
+			w.met = make(chan struct{})
 			c.waiters.add(tenant, w)
 		}
 	})
-	if w == nil {
+	if w.met == nil {
 		return nil
 	}
 	select {
 	case <-w.met:
 		return nil
 	case <-ctx.Done():
-		c.waiters.mu.Lock()
-		defer c.waiters.mu.Unlock()
-		c.waiters.drop(tenant, func(other *waiter) bool { return other == w })
+		c.waiters.remove(tenant, w)
 		return ctx.Err()
 	}
+}
+
+// upTo is how many of the waiters are from a version or before.
+func upTo(list []*waiter, v id.Version) int {
+	n, _ := slices.BinarySearchFunc(list, v, func(w *waiter, v id.Version) int { return cmp.Or(cmp.Compare(w.from, v), -1) })
+	return n
 }
 
 func (ws *waiters) add(tenant id.Tenant, w *waiter) {
@@ -53,11 +69,21 @@ func (ws *waiters) add(tenant id.Tenant, w *waiter) {
 	if ws.byTenant == nil {
 		ws.byTenant = map[id.Tenant][]*waiter{}
 	}
-	ws.byTenant[tenant] = append(ws.byTenant[tenant], w)
+	list := ws.byTenant[tenant]
+	ws.byTenant[tenant] = slices.Insert(list, upTo(list, w.from), w)
 }
 
-func (ws *waiters) drop(tenant id.Tenant, which func(*waiter) bool) {
-	if rest := slices.DeleteFunc(ws.byTenant[tenant], which); len(rest) > 0 {
+func (ws *waiters) remove(tenant id.Tenant, w *waiter) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.drop(tenant, w.from, func(other *waiter) bool { return other == w })
+}
+
+// drop looks only at the waiters from a version or before.
+func (ws *waiters) drop(tenant id.Tenant, v id.Version, which func(*waiter) bool) {
+	list := ws.byTenant[tenant]
+	n := upTo(list, v)
+	if rest := slices.Delete(list, len(slices.DeleteFunc(list[:n], which)), n); len(rest) > 0 {
 		ws.byTenant[tenant] = rest
 	} else {
 		delete(ws.byTenant, tenant)
@@ -65,7 +91,8 @@ func (ws *waiters) drop(tenant id.Tenant, which func(*waiter) bool) {
 }
 
 func (ws *waiters) release(s *state.State, tenant id.Tenant) {
-	ws.drop(tenant, func(w *waiter) bool {
+	// A change is confirmed no sooner than the floor reaches it, and one that altered nothing once all before it are.
+	ws.drop(tenant, max(s.Ledger().Floor(tenant), s.Ledger().Oldest(tenant)), func(w *waiter) bool {
 		done := w.done(s)
 		if done {
 			close(w.met)

@@ -155,6 +155,13 @@ func (g *Gate) Leave(ticket Ticket, done bool) {
 	g.dispatch(now)
 }
 
+// Latency is how long recent work has taken, once admitted.
+func (g *Gate) Latency() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.latency
+}
+
 // Queued returns the number of requests that wait for their turn.
 func (g *Gate) Queued() int {
 	g.mu.Lock()

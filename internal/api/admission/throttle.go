@@ -11,12 +11,16 @@ import (
 )
 
 const (
-	// tick is how often a Throttle that is in use looks at the hosts.
+	// tick is how often a Throttle that is in use reads its signal.
 	tick = 4 * time.Millisecond
 	// holdBack is the longest that a change is held back. A burst is through by then.
 	holdBack = 1200 * time.Millisecond
 	// requestCost is what the controllers spend on any change, in the unit of Cost.
 	requestCost = 100
+	// minShare lets a small tenant make a few changes at once.
+	minShare = 4 * requestCost
+	// maxTrips is the most trips for which a change that is larger than the window counts.
+	maxTrips = 4
 )
 
 // Cost is the work of a change. Its unit is one edit that one host is sent and applies.
@@ -24,20 +28,25 @@ func Cost(edits, hosts int) int { return requestCost + edits*hosts }
 
 // Throttle keeps a backlog from forming after the commit, where it would slow every
 // tenant. It lets only a window of work be on its way to hosts, and shares that max-min
-// fairly: a tenant that asks for less than the heaviest get is never held back.
+// fairly: a tenant that asks for less than the heaviest get is not held back.
 //
-// A tenant beyond its share queues. If that goes on for longer than a burst would,
-// its changes are refused as they arrive, until it has asked for no more than its share for a while.
+// A tenant beyond its share queues. Queues that outgrow a burst's are a flood: from then
+// on they are kept short by refusing changes as they arrive, until none has been refused for a while.
 type Throttle struct {
-	lag func() time.Duration
+	signal func() Signal
 
-	mu       sync.Mutex
-	window   window
-	share    int // the most that one tenant may have on its way, but for its last change
-	accounts map[id.Tenant]*account
-	flying   []flight // oldest first
-	queued   int      // the cost of all that is held back
-	tally    tally    // since tickedAt
+	mu     sync.Mutex
+	window window
+	aim    regime
+	// share is the most that one tenant may have on its way, but for its last change.
+	share int
+	// busy counts the tenants that have work on its way. No more join them once there are seats.
+	busy, seats int
+	accounts    map[id.Tenant]*account
+	flights     []flight
+	queued      int       // the cost of all that is held back
+	floodedAt   time.Time // when a change was last refused, or too much was held back
+
 	tickedAt time.Time
 	timer    *time.Timer // runs while any change is held back
 	timing   bool
@@ -45,41 +54,35 @@ type Throttle struct {
 }
 
 type account struct {
+	asked               meter
 	flying              int
 	revocations, others backlog
-	refusedAt           time.Time
+	queuedAt            time.Time // when its queues last ceased to be empty
 }
 
 func (a *account) queued() int { return a.revocations.cost + a.others.cost }
 
-func (a *account) refusing(now time.Time) bool { return now.Sub(a.refusedAt) < standing }
-
+// flight is a change that is held back or on its way.
 type flight struct {
-	account *account
-	cost    int
-	since   time.Time
+	account     *account
+	cost, trips int
+	since       time.Time
+	verdict     chan error // nil if it was never held back
 }
 
 // backlog is changes that are held back, oldest first.
 type backlog struct {
-	waiters []*waiter
+	flights []flight
 	cost    int
 }
 
-func (b *backlog) pop(verdict error) (cost int) {
-	w := b.waiters[0]
-	b.waiters[0], b.waiters, b.cost = nil, b.waiters[1:], b.cost-w.cost
-	w.verdict <- verdict
-	return w.cost
-}
-
 func (b *backlog) standsSince(at time.Time) bool {
-	return len(b.waiters) > 0 && b.waiters[0].since.Before(at)
+	return len(b.flights) > 0 && b.flights[0].since.Before(at)
 }
 
-// NewThrottle returns a throttle that asks lag how long the typical host takes over an update.
-func NewThrottle(lag func() time.Duration) *Throttle {
-	t := &Throttle{lag: lag, window: window{size: minWindow}, accounts: map[id.Tenant]*account{}}
+// NewThrottle returns a throttle that follows a signal, which must be quick to read.
+func NewThrottle(signal func() Signal) *Throttle {
+	t := &Throttle{signal: signal, aim: ordinary, accounts: map[id.Tenant]*account{}}
 	t.timer = time.AfterFunc(math.MaxInt64, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -91,19 +94,19 @@ func NewThrottle(lag func() time.Duration) *Throttle {
 
 // Pass returns when a change may go to the log, or with ErrOverloaded.
 func (t *Throttle) Pass(ctx context.Context, who id.Tenant, cost int, revocation bool) error {
-	w, err := t.arrive(who, cost, revocation)
-	if w == nil {
+	verdict, err := t.arrive(who, cost, revocation)
+	if verdict == nil {
 		return err
 	}
 	select {
-	case err := <-w.verdict:
+	case err := <-verdict:
 		return err
 	case <-ctx.Done():
-		return ctx.Err() // it keeps its place, so giving up and asking again gains nothing
+		return ctx.Err() // it is still charged, so giving up and asking again gains nothing
 	}
 }
 
-func (t *Throttle) arrive(who id.Tenant, cost int, revocation bool) (*waiter, error) {
+func (t *Throttle) arrive(who id.Tenant, cost int, revocation bool) (<-chan error, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
@@ -115,29 +118,57 @@ func (t *Throttle) arrive(who id.Tenant, cost int, revocation bool) (*waiter, er
 		a = &account{}
 		t.accounts[who] = a
 	}
-	queue, ahead := &a.others, a.queued()
+	size := int(t.window.size)
+	f := flight{account: a, cost: min(cost, size), trips: min(1+cost/size, maxTrips), since: now}
+	a.asked.add(f.cost)
+	queue, ahead, limit := &a.others, a.queued(), t.share
 	if revocation {
-		queue, ahead = &a.revocations, a.revocations.cost
+		queue, ahead, limit = &a.revocations, a.revocations.cost, 3*t.share
 	}
 	switch {
-	case ahead == 0 && a.flying < t.share:
-		t.admit(now, a, cost)
+	case ahead == 0 && t.hasRoom(a):
+		t.launch(now, f)
 		return nil, nil
-	case ahead >= t.share && a.refusing(now):
-		a.refusedAt = now
-		t.tally.refused += cost
+	case ahead > max(limit, f.cost) && t.sheds(now, a):
+		t.floodedAt = now
 		return nil, ErrOverloaded
 	}
-	w := &waiter{cost: cost, since: now, verdict: make(chan error, 1)}
-	queue.waiters, queue.cost = append(queue.waiters, w), queue.cost+cost
-	t.queued += cost
+	if a.queued() == 0 {
+		a.queuedAt = now
+	}
+	f.verdict = make(chan error, 1)
+	queue.flights, queue.cost, t.queued = append(queue.flights, f), queue.cost+f.cost, t.queued+f.cost
 	t.keepTime()
-	return w, nil
+	return f.verdict, nil
 }
 
-func (t *Throttle) admit(now time.Time, a *account, cost int) {
-	a.flying, t.tally.admitted = a.flying+cost, t.tally.admitted+cost
-	t.flying = append(t.flying, flight{a, cost, now})
+func (t *Throttle) flooded(now time.Time) bool { return now.Sub(t.floodedAt) < standing }
+
+// sheds reports whether the tenant's queue would stand. One that only has a few changes at once may wait.
+func (t *Throttle) sheds(now time.Time, a *account) bool {
+	farOver := float64(a.asked)*t.window.trip.Seconds() > float64(2*t.share)
+	return t.flooded(now) && (farOver || now.Sub(a.queuedAt) > standing || t.busy >= t.seats)
+}
+
+func (t *Throttle) hasRoom(a *account) bool {
+	return a.flying < t.share && (a.flying > 0 || t.busy < t.seats)
+}
+
+func (t *Throttle) launch(now time.Time, f flight) {
+	if f.account.flying == 0 {
+		t.busy++
+	}
+	f.account.flying += f.cost
+	t.window.admitted.add(f.cost)
+	f.since = now
+	t.flights = append(t.flights, f)
+}
+
+func (t *Throttle) answer(queue *backlog, verdict error) flight {
+	f := queue.flights[0]
+	queue.flights, queue.cost, t.queued = queue.flights[1:], queue.cost-f.cost, t.queued-f.cost
+	f.verdict <- verdict
+	return f
 }
 
 func (t *Throttle) keepTime() {
@@ -147,52 +178,81 @@ func (t *Throttle) keepTime() {
 	}
 }
 
-// advance lands the work that hosts should have by now, and shares out the room.
+// advance follows the signal, and shares out the room that there is by now.
 func (t *Throttle) advance(now time.Time) {
-	t.window.adjust(now.Sub(t.tickedAt), t.lag(), t.tally, t.queued)
-	t.tickedAt, t.tally = now, tally{}
-	for len(t.flying) > 0 && now.Sub(t.flying[0].since) >= t.window.trip {
-		t.flying[0].account.flying -= t.flying[0].cost
-		t.flying = t.flying[1:]
+	signal, interval := t.signal(), now.Sub(t.tickedAt)
+	t.tickedAt = now
+	t.window.adjust(interval, signal, t.aim, t.queued > 0)
+	t.land(now)
+	t.divide(now, signal, fading(interval))
+	if t.queued == 0 {
+		return
 	}
+	if t.queued > t.window.serves(holdBack) {
+		t.floodedAt = now
+	}
+	// A map's order is random, which is fair when there is not room for one change of each tenant.
+	for _, a := range t.accounts {
+		t.serve(now, a, &a.revocations, revocationPatience)
+	}
+	for _, a := range t.accounts {
+		t.serve(now, a, &a.others, 2*patience)
+	}
+	t.keepTime()
+}
 
+// land ends the flights that the typical host should have by now.
+func (t *Throttle) land(now time.Time) {
+	t.flights = slices.DeleteFunc(t.flights, func(f flight) bool {
+		if now.Sub(f.since) < min(time.Duration(f.trips)*t.window.trip, standing) {
+			return false
+		}
+		if f.account.flying -= f.cost; f.account.flying == 0 {
+			t.busy--
+		}
+		return true
+	})
+}
+
+// divide sets the share and the aim from what tenants ask for, and forgets the idle ones.
+func (t *Throttle) divide(now time.Time, signal Signal, fade meter) {
+	var all, most meter
 	t.demands = t.demands[:0]
 	for who, a := range t.accounts {
+		a.asked *= fade
+		all, most = all+a.asked, max(most, a.asked)
 		if demand := a.flying + a.queued(); demand > 0 {
 			t.demands = append(t.demands, demand)
-		} else if !a.refusing(now) {
+		} else {
 			delete(t.accounts, who)
 		}
 	}
-	t.share = fairShare(t.demands, int(t.window.size))
-	if t.queued > 0 {
-		for _, a := range t.accounts {
-			t.serve(now, a)
+	switch {
+	case most > all/2 && float64(most) > runawayPeaks*signal.peak():
+		if t.aim != runaway {
+			t.window.size = t.window.floor(signal, runaway) // to shrink it step by step would take half a second
 		}
+		t.aim = runaway
+	case t.flooded(now):
+		t.aim = flood
+	default:
+		t.aim = ordinary
 	}
-	if t.queued > 0 {
-		t.keepTime()
+	t.share, t.seats = max(fairShare(t.demands, int(t.window.size)), minShare), int(t.window.size)/requestCost
+	if t.aim == runaway {
+		t.seats = max(t.seats, int(t.window.floor(signal, ordinary))/requestCost)
 	}
 }
 
-// serve admits what the tenant has room for, and refuses what cannot be admitted soon.
-func (t *Throttle) serve(now time.Time, a *account) {
-	t.queued -= a.queued()
-	queues := [...]*backlog{&a.revocations, &a.others}
-	for _, queue := range queues {
-		for len(queue.waiters) > 0 && a.flying < t.share {
-			t.admit(now, a, queue.pop(nil))
-		}
+// serve admits what the tenant has room for, and refuses what has waited too long.
+func (t *Throttle) serve(now time.Time, a *account, queue *backlog, inFlood time.Duration) {
+	for len(queue.flights) > 0 && t.hasRoom(a) {
+		t.launch(now, t.answer(queue, nil))
 	}
-	if late := now.Add(-holdBack); a.revocations.standsSince(late) || a.others.standsSince(late) {
-		a.refusedAt = now
-		for _, queue := range queues {
-			for queue.standsSince(late) || len(queue.waiters) > 1 && queue.cost > 2*t.share {
-				t.tally.refused += queue.pop(ErrOverloaded)
-			}
-		}
+	for queue.standsSince(now.Add(-holdBack)) || t.sheds(now, a) && queue.standsSince(now.Add(-inFlood)) {
+		t.answer(queue, ErrOverloaded)
+		t.floodedAt = now
 	}
-	t.queued += a.queued()
 }
 
 // fairShare is the most that each may have, if those that ask for less get all of
@@ -201,7 +261,7 @@ func fairShare(demands []int, total int) int {
 	slices.Sort(demands)
 	for i, demand := range demands {
 		if share := total / (len(demands) - i); demand > share || i == len(demands)-1 {
-			return max(share, 1)
+			return share
 		}
 		total -= demand
 	}

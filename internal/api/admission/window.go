@@ -5,59 +5,101 @@ import (
 	"time"
 )
 
-const (
-	// The typical host may lag by looseLag while most of what is asked for can be served. Once
-	// it cannot, a backlog would only slow the other tenants, so it is kept to tightLag.
-	looseLag = 128 * time.Millisecond
-	tightLag = 16 * time.Millisecond
-	// batching is how long a change waits for a host's next update, however idle that is.
-	batching = 32 * time.Millisecond
-	// minWindow keeps work flowing when the lag has some other cause than changes.
-	minWindow = 24_000
-	// headroom is how many times the recent load a window admits at once.
-	headroom = 3
-	// gain is the most that a window's logarithm moves in the time that a change takes to reach its hosts.
-	gain = 0.4
+// Signal is what a Throttle knows of the cluster.
+type Signal struct {
+	// Delay is how long a commit takes, and then the typical host.
+	Delay time.Duration
+	// Hosts is the size of the fleet.
+	Hosts int
+}
+
+// peak is a controller's third of the work a second that a fleet of this size is designed
+// for: 360 edits for each host, and 2,100 changes.
+func (s Signal) peak() float64 { return float64(120*s.Hosts + 700*requestCost) }
+
+// regime is what a window aims for. journal/admission.md has the reasons for the numbers.
+type regime struct {
+	// queue is how much of the delay may be queueing. A change meets it about ten times over.
+	queue time.Duration
+	// floor is how many times the peak is let through whatever the queue, unless trips are over floorTrip.
+	floor float64
+}
+
+var (
+	// This floor lets a burst of four times the peak through.
+	ordinary = regime{queue: 20 * time.Millisecond, floor: 4.4}
+	// A flood is no burst, and its refusals are work too.
+	flood = regime{queue: ordinary.queue, floor: 1.5}
+	// One tenant that asks for more than all others together, and more than runawayPeaks, may not slow them.
+	runaway = regime{queue: 4 * time.Millisecond, floor: flood.floor}
 )
 
-// window is how much work may be on its way to hosts. As in TCP's congestion
-// control by delay, it grows while it is full and hosts keep up, and shrinks while they do not.
+const (
+	// batching is how long a change may wait for a host's next update, however idle that is.
+	batching     = 32 * time.Millisecond
+	floorTrip    = 4 * batching
+	runawayPeaks = 3
+	// headroom is how many times the recent load a window admits at once.
+	headroom = 3
+	// gain is the most that a window's logarithm moves in one trip.
+	gain = 0.4
+	// baseMemory is how long the floor must fail to bring the delay down before that counts as its base.
+	baseMemory = 5 * time.Second
+)
+
+// meter is work a second, smoothed over about meterMemory.
+type meter float64
+
+const meterMemory = 250 * time.Millisecond
+
+func (m *meter) add(work int) { *m += meter(float64(work) / meterMemory.Seconds()) }
+
+// fading is what a meter is multiplied by when time passes.
+func fading(d time.Duration) meter { return meter(math.Exp(-float64(d) / float64(meterMemory))) }
+
+// window is how much work may be on its way to hosts. As in TCP's congestion control
+// by delay, it grows while it is full and nothing queues behind it, and shrinks while something does.
+//
+// Controllers do not confer, and they see much the same delay. So the queue aimed for must not depend on what
+// this one admits or refuses: the controller with the longest would take everything.
 type window struct {
 	size float64
 	// trip is how long admitted work counts against the size: until the typical host has it.
 	trip time.Duration
-	// admitted and refused are work a second, smoothed over about that long.
-	admitted, refused float64
+	// base is the delay of disks, distance and filters, which less work would not shorten.
+	base     time.Duration
+	admitted meter
 }
 
-// tally is the work that was admitted and refused in some interval.
-type tally struct{ admitted, refused int }
-
-// adjust takes note of an interval, and of the lag and the work held back at its end.
-func (w *window) adjust(interval, lag time.Duration, in tally, queued int) {
-	w.trip = min(batching+lag, standing)
-	fading := math.Exp(-interval.Seconds())
-	w.admitted, w.refused = w.admitted*fading+float64(in.admitted), w.refused*fading+float64(in.refused)
-	target := looseLag
-	if w.flooded(queued) {
-		target = tightLag
-	}
-	slack := float64(target-lag) / float64(max(target, lag))
+// adjust takes note of an interval, and of the signal at its end.
+func (w *window) adjust(interval time.Duration, signal Signal, aim regime, full bool) {
+	w.admitted *= fading(interval)
+	w.trip, w.base = min(batching+signal.Delay, standing), min(w.base, signal.Delay)
+	queue := signal.Delay - w.base
+	slack := float64(aim.queue-queue) / float64(max(aim.queue, queue))
 	step := gain * slack * min(float64(interval)/float64(w.trip), 1)
+	floor := w.floor(signal, aim)
 	if slack < 0 {
 		w.size *= math.Exp(step)
-	} else if queued > 0 {
-		// The added part lets controllers that began with unequal windows end with equal ones.
-		w.size += step * (w.size + minWindow)
+	} else if full {
+		// Growing by a sum and shrinking by a factor makes the controllers' windows alike.
+		w.size += step * (w.size/8 + floor)
 	}
-	// A window that goes unused says nothing of what hosts can take.
-	if rest := headroom * w.admitted * w.trip.Seconds(); queued == 0 && (w.size > rest || lag < tightLag) {
-		w.size = rest + (w.size-rest)*fading
+	// A window that goes unused says nothing of what the cluster can take.
+	if rest := headroom * float64(w.admitted) * w.trip.Seconds(); !full && w.size > rest {
+		w.size = rest + (w.size-rest)*float64(fading(interval))
 	}
-	w.size = max(w.size, minWindow)
+	if w.size <= floor {
+		w.size = floor
+		w.base += queue * min(interval, batching) / baseMemory
+	}
 }
 
-// flooded reports whether most work is being refused, or more is held back than can be served in time.
-func (w *window) flooded(queued int) bool {
-	return w.refused > w.admitted || float64(queued) > max(w.admitted, w.size/w.trip.Seconds())*holdBack.Seconds()
+func (w *window) floor(signal Signal, aim regime) float64 {
+	return aim.floor * signal.peak() * min(w.trip, floorTrip).Seconds()
+}
+
+// serves is how much work the window should let through in a time.
+func (w *window) serves(d time.Duration) int {
+	return int(max(float64(w.admitted), w.size/w.trip.Seconds()) * d.Seconds())
 }

@@ -185,6 +185,11 @@ func (b *Backend) Await(ctx context.Context, _ id.Tenant, done func(*state.State
 	}
 }
 
+// AwaitEnforced tests the version after every command.
+func (b *Backend) AwaitEnforced(ctx context.Context, t id.Tenant, v id.Version) error {
+	return b.Await(ctx, t, func(s *state.State) bool { return s.Enforced(t, v) })
+}
+
 // Progress blames the first host.
 func (b *Backend) Progress(t id.Tenant, v id.Version) rollout.Progress {
 	b.mu.RLock()
