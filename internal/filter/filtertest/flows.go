@@ -292,3 +292,45 @@ func callOverrulesAnAdmittedStray(w *world) {
 	f.dropped()
 	old.dropped()
 }
+
+// A stray segment to the outside passes as the start of a flow of the VM's own, which a host may masquerade.
+func straySegmentsSpoilNoCallFromOutside(w *world) {
+	a, caller := w.boot(red, w.h1, clients), outsider(w.h1, stranger)
+	w.enforce(red, add(clients, allEgress), add(clients, from(0, https)))
+	afterStrays := func(s service) flow {
+		f := w.flow(caller, a, s)
+		old := f.stray()
+		old.passes()
+		old.passes()
+		return f
+	}
+	answered := func(f flow) {
+		w.t.Helper()
+		f.out.passes()
+		if answer, err := packet.Parse(f.back.passes()); err != nil || answer.Src != a.Addr || answer.SrcPort != https.port {
+			w.t.Errorf("the answer came from %s:%d (%v)", answer.Src, answer.SrcPort, err)
+		}
+	}
+	f, reversed := afterStrays(https), afterStrays(https)
+	for range 3 {
+		answered(f)
+		answered(reversed)
+	}
+
+	// The call lives and dies by the ingress rule alone, and a refused call opens nothing.
+	refused := afterStrays(ssh)
+	refused.out.dropped()
+	w.net.Settle()
+	w.enforce(red, remove(clients, allEgress))
+	answered(f)
+	refused.back.dropped()
+	w.net.Settle()
+	w.enforce(red, remove(clients, from(0, https)), add(clients, allEgress))
+	f.dropped()
+
+	// The VM can call out on the same ports again.
+	own := reversed.stray()
+	own.header.Flags, own.header.Ack = packet.SYN, 0
+	own.passes()
+	own.passes()
+}

@@ -82,6 +82,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"RefusedFlowHasNoReplies", refusedFlowHasNoReplies},
 		{"StraySegmentsSpoilNoCall", straySegmentsSpoilNoCall},
 		{"CallOverrulesAnAdmittedStray", callOverrulesAnAdmittedStray},
+		{"StraySegmentsSpoilNoCallFromOutside", straySegmentsSpoilNoCallFromOutside},
 		{"FlowSurvivesAWipeOfEitherHost", flowSurvivesAWipe},
 		{"FloodSparesNeighbours", floodSparesNeighbours},
 		{"RelatedICMP", relatedICMP},

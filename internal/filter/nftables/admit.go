@@ -23,13 +23,23 @@ const (
 	tcpSYN, tcpACK = 0x02, 0x10
 	// callLife is how long an admitted SYN waits for its answer. A repeated SYN starts it again.
 	callLife = time.Minute
+	// strayLife is twice as long as conntrack keeps, by default, a flow that began with no SYN and has had no answer.
+	strayLife = 10 * time.Minute
 )
 
 func tcpFlagsAre(mask, want byte) nft.Step {
-	return slices.Concat(protocol.Is(unix.IPPROTO_TCP), nft.Payload(transport, 13, 1).And([]byte{mask}).Is(want))
+	return slices.Concat(isTCP, nft.Payload(transport, 13, 1).And([]byte{mask}).Is(want))
+}
+
+// sentCall and receivedCall are a packet's key in calls and strays.
+func sentCall(zone nft.Value) nft.Value { return nft.Join(zone, source, sourcePort, dest, destPort) }
+func receivedCall(zone nft.Value) nft.Value {
+	return nft.Join(zone, dest, destPort, source, sourcePort)
 }
 
 var (
+	isSYN = tcpFlagsAre(tcpSYN|tcpACK, tcpSYN)
+
 	flowMark  = nft.CT(unix.NFT_CT_MARK, 4)
 	flowState = nft.CT(unix.NFT_CT_STATE, 4)
 	direction = nft.CT(unix.NFT_CT_DIRECTION, 1)
@@ -71,7 +81,7 @@ func (p *program) admit() {
 	alone := func(name, role string, may, pass nft.Step) {
 		p.chain(name).
 			Rule(may, protocol.Is(unix.IPPROTO_ICMP), nft.Jump("icmp_"+role)).
-			Rule(may, protocol.Is(unix.IPPROTO_TCP), nft.Jump("tcp_"+role)).
+			Rule(may, isTCP, nft.Jump("tcp_"+role)).
 			Rule(pass).
 			Rule(nft.Drop)
 	}
@@ -85,14 +95,14 @@ func (p *program) admit() {
 	p.chain("lone_call").
 		Rule(nft.Jump("tcp_responder")).
 		Rule(isAllowed, scratch.Becomes(sets[locals].At(dest)),
-			calls.Keep(nft.Join(scratch.And(nft.U32(markZone)), dest, destPort, source, sourcePort), callLife)).
+			calls.Keep(receivedCall(scratch.And(nft.U32(markZone))), callLife)).
 		Rule(scratch.Becomes(constant(0)), passLone(dest, 0)).
 		Rule(nft.Drop)
-	answersCall := slices.Concat(tcpFlagsAre(tcpACK, tcpACK), nft.Join(markedZone, source, sourcePort, dest, destPort).In(calls))
+	answersCall := slices.Concat(tcpFlagsAre(tcpACK, tcpACK), sentCall(markedZone).In(calls))
 	p.chain("lone_answer").Rule(nft.Jump("tcp_answer")).Rule(passLone(source, markReply)).Rule(nft.Drop)
 	p.chain("answer").Rule(nft.Jump("turned_responder")).Rule(isAllowed, nft.Goto("send")).Rule(nft.Drop)
 	p.chain("untracked_from_tunnel").
-		Rule(asInitiator, tcpFlagsAre(tcpSYN|tcpACK, tcpSYN), nft.Goto("lone_call")).
+		Rule(asInitiator, isSYN, nft.Goto("lone_call")).
 		// If the stray segment was let in here, this host disowns the SYN-ACK too. It passes only as that segment did.
 		Rule(tcpFlagsAre(tcpSYN|tcpACK, tcpSYN|tcpACK), assign(markReply, 0)).
 		Rule(nft.Goto("lone_from_tunnel"))
@@ -112,7 +122,7 @@ func (p *program) admit() {
 		Rule(asReply, unconfirmed, nft.Drop).
 		Rule(asInitiator, direction.Is(nft.Reply), notTurned, nft.Goto("turn_to_turned_responder")).
 		Rule(asInitiator, direction.Is(nft.Original), isTurned, nft.Goto("turn_to_responder")).
-		Rule(asReply, direction.Is(nft.Original), notTurned, protocol.Is(unix.IPPROTO_TCP), nft.Goto("turn_to_turned_initiator")),
+		Rule(asReply, direction.Is(nft.Original), notTurned, isTCP, nft.Goto("turn_to_turned_initiator")),
 		"received", pass(flowZone, 0))
 	for _, role := range []string{"turned_responder", "responder", "turned_initiator"} {
 		p.chain("turn_to_"+role).
@@ -124,20 +134,31 @@ func (p *program) admit() {
 	judged(p.chain("to_neighbour").Rule(untracked, nft.Goto("lone_to_tunnel")),
 		"responder", slices.Concat(mark.Becomes(sets[locals].At(dest)), pass(mark, markDirect|markLocal)))
 
+	// To the outside a stray segment's flow is masqueraded, and conntrack would take a later caller's answers for
+	// part of it. So the flow is noted in strays, an admitted call on its ports in calls, and classify does the rest.
+	meetsStray := receivedCall(flowZone).In(strays)
+	p.chain("outside_call").
+		Rule(nft.Jump("received")).
+		Rule(isAllowed, calls.Keep(receivedCall(flowZone), strayLife)).
+		Rule(isAllowed, pass(flowZone, markDirect)).
+		Rule(nft.Drop)
+
 	// Link-local addresses are the host's own business, and often give out its credentials.
 	linkLocal := policy.PrefixFrom(netip.MustParsePrefix("169.254.0.0/16"))
 	judged(p.chain("to_outside").
 		Rule(untracked, nft.Drop).
-		Rule(nft.Join(inName, flowZone).NotIn(sets[sockets]), nft.Drop). // a flow of the address's last owner
+		Rule(nft.Join(inName, flowZone).NotIn(sets[sockets]), nft.Drop). // a flow of the address's last owner, or of no zone
 		Rule(inPrefix(dest, linkLocal), nft.Drop).
-		Rule(isUDP, destPort.Is(portBytes(p.tunnel.Port)...), nft.Drop),
+		Rule(isUDP, destPort.Is(portBytes(p.tunnel.Port)...), nft.Drop).
+		Rule(unanswered, direction.Is(nft.Original), tcpFlagsAre(tcpSYN, 0), strays.Keep(sentCall(flowZone), strayLife)),
 		"sent", pass(flowZone, markDirect))
 
 	judged(p.chain("from_outside").
 		Rule(source.In(sets[reserved]), nft.Drop).
 		Rule(nft.Jump(poolSource)).
 		Rule(untracked, nft.Goto("lone_from_outside")).
-		Rule(replyZone.IsNot(0, 0), nft.Drop), // an ICMP error about a flow between VMs
+		Rule(replyZone.IsNot(0, 0), nft.Drop). // an ICMP error about a flow between VMs
+		Rule(unconfirmed, isTCP, meetsStray, nft.Goto("outside_call")),
 		"received", pass(flowZone, markDirect))
 
 	for _, way := range []struct {

@@ -67,6 +67,7 @@ var (
 	toPort     = outName.Is([]byte(portPrefix)...)
 	fromTunnel = inName.Is(interfaceName(tunnelName)...)
 	toTunnel   = outName.Is(interfaceName(tunnelName)...)
+	isTCP      = protocol.Is(unix.IPPROTO_TCP)
 	isUDP      = protocol.Is(unix.IPPROTO_UDP)
 )
 
@@ -140,11 +141,12 @@ func gateChain() *nft.Chain {
 // Two VMs of a tenant on this host share a zone of their own, which ends with either.
 func (p *program) classify() {
 	const moreFragments = 0x20
+	notFirstFragment := nft.Payload(network, 6, 1).And([]byte{moreFragments}).Is(0)
 	zoneOneWay := flowZone.Becomes(markedZone)
 	p.hook("classify", "filter", unix.NF_INET_PRE_ROUTING, beforeReassembly).
 		Rule(fromPort, nft.Goto("classify_port")).
 		Rule(fromTunnel, zoneBothWays, nft.Accept).
-		Rule(p.forTunnel(), nft.Payload(network, 6, 1).And([]byte{moreFragments}).Is(0), nft.NoTrack, nft.Accept).
+		Rule(p.forTunnel(), notFirstFragment, nft.NoTrack, nft.Accept).
 		Rule(mark.Becomes(sets[locals].At(dest)), marking(mark, markDirect), zoneOneWay)
 
 	sender := nft.Join(inName, sourceMAC, source)
@@ -155,8 +157,13 @@ func (p *program) classify() {
 	p.chain("classify_dest").
 		Rule(mark.Becomes(sets[neighbours].At(source, dest)), zoneBothWays, nft.Accept).
 		Rule(nft.Jump(poolDest)).
-		Rule(dest.NotIn(sets[reserved]), marking(mark, markDirect), zoneOneWay, nft.Accept).
+		Rule(dest.NotIn(sets[reserved]), marking(mark, markDirect), nft.Goto("classify_outside")).
 		Rule(nft.Drop)
+	// With no zone, an answer finds its caller's flow and not the stray segment's. It can start no flow: see to_outside.
+	p.chain("classify_outside").
+		Rule(isSYN, calls.Forget(sentCall(markedZone))).
+		Rule(isTCP, notFirstFragment, sentCall(markedZone).In(calls), nft.Accept).
+		Rule(zoneOneWay, nft.Accept)
 }
 
 const (

@@ -87,8 +87,10 @@ var (
 	tickets = &nft.Set{Name: "tickets", Key: nft.Number, Flags: unix.NFT_SET_TIMEOUT}
 	// flowCounts counts each zone's tracked flows, in several lists.
 	flowCounts = &nft.Set{Name: "flow_counts", Key: nft.Tuple(nft.Number, nft.Number), Flags: unix.NFT_SET_EVAL}
-	// calls holds the SYNs that were admitted though conntrack disowned them: zone . VM . its port . caller . its port
+	// calls holds the SYNs that were admitted though a stray segment's flow has their ports: zone . VM . its port . caller . its port
 	calls = &nft.Set{Name: "calls", Key: nft.Tuple(nft.Number, nft.IPv4, nft.Port, nft.IPv4, nft.Port), Flags: unix.NFT_SET_EVAL | unix.NFT_SET_TIMEOUT}
+	// strays holds, by the same key, the flows to the outside that began with no SYN.
+	strays = &nft.Set{Name: "strays", Key: calls.Key, Flags: calls.Flags}
 	// notes holds the record and the memo, as comments. No rule reads it.
 	notes = &nft.Set{Name: "notes", Key: nft.Number}
 )

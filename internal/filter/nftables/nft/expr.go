@@ -179,6 +179,13 @@ func (s *Set) Keep(key Value, timeout time.Duration) Step {
 		bytes(unix.NFTA_DYNSET_TIMEOUT, binary.BigEndian.AppendUint64(nil, uint64(timeout.Milliseconds()))))...)
 }
 
+// Forget takes a key out of a dynamic set, if it is there.
+func (s *Set) Forget(key Value) Step {
+	const remove = 2 // NFT_DYNSET_OP_DELETE
+	return append(key.load(first), step("dynset", attrs{}.string(unix.NFTA_DYNSET_SET_NAME, s.Name).
+		u32(unix.NFTA_DYNSET_OP, remove).u32(unix.NFTA_DYNSET_SREG_KEY, first))...)
+}
+
 func verdict(code int32, chain string) Step {
 	v := attrs{}.u32(unix.NFTA_VERDICT_CODE, uint32(code))
 	if chain != "" {
