@@ -21,10 +21,7 @@ type compiler struct {
 	// may be deleted. That takes long for a large tenant, so it is done a step at a time.
 	idle map[id.Tenant]time.Time
 
-	entries      map[key]entry
-	serviceLists map[string]*serviceList
-	listNumbers  map[uint32]bool
-	lastList     uint32
+	entries map[key]entry
 
 	localsChanged bool
 	err           error // the first thing in this update that cannot be installed
@@ -78,12 +75,13 @@ func (c *compiler) update(u *policy.Update) error {
 }
 
 func (c *compiler) reset() {
-	c.clear(hostAddrs, services)
+	c.clear(hostAddrs, entries)
+	c.services.releaseAll()
 	for name := range c.directory.held {
 		c.idle[name] = time.Time{}
 	}
 	c.tenants, c.localsChanged = map[id.Tenant]*tenant{}, true
-	c.entries, c.serviceLists, c.listNumbers = map[key]entry{}, map[string]*serviceList{}, map[uint32]bool{}
+	c.entries = map[key]entry{}
 }
 
 func (c *compiler) drop(name id.Tenant) {

@@ -1,9 +1,7 @@
 package nftables
 
 import (
-	"encoding/binary"
 	"fmt"
-	"iter"
 
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
@@ -46,7 +44,7 @@ func (t *tenant) Entry(local policy.Addr, side policy.Side, peer policy.Peer, al
 	old := t.entries[k]
 	switch {
 	case len(allowed) > 0:
-		t.entries[k] = entry{t.id, t.acquire(allowed)}
+		t.entries[k] = entry{t.id, t.services.acquire(allowed)}
 		t.put(k, number(t.entries[k].list.number))
 	case old.tenant != t.id: // The address has gone to another tenant earlier in this update.
 		return
@@ -55,75 +53,13 @@ func (t *tenant) Entry(local policy.Addr, side policy.Side, peer policy.Peer, al
 		t.delete(k)
 	}
 	if old.list != nil {
-		t.release(old.list)
+		t.services.release(old.list)
 	}
 }
 
 type entry struct {
 	tenant id.Tenant
 	list   *serviceList
-}
-
-// serviceList is a set of services in the kernel. Entries that allow the same share one.
-type serviceList struct {
-	number   uint32
-	name     string
-	services policy.Services
-	users    int
-}
-
-func (c *compiler) acquire(allowed policy.Services) *serviceList {
-	var name []byte
-	for _, r := range allowed {
-		name = binary.LittleEndian.AppendUint64(name, uint64(r.Lo)<<32|uint64(r.Hi))
-	}
-	l := c.serviceLists[string(name)]
-	if l == nil {
-		for c.lastList++; c.listNumbers[c.lastList]; c.lastList++ {
-		}
-		l = &serviceList{number: c.lastList, name: string(name), services: allowed}
-		c.serviceLists[l.name], c.listNumbers[l.number] = l, true
-		for k := range l.keys() {
-			c.put(k, value{})
-		}
-	}
-	l.users++
-	return l
-}
-
-func (c *compiler) release(l *serviceList) {
-	if l.users--; l.users == 0 {
-		delete(c.serviceLists, l.name)
-		delete(c.listNumbers, l.number)
-		for k := range l.keys() {
-			c.delete(k)
-		}
-	}
-}
-
-// keys cuts the list's ranges into the largest blocks that the rules look for.
-func (l *serviceList) keys() iter.Seq[key] {
-	block := func(fixed uint32, s policy.Service) key {
-		return services.key().number(l.number).number(fixed).field(byte(s.Proto())).field(portBytes(s.Port())...)
-	}
-	return func(yield func(key) bool) {
-		for _, r := range l.services {
-			if r == policy.EveryService {
-				yield(block(everyService, 0))
-				return
-			}
-			for s := r.Lo; s <= r.Hi; {
-				free := uint32(16)
-				for s&(1<<free-1) != 0 || s+1<<free-1 > r.Hi {
-					free -= portStep
-				}
-				if !yield(block(16-free, s)) {
-					return
-				}
-				s += 1 << free
-			}
-		}
-	}
 }
 
 // stageLocals writes anew the few elements that describe the VMs on this host.

@@ -128,7 +128,7 @@ func TestTamperingIsRepaired(t *testing.T) {
 	t.Parallel()
 	for _, command := range []string{
 		"flush ruleset", "flush table ip palisade", "delete table netdev palisade", "flush chain ip palisade responder_list",
-		"flush map ip palisade slots", "flush map ip palisade entries", "add table ip palisade { flags dormant; }",
+		"flush map ip palisade slots", "flush map ip palisade entries", "flush set ip palisade services", "add table ip palisade { flags dormant; }",
 	} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()

@@ -7,9 +7,10 @@ import (
 // mirror holds the elements that the kernel has, and those that it should have
 // next. Only the difference is sent, so callers may delete and put back freely.
 type mirror struct {
-	held      [setCount]map[key]value // for all sets but the directory's
+	held      [setCount]map[key]value // for all sets but those of the two below
 	staged    map[key]change
 	directory directory
+	services  serviceTable
 	// unknown says that the large sets hold what an earlier agent left, which a Reset replaces.
 	unknown bool
 }
@@ -20,7 +21,7 @@ type change struct {
 }
 
 func newMirror() *mirror {
-	m := &mirror{staged: map[key]change{}, directory: newDirectory()}
+	m := &mirror{staged: map[key]change{}, directory: newDirectory(), services: newServiceTable()}
 	for set := range m.held {
 		m.held[set] = map[key]value{}
 	}
@@ -62,11 +63,12 @@ func (d *difference) note(k key, was, is change) {
 
 // flush adds the staged changes to a batch, and takes them for made. It reports whether there were any.
 func (m *mirror) flush(b *nft.Batch) (changed bool) {
-	if len(m.staged)+len(m.directory.staged) == 0 {
+	if len(m.staged)+len(m.directory.staged)+len(m.services.staged) == 0 {
 		return false
 	}
 	var d difference
 	m.directory.flush(&d)
+	m.services.flush(&d)
 	for k, is := range m.staged {
 		held := m.held[k.set]
 		v, present := held[k]
@@ -125,7 +127,7 @@ func readMirror(c *nft.Conn) (*mirror, error) {
 
 // spotCheck looks for one element of each set, which finds any that has been flushed.
 func (m *mirror) spotCheck(c *nft.Conn) error {
-	keys := m.directory.sample()
+	keys := append(m.directory.sample(), m.services.sample()...)
 	for _, held := range m.held {
 		for k := range held {
 			keys = append(keys, k)
