@@ -96,7 +96,6 @@ func talkers(b *testing.B, plain bool) (conns [3]socket) {
 		}
 		must(b, h.Apply(u))
 		h.lease(time.Hour)
-		defer trial(h, i, vms)
 		nets[i] = h.net
 	}
 	for i, vm := range vms {
