@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,6 +47,11 @@ func (p *Ports) UnmarshalJSON(b []byte) error {
 func textOrNumber(b []byte, text *string) error {
 	if len(b) > 0 && (b[0] == '-' || '0' <= b[0] && b[0] <= '9') {
 		*text = string(b)
+		return nil
+	}
+	// A second decoder would go deep enough to double the stack of every request that has a rule.
+	if len(b) > 1 && b[0] == '"' && b[len(b)-1] == '"' && !bytes.ContainsRune(b, '\\') {
+		*text = string(b[1 : len(b)-1])
 		return nil
 	}
 	return json.Unmarshal(b, text)

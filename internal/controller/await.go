@@ -101,27 +101,27 @@ func (ws *waiters) release(s *state.State, tenant id.Tenant) {
 	})
 }
 
-func (ws *waiters) check(r *replica.Replica, results []replica.Applied) {
+func (ws *waiters) check(s *state.State, results []replica.Applied) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
 	ws.touched = ws.touched[:0]
 	for i := range results {
-		ws.touched = append(ws.touched, results[i].Touched...)
+		for _, tenant := range results[i].Touched {
+			if ws.byTenant[tenant] != nil {
+				ws.touched = append(ws.touched, tenant)
+			}
+		}
 	}
 	slices.Sort(ws.touched)
-	r.View(func(s *state.State) {
-		ws.mu.Lock()
-		defer ws.mu.Unlock()
-		for _, tenant := range slices.Compact(ws.touched) {
-			ws.release(s, tenant)
-		}
-	})
+	for _, tenant := range slices.Compact(ws.touched) {
+		ws.release(s, tenant)
+	}
 }
 
-func (ws *waiters) checkAll(r *replica.Replica) {
-	r.View(func(s *state.State) {
-		ws.mu.Lock()
-		defer ws.mu.Unlock()
-		for tenant := range maps.Keys(ws.byTenant) {
-			ws.release(s, tenant)
-		}
-	})
+func (ws *waiters) checkAll(s *state.State) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	for tenant := range maps.Keys(ws.byTenant) {
+		ws.release(s, tenant)
+	}
 }

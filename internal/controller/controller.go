@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // Config sets up a controller. Only Node is required.
@@ -144,7 +145,10 @@ func (m machine) Apply(commands [][]byte) {
 		panic(fmt.Errorf("cannot apply the log: %w", err))
 	}
 	m.submissions.resolve(results)
-	m.waiters.check(m.replica, results)
+	m.replica.View(func(s *state.State) {
+		m.submissions.date(s)
+		m.waiters.check(s, results)
+	})
 	m.noteOutcomes(results)
 }
 
@@ -154,7 +158,10 @@ func (m machine) Restore(from io.Reader) error {
 	if err := m.replica.Restore(m.Now(), from); err != nil {
 		return err
 	}
-	m.waiters.checkAll(m.replica)
+	m.replica.View(func(s *state.State) {
+		m.submissions.date(s)
+		m.waiters.checkAll(s)
+	})
 	m.submissions.retryAll()
 	return nil
 }

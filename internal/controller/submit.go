@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
@@ -22,7 +23,11 @@ type submissions struct {
 	open map[state.RequestID]*submission
 	// current says that the replica has caught up since it started.
 	current atomic.Bool
+	// version is the replica's, kept here so that a submission need not wait for the state's lock.
+	version atomic.Uint64
 }
+
+func (s *submissions) date(st *state.State) { s.version.Store(uint64(st.Ledger().Version())) }
 
 type submission struct {
 	// wake is raised when result is set, or else to have the command proposed again.
@@ -84,7 +89,7 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 		c.submissions.current.Store(true)
 	}
 	command.At, command.Request.Nonce = state.TimeOf(time.Now()), rand.Uint64()|1
-	c.replica.View(func(s *state.State) { command.Request.After = s.Ledger().Version() })
+	command.Request.After = id.Version(c.submissions.version.Load())
 	data, sub := command.Encode(), c.submissions.add(command.Request)
 	defer c.submissions.remove(command.Request)
 	again := time.NewTimer(proposeAgain)

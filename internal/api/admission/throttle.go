@@ -50,7 +50,9 @@ type Throttle struct {
 	tickedAt time.Time
 	timer    *time.Timer // runs while any change is held back
 	timing   bool
-	demands  []int // reused
+	// divide fills these.
+	demands []int
+	waiting []*account
 }
 
 type account struct {
@@ -191,11 +193,11 @@ func (t *Throttle) advance(now time.Time) {
 	if t.queued > t.window.serves(holdBack) {
 		t.floodedAt = now
 	}
-	// A map's order is random, which is fair when there is not room for one change of each tenant.
-	for _, a := range t.accounts {
+	// They are in a map's order, which is random, and so fair when there are too few seats.
+	for _, a := range t.waiting {
 		t.serve(now, a, &a.revocations, revocationPatience)
 	}
-	for _, a := range t.accounts {
+	for _, a := range t.waiting {
 		t.serve(now, a, &a.others, 2*patience)
 	}
 	t.keepTime()
@@ -217,10 +219,13 @@ func (t *Throttle) land(now time.Time) {
 // divide sets the share and the aim from what tenants ask for, and forgets the idle ones.
 func (t *Throttle) divide(now time.Time, signal Signal, fade meter) {
 	var all, most meter
-	t.demands = t.demands[:0]
+	t.demands, t.waiting = t.demands[:0], t.waiting[:0]
 	for who, a := range t.accounts {
 		a.asked *= fade
 		all, most = all+a.asked, max(most, a.asked)
+		if a.queued() > 0 {
+			t.waiting = append(t.waiting, a)
+		}
 		if demand := a.flying + a.queued(); demand > 0 {
 			t.demands = append(t.demands, demand)
 		} else {
