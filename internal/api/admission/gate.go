@@ -56,6 +56,9 @@ type Gate struct {
 	turns               list.List             // of *tenant: those with a queue and room of their own
 	// calm is when the queues were last empty or the work last stalled; lastLeft, when work last completed.
 	calm, lastLeft time.Time
+	// steady is latency, but only of work that was done, and began after the last stall that held any up.
+	steady    time.Duration
+	stalledAt time.Time
 }
 
 type tenant struct {
@@ -147,19 +150,24 @@ func (g *Gate) Leave(ticket Ticket, done bool) {
 	ticket.tenant.busy -= ticket.cost
 	g.review(ticket.tenant)
 	if now.Sub(g.lastLeft) > stall {
-		g.calm = now
+		if g.calm = now; now.Sub(ticket.began) > stall {
+			g.stalledAt = now
+		}
 	}
 	if done {
 		g.lastLeft = now
 	}
+	if done && !ticket.began.Before(g.stalledAt) {
+		g.steady += (now.Sub(ticket.began) - g.steady) / smoothing
+	}
 	g.dispatch(now)
 }
 
-// Latency is how long recent work has taken, once admitted.
+// Latency is how long recent work has taken, once admitted. An election or a lost quorum does not count.
 func (g *Gate) Latency() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.latency
+	return g.steady
 }
 
 // Queued returns the number of requests that wait for their turn.

@@ -164,3 +164,30 @@ func TestHeavyTenantsLeaveSomeBudget(t *testing.T) {
 		t.Error("what was returned is not free")
 	}
 }
+
+// Otherwise the throttle would answer an outage with 429s, which keep a client where it is.
+func TestAStallIsNotLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(Limit{128, 128, 0}, Limit{128, 128, 0})
+		round := func(takes time.Duration, done bool) {
+			var tickets []Ticket
+			for range 100 {
+				ticket, _ := gate.Enter(t.Context(), 1, 1, false)
+				tickets = append(tickets, ticket)
+			}
+			time.Sleep(takes)
+			for _, ticket := range tickets {
+				gate.Leave(ticket, done)
+			}
+		}
+		round(quick, true)
+		round(2*time.Second, false)
+		round(time.Second, true)
+		if got := gate.Latency(); got < quick/2 || got > quick {
+			t.Errorf("after an outage the latency is %v", got)
+		}
+		if round(100*time.Millisecond, true); gate.Latency() < 90*time.Millisecond {
+			t.Errorf("on a slow log the latency is %v", gate.Latency())
+		}
+	})
+}

@@ -60,6 +60,7 @@ type account struct {
 	flying              int
 	revocations, others backlog
 	queuedAt            time.Time // when its queues last ceased to be empty
+	refusedAt           time.Time
 }
 
 func (a *account) queued() int { return a.revocations.cost + a.others.cost }
@@ -132,7 +133,7 @@ func (t *Throttle) arrive(who id.Tenant, cost int, revocation bool) (<-chan erro
 		t.launch(now, f)
 		return nil, nil
 	case ahead > max(limit, f.cost) && t.sheds(now, a):
-		t.floodedAt = now
+		t.floodedAt, a.refusedAt = now, now
 		return nil, ErrOverloaded
 	}
 	if a.queued() == 0 {
@@ -149,7 +150,8 @@ func (t *Throttle) flooded(now time.Time) bool { return now.Sub(t.floodedAt) < s
 // sheds reports whether the tenant's queue would stand. One that only has a few changes at once may wait.
 func (t *Throttle) sheds(now time.Time, a *account) bool {
 	farOver := float64(a.asked)*t.window.trip.Seconds() > float64(2*t.share)
-	return t.flooded(now) && (farOver || now.Sub(a.queuedAt) > standing || t.busy >= t.seats)
+	stands := now.Sub(a.queuedAt) > standing || now.Sub(a.refusedAt) < standing
+	return t.flooded(now) && (farOver || stands || t.busy >= t.seats)
 }
 
 func (t *Throttle) hasRoom(a *account) bool {
@@ -256,7 +258,7 @@ func (t *Throttle) serve(now time.Time, a *account, queue *backlog, inFlood time
 	}
 	for queue.standsSince(now.Add(-holdBack)) || t.sheds(now, a) && queue.standsSince(now.Add(-inFlood)) {
 		t.answer(queue, ErrOverloaded)
-		t.floodedAt = now
+		t.floodedAt, a.refusedAt = now, now
 	}
 }
 

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ type fleet struct {
 	base     time.Duration // the delay with no queue
 	// It does nothing for stall, from the third second on.
 	stall time.Duration
+	hosts int // if not fleetHosts
 	// only is how many controllers are used, if not all.
 	only int
 
@@ -60,7 +62,7 @@ func (f *fleet) run(t *testing.T, demands ...*demand) {
 		signal := func() Signal {
 			f.mu.Lock()
 			defer f.mu.Unlock()
-			return Signal{Delay: f.base + max(time.Until(f.free), 0), Hosts: fleetHosts}
+			return Signal{Delay: f.base + max(time.Until(f.free), 0), Hosts: cmp.Or(f.hosts, fleetHosts)}
 		}
 		throttles := []*Throttle{NewThrottle(signal), NewThrottle(signal), NewThrottle(signal)}
 		if f.only > 0 {
@@ -110,6 +112,7 @@ func TestWhatIsNotOverloadIsNotRefused(t *testing.T) {
 	}{
 		"a burst beyond capacity":           {&fleet{capacity: 5.5e6}, burst()},
 		"a burst on a slow disk":            {&fleet{capacity: 7e6, base: 80 * time.Millisecond}, burst()},
+		"a slow leader":                     {&fleet{capacity: 7e6, base: 1500 * time.Millisecond}, kestrel(1, 0, length)},
 		"an election":                       {&fleet{capacity: 7e6, stall: time.Second}, kestrel(1, 0, length)},
 		"ten times the peak, with the room": {&fleet{capacity: 30e6}, kestrel(10, 0, 3*time.Second)},
 		"a burst at one controller":         {&fleet{capacity: 10e6, only: 1}, burst()},
@@ -166,9 +169,9 @@ func TestOverloadIsSharedByCost(t *testing.T) {
 }
 
 func TestACrowdOfSmallTenantsCannotBuildABacklog(t *testing.T) {
-	crowd := &demand{perSecond: 20_000, first: 1, tenants: 100_000, edits: 1, hosts: 0, length: 6 * time.Second, settle: 3 * time.Second}
-	(&fleet{capacity: 1.2e6}).run(t, crowd)
-	if len(crowd.served) < 25_000 || percentile(crowd.served, 100) > 2*time.Second {
+	crowd := &demand{perSecond: 15_000, first: 1, tenants: 100_000, edits: 1, hosts: 0, length: 6 * time.Second, settle: 3 * time.Second}
+	(&fleet{capacity: 750_000, hosts: 500}).run(t, crowd)
+	if len(crowd.served) < 15_000 || percentile(crowd.served, 100) > 500*time.Millisecond {
 		t.Errorf("%d served, in up to %v", len(crowd.served), percentile(crowd.served, 100))
 	}
 }

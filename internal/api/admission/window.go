@@ -21,13 +21,14 @@ func (s Signal) peak() float64 { return float64(120*s.Hosts + 700*requestCost) }
 type regime struct {
 	// queue is how much of the delay may be queueing. A change meets it about ten times over.
 	queue time.Duration
-	// floor is how many times the peak is let through whatever the queue, unless trips are over floorTrip.
-	floor float64
+	// floor is how many times the peak is let through whatever the queue, while trips are under floorTrip.
+	// least is the same for trips of any length.
+	floor, least float64
 }
 
 var (
-	// This floor lets a burst of four times the peak through.
-	ordinary = regime{queue: 20 * time.Millisecond, floor: 4.4}
+	// This floor lets a burst of four times the peak through, and the peak itself however long the trips.
+	ordinary = regime{queue: 20 * time.Millisecond, floor: 4.4, least: 1.1}
 	// A flood is no burst, and its refusals are work too.
 	flood = regime{queue: ordinary.queue, floor: 1.5}
 	// One tenant that asks for more than all others together, and more than runawayPeaks, may not slow them.
@@ -36,9 +37,10 @@ var (
 
 const (
 	// batching is how long a change may wait for a host's next update, however idle that is.
-	batching     = 32 * time.Millisecond
-	floorTrip    = 4 * batching
+	batching = 32 * time.Millisecond
+	// runawayPeaks is how many times the whole peak a tenant must ask for to be a runaway.
 	runawayPeaks = 3
+	floorTrip    = 4 * batching
 	// headroom is how many times the recent load a window admits at once.
 	headroom = 3
 	// gain is the most that a window's logarithm moves in one trip.
@@ -96,7 +98,7 @@ func (w *window) adjust(interval time.Duration, signal Signal, aim regime, full 
 }
 
 func (w *window) floor(signal Signal, aim regime) float64 {
-	return aim.floor * signal.peak() * min(w.trip, floorTrip).Seconds()
+	return signal.peak() * max(aim.floor*min(w.trip, floorTrip).Seconds(), aim.least*w.trip.Seconds())
 }
 
 // serves is how much work the window should let through in a time.
