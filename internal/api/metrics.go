@@ -131,5 +131,5 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for use, n := range map[string]int{"used": counts.VMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
 		gauge("addresses", "Pool addresses. A waiting one has lost its VM, but some host may still allow it.", float64(n), prometheus.Labels{"state": use})
 	}
-	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.writes.Queued()), nil)
+	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.rollouts.Queued()+g.writes.Queued()), nil)
 }

@@ -145,6 +145,16 @@ func (t *Throttle) arrive(who id.Tenant, cost int, revocation bool) (<-chan erro
 	return f.verdict, nil
 }
 
+// Queued returns the number of changes that are held back.
+func (t *Throttle) Queued() (n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, a := range t.accounts {
+		n += len(a.revocations.flights) + len(a.others.flights)
+	}
+	return n
+}
+
 func (t *Throttle) flooded(now time.Time) bool { return now.Sub(t.floodedAt) < standing }
 
 // sheds reports whether the tenant's queue would stand. One that only has a few changes at once may wait.

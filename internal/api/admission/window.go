@@ -93,7 +93,7 @@ func (w *window) adjust(interval time.Duration, signal Signal, aim regime, full 
 	}
 	if w.size <= floor {
 		w.size = floor
-		w.base += queue * min(interval, batching) / baseMemory
+		w.base += time.Duration(float64(queue) * float64(min(interval, batching)) / float64(baseMemory))
 	}
 }
 
