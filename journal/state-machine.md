@@ -74,14 +74,52 @@ a newer VM of that name. The receipt now holds those ids.
 
 ## Snapshots
 
-VMs, groups and tokens are immutable records in copy-on-write B-trees, and the histories are slices that only grow at one end and are
-cut at the other, so a capture copies one header for each tenant and host. With both histories full:
+The first design kept VMs, groups and tokens in copy-on-write B-trees, and the histories as slices of structs, all written as CBOR. Its capture took 11.5 ms
+where we had guessed 2, in cache misses. After 7 minutes at Kestrel's peak a controller had 365 MB live, and each collection took about 300 ms of CPU on an 8-core VM.
 
-| capture, under the lock | write, in the background | size | load | heap |
-| --- | --- | --- | --- | --- |
-| 11.5 ms | 0.64 s | 92 MB | 2.0 s | 276 MB |
+**What grew** was the histories, and nothing leaks. The shared budgets fill in about four minutes. The entries that each tenant always keeps take far longer:
+the quietest of 9,000 tenants makes a change every half minute, so its 32 entries take a quarter of an hour. Each entry was a 96-byte struct with strings
+hanging from it, in a slice with up to three times its length to spare, and `GOGC` multiplied all of that by three.
 
-The guess for the capture was 2 ms. It is cache misses, in five walks over maps of 9,000 or 4,000 entries. Most of the size is the histories, not the policy.
+Since a7d96e6:
+
+- **Histories are bytes.** Each tenant has one array of packed entries and one of 16-byte marks, with a third to spare. The collector sees two objects for a tenant in place of
+  several for an entry, and a snapshot copies the bytes. The weights that decide what is dropped are the old ones, so a log gives the same state as before.
+- **VMs, groups and tokens lie in arrays,** with a map from id to place. A capture is one copy, a lookup is a hash in place of a descent, and no write pays for a copy afterwards.
+- **Format 2** packs VMs, groups and request ids by hand. One function does both directions, and a test fills every field by reflection, since a forgotten field would be
+  missing from both sides of every other comparison. Rare records stay CBOR. Format 1 is still read.
+
+The figures are from a controller's folder after those 7 minutes: a snapshot, and 47,969 changes after it. Each is the range of four runs on the 32-core VM.
+
+| | 933fd0a | now |
+| --- | --- | --- |
+| live heap of the state | 287 MB | 239 MB |
+| its objects | 1,520,000 | 750,000 |
+| one collection on one core (one run each, twice) | 84, 94 ms | 54, 51 ms |
+| capture | 2.9 to 4.2 ms | 2.9 to 5.3 ms, and readers no longer wait |
+| write | 234 to 347 ms | 114 to 151 ms |
+| size | 102 MB | 90 MB |
+| load | 0.94 to 1.02 s | 0.63 to 0.76 s |
+| apply one change, with its share of confirmations | 11.7 to 13.3 µs, 3.6 KB | 9.3 to 10.6 µs, 3.0 KB |
+
+Both releases turned that folder into the same state. `internal/node/testdata` keeps two small folders and backups of 933fd0a for the same check.
+
+Not built:
+
+| option | why not |
+| --- | --- |
+| VMs as packed bytes too | Dropping them from a loaded state saves 10 ms of a 37 ms collection. Every read of a VM would allocate. |
+| Snapshots of only what changed | The histories are most of the size and turn over in three minutes, so the gain is a few times, on what is now half a percent of a core. |
+| Unsharing tenants' tables once they are written | The copies that follow a capture are 1.5% of applying. |
+
+## What a change costs in a running controller
+
+A profile at peak gave 70 µs a change on the goroutine that applies: 47% the state machine, 31% waking hosts' links, 10% decoding. That read as a cap of 14,000 changes a second.
+But the same log replays at 13 µs a change. At 2,000 a second the goroutine wakes for three or four commands and finds code and data gone from the caches, so the cost falls as the load rises,
+and the cap is set by the warm figure. A backlog is now applied up to 512 commands at a time, and another goroutine decodes ahead when there are more than 64.
+
+We aimed to halve the warm figure, and got about a third off it: 1.4 µs of decoding and 2.5 of applying. The profile is flat but for the histories, at over a quarter. Each change drops the oldest
+audit entry and receipt of two other tenants, and those are all misses. Dropping them in batches would change which keys a given log remembers.
 
 ## Placement
 

@@ -81,3 +81,36 @@ drops. Two hosts that had rebooted in the outage were still dark 5 s after the c
 6 s replaying the fleet's whole load. Replay goes by bytes, not commands: one change can create a thousand VMs. A snapshot is now taken every 8 MB of
 commands, or a tenth of the last snapshot's size if that is more. The same seed then passed, with every host served after 3.3 s in place of 6.6 s. The price is a snapshot about
 every half minute at peak.
+
+### Saving without being noticed
+
+Every replica saved at the same entry, at full speed. Each now draws its next threshold from 0.75 to 1.25 times the rule above, and the writer rests 2 ms after each
+millisecond of work. A restarted replica also remembers its last snapshot's size; it used to save again after 8 MB, however large the state.
+
+Spreading has a price. A large tenant's change waits for the slowest replica, so captures at different times stall it more often than captures at one time. That is why the capture had to be short first.
+
+## Collections
+
+A collection takes a quarter of a controller's Ps and makes whoever allocates help, for 100 to 400 ms. With `GOGC` at 200 it came every 4 s while the heap was small, and memory followed the
+histories up to 1.9 GB. The controller now collects when its heap reaches 1.4 GB, but at no less than three and no more than six times what is live. Kestrel's state is inside that range,
+so resident memory does not follow it; a small cluster stays small, and a very large one is as before. A soft memory limit would do the same until the live heap neared it, and then collect without pause.
+
+**Huge pages** had given a tenth when set for the whole machine. Where they are given only on request, a process can get them by mapping its future heap once, calling `madvise`, and freeing it. That worked
+(95% of resident memory), but controllers used 2.81, 2.74 and 2.44 cores against 2.81, 2.69 and 2.62 without, in the runs described below. It was not kept.
+
+## The pace again
+
+A small tenant's grant passes the log up to three times, and two of those are the leader's own commands. They come one at a time from a loop that rests 2 ms, and then waited for the pace as well.
+They now wait one pace less, which with under ten members is not at all, and take the waiting commands with them.
+
+The runs are `kestrel-peak` with all its tenants and VMs on 200 hosts, with 200 probes a second, for 30 s, in turn on one 8-core VM whose speed wandered. Times are small tenants' p50/p99 in ms.
+
+| | first round | second | controllers' cores |
+| --- | --- | --- | --- |
+| 2 ms for all | 16.5/39 | 17.0/43 | 2.83, 2.86 |
+| **2 ms, and the leader's own pass** | 13.0/35 | 12.2/31 | 2.79, 2.63 |
+| 1 ms for all | 16.8/60 | 10.6/25 | 2.92, 2.58 |
+| no pace | 13.7/37 | 14.3/51 | 2.87, 2.95 |
+
+Three more rounds set 1 ms against 2 ms, both with the leader's own passing and with huge pages: 15.2/64, 14.5/75 and 11.7/39 against 13.2/34, 13.2/36 and 10.0/30. More entries mean more syncs, and three replicas shared one disk.
+Nothing else on the path waits: a follower forwards a command as it comes, and the leader sends a new commit index at once.
