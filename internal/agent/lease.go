@@ -80,6 +80,10 @@ func (c *Core) renew(now time.Time) {
 		c.await(now)
 		c.Env.Send(&wire.Up{Renew: &wire.Renew{Session: c.memo.Session, Nonce: r.nonce}})
 	}
+	// One of these that went astray would keep the host loading for ever.
+	for _, t := range c.link.prepared {
+		c.Env.Send(&wire.Up{Prepared: t})
+	}
 }
 
 // renewed puts a replica's grant to use, now that the filter holds the version that came with it.

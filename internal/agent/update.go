@@ -59,13 +59,7 @@ func (c *Core) update(now time.Time, u *wire.Update) error {
 	}
 	c.Env.Send(&wire.Up{Ack: u.Seq})
 
-	// No timer covers a Prepared, so one that went astray would keep the host loading, and fenced, for ever.
 	c.link.prepared = slices.DeleteFunc(c.link.prepared, func(t id.Tenant) bool { return !slices.Contains(u.Loading, t) })
-	if c.link.fenced {
-		for _, t := range c.link.prepared {
-			c.Env.Send(&wire.Up{Prepared: t})
-		}
-	}
 	if u.VMs != nil {
 		c.Env.Assign(*u.VMs)
 	}

@@ -137,3 +137,19 @@ func TestADarkHostWaitsForTheLoadsThatItJoinedWithAndNoLaterOnes(t *testing.T) {
 		t.Errorf("while only the second tenant loads: %+v", p.agent.Status())
 	}
 }
+
+func TestALostPreparedIsRepeatedThoughNothingGetsTheHostFenced(t *testing.T) {
+	p := newPair(t)
+	p.startAgent(true, agent.Saved{})
+	large := p.tenant("large")
+	p.createVMs(large, p.there, 2000)
+	p.run(time.Second)
+	p.createVMs(large, p.here, 1)
+	p.run(100 * time.Millisecond)
+	session := p.agent.Status().Session
+	p.agent.Prepared(p.linkID, large)
+	p.up = slices.DeleteFunc(p.up, func(m *wire.Up) bool { return m.Prepared != 0 })
+	if p.run(1100 * time.Millisecond); p.set.Table(large) == nil || p.agent.Status().Session != session {
+		t.Errorf("the host has not loaded the tenant in its session: %+v", p.agent.Status())
+	}
+}

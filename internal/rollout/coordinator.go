@@ -22,12 +22,12 @@ const (
 type Coordinator struct {
 	*Tracker
 	planned, reviewed, panelReviewed time.Time
-	// No host is blamed for time before calm, when the leader last had reason to doubt itself.
-	calm time.Time
+	// No host is blamed for time before the leader last doubted itself. By calm the hosts have had time to find it again.
+	doubted, calm time.Time
 	// witnessesAnswered is when enough witnesses were last in touch.
 	witnessesAnswered time.Time
-	// massSince is when many hosts went quiet at once, or zero.
-	massSince time.Time
+	// massSeen is when many hosts were last quiet at once.
+	massSeen time.Time
 	// outOfTouch is when too few witnesses had last just been heard.
 	outOfTouch time.Time
 	// missedAt is when Missed last made a list, and turn the slot after which the next looks for silent hosts.
@@ -66,7 +66,7 @@ func (c *Coordinator) Plan(now time.Time) *Command {
 // doubt notes that hosts may have been unable to reach the leader since a time.
 // The longer that was, the longer they now pause between tries.
 func (c *Coordinator) doubt(now, since time.Time) {
-	c.massSince = time.Time{}
+	c.doubted = now
 	if calm := now.Add(min(now.Sub(since), maxRedial)); calm.After(c.calm) {
 		c.calm = calm
 	}

@@ -56,7 +56,7 @@ func TestManyLateHostsAreLeftAloneAndSilentOnesSummonedInTurns(t *testing.T) {
 	}
 }
 
-func TestALeaderThatCannotSummonWaitsTwoLeases(t *testing.T) {
+func TestALeaderThatCannotSummonWaitsThirtySeconds(t *testing.T) {
 	w := newWorld(t, 12)
 	w.place(1, 12)
 	w.silent[12] = true
@@ -66,7 +66,7 @@ func TestALeaderThatCannotSummonWaitsTwoLeases(t *testing.T) {
 		w.coordinator.Unread(w.now, since)
 		w.run(step)
 	}
-	if took := w.now.Sub(since); took < 10*time.Second || took > 11*time.Second {
+	if took := w.now.Sub(since); took < 30*time.Second || took > 31*time.Second {
 		t.Errorf("the fence came after %v", took)
 	}
 }
@@ -96,4 +96,20 @@ func TestAHostThatJoinsAgainAndGoesOnLoadingHoldsAGrantForOneLease(t *testing.T)
 	if w.enforcedAfter(1, grant, lease-time.Second, boundedWait-2*time.Second); len(w.seen.Fenced) != 1 {
 		t.Errorf("fenced %v", w.seen.Fenced)
 	}
+}
+
+func TestAHostThatComesAndGoesDoesNotProlongAMassWait(t *testing.T) {
+	w := newWorld(t, 40)
+	w.place(1, 38, 40)
+	w.silent[38], w.silent[40] = true, true
+	w.silent[36] = true
+	w.run(2 * time.Second)
+	v := w.rule(1, policy.RemoveRule)
+	w.run(20 * time.Second)
+	w.silent[36] = false
+	w.run(2 * step)
+	w.place(2, 36)
+	w.silent[36] = true
+	w.rule(2, policy.RemoveRule)
+	w.enforcedAfter(1, v, 0, 17*time.Second)
 }

@@ -11,6 +11,8 @@ const (
 	touch = 3 * missEvery
 	// fairChance is how long they must have been in touch, for a host that is well to have found a controller too.
 	fairChance = 700 * time.Millisecond
+	// unsummoned is the patience for a host that has had no such chance, because the controllers are slow or hard to reach.
+	unsummoned = 30 * time.Second
 )
 
 // review adds the fences and the change of panel that are due.
@@ -26,30 +28,25 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 		return
 	}
 	c.witnessesAnswered = now
+	many := c.manyQuiet(now)
+	if many {
+		c.massSeen = now
+	}
 	patience := c.timing.Suspect
-	switch many := c.manyQuiet(now); {
-	case many && c.massSince.IsZero():
-		c.massSince = now
-		return
-	case many:
-		if patience = c.timing.MassSuspect; now.Sub(c.massSince) < patience {
-			return
-		}
-	case !c.massSince.IsZero():
-		// The stragglers of a mass return get the time that any host gets.
-		c.doubt(now, now)
+	// The stragglers of a mass return get the time that any host gets.
+	if now.Sub(c.massSeen) < c.timing.Suspect {
+		patience = c.timing.MassSuspect
 	}
 	if now.Sub(c.outOfTouch) < fairChance {
-		// The controllers are slow or out of reach. In this time a host finds one that works with no summons.
-		patience = max(patience, 2*c.timing.Lease)
+		patience = max(patience, unsummoned)
 	}
-	if now.Sub(c.calm) >= c.timing.Suspect {
+	if now.Sub(c.calm) >= c.timing.Suspect && now.Sub(c.doubted) >= patience {
 		for s := range c.holdingUp(now.Add(-patience)) {
 			cmd.Fences = append(cmd.Fences, SessionRef{c.ledger.slots[s].ID, c.live(s).ID})
 		}
 		sortedRefs(cmd.Fences)
 	}
-	if c.massSince.IsZero() && now.Sub(c.panelReviewed) >= 10*reviewEvery {
+	if !many && now.Sub(c.panelReviewed) >= 10*reviewEvery {
 		c.panelReviewed = now
 		cmd.Panel = c.nextPanel(now)
 	}
