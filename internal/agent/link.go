@@ -36,7 +36,6 @@ type link struct {
 	heard        time.Time // when the last update came
 	moved        bool      // a controller sent the agent here
 	summoned     bool      // a controller called it here
-	scouting     bool      // the agent will not wait long for the first update
 	greeted      bool
 
 	seq    uint64
@@ -83,7 +82,7 @@ func (c *Core) dial(now time.Time) {
 	c.check(now)
 	d := &c.dialer
 	d.links++
-	c.link = link{id: d.links, addr: d.moveTo, moved: d.moveTo != "" && !d.summoned, summoned: d.summoned, scouting: c.scouts(), waitingSince: now}
+	c.link = link{id: d.links, addr: d.moveTo, moved: d.moveTo != "" && !d.summoned, summoned: d.summoned, waitingSince: now}
 	if d.moveTo == "" {
 		list := c.controllers()
 		d.next++
@@ -148,18 +147,25 @@ func (c *Core) seated() bool {
 	return slices.ContainsFunc(c.memo.Panel.Seats, func(s wire.Seat) bool { return s.Host == c.Host })
 }
 
-// scouts draws whether a try is a witness's quick one. Some are patient, in case every controller
-// is slow; fewer as time goes on, since those would have shown it.
-func (c *Core) scouts() bool {
-	d := &c.dialer
-	return d.failures > 0 && !d.summoned && c.seated() && (d.failures < 4 || c.Rand.IntN(max(4, d.failures/2)) > 0)
+// scoutWait is how long a witness waits to connect, or then for its first update, if it does not wait as others do.
+// In case every controller is slow, one try in 7 waits longer, and one in 251 as long as any.
+// Those are primes, so that they come round to each controller.
+func (c *Core) scoutWait() (time.Duration, bool) {
+	l, f := &c.link, c.dialer.failures
+	switch {
+	case l.id == 0 || l.seq > 0 || l.summoned || f%251 == 0 || !c.seated():
+		return 0, false
+	case f%7 == 0:
+		return 3 * scoutPatience, !l.greeted
+	case l.greeted:
+		return 2 * scoutPatience, true
+	}
+	return scoutPatience, true
 }
 
 func (c *Core) giveUpDue() (time.Time, bool) {
-	if l := &c.link; l.scouting && !l.greeted {
-		return l.waitingSince.Add(scoutPatience), true
-	} else if l.scouting && l.seq == 0 {
-		return l.waitingSince.Add(2 * scoutPatience), true
+	if wait, ok := c.scoutWait(); ok {
+		return c.link.waitingSince.Add(wait), true
 	}
 	wait := min(patience+time.Duration(c.dialer.failures)*patience/4, maxPatience)
 	// A controller that still sends updates is busy, not gone, and to reconnect would make it busier.

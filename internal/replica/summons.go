@@ -12,7 +12,8 @@ import (
 
 const (
 	// promptRead is how long a replica's read may take if it is to offer itself to the hosts that the leader misses.
-	promptRead = 300 * time.Millisecond
+	// The leader holds its own to half of that, since a follower's goes through it and back.
+	promptRead = 500 * time.Millisecond
 	// messengers is how many hosts pass on each summons, since any of them may have failed.
 	// A list of over longList has one, and the next round makes up for its loss.
 	messengers = 3
@@ -70,7 +71,9 @@ func (r *Replica) Summon(now time.Time, addr string) (m *wire.Down, through []id
 	defer r.mu.RUnlock()
 	r.soft.Lock()
 	s := &r.stepper
-	s.rounds, s.unreadSince = s.rounds+1, time.Time{}
+	if s.rounds++; now.Sub(missed.heard) <= promptRead/2 {
+		s.unreadSince = time.Time{}
+	}
 	through, round := slices.Clone(s.messengers), s.rounds
 	r.soft.Unlock()
 

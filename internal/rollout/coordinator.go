@@ -77,8 +77,8 @@ func (c *Coordinator) advances() []Advance {
 	var list []Advance
 	// A session that is loading a tenant holds up the grants that came after its join.
 	loading := map[*window]id.Version{}
-	c.eachLoad(func(_ slot, v *sessionView, w *window, _ time.Time) {
-		loading[w] = min(cmp.Or(loading[w], id.Forever), v.ID.Joined())
+	c.eachLoad(func(s slot, v *sessionView, w *window, _ time.Time) {
+		loading[w] = min(cmp.Or(loading[w], id.Forever), max(v.ID.Joined(), w.holds[s].before))
 	})
 	for _, w := range c.ledger.rolling {
 		toClear, toOpen := id.Forever, id.Forever
@@ -105,9 +105,13 @@ func (c *Coordinator) cleared(w *window, needed id.Version) id.Version {
 		return cleared
 	}
 	for _, s := range w.members {
-		if cleared = min(cleared, c.reached[s]); cleared < needed {
-			return 0
+		reached := c.reached[s]
+		if reached < needed {
+			if reached = w.holds[s].before; reached < needed {
+				return 0
+			}
 		}
+		cleared = min(cleared, reached)
 	}
 	return cleared
 }

@@ -113,3 +113,15 @@ func TestAHostThatComesAndGoesDoesNotProlongAMassWait(t *testing.T) {
 	w.rule(2, policy.RemoveRule)
 	w.enforcedAfter(1, v, 0, 17*time.Second)
 }
+
+func TestADeadHostThatIsGivenAVMHoldsUpNoEarlierChange(t *testing.T) {
+	w := newWorld(t, 12)
+	w.place(1, 10)
+	w.silent[10], w.silent[12] = true, true
+	v := w.rule(1, policy.RemoveRule)
+	w.run(6 * time.Second)
+	w.place(1, 12)
+	later := w.rule(1, policy.RemoveRule)
+	w.enforcedAfter(1, v, 0, boundedWait-6*time.Second)
+	w.enforcedAfter(1, later, lease, boundedWait)
+}

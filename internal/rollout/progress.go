@@ -100,13 +100,13 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 		}
 	}
 	for _, s := range members {
-		if t.reached[s] < needed {
+		if t.reached[s] < needed && w.holds[s].before < needed {
 			waitsFor(s)
 		}
 	}
 	if p.Effect.Grants {
 		for _, s := range slices.Sorted(maps.Keys(t.loading)) {
-			if t.reached[s] >= needed && w.holds[s].forms > 0 && t.loads(s, tenant, needed) {
+			if t.reached[s] >= needed && w.holds[s].forms > 0 && w.holds[s].before < needed && t.loads(s, tenant, needed) {
 				waitsFor(s)
 			}
 		}

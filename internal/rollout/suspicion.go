@@ -54,7 +54,7 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 
 // Unread says that the leader's own replica has made no prompt read since a time, and so has summoned no one.
 func (c *Coordinator) Unread(now, since time.Time) {
-	if now.Sub(since) > 2*touch {
+	if now.Sub(since) > touch+missEvery {
 		c.outOfTouch = now
 	}
 }
@@ -97,7 +97,7 @@ func (t *Tracker) holdingUp(since time.Time) map[slot]bool {
 			continue
 		}
 		for _, s := range w.members {
-			if t.reached[s] >= owed {
+			if t.reached[s] >= owed || w.holds[s].before >= owed {
 				continue
 			}
 			if v := t.live(s); v != nil && v.reached() < owed {
@@ -106,7 +106,7 @@ func (t *Tracker) holdingUp(since time.Time) map[slot]bool {
 		}
 	}
 	t.eachLoad(func(s slot, v *sessionView, w *window, began time.Time) {
-		if v == t.live(s) && began.Before(since) && w.owed(due) > v.ID.Joined() {
+		if v == t.live(s) && began.Before(since) && w.owed(due) > max(v.ID.Joined(), w.holds[s].before) {
 			found[s] = true
 		}
 	})

@@ -31,6 +31,9 @@ type window struct {
 type hold struct {
 	index int // in members
 	forms int // forms of VMs in the window that are on this host
+	// before is the version before the host got the first of those VMs, or zero if the ledger was loaded since.
+	// It has none of them until it is past that version, so no barrier up to it waits for the host.
+	before id.Version
 }
 
 // pending is a change that is not yet confirmed.
@@ -81,7 +84,9 @@ func (l *Ledger) hold(w *window, h *Host, delta int) {
 	case held.forms == 0:
 		last := w.members[len(w.members)-1]
 		w.members[held.index] = last
-		w.holds[last] = hold{held.index, w.holds[last].forms}
+		moved := w.holds[last]
+		moved.index = held.index
+		w.holds[last] = moved
 		w.members = w.members[:len(w.members)-1]
 		delete(w.holds, h.slot)
 		h.setTenant(w.tenant, false, l.version)
@@ -106,7 +111,12 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 		op := &ops[i]
 		w.table.Apply(l.version, op)
 		if op.Kind == policy.PutVM {
-			l.hold(w, l.hosts[op.VM.Host], +1)
+			h := l.hosts[op.VM.Host]
+			l.hold(w, h, +1)
+			if held := w.holds[h.slot]; held.forms == 1 {
+				held.before = l.version - 1
+				w.holds[h.slot] = held
+			}
 		}
 		if op.Kind == policy.DeleteVM && mutant.On(mutant.EarlyReuse) {
 			l.early = append(l.early, op.VM.Addr)

@@ -7,13 +7,15 @@ import (
 // maxNodes bounds controllers, hosts and clones together.
 const maxNodes = 32
 
+// Linux's first pauses before it repeats a segment, and a SYN.
+const resendAfter, reopenAfter = 200 * time.Millisecond, time.Second
+
 // network carries datagrams and streams between nodes.
 type network struct {
 	*schedule
 	nodes int
 	// cuts counts the faults that silently drop what one node sends to another.
 	cuts    [maxNodes][maxNodes]int
-	blocked []*pipe
 	latency time.Duration
 }
 
@@ -39,14 +41,7 @@ func (n *network) cut(from, to []*node) (heal func()) {
 		}
 	}
 	change(+1)
-	return func() {
-		change(-1)
-		blocked := n.blocked
-		n.blocked = nil
-		for _, p := range blocked {
-			p.flush()
-		}
-	}
+	return func() { change(-1) }
 }
 
 func (n *network) sever(a, b []*node) (heal func()) {
@@ -71,19 +66,21 @@ func (n *network) datagram(from, to *node, loss float64, deliver func()) {
 	}
 }
 
-// pipe is one direction of a connection. It keeps order, and holds what is sent across a cut until that heals.
+// pipe is one direction of a connection. It keeps order. What meets a cut is sent again after
+// ever longer pauses, as TCP does, so a connection can stay silent long after the cut has healed.
 type pipe struct {
 	net      *network
 	from, to *node
 	last     time.Duration // when the latest message arrives, in true time
 	held     []func()
+	used     bool // its first message, which opens the connection, has arrived
 }
 
 func (p *pipe) send(deliver func()) {
 	n := p.net
 	arrive := func() {
 		if p.held = append(p.held, deliver); len(p.held) == 1 {
-			p.flush()
+			p.flush(0)
 		}
 	}
 	if most := max(p.from.scramble, p.to.scramble); most > 0 {
@@ -96,11 +93,16 @@ func (p *pipe) send(deliver func()) {
 	n.after(p.last-time.Duration(n.now), arrive)
 }
 
-func (p *pipe) flush() {
+// flush follows a pause of the length given.
+func (p *pipe) flush(pause time.Duration) {
 	if !p.net.open(p.from, p.to) {
-		p.net.blocked = append(p.net.blocked, p)
+		if pause = max(2*pause, resendAfter); !p.used {
+			pause = max(pause, reopenAfter)
+		}
+		p.net.after(pause, func() { p.flush(pause) })
 		return
 	}
+	p.used = true
 	for _, deliver := range p.held {
 		p.net.after(0, deliver)
 	}
