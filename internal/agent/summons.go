@@ -41,6 +41,10 @@ func (c *Core) heedDue() (time.Time, bool) {
 func (c *Core) heed(now time.Time) {
 	d, l, serving := &c.dialer, c.link, c.summonses.by
 	c.summonses = summonses{}
+	limit := hurry << min(d.hurried, 5)
+	if len(l.staged) > 0 {
+		limit *= 2 // a move starts those loads over
+	}
 	switch {
 	case l.id == 0 && d.refused:
 		return
@@ -48,10 +52,10 @@ func (c *Core) heed(now time.Time) {
 	case l.waitingSince.IsZero():
 		c.lease.renewAt = now
 		return
-	case now.Sub(l.waitingSince) < hurry<<min(d.hurried, 5):
+	case now.Sub(l.waitingSince) < limit:
 		return
-	case l.summoned && !l.current && slices.Contains(serving, l.addr):
-		return // it serves, and has many to greet
+	case slices.Contains(serving, l.addr) && (l.summoned && !l.current || now.Sub(l.heard) < limit):
+		return // it serves, and either has many to greet or has just been heard
 	default:
 		d.hurried++
 		c.Disconnected(now, l.id, errSummoned)

@@ -23,6 +23,8 @@ type connection struct {
 	wakes  int
 	// continues says that the agent greeted with tables that updates could continue from.
 	continues bool
+	// reloading says that it is being sent snapshots all the same.
+	reloading bool
 }
 
 // frame is a connection that holds one message.
@@ -121,6 +123,7 @@ func (l *connection) wake(at time.Time) {
 }
 
 func (l *connection) count(u *wire.Update) {
+	l.reloading = l.reloading || u.To == 0
 	if len(u.Loading) > 0 {
 		l.server.w.saw(Loading)
 	}

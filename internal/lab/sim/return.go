@@ -10,6 +10,7 @@ const returnTime = time.Second
 
 // checkReturn runs when a fault of the controllers ends. If it was the last, then within returnTime of when each of
 // them can read, every host that had no fault of its own must hold a lease from a connection that lives at both ends.
+// One that has fallen behind the history need only be getting its snapshots, whose pieces a seed may have made tiny.
 func (w *world) checkReturn() {
 	if w.controlFaults > 0 {
 		return
@@ -47,5 +48,5 @@ func (w *world) checkReturn() {
 
 func (m *machine) served() bool {
 	p := m.agent
-	return p != nil && p.link != nil && p.link.served != nil && p.core.Status().Served
+	return p != nil && p.link != nil && p.link.served != nil && (p.core.Status().Served || p.link.reloading)
 }
