@@ -15,7 +15,15 @@ func (t *Table) Encode() []byte {
 		op      Op
 	}
 	var later []edit
-	b := make([]byte, 0, 32*t.Len()+8*ruleSize*t.rules.count)
+	addrs := slices.AppendSeq(make([]Addr, 0, t.Len()), t.Addrs())
+	groups := slices.AppendSeq(make([]id.Group, 0, t.rules.count), t.rules.keys)
+	slices.Sort(addrs)
+	slices.Sort(groups)
+	size := (putVMSize + 3*4) * len(addrs) // most VMs have at most three groups
+	for _, rules := range t.rules.all() {
+		size += ruleSize * len(rules)
+	}
+	b := make([]byte, 0, size)
 	add := func(life Span, start, end Op) {
 		if life.From <= t.floor {
 			b = appendOp(b, &start)
@@ -26,7 +34,7 @@ func (t *Table) Encode() []byte {
 			later = append(later, edit{life.To, end})
 		}
 	}
-	for _, a := range slices.Sorted(t.Addrs()) {
+	for _, a := range addrs {
 		if s, ok := t.steady.lookup(a); ok {
 			b = appendOp(b, &Op{Kind: PutVM, VM: s.vm(a)})
 		}
@@ -34,7 +42,7 @@ func (t *Table) Encode() []byte {
 			add(s.Span, Op{Kind: PutVM, VM: s.VM}, Op{Kind: DeleteVM, VM: s.VM})
 		}
 	}
-	for _, g := range slices.Sorted(t.rules.keys) {
+	for _, g := range groups {
 		for _, r := range t.rules.get(g) {
 			add(r.Span, Op{Kind: AddRule, Group: g, Rule: r.Rule}, Op{Kind: RemoveRule, Group: g, Rule: r.Rule})
 		}

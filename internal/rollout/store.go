@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -66,11 +67,14 @@ func (l *Ledger) Snapshot() func() []byte {
 	return func() []byte {
 		slices.SortFunc(s.Hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(s.Windows, func(a, b storedWindow) int { return cmp.Compare(a.Tenant, b.Tenant) })
+		size := 128 * len(s.Hosts) // a guess, so that the buffer seldom has to grow
 		for i := range s.Windows {
 			w := &s.Windows[i]
 			w.Floor, w.Facts = w.table.Floor(), w.table.Encode()
+			size += 32*(1+len(w.Pending)) + len(w.Facts)
 		}
-		return must(cbor.Marshal(&s))
+		out := bytes.NewBuffer(make([]byte, 0, size))
+		return must(out, cbor.MarshalToBuffer(&s, out)).Bytes()
 	}
 }
 

@@ -22,7 +22,9 @@ func Load(in io.Reader) (*State, error) {
 		return nil, fmt.Errorf("state: not a snapshot that this release can read: it starts with %q, not %q", magic, snapshotMagic)
 	}
 	s, frames := New(), decoding.NewDecoder(in)
-	for f := (frame{}); ; {
+	var ledger []byte
+	for {
+		var f frame
 		var p part
 		err := frames.Decode(&f)
 		if err == nil && crc32.ChecksumIEEE(f.Part) != f.CRC {
@@ -32,6 +34,9 @@ func Load(in io.Reader) (*State, error) {
 			err = decoding.Unmarshal(f.Part, &p)
 		}
 		if err == nil {
+			if ledger = append(ledger, p.Ledger...); p.Header != nil {
+				p.Header.Ledger, ledger = append(ledger, p.Header.Ledger...), nil
+			}
 			err = s.load(&p)
 		}
 		if err != nil {

@@ -41,11 +41,13 @@ type part struct {
 	Requests []byte `cbor:"13,keyasint,omitempty"`
 	Receipts []byte `cbor:"14,keyasint,omitempty"`
 	Audit    []byte `cbor:"15,keyasint,omitempty"`
+	// Ledger is the next piece of the ledger. All come before the header.
+	Ledger []byte `cbor:"16,keyasint,omitempty"`
 	format1Part
 }
 
 type header struct {
-	Ledger             []byte                     `cbor:"1,keyasint"`
+	Ledger             []byte                     `cbor:"1,keyasint,omitempty"` // in format 1
 	Issued             counters                   `cbor:"2,keyasint"`
 	Pools              []Pool                     `cbor:"3,keyasint,omitempty"`
 	Freed              []policy.Addr              `cbor:"4,keyasint,omitempty"`
@@ -80,9 +82,11 @@ func (s *State) Snapshot() func(io.Writer) error {
 	return func(out io.Writer) error {
 		slices.SortFunc(hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(tenants, func(a, b Tenant) int { return cmp.Compare(a.ID, b.ID) })
-		head.Ledger = ledger()
 		w := partWriter{out: encoding.NewEncoder(out)}
 		_, w.err = io.WriteString(out, snapshotMagic)
+		for piece := range slices.Chunk(ledger(), packedPerPart) {
+			w.write(part{Ledger: piece})
+		}
 		w.write(part{Header: &head})
 		writeAll(&w, hosts, func(some []Host) part { return part{Hosts: some} })
 		writeAll(&w, tenants, func(some []Tenant) part { return part{Tenants: some} })
