@@ -26,7 +26,7 @@ func (t *Tracker) Gather(acks []Ack) (reaches []Reach, whole []Ack) {
 }
 
 func (t *Tracker) isPlain(a *Ack) bool {
-	s, known := t.slots[a.Host]
+	s, known := t.slots.get(a.Host)
 	if !known || !a.Routine || len(a.Loading) > 0 || len(t.views[s]) != 1 {
 		return false
 	}
@@ -38,7 +38,7 @@ func (t *Tracker) isPlain(a *Ack) bool {
 // HearReaches records what another replica has gathered.
 func (t *Tracker) HearReaches(reaches []Reach) {
 	for _, r := range reaches {
-		if s, known := t.slots[r.Host]; known {
+		if s, known := t.slots.get(r.Host); known {
 			t.told[s], t.reached[s] = max(t.told[s], r.Version), max(t.reached[s], r.Version)
 		}
 	}

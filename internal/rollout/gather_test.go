@@ -1,8 +1,10 @@
 package rollout
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
@@ -58,4 +60,31 @@ func TestOnlyAPlainAcknowledgementBecomesAReach(t *testing.T) {
 	if gathered(Ack{Host: h, Token: 77, Routine: true}) {
 		t.Error("a rebooted host spoke for the lease of its former filter")
 	}
+}
+
+// BenchmarkHearReaches is a leader's step at 20,000 hosts. The commands that are applied between two steps empty the cache.
+func BenchmarkHearReaches(b *testing.B) {
+	const hosts, batch = 20_000, 1200
+	rng, l := rand.New(rand.NewPCG(1, 1)), NewLedger()
+	reaches := make([]Reach, hosts)
+	for i := range reaches {
+		reaches[i].Host = id.Host(rng.Uint32() | 1)
+		l.AddHost(reaches[i].Host, "")
+	}
+	rng.Shuffle(hosts, func(i, j int) { reaches[i], reaches[j] = reaches[j], reaches[i] })
+	tracker, commands := NewTracker(time.Time{}, l, DefaultTiming), make([]byte, 64<<20)
+	var spent time.Duration
+	for step := 0; b.Loop(); step++ {
+		for i := 0; i < len(commands); i += 64 {
+			commands[i]++
+		}
+		some := reaches[step*batch%(hosts-batch):][:batch]
+		for i := range some {
+			some[i].Version++
+		}
+		began := time.Now()
+		tracker.HearReaches(some)
+		spent += time.Since(began)
+	}
+	b.ReportMetric(float64(spent)/float64(b.N*batch), "ns/reach")
 }

@@ -40,7 +40,7 @@ func (c *Coordinator) Missed(now time.Time) []id.Host {
 		}
 		// The witnesses' answers show that a host could have answered too.
 		for _, seat := range slices.Concat(c.ledger.panel.Seats, c.ledger.previous.Seats) {
-			if s, known := c.slots[seat.Host]; known {
+			if s, known := c.slots.get(seat.Host); known {
 				missed[s] = true
 			}
 		}

@@ -37,7 +37,7 @@ type Tracker struct {
 	told    []id.Version    // the newest Reach
 	heard   []time.Duration // from began until its live session was last heard, or noSession
 	served  []time.Duration // the same, but unheard if that session has not been heard, or all are fenced
-	slots   map[id.Host]slot
+	slots   slotIndex
 	began   time.Time
 
 	loading  map[slot]struct{} // hosts that are loading a tenant
@@ -93,7 +93,7 @@ type sample struct {
 
 // NewTracker starts to follow a ledger. Call Applied after each of its commands.
 func NewTracker(now time.Time, l *Ledger, timing Timing) *Tracker {
-	t := &Tracker{ledger: l, timing: timing, began: now, slots: map[id.Host]slot{}, loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}}
+	t := &Tracker{ledger: l, timing: timing, began: now, slots: newSlotIndex(8), loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}}
 	for h := range l.Hosts() {
 		t.follow(now, h)
 	}
@@ -144,7 +144,7 @@ func (t *Tracker) follow(now time.Time, h *Host) {
 		t.views, t.reached = append(t.views, nil), append(t.reached, id.Forever)
 		t.told, t.heard, t.served = append(t.told, 0), append(t.heard, noSession), append(t.served, noSession)
 	}
-	t.slots[h.ID] = h.slot
+	t.slots.set(h.ID, h.slot)
 	old, next := t.views[h.slot], make(view, len(h.Sessions))
 	delete(t.fenced, h.slot)
 	for i, s := range h.Sessions {
