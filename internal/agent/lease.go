@@ -99,7 +99,7 @@ func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading []id.Tenant) err
 			c.dialer.failures = 0
 		}
 		if now.Sub(r.at) < hurry {
-			c.dialer.hurried = 0
+			c.dialer.hurried, c.dialer.crowd = 0, 0
 		}
 	}
 	// Grants older than the session do not wait for it, so a host that is dark comes back only with their tenants.
@@ -150,8 +150,8 @@ func (c *Core) poll(now time.Time) {
 
 // Datagram handles another host's request to this one as a witness, a witness's vouch, or a summons.
 func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
-	if by, ok := witness.Summoned(b, c.memo.Epoch, c.Host, c.memo.Panel, c.controllers); ok {
-		c.summoned(now, by)
+	if s, ok := witness.Summoned(b, c.memo.Epoch, c.Host, c.memo.Panel, c.controllers); ok {
+		c.summoned(now, s)
 		return
 	}
 	if c.informed || mutant.On(mutant.VouchAfterRestart) {

@@ -56,6 +56,7 @@ type dialer struct {
 	at        time.Time
 	failures  int  // connections that ended, since one last answered in good time
 	hurried   int  // those of them that a summons ended
+	crowd     int  // the largest that a summons has named meanwhile
 	refused   bool // the pause follows a refusal
 	moveTo    string
 	summoned  bool // moveTo is from a summons
@@ -153,7 +154,7 @@ func (c *Core) seated() bool {
 func (c *Core) scoutWait() (time.Duration, bool) {
 	l, f := &c.link, c.dialer.failures
 	switch {
-	case l.id == 0 || l.seq > 0 || l.summoned || f%251 == 0 || !c.seated():
+	case l.id == 0 || l.seq > 0 || l.summoned || c.dialer.crowd > fewHosts || f%251 == 0 || !c.seated():
 		return 0, false
 	case f%7 == 0:
 		return 3 * scoutPatience, !l.greeted

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/witness"
 )
 
 const (
@@ -13,6 +15,10 @@ const (
 	// hurry takes the place of patience when the host is summoned. It doubles with each
 	// move that brings no prompt renewal, since the host itself may be what is slow.
 	hurry = 180 * time.Millisecond
+	// perHost is added for each host that connects at the same time. To give up a handshake in a crowd only lengthens the queue.
+	perHost = time.Millisecond
+	// In a crowd of over fewHosts, witnesses do not scout either.
+	fewHosts = 100
 )
 
 var errSummoned = errors.New("it is late, and the leader misses this host")
@@ -23,8 +29,9 @@ type summonses struct {
 	by    []string  // the controllers that they name
 }
 
-func (c *Core) summoned(now time.Time, by string) {
-	s := &c.summonses
+func (c *Core) summoned(now time.Time, m witness.Summons) {
+	s, by := &c.summonses, m.By
+	c.dialer.crowd = max(c.dialer.crowd, m.Crowd)
 	if s.first.IsZero() {
 		s.first = now
 	}
@@ -41,7 +48,7 @@ func (c *Core) heedDue() (time.Time, bool) {
 func (c *Core) heed(now time.Time) {
 	d, l, serving := &c.dialer, c.link, c.summonses.by
 	c.summonses = summonses{}
-	limit := hurry << min(d.hurried, 5)
+	limit := (hurry + time.Duration(d.crowd)*perHost) << min(d.hurried, 5)
 	if len(l.staged) > 0 {
 		limit *= 2 // a move starts those loads over
 	}

@@ -23,10 +23,16 @@ const (
 // missed is a list from the leader.
 type missed struct {
 	hosts []id.Host
+	crowd int // how many of them are silent
 	heard time.Time
 }
 
-func encodeMissed(hosts []id.Host) (b []byte) {
+// encodeMissed returns nil if no host is.
+func encodeMissed(hosts []id.Host, crowd int) []byte {
+	if len(hosts) == 0 {
+		return nil
+	}
+	b := le.AppendUint32(nil, uint32(crowd))
 	for _, h := range hosts {
 		b = le.AppendUint32(b, uint32(h))
 	}
@@ -35,11 +41,11 @@ func encodeMissed(hosts []id.Host) (b []byte) {
 
 // HearMissed takes the Missed of the leader's Step. A read then shows whether this replica could serve those hosts.
 func (r *Replica) HearMissed(now time.Time, payload []byte) error {
-	if len(payload)%4 != 0 {
+	if len(payload) == 0 || len(payload)%4 != 0 {
 		return errors.New("a list of hosts is cut short")
 	}
-	m := &missed{heard: now}
-	for b := range slices.Chunk(payload, 4) {
+	m := &missed{crowd: int(le.Uint32(payload)), heard: now}
+	for b := range slices.Chunk(payload[4:], 4) {
 		m.hosts = append(m.hosts, id.Host(le.Uint32(b)))
 	}
 	r.inbox.mu.Lock()
@@ -86,7 +92,7 @@ func (r *Replica) Summon(now time.Time, addr string) (m *wire.Down, through []id
 	m = &wire.Down{}
 	for _, host := range missed.hosts {
 		if h := ledger.Host(host); h != nil && len(h.Sessions) > 0 {
-			summons := witness.Summon(ledger.Secret(), ledger.Epoch(), host, seats[round%len(seats)].Host, addr)
+			summons := witness.Summon(ledger.Secret(), ledger.Epoch(), host, seats[round%len(seats)].Host, witness.Summons{By: addr, Crowd: missed.crowd})
 			m.Forward = append(m.Forward, wire.Datagram{To: h.Sessions[len(h.Sessions)-1].Witness, Data: summons})
 			if ledger.Panel().Has(host) || ledger.PreviousPanel().Has(host) {
 				r.links.prod(h.Slot())

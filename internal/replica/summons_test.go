@@ -22,8 +22,9 @@ func (p *pair) seat() {
 }
 
 // summon has the leader miss the host, and the replica's read take a time.
-func (p *pair) summon(read time.Duration) (*wire.Down, []id.Host) {
-	if err := p.HearMissed(p.now, binary.LittleEndian.AppendUint32(nil, uint32(p.here))); err != nil {
+func (p *pair) summon(read time.Duration, crowd uint32) (*wire.Down, []id.Host) {
+	le := binary.LittleEndian
+	if err := p.HearMissed(p.now, le.AppendUint32(le.AppendUint32(nil, crowd), uint32(p.here))); err != nil {
 		p.t.Fatal(err)
 	}
 	p.stepReplica(read)
@@ -33,10 +34,10 @@ func (p *pair) summon(read time.Duration) (*wire.Down, []id.Host) {
 func TestOnlyAPromptReplicaSummons(t *testing.T) {
 	p := newPair(t)
 	p.seat()
-	if m, _ := p.summon(time.Second); m != nil {
+	if m, _ := p.summon(time.Second, 0); m != nil {
 		t.Error("a replica that took a second over a read called hosts to itself")
 	}
-	if m, through := p.summon(time.Millisecond); m == nil || len(m.Forward) != 1 || !slices.Equal(through, []id.Host{p.here}) {
+	if m, through := p.summon(time.Millisecond, 0); m == nil || len(m.Forward) != 1 || !slices.Equal(through, []id.Host{p.here}) {
 		t.Errorf("got %+v through %v", m, through)
 	}
 }
@@ -55,7 +56,7 @@ func TestASummonsCostsAServedHostOneRenewalAndAForgedOneNothing(t *testing.T) {
 		}
 		return len(p.updates) - seen
 	}
-	m, _ := p.summon(time.Millisecond)
+	m, _ := p.summon(time.Millisecond, 0)
 	summons := m.Forward[0].Data
 	if n := renewals(summons); n != 1 {
 		t.Errorf("a summons brought %d renewals", n)
@@ -76,7 +77,7 @@ func TestAWitnessOfTheFirstReleaseIsSentAnUpdateInPlaceOfASummons(t *testing.T) 
 		p.agent.Connected(p.now, p.linkID)
 		p.up[0].Hello.Heeds = heeds
 		p.run(300 * time.Millisecond)
-		p.summon(time.Millisecond)
+		p.summon(time.Millisecond, 0)
 		if u, err := p.link.Next(p.now); err != nil || (u == nil) != heeds {
 			t.Errorf("an agent that heeds (%v) was sent %+v, %v", heeds, u, err)
 		}
@@ -151,5 +152,20 @@ func TestALostPreparedIsRepeatedThoughNothingGetsTheHostFenced(t *testing.T) {
 	p.up = slices.DeleteFunc(p.up, func(m *wire.Up) bool { return m.Prepared != 0 })
 	if p.run(1100 * time.Millisecond); p.set.Table(large) == nil || p.agent.Status().Session != session {
 		t.Errorf("the host has not loaded the tenant in its session: %+v", p.agent.Status())
+	}
+}
+
+func TestInACrowdAHostDoesNotGiveUpItsHandshake(t *testing.T) {
+	for crowd, stays := range map[uint32]bool{0: false, 1000: true} {
+		p := newPair(t)
+		p.seat()
+		m, _ := p.summon(time.Millisecond, crowd)
+		p.startAgent(false, agent.Saved{})
+		p.agent.Tick(p.now)
+		link := p.linkID
+		p.agent.Datagram(p.now.Add(700*time.Millisecond), policy.Endpoint{}, m.Forward[0].Data)
+		if p.agent.Tick(p.now.Add(800 * time.Millisecond)); (p.linkID == link) != stays {
+			t.Errorf("in a crowd of %d the host stays: %v", crowd, !stays)
+		}
 	}
 }

@@ -21,11 +21,12 @@ const (
 )
 
 // Missed returns the hosts that should be summoned now: told which controllers serve, so that they test their own.
+// It also says how many of them are silent, and so are about to connect.
 //
 // From the leader, a host whose replica is dead, cut off or late looks like a dead host. Only the host can tell them apart.
-func (c *Coordinator) Missed(now time.Time) []id.Host {
+func (c *Coordinator) Missed(now time.Time) (hosts []id.Host, silent int) {
 	if now.Sub(c.missedAt) < missEvery {
-		return nil
+		return nil, 0
 	}
 	c.missedAt = now
 	missed := c.holdingUp(now.Add(-missedAfter))
@@ -46,17 +47,16 @@ func (c *Coordinator) Missed(now time.Time) []id.Host {
 		}
 	}
 	silentBefore := now.Sub(c.began) - c.timing.quietAfter()
-	for left, room := len(c.served), missedPerRound; left > 0 && room > 0; left-- {
+	for left := len(c.served); left > 0 && silent < missedPerRound; left-- {
 		if c.turn = (c.turn + 1) % len(c.served); c.served[c.turn] < silentBefore {
 			missed[slot(c.turn)] = true
-			room--
+			silent++
 		}
 	}
-	var hosts []id.Host
 	for _, s := range slices.Sorted(maps.Keys(missed)) {
 		if h := c.ledger.slots[s]; h != nil {
 			hosts = append(hosts, h.ID)
 		}
 	}
-	return hosts
+	return hosts, silent
 }

@@ -9,16 +9,21 @@ import (
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
+func (w *world) missed() []id.Host {
+	hosts, _ := w.coordinator.Missed(w.now)
+	return hosts
+}
+
 func TestAHostIsMissedWithTheWitnessesLongBeforeItIsFenced(t *testing.T) {
 	w := newWorld(t, 12)
 	w.place(1, 12)
 	w.silent[12] = true
-	if got := w.coordinator.Missed(w.now); got != nil {
+	if got := w.missed(); got != nil {
 		t.Errorf("missed %v at rest", got)
 	}
 	w.rule(1, policy.RemoveRule)
 	w.run(300 * time.Millisecond)
-	if got, want := w.coordinator.Missed(w.now), append(w.witnesses(), 12); !slices.Equal(got, want) {
+	if got, want := w.missed(), append(w.witnesses(), 12); !slices.Equal(got, want) {
 		t.Errorf("missed %v, want %v", got, want)
 	}
 }
@@ -37,13 +42,13 @@ func TestManyLateHostsAreLeftAloneAndSilentOnesSummonedInTurns(t *testing.T) {
 	}
 	w.rule(1, policy.RemoveRule)
 	w.run(time.Second)
-	if got := w.coordinator.Missed(w.now); !slices.Equal(got, w.witnesses()) {
+	if got := w.missed(); !slices.Equal(got, w.witnesses()) {
 		t.Errorf("missed %d hosts while a tenth of the fleet was late", len(got))
 	}
 	seen := map[id.Host]bool{}
 	for range 2 {
 		w.run(time.Second)
-		got := w.coordinator.Missed(w.now)
+		got := w.missed()
 		if len(got) > missedPerRound+PanelSize {
 			t.Errorf("%d hosts in one round", len(got))
 		}
