@@ -80,8 +80,21 @@ turns it back. Without that last rule a test leaks a packet on two egress rules 
 | share of the plain rate, two hosts | 60.6%, 60.9% | 57.6%, 59.6% |
 | first load, ms | 766, 830 | 850, 878 |
 
-A caller from outside still gets no answer: a trial case lost the SYN-ACK. There the stray segment's flow is masqueraded,
-so turning it would send the answers from the wrong address.
+### A caller from outside
+
+There the stray segment's flow is masqueraded, so turning it would send the answers from the wrong address. The call gets a
+flow of its own, but the VM's answers match both, and conntrack looks in the VM's zone first, where the stray's is.
+
+| option | why not |
+| --- | --- |
+| drop a segment to the outside that starts a flow with no SYN | It cuts the VM's own connections whenever its host has forgotten them. |
+| a short timeout for such flows, or the agent deletes them | The window narrows, and the first answer is still lost. |
+| note every call from outside | A server with a hundred calls a second fills the set. |
+
+So a flow to the outside that starts with no SYN is noted in `strays`, and an admitted call on the same ports in `calls`. What the VM
+then sends on those ports gets no zone. That hides the stray's flow and finds the caller's, whose reply direction has none. The packet is
+judged like any other, and cannot start a flow. A SYN from the VM ends the note, or it could not call out on those ports. Only the
+rules changed, and one new set that starts empty (a5b5b1b).
 
 ## Failing closed
 
@@ -132,6 +145,54 @@ IP stack, and this kernel has no flow table.
 
 Giving the small sets fixed hash tables too gained less than one point, and was not kept.
 
+### A second attempt
+
+`perf record -g` of `BenchmarkPacketRate/TwoHosts`, with each sample given to the ruleset that its neighbours show. A packet's
+whole time under the plain ruleset is 100, so 80% of its rate allows 125. The filter takes 162. The last column is for rules that
+check nothing: they only mark the packet, and write a fixed address into its datagram (763f2be).
+
+| | plain | the filter | no checks |
+| --- | --- | --- | --- |
+| running rules | 2.4 | 38.0 | 8.2 |
+| of which 16 lookups in sets | 0 | 9.4 | 0 |
+| of which writes to the datagram | 0 | 3.4 | 1.9 |
+| conntrack, which the filter spares the outer datagram | 5.5 | 2.8 | 2.8 |
+| the rest of the hooks, with NAT's and the second route after the rewrite | 4.4 | 15.0 | 12.9 |
+| routing on input: policy rules and the reverse path check | 9.1 | 21.3 | 20.9 |
+
+| share of the plain rate | one host | two hosts |
+| --- | --- | --- |
+| as built | 74.7 to 75.1% | 61.4 to 61.8% |
+| a first rule in each hook for established flows, and fewer jumps | 76.4% | 62.8% |
+| the same, with fixed hash tables for the small sets | 76.5% | 63.4% |
+| no checks | 85.6 to 85.9% | 75.9 to 76.2% |
+| no checks and no NAT | 87.8% | 78.0% |
+| a flow cache at the port, ahead of the IP stack, its entry put in by hand (763f2be) | 102% | not built |
+
+I had expected the rules to be the obstacle. But between hosts the goal is out of reach with no checks at all: what makes a flush stop
+traffic, the routes by mark and the reverse path check, and the rewrite that keeps the tunnel's addresses in the transaction, use up the whole
+allowance. The faster rules gained under two points, for a second copy of the conditions on which a flow is turned, and were not kept.
+
+Only the cache reaches the goal, and I did not build it. `fwd` exists only in the netdev family, before conntrack, so conntrack would miss
+most of a TCP flow, and call the next segment that it saw invalid. That is any segment after an edit, and a responder's would be dropped. The
+kernel's flow table mends the flow's window when it hands it back; a rule cannot, and this kernel has no flow table. A cache for UDP
+alone would pass the benchmark and leave TCP where it is. eBPF was not tried. To gain, it would have to replace conntrack and the tunnel, and so be a
+third filter.
+
+## An edit's cost
+
+Replacing all the groups of a local VM missed the goal of 5 ms at p99, with 6.2. The slow edits change about 170 entries and 1,800 elements
+of service lists, since a range of ports is a dozen blocks. Half of the time is the kernel's.
+
+| three runs each, in turn, on a day when the machine was a third faster | p50 ms | p99 ms |
+| --- | --- | --- |
+| as it was | 1.01 to 1.04 | 4.2 to 4.4 |
+| mirror the services by list, and keep a list that one update drops and takes up again (cf70923) | 0.74 to 0.83 | 3.0 to 3.8 |
+| the same with blocks of powers of two, a third fewer | 0.64 to 0.68 | 2.3 to 3.0 |
+
+The last row needs 17 lookups in a list in place of 9, and a new format of the tables, so it is held in reserve. Editing a list in place when it has
+one user saved hardly any elements: most lists come and go whole.
+
 ## Beside OVN
 
 Fifty agents on 8 cores are bound by CPU. The goal was a p99 twenty times lower than OVN's.
@@ -172,8 +233,38 @@ github.com/google/nftables v0.3.0, the newest release, cannot set a conntrack zo
 addresses, and expressions cannot be added from outside it. Package `nft` encodes the few messages that are needed on
 github.com/mdlayher/netlink.
 
-## Open: drops just after a reboot
+## Drops just after a reboot
 
-`host-faults.json --filter nftables` had passed. At 97bb381, with seed 1042823240 and a second bench running beside it, it failed with 16 needless drops in 136,148 probes, and none wrongly
-allowed. The ten that the report lists were all on host 1, from 24.46 to 24.68 s, and its reboot had ended at 24.0 s. One guess, untested, is that the host had its new lease before its VMs' ports
-were attached again. We have not run it again or changed the check. On the same commit `laptop.json` on nftables and `kestrel-peak.json` with 20 kernel hosts (p99 176 ms) passed.
+At 97bb381 `host-faults.json --filter nftables`, with seed 1042823240 and a second bench beside it, failed with 16 needless drops in 136,148 probes.
+They were on one host, about 0.5 s after its reboot had ended. The guess was that it had its lease before its VMs had their ports.
+
+Two runs of that seed at once, on 4 cores, repeated it in one: 10 drops within 21 ms, on the host that had been wiped. Two VMs whose packets were
+dropped there had ports 6 and 9 ms later, for they sent packets of their own. Nothing ordered the two: the first update starts the VMs and the join at the same moment.
+`TestFirstLeaseWaitsForTheVMsPorts` shows it with a driver that takes 200 ms.
+
+| option | |
+| --- | --- |
+| count a host as healthy only once its VMs run | That changes the check and not the system. |
+| wait for the VMs before joining | An agent that has been given its VMs is already connected, and the protocol would need a new state. |
+| hold back `Extend`, and the report of running VMs (4b6e078) | Chosen. A late `Extend` is safe by the filter's contract, so the protocol is untouched. |
+
+The wait ends after 3 s, or one image's download would keep the host's other VMs dark. It applies only if the filter is new and no VM runs, since otherwise it could stop traffic.
+
+| the same seed afterwards | runs | failed |
+| --- | --- | --- |
+| two at once on 4 cores, the set-up that had repeated it | 2 | 0 |
+| the same later, at a load average of 140 to 280, keeping the nodes' folders | 10 | 10 |
+
+The second row is starvation, with 410 to 8,270 needless drops a run and nothing wrongly allowed. One run needs 2.8 cores and got 1.8. In nine of the runs healthy hosts lost their leases.
+In the tenth, rebooted hosts took 8 to 11 s to recover, and the check allows 5; with cores to spare they take 0.3 s. Six fresh seeds, two at once on 8 cores, passed.
+
+## A destroy that hangs
+
+No VM started on a host while any was being destroyed there, in case it needed the old one's address or memory. So one `Destroy` that hung stopped every start, and a
+steady run of deletes could too. The address needs no wait: the filter knows a VM by its port, and the new port's route replaces the old. For memory a start now waits
+2 s and the next poll at most, and not at all for a destroy that is older than that.
+
+## Upgrades
+
+The restart test ran one version against itself. `TestUpgradeDropsNothing` replays the netlink transactions that 933fd0a made, and takes those tables over under a stream of packets.
+It fails if the new set is made only with new tables. Once, by hand, the agents of a cluster built from 933fd0a were replaced under `ping`: 6,000 of 6,000 were answered.
