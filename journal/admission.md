@@ -6,7 +6,9 @@ Past capacity, a controller should refuse quickly, share itself fairly between t
 But three things look like overload and are not: a burst of four times peak, an election, and one tenant's changes
 waiting 7 s for a dead host. At 2,400 changes a second that tenant alone has 17,000 requests open.
 
-## What was chosen
+There are two limits: a *gate* before the log, and a [*throttle*](#the-throttle) for what comes after it.
+
+## The gate
 
 - **Work and waiting are bounded apart.** A write holds a slot of the *gate* from submission to commit. After that it
   holds only a unit of the *budget*, which bounds memory and is large: 20,000 for a tenant, 60,000 in all.
@@ -21,7 +23,7 @@ waiting 7 s for a dead host. At 2,400 changes a second that tenant alone has 17,
 
 A plain rate limit was not built. It refuses on an idle controller, and its right value depends on the machine.
 
-## Measurements
+### Measurements
 
 `go test ./internal/api -run XXX -bench Writes -benchtime 1x -v`: three real controllers, five hosts, 5 s. A hundred
 tenants send 2,000 changes a second beside the offender. The 32-core machine was busy with other work throughout (load
@@ -45,7 +47,7 @@ Twenty tenants in 8,000 loops, one run: the others saw 264/489 ms with no gate a
 Nothing was refused at 8,000 a second (22/30 ms) or at 20,000 (35/88 ms). The election, the slow disk and the order of
 refusal are tests on a simulated clock, in `admission/gate_test.go`.
 
-## Wrong guesses
+### Wrong guesses
 
 - **"64 writes in flight are too few to hurt anyone."** They are 192 over three controllers, about 11 ms of applying,
   and yet the others' median rose from 13 to 47 ms. A confirmation takes several commands in turn (the change, its
@@ -57,9 +59,56 @@ refusal are tests on a simulated clock, in `admission/gate_test.go`.
   would pass for a standing queue and earn a 429, which keeps a client there, where a 503 sends it elsewhere. Found by
   reading; it is now a test.
 
+## The throttle
+
+The gate was tried with five hosts. With 4,000, a change of the largest tenant is sent and applied 4,000 times, and its commit is the
+cheap part. In `hot-tenant.json` the gate refused nothing, the runaway's changes took up to 36 s and small tenants' 4.5 s at p99, and Bounded wait broke 86,123 times.
+
+- **Cost** is edits times the tenant's hosts, plus 100 for the request.
+- **The signal** is the commit latency plus the lag of the median of 31 links. A dead host does not move a median. Work that
+  an election held up is left out of the latency, or an outage would earn 429s. The least delay seen is the *base*, which disks and distance
+  explain, and the rest is queueing. So the targets are times that users care about, and no constant says how fast the machine is.
+- **A window** bounds the cost on its way to hosts. It grows by a sum while it is full and queueing is under 20 ms, and shrinks by a factor above that.
+  A change counts for one trip (the delay and a host's gap), not until it is enforced, so a barrier holds no window.
+- **Shares are max-min fair.** A tenant with nothing on its way passes at once, so small tenants meet no queue.
+- **A floor** of 4.4 times the designed peak lets a burst through, and keeps a noisy machine from being taken for an overloaded one.
+- **A flood** begins when a change has waited 1.2 s, or the queues hold more than that. The floor drops to 1.5 times the peak, and tenants over their share are refused on arrival.
+- **A runaway** asks for over three times the peak and more than all others together. Then only 4 ms of queueing is allowed. A change
+  meets the queue about ten times over (three commits, and the slowest host twice), so 20 ms would cost small tenants their 100 ms.
+
+### Options tried
+
+`hot-tenant.json --hosts 1000 --duration 30s` on two 8-core machines, one run a row; the first machine ran it with `--rate 1500`.
+Times are small tenants' p50/p99 in ms during the runaway's phase. From the fourth row on, hosts' connections were also cheaper to serve.
+
+| signal and target | first machine | second |
+| --- | --- | --- |
+| the gate alone (whole run) | 12,245/22,270, promises broken | |
+| the hosts' lag alone, 128 ms, or 16 once most is refused (a543c0f) | 1,677/4,136, Bounded wait broken | 200/659 |
+| commit and lag over their base, 32 ms, or 6 once this controller refuses | 59/241 | 51/215 |
+| the same, 20 ms, or 4 for a runaway | 37/97 | 33/97 |
+
+### Wrong guesses
+
+- **"Hosts can lag by 100 ms before it matters."** The median host's lag is 1 ms at peak. At 25 ms small tenants' median was already 200 ms, and requests
+  were queueing in the connections, where admission cannot see them.
+- **"Aim tighter once refusing."** Each controller decided that for itself, and all see the same delay. The one that was not yet refusing held the delay at
+  its looser target, and the other two fell to their floor: 2,200, 190 and 200 thousand units a second. The target now depends only on what is asked for, which is alike at each. The leader,
+  whose commits are quicker, still admits up to four times as much as a follower during a runaway.
+- **"A longer-lasting floor is a safe way to never refuse the peak."** Holding 4.4 times the peak for trips up to 300 ms doubled the queue at a runaway's start on the simulated clock. It holds to 128 ms, and 1.1 times the peak beyond.
+- **"A request costs more than 100, so refuse more of them."** With 400, at 20,000 changes a second on 8 cores, three times as many small tenants' changes were refused and
+  accepted ones were no quicker (453/2,133 ms against 490/1,321). A refusal costs nearly as much HTTP as the change.
+- **The client made it worse in two ways.** After 2.5 s in a slow connection it sent the write again, and a write in doubt must be retried even after a 429; accepted changes then took
+  21 s. It now waits longer for a controller that is answering others. And every refused call came back each second, so at most 1,000 may do that now.
+
+The bench sends each change once, and a refusal counts as never enforced. It used to retry without end, which would have hidden every 429.
+
+### Where it stands
+
+RESULTS
+
 ## What it does not do
 
-When the processors themselves are full, the backlog forms in the connection and the scheduler, before the gate. An open
-loop of 35,000 a second on the busy machine, with the fixed gate, had a median of 3.3 s and only 1% refused. A refusal also costs most of
-what an accepted request costs in HTTP, so a client that sends without limit must be stopped by revoking its token.
-None of this was measured with thousands of hosts.
+- When HTTP alone fills the processors, the backlog forms in the connections and the scheduler, before any admission. A client that sends without limit must be stopped by revoking its token.
+- A tenant that overloads only a minority of hosts does not move the median. Its neighbours on those hosts are slowed.
+- An edit costs the same whatever it does, though deleting a large group is more work than adding a rule.

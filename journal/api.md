@@ -14,6 +14,10 @@ one or two holds was then led to the frozen one. A wait now stays with the contr
 second and four leader faults, one run each on a heavily loaded machine, p99 fell from 3,605 to 2,576 ms and p99.9 from 4,603 to 2,622 ms; the slowest took
 4,634 and 3,033 ms. The timeout is unchanged: under 2 s it would abandon controllers that are rightly waiting out an election.
 
+Holds after the first are 2 s and then 4 s. Behind a dead host a large tenant has thousands of changes waiting, and each request costs a
+linearizable read and a scan of the tenant's hosts; a wait of 6.5 s now takes three requests, not seven. The price is that a controller
+which freezes during a long wait is noticed after up to 5.5 s. A caller that shows progress still asks every 200 ms.
+
 A timed-out wait is a 504 with the change inside, not a 202. A script that checks only for success must not take
 "committed" for "enforced". The cost is that a blind retry with no idempotency key can create a second VM; the message
 says not to send it again.
@@ -103,3 +107,22 @@ matches succeeds whatever `If-Match` says, since that is what the retry of a suc
 - `ingress 22 from web` was read as IP protocol 22, and `0.0.0.0` as one address. Both are now refused with the likely meaning.
 - JSON is not quite YAML: the library refused `\/`, which some writers put in every CIDR, and the surrogate pairs that
   Python writes for emoji.
+
+## A field given twice
+
+`encoding/json` takes the last of two `"cidr"` fields, and also matches `"Ports"` to `"ports"`, so a body put together by a script could open
+more than its first lines say. It has no option to refuse that. A scan of our own would have to know which objects are maps, where
+`Env` and `env` are two labels. Bodies are now decoded by `go-json-experiment/json`, the module form of `encoding/json/v2`, which knows. Its
+options keep the old spellings: any case, but `peergroup` is not `peer_group`. An error's `field` is now the whole path, such as `edits[1].add_member.vm`.
+
+## What a write costs
+
+At 20,000 changes a second a controller spends about 160 µs on a request before and after the log, accepted or refused. Half is
+`net/http`'s HTTP/2 outside our handler, and no function of ours is over 4%.
+
+- Waiters are kept in order of version, and only those that the tenant's floor has reached are tested. Before, each of a tenant's commands tested all of them.
+- A submission reads the replica's version from an atomic, which leaves two takes of the state's lock for a request.
+- Decoding a rule's ports with a second decoder doubled the request's stack.
+
+The last two, with a shorter loop in the throttle, took three controllers at 10,000 changes a second (100 hosts, 8 cores) from 3.40 and 3.30 cores to 3.32 and 3.25, in alternate runs: 2%.
+HTTP/2's write scheduler scans every open stream of a connection, which is 7% of a request's cost in overload. The only way to replace it is deprecated, so it stays.

@@ -19,13 +19,16 @@ func TestChangesThatFailedCountAsSlowest(t *testing.T) {
 	for i := range record.Time(98) {
 		outcomes = append(outcomes, outcome{due: second, sent: 2 * second, answered: (i + 2) * second, state: record.Enforced})
 	}
-	outcomes = append(outcomes, outcome{state: record.Refused}, outcome{state: record.Committed})
+	outcomes = append(outcomes, outcome{state: record.Refused, answered: second / 100}, outcome{state: record.Committed})
 	got := r.loadOf(outcomes, func(*outcome) bool { return true })
 	if want := (Times{Count: 100, P50: 50_000, P99: Never, P999: Never, Max: Never}); got.EnforcedMs.All != want {
 		t.Errorf("got %+v, want %+v", got.EnforcedMs.All, want)
 	}
 	if want := (Changes{Due: 100, Enforced: 98, Refused: 1, Unanswered: 1, SendLagP99Ms: 1000}); got.Changes != want {
 		t.Errorf("got %+v, want %+v", got.Changes, want)
+	}
+	if accepted, refused := got.AcceptedMs.All, got.RefusedMs.All; accepted.Count != 99 || accepted.Max != Never || refused.Count != 1 || refused.Max != 10 {
+		t.Errorf("accepted %+v, refused %+v", accepted, refused)
 	}
 }
 
