@@ -105,7 +105,22 @@ The bench sends each change once, and a refusal counts as never enforced. It use
 
 ### Where it stands
 
-RESULTS
+Small tenants' p99 during the runaway's phase, which has about 2,700 of their changes at 1,000 hosts and 900 at 4,000. Every promise held in each run.
+
+| `hot-tenant.json --duration 30s` | p99, ms | refused | a refusal took, p50/p99 ms |
+| --- | --- | --- | --- |
+| 1,000 hosts on 8 cores, five seeds | 73, 76, 96, 96, 124 | 39 to 58% | 2/136 to 2/715 |
+| 4,000 hosts on 24 cores, shared with other work | 145 (an earlier version), 286, 390 (load average 130) | 45 to 62% | 2/505, 2/628, 5/135 |
+
+So the 100 ms is met at 1,000 hosts and **was not shown at 4,000**. In the run of 286 ms the delay stayed at 15 to 22 ms for three seconds with every window at its floor; we do not know
+whether the other work caused that. No small tenant's change was refused. The slow refusals are of changes that queued before the flood was known.
+
+Nothing was refused in `burst` (4,000 and 1,000 hosts), or at 1,000 hosts in `large-group-edits`, `bulk-edits`, `huge-tenants`, `fanout-storm`, `host-dead`, `leader-killed`,
+`agents-restarted`, `restart-failover` and `control-outage`; one run each, some of slightly earlier versions. With a floor of 3.2, `burst` on 8 cores had lost 1% of its changes.
+
+At 20,000 changes a second and 4,000 hosts, on 24 cores, 12,400 a second were enforced (551/1,618 ms) and the rest refused (55/1,018 ms), a fifth of small tenants' changes among them. Every promise
+held. Each controller had four Ps, of which its two pumps kept two, and the API and the log filled the others. On 8 cores with 1,000 hosts that rate broke Bounded wait for
+3, 1 and 0 of 320,000 changes in three runs, and for 3 with the dearer request.
 
 ## What it does not do
 

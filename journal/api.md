@@ -117,8 +117,8 @@ options keep the old spellings: any case, but `peergroup` is not `peer_group`. A
 
 ## What a write costs
 
-At 20,000 changes a second a controller spends about 160 µs on a request before and after the log, accepted or refused. Half is
-`net/http`'s HTTP/2 outside our handler, and no function of ours is over 4%.
+At 20,000 changes a second a controller spends about 160 µs on the average request outside the log, with over a third refused. Half is
+`net/http`'s HTTP/2 outside our handler, and the rest is spread thinly.
 
 - Waiters are kept in order of version, and only those that the tenant's floor has reached are tested. Before, each of a tenant's commands tested all of them.
 - A submission reads the replica's version from an atomic, which leaves two takes of the state's lock for a request.
