@@ -104,21 +104,38 @@ The figures are from a controller's folder after those 7 minutes: a snapshot, an
 
 Both releases turned that folder into the same state. `internal/node/testdata` keeps two small folders and backups of 933fd0a for the same check.
 
+At five times the size (`BenchmarkKestrel` with 20,000 hosts, 45,000 tenants and 594,000 VMs, once each on a busy machine) the gain is smaller, since VMs outweigh the histories:
+
+| | capture | write | its garbage | size | load | heap | one collection |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 933fd0a | 18 ms | 1.05 s | 473 MB | 200 MB | 3.3 s | 657 MB | 301 ms |
+| now | 21 ms | 0.96 s | 114 MB | 178 MB | 3.2 s | 598 MB | 226 ms |
+
 Not built:
 
 | option | why not |
 | --- | --- |
 | VMs as packed bytes too | Dropping them from a loaded state saves 10 ms of a 37 ms collection. Every read of a VM would allocate. |
-| Snapshots of only what changed | The histories are most of the size and turn over in three minutes, so the gain is a few times, on what is now half a percent of a core. |
+| Snapshots of only what changed | The histories are most of the size and turn over in three minutes, so the gain is a few times, on what is now 1 to 2% of a core. |
 | Unsharing tenants' tables once they are written | The copies that follow a capture are 1.5% of applying. |
 
 ## What a change costs in a running controller
 
 A profile at peak gave 70 µs a change on the goroutine that applies: 47% the state machine, 31% waking hosts' links, 10% decoding. That read as a cap of 14,000 changes a second.
 But the same log replays at 13 µs a change. At 2,000 a second the goroutine wakes for three or four commands and finds code and data gone from the caches, so the cost falls as the load rises,
-and the cap is set by the warm figure. A backlog is now applied up to 512 commands at a time, and another goroutine decodes ahead when there are more than 64.
+and the cap is set by the warm figure. A backlog is now applied up to 512 commands at a time.
 
-We aimed to halve the warm figure, and got about a third off it: 1.4 µs of decoding and 2.5 of applying. The profile is flat but for the histories, at over a quarter. Each change drops the oldest
+Replaying that log through a replica with no hosts and the collector off, the mean of six runs, in µs a change:
+
+| commands in a call | 933fd0a | e1625af |
+| --- | --- | --- |
+| 64 | 13.2 | 10.7 |
+| 512 | 12.0 | 10.2 |
+
+In e1625af a second goroutine decoded ahead whenever a call had more than 64. That should have saved 1.4 µs, but the longer calls gain no more with it than without, so it was removed.
+Our guess is that the commands then have to come from another core's cache. With the collector on, e1625af replayed no faster than 933fd0a (12 to 17 µs against 13 to 15).
+
+We aimed to halve the warm figure, and got a fifth off it at best. The profile is flat but for the histories, at over a quarter. Each change drops the oldest
 audit entry and receipt of two other tenants, and those are all misses. Dropping them in batches would change which keys a given log remembers.
 
 ## Placement

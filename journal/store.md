@@ -87,7 +87,7 @@ every half minute at peak.
 Every replica saved at the same entry, at full speed. Each now draws its next threshold from 0.75 to 1.25 times the rule above, and the writer rests 2 ms after each
 millisecond of work. A restarted replica also remembers its last snapshot's size; it used to save again after 8 MB, however large the state.
 
-Spreading has a price. A large tenant's change waits for the slowest replica, so captures at different times stall it more often than captures at one time. That is why the capture had to be short first.
+Spreading has a price. A large tenant's change waits for the slowest replica, so captures at different times stall it more often than captures at one time. A capture took 3 to 6 ms in a run at peak, and twice in 17 it took 21 ms. Saving took 0.6 to 1.1 s, and no write to the log took over 12 ms meanwhile.
 
 ## Collections
 

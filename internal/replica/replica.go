@@ -1,7 +1,7 @@
 // Package replica is all that a controller does with its copy of the state:
 // it applies commands, streams policy to hosts, renews their leases and, when it leads, plans rollouts.
 //
-// It does no I/O, has no clock of its own and leaves no goroutine running. Its methods are safe for
+// It does no I/O, has no clock of its own and starts no goroutine. Its methods are safe for
 // concurrent use, so that the daemon can serve thousands of links side by side.
 package replica
 
@@ -68,11 +68,16 @@ const applyRun = 64
 // An error means that this release cannot follow the log, and must stop.
 func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 	results := make([]Applied, 0, len(encoded))
-	for commands, err := range state.DecodeAll(encoded, applyRun) {
+	commands := make([]*state.Command, 0, min(len(encoded), applyRun))
+	for i, data := range encoded {
+		c, err := state.Decode(data)
 		if err != nil {
 			return nil, err
 		}
-		results = r.run(now, commands, results)
+		if commands = append(commands, c); len(commands) == applyRun || i == len(encoded)-1 {
+			results = r.run(now, commands, results)
+			commands = commands[:0]
+		}
 	}
 	r.cfg.WantStep()
 	return results, nil

@@ -2,8 +2,6 @@ package state
 
 import (
 	"fmt"
-	"iter"
-	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -202,40 +200,6 @@ func Decode(data []byte) (*Command, error) {
 		return nil, fmt.Errorf("state: decode command: %w", err)
 	}
 	return c, nil
-}
-
-// DecodeAll yields the commands in runs of a given length, and stops at one that it cannot decode.
-// While the caller applies one run, another goroutine decodes the next, and ends before DecodeAll does.
-func DecodeAll(encoded [][]byte, run int) iter.Seq2[[]*Command, error] {
-	type decoded struct {
-		commands []*Command
-		err      error
-	}
-	decode := func(some [][]byte) (d decoded) {
-		d.commands = make([]*Command, len(some))
-		for i := 0; i < len(some) && d.err == nil; i++ {
-			d.commands[i], d.err = Decode(some[i])
-		}
-		return d
-	}
-	return func(yield func([]*Command, error) bool) {
-		if len(encoded) <= run {
-			d := decode(encoded)
-			yield(d.commands, d.err)
-			return
-		}
-		ahead := make(chan decoded, len(encoded)/run+1)
-		go func() {
-			defer close(ahead)
-			for some := range slices.Chunk(encoded, run) {
-				ahead <- decode(some)
-			}
-		}()
-		going := true
-		for d := range ahead {
-			going = going && yield(d.commands, d.err) && d.err == nil
-		}
-	}
 }
 
 var (

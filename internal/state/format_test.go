@@ -138,22 +138,3 @@ func TestIdsDoNotRepeat(t *testing.T) {
 		seen[next] = true
 	}
 }
-
-func TestDecodeAllKeepsTheOrderAndStopsAtAnError(t *testing.T) {
-	var encoded [][]byte
-	for n := range 10 {
-		encoded = append(encoded, (&Command{At: Time(n)}).Encode())
-	}
-	encoded[7] = nil
-	got := ""
-	for commands, err := range DecodeAll(encoded, 3) {
-		if err != nil {
-			got += "error"
-			continue
-		}
-		for _, c := range commands {
-			got += fmt.Sprint(c.At, " ")
-		}
-	}
-	equal(t, "decoded", got, "0 1 2 3 4 5 error")
-}
