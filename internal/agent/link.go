@@ -157,7 +157,7 @@ func (c *Core) scoutWait() (time.Duration, bool) {
 	case l.id == 0 || l.seq > 0 || l.summoned || c.dialer.crowd > fewHosts || f%251 == 0 || !c.seated():
 		return 0, false
 	case f%7 == 0:
-		return 3 * scoutPatience, !l.greeted
+		return 3 * scoutPatience, true
 	case l.greeted:
 		return 2 * scoutPatience, true
 	}
@@ -177,7 +177,10 @@ func (c *Core) giveUpDue() (time.Time, bool) {
 	return c.link.waitingSince.Add(wait), !c.link.waitingSince.IsZero()
 }
 
-func (c *Core) giveUp(now time.Time) { c.Disconnected(now, c.link.id, errNoAnswer) }
+func (c *Core) giveUp(now time.Time) {
+	c.dialer.hurried = 0 // more time did not help
+	c.Disconnected(now, c.link.id, errNoAnswer)
+}
 
 // await notes that the agent has asked for something.
 func (c *Core) await(now time.Time) {

@@ -48,7 +48,11 @@ func (c *Core) heedDue() (time.Time, bool) {
 func (c *Core) heed(now time.Time) {
 	d, l, serving := &c.dialer, c.link, c.summonses.by
 	c.summonses = summonses{}
-	limit := (hurry + time.Duration(d.crowd)*perHost) << min(d.hurried, 5)
+	doublings := d.hurried
+	if !l.greeted {
+		doublings /= 3 // a connection that was never made is more likely lost than slow
+	}
+	limit := (hurry + time.Duration(d.crowd)*perHost) << min(doublings, 5)
 	if len(l.staged) > 0 {
 		limit *= 2 // a move starts those loads over
 	}
@@ -61,8 +65,8 @@ func (c *Core) heed(now time.Time) {
 		return
 	case now.Sub(l.waitingSince) < limit:
 		return
-	case slices.Contains(serving, l.addr) && (l.summoned && !l.current || now.Sub(l.heard) < limit):
-		return // it serves, and either has many to greet or has just been heard
+	case slices.Contains(serving, l.addr) && now.Sub(l.heard) < limit:
+		return // it serves, and has just been heard
 	default:
 		d.hurried++
 		c.Disconnected(now, l.id, errSummoned)

@@ -198,3 +198,16 @@ func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
 		}
 	})
 }
+
+// The connection that a host makes on a summons is lost too, and would hang for a second or more.
+func TestASummonedHostIsSummonedAgain(t *testing.T) {
+	for d := 600 * time.Millisecond; d < 900*time.Millisecond; d += 50 * time.Millisecond {
+		script(t, func(w *world) {
+			h := w.ordinary()
+			w.lasting(d, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), []*node{h.node}))
+			w.barrier()
+			w.pass(1300 * time.Millisecond)
+			w.expectNoFence()
+		})
+	}
+}
