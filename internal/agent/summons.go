@@ -50,7 +50,7 @@ func (c *Core) heed(now time.Time) {
 	c.summonses = summonses{}
 	doublings := d.hurried
 	if !l.greeted {
-		doublings /= 3 // a connection that was never made is more likely lost than slow
+		doublings /= 5 // a connection that was never made is more likely lost than slow, and five tries fit before a fence
 	}
 	limit := (hurry + time.Duration(d.crowd)*perHost) << min(doublings, 5)
 	if len(l.staged) > 0 {

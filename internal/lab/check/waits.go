@@ -56,7 +56,7 @@ func (t *tenant) deadline(s *stepInfo) record.Time {
 
 // dueAfter is when a change is due if each fault holds so many barriers.
 // It also counts how often the tenant's hosts can have stopped meanwhile, as far as that is once or more often.
-func (t *tenant) dueAfter(sent record.Time, barriers time.Duration) (due record.Time, stops int) {
+func (t *tenant) dueAfter(sent record.Time, barriers int) (due record.Time, stops int) {
 	timing := t.rec.Timing
 	due = sent.Add(timing.Slack)
 	for _, f := range t.hosts.faults {
@@ -73,7 +73,7 @@ func (t *tenant) dueAfter(sent record.Time, barriers time.Duration) (due record.
 			continue
 		}
 		// The lease is counted twice over the drift of 1%: on the host, and on the leader.
-		hold := barriers * (t.suspicion(f.From, max(f.To, due)) + timing.Lease*102/100)
+		hold := time.Duration(barriers) * (t.suspicion(f.From, max(f.To, due)) + timing.Lease*102/100)
 		if f.To.Add(hold) >= sent {
 			due = max(due, max(sent, f.From).Add(hold+timing.Slack))
 			if stops += hit; !f.Kind.Silences() {
