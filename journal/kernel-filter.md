@@ -253,10 +253,20 @@ The wait ends after 3 s, or one image's download would keep the host's other VMs
 | the same seed afterwards | runs | failed |
 | --- | --- | --- |
 | two at once on 4 cores, the set-up that had repeated it | 2 | 0 |
-| the same later, at a load average of 140 to 280, keeping the nodes' folders | 10 | 10 |
+| the same later, at a load average of 140 to 280, keeping the nodes' folders | 12 | 12 |
+| 933fd0a, beside the last two of those | 2 | 2 |
 
-The second row is starvation, with 410 to 8,270 needless drops a run and nothing wrongly allowed. One run needs 2.8 cores and got 1.8. In nine of the runs healthy hosts lost their leases.
-In the tenth, rebooted hosts took 8 to 11 s to recover, and the check allows 5; with cores to spare they take 0.3 s. Six fresh seeds, two at once on 8 cores, passed.
+The last two rows are starvation: a run needs 2.8 cores and got 1.7. The 12 had 410 to 8,270 needless drops each, and in 11 healthy hosts lost their leases. The wait for ports
+makes such a run worse. Rebooted hosts took 5 to 15 s to recover, against 2 to 6 s at 933fd0a (143 and 457 drops), and the check allows 5. With cores to spare they take 0.3 s.
+Six fresh seeds, two at once on 8 cores, passed.
+
+## An answer to a call that never arrived
+
+One of those starved runs of 933fd0a also had two packets wrongly allowed. It kept no record, so the cause is inferred. Both were the same reply, from a VM that had been created during the run, of the
+kind that the bench has an address's new owner send on its last owner's flows. Such a reply passes only if its host has admitted a call on those ports under the new owner's rules.
+
+A port had its route before the VM's end of it was up. A call in between was judged, allowed and tracked, but never delivered, so the checker took it for a call to the last owner, and the reply for one to nothing.
+The policy did allow that flow. `TestCallToAStartingVMOpensNoFlow` repeated the sequence, and the route now comes last. The checker is unchanged.
 
 ## A destroy that hangs
 

@@ -286,6 +286,18 @@ func TestTurnedFlowStillJudgesAnInitiator(t *testing.T) {
 	p.passes(back(5), "the same, once the client admits it")
 }
 
+// An address's last owner may have peers that still call it. The next must not answer a call that it cannot have had.
+func TestCallToAStartingVMOpensNoFlow(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	p.enforce(add(servers, ingress(blues, policy.UDP, 53, 53)))
+	p.server.port.Close()
+	p.hosts[1].plugging = func() { p.dropped(aim(p.client, p.server, udp(4000, 53), 1), "a call before the VM listens") }
+	p.server = p.plug(1, servers)
+	p.dropped(aim(p.server, p.client, udp(53, 4000), 2), "an answer to it")
+	p.passes(aim(p.client, p.server, udp(4001, 53), 3), "a call once the VM has started")
+}
+
 func TestPortRanges(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)

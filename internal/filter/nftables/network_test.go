@@ -77,6 +77,8 @@ type testHost struct {
 	cfg         Config
 	uplink      *namespace.Wire
 	ports       int
+	// plugging, if set, runs while a port is being plugged, before its VM listens.
+	plugging func()
 }
 
 func (n *testNetwork) AddHost(host id.Host) filtertest.Host { return n.addHost(host) }
@@ -187,6 +189,9 @@ func (h *testHost) Plug(_ id.Tenant, vm id.VM, addr policy.Addr, deliver filtert
 	h.ports++
 	p, device := &testPort{host: h, vm: vm}, fmt.Sprint("guest", h.ports)
 	up := func() (err error) {
+		if h.plugging != nil {
+			h.plugging()
+		}
 		if _, err = namespace.Up(device); err == nil {
 			p.wire, err = namespace.Tap(device)
 		}

@@ -46,6 +46,11 @@ func PortName(vm id.VM) string { return fmt.Sprintf("%s%010x", portPrefix, uint6
 // The port has no address, and the only route to the VM is one for judged packets. So
 // the reverse path check refuses all that the VM sends unless the filter has passed it.
 func Attach(vm id.VM, addr policy.Addr) error {
+	return attach(vm, addr, func() error { return nil })
+}
+
+// attach adds the route only after listen, so that no flow is tracked whose first packet the VM could not have had.
+func attach(vm id.VM, addr policy.Addr, listen func() error) error {
 	name, mac := PortName(vm), vm.MAC()
 	link, err := netlink.LinkByName(name)
 	if err != nil {
@@ -65,8 +70,13 @@ func Attach(vm id.VM, addr policy.Addr) error {
 			netlink.LinkSetUp(link),
 			netlink.NeighSet(&netlink.Neigh{LinkIndex: index, IP: Gateway.AsSlice(), Flags: netlink.NTF_PROXY}),
 			netlink.NeighSet(&netlink.Neigh{LinkIndex: index, IP: addr.IP().AsSlice(), HardwareAddr: mac[:], State: netlink.NUD_PERMANENT}),
-			netlink.RouteReplace(&netlink.Route{LinkIndex: index, Dst: oneAddress(addr.IP()), Table: portRoutes, Scope: netlink.SCOPE_LINK}),
 		)
+	}
+	if err == nil {
+		err = listen()
+	}
+	if err == nil {
+		err = netlink.RouteReplace(&netlink.Route{LinkIndex: index, Dst: oneAddress(addr.IP()), Table: portRoutes, Scope: netlink.SCOPE_LINK})
 	}
 	if err != nil {
 		return fmt.Errorf("attaching the port %s: %w", name, err)
@@ -82,13 +92,12 @@ func Plug(vm id.VM, addr policy.Addr, guest *namespace.Net, device string, up fu
 	if err != nil {
 		return err
 	}
-	if err := Attach(vm, addr); err != nil {
-		return err
-	}
-	if err := up(); err != nil {
-		return err
-	}
-	return namespace.AwaitCarrier(PortName(vm))
+	return attach(vm, addr, func() error {
+		if err := up(); err != nil {
+			return err
+		}
+		return namespace.AwaitCarrier(PortName(vm))
+	})
 }
 
 // Unplug deletes a VM's port, if it has one.
