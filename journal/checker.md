@@ -59,6 +59,8 @@ The simulation found all three.
 - **A false alarm, seed 1039646 at 251dfd1.** A change that altered nothing was given the time of one barrier. It is confirmed only
   with every change before it, and a grant among those passes two. The first fix was too narrow: seed 2026909 at 56e5f8c showed the
   same for a revocation that also repeats a pending grant. Any edit that alters nothing now earns the second barrier.
+- **Both cures were too wide.** One host that is dead, paused or cut off can hold only one barrier, so the second now needs two faults, two hosts, or a fault under which a
+  host answers now and then. An unjudged reply counts only if it left its host and some version lets it open a flow, and outside TCP only until four minutes of silence.
 
 ## Speed
 

@@ -41,6 +41,11 @@ spell in which many hosts were quiet. The last matters when a replica's hosts mo
 at once. Hosts count as quiet from half the time to suspect them, because the first of a mass partition fall due a few milliseconds before the rest, and would be under 5%.
 "Over 5%" also needs "more than two", or one dead host in a fleet of ten would cost 30 s.
 
+**A host is summoned before it is suspected.** See [summons.md](summons.md).
+
+**The leader finds a host's slot in a table of its own.** With a cold cache at 20,000 hosts (`BenchmarkHearReaches`), a Reach cost 97, 109 and 98 ns through a map, and 43, 42 and 53 ns through
+an open-addressed table. The work is still linear. Relaying only what a barrier waits for would save little, since under load a barrier is why nearly every update is sent.
+
 ## A fault found by reading
 
 The wait for a fenced lease began at a time that the controller read *before* it took the state's lock. A step that waited there, behind a

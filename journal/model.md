@@ -61,6 +61,7 @@ A flaw that is not caught is the best sign of a model that is too small, which i
 ## Not modelled
 
 - Clocks. The end of a wait simply ends every lease armed before it began, and a restart ends the answers that its silence outlasts. The margins are arithmetic: 1.01/0.99 < 1.021.
-- Progress, tenants and their windows, packets, restores, and the witnesses' own leases.
+- Summonses, which only bring on a renewal or a move that the model allows at any time.
+- Progress, tenants with their windows and loads, packets, restores, and the witnesses' own leases.
 - Snapshots, pre-votes and changes of voters, which only the seeded storms cover.
 - The code. The models were written from it by reading, and nothing checks that they stay in step.

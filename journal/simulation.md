@@ -61,21 +61,26 @@ the simulation's first commit.
 | --- | --- | --- |
 | 6238 | After an outage the new leader waited 1.25 s before it fenced, and agents paused up to 1.5 s between tries. Two healthy hosts were fenced. In a second outage one went dark. | Fixed in 68548b1: the leader's patience grows with the time for which it could not be reached. |
 | 3652, 6238 | A fenced witness lost its seat at once, though it was about to join again. A panel of three shrank to one, whose death would have stalled every barrier. | Fixed in 68548b1: with no one to take the seat, it stays until the lease is lost. |
-| 1178, 2650 | A paused follower got its healthy hosts fenced: an agent needs up to 2.2 s to leave a silent controller. They joined again in time, unless the quorum went in that moment. | Left as it is; see below. |
+| 1178, 2650 | A paused follower got its healthy hosts fenced: an agent needs up to 2.2 s to leave a silent controller. They joined again in time, unless the quorum went in that moment. | Left at first, and fixed in b29e02c; see [summons.md](summons.md). |
 | 14459 at 77e676b | A join that was in flight when its machine was stopped reached the log after the host was declared off. The dead machine came back to life in the ledger, became the only witness, and every barrier waited for ever. | Fixed in bcd8654: declaring a host off voids the joins asked before. |
 | 1031862, 1035400, 1044992, 1045331 at 251dfd1 | One fault cost a healthy host its lease. A follower heard its leader but was not heard. It kept sending updates, so its agents took it for busy and stayed, though their joins went nowhere and, once they were fenced, no witness would help. The patience for a busy controller was new: it had just been added for load. | Fixed in 35718ec: a fenced host has no such patience. |
 | 1003553, 1024407, 1032653 at 251dfd1 | The agent's word that it had prepared a tenant was lost, and nothing repeated it. The host stayed loading, and joined and was fenced for ever. | Fixed in 35718ec: a fenced host says it again. |
 | 1011904 at 251dfd1 | A timeout, a pause before dialling and a pause before joining added up: the host had no lease until 5.9 s after its fault had ended. | Fixed in 35718ec: time spent reaching a controller counts towards the last pause. |
+| 3006373 and 17 more at 933fd0a, without the excuse | A host was fenced for its controller's fault, and a second fault left it dark. | Fixed in b29e02c. |
+| 3003815 at 024bced | The same, with controllers too slow to summon it. | Fixed in 88aed60 and ae4a50d. |
+| 5113846 at 88aed60 | A slow host that came and went restarted the wait for many quiet hosts, so it had no bound. | Fixed in ae4a50d: the wait counts from the debt. |
+| 5113870 at 88aed60 | A dark host's Prepared was lost, and only a fence made it say that again. | Fixed in ae4a50d: it goes with each renewal. |
+| 6316844 at ae4a50d | A VM was moved off a lost host to a silent one, which then held up an older revocation for a second lease. | Fixed in 277ad66: a barrier waits for no host that came to the tenant later. |
+| 3001535 at 277ad66 | One lost message made a summoned host reconnect to the same controller, which started a long load over. | Fixed: it stays with a controller that summons and is heard. |
+| 3006214, 3007135, 6229101, 7201898, 7208979, 7302488, 7303695, 8045322, on builds between ae4a50d and f14e20b | A host was not served a second after an outage. It was waiting patiently on a connection that was lost. | Shorter waits, in 277ad66, 06ee799 and f14e20b. |
 | 107479 at 07561cc, 1039646 at 251dfd1, 2026909 at 56e5f8c | False alarms of the checker. | See [checker.md](checker.md). |
 
 None of them let a packet through wrongly. The nine seeds at 251dfd1 came from a run of 45,793, so the rarer kinds show once in
 10,000 to 50,000 seeds, and the fixed seeds of `make test` would never meet them. Each passed once the fixes were applied to that commit.
-Since a seed does not survive other changes, the first two of those faults also have scripted tests, which fail without the fix.
+Since a seed does not survive other changes, the list of them in `make test` guarded nothing, and is gone. The faults are scripted tests in
+`rollout`, `replica` and `lab/sim`. The last kind plays a story on the simulated cluster, under all of its checks.
 
-The fence after a follower's pause stays because the cure, more patience, would break the 6.5 s of Bounded wait, and one such
-fault costs no lease. Outage-proof traffic covers only unfenced hosts, so the simulation excuses a host that one fault of the
-controllers gets fenced when a second overlaps it. It counts such fences: a healthy host was fenced in 47 of 2,000 seeds before
-68548b1, and in 69 of 6,000 after.
+For a time the simulation excused a host that one fault of the controllers got fenced when a second overlapped it. That hid a fault of the product, and the excuse is gone.
 
 Seed 249 showed a limit, not a fault. A clone took the only seat of a one-host fleet and was then stopped, and barriers waited
 until the host was declared off. The simulated operator now stops both machines and declares the host off.
@@ -104,3 +109,6 @@ needs a controller to stall between reading its clock and using the reading.
   when its state is read, and refuses other calls until then. The simulated one now does too.
 - Packets came from a host where the record had no such VM (seed 174). The controllers move a VM that a lost host never ran, also
   when the host is declared off, and the record had left that move out.
+- The fault of slow loads moved VMs while their host was away, until a tenant had 19 kB. In pieces of 40 bytes that took 4.8 s to send, and the host missed its 5 s to recover
+  (seed 4116685). The fault now stops moving a tenant that has over 100 pieces.
+- The check for a quick return wanted a lease from a host that was already being sent its snapshots, in such pieces (seed 3004657). It now takes the snapshots for service.
