@@ -13,35 +13,42 @@ import (
 
 // The promises. journal/audit.md says what each check does.
 const (
-	oneFirewall    = "one firewall"
-	theWall        = "the wall"
-	cleanReuse     = "clean reuse"
-	confined       = "VMs are confined"
-	noNeedlessDrop = "no needless drop"
-	outageProof    = "outage-proof traffic"
-	runningWorks   = "running works"
-	neverQueue     = "revocations never queue"
-	boundedWait    = "bounded wait"
-	bystanders     = "bystanders do not wait"
-	oneOrder       = "one order of versions"
-	nothingLost    = "linearizable, nothing lost"
-	refusalsHold   = "a refusal changes nothing"
-	idempotent     = "idempotent retries"
-	apiIsolation   = "API isolation"
-	badInput       = "bad input is refused"
-	recovers       = "recovers by itself"
+	oneFirewall     = "one firewall"
+	theWall         = "the wall"
+	cleanReuse      = "clean reuse"
+	confined        = "VMs are confined"
+	noNeedlessDrop  = "no needless drop"
+	outageProof     = "outage-proof traffic"
+	runningWorks    = "running works"
+	neverQueue      = "revocations never queue"
+	boundedWait     = "bounded wait"
+	bystanders      = "bystanders do not wait"
+	prompt          = "no fault, no wait"
+	keepsLease      = "healthy hosts keep leases"
+	fairShare       = "a runaway delays no other"
+	overloadRefused = "a 429 changes nothing"
+	oneOrder        = "one order of versions"
+	nothingLost     = "linearizable, nothing lost"
+	refusalsHold    = "a refusal changes nothing"
+	idempotent      = "idempotent retries"
+	apiIsolation    = "API isolation"
+	badInput        = "bad input is refused"
+	recovers        = "recovers by itself"
 )
 
 var promises = []string{oneFirewall, theWall, cleanReuse, confined, noNeedlessDrop, outageProof, runningWorks,
-	neverQueue, boundedWait, bystanders, oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, recovers}
+	neverQueue, boundedWait, bystanders, prompt, keepsLease, fairShare, overloadRefused,
+	oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, recovers}
 
 const (
-	barrier = 6500 * time.Millisecond // guarantees.md
-	healing = 5 * time.Second         // lab.md: a host is healthy this long after its fault, given a quorum
-	// The manual gives no figure for the next three.
-	telling = 500 * time.Millisecond // for a client to learn that a barrier has passed
-	atOnce  = time.Second            // well short of the time that it takes to fence a host
-	flight  = time.Second            // after which a datagram counts as dropped
+	barrier  = 6500 * time.Millisecond // guarantees.md
+	healing  = 5 * time.Second         // lab.md: a host is healthy this long after its fault, given a quorum
+	settling = 3 * time.Second         // guarantees.md: a leader is stable this long after its election
+	// The manual gives no figure for the next four.
+	electing = 3 * time.Second        // for a majority that is up to become a quorum
+	telling  = 500 * time.Millisecond // for a client to learn that a barrier has passed
+	atOnce   = time.Second            // well short of the time that it takes to fence a host
+	flight   = time.Second            // after which a datagram counts as dropped
 )
 
 type verdict struct {
@@ -82,9 +89,10 @@ func (v *verdict) print(w io.Writer) bool {
 type checker struct {
 	*record
 	verdict
-	accepted  []*change
-	tenants   []*history
-	succeeded map[string]instant // by VM: when its address was known to have gone to another
+	accepted   []*change
+	tenants    []*history
+	leaderless []span             // in order
+	succeeded  map[string]instant // by VM: when its address was known to have gone to another
 }
 
 func check(r *record) *verdict {
@@ -93,7 +101,7 @@ func check(r *record) *verdict {
 	for t := range r.TenantHosts {
 		c.tenants = append(c.tenants, newHistory(c.accepted, t))
 	}
-	c.extendOutages()
+	c.dateQuorums()
 	c.order()
 	c.verdicts()
 	c.reads()
@@ -119,21 +127,6 @@ func (c *change) String() string {
 	return fmt.Sprintf("tenant %d version %d (asked %v, answered %v, confirmed %v)", c.Tenant, c.Version, c.Asked, c.Answered, c.Confirmed)
 }
 
-// extendOutages ends each outage when there was a quorum again: at the first write to be answered after it.
-func (c *checker) extendOutages() {
-	for _, f := range c.Faults {
-		quorum := forever
-		for _, ch := range c.accepted {
-			if ch.Answered >= f.End {
-				quorum = min(quorum, ch.Answered)
-			}
-		}
-		if f.Outage && quorum < f.Recovered {
-			f.End = quorum
-		}
-	}
-}
-
 // during names the last fault that began before t.
 func (c *checker) during(t instant) string {
 	for _, f := range slices.Backward(c.Faults) {
@@ -145,10 +138,6 @@ func (c *checker) during(t instant) string {
 }
 
 func (c *checker) anyFault(f func(*fault) bool) bool { return slices.ContainsFunc(c.Faults, f) }
-
-func (c *checker) stableLeader(from, to instant) bool {
-	return !c.anyFault(func(f *fault) bool { return f.Controllers && f.overlaps(from, to, healing) })
-}
 
 // order checks that no version is given twice, and that versions follow real time across tenants.
 func (c *checker) order() {
@@ -254,39 +243,5 @@ func (c *checker) addresses() {
 			}
 			owners[ch.address(i)] = owner{e.CreateVM.Name, ch.Tenant}
 		}
-	}
-}
-
-func grants(e client.Edit) bool {
-	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.UpdateGroup != nil && e.UpdateGroup.Rules != nil
-}
-
-// onlyRevokes is false for a change that alters nothing: the manual gives that no bound of its own.
-func (c *checker) onlyRevokes(ch *change) bool {
-	h := c.tenants[ch.Tenant]
-	before, after := h.steps[h.stepAt(ch.Version)-1], h.steps[h.stepAt(ch.Version)]
-	before.stamp = after.stamp
-	return !slices.ContainsFunc(ch.Edits, grants) && before.text(true)+before.text(false) != after.text(true)+after.text(false)
-}
-
-// waits checks the time from commit to confirmation.
-func (c *checker) waits() {
-	for _, ch := range c.accepted {
-		if ch.Confirmed == 0 || !c.stableLeader(ch.Asked, ch.Confirmed) {
-			continue
-		}
-		took := ch.Confirmed - ch.Answered
-		promise, limit, figure := boundedWait, barrier+telling, "ms, the longest wait of a revocation"
-		hit := func(f *fault) bool {
-			return f.overlaps(ch.Asked, ch.Confirmed, healing) && f.touches(c.TenantHosts[ch.Tenant]...)
-		}
-		switch {
-		case !c.anyFault(hit) && c.anyFault(func(f *fault) bool { return f.overlaps(ch.Asked, ch.Confirmed, healing) }):
-			promise, limit, figure = bystanders, atOnce, "ms, the longest wait of a bystander"
-		case !c.onlyRevokes(ch):
-			limit, figure = limit+barrier, "ms, the longest wait of a grant"
-		}
-		c.figures[figure] = max(c.figures[figure], int(took.Milliseconds()))
-		c.expect(promise, took <= limit, func() string { return fmt.Sprintf("%v waited %v%s", ch, took, c.during(ch.Answered)) })
 	}
 }

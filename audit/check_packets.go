@@ -122,8 +122,10 @@ func (c *checker) countDenial(p *packet, inForce int) {
 
 func (c *checker) replaced(g *guest, t instant) bool { return cmp.Or(c.succeeded[g.VM], forever) < t }
 
+// undisturbed reports whether a quorum could reach both guests' hosts all the while.
 func (c *checker) undisturbed(from, to instant, a, b *guest) bool {
-	return c.stableLeader(from, to) && !c.anyFault(func(f *fault) bool { return f.overlaps(from, to, healing) && f.touches(a.Host, b.Host) })
+	return !slices.ContainsFunc(c.leaderless, func(l span) bool { return l.from <= to && from <= l.to }) &&
+		!c.anyFault(func(f *fault) bool { return f.overlaps(from, to, 0) && f.touches(a.Host, b.Host) })
 }
 
 // drops checks that every datagram that had to arrive did. TCP would hide a loss.
@@ -154,6 +156,8 @@ func (c *checker) drops() {
 		switch {
 		case p.Kind == first: // both ends had been reported running, on a port that is always open
 			promise, oldest = runningWorks, h.laterConfirmed.step(start)
+		case c.anyFault(func(f *fault) bool { return f.Harmless && f.overlaps(start, start, healing) }):
+			promise = keepsLease
 		case c.anyFault(func(f *fault) bool { return f.Outage && f.overlaps(start, start, 0) }):
 			promise = outageProof
 		}

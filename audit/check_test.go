@@ -71,6 +71,34 @@ func sample() *record {
 	return r
 }
 
+// powerCut takes the controllers from 50 s to 60 s. The product shows a quorum, in a new term, at the given time.
+func (r *record) powerCut(quorum instant) {
+	r.Faults = append(r.Faults, &fault{Start: 50 * second, End: 60 * second, Majority: 60 * second, Recovered: 70 * second, Controllers: true, Outage: true})
+	r.Sightings = []sighting{{0, 1, 1}, {quorum - 1, quorum, 2}}
+}
+
+// revoke closes port 2.
+func (r *record) revoke(asked, confirmed instant) *change {
+	return r.commit(0, asked, confirmed, client.Edit{RemoveRule: &client.RemoveRule{Group: "default", Rule: new(ingress("2"))}})
+}
+
+// lateRevocation has a packet pass on a revocation that a power cut caught on its way.
+func lateRevocation(quorum, sent instant) func(*record) {
+	return func(r *record) {
+		r.powerCut(quorum)
+		r.revoke(50*second-100, sent+100)
+		r.deliver(request, web, db, 2, sent)
+	}
+}
+
+func (r *record) overload() {
+	r.Faults = append(r.Faults, &fault{Start: 50 * second, End: 60 * second, Recovered: 61 * second, Harmless: true, Overload: true})
+}
+
+func flooded(w writer, name string) func(*record) {
+	return func(r *record) { r.Answers = floodAnswers([]writer{w}, []client.Group{{Name: name}}) }
+}
+
 func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 	for name, test := range map[string]struct {
 		doctor func(*record)
@@ -93,10 +121,37 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 			r.Faults[0].Outage = true
 			r.drop(request, web, db, 2, 27*second)
 		}, []string{outageProof}},
-		"slow revocation":     {func(r *record) { r.Changes[4].Confirmed += 2 * second }, []string{boundedWait}},
-		"slow bystander":      {func(r *record) { r.Faults[0].End, r.Changes[7].Confirmed = 41*second, 42*second }, []string{bystanders}},
-		"version given twice": {func(r *record) { r.Changes[7].Version = 70 }, []string{oneOrder}},
-		"version from before": {func(r *record) { r.commit(1, 50*second, 50*second+2).Version = 75 }, []string{oneOrder}},
+		"slow revocation":              {func(r *record) { r.Changes[4].Confirmed += 2 * second }, []string{boundedWait}},
+		"slow bystander":               {func(r *record) { r.Faults[0].End, r.Changes[7].Confirmed = 41*second, 42*second }, []string{bystanders}},
+		"grant behind one dead host":   {func(r *record) { r.Changes[5].Confirmed += 2 * second }, []string{boundedWait}},
+		"grant behind a fitful host":   {func(r *record) { r.Faults[0].Fitful, r.Changes[5].Confirmed = true, 33*second }, nil},
+		"grant behind two hosts":       {func(r *record) { r.Faults[0].Hosts, r.Changes[5].Confirmed = r.TenantHosts[0], 33*second }, nil},
+		"grant behind a third barrier": {func(r *record) { r.Faults[0].Fitful, r.Changes[5].Confirmed = true, 34*second }, []string{boundedWait}},
+		"wait with no fault on":        {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
+		"host back within a second":    {lateRevocation(61*second, 62*second-100), nil},
+		"host slow to reconnect":       {lateRevocation(61*second, 62*second+100), []string{neverQueue}},
+		"slow quorum is no excuse":     {lateRevocation(65*second, 64*second+100), []string{neverQueue}},
+		"no quorum in time":            {func(r *record) { r.powerCut(66 * second) }, []string{recovers}},
+		"wait under a new leader":      {func(r *record) { r.powerCut(61 * second); r.revoke(62*second, 65*second) }, nil},
+		"wait under a stable leader":   {func(r *record) { r.powerCut(61 * second); r.revoke(62*second, 65*second+100) }, []string{bystanders}},
+		"wait before the leader fell":  {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{bystanders}},
+		"wait after a second election": {func(r *record) {
+			r.powerCut(61 * second)
+			r.Sightings = append(r.Sightings, sighting{63 * second, 63*second + 1, 3})
+			r.revoke(62*second, 67*second)
+		}, nil},
+		"election with no fault": {func(r *record) {
+			r.Sightings = []sighting{{50 * second, 50*second + 1, 2}}
+			r.revoke(50*second, 52*second)
+		}, []string{prompt}},
+		"lease lost under load":       {func(r *record) { r.overload(); r.drop(request, web, db, 2, 55*second) }, []string{keepsLease}},
+		"revocation held at the door": {func(r *record) { r.overload(); r.revoke(52*second, 54*second).Answered = 54*second - 1 }, []string{fairShare}},
+		"clean 429":                   {flooded(writer{Name: "w0-1", Refused: 1}, "w0-1"), nil},
+		"last 429 took effect":        {flooded(writer{Name: "w0-1", Refused: 1}, "w0-2"), []string{overloadRefused}},
+		"earlier 429 took effect":     {flooded(writer{Name: "w0-1", Refused: 1, Failure: "no such group"}, "w0-1"), []string{overloadRefused}},
+		"429 without Retry-After":     {flooded(writer{Name: "w0-1", Refused: 1, NoRetryAfter: 1}, "w0-1"), []string{overloadRefused}},
+		"version given twice":         {func(r *record) { r.Changes[7].Version = 70 }, []string{oneOrder}},
+		"version from before":         {func(r *record) { r.commit(1, 50*second, 50*second+2).Version = 75 }, []string{oneOrder}},
 		"refusal without cause": {func(r *record) {
 			c := r.commit(0, 50*second, 0, client.Edit{DeleteVM: "web"})
 			c.Version, c.Refused = 0, client.CodeNotFound

@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,6 +28,7 @@ type cluster struct {
 	controllers, hosts []*machine
 	operator           *client.Client
 	direct             []*client.Client // the operator, at one controller each and with no retries
+	fresh              []*client.Client // the same, on a new connection each time, so that no dead one delays it
 }
 
 // build follows docs/deployment.md.
@@ -63,7 +66,7 @@ func (c *cluster) build(ctx context.Context, controllers int) error {
 	if err := each(c.hosts, (*machine).powerOn, enrol, (*machine).start); err != nil {
 		return err
 	}
-	if err := c.connect(config); err != nil {
+	if err := c.connect(); err != nil {
 		return err
 	}
 	if _, err := c.operator.AddPool(ctx, client.PoolSpec{CIDR: pool}); err != nil {
@@ -89,31 +92,39 @@ func (c *cluster) join(m *machine, role string, flags ...string) error {
 	return m.run(append([]string{c.palisade, role, "join", "--address", m.address, "--dir", m.dir, "--name", m.name, "--token-file", m.dir + ".token"}, flags...)...)
 }
 
-func (c *cluster) connect(path string) error {
-	text, err := os.ReadFile(path)
+// operatorConfig reads the file that `palisade init` wrote.
+func operatorConfig() (client.Config, error) {
+	text, err := os.ReadFile(os.Getenv("PALISADE_CONFIG"))
 	if err != nil {
-		return err
+		return client.Config{}, err
 	}
 	var file struct {
 		Endpoints []string
 		CA, Token string
 	}
-	if err := json.Unmarshal(text, &file); err != nil {
-		return err
-	}
+	err = json.Unmarshal(text, &file)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(file.CA))
-	cfg := client.Config{Endpoints: file.Endpoints, Token: file.Token, TLS: &tls.Config{RootCAs: roots}}
+	return client.Config{Endpoints: file.Endpoints, Token: file.Token, TLS: &tls.Config{RootCAs: roots}}, err
+}
+
+func (c *cluster) connect() error {
+	cfg, err := operatorConfig()
+	if err != nil {
+		return err
+	}
 	if c.operator, err = client.New(cfg); err != nil {
 		return err
 	}
 	for _, m := range c.controllers {
-		cfg.Endpoints, cfg.RetryFor = []string{m.address + ":7443"}, time.Nanosecond
-		direct, err := client.New(cfg)
-		if err != nil {
+		cfg.Endpoints, cfg.RetryFor, cfg.HTTPClient = []string{m.address + ":7443"}, time.Nanosecond, nil
+		direct, err1 := client.New(cfg)
+		cfg.HTTPClient = &http.Client{Transport: &http.Transport{TLSClientConfig: cfg.TLS.Clone(), DisableKeepAlives: true}}
+		fresh, err2 := client.New(cfg)
+		if err := errors.Join(err1, err2); err != nil {
 			return err
 		}
-		c.direct = append(c.direct, direct)
+		c.direct, c.fresh = append(c.direct, direct), append(c.fresh, fresh)
 	}
 	return nil
 }

@@ -109,12 +109,13 @@ func (m *machine) powerOn() (err error) {
 	if b.pid, err = os.Open(fmt.Sprintf("/proc/%d/ns/pid", pid)); err != nil {
 		return err
 	}
-	if err := ipBatch("link add %[1]s type veth peer name eth0 netns %[2]d\naddr add %[3]s peer %[4]s dev %[1]s\nlink set %[1]s up\n", m.name, pid, router, m.address); err != nil {
+	// Routes, not peer addresses: those answer no ARP where namespaces inherit arp_ignore.
+	if err := ipBatch("link add %[1]s type veth peer name eth0 netns %[2]d\naddr add %[3]s dev %[1]s\nlink set %[1]s up\nroute add %[4]s dev %[1]s\n", m.name, pid, router, m.address); err != nil {
 		return err
 	}
 	m.boot.Store(b)
 	return within(func() error {
-		return ipBatch("link set lo up\naddr add %s peer %[2]s dev eth0\nlink set eth0 up\nroute add default via %[2]s\n", m.address, router)
+		return ipBatch("link set lo up\naddr add %s dev eth0\nlink set eth0 up\nroute add %[2]s dev eth0\nroute add default via %[2]s\n", m.address, router)
 	}, b.net)
 }
 

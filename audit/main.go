@@ -24,7 +24,7 @@ import (
 var (
 	palisade = flag.String("palisade", "bin/palisade", "the program to audit")
 	seed     = flag.Uint64("seed", rand.Uint64N(1e6), "fixes the order and targets of faults; an odd one has 3 controllers, an even one 5")
-	duration = flag.Duration("duration", 6*time.Minute, "how long to start new faults; 6m is enough for one of each")
+	duration = flag.Duration("duration", 8*time.Minute, "how long to start new faults; 8m is enough for one of each")
 	faults   = flag.String("faults", "", "a regular expression: only the faults whose names match")
 	recheck  = flag.String("check", "", "check this saved `record`, and run nothing")
 )
@@ -56,6 +56,8 @@ func main() {
 	switch {
 	case flag.Arg(0) == "hand-over":
 		err = handOver()
+	case flag.Arg(0) == "run-away":
+		err = runAway()
 	case *recheck != "":
 		err = judge(*recheck)
 	case flag.Arg(0) == "confined" && os.Getpid() == 1:
@@ -147,6 +149,7 @@ func (a *audit) run(only *regexp.Regexp) error {
 	}
 	for i := range a.controllers {
 		start(func(rng *rand.Rand) { a.keepReading(load, i, rng) })
+		start(func(rng *rand.Rand) { a.watchLeader(load, i, rng) })
 	}
 	start(func(rng *rand.Rand) { a.sendTraffic(load, rng) })
 	sleep(ctx, healing) // for the first VMs

@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const recordFormat = 1
+const recordFormat = 2
 
 // instant is the time since the audit began. One process takes every stamp, on
 // one monotonic clock: before an action starts, and after its result is seen.
@@ -35,6 +35,7 @@ type record struct {
 	Packets     []*packet
 	Faults      []*fault
 	Answers     []answer
+	Sightings   []sighting // in the order of their answers
 }
 
 // change is one write, repeated under its key until it had a verdict.
@@ -101,10 +102,19 @@ type fault struct {
 	Kind        string
 	Start, End  instant
 	Recovered   instant  // when the cluster next reported itself healthy
+	Majority    instant  // from when a majority of the controllers could reach each other and the hosts
 	Hosts       []string // those that it touched
-	Harmless    bool     // they are promised to stay healthy
+	Harmless    bool     // every host is promised to keep its lease
+	Fitful      bool     // a host comes and goes, so it can hold one barrier after another
+	Overload    bool     // a tenant outside the record floods the API
 	Controllers bool     // there may be no stable leader
 	Outage      bool     // no host could reach a quorum
+}
+
+// sighting is a controller that said that it had a quorum and a leader.
+type sighting struct {
+	Asked, Answered instant
+	Term            int
 }
 
 // answer is an exchange that has one right result.
