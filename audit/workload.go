@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -168,10 +169,13 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 	key := fmt.Sprint("change-", serial)
 	c.Edits = slices.Concat(edits, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "default", GroupPatch: client.GroupPatch{Description: &key}}}})
 	progress := func(got *client.Change) {
-		c.Answered = cmp.Or(c.Answered, now())
-		if got.Stage == client.Enforced {
-			c.Confirmed = cmp.Or(c.Confirmed, now())
-		}
+		at := now()
+		a.note(func(*record) {
+			c.Answered = cmp.Or(c.Answered, at)
+			if got.Stage == client.Enforced {
+				c.Confirmed = cmp.Or(c.Confirmed, at)
+			}
+		})
 	}
 	how := client.NoWait() // the API can wait in the write, or in a request of its own
 	if committed == nil && serial%3 == 0 {
@@ -199,15 +203,37 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 			a.answer(idempotent, key+" again", fmt.Sprint(c.Version, c.Results), result)
 		})
 	}
+	stopAsking := a.askEveryController(ctx, *got, progress)
 	for {
 		var err error
 		got, err = caller.Wait(ctx, got, client.OnProgress(progress))
 		if progress(got); !transient(client.CodeOf(err)) {
 			c.Finished = now()
+			stopAsking()
 			if c.FailedVM = client.CodeOf(err) == client.CodeVMFailed; !c.FailedVM {
 				a.answer(recovers, "the wait for "+c.String(), "<nil>", fmt.Sprint(err))
 			}
 			return c
 		}
+	}
+}
+
+// askEveryController also waits for a slow change at each controller, until stop is called. A client
+// gives a frozen one 2.5 s, which would otherwise be taken for the time that the change needed.
+func (a *audit) askEveryController(ctx context.Context, pending client.Change, progress func(*client.Change)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var waits sync.WaitGroup
+	for _, direct := range a.direct {
+		waits.Go(func() {
+			if own := pending; sleep(ctx, atOnce/5) {
+				if got, _ := direct.Wait(ctx, &own, client.OnProgress(progress)); got != nil { // it may be down
+					progress(got)
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		waits.Wait()
 	}
 }
