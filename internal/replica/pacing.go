@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -30,6 +32,15 @@ var DefaultPacing = Pacing{
 	Chunk: 128 << 10, History: 30 * time.Second,
 }
 
+func env(n string, d int) int {
+	if v, err := strconv.Atoi(os.Getenv(n)); err == nil {
+		return v
+	}
+	return d
+}
+
+var envK, envMax, envS = env("PALISADE_PACED_TRIPS", 0), env("PALISADE_MAX_GAP_MS", 0), env("PALISADE_SOON_TRIPS", 3)
+
 // urgency says how soon a link should send its next update.
 type urgency = int32
 
@@ -43,9 +54,9 @@ const (
 func (p *Pacing) gap(u urgency, roundTrip time.Duration) time.Duration {
 	switch u {
 	case paced:
-		return p.Gap
+		return max(p.Gap, min(time.Duration(envK)*roundTrip, time.Duration(envMax)*time.Millisecond))
 	case soon:
-		return min(max(p.SmallGap, 3*roundTrip), p.Gap)
+		return min(max(p.SmallGap, time.Duration(envS)*roundTrip), max(p.Gap, time.Duration(envMax)*time.Millisecond))
 	}
 	return 0
 }
