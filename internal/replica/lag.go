@@ -34,11 +34,11 @@ func (l *Link) lag(now time.Time) time.Duration {
 	case age > l.r.cfg.Timing.Suspect:
 		return 0 // the host has failed, and less work would not help it
 	case l.flight != 0:
-		return max(l.roundTrip, 2*age)
+		return max(l.trips.standing, 2*age)
 	case l.urgency.Load() != idle:
-		return max(l.roundTrip, age-l.r.cfg.Pacing.Gap)
+		return max(l.trips.standing, now.Sub(l.dueAt(paced)))
 	}
-	return l.roundTrip
+	return l.trips.standing
 }
 
 // sample fills the room in to with different links, from a random place on.

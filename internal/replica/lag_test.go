@@ -24,7 +24,7 @@ func TestLagIsThatOfMostHosts(t *testing.T) {
 	} {
 		r := New(now, Config{Timing: rollout.DefaultTiming, Pacing: DefaultPacing})
 		for slot := range int32(100) {
-			l := &Link{r: r, roundTrip: roundTrip, sentAt: now.Add(-time.Second)}
+			l := &Link{r: r, trips: trips{roundTrip, roundTrip, roundTrip}, sentAt: now.Add(-time.Second)}
 			if int(slot) < try.of100 {
 				l.sentAt = now.Add(-try.age)
 				if l.urgency.Store(paced); !try.answered {

@@ -47,12 +47,12 @@ type Link struct {
 	// record is set once a read has shown that the replica is at least as new as the host.
 	record *rollout.Host
 	// flight is the Seq of the update that is not yet acknowledged, or zero; its acknowledgement would mean flying.
-	flight    uint64
-	flying    rollout.Ack
-	sentAt    time.Time
-	roundTrip time.Duration // smoothed, from an update to its acknowledgement
-	acked     rollout.Ack
-	shared    bool // whether every replica has been told of acked
+	flight uint64
+	flying rollout.Ack
+	sentAt time.Time
+	trips  trips
+	acked  rollout.Ack
+	shared bool // whether every replica has been told of acked
 	// A renewal is asked, then covered by a read that began after it, then granted in an update.
 	asked, covered wire.Renew
 	queued         bool // in the inbox's list for the next read
@@ -91,9 +91,13 @@ func (l *Link) want(u urgency) {
 	}
 }
 
+func (l *Link) dueAt(u urgency) time.Time {
+	return l.sentAt.Add(l.r.cfg.Pacing.gap(u, l.trips.queueing()))
+}
+
 func (l *Link) schedule() {
 	if u := l.urgency.Load(); u != idle && l.flight == 0 && l.err == nil {
-		l.wake(l.sentAt.Add(l.r.cfg.Pacing.gap(u, l.roundTrip)))
+		l.wake(l.dueAt(u))
 	}
 }
 
@@ -148,7 +152,7 @@ func (l *Link) acknowledge(now time.Time, seq uint64) {
 		return
 	}
 	l.flight = 0
-	l.roundTrip += (min(now.Sub(l.sentAt), l.r.cfg.Pacing.Gap) - l.roundTrip) / 4
+	l.trips.add(min(now.Sub(l.sentAt), l.r.cfg.Pacing.Gap))
 	if l.flying.Head != 0 {
 		// The latest stands for all that are not yet shared.
 		routine := l.flying.Routine && (l.shared || l.acked.Routine)
@@ -190,7 +194,7 @@ func (l *Link) next(now time.Time) (*wire.Update, error) {
 	if l.err != nil || u == idle || l.flight != 0 {
 		return nil, l.err
 	}
-	if now.Before(l.sentAt.Add(l.r.cfg.Pacing.gap(u, l.roundTrip))) {
+	if now.Before(l.dueAt(u)) {
 		l.schedule()
 		return nil, nil
 	}

@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -15,11 +13,12 @@ import (
 type Pacing struct {
 	// Gap is the least time from one of a host's updates to the next.
 	Gap time.Duration
-	// A change of a tenant with at most SmallTenant hosts waits only for SmallGap, or for
-	// three of the host's round trips if that is longer. Those grow when the host or the
-	// replica is short of CPU, which is when batches pay.
+	// A change of a tenant with at most SmallTenant hosts waits only for SmallGap.
 	SmallGap    time.Duration
 	SmallTenant int
+	// Both gaps widen, up to MaxGap, while a host's updates queue. They do
+	// that when the host or the replica is short of CPU, which is when batches pay.
+	MaxGap time.Duration
 	// An update carries at most Chunk bytes of one tenant's snapshot, and begins no new piece past four times that.
 	Chunk int
 	// History is how long changes are kept; some stay for twice that. A host that is further behind gets snapshots.
@@ -28,18 +27,9 @@ type Pacing struct {
 
 // DefaultPacing is what a cluster runs with.
 var DefaultPacing = Pacing{
-	Gap: 32 * time.Millisecond, SmallGap: 2 * time.Millisecond, SmallTenant: 100,
+	Gap: 32 * time.Millisecond, SmallGap: 2 * time.Millisecond, SmallTenant: 100, MaxGap: 80 * time.Millisecond,
 	Chunk: 128 << 10, History: 30 * time.Second,
 }
-
-func env(n string, d int) int {
-	if v, err := strconv.Atoi(os.Getenv(n)); err == nil {
-		return v
-	}
-	return d
-}
-
-var envK, envMax, envS = env("PALISADE_PACED_TRIPS", 0), env("PALISADE_MAX_GAP_MS", 0), env("PALISADE_SOON_TRIPS", 3)
 
 // urgency says how soon a link should send its next update.
 type urgency = int32
@@ -51,15 +41,37 @@ const (
 	atOnce
 )
 
-func (p *Pacing) gap(u urgency, roundTrip time.Duration) time.Duration {
+// gapsPerQueueing is how many times longer a gap is than updates have been queueing for.
+const gapsPerQueueing = 6
+
+func (p *Pacing) gap(u urgency, queueing time.Duration) time.Duration {
+	widened := min(gapsPerQueueing*queueing, p.MaxGap)
 	switch u {
 	case paced:
-		return max(p.Gap, min(time.Duration(envK)*roundTrip, time.Duration(envMax)*time.Millisecond))
+		return max(p.Gap, widened)
 	case soon:
-		return min(max(p.SmallGap, time.Duration(envS)*roundTrip), max(p.Gap, time.Duration(envMax)*time.Millisecond))
+		return max(p.SmallGap, widened)
 	}
 	return 0
 }
+
+// trips measures the time from a link's updates to their acknowledgements.
+type trips struct {
+	// standing is smoothed. It takes two slow trips in a row to raise it, so one pause does not.
+	standing   time.Duration
+	best, last time.Duration
+}
+
+func (t *trips) add(trip time.Duration) {
+	if t.best == 0 || trip < t.best {
+		t.best = trip
+	}
+	t.standing += (min(trip, t.last) - t.standing) / 4
+	t.last = trip
+}
+
+// queueing leaves out what distance explains, since a host that is far away is not busy.
+func (t *trips) queueing() time.Duration { return max(t.standing-t.best, 0) }
 
 // news is whom a run of commands concerns. All else reaches a host with its next update, within a renewal.
 type news struct {
