@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,8 +13,10 @@ import (
 
 const (
 	balanceEvery = 250 * time.Millisecond
-	// movesPerRound makes a replica that has come back take its share of 4,000 hosts in about 20 s.
-	movesPerRound = 8
+	// A replica sends away a quarter of the hosts that it has too many each round, but no more than maxMoves.
+	maxMoves = 64
+	// hostSlack keeps a fleet that is nearly even, or small, from moving at all.
+	hostSlack = 32
 	// settleTime is how long a replica must have served, and a host have stayed, before the one is sent to the other.
 	settleTime = 5 * time.Second
 	// With so many settled peers a replica can stay without hosts, which adds a fifth at most to the load of each.
@@ -65,20 +69,19 @@ func (b *balance) hear(from consensus.NodeID, l load) {
 	b.peers[from] = p
 }
 
-// lightest returns the settled peer with the fewest hosts, and how many are settled.
-func (b *balance) lightest() (best load, settled int) {
+// settled returns the peers that have taken hosts for some time, those with the fewest first.
+func (b *balance) settled() (peers []load) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for node, p := range b.peers {
 		if time.Since(p.heard) > 3*balanceEvery {
 			delete(b.peers, node)
 		} else if time.Since(p.since) > settleTime {
-			if settled++; settled == 1 || p.Hosts < best.Hosts {
-				best = p.load
-			}
+			peers = append(peers, p.load)
 		}
 	}
-	return best, settled
+	slices.SortFunc(peers, func(a, b load) int { return cmp.Compare(a.Hosts, b.Hosts) })
+	return peers
 }
 
 func (c *controller) balanceLoop(ctx context.Context) {
@@ -99,18 +102,33 @@ func (c *controller) balanceLoop(ctx context.Context) {
 			c.move(c.hosts.pick(own.Hosts, 0), refuges...)
 			continue
 		}
-		to, peers := c.balance.lightest()
-		moves, open := c.balance.plan(time.Now(), own, to, peers, c.log.Leader() == c.Node.ID)
+		peers := c.balance.settled()
+		moves, open := c.balance.plan(time.Now(), own, peers, c.log.Leader() == c.Node.ID)
 		if open && err == nil {
 			c.broadcast(encodeMessage(loadMessage, own))
 		}
-		c.move(c.hosts.pick(moves, settleTime), to.Addr)
+		c.move(c.hosts.pick(moves, settleTime), destinations(peers, moves)...)
 	}
+}
+
+// destinations names a peer for each of so many hosts, each time the one that then has the fewest.
+func destinations(peers []load, hosts int) (addrs []string) {
+	for range hosts {
+		lightest := &peers[0]
+		for i := range peers {
+			if peers[i].Hosts < lightest.Hosts {
+				lightest = &peers[i]
+			}
+		}
+		lightest.Hosts++
+		addrs = append(addrs, lightest.Addr)
+	}
+	return addrs
 }
 
 func (c *controller) move(conns []*hostConn, to ...string) {
 	for i, conn := range conns {
-		go func() { _ = conn.Send(&wire.Down{Move: to[i%len(to)]}) }()
+		_ = conn.Send(&wire.Down{Move: to[i%len(to)]}) // its pump notices a broken connection
 	}
 }
 
@@ -127,24 +145,33 @@ func (b *balance) refuges(now time.Time, own load) (addrs []string) {
 	return addrs
 }
 
-// plan says how many hosts to send to the lightest of the settled peers this round, and whether to ask for any.
-func (b *balance) plan(now time.Time, own, lightest load, peers int, leading bool) (moves int, open bool) {
-	if b.lagging++; peers == 0 || own.Hosts <= 4*movesPerRound || own.Lag < 2*lightest.Lag+lagSlack {
+// plan says how many hosts to send to the settled peers this round, and whether to ask for any.
+func (b *balance) plan(now time.Time, own load, peers []load, leading bool) (moves int, open bool) {
+	if len(peers) == 0 {
+		b.lagging = 0
+		return 0, true
+	}
+	lightest := peers[0]
+	if b.lagging++; own.Hosts <= hostSlack || own.Lag < 2*lightest.Lag+lagSlack {
 		b.lagging = 0
 	}
 	if b.lagging >= lagRounds {
 		b.lagging, b.closedUntil = 0, now.Add(lagPenalty)
 		return own.Hosts / 4, false
 	}
-	fair, spare := lightest.Hosts+lightest.Hosts/5, peers >= peersToSpare
-	if spare && leading {
-		fair = 0
+	all := own.Hosts
+	for _, p := range peers {
+		all += p.Hosts
 	}
-	// The slack keeps a fleet that is nearly even, or small, from moving at all.
-	if peers > 0 && own.Hosts > fair+4*movesPerRound {
-		moves = movesPerRound
+	// Those above the mean fill one that is far below it, and one that is far above it empties into the rest.
+	spare, excess := len(peers) >= peersToSpare, 0
+	switch {
+	case spare && leading:
+		excess = own.Hosts
+	case own.Hosts > lightest.Hosts+lightest.Hosts/5+hostSlack:
+		excess = max(own.Hosts-all/(len(peers)+1), 0)
 	}
-	return moves, !spare || !leading && now.After(b.closedUntil)
+	return min((excess+3)/4, maxMoves), !spare || !leading && now.After(b.closedUntil)
 }
 
 func (h *hosts) count() int {

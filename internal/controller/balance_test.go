@@ -18,17 +18,18 @@ func TestWhoSendsHostsAway(t *testing.T) {
 		open          bool
 	}{
 		"nearly even":              {load{Hosts: 1100, Lag: quick}, load{Hosts: 1000, Lag: quick}, 2, false, 0, true},
-		"over its share":           {load{Hosts: 2000, Lag: quick}, load{Lag: quick}, 2, false, movesPerRound, true},
+		"over its share":           {load{Hosts: 2000, Lag: quick}, load{Lag: quick}, 2, false, maxMoves, true},
+		"a little over it":         {load{Hosts: 1300, Lag: quick}, load{Hosts: 1000, Lag: quick}, 2, false, 50, true},
 		"alone":                    {load{Hosts: 2000, Lag: slow}, load{}, 0, false, 0, true},
 		"the leader of three":      {load{Hosts: 1000, Lag: quick}, load{Hosts: 1000, Lag: quick}, 2, true, 0, true},
-		"the leader of many":       {load{Hosts: 1000, Lag: quick}, load{Hosts: 1000, Lag: quick}, 9, true, movesPerRound, false},
+		"the leader of many":       {load{Hosts: 1000, Lag: quick}, load{Hosts: 1000, Lag: quick}, 9, true, maxMoves, false},
 		"slower than its peers":    {load{Hosts: 800, Lag: slow}, load{Hosts: 1000, Lag: quick}, 2, false, 200, false},
 		"as slow as its peers are": {load{Hosts: 800, Lag: slow}, load{Hosts: 1000, Lag: slow / 2}, 2, false, 0, true},
 	} {
 		var b balance
 		moves, open := 0, false
 		for range lagRounds {
-			moves, open = b.plan(time.Unix(1, 0), c.own, c.lightest, c.peers, c.leading)
+			moves, open = b.plan(time.Unix(1, 0), c.own, slices.Repeat([]load{c.lightest}, c.peers), c.leading)
 		}
 		if moves != c.moves || open != c.open {
 			t.Errorf("%s: moves %d hosts and is open=%v, want %d and %v", name, moves, open, c.moves, c.open)
@@ -40,16 +41,16 @@ func TestAReplicaThatLaggedAsksForHostsOnlyLater(t *testing.T) {
 	var b balance
 	now, peer := time.Unix(1, 0), load{Hosts: 1000}
 	for round := 1; round <= lagRounds; round++ {
-		if moves, _ := b.plan(now, load{Hosts: 1000, Lag: balanceEvery}, peer, 2, false); (moves > 0) != (round == lagRounds) {
+		if moves, _ := b.plan(now, load{Hosts: 1000, Lag: balanceEvery}, []load{peer, peer}, false); (moves > 0) != (round == lagRounds) {
 			t.Fatalf("round %d moves %d hosts", round, moves)
 		}
 	}
 	for after, want := range map[time.Duration]bool{lagPenalty / 2: false, 2 * lagPenalty: true} {
-		if _, open := b.plan(now.Add(after), load{}, peer, peersToSpare, false); open != want {
+		if _, open := b.plan(now.Add(after), load{}, slices.Repeat([]load{peer}, peersToSpare), false); open != want {
 			t.Errorf("%v after it lagged, open is %v", after, open)
 		}
 	}
-	if _, open := b.plan(now.Add(time.Second), load{}, peer, 2, false); !open {
+	if _, open := b.plan(now.Add(time.Second), load{}, []load{peer, peer}, false); !open {
 		t.Error("one of three replicas leaves its share to the others, though it has caught up")
 	}
 }
@@ -69,5 +70,12 @@ func TestOnlyAReplicaThatIsLateAloneSendsAllItsHostsAway(t *testing.T) {
 	}
 	if got := b.refuges(now, load{Lag: tooLate}); !slices.Equal(got, []string{"prompt"}) {
 		t.Errorf("hosts go to %v", got)
+	}
+}
+
+func TestHostsGoWhereThereAreFewest(t *testing.T) {
+	got := destinations([]load{{Addr: "a", Hosts: 8}, {Addr: "b", Hosts: 10}, {Addr: "c", Hosts: 50}}, 6)
+	if want := []string{"a", "a", "a", "b", "a", "b"}; !slices.Equal(got, want) {
+		t.Errorf("they go to %v, not %v", got, want)
 	}
 }
