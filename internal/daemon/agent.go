@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -75,7 +77,23 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, log *slog
 	return agent.Run(ctx, agent.Config{
 		Host: h.ID, Dir: h.DataDir(), Controllers: h.Controllers, TLS: h.TLS(), Dial: dial,
 		Filter: plane.filter, Driver: plane.driver, Tunnel: h.Tunnel, Witness: witness, Log: log,
+		OnStatus: func(s agent.Status) {
+			if s.Served {
+				go shrink()
+			}
+		},
 	})
+}
+
+// agentGC keeps an agent small, since a host's memory is for its VMs. It makes little garbage once it is served.
+const agentGC = 25
+
+// shrink gives back the memory that loading took, and keeps it from growing again.
+func shrink() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(agentGC)
+	}
+	debug.FreeOSMemory()
 }
 
 // keepRenewed renews the host's certificate whenever it is due. There are months to spare, so a
