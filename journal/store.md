@@ -87,13 +87,26 @@ every half minute at peak.
 Every replica saved at the same entry, at full speed. Each now draws its next threshold from 0.75 to 1.25 times the rule above, and the writer rests 2 ms after each
 millisecond of work. A restarted replica also remembers its last snapshot's size; it used to save again after 8 MB, however large the state.
 
-Spreading has a price. A large tenant's change waits for the slowest replica, so captures at different times stall it more often than captures at one time. A capture took 3 to 6 ms in a run at peak, and twice in 17 it took 21 ms. Saving took 0.6 to 1.1 s, and no write to the log took over 12 ms meanwhile.
+Spreading has a price. A large tenant's change waits for the slowest replica, so captures at different times stall it more often than captures at one time. In the 23-minute run below, the median capture took 4 ms and saving 1.2 s.
+Each replica's slowest capture took 76 to 92 ms. We did not find why; it allocates 6 MB, so it may have had to help a collection.
 
 ## Collections
 
 A collection takes a quarter of a controller's Ps and makes whoever allocates help, for 100 to 400 ms. With `GOGC` at 200 it came every 4 s while the heap was small, and memory followed the
 histories up to 1.9 GB. The controller now collects when its heap reaches 1.4 GB, but at no less than three and no more than six times what is live. Kestrel's state is inside that range,
 so resident memory does not follow it; a small cluster stays small, and a very large one is as before. A soft memory limit would do the same until the live heap neared it, and then collect without pause.
+
+`kestrel-peak` with all its tenants and VMs on 200 hosts, with 200 probes a second, on an 8-core VM. The first two rows are the largest controller's resident MiB, and the last is about one's live MB.
+
+| minute | 1 | 3 | 5 | 7 | 10 | 15 | 20 | 23 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 933fd0a | 786 | 1,029 | 1,238 | 1,299 | | | | |
+| now | 1,270 | 1,445 | 1,474 | 1,500 | 1,498 | 1,505 | 1,511 | 1,513 |
+| live | 220 | 275 | 300 | 310 | 320 | 325 | 340 | 350 |
+
+So a controller takes more memory early on, and then stays there. The live heap still rises by about 2 MB a minute, which we put down to quiet tenants' newest entries; resident memory would follow it from 467 MB.
+A collection came every 30 to 37 s and lasted about 250 ms on two Ps, where it had been every 23 s for 250 to 500 ms. Small tenants' p50/p99 was 14.3/41 ms over the 23 minutes, and 15.8/75 over the release's 7.
+The newer build also had the hosts' event loops, so not all of that is the store's.
 
 **Huge pages** had given a tenth when set for the whole machine. Where they are given only on request, a process can get them by mapping its future heap once, calling `madvise`, and freeing it. That worked
 (95% of resident memory), but controllers used 2.81, 2.74 and 2.44 cores against 2.81, 2.69 and 2.62 without, in the runs described below. It was not kept.
