@@ -100,6 +100,9 @@ hours, 7.4 million changes and 191 million packets, of which 62 million had to p
 | a packet was delivered after over a lease | 38,874 | a healthy host outlasted a lease with no controller | 3,832 |
 | a lease was waited out | 22,113 | a healthy host was fenced | 1,452 |
 
+At f14e20b, with no excuse for a fenced host and with late replicas, slow loads and TCP's pauses, the 120,000 seeds from 9000000 all passed: 1,137 simulated hours,
+9.4 million changes and 241 million packets. A healthy host was fenced in one. `make mutants` caught all 13.
+
 A controller is paused only between events, never inside one as an agent is. The simulation therefore cannot find a fault that
 needs a controller to stall between reading its clock and using the reading.
 

@@ -45,6 +45,7 @@ A scratch build failed a seed on any fence of a healthy host, which is about fif
 | 88aed60 | 90,000 | 3 | One had the controllers slow for over 10 s. The wait is now 30 s. |
 | ae4a50d | 90,000 | 2 | A follower's read takes twice the leader's, so the leader passed for prompt while no follower summoned. The limits are now 250 and 500 ms. |
 | before 107fb9f | 75,000 | 1 | The connection that a host was summoned to was lost as well, and it waited for that one. |
+| f14e20b | 120,000 | 1 | Not traced. It kept its lease, and no seed failed. |
 
 **The first version made a real outage worse.** The simulation's handshakes are free. With 4,000 hosts and three controllers on one machine of 8 cores, summoned hosts gave up handshakes that were only queued.
 A summons now says how many hosts are connecting, and each adds a millisecond of patience. The table has the bench's seconds from the end of a 12 s fault until every host had a replica's lease.
@@ -52,12 +53,14 @@ The workload is `control-outage.json` with 9,000 VMs and 200 changes a second. A
 
 | agents | controllers | kill of all controllers | all hosts cut off | pause of all controllers |
 | --- | --- | --- | --- | --- |
-| 0.1.0 | 0.1.0 | 2.0, 1.6, 1.6 | 1.2, 1.1, 1.3 | 2.2, 1.9, 2.9 |
+| 0.1.0 | 0.1.0 | 2.0, 1.6, 1.6, 2.6, 2.1, 1.6 | 1.2, 1.1, 1.3, 2.4, 1.3, 1.1 | 2.2, 1.9, 2.9, 3.2, 2.0, 1.7 |
 | before 107fb9f | the same | **4.7** | 1.9 | 2.9 |
 | 107fb9f | 107fb9f | 1.6, 1.7, 1.7 | 1.0, 1.1, 1.1 | 2.0, 2.0, 2.0 |
+| f14e20b | f14e20b | 2.5, 1.7, 1.7, 2.7, 1.5, 1.5 | 1.6, 1.3, 0.9, 1.7, 1.1, 1.0 | 3.3, 2.6, 1.8, 2.4, 2.1, 1.9 |
 | 0.1.0 | before 107fb9f | 1.6 | 1.1 | 1.9 |
 | 107fb9f | 0.1.0 | 1.6 | 1.1 | 1.8 |
 
+Three machines ran these, and differ more than the builds. A host that never leaves a summoning controller in a crowd gave 2.4, 1.5, 1.5; 1.2, 1.0, 1.0; and 2.7, 1.9, 1.8, too close to keep.
 So on this bench the summons gains nothing: 4,000 handshakes, both ends of each, take those cores about a second, and after a pause the dead ones in the backlog come first. The gain is where packets vanish and TCP backs off,
 which the bench's cuts do not do. Nor did the simulation's, and the old code passed the new scripts until they did. It now fails three of the six. The audit's 4.7 s was not measured again.
 
