@@ -191,7 +191,8 @@ of service lists, since a range of ports is a dozen blocks. Half of the time is 
 | the same with blocks of powers of two, a third fewer | 0.64 to 0.68 | 2.3 to 3.0 |
 
 The last row needs 17 lookups in a list in place of 9, and a new format of the tables, so it is held in reserve. Editing a list in place when it has
-one user saved hardly any elements: most lists come and go whole.
+one user saved hardly any elements: most lists come and go whole. A list also keeps its number through a snapshot now, so taking the same one again fell from
+330 ms to 54.
 
 ## Beside OVN
 
