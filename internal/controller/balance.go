@@ -28,7 +28,7 @@ const (
 	// a quarter of its hosts away, and asks for none for lagPenalty if it can be spared.
 	lagSlack   = 100 * time.Millisecond
 	lagRounds  = 4
-	lagPenalty = time.Minute
+	lagPenalty = 20 * time.Second
 	// tooLate is a Lag at which all hosts must go at once, before the leader blames them for it.
 	tooLate = 600 * time.Millisecond
 )
