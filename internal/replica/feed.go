@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -90,8 +91,10 @@ type feed struct {
 	// reassignedAt is, by slot, the last version that changed a host's VMs.
 	reassignedAt []id.Version
 
-	trimmedAt time.Time
-	trimTo    id.Version // the version at trimmedAt
+	trimmedAt  time.Time
+	nextTrimTo id.Version // the version at trimmedAt
+	untrimmed  []*tenantFeed
+	trimTo     id.Version
 }
 
 func newFeed(now time.Time, l *rollout.Ledger) *feed {
@@ -145,14 +148,20 @@ func appendEntry(b []byte, host id.Host, h *rollout.Host) []byte {
 	return wire.AppendEntry(b, e)
 }
 
+// trimAtOnce is how many tenants one call trims, since commands and updates wait meanwhile.
+const trimAtOnce = 64
+
+// trim forgets, a few tenants at a time, the changes that were there when it last began.
 func (f *feed) trim(now time.Time, current id.Version, age time.Duration) {
-	if now.Sub(f.trimmedAt) < age {
-		return
+	if len(f.untrimmed) == 0 && now.Sub(f.trimmedAt) >= age {
+		f.trimmedAt, f.trimTo, f.nextTrimTo = now, f.nextTrimTo, current
+		f.directory.forget(f.trimTo)
+		f.untrimmed = slices.AppendSeq(make([]*tenantFeed, 0, len(f.tenants)), maps.Values(f.tenants))
 	}
-	f.directory.forget(f.trimTo)
-	for _, t := range f.tenants {
+	n := min(len(f.untrimmed), trimAtOnce)
+	for _, t := range f.untrimmed[:n] {
 		t.forget(f.trimTo)
 		t.cached = snapshot{}
 	}
-	f.trimmedAt, f.trimTo = now, current
+	f.untrimmed = f.untrimmed[n:]
 }
