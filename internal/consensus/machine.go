@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,10 @@ const snapshotBytes = 8 << 20
 // A large machine waits for commands of this fraction of its last snapshot's size,
 // so that saving it takes a bounded share of the time.
 const savedBytesPerLogByte = 10
+
+// No quorum waits for a replica without a vote to restart, so it saves this much more rarely.
+// Each capture holds up its hosts, and a large fleet has many such replicas.
+const nonVoterLateness = 4
 
 // applyAtOnce bounds how many commands of a backlog are joined into one Apply.
 const applyAtOnce = 512
@@ -61,6 +66,9 @@ func joinFirst(tasks []core.Task) (first core.Task, rest []core.Task) {
 
 func (a *applier) startCount() {
 	a.commands, a.bytes, a.lateness = 0, 0, 0.75+rand.Float64()/2 //nolint:gosec // no secret
+	if !slices.ContainsFunc(a.Status().Members, func(m Member) bool { return m.ID == a.cfg.ID && m.Voter }) {
+		a.lateness *= nonVoterLateness
+	}
 }
 
 func (a *applier) run(task core.Task) error {
