@@ -18,6 +18,7 @@ type Pacing struct {
 	SmallTenant int
 	// Both gaps widen, up to MaxGap, while a host's updates queue. They do
 	// that when the host or the replica is short of CPU, which is when batches pay.
+	// A change waits for its slowest host, so a wide MaxGap on a few hosts costs more than it saves.
 	MaxGap time.Duration
 	// An update carries at most Chunk bytes of one tenant's snapshot, and begins no new piece past four times that.
 	Chunk int
@@ -27,7 +28,7 @@ type Pacing struct {
 
 // DefaultPacing is what a cluster runs with.
 var DefaultPacing = Pacing{
-	Gap: 32 * time.Millisecond, SmallGap: 2 * time.Millisecond, SmallTenant: 100, MaxGap: 80 * time.Millisecond,
+	Gap: 32 * time.Millisecond, SmallGap: 2 * time.Millisecond, SmallTenant: 100, MaxGap: 40 * time.Millisecond,
 	Chunk: 128 << 10, History: 30 * time.Second,
 }
 
@@ -42,7 +43,7 @@ const (
 )
 
 // gapsPerQueueing is how many times longer a gap is than updates have been queueing for.
-const gapsPerQueueing = 6
+const gapsPerQueueing = 12
 
 func (p *Pacing) gap(u urgency, queueing time.Duration) time.Duration {
 	widened := min(gapsPerQueueing*queueing, p.MaxGap)

@@ -17,7 +17,7 @@ func TestGapsWidenOnlyWhileUpdatesQueue(t *testing.T) {
 		"a near host":       {steady(ms / 5), p.Gap, p.SmallGap},
 		"a far host":        {steady(20 * ms), p.Gap, p.SmallGap},
 		"one pause":         {append(steady(ms), 30*ms), p.Gap, p.SmallGap},
-		"a short queue":     {append(steady(ms), steady(3*ms)...), p.Gap, 12 * ms},
+		"a short queue":     {append(steady(ms), steady(3*ms)...), p.Gap, 24 * ms},
 		"a long queue":      {append(steady(ms), steady(30*ms)...), p.MaxGap, p.MaxGap},
 		"a queue, now gone": {slices.Concat(steady(ms), steady(30*ms), steady(ms)), p.Gap, p.SmallGap},
 	} {
