@@ -23,8 +23,9 @@ const (
 	scoutRedial   = 40 * time.Millisecond
 	// refusedRedial is the pause after a controller has said no, which only an operator can change.
 	refusedRedial = 5 * time.Second
-	// shunned is how long the agent ignores requests to move after one has led nowhere.
-	shunned = 10 * time.Minute
+	// After a request to move has led nowhere the agent ignores others: at first briefly, since
+	// the controller may only have been busy, and ever longer in case this host cannot reach it.
+	minShun, maxShun = 5 * time.Second, 10 * time.Minute
 )
 
 // link is the state of one connection. Its id is zero when there is none.
@@ -61,6 +62,7 @@ type dialer struct {
 	moveTo    string
 	summoned  bool // moveTo is from a summons
 	stayUntil time.Time
+	shun      time.Duration // the last such stay
 }
 
 // controllers lists the addresses that the cluster has named, then any others that the operator gave.
@@ -122,7 +124,8 @@ func (c *Core) Disconnected(now time.Time, l LinkID, cause error) {
 func (c *Core) disconnect(now time.Time, pause time.Duration) {
 	d := &c.dialer
 	if c.link.moved && !c.link.served {
-		d.stayUntil = now.Add(shunned)
+		d.shun = min(max(4*d.shun, minShun), maxShun)
+		d.stayUntil = now.Add(d.shun)
 	}
 	if c.link.served {
 		// Those who lose one controller must not all choose the same one next.
