@@ -56,7 +56,7 @@ func (c *controller) summon() {
 	m, through := c.replica.Summon(c.Now(), c.Node.Advertise.Hosts)
 	for _, host := range through {
 		if conn := c.hosts.newest(host); conn != nil {
-			go func() { _ = conn.Send(m) }()
+			_ = conn.Send(m)
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/pause"
 )
 
-// During a collection every host's goroutine must help with the marking before it can read an
-// acknowledgement, which stalls all rollouts. So a controller spends memory to make them rare:
+// A collection takes every idle core, and makes whoever allocates help with the marking, which
+// slows all rollouts. So a controller spends memory to make them rare:
 // it collects at heapGoal, unless that would take a GOGC outside these bounds.
 const (
 	heapGoal            = 1400e6

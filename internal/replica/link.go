@@ -29,7 +29,7 @@ var (
 	errProtocol  = errors.New("the agent broke the protocol")
 )
 
-// Link is one agent's connection. One goroutine calls Receive, and one Next.
+// Link is one agent's connection. One goroutine calls Receive, and one Replica.Next.
 // It holds at most one update and a few references, however slow its agent is.
 type Link struct {
 	// urgency only rises, until Next takes it. Most calls of want need look no further.
@@ -181,12 +181,6 @@ func (r *Replica) Next(now time.Time, links []*Link, out []Outgoing) []Outgoing 
 	return out
 }
 
-// Next is Replica.Next for one link.
-func (l *Link) Next(now time.Time) (*wire.Update, error) {
-	out := l.r.Next(now, []*Link{l}, nil)[0]
-	return out.Update, out.Err
-}
-
 func (l *Link) next(now time.Time) (*wire.Update, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -214,7 +208,9 @@ func (l *Link) next(now time.Time) (*wire.Update, error) {
 	}) {
 		l.flying.Head = 0
 	}
-	if update.Renewed != 0 && len(update.Loading) == 0 {
+	// Only a first lease waits for loads. A filter carries that of its fenced session over.
+	carried := func(s rollout.Session) bool { return s.Token == l.hello.Token && s.FencedAt != 0 }
+	if update.Renewed != 0 && (len(update.Loading) == 0 || slices.ContainsFunc(l.record.Sessions, carried)) {
 		l.flying.Leased = l.record.Live().ID
 	}
 	if slices.ContainsFunc(l.stream.loads, func(ld load) bool { return !ld.done() }) {

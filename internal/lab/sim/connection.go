@@ -113,11 +113,11 @@ func (l *connection) wake(at time.Time) {
 		if wakes != l.wakes || l.served == nil {
 			return
 		}
-		if update, err := l.served.Next(c.clock()); err != nil {
-			l.end(err)
-		} else if update != nil {
-			l.count(update)
-			l.sendDown(&wire.Down{Update: update})
+		if next := c.replica.Next(c.clock(), []*replica.Link{l.served}, nil)[0]; next.Err != nil {
+			l.end(next.Err)
+		} else if next.Update != nil {
+			l.count(next.Update)
+			l.sendDown(&wire.Down{Update: next.Update})
 		}
 	})
 }
