@@ -3,10 +3,10 @@ package main
 import (
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/lab/bench"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 	"github.com/palisade-cloud/palisade/internal/namespace"
@@ -23,7 +23,7 @@ func (f *benchFlags) registerKernel(cmd *cobra.Command) {
 
 // isolate does not return in the first process of a run that has kernel hosts: it runs the program again, away from the machine's network.
 func (f *benchFlags) isolate(spec *workload.Spec) error {
-	switch strings.ToLower(strings.TrimSpace(f.filter)) {
+	switch fold.Text(f.filter) {
 	case "userspace":
 	case "nftables":
 		if f.KernelHosts == 0 {

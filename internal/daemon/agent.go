@@ -9,7 +9,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/pause"
 )
@@ -137,7 +137,7 @@ func agentJoinCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			spec.Name = strings.ToLower(strings.TrimSpace(spec.Name))
+			spec.Name = fold.Text(spec.Name)
 			id, err := node.CreateHost(cmd.Context(), dir, invitation, spec, network)
 			if err != nil {
 				return err

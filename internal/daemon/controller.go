@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/controller"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
 
@@ -58,9 +58,9 @@ func (f *controllerFlags) register(cmd *cobra.Command) {
 var apiName = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
 
 func (f *controllerFlags) spec(voter bool) (spec node.ControllerSpec, err error) {
-	spec = node.ControllerSpec{Name: strings.ToLower(strings.TrimSpace(f.name)), Voter: voter}
+	spec = node.ControllerSpec{Name: fold.Text(f.name), Voter: voter}
 	for _, name := range f.apiNames {
-		if name = strings.ToLower(strings.TrimSpace(name)); !apiName.MatchString(name) {
+		if name = fold.Text(name); !apiName.MatchString(name) {
 			return spec, fmt.Errorf("--api-name: %q is not a DNS name or an IPv4 address; give it with no scheme or port", name)
 		}
 		spec.APINames = append(spec.APINames, name)

@@ -6,11 +6,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/filter"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/vm"
 	"github.com/palisade-cloud/palisade/internal/vm/process"
@@ -36,7 +36,7 @@ func (f *dataPlaneFlags) register(cmd *cobra.Command) {
 }
 
 func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) {
-	switch [2]string{strings.ToLower(strings.TrimSpace(f.filter)), strings.ToLower(strings.TrimSpace(f.vms))} {
+	switch [2]string{fold.Text(f.filter), fold.Text(f.vms)} {
 	case [2]string{"userspace", ""}, [2]string{"userspace", "process"}:
 		return openUserspace(h)
 	case [2]string{"nftables", ""}, [2]string{"nftables", "netns"}:

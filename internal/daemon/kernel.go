@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -17,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/filter/nftables"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/local"
 	"github.com/palisade-cloud/palisade/internal/namespace"
@@ -60,7 +60,7 @@ func openNamespaces(h *node.Host) (closingDriver, error) {
 // isolateCluster returns only if the local cluster is to run in this process. One whose
 // hosts are namespaces runs in a copy of the program, away from the machine's network.
 func isolateCluster(cmd *cobra.Command, cfg *local.Config, filter string) error {
-	filter = strings.ToLower(strings.TrimSpace(filter))
+	filter = fold.Text(filter)
 	if cfg.Kernel = filter == "nftables"; !cfg.Kernel && filter != "userspace" {
 		return fmt.Errorf("--filter is userspace or nftables, not %q", filter)
 	}

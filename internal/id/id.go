@@ -8,6 +8,8 @@ import (
 	"math"
 	"strconv"
 	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/fold"
 )
 
 type (
@@ -93,7 +95,7 @@ func format(prefix string, n uint64, bits int) string {
 }
 
 func parse[T ~uint32 | ~uint64](prefix, s string, bits int) (T, bool) {
-	digits, ok := strings.CutPrefix(strings.ToLower(strings.TrimSpace(s)), prefix)
+	digits, ok := strings.CutPrefix(fold.Text(s), prefix)
 	if !ok || len(digits) != bits/4 {
 		return 0, false
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/fold"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/pki"
 	"github.com/palisade-cloud/palisade/internal/settings"
@@ -146,7 +147,7 @@ func FormatID(node consensus.NodeID) client.ControllerID {
 
 // ParseID reads what FormatID writes, in any letter case.
 func ParseID(s client.ControllerID) (consensus.NodeID, bool) {
-	digits, ok := strings.CutPrefix(strings.ToLower(strings.TrimSpace(string(s))), "c-")
+	digits, ok := strings.CutPrefix(fold.Text(s), "c-")
 	n, err := strconv.ParseUint(digits, 16, 63)
 	return consensus.NodeID(n), ok && len(digits) == 16 && err == nil && n != 0
 }
