@@ -53,6 +53,16 @@ func newPair(t testing.TB) *pair {
 	return p
 }
 
+// newPairThatPrepares also returns a tenant, not yet on this host, that is large enough to be prepared.
+func newPairThatPrepares(t testing.TB) (*pair, id.Tenant) {
+	p := newPair(t)
+	p.startAgent(true, agent.Saved{})
+	large := p.tenant("large")
+	p.createVMs(large, p.there, 2000)
+	p.run(time.Second)
+	return p, large
+}
+
 func (p *pair) startAgent(prepares bool, saved agent.Saved) {
 	cfg := agent.CoreConfig{
 		Host: p.here, Controllers: []string{"controller"}, Tunnel: policy.Endpoint{Addr: 1, Port: 1}, Saved: saved,

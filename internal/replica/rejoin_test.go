@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/agent"
 	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/state"
 	"github.com/palisade-cloud/palisade/internal/wire"
@@ -35,11 +34,7 @@ func TestAFencedHostLeavesAControllerThatOnlySendsUpdates(t *testing.T) {
 }
 
 func TestAHostRecoversFromALostPrepared(t *testing.T) {
-	p := newPair(t)
-	p.startAgent(true, agent.Saved{})
-	large := p.tenant("large")
-	p.createVMs(large, p.there, 2000)
-	p.run(time.Second)
+	p, large := newPairThatPrepares(t)
 	p.createVMs(large, p.here, 1)
 	p.run(500 * time.Millisecond)
 	p.agent.Prepared(p.linkID, large)

@@ -69,11 +69,7 @@ func TestALargeTenantLoadsBesideOtherTenantsChanges(t *testing.T) {
 }
 
 func TestASlowFilterPreparesBeforeATenantCounts(t *testing.T) {
-	p := newPair(t)
-	p.startAgent(true, agent.Saved{})
-	large := p.tenant("large")
-	p.createVMs(large, p.there, 2000)
-	p.run(time.Second)
+	p, large := newPairThatPrepares(t)
 	create := p.createVMs(large, p.here, 1)
 	if p.run(500 * time.Millisecond); !slices.Equal(p.prepare, []id.Tenant{large}) || p.enforced(large, create) {
 		t.Fatalf("asked to prepare %v; enforced %v", p.prepare, p.enforced(large, create))
@@ -85,11 +81,7 @@ func TestASlowFilterPreparesBeforeATenantCounts(t *testing.T) {
 }
 
 func TestARevocationDoesNotWaitForAHostThatIsPreparingItsTenant(t *testing.T) {
-	p := newPair(t)
-	p.startAgent(true, agent.Saved{})
-	large := p.tenant("large")
-	p.createVMs(large, p.there, 2000)
-	p.run(time.Second)
+	p, large := newPairThatPrepares(t)
 	p.createVMs(large, p.here, 1)
 	p.run(50 * time.Millisecond)
 	for i := range 3 {

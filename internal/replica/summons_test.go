@@ -140,11 +140,7 @@ func TestADarkHostWaitsForTheLoadsThatItJoinedWithAndNoLaterOnes(t *testing.T) {
 }
 
 func TestALostPreparedIsRepeatedThoughNothingGetsTheHostFenced(t *testing.T) {
-	p := newPair(t)
-	p.startAgent(true, agent.Saved{})
-	large := p.tenant("large")
-	p.createVMs(large, p.there, 2000)
-	p.run(time.Second)
+	p, large := newPairThatPrepares(t)
 	p.createVMs(large, p.here, 1)
 	p.run(100 * time.Millisecond)
 	session := p.agent.Status().Session
