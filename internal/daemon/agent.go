@@ -6,9 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"runtime"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -83,17 +81,6 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, log *slog
 			}
 		},
 	})
-}
-
-// agentGC keeps an agent small, since a host's memory is for its VMs. It makes little garbage once it is served.
-const agentGC = 25
-
-// shrink gives back the memory that loading took, and keeps it from growing again.
-func shrink() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(agentGC)
-	}
-	debug.FreeOSMemory()
 }
 
 // keepRenewed renews the host's certificate whenever it is due. There are months to spare, so a

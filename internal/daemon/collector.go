@@ -39,3 +39,14 @@ func paceCollector(ctx context.Context) {
 		}
 	}
 }
+
+// agentGC keeps an agent small, since a host's memory is for its VMs. It makes little garbage once it is served.
+const agentGC = 25
+
+// shrink gives back the memory that loading took, and keeps it from growing again.
+func shrink() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(agentGC)
+	}
+	debug.FreeOSMemory()
+}
