@@ -105,6 +105,7 @@ var faultKinds = []faultKind{
 	onControllers("leader-paused", false, func(s scene) error { return s.frozen(s.minority, long) }),
 	onControllers("leader-partitioned", false, func(s scene) error { return s.apart(s.minority, s.majority) }),
 	onControllers("leader-isolated", false, func(s scene) error { return s.apart(s.minority, slices.Concat(s.majority, s.hosts)) }),
+	onControllers("leader-cut-from-hosts", false, func(s scene) error { return s.apart(s.minority, s.hosts) }),
 	onControllers("leader-wiped", false, func(s scene) error { return s.down(s.minority, brief, (*machine).wipe) }),
 	onControllers("leader-rolled-back", false, func(s scene) error { return s.down(s.minority, brief, (*machine).rollBack) }),
 	onControllers("old-leader-tempted", false, temptOldLeader),
