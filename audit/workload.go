@@ -177,13 +177,25 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 			}
 		})
 	}
+	var stopAsking func()
+	follow := func(got *client.Change) {
+		if progress(got); stopAsking == nil {
+			stopAsking = a.askEveryController(ctx, *got, progress)
+		}
+	}
+	defer func() {
+		if stopAsking != nil {
+			stopAsking()
+		}
+	}()
 	how := client.NoWait() // the API can wait in the write, or in a request of its own
 	if committed == nil && serial%3 == 0 {
-		how = client.OnProgress(progress)
+		how = client.OnProgress(follow)
 	}
 	c.Asked = now()
 	got, refused := submit(ctx, caller.Tenant(t.id), c.Edits, key, how)
-	c.Answered, c.Refused = cmp.Or(c.Answered, now()), refused
+	at := now()
+	a.note(func(*record) { c.Answered, c.Refused = cmp.Or(c.Answered, at), refused })
 	if got == nil {
 		return c
 	}
@@ -203,7 +215,7 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 			a.answer(idempotent, key+" again", fmt.Sprint(c.Version, c.Results), result)
 		})
 	}
-	stopAsking := a.askEveryController(ctx, *got, progress)
+	follow(got)
 	for {
 		var err error
 		got, err = caller.Wait(ctx, got, client.OnProgress(progress))
