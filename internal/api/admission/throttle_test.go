@@ -146,7 +146,7 @@ func TestARunawayTenantAloneIsRefusedAndQuickly(t *testing.T) {
 	if waited := percentile(others[2].served, 99); waited > 75*time.Millisecond {
 		t.Errorf("small tenants queued for %v at p99", waited)
 	}
-	if len(grants.served) < 2000 || len(grants.refused) < 15_000 || percentile(grants.refused, 90) > 0 || percentile(grants.refused, 100) > 150*time.Millisecond {
+	if len(grants.served) < 3000 || len(grants.refused) < 15_000 || percentile(grants.refused, 90) > 0 || percentile(grants.refused, 100) > 150*time.Millisecond {
 		t.Errorf("the runaway had %d served and %d refused, in up to %v", len(grants.served), len(grants.refused), percentile(grants.refused, 100))
 	}
 }
@@ -158,11 +158,11 @@ func TestOverloadIsSharedByCost(t *testing.T) {
 	narrow := &demand{perSecond: 7000, first: 3, tenants: 1, edits: 1, hosts: 1000, length: length, settle: settle}
 	f := &fleet{capacity: 9e6}
 	f.run(t, wide, bulky, narrow)
-	if slices.Max(f.admitted[:]) > 4*slices.Min(f.admitted[:]) {
+	if slices.Max(f.admitted[:]) > 3*slices.Min(f.admitted[:]) {
 		t.Errorf("the controllers admitted %v", f.admitted)
 	}
 	for _, d := range []*demand{wide, bulky, narrow} {
-		if got := float64(len(d.served)*Cost(d.edits, d.hosts)) / (length - settle).Seconds(); got < 2.2e6 || got > 3.8e6 || percentile(d.served, 99) > 500*time.Millisecond {
+		if got := float64(len(d.served)*Cost(d.edits, d.hosts)) / (length - settle).Seconds(); got < 2.2e6 || got > 3.8e6 || percentile(d.served, 99) > 250*time.Millisecond {
 			t.Errorf("%d edits on %d hosts: %.0f a second of 9 million, with a p99 of %v", d.edits, d.hosts, got, percentile(d.served, 99))
 		}
 	}
