@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
@@ -23,8 +24,8 @@ type connection struct {
 	wakes  int
 	// continues says that the agent greeted with tables that updates could continue from.
 	continues bool
-	// reloading says that it is being sent snapshots all the same.
-	reloading bool
+	// pieceAt is when it was last sent pieces of snapshots ahead of a reset.
+	pieceAt record.Time
 }
 
 // frame is a connection that holds one message.
@@ -123,7 +124,9 @@ func (l *connection) wake(at time.Time) {
 }
 
 func (l *connection) count(u *wire.Update) {
-	l.reloading = l.reloading || u.To == 0
+	if u.To == 0 {
+		l.pieceAt = l.server.w.now
+	}
 	if len(u.Loading) > 0 {
 		l.server.w.saw(Loading)
 	}

@@ -10,7 +10,7 @@ const returnTime = time.Second
 
 // checkReturn runs when a fault of the controllers ends. If it was the last, then within returnTime of when each of
 // them can read, every host that had no fault of its own must hold a lease from a connection that lives at both ends.
-// One that has fallen behind the history need only be getting its snapshots, whose pieces a seed may have made tiny.
+// One that has fallen behind the history has that time from the last piece of its snapshots, which a seed may have made tiny.
 func (w *world) checkReturn() {
 	if w.controlFaults > 0 {
 		return
@@ -22,13 +22,6 @@ func (w *world) checkReturn() {
 			waiting = append(waiting, h)
 		}
 	}
-	judge := func() {
-		for _, h := range waiting {
-			if events == w.controlEvents && !h.shaken() && w.witnessesWell() && !h.served() {
-				w.fail(Reconnected, "%s is not served %v after the controllers' return", h.name, returnTime)
-			}
-		}
-	}
 	w.after(0, func() {
 		if events != w.controlEvents || slices.ContainsFunc(w.controllers, func(c *controller) bool { return c.raft == nil }) {
 			return
@@ -38,7 +31,9 @@ func (w *world) checkReturn() {
 				c.read(func() {
 					if unread--; unread == 0 {
 						w.tracef("every controller can read")
-						w.after(returnTime, judge)
+						for _, h := range waiting {
+							w.expectServed(h, events, returnTime)
+						}
 					}
 				})
 			})
@@ -46,7 +41,17 @@ func (w *world) checkReturn() {
 	})
 }
 
-func (m *machine) served() bool {
-	p := m.agent
-	return p != nil && p.link != nil && p.link.served != nil && (p.core.Status().Served || p.link.reloading)
+// expectServed judges a host after a time, unless a fault has come between.
+func (w *world) expectServed(h *host, controlEvents int, after time.Duration) {
+	w.after(after, func() {
+		connected := h.agent != nil && h.agent.link != nil && h.agent.link.served != nil
+		switch {
+		case controlEvents != w.controlEvents || h.shaken() || !w.witnessesWell():
+		case connected && h.agent.core.Status().Served:
+		case connected && w.now.Sub(h.agent.link.pieceAt) < returnTime:
+			w.expectServed(h, controlEvents, returnTime-w.now.Sub(h.agent.link.pieceAt))
+		default:
+			w.fail(Reconnected, "%s is not served %v after the controllers' return", h.name, returnTime)
+		}
+	})
 }
