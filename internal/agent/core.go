@@ -7,6 +7,7 @@ package agent
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -99,6 +100,8 @@ type Core struct {
 	summonses summonses
 
 	statuses map[id.VM]vm.Status
+	tenantOf map[id.VM]id.Tenant // of the VMs assigned
+	loading  []id.Tenant         // as of the last update
 }
 
 // NewCore starts an agent on a filter that may hold an earlier agent's tables and lease.
@@ -212,8 +215,24 @@ func (c *Core) Report(statuses []vm.Status) {
 	c.sendReports(changed)
 }
 
-// sendReports holds reports back until the host has a lease, since "running" must mean that packets pass.
+// followLoads notes which VMs wait for their tenants to load, and reports those that no longer do.
+func (c *Core) followLoads(u *wire.Update) {
+	if u.VMs != nil {
+		c.tenantOf = make(map[id.VM]id.Tenant, len(*u.VMs))
+		for _, spec := range *u.VMs {
+			c.tenantOf[spec.ID] = spec.Tenant
+		}
+	}
+	ended := slices.DeleteFunc(c.loading, func(t id.Tenant) bool { return slices.Contains(u.Loading, t) })
+	if c.loading = slices.Clone(u.Loading); len(ended) > 0 {
+		all := slices.Collect(maps.Values(c.statuses))
+		c.sendReports(slices.DeleteFunc(all, func(s vm.Status) bool { return !slices.Contains(ended, c.tenantOf[s.ID]) }))
+	}
+}
+
+// sendReports holds reports back until the host has a lease and the VM's tenant, since "running" must mean that packets pass.
 func (c *Core) sendReports(list []vm.Status) {
+	list = slices.DeleteFunc(list, func(s vm.Status) bool { return s.Phase == vm.Running && slices.Contains(c.loading, c.tenantOf[s.ID]) })
 	if c.link.served && len(list) > 0 {
 		slices.SortFunc(list, func(a, b vm.Status) int { return cmp.Compare(a.ID, b.ID) })
 		c.Env.Send(&wire.Up{Reports: list})

@@ -54,6 +54,7 @@ func (c *Core) update(now time.Time, u *wire.Update) error {
 	if u.Standing != nil {
 		c.link.current, c.link.latest, c.link.waitingSince = true, u.Standing.Latest, time.Time{}
 	}
+	c.followLoads(u)
 	if err := c.renewed(now, u.Renewed, u.Loading); err != nil {
 		return err
 	}
