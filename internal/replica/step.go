@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/state"
-	"github.com/palisade-cloud/palisade/internal/vm"
 )
 
 const (
@@ -19,49 +16,7 @@ const (
 	shareEvery = 200 * time.Millisecond
 	// proposalLost is how long a proposal may take before it is made again.
 	proposalLost = 250 * time.Millisecond
-	// reportsPerCommand keeps the start of a whole fleet from making one huge command.
-	reportsPerCommand = 2000
 )
-
-// inbox is what links and other replicas have left for Step and BeginRead.
-type inbox struct {
-	mu sync.Mutex
-	mail
-	posted bool
-	unread []*Link
-	// The leader's latest list is missed until a read has followed it, and then summonable.
-	missed, summonable *missed
-}
-
-type mail struct {
-	acks    []rollout.Ack // from this replica's links
-	relayed []rollout.Ack // from other replicas'
-	reaches []rollout.Reach
-	joins   []rollout.Join
-	reports []state.VMReport
-}
-
-func (m *mail) addReports(h id.Host, statuses []vm.Status) {
-	for _, s := range statuses {
-		m.reports = append(m.reports, state.VMReport{Host: h, Status: s})
-	}
-}
-
-func (r *Replica) post(add func(*mail)) {
-	r.inbox.mu.Lock()
-	defer r.inbox.mu.Unlock()
-	if add(&r.inbox.mail); !r.inbox.posted {
-		r.inbox.posted = true
-		r.cfg.WantStep()
-	}
-}
-
-// Hear takes what another replica's Step sent.
-func (r *Replica) Hear(payload []byte) error {
-	var err error
-	r.post(func(in *mail) { err = in.addRelayed(payload) })
-	return err
-}
 
 // stepper is what Step keeps between calls.
 type stepper struct {
@@ -153,37 +108,4 @@ func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
 func encode(now time.Time, c state.Command) []byte {
 	c.At = state.TimeOf(now)
 	return c.Encode()
-}
-
-// isNews is false once the report's host has left. It repeats its reports wherever it is served next, and those are newer.
-func (r *Replica) isNews(report state.VMReport) bool {
-	return r.state.ReportChanges(report.Host, report.Status) && r.links.has(r.state.Ledger().Host(report.Host).Slot())
-}
-
-// reportsDue returns the VM reports to propose now. Each is proposed until the state shows it.
-func (r *Replica) reportsDue(now time.Time, fresh []state.VMReport) []state.VMReport {
-	s := &r.stepper
-	s.reports = append(s.reports, fresh...)
-	if s.sent > 0 && now.Sub(s.reportedAt) < proposalLost && r.isNews(s.reports[s.sent-1]) {
-		return nil
-	}
-	if len(s.reports) == 0 {
-		return nil
-	}
-	type key struct {
-		id.Host
-		id.VM
-	}
-	seen := make(map[key]bool, len(s.reports))
-	var kept []state.VMReport
-	for _, report := range slices.Backward(s.reports) {
-		if k := (key{report.Host, report.Status.ID}); !seen[k] {
-			if seen[k] = true; r.isNews(report) {
-				kept = append(kept, report)
-			}
-		}
-	}
-	slices.Reverse(kept)
-	s.reports, s.sent, s.reportedAt = kept, min(len(kept), reportsPerCommand), now
-	return kept[:s.sent]
 }

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/state"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+// inbox is what links and other replicas have left for Step and BeginRead.
+type inbox struct {
+	mu sync.Mutex
+	mail
+	posted bool
+	unread []*Link
+	// The leader's latest list is missed until a read has followed it, and then summonable.
+	missed, summonable *missed
+}
+
+type mail struct {
+	acks    []rollout.Ack // from this replica's links
+	relayed []rollout.Ack // from other replicas'
+	reaches []rollout.Reach
+	joins   []rollout.Join
+	reports []state.VMReport
+}
+
+func (m *mail) addReports(h id.Host, statuses []vm.Status) {
+	for _, s := range statuses {
+		m.reports = append(m.reports, state.VMReport{Host: h, Status: s})
+	}
+}
+
+func (r *Replica) post(add func(*mail)) {
+	r.inbox.mu.Lock()
+	defer r.inbox.mu.Unlock()
+	if add(&r.inbox.mail); !r.inbox.posted {
+		r.inbox.posted = true
+		r.cfg.WantStep()
+	}
+}
+
+// Hear takes what another replica's Step sent.
+func (r *Replica) Hear(payload []byte) error {
+	var err error
+	r.post(func(in *mail) { err = in.addRelayed(payload) })
+	return err
+}
