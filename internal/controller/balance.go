@@ -173,25 +173,3 @@ func (b *balance) plan(now time.Time, own load, peers []load, leading bool) (mov
 	}
 	return min((excess+3)/4, maxMoves), !spare || !leading && now.After(b.closedUntil)
 }
-
-func (h *hosts) count() int {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return len(h.conns)
-}
-
-// pick picks up to n connections of at least an age.
-func (h *hosts) pick(n int, age time.Duration) []*hostConn {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	var picked []*hostConn
-	for _, conns := range h.conns {
-		if len(picked) == n {
-			break
-		}
-		if conn := conns[len(conns)-1]; time.Since(conn.since) >= age {
-			picked = append(picked, conn)
-		}
-	}
-	return picked
-}

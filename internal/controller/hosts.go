@@ -5,9 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,56 +12,11 @@ import (
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/pki"
 	"github.com/palisade-cloud/palisade/internal/poller"
-	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/state"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
 const handshakeTimeout = 10 * time.Second
-
-// hosts are the agents connected to this controller.
-type hosts struct {
-	mu    sync.Mutex
-	conns map[id.Host][]*hostConn // oldest first
-}
-
-// hostConn is an agent's connection. Its Send never blocks.
-type hostConn struct {
-	*wire.Conn[wire.Up, wire.Down]
-	raw   *poller.Conn
-	host  id.Host
-	link  *replica.Link
-	since time.Time
-	heard time.Time    // only its pump uses this
-	calls atomic.Int32 // carried, and not yet answered
-}
-
-func (h *hosts) add(conn *hostConn) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.conns == nil {
-		h.conns = map[id.Host][]*hostConn{}
-	}
-	h.conns[conn.host] = append(h.conns[conn.host], conn)
-}
-
-func (h *hosts) remove(conn *hostConn) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.conns[conn.host] = slices.DeleteFunc(h.conns[conn.host], func(c *hostConn) bool { return c == conn }); len(h.conns[conn.host]) == 0 {
-		delete(h.conns, conn.host)
-	}
-}
-
-// newest returns a host's latest connection, or nil.
-func (h *hosts) newest(host id.Host) *hostConn {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if conns := h.conns[host]; len(conns) > 0 {
-		return conns[len(conns)-1]
-	}
-	return nil
-}
 
 func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 	pumps := make([]*pump, pumpCount())
