@@ -134,7 +134,7 @@ func (c *Core) disconnect(now time.Time, pause time.Duration) {
 	}
 	c.hangup()
 	backoff := min(minRedial<<min(d.failures, 10), maxRedial)
-	if c.seated() {
+	if c.seat() >= 0 {
 		backoff = min(backoff, scoutRedial)
 	}
 	d.refused = pause > 0
@@ -147,17 +147,28 @@ func (c *Core) hangup() {
 	c.link, c.lease.asked, c.lease.granted, c.lease.renewAt = link{}, nil, nil, time.Time{}
 }
 
-func (c *Core) seated() bool {
-	return slices.ContainsFunc(c.memo.Panel.Seats, func(s wire.Seat) bool { return s.Host == c.Host })
+// seat is the host's place in the panel, or -1.
+func (c *Core) seat() int {
+	return slices.IndexFunc(c.memo.Panel.Seats, func(s wire.Seat) bool { return s.Host == c.Host })
+}
+
+// patientTry reports whether a witness gives this try as long as any host would, in case every controller is slow.
+// The seats take turns, so that the others still notice the end of an outage at once. A panel with no seat to spare seldom does.
+func (c *Core) patientTry() bool {
+	f, seats := c.dialer.failures, len(c.memo.Panel.Seats)
+	if seats < 3 {
+		return f%251 == 0
+	}
+	const round = 29
+	return f == 0 || f%round == c.seat()*round/seats
 }
 
 // scoutWait is how long a witness waits to connect, or then for its first update, if it does not wait as others do.
-// In case every controller is slow, one try in 7 waits longer, and one in 251 as long as any.
-// Those are primes, so that they come round to each controller.
+// One try in 7 waits a little longer. That is a prime, like those of patientTry, so that it comes round to each controller.
 func (c *Core) scoutWait() (time.Duration, bool) {
 	l, f := &c.link, c.dialer.failures
 	switch {
-	case l.id == 0 || l.seq > 0 || l.summoned || c.dialer.crowd > fewHosts || f%251 == 0 || !c.seated():
+	case l.id == 0 || l.seq > 0 || l.summoned || c.dialer.crowd > fewHosts || c.seat() < 0 || c.patientTry():
 		return 0, false
 	case f%7 == 0:
 		return 3 * scoutPatience, true
