@@ -84,6 +84,8 @@ func (p *process) Extend(t filter.Ticket) error {
 	return p.write(func() error {
 		if p.polled {
 			p.w.saw(Vouched)
+		} else {
+			p.renewedAt = p.w.now
 		}
 		p.w.checkLapse(p.host)
 		defer p.w.checkLease(p.machine)

@@ -49,6 +49,8 @@ type machine struct {
 	trap func() error
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
+	// renewedAt is when a replica's grant last extended the lease.
+	renewedAt record.Time
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
 	wildUntil record.Time
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 // returnTime is how soon after the controllers serve again a host must be served.
@@ -32,7 +34,7 @@ func (w *world) checkReturn() {
 					if unread--; unread == 0 {
 						w.tracef("every controller can read")
 						for _, h := range waiting {
-							w.expectServed(h, events, returnTime)
+							w.expectServed(h, events, w.now, returnTime)
 						}
 					}
 				})
@@ -42,14 +44,17 @@ func (w *world) checkReturn() {
 }
 
 // expectServed judges a host after a time, unless a fault has come between.
-func (w *world) expectServed(h *host, controlEvents int, after time.Duration) {
+func (w *world) expectServed(h *host, controlEvents int, since record.Time, after time.Duration) {
 	w.after(after, func() {
 		connected := h.agent != nil && h.agent.link != nil && h.agent.link.served != nil
 		switch {
 		case controlEvents != w.controlEvents || h.shaken() || !w.witnessesWell():
 		case connected && h.agent.core.Status().Served:
+		case h.renewedAt > since:
+			// It was served in time and is moving for some later reason, which may take no longer.
+			w.expectServed(h, controlEvents, w.now, returnTime)
 		case connected && w.now.Sub(h.agent.link.pieceAt) < returnTime:
-			w.expectServed(h, controlEvents, returnTime-w.now.Sub(h.agent.link.pieceAt))
+			w.expectServed(h, controlEvents, since, returnTime-w.now.Sub(h.agent.link.pieceAt))
 		default:
 			w.fail(Reconnected, "%s is not served %v after the controllers' return", h.name, returnTime)
 		}
