@@ -192,7 +192,7 @@ of service lists, since a range of ports is a dozen blocks. Half of the time is 
 
 The last row needs 17 lookups in a list in place of 9, and a new format of the tables, so it is held in reserve. Editing a list in place when it has
 one user saved hardly any elements: most lists come and go whole. A list also keeps its number through a snapshot now, so taking the same one again fell from
-330 ms to 54.
+227 ms to 54.
 
 ## Beside OVN
 
@@ -206,6 +206,11 @@ Fifty agents on 8 cores are bound by CPU. The goal was a p99 twenty times lower 
 | later, still at 2 ms (the first pair shared its cores with a benchmark of mine) | 2,846; 1,673 | 140; 151 |
 | the gap follows the host's round trip (79a6ce6), with other work on the cores | 1,880; 4,701 | 540; 189 |
 | the same, both at nice -19 | 2,664; 2,187; 1,793 | 84; 107; 67 |
+| at 4c29b7e, both at nice -19, with the machine far less busy | 424; 534; 673 | 39; 39; 40 |
+
+The last row misses the goal, at 11, 14 and 17 times: the quieter machine helped OVN more. Palisade's p99 comes from its first five seconds, and is 21 to 26 ms after them.
+It was 22 and 24 before a host's gaps widened with its queueing (89a092e, bd17dd2). In two trials each, a third of that widening gave 26 and 28, and so did narrowing a gap
+again after two quick round trips.
 
 I expected the kernel's transactions to be the cost. They took a third of the filter's time, and working out the lists took
 more. One thread for each agent in place of two changed nothing.
