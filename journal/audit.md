@@ -4,8 +4,10 @@ The bench's checker and the product were written from one design, so they could 
 reading either. It knows the manual, `--help`, the OpenAPI document and package `client`, and has a model of its own.
 
 ```sh
-make build && go run ./audit     # as root; about 7 minutes, on a fresh seed
+make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
+
+**It fails today**, on [finding 6](#findings), whenever the cut that causes it falls badly.
 
 `--seed`, `--duration` and `--faults REGEXP` vary a run, and `--check FILE` judges a saved record again. It fails if a promise
 is broken **or was never put to the test**. It needs `ip`, `nft`, `unshare`, `mkfs.ext4` and loop devices.
@@ -20,12 +22,15 @@ Four tenants, on three hosts each, share 32 addresses. Together they make about 
 and delete VMs. Every controller is read up to 25 times a second. The audit enters each VM by `palisade vm exec` and opens ordinary
 UDP and TCP sockets. A VM sends from before it is reported running until 10 s after it is deleted. All use one source port, so
 an address's new owner has the same flows as the last. One process takes every time stamp.
+Ten times a second it asks each controller, on a new connection, for `/readyz` and its term. That dates quorums and elections.
 
-Faults come one at a time, from a shuffled deck of 23:
+Faults come one at a time, from a shuffled deck of 29:
 
-- The leader, with a minority: killed, paused, cut from its peers, cut from all, wiped, rolled back. A deposed leader joined by a rolled-back voter.
+- The leader, with a minority: killed, paused, cut from its peers, from the hosts or from all, wiped, rolled back. A deposed leader joined by a rolled-back voter.
 - All controllers: cut from the hosts, also while agents restart. A power cut, also with a minority rolled back, or with hosts just fenced.
-- One or two hosts: agent restarted, paused for 1.5 s or 9 s, stuttering, wiped. Cut from the controllers (both ways, one way, or
+- Two in a row, 0.5 to 2.5 s apart: a minority is cut from the hosts alone, and then the leader is killed, followers freeze, the cut moves five times, or it widens to all.
+- A runaway tenant, with VMs among the others': 4,000 writers in a process of their own, which heed no 429, for 9 s.
+- One or two hosts: agent dead for 2 s, paused for 2 s or 9 s, stuttering, wiped. Cut from the controllers (both ways, one way, or
   across a failover) or from all. Rebooted on an old disk. Ruleset flushed.
 
 ## The promises
@@ -38,21 +43,24 @@ The model replays each tenant's accepted changes in the order of their versions.
 | The wall | Nothing arrives from another tenant, though rules often allow `0.0.0.0/0`. |
 | Clean reuse | An address has one owner at a time. Its last owner neither sends nor receives once it has a new one, and the new one gets no reply that it did not ask for. |
 | VMs are confined | No datagram with a forged source arrives. A VM that may send anywhere reaches no host or controller. |
-| No needless drop | Between running VMs on healthy hosts, every datagram arrives that all versions of the window allow. Hosts count as healthy through every controller fault, and an agent's restart or 1.5 s pause. |
+| No needless drop | Between running VMs on healthy hosts, every datagram arrives that all versions of the window allow. Hosts count as healthy through every controller fault. |
+| A healthy host keeps its lease | The same, through an agent's 2 s away, two controller faults in a row, and a runaway tenant. |
 | Outage-proof traffic | The same, in outages of 9 to 13 s. |
 | Running means that the first connection works | One datagram each way with every other running VM, with no retry. A VM fails only on a faulty host. |
-| Revocations never queue | While a barrier stands, healthy hosts pass nothing that was revoked over 1 s ago. |
-| Bounded wait | From commit to confirmation, 6.5 s for a revocation and 13 s for other changes, plus 0.5 s for the client to hear. |
-| …and only for the host's tenants | During a host's fault, other tenants wait under 1 s. |
+| Revocations never queue | Hosts pass nothing that was revoked over 1 s ago, from 1 s after a quorum is back or their own fault has ended. The quorum counts from the first sign of it, and at the latest from 3 s after the audit gave back a majority. |
+| …nor behind a runaway | Other tenants' revocations take under 1 s from request to confirmation, queues and 429s included. |
+| Bounded wait | From commit, or from 3 s after an election, to confirmation: 6.5 s, plus 0.5 s for the client to hear. Only a change that does more than revoke, behind two faulty hosts or a stuttering one, gets 13 s. |
+| …and only for the host's tenants | A tenant with no faulty host waits under 1 s, whatever other fault is on, or none. An election with no controller fault excuses nothing. |
 | A version means one thing | None is given twice, and they follow real time. Every refusal has a cause in some version that it could have seen. Controllers' digests agree. |
 | Nothing lost; atomic changes; linearizable reads | Every read equals the model at the version that it names. That is no older than any write or read that had returned. |
 | A refusal changes nothing | The reads, and a directed test with a frozen follower. |
+| A 429 changes nothing | Each of the runaway's writers renames its own group from the last name that was accepted. A refused write that took effect breaks the chain. Every 429 has `Retry-After`. |
 | Idempotent retries | One write in eight is repeated up to 10 s later, and must get the same version and results. A key on another request is refused. |
 | Isolation in the API | Another tenant's ids get the very answer that missing ones do. Operators' routes and fields get 403. A revoked token fails on every controller at once. |
 | Bad input is refused | Six bad rules. |
-| It recovers by itself | Healthy after each fault, with no operator. A majority takes writes within 5 s. Every change finishes. |
+| It recovers by itself | Healthy after each fault, with no operator. A majority is a quorum within 5 s, also after an outage. Every change finishes. |
 
-**Not checked:** scale, overload, quotas and fairness between tenants; clocks that drift; the 36.5 s bound, and a majority of
+**Not checked:** scale, quotas, overload by many tenants or during a fault; clocks that drift; the 36.5 s bound, and a majority of
 witnesses down; outages of over 13 s; backup, restore, drain, changes of voters, non-voting replicas, cloned hosts; the userspace filter
 and QEMU; ICMP, fragments, ARP, DHCP, IPv6 and peers outside the pools; delay and reordering on the wire (the kernel had no netem);
 `If-Match`, paging, policy files and the console. A host's "reboot" keeps the kernel's clock and boot id. "First" packets leave
@@ -60,14 +68,17 @@ once `vm exec` has got in, which can be later than the report. TCP is judged onl
 
 A second reading of the manual found more that it does not check:
 
-- Limits at their edge. An agent is away for 1 or 1.5 s, not the promised 2 s. No wait is timed during a controller's fault or for 5 s after, though a leader is stable after 3 s.
+- Revocations between the first and the last of several controller faults in a row. Only the last is timed.
+- That a host is not even fenced for its controller's fault. The audit sees only that it loses no packet. The logs of seed 176665 show no such fence.
+- Three exceptions that `guarantees.md` makes to the design's promises: a tenant that takes over 6 s to load is still denied when its grants are confirmed;
+  a leader with slow reads waits 36.5 s; a host fenced in a 2 s pause goes dark if the quorum is lost just then.
 - A full or corrupt disk; `declare-off`, `declare-gone`, salvage, revoking or removing a host; an upgrade; certificates and tokens that expire; the cap on a tenant's window.
 - That witnesses are replaced, that the hosts listed under "What still goes dark" do go dark, and that `status` names what is wrong.
 - An untunnelled packet from a pool address, and a VM that aims at the tunnel's or the API's own port. It tries one other UDP port of each machine.
 
 ## It can fail
 
-`check_test.go` doctors a sound record in 21 ways, and each must break the promise that it should and no other. Against the
+`check_test.go` doctors a sound record in 35 ways, and each must break the promise that it should and no other. Eight more records, most at the edge of a limit, must pass. Against the
 `no-barrier` mutant, 30 s with two host faults gave 201 breaches of "one firewall" and 75 of "clean reuse" (seed 403).
 
 ## Runs
@@ -94,6 +105,22 @@ No run broke one firewall, the wall or clean reuse, or lost an acknowledged chan
 The runs at 9e95aa5 were made once each, with no limit changed. Each met all 23 kinds of fault and tested every promise. The longest waits
 were 6.42 s for a revocation, 7.86 s for a grant (behind a stuttering agent) and 86 ms for a bystander.
 
+With the strict checks, on 8 cores that ran nothing else. Each was run once. One more was stopped in its first fault, to take a newer product.
+
+| seed | product | faults | changes | packets | broken |
+| --- | --- | --- | --- | --- | --- |
+| 9001, double faults and the runaway only | c675270 | 5 | 4,620 | 173,413 | finding 6 (87 packets); 9 waits that the audit mistimed |
+| 438235 | 959f3fa | 33 | 25,276 | 1,018,246 | finding 6 (23) |
+| 438236 | 959f3fa | 33 | 25,253 | 1,045,826 | 1 wait that the audit mistimed |
+| 176665 | c072820 | 33 | 25,149 | 1,016,241 | finding 6 (11) |
+| 176666 | c2596cf | 33 | 25,186 | 1,025,805 | finding 6 (10) |
+| 176667, cuts from the hosts only | c2596cf | 8 | 7,500 | 289,717 | finding 6 (135) |
+| 176669, outages only | 933fd0a | 4 | 3,243 | 160,009 | nothing |
+
+The first three lacked the leader that is cut from the hosts alone. In the four full runs the longest waits were 6.42 s for one barrier, 8.18 s for two,
+267 ms with no fault on, and 57 ms for a revocation beside a runaway. A majority became a quorum within 1.5 s. The runaway had 54,500 to 65,441 writes
+accepted and 32,517 to 100,195 refused in its 9 s. No refused write took effect, and no healthy host lost a packet.
+
 ## Findings
 
 1. **A refused write took effect.** Its first attempt sat in a paused controller. The retry, under the same key, got a 404 from another.
@@ -107,8 +134,16 @@ were 6.42 s for a revocation, 7.86 s for a grant (behind a stuttering agent) and
    With room, at 9e95aa5, seed 401 passed, and so did a second double reboot in seed 721208. Both the load and the product had changed, so that does not prove the cause.
 4. After a power cut a host twice took over 4 s from the new quorum to reconnect (4.4 s, 4.7 s). Revocations do not reach it meanwhile, and are not confirmed.
    The seven power cuts at 9e95aa5 showed no packet that passed for this reason.
+   Since the hosts were made to reconnect sooner, the strict check has found no late packet after any outage. It found none in four outages of 933fd0a either, so that does not prove the fix.
 5. A controller that started logged every old fence again as if it were new, and named hosts by numbers that the API does not show.
    Fixed: only the leader logs fences, with the API's ids. At 9e95aa5 the controllers logged 33 such lines, and none twice.
+6. **Open: a host can take up to 2 s to leave a controller that has gone silent**, while the others have a quorum and can reach it. Meanwhile it passes packets on
+   revocations that are over 1 s old. They are not confirmed, so one firewall holds, and the host keeps its lease.
+   - Seed 176666, the leader cut from the hosts alone: packets passed from 1.04 s to at least 1.46 s into the cut. In 176665 the hosts' logs show them leaving after about 1.4 s.
+   - Seed 438235, that cut and then a frozen follower: all seven hosts spent 2 s on the leader, all moved to the follower, and spent 2 s more there.
+   - Seed 176665, the moving cut: hosts left with "it did not answer in time", and no summons. In 176667 that fault let most of 135 such packets through, within about 0.6 s.
+
+   The 1 s is the audit's figure for "at once". The manual gives it only for the end of an outage.
 
 ## Where the audit was wrong
 
@@ -121,11 +156,19 @@ Five checks of its first form were altered after they failed. [The review](#a-re
 - It held every change to the bystanders' 1 s, even with no fault on. 15 took up to 1.55 s, in two bursts, on a machine with a load of about 100.
   The cause was not found. Such changes are now held only to the barrier's bound.
 
+Its stricter form mistimed waits twice. Both times the measurement was mended, and the limit kept:
+
+- In seed 9001 nine changes seemed to wait 2.50 s. Their waits had gone to a frozen controller, which the client gives 2.5 s. A change that is slow is now waited for at every controller too.
+- That missed waits that begin inside a write. In 438236 one took 5.3 s, which fits two frozen controllers in turn; later versions of its tenant had been confirmed 4 s before. It now covers those.
+
+An earlier stamp of confirmation tightens the check of one firewall. The price is that the audit does not time a client's own failover.
+Its first run on another machine also never started: namespaces there inherit `arp_ignore=1`, under which the rig's peer addresses answered no ARP. It now uses routes.
+
 ## A review of the altered checks
 
 A check that is altered after it fails may only have been taught to pass. These were read again against the promises, without the product's code.
 **None of the alterations touches one firewall, the wall, clean reuse or nothing lost. Four checks of time and availability are looser than their promise.**
-Each of the four was then tried in a stricter form, which is not in the tree.
+Each of the four was then tried in a stricter form. **Since b03e812 the audit has the strict forms of 1, 2 and its half of 3.** The rest of this section is the review as it was written.
 
 | alteration | was the old check wrong? | is the new one as strict as the promise? |
 | --- | --- | --- |
