@@ -60,7 +60,8 @@ type dialer struct {
 	crowd     int  // the largest that a summons has named meanwhile
 	refused   bool // the pause follows a refusal
 	moveTo    string
-	summoned  bool // moveTo is from a summons
+	summoned  bool      // moveTo is from a summons
+	heeded    time.Time // when a summons last was
 	stayUntil time.Time
 	shun      time.Duration // the last such stay
 }
@@ -168,8 +169,11 @@ func (c *Core) patientTry() bool {
 func (c *Core) scoutWait() (time.Duration, bool) {
 	l, f := &c.link, c.dialer.failures
 	switch {
-	case l.id == 0 || l.seq > 0 || l.summoned || c.dialer.crowd > fewHosts || c.seat() < 0 || c.patientTry():
+	case l.id == 0 || l.seq > 0 || l.summoned && l.greeted || c.dialer.crowd > fewHosts || c.seat() < 0 || c.patientTry():
 		return 0, false
+	case l.summoned:
+		// Summonses time the try for as long as they come. An outage may end them.
+		return c.dialer.heeded.Sub(l.waitingSince) + 3*scoutPatience, true
 	case f%7 == 0:
 		return 3 * scoutPatience, true
 	case l.greeted:

@@ -47,7 +47,7 @@ func (c *Core) heedDue() (time.Time, bool) {
 // heed tests the present controller with a renewal, and leaves it if that is still unanswered at a later summons.
 func (c *Core) heed(now time.Time) {
 	d, l, serving := &c.dialer, c.link, c.summonses.by
-	c.summonses = summonses{}
+	c.summonses, d.heeded = summonses{}, now
 	doublings := d.hurried
 	if !l.greeted {
 		doublings /= 5 // a connection that was never made is more likely lost than slow, and five tries fit before a fence

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
@@ -37,5 +38,19 @@ func TestAWitnessGetsBackToControllersWhoseReadsAreSlow(t *testing.T) {
 				t.Fatalf("with reads of %v the witness is still away after 20 s", read)
 			}
 		}
+	}
+}
+
+// The outage that swallows the connection also ends the summonses, so only the witness itself can try again.
+func TestAWitnessScoutsAgainIfItCannotFollowASummons(t *testing.T) {
+	p := newPair(t)
+	p.seat()
+	m, _ := p.summon(time.Millisecond, 0)
+	p.agent.Disconnected(p.now, p.linkID, replica.ErrStartOver)
+	p.agent.Datagram(p.now.Add(-time.Second), policy.Endpoint{}, m.Forward[0].Data)
+	p.agent.Tick(p.now)
+	summoned := p.linkID
+	if p.agent.Tick(p.now.Add(700 * time.Millisecond)); summoned == 0 || p.linkID == summoned {
+		t.Errorf("the witness still waits for connection %d", summoned)
 	}
 }
