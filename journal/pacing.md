@@ -72,15 +72,46 @@ A tenant on at most 100 hosts does not wait out the gap. At peak that adds about
 At a fixed 2 ms it hurt where hosts were short of CPU: 50 nftables hosts on 8 shared cores had a p99 of 153 to 167 ms, and 94 to 112 at 20 ms. So the small gap is three of the host's own
 round trips, from 2 ms up to G. Round trips grow when either end is saturated, and no constant has to know the hardware.
 
-## Where it stands
+## Where 0.1.0 stood
 
 Full-length runs beside the baseline gave a p99 of 103, 109 and 124 ms. Two later changes, both needed, can only have cost some of that: `GOGC` went from 300 to 200 to stay under
 2 GB, and snapshots became more frequent so that a restart is quick ([store.md](store.md)). The three runs after them met a contended machine (313, 288 and 147 ms), so the cost is not known.
 Pinning each process to cores of its own was tried once more, on a noisy machine, and was worse (527 ms against 164).
 
-What we would try next, in order:
+What we meant to try next, in order. [admission.md](admission.md), [store.md](store.md) and [event-loops.md](event-loops.md) tell what came of each.
 
 1. **Overload.** At 20,000 changes a second nothing is refused quickly, since admission watches only the time to commit. `hot-tenant.json` shows the same from one tenant:
    8,000 a second in all, which spread over tenants gives a p99 of 0.5 s, gave small tenants 6.3 s and the runaway 50 s (seed 283608894). Admission should also watch the age of the oldest rollout that no faulty host explains.
 2. **Snapshots of what changed.** Each one now encodes the whole state, on every replica at the same moment.
 3. **Acknowledgements without a goroutine each.** That would remove the assists, a read that finds nothing, and most of the scheduler's share.
+
+## How far a gap should widen
+
+Past the peak, and at 20,000 hosts, the machines fill with messages, so we let both gaps widen under load. The signal is a host's *queueing*: its standing round trip less the best that it has had.
+The plain round trip took a distant host for a busy one, and one pause for load. "12 times, to 40 ms" below means a gap of twelve times the queueing, at most 40 ms.
+
+On one machine, `kestrel-peak` for 20 s on 24 shared cores, one run each (89a092e with the two constants varied; e78ba21 has the first try, on the round trip):
+
+| changes a second | widening | p50/p99 ms | updates a second | cores: controllers, hosts |
+| --- | --- | --- | --- | --- |
+| 12,000 | 6 times, to 32 ms | 70/223 | 164,000 | 7.4, 11.5 |
+| 12,000 | 6 times, to 80 ms | 70/201 | 164,000 | 7.5, 11.5 |
+| 12,000 | 16 times, to 80 ms | 117/330 | 99,000 | 7.3, 11.1 |
+| 16,000 | 6 times, to 80 ms | 166/633, and 3.6% refused | 123,000 | 7.5, 10.8 |
+| 16,000 | 16 times, to 80 ms | 144/479, and 0.1% refused | 85,000 | 7.2, 11.4 |
+
+Two fifths fewer messages saved almost no CPU at 12,000, since the edits cost the same however they travel. Wide gaps pay only once the machine is past its limit.
+
+At 20,000 hosts on separate machines, with 17 controllers, for 40 to 60 s:
+
+| gaps | p50/p99 ms | updates a second |
+| --- | --- | --- |
+| 2 and 32 ms; 6 times, to 80 ms | 122/348 | 622,000 |
+| 30 and 55 ms; 6 times, to 80 ms | 111/270 | 403,000 |
+| **2 and 32 ms; 12 times, to 40 ms** | 92/250, with the profiler on | 561,000 |
+
+**We expected the widest gaps to win there, and the cap mattered more.** A change waits for its slowest host, twice, so the few hosts that went to 80 ms set the time for all. The last row is what runs (bd17dd2).
+At Kestrel's peak on separate machines it gave a p99 of 108 ms. A fixed gap of 26 ms gave 109 with a fifth more messages, and 6 times to 40 ms gave 155, each on other machines, so that last difference may be theirs.
+
+Two more sweeps were thrown away. In one, other work kept the load average over 150. In the other the virtual cores waited up to 430 s for the physical ones, and 2,000 changes a second had a p99 of 677 ms.
+That second sweep also showed that 13,000 and 20,000 a second still collapsed, with the driver seconds late; it came before admission by cost.

@@ -86,6 +86,29 @@ waiter of a tenant is tested after each of its commands (7% of a core in run 5),
 Nor are the leases lost in the first load. Both times they went about 50 s before its end, and run 7's log shows some dozens of hosts fenced at a like point. The bench then has 672 tenants being
 created at once, the five largest among them. We suspect hosts that were fenced for being slow over those tenants, and then again before their first renewal.
 
+## The second attempt at 20,000 hosts
+
+These runs have the [event loops](event-loops.md), cheaper [snapshots](store.md) and [summonses](summons.md). Each lasted 45 to 60 s at 10,000 changes a second, on its own seed, and had 36 four-core machines for hosts.
+No run lost a lease, in the first load or after. Profiles had hidden what matters here, which is the worst second of the worst replica. So a scratch build logged, each second, every replica's hosts and its slowest read, apply, capture and sync.
+
+| run | controllers | what was new | p50/p99 ms |
+| --- | --- | --- | --- |
+| 13, 14, 15 | 19, of which 14 had four cores | | 194/1,414; 172/1,517; 149/608 |
+| 16 | the same | Hosts are evened out in seconds (7b0859d); replicas without a vote save more rarely | 107/503 |
+| 17 | the same | Palisade at a lower priority than the tunnel | 100/397 |
+| 18 | 17, all with eight cores | | 122/348 |
+| 19, 20 | the same | Other gaps ([pacing.md](pacing.md#how-far-a-gap-should-widen)) | 111/270; 92/250 |
+| 21 | the same | A replica killed, 120 s | 99/268; slowest 1,431 |
+
+- **The leader still served hosts.** The rule that it sheds them was right, and had not taken effect. Replicas that were late while 20,000 hosts joined had sent theirs to it, 3,046 in all. It then shed 32 a second at best, and 10 in fact,
+  since many had once been sent to a busy replica and ignored moves for ten minutes. After 100 s it had 1,146. A commit took 15 ms with them, and 8 to 10 without.
+- **Collections were the spikes.** Nearly every second in which a replica applied for over 60 ms was one in which it collected, and nearly all were on four cores. With 19 replicas that is one every two seconds. Eight cores took most of it away.
+- **Staggered snapshots hurt at this size.** A capture takes 20 ms, and over 100 in a collection, and with 19 replicas one was capturing every second. Those without a vote now save a quarter as often (c745b90; run 16 had an eighth).
+- **Trimming the streams' history** held every replica's lock for 15 to 40 ms, all in the same second. It now goes 64 tenants at a time (21df20f).
+- **A minute's penalty for lagging** left a third of the replicas empty after the first load, and the rest with tunnels at 80 to 100%. It is now 20 s.
+
+We had guessed that applying the log would be the limit again. It was 22% of a core, against 55% before, on these machines.
+
 ## Kestrel's peak
 
 | run | p50 | p99 | |
