@@ -199,6 +199,9 @@ func (l *Link) next(now time.Time) (*wire.Update, error) {
 		l.err = err
 		return nil, err
 	}
+	if now.Sub(l.sentAt) > staleTrips {
+		l.trips.forget()
+	}
 	l.flight, l.sentAt = update.Seq, now
 	routine := update.Renewed == 0 && l.flying.Head != 0 && len(l.flying.Loading) == 0
 	l.flying = rollout.Ack{Host: l.host, Token: l.hello.Token, Head: update.To, Loading: update.Loading, Leased: l.flying.Leased, Routine: routine}

@@ -71,6 +71,11 @@ func (t *trips) add(trip time.Duration) {
 	t.last = trip
 }
 
+// staleTrips is a time between two updates after which the queue that the first met says nothing of the second.
+const staleTrips = 200 * time.Millisecond
+
+func (t *trips) forget() { t.standing, t.last = t.best, t.best }
+
 // queueing leaves out what distance explains, since a host that is far away is not busy.
 func (t *trips) queueing() time.Duration { return max(t.standing-t.best, 0) }
 

@@ -32,3 +32,17 @@ func TestGapsWidenOnlyWhileUpdatesQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldQueueIsForgotten(t *testing.T) {
+	var link trips
+	for _, trip := range []time.Duration{1, 30, 30, 30} {
+		link.add(trip * time.Millisecond)
+	}
+	if link.queueing() == 0 {
+		t.Fatal("slow trips count for nothing")
+	}
+	link.forget()
+	if link.add(30 * time.Millisecond); link.queueing() != 0 {
+		t.Errorf("one slow trip after a rest counts as %v of queueing", link.queueing())
+	}
+}
