@@ -22,7 +22,7 @@ Only the last was built. The figures for the others are arithmetic.
 ## How it works
 
 Ten times a second the leader lists the hosts that have held a barrier for 250 ms, are silent, or are fenced. Every replica that can then make a prompt read seals a datagram
-for each, and has hosts of its own send them. So a summons proves that its sender has a quorum and that hosts reach it. A summoned host renews at once. If that is unanswered
+for each, and has hosts of its own send them. It [also sends them itself](#a-replica-with-no-hosts). So a summons proves that its sender has a quorum. A summoned host renews at once. If that is unanswered
 after 180 ms, it goes to one of the senders. A summons grants nothing, so the model of leases needed no new step: it already lets a host renew, and hear any replica, at any time.
 
 The witnesses are summoned too while anyone is late. The leader blames a host only once it has heard them, up to date, for 700 ms without a gap, and its own reads are prompt.
@@ -64,6 +64,30 @@ Three machines ran these, and differ more than the builds. A host that never lea
 So on this bench the summons gains nothing: 4,000 handshakes, both ends of each, take those cores about a second, and after a pause the dead ones in the backlog come first. The gain is where packets vanish and TCP backs off,
 which the bench's cuts do not do. Nor did the simulation's, and the old code passed the new scripts until they did. It now fails three of the six. The audit's 4.7 s was not measured again.
 
+## A replica with no hosts
+
+At first a summons went only through the sender's hosts, which also proved that hosts reach it. The [audit](audit.md#findings) found the gap. With all hosts on the silent controller, no one
+could carry a summons, and they left on their own patience, after 1.4 to 2 s. That state is not rare in a small fleet, since it feeds itself: only a replica that has hosts summons, so all go there.
+The simulation had met it, but demanded only a lease, and the leader rightly fences no one while it hears no witness.
+
+Only the last option was built.
+
+| | why not |
+| --- | --- |
+| Witnesses renew five times a second, and leave sooner | They must find the silence and move before the others' 300 ms begin: about 1 s in all. Under overload they would move all the time. |
+| Keep a host on every replica | A fleet may have fewer hosts than replicas, and the next fault can come before the hosts are spread again. |
+| **Replicas also send summonses by UDP** | Chosen. No message while no host is late, and the agent is unchanged. |
+
+The way through hosts stays, for firewalls that were set up for 0.1.0. Of a list of over 100, only the witnesses are summoned directly, so an outage's return is paced as before.
+The price: a controller that can send to hosts but not hear them now summons too, and a host that picks it loses 200 ms.
+Each round has a socket of its own. Datagrams for a dead neighbour count against their socket's buffer until ARP gives up, and a full buffer would block the step loop.
+
+Four scripts put all hosts on one controller, and give a change 900 ms. The old code failed all 24 runs. Random runs now demand 1 s while one controller is cut from the hosts, or one follower is paused.
+One seed in four has the firewall, and is excused from that alone.
+
+That choice was first a random draw, which shifted every seed, and the script of the dead host then took 6.53 s. The miss is older. Of 300 seeds, 12 went over 6.5 s before this change and 9 after it,
+all with 10 ms of latency, and none over 6.55 s. The scripts have their old seeds back, and the miss is not mended.
+
 ## Loads
 
 [scale.md](scale.md) suspected hosts that were fenced over large new tenants, and then got no lease. Reading found four faults. Each has a test, and the simulation now draws slow loads.
@@ -79,5 +103,6 @@ The price: a load of over 6.4 s no longer darkens the host, and its tenant's gra
 
 - A host that is really late is fenced, healthy or not: its agent was paused for over 1.25 s, it is slow over a load, or it alone could reach no controller for about a second. If the controllers all fail in the moment
   before it has joined again, it goes dark. Bounded wait forces that fence, and Outage-proof traffic leaves such a host out.
+- When over 32 hosts, and over 5%, are late at once, they are summoned only after 1.5 s of silence. So a large fleet still needs up to 2 s to leave a silent controller.
 - While some controllers still run 0.1.0, witnesses that they serve are heard only once a second. A dead host can then hold a barrier for 35 s.
 - A controller whose reads take over 250 ms for good has the same effect.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type controller struct {
 	// opened is closed once log is set. Its callbacks can run before that.
 	opened  chan struct{}
 	leading atomic.Bool
+	// cannotSummon keeps a lasting error from being logged ten times a second.
+	cannotSummon sync.Once
 
 	stepWanted, readWanted signal
 

@@ -46,18 +46,8 @@ func (c *controller) stepLoop(ctx context.Context) {
 			c.broadcast(tagged(missedMessage, out.Missed))
 			_ = c.replica.HearMissed(c.Now(), out.Missed) // it can read its own list
 		}
-		c.summon()
+		c.summon(ctx)
 		time.Sleep(stepRest)
-	}
-}
-
-// summon ignores errors: the leader lists a host for as long as it misses it.
-func (c *controller) summon() {
-	m, through := c.replica.Summon(c.Now(), c.Node.Advertise.Hosts)
-	for _, host := range through {
-		if conn := c.hosts.newest(host); conn != nil {
-			_ = conn.Send(m)
-		}
 	}
 }
 

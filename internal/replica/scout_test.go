@@ -45,7 +45,7 @@ func TestAWitnessGetsBackToControllersWhoseReadsAreSlow(t *testing.T) {
 func TestAWitnessScoutsAgainIfItCannotFollowASummons(t *testing.T) {
 	p := newPair(t)
 	p.seat()
-	m, _ := p.summon(time.Millisecond, 0)
+	m := p.summon(time.Millisecond, 0).Message
 	p.agent.Disconnected(p.now, p.linkID, replica.ErrStartOver)
 	p.agent.Datagram(p.now.Add(-time.Second), policy.Endpoint{}, m.Forward[0].Data)
 	p.agent.Tick(p.now)

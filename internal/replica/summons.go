@@ -15,7 +15,7 @@ const (
 	// The leader holds its own to half of that, since a follower's goes through it and back.
 	promptRead = 500 * time.Millisecond
 	// messengers is how many hosts pass on each summons, since any of them may have failed.
-	// A list of over longList has one, and the next round makes up for its loss.
+	// A list of over longList has one, and the next round makes up for its loss. Of such a list only the witnesses are summoned directly.
 	messengers = 3
 	longList   = 100
 )
@@ -63,15 +63,24 @@ func (s *stepper) noteMessengers(in *mail) {
 	s.messengers = slices.Delete(s.messengers, 0, max(0, len(s.messengers)-messengers))
 }
 
-// Summon returns a message, or nil, and the hosts of this replica to send it to. They pass it on to
-// those that the leader misses. Call it after each Step, with the address at which hosts reach this replica.
-func (r *Replica) Summon(now time.Time, addr string) (m *wire.Down, through []id.Host) {
+// Summonses are one round's, for the hosts that the leader misses. They take two ways,
+// since a replica may have no host of its own, and a firewall may stop its datagrams.
+type Summonses struct {
+	// Message goes to this replica's hosts in Through, which pass it on.
+	Message *wire.Down
+	Through []id.Host
+	// Direct are for the replica itself to send.
+	Direct []wire.Datagram
+}
+
+// Summon returns what is due, often nothing. Call it after each Step, with the address at which hosts reach this replica.
+func (r *Replica) Summon(now time.Time, addr string) (out Summonses) {
 	r.inbox.mu.Lock()
 	missed := r.inbox.summonable
 	r.inbox.summonable = nil
 	r.inbox.mu.Unlock()
 	if missed == nil || now.Sub(missed.heard) > promptRead {
-		return nil, nil
+		return out
 	}
 	r.mu.RLockAhead()
 	defer r.mu.RUnlock()
@@ -87,22 +96,24 @@ func (r *Replica) Summon(now time.Time, addr string) (m *wire.Down, through []id
 	// A host may know either panel, so the seats take turns.
 	seats := slices.Concat(ledger.Panel().Seats, ledger.PreviousPanel().Seats)
 	if len(seats) == 0 {
-		return nil, nil
+		return out
 	}
-	m = &wire.Down{}
+	var all, toWitnesses []wire.Datagram
 	for _, host := range missed.hosts {
 		if h := ledger.Host(host); h != nil && len(h.Sessions) > 0 {
 			summons := witness.Summon(ledger.Secret(), ledger.Epoch(), host, seats[round%len(seats)].Host, witness.Summons{By: addr, Crowd: missed.crowd})
-			m.Forward = append(m.Forward, wire.Datagram{To: h.Sessions[len(h.Sessions)-1].Witness, Data: summons})
+			all = append(all, wire.Datagram{To: h.Sessions[len(h.Sessions)-1].Witness, Data: summons})
 			if ledger.Panel().Has(host) || ledger.PreviousPanel().Has(host) {
+				toWitnesses = append(toWitnesses, all[len(all)-1])
 				r.links.prod(h.Slot())
 			}
 		}
 	}
-	if len(m.Forward) > longList {
-		through = through[max(0, len(through)-1):]
+	out = Summonses{Message: &wire.Down{Forward: all}, Through: through, Direct: all}
+	if len(all) > longList {
+		out.Through, out.Direct = through[max(0, len(through)-1):], toWitnesses
 	}
-	return m, through
+	return out
 }
 
 // prod sends an update to an agent that heeds no summons. The leader fences no one promptly unless it hears the witnesses often.

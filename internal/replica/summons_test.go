@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/agent"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/state"
 	"github.com/palisade-cloud/palisade/internal/wire"
@@ -22,7 +23,7 @@ func (p *pair) seat() {
 }
 
 // summon has the leader miss the host, and the replica's read take a time.
-func (p *pair) summon(read time.Duration, crowd uint32) (*wire.Down, []id.Host) {
+func (p *pair) summon(read time.Duration, crowd uint32) replica.Summonses {
 	le := binary.LittleEndian
 	if err := p.HearMissed(p.now, le.AppendUint32(le.AppendUint32(nil, crowd), uint32(p.here))); err != nil {
 		p.t.Fatal(err)
@@ -34,11 +35,11 @@ func (p *pair) summon(read time.Duration, crowd uint32) (*wire.Down, []id.Host) 
 func TestOnlyAPromptReplicaSummons(t *testing.T) {
 	p := newPair(t)
 	p.seat()
-	if m, _ := p.summon(time.Second, 0); m != nil {
+	if s := p.summon(time.Second, 0); s.Message != nil || s.Direct != nil {
 		t.Error("a replica that took a second over a read called hosts to itself")
 	}
-	if m, through := p.summon(time.Millisecond, 0); m == nil || len(m.Forward) != 1 || !slices.Equal(through, []id.Host{p.here}) {
-		t.Errorf("got %+v through %v", m, through)
+	if s := p.summon(time.Millisecond, 0); len(s.Direct) != 1 || len(s.Message.Forward) != 1 || !slices.Equal(s.Through, []id.Host{p.here}) {
+		t.Errorf("got %+v", s)
 	}
 }
 
@@ -56,7 +57,7 @@ func TestASummonsCostsAServedHostOneRenewalAndAForgedOneNothing(t *testing.T) {
 		}
 		return len(p.updates) - seen
 	}
-	m, _ := p.summon(time.Millisecond, 0)
+	m := p.summon(time.Millisecond, 0).Message
 	summons := m.Forward[0].Data
 	if n := renewals(summons); n != 1 {
 		t.Errorf("a summons brought %d renewals", n)
@@ -155,7 +156,7 @@ func TestInACrowdAHostDoesNotGiveUpItsHandshake(t *testing.T) {
 	for crowd, stays := range map[uint32]bool{0: false, 1000: true} {
 		p := newPair(t)
 		p.seat()
-		m, _ := p.summon(time.Millisecond, crowd)
+		m := p.summon(time.Millisecond, crowd).Message
 		p.startAgent(false, agent.Saved{})
 		p.agent.Tick(p.now)
 		link := p.linkID

@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/consensus/core"
 	"github.com/palisade-cloud/palisade/internal/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
+	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/state"
 )
@@ -123,11 +124,16 @@ func (c *controller) summon(missed []byte) {
 			c.send(peer, hear)
 		}
 	}
-	m, through := c.replica.Summon(c.clock(), c.name)
-	for _, host := range through {
+	s := c.replica.Summon(c.clock(), c.name)
+	if !c.w.firewalled {
+		for _, d := range s.Direct {
+			c.w.sendDatagram(c.node, policy.Endpoint{}, d.To, d.Data)
+		}
+	}
+	for _, host := range s.Through {
 		for _, l := range slices.Backward(c.links) {
 			if l.served != nil && l.agent.host.id == host {
-				l.sendDown(m)
+				l.sendDown(s.Message)
 				break
 			}
 		}

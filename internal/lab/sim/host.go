@@ -200,15 +200,18 @@ func (p *process) Send(m *wire.Up) {
 
 // SendDatagram implements agent.Env.
 func (p *process) SendDatagram(to policy.Endpoint, b []byte) {
-	if p.ended() {
-		return
+	if !p.ended() {
+		p.w.sendDatagram(p.node, policy.Endpoint{Addr: p.addr, Port: witnessPort}, to, b)
 	}
-	peer, b := p.w.machines[to.Addr-firstMachine], slices.Clone(b)
-	p.w.net.datagram(p.node, peer.node, 0.01, func() {
+}
+
+func (w *world) sendDatagram(sender *node, from, to policy.Endpoint, b []byte) {
+	peer, b := w.machines[to.Addr-firstMachine], slices.Clone(b)
+	w.net.datagram(sender, peer.node, 0.01, func() {
 		if q := peer.agent; q != nil {
 			q.handle(func(now time.Time) {
 				q.polled = true
-				q.core.Datagram(now, policy.Endpoint{Addr: p.addr, Port: witnessPort}, b)
+				q.core.Datagram(now, from, b)
 				q.polled = false
 			})
 		}

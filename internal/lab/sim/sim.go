@@ -29,6 +29,7 @@ const (
 	FloorInForce  check.Promise = "The floor is the version in force"
 	Progress      check.Promise = "Progress once healed"
 	Reconnected   check.Promise = "Served soon after an outage"
+	Spread        check.Promise = "A change passes a silent controller"
 	NoCrash       check.Promise = "No crash"
 )
 
@@ -65,6 +66,7 @@ type world struct {
 	pool                     policy.Prefix
 	snapshotEvery            int
 	peerLoss                 float64
+	firewalled               bool // hosts get no datagram from a controller
 
 	// The seed's choice of faults.
 	hostMenu     []func(*world, *host)
@@ -75,7 +77,9 @@ type world struct {
 	// controlFaults counts those in progress.
 	controlFaults int
 	// controlEvents counts their beginnings and ends.
-	controlEvents          int
+	controlEvents int
+	// loneSilence is controlEvents as of the last time that one controller fell silent to the hosts, with the rest well.
+	loneSilence            int
 	regrouped, lastRunning record.Time
 	// healing is set while no new fault may begin, and frozen while an agent is held in mid-call.
 	healing, frozen bool
@@ -143,6 +147,7 @@ func (w *world) configure() {
 	w.pool = policy.Prefix{Addr: 10 << 24, Bits: pick[uint8](s, 30, 29, 29, 28)}
 	w.snapshotEvery, w.peerLoss = pick(s, 0, 40, 150), pick(s, 0, 0.002, 0.01)
 	w.net.latency = pick(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
+	w.firewalled = w.outcome.Seed%4 == 3
 	// A run with few kinds of fault piles them up in ways that an even mix never would.
 	w.hostMenu, w.controlMenu = some(s, 1+w.rng.IntN(8), hostFaults), some(s, 1+w.rng.IntN(5), controlFaults)
 	w.controlShare, w.ambushes = pick(s, 0, 0.2, 0.5, 0.9), pick(s, 0, 1, 3, 6)

@@ -95,6 +95,7 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 
 func (w *world) recordChange(tenant id.Tenant, sent record.Time, v id.Version, edits []record.Edit) {
 	w.tracef("v%d of tenant %d: %v", v, tenant, edits)
+	w.checkSpread(tenant, v)
 	w.truth.unconfirmed = append(w.truth.unconfirmed, len(w.rec.Changes))
 	w.truth.floored = append(w.truth.floored, record.Forever)
 	w.rec.Changes = append(w.rec.Changes, record.Change{

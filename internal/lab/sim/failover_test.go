@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/wire"
+)
+
+// herd puts every host on one controller, so that no other has a host to carry its summonses.
+func (w *world) herd(c *controller) {
+	w.await(time.Minute, "all hosts to be on one controller", func() bool {
+		strays := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return h.agent.link != nil && h.agent.link.server == c })
+		for _, h := range strays {
+			if l := h.agent.link; l != nil {
+				l.sendDown(&wire.Down{Move: c.name})
+			}
+		}
+		w.pass(2 * time.Second)
+		return len(strays) == 0
+	})
+}
+
+// expectSpread makes a change, which must reach a host of its tenant in good time.
+func (w *world) expectSpread(h *host) {
+	v := w.barrier()
+	w.await(900*time.Millisecond, "a change to reach "+h.name, func() bool { return h.agent.core.Status().Head >= v })
+}
+
+func TestHostsLeaveASilentControllerThoughItHasThemAll(t *testing.T) {
+	cut := func(w *world, c *controller) func() { return w.net.sever([]*node{c.node}, w.machineNodes()) }
+	for name, story := range map[string]func(w *world, h *host, follower, leader *controller){
+		"the leader is cut off": func(w *world, h *host, _, leader *controller) {
+			w.herd(leader)
+			w.lasting(4*time.Second, w.control("scripted", leader), cut(w, leader))
+			w.expectSpread(h)
+		},
+		"a follower is paused": func(w *world, h *host, follower, _ *controller) {
+			w.herd(follower)
+			w.lasting(4*time.Second, w.control("scripted", follower), follower.pause())
+			w.expectSpread(h)
+		},
+		"the cut follows the host": func(w *world, h *host, _, leader *controller) {
+			w.herd(leader)
+			for range 5 {
+				c := h.agent.link.server
+				end, heal := w.control("scripted", c), cut(w, c)
+				w.expectSpread(h)
+				w.pass(200 * time.Millisecond)
+				heal()
+				end()
+			}
+		},
+		"the leader is cut off, and then the next controller paused": func(w *world, h *host, _, leader *controller) {
+			w.herd(leader)
+			w.lasting(6*time.Second, w.control("scripted", leader), cut(w, leader))
+			w.expectSpread(h)
+			w.pass(200 * time.Millisecond)
+			next := h.agent.link.server
+			w.lasting(4*time.Second, w.control("scripted", next), next.pause())
+			w.expectSpread(h)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				w.firewalled = false
+				h := w.ordinary()
+				follower, leader := w.onFollower(h)
+				story(w, h, follower, leader)
+				w.expectNoFence()
+			})
+		})
+	}
+}

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// spreadTime is how soon a change must reach a host whose controller has fallen silent.
+const spreadTime = time.Second
+
+// silencing comes just before a fault that takes one controller from the hosts, and leaves the leader its quorum.
+func (w *world) silencing() {
+	damaged := slices.ContainsFunc(w.controllers, func(c *controller) bool { return c.damaged })
+	if w.controlWell() && !damaged && len(w.controllers) > 1 && !w.firewalled {
+		w.loneSilence = w.controlEvents + 1
+	}
+}
+
+// checkSpread runs when a change is logged. While such a fault is the controllers' only one,
+// the change must reach in spreadTime each of the tenant's hosts that has had no fault of its own.
+func (w *world) checkSpread(tenant id.Tenant, v id.Version) {
+	events := w.controlEvents
+	if events == 0 || events != w.loneSilence {
+		return
+	}
+	vms := w.vmsOf(tenant)
+	w.after(spreadTime, func() {
+		if events != w.controlEvents || w.truth.Enforced(tenant, v) {
+			return
+		}
+		for _, vm := range vms {
+			if vm.Host == 0 {
+				continue
+			}
+			if h := w.hostByID(vm.Host); !h.shaken() && h.agent.core.Status().Head < v {
+				w.fail(Spread, "%s lacks version %d after %v", h.name, v, spreadTime)
+			}
+		}
+	})
+}
