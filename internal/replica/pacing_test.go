@@ -35,8 +35,8 @@ func TestGapsWidenOnlyWhileUpdatesQueue(t *testing.T) {
 
 func TestAnOldQueueIsForgotten(t *testing.T) {
 	var link trips
-	for _, trip := range []time.Duration{1, 30, 30, 30} {
-		link.add(trip * time.Millisecond)
+	for _, trip := range []int{1, 30, 30, 30} {
+		link.add(time.Duration(trip) * time.Millisecond)
 	}
 	if link.queueing() == 0 {
 		t.Fatal("slow trips count for nothing")
