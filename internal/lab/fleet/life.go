@@ -189,11 +189,25 @@ type witnessSocket struct {
 }
 
 func (s witnessSocket) ReadFrom(p []byte) (int, net.Addr, error) {
-	n, from, err := s.Socket.ReadFrom(p)
-	if s.agent.step() != nil {
-		return 0, nil, net.ErrClosed
+	for {
+		n, from, err := s.Socket.ReadFrom(p)
+		if s.agent.step() != nil {
+			return 0, nil, net.ErrClosed
+		}
+		if err != nil || !s.cutFrom(from) {
+			return n, from, err
+		}
 	}
-	return n, from, err
+}
+
+// cutFrom reports whether the sender is a controller that a fault keeps from this host. Its own socket obeys no board.
+func (s witnessSocket) cutFrom(sender net.Addr) bool {
+	controller := slices.Index(s.agent.host.worker.controllers, sender.String())
+	if controller < 0 {
+		return false
+	}
+	blocked, _ := fault.HostToController(s.Host, controller)(s.Board.Now())
+	return blocked
 }
 
 func (s witnessSocket) WriteTo(p []byte, to net.Addr) (int, error) {
