@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -13,7 +12,7 @@ const lagSample = 31
 // It grows when this replica or most of its hosts are behind with their work, and not when a few hosts fail.
 func (r *Replica) Lag(now time.Time) time.Duration {
 	lags := make([]time.Duration, 0, lagSample)
-	for _, l := range r.links.sample(make([]*Link, 0, lagSample)) {
+	for _, l := range r.links.sample(make([]*Link, 0, lagSample), now.Nanosecond()) {
 		// A link that is being served may be busy with a snapshot.
 		if l.mu.TryLock() {
 			lags = append(lags, l.lag(now))
@@ -41,8 +40,8 @@ func (l *Link) lag(now time.Time) time.Duration {
 	return l.trips.standing
 }
 
-// sample fills the room in to with different links, from a random place on.
-func (ls *links) sample(to []*Link) []*Link {
+// sample fills the room in to with different links, from the place that any number picks.
+func (ls *links) sample(to []*Link, from int) []*Link {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	slots := len(ls.bySlot)
@@ -51,7 +50,7 @@ func (ls *links) sample(to []*Link) []*Link {
 	}
 	// A stride that is prime, and above any number of slots, visits each once and scatters neighbours.
 	const stride = 1_000_003
-	for i, s := 0, rand.IntN(slots); i < slots && len(to) < cap(to); i, s = i+1, (s+stride)%slots {
+	for i, s := 0, from%slots; i < slots && len(to) < cap(to); i, s = i+1, (s+stride)%slots {
 		if l := ls.bySlot[s][0]; l != nil {
 			to = append(to, l)
 		}
