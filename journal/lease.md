@@ -93,3 +93,11 @@ broke Bounded wait. Overload makes many hosts late together, and the leader then
 So that rule protects a loaded fleet, and the time to suspect is a second line behind it. We keep 5 s and 1.25 s. Suspecting at 0.25 s would save a dead host's tenants one second
 in 6.4. In return nearly every pause of 0.4 s would be logged as a fence and a join, and where the 5% rule does not apply there would be four or five times the fences.
 A load that makes just under 5% of a large fleet late was not measured.
+
+## A tenth of a second less
+
+The 145 ms that 1.25 s left for two commits and the witnesses' acknowledgement were too few with 10 ms between machines. The script of the dead host, on 300 seeds in place of its six,
+went over 6.5 s on 7. At 1.15 s none did, and the 7 seeds are now part of the test.
+
+The risk was a healthy host fenced before it had changed its controller. At both settings, 300 seeds of each script for that (a controller's fault, all hosts on one silent controller,
+the end of an outage) fenced no one. The script of the long load also went over 6.5 s once at 1.25 s, and never at 1.15 s. At both, 10 of its 300 seeds trip its own guard that the load must have held something up; we did not look into why.

@@ -86,7 +86,7 @@ Four scripts put all hosts on one controller, and give a change 900 ms. The old 
 One seed in four has the firewall, and is excused from that alone.
 
 That choice was first a random draw, which shifted every seed, and the script of the dead host then took 6.53 s. The miss is older. Of 300 seeds, 12 went over 6.5 s before this change and 9 after it,
-all with 10 ms of latency, and none over 6.55 s. The scripts have their old seeds back, and the miss is not mended.
+all with 10 ms of latency, and none over 6.55 s. We first gave the scripts their old seeds back, which hid the miss and mended nothing. [The time to suspect](lease.md#a-tenth-of-a-second-less) is now shorter.
 
 ## Loads
 

@@ -15,7 +15,7 @@ type Timing struct {
 }
 
 // DefaultTiming is what a cluster runs with.
-var DefaultTiming = Timing{Lease: 5 * time.Second, Suspect: 1250 * time.Millisecond, MassSuspect: 30 * time.Second}
+var DefaultTiming = Timing{Lease: 5 * time.Second, Suspect: 1150 * time.Millisecond, MassSuspect: 30 * time.Second}
 
 // RenewalsPerLease is how often an agent renews within one lease.
 const RenewalsPerLease = 5

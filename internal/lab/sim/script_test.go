@@ -17,9 +17,13 @@ import (
 const scriptSeeds = 6
 
 // script plays a story on three voters and eight hosts that are at rest. All of a run's checks apply.
-func script(t *testing.T, story func(w *world)) {
+// It runs on the first scriptSeeds seeds, and on any that have failed it before.
+func script(t *testing.T, story func(w *world), seeds ...uint64) {
 	t.Helper()
 	for seed := range uint64(scriptSeeds) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		w := newWorld(seed, nil)
 		w.voters, w.fleet = 3, 8
 		o := w.play(func() {
@@ -145,7 +149,7 @@ func TestADeadHostHoldsABarrierForSixAndAHalfSeconds(t *testing.T) {
 		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
 		v := w.barrier()
 		w.await(6500*time.Millisecond, "the barrier", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
-	})
+	}, 6, 25, 117, 134, 176, 182, 289)
 }
 
 // checkReturn does the judging.
