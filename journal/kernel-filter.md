@@ -272,7 +272,7 @@ One of those starved runs of 933fd0a also had two packets wrongly allowed. It ke
 kind that the bench has an address's new owner send on its last owner's flows. Such a reply passes only if its host has admitted a call on those ports under the new owner's rules.
 
 A port had its route before the VM's end of it was up. A call in between was judged, allowed and tracked, but never delivered, so the checker took it for a call to the last owner, and the reply for one to nothing.
-The policy did allow that flow. `TestCallToAStartingVMOpensNoFlow` repeated the sequence, and the route now comes last. The checker is unchanged.
+The policy did allow that flow. `TestCallToAStartingVMOpensNoFlow` repeated the sequence, and the route of a veth port now comes last. A QEMU guest's still comes before it has booted, so it can answer an allowed call that it never got. The checker is unchanged.
 
 ## A destroy that hangs
 

@@ -88,6 +88,14 @@ One seed in four has the firewall, and is excused from that alone.
 That choice was first a random draw, which shifted every seed, and the script of the dead host then took 6.53 s. The miss is older. Of 300 seeds, 12 went over 6.5 s before this change and 9 after it,
 all with 10 ms of latency, and none over 6.55 s. We first gave the scripts their old seeds back, which hid the miss and mended nothing. [The time to suspect](lease.md#a-tenth-of-a-second-less) is now shorter.
 
+## Two controllers that cannot hear
+
+A review cut both followers from one host, one way. They went on summoning it, and since it avoided only the controller that it had just left, it could pass between the two until it was
+fenced: 19 of 200 seeds, and 12 when they heard no host. It now avoids all that it has left since its last prompt renewal, and both counts are 0. Behind the firewall the first is still 19, which we put down to a leader with no host to carry its summons.
+
+The same review saw 35 of 200 seeds take over a second after a paused leader, and blamed the new leader's first 1.5 s. Every one was a seed with the firewall, which the script had not really turned off. Without it there are none.
+It also found the firewall's excuse wider than the gap. A run is now excused only if no other controller has a healthy host.
+
 ## Loads
 
 [scale.md](scale.md) suspected hosts that were fenced over large new tenants, and then got no lease. Reading found four faults. Each has a test, and the simulation now draws slow loads.

@@ -55,10 +55,11 @@ type dialer struct {
 	links     LinkID
 	next      int // the place in the list of controllers
 	at        time.Time
-	failures  int  // connections that ended, since one last answered in good time
-	hurried   int  // those of them that a summons ended
-	crowd     int  // the largest that a summons has named meanwhile
-	refused   bool // the pause follows a refusal
+	failures  int      // connections that ended, since one last answered in good time
+	hurried   int      // those of them that a summons ended
+	crowd     int      // the largest that a summons has named meanwhile
+	refused   bool     // the pause follows a refusal
+	left      []string // the controllers that it has left on a summons, since one last answered promptly
 	moveTo    string
 	summoned  bool      // moveTo is from a summons
 	heeded    time.Time // when a summons last was

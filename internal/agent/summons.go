@@ -71,10 +71,22 @@ func (c *Core) heed(now time.Time) {
 		d.hurried++
 		c.Disconnected(now, l.id, errSummoned)
 	}
-	if len(serving) > 1 {
-		serving = slices.DeleteFunc(serving, func(addr string) bool { return addr == l.addr })
-	}
 	if d.at = now; len(serving) > 0 {
-		d.moveTo, d.summoned = serving[c.Rand.IntN(len(serving))], true
+		fresh := d.untried(serving, l.addr)
+		d.moveTo, d.summoned = fresh[c.Rand.IntN(len(fresh))], true
 	}
+}
+
+// untried notes that the agent has left a controller, and narrows a choice to those that it has not left
+// since its last prompt renewal. A controller that cannot hear this host summons it all the same.
+func (d *dialer) untried(choice []string, left string) []string {
+	if !slices.Contains(d.left, left) {
+		d.left = append(d.left, left)
+	}
+	for _, shunned := range [][]string{d.left, {left}} {
+		if fresh := slices.DeleteFunc(slices.Clone(choice), func(addr string) bool { return slices.Contains(shunned, addr) }); len(fresh) > 0 {
+			return fresh
+		}
+	}
+	return choice
 }

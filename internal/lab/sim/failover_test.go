@@ -41,6 +41,14 @@ func TestHostsLeaveASilentControllerThoughItHasThemAll(t *testing.T) {
 			w.lasting(4*time.Second, w.control("scripted", follower), follower.pause())
 			w.expectSpread(h)
 		},
+		"the leader is paused": func(w *world, h *host, _, leader *controller) {
+			w.herd(leader)
+			w.lasting(8*time.Second, w.control("scripted", leader), leader.pause())
+			w.await(6*time.Second, "an election", func() bool {
+				return slices.ContainsFunc(w.controllers, func(c *controller) bool { return c != leader && c.leads() })
+			})
+			w.expectSpread(h)
+		},
 		"the cut follows the host": func(w *world, h *host, _, leader *controller) {
 			w.herd(leader)
 			for range 5 {
@@ -72,4 +80,18 @@ func TestHostsLeaveASilentControllerThoughItHasThemAll(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Both followers go on summoning the host, which must not pass from one to the other until it is fenced.
+func TestAHostFindsTheOneControllerThatHearsIt(t *testing.T) {
+	script(t, func(w *world) {
+		w.firewalled = false
+		h := w.ordinary()
+		follower, leader := w.onFollower(h)
+		w.lasting(4*time.Second, w.control("scripted", follower), w.net.cut([]*node{h.node}, w.controllerNodes(leader)))
+		w.barrier()
+		w.pass(1400 * time.Millisecond)
+		w.blackout(8*time.Second, true)
+		w.expectNoFence()
+	}, 10, 38, 45, 54, 82)
 }

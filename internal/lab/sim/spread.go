@@ -11,9 +11,13 @@ import (
 const spreadTime = time.Second
 
 // silencing comes just before a fault that takes one controller from the hosts, and leaves the leader its quorum.
-func (w *world) silencing() {
+// Behind a firewall, summonses need a host on another controller to carry them.
+func (w *world) silencing(silent *controller) {
+	messenger := slices.ContainsFunc(w.hosts, func(h *host) bool {
+		return !h.shaken() && h.agent.link != nil && h.agent.link.server != silent
+	})
 	damaged := slices.ContainsFunc(w.controllers, func(c *controller) bool { return c.damaged })
-	if w.controlWell() && !damaged && len(w.controllers) > 1 && !w.firewalled {
+	if w.controlWell() && !damaged && len(w.controllers) > 1 && (messenger || !w.firewalled) {
 		w.loneSilence = w.controlEvents + 1
 	}
 }
