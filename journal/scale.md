@@ -1,6 +1,6 @@
 # Five times Kestrel, and faults on real machines
 
-[docs/scale.md](../docs/scale.md) has the machines and the final figures. This is how they came about. All runs are of seed 1 unless
+[docs/scale.md](../docs/scale.md) has the machines and the final figures. This is how they came about. The first attempt's runs are of seed 1 unless
 they say otherwise, and a share of a core comes from a CPU profile of 20 or 30 s.
 
 ## The runs at 20,000 hosts
@@ -81,9 +81,9 @@ That leaves a replica that freezes whole. It can send no one away, and with 20 r
 
 Every run has a bad stretch near 45 s and a worse one near 90 s, which is the spacing of snapshots. All replicas save at once, and the first write to a tenant afterwards copies it. We
 did not profile those seconds alone, so that cause is an inference. In run 9 the killed replica came back during such a stretch, and the backlog never cleared. Two things still feed a backlog: every
-waiter of a tenant is tested after each of its commands (7% of a core in run 5), and waiting clients ask again each second, which filled the driver's tunnel in run 5. None of this is fixed.
+waiter of a tenant is tested after each of its commands (7% of a core in run 5), and waiting clients ask again each second, which filled the driver's tunnel in run 5. None of this was fixed in 0.1.0.
 
-Nor are the leases lost in the first load. Both times they went about 50 s before its end, and run 7's log shows some dozens of hosts fenced at a like point. The bench then has 672 tenants being
+Nor were the leases lost in the first load. Both times they went about 50 s before its end, and run 7's log shows some dozens of hosts fenced at a like point. The bench then has 672 tenants being
 created at once, the five largest among them. We suspect hosts that were fenced for being slow over those tenants, and then again before their first renewal.
 
 ## The second attempt at 20,000 hosts
@@ -115,7 +115,7 @@ We had guessed that applying the log would be the limit again. It was 22% of a c
 | --- | --- | --- | --- |
 | 30 s, 8 machines for hosts | 64 ms | 159 ms | gap of 35 ms |
 | 120 s, 6 machines | 78 | 195 | gap of 35 ms |
-| seeds 1, 2, 3 | 91, 75, 68 | 196, 173, 156 | gap of 32 ms; the figures in the docs |
+| seeds 1, 2, 3 | 91, 75, 68 | 196, 173, 156 | gap of 32 ms; the figures of 0.1.0 |
 
 The machines differ more than the seeds: with no fault, this cluster's p50 over 5 s wandered between 55 and 105 ms. A grant behind a revocation takes up to
 three gaps and three commits, so 100 ms leaves no room for hops of several milliseconds.
@@ -132,6 +132,47 @@ three gaps and three commits, so 100 ms leaves no room for hops of several milli
 The first run passed 2 GB in its seventh minute, and was stopped, unchecked, to try the second setting. That run enforced 3,254,839 changes, with a p99 of
 158 ms, and every promise held. Its memory peaked at 1,968 MiB, but was not flat: it still rose by about 10 MiB a minute. Each tenant keeps its newest audit entries and receipts, and quiet
 tenants fill theirs slowly, so it may level off. We did not run long enough to see, and took no heap profile.
+
+## The final runs
+
+Before them, on machines of the same kind:
+
+| build | workload | result |
+| --- | --- | --- |
+| 4c29b7e | `kestrel-x5`, seeds 71301 to 71303 | p99 237, 255 and 254 ms; p50 about 92; slowest 600, 1,331 and 1,315. 28.5 cores, 3.2 to 3.3 GB, about 605,000 updates a second. No lease lost. |
+| 4c29b7e | a replica killed, seed 71304 | p99 244, slowest 829 ms. |
+| 8bdf03c | `kestrel-peak` | p99 92 and 92 ms with 8 controllers (7.9 cores), and 108 with 3. |
+| 8bdf03c | the same, with a gap of 35 ms in place of 32 | 103 and 102; 126 and 122. |
+
+These are all the runs of 09a2131, in their order, which was fixed beforehand. Those with the same number ran side by side. Every promise held in each.
+
+| | workload | controllers | seed | p50 | p99 | slowest | cores | MiB | updates a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | x5 | 21 | 670678494 | 86 | 226 | 1,029 | 27.5 | 3,277 | 611,000 |
+| 2 | a replica killed | 21 | 16559783 | 92 | 256 | 480 | 27.3 | 3,558 | 605,000 |
+| 3 | peak | 8 | 583819229 | 25 | 189 | 531 | 7.3 | 1,428 | 138,000 |
+| 3 | peak | 8 | 1059953428 | 29 | 280 | 584 | 7.6 | 1,433 | 137,000 |
+| 3 | peak | 3 | 89805959 | 49 | 213 | 626 | 3.8 | 1,617 | 135,000 |
+| 4 | peak | 8 | 979508647 | 25 | 94 | 156 | 7.7 | 1,420 | 138,000 |
+| 4 | peak | 3 | 304623730 | 47 | 111 | 159 | 3.7 | 1,428 | 135,000 |
+| 4 | peak | 3 | 915007818 | 56 | 123 | 180 | 4.0 | 1,418 | 134,000 |
+| 5 | x5 | 21 | 474151568 | 92 | 287 | 985 | 27.7 | 3,270 | 612,000 |
+| 6 | x5 | 21 | 657976986 | 88 | 240 | 673 | 27.5 | 3,271 | 614,000 |
+| 7 | a replica killed | 21 | 827461870 | 95 | 245 | 459 | 27.9 | 3,763 | 604,000 |
+| 8 | a replica killed | 21 | 700315605 | 87 | 232 | 449 | 27.5 | 3,285 | 609,000 |
+| 9 | x5, with the profiler | 21 | 277289676 | 87 | 246 | 511 | 28.4 | 3,257 | 611,000 |
+
+Each machine logged its CPU time and TCP counters every second, to explain the stalls.
+
+- **Round 3 began on a lossy network.** The machines counted 12,000 TCP timeouts in its first 25 s, the first load included, against 770 in round 4's. The three clusters shared no machine and
+  started up to 7 s apart, yet recovered at about the same time. After their first 15 s, p99 over 5 s was 88 to 99 ms with 8 controllers, and 104 to 119 with 3. We did not find why the
+  packets were lost; a run at 20,000 hosts had just ended. We did not run them again, so they count.
+- **The slowest changes of runs 1 and 6 came in the last instant, and are most likely the bench's.** Until then none had taken over 490 ms. At 120 s the workers' CPU time doubled, having been flat throughout.
+  Each worker collects its garbage just before the phases, the profiled one did not collect in its 30 s, and Go forces a collection after two minutes without one. So all 72 would collect at once, each holding up
+  280 hosts. We took no trace of the collector. The 1.3 s stalls at 4c29b7e may have been the same.
+- **Run 5's came at 100 s**, when the driver and one controller each counted 52 TCP timeouts in one second.
+- **The kills cost nothing that shows.** They cut off 950 to 1,020 hosts, and no change due in the next 30 s took over 400 ms. The replica came back by the leader's snapshot.
+- **The first load still gets hosts fenced**: 9 to 176 in each run at 20,000 hosts. None lost its lease, and none was fenced after the load.
 
 ## Faults
 
@@ -157,16 +198,19 @@ the controller, and could not replace one. An `outside` fault only marks a time,
 
 ## What would break next, at 100,000 hosts
 
-This is arithmetic on run 7's profiles, for 3 million VMs and 50,000 changes a second.
+This is arithmetic on the profiles of the last run above, for 3 million VMs and 50,000 changes a second on 100 replicas. Shares are of one core.
 
 | part | now | then | remedy |
 | --- | --- | --- | --- |
-| Applying the log | 55% of one goroutine | 275% | **The first to break, at under twice today's rate.** Decoding and hashing a command, about a sixth, could run beside it. Past that, tenants must be split between logs. |
-| The leader's acknowledgements and plans | 28%, in turn with applying | 140% | Tenants' floors are independent, so each log's leader takes its own. Sessions, fences and pools need one more log that all follow. |
-| Memory | 5.5 GB a replica | 27 GB | The same split. |
-| Snapshots | 240 MB | 1.2 GB, and a replay of minutes | The same split. |
-| Updates | 590,000 a second on 20 replicas | 3 million on 100 | Relays that hold only their hosts' tenants, and neither state nor log. |
-| Sharing acknowledgements | 5% of a core on each replica | 25%, over 10,000 connections | Share with the voters only. |
+| Applying the log | 22 to 43% of one goroutine, by the machine | 110 to 215% | **The first to break, at little over twice today's rate**, since the slowest replica sets the pace. Decoding a command could run beside it, but is under a tenth. Past that, tenants must be split between logs. |
+| The leader's acknowledgements and plans | 9%, in turn with its 23% of applying | 160% together | Tenants' floors are independent, so each log's leader takes its own. Sessions, fences and pools need one more log that all follow. |
+| Memory | 3.2 GiB a replica, of which 0.8 is live | 16 GiB | The same split. |
+| The leader's traffic with its peers | 37%, spread over 20 peers | 185% by the peers alone, and the log that it sends is 25 times the bytes | Followers that pass the log on. |
+| Snapshots | 11% on the leader | Five times the size, and of the replay after a restart | The same split. |
+| Updates | 610,000 a second; 54% on each of 20 replicas | 3 million; the same share on each | Relays that hold only their hosts' tenants, and neither state nor log. |
+| Sharing acknowledgements | up to 5% on each replica | 25%, over 10,000 connections | Share with the voters only. |
 | The directory of hosts on every host | 20,000 entries | 100,000; all joining at once sends 10¹⁰ | Send a host only its tenants' hosts, and the roster only to witnesses. |
+
+In 0.1.0 applying took 55% and the leader's acknowledgements and plans 28%, on the machines of that time.
 
 The slowest replica matters more as well: with 100 of them, one is nearly always in a collection or a snapshot.
