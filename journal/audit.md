@@ -7,7 +7,7 @@ reading either. It knows the manual, `--help`, the OpenAPI document and package 
 make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
 
-**It fails today**, on [finding 6](#findings), whenever the cut that causes it falls badly.
+**It passed at 09a2131**, in all six [full runs](#runs). No finding is open, but the cause of the third was never proved.
 
 `--seed`, `--duration` and `--faults REGEXP` vary a run, and `--check FILE` judges a saved record again. It fails if a promise
 is broken **or was never put to the test**. It needs `ip`, `nft`, `unshare`, `mkfs.ext4` and loop devices.
@@ -16,7 +16,7 @@ is broken **or was never put to the test**. It needs `ip`, `nft`, `unshare`, `mk
 
 The audit moves into namespaces of its own, and follows the deployment guide there: 3 controllers (5 on an even seed) and
 7 nftables hosts, each with its own network and process namespace. It routes between them, so a cut is silent and clients reach
-both sides. Each controller has its own ext4. A power cut carries on from a copy of the device, so unsynced writes are lost.
+both sides. A cut drops everything between two addresses, summonses included. Each controller has its own ext4. A power cut carries on from a copy of the device, so unsynced writes are lost.
 
 Four tenants, on three hosts each, share 32 addresses. Together they make about 50 changes a second, and create, move
 and delete VMs. Every controller is read up to 25 times a second. The audit enters each VM by `palisade vm exec` and opens ordinary
@@ -69,12 +69,24 @@ once `vm exec` has got in, which can be later than the report. TCP is judged onl
 A second reading of the manual found more that it does not check:
 
 - Revocations between the first and the last of several controller faults in a row. Only the last is timed.
-- That a host is not even fenced for its controller's fault. The audit sees only that it loses no packet. The logs of seed 176665 show no such fence.
+- That a host is not even fenced for its controller's fault. The audit sees only that it loses no packet. The logs of seed 176665, and of the seven runs at 09a2131, show no such fence.
 - Three exceptions that `guarantees.md` makes to the design's promises: a tenant that takes over 6 s to load is still denied when its grants are confirmed;
   a leader with slow reads waits 36.5 s; a host fenced in a 2 s pause goes dark if the quorum is lost just then.
 - A full or corrupt disk; `declare-off`, `declare-gone`, salvage, revoking or removing a host; an upgrade; certificates and tokens that expire; the cap on a tenant's window.
 - That witnesses are replaced, that the hosts listed under "What still goes dark" do go dark, and that `status` names what is wrong.
 - An untunnelled packet from a pool address, and a VM that aims at the tunnel's or the API's own port. It tries one other UDP port of each machine.
+
+A third reading, at 09a2131, adds:
+
+- Leaving a silent controller when a firewall stops only the datagrams, or when over 32 hosts are late. The manual allows 2 s for both.
+- That a summons or a vouch with a wrong hash is ignored, and that hosts spread back over the controllers after a fault.
+- That a dead host is out within 6.5 s to the letter: the audit allows its client 0.5 s more. No wait for one barrier has needed that.
+- The wall under a host's wrong clock. All machines share one.
+- A slow link or disk, a controller that falls behind but still answers, and one tenant's large load beside another's revocations.
+- A group of 20,000 members. The pool has 32 addresses.
+- The 429s for an outage's backlog; `Palisade-Version` and its 428; a key that is retried minutes later.
+- An edited chain or a flushed set, as opposed to the whole ruleset; a VM's share of tracked flows.
+- That `explain`, `probe` and a tenant's audit trail tell the truth. Only their isolation is tried.
 
 ## It can fail
 
@@ -121,6 +133,25 @@ The first three lacked the leader that is cut from the hosts alone. In the four 
 267 ms with no fault on, and 57 ms for a revocation beside a runaway. A majority became a quorum within 1.5 s. The runaway had 54,500 to 65,441 writes
 accepted and 32,517 to 100,195 refused in its 9 s. No refused write took effect, and no healthy host lost a packet.
 
+After the fix of finding 6, with the audit unchanged since e4a303d. Each was run once, on 8 cores of a virtual machine that ran nothing else.
+The first three repeat seeds that had failed. The other four were drawn at random before any of them ran.
+
+| seed | product | faults | changes | packets | broken |
+| --- | --- | --- | --- | --- | --- |
+| 176667, `--duration 120s --faults 'cut-then\|leader-cut'` | 09a2131 | 8 | 7,590 | 291,693 | nothing, but five promises untested |
+| 176666 | 09a2131 | 33 | 25,200 | 1,030,376 | nothing |
+| 438235 | 09a2131 | 33 | 25,576 | 1,004,485 | nothing |
+| 159125 | 09a2131 | 33 | 25,765 | 1,038,606 | nothing |
+| 549132 | 09a2131 | 32 | 25,208 | 1,034,674 | nothing |
+| 688172 | 09a2131 | 32 | 25,167 | 955,669 | nothing |
+| 743757 | 09a2131 | 34 | 25,508 | 1,028,134 | nothing |
+
+Each full run met all 29 kinds of fault and tested every promise. The longest waits were 6.32 s for one barrier, 9.95 s for two, 237 ms with no fault on,
+149 ms for a bystander, and 140 ms for a revocation beside a runaway. A majority became a quorum within 1.4 s.
+
+The short run prints FAILED, since its faults leave promises untested. "Revocations never queue" is among them: it counts only packets that meet a revocation still
+unconfirmed after 1 s, with a quorum up, and there was none. Before the fix, 135 such packets were delivered. Seed 438235 is not an exact repeat, because the deck has gained a fault since.
+
 ## Findings
 
 1. **A refused write took effect.** Its first attempt sat in a paused controller. The retry, under the same key, got a 404 from another.
@@ -137,13 +168,14 @@ accepted and 32,517 to 100,195 refused in its 9 s. No refused write took effect,
    Since the hosts were made to reconnect sooner, the strict check has found no late packet after any outage. It found none in four outages of 933fd0a either, so that does not prove the fix.
 5. A controller that started logged every old fence again as if it were new, and named hosts by numbers that the API does not show.
    Fixed: only the leader logs fences, with the API's ids. At 9e95aa5 the controllers logged 33 such lines, and none twice.
-6. **Open: a host can take up to 2 s to leave a controller that has gone silent**, while the others have a quorum and can reach it. Meanwhile it passes packets on
-   revocations that are over 1 s old. They are not confirmed, so one firewall holds, and the host keeps its lease.
+6. **A host could take up to 2 s to leave a controller that had gone silent**, while the others had a quorum and could reach it. Meanwhile it passed packets on
+   revocations that were over 1 s old. They were not confirmed, so one firewall held, and the host kept its lease.
    - Seed 176666, the leader cut from the hosts alone: packets passed from 1.04 s to at least 1.46 s into the cut. In 176665 the hosts' logs show them leaving after about 1.4 s.
    - Seed 438235, that cut and then a frozen follower: all seven hosts spent 2 s on the leader, all moved to the follower, and spent 2 s more there.
    - Seed 176665, the moving cut: hosts left with "it did not answer in time", and no summons. In 176667 that fault let most of 135 such packets through, within about 0.6 s.
 
-   The 1 s is the audit's figure for "at once". The manual gives it only for the end of an outage.
+   Fixed: controllers also [summon hosts directly](summons.md#a-replica-with-no-hosts), and the manual now promises that 1 s. No such packet passed in the seven runs
+   at 09a2131, against some in three of the four full runs before. The hosts' logs show them moving when summoned, in every run.
 
 ## Where the audit was wrong
 
@@ -196,6 +228,6 @@ Each of the four was then tried in a stricter form. **Since b03e812 the audit ha
 
 ## Where the manual was thin
 
-- "At once" and "no other tenant waits" have no figures, so the 1 s limits are the audit's own. Only `lab.md` says when a host is healthy again.
-- Removing an absent member succeeds, and removing an absent rule is a 404. Neither is stated, nor how long a change that alters nothing waits.
-- A VM that was reported `failed` because its host lost its lease starts by itself when the host is back.
+- "At once" and "no other tenant waits" had no figures. The manual now gives 1 s after an outage and for a silent controller; the other 1 s limits are the audit's own. Only `lab.md` says when a host is healthy again.
+- Removing an absent member succeeds, and removing an absent rule is a 404. Neither was stated, nor how long a change that alters nothing waits. The tenant guide now has all three.
+- A VM that was reported `failed` because its host lost its lease starts by itself when the host is back. The reference now says so.
