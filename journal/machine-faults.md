@@ -1,0 +1,47 @@
+# Faults on separate machines
+
+[docs/faults.md](../docs/faults.md) has the method and the figures. The runs of release 0.1.0 are in [scale.md](scale.md#faults).
+
+## Every run
+
+| commit | seed | length | faults | verdict | blind spot |
+| --- | --- | --- | --- | --- | --- |
+| 93aacb8 | | | power and disks | held | |
+| 93aacb8 | | | 21 of the network | held; 4 healthy hosts fenced under 2% loss, and kept their leases | |
+| 93aacb8 | | | | void | |
+| | | | | cut off, with no record | |
+| 09a2131 | 94176070 | 310 s | four power cuts, four slow disks | held; 2,235 of 624,109 changes refused | 7.5 ms |
+| 09a2131 | 91181539 | 470 s | eleven partitions, loss, delay | held; 20 healthy hosts fenced, and kept their leases | 4.9 ms |
+| 09a2131 | 26953632 | 430 s | two clock steps, a replaced machine, a full disk | held | 4.5 ms |
+
+The records of the first four are lost, and only these figures of the slowest change remain. At 09a2131 the only other run was 5 s at 240 hosts with no fault, to try the set-up.
+
+| | 93aacb8 | 09a2131 |
+| --- | --- | --- |
+| Power cut of one controller | 2.8 s | 1.0 s |
+| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused |
+| Full disk | 1.3 s | 0.7 s |
+| Replaced machine | 2.7 s | 2.7 s |
+
+## What we learned
+
+- **Faults were timed from the bench's own start of the phase**, since a load of uncertain length had once pushed them out of their windows. All 25 began and ended inside theirs.
+  Those of the first run came 3 s late, which left its slow disks 1 s of margin.
+- **The schedule could not know who would lead**, so most faults hit each controller in turn, and the logs say which led. The leader changed at each loss of inbound packets,
+  and all three trials hit a leader. A follower that only cannot hear its peers was not tried.
+- **Every partition of one controller cost 3.0 s**, within 11 ms, whether it led or not, though a new leader was known within about a second. That looks like a client's timeout. We did not trace it.
+- **A full disk stops a controller at its next snapshot**, if that comes before the log's reserve runs out. It took 15 s here, and 82 s in release 0.1.0.
+- **An outage's backlog is overload.** Over 14,000 changes were waiting when the three controllers came back, and the cluster refused some with a 429.
+
+## Fences on a slow network
+
+The checker counts lost leases and packets, not fences, so these come from the logs. All 20 hosts had been [summoned](summons.md), and had left their controller.
+
+| fault | connections given up after a summons | hosts fenced |
+| --- | --- | --- |
+| 2% loss, 10 to 20 ms | 1,821 | 8, one at a time |
+| 50 ms, no loss | 459 | 12 at once, all from one follower |
+
+Of the first 8, seven also gave up on a second controller before they were fenced. Of the 12, six did, after 0.52 s, and six learned of the fence from the second, 0.54 s after leaving.
+So at 50 ms one move takes about half of the 1.15 s, and a host may abandon it just before it would finish. The median change took 0.7 s under either fault, so the margin was thin for every host.
+The promise that a host moves before it can be fenced holds on a prompt network only.
