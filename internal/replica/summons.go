@@ -89,6 +89,9 @@ func (r *Replica) Summon(now time.Time, addr string) (out Summonses) {
 	if s.rounds++; now.Sub(missed.heard) <= promptRead/2 {
 		s.unreadSince = time.Time{}
 	}
+	if s.coordinator != nil {
+		s.coordinator.ReadTook(now.Sub(missed.heard))
+	}
 	through, round := slices.Clone(s.messengers), s.rounds
 	r.soft.Unlock()
 

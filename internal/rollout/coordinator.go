@@ -30,6 +30,8 @@ type Coordinator struct {
 	massSeen time.Time
 	// outOfTouch is when too few witnesses had last just been heard.
 	outOfTouch time.Time
+	// readTook stands for how slow the controllers are just now.
+	readTook time.Duration
 	// missedAt is when Missed last made a list, and turn the slot after which the next looks for silent hosts.
 	missedAt time.Time
 	turn     int

@@ -11,6 +11,9 @@ const (
 	touch = 3 * missEvery
 	// fairChance is how long they must have been in touch, for a host that is well to have found a controller too.
 	fairChance = 700 * time.Millisecond
+	// It allows for reads of up to quickRead. A move takes about tripsPerMove times as long as a read.
+	quickRead    = 40 * time.Millisecond
+	tripsPerMove = 4
 	// unsummoned is the patience for a host that has had no such chance, because the controllers are slow or hard to reach.
 	unsummoned = 30 * time.Second
 )
@@ -37,7 +40,7 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 	if now.Sub(c.massSeen) < c.timing.Suspect {
 		patience = c.timing.MassSuspect
 	}
-	if now.Sub(c.outOfTouch) < fairChance {
+	if now.Sub(c.outOfTouch) < fairChance+tripsPerMove*max(0, c.readTook-quickRead) {
 		patience = max(patience, unsummoned)
 	}
 	if now.Sub(c.calm) >= c.timing.Suspect && now.Sub(c.doubted) >= patience {
@@ -51,6 +54,9 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 		cmd.Panel = c.nextPanel(now)
 	}
 }
+
+// ReadTook says how long the leader's own replica needed for the read behind its latest summonses.
+func (c *Coordinator) ReadTook(d time.Duration) { c.readTook = d }
 
 // Unread says that the leader's own replica has made no prompt read since a time, and so has summoned no one.
 func (c *Coordinator) Unread(now, since time.Time) {

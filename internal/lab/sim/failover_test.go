@@ -95,3 +95,18 @@ func TestAHostFindsTheOneControllerThatHearsIt(t *testing.T) {
 		w.expectNoFence()
 	}, 10, 38, 45, 54, 82)
 }
+
+// The witnesses need not move, so they are heard all along, while each step of the host's move waits for a slow read.
+func TestAHostHasLongerToMoveWhileReadsAreSlow(t *testing.T) {
+	script(t, func(w *world) {
+		w.firewalled = false
+		h := w.ordinary()
+		follower, leader := w.onFollower(h)
+		leader.late = 150 * time.Millisecond
+		w.lasting(4*time.Second, w.control("scripted", follower), func() { leader.late = 0 })
+		w.lasting(time.Second, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), []*node{h.node}))
+		w.barrier()
+		w.pass(2 * time.Second)
+		w.expectNoFence()
+	}, 83, 113)
+}
