@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
 )
 
 // spreadTime is how soon a change must reach a host whose controller has fallen silent.
@@ -28,6 +29,9 @@ func (w *world) checkSpread(tenant id.Tenant, v id.Version) {
 	events := w.controlEvents
 	if events == 0 || events != w.loneSilence {
 		return
+	}
+	if !slices.ContainsFunc(w.truth.Ledger().Events().Edits, func(e rollout.Edit) bool { return e.Tenant == tenant }) {
+		return // it only repeats what the policy says, so there is nothing to send
 	}
 	vms := w.vmsOf(tenant)
 	w.after(spreadTime, func() {
