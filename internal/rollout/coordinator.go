@@ -53,7 +53,7 @@ func (c *Coordinator) Plan(now time.Time) *Command {
 	if c.ledger.held {
 		cmd.Resume = c.mayResume(now)
 	} else {
-		cmd.Advances = c.advances()
+		cmd.Advances = c.advances(now)
 		if now.Sub(c.reviewed) >= reviewEvery {
 			c.reviewed = now
 			c.review(now, cmd)
@@ -75,12 +75,17 @@ func (c *Coordinator) doubt(now, since time.Time) {
 }
 
 // advances lists the tenants whose hosts have got far enough to move a floor or confirm a grant.
-func (c *Coordinator) advances() []Advance {
+func (c *Coordinator) advances(now time.Time) []Advance {
 	var list []Advance
 	// A session that is loading a tenant holds up the grants that came after its join.
+	// With a lease it holds earlier ones too, for as long as a dead host could. Its last session may have been fenced over another load.
 	loading := map[*window]id.Version{}
 	c.eachLoad(func(s slot, v *sessionView, w *window, _ time.Time) {
-		loading[w] = min(cmp.Or(loading[w], id.Forever), max(v.ID.Joined(), w.holds[s].before))
+		free := v.ID.Joined()
+		if v.leased {
+			free = min(free, c.versionAt(now.Add(-c.timing.Suspect-outlast(v.Lease))))
+		}
+		loading[w] = min(cmp.Or(loading[w], id.Forever), max(free, w.holds[s].before))
 	})
 	for _, w := range c.ledger.rolling {
 		toClear, toOpen := id.Forever, id.Forever

@@ -203,6 +203,32 @@ func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
 	})
 }
 
+// The host is fenced over the first load just as the second begins, so its old session is lost before the second ends.
+func TestAGrantWaitsForALoadThatOutlastsItsSession(t *testing.T) {
+	played := false
+	script(t, func(w *world) {
+		if w.pacing.Chunk == replica.DefaultPacing.Chunk || len(w.tenants) < 2 {
+			return // no two tenants count as large
+		}
+		h, second := w.prepareSlowly(20*time.Second), w.tenants[1]
+		if len(w.vmsOf(w.tenants[0].id)) == 0 || len(w.vmsOf(second.id)) == 0 {
+			return
+		}
+		w.lasting(45*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
+		w.bring(w.tenants[0], h)
+		w.pass(900 * time.Millisecond)
+		w.bring(second, h)
+		w.pass(5900 * time.Millisecond)
+		if played = true; w.truth.Ledger().Oldest(second.id) == id.Forever {
+			w.fail(Progress, "a VM's move was confirmed in under 6 s, while its host was loading")
+		}
+		w.await(600*time.Millisecond, "the move", func() bool { return w.truth.Ledger().Oldest(second.id) == id.Forever })
+	}, 7, 8, 9, 10, 11, 12)
+	if !played {
+		t.Error("no seed had two large tenants")
+	}
+}
+
 // The connection that a host makes on a summons is lost too, and would hang for a second or more.
 func TestASummonedHostIsSummonedAgain(t *testing.T) {
 	for d := 600 * time.Millisecond; d < 900*time.Millisecond; d += 50 * time.Millisecond {
