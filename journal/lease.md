@@ -101,3 +101,29 @@ went over 6.5 s on 7. At 1.15 s none did, and the 7 seeds are now part of the te
 
 The risk was a healthy host fenced before it had changed its controller. At both settings, 300 seeds of each script for that (a controller's fault, all hosts on one silent controller,
 the end of an outage) fenced no one. The script of the long load also went over 6.5 s once at 1.25 s, and never at 1.15 s. At both, 10 of its 300 seeds trip its own guard that the load must have held something up; we did not look into why.
+
+## Slow reads
+
+Of 100,000 new seeds on 09a2131, one failed: 81459894. Five faults of the controllers overlapped, and the only one that the host could reach had reads of 100 ms. The host was fenced 0.1 s before it arrived there, and
+an outage then darkened it. Real machines had shown the same fence without the outage, under 50 ms of delay ([machine-faults.md](machine-faults.md#fences-on-a-slow-network)).
+
+A move costs about four reads, so the leader now adds four times what its own reads take over 40 ms. Our first form added it only to the time that the witnesses must have been heard for, which mended the seed.
+A review saw that this does nothing in a busy fleet, where they always have been. A script with busy witnesses then fenced the host in 74 of 200 seeds, and in none once the time to suspect grew too.
+
+The price is in the wait for a dead host. We wrote a test for 8 s with peers 150 ms late, and it failed with or without the change. So we measured, on 60 seeds each, which also draw up to 10 ms of latency each way:
+
+| the leader hears its peers late by, ms | 0 | 20 | 40 | 60 | 100 | 120 | 150 | 200 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| no allowance: median (worst), s | 6.29 (6.41) | 6.37 (6.55) | 6.47 (6.72) | 6.58 (6.80) | 6.89 (7.69) | 7.25 (8.03) | 7.86 (35.2) | 35.4 (38.4) |
+| with it | 6.29 (6.41) | 6.38 (6.55) | 6.52 (6.79) | 6.77 (7.12) | 7.30 (8.34) | 7.81 (8.88) | 9.29 (36.1) | 35.4 (38.4) |
+
+**The manual's "6.5 s while reads take under 250 ms" had never been true**, and nothing had tested it. The commits alone use the margin. The manual now gives these figures, and the test holds 100 ms to 9 s.
+We kept the allowance: it costs under a second where the bound is already missed, and a fence in mid-move can cost a healthy host its traffic.
+
+## A load that outlasts its session
+
+The next 200,000 seeds had two failures. In 92171362 a host was fenced over one tenant's load, 0.24 s after it had begun another. Its new session held only later grants, so the second tenant's were confirmed after one lease,
+5.3 s, where the manual allows a load 6 s. A session that has a lease now also holds earlier grants, until they are as old as a dead host could make them. That goes by the grant's age, so joining again cannot stretch it.
+
+92104255 was the check's fault. It demanded that a host get a change that only repeated a rule, for which nothing is sent. It now skips changes with no edit, and a separate review found it as strict for all others.
+It does trust the product to say which those are.

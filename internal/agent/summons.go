@@ -83,8 +83,9 @@ func (d *dialer) untried(choice []string, left string) []string {
 	if !slices.Contains(d.left, left) {
 		d.left = append(d.left, left)
 	}
-	for _, shunned := range [][]string{d.left, {left}} {
-		if fresh := slices.DeleteFunc(slices.Clone(choice), func(addr string) bool { return slices.Contains(shunned, addr) }); len(fresh) > 0 {
+	// Once all have been tried, the round begins again.
+	for _, d.left = range [][]string{d.left, {left}} {
+		if fresh := slices.DeleteFunc(slices.Clone(choice), func(addr string) bool { return slices.Contains(d.left, addr) }); len(fresh) > 0 {
 			return fresh
 		}
 	}

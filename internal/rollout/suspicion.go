@@ -11,7 +11,7 @@ const (
 	touch = 3 * missEvery
 	// fairChance is how long they must have been in touch, for a host that is well to have found a controller too.
 	fairChance = 700 * time.Millisecond
-	// It allows for reads of up to quickRead. A move takes about tripsPerMove times as long as a read.
+	// It and the time to suspect allow for reads of up to quickRead. A move takes about tripsPerMove times as long as a read.
 	quickRead    = 40 * time.Millisecond
 	tripsPerMove = 4
 	// unsummoned is the patience for a host that has had no such chance, because the controllers are slow or hard to reach.
@@ -35,12 +35,13 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 	if many {
 		c.massSeen = now
 	}
-	patience := c.timing.Suspect
+	slowness := tripsPerMove * max(0, c.readTook-quickRead)
+	patience := c.timing.Suspect + slowness
 	// The stragglers of a mass return get the time that any host gets.
 	if now.Sub(c.massSeen) < c.timing.Suspect {
 		patience = c.timing.MassSuspect
 	}
-	if now.Sub(c.outOfTouch) < fairChance+tripsPerMove*max(0, c.readTook-quickRead) {
+	if now.Sub(c.outOfTouch) < fairChance+slowness {
 		patience = max(patience, unsummoned)
 	}
 	if now.Sub(c.calm) >= c.timing.Suspect && now.Sub(c.doubted) >= patience {
@@ -56,7 +57,8 @@ func (c *Coordinator) review(now time.Time, cmd *Command) {
 }
 
 // ReadTook says how long the leader's own replica needed for the read behind its latest summonses.
-func (c *Coordinator) ReadTook(d time.Duration) { c.readTook = d }
+// One quick read among slow ones takes back only a quarter.
+func (c *Coordinator) ReadTook(d time.Duration) { c.readTook = max(d, c.readTook*3/4) }
 
 // Unread says that the leader's own replica has made no prompt read since a time, and so has summoned no one.
 func (c *Coordinator) Unread(now, since time.Time) {

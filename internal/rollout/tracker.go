@@ -204,9 +204,9 @@ func (t *Tracker) Hear(now time.Time, a *Ack) {
 	t.summarise(h.slot)
 }
 
-// loads reports whether a session from before a version is still loading the tenant.
+// loads reports whether a session that has a lease, or is from before a version, is still loading the tenant.
 func (t *Tracker) loads(s slot, tenant id.Tenant, before id.Version) bool {
-	return slices.ContainsFunc(t.views[s], func(v sessionView) bool { return v.ID.Joined() < before && v.load(tenant) >= 0 })
+	return slices.ContainsFunc(t.views[s], func(v sessionView) bool { return (v.leased || v.ID.Joined() < before) && v.load(tenant) >= 0 })
 }
 
 // eachLoad visits the tenants with unconfirmed changes that one of their hosts is still loading.

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/witness"
 )
 
 // herd puts every host on one controller, so that no other has a host to carry its summonses.
@@ -96,17 +98,50 @@ func TestAHostFindsTheOneControllerThatHearsIt(t *testing.T) {
 	}, 10, 38, 45, 54, 82)
 }
 
-// The witnesses need not move, so they are heard all along, while each step of the host's move waits for a slow read.
+// Each step of the host's move waits for a slow read. The witnesses need not move, and in a busy fleet are heard all along.
 func TestAHostHasLongerToMoveWhileReadsAreSlow(t *testing.T) {
+	for name, busy := range map[string]bool{"quiet": false, "busy": true} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				w.firewalled = false
+				h := w.ordinary()
+				follower, leader := w.onFollower(h)
+				leader.late = 150 * time.Millisecond
+				w.lasting(6*time.Second, w.control("scripted", follower), func() { leader.late = 0 })
+				if busy {
+					w.keepWitnessesBusy()
+				}
+				w.lasting(time.Second, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), []*node{h.node}))
+				w.barrier()
+				w.pass(2 * time.Second)
+				w.expectNoFence()
+			}, 9, 12, 83, 113)
+		})
+	}
+}
+
+// keepWitnessesBusy has every witness renew ten times a second, for 4 s, and waits out the first.
+func (w *world) keepWitnessesBusy() {
+	until := w.now.Add(4 * time.Second)
+	w.every(func() time.Duration { return 100 * time.Millisecond }, func() bool {
+		ledger := w.truth.Ledger()
+		for _, seat := range ledger.Panel().Seats {
+			w.sendDatagram(w.controllers[0].node, policy.Endpoint{}, seat.Addr, witness.Summon(ledger.Secret(), ledger.Epoch(), seat.Host, seat.Host, witness.Summons{}))
+		}
+		return w.now < until
+	})
+	w.pass(time.Second)
+}
+
+// Slow reads lengthen the time to suspect, and each of the commits.
+func TestADeadHostHoldsABarrierForNineSecondsWhileReadsAreSlow(t *testing.T) {
 	script(t, func(w *world) {
-		w.firewalled = false
 		h := w.ordinary()
-		follower, leader := w.onFollower(h)
-		leader.late = 150 * time.Millisecond
-		w.lasting(4*time.Second, w.control("scripted", follower), func() { leader.late = 0 })
-		w.lasting(time.Second, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), []*node{h.node}))
-		w.barrier()
-		w.pass(2 * time.Second)
-		w.expectNoFence()
-	}, 83, 113)
+		_, leader := w.onFollower(h)
+		leader.late = 100 * time.Millisecond
+		w.lasting(10*time.Second, w.control("scripted", leader), func() { leader.late = 0 })
+		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
+		v := w.barrier()
+		w.await(9*time.Second, "the barrier", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
+	})
 }
