@@ -7,7 +7,7 @@ reading either. It knows the manual, `--help`, the OpenAPI document and package 
 make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
 
-**It passed at 09a2131**, in all six [full runs](#runs). No finding is open, but the cause of the third was never proved.
+**It passed at 94554ae**, in all four [full runs](#runs), and in all six at 09a2131. No finding is open, but the cause of the third was never proved.
 
 `--seed`, `--duration` and `--faults REGEXP` vary a run, and `--check FILE` judges a saved record again. It fails if a promise
 is broken **or was never put to the test**. It needs `ip`, `nft`, `unshare`, `mkfs.ext4` and loop devices.
@@ -69,9 +69,9 @@ once `vm exec` has got in, which can be later than the report. TCP is judged onl
 A second reading of the manual found more that it does not check:
 
 - Revocations between the first and the last of several controller faults in a row. Only the last is timed.
-- That a host is not even fenced for its controller's fault. The audit sees only that it loses no packet. The logs of seed 176665, and of the seven runs at 09a2131, show no such fence.
+- That a host is not even fenced for its controller's fault. The audit sees only that it loses no packet. The logs of seed 176665, and of the eleven runs at 09a2131 and 94554ae, show no such fence.
 - Three exceptions that `guarantees.md` makes to the design's promises: a tenant that takes over 6 s to load is still denied when its grants are confirmed;
-  a leader with slow reads waits 36.5 s; a host fenced in a 2 s pause goes dark if the quorum is lost just then.
+  a leader whose peers answer slowly waits up to 39 s; a host fenced in a 2 s pause goes dark if the quorum is lost just then.
 - A full or corrupt disk; `declare-off`, `declare-gone`, salvage, revoking or removing a host; an upgrade; certificates and tokens that expire; the cap on a tenant's window.
 - That witnesses are replaced, that the hosts listed under "What still goes dark" do go dark, and that `status` names what is wrong.
 - An untunnelled packet from a pool address, and a VM that aims at the tunnel's or the API's own port. It tries one other UDP port of each machine.
@@ -87,6 +87,13 @@ A third reading, at 09a2131, adds:
 - The 429s for an outage's backlog; `Palisade-Version` and its 428; a key that is retried minutes later.
 - An edited chain or a flushed set, as opposed to the whole ruleset; a VM's share of tracked flows.
 - That `explain`, `probe` and a tenant's audit trail tell the truth. Only their isolation is tried.
+
+A fourth, at 94554ae, found no new promise. Two were narrowed, and the audit keeps its limits for both:
+
+- Bounded wait now asks that the leader's peers answer within 20 ms. The rig adds no delay, so it tries neither that edge nor the 9 s and 39 s beyond it.
+- A host whose controller fails is now only "called to another first". It used to move before it could be fenced.
+
+The fixes since 09a2131 concern [slow reads](lease.md#slow-reads) and [a long load](lease.md#a-load-that-outlasts-its-session). The rig causes neither, so its runs show only that they broke nothing else that it checks.
 
 ## It can fail
 
@@ -151,6 +158,18 @@ Each full run met all 29 kinds of fault and tested every promise. The longest wa
 
 The short run prints FAILED, since its faults leave promises untested. "Revocations never queue" is among them: it counts only packets that meet a revocation still
 unconfirmed after 1 s, with a quorum up, and there was none. Before the fix, 135 such packets were delivered. Seed 438235 is not an exact repeat, because the deck has gained a fault since.
+
+After three more fixes to the product, with the same audit on the same kind of machine. The seeds were drawn at random beforehand, and each was run once.
+
+| seed | product | faults | changes | packets | broken |
+| --- | --- | --- | --- | --- | --- |
+| 259280 | 94554ae | 33 | 25,443 | 1,045,394 | nothing |
+| 353104 | 94554ae | 33 | 24,840 | 1,028,569 | nothing |
+| 657467 | 94554ae | 33 | 25,555 | 1,028,246 | nothing |
+| 904339 | 94554ae | 32 | 24,986 | 1,003,545 | nothing |
+
+Each met all 29 kinds of fault and tested every promise. The longest waits were 6.31 s for one barrier, 7.90 s for two, 224 ms with no fault on,
+104 ms for a bystander, and 60 ms for a revocation beside a runaway. A majority became a quorum within 1.41 s.
 
 ## Findings
 
