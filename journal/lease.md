@@ -110,7 +110,7 @@ an outage then darkened it. Real machines had shown the same fence without the o
 A move costs about four reads, so the leader now adds four times what its own reads take over 40 ms. Our first form added it only to the time that the witnesses must have been heard for, which mended the seed.
 A review saw that this does nothing in a busy fleet, where they always have been. A script with busy witnesses then fenced the host in 74 of 200 seeds, and in none once the time to suspect grew too.
 
-The price is in the wait for a dead host. We wrote a test for 8 s with peers 150 ms late, and it failed with or without the change. So we measured, on 60 seeds each, which also draw up to 10 ms of latency each way:
+The price is in the wait for a dead host. We wrote a test for 8 s with peers 150 ms late, and it failed: on a few seeds without the allowance, and on most with it. So we measured, on 60 seeds each, which also draw up to 10 ms of latency each way:
 
 | the leader hears its peers late by, ms | 0 | 20 | 40 | 60 | 100 | 120 | 150 | 200 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -118,7 +118,10 @@ The price is in the wait for a dead host. We wrote a test for 8 s with peers 150
 | with it | 6.29 (6.41) | 6.38 (6.55) | 6.52 (6.79) | 6.77 (7.12) | 7.30 (8.34) | 7.81 (8.88) | 9.29 (36.1) | 35.4 (38.4) |
 
 **The manual's "6.5 s while reads take under 250 ms" had never been true**, and nothing had tested it. The commits alone use the margin. The manual now gives these figures, and the test holds 100 ms to 9 s.
-We kept the allowance: it costs under a second where the bound is already missed, and a fence in mid-move can cost a healthy host its traffic.
+That test records a miss of the design's bound, not a promise kept. Its move to 100 ms avoids the old jump to 35 s, and its move to 9 s pays for the allowance: without that, 8 s would hold.
+
+We kept the allowance. It costs up to 0.9 s at 120 ms and 1.4 s of the median at 150, and at 40 ms it takes the median just over the bound. In all of those the worst case was over it already, and a fence in mid-move can cost a healthy host its traffic.
+The 200,000 seeds after this change and the next one had no failure.
 
 ## A load that outlasts its session
 

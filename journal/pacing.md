@@ -115,3 +115,19 @@ At Kestrel's peak on separate machines it gave a p99 of 108 ms. A fixed gap of 2
 
 Two more sweeps were thrown away. In one, other work kept the load average over 150. In the other the virtual cores waited up to 430 s for the physical ones, and 2,000 changes a second had a p99 of 677 ms.
 That second sweep also showed that 13,000 and 20,000 a second still collapsed, with the driver seconds late; it came before admission by cost.
+
+## The gap, last
+
+A full-length run at 8bdf03c met every row on one machine but the CPU, at 6.13 cores. A wider gap was the plain way to 6.
+
+| gap; widening | one machine: p99, small tenants' p99, cores | separate machines, p99: 8 controllers; 3 |
+| --- | --- | --- |
+| **32 ms; 12 times** | 81, 28, 6.13 | 92, 92; 108 |
+| 35 ms; 12 times | 87, 25, 6.22 | 103, 102; 126, 122 |
+| 35 ms; 8 times | 86, 20, 5.78 | |
+| 36 ms; 8 times | 89, 21, 5.98 | |
+
+The CPU differs by 5% between equal runs, which is as much as the gain. Three more milliseconds of gap cost eleven on separate machines and lose the goal there, so the gap stays.
+
+**The machine matters more than any of this.** On a quiet one `baseline` also has a p99 of 82 to 102 ms, and what we gained is half of the CPU and the small tenants. On a slower one of the same kind, 09a2131 gave 134, 101 and 98 ms against
+409, 359 and 352 (seeds 710400095, 242423276, 1032419728). An hour later such a machine's cores waited 200 to 820 s a run for the physical ones. 94554ae gave 270, 205 and 330 ms there with every promise kept, and `baseline` gave 970 ms and then collapsed twice.

@@ -166,7 +166,8 @@ Each machine logged its CPU time and TCP counters every second, to explain the s
 
 - **Round 3 began on a lossy network.** The machines counted 12,000 TCP timeouts in its first 25 s, the first load included, against 770 in round 4's. The three clusters shared no machine and
   started up to 7 s apart, yet recovered at about the same time. After their first 15 s, p99 over 5 s was 88 to 99 ms with 8 controllers, and 104 to 119 with 3. We did not find why the
-  packets were lost; a run at 20,000 hosts had just ended. We did not run them again, so they count.
+  packets were lost; a run at 20,000 hosts had just ended. They count. Three more runs with 8 controllers, a number fixed beforehand, then had the network to themselves
+  on new machines: seeds 391659628, 861765147 and 13593370 gave a p99 of 93, 93 and 95 ms, a slowest change of 126, 147 and 151, and 8.1 to 8.2 cores. The manual gives the median of all six.
 - **The slowest changes of runs 1 and 6 came in the last instant, and are most likely the bench's.** Until then none had taken over 490 ms. At 120 s the workers' CPU time doubled, having been flat throughout.
   Each worker collects its garbage just before the phases, the profiled one did not collect in its 30 s, and Go forces a collection after two minutes without one. So all 72 would collect at once, each holding up
   280 hosts. We took no trace of the collector. The 1.3 s stalls at 4c29b7e may have been the same.
