@@ -13,29 +13,44 @@
 | 09a2131 | 94176070 | 310 s | four power cuts, four slow disks | held; 2,235 of 624,109 changes refused | 7.5 ms |
 | 09a2131 | 91181539 | 470 s | eleven partitions, loss, delay | held; 20 healthy hosts fenced, and kept their leases | 4.9 ms |
 | 09a2131 | 26953632 | 430 s | two clock steps, a replaced machine, a full disk | held | 4.5 ms |
+| 94554ae | 27257583 | 470 s | eleven partitions, loss, delay | held; no host fenced | 4.8 ms |
+| 94554ae | 78265455 | 310 s | four power cuts, four slow disks | held; 4,603 of 623,154 changes refused; no host fenced | 7.8 ms |
+| 94554ae | 80340186 | 430 s | two clock steps, a replaced machine, a full disk | held; no host fenced | 7.3 ms |
 
 The records of the first four are lost, and only these figures of the slowest change remain. At 09a2131 the only other run was 5 s at 240 hosts with no fault, to try the set-up.
+At 94554ae there was no other. Its runs had the same workloads and windows, on new machines of the same kind. The order of the faults was rebuilt from the earlier logs, and all 25 fell inside their windows.
+The idle round trip and the kernel filter's trials were not repeated, and are of 09a2131.
 
-| | 93aacb8 | 09a2131 |
-| --- | --- | --- |
-| Power cut of one controller | 2.8 s | 1.0 s |
-| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused |
-| Full disk | 1.3 s | 0.7 s |
-| Replaced machine | 2.7 s | 2.7 s |
+| | 93aacb8 | 09a2131 | 94554ae |
+| --- | --- | --- | --- |
+| Power cut of one controller | 2.8 s | 1.0 s | 1.0 s |
+| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused | 14.4 s, 4,603 refused |
+| Full disk | 1.3 s | 0.7 s | 0.6 s |
+| Replaced machine | 2.7 s | 2.7 s | 2.7 s |
+| One slow disk | | 3.6 s | 2.5 s |
+| Three slow disks | | 0.5 s | 0.5 s |
+| Partition of one controller | | 3.0 s | 3.1 s |
+| A sixth of the hosts unheard | | 10.6 s | 11.4 s |
+| All hosts cut off | | 11.5 s | 11.6 s |
+| 2% loss | | 3.4 s | 3.3 s |
+| 50 ms of delay | | 2.9 s | 2.2 s |
+| Clock steps | | 0.14 s | 0.17 s |
 
-## What we learned
+Twice as many changes were refused at 94554ae after the power cut of all three. With one trial each we cannot tell a cause from chance, and we did not trace it.
+
+## What we learned at 09a2131
 
 - **Faults were timed from the bench's own start of the phase**, since a load of uncertain length had once pushed them out of their windows. All 25 began and ended inside theirs.
   Those of the first run came 3 s late, which left its slow disks 1 s of margin.
 - **The schedule could not know who would lead**, so most faults hit each controller in turn, and the logs say which led. The leader changed at each loss of inbound packets,
-  and all three trials hit a leader. A follower that only cannot hear its peers was not tried.
+  and all three trials hit a leader. A follower that only cannot hear its peers was first tried at 94554ae, where all three two-way cuts hit a leader instead.
 - **Every partition of one controller cost 3.0 s**, within 11 ms, whether it led or not, though a new leader was known within about a second. That looks like a client's timeout. We did not trace it.
 - **A full disk stops a controller at its next snapshot**, if that comes before the log's reserve runs out. It took 15 s here, and 82 s in release 0.1.0.
 - **An outage's backlog is overload.** Over 14,000 changes were waiting when the three controllers came back, and the cluster refused some with a 429.
 
 ## Fences on a slow network
 
-The checker counts lost leases and packets, not fences, so these come from the logs. All 20 hosts had been [summoned](summons.md), and had left their controller.
+The checker counts lost leases and packets, not fences, so these come from the logs. At 09a2131 all 20 hosts had been [summoned](summons.md), and had left their controller.
 
 | fault | connections given up after a summons | hosts fenced |
 | --- | --- | --- |
@@ -44,4 +59,13 @@ The checker counts lost leases and packets, not fences, so these come from the l
 
 Of the first 8, seven also gave up on a second controller before they were fenced. Of the 12, six did, after 0.52 s, and six learned of the fence from the second, 0.54 s after leaving.
 So at 50 ms one move takes about half of the 1.15 s, and a host may abandon it just before it would finish. The median change took 0.7 s under either fault, so the margin was thin for every host.
-The promise that a host moves before it can be fenced holds on a prompt network only.
+The promise that a host moves before it can be fenced held on a prompt network only. All 20 joined again within 0.7 s of learning of the fence.
+
+At 94554ae the leader allows longer while its own reads are slow ([lease.md](lease.md#slow-reads)). The same two faults, once each:
+
+| fault | connections given up after a summons | hosts fenced |
+| --- | --- | --- |
+| 2% loss, 10 to 20 ms | 2,018 | 0 |
+| 50 ms, no loss | 12 | 0 |
+
+Under loss, hosts moved as often as before and none was fenced. The trial of delay says less, since few hosts moved at all. We did not trace why.
