@@ -69,3 +69,5 @@ We also thought of logging a tenant's edits and applying them when its next pack
 About 20 MB is live on nftables: the policy, the allow lists made from it, and the mirror of the kernel's sets. The peak is the one transaction that loads everything, which is held as a list of
 differences, as netlink attributes, and twice more by the netlink library. Collecting often during that load was not tried, since the lease is already near its second. Reaching 40 MB needs the mirror
 to be derived from the policy, not kept beside it.
+
+On the whole fleet of 4,000, at 94554ae, the nftables agent took 1.5, 1.5 and 1.8 s to its lease, so the 0.93 s on 200 hosts had flattered it.

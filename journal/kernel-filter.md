@@ -210,7 +210,7 @@ Fifty agents on 8 cores are bound by CPU. The goal was a p99 twenty times lower 
 
 The last row misses the goal, at 11, 14 and 17 times: the quieter machine helped OVN more. Palisade's p99 comes from its first five seconds, and is 21 to 26 ms after them.
 It was 22 and 24 before a host's gaps widened with its queueing (89a092e, bd17dd2). In two trials each, a third of that widening gave 26 and 28, and so did narrowing a gap
-again after two quick round trips.
+again after two quick round trips. Forgetting a link's queueing once it has rested (8bdf03c) was kept, and 94554ae gave 23, 23 and 26 against OVN's 670, 581 and 524.
 
 I expected the kernel's transactions to be the cost. They took a third of the filter's time, and working out the lists took
 more. One thread for each agent in place of two changed nothing.

@@ -115,3 +115,14 @@ needs a controller to stall between reading its clock and using the reading.
 - The fault of slow loads moved VMs while their host was away, until a tenant had 19 kB. In pieces of 40 bytes that took 4.8 s to send, and the host missed its 5 s to recover
   (seed 4116685). The fault now stops moving a tenant that has over 100 pieces.
 - The check for a quick return wanted a lease from a host that was already being sent its snapshots, in such pieces (seed 3004657). It now takes the snapshots for service.
+
+## The runs before release 0.2.0
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 09a2131 | 100,000 from 81400000 | 81459894: [a fence behind slow reads](lease.md#slow-reads) |
+| ec6ba77 | 200,000 from 92000000 | 92171362: [a load that outlasts its session](lease.md#a-load-that-outlasts-its-session); 92104255: the check's own fault |
+| 07f85f9 | 200,000 from 37000000 | none |
+| 94554ae | 200,000 from 58000000 | none |
+
+None of the three let a packet through wrongly.
