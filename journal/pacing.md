@@ -131,3 +131,6 @@ The CPU differs by 5% between equal runs, which is as much as the gain. Three mo
 
 **The machine matters more than any of this.** On a quiet one `baseline` also has a p99 of 82 to 102 ms, and what we gained is half of the CPU and the small tenants. On a slower one of the same kind, 09a2131 gave 134, 101 and 98 ms against
 409, 359 and 352 (seeds 710400095, 242423276, 1032419728). An hour later such a machine's cores waited 200 to 820 s a run for the physical ones. 94554ae gave 270, 205 and 330 ms there with every promise kept, and `baseline` gave 970 ms and then collapsed twice.
+
+The six events at peak were run three times at 09a2131, and once more at 94554ae. That pass agreed: a dead host 6.39 s with bystanders at 80 ms, a killed leader 0.50 s, restarted agents 2.5 s,
+the burst 102 ms, large groups 83, and small tenants 116 beside the runaway. Every promise held.
