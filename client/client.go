@@ -145,11 +145,11 @@ func (c *Client) WithRetryFor(d time.Duration) *Client {
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// pick takes the working endpoints in turn. One that has failed is asked every shunFor
+// pick takes the working endpoints in turn, from the first. One that has failed is asked every shunFor
 // whether it is ready, in the background, so a dead controller delays no further caller.
 func (c *Client) pick(now time.Time, failed *endpoint) *endpoint {
 	n := uint64(len(c.endpoints))
-	turn := c.turn.Add(1)
+	turn := c.turn.Add(1) - 1
 	for i := range n {
 		e := c.endpoints[(turn+i)%n]
 		until := e.shunnedUntil.Load()

@@ -76,9 +76,19 @@ var (
 
 func paused(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 
+// A command makes few calls, and `palisade up` points to the first controller's console, which charts only its own writes.
+func TestCallsBeginAtTheFirstEndpoint(t *testing.T) {
+	tenant, played := connect(t, client.Config{}, enforced, enforced, enforced)
+	for i, want := range []string{"c0.test:7443", "c1.test:7443", "c2.test:7443", "c0.test:7443"} {
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || played.requests[i].Host != want {
+			t.Errorf("call %d went to %s: %v", i, played.requests[i].Host, err)
+		}
+	}
+}
+
 func TestAWriteFailsOverUnderOneKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tenant, played := connect(t, client.Config{}, enforced, paused, noQuorum)
+		tenant, played := connect(t, client.Config{}, paused, noQuorum, enforced)
 		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 3 {
 			t.Fatalf("%v, after %d requests", err, len(played.requests))
 		}
@@ -102,7 +112,7 @@ func TestAWriteFailsOverUnderOneKey(t *testing.T) {
 
 func TestAControllerThatRecoversIsUsedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tenant, played := connect(t, client.Config{}, enforced, inTurn(noQuorum, enforced))
+		tenant, played := connect(t, client.Config{}, inTurn(noQuorum, enforced), enforced)
 		for range 100 {
 			if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil {
 				t.Fatal(err)
@@ -117,7 +127,7 @@ func TestAControllerThatRecoversIsUsedAgain(t *testing.T) {
 
 func TestASilentControllerDelaysOnlyTheFirstCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tenant, _ := connect(t, client.Config{}, enforced, paused)
+		tenant, _ := connect(t, client.Config{}, paused, enforced)
 		delayed := 0
 		for range 100 {
 			began := time.Now()
@@ -169,7 +179,7 @@ func TestAControllerThatAnswersOthersIsGivenLonger(t *testing.T) {
 
 func TestAnOutageEndsInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tenant, _ := connect(t, client.Config{RetryFor: 5 * time.Second}, paused, noQuorum)
+		tenant, _ := connect(t, client.Config{RetryFor: 5 * time.Second}, noQuorum, paused)
 		began := time.Now()
 		_, err := tenant.DeleteVM(t.Context(), "a")
 		if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != client.CodeUnavailable || !e.InDoubt || time.Since(began) > 8*time.Second {
@@ -270,7 +280,7 @@ func TestAWaitOutlivesItsController(t *testing.T) {
 		committed := &client.Change{Tenant: "t-1", Epoch: "e", Version: 7, Stage: client.Committed, Results: []client.EditResult{{VM: "vm-1"}},
 			Progress: &client.Progress{Hosts: 40, Done: 37, Waiting: []client.Holder{{Name: "host-12", LosesLeaseInMS: 3100}}}}
 		timedOut := answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: committed})
-		tenant, played := connect(t, client.Config{}, inTurn(timedOut, enforced), inTurn(timedOut, paused))
+		tenant, played := connect(t, client.Config{}, inTurn(timedOut, paused), inTurn(timedOut, enforced))
 		var lines []string
 		done, err := tenant.CreateVM(t.Context(), client.VMSpec{}, client.OnProgress(func(c *client.Change) { lines = append(lines, c.Summary()) }))
 		if err != nil || !done.Done() || done.Results[0].VM != "vm-1" || !slices.Contains(lines, "37 of 40 hosts; host-12 loses its lease in 3.1 s") {
@@ -287,7 +297,7 @@ func TestAWaitOutlivesItsController(t *testing.T) {
 func TestAWaitStaysWithTheControllerThatAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		timedOut := answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: &client.Change{Version: 7, Stage: client.Committed}})
-		tenant, played := connect(t, client.Config{}, paused, inTurn(timedOut, timedOut, enforced), paused)
+		tenant, played := connect(t, client.Config{}, inTurn(timedOut, timedOut, enforced), paused, paused)
 		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 3 {
 			t.Errorf("%v, after %d requests", err, len(played.requests))
 		}
