@@ -120,6 +120,27 @@ func TestOnARealCluster(t *testing.T) {
 	b.see(".error", "does not answer")
 }
 
+func TestLongWordsLeaveRoomForTheRest(t *testing.T) {
+	b, cluster := newBrowser(t), apitest.Start(t)
+	name, text := strings.Repeat("w", 63), strings.Repeat("W", 250)
+	apitest.Must(cluster.NewTenant("acme").Change(t.Context(), []client.Edit{
+		{CreateGroup: &client.GroupSpec{Name: name, Description: text}},
+		{CreateVM: &client.VMSpec{Name: name, Groups: []client.GroupID{client.GroupID(name)}, Labels: map[string]string{"note": text}}},
+	}, client.NoWait()))
+	b.do(chromedp.Navigate(cluster.HTTP.URL))
+	b.enter("token", cluster.Access.Token+"\r")
+	for _, view := range []struct{ route, shows string }{{"vms", "Labels"}, {"groups", "Description"}, {"groups/" + name, "Labels"}} {
+		b.visit("/tenants/acme/" + view.route)
+		b.see("th", view.shows)
+		if evaluate[bool](b, "[...document.querySelectorAll('html, .scrolls')].some(e => e.scrollWidth > e.clientWidth)") {
+			t.Errorf("%s is wider than the window", view.route)
+		}
+		if evaluate[bool](b, "[...document.querySelectorAll('td > .badge')].some(e => e.offsetHeight > 30)") {
+			t.Errorf("%s breaks a VM's state over several lines", view.route)
+		}
+	}
+}
+
 const largeFleet, largeGroup = 4000, 20_000
 
 // openLarge signs in to the real API and state machine, with hosts that are only records.
