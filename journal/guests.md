@@ -78,3 +78,24 @@ Absence means "deleted" only within one epoch. Tombstones in the state would say
 down. Instead the agent records the epoch that knows all its VMs. An assignment from another epoch has the VMs that it lacks set aside: tap device
 removed, power button, folder moved to `kept/`. The new epoch is recorded only after the last of them, so a crash or a lost record can
 keep a disk too many but never one too few.
+
+## The manual, run as written
+
+The commands of the guests page and of the restore were run on three controllers and two hosts in network namespaces, with the
+daemons started directly and not by systemd.
+
+| what | measured |
+| --- | --- |
+| `vm stop` of a guest that ignores the power button | 60.3 s, in each of three runs |
+| `vm create` while a frozen guest is being deleted | 3.04, 2.37 and 2.38 s, for the whole command |
+| a failed download is tried again | after 66 s, once |
+| Debian 12 with `dhclient`, from `running` to the end of its user data | 52 s, once; it stopped in 5 s |
+
+Two guests made after a backup, one on a qcow2 image and one on a raw one, were set aside by the restore. A 2 MiB file on each came back with its checksum.
+The run found three faults, all in the manual:
+
+- **Its way to recover a disk showed the disk to every tenant.** It said to make an image and create the VM from that. Images belong to the whole
+  cluster: a second tenant booted this one and read the file. Nor can an image be removed while a VM uses it. Linking the two kept files into a
+  stopped VM's folder needs no image, and is now tested.
+- The kept folder's name ends in a time, which the `cd` left out.
+- A host that was switched to `--vms qemu` while it ran namespace VMs left one of them running, even after its deletion. The page now asks for an empty host.

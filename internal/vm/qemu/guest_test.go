@@ -178,9 +178,9 @@ func TestAGuestsLife(t *testing.T) {
 
 func TestAGuestThatIsSetAsideKeepsItsDisk(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x61, image, "")
+	spec := specOf(0x61, image, "echo the first guest wrote this >/disk/note; cat /disk/note")
 	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "boot 1 is up")
+	h.awaitConsole(spec.ID, "the first guest wrote this")
 	g := h.find(spec.ID)
 	must(t, h.SetAside(t.Context(), spec.ID))
 	h.restartAround(nil)
@@ -201,6 +201,17 @@ func TestAGuestThatIsSetAsideKeepsItsDisk(t *testing.T) {
 	saved, _ := serve(t, content)
 	must(t, h.Start(t.Context(), specOf(0x62, saved, "")))
 	h.awaitConsole(0x62, "boot 2 is up")
+
+	// Its way to give them to a new VM, which shows them to no other tenant.
+	heir := specOf(0x63, image, "cat /disk/note")
+	must(t, h.Start(t.Context(), heir))
+	h.awaitConsole(heir.ID, "boot 1 is up")
+	must(t, h.Stop(t.Context(), heir.ID))
+	must(t, exec.Command("ln", "-f", filepath.Join(kept[0], baseFile), disk, h.find(heir.ID).dir).Run())
+	must(t, os.RemoveAll(kept[0]))
+	heir.Boot++
+	must(t, h.Start(t.Context(), heir))
+	h.awaitConsole(heir.ID, "the first guest wrote this")
 }
 
 func TestAGuestThatEndsShowsWhy(t *testing.T) {
