@@ -131,7 +131,7 @@ func unknownToken() *client.Error {
 
 func noTenant(ref string) *client.Error {
 	if fold.Text(ref) == string(client.Self) {
-		return fail(client.CodeNotFound, "tenant", "an operator's token belongs to no tenant: name one (--tenant on the command line)")
+		return fail(client.CodeNotFound, "tenant", "an operator's token belongs to no tenant: give a tenant's name or id instead of \"self\" (--tenant on the command line)")
 	}
 	return missing("tenant", ref)
 }

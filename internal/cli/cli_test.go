@@ -146,6 +146,7 @@ func TestAnOperatorsDay(t *testing.T) {
 func TestMistakesAreNamed(t *testing.T) {
 	_, operator, acme := setUp(t)
 	operator.fails("vm list", "--tenant")
+	operator.fails("api get v1/tenants/self", `name or id instead of .{1,2}self`)
 	operator.fails("token create -t acme --save "+operator.config, "exists")
 	acme.fails("vm lst", "unknown command")
 	acme.fails("vm delete", "usage: palisade vm delete VM")
@@ -232,7 +233,7 @@ func TestSizesAndLifetimesTakeUnits(t *testing.T) {
 		acme.sees("vm update a --memory "+text, "enforced")
 		acme.sees("vm show a", " "+want+" MiB")
 	}
-	operator.sees("tenant quota acme --memory 1T", `memory +\d+ +1048576`)
+	operator.sees("tenant quota acme --memory 1T", `memory +\d+ +1048576 +MiB`)
 	for _, text := range []string{"lots", "100K", "1.5", "-1G", "1e30G"} {
 		acme.fails("vm create b --memory "+text, "such as 512, 512M or 8G")
 	}

@@ -82,7 +82,11 @@ func (s *Session) printTenant(tenant *client.Tenant, err error) error {
 		t.Line("tenant %s (%s)", tenant.Name, tenant.ID)
 		t.Row("RESOURCE", "USED", "QUOTA")
 		for _, limit := range limitsOf(&tenant.Quota, tenant.Usage) {
-			t.Row(limit.flag, limit.used, *cmp.Or(*limit.quota, new(0)))
+			row := []any{limit.flag, limit.used, *cmp.Or(*limit.quota, new(0))}
+			if limit.flag == "memory" {
+				row = append(row, "MiB")
+			}
+			t.Row(row...)
 		}
 	})
 }
