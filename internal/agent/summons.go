@@ -83,11 +83,14 @@ func (d *dialer) untried(choice []string, left string) []string {
 	if !slices.Contains(d.left, left) {
 		d.left = append(d.left, left)
 	}
-	// Once all have been tried, the round begins again.
-	for _, d.left = range [][]string{d.left, {left}} {
-		if fresh := slices.DeleteFunc(slices.Clone(choice), func(addr string) bool { return slices.Contains(d.left, addr) }); len(fresh) > 0 {
-			return fresh
-		}
+	tried := func(addr string) bool { return slices.Contains(d.left, addr) }
+	fresh := slices.DeleteFunc(slices.Clone(choice), tried)
+	if len(fresh) == 0 { // all have been tried, so the round begins again
+		d.left = []string{left}
+		fresh = slices.DeleteFunc(slices.Clone(choice), tried)
 	}
-	return choice
+	if len(fresh) == 0 {
+		return choice
+	}
+	return fresh
 }
