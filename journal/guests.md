@@ -92,10 +92,11 @@ daemons started directly and not by systemd.
 | Debian 12 with `dhclient`, from `running` to the end of its user data | 52 s, once; it stopped in 5 s |
 
 Two guests made after a backup, one on a qcow2 image and one on a raw one, were set aside by the restore. A 2 MiB file on each came back with its checksum.
-The run found three faults, all in the manual:
+The run found three faults:
 
 - **Its way to recover a disk showed the disk to every tenant.** It said to make an image and create the VM from that. Images belong to the whole
   cluster: a second tenant booted this one and read the file. Nor can an image be removed while a VM uses it. Linking the two kept files into a
   stopped VM's folder needs no image, and is now tested.
 - The kept folder's name ends in a time, which the `cd` left out.
-- A host that was switched to `--vms qemu` while it ran namespace VMs left one of them running, even after its deletion. The page now asks for an empty host.
+- A host that was switched to `--vms qemu` while it ran namespace VMs left one of them running, even after its deletion. We first only asked for an empty host in the manual. But a lost
+  `/etc/default/palisade-agent` would do the same to real guests, so the agent now refuses to start beside VMs of another kind.

@@ -1,16 +1,20 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/filter"
 	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/vm"
 	"github.com/palisade-cloud/palisade/internal/vm/process"
@@ -36,18 +40,45 @@ func (f *dataPlaneFlags) register(cmd *cobra.Command) {
 }
 
 func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) {
-	switch [2]string{fold.Text(f.filter), fold.Text(f.vms)} {
-	case [2]string{"userspace", ""}, [2]string{"userspace", "process"}:
-		return openUserspace(h)
-	case [2]string{"nftables", ""}, [2]string{"nftables", "netns"}:
-		return openKernel(h, log, openNamespaces)
-	case [2]string{"nftables", "qemu"}:
-		return openKernel(h, log, func(h *node.Host) (closingDriver, error) {
-			// Guests' disks are not among the agent's data, which it can do without.
-			return qemu.Open(qemu.Config{Dir: filepath.Join(filepath.Dir(h.DataDir()), "qemu"), DNS: f.guestDNS, Log: log})
-		})
+	kinds := map[string][]string{"userspace": {"process"}, "nftables": {"netns", "qemu"}}[fold.Text(f.filter)]
+	kind, dir := fold.Text(f.vms), filepath.Dir(h.DataDir())
+	if kind == "" && len(kinds) > 0 {
+		kind = kinds[0]
 	}
-	return dataPlane{}, fmt.Errorf("--filter %q does not go with --vms %q; see --help", f.filter, f.vms)
+	if !slices.Contains(kinds, kind) {
+		return dataPlane{}, fmt.Errorf("--filter %q does not go with --vms %q; see --help", f.filter, f.vms)
+	}
+	if err := checkKind(dir, kind); err != nil {
+		return dataPlane{}, err
+	}
+	switch kind {
+	case "process":
+		return openUserspace(h)
+	case "netns":
+		return openKernel(h, log, openNamespaces)
+	}
+	return openKernel(h, log, func(*node.Host) (closingDriver, error) {
+		return qemu.Open(qemu.Config{Dir: qemuDir(dir), DNS: f.guestDNS, Log: log})
+	})
+}
+
+// qemuDir is where a host keeps its guests' disks. It is not among the agent's data, which it can do without.
+func qemuDir(hostDir string) string { return filepath.Join(hostDir, "qemu") }
+
+// checkKind refuses a host that has VMs of another kind. They outlive their agent, so
+// they would run on unseen, even once deleted, while empty ones took their names.
+func checkKind(hostDir, kind string) error {
+	for other, dir := range map[string]string{"netns": namespacesDir(hostDir), "qemu": qemu.GuestsDir(qemuDir(hostDir))} {
+		folders, err := os.ReadDir(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		isVM := func(e fs.DirEntry) bool { _, ok := id.ParseVM(e.Name()); return ok }
+		if other != kind && slices.ContainsFunc(folders, isVM) {
+			return fmt.Errorf("%s holds VMs that are not of the kind %s: start the agent with --vms %s, and drain the host before you change its kind", dir, kind, other)
+		}
+	}
+	return nil
 }
 
 const vmProcessName = "vm-process"

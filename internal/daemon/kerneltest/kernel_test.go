@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -227,6 +228,16 @@ func TestCluster(t *testing.T) {
 		if summary := ping.await("packets transmitted"); !strings.Contains(summary, "600 received") {
 			u.Error(summary)
 		}
+	})
+
+	step("AnotherKindOfVM", func(u user) {
+		u.ok(cluster.Hosts[1].Stop())
+		u.ok(cluster.Hosts[1].Net.Do(func() error {
+			u.fails("--vms netns", "agent --vms qemu --dir %s", filepath.Join(u.dir, "host-2"))
+			return nil
+		}))
+		u.ok(cluster.Hosts[1].Start())
+		u.run("vm exec web ping -n -c 1 -i 0.1 -w 60 %s", db)
 	})
 
 	step("Flush", func(u user) {

@@ -91,13 +91,14 @@ func Open(cfg Config) (*Driver, error) {
 	return d, nil
 }
 
-func (d *Driver) guestsDir() string { return filepath.Join(d.cfg.Dir, "guests") }
+// GuestsDir has a folder for each guest of the driver whose Config.Dir is dir.
+func GuestsDir(dir string) string { return filepath.Join(dir, "guests") }
 
 func (d *Driver) adoptAll() error {
-	if err := os.MkdirAll(d.guestsDir(), 0o700); err != nil {
+	if err := os.MkdirAll(GuestsDir(d.cfg.Dir), 0o700); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(d.guestsDir())
+	entries, err := os.ReadDir(GuestsDir(d.cfg.Dir))
 	if err != nil {
 		return err
 	}
@@ -197,7 +198,7 @@ func (d *Driver) SetAside(ctx context.Context, vmID id.VM) error {
 		return err
 	}
 	// If a power cut undid the move, the guest would pass for a deleted one.
-	if err := errors.Join(syncDir(filepath.Dir(kept)), syncDir(d.cfg.Dir), syncDir(d.guestsDir())); err != nil {
+	if err := errors.Join(syncDir(filepath.Dir(kept)), syncDir(d.cfg.Dir), syncDir(GuestsDir(d.cfg.Dir))); err != nil {
 		return err
 	}
 	d.forget(vmID)

@@ -30,7 +30,7 @@ type guest struct {
 }
 
 func newGuest(d *Driver, vmID id.VM) *guest {
-	g := &guest{driver: d, id: vmID, dir: filepath.Join(d.guestsDir(), vmID.String()), log: d.cfg.Log.With("vm", vmID), unwatch: func() {}}
+	g := &guest{driver: d, id: vmID, dir: filepath.Join(GuestsDir(d.cfg.Dir), vmID.String()), log: d.cfg.Log.With("vm", vmID), unwatch: func() {}}
 	g.record.Store(&record{Format: recordFormat, Phase: vm.Stopped})
 	return g
 }

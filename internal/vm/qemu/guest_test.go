@@ -169,7 +169,7 @@ func TestAGuestsLife(t *testing.T) {
 
 	// It does not survive a delete, and the image has not been written to.
 	must(t, h.Destroy(t.Context(), spec.ID))
-	if left, _ := os.ReadDir(h.guestsDir()); len(left) != 0 {
+	if left, _ := os.ReadDir(GuestsDir(h.cfg.Dir)); len(left) != 0 {
 		t.Errorf("left behind: %v", left)
 	}
 	must(t, h.Start(t.Context(), spec))
