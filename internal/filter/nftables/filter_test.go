@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -158,6 +159,22 @@ func TestTamperingIsRepaired(t *testing.T) {
 				t.Error("a VM's packet reached its host, or left it untunnelled")
 			}
 		})
+	}
+}
+
+func TestUdevHasNoTunnelAddressToReplace(t *testing.T) {
+	t.Parallel()
+	h := newTestNetwork(t, nil).addHost(1)
+	var out []byte
+	err := h.net.Do(func() (err error) {
+		// A sysfs shows the devices of the namespace that mounted it.
+		out, err = exec.Command("unshare", "--mount", "sh", "-c",
+			"mount -t sysfs sysfs /sys && cat /sys/class/net/"+tunnelName+"/addr_assign_type").CombinedOutput()
+		return err
+	})
+	const setByProgram = "3\n" // NET_ADDR_SET
+	if err != nil || string(out) != setByProgram {
+		t.Errorf("the address's origin is %q: %v", out, err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package nftables
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -88,7 +89,7 @@ func attach(vm id.VM, addr policy.Addr, listen func() error) error {
 // namespace. up must bring that end up. When Plug returns, packets can pass both ways.
 func Plug(vm id.VM, addr policy.Addr, guest *namespace.Net, device string, up func() error) error {
 	mac := vm.MAC()
-	err := namespace.Link(namespace.End{Name: PortName(vm)}, namespace.End{Name: device, MAC: mac[:]}, guest, packet.MTU)
+	err := namespace.Link(namespace.End{Name: PortName(vm), MAC: GatewayMAC}, namespace.End{Name: device, MAC: mac[:]}, guest, packet.MTU)
 	if err != nil {
 		return err
 	}
@@ -181,8 +182,17 @@ func tunnelDevice(port uint16) (netlink.Link, error) {
 		}
 	}
 	link := &netlink.Vxlan{LinkAttrs: netlink.NewLinkAttrs(), FlowBased: true, Port: int(port)}
-	link.Name, link.MTU = tunnelName, packet.MTU
+	// udev replaces an address that the kernel chose, which erases the device's neighbours, permanent ones too.
+	link.Name, link.MTU, link.HardwareAddr = tunnelName, packet.MTU, randomMAC()
 	return link, lacking("VXLAN", netlink.LinkAdd(link))
+}
+
+// randomMAC differs from host to host, as it must: a tunnel device drops frames that come from its own address.
+func randomMAC() net.HardwareAddr {
+	const localUnicast = 0x02
+	mac := net.HardwareAddr{localUnicast, 0, 0, 0, 0, 0}
+	_, _ = rand.Read(mac[1:]) // never fails
+	return mac
 }
 
 // addRules leads judged packets to the tables. The kernel's reverse path check
