@@ -89,7 +89,7 @@ func vmNamespaceCommand() *cobra.Command {
 		Use:    vmNamespaceName,
 		Short:  "Be the first process of a namespace VM; the agent starts these",
 		Hidden: true,
-		RunE:   func(*cobra.Command, []string) error { return netns.Main() },
+		RunE:   func(cmd *cobra.Command, _ []string) error { return netns.Main(cmd.Context()) },
 	}
 }
 

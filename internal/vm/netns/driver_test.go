@@ -1,9 +1,11 @@
 package netns
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +23,9 @@ const guestArg = "be-a-vm"
 
 func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == guestArg {
-		if err := Main(); err != nil {
+		ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
+		err := Main(ctx)
+		if stop(); err != nil {
 			fmt.Println(err)
 			os.Exit(1)
 		}
@@ -91,6 +95,40 @@ func TestProgramsEndWithTheirVM(t *testing.T) {
 	if program.Wait() == nil {
 		t.Error("the program ended by itself")
 	}
+}
+
+func TestVMsDoNotHoldUpAShutdown(t *testing.T) {
+	d := open(t, t.TempDir())
+	must(t, d.Start(t.Context(), vm.Spec{ID: 4, Addr: 0x0a000004}))
+	pid, err := PID(d.Dir, 4)
+	must(t, err)
+	must(t, unix.Kill(pid, unix.SIGTERM))
+	for start := time.Now(); err == nil; time.Sleep(50 * time.Millisecond) {
+		if _, err = PID(d.Dir, 4); time.Since(start) > 30*time.Second {
+			t.Fatal("the VM runs on")
+		}
+	}
+	must(t, d.Destroy(t.Context(), 4))
+}
+
+func TestVMsDoNotInheritTheAgentsOOMScore(t *testing.T) {
+	// Lowering it, as the agent's unit does, takes a privilege. Raising it shows the same.
+	const own = "/proc/self/oom_score_adj"
+	before, err := os.ReadFile(own)
+	must(t, err)
+	if os.WriteFile(own, []byte("0"), 0) != nil {
+		t.Skip("this process may not have a score of 0")
+	}
+	must(t, os.WriteFile(own, []byte("1"), 0))
+	defer func() { must(t, os.WriteFile(own, before, 0)) }()
+	d := open(t, t.TempDir())
+	must(t, d.Start(t.Context(), vm.Spec{ID: 5, Addr: 0x0a000005}))
+	pid, err := PID(d.Dir, 5)
+	must(t, err)
+	if score, err := os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid)); string(score) != "0\n" {
+		t.Errorf("the VM's score is %q: %v", score, err)
+	}
+	must(t, d.Destroy(t.Context(), 5))
 }
 
 func TestVMsEndWithTheirHost(t *testing.T) {

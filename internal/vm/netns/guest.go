@@ -42,9 +42,9 @@ type reply struct {
 	Error  string
 }
 
-// Main is the first process of a VM. It answers probes, and returns when the VM's
-// device is gone, as it is when the host's own namespace ends.
-func Main() error {
+// Main is the first process of a VM. It answers probes, and returns when ctx ends, as at the host's
+// shutdown, or when the VM's device is gone, as it is when the host's own namespace ends.
+func Main(ctx context.Context) error {
 	signal.Ignore(unix.SIGCHLD) // so that the kernel collects orphans
 	var order bootOrder
 	// Anywhere else, the steps below would alter the machine itself.
@@ -87,7 +87,7 @@ func Main() error {
 		}
 	}()
 	for range time.Tick(500 * time.Millisecond) {
-		if !wire.Attached() {
+		if ctx.Err() != nil || !wire.Attached() {
 			break
 		}
 	}
