@@ -23,6 +23,7 @@ trap '[ $? = 0 ] || tail -n 15 "$MACHINES"/*/home/*.log' EXIT
 fail() { echo "FAILED: $*" >&2 && exit 1; }
 
 install_package() {
+	mount -t tmpfs tmpfs /run # so that the package's scripts do not find this machine's own systemd
 	mount -t tmpfs tmpfs "$work/overlay"
 	for dir in usr var; do
 		mkdir "$work/overlay/$dir"{,.work}
@@ -30,6 +31,10 @@ install_package() {
 	done
 	dpkg --install "$repo"/dist/palisade_*_"$(dpkg --print-architecture)".deb
 	systemd-analyze verify /lib/systemd/system/palisade-{controller,agent}.service
+	grep -qx MACAddressPolicy=none /lib/systemd/network/50-palisade.link
+	for setting in KillMode=process TasksMax=infinity OOMPolicy=continue; do
+		grep -qx $setting /lib/systemd/system/palisade-agent.service
+	done
 	palisade --version | grep -F "$(sed -n 's/^## //p' "$repo/CHANGELOG.md" | head -n 1)"
 }
 
