@@ -162,6 +162,33 @@ func TestTamperingIsRepaired(t *testing.T) {
 	}
 }
 
+// udev applies a pattern in sysctl.d to each new device, and systemd-sysctl to all of them.
+func TestPortsStayClosedWhenTheirSettingsAreReset(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	h := p.hosts[1]
+	var escaped atomic.Bool
+	h.outside = func([]byte) { escaped.Store(true) }
+	h.watch()
+	must(t, h.net.Do(func() error {
+		for _, device := range []string{"all", tunnelName, PortName(p.server.ID)} {
+			must(t, writeSetting("ipv4/conf/"+device+"/rp_filter", 0))
+		}
+		for _, device := range []string{tunnelName, PortName(p.server.ID)} {
+			if !eventually(func() bool { n, _ := readSetting("ipv4/conf/" + device + "/rp_filter"); return n == 1 }) {
+				t.Errorf("%s has no reverse path check", device)
+			}
+		}
+		return nil
+	}))
+	h.Wipe()
+	aim(p.server, &guest{VM: policy.VM{Addr: h.Tunnel().Addr}}, udp(4000, 22), 1).send()
+	p.dropped(aim(p.server, p.client, udp(4000, 53), 2), "a flow, with no tables")
+	if escaped.Load() {
+		t.Error("a VM's packet reached its host, or left it untunnelled")
+	}
+}
+
 func TestUdevHasNoTunnelAddressToReplace(t *testing.T) {
 	t.Parallel()
 	h := newTestNetwork(t, nil).addHost(1)

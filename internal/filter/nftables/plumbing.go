@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -115,29 +112,10 @@ func Remove() error {
 	var b nft.Batch
 	b.DeleteTable(table)
 	b.DeleteTable(gate)
-	errs := []error{conn.Commit(&b), namespace.DeleteDevice(tunnelName)}
-	devices, err := net.Interfaces()
-	for _, d := range devices {
-		if strings.HasPrefix(d.Name, portPrefix) {
-			errs = append(errs, namespace.DeleteDevice(d.Name))
-		}
-	}
-	return errors.Join(append(errs, err)...)
+	return errors.Join(conn.Commit(&b), eachDevice(namespace.DeleteDevice))
 }
 
 func oneAddress(a netip.Addr) *net.IPNet { return netlink.NewIPNet(a.AsSlice()) }
-
-// isolate makes a device take only IPv4 packets that have a route back through it, given their mark.
-func isolate(name string) error {
-	noIPv6 := writeSetting("ipv6/conf/"+name+"/disable_ipv6", 1)
-	if errors.Is(noIPv6, os.ErrNotExist) {
-		noIPv6 = nil // The kernel has none.
-	}
-	return errors.Join(noIPv6,
-		writeSetting("ipv4/conf/"+name+"/rp_filter", 1),
-		writeSetting("ipv4/conf/"+name+"/src_valid_mark", 1),
-		writeSetting("ipv4/conf/"+name+"/forwarding", 1))
-}
 
 // plumb makes the tunnel device and the routing rules, or finds them made.
 func plumb(tunnel policy.Endpoint) error {
@@ -232,17 +210,4 @@ func (t blankTunnel) Encode() ([]byte, error) {
 	const dst, src, ttl = 2, 3, 4 // LWTUNNEL_IP_*
 	self := addrBytes(policy.Addr(t))
 	return slices.Concat(nl.NewRtAttr(dst, self).Serialize(), nl.NewRtAttr(src, self).Serialize(), nl.NewRtAttr(ttl, []byte{64}).Serialize()), nil
-}
-
-func readSetting(name string) (uint32, error) {
-	b, err := os.ReadFile("/proc/sys/net/" + name)
-	if err != nil {
-		return 0, err
-	}
-	n, err := strconv.ParseUint(strings.TrimSpace(string(b)), 10, 32)
-	return uint32(n), err
-}
-
-func writeSetting(name string, n int) error {
-	return os.WriteFile("/proc/sys/net/"+name, []byte(strconv.Itoa(n)), 0)
 }

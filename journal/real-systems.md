@@ -1,0 +1,43 @@
+# The manual on a real system
+
+Until release 0.2.0 the guides were tested in namespaces, with a stand-in for `systemctl`. We took that for enough, since the units only start a static binary.
+It was not: a real system has udev, a shutdown and an out-of-memory killer, and each found a fault.
+
+## The package under systemd
+
+Nine emulated machines (two cores and 2 GiB each) ran Debian 12 with Linux 6.1, systemd 252, udev, networkd and sshd. Every command of the deployment and operations guides
+was taken from the files as written. Reboots, power cuts of controllers, restarts of networkd, nftables and systemd-sysctl, and the package's removal followed.
+
+| fault | how often | fix | afterwards |
+| --- | --- | --- | --- |
+| udev replaced the tunnel device's random MAC address. The kernel then erased its permanent neighbour, so the host's VMs reached no other host, while `status` said healthy. | 4 of 6, then 3 of 10 creations; once after a reboot | The agent sets an address, which udev respects. A `.link` file covers tap devices. | 0 of 10 |
+| A namespace VM ignored SIGTERM. | A reboot took 113 s | It ends. | 22 s, with fewer VMs |
+| Namespace VMs inherited the agent's shield from the out-of-memory killer, and any such kill restarted the agent. | always | Their score is reset; `OOMPolicy=continue`. | The agent stays up. |
+| `apt remove` left the services running. | always | Package scripts. | |
+
+The first is a needless drop that no checker of ours could see, because none of our machines ran udev.
+
+## A setting that the wall rests on
+
+After `nft flush ruleset`, only the reverse path check keeps a VM in. udev applies `sysctl.d` to each new device, so `net.ipv4.conf.*.rp_filter = 0` turned it off on every port.
+Our first answer was a warning in the guide. A test then showed that the two together let a VM's packet reach its host, so we weighed three fixes:
+
+| | why not, or why |
+| --- | --- |
+| Set `conf.all.rp_filter`, since the kernel takes the greater of the two | It changes the operator's other devices. |
+| A routing rule for each port | The rules are a list that every packet walks, and delivery to the host comes before them. |
+| Read each port's settings every second, and set them again | Chosen. It also undoes a restart of systemd-sysctl. A second remains in which a flush would let a VM out, and all the time that the agent is down. |
+
+## The upgrade from 0.1.0
+
+Three controllers and five nftables hosts were upgraded by the guide while a client wrote. None of 2,029 confirmed writes was lost, and the slowest took 301 ms. None of 13,291 pings between hosts was lost.
+A backup of 0.1.0 restored on both releases. A dead host held a barrier for 6.3 to 6.4 s in three tries on the mixed cluster; the 36.5 s that the changelog allows did not occur.
+
+The guide's loop checked no agent. A host counts as healthy for about a second after its agent stops, and all five were restarted in 0.2 s. It now pauses.
+
+## The console
+
+Its chart stayed empty under the CLI's changes. The chart is of one controller, and the client began at its second endpoint, so a program that makes one call never used the first.
+With 300 VMs and 12,001 rules, each page loaded in 50 to 80 ms, timed once. Without a quorum, a reloaded page can say "Loading…" for its whole patience of 10 s.
+
+[guests.md](guests.md#the-manual-run-as-written) has the same exercise for QEMU.
