@@ -7,7 +7,8 @@ reading either. It knows the manual, `--help`, the OpenAPI document and package 
 make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
 
-**It passed at 94554ae**, in all four [full runs](#runs), and in all six at 09a2131. No finding is open, but the cause of the third was never proved.
+**It passed at df28157** (release 0.2.1) in all four [full runs](#runs), as it had at 94554ae and 09a2131. None of its findings is open, but the cause of the third was never proved.
+Reading that commit found [two faults that it cannot see](#two-faults-found-by-reading), one of them in the wall.
 
 `--seed`, `--duration` and `--faults REGEXP` vary a run, and `--check FILE` judges a saved record again. It fails if a promise
 is broken **or was never put to the test**. It needs `ip`, `nft`, `unshare`, `mkfs.ext4` and loop devices.
@@ -95,6 +96,23 @@ A fourth, at 94554ae, found no new promise. Two were narrowed, and the audit kee
 
 The fixes since 09a2131 concern [slow reads](lease.md#slow-reads) and [a long load](lease.md#a-load-that-outlasts-its-session). The rig causes neither, so its runs show only that they broke nothing else that it checks.
 
+A fifth, at df28157, asked what else covers these gaps. The tests were matched by name, and not run again.
+
+| not checked here | covered by |
+| --- | --- |
+| Scale, a group of 20,000, an outage of a minute | The bench: `kestrel-peak`, `fanout-storm`, `control-outage`. |
+| Drifting and wild clocks, reordered messages, clones, slow loads, witnesses that fail or are replaced | The simulation, with the userspace filter. No wrong clock is tried on one nftables host alone. |
+| The 36.5 s bound; a majority of witnesses down; forged summonses | Scripted tests in `rollout` and `replica`. |
+| Slow links, slow and full disks | [Single trials](machine-faults.md) on separate machines; `consensus`. |
+| Restore, salvage, drain, changes of voters, a rolling restart | `cmd/palisade`, `make test-dist`. The upgrade from 0.1.0 was [run once](real-systems.md#the-upgrade-from-010). |
+| ICMP, fragments, IPv6, the outside, edited chains, QEMU | `TestConformance`, `nftables`, `make test-qemu`. |
+| Quotas, paging, `If-Match`, 428, policy files, `explain`, overload by many tenants | `api`, `api/admission`, `state`. |
+| New in 0.2.1: a port's settings are set again; VMs end at shutdown; a host keeps its kind of VM | A test each, in `nftables`, `vm/netns` and `daemon`. |
+| udev, systemd, a real reboot | [One exercise](real-systems.md), and no test that repeats it. |
+| A host that holds its lease while another program has removed its routes or neighbours | **Nothing.** The agent watches only its tables and four settings of each device, so `status` would say healthy. |
+| A flush while a port's settings are still reset | **Nothing.** The test waits for the repair first; see [below](#two-faults-found-by-reading). |
+| KVM, arm64, kernels before 6.1 | **Nothing**, as the manual says. |
+
 ## It can fail
 
 `check_test.go` doctors a sound record in 35 ways, and each must break the promise that it should and no other. Eight more records, most at the edge of a limit, must pass. Against the
@@ -171,6 +189,22 @@ After three more fixes to the product, with the same audit on the same kind of m
 Each met all 29 kinds of fault and tested every promise. The longest waits were 6.31 s for one barrier, 7.90 s for two, 224 ms with no fault on,
 104 ms for a bystander, and 60 ms for a revocation beside a runaway. A majority became a quorum within 1.41 s.
 
+For release 0.2.1, with the same audit and method:
+
+| seed | product | faults | changes | packets | broken |
+| --- | --- | --- | --- | --- | --- |
+| 197925683 | df28157 | 33 | 25,049 | 933,790 | nothing |
+| 260536630 | df28157 | 33 | 25,467 | 975,987 | nothing |
+| 805420641 | df28157 | 34 | 25,972 | 979,322 | nothing |
+| 853205351 | df28157 | 33 | 25,740 | 931,210 | nothing |
+
+Each met all 29 kinds of fault. The least that a run checked was 528,338 packets for one firewall, 43,172 for the wall, 12,662 in outages, 3,440 for "revocations never queue",
+and 3,221 waits behind a faulty host. Each reused an address across tenants over 650 times. The thinnest checks are 146 revocations beside the runaway, 48 requests for isolation and 6 bad rules.
+
+The longest waits were 6.31 s for one barrier, 8.11 s for two, 567 ms with no fault on, 221 ms for a bystander, and 184 ms for a revocation beside a runaway.
+A majority became a quorum within 1.67 s. The three short waits are two to three times those at 94554ae, though within their 1 s. These were other machines, and the audit itself sent 7% fewer packets;
+the two commits were not compared on one machine, so the cause is not known.
+
 ## Findings
 
 1. **A refused write took effect.** Its first attempt sat in a paused controller. The retry, under the same key, got a 404 from another.
@@ -195,6 +229,17 @@ Each met all 29 kinds of fault and tested every promise. The longest waits were 
 
    Fixed: controllers also [summon hosts directly](summons.md#a-replica-with-no-hosts), and the manual now promises that 1 s. No such packet passed in the seven runs
    at 09a2131, against some in three of the four full runs before. The hosts' logs show them moving when summoned, in every run.
+
+## Two faults found by reading
+
+Both were found in the changes from ebad1df to df28157, and then shown on that commit with `palisade up --filter nftables --hosts 1`.
+
+1. **A reset of `rp_filter` together with a flush opens the wall.** The manual admitted that the two let a VM "out". But routing rule 80, which is there for ARP, leads any packet
+   from the gateway's address to the ports. With the agent paused, `rp_filter` at 0 and the ruleset flushed, a datagram that one tenant's VM sent from 169.254.1.1 reached another tenant's VM on that host, in both of two tries.
+   One from its own address did not, and neither fault alone let either through. A running agent closes the gap within a second; one that is down never does.
+   With the rule narrowed by hand to `iif palisade0`, nothing arrived, and a VM still found its gateway by ARP.
+2. **A host with VMs of both kinds starts with neither.** That is the state which 0.2.0 left after a change of `--vms`. With a VM's folder under both `namespaces` and `qemu/guests`,
+   `--vms netns` says to use `qemu`, and `--vms qemu` says to use `netns`.
 
 ## Where the audit was wrong
 

@@ -126,3 +126,9 @@ needs a controller to stall between reading its clock and using the reading.
 | 94554ae | 200,000 from 58000000 | none |
 
 None of the three let a packet through wrongly.
+
+## The run for release 0.2.1
+
+At df28157 the 200,000 seeds from 399903703, a base drawn at random, all passed at the first try. They took 9 minutes on four machines of 8 cores: 1,894 simulated hours,
+15.6 million changes and 402 million packets, of which 132 million had to pass and 87 million to be dropped. Most of that release's fixes are in the nftables filter,
+the VM drivers and the package, which the simulation leaves out.
