@@ -16,27 +16,50 @@
 | 94554ae | 27257583 | 470 s | eleven partitions, loss, delay | held; no host fenced | 4.8 ms |
 | 94554ae | 78265455 | 310 s | four power cuts, four slow disks | held; 4,603 of 623,154 changes refused; no host fenced | 7.8 ms |
 | 94554ae | 80340186 | 430 s | two clock steps, a replaced machine, a full disk | held; no host fenced | 7.3 ms |
+| df28157 | 92466922 | 470 s | eleven partitions, loss, delay | held; 1 healthy host fenced, and kept its lease | 9.6 ms |
+| df28157 | 79008805 | 310 s | four power cuts, four slow disks | held; 3,385 of 622,826 changes refused; no host fenced | 14.7 ms |
+| df28157 | 79064058 | 430 s | two clock steps, a replaced machine, a full disk | held; no host fenced | 5.2 ms |
 
 The records of the first four are lost, and only these figures of the slowest change remain. At 09a2131 the only other run was 5 s at 240 hosts with no fault, to try the set-up.
 At 94554ae there was no other. Its runs had the same workloads and windows, on new machines of the same kind. The order of the faults was rebuilt from the earlier logs, and all 25 fell inside their windows.
-The idle round trip and the kernel filter's trials were not repeated, and are of 09a2131.
+The idle round trip and the kernel filter's trials were not repeated then.
+At df28157 there was no other run either. The workloads, windows and order of faults were the same, again on new machines.
 
-| | 93aacb8 | 09a2131 | 94554ae |
-| --- | --- | --- | --- |
-| Power cut of one controller | 2.8 s | 1.0 s | 1.0 s |
-| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused | 14.4 s, 4,603 refused |
-| Full disk | 1.3 s | 0.7 s | 0.6 s |
-| Replaced machine | 2.7 s | 2.7 s | 2.7 s |
-| One slow disk | | 3.6 s | 2.5 s |
-| Three slow disks | | 0.5 s | 0.5 s |
-| Partition of one controller | | 3.0 s | 3.1 s |
-| A sixth of the hosts unheard | | 10.6 s | 11.4 s |
-| All hosts cut off | | 11.5 s | 11.6 s |
-| 2% loss | | 3.4 s | 3.3 s |
-| 50 ms of delay | | 2.9 s | 2.2 s |
-| Clock steps | | 0.14 s | 0.17 s |
+| | 93aacb8 | 09a2131 | 94554ae | df28157 |
+| --- | --- | --- | --- | --- |
+| Power cut of one controller | 2.8 s | 1.0 s | 1.0 s | 1.7 s |
+| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused | 14.4 s, 4,603 refused | 18.5 s, 3,385 refused |
+| Full disk | 1.3 s | 0.7 s | 0.6 s | 1.1 s |
+| Replaced machine | 2.7 s | 2.7 s | 2.7 s | 2.9 s |
+| One slow disk | | 3.6 s | 2.5 s | 2.8 s |
+| Three slow disks | | 0.5 s | 0.5 s | 0.7 s |
+| Partition of one controller | | 3.0 s | 3.1 s | 3.2 s |
+| A sixth of the hosts unheard | | 10.6 s | 11.4 s | 11.4 s |
+| All hosts cut off | | 11.5 s | 11.6 s | 12.0 s |
+| 2% loss | | 3.4 s | 3.3 s | 3.4 s |
+| 50 ms of delay | | 2.9 s | 2.2 s | 2.5 s |
+| Clock steps | | 0.14 s | 0.17 s | 0.25 s |
 
 Twice as many changes were refused at 94554ae after the power cut of all three. With one trial each we cannot tell a cause from chance, and we did not trace it.
+
+## What we saw at df28157
+
+- **Nearly everything was slower than at 94554ae, also between faults.** There the median change took 87 ms against 55 ms, and the slowest of each 5 s about 0.22 s against 0.14 s. The load took 21 to 22 s against 17 s.
+  We suspect the machines: the commits between the two hardly touch the code that these runs use, and a larger test was running on the same service.
+  We did not run 94554ae on these machines, so that is a guess.
+- **The power cut of all three cost 18.5 s, the worst so far.** A leader was known 3.5 s after the restart, and the backlog had passed 17,000 changes.
+- **The first four partitions drifted late, by up to 2 s,** since each step of the schedule delayed the next. The schedule was replaced during the run, and the other faults kept time.
+  The fourth's end was not recorded. Its controller heard the leader again 1.8 s after the window closed, so it may have ended outside it, within the 10 s of grace.
+- **The idle round trip** was 1.0 to 2.5 ms: the medians of 200 UDP echoes from each controller to each other machine. At 09a2131 it was 1.4 to 1.8 ms.
+
+## The kernel filter between machines
+
+One fleet at each commit, and each trial once. All four trials passed both times.
+
+| commit | installed | revocation enforced in | last line to arrive left before the command returned | later lines, none of which arrived |
+| --- | --- | --- | --- | --- |
+| 09a2131 | the binary, copied in | 14 ms | 7 ms | 1,844 |
+| df28157 | the .deb, with `dpkg` | 32 ms | 16 ms | 1,807 |
 
 ## What we learned at 09a2131
 
@@ -69,3 +92,13 @@ At 94554ae the leader allows longer while its own reads are slow ([lease.md](lea
 | 50 ms, no loss | 12 | 0 |
 
 Under loss, hosts moved as often as before and none was fenced. The trial of delay says less, since few hosts moved at all. We did not trace why.
+
+At df28157, once each again:
+
+| fault | connections given up after a summons | hosts fenced |
+| --- | --- | --- |
+| 2% loss, 10 to 20 ms | 1,107 | 1 |
+| 50 ms, no loss | 305 | 0 |
+
+So the longer allowance makes such fences rare, and does not end them. The fenced host left the leader, gave up on a second controller 0.44 s later, and was fenced 0.3 s after that.
+It joined again 0.45 s after learning of the fence. The hosts' logs show 4,001 sessions in that run and 4,000 in each of the others, which agrees with one fence.
