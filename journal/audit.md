@@ -241,6 +241,9 @@ Both were found in the changes from ebad1df to df28157, and then shown on that c
 2. **A host with VMs of both kinds starts with neither.** That is the state which 0.2.0 left after a change of `--vms`. With a VM's folder under both `namespaces` and `qemu/guests`,
    `--vms netns` says to use `qemu`, and `--vms qemu` says to use `netns`.
 
+Both were then mended. The rule is narrowed, and an agent deletes the old one. That closes the path that was shown, but not the case: a VM with neither check is on the hosts' network, and by our reading
+could send them VXLAN of its own making. The guarantees now name that assumption. An agent starts with any kind of which its host has VMs.
+
 ## Where the audit was wrong
 
 Five checks of its first form were altered after they failed. [The review](#a-review-of-the-altered-checks) disputes the second and the last.

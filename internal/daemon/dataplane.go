@@ -65,18 +65,21 @@ func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) 
 // qemuDir is where a host keeps its guests' disks. It is not among the agent's data, which it can do without.
 func qemuDir(hostDir string) string { return filepath.Join(hostDir, "qemu") }
 
-// checkKind refuses a host that has VMs of another kind. They outlive their agent, so
+// checkKind refuses a host whose VMs are all of another kind. They outlive their agent, so
 // they would run on unseen, even once deleted, while empty ones took their names.
 func checkKind(hostDir, kind string) error {
+	var held []string
 	for other, dir := range map[string]string{"netns": namespacesDir(hostDir), "qemu": qemu.GuestsDir(qemuDir(hostDir))} {
 		folders, err := os.ReadDir(dir)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		isVM := func(e fs.DirEntry) bool { _, ok := id.ParseVM(e.Name()); return ok }
-		if other != kind && slices.ContainsFunc(folders, isVM) {
-			return fmt.Errorf("%s holds VMs that are not of the kind %s: start the agent with --vms %s, and drain the host before you change its kind", dir, kind, other)
+		if slices.ContainsFunc(folders, func(e fs.DirEntry) bool { _, ok := id.ParseVM(e.Name()); return ok }) {
+			held = append(held, other)
 		}
+	}
+	if len(held) > 0 && !slices.Contains(held, kind) {
+		return fmt.Errorf("this host has VMs that are not of the kind %s: start the agent with --vms %s, and drain the host before you change its kind", kind, slices.Min(held))
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,21 +12,21 @@ import (
 )
 
 func TestAHostKeepsItsKindWhileItHasVMs(t *testing.T) {
-	dir := t.TempDir()
-	for held, parent := range map[string]string{"netns": namespacesDir(dir), "qemu": qemu.GuestsDir(qemuDir(dir))} {
-		folder := filepath.Join(parent, id.VM(7).String())
-		if err := os.MkdirAll(folder, 0o700); err != nil {
-			t.Fatal(err)
-		}
-		for _, kind := range []string{"process", "netns", "qemu"} {
-			err := checkKind(dir, kind)
-			if kind == held && err != nil || kind != held && (err == nil || !strings.Contains(err.Error(), "--vms "+held)) {
-				t.Errorf("--vms %s on a host with a %s VM: %v", kind, held, err)
+	for _, held := range [][]string{nil, {"netns"}, {"qemu"}, {"netns", "qemu"}} {
+		dir := t.TempDir()
+		for kind, folder := range map[string]string{"netns": namespacesDir(dir), "qemu": qemu.GuestsDir(qemuDir(dir))} {
+			if slices.Contains(held, kind) {
+				folder = filepath.Join(folder, id.VM(7).String())
+			}
+			if err := os.MkdirAll(folder, 0o700); err != nil {
+				t.Fatal(err)
 			}
 		}
-		// The next kind finds the host drained.
-		if err := os.Remove(folder); err != nil {
-			t.Fatal(err)
+		for _, kind := range []string{"process", "netns", "qemu"} {
+			err, allowed := checkKind(dir, kind), held == nil || slices.Contains(held, kind)
+			if allowed != (err == nil) || !allowed && !strings.Contains(err.Error(), "--vms "+held[0]) {
+				t.Errorf("--vms %s on a host with VMs of %v: %v", kind, held, err)
+			}
 		}
 	}
 }

@@ -148,7 +148,7 @@ func (f *Filter) sweep(conn *nft.Conn, home *namespace.Net) {
 			return
 		case <-tick.C:
 		}
-		if err := home.Do(func() error { return eachDevice(reisolate) }); err != nil {
+		if err := home.Do(func() error { return eachDevice(f.reisolate) }); err != nil {
 			f.cfg.Log.Warn("cannot check the ports' settings", "err", err)
 		}
 		if err := f.zones.clean(conn); err != nil {

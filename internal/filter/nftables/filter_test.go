@@ -189,6 +189,32 @@ func TestPortsStayClosedWhenTheirSettingsAreReset(t *testing.T) {
 	}
 }
 
+func TestTheGatewaysAddressLeadsNoVMToAnother(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	h, neighbour := p.hosts[1], p.plug(1, blues)
+	ip := func(args string) {
+		t.Helper()
+		must(t, h.net.Do(exec.Command("ip", strings.Fields(args)...).Run))
+	}
+	// The host is as an earlier release left it.
+	h.Close()
+	ip("rule del pref 80")
+	ip("rule add pref 80 from 169.254.1.1 table 7701 protocol kernel")
+	h.open()
+	h.Close()
+	defer h.open()
+
+	// With no agent, nothing repairs either fault.
+	must(t, h.net.Do(func() error {
+		return errors.Join(writeSetting("ipv4/conf/all/rp_filter", 0), writeSetting("ipv4/conf/"+PortName(neighbour.ID)+"/rp_filter", 0))
+	}))
+	h.Wipe()
+	forged := aim(&guest{VM: policy.VM{Addr: policy.AddrFrom(Gateway)}}, p.server, udp(4000, 53), 1)
+	forged.from = neighbour
+	p.dropped(forged, "a packet from the gateway's address")
+}
+
 func TestUdevHasNoTunnelAddressToReplace(t *testing.T) {
 	t.Parallel()
 	h := newTestNetwork(t, nil).addHost(1)

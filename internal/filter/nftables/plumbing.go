@@ -183,7 +183,7 @@ func addRules() error {
 		func(r *netlink.Rule) { marked(r, judged, markStage); r.Table = tunnelRoutes },
 		func(r *netlink.Rule) { marked(r, judged|markDirect, markStage); r.Table = portRoutes },
 		// The kernel answers ARP for the gateway only if it has a route there, and back.
-		func(r *netlink.Rule) { r.Src, r.Table = oneAddress(Gateway), portRoutes },
+		func(r *netlink.Rule) { r.Src, r.IifName, r.Table = oneAddress(Gateway), tunnelName, portRoutes },
 		func(r *netlink.Rule) { r.Dst, r.Table = oneAddress(Gateway), tunnelRoutes },
 	} {
 		r := netlink.NewRule()
@@ -194,7 +194,14 @@ func addRules() error {
 			return lacking("IP_MULTIPLE_TABLES", err)
 		}
 	}
-	return nil
+	// Until the host reboots, it keeps the rule of releases before 0.2.1, which took the gateway's address from any device.
+	rules, err := netlink.RuleList(netlink.FAMILY_V4)
+	for _, r := range rules {
+		if r.Table == portRoutes && r.Src != nil && r.IifName == "" {
+			err = errors.Join(err, netlink.RuleDel(&r))
+		}
+	}
+	return err
 }
 
 // blankTunnel has the tunnel device send a datagram from and to this address, for encapsulate to fill in.

@@ -29,10 +29,11 @@ func isolate(device string) error {
 }
 
 // reisolate undoes what other programs have set: udev applies the patterns of sysctl.d to every new device.
-func reisolate(device string) error {
+func (f *Filter) reisolate(device string) error {
 	noIPv6, ipv4 := isolation(device)
 	for _, name := range append(ipv4, noIPv6) {
 		if n, err := readSetting(name); err == nil && n != 1 { // A port that has just gone has no settings.
+			f.cfg.Log.Warn("another program has changed a setting that keeps VMs in; setting it again", "setting", name)
 			return isolate(device)
 		}
 	}

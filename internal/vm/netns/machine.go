@@ -84,8 +84,7 @@ func (d *Driver) boot(ctx context.Context, spec vm.Spec) error {
 	if theirs.Close(); err != nil {
 		return err
 	}
-	// The agent is shielded from the out-of-memory killer, and VMs must not inherit that.
-	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", cmd.Process.Pid), []byte("0"), 0) // fails only if it has ended
+	vm.Unshield(cmd.Process.Pid)
 	err = d.plug(spec, cmd.Process.Pid, func() error {
 		if err := json.NewEncoder(orders).Encode(bootOrder{Name: spec.Name, ID: spec.ID, Addr: spec.Addr}); err != nil {
 			return err

@@ -105,8 +105,7 @@ func (g *guest) launch(spec vm.Spec) (pid int, err error) {
 		return 0, err
 	}
 	go func() { _ = cmd.Wait() }() // only reaps: check finds out what happened
-	// The agent is shielded from the out-of-memory killer, and guests must not inherit that.
-	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", cmd.Process.Pid), []byte("0"), 0) // fails only if QEMU has ended
+	vm.Unshield(cmd.Process.Pid)
 	return cmd.Process.Pid, nil
 }
 
