@@ -7,8 +7,8 @@ reading either. It knows the manual, `--help`, the OpenAPI document and package 
 make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
 
-**It passed at df28157** (release 0.2.1) in all four [full runs](#runs), as it had at 94554ae and 09a2131. None of its findings is open, but the cause of the third was never proved.
-Reading that commit found [two faults that it cannot see](#two-faults-found-by-reading), one of them in the wall.
+**It passed at 21818dd** (release 0.2.1) in all four [full runs](#runs), as it had at df28157, 94554ae and 09a2131. None of its findings is open, but the cause of the third was never proved.
+Reading df28157 found [two faults that it cannot see](#two-faults-found-by-reading). Both are mended as they were shown, but the one in the wall leaves an assumption.
 
 `--seed`, `--duration` and `--faults REGEXP` vary a run, and `--check FILE` judges a saved record again. It fails if a promise
 is broken **or was never put to the test**. It needs `ip`, `nft`, `unshare`, `mkfs.ext4` and loop devices.
@@ -110,8 +110,10 @@ A fifth, at df28157, asked what else covers these gaps. The tests were matched b
 | New in 0.2.1: a port's settings are set again; VMs end at shutdown; a host keeps its kind of VM | A test each, in `nftables`, `vm/netns` and `daemon`. |
 | udev, systemd, a real reboot | [One exercise](real-systems.md), and no test that repeats it. |
 | A host that holds its lease while another program has removed its routes or neighbours | **Nothing.** The agent watches only its tables and four settings of each device, so `status` would say healthy. |
-| A flush while a port's settings are still reset | **Nothing.** The test waits for the repair first; see [below](#two-faults-found-by-reading). |
+| A flush while a port's settings are still reset | Since 21818dd, `TestTheGatewaysAddressLeadsNoVMToAnother`, for one path. The VM [still gets out](#two-faults-found-by-reading). |
 | KVM, arm64, kernels before 6.1 | **Nothing**, as the manual says. |
+
+A sixth, at 21818dd, found no new promise and one new assumption: that a host's tables and a port's reverse path check are never gone together. The rig removes only the tables.
 
 ## It can fail
 
@@ -189,7 +191,7 @@ After three more fixes to the product, with the same audit on the same kind of m
 Each met all 29 kinds of fault and tested every promise. The longest waits were 6.31 s for one barrier, 7.90 s for two, 224 ms with no fault on,
 104 ms for a bystander, and 60 ms for a revocation beside a runaway. A majority became a quorum within 1.41 s.
 
-For release 0.2.1, with the same audit and method:
+Before the last fix of release 0.2.1, with the same audit and method:
 
 | seed | product | faults | changes | packets | broken |
 | --- | --- | --- | --- | --- | --- |
@@ -204,6 +206,22 @@ and 3,221 waits behind a faulty host. Each reused an address across tenants over
 The longest waits were 6.31 s for one barrier, 8.11 s for two, 567 ms with no fault on, 221 ms for a bystander, and 184 ms for a revocation beside a runaway.
 A majority became a quorum within 1.67 s. The three short waits are two to three times those at 94554ae, though within their 1 s. These were other machines, and the audit itself sent 7% fewer packets;
 the two commits were not compared on one machine, so the cause is not known.
+
+For release 0.2.1, again with the same audit and method:
+
+| seed | product | faults | changes | packets | broken |
+| --- | --- | --- | --- | --- | --- |
+| 273081707 | 21818dd | 34 | 24,949 | 935,910 | nothing |
+| 705427340 | 21818dd | 33 | 24,998 | 946,091 | nothing |
+| 723677672 | 21818dd | 33 | 24,784 | 931,905 | nothing |
+| 730342258 | 21818dd | 33 | 25,289 | 918,397 | nothing |
+
+Each met all 29 kinds of fault and tested every promise. The least that a run checked was 531,564 packets for one firewall, 44,346 for the wall, 11,854 in outages, 3,755 for "revocations never queue",
+3,803 waits behind a faulty host, 119 revocations beside the runaway, 48 requests for isolation and 6 bad rules. Each reused an address across tenants over 640 times.
+
+The longest waits were 6.37 s for one barrier, 9.46 s for two, 430 ms with no fault on, 453 ms for a bystander, and 407 ms for a revocation beside a runaway. A majority became a quorum within 1.92 s.
+The bystander's and the revocation's have doubled again, and are still within their 1 s. Both come from seed 730342258; in 273081707, the only one with three controllers and not five, they were 152 ms and 103 ms.
+The machines were new ones again, and the cause is still not known.
 
 ## Findings
 
@@ -243,6 +261,19 @@ Both were found in the changes from ebad1df to df28157, and then shown on that c
 
 Both were then mended. The rule is narrowed, and an agent deletes the old one. That closes the path that was shown, but not the case: a VM with neither check is on the hosts' network, and by our reading
 could send them VXLAN of its own making. The guarantees now name that assumption. An agent starts with any kind of which its host has VMs.
+
+Both were tried again at 21818dd in the same way, now with a listener on the host too. The VM sent from its own address and from the gateway's.
+
+| with the agent paused | reached the other tenant's VM | reached the host |
+| --- | --- | --- |
+| A flush alone, or a reset alone | no | no |
+| Both, in two tries | no | **yes** |
+| Both, with the old rule 80 put back by hand | yes, from the gateway's address | yes |
+| Both, after an agent had restarted over that old rule | no | **yes** |
+
+That is what the manual says. Forged VXLAN was not tried. A running agent restored the setting, and the tables, within 0.9 s in five tries each; it logs the reset. A VM still found its gateway by ARP.
+
+With folders of both kinds, `--vms netns` started and held its lease. `--vms qemu` passed the check of kinds, and stopped only because that machine had no QEMU. With one kind, the other was still refused.
 
 ## Where the audit was wrong
 
