@@ -114,6 +114,7 @@ A fifth, at df28157, asked what else covers these gaps. The tests were matched b
 | KVM, arm64, kernels before 6.1 | **Nothing**, as the manual says. |
 
 A sixth, at 21818dd, found no new promise and one new assumption: that a host's tables and a port's reverse path check are never gone together. The rig removes only the tables.
+Nor does it flush a host during an outage, where [the simulation found a wait of over 6.5 s](simulation.md#seed-1599383454-misses-bounded-wait).
 
 ## It can fail
 

@@ -127,8 +127,29 @@ needs a controller to stall between reading its clock and using the reading.
 
 None of the three let a packet through wrongly.
 
-## The run for release 0.2.1
+## The runs for release 0.2.1
 
 At df28157 the 200,000 seeds from 399903703, a base drawn at random, all passed at the first try. They took 9 minutes on four machines of 8 cores: 1,894 simulated hours,
 15.6 million changes and 402 million packets, of which 132 million had to pass and 87 million to be dropped. Most of that release's fixes are in the nftables filter,
 the VM drivers and the package, which the simulation leaves out.
+
+At 21818dd, **one of the 200,000 seeds from 1599324350 failed**. That base was drawn at random too, and each seed was run once, in 9 minutes on four such machines: 1,893 simulated hours,
+15.6 million changes and 401 million packets, of which 132 million had to pass and 87 million to be dropped. No packet passed wrongly, and no change was lost.
+
+### Seed 1599383454 misses bounded wait
+
+It is open, and replays with `palisade-lab sim --seed 1599383454 --trace`. The code that it runs is as it was at df28157.
+
+| seconds | |
+| --- | --- |
+| 18.12 to 26.70 | The controllers are cut from the hosts. |
+| 24.76 | One host's filter is flushed. |
+| 26.96 | The other seven hosts are all served again. |
+| 28.67 | The flushed host joins as a new session, 2 s after the cut ended. |
+| 33.81 | Its old session is lost, 5.14 s after that join, and its two tenants' barriers clear. |
+
+So one host held a barrier for 7.1 s after the cut, and for 6.85 s after the others were back, against the promised 6.5 s. The checker excuses changes that are sent within 6 s
+of a controllers' fault. It reported one that was sent 8 ms later and waited 1.113 s, where it allows 1 s. Other seeds could have such a wait and pass.
+
+The times suggest that the old session's lease was waited out from the join, and not from an earlier fence. The leader is patient with the stragglers of a mass return, which may be why.
+That was read from the trace and not proved. Neither the product nor the check was changed.
