@@ -138,7 +138,7 @@ At 21818dd, **one of the 200,000 seeds from 1599324350 failed**. That base was d
 
 ### Seed 1599383454 misses bounded wait
 
-It is open, and replays with `palisade-lab sim --seed 1599383454 --trace`. The code that it runs is as it was at df28157.
+It replays at 21818dd with `palisade-lab sim --seed 1599383454 --trace`.
 
 | seconds | |
 | --- | --- |
@@ -152,4 +152,7 @@ So one host held a barrier for 7.1 s after the cut, and for 6.85 s after the oth
 of a controllers' fault. It reported one that was sent 8 ms later and waited 1.113 s, where it allows 1 s. Other seeds could have such a wait and pass.
 
 The times suggest that the old session's lease was waited out from the join, and not from an earlier fence. The leader is patient with the stragglers of a mass return, which may be why.
-That was read from the trace and not proved. Neither the product nor the check was changed.
+That was half of it. The join itself came late because the keys that open a summons were kept only in the filter: after the flush the agent could not read the controllers' call, and sat out a dial.
+It now keeps them. The same seed joins at 26.77 s and passes, with the check unchanged, and `TestAHostFlushedInAnOutageIsServedSoonAfterIt` fails without the change.
+
+A host that reboots in an outage has no keys either, and still finds a controller at its own pace. And a dead one is fenced up to 3 s later after an outage, as after an election, which the guarantees had said only of elections.

@@ -80,6 +80,8 @@ type Core struct {
 	token     id.Token
 	memo      memo
 	checkedAt time.Time // when the filter's state was last read
+	// summonable is the last memo that had a panel, whose keys open a summons. It outlasts a flush of the filter.
+	summonable memo
 
 	// held is nil until this agent has given the filter a Reset, and after any error.
 	held   map[id.Tenant]bool
@@ -129,7 +131,8 @@ func (c *Core) checkFilter(now time.Time) error {
 	c.token, c.memo, c.held, c.lease, c.leasedUntil = s.Token, memo{}, nil, lease{}, time.Time{}
 	var m memo
 	if cbor.Unmarshal(s.Memo, &m) == nil && m.Epoch == s.Epoch {
-		c.memo, c.key = m, m.Key
+		c.key = m.Key
+		c.setMemo(m)
 	}
 	return nil
 }
@@ -148,8 +151,14 @@ func (c *Core) remember(m memo) error {
 	if m.Panel.ID != c.memo.Panel.ID {
 		c.lease.polls = nil
 	}
-	c.memo = m
+	c.setMemo(m)
 	return nil
+}
+
+func (c *Core) setMemo(m memo) {
+	if c.memo = m; len(m.Panel.Seats) > 0 {
+		c.summonable = m
+	}
 }
 
 // period is the time between renewals.

@@ -150,7 +150,7 @@ func (c *Core) poll(now time.Time) {
 
 // Datagram handles another host's request to this one as a witness, a witness's vouch, or a summons.
 func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
-	if s, ok := witness.Summoned(b, c.memo.Epoch, c.Host, c.memo.Panel, c.controllers); ok {
+	if s, ok := witness.Summoned(b, c.summonable.Epoch, c.Host, c.summonable.Panel, c.controllers); ok {
 		c.summoned(now, s)
 		return
 	}

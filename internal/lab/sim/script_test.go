@@ -165,6 +165,22 @@ func TestHostsAreServedSoonAfterAnOutage(t *testing.T) {
 	}
 }
 
+// The keys that open a summons are kept in the filter, and must not go with it.
+func TestAHostFlushedInAnOutageIsServedSoonAfterIt(t *testing.T) {
+	script(t, func(w *world) {
+		h := w.ordinary()
+		old := w.truth.Ledger().Host(h.id).Sessions[0].ID
+		w.cutAllFromHosts(12 * time.Second)
+		w.pass(9 * time.Second)
+		w.flushFilter(h)
+		w.pass(3 * time.Second)
+		w.await(time.Second, "the host's new session", func() bool {
+			s := h.agent.core.Status()
+			return s.Served && s.Session != old
+		})
+	})
+}
+
 // prepareSlowly gives a host no tenant, and an agent whose filter takes a time over each.
 func (w *world) prepareSlowly(d time.Duration) *host {
 	h := w.ordinary()
