@@ -121,6 +121,11 @@ func (f *Filter) open() (err error) {
 	if err := plumb(f.tunnel); err != nil {
 		return err
 	}
+	guard, err := startGuard(f.cfg.Log)
+	if err != nil {
+		return err
+	}
+	f.owned = append(f.owned, guard)
 	if err := f.adopt(); err != nil {
 		if !errors.Is(err, unix.ENOENT) {
 			f.cfg.Log.Warn("replacing the nftables tables that were left", "err", err)
@@ -129,32 +134,8 @@ func (f *Filter) open() (err error) {
 			return err
 		}
 	}
-	home, err := namespace.Current()
-	if err != nil {
-		return err
-	}
-	f.owned = append(f.owned, home)
-	f.sweeper.Go(func() { f.sweep(sweeping, home) })
+	f.sweeper.Go(func() { f.zones.sweep(sweeping, f.cfg.Log, f.stop) })
 	return nil
-}
-
-// sweep does, once a second, the work that is too slow for an update: it walks all devices, and all flows.
-func (f *Filter) sweep(conn *nft.Conn, home *namespace.Net) {
-	tick := time.NewTicker(time.Second)
-	defer tick.Stop()
-	for {
-		select {
-		case <-f.stop:
-			return
-		case <-tick.C:
-		}
-		if err := home.Do(func() error { return eachDevice(f.reisolate) }); err != nil {
-			f.cfg.Log.Warn("cannot check the ports' settings", "err", err)
-		}
-		if err := f.zones.clean(conn); err != nil {
-			f.cfg.Log.Warn("cannot delete the tracked flows of VMs that have gone", "err", err)
-		}
-	}
 }
 
 // Close lets go of the filter. The kernel goes on enforcing the policy until the lease ends.

@@ -179,6 +179,10 @@ func TestPortsStayClosedWhenTheirSettingsAreReset(t *testing.T) {
 				t.Errorf("%s has no reverse path check", device)
 			}
 		}
+		noIPv6, _ := isolation(PortName(p.server.ID))
+		if writeSetting(noIPv6, 0) == nil && !eventually(func() bool { n, _ := readSetting(noIPv6); return n == 1 }) {
+			t.Error("the port takes IPv6")
+		}
 		return nil
 	}))
 	h.Wipe()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -28,27 +29,12 @@ func isolate(device string) error {
 	return err
 }
 
-// reisolate undoes what other programs have set: udev applies the patterns of sysctl.d to every new device.
-func (f *Filter) reisolate(device string) error {
+func isIsolated(device string) bool {
 	noIPv6, ipv4 := isolation(device)
-	for _, name := range append(ipv4, noIPv6) {
-		if n, err := readSetting(name); err == nil && n != 1 { // A port that has just gone has no settings.
-			f.cfg.Log.Warn("another program has changed a setting that keeps VMs in; setting it again", "setting", name)
-			return isolate(device)
-		}
-	}
-	return nil
-}
-
-// eachDevice visits the tunnel device and the ports, by name.
-func eachDevice(visit func(string) error) error {
-	devices, err := os.ReadDir(settingsDir + "ipv4/conf")
-	for _, d := range devices {
-		if d.Name() == tunnelName || strings.HasPrefix(d.Name(), portPrefix) {
-			err = errors.Join(err, visit(d.Name()))
-		}
-	}
-	return err
+	return !slices.ContainsFunc(append(ipv4, noIPv6), func(name string) bool {
+		n, err := readSetting(name)
+		return err == nil && n != 1
+	})
 }
 
 func readSetting(name string) (uint32, error) {

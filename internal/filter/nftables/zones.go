@@ -1,8 +1,10 @@
 package nftables
 
 import (
+	"log/slog"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
 	"github.com/palisade-cloud/palisade/internal/id"
@@ -87,7 +89,6 @@ func (z *zoneTable) isIdle(zone uint16) bool {
 }
 
 // clean deletes the flows of the zones that are not in use, if they may have any, and frees them.
-// Otherwise a tenant could fill the table by replacing its VMs.
 func (z *zoneTable) clean(conn *nft.Conn) error {
 	z.mu.Lock()
 	retired, unknown := maps.Clone(z.taken), z.unknown
@@ -106,4 +107,21 @@ func (z *zoneTable) clean(conn *nft.Conn) error {
 		return swept && !inUse
 	})
 	return nil
+}
+
+// sweep deletes the flows of VMs that have gone, or a tenant could fill the table by replacing
+// its VMs. That means a walk of all flows, so it is kept out of updates and done at most once a second.
+func (z *zoneTable) sweep(conn *nft.Conn, log *slog.Logger, stop <-chan struct{}) {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for {
+		select {
+		case <-stop:
+			return
+		case <-tick.C:
+		}
+		if err := z.clean(conn); err != nil {
+			log.Warn("cannot delete the tracked flows of VMs that have gone", "err", err)
+		}
+	}
 }
