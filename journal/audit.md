@@ -7,7 +7,7 @@ reading either. It knows the manual, `--help`, the OpenAPI document and package 
 make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
 
-**It passed at 21818dd** (release 0.2.1) in all four [full runs](#runs), as it had at df28157, 94554ae and 09a2131. None of its findings is open, but the cause of the third was never proved.
+**It passed at 421971d** in all four [full runs](#runs), as it had at 21818dd, df28157, 94554ae and 09a2131. None of its findings is open, but the cause of the third was never proved.
 Reading df28157 found [two faults that it cannot see](#two-faults-found-by-reading). Both are mended as they were shown, but the one in the wall leaves an assumption.
 
 `--seed`, `--duration` and `--faults REGEXP` vary a run, and `--check FILE` judges a saved record again. It fails if a promise
@@ -116,6 +116,9 @@ A fifth, at df28157, asked what else covers these gaps. The tests were matched b
 A sixth, at 21818dd, found no new promise and one new assumption: that a host's tables and a port's reverse path check are never gone together. The rig removes only the tables.
 Nor does it flush a host during an outage, where [the simulation found a wait of over 6.5 s](simulation.md#seed-1599383454-misses-bounded-wait).
 
+A seventh, at 421971d, found no new promise. Two were narrowed: bounded wait now starts 3 s after an outage too, and a host that reboots in an outage is not served within a second of its end.
+The design makes neither exception. The rig neither flushes nor reboots a host in an outage, so its runs do not try that commit's fix; [scripts in the simulation do](simulation.md#the-fix-and-its-two-sentences-measured).
+
 ## It can fail
 
 `check_test.go` doctors a sound record in 35 ways, and each must break the promise that it should and no other. Eight more records, most at the edge of a limit, must pass. Against the
@@ -192,7 +195,7 @@ After three more fixes to the product, with the same audit on the same kind of m
 Each met all 29 kinds of fault and tested every promise. The longest waits were 6.31 s for one barrier, 7.90 s for two, 224 ms with no fault on,
 104 ms for a bystander, and 60 ms for a revocation beside a runaway. A majority became a quorum within 1.41 s.
 
-Before the last fix of release 0.2.1, with the same audit and method:
+Before the fix of the gateway's route, with the same audit and method:
 
 | seed | product | faults | changes | packets | broken |
 | --- | --- | --- | --- | --- | --- |
@@ -208,7 +211,7 @@ The longest waits were 6.31 s for one barrier, 8.11 s for two, 567 ms with no fa
 A majority became a quorum within 1.67 s. The three short waits are two to three times those at 94554ae, though within their 1 s. These were other machines, and the audit itself sent 7% fewer packets;
 the two commits were not compared on one machine, so the cause is not known.
 
-For release 0.2.1, again with the same audit and method:
+After that fix, again with the same audit and method:
 
 | seed | product | faults | changes | packets | broken |
 | --- | --- | --- | --- | --- | --- |
@@ -223,6 +226,20 @@ Each met all 29 kinds of fault and tested every promise. The least that a run ch
 The longest waits were 6.37 s for one barrier, 9.46 s for two, 430 ms with no fault on, 453 ms for a bystander, and 407 ms for a revocation beside a runaway. A majority became a quorum within 1.92 s.
 The bystander's and the revocation's have doubled again, and are still within their 1 s. Both come from seed 730342258; in 273081707, the only one with three controllers and not five, they were 152 ms and 103 ms.
 The machines were new ones again, and the cause is still not known.
+
+After the fix that keeps the keys of a summons, with the same audit and method:
+
+| seed | product | faults | changes | packets | broken |
+| --- | --- | --- | --- | --- | --- |
+| 127083 | 421971d | 33 | 24,776 | 970,520 | nothing |
+| 333896 | 421971d | 34 | 25,016 | 943,765 | nothing |
+| 403213 | 421971d | 33 | 25,289 | 971,513 | nothing |
+| 606288 | 421971d | 33 | 24,836 | 944,448 | nothing |
+
+Each met all 29 kinds of fault and tested every promise. The least that a run checked was 546,425 packets for one firewall, 44,571 for the wall, 12,685 in outages, 4,604 for "revocations never queue",
+4,673 waits behind a faulty host, 139 revocations beside the runaway, 48 requests for isolation and 6 bad rules. Each reused an address across tenants over 630 times.
+
+The longest waits were 6.32 s for one barrier, 10.02 s for two, 536 ms with no fault on, 216 ms for a bystander, and 221 ms for a revocation beside a runaway. A majority became a quorum within 1.51 s.
 
 ## Findings
 

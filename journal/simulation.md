@@ -156,3 +156,40 @@ That was half of it. The join itself came late because the keys that open a summ
 It now keeps them. The same seed joins at 26.77 s and passes, with the check unchanged, and `TestAHostFlushedInAnOutageIsServedSoonAfterIt` fails without the change.
 
 A host that reboots in an outage has no keys either, and still finds a controller at its own pace. And a dead one is fenced up to 3 s later after an outage, as after an election, which the guarantees had said only of elections.
+
+### The fix and its two sentences, measured
+
+The seed's faults differ after that earlier join, so its pass shows little. The scripted test is the evidence: with the fix taken out again, all six of its seeds fail.
+
+Old keys cannot make a packet pass or a change be confirmed. They are used only to read a summons, which prompts a renewal or a dial to a controller that the agent already knows.
+A key depends on the secret, the seat and the host, not on the panel. After a restore the old epoch's summonses are heeded until the new one has a panel, but its updates are still refused.
+
+The checker excuses 6 s after an outage, so random seeds do not hold the product to the two sentences that 421971d put in the guarantees. Scripts did, on seeds 0 to 99 with three voters and eight hosts. They are not in the repository.
+
+| story | stated | median | longest | over |
+| --- | --- | --- | --- | --- |
+| A host dies while all are cut from the controllers for 12 to 16 s. A barrier begins 3 s after the cut. | 6.5 s | 6.39 s | **6.63 s** | 15 |
+| The same, 4 s after | 6.5 s | 5.47 s | 6.42 s | 0 |
+| The same in a power cut, 3 s after the election | 6.5 s | 6.34 s | 6.47 s | 0 |
+| A host is flushed in a cut of 40 to 55 s. Time from its end to a lease. | 1 s | 0.15 s | 0.37 s | 0 |
+| The same, and its agent restarts | 1 s | 0.83 s | **3.35 s** | 32 |
+| The host reboots instead | 4.5 s | 0.85 s | 3.40 s | 0 |
+| The same, and one controller stays cut off | 4.5 s | 1.81 s | **7.87 s** | 16 |
+
+So as of 421971d both sentences were a little too strong. The leader's 3 s run from when it hears the witnesses again, not from the end of the cut. The 4.5 s are one dial and one pause,
+and each controller that stays silent can cost as much again. And the kept keys are in memory, so a flushed host whose agent restarts is like one that rebooted.
+
+### The run at 421971d
+
+**Two of the 200,000 seeds from 2370348518 failed.** The base was drawn at random and each seed run once, in under 8 minutes on four machines of 8 cores: 1,896 simulated hours,
+15.6 million changes and 403 million packets, of which 132 million had to pass and 87 million to be dropped. No packet passed wrongly, and no change was lost.
+
+In both, a healthy host of a silent controller still lacked a change after 1 s. Both fail in the same way at 21818dd, so the fix is not the cause.
+
+| seed | the controller falls silent | the last reachable host of any other controller fails | the change is logged |
+| --- | --- | --- | --- |
+| 2370404307 | 7.94 s, cut from the hosts | 8.50 s, cut off | 8.24 s |
+| 2370433151 | 11.99 s, paused | 12.19 s, powered off | 12.57 s |
+
+Both are among the quarter of seeds in which a firewall stops the controllers' datagrams, so no host was left to pass a summons on. The guarantees list that as a known gap, and allow 2 s.
+The check excuses it only if no such host exists when the controller's fault begins. The runs stop at the failure, so they do not show that the 2 s were kept. Neither the product nor the check was changed.
