@@ -19,28 +19,45 @@
 | df28157 | 92466922 | 470 s | eleven partitions, loss, delay | held; 1 healthy host fenced, and kept its lease | 9.6 ms |
 | df28157 | 79008805 | 310 s | four power cuts, four slow disks | held; 3,385 of 622,826 changes refused; no host fenced | 14.7 ms |
 | df28157 | 79064058 | 430 s | two clock steps, a replaced machine, a full disk | held; no host fenced | 5.2 ms |
+| 421971d | 34677678 | 470 s | eleven partitions, loss, delay | held; 2 healthy hosts fenced, and kept their leases | 6.2 ms |
+| 421971d | 83183513 | 310 s | four power cuts, four slow disks | held; 2,387 of 623,792 changes refused; no host fenced | 10.4 ms |
+| 421971d | 52549664 | 430 s | two clock steps, a replaced machine, a full disk | held; 2 healthy hosts fenced during the load, and kept their leases | 6.3 ms |
 
 The records of the first four are lost, and only these figures of the slowest change remain. At 09a2131 the only other run was 5 s at 240 hosts with no fault, to try the set-up.
 At 94554ae there was no other. Its runs had the same workloads and windows, on new machines of the same kind. The order of the faults was rebuilt from the earlier logs, and all 25 fell inside their windows.
 The idle round trip and the kernel filter's trials were not repeated then.
-At df28157 there was no other run either. The workloads, windows and order of faults were the same, again on new machines.
+At df28157 and at 421971d there was no other run either. The workloads, windows and order of faults were the same, each time on new machines.
 
-| | 93aacb8 | 09a2131 | 94554ae | df28157 |
-| --- | --- | --- | --- | --- |
-| Power cut of one controller | 2.8 s | 1.0 s | 1.0 s | 1.7 s |
-| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused | 14.4 s, 4,603 refused | 18.5 s, 3,385 refused |
-| Full disk | 1.3 s | 0.7 s | 0.6 s | 1.1 s |
-| Replaced machine | 2.7 s | 2.7 s | 2.7 s | 2.9 s |
-| One slow disk | | 3.6 s | 2.5 s | 2.8 s |
-| Three slow disks | | 0.5 s | 0.5 s | 0.7 s |
-| Partition of one controller | | 3.0 s | 3.1 s | 3.2 s |
-| A sixth of the hosts unheard | | 10.6 s | 11.4 s | 11.4 s |
-| All hosts cut off | | 11.5 s | 11.6 s | 12.0 s |
-| 2% loss | | 3.4 s | 3.3 s | 3.4 s |
-| 50 ms of delay | | 2.9 s | 2.2 s | 2.5 s |
-| Clock steps | | 0.14 s | 0.17 s | 0.25 s |
+| | 93aacb8 | 09a2131 | 94554ae | df28157 | 421971d |
+| --- | --- | --- | --- | --- | --- |
+| Power cut of one controller | 2.8 s | 1.0 s | 1.0 s | 1.7 s | 1.3 s |
+| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused | 14.4 s, 4,603 refused | 18.5 s, 3,385 refused | 19.1 s, 2,258 refused |
+| Full disk | 1.3 s | 0.7 s | 0.6 s | 1.1 s | 1.1 s |
+| Replaced machine | 2.7 s | 2.7 s | 2.7 s | 2.9 s | 2.8 s |
+| One slow disk | | 3.6 s | 2.5 s | 2.8 s | 12.3 s, 129 refused |
+| Three slow disks | | 0.5 s | 0.5 s | 0.7 s | 0.6 s |
+| Partition of one controller | | 3.0 s | 3.1 s | 3.2 s | 4.3 s |
+| A sixth of the hosts unheard | | 10.6 s | 11.4 s | 11.4 s | 11.5 s |
+| All hosts cut off | | 11.5 s | 11.6 s | 12.0 s | 12.1 s |
+| 2% loss | | 3.4 s | 3.3 s | 3.4 s | 3.4 s |
+| 50 ms of delay | | 2.9 s | 2.2 s | 2.5 s | 2.4 s |
+| Clock steps | | 0.14 s | 0.17 s | 0.25 s | 0.24 s |
 
 Twice as many changes were refused at 94554ae after the power cut of all three. With one trial each we cannot tell a cause from chance, and we did not trace it.
+
+## What we saw at 421971d
+
+- **The leader's slow disk cost 12.3 s and 129 refusals, against 2.8 s and none at df28157.** For those 10 s the cluster answered about 370 changes a second, against about 1,700, and 16,761 were waiting at the end.
+  The leader kept its office. The three controllers told 1,129 requests that they could not reach a majority, which none had done under that fault at df28157.
+  The commits between the two change only what runs on hosts, so the fault's cost probably varies this much from trial to trial. A snapshot that competed for the 20 operations would explain it, but the logs do not say, and we did not trace it.
+- **Two healthy hosts were fenced with no fault,** 3 s into the third run's load. Both ran on one machine, the one with the longest idle round trip from two of the controllers.
+  Each was summoned, left the leader, gave up on a second controller about 0.2 s later, and was fenced within 0.6 s of leaving. Both had joined again 0.3 s after the fence. We did not trace why they were late.
+- **The power cut of all three cost 19.1 s, the worst so far.** A leader was known 4.2 s after the restart, and the backlog had passed 18,000 changes.
+- **One two-way cut of a leader cost 4.3 s.** The other eight partitions of one controller cost 3.1 s.
+- **All 25 faults began and ended inside their windows.** Each step of the schedule waited for the bench's own clock, and none drifted.
+  The leader's machine was destroyed 4 s later than at df28157, and replaced after 70 s instead of 65.
+- **A full disk stopped the leader after 25 s,** against 14 s at df28157.
+- **The idle round trip** was 0.9 to 3.3 ms, and the load took 21 to 22 s.
 
 ## What we saw at df28157
 
@@ -54,12 +71,13 @@ Twice as many changes were refused at 94554ae after the power cut of all three. 
 
 ## The kernel filter between machines
 
-One fleet at each commit, and each trial once. All four trials passed both times.
+One fleet at each commit, and each trial once. All four trials passed every time.
 
 | commit | installed | revocation enforced in | last line to arrive left before the command returned | later lines, none of which arrived |
 | --- | --- | --- | --- | --- |
 | 09a2131 | the binary, copied in | 14 ms | 7 ms | 1,844 |
 | df28157 | the .deb, with `dpkg` | 32 ms | 16 ms | 1,807 |
+| 421971d | an earlier .deb, with the binary copied over it; machines of 2 cores instead of 4 | 21 ms | 10 ms | 1,832 |
 
 ## What we learned at 09a2131
 
@@ -102,3 +120,13 @@ At df28157, once each again:
 
 So the longer allowance makes such fences rare, and does not end them. The fenced host left the leader, gave up on a second controller 0.44 s later, and was fenced 0.3 s after that.
 It joined again 0.45 s after learning of the fence. The hosts' logs show 4,001 sessions in that run and 4,000 in each of the others, which agrees with one fence.
+
+At 421971d, once each again:
+
+| fault | connections given up after a summons | hosts fenced |
+| --- | --- | --- |
+| 2% loss, 10 to 20 ms | 1,683 | 2 |
+| 50 ms, no loss | 66 | 0 |
+
+One host gave up two connections in a row and the other three. They were fenced 1.0 and 0.8 s after first leaving, and had joined again 0.8 and 0.5 s after the fence.
+The hosts' logs show 4,002 sessions in that run, 4,000 in the run of power cuts, and 4,002 in the third, which agrees with the controllers' logs.
