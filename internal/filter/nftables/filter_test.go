@@ -3,6 +3,7 @@ package nftables
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net"
 	"os/exec"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/filter/filtertest"
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/namespace"
 	"github.com/palisade-cloud/palisade/internal/packet"
 	"github.com/palisade-cloud/palisade/internal/policy"
 )
@@ -191,6 +193,32 @@ func TestPortsStayClosedWhenTheirSettingsAreReset(t *testing.T) {
 	if escaped.Load() {
 		t.Error("a VM's packet reached its host, or left it untunnelled")
 	}
+}
+
+// So much news overflows the guard's socket.
+func TestABurstOfResetsIsRepaired(t *testing.T) {
+	t.Parallel()
+	const ports = 300
+	h := newTestNetwork(t, nil).addHost(1)
+	must(t, h.net.Do(func() error {
+		for vm := range id.VM(ports) {
+			must(t, namespace.Link(namespace.End{Name: PortName(vm)}, namespace.End{Name: fmt.Sprint("far", uint64(vm))}, h.guests, packet.MTU))
+			must(t, Attach(vm, filtertest.Pool.Addr+policy.Addr(vm)))
+		}
+		for range 3 {
+			for _, setting := range []string{"ipv6/conf/%s/disable_ipv6", "ipv4/conf/%s/rp_filter"} {
+				for vm := range id.VM(ports) {
+					_ = writeSetting(fmt.Sprintf(setting, PortName(vm)), 0) // The kernel may have no IPv6.
+				}
+			}
+			for vm := range id.VM(ports) {
+				if !eventually(func() bool { return isIsolated(PortName(vm)) }) {
+					return fmt.Errorf("%s stays open", PortName(vm))
+				}
+			}
+		}
+		return nil
+	}))
 }
 
 func TestTheGatewaysAddressLeadsNoVMToAnother(t *testing.T) {

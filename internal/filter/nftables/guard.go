@@ -3,10 +3,12 @@ package nftables
 import (
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -14,6 +16,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/namespace"
 )
+
+// sweepEvery bounds the time until src_valid_mark is set again, of which the kernel gives no news. Without it packets are dropped.
+const sweepEvery = 2 * time.Minute
 
 // A guard isolates a device again when another program undoes that: udev applies the patterns of sysctl.d to every new device.
 // It waits for the kernel's news, since a lookup in /proc/sys/net slows with every namespace on the machine.
@@ -34,19 +39,26 @@ func startGuard(log *slog.Logger) (_ *guard, err error) {
 	if g.news, err = nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_IFINFO); err != nil {
 		return nil, errors.Join(err, g.home.Close())
 	}
-	g.done.Go(func() {
-		g.repair(isolateAll)
-		for !g.closed.Load() {
-			messages, _, err := g.news.Receive()
-			if err != nil { // Some news was lost.
-				g.repair(isolateAll)
-			}
-			for _, m := range messages {
-				g.repair(func() error { return g.check(changedDevice(m)) })
-			}
-		}
-	})
+	g.done.Go(g.run)
 	return g, nil
+}
+
+func (g *guard) run() {
+	for sweepAt := time.Now(); !g.closed.Load(); {
+		// Only a timeout starts a sweep. After an overflow the kernel drops news, unannounced, until all the rest has been read.
+		timeout := unix.NsecToTimeval(max(time.Until(sweepAt), 10*time.Millisecond).Nanoseconds())
+		_ = g.news.SetReceiveTimeout(&timeout) // only stores it
+		messages, _, err := g.news.Receive()
+		if errors.Is(err, unix.EAGAIN) {
+			g.repair(func() error { return eachDevice(isolate) })
+			sweepAt = time.Now().Add(sweepEvery/2 + rand.N(sweepEvery/2))
+		} else if err != nil {
+			sweepAt = time.Now()
+		}
+		for _, m := range messages {
+			g.repair(func() error { return g.check(changedDevice(m)) })
+		}
+	}
 }
 
 func (g *guard) Close() error {
@@ -55,8 +67,6 @@ func (g *guard) Close() error {
 	g.done.Wait()
 	return g.home.Close()
 }
-
-func isolateAll() error { return eachDevice(isolate) }
 
 func (g *guard) repair(f func() error) {
 	if g.closed.Load() {
