@@ -26,7 +26,15 @@ Our first answer was a warning in the guide. A test then showed that the two tog
 | --- | --- |
 | Set `conf.all.rp_filter`, since the kernel takes the greater of the two | It changes the operator's other devices. |
 | A routing rule for each port | The rules are a list that every packet walks, and delivery to the host comes before them. |
-| Read each port's settings every second, and set them again | Chosen. It also undoes a restart of systemd-sysctl. A second remains in which a flush would let a VM out, and all the time that the agent is down. |
+| Read each port's settings every second, and set them again | Built first (df28157), and removed; see below. |
+| Set them again when the kernel says that they changed | Chosen. It also undoes a restart of systemd-sysctl. A flush would still let a VM out while the agent is down. |
+
+**Polling passed the whole suite, and broke the bench.** We had guessed 10 µs a read. With four clusters of 40 kernel hosts side by side, the hosts took 6.5 cores in place of 2.5, the load 52 s in place of 16,
+and all three seeds of `host-faults` lost 10 healthy leases and dropped 591 to 3,176 allowed probes. `laptop` did not finish. We think that lookups in `/proc/sys/net` slow with the number of namespaces, and took no profile.
+With the kernel's news (c601dc3) the same four seeds passed, and a reset is undone in 1 to 2 ms.
+
+**That lost news in a burst.** Resetting two settings on 250 ports left 10 to 52 open in each of ten tries: after an overflow the kernel drops news unannounced until the socket is empty, and we swept before emptying it.
+981d130 sweeps afterwards, and also every minute or two, since `src_valid_mark` makes no news.
 
 ## The upgrade from 0.1.0
 

@@ -133,7 +133,7 @@ The first run passed 2 GB in its seventh minute, and was stopped, unchecked, to 
 158 ms, and every promise held. Its memory peaked at 1,968 MiB, but was not flat: it still rose by about 10 MiB a minute. Each tenant keeps its newest audit entries and receipts, and quiet
 tenants fill theirs slowly, so it may level off. We did not run long enough to see, and took no heap profile.
 
-## The final runs
+## The runs of release 0.2.0
 
 Before them, on machines of the same kind:
 
@@ -174,6 +174,32 @@ Each machine logged its CPU time and TCP counters every second, to explain the s
 - **Run 5's came at 100 s**, when the driver and one controller each counted 52 TCP timeouts in one second.
 - **The kills cost nothing that shows.** They cut off 950 to 1,020 hosts, and no change due in the next 30 s took over 400 ms. The replica came back by the leader's snapshot.
 - **The first load still gets hosts fenced**: 9 to 176 in each run at 20,000 hosts. None lost its lease, and none was fenced after the load.
+
+## Release 0.2.1
+
+The controllers had hardly changed, so we expected the figures above again. Three sets of machines of the same kind gave much worse ones. Their round trip was twice as long, and the same work took a third to a half more CPU.
+Each set's runs were fixed beforehand, but for 09a2131 on set A, which we added to tell the code from the machines. It was the machines.
+
+| set, round trip | commit | workload | seed | p50 | p99 | slowest | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A, 2.8 ms | df28157 | x5 | 797649746, 295363464, 884981194 | 147, 145, 136 | 429, 439, 433 | 1,106, 1,083, 1,976 | 38 |
+| | | a replica killed | 424539490, 714654222, 251252603 | 159, 148, 152 | 544, 550, 725 | 2,057, 1,924, 1,705 | 38 |
+| | | x5, with the profiler | 690007198 | 154 | 459 | 2,304 | 37 |
+| | 09a2131 | x5 | 1054061842 | 145 | 475 | 1,544 | 39 |
+| B, 3.1 ms | 21818dd | x5 | **482249330**, 328969648, **164361087** | 556, 197, 299 | 29,619, 911, 11,293 | never, 2,180, 20,342 | 43 to 46 |
+| | | a replica killed | 492586519, 934037689, 311802443 | 186, 228, 174 | 782, 1,122, 710 | 2,081, 2,074, 1,732 | 41 to 44 |
+| | | x5, with the profiler | 874592996 | 154 | 470 | 1,664 | 40 |
+| | | peak, 8 controllers | 596476914, 101053351, 1064403253 | 54, 54, 55 | 128, 128, 128 | 200, 253, 194 | 12 |
+| | | peak, 3 controllers | 56562112, 526759832, 505152946 | 87, 89, 81 | 188, 192, 179 | 269, 262, 650 | 6 |
+| | | the same for 30 minutes | 846521981 | 79 | 172 | 371 | 5.7 |
+| C, 2.6 ms; hosts on 8 cores | 421971d | x5 | 442199343, 68945442, 46922399 | 121, 119, 134 | 364, 339, 428 | 939, 763, 907 | 36 to 38 |
+
+**The two runs in bold broke bounded wait and no needless drop.** In the first, 7,179 changes were refused and 3,258 never answered. We suspected a slow controller, since two were losing a core each to their neighbours.
+But in the second, every host that learned of a fence in the first 18 s was on one machine, which had 3 to 7% of its CPU idle. Its hosts were summoned, and two that we traced each gave up five connections in 1.3 s, which took more of that CPU.
+They were fenced, joined again, and were fenced again, for about 25 s. In the first run five machines did the same.
+
+So a summons assumes that the controller is at fault, and a starved host pays for that guess. A real host shares its cores with no other agent, but its guests could starve it likewise. Nothing was fixed.
+Set C was to test the cause, and held; it also had other machines throughout, and set A had held on 4 cores, so it proves little.
 
 ## Faults
 
