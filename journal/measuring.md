@@ -19,7 +19,7 @@ We froze the code five times, since each independent check found something, and 
 | 21818dd | a routing rule; the check of a host's kind | events, faults at 4,000 hosts, rates, 250 and 1,000 hosts |
 | 421971d | an agent keeps its summons keys through a flush | [faults on separate machines](machine-faults.md) |
 | c601dc3 | the guard of the ports' settings | the peak, OVN, the kernel filter, one agent, the CLI, shapes, 2,000 hosts |
-| 981d130 | that guard after an overflow | none |
+| 981d130 | that guard after an overflow | a second pass of the small kernel clusters |
 
 - `address-reuse`, `fanout-storm` and `restart-failover` ran three times each at 21818dd, in turn with 0.2.0, and three times at df28157. All 27 runs held, and the releases do not differ.
   The slowest change of `fanout-storm` was about 7 to 8 s in six runs and 20 to 21 s in three, one of each commit. We did not trace those.

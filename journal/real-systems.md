@@ -34,7 +34,11 @@ and all three seeds of `host-faults` lost 10 healthy leases and dropped 591 to 3
 With the kernel's news (c601dc3) the same four seeds passed, and a reset is undone in 1 to 2 ms.
 
 **That lost news in a burst.** Resetting two settings on 250 ports left 10 to 52 open in each of ten tries: after an overflow the kernel drops news unannounced until the socket is empty, and we swept before emptying it.
-981d130 sweeps afterwards, and also every minute or two, since `src_valid_mark` makes no news.
+981d130 sweeps afterwards, and also every minute or two, since `src_valid_mark` makes no news. No port then stayed open in 33 bursts, which were undone in 79 to 148 ms.
+News every 5 ms from any device still puts that sweep off for as long as it lasts.
+
+**At 981d130 the same four seeds did not all pass.** `host-faults` with seed 106575054 had two changes wait 5.6 and 5.9 s where the checker allows 5, and 646801127 left one VM's creation unanswered, which breaks no promise.
+Both came in the reboot that starts at 21 s. With four clusters on the machine it took 6 s in place of 3, as it had at c601dc3, and held back the next fault's start. That may be the cause; we did not trace it, and did not run it again.
 
 ## The upgrade from 0.1.0
 
