@@ -121,7 +121,7 @@ func (f *Filter) open() (err error) {
 	if err := plumb(f.tunnel); err != nil {
 		return err
 	}
-	guard, err := startGuard(f.cfg.Log)
+	guard, err := startGuard(f.cfg.Log, sweepEvery)
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/mdlayher/socket"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -21,80 +23,125 @@ import (
 const sweepEvery = 2 * time.Minute
 
 // A guard isolates a device again when another program undoes that: udev applies the patterns of sysctl.d to every new device.
-// It waits for the kernel's news, since a lookup in /proc/sys/net slows with every namespace on the machine.
+// It waits for the kernel's news, since reading a setting slows with the namespaces on the machine: see BenchmarkReadSetting.
 type guard struct {
 	log    *slog.Logger
+	every  time.Duration
 	home   *namespace.Net
-	news   *nl.NetlinkSocket
+	news   *socket.Conn
 	closed atomic.Bool
 	done   sync.WaitGroup
 }
 
-// startGuard guards the devices of the calling thread's network namespace.
-func startGuard(log *slog.Logger) (_ *guard, err error) {
-	g := &guard{log: log}
+// startGuard guards the devices of the calling thread's network namespace, and sweeps them all at least every so often.
+func startGuard(log *slog.Logger, every time.Duration) (_ *guard, err error) {
+	g := &guard{log: log, every: every}
 	if g.home, err = namespace.Current(); err != nil {
 		return nil, err
 	}
-	if g.news, err = nl.Subscribe(unix.NETLINK_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_IFINFO); err != nil {
+	if g.news, err = socket.Socket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE, "netlink", nil); err != nil {
 		return nil, errors.Join(err, g.home.Close())
+	}
+	const groups = 1<<(unix.RTNLGRP_IPV4_NETCONF-1) | 1<<(unix.RTNLGRP_IPV6_IFINFO-1)
+	if err := g.news.Bind(&unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: groups}); err != nil {
+		return nil, errors.Join(err, g.Close())
 	}
 	g.done.Go(g.run)
 	return g, nil
 }
 
-func (g *guard) run() {
-	for sweepAt := time.Now(); !g.closed.Load(); {
-		// Only a timeout starts a sweep. After an overflow the kernel drops news, unannounced, until all the rest has been read.
-		timeout := unix.NsecToTimeval(max(time.Until(sweepAt), 10*time.Millisecond).Nanoseconds())
-		_ = g.news.SetReceiveTimeout(&timeout) // only stores it
-		messages, _, err := g.news.Receive()
-		if errors.Is(err, unix.EAGAIN) {
-			g.repair(func() error { return eachDevice(isolate) })
-			sweepAt = time.Now().Add(sweepEvery/2 + rand.N(sweepEvery/2))
-		} else if err != nil {
-			sweepAt = time.Now()
-		}
-		for _, m := range messages {
-			g.repair(func() error { return g.check(changedDevice(m)) })
-		}
-	}
-}
-
 func (g *guard) Close() error {
 	g.closed.Store(true)
-	g.news.Close()
+	err := g.news.Close()
 	g.done.Wait()
-	return g.home.Close()
+	return errors.Join(err, g.home.Close())
 }
 
-func (g *guard) repair(f func() error) {
-	if g.closed.Load() {
-		return
-	}
-	if err := g.home.Do(f); err != nil && !errors.Is(err, unix.ENOENT) { // A port may just have gone.
-		g.log.Warn("cannot isolate a device again", "err", err)
+func (g *guard) run() {
+	buf := make([]byte, 16<<10)
+	for !g.closed.Load() {
+		next := g.every/2 + rand.N(g.every/2)
+		if !g.repair(netlink.LinkList) {
+			next = min(next, time.Second)
+		}
+		if err := g.follow(buf, time.Now().Add(next)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			g.discardNews()
+		}
 	}
 }
 
-func (g *guard) check(index int) error {
-	if index <= 0 {
-		return nil
-	}
-	link, err := netlink.LinkByIndex(index)
-	if _, gone := errors.AsType[netlink.LinkNotFoundError](err); gone {
-		return nil
-	} else if err != nil {
+// follow repairs the devices that the news names, until some of it is lost or the deadline passes, however much is waiting.
+func (g *guard) follow(buf []byte, deadline time.Time) error {
+	if err := g.news.SetReadDeadline(deadline); err != nil {
 		return err
 	}
-	device := link.Attrs()
-	if !isOurs(device.Name) || isIsolated(device.Name) {
-		return nil
+	for {
+		n, err := g.news.Read(buf)
+		if err != nil {
+			return err
+		}
+		messages, err := syscall.ParseNetlinkMessage(buf[:n])
+		if err != nil {
+			return err
+		}
+		for _, m := range messages {
+			if index := changedDevice(m); index > 0 {
+				g.repair(func() ([]netlink.Link, error) { return linkAt(index) })
+			}
+		}
 	}
-	if device.Flags&net.FlagUp != 0 { // One that is down has yet to be attached.
-		g.log.Warn("another program has changed a setting that keeps VMs in; setting it again", "device", device.Name)
+}
+
+// discardNews reads the socket dry. After an overflow the kernel drops news, unannounced, until
+// that is done, so only a sweep that starts afterwards misses nothing.
+func (g *guard) discardNews() {
+	raw, err := g.news.SyscallConn()
+	if err != nil {
+		return
 	}
-	return isolate(device.Name)
+	_ = raw.Control(func(fd uintptr) { // fails only once the socket is closed
+		for err == nil || errors.Is(err, unix.ENOBUFS) {
+			_, _, err = unix.Recvfrom(int(fd), nil, unix.MSG_DONTWAIT)
+		}
+	})
+}
+
+// repair isolates those listed devices that need it. It reports whether the list was whole.
+func (g *guard) repair(list func() ([]netlink.Link, error)) (whole bool) {
+	err := g.home.Do(func() error {
+		links, err := list()
+		if whole = err == nil; errors.Is(err, netlink.ErrDumpInterrupted) {
+			err = nil
+		}
+		for _, link := range links {
+			device := link.Attrs()
+			if g.closed.Load() || !isOurs(device.Name) || isIsolated(device.Name) {
+				continue
+			}
+			if device.Flags&net.FlagUp != 0 { // One that is down has yet to be attached.
+				g.log.Warn("another program has changed a setting that keeps VMs in; setting it again", "device", device.Name)
+			}
+			if failed := isolate(device.Name); !errors.Is(failed, unix.ENOENT) { // A port may just have gone.
+				err = errors.Join(err, failed)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		g.log.Warn("cannot isolate a device again", "err", err)
+	}
+	return whole
+}
+
+// linkAt lists the device with an index, if it is still there.
+func linkAt(index int) ([]netlink.Link, error) {
+	link, err := netlink.LinkByIndex(index)
+	if _, gone := errors.AsType[netlink.LinkNotFoundError](err); gone {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return []netlink.Link{link}, nil
 }
 
 // changedDevice is the index of the device whose settings a message tells of. It is not positive for all devices, or none.

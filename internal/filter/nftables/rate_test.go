@@ -42,18 +42,18 @@ func shell(script string, args ...any) error {
 	return nil
 }
 
-// socket is a UDP socket that Go does not poll: waking a poller would cost more than the packet.
-type socket struct {
+// openSocket is a UDP socket that Go does not poll: waking a poller would cost more than the packet.
+type udpSocket struct {
 	fd   int
 	addr *unix.SockaddrInet4
 }
 
 // talker makes a VM with an IP stack, and returns a socket in it.
-func talker(b *testing.B, host *namespace.Net, vm policy.VM, plain bool) socket {
+func talker(b *testing.B, host *namespace.Net, vm policy.VM, plain bool) udpSocket {
 	guest, err := namespace.New()
 	must(b, err)
 	b.Cleanup(func() { guest.Close() })
-	conn := socket{addr: &unix.SockaddrInet4{Addr: vm.Addr.IP().As4(), Port: 53}}
+	conn := udpSocket{addr: &unix.SockaddrInet4{Addr: vm.Addr.IP().As4(), Port: 53}}
 	up := func() error {
 		return guest.Do(func() (err error) {
 			conn.fd, err = unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
@@ -76,7 +76,7 @@ func talker(b *testing.B, host *namespace.Net, vm policy.VM, plain bool) socket 
 }
 
 // talkers builds two hosts, and returns sockets in a VM on the first, in another there, and in one on the second.
-func talkers(b *testing.B, plain bool) (conns [3]socket) {
+func talkers(b *testing.B, plain bool) (conns [3]udpSocket) {
 	n, c := newTestNetwork(b, nil), newCrowd()
 	vms := []policy.VM{c.vms[0][0], c.vms[0][crowdHosts], c.vms[0][1]}
 	c.rules[0] = append(c.rules[0], add(large, allEgress), add(large, ingress(large, policy.UDP, 53, 53)))
@@ -108,12 +108,12 @@ func talkers(b *testing.B, plain bool) (conns [3]socket) {
 // from VM to VM. Short turns with the plain ruleset and with the filter alternate, so that both meet the same noise.
 func BenchmarkPacketRate(b *testing.B) {
 	const burst, turn = 100, 50
-	both := [2][3]socket{talkers(b, true), talkers(b, false)}
+	both := [2][3]udpSocket{talkers(b, true), talkers(b, false)}
 	for peer, name := range []string{1: "OneHost", 2: "TwoHosts"}[1:] {
 		b.Run(name, func(b *testing.B) {
 			runtime.LockOSThread()
 			buf := make([]byte, 18)
-			carry := func(from, to socket, n int) (sending time.Duration) {
+			carry := func(from, to udpSocket, n int) (sending time.Duration) {
 				start := time.Now()
 				for range n {
 					_ = unix.Sendto(from.fd, buf, 0, to.addr) // The read misses it.
