@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
 )
@@ -124,6 +125,32 @@ func DeleteDevice(name string) error {
 		return nil
 	}
 	return err
+}
+
+// DeleteDevices deletes the devices of the calling thread's namespace whose names match, all in one request.
+// The kernel then waits for its readers once, where DeleteDevice has it wait for each device.
+func DeleteDevices(match func(name string) bool) error {
+	const doomed = 0x70616c69 // a device group that nobody else is likely to use
+	devices, err := net.Interfaces()
+	if err != nil {
+		return err
+	}
+	for _, d := range devices {
+		if !match(d.Name) {
+			continue
+		}
+		err := netlink.LinkSetGroup(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: d.Index}}, doomed)
+		if err != nil && !errors.Is(err, unix.ENODEV) {
+			return fmt.Errorf("deleting %s: %w", d.Name, err)
+		}
+	}
+	request := nl.NewNetlinkRequest(unix.RTM_DELLINK, unix.NLM_F_ACK)
+	request.AddData(nl.NewIfInfomsg(unix.AF_UNSPEC))
+	request.AddData(nl.NewRtAttr(unix.IFLA_GROUP, nl.Uint32Attr(doomed)))
+	if _, err := request.Execute(unix.NETLINK_ROUTE, 0); err != nil && !errors.Is(err, unix.ENODEV) {
+		return fmt.Errorf("deleting devices: %w", err)
+	}
+	return nil
 }
 
 // Life names the calling thread's namespace, and differs from that of any other, even after a reboot.

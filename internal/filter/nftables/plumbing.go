@@ -113,21 +113,10 @@ func Remove() error {
 	var b nft.Batch
 	b.DeleteTable(table)
 	b.DeleteTable(gate)
-	return errors.Join(conn.Commit(&b), eachDevice(namespace.DeleteDevice))
+	return errors.Join(conn.Commit(&b), namespace.DeleteDevices(isOurs))
 }
 
 func isOurs(device string) bool { return device == tunnelName || strings.HasPrefix(device, portPrefix) }
-
-// eachDevice visits the tunnel device and the ports, by name.
-func eachDevice(visit func(string) error) error {
-	devices, err := net.Interfaces()
-	for _, d := range devices {
-		if isOurs(d.Name) {
-			err = errors.Join(err, visit(d.Name))
-		}
-	}
-	return err
-}
 
 func oneAddress(a netip.Addr) *net.IPNet { return netlink.NewIPNet(a.AsSlice()) }
 

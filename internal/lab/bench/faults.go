@@ -127,6 +127,9 @@ func (r *run) injectFaults(ctx context.Context) error {
 			f.undoing, f.undone = before, fleet.Now()
 			r.say("fault %d ends", s.n)
 		}
+		if took := fleet.Now().Sub(before); took > time.Second {
+			r.say("that step took %.1f s: the record dates a fault from the end of its step, and later steps wait", took.Seconds())
+		}
 		r.aimProbes(f)
 	}
 	return nil
