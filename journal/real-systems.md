@@ -30,15 +30,40 @@ Our first answer was a warning in the guide. A test then showed that the two tog
 | Set them again when the kernel says that they changed | Chosen. It also undoes a restart of systemd-sysctl. A flush would still let a VM out while the agent is down. |
 
 **Polling passed the whole suite, and broke the bench.** We had guessed 10 µs a read. With four clusters of 40 kernel hosts side by side, the hosts took 6.5 cores in place of 2.5, the load 52 s in place of 16,
-and all three seeds of `host-faults` lost 10 healthy leases and dropped 591 to 3,176 allowed probes. `laptop` did not finish. We think that lookups in `/proc/sys/net` slow with the number of namespaces, and took no profile.
+and all three seeds of `host-faults` lost 10 healthy leases and dropped 591 to 3,176 allowed probes. `laptop` did not finish. We took no profile. `BenchmarkReadSetting` later gave 15 µs a read alone, 21 µs beside 80 other namespaces and 52 µs beside the 320 of that arrangement (middle of three, one reader).
+So reads do slow with the namespaces, but 19,200 a second at that price are one core, where the four clusters lost 16. Readers may contend; we did not measure that.
 With the kernel's news (c601dc3) the same four seeds passed, and a reset is undone in 1 to 2 ms.
 
 **That lost news in a burst.** Resetting two settings on 250 ports left 10 to 52 open in each of ten tries: after an overflow the kernel drops news unannounced until the socket is empty, and we swept before emptying it.
 981d130 sweeps afterwards, and also every minute or two, since `src_valid_mark` makes no news. No port then stayed open in 33 bursts, which were undone in 79 to 148 ms.
-News every 5 ms from any device still puts that sweep off for as long as it lasts.
+News every 5 ms from any device still put that sweep off for as long as it lasted, and the sweep wrote blindly and logged nothing.
+Since df7a3bb it runs at its deadline, reads before it writes, and follows an overflow as soon as a read that does not wait finds the socket empty.
 
 **At 981d130 the same four seeds did not all pass.** `host-faults` with seed 106575054 had two changes wait 5.6 and 5.9 s where the checker allows 5, and 646801127 left one VM's creation unanswered, which breaks no promise.
-Both came in the reboot that starts at 21 s. With four clusters on the machine it took 6 s in place of 3, as it had at c601dc3, and held back the next fault's start. That may be the cause; we did not trace it, and did not run it again.
+Release 0.2.1 went out with that untraced.
+
+## A power cut that took six seconds
+
+We suspected the guard, and the reboot that starts at 21 s. It was the wipe that follows, and the fault was the bench's. Times are the bench's, matched to the leader's log:
+
+| s | what happened |
+| --- | --- |
+| 38.0 | The `laptop` cluster beside it ends, and deletes its 1,200 ports one by one, until 45.0. |
+| 38.4 | The wipe kills host-30's agent, and starts to delete its ports one by one. |
+| 38.9, 39.3 | The two changes are sent. |
+| 39.6 | The leader fences host-30. |
+| 44.5 | Its last port is gone. The record dates the wipe from here, more than 5 s after both changes, so it excuses neither. |
+| 44.8 | Its lease is lost, and both changes are answered within 20 ms. It held them for 6.4 s from its death, where 6.5 are promised. |
+
+The kernel waits for each device that it deletes (27 and 46 ms in two tries), and all namespaces share its locks. So a power cut took 3 s in release 0.2.0 as well, and there too every later step ran late:
+the reboot and the wipe, which the workload starts together, began 3 s apart. The guard's part was to lengthen the load, from 11.4 to 14.0 s for 4,800 ports in one kernel (one round of four clusters each way), and it was not running on a host being cut.
+Release 0.2.1, run again on a busier machine, took 7.5 to 9.3 s for the wipe, again while `laptop` was being taken down. None of those four runs reached a verdict: their hosts did not stop within 10 s.
+
+6611781 deletes a host's devices in one request: 100 ports take 0.1 s where they took 2.6. The checker and the workloads were not touched. In the same arrangement, all of 12 runs of `host-faults` and 4 of `laptop` then held every promise,
+with no change unanswered. Both old seeds ran twice, 627703397 once, and seven were new. The eight runs of `laptop` that timed the load held too.
+
+The unanswered creation was an answer of `vm_failed`. Its logs were not kept, but the second run of 0.2.1 gave two, each in the instant when the wiped host lost its lease: "the change is enforced, but VM vm-1241 is unreachable".
+A VM that has run is not moved, since it may have a disk there. We infer that it started while its creation waited behind the rebooted host, and that its own host was then wiped.
 
 ## The upgrade from 0.1.0
 
