@@ -122,6 +122,44 @@ At 20,000 changes a second and 4,000 hosts, on 24 cores, 12,400 a second were en
 held. Each controller had four Ps, of which its two pumps kept two, and the API and the log filled the others. On 8 cores with 1,000 hosts that rate broke Bounded wait for
 3, 1 and 0 of 320,000 changes in three runs, and for 3 with the dearer request.
 
+## Swamped controllers
+
+On a slow 32-core machine, 30,000 changes a second broke Bounded wait 501 times (seed 588093231). We ran that seed on a slower one with each stage and each retry
+timed, and it broke 18,404 times. The controllers used all of their 12 cores. The median host lagged by only 10 ms, and there were three causes:
+
+- **The gate hardly refused.** Commits took 100 to 250 ms at the median, and we take it that their gaps passed for elections. Writes timed out in its queue, and 19,368 were told that there was no quorum.
+  A write in doubt must be sent again even after a 429, so 21,443 further attempts were refused, each at a cost of over a second.
+- **Committed changes were refused their answer.** 95,412 outlasted the client's first hold of 1 s. The wait that follows went through the gate for reads, which refused up to 5,500 in 5 s on one controller.
+- **The floor was too high.** 87% of the peak's cost is hosts' work. Fair shares spend it on small tenants, and then 1.5 times the peak is ten times its number of changes.
+
+A controller is now *swamped* in a flood if over 4.4 times the peak is asked for and a trip has taken 128 ms. Its floor then leaves out the hosts' work, and its gate refuses without waiting for the queue to stand.
+That can begin only in a flood, so it cannot cause a first refusal. Waits have a gate of their own.
+
+`kestrel-peak.json --duration 20s` on one 32-core virtual machine, one run each, in turn. Its host was short of CPU during the first two runs of the old code, which flatters the new.
+
+| rate, seed | Bounded wait broken, before | after | accepted changes' p99, s | refused |
+| --- | --- | --- | --- | --- |
+| 20,000, 1258518167 | 103 | 0 | 2.7, then 1.5 | 46%, then 48% |
+| 30,000, 588093231 | stopped unfinished after 100 s | **8,720** | 10.0 after | 78% after |
+| 30,000, 182281700 | 167,601 | 0 | about 45, then 3.5 | 62%, then 73% |
+| 30,000, 1384327800 | 158,300 | **13,937** | 34.5, then 8.6 | 58%, then 77% |
+
+So **30,000 a second still broke the promise in two runs of three** there. The driver itself sent 4.3 and 1.2 s late at p99 in those, and refusals took up to 7.1 and 4.0 s, which points to queues before admission.
+A refusal is no cheaper than it was. A window also shrinks by only a third in a trip, so it needs several seconds once trips take one.
+
+With seed 1258518167, before and after, every promise held at the peak and in `burst`, `host-dead` and `hot-tenant`. Only the last had refusals, none of them a small tenant's;
+small tenants' p99 during the runaway was 230 ms, then 244.
+
+Trials on the way, with seed 588093231. The two marked * ran while the host was short of CPU.
+
+| trial | Bounded wait broken |
+| --- | --- |
+| the gate refuses at once in any flood | 2,945 |
+| that, with a floor of 0.75 | 934 |
+| that, with a gate for waits and a floor of 1.5*, 0.6* or 0.25 | 20,171; 9,081; 0 |
+
+A plain bound on changes that are accepted and not yet enforced was not built: a dead host's barrier would fill it.
+
 ## What it does not do
 
 - When HTTP alone fills the processors, the backlog forms in the connections and the scheduler, before any admission. A client that sends without limit must be stopped by revoking its token.

@@ -136,7 +136,11 @@ func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []cl
 func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Change], error) {
 	c := callerOf(ctx)
 	g := &goal{tenant: c.tenant, version: id.Version(in.Version)}
-	err := s.read(ctx, func(st *state.State) error {
+	gate := s.waits
+	if c.tenant == id.Fleet {
+		gate = s.reads // it looks at every tenant
+	}
+	err := s.readThrough(ctx, gate, func(st *state.State) error {
 		if in.Epoch != "" && client.Epoch(fold.Text(in.Epoch)) != epochOf(st) {
 			return fail(client.CodeConflict, "epoch", "the cluster has been restored from a backup since that change: read the tenant, and make the change again if it is missing")
 		}

@@ -15,6 +15,11 @@ var (
 	allReads    = admission.Limit{Min: 512, Max: 512}
 	tenantReads = admission.Limit{Min: 8, Max: 32, Rate: 500}
 
+	// A wait for a committed change begins with a read that costs next to nothing. To refuse
+	// it would save no work, and keep the client from its answer for over a second.
+	allWaits    = admission.Limit{Min: 8192, Max: 8192}
+	tenantWaits = admission.Limit{Min: 512, Max: 512}
+
 	allFiles    = admission.Limit{Min: 4, Max: 4}
 	tenantFiles = admission.Limit{Min: 1, Max: 1}
 )

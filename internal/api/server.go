@@ -75,10 +75,10 @@ type Server struct {
 	// logBudget keeps a flood of refusals from becoming a flood of log lines.
 	logBudget *rate.Limiter
 
-	open, unattended     *admission.Budget
-	reads, writes, files *admission.Gate
-	rollouts             *admission.Throttle
-	fleet                atomic.Int64 // how many hosts the latest request found
+	open, unattended            *admission.Budget
+	reads, waits, writes, files *admission.Gate
+	rollouts                    *admission.Throttle
+	fleet                       atomic.Int64 // how many hosts the latest request found
 }
 
 // New returns the API of a replica.
@@ -97,6 +97,7 @@ func New(backend Backend, opts Options) *Server {
 		open:       admission.NewBudget(openUnits, openUnitsPerTenant),
 		unattended: admission.NewBudget(openUnits, openUnitsPerTenant),
 		reads:      admission.NewGate(allReads, tenantReads),
+		waits:      admission.NewGate(allWaits, tenantWaits),
 		writes:     admission.NewGate(allWrites, tenantWrites),
 		files:      admission.NewGate(allFiles, tenantFiles),
 	}

@@ -25,6 +25,9 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		if err := s.rollouts.Pass(ctx, c.account(), admission.Cost(edits, c.hosts), revokes); err != nil {
 			return state.Result{}, turnedAway(err)
 		}
+		if s.rollouts.Swamped() {
+			s.writes.Hurry()
+		}
 	}
 	ticket, err := s.writes.Enter(ctx, c.account(), min(1+edits/editsPerSlot, tenantWrites.Max), revokes)
 	if err != nil {
@@ -55,15 +58,19 @@ func turnedAway(err error) error {
 
 // read runs f on a linearizable view, if the caller's token holds in that view.
 func (s *Server) read(ctx context.Context, f func(*state.State) error) error {
+	return s.readThrough(ctx, s.reads, f)
+}
+
+func (s *Server) readThrough(ctx context.Context, gate *admission.Gate, f func(*state.State) error) error {
 	c := callerOf(ctx)
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	ticket, err := s.reads.Enter(ctx, c.account(), 1, false)
+	ticket, err := gate.Enter(ctx, c.account(), 1, false)
 	if err != nil {
 		return turnedAway(err)
 	}
 	var outcome error
-	defer func() { s.reads.Leave(ticket, err == nil) }()
+	defer func() { gate.Leave(ticket, err == nil) }()
 	err = s.backend.Read(ctx, func(st *state.State) {
 		if st.Authenticate(c.hash, state.TimeOf(c.began)) == nil {
 			outcome = unknownToken()

@@ -59,6 +59,7 @@ type Gate struct {
 	// steady is latency, but only of work that was done, and began after the last stall that held any up.
 	steady    time.Duration
 	stalledAt time.Time
+	hurriedAt time.Time
 }
 
 type tenant struct {
@@ -160,7 +161,15 @@ func (g *Gate) Leave(ticket Ticket, done bool) {
 	if done && !ticket.began.Before(g.stalledAt) {
 		g.steady += (now.Sub(ticket.began) - g.steady) / smoothing
 	}
-	g.dispatch(now)
+	g.dispatch(now, now.Sub(g.calm) > standing || done && now.Sub(g.hurriedAt) < standing)
+}
+
+// Hurry tells the gate of overload that it may not see for itself: commits that are slow for want of CPU
+// look like elections. For a while, it refuses as if its queue had been standing.
+func (g *Gate) Hurry() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hurriedAt = time.Now()
 }
 
 // Latency is how long recent work has taken, once admitted. An election or a lost quorum does not count.
@@ -177,8 +186,7 @@ func (g *Gate) Queued() int {
 	return g.queued
 }
 
-func (g *Gate) dispatch(now time.Time) {
-	overloaded := now.Sub(g.calm) > standing
+func (g *Gate) dispatch(now time.Time, overloaded bool) {
 	for g.busy < g.capacity && g.turns.Len() > 0 {
 		t := g.turns.Front().Value.(*tenant)
 		g.turns.MoveToBack(t.turn)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -190,4 +191,37 @@ func TestAStallIsNotLatency(t *testing.T) {
 			t.Errorf("on a slow log the latency is %v", gate.Latency())
 		}
 	})
+}
+
+// Each commit takes long enough to pass for an election. A request that timed out in the queue
+// would be told that there is no quorum, and its client would have to send it again.
+func TestAHurriedGateRefusesBeforeRequestsTimeOut(t *testing.T) {
+	for _, quorum := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := NewGate(Limit{Min: 10, Max: 10}, Limit{Min: 10, Max: 10})
+			var all sync.WaitGroup
+			var refused, timedOut atomic.Int32
+			for i := range 1000 {
+				time.Sleep(4 * time.Millisecond)
+				all.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+					defer cancel()
+					gate.Hurry()
+					switch ticket, err := gate.Enter(ctx, id.Tenant(i), 1, i%2 == 0); {
+					case err == nil:
+						time.Sleep(2 * stall)
+						gate.Leave(ticket, quorum)
+					case errors.Is(err, ErrOverloaded):
+						refused.Add(1)
+					default:
+						timedOut.Add(1)
+					}
+				})
+			}
+			all.Wait()
+			if (refused.Load() > 0) != quorum || (timedOut.Load() > 0) == quorum {
+				t.Errorf("quorum %v: %d were refused and %d timed out", quorum, refused.Load(), timedOut.Load())
+			}
+		})
+	}
 }

@@ -155,6 +155,13 @@ func (t *Throttle) Queued() (n int) {
 	return n
 }
 
+// Swamped reports a flood in which more than a burst is asked for, and commits and hosts have been slow.
+func (t *Throttle) Swamped() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.aim == swamped
+}
+
 func (t *Throttle) flooded(now time.Time) bool { return now.Sub(t.floodedAt) < standing }
 
 // sheds reports whether the tenant's queue would stand. One that only has a few changes at once may wait.
@@ -250,6 +257,8 @@ func (t *Throttle) divide(now time.Time, signal Signal, fade meter) {
 			t.window.size = t.window.floor(signal, runaway) // to shrink it step by step would take half a second
 		}
 		t.aim = runaway
+	case t.flooded(now) && float64(all) > ordinary.floor*signal.peak() && (t.aim == swamped || t.window.trip > floorTrip):
+		t.aim = swamped // until less is asked for, since trips are short again only because of it
 	case t.flooded(now):
 		t.aim = flood
 	default:

@@ -175,3 +175,22 @@ func TestACrowdOfSmallTenantsCannotBuildABacklog(t *testing.T) {
 		t.Errorf("%d served, in up to %v", len(crowd.served), percentile(crowd.served, 100))
 	}
 }
+
+// The controllers can do less than a flood's floor lets through.
+func TestASwampedClusterStaysQuickAndRecovers(t *testing.T) {
+	const length = 10 * time.Second
+	flood, afterwards := kestrel(10, 0, length), kestrel(1, length, 4*time.Second)
+	for _, d := range slices.Concat(flood, afterwards) {
+		d.settle = d.length - 2*time.Second
+	}
+	(&fleet{capacity: 2e6}).run(t, slices.Concat(flood, afterwards)...)
+	small := flood[2]
+	if took := percentile(small.served, 50); len(small.served) < 10_000 || took > 120*time.Millisecond {
+		t.Errorf("%d changes of small tenants were served, in %v at the median", len(small.served), took)
+	}
+	for _, d := range afterwards {
+		if len(d.refused) > 0 {
+			t.Errorf("after the flood, %d changes of tenants on %d hosts were refused", len(d.refused), d.hosts)
+		}
+	}
+}

@@ -24,6 +24,8 @@ type regime struct {
 	// floor is how many times the peak is let through whatever the queue, while trips are under floorTrip.
 	// least is the same for trips of any length.
 	floor, least float64
+	// requestsOnly leaves the hosts' work out of that peak.
+	requestsOnly bool
 }
 
 var (
@@ -31,6 +33,9 @@ var (
 	ordinary = regime{queue: 20 * time.Millisecond, floor: 4.4, least: 1.1}
 	// A flood is no burst, and its refusals are work too.
 	flood = regime{queue: ordinary.queue, floor: 1.5}
+	// Most of the peak is hosts' work. Spent on small tenants, a flood's floor is over ten times
+	// the peak's number of changes, which a controller that is swamped cannot commit.
+	swamped = regime{queue: ordinary.queue, floor: flood.floor, requestsOnly: true}
 	// One tenant that asks for more than all others together, and more than runawayPeaks, may not slow them.
 	runaway = regime{queue: 4 * time.Millisecond, floor: flood.floor}
 )
@@ -98,6 +103,9 @@ func (w *window) adjust(interval time.Duration, signal Signal, aim regime, full 
 }
 
 func (w *window) floor(signal Signal, aim regime) float64 {
+	if aim.requestsOnly {
+		signal.Hosts = 0
+	}
 	return signal.peak() * max(aim.floor*min(w.trip, floorTrip).Seconds(), aim.least*w.trip.Seconds())
 }
 
