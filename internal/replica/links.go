@@ -22,6 +22,16 @@ type links struct {
 	rested   []int32    // slots that are yet to be marked resting
 }
 
+// newest returns a host's latest link, or nil.
+func (ls *links) newest(slot int32) *Link {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if int(slot) >= len(ls.bySlot) {
+		return nil
+	}
+	return ls.bySlot[slot][0]
+}
+
 // rest notes that a link has become idle. The caller holds the state's lock, so the next change finds the note.
 func (ls *links) rest(slot int32) {
 	ls.restedMu.Lock()
@@ -68,12 +78,6 @@ func (ls *links) remove(l *Link) {
 		// What is deleted leaves nil at the end.
 		_ = slices.DeleteFunc(ls.bySlot[l.record.Slot()][:], func(other *Link) bool { return other == l })
 	}
-}
-
-func (ls *links) has(slot int32) bool {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	return int(slot) < len(ls.bySlot) && ls.bySlot[slot][0] != nil
 }
 
 func (ls *links) want(slots []int32, u urgency) {

@@ -13,7 +13,7 @@ const reportsPerCommand = 2000
 
 // isNews is false once the report's host has left. It repeats its reports wherever it is served next, and those are newer.
 func (r *Replica) isNews(report state.VMReport) bool {
-	return r.state.ReportChanges(report.Host, report.Status) && r.links.has(r.state.Ledger().Host(report.Host).Slot())
+	return r.state.ReportChanges(report.Host, report.Status) && r.links.newest(r.state.Ledger().Host(report.Host).Slot()) != nil
 }
 
 // reportsDue returns the VM reports to propose now. Each is proposed until the state shows it.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	// A list of over longList has one, and the next round makes up for its loss. Of such a list only the witnesses are summoned directly.
 	messengers = 3
 	longList   = 100
+	// summoners is about how many replicas of a large cluster summon one host in a round, beside its own.
+	// If all did, their datagrams would take the CPU that a slow host lacks.
+	summoners = 4
 )
 
 // missed is a list from the leader.
@@ -102,31 +106,44 @@ func (r *Replica) Summon(now time.Time, addr string) (out Summonses) {
 		return out
 	}
 	var all, toWitnesses []wire.Datagram
+	controllers := r.state.HostsAddrs(0)
 	for _, host := range missed.hosts {
-		if h := ledger.Host(host); h != nil && len(h.Sessions) > 0 {
-			summons := witness.Summon(ledger.Secret(), ledger.Epoch(), host, seats[round%len(seats)].Host, witness.Summons{By: addr, Crowd: missed.crowd})
-			all = append(all, wire.Datagram{To: h.Sessions[len(h.Sessions)-1].Witness, Data: summons})
-			if ledger.Panel().Has(host) || ledger.PreviousPanel().Has(host) {
-				toWitnesses = append(toWitnesses, all[len(all)-1])
-				r.links.prod(h.Slot())
-			}
+		h := ledger.Host(host)
+		if h == nil || len(h.Sessions) == 0 {
+			continue
+		}
+		link, seated := r.links.newest(h.Slot()), ledger.Panel().Has(host) || ledger.PreviousPanel().Has(host)
+		if !seated && link == nil && !hasTurn(controllers, addr, host, round) {
+			continue
+		}
+		summons := witness.Summon(ledger.Secret(), ledger.Epoch(), host, seats[round%len(seats)].Host, witness.Summons{By: addr, Crowd: missed.crowd})
+		all = append(all, wire.Datagram{To: h.Sessions[len(h.Sessions)-1].Witness, Data: summons})
+		if seated {
+			toWitnesses = append(toWitnesses, all[len(all)-1])
+		}
+		if seated && link != nil {
+			link.prod()
 		}
 	}
+	if len(all) == 0 {
+		return out
+	}
 	out = Summonses{Message: &wire.Down{Forward: all}, Through: through, Direct: all}
-	if len(all) > longList {
+	if len(missed.hosts) > longList {
 		out.Through, out.Direct = through[max(0, len(through)-1):], toWitnesses
 	}
 	return out
 }
 
+// hasTurn draws the replicas that summon a host afresh in each round, since any of them may have failed.
+func hasTurn(controllers []string, addr string, host id.Host, round int) bool {
+	teams := uint64(max(1, len(controllers)/summoners))
+	return rand.NewPCG(uint64(host), uint64(round)).Uint64()%teams == uint64(slices.Index(controllers, addr)+1)%teams
+}
+
 // prod sends an update to an agent that heeds no summons. The leader fences no one promptly unless it hears the witnesses often.
-func (ls *links) prod(slot int32) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if int(slot) >= len(ls.bySlot) {
-		return
-	}
-	if l := ls.bySlot[slot][0]; l != nil && !l.hello.Heeds {
+func (l *Link) prod() {
+	if !l.hello.Heeds {
 		l.mu.Lock()
 		l.stream.whole = true
 		l.mu.Unlock()

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -24,12 +25,16 @@ func (p *pair) seat() {
 
 // summon has the leader miss the host, and the replica's read take a time.
 func (p *pair) summon(read time.Duration, crowd uint32) replica.Summonses {
+	return p.summonAs("controller", read, crowd)
+}
+
+func (p *pair) summonAs(addr string, read time.Duration, crowd uint32) replica.Summonses {
 	le := binary.LittleEndian
 	if err := p.HearMissed(p.now, le.AppendUint32(le.AppendUint32(nil, crowd), uint32(p.here))); err != nil {
 		p.t.Fatal(err)
 	}
 	p.stepReplica(read)
-	return p.Summon(p.now, "controller")
+	return p.Summon(p.now, addr)
 }
 
 func TestOnlyAPromptReplicaSummons(t *testing.T) {
@@ -163,6 +168,32 @@ func TestInACrowdAHostDoesNotGiveUpItsHandshake(t *testing.T) {
 		p.agent.Datagram(p.now.Add(700*time.Millisecond), policy.Endpoint{}, m.Forward[0].Data)
 		if p.agent.Tick(p.now.Add(800 * time.Millisecond)); (p.linkID == link) != stays {
 			t.Errorf("in a crowd of %d the host stays: %v", crowd, !stays)
+		}
+	}
+}
+
+func TestAFewReplicasOfManySummonAHostAndAlwaysItsOwn(t *testing.T) {
+	const replicas, rounds = 20, 200
+	p := newPair(t)
+	p.must(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: p.there, Token: 1, Lease: time.Minute}}})
+	p.must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: []rollout.Seat{{Host: p.there}}}}})
+	addr := func(i int) string { return fmt.Sprintf("192.0.2.%d:7444", i+1) }
+	for i := range replicas {
+		p.must(state.Command{PutController: &state.Controller{Node: uint64(i + 1), Name: fmt.Sprint("c", i), APIAddr: addr(i), HostsAddr: addr(i), PeerAddr: addr(i)}})
+	}
+	summonses := func(by string) (n int) {
+		for range rounds {
+			n += len(p.summonAs(by, time.Millisecond, 0).Direct)
+		}
+		return n
+	}
+	if n := summonses(addr(0)); n != rounds {
+		t.Errorf("the host's own replica summoned it in %d rounds of %d", n, rounds)
+	}
+	p.Hangup()
+	for i := range replicas {
+		if n := summonses(addr(i)); n < rounds/10 || n > rounds/3 {
+			t.Errorf("replica %d of %d summoned the host in %d rounds of %d", i, replicas, n, rounds)
 		}
 	}
 }
