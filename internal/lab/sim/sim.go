@@ -79,7 +79,9 @@ type world struct {
 	// controlEvents counts their beginnings and ends.
 	controlEvents int
 	// loneSilence is controlEvents as of the last time that one controller fell silent to the hosts, with the rest well.
-	loneSilence            int
+	loneSilence int
+	// messengers are the hosts that were then in touch with another.
+	messengers             []*host
 	regrouped, lastRunning record.Time
 	// healing is set while no new fault may begin, and frozen while an agent is held in mid-call.
 	healing, frozen bool
