@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync/atomic"
 	"time"
@@ -35,8 +36,10 @@ func (c *timedConn) Close() error { return c.NetConn().Close() }
 func (d *daemon) Connect(l LinkID, addr string) {
 	var ctx context.Context
 	ctx, d.hangup = context.WithCancel(d.ctx)
+	b := new(backlog)
+	d.backlog = b
 	d.tasks.Go(func() {
-		err := d.converse(ctx, l, addr)
+		err := d.converse(ctx, l, addr, b)
 		d.do(func(now time.Time) { d.core.Disconnected(now, l, err) })
 	})
 }
@@ -46,6 +49,8 @@ func (d *daemon) Hangup() {
 	d.link = nil
 }
 
+func (d *daemon) Behind() bool { return d.backlog.waits() }
+
 // Send closes a link that fails, which the goroutine that reads it then reports.
 func (d *daemon) Send(m *wire.Up) {
 	if d.link != nil && d.link.Send(m) != nil {
@@ -53,10 +58,15 @@ func (d *daemon) Send(m *wire.Up) {
 	}
 }
 
-func (d *daemon) open(ctx context.Context, addr string) (Link, error) {
+func (d *daemon) open(ctx context.Context, addr string, b *backlog) (Link, error) {
+	b.idle.Store(true)
 	raw, err := d.Dial(ctx, addr)
+	b.idle.Store(false)
 	if err != nil {
 		return nil, err
+	}
+	if raw, err = b.watch(raw); err != nil {
+		return nil, errors.Join(err, raw.Close())
 	}
 	cfg := d.TLS
 	if cfg.ServerName == "" {
@@ -76,14 +86,14 @@ func (d *daemon) open(ctx context.Context, addr string) (Link, error) {
 }
 
 // converse runs one connection until it fails or ctx ends.
-func (d *daemon) converse(ctx context.Context, l LinkID, addr string) error {
-	link, err := d.open(ctx, addr)
+func (d *daemon) converse(ctx context.Context, l LinkID, addr string, b *backlog) error {
+	link, err := d.open(ctx, addr, b)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = link.Close() })
 	d.do(func(now time.Time) {
-		if ctx.Err() == nil {
+		if b.idle.Store(true); ctx.Err() == nil {
 			d.link = link
 			d.core.Connected(now, l)
 		}
@@ -97,7 +107,10 @@ func (d *daemon) converse(ctx context.Context, l LinkID, addr string) error {
 			d.tasks.Go(func() { d.answer(ctx, link, m.Call) })
 			continue
 		}
-		d.do(func(now time.Time) { d.core.Receive(now, l, m) })
+		d.do(func(now time.Time) {
+			b.idle.Store(true)
+			d.core.Receive(now, l, m)
+		})
 	}
 }
 

@@ -32,6 +32,8 @@ type Env interface {
 	Connect(link LinkID, addr string)
 	// Hangup ends the connection, made or not.
 	Hangup()
+	// Behind reports whether the connection waits for this host, which has yet to handle what has come.
+	Behind() bool
 	Send(*wire.Up)
 	SendDatagram(to policy.Endpoint, b []byte)
 	// Assign gives the whole list of VMs that the host should have.

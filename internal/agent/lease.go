@@ -99,7 +99,7 @@ func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading []id.Tenant) err
 			c.dialer.failures = 0
 		}
 		if now.Sub(r.at) < hurry {
-			c.dialer.hurried, c.dialer.crowd, c.dialer.left = 0, 0, nil
+			c.dialer.hurried, c.dialer.starved, c.dialer.crowd, c.dialer.left = 0, 0, 0, nil
 		}
 	}
 	// Grants older than the session do not wait for it, so a host that is dark comes back only with their tenants.

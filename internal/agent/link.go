@@ -35,6 +35,7 @@ type link struct {
 	// waitingSince is when the agent began to wait for an answer, or zero if it waits for none.
 	waitingSince time.Time
 	heard        time.Time // when the last update came
+	sparedUntil  time.Time // the wait is not given up before this, since the host was found to be behind
 	moved        bool      // a controller sent the agent here
 	summoned     bool      // a controller called it here
 	greeted      bool
@@ -57,6 +58,7 @@ type dialer struct {
 	at        time.Time
 	failures  int      // connections that ended, since one last answered in good time
 	hurried   int      // those of them that a summons ended
+	starved   int      // the times that this host was itself what it waited for, since a prompt renewal
 	crowd     int      // the largest that a summons has named meanwhile
 	refused   bool     // the pause follows a refusal
 	left      []string // the controllers that it has left on a summons, since one last answered promptly
@@ -184,8 +186,13 @@ func (c *Core) scoutWait() (time.Duration, bool) {
 }
 
 func (c *Core) giveUpDue() (time.Time, bool) {
+	l := &c.link
+	return l.waitingSince.Add(max(c.longestWait(), l.sparedUntil.Sub(l.waitingSince))), !l.waitingSince.IsZero()
+}
+
+func (c *Core) longestWait() time.Duration {
 	if wait, ok := c.scoutWait(); ok {
-		return c.link.waitingSince.Add(wait), true
+		return wait
 	}
 	wait := min(patience+time.Duration(c.dialer.failures)*patience/4, maxPatience)
 	// A controller that still sends updates is busy, not gone, and to reconnect would make it busier.
@@ -193,10 +200,23 @@ func (c *Core) giveUpDue() (time.Time, bool) {
 	if c.link.heard.After(c.link.waitingSince) && !c.link.fenced {
 		wait += min(c.link.heard.Sub(c.link.waitingSince), maxPatience)
 	}
-	return c.link.waitingSince.Add(wait), !c.link.waitingSince.IsZero()
+	return wait
+}
+
+// behind is asked before the agent leaves a controller. A host that is short of CPU is only made slower by a new handshake.
+func (c *Core) behind() bool {
+	behind := c.Env.Behind()
+	if behind {
+		c.dialer.starved++
+	}
+	return behind
 }
 
 func (c *Core) giveUp(now time.Time) {
+	if c.behind() {
+		c.link.sparedUntil = now.Add(patience / 2)
+		return
+	}
 	c.dialer.hurried = 0 // more time did not help
 	c.Disconnected(now, c.link.id, errNoAnswer)
 }

@@ -45,6 +45,7 @@ type Config struct {
 	Witness net.PacketConn
 	Log     *slog.Logger
 
+	// Dial must give a syscall.Conn.
 	Dial     func(ctx context.Context, addr string) (net.Conn, error)
 	Now      func() time.Time
 	WrapLink func(Link) Link
@@ -60,14 +61,15 @@ type daemon struct {
 	keeper *keeper
 
 	// mu guards the core and all below. Whichever goroutine has an event runs the core.
-	mu     sync.Mutex
-	core   *Core
-	gate   *leaseGate
-	status Status
-	timer  *time.Timer
-	due    time.Time
-	link   Link
-	hangup context.CancelFunc
+	mu      sync.Mutex
+	core    *Core
+	gate    *leaseGate
+	status  Status
+	timer   *time.Timer
+	due     time.Time
+	link    Link
+	backlog *backlog // of the latest connection
+	hangup  context.CancelFunc
 }
 
 // Run is the agent. It returns when ctx ends, and leaves the filter and the VMs running.

@@ -186,6 +186,7 @@ func encoded(t testing.TB, m any) []byte {
 // The agent's environment.
 
 func (p *pair) Connect(l agent.LinkID, _ string)     { p.linkID = l }
+func (p *pair) Behind() bool                         { return false }
 func (p *pair) Send(m *wire.Up)                      { p.up = append(p.up, m) }
 func (p *pair) SendDatagram(policy.Endpoint, []byte) {}
 func (p *pair) Assign([]vm.Spec)                     {}

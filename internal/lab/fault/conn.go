@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -21,20 +22,17 @@ func (b *Board) Dial(ctx context.Context, path Path, addr string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return b.Wrap(c, path), nil
+	return &conn{Conn: c, socket: c.(syscall.Conn), board: b, path: path, closed: make(chan struct{})}, nil
 }
 
-// Wrap makes a connection obey a path. A blocked path holds bytes and the end
+// A conn obeys a path. A blocked path holds bytes and the end
 // of the stream until it opens, as TCP's retries do.
 //
 // Each direction goes straight to the socket until it first meets a fault, so
 // that healthy links gain no goroutine, copy or wake-up.
-func (b *Board) Wrap(c net.Conn, path Path) net.Conn {
-	return &conn{Conn: c, board: b, path: path, closed: make(chan struct{})}
-}
-
 type conn struct {
 	net.Conn
+	socket syscall.Conn
 	board  *Board
 	path   Path
 	closed chan struct{}
@@ -154,6 +152,9 @@ func (c *conn) divertReads(first []byte) net.Conn {
 	}()
 	return near
 }
+
+// SyscallConn gives the socket, which does not have the bytes that a fault holds.
+func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
 
 func (c *conn) SetDeadline(t time.Time) error {
 	if err := c.SetReadDeadline(t); err != nil {

@@ -22,6 +22,8 @@ type connection struct {
 	// served is nil before the controller has accepted the link, and once it has lost it.
 	served *replica.Link
 	wakes  int
+	// unread counts the messages that have reached the host, and wait for its agent.
+	unread int
 	// continues says that the agent greeted with tables that updates could continue from.
 	continues bool
 	// pieceAt is when it was last sent pieces of snapshots ahead of a reset.
@@ -79,8 +81,15 @@ func (l *connection) toServer(receive func()) {
 
 func (l *connection) toAgent(receive func(now time.Time)) {
 	l.down.send(func() {
-		if l.agent.link == l {
-			l.agent.handle(receive)
+		if l.agent.link != l {
+			return
+		}
+		l.unread++
+		read := func() { l.agent.handle(func(now time.Time) { l.unread--; receive(now) }) }
+		if l.agent.starved > 0 {
+			l.agent.after(l.agent.starved, read)
+		} else {
+			read()
 		}
 	})
 }

@@ -145,3 +145,21 @@ func TestADeadHostHoldsABarrierForNineSecondsWhileReadsAreSlow(t *testing.T) {
 		w.await(9*time.Second, "the barrier", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
 	})
 }
+
+// Each message waits longer for the agent than a summons gives a controller, so no move could end in time.
+func TestAHostThatIsShortOfCPUKeepsItsController(t *testing.T) {
+	script(t, func(w *world) {
+		w.firewalled = false
+		h := w.ordinary()
+		link := h.agent.link
+		h.starved = 400 * time.Millisecond
+		for range 10 {
+			w.barrier()
+			w.pass(600 * time.Millisecond)
+		}
+		if h.starved = 0; h.agent.link != link {
+			w.fail(Progress, "%s left a controller that answered", h.name)
+		}
+		w.expectNoFence()
+	})
+}

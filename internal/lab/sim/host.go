@@ -49,6 +49,8 @@ type machine struct {
 	trap func() error
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
+	// starved, unless zero, is how long the agent takes to get round to each message of its connection.
+	starved time.Duration
 	// renewedAt is when a replica's grant last extended the lease.
 	renewedAt record.Time
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
@@ -190,6 +192,9 @@ func (p *process) Hangup() {
 		l.toServer(func() { l.end(nil) })
 	}
 }
+
+// Behind implements agent.Env.
+func (p *process) Behind() bool { return p.link != nil && p.link.unread > 0 }
 
 // Send implements agent.Env.
 func (p *process) Send(m *wire.Up) {
