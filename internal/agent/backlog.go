@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -18,8 +19,11 @@ type backlog struct {
 // watch takes the connection that a dial has made.
 func (b *backlog) watch(conn net.Conn) (net.Conn, error) {
 	socket, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
 	b.socket.Store(&socket)
-	return watchedConn{conn, b}, err
+	return watchedConn{conn, b}, nil
 }
 
 func (b *backlog) waits() bool {

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"sync/atomic"
 	"time"
@@ -66,7 +65,7 @@ func (d *daemon) open(ctx context.Context, addr string, b *backlog) (Link, error
 		return nil, err
 	}
 	if raw, err = b.watch(raw); err != nil {
-		return nil, errors.Join(err, raw.Close())
+		return nil, err
 	}
 	cfg := d.TLS
 	if cfg.ServerName == "" {
@@ -93,7 +92,8 @@ func (d *daemon) converse(ctx context.Context, l LinkID, addr string, b *backlog
 	}
 	context.AfterFunc(ctx, func() { _ = link.Close() })
 	d.do(func(now time.Time) {
-		if b.idle.Store(true); ctx.Err() == nil {
+		b.idle.Store(true)
+		if ctx.Err() == nil {
 			d.link = link
 			d.core.Connected(now, l)
 		}

@@ -33,6 +33,7 @@ type Env interface {
 	// Hangup ends the connection, made or not.
 	Hangup()
 	// Behind reports whether the connection waits for this host, which has yet to handle what has come.
+	// The agent then stays, since a host that is short of CPU is only made slower by a new handshake.
 	Behind() bool
 	Send(*wire.Up)
 	SendDatagram(to policy.Endpoint, b []byte)

@@ -74,7 +74,11 @@ func (c *Core) renew(now time.Time) {
 		return
 	}
 	// The jitter keeps hosts that started together from renewing together for ever.
-	c.lease.renewAt = now.Add(c.period() - time.Duration(c.Rand.Int64N(int64(c.period()/10))))
+	pause := c.period() - time.Duration(c.Rand.Int64N(int64(c.period()/10)))
+	if c.seat() >= 0 {
+		pause /= 2 // where no summons can reach a host, the witnesses find the silence first, and then carry the others'
+	}
+	c.lease.renewAt = now.Add(pause)
 	if r, ok := c.arm(now); ok {
 		c.lease.asked = append(c.lease.asked, r)
 		c.await(now)
@@ -99,7 +103,7 @@ func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading []id.Tenant) err
 			c.dialer.failures = 0
 		}
 		if now.Sub(r.at) < hurry {
-			c.dialer.hurried, c.dialer.starved, c.dialer.crowd, c.dialer.left = 0, 0, 0, nil
+			c.dialer.hurried, c.dialer.crowd, c.dialer.left = 0, 0, nil
 		}
 	}
 	// Grants older than the session do not wait for it, so a host that is dark comes back only with their tenants.

@@ -58,7 +58,6 @@ type dialer struct {
 	at        time.Time
 	failures  int      // connections that ended, since one last answered in good time
 	hurried   int      // those of them that a summons ended
-	starved   int      // the times that this host was itself what it waited for, since a prompt renewal
 	crowd     int      // the largest that a summons has named meanwhile
 	refused   bool     // the pause follows a refusal
 	left      []string // the controllers that it has left on a summons, since one last answered promptly
@@ -203,17 +202,8 @@ func (c *Core) longestWait() time.Duration {
 	return wait
 }
 
-// behind is asked before the agent leaves a controller. A host that is short of CPU is only made slower by a new handshake.
-func (c *Core) behind() bool {
-	behind := c.Env.Behind()
-	if behind {
-		c.dialer.starved++
-	}
-	return behind
-}
-
 func (c *Core) giveUp(now time.Time) {
-	if c.behind() {
+	if c.Env.Behind() {
 		c.link.sparedUntil = now.Add(patience / 2)
 		return
 	}

@@ -12,8 +12,8 @@ const (
 	// gathering is how long the agent collects summonses before it heeds them. Every
 	// controller that serves sends one, and the quickest must not get the whole fleet.
 	gathering = 20 * time.Millisecond
-	// hurry takes the place of patience when the host is summoned. It doubles with each move that brings
-	// no prompt renewal, since the host itself may be what is slow, and whenever it is found to be.
+	// hurry takes the place of patience when the host is summoned. It doubles with each
+	// move that brings no prompt renewal, since the host itself may be what is slow.
 	hurry = 180 * time.Millisecond
 	// perHost is added for each host that connects at the same time. To give up a handshake in a crowd only lengthens the queue.
 	perHost = time.Millisecond
@@ -52,7 +52,7 @@ func (c *Core) heed(now time.Time) {
 	if !l.greeted {
 		doublings /= 5 // a connection that was never made is more likely lost than slow, and five tries fit before a fence
 	}
-	limit := (hurry + time.Duration(d.crowd)*perHost) << min(doublings+d.starved, 5)
+	limit := (hurry + time.Duration(d.crowd)*perHost) << min(doublings, 5)
 	if len(l.staged) > 0 {
 		limit *= 2 // a move starts those loads over
 	}
@@ -67,7 +67,7 @@ func (c *Core) heed(now time.Time) {
 		return
 	case slices.Contains(serving, l.addr) && now.Sub(l.heard) < limit:
 		return // it serves, and has just been heard
-	case c.behind():
+	case c.Env.Behind():
 		return
 	default:
 		d.hurried++

@@ -16,8 +16,16 @@ import (
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
-func (p *pair) seat() {
-	p.must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: []rollout.Seat{{Host: p.here}}}}})
+func (p *pair) seat() { p.seatHost(p.here) }
+
+// seatOther leaves the agent's host an ordinary one.
+func (p *pair) seatOther() {
+	p.must(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: p.there, Token: 1, Lease: time.Minute}}})
+	p.seatHost(p.there)
+}
+
+func (p *pair) seatHost(h id.Host) {
+	p.must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: []rollout.Seat{{Host: h}}}}})
 	for p.run(time.Second); len(p.up) > 0; {
 		p.step()
 	}
@@ -50,7 +58,7 @@ func TestOnlyAPromptReplicaSummons(t *testing.T) {
 
 func TestASummonsCostsAServedHostOneRenewalAndAForgedOneNothing(t *testing.T) {
 	p := newPair(t)
-	p.seat()
+	p.seatOther()
 	renewals := func(datagram []byte) (n int) {
 		for seen := len(p.updates); len(p.updates) == seen; { // so that none is due by itself
 			p.step()
@@ -175,8 +183,7 @@ func TestInACrowdAHostDoesNotGiveUpItsHandshake(t *testing.T) {
 func TestAFewReplicasOfManySummonAHostAndAlwaysItsOwn(t *testing.T) {
 	const replicas, rounds = 20, 200
 	p := newPair(t)
-	p.must(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: p.there, Token: 1, Lease: time.Minute}}})
-	p.must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: []rollout.Seat{{Host: p.there}}}}})
+	p.seatOther()
 	addr := func(i int) string { return fmt.Sprintf("192.0.2.%d:7444", i+1) }
 	for i := range replicas {
 		p.must(state.Command{PutController: &state.Controller{Node: uint64(i + 1), Name: fmt.Sprint("c", i), APIAddr: addr(i), HostsAddr: addr(i), PeerAddr: addr(i)}})

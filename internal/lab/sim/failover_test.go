@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -162,4 +163,22 @@ func TestAHostThatIsShortOfCPUKeepsItsController(t *testing.T) {
 		}
 		w.expectNoFence()
 	})
+}
+
+func TestHostsLeaveASilentControllerThoughNoSummonsCanReachThem(t *testing.T) {
+	for _, fleet := range []int{1, 2, 8} {
+		t.Run(fmt.Sprint(fleet, " hosts"), func(t *testing.T) {
+			scriptOn(t, shape{fleet: fleet, seeds: 30}, func(w *world) {
+				w.firewalled = true
+				h := w.hosts[fleet-1]
+				w.bring(w.tenants[0], h)
+				w.pass(w.between(2*time.Second, 3*time.Second))
+				c := h.agent.link.server
+				w.herd(c)
+				w.lasting(6*time.Second, w.control("scripted", c), w.net.sever([]*node{c.node}, w.machineNodes()))
+				v := w.barrier()
+				w.await(unaidedTime, "a change to reach "+h.name, func() bool { return h.agent.core.Status().Head >= v })
+			})
+		})
+	}
 }

@@ -20,12 +20,23 @@ const scriptSeeds = 6
 // It runs on the first scriptSeeds seeds, and on any that have failed it before.
 func script(t *testing.T, story func(w *world), seeds ...uint64) {
 	t.Helper()
-	for seed := range uint64(scriptSeeds) {
+	scriptOn(t, shape{fleet: 8, seeds: scriptSeeds}, story, seeds...)
+}
+
+// shape is the size of a script's fleet, and how many seeds it runs on.
+type shape struct {
+	fleet int
+	seeds uint64
+}
+
+func scriptOn(t *testing.T, s shape, story func(w *world), seeds ...uint64) {
+	t.Helper()
+	for seed := range s.seeds {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
 		w := newWorld(seed, nil)
-		w.voters, w.fleet = 3, 8
+		w.voters, w.fleet = 3, s.fleet
 		o := w.play(func() {
 			w.pass(25 * time.Second) // the second half of the pool has come
 			story(w)

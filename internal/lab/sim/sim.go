@@ -80,7 +80,8 @@ type world struct {
 	controlEvents int
 	// loneSilence is controlEvents as of the last time that one controller fell silent to the hosts, with the rest well.
 	loneSilence int
-	// messengers are the hosts that were then in touch with another.
+	// silentSince is that time, and messengers are the hosts that were then in touch with another.
+	silentSince            record.Time
 	messengers             []*host
 	regrouped, lastRunning record.Time
 	// healing is set while no new fault may begin, and frozen while an agent is held in mid-call.

@@ -11,7 +11,7 @@ import (
 const (
 	// spreadTime is how soon a change must reach a host whose controller has fallen silent.
 	spreadTime = time.Second
-	// unaidedTime takes its place behind a firewall, once no host of another controller is left to carry a summons.
+	// unaidedTime is how long it may take to move behind a firewall, if no host of another controller is left to carry a summons.
 	unaidedTime = 2 * time.Second
 )
 
@@ -21,7 +21,7 @@ func (w *world) silencing(silent *controller) {
 	if !w.controlWell() || damaged || len(w.controllers) == 1 {
 		return
 	}
-	w.loneSilence = w.controlEvents + 1
+	w.loneSilence, w.silentSince = w.controlEvents+1, w.now
 	w.messengers = slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool {
 		return h.shaken() || h.agent.link == nil || h.agent.link.server == silent
 	})
@@ -51,8 +51,9 @@ func (w *world) checkSpread(tenant id.Tenant, v id.Version) {
 			}
 		}
 	}
+	moved := w.now.Sub(w.silentSince) >= unaidedTime
 	w.after(spreadTime, func() {
-		if !w.firewalled || slices.ContainsFunc(w.messengers, func(h *host) bool { return !h.shaken() }) {
+		if !w.firewalled || moved || slices.ContainsFunc(w.messengers, func(h *host) bool { return !h.shaken() }) {
 			demand(spreadTime)
 		} else {
 			w.after(unaidedTime-spreadTime, func() { demand(unaidedTime) })
