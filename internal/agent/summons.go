@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// gathering is how long the agent collects summonses before it heeds them. Every
-	// controller that serves sends one, and the quickest must not get the whole fleet.
+	// gathering is how long the agent collects summonses before it heeds them. Several
+	// controllers send one, and the quickest must not get the whole fleet.
 	gathering = 20 * time.Millisecond
 	// hurry takes the place of patience when the host is summoned. It doubles with each
 	// move that brings no prompt renewal, since the host itself may be what is slow.

@@ -4,6 +4,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
@@ -42,7 +43,7 @@ func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
 	var err error
 	switch body := payload[1:]; messageKind(payload[0]) {
 	case acksMessage:
-		err = c.replica.Hear(body)
+		err = c.replica.Hear(replica.Peer(from), body)
 	case missedMessage:
 		err = c.replica.HearMissed(c.Now(), body)
 	case callMessage:

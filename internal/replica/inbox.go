@@ -23,6 +23,7 @@ type mail struct {
 	acks    []rollout.Ack // from this replica's links
 	relayed []rollout.Ack // from other replicas'
 	reaches []rollout.Reach
+	peers   []Peer // the senders of those
 	joins   []rollout.Join
 	reports []state.VMReport
 }
@@ -42,9 +43,12 @@ func (r *Replica) post(add func(*mail)) {
 	}
 }
 
+// Peer tells the other replicas apart.
+type Peer uint64
+
 // Hear takes what another replica's Step sent.
-func (r *Replica) Hear(payload []byte) error {
+func (r *Replica) Hear(from Peer, payload []byte) error {
 	var err error
-	r.post(func(in *mail) { err = in.addRelayed(payload) })
+	r.post(func(in *mail) { in.peers, err = append(in.peers, from), in.addRelayed(payload) })
 	return err
 }

@@ -29,6 +29,8 @@ type stepper struct {
 
 	messengers []id.Host // the newest last
 	rounds     int       // of summonses
+	// peers are when each other replica last passed on its hosts' acknowledgements.
+	peers map[Peer]time.Time
 	// unreadSince is when this replica, as the leader, made the first list of missed hosts that no prompt read has followed.
 	unreadSince time.Time
 
@@ -62,7 +64,7 @@ func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
 	in := r.inbox.mail
 	r.inbox.mail, r.inbox.posted = s.spare, false
 	r.inbox.mu.Unlock()
-	s.spare = mail{acks: in.acks[:0], relayed: in.relayed[:0], reaches: in.reaches[:0]}
+	s.spare = mail{acks: in.acks[:0], relayed: in.relayed[:0], reaches: in.reaches[:0], peers: in.peers[:0]}
 	// The wait for a fenced lease starts at now, which must therefore come after all that this step knows.
 	now := clock()
 
@@ -74,6 +76,7 @@ func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
 	r.tracker.HearReaches(in.reaches)
 	r.tracker.Tick(now)
 	s.noteMessengers(&in)
+	s.notePeers(now, in.peers)
 
 	var out Effects
 	for i := range in.joins {

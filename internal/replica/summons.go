@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,9 +20,11 @@ const (
 	// A list of over longList has one, and the next round makes up for its loss. Of such a list only the witnesses are summoned directly.
 	messengers = 3
 	longList   = 100
-	// summoners is about how many replicas of a large cluster summon one host in a round, beside its own.
-	// If all did, their datagrams would take the CPU that a slow host lacks.
+	// summoners is about how many replicas summon one host in a round, beside its own. If all of a large cluster did,
+	// their datagrams would take the CPU that a slow host lacks. A replica leaves its share only to peers that have passed on
+	// acknowledgements within lately, since those are up and have messengers.
 	summoners = 4
+	lately    = 5 * shareEvery / 2
 )
 
 // missed is a list from the leader.
@@ -67,6 +70,21 @@ func (s *stepper) noteMessengers(in *mail) {
 	s.messengers = slices.Delete(s.messengers, 0, max(0, len(s.messengers)-messengers))
 }
 
+func (s *stepper) notePeers(now time.Time, heard []Peer) {
+	if s.peers == nil {
+		s.peers = map[Peer]time.Time{}
+	}
+	for _, p := range heard {
+		s.peers[p] = now
+	}
+}
+
+// serving counts this replica, and the peers that could summon in its place.
+func (s *stepper) serving(now time.Time) int {
+	maps.DeleteFunc(s.peers, func(_ Peer, heard time.Time) bool { return now.Sub(heard) > lately })
+	return len(s.peers) + 1
+}
+
 // Summonses are one round's, for the hosts that the leader misses. They take two ways,
 // since a replica may have no host of its own, and a firewall may stop its datagrams.
 type Summonses struct {
@@ -96,7 +114,7 @@ func (r *Replica) Summon(now time.Time, addr string) (out Summonses) {
 	if s.coordinator != nil {
 		s.coordinator.ReadTook(now.Sub(missed.heard))
 	}
-	through, round := slices.Clone(s.messengers), s.rounds
+	through, round, serving := slices.Clone(s.messengers), s.rounds, s.serving(now)
 	r.soft.Unlock()
 
 	ledger := r.state.Ledger()
@@ -106,14 +124,14 @@ func (r *Replica) Summon(now time.Time, addr string) (out Summonses) {
 		return out
 	}
 	var all, toWitnesses []wire.Datagram
-	controllers := r.state.HostsAddrs(0)
+	lots := rand.New(rand.NewPCG(uint64(now.UnixNano()), 0))
 	for _, host := range missed.hosts {
 		h := ledger.Host(host)
 		if h == nil || len(h.Sessions) == 0 {
 			continue
 		}
 		link, seated := r.links.newest(h.Slot()), ledger.Panel().Has(host) || ledger.PreviousPanel().Has(host)
-		if !seated && link == nil && !hasTurn(controllers, addr, host, round) {
+		if !seated && link == nil && lots.IntN(serving) >= summoners {
 			continue
 		}
 		summons := witness.Summon(ledger.Secret(), ledger.Epoch(), host, seats[round%len(seats)].Host, witness.Summons{By: addr, Crowd: missed.crowd})
@@ -133,12 +151,6 @@ func (r *Replica) Summon(now time.Time, addr string) (out Summonses) {
 		out.Through, out.Direct = through[max(0, len(through)-1):], toWitnesses
 	}
 	return out
-}
-
-// hasTurn draws the replicas that summon a host afresh in each round, since any of them may have failed.
-func hasTurn(controllers []string, addr string, host id.Host, round int) bool {
-	teams := uint64(max(1, len(controllers)/summoners))
-	return rand.NewPCG(uint64(host), uint64(round)).Uint64()%teams == uint64(slices.Index(controllers, addr)+1)%teams
 }
 
 // prod sends an update to an agent that heeds no summons. The leader fences no one promptly unless it hears the witnesses often.

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -33,16 +32,12 @@ func (p *pair) seatHost(h id.Host) {
 
 // summon has the leader miss the host, and the replica's read take a time.
 func (p *pair) summon(read time.Duration, crowd uint32) replica.Summonses {
-	return p.summonAs("controller", read, crowd)
-}
-
-func (p *pair) summonAs(addr string, read time.Duration, crowd uint32) replica.Summonses {
 	le := binary.LittleEndian
 	if err := p.HearMissed(p.now, le.AppendUint32(le.AppendUint32(nil, crowd), uint32(p.here))); err != nil {
 		p.t.Fatal(err)
 	}
 	p.stepReplica(read)
-	return p.Summon(p.now, addr)
+	return p.Summon(p.now, "controller")
 }
 
 func TestOnlyAPromptReplicaSummons(t *testing.T) {
@@ -180,27 +175,29 @@ func TestInACrowdAHostDoesNotGiveUpItsHandshake(t *testing.T) {
 	}
 }
 
-func TestAFewReplicasOfManySummonAHostAndAlwaysItsOwn(t *testing.T) {
-	const replicas, rounds = 20, 200
+func TestAReplicaLeavesMostSummonsesToManyPeersThatServe(t *testing.T) {
+	const rounds = 200
 	p := newPair(t)
 	p.seatOther()
-	addr := func(i int) string { return fmt.Sprintf("192.0.2.%d:7444", i+1) }
-	for i := range replicas {
-		p.must(state.Command{PutController: &state.Controller{Node: uint64(i + 1), Name: fmt.Sprint("c", i), APIAddr: addr(i), HostsAddr: addr(i), PeerAddr: addr(i)}})
-	}
-	summonses := func(by string) (n int) {
+	summonses := func(peers replica.Peer) (n int) {
 		for range rounds {
-			n += len(p.summonAs(by, time.Millisecond, 0).Direct)
+			for peer := range peers {
+				if err := p.Hear(peer, make([]byte, 4)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			n += len(p.summon(time.Millisecond, 0).Direct)
 		}
 		return n
 	}
-	if n := summonses(addr(0)); n != rounds {
+	if n := summonses(19); n != rounds {
 		t.Errorf("the host's own replica summoned it in %d rounds of %d", n, rounds)
 	}
 	p.Hangup()
-	for i := range replicas {
-		if n := summonses(addr(i)); n < rounds/10 || n > rounds/3 {
-			t.Errorf("replica %d of %d summoned the host in %d rounds of %d", i, replicas, n, rounds)
-		}
+	if n := summonses(19); n < rounds/10 || n > rounds/3 {
+		t.Errorf("one replica of 20 summoned the host in %d rounds of %d", n, rounds)
+	}
+	if p.now = p.now.Add(time.Second); summonses(3) != rounds {
+		t.Error("a replica left summonses to peers that have gone quiet")
 	}
 }

@@ -142,7 +142,7 @@ func (c *controller) summon(missed []byte) {
 
 func (c *controller) tell(peer *controller, payload []byte) {
 	if payload != nil {
-		c.send(peer, func() { c.w.must(peer.replica.Hear(payload)) })
+		c.send(peer, func() { c.w.must(peer.replica.Hear(replica.Peer(c.id), payload)) })
 	}
 }
 

@@ -182,3 +182,25 @@ func TestHostsLeaveASilentControllerThoughNoSummonsCanReachThem(t *testing.T) {
 		})
 	}
 }
+
+// Most replicas of a large cluster leave a summons to the others, which must then be up and able to send it.
+func TestAHostLeavesASilentControllerOfMany(t *testing.T) {
+	for name, c := range map[string]struct {
+		down       int
+		firewalled bool
+	}{"behind a firewall": {0, true}, "with most of them down": {12, false}} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, shape{fleet: 14, nonVoters: 13, seeds: scriptSeeds}, func(w *world) {
+				w.firewalled = c.firewalled
+				h := w.ordinary()
+				for _, peer := range w.controllers[len(w.controllers)-c.down:] {
+					w.lasting(20*time.Second, w.control("scripted", peer), peer.stop())
+				}
+				w.pass(6 * time.Second)
+				follower, _ := w.onFollower(h)
+				w.lasting(4*time.Second, w.control("scripted", follower), follower.pause())
+				w.expectSpread(h)
+			})
+		})
+	}
+}

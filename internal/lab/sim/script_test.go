@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -26,7 +27,9 @@ func script(t *testing.T, story func(w *world), seeds ...uint64) {
 // shape is the size of a script's fleet, and how many seeds it runs on.
 type shape struct {
 	fleet int
-	seeds uint64
+	// nonVoters, unless zero, takes the place of the seed's choice.
+	nonVoters int
+	seeds     uint64
 }
 
 func scriptOn(t *testing.T, s shape, story func(w *world), seeds ...uint64) {
@@ -36,7 +39,7 @@ func scriptOn(t *testing.T, s shape, story func(w *world), seeds ...uint64) {
 	}
 	for _, seed := range seeds {
 		w := newWorld(seed, nil)
-		w.voters, w.fleet = 3, s.fleet
+		w.voters, w.nonVoters, w.fleet = 3, cmp.Or(s.nonVoters, w.nonVoters), s.fleet
 		o := w.play(func() {
 			w.pass(25 * time.Second) // the second half of the pool has come
 			story(w)
