@@ -17,9 +17,10 @@ const (
 	// The leader holds its own to half of that, since a follower's goes through it and back.
 	promptRead = 500 * time.Millisecond
 	// messengers is how many hosts pass on each summons, since any of them may have failed.
-	// A list of over longList has one, and the next round makes up for its loss. Of such a list only the witnesses are summoned directly.
+	// A long list has one, and the next round makes up for its loss. Of such a list only the witnesses are summoned directly.
 	messengers = 3
-	longList   = 100
+	// longList is the most hosts of a short list, times the replicas that serve, which count as at least three.
+	longList = 300
 	// summoners is about how many replicas summon one host in a round, beside its own. If all of a large cluster did,
 	// their datagrams would take the CPU that a slow host lacks. A replica leaves its share only to peers that have passed on
 	// acknowledgements within lately, since those are up and have messengers.
@@ -147,7 +148,7 @@ func (r *Replica) Summon(now time.Time, addr string) (out Summonses) {
 		return out
 	}
 	out = Summonses{Message: &wire.Down{Forward: all}, Through: through, Direct: all}
-	if len(missed.hosts) > longList {
+	if len(missed.hosts)*max(3, serving) > longList {
 		out.Through, out.Direct = through[max(0, len(through)-1):], toWitnesses
 	}
 	return out

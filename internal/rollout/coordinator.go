@@ -35,12 +35,16 @@ type Coordinator struct {
 	// missedAt is when Missed last made a list, and turn the slot after which the next looks for silent hosts.
 	missedAt time.Time
 	turn     int
+	// listedUntil paces the summonses of hosts that are late again and again.
+	listedUntil map[slot]time.Time
 	// rejoined is when the last host came back after a restore, or zero.
 	rejoined time.Time
 }
 
 // NewCoordinator starts to lead.
-func NewCoordinator(t *Tracker) *Coordinator { return &Coordinator{Tracker: t} }
+func NewCoordinator(t *Tracker) *Coordinator {
+	return &Coordinator{Tracker: t, listedUntil: map[slot]time.Time{}}
+}
 
 // Plan returns what the leader should log next, or nil. It returns the same again until that is applied.
 func (c *Coordinator) Plan(now time.Time) *Command {

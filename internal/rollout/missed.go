@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +19,10 @@ const (
 	missedPerRound = 1000
 	// fewHosts can change their controller at once without adding to anyone's load.
 	fewHosts = 32
+	// A late host is listed in up to lateBurst rounds running, and after that once in lateEvery. One that is late
+	// for so long, and not fenced, keeps answering. It is most likely short of CPU, and each summons takes more.
+	lateBurst = 15
+	lateEvery = 4 * missEvery
 )
 
 // Missed returns the hosts that should be summoned now: told which controllers serve, so that they test their own.
@@ -29,6 +34,7 @@ func (c *Coordinator) Missed(now time.Time) (hosts []id.Host, silent int) {
 		return nil, 0
 	}
 	c.missedAt = now
+	maps.DeleteFunc(c.listedUntil, func(_ slot, until time.Time) bool { return until.Before(now) })
 	missed := c.holdingUp(now.Add(-missedAfter))
 	if len(missed) > 0 {
 		// Many late hosts mean overload, which moving them would feed. None of them is about to be fenced.
@@ -39,6 +45,7 @@ func (c *Coordinator) Missed(now time.Time) (hosts []id.Host, silent int) {
 		if len(missed) > many {
 			clear(missed)
 		}
+		maps.DeleteFunc(missed, func(s slot, _ bool) bool { return !c.mayList(now, s) })
 		// The witnesses' answers show that a host could have answered too.
 		for _, seat := range slices.Concat(c.ledger.panel.Seats, c.ledger.previous.Seats) {
 			if s, known := c.slots.get(seat.Host); known {
@@ -59,4 +66,14 @@ func (c *Coordinator) Missed(now time.Time) (hosts []id.Host, silent int) {
 		}
 	}
 	return hosts, silent
+}
+
+// mayList books lateEvery for one listing of a late host, unless too much is booked.
+func (c *Coordinator) mayList(now time.Time, s slot) bool {
+	until := cmp.Or(c.listedUntil[s], now)
+	if until.Sub(now) > lateBurst*(lateEvery-missEvery) {
+		return false
+	}
+	c.listedUntil[s] = until.Add(lateEvery)
+	return true
 }

@@ -130,3 +130,31 @@ func TestADeadHostThatIsGivenAVMHoldsUpNoEarlierChange(t *testing.T) {
 	w.enforcedAfter(1, v, 0, boundedWait-6*time.Second)
 	w.enforcedAfter(1, later, lease, boundedWait)
 }
+
+func TestAHostThatIsAlwaysALittleLateIsSummonedLessOften(t *testing.T) {
+	w := newWorld(t, 12)
+	w.place(1, 12)
+	// The host answers once in 800 ms, so it is missed in about five rounds of eight.
+	listings := func(answers int) (n int) {
+		for range answers {
+			w.silent[12] = true
+			w.rule(1, policy.RemoveRule)
+			for range 8 {
+				if w.run(missEvery); slices.Contains(w.missed(), 12) {
+					n++
+				}
+			}
+			w.silent[12] = false
+			w.run(missEvery)
+		}
+		return n
+	}
+	first := listings(2)
+	listings(10)
+	if later := listings(2); later == 0 || later > first/2 {
+		t.Errorf("listed %d times at first, and %d later", first, later)
+	}
+	if w.run(10 * time.Second); listings(2) != first || len(w.seen.Fenced) > 0 {
+		t.Errorf("a host that has recovered is not summoned as at first, or was fenced: %v", w.seen.Fenced)
+	}
+}
