@@ -23,6 +23,10 @@ const (
 	// for so long, and not fenced, keeps answering. It is most likely short of CPU, and each summons takes more.
 	lateBurst = 15
 	lateEvery = 4 * missEvery
+	// One acknowledgement after a silence may have been held up since before it, and its copy follows within echo.
+	// A host that has sent no other is missed again after unproven.
+	echo     = 300 * time.Millisecond
+	unproven = echo + missEvery
 )
 
 // Missed returns the hosts that should be summoned now: told which controllers serve, so that they test their own.
@@ -53,6 +57,7 @@ func (c *Coordinator) Missed(now time.Time) (hosts []id.Host, silent int) {
 			}
 		}
 	}
+	c.addUnproven(now, missed)
 	silentBefore := now.Sub(c.began) - c.timing.quietAfter()
 	for left := len(c.served); left > 0 && silent < missedPerRound; left-- {
 		if c.turn = (c.turn + 1) % len(c.served); c.served[c.turn] < silentBefore {
@@ -76,4 +81,26 @@ func (c *Coordinator) mayList(now time.Time, s slot) bool {
 	}
 	c.listedUntil[s] = until.Add(lateEvery)
 	return true
+}
+
+// noteReturn comes before a session's view takes in an acknowledgement.
+func (t *Tracker) noteReturn(now time.Time, s slot, v *sessionView) {
+	if v.head == 0 || now.Sub(v.heard) > t.timing.quietAfter() {
+		t.returned[s] = now
+	} else if at, ok := t.returned[s]; ok && now.Sub(at) > echo {
+		delete(t.returned, s)
+	}
+}
+
+// addUnproven leaves a crowd alone, since its own renewals thin it out within a second.
+func (t *Tracker) addUnproven(now time.Time, missed map[slot]bool) {
+	maps.DeleteFunc(t.returned, func(_ slot, at time.Time) bool { return now.Sub(at) > t.timing.quietAfter() })
+	if len(t.returned) > fewHosts {
+		return
+	}
+	for s, at := range t.returned {
+		if now.Sub(at) >= unproven {
+			missed[s] = true
+		}
+	}
 }

@@ -158,3 +158,20 @@ func TestAHostThatIsAlwaysALittleLateIsSummonedLessOften(t *testing.T) {
 		t.Errorf("a host that has recovered is not summoned as at first, or was fenced: %v", w.seen.Fenced)
 	}
 }
+
+func TestOneAcknowledgementAfterASilenceDoesNotEndTheSummonses(t *testing.T) {
+	w := newWorld(t, 12)
+	w.silent[12] = true
+	w.run(3 * time.Second)
+	for range 2 { // it was held up on its way, and then its copy came
+		w.tracker.Hear(w.now, &Ack{Host: 12, Token: 12, Head: w.Version()})
+		w.run(200 * time.Millisecond)
+	}
+	if got := w.missed(); !slices.Equal(got, []id.Host{12}) {
+		t.Errorf("missed %v", got)
+	}
+	w.silent[12] = false
+	if w.run(200 * time.Millisecond); w.missed() != nil {
+		t.Error("a host that answers again is still missed")
+	}
+}

@@ -40,9 +40,11 @@ type Tracker struct {
 	slots   slotIndex
 	began   time.Time
 
-	loading  map[slot]struct{} // hosts that are loading a tenant
-	fenced   map[slot]struct{} // hosts with a fenced session
-	timeline []sample          // when this replica applied versions, oldest first
+	loading map[slot]struct{} // hosts that are loading a tenant
+	fenced  map[slot]struct{} // hosts with a fenced session
+	// returned are the hosts that have been heard only once since a silence, and when.
+	returned map[slot]time.Time
+	timeline []sample // when this replica applied versions, oldest first
 }
 
 const noSession, unheard = time.Duration(math.MaxInt64), time.Duration(math.MinInt64)
@@ -93,7 +95,7 @@ type sample struct {
 
 // NewTracker starts to follow a ledger. Call Applied after each of its commands.
 func NewTracker(now time.Time, l *Ledger, timing Timing) *Tracker {
-	t := &Tracker{ledger: l, timing: timing, began: now, slots: newSlotIndex(8), loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}}
+	t := &Tracker{ledger: l, timing: timing, began: now, slots: newSlotIndex(8), loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}, returned: map[slot]time.Time{}}
 	for h := range l.Hosts() {
 		t.follow(now, h)
 	}
@@ -199,6 +201,7 @@ func (t *Tracker) Hear(now time.Time, a *Ack) {
 		if a.Head > v.head || len(a.Loading) < len(v.loading) {
 			v.setLoading(now, a.Loading)
 		}
+		t.noteReturn(now, h.slot, v)
 		v.head, v.heard, v.leased = a.Head, now, v.leased || a.Leased == v.ID
 	}
 	t.summarise(h.slot)
