@@ -88,11 +88,8 @@ func (f *Filter) open() (err error) {
 	if nft.U32(1)[0] != 1 {
 		return errors.New("the nftables filter needs a little-endian machine")
 	}
-	// An abstract socket's name belongs to the network namespace, and is free again when its process ends.
-	lock, err := net.ListenPacket("unixgram", "@palisade-nftables")
-	if errors.Is(err, unix.EADDRINUSE) {
-		return errors.New("another agent is driving this host's nftables filter")
-	} else if err != nil {
+	lock, err := lockHost()
+	if err != nil {
 		return err
 	}
 	f.owned = append(f.owned, lock)
@@ -136,6 +133,17 @@ func (f *Filter) open() (err error) {
 	}
 	f.sweeper.Go(func() { f.zones.sweep(sweeping, f.cfg.Log, f.stop) })
 	return nil
+}
+
+// lockHost takes an abstract socket's name, which belongs to the network namespace and is free again when its process ends.
+// It waits a little, since a child that the last holder was starting has a copy of the socket until it runs its program.
+func lockHost() (net.PacketConn, error) {
+	for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if lock, err := net.ListenPacket("unixgram", "@palisade-nftables"); !errors.Is(err, unix.EADDRINUSE) {
+			return lock, err
+		}
+	}
+	return nil, errors.New("another agent is driving this host's nftables filter")
 }
 
 // Close lets go of the filter. The kernel goes on enforcing the policy until the lease ends.
