@@ -7,7 +7,7 @@ reading either. It knows the manual, `--help`, the OpenAPI document and package 
 make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
 
-**It passed at 421971d** in all four [full runs](#runs), as it had at 21818dd, df28157, 94554ae and 09a2131. None of its findings is open, but the cause of the third was never proved.
+**It passed at 160dfe8** in all three [full runs](#for-release-022), as it had at 421971d, 21818dd, df28157, 94554ae and 09a2131. None of its findings is open, but the cause of the third was never proved.
 Reading df28157 found [two faults that it cannot see](#two-faults-found-by-reading). Both are mended as they were shown, but the one in the wall leaves an assumption.
 
 `--seed`, `--duration` and `--faults REGEXP` vary a run, and `--check FILE` judges a saved record again. It fails if a promise
@@ -118,6 +118,13 @@ Nor does it flush a host during an outage, where [the simulation found a wait of
 
 A seventh, at 421971d, found no new promise. Two were narrowed: bounded wait now starts 3 s after an outage too, and a host that reboots in an outage is not served within a second of its end.
 The design makes neither exception. The rig neither flushes nor reboots a host in an outage, so its runs do not try that commit's fix; [scripts in the simulation do](simulation.md#the-fix-and-its-two-sentences-measured).
+
+An eighth, at 160dfe8, found no new promise. The rig reaches little of what that release changed:
+
+- No host is short of CPU, and no firewall stops a summons.
+- Five controllers and seven hosts never make a long list of missed hosts, and four of five replicas still summon each.
+- Its cut moves five times, too few to meet the limit on summonses, which [broke the 1 s in a script](simulation.md#a-limit-on-summonses-that-cost-the-second).
+- One runaway tenant is not the flood by many for which the controllers now admit less.
 
 ## It can fail
 
@@ -250,6 +257,23 @@ The longest waits were 6.32 s for one barrier, 10.02 s for two, 536 ms with no f
 
 Each run met all 29 kinds of fault and exercised all 21 checks. The fleet of [docs/faults.md](../docs/faults.md) passed again at c601dc3, from that commit's .deb; one trial of its revocation was void, since the next trial's rule was added too soon.
 The audit cannot see [the guard's own faults](real-systems.md#a-setting-that-the-wall-rests-on), which were found by hand beside it.
+
+### For release 0.2.2
+
+The audit was unchanged. Each seed was drawn at random, and run once on 8 cores that ran nothing else.
+
+| seed | product | faults | changes | packets | longest wait, one barrier / two | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 297927 | 160dfe8 | 33 | 25,376 | 939,242 | 6.31 / 8.06 s | nothing |
+| 304902 | 160dfe8 | 34 | 25,466 | 889,912 | 6.35 / 6.28 s | nothing |
+| 993170 | 160dfe8 | 33 | 25,063 | 887,572 | 6.36 / 6.31 s | nothing |
+
+Each met all 29 kinds of fault and exercised all 21 checks. The longest waits were 654 ms with no fault on, 365 ms for a bystander, and 402 ms for a revocation beside a runaway.
+The first is the highest since the strict checks began. All three come from the runs with five controllers, which filled their cores. A majority became a quorum within 1.65 s.
+
+The bench's [quicker power cut](real-systems.md#a-power-cut-that-took-six-seconds) (6611781) was reviewed too, since it followed a failure. The old bench was wrong: in the leader's log both late changes
+end as the wiped host loses its lease, and both were sent after that wipe's step began. The new one is as strict. The checker and the workloads are unchanged, and the reboot and the wipe
+now overlap as the workload asks. The record still dates a fault from the end of its step, which can raise a false alarm but excuses nothing.
 
 ## Findings
 

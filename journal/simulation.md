@@ -193,3 +193,42 @@ In both, a healthy host of a silent controller still lacked a change after 1 s. 
 
 Both are among the quarter of seeds in which a firewall stops the controllers' datagrams, so no host was left to pass a summons on. The guarantees list that as a known gap, and allow 2 s.
 The check excuses it only if no such host exists when the controller's fault begins. The runs stop at the failure, so they do not show that the 2 s were kept. Neither the product nor the check was changed.
+
+## The runs for release 0.2.2
+
+At 160dfe8 the 120,000 seeds from 1375934425, a base drawn at random, all passed at the first try. They took under 8 minutes on three machines of 8 cores: 1,136 simulated hours,
+9.4 million changes and 241 million packets, of which 79 million had to pass and 52 million to be dropped.
+Seeds 2370404307 and 2370433151 pass there too. That shows little, since both the draws and the check have changed.
+
+### The check of spread was replaced
+
+It was changed after those two seeds failed (bb08649, 159a499), so it was reviewed apart from that work.
+
+| behind a firewall | old limit | new limit |
+| --- | --- | --- |
+| A host of another controller stays healthy | 1 s | 1 s |
+| All such hosts have had a fault since the silence began | 1 s | 2 s |
+| There was none | not checked | 2 s |
+| Either of the last two, for a change logged 2 s or more into the silence | as above | 1 s |
+
+The old check was wrong in the second row, where the guarantees already allowed 2 s. Only that row is looser, and without a firewall nothing changed. The third row found a real miss of 2.15 s, mended in 159a499.
+Some slack remains. The 2 s run from the change, not from the silence, and a fault of any kind rules a host out as a messenger.
+
+### A limit on summonses that cost the second
+
+Since 490163d the leader lists a late host 15 times running, and then once in 400 ms. A host needs two summonses to leave a controller, one to test it and one to go, so at that pace it can take over 1 s.
+The allowance comes back only with time, and a host uses it up when its controllers are at fault too. No random seed showed this.
+
+A script did. It is "the cut follows the host" of `TestHostsLeaveASilentControllerThoughItHasThemAll` with 30 cuts in place of 5, on seeds 0 to 99, and is not in the repository.
+Each cell gives the seeds in which a change took over 1 s to reach the healthy host, and the longest time.
+
+| from the host's move to the next cut | 160dfe8 | with no limit | with one listing in 200 ms |
+| --- | --- | --- | --- |
+| 50 ms | **5**, 1.15 s | 0, 0.83 s | 0, 0.83 s |
+| 200 ms | **24**, 1.32 s | 0, 0.81 s | 0, 0.81 s |
+| 500 ms | **1**, 1.09 s | 0, 0.81 s | 0, 0.81 s |
+| 1 s | 0, 0.79 s | 0, 0.79 s | 0, 0.79 s |
+
+The earliest miss was at the tenth cut. No host was fenced, and no packet passed wrongly.
+In a second script a host took 450 ms over each message for 5 s, and recovered just as its controller was cut off. A fence followed in 55 of 100 seeds, against 24 of 99 with no limit.
+With half a second between the two, none did.
