@@ -114,3 +114,20 @@ The price: a load of over 6.4 s no longer darkens the host, and its tenant's gra
 - When over 32 hosts, and over 5%, are late at once, they are summoned only after 1.5 s of silence. So a large fleet still needs up to 2 s to leave a silent controller.
 - While some controllers still run 0.1.0, witnesses that they serve are heard only once a second. A dead host can then hold a barrier for 35 s.
 - A controller whose reads take over 250 ms for good has the same effect.
+
+[starved-hosts.md](starved-hosts.md) has what summonses did to hosts that were short of CPU.
+
+## The 2 s behind a firewall
+
+Two seeds had failed a check that asked for 1 s where the guarantees gave 2 ([simulation.md](simulation.md)). Once the check asked for the 2 s, a review found that they were not true either. A renewal each second and 1.2 s of patience make 2.2,
+and with all hosts on the silent controller, fleets of 1, 2 and 8 went over in 20, 10 and 2 seeds of 100. Random runs hardly ever get there: 116,000 had passed. Witnesses now renew twice as often, and the longest times are 1.84, 1.65 and 1.62 s.
+
+To meet 1 s there, hosts could keep a hole open in the firewall by sending to every controller. We did not build that for a set-up that the manual tells operators to mend.
+
+## An acknowledgement from before the outage
+
+Seed 844041064, one of 100,000 at 490163d, left a witness unserved a second after an outage. A stray copy of its old acknowledgement had just reached the new leader, which therefore did not list it as silent for 1.5 s,
+and the witness was in one of its patient tries. No change waited for it. A real network does the same when TCP delivers what a cut had held up.
+
+An acknowledgement has no age, and an idle host's fresh one equals its stale one. So a host that has been heard only once since a silence is listed again after 400 ms. That is done only for up to 32 such hosts:
+20,000 that had just returned would each be summoned once more, in the very seconds when the controllers have least to spare.
