@@ -9,7 +9,7 @@ To have it on demand we ran `kestrel-x5` for 60 s, and gave three of the 36 four
 
 | build | seed | load, s | p99, ms | leases lost | bounded wait broken |
 | --- | --- | --- | --- | --- | --- |
-| 0.2.1 | 381897647, 62965582 | 71, 76 | over 11,000; 14,818 | 834, 1,963 | 62,764; 118,294 |
+| 0.2.1 | 381897647, 62965582 | 71, 76 | 12,328; 14,818 | 834, 1,963 | 62,764; 118,294 |
 | Stay if behind, and back off; replicas take turns (3d6f872) | 658613315, 392698965 | 74, 78 | 678, 543 | 0, 0 | 0, 0 |
 | Stay if behind, alone | 896258928 | 77 | 24,964 | 1,443 | 146,306 |
 | Stay if behind; replicas draw lots (dfce892) | 177830606 | 72 | 7,090 | 331 | 15,831 |
