@@ -287,7 +287,7 @@ func TestFailedUpdateLeavesTheOldVersion(t *testing.T) {
 			return []policy.Op{p.client.in(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17)}
 		},
 		"refused by the kernel": func(p *pair) []policy.Op {
-			p.hosts[1].nft("add element ip palisade macs { 0x00090000 . 10.66.0.2 : 02:00:00:00:00:77 }")
+			p.hosts[1].nft("add element ip palisade macs { 0x00090000 . 10.77.0.2 : 02:00:00:00:00:77 }")
 			return []policy.Op{{Kind: policy.PutVM, VM: policy.VM{ID: 2, Addr: filtertest.Pool.Addr + 2, Host: 1}}}
 		},
 	} {
