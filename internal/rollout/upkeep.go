@@ -27,7 +27,8 @@ func (c *Coordinator) nextPanel(now time.Time) *PanelChange {
 			if silence < c.timing.Lease {
 				sitting = append(sitting, h)
 			}
-		} else if silence < c.timing.quietAfter() && v.head != 0 {
+		} else if silence < c.timing.quietAfter() && (v.head != 0 || len(l.panel.Seats) == 0) {
+			// The first panel does not wait to hear from its hosts. A fleet that joins all at once could not change it until all are in.
 			others = append(others, h)
 		}
 	}
