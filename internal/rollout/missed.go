@@ -19,10 +19,12 @@ const (
 	missedPerRound = 1000
 	// fewHosts can change their controller at once without adding to anyone's load.
 	fewHosts = 32
-	// A late host is listed in up to lateBurst rounds running, and after that once in lateEvery. One that is late
-	// for so long, and not fenced, keeps answering. It is most likely short of CPU, and each summons takes more.
+	// Of more that are late, each is listed in up to lateBurst rounds running, and after that once in lateEvery. Hosts that are
+	// late for so long, and not fenced, keep answering. They are most likely short of CPU, and each summons takes more.
 	lateBurst = 15
 	lateEvery = 4 * missEvery
+	// mostBooked is how far such a burst books ahead, at lateEvery for each round.
+	mostBooked = lateBurst * (lateEvery - missEvery)
 	// One acknowledgement after a silence may have been held up since before it, and its copy follows within echo.
 	// A host that has sent no other is missed again after unproven.
 	echo     = 300 * time.Millisecond
@@ -49,7 +51,9 @@ func (c *Coordinator) Missed(now time.Time) (hosts []id.Host, silent int) {
 		if len(missed) > many {
 			clear(missed)
 		}
-		maps.DeleteFunc(missed, func(s slot, _ bool) bool { return !c.mayList(now, s) })
+		if len(missed) > fewHosts {
+			maps.DeleteFunc(missed, func(s slot, _ bool) bool { return !c.mayList(now, s) })
+		}
 		// The witnesses' answers show that a host could have answered too.
 		for _, seat := range slices.Concat(c.ledger.panel.Seats, c.ledger.previous.Seats) {
 			if s, known := c.slots.get(seat.Host); known {
@@ -76,7 +80,7 @@ func (c *Coordinator) Missed(now time.Time) (hosts []id.Host, silent int) {
 // mayList books lateEvery for one listing of a late host, unless too much is booked.
 func (c *Coordinator) mayList(now time.Time, s slot) bool {
 	until := cmp.Or(c.listedUntil[s], now)
-	if until.Sub(now) > lateBurst*(lateEvery-missEvery) {
+	if until.Sub(now) > mostBooked {
 		return false
 	}
 	c.listedUntil[s] = until.Add(lateEvery)

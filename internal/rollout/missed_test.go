@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -131,20 +132,24 @@ func TestADeadHostThatIsGivenAVMHoldsUpNoEarlierChange(t *testing.T) {
 	w.enforcedAfter(1, later, lease, boundedWait)
 }
 
-func TestAHostThatIsAlwaysALittleLateIsSummonedLessOften(t *testing.T) {
-	w := newWorld(t, 12)
-	w.place(1, 12)
-	// The host answers once in 800 ms, so it is missed in about five rounds of eight.
+func TestManyHostsThatAreAlwaysALittleLateAreSummonedLessOften(t *testing.T) {
+	w := newWorld(t, 800)
+	crowd := map[id.Host]bool{}
+	for h := range id.Host(fewHosts + 1) {
+		crowd[12+h] = true
+	}
+	w.place(1, slices.Sorted(maps.Keys(crowd))...)
+	// They answer once in 800 ms, so each is missed in about five rounds of eight.
 	listings := func(answers int) (n int) {
 		for range answers {
-			w.silent[12] = true
+			w.silent = crowd
 			w.rule(1, policy.RemoveRule)
 			for range 8 {
 				if w.run(missEvery); slices.Contains(w.missed(), 12) {
 					n++
 				}
 			}
-			w.silent[12] = false
+			w.silent = nil
 			w.run(missEvery)
 		}
 		return n

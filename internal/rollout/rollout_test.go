@@ -3,6 +3,7 @@ package rollout
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -236,5 +237,17 @@ func TestAJoinAskedBeforeAHostWasDeclaredOffIsIgnored(t *testing.T) {
 	w.do(func() { w.DeclareOff(3) })
 	if w.apply(late); w.Live(3) || !w.Host(3).Off {
 		t.Errorf("the host is back: %+v", w.Host(3))
+	}
+}
+
+func TestTheFirstPanelIsFullThoughNoHostHasBeenHeard(t *testing.T) {
+	w := newWorld(t, 0)
+	for h := id.Host(1); h <= 12; h++ {
+		w.do(func() { w.AddHost(h, fmt.Sprint("rack", h)) })
+		w.join(h, id.Token(h))
+		w.silent[h] = h > 1
+	}
+	if w.run(500 * time.Millisecond); len(w.Panel().Seats) != PanelSize {
+		t.Errorf("the first panel is %v", w.Panel().Seats)
 	}
 }

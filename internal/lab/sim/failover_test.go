@@ -54,7 +54,7 @@ func TestHostsLeaveASilentControllerThoughItHasThemAll(t *testing.T) {
 		},
 		"the cut follows the host": func(w *world, h *host, _, leader *controller) {
 			w.herd(leader)
-			for range 5 {
+			for range 30 {
 				c := h.agent.link.server
 				end, heal := w.control("scripted", c), cut(w, c)
 				w.expectSpread(h)
