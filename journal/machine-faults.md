@@ -22,28 +22,43 @@
 | 421971d | 34677678 | 470 s | eleven partitions, loss, delay | held; 2 healthy hosts fenced, and kept their leases | 6.2 ms |
 | 421971d | 83183513 | 310 s | four power cuts, four slow disks | held; 2,387 of 623,792 changes refused; no host fenced | 10.4 ms |
 | 421971d | 52549664 | 430 s | two clock steps, a replaced machine, a full disk | held; 2 healthy hosts fenced during the load, and kept their leases | 6.3 ms |
+| ac0121e | 81977267 | 470 s | eleven partitions, loss, delay | held; no host fenced | 7.4 ms |
+| ac0121e | 90754517 | 310 s | four power cuts, four slow disks | held; 5,904 of 623,790 changes refused; no host fenced | 13.7 ms |
+| ac0121e | 39503177 | 430 s | two clock steps, a replaced machine, a full disk | held; no host fenced | 7.0 ms |
 
 The records of the first four are lost, and only these figures of the slowest change remain. At 09a2131 the only other run was 5 s at 240 hosts with no fault, to try the set-up.
 At 94554ae there was no other. Its runs had the same workloads and windows, on new machines of the same kind. The order of the faults was rebuilt from the earlier logs, and all 25 fell inside their windows.
 The idle round trip and the kernel filter's trials were not repeated then.
-At df28157 and at 421971d there was no other run either. The workloads, windows and order of faults were the same, each time on new machines.
+At df28157, 421971d and ac0121e there was no other run either. The workloads, windows and order of faults were the same, each time on new machines.
 
-| | 93aacb8 | 09a2131 | 94554ae | df28157 | 421971d |
-| --- | --- | --- | --- | --- | --- |
-| Power cut of one controller | 2.8 s | 1.0 s | 1.0 s | 1.7 s | 1.3 s |
-| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused | 14.4 s, 4,603 refused | 18.5 s, 3,385 refused | 19.1 s, 2,258 refused |
-| Full disk | 1.3 s | 0.7 s | 0.6 s | 1.1 s | 1.1 s |
-| Replaced machine | 2.7 s | 2.7 s | 2.7 s | 2.9 s | 2.8 s |
-| One slow disk | | 3.6 s | 2.5 s | 2.8 s | 12.3 s, 129 refused |
-| Three slow disks | | 0.5 s | 0.5 s | 0.7 s | 0.6 s |
-| Partition of one controller | | 3.0 s | 3.1 s | 3.2 s | 4.3 s |
-| A sixth of the hosts unheard | | 10.6 s | 11.4 s | 11.4 s | 11.5 s |
-| All hosts cut off | | 11.5 s | 11.6 s | 12.0 s | 12.1 s |
-| 2% loss | | 3.4 s | 3.3 s | 3.4 s | 3.4 s |
-| 50 ms of delay | | 2.9 s | 2.2 s | 2.5 s | 2.4 s |
-| Clock steps | | 0.14 s | 0.17 s | 0.25 s | 0.24 s |
+| | 93aacb8 | 09a2131 | 94554ae | df28157 | 421971d | ac0121e |
+| --- | --- | --- | --- | --- | --- | --- |
+| Power cut of one controller | 2.8 s | 1.0 s | 1.0 s | 1.7 s | 1.3 s | 1.8 s |
+| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused | 14.4 s, 4,603 refused | 18.5 s, 3,385 refused | 19.1 s, 2,258 refused | 22.5 s, 5,904 refused |
+| Full disk | 1.3 s | 0.7 s | 0.6 s | 1.1 s | 1.1 s | 1.0 s |
+| Replaced machine | 2.7 s | 2.7 s | 2.7 s | 2.9 s | 2.8 s | 3.0 s |
+| One slow disk | | 3.6 s | 2.5 s | 2.8 s | 12.3 s, 129 refused | 3.2 s |
+| Three slow disks | | 0.5 s | 0.5 s | 0.7 s | 0.6 s | 0.7 s |
+| Partition of one controller | | 3.0 s | 3.1 s | 3.2 s | 4.3 s | 4.4 s |
+| A sixth of the hosts unheard | | 10.6 s | 11.4 s | 11.4 s | 11.5 s | 10.4 s |
+| All hosts cut off | | 11.5 s | 11.6 s | 12.0 s | 12.1 s | 12.2 s |
+| 2% loss | | 3.4 s | 3.3 s | 3.4 s | 3.4 s | 3.4 s |
+| 50 ms of delay | | 2.9 s | 2.2 s | 2.5 s | 2.4 s | 2.5 s |
+| Clock steps | | 0.14 s | 0.17 s | 0.25 s | 0.24 s | 0.25 s |
 
 Twice as many changes were refused at 94554ae after the power cut of all three. With one trial each we cannot tell a cause from chance, and we did not trace it.
+
+## What we saw at ac0121e
+
+- **No host was fenced.** The hosts' logs show 4,000 sessions in each run, and no controller logged a fence. The last 15 s of the destroyed controller's log are lost.
+- **The power cut of all three cost 22.5 s and 5,904 refusals, both the worst so far.** We cut the power about 1 s earlier than at 421971d and restored it at the same time, so this cut lasted 9 s instead of 8, and those of one controller 6 s instead of 5.
+  A leader was known 5.4 s after the restart, against 4.2 s: the controllers took 2.7 to 3.4 s to start, against 1.8 to 2.5 s. The backlog passed 28,000 changes. We did not trace the slower start.
+- **The leader's slow disk cost 2.5 s and no refusal,** so the 12.3 s of 421971d did not recur. The 3.2 s is a follower's.
+- **One loss of a leader's packets to its peers cost 4.4 s.** The other eight partitions of one controller cost 3.1 to 3.2 s. Seven of the nine hit a leader, among them all three losses of inbound packets, so a follower that cannot hear its peers was not tried.
+- **The replacement outlasted its window.** The new machine was slow to start, so its controller joined 111 s after the old one was destroyed and 7 s after the window closed. It voted 6 s later, when the promises about time were on again, and they held.
+  While it caught up, the slowest change took 0.5 s. The other 24 faults began and ended inside their windows. The schedule of the power cuts was replaced after the first, since the second would have ended late.
+- **Between faults** the median change took 92 to 97 ms, and the slowest of each 5 s about 0.25 s. The idle round trip was 1.1 to 2.7 ms, and the load took 22 to 23 s.
+  The driver and one machine of hosts ran Linux 6.18, and the rest 7.3. Other tests were running on the same service.
 
 ## What we saw at 421971d
 
@@ -71,13 +86,21 @@ Twice as many changes were refused at 94554ae after the power cut of all three. 
 
 ## The kernel filter between machines
 
-One fleet at each commit, and each trial once. All four trials passed every time.
+One fleet at each commit, and each trial once, but for one void trial at ac0121e. The others all passed.
 
 | commit | installed | revocation enforced in | last line to arrive left before the command returned | later lines, none of which arrived |
 | --- | --- | --- | --- | --- |
 | 09a2131 | the binary, copied in | 14 ms | 7 ms | 1,844 |
 | df28157 | the .deb, with `dpkg` | 32 ms | 16 ms | 1,807 |
 | 421971d | an earlier .deb, with the binary copied over it; machines of 2 cores instead of 4 | 21 ms | 10 ms | 1,832 |
+| ac0121e | the .deb, with `dpkg` | 24 ms | void | void |
+| ac0121e, again | the same fleet | 21 ms | 12 ms | 1,833 |
+
+**In the first trial at ac0121e all 3,397 lines arrived, and we had spoiled it.** We began the tenants' trial, which allows everything, 5 s after the revocation, while the receiver still waited for more.
+The last line arrived under 2 s after that grant, as TCP's retransmission would have it. The receiver notes only its last line, so that trial says nothing about the 5 s between, except that a new connection timed out in them.
+We removed the rule and ran the stream again, leaving the receiver to time out.
+
+In the second, the last line seemed to arrive 208 ms after the command returned. The receiver's clock was 219 ms ahead of the sender's, to within 1 ms by UDP echoes, so it had arrived about 12 ms before.
 
 ## What we learned at 09a2131
 
@@ -130,3 +153,12 @@ At 421971d, once each again:
 
 One host gave up two connections in a row and the other three. They were fenced 1.0 and 0.8 s after first leaving, and had joined again 0.8 and 0.5 s after the fence.
 The hosts' logs show 4,002 sessions in that run, 4,000 in the run of power cuts, and 4,002 in the third, which agrees with the controllers' logs.
+
+At ac0121e, once each again:
+
+| fault | connections given up after a summons | hosts fenced |
+| --- | --- | --- |
+| 2% loss, 10 to 20 ms | 1,494 | 0 |
+| 50 ms, no loss | 152 | 0 |
+
+94554ae had none either, and the two commits after it had one and two, so a single trial does not show that such fences have ended.
