@@ -7,7 +7,8 @@ reading either. It knows the manual, `--help`, the OpenAPI document and package 
 make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
 
-**It passed at 160dfe8** in all three [full runs](#for-release-022), as it had at 421971d, 21818dd, df28157, 94554ae and 09a2131. None of its findings is open, but the cause of the third was never proved.
+**At ac0121e it passed two [full runs](#for-release-022) and failed one**, on [packets of a host that its own rig had not fully switched off](#a-power-cut-that-left-connections-running). That fault of the rig is not mended.
+It passed every run at 160dfe8, 421971d, 21818dd, df28157, 94554ae and 09a2131. None of its findings in the product is open, but the cause of the third was never proved.
 Reading df28157 found [two faults that it cannot see](#two-faults-found-by-reading). Both are mended as they were shown, but the one in the wall leaves an assumption.
 
 `--seed`, `--duration` and `--faults REGEXP` vary a run, and `--check FILE` judges a saved record again. It fails if a promise
@@ -88,6 +89,8 @@ A third reading, at 09a2131, adds:
 - The 429s for an outage's backlog; `Palisade-Version` and its 428; a key that is retried minutes later.
 - An edited chain or a flushed set, as opposed to the whole ruleset; a VM's share of tracked flows.
 - That `explain`, `probe` and a tenant's audit trail tell the truth. Only their isolation is tried.
+
+A fourth, at ac0121e, adds a controller with a queue of hosts to serve, a fleet that joins all at once, and the pace of summonses to over 32 late hosts. Seven hosts reach none of these.
 
 A fourth, at 94554ae, found no new promise. Two were narrowed, and the audit keeps its limits for both:
 
@@ -274,6 +277,26 @@ The first is the highest since the strict checks began. All three come from the 
 The bench's [quicker power cut](real-systems.md#a-power-cut-that-took-six-seconds) (6611781) was reviewed too, since it followed a failure. The old bench was wrong: in the leader's log both late changes
 end as the wiped host loses its lease, and both were sent after that wipe's step began. The new one is as strict. The checker and the workloads are unchanged, and the reboot and the wipe
 now overlap as the workload asks. The record still dates a fault from the end of its step, which can raise a false alarm but excuses nothing.
+
+Three more were drawn and run in the same way at ac0121e.
+
+| seed | faults | changes | packets | longest wait, one barrier / two | broken |
+| --- | --- | --- | --- | --- | --- |
+| 454837 | 33 | 25,383 | 935,955 | 6.31 / 10.03 s | nothing |
+| 440953 | 33 | 25,570 | 971,440 | 6.31 / 8.20 s | nothing |
+| 844874 | 33 | 24,450 | 921,823 | 6.32 / 9.62 s | **revocations never queue, 96 packets** |
+
+The longest waits were 431 ms with no fault on, 262 ms for a bystander, and 229 ms for a revocation beside a runaway. A majority became a quorum within 2.18 s.
+
+### A power cut that left connections running
+
+In seed 844874 a host lost power at 55.47 s, and was started again by 56.68 s. Until 59.56 s, TCP messages still passed between the VMs of its **old** boot, some on rules that had been revoked meanwhile.
+
+The rig kills a host's processes and deletes its uplink, but the audit's own process holds the old network namespaces. `detach` closes a guest's listeners and UDP sockets, and not the TCP connections that `converse` keeps for 5 s.
+So the old tables, with no agent, passed traffic inside that host on what was left of their lease. The check took it for the rebooted host's. A real power cut leaves no such kernel.
+
+To test that, we took out of the record the 344 TCP deliveries inside a rebooted host whose sender the audit had already marked down at the power cut. The unchanged checker then found nothing broken.
+With them in, one firewall held too. The run counts as failed, and was not repeated. The mend is for `detach` to close those connections.
 
 ## Findings
 

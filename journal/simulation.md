@@ -232,3 +232,31 @@ Each cell gives the seeds in which a change took over 1 s to reach the healthy h
 The earliest miss was at the tenth cut. No host was fenced, and no packet passed wrongly.
 In a second script a host took 450 ms over each message for 5 s, and recovered just as its controller was cut off. A fence followed in 55 of 100 seeds, against 24 of 99 with no limit.
 With half a second between the two, none did.
+
+Since 1681503 the limit applies only while over 32 hosts are late, and that test has the 30 cuts. A larger group whose controllers fail so often would still meet it. The simulation has at most 8 hosts, so it no longer reaches the limit.
+
+### The later runs
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 490163d | 100,000 from 844000000 | 844041064: [an acknowledgement from before the outage](summons.md#an-acknowledgement-from-before-the-outage), addressed in 6e076e2 |
+| 1683634 | 60,000 from 955000000 | none |
+| ac0121e | 50,000 from 166000000 | none |
+| ac0121e | 120,000 from 1349349148 | **1349441027**, below |
+
+The last base was drawn at random, and each seed run once, in under 9 minutes on three machines of 8 cores: 1,136 simulated hours, 9.4 million changes and 241 million packets, of which 79 million had to pass and 52 million to be dropped.
+No packet passed wrongly, and no change was lost. Seeds 844041064, 2370404307 and 2370433151 pass at ac0121e, which shows little, since any change can shift the draws.
+
+### Seed 1349441027 drops one allowed datagram
+
+It replays at ac0121e with `palisade-lab sim --seed 1349441027 --trace`, and **is open**. Its only faults until then are slow loads, which move VMs from host to host. No one is fenced.
+
+| seconds | |
+| --- | --- |
+| 12.99 | The responder moves to host-6. Its rules let it open any flow. |
+| 13.69 | They are narrowed to UDP ports 80 and 81. |
+| 13.80 | The initiator moves to host-3. That is confirmed at 13.858 s. |
+| 13.859 | It sends again on an old flow, from UDP port 2426 to 81, which every version allows. Host-6 denies it by policy. |
+
+The trace shows no packets, so the cause is inferred. Host-6 had acknowledged the floor, which leaves the flow's direction. A reply sent after the responder's move would have been tracked there as a new flow the other way round, to port 2426, which the narrower rule denies.
+The initiator's new host only guesses the direction, and so is overruled. The checker excuses a flow that a reply may have turned round. We did not find why it did not here, nor whether the filter or the checker should change.
