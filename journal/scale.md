@@ -201,6 +201,23 @@ They were fenced, joined again, and were fenced again, for about 25 s. In the fi
 So a summons assumes that the controller is at fault, and a starved host pays for that guess. A real host shares its cores with no other agent, but its guests could starve it likewise. Nothing was fixed.
 Set C was to test the cause, and held; it also had other machines throughout, and set A had held on 4 cores, so it proves little.
 
+## Release 0.2.2
+
+[starved-hosts.md](starved-hosts.md) has what was done about those two runs. All of these ran on one set of machines, with hosts on 4 cores and a round trip of 3.4 ms. It had loaded the fleet in 71 s an hour before, with a p50 of 120 ms under 0.2.1.
+By now its cores waited for the physical ones, and loading took 84 to 93 s. We had planned a run of 0.2.1 between these, and dropped it for time, so the slowdown is not proved to be the machines' alone. At 20,000 hosts 0.2.0 had given a p99 of 240 ms with a round trip of 1.5 ms, and 0.2.1 364 with hosts on 8 cores.
+
+| commit | workload | seed | p50 | p99 | slowest | leases lost at the start |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1683634 | x5, on the seeds that had broken | 482249330, 164361087 | 271, 238 | 1,766, 1,012 | 4,295, 1,895 | **105**, 0 |
+| ac0121e | the first of those again | 482249330 | 260 | 1,383 | 2,786 | 0 |
+| | x5 | 535046266, 521768075, 80342689 | 344, 241, 247 | 1,466, 984, 1,113 | 2,685, 2,331, 1,974 | 0, 0, **14** |
+| | a replica killed | 516724779, 813576113, 436341374 | 270, 269, 211 | 1,210, 1,175, 747 | 1,914, 1,980, 1,636 | 0 |
+| | x5, with the profiler | 114248915 | 214 | 750 | 1,658 | 0 |
+| | peak, 8 controllers | 183327440, 271116837, 614052601 | 62, 58, 57 | 142, 136, 132 | 250, 256, 274 | 0 |
+| | peak, 3 controllers | 973745400, 397536516, 866733664 | 96, 87, 84 | 202, 196, 185 | 401, 451, 397 | 0 |
+
+None of the ten at 20,000 hosts collapsed, where two of seven had on machines about as slow.
+
 ## Faults
 
 The bench could not outlive a controller's machine. We thought of having its keeper call back after a power cut, but then the bench would be restarting

@@ -17,7 +17,7 @@ To have it on demand we ran `kestrel-x5` for 60 s, and gave three of the 36 four
 | The same, with twice the busy loops | 60704675 | 101 | 5,278 | 66 | 7,568 |
 
 The last two rows met slower machines, as the time to load shows: their cores had begun to wait for the physical ones, and p50 was twice as high before any loop started. The three leases of the last row but one were lost
-[as the fleet started](#what-is-left), not under the loops. A run of the fourth build with three times the loops reached a p99 of 18 s, and was stopped. The runs are few and the collapse either comes or does not,
+[as the fleet started](#the-first-lease-of-20000-hosts), not under the loops. A run of the fourth build with three times the loops reached a p99 of 18 s, and was stopped. The runs are few and the collapse either comes or does not,
 so the second row's luck cannot be told from its design.
 
 ## Whose delay is it?
@@ -46,7 +46,25 @@ Fifty datagrams a second were still too many. A host that is late for 1.5 s and 
 
 On a real host one agent gets these datagrams, and they cost it little. It is packing 555 hosts on a machine that makes them matter.
 
+The pace first applied to every host. An audit then cut one host from its controller 30 times running, and 24 of 100 seeds took over the promised second. It now applies only while over 32 hosts are late. The runs with busy loops were not repeated after that.
+
+## The first lease of 20,000 hosts
+
+When all enrol in the same instant on slow machines, reads stall for 4 s behind the joins. A host that got its lease just before then needs the witnesses. We ran that start alone, with 200 small tenants after it.
+
+| build | leases lost in each run |
+| --- | --- |
+| 0.2.1 | 0, 15 |
+| 1683634 | 0, 84 |
+| The first panel is filled from hosts that have joined, heard or not | 2, 0, 0 |
+| That, and no move during the first lease (ac0121e) | 2, 0, 32, 0 |
+
+Logs from a scratch build showed a first panel of one seat, whose host had no lease for 3 s and so could not vouch. We took that for the cause, but the run that lost 84 had five seats. The victims that we traced had been sent to another replica, so we stopped that, and
+the next ones gave up by themselves. The seats go to the oldest sessions, and those are the hosts whose first renewals meet the stall: they are leased 3 to 6 s after the luckiest.
+Both changes stay, since each removes a way to lose the lease, but these runs show no gain from either. What we would try next is to pace joins at the replicas, so that the log never falls seconds behind.
+
 ## What is left
 
+- That first lease.
 - A host that needs over 1.15 s for an update is fenced, as bounded wait demands, and one that stays so slow loses its lease. Nothing refuses changes for the sake of so few hosts.
-- When 20,000 hosts enrol in the same instant on slow machines, a renewal can take 4 s. One or two hosts then lost the lease that they had just got, before there was any tenant. We did not find why the witnesses had not vouched for them.
+- Controllers that are short of CPU do the like to their hosts ([measuring.md](measuring.md#runs-that-broke-a-promise)).

@@ -78,7 +78,7 @@ Only the last option was built.
 | Keep a host on every replica | A fleet may have fewer hosts than replicas, and the next fault can come before the hosts are spread again. |
 | **Replicas also send summonses by UDP** | Chosen. No message while no host is late, and the agent is unchanged. |
 
-The way through hosts stays, for firewalls that were set up for 0.1.0. Of a list of over 100, only the witnesses are summoned directly, so an outage's return is paced as before.
+The way through hosts stays, for firewalls that were set up for 0.1.0. Of a long list (then over 100), only the witnesses are summoned directly, so an outage's return is paced as before.
 The price: a controller that can send to hosts but not hear them now summons too, and a host that picks it loses 200 ms.
 Each round has a socket of its own. Datagrams for a dead neighbour count against their socket's buffer until ARP gives up, and a full buffer would block the step loop.
 
