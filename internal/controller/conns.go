@@ -27,6 +27,7 @@ type hostConn struct {
 	since time.Time
 	heard time.Time    // only its pump uses this
 	calls atomic.Int32 // carried, and not yet answered
+	turn  appointment
 }
 
 func (h *hosts) add(conn *hostConn) {

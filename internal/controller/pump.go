@@ -38,14 +38,15 @@ type pump struct {
 
 	mu      sync.Mutex
 	arrived []*hostConn
-	// waiting can name a connection more than once. Its link knows whether it is really due.
-	waiting []appointment
+	// waiting names a connection once at most, so that a busy one cannot crowd the others out of their turns.
+	waiting []*hostConn
 	wakeAt  time.Time // when run will next look, unless it is woken
 }
 
+// appointment is a connection's place in its pump's queue. The pump's lock guards it.
 type appointment struct {
-	at   time.Time
-	conn *hostConn
+	queued bool
+	at     time.Time // the earliest that was asked for: the link knows whether it is really due
 }
 
 // pumpCount leaves most cores to the log and the API, since a pump keeps its core while it waits.
@@ -75,7 +76,13 @@ func (p *pump) adopt(h *hostConn) {
 }
 
 func (p *pump) schedule(h *hostConn, at time.Time) {
-	p.change(at, func() { p.waiting = append(p.waiting, appointment{at, h}) })
+	p.change(at, func() {
+		if !h.turn.queued {
+			h.turn, p.waiting = appointment{true, at}, append(p.waiting, h)
+		} else if at.Before(h.turn.at) {
+			h.turn.at = at
+		}
+	})
 }
 
 func (p *pump) run(ctx context.Context) error {
@@ -137,26 +144,30 @@ func (p *pump) rest() time.Duration {
 	if p.wakeAt = now.Add(sweepEvery); len(p.arrived) > 0 {
 		p.wakeAt = now
 	}
-	for _, a := range p.waiting {
-		if a.at.Before(p.wakeAt) {
-			p.wakeAt = a.at
+	for _, h := range p.waiting {
+		if h.turn.at.Before(p.wakeAt) {
+			p.wakeAt = h.turn.at
 		}
 	}
 	return p.wakeAt.Sub(now)
 }
 
-func (p *pump) send(now time.Time) {
+// takeDue moves one round's connections from waiting to ready, those that have waited longest first.
+func (p *pump) takeDue(now time.Time) {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.wakeAt = time.Time{}
-	p.waiting = slices.DeleteFunc(p.waiting, func(a appointment) bool {
-		due := !a.at.After(now) && len(p.ready) < updatesPerRound
+	p.waiting = slices.DeleteFunc(p.waiting, func(h *hostConn) bool {
+		due := !h.turn.at.After(now) && len(p.ready) < updatesPerRound
 		if due {
-			p.ready, p.links = append(p.ready, a.conn), append(p.links, a.conn.link)
+			h.turn.queued, p.ready, p.links = false, append(p.ready, h), append(p.links, h.link)
 		}
 		return due
 	})
-	p.mu.Unlock()
-	if len(p.ready) == 0 {
+}
+
+func (p *pump) send(now time.Time) {
+	if p.takeDue(now); len(p.ready) == 0 {
 		return
 	}
 	p.next = p.replica.Next(now, p.links, p.next)
