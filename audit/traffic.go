@@ -37,6 +37,16 @@ type sockets struct {
 	servers [portCount]*net.UDPConn
 	open    []io.Closer
 	callers []caller // the last few; under the audit's lock
+
+	// The audit's sockets keep a host's old namespaces, and its filter, alive through a power cut.
+	// So that ends the guest's TCP connections, which outlast everything else, its VM included.
+	powered   context.Context
+	losePower context.CancelFunc
+}
+
+// closeWithPower closes conn when the guest's host loses power, unless stop is called first.
+func (s *sockets) closeWithPower(conn net.Conn) (stop func() bool) {
+	return context.AfterFunc(s.powered, func() { conn.Close() })
 }
 
 type caller struct {
@@ -106,6 +116,7 @@ func (a *audit) attach(ns *os.File, g guest) (*sockets, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.powered, s.losePower = context.WithCancel(context.Background())
 	a.note(func(r *record) {
 		s.index, g.Up, g.Down = len(r.Guests), now(), forever
 		r.Guests, a.live = append(r.Guests, s.guest), append(a.live, s)
@@ -195,6 +206,7 @@ func (a *audit) accept(s *sockets, l net.Listener) {
 			return
 		}
 		go func() {
+			defer s.closeWithPower(conn)()
 			payload := make([]byte, tagSize)
 			_ = conn.SetDeadline(time.Now().Add(long))
 			if _, err := io.ReadFull(conn, payload); err != nil {
@@ -253,6 +265,7 @@ func (a *audit) sendTraffic(ctx context.Context, rng *rand.Rand) {
 			case n < 2:
 				streams.Go(func() {
 					if conn, err := from.dial(net.Dialer{Timeout: brief}, "tcp4", to, port); err == nil {
+						defer from.closeWithPower(conn)()
 						a.converse(from, conn, packet{Kind: request, Port: port, To: to.index})
 					}
 				})

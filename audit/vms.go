@@ -105,6 +105,7 @@ func (a *audit) inhabit(ctx context.Context, t *tenant, v *vm, g guest, attached
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 300*time.Millisecond) {
 		b := v.host.boot.Load()
 		if s != nil && b != in {
+			s.losePower()
 			a.detach(s)
 			s = nil
 		}
