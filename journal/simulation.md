@@ -258,5 +258,24 @@ It replays at ac0121e with `palisade-lab sim --seed 1349441027 --trace`, and **i
 | 13.80 | The initiator moves to host-3. That is confirmed at 13.858 s. |
 | 13.859 | It sends again on an old flow, from UDP port 2426 to 81, which every version allows. Host-6 denies it by policy. |
 
-The trace shows no packets, so the cause is inferred. Host-6 had acknowledged the floor, which leaves the flow's direction. A reply sent after the responder's move would have been tracked there as a new flow the other way round, to port 2426, which the narrower rule denies.
-The initiator's new host only guesses the direction, and so is overruled. The checker excuses a flow that a reply may have turned round. We did not find why it did not here, nor whether the filter or the checker should change.
+**The drop is real, and is the userspace filter's.** The trace shows no packets, so we read the record and the filter's flow tables in a debugger, at 2df1e39, where the seed fails in the same way.
+
+| seconds | packet | |
+| --- | --- | --- |
+| 13.051 | 1628 | The responder, just moved, answers from port 81 to 2426. Host-6 has no record of the flow. Its rules allow that as a new one, so it records the responder as the initiator. |
+| 13.055 | | The answer is dropped at host-4, which the initiator is about to leave. So no host of the initiator ever hears the peer, and none becomes sure of the direction. |
+| 13.19 | 1679, 1682, 1687 | The initiator's datagrams are delivered, as replies of the reversed flow. Host-6 marks its record as sure. |
+| 13.863 | 1774 | The rules have been narrowed. Host-6 judges the datagram as part of a flow to port 2426, and denies it. |
+| 14.779 | 1628 | A stray copy of the answer reaches host-4, and is dropped too. |
+
+The seed loses one datagram only because it sends no more. `judgeReceived` renews the record on each refusal, and the debugger shows it doing so for 1774.
+By the code, the flow stays shut until it has been silent for 3 minutes, changes its port, or the responder's host forgets it. Nothing passes wrongly.
+
+**The checker knows this case and means to excuse it; it reported it by accident.** It takes packets in the order of their ends, and dates a dropped packet by its last copy.
+So it met 1628, which marks the flow as possibly reversed, only after 1774. With that copy dated 13.055 s in the debugger, and nothing else changed, the seed passes.
+The promise has no such exception, so other seeds may have passed with the same drop.
+
+Neither has been changed. The mend belongs in `judgeReceived`: when the sender's host guesses that its VM is the initiator, and the flow is denied in the recorded direction,
+judge the datagram as opening a flow, and turn the record if that is allowed. It admits only what a host with no record would.
+The kernel filter's `from_tunnel` already turns a flow on a packet that comes as the initiator's, so by reading it lacks the fault. That was not run, and `TestConformance` should get the case.
+To make the checker consistent it would have to note a reversal when the reply is sent. Alone, that would only hide the drop.
