@@ -7,7 +7,8 @@ reading either. It knows the manual, `--help`, the OpenAPI document and package 
 make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
 
-**At ac0121e it passed two [full runs](#for-release-022) and failed one**, on [packets of a host that its own rig had not fully switched off](#a-power-cut-that-left-connections-running). That fault of the rig is not mended.
+**At 2df1e39 it passed two [full runs](#after-the-pumps-fix) and failed one**, on waits of up to 1.45 s beside a runaway tenant, with the machine's 4 cores full.
+At ac0121e it also failed one of three, on [packets of a host that its own rig had not fully switched off](#a-power-cut-that-left-connections-running). The rig has been mended.
 It passed every run at 160dfe8, 421971d, 21818dd, df28157, 94554ae and 09a2131. None of its findings in the product is open, but the cause of the third was never proved.
 Reading df28157 found [two faults that it cannot see](#two-faults-found-by-reading). Both are mended as they were shown, but the one in the wall leaves an assumption.
 
@@ -296,7 +297,37 @@ The rig kills a host's processes and deletes its uplink, but the audit's own pro
 So the old tables, with no agent, passed traffic inside that host on what was left of their lease. The check took it for the rebooted host's. A real power cut leaves no such kernel.
 
 To test that, we took out of the record the 344 TCP deliveries inside a rebooted host whose sender the audit had already marked down at the power cut. The unchanged checker then found nothing broken.
-With them in, one firewall held too. The run counts as failed, and was not repeated. The mend is for `detach` to close those connections.
+With them in, one firewall held too. The run counts as failed.
+
+The rig now closes a guest's TCP connections when its host loses power. `detach` does not, since it also ends a deleted VM's guest, whose connections must still be seen to deliver nothing.
+No check or limit changed. The mend has no test of its own, and a seed repeats the faults but not the traffic, so the runs below support it without proving it.
+
+### After the pump's fix
+
+The product was 2df1e39, and the rig the mended one. Two seeds were drawn at random. Each was run once, on **4 cores** that ran nothing else, where the runs above had 8.
+
+| seed | controllers | changes | packets | longest wait, one barrier / two | bystander / revocation beside a runaway | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 939845 | 3 | 25,271 | 928,274 | 6.35 / 7.71 s | 285 / 345 ms | nothing |
+| 637237 | 3 | 25,125 | 887,095 | 6.33 / 10.01 s | 523 / 560 ms | nothing |
+| 844874 | 5 | 24,337 | 779,004 | 6.44 / 8.31 s | 1,449 / 1,327 ms | **bystanders do not wait, 19 changes; a runaway delays no other, 9** |
+
+Each had 33 faults and exercised all 21 checks. With no fault on the longest wait was 690 ms. No packet passed or was dropped wrongly, the reboot of seed 844874 included.
+
+That seed **counts as failed**. The late changes that it lists all fall in the runaway's burst, in which hosts changed controllers 29 times and none was fenced.
+To tell the commit from the machine, we ran `--seed 844874 --faults runaway --duration 30s` six times for each of two builds, interleaved on the same three machines.
+
+| product | runs with a wait of over 1 s | late bystanders / revocations | each run's longest wait of either kind, ms |
+| --- | --- | --- | --- |
+| ac0121e | 3 of 6 | 21 / 5 | 739, 884, 900, 1,100, 1,152, 1,185 |
+| 2df1e39 | 3 of 6 | 32 / 15 | 711, 821, 920, 1,112, 1,353, 1,429 |
+
+In the first burst on each machine the cores were under 3% idle. So the miss is older than the fix, and fits the known gap of controllers that are short of CPU.
+The newer build's tail is longer, and six runs cannot say whether that is chance. Five controllers on 8 cores were not tried at 2df1e39.
+
+The fix was also read for lost wake-ups, races and starvation, and none was found. A connection leaves the queue under the lock before its link is asked, so a later wake queues it again.
+One that comes up early is queued again by its link, and one with an update in flight by the acknowledgement. Due connections are served in the queue's order, and return at its end.
+The audit's seven hosts never fill a round of 128, so **it cannot see the fault that was fixed**. The commit's test has two connections, and does not fill one either.
 
 ## Findings
 
