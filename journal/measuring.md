@@ -25,3 +25,35 @@ We froze the code five times, since each independent check found something, and 
   The slowest change of `fanout-storm` was about 7 to 8 s in six runs and 20 to 21 s in three, one of each commit. We did not trace those.
 - **30,000 changes a second broke bounded wait** (seed 588093231), which it had not on the faster machine. The controllers had 11.6 cores and the driver 6.3. It was not run again, and nothing was fixed.
 - Beside OVN, 21818dd gave a p99 of 49, 45 and 54 ms against 1,149, 922 and 804, and c601dc3 59, 59 and 68 against 853, 1,044 and 1,541. We did not run those two commits in turn, so a cost of the guard is not ruled out.
+
+## Release 0.2.2
+
+We meant to freeze once, and froze four times: at 160dfe8, 1683634, ac0121e and 2df1e39. Nearly everything ran at ac0121e. Its own failures then led to the last fix, and we chose to have that fix and mark the figures, over figures of a final commit with a known fault.
+
+| commit | seeds | p99 | `baseline`, in turn | cores waited, s |
+| --- | --- | --- | --- | --- |
+| ac0121e | 1052236439, 929708569, 412970983 | 168, 134, 102 | failed its cold start, 540, 314 | 70, 15, 12; 725, 28, 3 |
+| 2df1e39 | 1023663459, 190765387, 102092927 | 133, 109, 96 | 561, 460, 287 | 71, 10, 4; 292, 71, 4 |
+
+The usual machine loaded the fleet in 30 s at first and in 18 s an hour later, with little wait for cores in either. The events and the lower rates ran in the slow spell, and the small fleets in the fast one. So the highest rate within 250 ms fell from 12,000 to 4,000 a second, and we ran no control that would show it to be the machine.
+
+### Runs that broke a promise
+
+| workload, at ac0121e | seeds | leases lost | |
+| --- | --- | --- | --- |
+| `leader-killed` | 384621780, 357784826, 571964371 | 161, 48, 59 | In the slow spell. 0.2.1 lost 37 on the second seed. On another machine both passed three runs. |
+| `restart-failover` | 313813946 | 137 | Its cores had waited 1,328 s in eight minutes. Not traced. |
+| `outage-two-witnesses` | 81902149 | 0 | The two rebooted hosts got their sessions 6 s after the outage, as its backlog was being logged. 1,315 probes were denied meanwhile. The seed passed at 2df1e39, in the fast spell. |
+
+In `leader-killed` the typical change took 200 ms, while a few dozen hosts were fenced again and again. A review found a cause by reading. A link asks its pump for a turn "in place of any asked before", and the simulation does that, but the real pump added an entry each time.
+A busy link had many, a new one had one, and a round takes 128. On the two surviving controllers, the median time from a lost connection to a lease had grown from 0.4 s to 10.
+
+2df1e39 queues a link once. By then the machine was fast again, and we could not get the failure back to prove the fix. These pairs ran in turn, and all held:
+
+| `leader-killed` | seed | slowest change without the fix, ms | with it |
+| --- | --- | --- | --- |
+| As it is | 384621780, 357784826 | 543, 741 | 534, 604 |
+| On 20 cores | the same | 1,260, 674 | 805, 661 |
+| Beside 14 busy loops | 571964371 | 1,229 | 943 |
+
+At 30,000 changes a second ac0121e held on seeds 588093231, 655999743 and 1030748462, in the fast spell. [admission.md](admission.md) has the runs in which the same admission did not.

@@ -215,6 +215,8 @@ By now its cores waited for the physical ones, and loading took 84 to 93 s. We h
 | | x5, with the profiler | 114248915 | 214 | 750 | 1,658 | 0 |
 | | peak, 8 controllers | 183327440, 271116837, 614052601 | 62, 58, 57 | 142, 136, 132 | 250, 256, 274 | 0 |
 | | peak, 3 controllers | 973745400, 397536516, 866733664 | 96, 87, 84 | 202, 196, 185 | 401, 451, 397 | 0 |
+| 2df1e39 | peak, 3 controllers | 721940963, 197089416, 994976358 | 95, 96, 87 | 201, 204, 190 | 488, 299, 286 | 0 |
+| ac0121e | the same for 30 minutes | 675823171 | 89 | 223 | 855 | 0 |
 
 None of the ten at 20,000 hosts collapsed, where two of seven had on machines about as slow.
 
