@@ -40,10 +40,11 @@ func receivedCall(zone nft.Value) nft.Value {
 var (
 	isSYN = tcpFlagsAre(tcpSYN|tcpACK, tcpSYN)
 
-	flowMark  = nft.CT(unix.NFT_CT_MARK, 4)
-	flowState = nft.CT(unix.NFT_CT_STATE, 4)
-	direction = nft.CT(unix.NFT_CT_DIRECTION, 1)
-	replyZone = nft.CT(unix.NFT_CT_ZONE, 2, nft.Reply)
+	flowMark     = nft.CT(unix.NFT_CT_MARK, 4)
+	flowState    = nft.CT(unix.NFT_CT_STATE, 4)
+	direction    = nft.CT(unix.NFT_CT_DIRECTION, 1)
+	flowProtocol = nft.CT(unix.NFT_CT_PROTOCOL, 1)
+	replyZone    = nft.CT(unix.NFT_CT_ZONE, 2, nft.Reply)
 
 	untracked = flowState.And(nft.U32(stateUntracked)).IsNot(nft.U32(0)...)
 	// unconfirmed tests that no packet of the flow has passed.
@@ -52,6 +53,9 @@ var (
 	isTurned    = bitsAre(flowMark, turned, turned)
 	notTurned   = bitsAre(flowMark, turned, 0)
 	isAllowed   = bitsAre(mark, allowed, allowed)
+	noteCalled  = flowMark.Becomes(with(flowMark, ^uint32(called), called))
+	// inDoubt tests that the flow was turned by a packet that need not have opened it.
+	inDoubt = slices.Concat(bitsAre(flowMark, turned|called, turned), flowProtocol.IsNot(unix.IPPROTO_ICMP))
 )
 
 // admit decides which end of a packet's flow the VM on this host is, and has the flow judged.
@@ -100,7 +104,7 @@ func (p *program) admit() {
 		Rule(nft.Drop)
 	answersCall := slices.Concat(tcpFlagsAre(tcpACK, tcpACK), sentCall(markedZone).In(calls))
 	p.chain("lone_answer").Rule(nft.Jump("tcp_answer")).Rule(passLone(source, markReply)).Rule(nft.Drop)
-	p.chain("answer").Rule(nft.Jump("turned_responder")).Rule(isAllowed, nft.Goto("send")).Rule(nft.Drop)
+	p.chain("answer").Rule(nft.Jump("turned_responder")).Rule(isAllowed, noteCalled, nft.Goto("send")).Rule(nft.Drop)
 	p.chain("untracked_from_tunnel").
 		Rule(asInitiator, isSYN, nft.Goto("lone_call")).
 		// If the stray segment was let in here, this host disowns the SYN-ACK too. It passes only as that segment did.
@@ -122,14 +126,23 @@ func (p *program) admit() {
 		Rule(asReply, unconfirmed, nft.Drop).
 		Rule(asInitiator, direction.Is(nft.Reply), notTurned, nft.Goto("turn_to_turned_responder")).
 		Rule(asInitiator, direction.Is(nft.Original), isTurned, nft.Goto("turn_to_responder")).
-		Rule(asReply, direction.Is(nft.Original), notTurned, isTCP, nft.Goto("turn_to_turned_initiator")),
+		Rule(asReply, direction.Is(nft.Original), notTurned, isTCP, nft.Goto("turn_to_turned_initiator")).
+		Rule(inDoubt, asReply, direction.Is(nft.Reply), nft.Goto("as_first_seen")),
 		"received", pass(flowZone, 0))
 	for _, role := range []string{"turned_responder", "responder", "turned_initiator"} {
-		p.chain("turn_to_"+role).
-			Rule(bitsAre(flowState, stateRelated, 0), nft.Jump(role)).
-			Rule(isAllowed, pass(flowZone, 0)).
-			Rule(nft.Drop)
+		c := p.chain("turn_to_"+role).Rule(bitsAre(flowState, stateRelated, 0), nft.Jump(role))
+		if role == "turned_responder" {
+			c.Rule(isAllowed, isSYN, noteCalled).
+				Rule(isAllowed, isTCP, receivedCall(flowZone).In(calls), noteCalled)
+		}
+		c.Rule(isAllowed, pass(flowZone, 0)).Rule(nft.Drop)
 	}
+
+	// A flow in doubt also passes the way that it was first seen: what the VM sends goes as the initiator's, for the
+	// peer's host to judge, and that host's replies are let in. The flow stays turned and gets no stamp from this.
+	// If it turned back, a packet that another core was judging at that moment could pass on two egress rules alone.
+	p.chain("refused_if_turned").Rule(fromPort, inDoubt, nft.Goto("as_first_seen")).Rule(nft.Drop)
+	p.chain("as_first_seen").Rule(nft.Jump("first_initiator")).Rule(isAllowed, pass(flowZone, 0)).Rule(nft.Drop)
 
 	judged(p.chain("to_neighbour").Rule(untracked, nft.Goto("lone_to_tunnel")),
 		"responder", slices.Concat(mark.Becomes(sets[locals].At(dest)), pass(mark, markDirect|markLocal)))

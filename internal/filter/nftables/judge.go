@@ -20,6 +20,8 @@ const (
 	stampBits = 1<<30 - 1
 	// turned, in a flow's mark, says that the initiator is not the end that conntrack saw first.
 	turned = 1 << 30
+	// called says that a SYN turned the flow. Any other packet may have been an answer, from a host that had forgotten it.
+	called = 1 << 31
 	// latest is the key of stampOf that gives the stamp's short form.
 	latest = 1<<32 - 1
 	// attempts is how many transactions in a row must each fall within a few microseconds to drop a packet.
@@ -66,6 +68,8 @@ type role struct {
 	peerIsVM nft.Step
 	// remember and forget keep the verdict with the flow, if there is one.
 	remember, forget nft.Step
+	// mayBeWrong says that the role is certain only in a flow that is called, so a refusal is not always final.
+	mayBeWrong bool
 }
 
 func (p *program) roles() {
@@ -74,18 +78,21 @@ func (p *program) roles() {
 	firstPort, secondPort := original(unix.NFT_CT_PROTO_SRC, 2), original(unix.NFT_CT_PROTO_DST, 2)
 	tracked := func(name string, local, peer, port nft.Value, peerIsVM nft.Step, flags uint32) role {
 		return role{
-			name: name, local: local, peer: peer, protocol: nft.CT(unix.NFT_CT_PROTOCOL, 1), port: port, peerIsVM: peerIsVM,
+			name: name, local: local, peer: peer, protocol: flowProtocol, port: port, peerIsVM: peerIsVM,
 			remember: flowMark.Becomes(with(mark, stampBits, flags)),
 			// Stamps come round again after a week or more, longer than an idle flow is kept.
-			forget: flowMark.Becomes(flowMark.And(nft.U32(turned))),
+			forget: flowMark.Becomes(flowMark.And(nft.U32(turned | called))),
 		}
 	}
 	typeAndCode, betweenVMs := nft.Payload(transport, 0, 2), replyZone.IsNot(0, 0)
+	turnedResponder := tracked("turned_responder", first, second, firstPort, betweenVMs, turned)
+	turnedResponder.mayBeWrong = true
 	for _, r := range []role{
 		tracked("initiator", first, second, secondPort, nil, 0),
 		tracked("responder", second, first, secondPort, betweenVMs, 0),
-		tracked("turned_responder", first, second, firstPort, betweenVMs, turned),
+		turnedResponder,
 		tracked("turned_initiator", second, first, firstPort, nil, turned),
+		{name: "first_initiator", local: first, peer: second, protocol: flowProtocol, port: secondPort},
 		{name: "icmp_initiator", local: source, peer: dest, protocol: protocol, port: typeAndCode},
 		{name: "icmp_responder", local: dest, peer: source, protocol: protocol, port: typeAndCode, peerIsVM: fromTunnel},
 		{name: "tcp_initiator", local: source, peer: dest, protocol: protocol, port: destPort},
@@ -96,7 +103,7 @@ func (p *program) roles() {
 	}
 }
 
-// verdict makes a chain that returns with the allowed bit set, or drops.
+// verdict makes a chain that returns with the allowed bit set, or does not return.
 func (p *program) verdict(r role) {
 	c := p.chain(r.name)
 	for range attempts {
@@ -114,8 +121,13 @@ func (p *program) verdict(r role) {
 		c.Rule(ask(policy.Accepts)).Rule(isAllowed, r.peerIsVM, ask(policy.Reachable))
 	}
 	stillCurrent := mark.Becomes(stampOf.At(mark.And(nft.U32(shortStamp))))
-	c.Rule(isAllowed, stillCurrent, r.remember, mark.Becomes(constant(allowed)), nft.Return).
-		Rule(stillCurrent, r.forget, nft.Drop).
+	allow, refuse := slices.Concat(mark.Becomes(constant(allowed)), nft.Return), nft.Drop
+	if r.mayBeWrong {
+		c.Rule(isAllowed, bitsAre(flowMark, called, called), stillCurrent, flowMark.Becomes(with(mark, stampBits, turned|called)), allow)
+		refuse = nft.Goto("refused_if_turned")
+	}
+	c.Rule(isAllowed, stillCurrent, r.remember, allow).
+		Rule(stillCurrent, r.forget, refuse).
 		Rule(mark.Becomes(constant(0)))
 
 	p.list(r)

@@ -13,6 +13,11 @@ import (
 // is believed, and one that guesses is overruled by the other's record, so a
 // flow lives on as long as either host remembers it.
 //
+// If each host only guesses that its own VM is the initiator, either may be wrong. Neither
+// becomes sure until the rules refuse one direction, and the flow then takes the other.
+// A record that is sure is never turned by a guess: a revocation must cut the replies
+// of a responder whose host has forgotten the flow.
+//
 // An ICMP error about a tracked flow is judged as a packet of that flow.
 
 // judgeSent judges a packet from the port's VM, and returns what to tell the peer's host.
@@ -65,8 +70,13 @@ func (c *Core) judgeReceived(j *journey, p *Port, peer policy.End) refusal {
 		return refusal{reason: StrayReply}
 	}
 	r := c.judge(p, key, s)
+	guessed := s.initiator && !s.sure && !told.Sure && peer.VM != 0
+	if r.refused() && guessed && !told.Reply && !c.judge(p, key, state{}).refused() {
+		// This admits only what a host with no record would.
+		s, r, guessed = state{}, refusal{}, false
+	}
 	if !r.refused() {
-		s.sure = true
+		s.sure, s.heard = !guessed, true
 		p.flows.record(key, s, j)
 	} else if tracked {
 		p.flows.record(key, known, j)

@@ -65,7 +65,8 @@ func opens(h *packet.Header) bool {
 type state struct {
 	expires   instant
 	initiator bool // the port's VM, not the peer, is the initiator
-	sure      bool // the VM sent an opening packet, or the peer has been heard
+	sure      bool // the VM sent an opening packet, or the peer has been heard as the initiator or with a sure reply
+	heard     bool // a packet of the peer's has been admitted
 	closing   bool // a FIN or RST has been seen
 }
 
@@ -94,7 +95,7 @@ func (t *tracker) find(key flowKey, now instant) (state, bool) {
 func (t *tracker) record(key flowKey, s state, j *journey) {
 	s.closing = s.closing || j.Flags&(packet.FIN|packet.RST) != 0
 	s.expires = j.now + otherIdle
-	if key.proto == packet.TCP && s.sure && !s.closing && j.Flags&packet.SYN == 0 {
+	if key.proto == packet.TCP && (s.sure || s.heard) && !s.closing && j.Flags&packet.SYN == 0 {
 		s.expires = j.now + openTCPIdle
 	}
 	if t.young == nil {

@@ -1,0 +1,188 @@
+package filtertest
+
+// These cases are about a responder that speaks first at a host that has no record of
+// its flow. Where it may open flows of its own, that host takes it for the initiator.
+
+// forgetful runs a case with each way for hosts to forget the responder's flows. The clients may
+// reach the servers' services, and for now the servers may open anything towards the clients.
+func (w *world) forgetful(run func(a, b *guest, forget func(*guest))) {
+	for _, forget := range []func(*guest){w.moveAway, w.rebootUnder} {
+		a, b := w.pair(w.h2)
+		w.allowServices()
+		w.enforce(red, add(clients, allIngress))
+		run(a, b, forget)
+		w.enforce(red, w.undoRules(red)...)
+	}
+}
+
+func (w *world) hostOf(g *guest) (own, other *host) {
+	if g.Host == w.h1.id {
+		return w.h1, w.h2
+	}
+	return w.h2, w.h1
+}
+
+func (w *world) move(g *guest) {
+	w.t.Helper()
+	w.net.Settle()
+	_, other := w.hostOf(g)
+	g.port.Close()
+	w.connect(g, other)
+	w.enforce(red, g.in(g.Groups...))
+}
+
+// moveAway moves a VM to the other host and back, which leaves it with a new port.
+func (w *world) moveAway(g *guest) {
+	w.t.Helper()
+	w.move(g)
+	w.move(g)
+}
+
+func (w *world) rebootUnder(g *guest) {
+	w.t.Helper()
+	h, _ := w.hostOf(g)
+	w.restart(h)
+	w.lease(h, longLease)
+}
+
+// unheard sends a packet that its sender's host passes, and its receiver's does not.
+func (h *half) unheard() {
+	w := h.w
+	w.t.Helper()
+	far, _ := w.hostOf(h.to)
+	w.net.Settle()
+	far.Wipe()
+	h.dropped()
+	w.rebootUnder(h.to)
+}
+
+// The answer is lost, and the initiator's host forgets too. The initiator's next packets
+// pass as answers of the reversed flow, which must not make anyone sure of that direction.
+func lostAnswerReversesNoFlow(w *world) {
+	w.forgetful(func(a, b *guest, forget func(*guest)) {
+		for _, s := range []service{dns, https} {
+			for _, heard := range []int{0, 2} {
+				w.enforce(red, add(clients, allIngress))
+				f := w.open(a, b, s)
+				forget(b)
+				f.back.unheard()
+				for range heard {
+					f.passes()
+				}
+				w.enforce(red, remove(clients, allIngress))
+				f.passes()
+				f.passes()
+
+				w.enforce(red, remove(servers, from(clients, s)))
+				f.dropped()
+				w.allowServices()
+			}
+		}
+	})
+}
+
+// The initiator's host remembers the flow, whether or not it has heard an answer.
+func earlyAnswerReversesNoFlow(w *world) {
+	w.forgetful(func(a, b *guest, forget func(*guest)) {
+		unanswered := w.flow(a, b, dns)
+		unanswered.out.passes()
+		flows := []flow{unanswered, w.open(a, b, dns), w.open(a, b, https)}
+		forget(b)
+		for _, f := range flows {
+			f.back.passes()
+			f.passes()
+		}
+		w.enforce(red, remove(clients, allIngress))
+		for _, f := range flows {
+			f.passes()
+			f.passes()
+		}
+		w.enforce(red, remove(servers, from(clients, dns)), remove(servers, from(clients, https)))
+		for _, f := range flows {
+			for range 3 {
+				f.dropped()
+				w.net.Settle()
+			}
+		}
+	})
+}
+
+// A SYN leaves no doubt, so its flow is cut though the server may open one the other way.
+func calledFlowNeverTurnsBack(w *world) {
+	a, b := w.pair(w.h2)
+	for _, admitted := range []bool{false, true} {
+		w.enforce(red, add(servers, from(clients, https)))
+		f := w.flow(a, b, https)
+		if admitted {
+			f.stray().passes()
+		} else {
+			f.stray().dropped()
+			w.net.Settle()
+		}
+		f.passes()
+		if admitted {
+			f.back.passes() // A kernel host that admitted the stray learns of the call only from this.
+		}
+		f.passes()
+		if !admitted {
+			w.enforce(red, add(clients, allIngress))
+		}
+		w.enforce(red, add(servers, from(clients, ssh))) // so that the flow is judged again
+		f.passes()
+		w.enforce(red, remove(servers, from(clients, https)), remove(servers, from(clients, ssh)))
+		for range 3 {
+			f.dropped()
+			w.net.Settle()
+		}
+	}
+}
+
+// The responder's host remembers, so a revocation of the reverse direction touches nothing, and one of the flow's own cuts it.
+func forgottenInitiatorKeepsItsDirection(w *world) {
+	w.forgetful(func(a, b *guest, forget func(*guest)) {
+		flows := w.openAll(a, b)
+		forget(a)
+		for _, f := range flows {
+			f.passes()
+		}
+		w.enforce(red, remove(clients, allIngress))
+		for _, f := range flows {
+			f.passes()
+		}
+		w.enforce(red, add(clients, allIngress), remove(servers, from(clients, https)), remove(servers, from(clients, dns)), remove(servers, from(clients, ping)))
+		for _, f := range flows {
+			f.dropped()
+		}
+	})
+}
+
+// However the hosts came to disagree, a flow that is allowed neither way passes neither way.
+func disputedFlowNeedsARule(w *world) {
+	w.forgetful(func(a, b *guest, forget func(*guest)) {
+		for _, s := range []service{dns, https} {
+			w.allowServices()
+			w.enforce(red, add(clients, allIngress))
+			f := w.open(a, b, s)
+			forget(b)
+			f.back.unheard()
+			f.passes()
+			w.enforce(red, remove(clients, allIngress), remove(servers, from(clients, s)))
+			for range 3 {
+				f.dropped()
+				w.net.Settle()
+			}
+		}
+	})
+}
+
+// The responder moves to the initiator's host, and the initiator speaks first.
+func neighboursKeepTheirDirection(w *world) {
+	a, b := w.pair(w.h2)
+	w.allowServices()
+	w.enforce(red, add(clients, allIngress))
+	f := w.open(a, b, dns)
+	w.move(b)
+	f.passes()
+	w.enforce(red, remove(clients, allIngress))
+	f.passes()
+}
