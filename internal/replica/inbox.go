@@ -24,7 +24,7 @@ type mail struct {
 	relayed []rollout.Ack // from other replicas'
 	reaches []rollout.Reach
 	peers   []Peer // the senders of those
-	joins   []rollout.Join
+	joins   []join
 	reports []state.VMReport
 }
 

@@ -123,12 +123,7 @@ func (l *Link) Receive(now time.Time, m *wire.Up) error {
 		l.asked = *m.Renew
 		l.awaitRead()
 	case m.Join != nil:
-		l.r.post(func(in *mail) {
-			in.joins = append(in.joins, rollout.Join{
-				Host: l.host, Token: l.hello.Token, After: m.Join.After,
-				Lease: l.r.cfg.Timing.Lease, Tunnel: l.hello.Tunnel, Witness: l.hello.Witness,
-			})
-		})
+		l.r.post(func(in *mail) { in.joins = append(in.joins, join{l, m.Join.After}) })
 	case m.Reports != nil:
 		l.r.post(func(in *mail) { in.addReports(l.host, m.Reports) })
 	}

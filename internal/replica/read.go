@@ -8,7 +8,7 @@ import (
 // Read is the greetings and renewals that one linearizable read answers.
 type Read struct {
 	links    []*Link
-	renewals []wire.Renew // the zero value stands for a greeting
+	renewals []wire.Renew // the zero value stands for a greeting, or a join that is put off
 	missed   *missed
 }
 
@@ -71,7 +71,7 @@ func (r *Replica) EndRead(read *Read) {
 	}
 }
 
-// admit starts a link's stream.
+// admit starts a link's stream, if that is still to do, and asks for an update.
 func (r *Replica) admit(l *Link) {
 	record := r.state.Ledger().Host(l.host)
 	r.links.add(record.Slot(), l, func() bool {

@@ -26,6 +26,7 @@ type stepper struct {
 	proposedAt time.Time
 	sharedAt   time.Time
 	spare      mail
+	turns      []turn
 
 	messengers []id.Host // the newest last
 	rounds     int       // of summonses
@@ -79,8 +80,8 @@ func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
 	s.notePeers(now, in.peers)
 
 	var out Effects
-	for i := range in.joins {
-		out.Propose = append(out.Propose, encode(now, state.Command{Rollout: &rollout.Command{Join: &in.joins[i]}}))
+	for _, j := range s.joinsDue(now, in.joins) {
+		out.Propose = append(out.Propose, encode(now, state.Command{Rollout: &rollout.Command{Join: j}}))
 	}
 	if reports := r.reportsDue(now, in.reports); len(reports) > 0 {
 		out.Propose = append(out.Propose, encode(now, state.Command{Reports: reports}))

@@ -20,7 +20,9 @@ type stream struct {
 	// they are while every snapshot is sent ahead, and one update then swaps all in.
 	reset bool
 	// whole says that the next update repeats all that is otherwise sent only when it changes.
-	whole    bool
+	whole bool
+	// restate says that it repeats the host's standing.
+	restate  bool
 	prepares bool
 	chunk    int
 
@@ -123,7 +125,9 @@ func (s *stream) policy(u *wire.Update, ledger *rollout.Ledger, f *feed, h *roll
 	if s.reset {
 		u.Reset = ledger.Epoch()
 		for other := range ledger.Hosts() {
-			u.Directory = appendEntry(u.Directory, other.ID, other)
+			if other.Latest != 0 { // one that has never joined has no route and no session
+				u.Directory = appendEntry(u.Directory, other.ID, other)
+			}
 		}
 	} else {
 		u.From, u.Drops, u.Directory = s.sent, s.drops, f.directory.since(s.sent)

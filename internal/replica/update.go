@@ -31,7 +31,7 @@ func (l *Link) build() (*wire.Update, error) {
 		if !changed && u.Renewed == 0 && len(u.Edits)+len(u.Chunks)+len(u.Drops)+len(u.Directory) == 0 {
 			return nil, nil
 		}
-		s.sent, s.whole = u.To, false
+		s.sent, s.whole, s.restate = u.To, false, false
 	}
 	s.seq++
 	return u, nil
@@ -46,7 +46,7 @@ func (l *Link) describe(u *wire.Update) bool {
 		}
 		l.covered = wire.Renew{}
 	}
-	if s.whole || l.record.ChangedAt() > s.sent {
+	if s.whole || s.restate || l.record.ChangedAt() > s.sent {
 		u.Standing = &wire.Standing{Latest: l.record.Latest, Key: witness.KeyFor(ledger.Secret(), l.host)}
 		// An agent that comes back at other addresses must join again to make them known.
 		if live := l.record.Live(); live != nil && live.Token == l.hello.Token && live.Witness == l.hello.Witness && l.record.Tunnel == l.hello.Tunnel {
