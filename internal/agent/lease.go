@@ -117,10 +117,6 @@ func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading []id.Tenant) err
 	if err := c.extend(now, r); err != nil {
 		return err
 	}
-	if !c.informed {
-		// If a whole fleet is starting, a move can outlast this lease, and the witnesses may not yet have theirs.
-		c.dialer.stayUntil = now.Add(c.memo.Lease)
-	}
 	c.informed, c.joins = true, joins{}
 	if !c.memo.Leased {
 		m := c.memo

@@ -201,18 +201,3 @@ func TestAReplicaLeavesMostSummonsesToManyPeersThatServe(t *testing.T) {
 		t.Error("a replica left summonses to peers that have gone quiet")
 	}
 }
-
-func TestAHostIsNotMovedDuringItsFirstLease(t *testing.T) {
-	p := newPair(t)
-	moves := func() bool {
-		link := p.linkID
-		p.agent.Receive(p.now, link, &wire.Down{Move: "another"})
-		return p.linkID != link
-	}
-	if moves() {
-		t.Fatal("the host moved a second after it started")
-	}
-	if p.run(5 * time.Second); !moves() {
-		t.Error("the host still refuses to move")
-	}
-}
