@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
 // Every host is told of every join, so a fleet that starts all at once makes work by the square of its size,
@@ -29,7 +30,7 @@ type turn struct {
 }
 
 // joinsDue returns the joins to propose now. The agents of the others ask again.
-func (s *stepper) joinsDue(now time.Time, asked []join) (due []*rollout.Join) {
+func (s *stepper) joinsDue(now time.Time, ledger *rollout.Ledger, asked []join) (due []*rollout.Join) {
 	if len(asked) == 0 {
 		return nil
 	}
@@ -38,6 +39,7 @@ func (s *stepper) joinsDue(now time.Time, asked []join) (due []*rollout.Join) {
 		l := j.link
 		switch {
 		case l.record.Token == l.hello.Token: // it has not booted since it last joined, so its lease may be running out
+		case ledger.Panel().Has(l.host) || ledger.PreviousPanel().Has(l.host): // no fenced lease is lost without the witnesses
 		case slices.ContainsFunc(s.turns, func(t turn) bool { return t.link == l }):
 		case len(s.turns) < turnsAtOnce:
 			s.turns = append(s.turns, turn{j, now})
@@ -60,11 +62,11 @@ func (j join) done() bool {
 	return l.err != nil || (l.record.Latest != j.after && l.acked.Head >= l.record.Latest.Joined())
 }
 
-// putOff repeats the host's standing, so that its agent does not give up on this replica.
+// putOff has the host's standing repeated, so that its agent does not give up on this replica.
 // That waits for a read, since it should give up on one that is cut off.
 func (l *Link) putOff() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.stream.restate = true
+	l.asked = wire.Renew{} // it has no session to renew
 	l.awaitRead()
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/replica"
+	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/state"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
@@ -33,14 +35,14 @@ func (p *pair) newcomers(count int) (crowd []newcomer) {
 }
 
 func (n newcomer) say(m wire.Up) {
-	if err := n.Link.Receive(n.now, &m); err != nil {
+	if err := n.Receive(n.now, &m); err != nil {
 		n.t.Fatal(err)
 	}
 }
 
 // take acknowledges the update that is due, if one is, and returns it.
 func (n newcomer) take() *wire.Update {
-	u, err := n.Link.Next(n.now)
+	u, err := n.Next(n.now)
 	if err != nil {
 		n.t.Fatal(err)
 	}
@@ -110,4 +112,39 @@ func TestAFencedHostJoinsAheadOfThoseThatHaveBooted(t *testing.T) {
 	if p.run(300 * time.Millisecond); p.agent.Status().Session == old || !p.agent.Status().Served {
 		t.Errorf("the host has no new lease: %+v", p.agent.Status())
 	}
+}
+
+// A follower that hears its leader, but is not heard, completes no read and still sends updates.
+// Each standing among them would make the agent begin its wait anew.
+func TestOtherUpdatesDoNotAnswerAHostThatMustWaitToJoin(t *testing.T) {
+	p := newPair(t)
+	crowd := p.newcomers(replica.TurnsAtOnce + 1)
+	last := crowd[replica.TurnsAtOnce]
+	p.askToJoin(crowd)
+	p.BeginRead() // it never ends
+	p.must(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 0x0b000000, Bits: 16}}})
+	if u := last.take(); u == nil || u.Standing != nil {
+		t.Fatalf("a replica that may be cut off sent %+v", u)
+	}
+}
+
+// No fenced lease is lost, and so nothing that it holds up is confirmed, until most witnesses have sessions.
+func TestAWitnessThatHasBootedJoinsAheadOfOthers(t *testing.T) {
+	p := newPair(t)
+	crowd := p.newcomers(replica.TurnsAtOnce + 1)
+	seated := crowd[replica.TurnsAtOnce]
+	p.must(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: seated.host, Token: 4, Lease: time.Minute}}})
+	var before id.Session
+	p.View(func(s *state.State) { before = s.Ledger().Host(seated.host).Latest })
+	p.must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: []rollout.Seat{{Host: seated.host}}}}})
+	p.askToJoin(crowd[:replica.TurnsAtOnce])
+	seated.say(wire.Up{Join: &wire.Join{After: before}})
+	p.stepReplica(50 * time.Millisecond)
+	p.View(func(s *state.State) {
+		if l := s.Ledger(); !l.Panel().Has(seated.host) {
+			t.Fatalf("the panel is %+v", l.Panel())
+		} else if l.Host(seated.host).Latest == before {
+			t.Error("the witness was put off")
+		}
+	})
 }

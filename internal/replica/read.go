@@ -71,13 +71,14 @@ func (r *Replica) EndRead(read *Read) {
 	}
 }
 
-// admit starts a link's stream, if that is still to do, and asks for an update.
+// admit starts a link's stream or, if it has begun, has it repeat the host's standing.
 func (r *Replica) admit(l *Link) {
 	record := r.state.Ledger().Host(l.host)
 	r.links.add(record.Slot(), l, func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.err != nil || l.record != nil {
+			l.stream.restate = true
 			return false
 		}
 		l.record, l.stream = record, newStream(r.state.Ledger(), r.feed, record, l.hello, r.cfg.Pacing.Chunk)

@@ -80,7 +80,7 @@ func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
 	s.notePeers(now, in.peers)
 
 	var out Effects
-	for _, j := range s.joinsDue(now, in.joins) {
+	for _, j := range s.joinsDue(now, r.state.Ledger(), in.joins) {
 		out.Propose = append(out.Propose, encode(now, state.Command{Rollout: &rollout.Command{Join: j}}))
 	}
 	if reports := r.reportsDue(now, in.reports); len(reports) > 0 {
