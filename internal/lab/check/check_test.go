@@ -259,6 +259,15 @@ func TestNoNeedlessDrop(t *testing.T) {
 		s.reply(1, 2, v)
 		s.packet(droppedAt, droppedAt+1, 80, drop)
 	}
+	earlyReply := func(s *script, v record.Verdict, rebooted ...record.Host) {
+		reversible(s)
+		s.packet(1, 2, 80, pass)
+		for _, h := range rebooted {
+			s.fault("reboot", h, 3, 4)
+		}
+		s.reply(5, 6, v)
+		s.packet(7, 8, 80, dropFar)
+	}
 	run(t, []story{
 		{"in a swap", NoNeedlessDrop, "", func(s *script) { s.change(10, 20, revoke(80), wide); s.packet(15, 16, 80, drop) }},
 		{"between a revocation and a regrant", "", "", func(s *script) {
@@ -282,6 +291,10 @@ func TestNoNeedlessDrop(t *testing.T) {
 		{"unless it could open no flow", NoNeedlessDrop, "", func(s *script) { wildReply(s, pass, 20_000) }},
 		{"or was dropped at its source", NoNeedlessDrop, "", func(s *script) { reversible(s); wildReply(s, drop, 20_000) }},
 		{"or is long forgotten", NoNeedlessDrop, "", func(s *script) { reversible(s); wildReply(s, pass, 300_000) }},
+		{"after a reply that both hosts had to guess at", "", "", func(s *script) { earlyReply(s, pass, 1, 2) }},
+		{"unless it never arrived", NoNeedlessDrop, "", func(s *script) { earlyReply(s, dropFar, 1, 2) }},
+		{"or the initiator's host remembered", NoNeedlessDrop, "", func(s *script) { earlyReply(s, pass, 2) }},
+		{"or the responder's did", NoNeedlessDrop, "", func(s *script) { earlyReply(s, pass, 1) }},
 		{"at a faulty host", "", "", func(s *script) { s.fault("pause", 2, 0, 9); s.packet(1, 2, 80, dropFar) }},
 		{"a healthy host's lease", NoNeedlessDrop, "lost its lease", func(s *script) { s.Lapses = []record.Span{{Host: 1, From: ms(5), To: ms(6)}} }},
 		{"a faulty host's lease", "", "", func(s *script) {

@@ -13,6 +13,7 @@ type flight struct {
 	// The true flight lies within [start, end], whatever the clocks' errors.
 	start, end record.Time
 	conn       *connection
+	previous   *flight // of the same connection, in the order of their ends
 	// duplicate marks a second delivery, which is judged but not counted.
 	duplicate bool
 }
@@ -108,7 +109,9 @@ type connection struct {
 	replied bool
 	// murky says that a host may have taken the responder for the initiator.
 	murky bool
-	last  record.Time // the end of its latest packet
+	// guessed says that the responder's host may have done so, with no record to go by.
+	guessed bool
+	last    *flight
 }
 
 type socket struct {
