@@ -72,6 +72,14 @@ A backup of 0.1.0 restored on both releases. A dead host held a barrier for 6.3 
 
 The guide's loop checked no agent. A host counts as healthy for about a second after its agent stops, and all five were restarted in 0.2 s. It now pauses.
 
+## The guides again, at 850ee36
+
+The same nine machines, built afresh, ran every command that `make test-dist` runs, with power cuts of controllers and one removal of the package. None failed.
+In namespaces, the guide's loops upgraded the binaries of 0.1.0 and of 0.2.2 with none of 5,020 and 5,044 pings lost, and both ways to recover a guest's disk worked.
+
+Three of 20 probes on the emulated machines said "delivered, but no answer came back", for some or all of their packets. Two were a new VM's first, and one followed the agents' restart.
+We suspected the tunnel, as under udev. But each sender's port had counted as many packets in as out, so the answers had come, and we infer that they missed the probe's 500 ms. The nine shared 12 busy cores.
+
 ## The console
 
 Its chart stayed empty under the CLI's changes. The chart is of one controller, and the client began at its second endpoint, so a program that makes one call never used the first.
