@@ -61,10 +61,9 @@ When all enrol in the same instant on slow machines, reads stall for 4 s behind 
 
 Logs from a scratch build showed a first panel of one seat, whose host had no lease for 3 s and so could not vouch. We took that for the cause, but the run that lost 84 had five seats. The victims that we traced had been sent to another replica, so we stopped that, and
 the next ones gave up by themselves. The seats go to the oldest sessions, and those are the hosts whose first renewals meet the stall: they are leased 3 to 6 s after the luckiest.
-Both changes stay, since each removes a way to lose the lease, but these runs show no gain from either. What we would try next is to pace joins at the replicas, so that the log never falls seconds behind.
+These runs show no gain from either change. [joins.md](joins.md) has what did help. The rule about moves is gone again, and the one about the first panel stays, since a panel of one seat is wrong whatever it costs.
 
 ## What is left
 
-- That first lease.
 - A host that needs over 1.15 s for an update is fenced, as bounded wait demands, and one that stays so slow loses its lease. Nothing refuses changes for the sake of so few hosts.
 - Controllers that are short of CPU do the like to their hosts ([measuring.md](measuring.md#runs-that-broke-a-promise)).

@@ -13,7 +13,7 @@ import (
 )
 
 // version is the release that CHANGELOG.md names first.
-const version = "0.2.2"
+const version = "0.2.3"
 
 func main() {
 	root := cli.New()
