@@ -46,6 +46,7 @@ type Throttle struct {
 	flights     []flight
 	queued      int       // the cost of all that is held back
 	floodedAt   time.Time // when a change was last refused, or too much was held back
+	hog         hog
 
 	tickedAt time.Time
 	timer    *time.Timer // runs while any change is held back
@@ -56,7 +57,7 @@ type Throttle struct {
 }
 
 type account struct {
-	asked               meter
+	asked, sent         meter // the cost of its changes, and their number
 	flying              int
 	revocations, others backlog
 	queuedAt            time.Time // when its queues last ceased to be empty
@@ -124,6 +125,8 @@ func (t *Throttle) arrive(who id.Tenant, cost int, revocation bool) (<-chan erro
 	size := int(t.window.size)
 	f := flight{account: a, cost: min(cost, size), trips: min(1+cost/size, maxTrips), since: now}
 	a.asked.add(f.cost)
+	a.sent.add(1)
+	t.hog.note(now, who, a, f.cost)
 	queue, ahead, limit := &a.others, a.queued(), t.share
 	if revocation {
 		queue, ahead, limit = &a.revocations, a.revocations.cost, 3*t.share
@@ -203,7 +206,12 @@ func (t *Throttle) keepTime() {
 func (t *Throttle) advance(now time.Time) {
 	signal, interval := t.signal(), now.Sub(t.tickedAt)
 	t.tickedAt = now
-	t.window.adjust(interval, signal, t.aim, t.queued > 0)
+	t.hog.others *= fading(interval)
+	aim := t.lowered(now, t.aim, signal)
+	if aim != t.aim && batching+signal.Delay-t.window.base > floorTrip {
+		t.window.size = t.window.floor(signal, aim) // with such trips, to shrink it step by step would take seconds
+	}
+	t.window.adjust(interval, signal, aim, t.queued > 0)
 	t.land(now)
 	t.divide(now, signal, fading(interval))
 	if t.queued == 0 {
@@ -240,7 +248,7 @@ func (t *Throttle) divide(now time.Time, signal Signal, fade meter) {
 	var all, most meter
 	t.demands, t.waiting = t.demands[:0], t.waiting[:0]
 	for who, a := range t.accounts {
-		a.asked *= fade
+		a.asked, a.sent = a.asked*fade, a.sent*fade
 		all, most = all+a.asked, max(most, a.asked)
 		if a.queued() > 0 {
 			t.waiting = append(t.waiting, a)
@@ -254,7 +262,7 @@ func (t *Throttle) divide(now time.Time, signal Signal, fade meter) {
 	switch {
 	case most > all/2 && float64(most) > runawayPeaks*signal.peak():
 		if t.aim != runaway {
-			t.window.size = t.window.floor(signal, runaway) // to shrink it step by step would take half a second
+			t.window.size = t.window.floor(signal, t.lowered(now, runaway, signal)) // to shrink it step by step would take half a second
 		}
 		t.aim = runaway
 	case t.flooded(now) && float64(all) > ordinary.floor*signal.peak() && (t.aim == swamped || t.window.trip > floorTrip):
@@ -265,7 +273,7 @@ func (t *Throttle) divide(now time.Time, signal Signal, fade meter) {
 		t.aim = ordinary
 	}
 	t.share, t.seats = max(fairShare(t.demands, int(t.window.size)), minShare), int(t.window.size)/requestCost
-	if t.aim == runaway {
+	if t.aim == runaway || t.aim != swamped && t.lowered(now, t.aim, signal) != t.aim {
 		t.seats = max(t.seats, int(t.window.floor(signal, ordinary))/requestCost)
 	}
 }

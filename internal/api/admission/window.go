@@ -15,7 +15,7 @@ type Signal struct {
 
 // peak is a controller's third of the work a second that a fleet of this size is designed
 // for: 360 edits for each host, and 2,100 changes.
-func (s Signal) peak() float64 { return float64(120*s.Hosts + 700*requestCost) }
+func (s Signal) peak() float64 { return float64(120*s.Hosts + peakChanges*requestCost) }
 
 // regime is what a window aims for. journal/admission.md has the reasons for the numbers.
 type regime struct {
@@ -41,6 +41,8 @@ var (
 )
 
 const (
+	// peakChanges is a controller's third of the changes a second at the peak.
+	peakChanges = 700
 	// batching is how long a change may wait for a host's next update, however idle that is.
 	batching = 32 * time.Millisecond
 	// runawayPeaks is how many times the whole peak a tenant must ask for to be a runaway.
