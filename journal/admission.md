@@ -160,6 +160,54 @@ Trials on the way, with seed 588093231. The two marked * ran while the host was 
 
 A plain bound on changes that are accepted and not yet enforced was not built: a dead host's barrier would fill it.
 
+## A hog on a small machine
+
+The [outside audit](audit.md) failed on 4 cores: beside 4,000 writers of one tenant, others waited up to 1.45 s. We logged the throttle's state in that scene.
+The writers wait for their answers, so they ask only as fast as they are served, and five controllers share them. Each saw 1,000 to 2,000 changes a second, or fewer on fewer cores,
+and a runaway begins at 2,040. So the window sat at the ordinary floor, which allows 3,000 a second at each, while the delay was 30 to 280 ms. Most of the flood was admitted, and it filled the processors.
+
+A tenant that sends one controller over 700 changes a second, which is its third of the whole peak, is now a *hog*, until a second after it last did so or was held back.
+The floor is then at most a quarter of the peak plus three times what the others ask for. With over 96 ms of queueing the window drops to that at once.
+Changes are counted, not their cost, so that loading VMs in bulk makes no hog. Where the others ask for half the peak, a runaway's floor is as it was.
+
+`audit --seed 844874 --faults runaway --duration 30s`, with 0.2.2 and the new build side by side on cores of their own, on a 32-core machine that had other work.
+Its cores are quicker than those that failed, and 0.2.2 kept the 1 s on four of them, so we also used two. The first form differs only in the last wrong guess below.
+
+| cores | product | each run's longest wait of either kind, ms | late waits | others' median, request to confirmation, ms |
+| --- | --- | --- | --- | --- |
+| 2 | 0.2.2 | 1,019, 1,332, 1,529, 1,561, 1,607, 1,658 | 150 | 370 to 556 |
+| 2 | new | 691, 922, 1,041, 1,045, 1,053, 1,076 | 8 | 224 to 329 |
+| 4 | 0.2.2 | 597 | 0 | 176 |
+| 4 | new | 293, 364 | 0 | 89, 104 |
+| 2, a busier machine | 0.2.2 | 1,709, 1,761, 1,841, 2,233, 2,295, 2,623 | 622 | 310 to 697 |
+| 2, a busier machine | first form | 1,000, 1,099, 1,330, 1,502, 1,562, 2,077 | 126 | 229 to 315 |
+| 4 | 0.2.2 | 304, 326, 363, 674 | 0 | 95 to 190 |
+| 4 | first form | 211, 218, 236, 418 | 0 | 66 to 87 |
+
+So the waits are about a third shorter, and **on two cores the limit is still missed in four runs of six**. The machines on which the audit failed were not tried.
+Earlier runs of the old code had 309, 331 and 403 ms on four cores, and 2,104, 2,183 and 2,412 on two.
+
+One full audit of that seed, with the first form on 4 cores, **failed**. The runaway's scene passed, with 306 ms for a revocation. But 38 waits were late, by up to 0.65 s, and all that it lists began within 2 s of each other,
+160 s after the last 429. Four short audits had just ended their floods on the same kernel, and the load average was about 140. We suspect that, and have not shown it.
+
+What it costs:
+
+- The audit's hog has 17,000 to 19,000 writes accepted on four cores, where it had about 40,000.
+- Nothing was refused in `laptop`, or at 1,000 hosts on 12 cores in `kestrel-peak` and `burst`. Their p99 was 5,829 (behind a cut-off host), 93 and 169 ms with the first form, and 5,828, 99 and 186 with 0.2.2.
+  A later `burst` with the new build had 272 ms, and no refusal. No tenant there should come near 700 a second at a controller.
+- In `hot-tenant` small tenants' p99 was 141, 118 and 141 ms with the first form, and 113, 128 and 135 with 0.2.2. It refused 44, 47 and 50% of all changes, against 38, 43 and 50%. Three pairs cannot tell that from drift.
+- In `BenchmarkWrites/runaway` the offender had 44,600 and 48,500 served, against 41,500 and 42,300. The others' p99 was 50 and 70 ms, against 84 and 94.
+
+### Wrong guesses
+
+Times are longest waits on two cores.
+
+- **"Refusals fill the processors instead, so answer them a second late."** With the lower floor that gave 1,152, 1,299 and 1,897 ms, and 1,711, 1,154 and 1,360 without the delay. With the old floor it gave 2,876.
+- **"It is enough to call it a runaway sooner."** A runaway's floor is still 5,100 changes a second over five controllers: 3,335 ms, with late refusals too.
+- **"Allow a hog only 4 ms of queueing."** It gave 1,043, 1,446 and 1,626 ms, and on the simulated clock it refused a hog on a slow disk that had the room.
+  Making a hog a runaway once trips are long gave 934 and 941, and the lower floor alone 898 and 1,142 beside it.
+- **"Three times the others' demand is room for them."** A floor stops growing at trips of 128 ms. With hosts a second behind, `TestWhenHostsLagOnlyTheFloodingTenantIsRefused` had the quiet tenant refused. Their part now grows with the trip.
+
 ## What it does not do
 
 - When HTTP alone fills the processors, the backlog forms in the connections and the scheduler, before any admission. A client that sends without limit must be stopped by revoking its token.
