@@ -194,7 +194,7 @@ What it costs:
 
 - The audit's hog has 17,000 to 19,000 writes accepted on four cores, where it had about 40,000.
 - Nothing was refused in `laptop`, or at 1,000 hosts on 12 cores in `kestrel-peak` and `burst`. Their p99 was 5,829 (behind a cut-off host), 93 and 169 ms with the first form, and 5,828, 99 and 186 with 0.2.2.
-  A later `burst` with the new build had 272 ms, and no refusal. No tenant there should come near 700 a second at a controller.
+  Later, on a busier machine, `burst` had 272 and 473 ms with the new build and no refusal, and 967 ms with 0.2.2, which refused 217. No tenant there should come near 700 a second at a controller.
 - In `hot-tenant` small tenants' p99 was 141, 118 and 141 ms with the first form, and 113, 128 and 135 with 0.2.2. It refused 44, 47 and 50% of all changes, against 38, 43 and 50%. Three pairs cannot tell that from drift.
 - In `BenchmarkWrites/runaway` the offender had 44,600 and 48,500 served, against 41,500 and 42,300. The others' p99 was 50 and 70 ms, against 84 and 94.
 
