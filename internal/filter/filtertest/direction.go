@@ -1,5 +1,7 @@
 package filtertest
 
+import "github.com/palisade-cloud/palisade/internal/policy"
+
 // These cases are about a responder that speaks first at a host that has no record of
 // its flow. Where it may open flows of its own, that host takes it for the initiator.
 
@@ -120,9 +122,6 @@ func calledFlowNeverTurnsBack(w *world) {
 			w.net.Settle()
 		}
 		f.passes()
-		if admitted {
-			f.back.passes() // A kernel host that admitted the stray learns of the call only from this.
-		}
 		f.passes()
 		if !admitted {
 			w.enforce(red, add(clients, allIngress))
@@ -175,6 +174,41 @@ func disputedFlowNeedsARule(w *world) {
 	})
 }
 
+// A flow that passes the way that it was first seen reaches no VM whose host has a revocation, though the other is behind.
+// The host that is behind may still let in replies, having judged the whole flow by a version that is still in force.
+func disputedFlowIsJudgedWhole(w *world) {
+	a, b := w.pair(w.h2)
+	w.allowServices()
+	for _, s := range []service{dns, https} {
+		for _, c := range []struct {
+			informed *host
+			rule     policy.Op
+		}{{w.h2, add(clients, allEgress)}, {w.h2, add(servers, from(clients, s))}, {w.h1, add(clients, allEgress)}} {
+			w.enforce(red, add(clients, allIngress))
+			f := w.open(a, b, s)
+			w.rebootUnder(b)
+			f.back.passes()
+			w.enforce(red, remove(clients, allIngress))
+			f.passes()
+			w.change(red, remove(c.rule.Group, c.rule.Rule))
+			w.push(c.informed)
+			for range 2 {
+				f.out.dropped()
+				if c.informed == w.h1 {
+					f.back.dropped()
+				}
+				w.net.Settle()
+			}
+			w.push(w.hosts()...)
+			for range 2 {
+				f.dropped()
+				w.net.Settle()
+			}
+			w.enforce(red, c.rule)
+		}
+	}
+}
+
 // The responder moves to the initiator's host, and the initiator speaks first.
 func neighboursKeepTheirDirection(w *world) {
 	a, b := w.pair(w.h2)
@@ -185,4 +219,36 @@ func neighboursKeepTheirDirection(w *world) {
 	f.passes()
 	w.enforce(red, remove(clients, allIngress))
 	f.passes()
+}
+
+// Both ends were still sending on a connection that both hosts had forgotten.
+func callSettlesADispute(w *world) {
+	a, b := w.pair(w.h2)
+	w.enforce(red, add(servers, from(clients, https)))
+	f := w.flow(a, b, https)
+	f.stray().dropped()
+	w.net.Settle()
+	flow{back: f.out}.stray().passes()
+	w.rebootUnder(a)
+	f.passes()
+	f.passes()
+	w.enforce(red, add(clients, allIngress), remove(servers, from(clients, https)))
+	for range 3 {
+		f.dropped()
+		w.net.Settle()
+	}
+}
+
+// A third VM that knows a flow's ports has no part in it, whichever end it writes to.
+func onlyAFlowsEndsReportErrors(w *world) {
+	w.pairs(func(a, b *guest) {
+		w.enforce(red, add(servers, from(clients, dns)), add(spare, allEgress))
+		f := w.open(a, b, dns)
+		request, answer := f.out.passes(), f.back.passes()
+		for _, h := range w.hosts() {
+			third := w.boot(red, h, spare)
+			w.forbid(w.flow(third, a, dns).out.errorAbout(request), "a third VM's error to the initiator")
+			w.forbid(w.flow(third, b, dns).out.errorAbout(answer), "a third VM's error to the responder")
+		}
+	})
 }

@@ -88,10 +88,13 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"EarlyAnswerReversesNoFlow", earlyAnswerReversesNoFlow},
 		{"ForgottenInitiatorKeepsItsDirection", forgottenInitiatorKeepsItsDirection},
 		{"DisputedFlowNeedsARule", disputedFlowNeedsARule},
+		{"DisputedFlowIsJudgedWhole", disputedFlowIsJudgedWhole},
 		{"CalledFlowNeverTurnsBack", calledFlowNeverTurnsBack},
+		{"CallSettlesADispute", callSettlesADispute},
 		{"NeighboursKeepTheirDirection", neighboursKeepTheirDirection},
 		{"FloodSparesNeighbours", floodSparesNeighbours},
 		{"RelatedICMP", relatedICMP},
+		{"OnlyAFlowsEndsReportErrors", onlyAFlowsEndsReportErrors},
 		{"Fragments", fragments},
 
 		{"GrantWaitsForTheFloor", grantWaitsForTheFloor},

@@ -31,7 +31,7 @@ func tcpFlagsAre(mask, want byte) nft.Step {
 	return slices.Concat(isTCP, nft.Payload(transport, 13, 1).And([]byte{mask}).Is(want))
 }
 
-// sentCall and receivedCall are a packet's key in calls and strays.
+// sentCall and receivedCall are a packet's key in calls, dials and strays.
 func sentCall(zone nft.Value) nft.Value { return nft.Join(zone, source, sourcePort, dest, destPort) }
 func receivedCall(zone nft.Value) nft.Value {
 	return nft.Join(zone, dest, destPort, source, sourcePort)
@@ -53,9 +53,11 @@ var (
 	isTurned    = bitsAre(flowMark, turned, turned)
 	notTurned   = bitsAre(flowMark, turned, 0)
 	isAllowed   = bitsAre(mark, allowed, allowed)
-	noteCalled  = flowMark.Becomes(with(flowMark, ^uint32(called), called))
+	isRelated   = bitsAre(flowState, stateRelated, stateRelated)
+	dispute     = flowMark.Becomes(with(flowMark, ^uint32(disputed), disputed))
+	settle      = flowMark.Becomes(with(flowMark, ^uint32(disputed), 0))
 	// inDoubt tests that the flow was turned by a packet that need not have opened it.
-	inDoubt = slices.Concat(bitsAre(flowMark, turned|called, turned), flowProtocol.IsNot(unix.IPPROTO_ICMP))
+	inDoubt = bitsAre(flowMark, turned|disputed, turned|disputed)
 )
 
 // admit decides which end of a packet's flow the VM on this host is, and has the flow judged.
@@ -104,16 +106,31 @@ func (p *program) admit() {
 		Rule(nft.Drop)
 	answersCall := slices.Concat(tcpFlagsAre(tcpACK, tcpACK), sentCall(markedZone).In(calls))
 	p.chain("lone_answer").Rule(nft.Jump("tcp_answer")).Rule(passLone(source, markReply)).Rule(nft.Drop)
-	p.chain("answer").Rule(nft.Jump("turned_responder")).Rule(isAllowed, noteCalled, nft.Goto("send")).Rule(nft.Drop)
+	p.chain("answer").Rule(nft.Jump("turned_responder")).Rule(isAllowed, nft.Goto("send")).Rule(nft.Drop)
 	p.chain("untracked_from_tunnel").
 		Rule(asInitiator, isSYN, nft.Goto("lone_call")).
 		// If the stray segment was let in here, this host disowns the SYN-ACK too. It passes only as that segment did.
 		Rule(tcpFlagsAre(tcpSYN|tcpACK, tcpSYN|tcpACK), assign(markReply, 0)).
 		Rule(nft.Goto("lone_from_tunnel"))
 
+	// The caller's host has a flow too if it let the stray segment in, and there the SYN is noted in dials. What the VM
+	// then sends goes by itself, as the initiator's, for the peer's host to judge. That host's first reply turns the flow.
+	p.chain("lone_dial").
+		Rule(nft.Jump("tcp_initiator")).
+		Rule(isAllowed, scratch.Becomes(sets[locals].At(source)),
+			dials.Keep(sentCall(scratch.And(nft.U32(markZone))), callLife)).
+		Rule(scratch.Becomes(constant(0)), passLone(source, 0)).
+		Rule(nft.Drop)
+	p.chain("tcp_reply").
+		Rule(tcpFlagsAre(tcpSYN, tcpSYN), settle, dials.Forget(sentCall(markedZone))). // The peer has called since.
+		Rule(tcpFlagsAre(tcpSYN, 0), sentCall(markedZone).In(dials), dispute).
+		Rule(bitsAre(flowMark, disputed, disputed), nft.Goto("lone_to_tunnel"))
+
 	judged(p.chain("to_tunnel").
 		Rule(untracked, answersCall, nft.Goto("lone_answer")).
+		Rule(untracked, isSYN, nft.Goto("lone_dial")).
 		Rule(untracked, nft.Goto("lone_to_tunnel")).
+		Rule(isTCP, direction.Is(nft.Reply), notTurned, nft.Jump("tcp_reply")).
 		Rule(unanswered, notTurned, answersCall, nft.Goto("answer")),
 		"sent", nft.Goto("send"))
 	p.chain("send").
@@ -121,19 +138,22 @@ func (p *program) admit() {
 		Rule(direction.Is(nft.Original), isTurned, pass(flowZone, markReply)).
 		Rule(pass(flowZone, 0))
 
+	wasCalled := slices.Concat(isTCP, receivedCall(flowZone).In(calls))
 	judged(p.chain("from_tunnel").
 		Rule(untracked, nft.Goto("untracked_from_tunnel")).
+		Rule(isRelated, nft.Jump("error_sender")).
 		Rule(asReply, unconfirmed, nft.Drop).
 		Rule(asInitiator, direction.Is(nft.Reply), notTurned, nft.Goto("turn_to_turned_responder")).
 		Rule(asInitiator, direction.Is(nft.Original), isTurned, nft.Goto("turn_to_responder")).
 		Rule(asReply, direction.Is(nft.Original), notTurned, isTCP, nft.Goto("turn_to_turned_initiator")).
-		Rule(inDoubt, asReply, direction.Is(nft.Reply), nft.Goto("as_first_seen")),
+		Rule(inDoubt, nft.Jump("received_in_doubt")),
 		"received", pass(flowZone, 0))
 	for _, role := range []string{"turned_responder", "responder", "turned_initiator"} {
 		c := p.chain("turn_to_"+role).Rule(bitsAre(flowState, stateRelated, 0), nft.Jump(role))
 		if role == "turned_responder" {
-			c.Rule(isAllowed, isSYN, noteCalled).
-				Rule(isAllowed, isTCP, receivedCall(flowZone).In(calls), noteCalled)
+			c.Rule(isAllowed, isSYN, pass(flowZone, 0)).
+				Rule(isAllowed, wasCalled, pass(flowZone, 0)).
+				Rule(isAllowed, flowProtocol.IsNot(unix.IPPROTO_ICMP), dispute)
 		}
 		c.Rule(isAllowed, pass(flowZone, 0)).Rule(nft.Drop)
 	}
@@ -142,6 +162,9 @@ func (p *program) admit() {
 	// peer's host to judge, and that host's replies are let in. The flow stays turned and gets no stamp from this.
 	// If it turned back, a packet that another core was judging at that moment could pass on two egress rules alone.
 	p.chain("refused_if_turned").Rule(fromPort, inDoubt, nft.Goto("as_first_seen")).Rule(nft.Drop)
+	p.chain("received_in_doubt").
+		Rule(asReply, direction.Is(nft.Reply), nft.Goto("as_first_seen")).
+		Rule(asInitiator, wasCalled, settle)
 	p.chain("as_first_seen").Rule(nft.Jump("first_initiator")).Rule(isAllowed, pass(flowZone, 0)).Rule(nft.Drop)
 
 	judged(p.chain("to_neighbour").Rule(untracked, nft.Goto("lone_to_tunnel")),
@@ -184,7 +207,21 @@ func (p *program) admit() {
 			Rule(direction.Is(way.responder), nft.Goto("responder")).
 			Rule(nft.Goto("initiator"))
 	}
+	p.errorSender()
 	p.roles()
+}
+
+// errorSender has an ICMP error judged by itself, unless it comes from the other end of the flow that it quotes.
+// Conntrack relates an error from any sender. A rule cannot compare two values, so they are XORed bit by bit.
+func (p *program) errorSender() {
+	c := p.chain("error_sender").
+		Rule(direction.Is(nft.Original), scratch.Becomes(nft.CT(unix.NFT_CT_SRC_IP, 4, nft.Original))).
+		Rule(direction.Is(nft.Reply), scratch.Becomes(nft.CT(unix.NFT_CT_DST_IP, 4, nft.Original)))
+	for n := range 32 {
+		bit := uint32(1) << n
+		c.Rule(bitsAre(source, bit, bit), scratch.Becomes(with(scratch, ^uint32(0), bit)))
+	}
+	c.Rule(scratch.IsNot(nft.U32(0)...), nft.Goto("lone_from_tunnel"))
 }
 
 // judged ends a chain with a verdict, by the flow's stamp if it can.

@@ -20,8 +20,9 @@ const (
 	stampBits = 1<<30 - 1
 	// turned, in a flow's mark, says that the initiator is not the end that conntrack saw first.
 	turned = 1 << 30
-	// called says that a SYN turned the flow. Any other packet may have been an answer, from a host that had forgotten it.
-	called = 1 << 31
+	// disputed says that the VM here, which the record has as the responder, may be the initiator. Either no SYN turned
+	// the flow, but what may be an answer from a host that had forgotten it; or it is not turned, and the VM has sent a SYN.
+	disputed = 1 << 31
 	// latest is the key of stampOf that gives the stamp's short form.
 	latest = 1<<32 - 1
 	// attempts is how many transactions in a row must each fall within a few microseconds to drop a packet.
@@ -68,7 +69,7 @@ type role struct {
 	peerIsVM nft.Step
 	// remember and forget keep the verdict with the flow, if there is one.
 	remember, forget nft.Step
-	// mayBeWrong says that the role is certain only in a flow that is called, so a refusal is not always final.
+	// mayBeWrong says that the role is not certain in a disputed flow, so a refusal is not always final.
 	mayBeWrong bool
 }
 
@@ -81,7 +82,7 @@ func (p *program) roles() {
 			name: name, local: local, peer: peer, protocol: flowProtocol, port: port, peerIsVM: peerIsVM,
 			remember: flowMark.Becomes(with(mark, stampBits, flags)),
 			// Stamps come round again after a week or more, longer than an idle flow is kept.
-			forget: flowMark.Becomes(flowMark.And(nft.U32(turned | called))),
+			forget: flowMark.Becomes(flowMark.And(nft.U32(turned | disputed))),
 		}
 	}
 	typeAndCode, betweenVMs := nft.Payload(transport, 0, 2), replyZone.IsNot(0, 0)
@@ -123,7 +124,7 @@ func (p *program) verdict(r role) {
 	stillCurrent := mark.Becomes(stampOf.At(mark.And(nft.U32(shortStamp))))
 	allow, refuse := slices.Concat(mark.Becomes(constant(allowed)), nft.Return), nft.Drop
 	if r.mayBeWrong {
-		c.Rule(isAllowed, bitsAre(flowMark, called, called), stillCurrent, flowMark.Becomes(with(mark, stampBits, turned|called)), allow)
+		c.Rule(isAllowed, bitsAre(flowMark, disputed, disputed), stillCurrent, flowMark.Becomes(with(mark, stampBits, turned|disputed)), allow)
 		refuse = nft.Goto("refused_if_turned")
 	}
 	c.Rule(isAllowed, stillCurrent, r.remember, allow).

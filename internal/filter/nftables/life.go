@@ -53,7 +53,9 @@ func (f *Filter) begin() error {
 // install writes the rules, and leaves the lease and the pools as they are.
 // Packets see a change of rules alone as one step.
 func (f *Filter) install(b *nft.Batch) {
-	b.AddSet(table, strays) // Tables of this format may lack it.
+	// Tables of this format may lack these.
+	b.AddSet(table, strays)
+	b.AddSet(table, dials)
 	chains := buildChains(f.tunnel, f.flowLimit)
 	b.AddChains(table, slices.Concat(chains, poolChains(nil), []*nft.Chain{{Name: leaseChain}})...)
 	b.SetRules(table, chains...)

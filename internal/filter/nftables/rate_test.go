@@ -42,7 +42,7 @@ func shell(script string, args ...any) error {
 	return nil
 }
 
-// openSocket is a UDP socket that Go does not poll: waking a poller would cost more than the packet.
+// udpSocket is a UDP socket that Go does not poll: waking a poller would cost more than the packet.
 type udpSocket struct {
 	fd   int
 	addr *unix.SockaddrInet4

@@ -91,6 +91,8 @@ var (
 	calls = &nft.Set{Name: "calls", Key: nft.Tuple(nft.Number, nft.IPv4, nft.Port, nft.IPv4, nft.Port), Flags: unix.NFT_SET_EVAL | unix.NFT_SET_TIMEOUT}
 	// strays holds, by the same key, the flows to the outside that began with no SYN.
 	strays = &nft.Set{Name: "strays", Key: calls.Key, Flags: calls.Flags}
+	// dials holds, by the same key, the SYNs that VMs here have sent though a stray segment's flow has their ports.
+	dials = &nft.Set{Name: "dials", Key: calls.Key, Flags: calls.Flags}
 	// notes holds the record and the memo, as comments. No rule reads it.
 	notes = &nft.Set{Name: "notes", Key: nft.Number}
 )

@@ -46,10 +46,10 @@ func (h *testHost) replay(transactions [][]netlink.Message) {
 	}))
 }
 
-func TestUpgradeDropsNothing(t *testing.T) {
-	t.Parallel()
-	p := newPair(t)
-	neighbour := p.plug(0, greens)
+// releasedPair runs on the released tables, with no agents.
+func releasedPair(t *testing.T) (p *pair, neighbour *guest) {
+	p = newPair(t)
+	neighbour = p.plug(0, greens)
 	p.enforce(neighbour.in(greens, servers), add(servers, ingress(blues, policy.UDP, 50, 999)),
 		add(servers, ingress(blues, policy.TCP, 80, 80)), add(servers, ingress(blues, policy.ICMP, 42<<8, 42<<8)))
 
@@ -63,7 +63,22 @@ func TestUpgradeDropsNothing(t *testing.T) {
 	for i, h := range p.hosts {
 		h.replay(released[i])
 	}
+	return p, neighbour
+}
 
+func (p *pair) upgrade() {
+	for _, h := range p.hosts {
+		h.open()
+		if h.state().Head != p.head {
+			p.t.Error("the tables were replaced")
+		}
+		must(p.t, h.Apply(p.snapshot()))
+	}
+}
+
+func TestUpgradeDropsNothing(t *testing.T) {
+	t.Parallel()
+	p, neighbour := releasedPair(t)
 	var open, closed []shot
 	for i, server := range []*guest{p.server, neighbour} {
 		label := byte(10 * i)
@@ -76,14 +91,25 @@ func TestUpgradeDropsNothing(t *testing.T) {
 		closed = append(closed, aim(p.client, server, udp(4000, 1000), label+6))
 	}
 	stop := p.stream(open, closed)
-	for _, h := range p.hosts {
-		h.open()
-		if h.state().Head != p.head {
-			t.Error("the tables were replaced")
-		}
-		must(t, h.Apply(p.snapshot()))
-	}
+	p.upgrade()
 	p.enforce(add(servers, ingress(blues, policy.UDP, 2000, 2000)))
 	stop()
 	p.passes(aim(p.client, p.server, udp(4000, 2000), 20), "what the new agents granted")
+}
+
+// The released rules do not note what turned a flow, and must be taken to have had no doubt.
+func TestUpgradeKeepsACallsDirection(t *testing.T) {
+	t.Parallel()
+	p, _ := releasedPair(t)
+	segment := func(from, to uint16, flags uint8) packet.Header {
+		return packet.Header{Proto: packet.TCP, SrcPort: from, DstPort: to, Flags: flags}
+	}
+	p.dropped(aim(p.server, p.client, segment(80, 4000, packet.ACK), 1), "a stray segment")
+	p.passes(aim(p.client, p.server, segment(4000, 80, packet.SYN), 2), "the call")
+	p.passes(aim(p.server, p.client, segment(80, 4000, packet.SYN|packet.ACK), 3), "its answer")
+	p.passes(aim(p.client, p.server, segment(4000, 80, packet.ACK), 4), "the end of the handshake")
+	p.upgrade()
+	p.passes(aim(p.server, p.client, segment(80, 4000, packet.ACK), 5), "a reply after the upgrade")
+	p.enforce(remove(servers, ingress(blues, policy.TCP, 80, 80)), add(blues, ingress(servers, policy.TCP, 0, 65535)))
+	p.dropped(aim(p.server, p.client, segment(80, 4000, packet.ACK), 6), "a reply after the revocation")
 }
