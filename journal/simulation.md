@@ -293,9 +293,9 @@ The first version of that turned the record back. It passed the suite, but by re
 
 The price is that a flow whose direction is in dispute lives while either direction is allowed. Each packet is still allowed as a flow's first would be.
 
-One more fault turned up, is as old as the handling of stray segments, and **is open**. If a kernel host has let in a server's stray segment, and the client then connects on those ports and
-completes the handshake before the server sends again, both hosts keep the server as the initiator. The connection then lives by the server's rules, and a userspace server drops the client's ACK.
-`CalledFlowNeverTurnsBack` failed so before and after the mend, and as committed has the server send first.
+One more fault turned up, as old as the handling of stray segments. If a kernel host had let in a server's stray segment, and the client then connected on those ports and
+completed the handshake before the server sent again, both hosts kept the server as the initiator. The connection then lived by the server's rules, and a userspace server dropped the client's ACK.
+`CalledFlowNeverTurnsBack` failed so before and after the mend, and was committed with an extra packet from the server, which hid the fault. [The review](#a-review-of-the-mend) took that out.
 
 ### What the excuse hid
 
@@ -317,3 +317,30 @@ The draft's failure, seed 5210, was the checker's: it credited an outside addres
 
 What is left is not: one seed in a hundred drops a packet under the narrow excuse. We did not trace those seeds one by one. With no record at either host, a reply that the rules allow as a new flow *is* one to both hosts.
 A later refusal of that direction must cut the flow both ways, or no revocation would cut a flow between VMs that may each call the other. Only carrying the records along with a VM would help, and not after a reboot.
+
+### A review of the mend
+
+A second reading of a53328c found four ways in which the kernel filter passed what it should not. Each got a test that failed first.
+
+| test | 0.2.2 | a53328c | cause, and mend |
+| --- | --- | --- | --- |
+| `CalledFlowNeverTurnsBack`, with no extra packet | **fails** | **fails** | Conntrack disowns the client's SYN, so its host never learnt of the call. It now notes the SYN, and sends what follows as the initiator's until a reply turns the flow. |
+| `CallSettlesADispute` | passes | **fails** | A SYN on a flow that was already in doubt left the doubt, so the connection outlived its rule if the reverse was allowed. The call now ends the doubt. |
+| `TestUpgradeKeepsACallsDirection` | passes | **fails** | The new bit meant "a SYN turned this", so every flow turned before an upgrade was in doubt. It now means "in doubt". |
+| `OnlyAFlowsEndsReportErrors` | **fails** | **fails** | Conntrack relates an ICMP error from any sender. A VM on another host that knew a flow's addresses and ports could reach the responder with one, with no ingress rule. The sender must now be the flow's other end. |
+
+The last is within one tenant, since the tunnel's checks come first. The userspace filter had none of the four.
+
+`DisputedFlowIsJudgedWhole` has one host behind the other. Its first draft failed with a userspace initiator and a kernel responder: replies arrived after the responder's host alone had a revocation.
+The draft asked for more than One firewall does. The initiator's host judges those replies whole, by a version that stays in force until it too has the change. The case now forbids them from then on.
+
+For mixed versions the suite ran in each of four pairings: the new kernel filter as either host, beside the kernel rules or the userspace filter of 0.2.2. Only these cases failed, each a fault that 0.2.2 has by itself:
+
+| the host at 0.2.2 | wrongly allowed | needless drops |
+| --- | --- | --- |
+| kernel, the client's | `CalledFlowNeverTurnsBack` | `EarlyAnswerReversesNoFlow`, `DisputedFlowIsJudgedWhole` |
+| kernel, the server's | `OnlyAFlowsEndsReportErrors` | |
+| userspace, the client's | | |
+| userspace, the server's | | those two, and `LostAnswerReversesNoFlow` |
+
+The checker of befde98 is at least as strict as the one before. It changes only when a flow is marked `murky`, the new condition implies the old, and only No needless drop reads that mark.
