@@ -25,28 +25,51 @@
 | ac0121e | 81977267 | 470 s | eleven partitions, loss, delay | held; no host fenced | 7.4 ms |
 | ac0121e | 90754517 | 310 s | four power cuts, four slow disks | held; 5,904 of 623,790 changes refused; no host fenced | 13.7 ms |
 | ac0121e | 39503177 | 430 s | two clock steps, a replaced machine, a full disk | held; no host fenced | 7.0 ms |
+| 8fe41f9 | 77047633 | 470 s | eleven partitions, loss, delay; all but the first too short | held; 1 healthy host fenced, and kept its lease | 6.2 ms |
+| 8fe41f9 | 50179045 | 405 s | eleven partitions, loss, delay | held; 11 healthy hosts fenced, and kept their leases | 6.1 ms |
+| 8fe41f9 | 31823191 | 520 s | four power cuts, four slow disks, two clock steps, a full disk, a replaced controller | held; 6,148 of 1,045,423 changes refused; no host fenced | 11.3 ms |
 
 The records of the first four are lost, and only these figures of the slowest change remain. At 09a2131 the only other run was 5 s at 240 hosts with no fault, to try the set-up.
 At 94554ae there was no other. Its runs had the same workloads and windows, on new machines of the same kind. The order of the faults was rebuilt from the earlier logs, and all 25 fell inside their windows.
 The idle round trip and the kernel filter's trials were not repeated then.
 At df28157, 421971d and ac0121e there was no other run either. The workloads, windows and order of faults were the same, each time on new machines.
+At 8fe41f9, which is release 0.2.3, there was no other run, and [the windows differed](#what-we-saw-at-8fe41f9). Its column leaves out the run of short faults.
 
-| | 93aacb8 | 09a2131 | 94554ae | df28157 | 421971d | ac0121e |
-| --- | --- | --- | --- | --- | --- | --- |
-| Power cut of one controller | 2.8 s | 1.0 s | 1.0 s | 1.7 s | 1.3 s | 1.8 s |
-| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused | 14.4 s, 4,603 refused | 18.5 s, 3,385 refused | 19.1 s, 2,258 refused | 22.5 s, 5,904 refused |
-| Full disk | 1.3 s | 0.7 s | 0.6 s | 1.1 s | 1.1 s | 1.0 s |
-| Replaced machine | 2.7 s | 2.7 s | 2.7 s | 2.9 s | 2.8 s | 3.0 s |
-| One slow disk | | 3.6 s | 2.5 s | 2.8 s | 12.3 s, 129 refused | 3.2 s |
-| Three slow disks | | 0.5 s | 0.5 s | 0.7 s | 0.6 s | 0.7 s |
-| Partition of one controller | | 3.0 s | 3.1 s | 3.2 s | 4.3 s | 4.4 s |
-| A sixth of the hosts unheard | | 10.6 s | 11.4 s | 11.4 s | 11.5 s | 10.4 s |
-| All hosts cut off | | 11.5 s | 11.6 s | 12.0 s | 12.1 s | 12.2 s |
-| 2% loss | | 3.4 s | 3.3 s | 3.4 s | 3.4 s | 3.4 s |
-| 50 ms of delay | | 2.9 s | 2.2 s | 2.5 s | 2.4 s | 2.5 s |
-| Clock steps | | 0.14 s | 0.17 s | 0.25 s | 0.24 s | 0.25 s |
+| | 93aacb8 | 09a2131 | 94554ae | df28157 | 421971d | ac0121e | 8fe41f9 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Power cut of one controller | 2.8 s | 1.0 s | 1.0 s | 1.7 s | 1.3 s | 1.8 s | 1.9 s |
+| Power cut of all three | 14.5 s, 1,683 refused | 13.9 s, 2,235 refused | 14.4 s, 4,603 refused | 18.5 s, 3,385 refused | 19.1 s, 2,258 refused | 22.5 s, 5,904 refused | 23.2 s, 6,148 refused |
+| Full disk | 1.3 s | 0.7 s | 0.6 s | 1.1 s | 1.1 s | 1.0 s | 1.1 s |
+| Replaced machine | 2.7 s | 2.7 s | 2.7 s | 2.9 s | 2.8 s | 3.0 s | 2.9 s |
+| One slow disk | | 3.6 s | 2.5 s | 2.8 s | 12.3 s, 129 refused | 3.2 s | 2.5 s |
+| Three slow disks | | 0.5 s | 0.5 s | 0.7 s | 0.6 s | 0.7 s | 0.7 s |
+| Partition of one controller | | 3.0 s | 3.1 s | 3.2 s | 4.3 s | 4.4 s | 3.5 s |
+| A sixth of the hosts unheard | | 10.6 s | 11.4 s | 11.4 s | 11.5 s | 10.4 s | 11.7 s |
+| All hosts cut off | | 11.5 s | 11.6 s | 12.0 s | 12.1 s | 12.2 s | 12.7 s |
+| 2% loss | | 3.4 s | 3.3 s | 3.4 s | 3.4 s | 3.4 s | 3.5 s |
+| 50 ms of delay | | 2.9 s | 2.2 s | 2.5 s | 2.4 s | 2.5 s | 3.0 s |
+| Clock steps | | 0.14 s | 0.17 s | 0.25 s | 0.24 s | 0.25 s | 0.30 s |
 
 Twice as many changes were refused at 94554ae after the power cut of all three. With one trial each we cannot tell a cause from chance, and we did not trace it.
+
+## What we saw at 8fe41f9
+
+- **We spoiled the first run's schedule.** A late step delayed all that followed, so twelve of its thirteen faults began 10 s into their windows and lasted 2 to 4 s instead of 10. The promises held, the slowest change took 3.5 s,
+  and one host was fenced under the 2% loss. We ran the network's faults again with a new seed, 30 s apart instead of 35.
+- **The other two runs became one,** for want of time: the power cuts and slow disks in their usual windows, then the clock steps, the full disk and the replacement in shorter ones.
+  The 25 faults of these two full runs began and ended inside their windows.
+- **Ten healthy hosts were fenced when a follower's packets to its peers were lost,** with no loss or delay on the hosts' links. No earlier pass recorded a fence under a partition of one controller.
+  About 1,400 hosts left that follower within about 2 s. The ten were among the last 15, and each was summoned and left once. Every other host had a new lease within 0.6 s of leaving.
+  The ten had none when the leader fenced them together, 1.15 s after they left. They learned of it at once, and had joined again at the leader within 0.3 s, over 3 s after the cut.
+  We did not trace what they waited for. The other trial of that fault fenced none.
+- **One host was fenced under the 2% loss.** It gave up two connections in a row, learned of the fence 0.8 s after first leaving, and had joined again 0.8 s later.
+  Hosts gave up 1,495 connections after a summons under the loss, and 513 under the 50 ms of delay, which fenced none.
+- **A follower that cannot hear its peers was tried twice,** and cost 3.1 and 3.2 s. Striking the controller that the last fault had struck makes sure of a follower.
+- **The power cut of all three cost 23.2 s and 6,148 refusals, both the worst so far, and lasted 10 s instead of 9.** We could cut only one machine at a time, so we first stopped the three processes, within 0.3 s of each other.
+  The controllers took 0.9 to 2.5 s to start, and a leader was known 4.0 s after the restart. The backlog passed 27,000 changes.
+- **No new machine was to be had for the replacement.** We cut the leader's machine off from all the others, cut its power and erased the controller's folder. We removed it from the cluster after 16 s,
+  and after 31 s joined an empty controller on that machine, at the same address. It voted within 5 s. While it caught up, the slowest change took 0.9 s.
+- **Between faults** the median change took about 80 to 130 ms, and the slowest of each 5 s about 0.3 s. The idle round trip was 0.8 to 3.0 ms, and the load took 22 to 29 s. Other tests were running on the same service.
 
 ## What we saw at ac0121e
 
@@ -95,6 +118,7 @@ One fleet at each commit, and each trial once, but for one void trial at ac0121e
 | 421971d | an earlier .deb, with the binary copied over it; machines of 2 cores instead of 4 | 21 ms | 10 ms | 1,832 |
 | ac0121e | the .deb, with `dpkg` | 24 ms | void | void |
 | ac0121e, again | the same fleet | 21 ms | 12 ms | 1,833 |
+| 8fe41f9 | the .deb, with `dpkg` | 20 ms | 9 ms | 1,817 |
 
 **In the first trial at ac0121e all 3,397 lines arrived, and we had spoiled it.** We began the tenants' trial, which allows everything, 5 s after the revocation, while the receiver still waited for more.
 The last line arrived under 2 s after that grant, as TCP's retransmission would have it. The receiver notes only its last line, so that trial says nothing about the 5 s between, except that a new connection timed out in them.
@@ -162,3 +186,4 @@ At ac0121e, once each again:
 | 50 ms, no loss | 152 | 0 |
 
 94554ae had none either, and the two commits after it had one and two, so a single trial does not show that such fences have ended.
+At 8fe41f9 [they had not](#what-we-saw-at-8fe41f9).
