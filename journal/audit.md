@@ -7,7 +7,8 @@ reading either. It knows the manual, `--help`, the OpenAPI document and package 
 make build && go run ./audit     # as root; about 9 minutes, on a fresh seed
 ```
 
-**At 2df1e39 it passed two [full runs](#after-the-pumps-fix) and failed one**, on waits of up to 1.45 s beside a runaway tenant, with the machine's 4 cores full.
+**At 8fe41f9, [release 0.2.3](#release-023), it passed all seven runs.** It cannot see the faults that this release mends in the filters.
+At 2df1e39 it passed two [full runs](#after-the-pumps-fix) and failed one, on waits of up to 1.45 s beside a runaway tenant, with the machine's 4 cores full.
 At ac0121e it also failed one of three, on [packets of a host that its own rig had not fully switched off](#a-power-cut-that-left-connections-running). The rig has been mended.
 It passed every run at 160dfe8, 421971d, 21818dd, df28157, 94554ae and 09a2131. None of its findings in the product is open, but the cause of the third was never proved.
 Reading df28157 found [two faults that it cannot see](#two-faults-found-by-reading). Both are mended as they were shown, but the one in the wall leaves an assumption.
@@ -328,6 +329,48 @@ The newer build's tail is longer, and six runs cannot say whether that is chance
 The fix was also read for lost wake-ups, races and starvation, and none was found. A connection leaves the queue under the lock before its link is asked, so a later wake queues it again.
 One that comes up early is queued again by its link, and one with an update in flight by the acknowledgement. Due connections are served in the queue's order, and return at its end.
 The audit's seven hosts never fill a round of 128, so **it cannot see the fault that was fixed**. The commit's test has two connections, and does not fill one either.
+
+## Release 0.2.3
+
+The audit was unchanged, and the product was 8fe41f9. Each seed was run once. The last four were drawn at random for a review that read the audit and the promises, but not the product's code.
+The last two of those had `--duration 400s` for want of time, so they met 27 and 28 of the 29 kinds of fault.
+
+| seed | cores | controllers | faults | changes | packets | longest wait, one barrier / two | bystander / revocation beside a runaway | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 844874 | 4, pinned | 5 | 33 | 24,505 | 884,137 | 6.35 / 7.98 s | 250 / 212 ms | nothing |
+| 303315 | 8 | 3 | 33 | 25,127 | 944,409 | 6.31 / 6.28 s | 125 / 76 ms | nothing |
+| 609612 | 8 | 5 | 33 | 25,553 | 980,910 | 6.32 / 8.18 s | 97 / 76 ms | nothing |
+| 923471 | 8 | 3 | 33 | 25,724 | 1,029,013 | 6.30 / 6.26 s | 50 / 34 ms | nothing |
+| 909370 | 8 | 5 | 33 | 25,250 | 968,137 | 6.30 / 7.96 s | 112 / 65 ms | nothing |
+| 603990 | 8 | 5 | 27 | 20,766 | 819,709 | 6.30 / 7.59 s | 136 / 102 ms | nothing |
+| 934003 | 8 | 3 | 28 | 21,552 | 835,983 | 6.31 / 7.97 s | 81 / 45 ms | nothing |
+
+Each exercised all 21 checks. With no fault on the longest wait was 577 ms, and a majority became a quorum within 1.97 s. Addresses went to another tenant 4,515 times.
+
+Seed 844874 had [failed on 0.2.2](#after-the-pumps-fix) with 4 cores. This was another machine, and 0.2.2 was not run beside it, so the pass does not prove the fix.
+[Short runs side by side](admission.md#a-hog-on-a-small-machine) show shorter waits, and still miss the limit on two cores.
+
+Two full runs came before the release. Seed 204877 passed at 850ee36, with 34 faults, 25,775 changes and 962,212 packets, though that commit had [four ways past the kernel filter](simulation.md#a-review-of-the-mend).
+Seed 844874 [**failed** on a draft](admission.md#a-hog-on-a-small-machine) of the throttle, with 38 late waits, under a load of about 140 from other work. That load is the suspected cause, and was not shown to be.
+
+### What a pass does not show
+
+0.2.2 let a third VM's ICMP error through, and let a TCP connection live by the wrong end's rules. No run of the audit noticed either, and none could.
+The table of gaps above gave ICMP to `TestConformance`, which then had no such case. A test that is matched by name proves little.
+
+| promise | left untested |
+| --- | --- |
+| One firewall | Anything but 8-byte UDP and TCP payloads between VMs, to ports 5000 to 5002. No ICMP is recorded, errors included, nor any other IP protocol or fragment. A SYN, ACK or RST that arrives wrongly is not seen, and no VM crafts one. No outside peer or stopped VM sends. |
+| …and a flow's direction | No rule opens a client's port, so no flow is ever allowed the other way round. A responder that has moved or rebooted never speaks first. So no direction is ever disputed, and this release's mends of both filters are out of reach. |
+| The wall; clean reuse | The same kinds of packet. The only forgery is a UDP source address: no ARP, MAC address, VXLAN or IPv6. No clock is wrong. Hosts and controllers get one datagram each, after the last fault. |
+| No needless drop | All of TCP: a run in which no connection opened would pass. A UDP reply is owed only if it is the immediate echo. |
+| Revocations never queue | Several floods at once, a flood during a fault, a large tenant's load, a slow controller. |
+| Bounded wait | The 36.5 s bound, a majority of witnesses down, slow links and disks. |
+| Nothing lost | Restore and epochs, changes of voters, non-voting replicas, full or corrupt disks. |
+| Outage-proof traffic | Outages of over about 15 s, and a host that reboots or is flushed in one. |
+| All | The userspace filter, QEMU, mixed versions, and messages that are delayed or reordered. Scale: seven hosts never use up the 64 turns to join, and make 50 changes a second where the target is 2,000. |
+
+Traffic is also a sample, of under 2,000 packets a second over all flows. A rare fault that opens one flow for some milliseconds would most likely be missed.
 
 ## Findings
 
