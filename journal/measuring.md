@@ -57,3 +57,28 @@ A busy link had many, a new one had one, and a round takes 128. On the two survi
 | Beside 14 busy loops | 571964371 | 1,229 | 943 |
 
 At 30,000 changes a second ac0121e held on seeds 588093231, 655999743 and 1030748462, in the fast spell. [admission.md](admission.md) has the runs in which the same admission did not.
+
+## Release 0.2.3
+
+This time we froze once, at 8fe41f9, after the reviews and not before them. Every figure in the manual is of that commit.
+
+| seeds | p99 | `baseline`, in turn | cores waited, s |
+| --- | --- | --- | --- |
+| 493878351, 928898754, 1017830995 | 109, 95, 95 | 505, 319, 273 | 13, 2, 3; 197, 3, 1 |
+
+Nothing in this release was meant to make the peak faster, so the better figures are the machines'. In runs of 20 s on another machine, in turn, 0.2.2 gave 140, 118 and 106 ms, and f6a1dd5, which has the turns to join, 118, 109 and 158.
+The usual machine's cores waited at most 2 s in any of its 49 runs, and all held. The seeds that had failed all passed: `leader-killed` 384621780, 357784826 and 571964371, `outage-two-witnesses` 81902149, and elsewhere `restart-failover` 313813946.
+That says little about a slow machine.
+
+The new rule for a flooding tenant was tried at 4,000 hosts just before the freeze, on a busier machine, in turn with 0.2.2. Its commit, 9a5a93a, has the final controllers.
+
+| | 0.2.2 | 9a5a93a |
+| --- | --- | --- |
+| `hot-tenant`: small tenants' p99 during the flood, ms | 258, 210, 158 | 217, 177, 155 |
+| 30,000 a second: seeds | 639867216, 373019798, 701228158 | 331462743, 683494818, 113421503 |
+| accepted changes' p99, s | 4.2, 3.8, 5.4 | 9.7, 4.2, 2.6 |
+| Bounded wait broken | 0, 0, **550** | **9,811**, 0, 0 |
+| the driver's own lateness at p99, s | 2.2, 1.9, 1.5 | 4.7, 1.6, 0.9 |
+
+The machine grew quieter from run to run, which can explain the first row. The failure at 30,000 a second is the [old one](admission.md#swamped-controllers), and is not fixed.
+On the quiet machine that rate held three times, but refused 59% where ac0121e had refused 45%, and 20,000 a second refused 31% against 14%. Those were other days, and we ran no control there; the pairs above refused 72 to 77% either way.
