@@ -37,3 +37,16 @@ At 4,000 hosts, three alternating runs each on a machine of their own: a cold st
 
 A review found two gaps in the first version, each with a test that failed. Any update answered a waiting host, so a follower that heard its leader but was not heard could keep it. And a rebooted witness waited among the crowd, though no fenced lease is lost without the witnesses.
 The table above is from before that fix.
+
+## On separate machines
+
+The same start with 20,000 hosts, at 8fe41f9 and in turn with 0.2.2, four runs each. Seconds are from enrolment until all held leases.
+
+| controllers, machines for hosts | build | leases lost | seconds | largest controller, MiB |
+| --- | --- | --- | --- | --- |
+| 21, 36 | 0.2.2 | 0, 0, 0, 0 | 7.8, 7.8, 8.3, 8.0 | 1,435 to 1,931 |
+| | turns | 0, 0, 0, 0 | 4.5, 5.3, 4.6, 4.9 | 334 to 398 |
+| 11, 21 | 0.2.2 | 0, 0, 0, **5** | 11.7, 12.7, 13.4, 13.3 | |
+| | turns | 0, 0, 0, 0 | 7.3, 8.2, 7.8, 8.7 | |
+
+These machines were better than those on which the fault was found, and hardly show it. The case for the fix rests on the first table. We expected turns to slow the start, and it is quicker, with far less to send.

@@ -220,6 +220,25 @@ By now its cores waited for the physical ones, and loading took 84 to 93 s. We h
 
 None of the ten at 20,000 hosts collapsed, where two of seven had on machines about as slow.
 
+## Release 0.2.3
+
+All ran at 8fe41f9, one at a time, and all kept every promise. The round trip was 2.8 ms at the peak and 2.7 at 20,000 hosts, where loading took 72 to 79 s.
+
+| workload | seed | p50 | p99 | slowest | hosts fenced |
+| --- | --- | --- | --- | --- | --- |
+| x5 | 891941647, 308340033, 461730355 | 205, 196, 193 | 692, 811, 811 | 1,685, 1,748, 1,681 | 43, 63, 35 |
+| a replica killed | 951382670, 977015165, 315690495 | 220, 201, 155 | 814, 1,025, 630 | 1,964, 3,123, 1,520 | 97, 124, 160 |
+| x5, with the profiler | 479309600 | 150 | 597 | 1,243 | 234 |
+| peak, 8 controllers | 16668846, 880945465, 467812269 | 43, 42, 42 | 109, 107, 108 | 203, 253, 195 | |
+| peak, 3 controllers | 674549130, 419174003, 532290523 | 73, 69, 68 | 158, 145, 143 | 292, 227, 235 | |
+| the same for 30 minutes, on seven machines | 892873147 | 85 | 209 | 856 | |
+
+Nothing in the release should change these times, and we ran no control, so we put the gain over 0.2.2 down to the machines. Over half of the fences were on two of the 36 machines for hosts, the two whose cores had waited longest for the physical ones.
+A change waits for its slowest host, so those probably set p99 too. We did not test that by leaving them out.
+
+The leader used 1.6 cores of its 8, and no goroutine of it a third of one. So one leader is not what holds p99 at three times its goal here.
+In the long run two controllers had only 4 cores, nearly full. The largest process went from 1,470 MiB at 8 minutes to 1,481 at 30.
+
 ## Faults
 
 The bench could not outlive a controller's machine. We thought of having its keeper call back after a power cut, but then the bench would be restarting

@@ -344,3 +344,7 @@ For mixed versions the suite ran in each of four pairings: the new kernel filter
 | userspace, the server's | | those two, and `LostAnswerReversesNoFlow` |
 
 The checker of befde98 is at least as strict as the one before. It changes only when a flow is marked `murky`, the new condition implies the old, and only No needless drop reads that mark.
+
+### The runs of release 0.2.3
+
+None failed: 50,000 seeds from 277000000 at 9a5a93a, and 150,000 from 1830571000 at 8fe41f9. The latter were 1,420 simulated hours, 11.7 million changes and 301 million packets.
