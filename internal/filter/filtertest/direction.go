@@ -1,6 +1,9 @@
 package filtertest
 
-import "github.com/palisade-cloud/palisade/internal/policy"
+import (
+	"github.com/palisade-cloud/palisade/internal/packet"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
 
 // These cases are about a responder that speaks first at a host that has no record of
 // its flow. Where it may open flows of its own, that host takes it for the initiator.
@@ -136,6 +139,35 @@ func calledFlowNeverTurnsBack(w *world) {
 	}
 }
 
+// Another tenant uses up the room for notes of calls. The call may then be refused, but must not outlive its rule.
+func floodOfCallsSavesNoFlowFromARevocation(w *world) {
+	a, b := w.pair(w.h2)
+	w.enforce(blue, add(clients, allEgress))
+	x, y := w.boot(blue, w.h1, clients), w.boot(blue, w.h2, servers)
+	for i := range 70000 {
+		h := packet.Header{Src: x.Addr, Dst: y.Addr, Proto: packet.TCP, SrcPort: uint16(1 + i%60000), DstPort: uint16(1 + i/60000), Flags: packet.SYN | packet.FIN}
+		if x.port.Send(h.Append(nil, nil)); i%200 == 0 {
+			w.net.Settle()
+		}
+	}
+	w.enforce(red, add(servers, from(clients, https)), add(clients, allIngress))
+	w.open(a, b, https) // An ordinary call needs no note.
+	f := w.flow(a, b, https)
+	f.stray().passes()
+	call := f.out.send()
+	w.net.Settle()
+	w.mu.Lock()
+	_, called := w.arrived[call]
+	w.mu.Unlock()
+	if !called {
+		return
+	}
+	f.back.passes()
+	f.passes()
+	w.enforce(red, remove(servers, from(clients, https)))
+	f.dropped()
+}
+
 // The responder's host remembers, so a revocation of the reverse direction touches nothing, and one of the flow's own cuts it.
 func forgottenInitiatorKeepsItsDirection(w *world) {
 	w.forgetful(func(a, b *guest, forget func(*guest)) {
@@ -174,8 +206,8 @@ func disputedFlowNeedsARule(w *world) {
 	})
 }
 
-// A flow that passes the way that it was first seen reaches no VM whose host has a revocation, though the other is behind.
-// The host that is behind may still let in replies, having judged the whole flow by a version that is still in force.
+// A flow that passes the way that it was first seen is cut once both hosts have a revocation, before the floor rises.
+// Until then a host that is behind may pass it, having judged the whole flow by a version that is still in force.
 func disputedFlowIsJudgedWhole(w *world) {
 	a, b := w.pair(w.h2)
 	w.allowServices()

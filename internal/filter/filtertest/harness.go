@@ -90,6 +90,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"DisputedFlowNeedsARule", disputedFlowNeedsARule},
 		{"DisputedFlowIsJudgedWhole", disputedFlowIsJudgedWhole},
 		{"CalledFlowNeverTurnsBack", calledFlowNeverTurnsBack},
+		{"FloodOfCallsSavesNoFlowFromARevocation", floodOfCallsSavesNoFlowFromARevocation},
 		{"CallSettlesADispute", callSettlesADispute},
 		{"NeighboursKeepTheirDirection", neighboursKeepTheirDirection},
 		{"FloodSparesNeighbours", floodSparesNeighbours},

@@ -115,11 +115,12 @@ func (p *program) admit() {
 
 	// The caller's host has a flow too if it let the stray segment in, and there the SYN is noted in dials. What the VM
 	// then sends goes by itself, as the initiator's, for the peer's host to judge. That host's first reply turns the flow.
+	// A SYN that finds dials full is dropped, or its connection could outlive a revocation.
 	p.chain("lone_dial").
 		Rule(nft.Jump("tcp_initiator")).
 		Rule(isAllowed, scratch.Becomes(sets[locals].At(source)),
-			dials.Keep(sentCall(scratch.And(nft.U32(markZone))), callLife)).
-		Rule(scratch.Becomes(constant(0)), passLone(source, 0)).
+			dials.Keep(sentCall(scratch.And(nft.U32(markZone))), callLife),
+			scratch.Becomes(constant(0)), passLone(source, 0)).
 		Rule(nft.Drop)
 	p.chain("tcp_reply").
 		Rule(tcpFlagsAre(tcpSYN, tcpSYN), settle, dials.Forget(sentCall(markedZone))). // The peer has called since.
