@@ -60,7 +60,7 @@ At 30,000 changes a second ac0121e held on seeds 588093231, 655999743 and 103074
 
 ## Release 0.2.3
 
-This time we froze once, at 8fe41f9, after the reviews and not before them. Every figure in the manual is of that commit.
+We froze at 8fe41f9, and every figure in the manual is of that commit. One review came too late, and [changed a rule of the kernel filter](simulation.md#a-second-review) after the runs.
 
 | seeds | p99 | `baseline`, in turn | cores waited, s |
 | --- | --- | --- | --- |

@@ -345,6 +345,19 @@ For mixed versions the suite ran in each of four pairings: the new kernel filter
 
 The checker of befde98 is at least as strict as the one before. It changes only when a flow is marked `murky`, the new condition implies the old, and only No needless drop reads that mark.
 
+### A second review
+
+It checked 71ab383 after the release's runs. It agreed that the draft of `DisputedFlowIsJudgedWhole` had asked for more than the promise. With both directions revoked, none of 2,880 segments with random flags arrived in any pairing of filters.
+It found three faults, all in the kernel filter's notes of SYNs.
+
+| fault | how to have it | |
+| --- | --- | --- |
+| Another tenant could switch the mend off | 70,000 SYN-FINs fill `dials`. A later SYN passed unnoted, and its connection outlived a revocation. | Fixed in 593c690: that SYN is dropped. The flood now costs a neighbour such calls. Room for each VM would be better. |
+| A revocation in mid-handshake | An admitted stray, SYN, SYN-ACK, the revocation, ACK, with the reverse direction allowed. The server's packets still arrived 62 s later. Before 71ab383 both directions did. | **Open** |
+| A refused SYN spoils an open connection | Two kernel hosts, the reverse direction not allowed. The server sends a bare SYN on the connection's ports. It is refused but noted, so the flow is disputed and every later reply dropped. New in 71ab383. | **Open** |
+
+Each of the two mends of this code had brought faults that only the next review found, so we did not attempt these two with no time for one.
+
 ### The runs of release 0.2.3
 
 None failed: 50,000 seeds from 277000000 at 9a5a93a, and 150,000 from 1830571000 at 8fe41f9. The latter were 1,420 simulated hours, 11.7 million changes and 301 million packets.
