@@ -357,6 +357,7 @@ It found three faults, all in the kernel filter's notes of SYNs.
 | A refused SYN spoils an open connection | Two kernel hosts, the reverse direction not allowed. The server sends a bare SYN on the connection's ports. It is refused but noted, so the flow is disputed and every later reply dropped. New in 71ab383. | **Open** |
 
 Each of the two mends of this code had brought faults that only the next review found, so we did not attempt these two with no time for one.
+At 593c690 a full audit (seed 501510) passed, as did `host-faults` (91925652) and `laptop` (433003112) on nftables.
 
 ### The runs of release 0.2.3
 
