@@ -15,8 +15,8 @@ import (
 	utf "golang.org/x/text/encoding/unicode"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/cli"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 )
 
 // user runs commands with one config file.

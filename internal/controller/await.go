@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/replica"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // waiters are the clients that wait for something to be true of a tenant.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 )
 
 func TestWhoSendsHostsAway(t *testing.T) {

@@ -15,12 +15,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/palisade-cloud/palisade/internal/api"
-	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/node"
-	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/rollout"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // Config sets up a controller. Only Node is required.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/consensus"
-	"github.com/palisade-cloud/palisade/internal/replica"
-	"github.com/palisade-cloud/palisade/internal/state"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 // Each loop rests between rounds, so that under load its rounds grow and their number does not.

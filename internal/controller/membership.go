@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/pause"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 const (

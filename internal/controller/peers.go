@@ -3,8 +3,8 @@ package controller
 import (
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/palisade-cloud/palisade/internal/consensus"
-	"github.com/palisade-cloud/palisade/internal/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/poller"
-	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 

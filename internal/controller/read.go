@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/backup"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/rollout"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // Read shows a state that holds every command committed before the call.

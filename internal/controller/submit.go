@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/replica"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // proposeAgain is how long a proposal may go unanswered under one leader before it is taken for lost.

@@ -10,10 +10,10 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/access"
 	"github.com/palisade-cloud/palisade/internal/backup"
-	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/pki"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // A Founder is a controller that a cluster starts with, and its folder.

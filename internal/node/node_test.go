@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/access"
-	"github.com/palisade-cloud/palisade/internal/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 func founder(t *testing.T, address string) Founder {

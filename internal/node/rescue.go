@@ -7,9 +7,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/backup"
-	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/settings"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // DeclareGone records the operator's word that another voter will never return. It counts from the next start.

@@ -19,7 +19,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/prometheus/procfs"
 
-	"github.com/palisade-cloud/palisade/internal/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/local"
 	"github.com/palisade-cloud/palisade/internal/node"

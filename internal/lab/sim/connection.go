@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
-	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/wire"
 )
 

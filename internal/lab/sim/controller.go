@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/consensus/core"
-	"github.com/palisade-cloud/palisade/internal/consensus/memory"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/policy"
-	"github.com/palisade-cloud/palisade/internal/replica"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // controller joins the real consensus core to the real replica, as the daemon does.

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/consensus/memory"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/agent"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 func (w *world) killAgent(h *host) {

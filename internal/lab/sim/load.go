@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/policy"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // The policy is drawn from few groups, ports and peers, so that changes collide:

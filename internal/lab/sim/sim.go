@@ -13,14 +13,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/policy"
-	"github.com/palisade-cloud/palisade/internal/replica"
 	"github.com/palisade-cloud/palisade/internal/rollout"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // What the simulation checks by looking inside, beside the promises that its record shows.

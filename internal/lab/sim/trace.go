@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/rollout"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 func (w *world) tracef(format string, args ...any) {

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/rollout"
-	"github.com/palisade-cloud/palisade/internal/state"
 )
 
 // truth is the log, applied at the instant when the first replica applies it.

@@ -1,0 +1,237 @@
+package apitest
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+// Faults are the ways in which the played log and hosts misbehave. The zero value is a healthy cluster.
+type Faults struct {
+	// HostsSilent leaves every change unacknowledged.
+	HostsSilent bool
+	// NoQuorum fails every read and write.
+	NoQuorum bool
+	// LoseAnswers is how many of the next commands commit but seem to fail.
+	LoseAnswers int
+	// VMFailure, if set, is the reason why no VM starts.
+	VMFailure string
+	// Stale, if set, is what Peek shows.
+	Stale *state.State
+	// Console is what every VM's console holds.
+	Console string
+}
+
+// Backend is an api.Backend whose commands commit at once.
+type Backend struct {
+	log      *consensus.Node
+	operator state.TokenID
+
+	mu         sync.RWMutex
+	state      *state.State
+	faults     Faults
+	hosts      []id.Host
+	unsettled  []id.Tenant
+	reassigned []id.Host
+	changed    chan struct{} // closed and replaced at each command
+}
+
+func newBackend(operatorSecret string, log *consensus.Node) *Backend {
+	b := &Backend{log: log, state: state.New(), changed: make(chan struct{})}
+	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret)}}).Token
+	return b
+}
+
+// AddHost enrols a host and gives it a session.
+func (b *Backend) AddHost(name string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	enrol := &state.EnrolHost{Name: name, Capacity: state.Size{CPUs: 100_000, MemoryMiB: 100 << 20}, Key: state.HashToken(name)}
+	h := b.apply(&state.Command{Actor: b.operator, EnrolHost: enrol}).Host
+	b.hosts = append(b.hosts, h)
+	b.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Lease: time.Second}}})
+}
+
+// Fence fences a host's session, or if it is fenced already, writes its lease off.
+func (b *Backend) Fence(name string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h, _ := b.state.HostNamed(name)
+	session := []rollout.SessionRef{{Host: h.ID, Session: b.state.Ledger().Host(h.ID).Latest}}
+	c := &rollout.Command{Losses: session}
+	if b.state.Ledger().Live(h.ID) {
+		c = &rollout.Command{Fences: session}
+	}
+	b.apply(&state.Command{Rollout: c})
+}
+
+// Set replaces the faults. Hosts that are no longer silent catch up.
+func (b *Backend) Set(f Faults) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.faults = f
+	b.playHosts()
+}
+
+func (b *Backend) apply(c *state.Command) state.Result {
+	c.At = state.TimeOf(time.Now())
+	result := b.state.Apply(Must(state.Decode(c.Encode())))
+	if c.Rollout == nil && c.Reports == nil {
+		b.unsettled, b.reassigned = append(b.unsettled, result.Touched...), append(b.reassigned, result.Reassigned...)
+	}
+	close(b.changed)
+	b.changed = make(chan struct{})
+	return result
+}
+
+func (b *Backend) playHosts() {
+	if b.faults.HostsSilent || len(b.unsettled) == 0 {
+		return
+	}
+	slices.Sort(b.unsettled)
+	slices.Sort(b.reassigned)
+	b.unsettled, b.reassigned = slices.Compact(b.unsettled), slices.Compact(b.reassigned)
+	for range 2 { // one round moves the floors, and the next acknowledges them
+		var c rollout.Command
+		for _, t := range b.unsettled {
+			c.Advances = append(c.Advances, rollout.Advance{Tenant: t, Cleared: b.state.Ledger().Version(), Opened: b.state.Ledger().Version()})
+		}
+		b.apply(&state.Command{Rollout: &c})
+	}
+	var reports []state.VMReport
+	for _, h := range b.reassigned {
+		specs, _ := b.state.Assignments(h)
+		for _, spec := range specs {
+			status := vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running}
+			if spec.Stopped {
+				status.Phase = vm.Stopped
+			} else if b.faults.VMFailure != "" {
+				status.Phase, status.Reason = vm.Failed, b.faults.VMFailure
+			}
+			if b.state.FindVM(spec.ID).Reported == 0 {
+				reports = append(reports, state.VMReport{Host: h, Status: status})
+			}
+		}
+	}
+	if reports != nil {
+		b.apply(&state.Command{Reports: reports})
+	}
+	b.unsettled, b.reassigned = nil, nil
+}
+
+var errNoQuorum = errors.New("no quorum")
+
+// Submit applies a command.
+func (b *Backend) Submit(_ context.Context, c *state.Command) (state.Result, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.faults.NoQuorum {
+		return state.Result{}, errNoQuorum
+	}
+	result := b.apply(c)
+	b.playHosts()
+	if b.faults.LoseAnswers > 0 {
+		b.faults.LoseAnswers--
+		return state.Result{}, errNoQuorum
+	}
+	return result, nil
+}
+
+// Read shows the state.
+func (b *Backend) Read(_ context.Context, read func(*state.State)) error {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if b.faults.NoQuorum {
+		return errNoQuorum
+	}
+	read(b.state)
+	return nil
+}
+
+// Peek shows the state, or the stale one.
+func (b *Backend) Peek(read func(*state.State)) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if b.faults.Stale != nil {
+		read(b.faults.Stale)
+	} else {
+		read(b.state)
+	}
+}
+
+// Await tests done after every command.
+func (b *Backend) Await(ctx context.Context, _ id.Tenant, done func(*state.State) bool) error {
+	for {
+		b.mu.RLock()
+		met, changed := done(b.state), b.changed
+		b.mu.RUnlock()
+		if met {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// AwaitEnforced tests the version after every command.
+func (b *Backend) AwaitEnforced(ctx context.Context, t id.Tenant, v id.Version) error {
+	return b.Await(ctx, t, func(s *state.State) bool { return s.Enforced(t, v) })
+}
+
+// Progress blames the first host.
+func (b *Backend) Progress(t id.Tenant, v id.Version) rollout.Progress {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if b.state.Ledger().Enforced(t, v) {
+		return rollout.Progress{Hosts: len(b.hosts), Done: len(b.hosts)}
+	}
+	waiting := rollout.Waiting{Host: b.hosts[0], Fenced: true, LosesLeaseIn: 3100 * time.Millisecond}
+	return rollout.Progress{Hosts: len(b.hosts), Done: len(b.hosts) - 1, Waiting: []rollout.Waiting{waiting}}
+}
+
+// Fleet shows hosts that were heard from just now or, if they are silent, a minute ago.
+func (b *Backend) Fleet() rollout.Overview {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	o := rollout.Overview{WitnessesAnswer: true}
+	for _, h := range slices.Sorted(slices.Values(b.hosts)) {
+		status := rollout.HostStatus{Host: h, State: rollout.HostLeased}
+		if b.faults.HostsSilent {
+			status.State, status.HeardAgo = rollout.HostQuiet, time.Minute
+		}
+		o.Hosts = append(o.Hosts, status)
+	}
+	return o
+}
+
+// Lag is zero, since the played hosts take no time.
+func (b *Backend) Lag() time.Duration { return 0 }
+
+// CallHost answers with the console.
+func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return vm.Answer{Console: []byte(b.faults.Console)}, nil
+}
+
+// Backup writes the bare state.
+func (b *Backend) Backup(_ context.Context, w io.Writer) error {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.state.Snapshot()(w)
+}
+
+// Consensus returns a log of one member, which holds none of the commands.
+func (b *Backend) Consensus() *consensus.Node { return b.log }

@@ -1,0 +1,99 @@
+// Package apitest serves the real API from the real state machine, with the log
+// and the hosts played by the test, so that a test decides what is enforced when.
+package apitest
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/access"
+	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+// Pool is the cluster's address pool.
+const Pool = "10.64.0.0/16"
+
+// Cluster is one controller with three hosts, host-1 to host-3, and a pool.
+type Cluster struct {
+	*Backend
+	API      *api.Server
+	HTTP     *httptest.Server
+	Access   access.Access // the operator's
+	Operator *client.Client
+}
+
+// Start starts a cluster that ends with the test.
+func Start(t testing.TB) *Cluster {
+	t.Helper()
+	secret := client.NewSecret()
+	c := &Cluster{Backend: newBackend(secret, openLog(t))}
+	for i := range 3 {
+		c.AddHost(fmt.Sprint("host-", i+1))
+	}
+	c.API = api.New(c.Backend, api.Options{})
+	c.HTTP = httptest.NewUnstartedServer(nil)
+	c.HTTP.Config, c.HTTP.EnableHTTP2 = api.NewServer(c.API), true
+	c.HTTP.StartTLS()
+	t.Cleanup(func() {
+		c.HTTP.CloseClientConnections()
+		c.HTTP.Close()
+	})
+	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.HTTP.Certificate().Raw})
+	c.Access = access.Access{Endpoints: []string{c.HTTP.URL}, CA: string(ca), Token: secret}
+	c.Operator = Must(c.Access.Client())
+	Must(c.Operator.AddPool(t.Context(), client.PoolSpec{CIDR: Pool}))
+	return c
+}
+
+// Tenant is a tenant, as the holder of its token sees it.
+type Tenant struct {
+	*client.TenantClient
+	Client *client.Client
+	ID     client.TenantID
+	Token  *client.Token
+}
+
+// NewTenant makes a tenant and a token for it.
+func (c *Cluster) NewTenant(name string) *Tenant {
+	ctx := context.Background()
+	t := &Tenant{ID: Must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: name})).ID}
+	t.Token = Must(c.Operator.CreateToken(ctx, client.TokenSpec{Name: name + "-admin", Role: client.RoleTenant, Tenant: t.ID}))
+	t.Client = c.Operator.WithToken(t.Token.Secret)
+	t.TenantClient = t.Client.Tenant(client.Self)
+	return t
+}
+
+// Must panics on an error, which fails the test with the line that met it.
+func Must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// openLog starts a log of one member, which only answers questions about the members.
+func openLog(t testing.TB) *consensus.Node {
+	listener := Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	dir := t.TempDir()
+	log := Must(consensus.Open(consensus.Config{
+		ID: 1, Cluster: "test", Dir: dir + "/log", MembersFile: dir + "/members", Listener: listener, Machine: noMachine{},
+		Members: []consensus.Member{{ID: 1, Addr: listener.Addr().String(), Voter: true}}, ServerTLS: &tls.Config{}, ClientTLS: &tls.Config{},
+	}))
+	t.Cleanup(func() { _ = log.Close() })
+	return log
+}
+
+type noMachine struct{}
+
+func (noMachine) Apply([][]byte)                  {}
+func (noMachine) Snapshot() func(io.Writer) error { return state.New().Snapshot() }
+func (noMachine) Restore(io.Reader) error         { return nil }

@@ -1,0 +1,137 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// caller is who makes one request.
+//
+// The token was found in this replica's state, which may be old. That is enough
+// to begin: a write's token is checked again when it applies, and a read's
+// inside the linearizable read, so a revoked token achieves nothing anywhere.
+type caller struct {
+	server  *Server
+	request *http.Request
+	header  http.Header // of the response
+	began   time.Time
+
+	epoch  id.Epoch
+	hash   [32]byte
+	token  *state.Token // nil on a public route
+	tenant id.Tenant    // the one in the path; id.Fleet if there is none
+	hosts  int          // that hold that tenant
+	units  int          // held in server.open
+
+	attempt *attempt // nil unless the request is a write with a key
+}
+
+type callerKey struct{}
+
+// callerOf returns the caller of the request that a handler's ctx belongs to.
+func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
+func (c *caller) isOperator() bool { return c.token.Role == state.RoleOperator }
+
+// account is whose share of the controller the request uses.
+func (c *caller) account() id.Tenant {
+	if c.token != nil && c.token.Role == state.RoleTenant {
+		return c.token.Tenant
+	}
+	return c.tenant
+}
+
+func (c *caller) admit(who access, hasTenant bool) error {
+	c.began = time.Now()
+	if who == public {
+		return nil
+	}
+	scheme, secret, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
+	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return fail(client.CodeUnauthorized, "", `the request has no token: send the header "Authorization: Bearer TOKEN"`)
+	}
+	c.hash = state.HashToken(secret)
+	var err *client.Error
+	identify := func(st *state.State) { err = c.identify(st, who, hasTenant) }
+	if c.server.backend.Peek(identify); err != nil && err.Code != client.CodeForbidden {
+		// The token or the tenant may be too new for this replica.
+		if err := c.server.readFresh(c.request.Context(), identify); err != nil {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.reserve()
+}
+
+func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.Error {
+	if c.epoch = st.Ledger().Epoch(); c.epoch == 0 {
+		return starting()
+	}
+	if c.token = st.Authenticate(c.hash, state.TimeOf(c.began)); c.token == nil {
+		return unknownToken()
+	}
+	if !who.admits(c.token.Role) {
+		return fail(client.CodeForbidden, "", "this route is not open to a token with the role %s", roles[c.token.Role])
+	}
+	if !hasTenant {
+		return nil
+	}
+	ref := c.request.PathValue("tenant")
+	tenant, found := c.findTenant(st, ref)
+	if !found {
+		return noTenant(ref)
+	}
+	c.tenant, c.hosts = tenant, len(st.Ledger().Members(tenant))
+	c.server.fleet.Store(int64(len(st.Ledger().Members(id.Fleet))))
+	return nil
+}
+
+func (a access) admits(role state.Role) bool {
+	switch role {
+	case state.RoleOperator:
+		return true
+	case state.RoleTenant:
+		return a == members
+	case state.RoleJoinHost:
+		return a == joiningHosts
+	case state.RoleJoinController:
+		return a == joiningController
+	}
+	return false
+}
+
+// findTenant resolves a tenant that the caller may see. An operator's id is not
+// looked up, so that the deletion of a tenant can be retried and waited for.
+func (c *caller) findTenant(st *state.State, ref string) (id.Tenant, bool) {
+	ref = fold.Text(ref)
+	if ref == string(client.Self) {
+		return c.token.Tenant, !c.isOperator()
+	}
+	tenant, found := id.ParseTenant(ref)
+	if !found {
+		var named state.Tenant
+		named, found = st.TenantNamed(ref)
+		tenant = named.ID
+	}
+	return tenant, found && (c.isOperator() || tenant == c.token.Tenant)
+}
+
+func unknownToken() *client.Error {
+	return fail(client.CodeUnauthorized, "", "the token is unknown, revoked or expired: ask the operator for a new one")
+}
+
+func noTenant(ref string) *client.Error {
+	if fold.Text(ref) == string(client.Self) {
+		return fail(client.CodeNotFound, "tenant", "an operator's token belongs to no tenant: give a tenant's name or id instead of \"self\" (--tenant on the command line)")
+	}
+	return missing("tenant", ref)
+}

@@ -1,0 +1,182 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// Editing is the input of every route that makes a change to a tenant.
+type Editing struct {
+	InTenant
+	Keyed
+	Waiting
+	IfMatch string `header:"If-Match" doc:"The etag of the group or VM in the path, or else of the tenant's policy. The change is refused if that has changed since."`
+}
+
+// Resuming names a committed change, by the fields of its answer.
+type Resuming struct {
+	Waiting
+	Version    uint64   `path:"version"`
+	Epoch      string   `query:"epoch" doc:"If given, a restore from backup since the change is noticed."`
+	PendingVMs []string `query:"pending_vms" maxItems:"5000"`
+}
+
+func (s *Server) changeRoutes() {
+	route(s, op("change", "POST "+tenantPath+"/changes", members, "Make several edits as one atomic change"),
+		func(ctx context.Context, in *struct {
+			Editing
+			Body client.ChangeRequest
+		}) (*reply[client.Change], error) {
+			version, err := parseETag(in.IfMatch)
+			if err != nil {
+				return nil, err
+			}
+			return s.change(ctx, in.Waiting, &state.Change{IfPolicy: version}, in.Body.Edits, 0, func(i int, kind, field string) string {
+				return strings.Trim(fmt.Sprintf("edits[%d].%s.%s", i, kind, field), ".")
+			})
+		})
+	route(s, op("wait-for-change", "GET "+tenantPath+"/changes/{version}", members, "Wait for a committed change"),
+		func(ctx context.Context, in *struct {
+			InTenant
+			Resuming
+		}) (*reply[client.Change], error) {
+			return s.waitFor(ctx, &in.Resuming)
+		})
+	route(s, op("wait-for-any-change", "GET /v1/changes/{version}", operators, "Wait for any committed change, such as a drain"), s.waitFor)
+}
+
+// editOne serves a route that stands for one edit. The edit's field called body is the request's body.
+func (s *Server) editOne(ctx context.Context, in *Editing, body string, edit client.Edit) (*reply[client.Change], error) {
+	version, err := parseETag(in.IfMatch)
+	if err != nil {
+		return nil, err
+	}
+	change := &state.Change{}
+	if edit.CreateGroup != nil || edit.CreateVM != nil {
+		change.IfPolicy, version = version, 0
+	}
+	return s.change(ctx, in.Waiting, change, []client.Edit{edit}, version, func(_ int, _, field string) string {
+		return strings.TrimPrefix(field, body+".")
+	})
+}
+
+// change compiles edits into a change and commits it. locate gives the place in the request of an edit's field.
+func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, edits []client.Edit, ifVersion id.Version,
+	locate func(edit int, kind, field string) string) (*reply[client.Change], error) {
+	if len(edits) == 0 || len(edits) > state.MaxEdits {
+		return nil, fail(client.CodeInvalid, "edits", "a change has from 1 to %d edits, and this one has %d", state.MaxEdits, len(edits))
+	}
+	c := callerOf(ctx)
+	change.Tenant = c.tenant
+	change.Edits = make([]state.Edit, 0, len(edits))
+	comp := compiler{host: func(ref client.HostID) (id.Host, error) { return s.hostForPlacement(ctx, ref) }}
+	origins := make([]origin, 0, len(edits))
+	for i := range edits {
+		kind, err := comp.compile(&edits[i], &change.Edits)
+		if err != nil {
+			if e, ok := errors.AsType[*client.Error](err); ok {
+				e.Field = locate(i, kind, e.Field)
+			}
+			return nil, err
+		}
+		for len(origins) < len(change.Edits) {
+			change.Edits[len(origins)].IfVersion = ifVersion
+			origins = append(origins, origin{i, kind})
+		}
+	}
+	out, err := s.commit(ctx, w, &state.Command{Change: change}, func(r *state.Result) (goal, []client.EditResult) {
+		return outcome(c.tenant, edits, r.Made)
+	})
+	if e, ok := errors.AsType[*state.Error](err); ok && e.Edit > 0 {
+		refusal, at := fromState(e), origins[e.Edit-1]
+		refusal.Field = locate(at.edit, at.kind, refusal.Field)
+		return nil, refusal
+	}
+	return out, err
+}
+
+// origin is the request's edit that a compiled edit came from.
+type origin struct {
+	edit int
+	kind string
+}
+
+// outcome deals out what a change made among its edits, and finds the VMs to wait for.
+func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []client.EditResult) {
+	g := goal{tenant: tenant}
+	results := make([]client.EditResult, len(edits))
+	for i := range edits {
+		e, r := &edits[i], &results[i]
+		switch {
+		case e.CreateGroup != nil:
+			r.Group, made.Groups = client.GroupID(made.Groups[0].String()), made.Groups[1:]
+		case e.AddRule != nil:
+			r.Rule, made.Rules = client.RuleID(made.Rules[0].String()), made.Rules[1:]
+		case e.CreateVM != nil:
+			g.vms = append(g.vms, made.VMs[0])
+			r.VM, made.VMs = client.VMID(made.VMs[0].String()), made.VMs[1:]
+			r.Address, made.Addrs = made.Addrs[0].String(), made.Addrs[1:]
+		case e.StartVM != "", e.StopVM != "", e.RebootVM != "", e.MoveVM != nil:
+			g.vms = append(g.vms, made.Handled[0])
+			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
+		}
+	}
+	return g, results
+}
+
+func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Change], error) {
+	c := callerOf(ctx)
+	g := &goal{tenant: c.tenant, version: id.Version(in.Version)}
+	gate := s.waits
+	if c.tenant == id.Fleet {
+		gate = s.reads // it looks at every tenant
+	}
+	err := s.readThrough(ctx, gate, func(st *state.State) error {
+		if in.Epoch != "" && client.Epoch(fold.Text(in.Epoch)) != epochOf(st) {
+			return fail(client.CodeConflict, "epoch", "the cluster has been restored from a backup since that change: read the tenant, and make the change again if it is missing")
+		}
+		if g.version == 0 || g.version > st.Ledger().Version() {
+			return fail(client.CodeNotFound, "version", "no change has the version %d: give the number that the write returned", in.Version)
+		}
+		for _, text := range in.PendingVMs {
+			v, ok := id.ParseVM(text)
+			if !ok {
+				return fail(client.CodeInvalid, "pending_vms", "%.40q is not a VM's id: pass the list from the change's answer", text)
+			}
+			if record := st.FindVM(v); record != nil && (c.tenant == id.Fleet || record.Tenant == c.tenant) {
+				g.vms = append(g.vms, v)
+			}
+		}
+		if c.tenant == id.Fleet {
+			g.affected = slices.DeleteFunc(st.Ledger().Tenants(), func(t id.Tenant) bool { return st.Enforced(t, g.version) })
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.resume(ctx, in.Waiting, g)
+}
+
+func etag(v id.Version) string { return `"` + strconv.FormatUint(uint64(v), 10) + `"` }
+
+// parseETag reads If-Match. Zero means that there is no condition.
+func parseETag(text string) (id.Version, error) {
+	if text = strings.TrimSpace(text); text == "" || text == "*" {
+		return 0, nil
+	}
+	v, err := strconv.ParseUint(strings.Trim(strings.TrimPrefix(text, "W/"), `"`), 10, 64)
+	if err != nil || v == 0 {
+		return 0, fail(client.CodeInvalid, "If-Match", "%.40q is not an etag of this API: send the one that you read", text)
+	}
+	return id.Version(v), nil
+}

@@ -1,0 +1,182 @@
+package api
+
+import (
+	"fmt"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// compiler turns the API's edits into the state machine's. It settles spelling
+// only: whatever depends on the state is judged when the change applies.
+type compiler struct {
+	host func(client.HostID) (id.Host, error)
+}
+
+// kindOf returns the JSON name of the field that an edit sets.
+func kindOf(e *client.Edit) (string, error) {
+	kind := ""
+	for _, k := range [...]struct {
+		name string
+		set  bool
+	}{
+		{"create_group", e.CreateGroup != nil}, {"update_group", e.UpdateGroup != nil}, {"delete_group", e.DeleteGroup != ""},
+		{"add_rule", e.AddRule != nil}, {"remove_rule", e.RemoveRule != nil},
+		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
+		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
+		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
+	} {
+		if k.set && kind != "" {
+			return "", fail(client.CodeInvalid, "", "the edit sets both %s and %s: make them two edits", kind, k.name)
+		}
+		if k.set {
+			kind = k.name
+		}
+	}
+	if kind == "" {
+		return "", fail(client.CodeInvalid, "", "the edit is empty: set one field, such as add_rule or create_vm")
+	}
+	return kind, nil
+}
+
+// compile appends the edits that e stands for.
+func (c compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, err error) {
+	if kind, err = kindOf(e); err != nil {
+		return "", err
+	}
+	var out state.Edit
+	switch {
+	case e.CreateGroup != nil:
+		out.CreateGroup = &state.CreateGroup{Name: e.CreateGroup.Name, Description: e.CreateGroup.Description}
+		out.CreateGroup.Rules, err = compileRules(e.CreateGroup.Rules)
+	case e.UpdateGroup != nil:
+		return kind, compileGroupUpdate(e.UpdateGroup, edits)
+	case e.DeleteGroup != "":
+		out.DeleteGroup = new(groupRef(e.DeleteGroup))
+	case e.AddRule != nil:
+		out.AddRule = &state.AddRule{Group: groupRef(e.AddRule.Group)}
+		out.AddRule.Rule, err = compileRule("rule", e.AddRule.Rule)
+	case e.RemoveRule != nil:
+		out.RemoveRule, err = compileRemoval(e.RemoveRule)
+	case e.AddMember != nil:
+		out.AddMember = &state.Member{Group: groupRef(e.AddMember.Group), VM: vmRef(e.AddMember.VM)}
+	case e.RemoveMember != nil:
+		out.RemoveMember = &state.Member{Group: groupRef(e.RemoveMember.Group), VM: vmRef(e.RemoveMember.VM)}
+	case e.CreateVM != nil:
+		out.CreateVM = compileVM(e.CreateVM)
+		out.CreateVM.Host, err = c.host(e.CreateVM.Host)
+	case e.UpdateVM != nil:
+		out.UpdateVM = compileVMUpdate(e.UpdateVM)
+	case e.MoveVM != nil:
+		out.MoveVM = &state.MoveVM{VM: vmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk}
+		out.MoveVM.Host, err = c.host(e.MoveVM.Host)
+	case e.StartVM != "":
+		out.StartVM = new(vmRef(e.StartVM))
+	case e.StopVM != "":
+		out.StopVM = new(vmRef(e.StopVM))
+	case e.RebootVM != "":
+		out.RebootVM = new(vmRef(e.RebootVM))
+	case e.DeleteVM != "":
+		out.DeleteVM = new(vmRef(e.DeleteVM))
+	}
+	*edits = append(*edits, out)
+	return kind, err
+}
+
+// compileGroupUpdate sets the rules first, while the group still has the name that the request knows it by.
+func compileGroupUpdate(u *client.UpdateGroup, edits *[]state.Edit) error {
+	group := groupRef(u.Group)
+	if u.Rules != nil {
+		rules, err := compileRules(*u.Rules)
+		if err != nil {
+			return err
+		}
+		*edits = append(*edits, state.Edit{SetRules: &state.SetRules{Group: group, Rules: rules}})
+	}
+	if u.Rules == nil || u.Name != nil || u.Description != nil {
+		*edits = append(*edits, state.Edit{UpdateGroup: &state.UpdateGroup{Group: group, Name: u.Name, Description: u.Description}})
+	}
+	return nil
+}
+
+func compileRule(field string, r client.Rule) (state.RuleSpec, error) {
+	rule, peerName, err := ruletext.Compile(r)
+	if err != nil {
+		return state.RuleSpec{}, under(field, fail(client.CodeInvalid, err.Field, "%s", err.Message))
+	}
+	return state.RuleSpec{Rule: rule, PeerName: peerName}, nil
+}
+
+func compileRules(rules []client.Rule) ([]state.RuleSpec, error) {
+	specs := make([]state.RuleSpec, len(rules))
+	for i, r := range rules {
+		var err error
+		if specs[i], err = compileRule(fmt.Sprintf("rules[%d]", i), r); err != nil {
+			return nil, err
+		}
+	}
+	return specs, nil
+}
+
+func compileRemoval(r *client.RemoveRule) (*state.RemoveRule, error) {
+	out := &state.RemoveRule{Group: groupRef(r.Group)}
+	if (r.Rule == nil) == (r.ID == "") {
+		return nil, fail(client.CodeInvalid, "id", "name the rule by its id or by its content (rule), and not by both")
+	}
+	if r.Rule != nil {
+		spec, err := compileRule("rule", *r.Rule)
+		out.Rule = &spec
+		return out, err
+	}
+	var ok bool
+	if out.ID, ok = id.ParseRule(string(r.ID)); !ok {
+		return nil, fail(client.CodeNotFound, "id", "%.40q is not a rule's id: read the group to see its rules' ids", r.ID)
+	}
+	return out, nil
+}
+
+func compileVM(v *client.VMSpec) *state.CreateVM {
+	return &state.CreateVM{
+		Name: v.Name, Size: state.Size{CPUs: v.CPUs, MemoryMiB: v.MemoryMiB}, Labels: v.Labels,
+		Groups: groupRefs(v.Groups), NoGroups: v.Groups != nil && len(v.Groups) == 0,
+		Image: string(v.Image), SSHKeys: v.SSHKeys, UserData: v.UserData,
+	}
+}
+
+func compileVMUpdate(u *client.UpdateVM) *state.UpdateVM {
+	out := &state.UpdateVM{VM: vmRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels}
+	if u.Groups != nil {
+		out.Groups = new(groupRefs(*u.Groups))
+	}
+	if u.CPUs != 0 || u.MemoryMiB != 0 {
+		out.Size = &state.Size{CPUs: u.CPUs, MemoryMiB: u.MemoryMiB}
+	}
+	return out
+}
+
+// No name has the form of an id, so a reference is one or the other.
+
+func groupRef[T ~string](ref T) state.GroupRef {
+	if g, ok := id.ParseGroup(string(ref)); ok {
+		return state.GroupRef{ID: g}
+	}
+	return state.GroupRef{Name: fold.Text(ref)}
+}
+
+func vmRef[T ~string](ref T) state.VMRef {
+	if v, ok := id.ParseVM(string(ref)); ok {
+		return state.VMRef{ID: v}
+	}
+	return state.VMRef{Name: fold.Text(ref)}
+}
+
+func groupRefs(refs []client.GroupID) []state.GroupRef {
+	out := make([]state.GroupRef, len(refs))
+	for i, ref := range refs {
+		out[i] = groupRef(ref)
+	}
+	return out
+}

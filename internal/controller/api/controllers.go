@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/node"
+)
+
+// membershipTimeout is under the time that clients give a change of members.
+const membershipTimeout = 10 * time.Second
+
+func (s *Server) controllerRoutes() {
+	route(s, op("list-controllers", "GET /v1/controllers", operators, "List the controllers, on one page"),
+		func(ctx context.Context, _ *Paged) (*reply[client.Page[client.Controller]], error) {
+			return view(ctx, s, func(st *state.State, _ *caller) (client.Page[client.Controller], error) {
+				return client.Page[client.Controller]{Items: describeControllers(st, s.backend.Consensus().Status()), Version: client.Version(st.Ledger().Version())}, announced(st)
+			})
+		})
+	route(s, op("remove-controller", "DELETE /v1/controllers/{controller}", operators, "Remove a controller for good"), s.removeController)
+	route(s, op("backup", "GET /v1/backup", operators, "Download a backup: a zip archive of the state and the cluster's keys"), s.backup)
+}
+
+// announced has clients come back in a moment if no controller of a new or restored cluster has yet
+// recorded its addresses, as a join token or a host with none would be of no use.
+func announced(st *state.State) error {
+	if len(st.Controllers()) == 0 {
+		return fail(client.CodeUnavailable, "", "the cluster is still starting: try again")
+	}
+	return nil
+}
+
+func (s *Server) removeController(ctx context.Context, in *struct {
+	Keyed
+	Controller string `path:"controller" doc:"An id or a name."`
+}) (*struct{}, error) {
+	var target consensus.NodeID
+	err := s.read(ctx, func(st *state.State) error {
+		// A join that broke off may have left a record with no member, and a founder that never ran has no record.
+		target, _ = node.ParseID(client.ControllerID(in.Controller))
+		for _, record := range st.Controllers() {
+			if fold.Text(record.Name) == fold.Text(in.Controller) {
+				target = consensus.NodeID(record.Node)
+			}
+		}
+		if _, known := s.backend.Consensus().Status().Find(target); !known && controllerRecord(st, target) == nil {
+			return missing("controller", in.Controller)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Membership is not the state machine's, so the key is asked about before it changes.
+	if earlier, err := s.submit(ctx, &state.Command{Settle: &state.Settle{}}); err != nil || earlier.Replayed {
+		return nil, err
+	}
+	// The member goes first: one that outlived its record would only announce itself again.
+	err = s.changeMembers(ctx, func(ctx context.Context, n *consensus.Node) error {
+		status := n.Status()
+		if _, known := status.Find(target); !known {
+			return nil
+		}
+		if target == status.ID && slices.ContainsFunc(status.Members, func(m consensus.Member) bool { return m.Voter && m.ID != target }) {
+			return fail(client.CodeUnavailable, "", "a controller cannot remove itself, as it would stop half way: ask another")
+		}
+		return n.RemoveMember(ctx, target)
+	})
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: uint64(target)}})
+	if refusal, ok := errors.AsType[*state.Error](err); ok && refusal.Code == state.CodeNotFound {
+		err = nil
+	}
+	return nil, err
+}
+
+// changeMembers bounds a change of the replicas' member list, and words its failure.
+func (s *Server) changeMembers(ctx context.Context, change func(context.Context, *consensus.Node) error) error {
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
+	n := s.backend.Consensus()
+	switch err := change(ctx, n); {
+	case err == nil || client.CodeOf(err) != "":
+		return err
+	case n.Err() != nil:
+		return noQuorum()
+	default:
+		return fail(client.CodeConflict, "", "%s", err)
+	}
+}
+
+func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
+	// A revoked token, or a missing quorum, must be found while it can still be told.
+	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil {
+		return nil, err
+	}
+	return &huma.StreamResponse{Body: func(out huma.Context) {
+		out.SetHeader("Content-Type", "application/zip")
+		if err := s.backend.Backup(ctx, out.BodyWriter()); err != nil {
+			s.opts.Log.Warn("a backup broke off", "error", err)
+			panic(http.ErrAbortHandler) // so that the client does not take the part for the whole
+		}
+		s.opts.Log.Info("a backup was taken", "token", callerOf(ctx).token.ID)
+	}}, nil
+}

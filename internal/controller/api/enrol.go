@@ -1,0 +1,97 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"net/netip"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/pki"
+)
+
+func (s *Server) enrolRoutes() {
+	route(s, op("enrol-host", "POST /v1/enrol/host", joiningHosts, "Enrol a host and sign its certificate"), s.enrolHost)
+	route(s, op("enrol-controller", "POST /v1/enrol/controller", joiningController, "Add a controller that does not yet vote"), s.enrolController)
+}
+
+func (s *Server) enrolHost(ctx context.Context, in *struct {
+	Keyed
+	Body client.EnrolHostRequest
+}) (*reply[client.HostEnrolment], error) {
+	key, err := pki.RequestedKey([]byte(in.Body.CSR))
+	if err != nil {
+		return nil, fail(client.CodeInvalid, "csr", "%.200s", err)
+	}
+	enrol := &state.EnrolHost{Name: fold.Text(in.Body.Name), Rack: fold.Text(in.Body.Rack), Capacity: state.Size{CPUs: in.Body.CPUs, MemoryMiB: in.Body.MemoryMiB}}
+	if enrol.Key, err = pki.Fingerprint(key); err != nil {
+		return nil, err
+	}
+	if err := s.read(ctx, announced); err != nil {
+		return nil, err
+	}
+	result, err := s.submit(ctx, &state.Command{EnrolHost: enrol})
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := s.opts.Authority.IssueHost(result.Host, key)
+	if err != nil {
+		return nil, err
+	}
+	out := &reply[client.HostEnrolment]{Body: client.HostEnrolment{Host: client.HostID(result.Host.String()), Certificate: string(certificate)}}
+	s.backend.Peek(func(st *state.State) { out.Body.Controllers = st.HostsAddrs(0) })
+	return out, nil
+}
+
+func (s *Server) enrolController(ctx context.Context, in *struct {
+	Keyed
+	Body client.EnrolControllerRequest
+}) (*reply[client.ControllerEnrolment], error) {
+	at := in.Body.Addresses
+	joiner, ok := node.ParseID(in.Body.ID)
+	if !ok {
+		return nil, fail(client.CodeInvalid, "id", "a controller's id is c- and 16 hexadecimal digits, the first below 8")
+	}
+	for _, addr := range []string{at.API, at.Hosts, at.Peers} {
+		if parsed, err := netip.ParseAddrPort(addr); err != nil || !parsed.Addr().Is4() || parsed.Addr().IsUnspecified() {
+			return nil, fail(client.CodeInvalid, "addresses", "%.80q is not an IPv4 address and port that others can reach", addr)
+		}
+	}
+	err := s.read(ctx, func(st *state.State) error {
+		for _, c := range describeControllers(st, s.backend.Consensus().Status()) {
+			if c.ID != node.FormatID(joiner) && c.Addresses.Peers == at.Peers {
+				return fail(client.CodeConflict, "addresses", "the controller %s (%s) has that address: remove it first", c.Name, c.ID)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Repeating a record costs no use of the token, and the answer is the authority's key. So the record
+	// holds a hash that only this request's own retries can match.
+	record := &state.Controller{
+		Node: uint64(joiner), Name: fold.Text(in.Body.Name), APIAddr: at.API, HostsAddr: at.Hosts, PeerAddr: at.Peers,
+		Key: sha256.Sum256([]byte(cmp.Or(in.IdempotencyKey, rand.Text()))),
+	}
+	if _, err := s.submit(ctx, &state.Command{PutController: record}); err != nil {
+		return nil, err
+	}
+	err = s.changeMembers(ctx, func(ctx context.Context, n *consensus.Node) error {
+		if _, known := n.Status().Find(joiner); known { // a retry must not take its vote away
+			return nil
+		}
+		return n.AddMember(ctx, consensus.Member{ID: joiner, Addr: at.Peers})
+	})
+	if err != nil {
+		return nil, err
+	}
+	out := &reply[client.ControllerEnrolment]{Body: client.ControllerEnrolment{Cluster: uint64(s.opts.Cluster), CAKey: string(s.opts.Authority.KeyPEM())}}
+	s.backend.Peek(func(st *state.State) { out.Body.Controllers = describeControllers(st, s.backend.Consensus().Status()) })
+	return out, nil
+}

@@ -1,0 +1,211 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+func (s *Server) explainRoutes() {
+	route(s, op("explain", "GET "+tenantPath+"/explain", members, "Say whether a flow is allowed, and why"), s.explain)
+}
+
+func (s *Server) explain(ctx context.Context, in *struct {
+	InTenant
+	From    string `query:"from" required:"true" doc:"The initiator: a VM or an IPv4 address."`
+	To      string `query:"to" required:"true" doc:"The responder: a VM or an IPv4 address."`
+	Traffic string `query:"traffic" required:"true" example:"tcp/443"`
+}) (*reply[client.Explanation], error) {
+	proto, port, bad := ruletext.ParseFlow(in.Traffic)
+	if bad != nil {
+		return nil, fail(client.CodeInvalid, "traffic", "%s", bad.Message)
+	}
+	var holdUp string
+	var oldest id.Version
+	out, err := view(ctx, s, func(st *state.State, c *caller) (out client.Explanation, err error) {
+		q := question{st: st, tenant: c.tenant, proto: proto, port: port, traffic: fold.Text(in.Traffic)}
+		if q.from, err = c.findEnd(st, "from", in.From); err != nil {
+			return out, err
+		}
+		if q.to, err = c.findEnd(st, "to", in.To); err != nil {
+			return out, err
+		}
+		if q.from.vm == nil && q.to.vm == nil {
+			return out, fail(client.CodeInvalid, "from", "neither end is one of the tenant's VMs: name at least one")
+		}
+		out, holdUp = q.answer()
+		oldest = st.Ledger().Oldest(c.tenant)
+		return out, nil
+	})
+	if err == nil && holdUp != "" {
+		c := callerOf(ctx)
+		progress := s.progress(s.backend.Progress(c.tenant, oldest), c.isOperator())
+		out.Body.Obstacles = append(out.Body.Obstacles, fmt.Sprintf("%s; version %d has reached %s", holdUp, oldest, &progress))
+	}
+	return out, err
+}
+
+// end is one end of a flow: one of the tenant's VMs, or a bare address.
+type end struct {
+	vm   *state.VM
+	addr policy.Addr
+}
+
+// findEnd finds a VM by its id, name or address. Any other address stays bare, whoever has it.
+func (c *caller) findEnd(st *state.State, field, ref string) (end, error) {
+	if addr, err := netip.ParseAddr(strings.TrimSpace(ref)); err == nil && addr.Is4() {
+		return end{vm: st.VMAt(c.tenant, policy.AddrFrom(addr)), addr: policy.AddrFrom(addr)}, nil
+	}
+	v := st.VM(c.tenant, vmRef(ref))
+	if v == nil {
+		return end{}, fail(client.CodeNotFound, field, "there is no VM %.80q: give a VM's name or id, or an IPv4 address", ref)
+	}
+	return end{vm: v, addr: v.Addr}, nil
+}
+
+func (e end) String() string {
+	if e.vm != nil {
+		return e.vm.Name
+	}
+	return e.addr.String()
+}
+
+func (e end) groups() []id.Group {
+	if e.vm != nil {
+		return e.vm.Groups
+	}
+	return nil
+}
+
+func (e end) policyEnd() policy.End {
+	if e.vm != nil {
+		return policy.End{Addr: e.addr, VM: e.vm.ID}
+	}
+	return policy.End{Addr: e.addr}
+}
+
+type question struct {
+	st       *state.State
+	tenant   id.Tenant
+	from, to end
+	proto    policy.Proto
+	port     uint16
+	traffic  string
+}
+
+// answer judges the flow by the newest version, and says how a rollout, if any, keeps the hosts from agreeing.
+func (q *question) answer() (out client.Explanation, holdUp string) {
+	out.Version = client.Version(q.st.Ledger().Version())
+	out.Egress, out.Ingress = q.side(policy.Egress, q.from, q.to), q.side(policy.Ingress, q.to, q.from)
+	out.Allowed = out.Egress.Allowed && out.Ingress.Allowed
+
+	table := q.st.Ledger().Table(q.tenant)
+	switch {
+	case q.st.Ledger().Oldest(q.tenant) == id.Forever:
+	case out.Allowed && table.Judge(policy.Flow{From: q.from.policyEnd(), To: q.to.policyEnd(), Proto: q.proto, Port: q.port}) != policy.Allow:
+		holdUp = "the grant stays shut until every host has applied the tenant's earlier revocations"
+	case !out.Allowed && q.lately(table, policy.Egress, q.from, q.to) && q.lately(table, policy.Ingress, q.to, q.from):
+		holdUp = "the revocation is not yet enforced on every host, so the flow may still pass"
+	}
+	if out.Allowed {
+		for _, e := range []end{q.from, q.to} {
+			if e.vm == nil {
+				continue
+			}
+			if status, reason := q.st.Status(e.vm); status != state.StatusRunning {
+				out.Obstacles = append(out.Obstacles, strings.TrimSuffix(fmt.Sprintf("VM %s is %s: %s", e, status, reason), ": "))
+			}
+		}
+	}
+	out.InForce = holdUp == "" && len(out.Obstacles) == 0
+	return out, holdUp
+}
+
+// side judges the flow by the rules of one end.
+func (q *question) side(d policy.Direction, self, peer end) client.Side {
+	out := client.Side{Address: self.addr.String()}
+	if self.vm == nil {
+		out.Allowed, out.Reason = q.outsider(self.addr)
+		return out
+	}
+	out.VM = client.VMID(self.vm.ID.String())
+	var names, reasons, nearMisses []string
+	for _, member := range self.vm.Groups {
+		g := q.st.Group(q.tenant, state.GroupRef{ID: member})
+		names = append(names, g.Name)
+		for _, r := range g.Rules {
+			switch {
+			case r.Matches(d, q.proto, q.port, peer.addr, peer.groups()):
+				rule := describeRule(q.st, g, r)
+				out.Matches = append(out.Matches, client.Match{Group: client.GroupID(g.ID.String()), GroupName: g.Name, Rule: rule})
+				reason := fmt.Sprintf("%s is in %s, which allows %s", self, g.Name, ruletext.Format(rule))
+				if r.Peer != 0 {
+					reason += fmt.Sprintf(", and %s is in %s", peer, rule.PeerName)
+				}
+				reasons = append(reasons, reason)
+			case r.Matches(d, q.proto, q.port, r.CIDR.Addr, []id.Group{r.Peer}) && len(nearMisses) < namedInProblem:
+				nearMisses = append(nearMisses, fmt.Sprintf("%s allows %s, which does not include %s", g.Name, ruletext.Format(describeRule(q.st, g, r)), peer))
+			}
+		}
+	}
+	wanted := fmt.Sprintf("ingress %s from %s", q.traffic, peer)
+	if d == policy.Egress {
+		wanted = fmt.Sprintf("egress %s to %s", q.traffic, peer)
+	}
+	switch {
+	case len(reasons) > 0:
+		out.Allowed, out.Reason = true, reasons[0]
+	case len(names) == 0:
+		out.Reason = fmt.Sprintf("%s is in no group, so nothing allows %s", self, wanted)
+	default:
+		missing := fmt.Sprintf("no rule of %s's groups (%s) allows %s", self, strings.Join(names, ", "), wanted)
+		out.Reason = strings.Join(append([]string{missing}, nearMisses...), "; ")
+	}
+	return out
+}
+
+// outsider judges an address that is not one of the tenant's VMs. A free pool
+// address and another tenant's get the same answer.
+func (q *question) outsider(addr policy.Addr) (allowed bool, reason string) {
+	if slices.ContainsFunc(q.st.Pools(), func(p state.Pool) bool { return p.Prefix.Contains(addr) }) {
+		return false, fmt.Sprintf("%s is a pool address that none of the tenant's VMs has, and no rule reaches those", addr)
+	}
+	network, _ := q.st.Ledger().Network()
+	reserved := slices.Contains(network.Controllers, addr)
+	for h := range q.st.Ledger().Hosts() {
+		reserved = reserved || h.Tunnel.Addr == addr
+	}
+	if reserved {
+		return false, fmt.Sprintf("%s is the operator's, and no rule reaches it", addr)
+	}
+	return true, fmt.Sprintf("%s is outside the pools, so it needs no rule", addr)
+}
+
+// lately reports whether some version that a host may still enforce could allow this end's side of the flow.
+// It ignores when the facts lived, so it errs only towards a warning.
+func (q *question) lately(table *policy.Table, d policy.Direction, self, peer end) bool {
+	groupsOf := func(e end) (groups []id.Group) {
+		for _, span := range table.Spans(e.addr) {
+			groups = append(groups, span.Groups...)
+		}
+		slices.Sort(groups)
+		return slices.Compact(groups)
+	}
+	if self.vm == nil && !table.Bound(self.addr) {
+		allowed, _ := q.outsider(self.addr)
+		return allowed
+	}
+	peerGroups := groupsOf(peer)
+	return slices.ContainsFunc(groupsOf(self), func(g id.Group) bool {
+		return slices.ContainsFunc(table.Rules(g), func(r policy.RuleSpan) bool { return r.Matches(d, q.proto, q.port, peer.addr, peerGroups) })
+	})
+}

@@ -1,0 +1,194 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+)
+
+// offAfter is how long a host must have been silent before the operator may declare it off.
+const offAfter = 3 * time.Second
+
+// InHost is the input of the routes about one host.
+type InHost struct {
+	Host client.HostID `path:"host" doc:"An id or a name."`
+}
+
+type hostWrite struct {
+	InHost
+	Keyed
+}
+
+var leases = map[rollout.HostState]client.Lease{
+	rollout.HostLeased: client.LeaseHeld,
+	rollout.HostQuiet:  client.LeaseQuiet,
+	rollout.HostFenced: client.LeaseFenced,
+	rollout.HostDown:   client.LeaseNone,
+	rollout.HostOff:    client.LeaseOff,
+}
+
+func (s *Server) hostRoutes() {
+	const one = "/v1/hosts/{host}"
+	route(s, op("list-hosts", "GET /v1/hosts", operators, "List hosts, with their leases and lag"), s.listHosts)
+	route(s, op("get-host", "GET "+one, operators, "Read a host"),
+		func(ctx context.Context, in *InHost) (*reply[client.Host], error) { return s.getHost(ctx, in.Host) })
+	route(s, op("list-host-vms", "GET "+one+"/vms", operators, "List a host's VMs"),
+		func(ctx context.Context, in *struct {
+			InHost
+			Paged
+		}) (*reply[client.Page[client.VM]], error) {
+			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
+				h, err := findHost(st, in.Host)
+				return c.vmPage(st, st.HostVMs(h.ID, in.last, in.Limit)), err
+			})
+		})
+
+	action := func(name, summary string, command func(id.Host) (*state.Command, error)) {
+		route(s, op(name+"-host", "POST "+one+"/"+name, operators, summary), func(ctx context.Context, in *hostWrite) (*reply[client.Host], error) {
+			h, err := s.resolveHost(ctx, in.Host)
+			if err != nil {
+				return nil, err
+			}
+			cmd, err := command(h)
+			if err != nil {
+				return nil, err
+			}
+			if _, err := s.submit(ctx, cmd); err != nil {
+				return nil, err
+			}
+			return s.getHost(ctx, client.HostID(h.String()))
+		})
+	}
+	action("cordon", "Keep new VMs off a host", func(h id.Host) (*state.Command, error) {
+		return &state.Command{CordonHost: &state.CordonHost{Host: h, Cordoned: true}}, nil
+	})
+	action("uncordon", "Let a host take new VMs again", func(h id.Host) (*state.Command, error) {
+		return &state.Command{CordonHost: &state.CordonHost{Host: h}}, nil
+	})
+	action("revoke", "Stop accepting a host's certificate", func(h id.Host) (*state.Command, error) {
+		return &state.Command{RevokeHost: &state.HostCommand{Host: h}}, nil
+	})
+	action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", s.declareOff)
+
+	route(s, op("drain-host", "POST "+one+"/drain", operators, "Cordon a host and restart its VMs elsewhere"), s.drainHost)
+	route(s, op("remove-host", "DELETE "+one, operators, "Forget a host that has no VMs"),
+		func(ctx context.Context, in *hostWrite) (*struct{}, error) {
+			h, err := s.resolveHost(ctx, in.Host)
+			if err == nil {
+				_, err = s.submit(ctx, &state.Command{RemoveHost: &state.HostCommand{Host: h}})
+			}
+			return nil, err
+		})
+}
+
+// declareOff refuses a host that is plainly alive: barriers would stop waiting for a filter that still passes traffic.
+func (s *Server) declareOff(h id.Host) (*state.Command, error) {
+	status := statusOfHost(s.backend.Fleet(), h)
+	if hasSession := status.State != rollout.HostDown && status.State != rollout.HostOff; hasSession && status.HeardAgo < offAfter {
+		return nil, fail(client.CodeConflict, "host", "the host was heard from %.1f s ago, so it is not off: power it off, wait %v, and try again",
+			status.HeardAgo.Seconds(), offAfter)
+	}
+	return &state.Command{DeclareHostOff: &state.HostCommand{Host: h}}, nil
+}
+
+func (s *Server) drainHost(ctx context.Context, in *struct {
+	InHost
+	Keyed
+	Waiting
+	Body *client.DrainRequest
+}) (*reply[client.Change], error) {
+	h, err := s.resolveHost(ctx, in.Host)
+	if err != nil {
+		return nil, err
+	}
+	drain := &state.DrainHost{Host: h, LoseDisks: in.Body != nil && in.Body.DiscardDisks}
+	return s.commit(ctx, in.Waiting, &state.Command{DrainHost: drain}, func(r *state.Result) (goal, []client.EditResult) {
+		moved := make([]client.EditResult, len(r.VMs))
+		for i, v := range r.VMs {
+			moved[i].VM = client.VMID(v.String())
+		}
+		return goal{tenant: id.Fleet, affected: r.Affected, vms: r.VMs}, moved
+	})
+}
+
+func (s *Server) listHosts(ctx context.Context, in *Paged) (*reply[client.Page[client.Host]], error) {
+	fleet := s.backend.Fleet()
+	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Host], error) {
+		return page(c, st, st.Hosts(in.last, in.Limit), func(h state.Host) client.Host { return describeHost(h, fleet) }), nil
+	})
+}
+
+func (s *Server) getHost(ctx context.Context, ref client.HostID) (*reply[client.Host], error) {
+	found, err := view(ctx, s, func(st *state.State, _ *caller) (state.Host, error) { return findHost(st, ref) })
+	if err != nil {
+		return nil, err
+	}
+	return &reply[client.Host]{Body: describeHost(found.Body, s.backend.Fleet())}, nil
+}
+
+func findHost(st *state.State, ref client.HostID) (state.Host, error) {
+	h, found := st.HostNamed(string(ref))
+	if byID, ok := id.ParseHost(string(ref)); ok {
+		h, found = st.Host(byID)
+	}
+	if !found {
+		return h, missing("host", string(ref))
+	}
+	return h, nil
+}
+
+// resolveHost looks a name up. An id is left for the state machine to check.
+func (s *Server) resolveHost(ctx context.Context, ref client.HostID) (id.Host, error) {
+	if h, ok := id.ParseHost(string(ref)); ok {
+		return h, nil
+	}
+	found, err := view(ctx, s, func(st *state.State, _ *caller) (state.Host, error) { return findHost(st, ref) })
+	return found.Body.ID, err
+}
+
+// hostForPlacement refuses a tenant before the look-up, which would tell it which hosts exist.
+func (s *Server) hostForPlacement(ctx context.Context, ref client.HostID) (id.Host, error) {
+	switch {
+	case ref == "":
+		return 0, nil
+	case !callerOf(ctx).isOperator():
+		return 0, fail(client.CodeForbidden, "host", "only an operator can choose a VM's host: leave it out")
+	}
+	// A change may name a thousand hosts, so only a miss is worth a linearizable read.
+	var h state.Host
+	var err error
+	if s.backend.Peek(func(st *state.State) { h, err = findHost(st, ref) }); err == nil {
+		return h.ID, nil
+	}
+	return s.resolveHost(ctx, ref)
+}
+
+func hostName(st *state.State, h id.Host) string {
+	record, _ := st.Host(h)
+	return cmp.Or(record.Name, h.String())
+}
+
+func statusOfHost(fleet rollout.Overview, h id.Host) rollout.HostStatus {
+	i, found := slices.BinarySearchFunc(fleet.Hosts, h, func(s rollout.HostStatus, h id.Host) int { return cmp.Compare(s.Host, h) })
+	if !found {
+		return rollout.HostStatus{Host: h, State: rollout.HostDown}
+	}
+	return fleet.Hosts[i]
+}
+
+func describeHost(h state.Host, fleet rollout.Overview) client.Host {
+	status := statusOfHost(fleet, h.ID)
+	return client.Host{
+		ID: client.HostID(h.ID.String()), Name: h.Name, Rack: h.Rack,
+		CPUs: h.Capacity.CPUs, MemoryMiB: h.Capacity.MemoryMiB, UsedCPUs: h.Used.CPUs, UsedMemoryMiB: h.Used.MemoryMiB, VMs: h.VMs,
+		Cordoned: h.Cordoned, Revoked: h.Revoked,
+		Lease: leases[status.State], Acked: client.Version(status.Acked), LagMS: status.Lag.Milliseconds(), HeardAgoMS: status.HeardAgo.Milliseconds(),
+		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited,
+	}
+}

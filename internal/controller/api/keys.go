@@ -1,0 +1,94 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+const keyHeader = "Idempotency-Key"
+
+// attempt is a write that has an idempotency key. Other attempts under that key
+// may reach the log at any time, so only the log may give this one a final answer.
+type attempt struct {
+	key       string
+	sentAfter *id.Version
+	digest    hash.Hash // complete once the body has been read
+	settled   bool      // the log has had its say
+}
+
+// beginAttempt must be called before the body is read.
+func (c *caller) beginAttempt() error {
+	r := c.request
+	key := r.Header.Get(keyHeader)
+	if key == "" {
+		return nil
+	}
+	a := &attempt{key: key, digest: sha256.New()}
+	if text := r.Header.Get(client.VersionHeader); text != "" {
+		v, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return fail(client.CodeInvalid, client.VersionHeader, "%.40q is not a version: send the one from an earlier answer, or 0", text)
+		}
+		a.sentAfter = new(id.Version(v))
+	}
+	_, _ = io.WriteString(a.digest, r.Method+" "+r.URL.EscapedPath()+"\n"+r.Header.Get("If-Match")+"\n")
+	r.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.TeeReader(r.Body, a.digest), r.Body}
+	c.attempt = a
+	return nil
+}
+
+func (a *attempt) label(cmd *state.Command) {
+	cmd.IdempotencyKey, cmd.SentAfter, cmd.Digest = a.key, a.sentAfter, binary.BigEndian.Uint64(a.digest.Sum(nil))
+}
+
+// settle makes a refusal that was reached outside the log the answer of the
+// request's key, and returns what to tell the caller: the key may have an answer already.
+func (c *caller) settle(err error) error {
+	if c.attempt == nil || c.attempt.settled {
+		return err
+	}
+	own, ok := errors.AsType[*client.Error](err)
+	if !ok || !own.Code.Settles() {
+		return err
+	}
+	ctx := context.WithValue(c.request.Context(), callerKey{}, c)
+	refusal := &state.Error{Code: state.Code(own.Code), Field: own.Field, Message: own.Message}
+	result, err := c.server.submit(ctx, &state.Command{Settle: &state.Settle{Refusal: refusal}})
+	switch {
+	case err == nil:
+		return c.alreadyApplied(result.Version)
+	case result.Err != nil && fromState(result.Err).Code == own.Code:
+		return own
+	}
+	return err
+}
+
+// settleUnread is settle for a request whose body no handler will read.
+func (c *caller) settleUnread(w http.ResponseWriter, err error) error {
+	if _, failed := io.Copy(io.Discard, http.MaxBytesReader(w, c.request.Body, maxBody)); failed != nil {
+		return fail(client.CodeMalformed, "", "the request's body is cut short or too large")
+	}
+	return c.settle(err)
+}
+
+func (c *caller) alreadyApplied(version id.Version) *client.Error {
+	e := fail(client.CodeAlreadyApplied, "", "an earlier attempt with this idempotency key was applied at version %d, and what it names has changed since: do not send it again", version)
+	e.Change = &client.Change{Version: client.Version(version), Epoch: formatEpoch(c.epoch), Stage: client.Committed}
+	if c.tenant != id.Fleet {
+		e.Change.Tenant = client.TenantID(c.tenant.String())
+	}
+	return e
+}

@@ -1,0 +1,136 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+)
+
+// slowestTimed is where the timing of a change is cut off, and it is counted as that slow.
+const slowestTimed = 2 * time.Minute
+
+type metrics struct {
+	toEnforced          prometheus.Histogram
+	refusals            *prometheus.CounterVec
+	joins, fences, lost prometheus.Counter
+	recent              series
+}
+
+func newMetrics(s *Server) *metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	m := &metrics{
+		toEnforced: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name:    "palisade_time_to_enforced_seconds",
+			Help:    "Time from a write's arrival at this controller until every host enforced it.",
+			Buckets: []float64{.005, .01, .02, .03, .05, .1, .25, .5, 1, 3, 7, 15, 40, 100},
+		}),
+		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "palisade_api_errors_total", Help: "Requests that this controller answered with an error, by code.",
+		}, []string{"code"}),
+		joins:  counter("palisade_joins_total", "Sessions that hosts began. Every controller counts them all."),
+		fences: counter("palisade_fences_total", "Sessions fenced. Every controller counts them all."),
+		lost:   counter("palisade_leases_lost_total", "Times that a host was left with no lease. Every controller counts them all."),
+	}
+	for code := range statuses {
+		m.refusals.WithLabelValues(string(code)) // so that the first one shows as an increase
+	}
+	s.opts.Registry.MustRegister(m.toEnforced, m.refusals, m.joins, m.fences, m.lost, gauges{s},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+func (m *metrics) enforced(began time.Time) {
+	now := time.Now()
+	m.toEnforced.Observe(now.Sub(began).Seconds())
+	m.recent.add(now, now.Sub(began))
+}
+
+// Count adds what an applied command did to the metrics.
+func (s *Server) Count(o *rollout.Outcome) {
+	s.metrics.joins.Add(float64(len(o.Joined)))
+	s.metrics.fences.Add(float64(len(o.Fenced)))
+	s.metrics.lost.Add(float64(len(o.Lost)))
+}
+
+func (s *Server) metricsRoutes() {
+	route(s, op("get-latency", "GET /v1/latency", operators, "Time to enforced, second by second, of the writes that this controller served"),
+		func(ctx context.Context, _ *struct{}) (*reply[client.Latency], error) {
+			return &reply[client.Latency]{Body: client.Latency{Points: s.metrics.recent.points(time.Now())}}, nil
+		})
+	// It makes no linearizable read, because a controller with no quorum is the one to be watched.
+	scrape := promhttp.HandlerFor(s.opts.Registry, promhttp.HandlerOpts{})
+	route(s, op("get-metrics", "GET /metrics", operators, "This controller's metrics, in Prometheus's text format"),
+		func(context.Context, *struct{}) (*huma.StreamResponse, error) {
+			return &huma.StreamResponse{Body: func(ctx huma.Context) {
+				r, w := humago.Unwrap(ctx)
+				scrape.ServeHTTP(w, r)
+			}}, nil
+		})
+}
+
+// gauges reads the replica when it is scraped. No label names a host or a
+// tenant, since thousands of series would cost more than they tell.
+type gauges struct{ *Server }
+
+func (g gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("palisade_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	flag := func(name, help string, on bool) {
+		gauge(name, help, map[bool]float64{true: 1}[on], nil)
+	}
+
+	cluster := g.backend.Consensus().Status()
+	flag("has_leader", "Whether this controller knows of a leader.", cluster.Leader != 0)
+	flag("is_leader", "Whether this controller leads.", cluster.Leader == cluster.ID)
+	gauge("term", "The consensus term, which grows with each election.", float64(cluster.Term), nil)
+
+	fleet := g.backend.Fleet()
+	hosts := map[rollout.HostState]int{}
+	var lag, oldest time.Duration
+	var cloned int
+	for _, h := range fleet.Hosts {
+		hosts[h.State]++
+		lag = max(lag, h.Lag)
+		if h.Cloned {
+			cloned++
+		}
+	}
+	if len(fleet.Rollouts) > 0 {
+		oldest = fleet.Rollouts[0].Age
+	}
+	for hostState, lease := range leases {
+		gauge("hosts", "Hosts by the state of their lease.", float64(hosts[hostState]), prometheus.Labels{"lease": string(lease)})
+	}
+	gauge("hosts_cloned", "Hosts that two machines claim to be.", float64(cloned), nil)
+	gauge("host_lag_max_seconds", "The age of the oldest change that some host has yet to acknowledge.", lag.Seconds(), nil)
+	gauge("changes_pending", "Changes that are committed and not yet enforced.", float64(fleet.Pending), nil)
+	gauge("oldest_rollout_seconds", "The age of the oldest change that is not yet enforced.", oldest.Seconds(), nil)
+	flag("witnesses_answer", "Whether enough witnesses are in touch for a dead host to be waited out.", fleet.WitnessesAnswer)
+
+	var counts state.Counts
+	var version float64
+	g.backend.Peek(func(st *state.State) { counts, version = st.Counts(), float64(st.Ledger().Version()) })
+	gauge("version", "The newest version that this controller has applied.", version, nil)
+	gauge("tenants", "Tenants.", float64(counts.Tenants), nil)
+	gauge("vms", "VMs.", float64(counts.VMs), nil)
+	gauge("rules", "Rules.", float64(counts.Rules), nil)
+	for use, n := range map[string]int{"used": counts.VMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
+		gauge("addresses", "Pool addresses. A waiting one has lost its VM, but some host may still allow it.", float64(n), prometheus.Labels{"state": use})
+	}
+	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.rollouts.Queued()+g.writes.Queued()), nil)
+	gauge("api_reads_queued", "Reads, and waits for a committed change, that wait for their turn.", float64(g.reads.Queued()+g.waits.Queued()), nil)
+}

@@ -1,0 +1,187 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/policy"
+)
+
+// plan is the change that takes a tenant's groups to those of a file.
+// It holds rules with their peers by folded name, since a new group has no id yet.
+type plan struct {
+	current          *tenantPolicy
+	change           state.Change
+	lines            []int // of the file, for each edit
+	creates, deletes []string
+	rewrites         []rewrite
+}
+
+// rewrite is a group whose rules differ.
+type rewrite struct {
+	name          string
+	members       int
+	before, after []state.RuleSpec
+}
+
+func (p *tenantPolicy) rulesOf(g *state.Group) []state.RuleSpec {
+	specs := make([]state.RuleSpec, len(g.Rules))
+	for i, r := range g.Rules {
+		specs[i] = p.byName(state.RuleSpec{Rule: r})
+	}
+	return specs
+}
+
+func (p *tenantPolicy) byName(spec state.RuleSpec) state.RuleSpec {
+	if name, ok := p.names[spec.Rule.Peer]; ok {
+		spec.Rule.Peer, spec.PeerName = 0, fold.Text(name)
+	}
+	return spec
+}
+
+func describeSpec(spec state.RuleSpec) client.Rule {
+	r := ruletext.Describe(spec.Rule)
+	if spec.PeerName != "" {
+		r.CIDR, r.PeerGroup = "", client.GroupID(spec.PeerName)
+	}
+	return r
+}
+
+func (p *plan) add(line int, e state.Edit) {
+	p.change.Edits, p.lines = append(p.change.Edits, e), append(p.lines, line)
+}
+
+// reach works out the edits. Groups are created before any rule is set, so that they may refer to each other.
+// The default group cannot be deleted, so a file that leaves it out leaves it alone.
+func (p *plan) reach(file []policyfile.Group) error {
+	slices.SortFunc(file, func(a, b policyfile.Group) int { return cmp.Compare(fold.Text(a.Name), fold.Text(b.Name)) })
+	existing := map[string]*state.Group{}
+	for _, g := range p.current.groups {
+		existing[fold.Text(g.Name)] = g
+	}
+	kept := map[string]bool{state.DefaultGroupName: true}
+	for _, want := range file {
+		kept[fold.Text(want.Name)] = true
+		switch g := existing[fold.Text(want.Name)]; {
+		case g == nil:
+			p.creates = append(p.creates, want.Name)
+			p.add(want.Line, state.Edit{CreateGroup: &state.CreateGroup{Name: want.Name, Description: want.Description}})
+		case g.Description != want.Description:
+			p.add(want.Line, state.Edit{UpdateGroup: &state.UpdateGroup{Group: state.GroupRef{ID: g.ID}, Description: &want.Description}})
+		}
+	}
+	for _, want := range file {
+		r := rewrite{name: want.Name}
+		if g := existing[fold.Text(want.Name)]; g != nil {
+			r.members, r.before = p.current.members[g.ID], p.current.rulesOf(g)
+		}
+		for _, rule := range want.Rules {
+			spec, err := compileRule("", rule.Rule)
+			if err != nil {
+				return err
+			}
+			if spec = p.current.byName(spec); spec.Rule.Peer != 0 || spec.PeerName != "" && !kept[spec.PeerName] {
+				return atLine(rule.Line, fail(client.CodeInvalid, "", "the file has no group %.80q: add it, or change the rule", rule.PeerGroup))
+			}
+			r.after = append(r.after, spec)
+		}
+		if len(r.after) > 2*state.MaxRulesPerGroup {
+			return atLine(want.Line, fail(client.CodeInvalid, "", "a group can have at most %d rules each way", state.MaxRulesPerGroup))
+		}
+		if len(without(r.after, r.before))+len(without(r.before, r.after)) > 0 {
+			p.rewrites = append(p.rewrites, r)
+			p.add(want.Line, state.Edit{SetRules: &state.SetRules{Group: state.GroupRef{Name: want.Name}, Rules: r.after}})
+		}
+	}
+	for _, g := range p.current.groups {
+		if !kept[fold.Text(g.Name)] {
+			p.deletes = append(p.deletes, g.Name)
+			p.rewrites = append(p.rewrites, rewrite{name: g.Name, members: p.current.members[g.ID], before: p.current.rulesOf(g)})
+			p.add(0, state.Edit{DeleteGroup: &state.GroupRef{ID: g.ID}})
+		}
+	}
+	return nil
+}
+
+// without returns the distinct rules of a that b lacks.
+func without(a, b []state.RuleSpec) (rest []state.RuleSpec) {
+	seen := make(map[state.RuleSpec]bool, len(b))
+	for _, r := range b {
+		seen[r] = true
+	}
+	for _, r := range a {
+		if !seen[r] {
+			seen[r], rest = true, append(rest, r)
+		}
+	}
+	return rest
+}
+
+// locate points the state machine's refusal at the line that caused it.
+func (p *plan) locate(refusal *state.Error) *client.Error {
+	if refusal.Edit == 0 || refusal.Edit > len(p.lines) { // a replayed refusal is of an earlier plan
+		return fromState(refusal)
+	}
+	return atLine(p.lines[refusal.Edit-1], fromState(refusal))
+}
+
+func (p *plan) describe() client.Plan {
+	out := client.Plan{
+		ETag: etag(p.current.version), Edits: len(p.change.Edits),
+		Creates: append([]string{}, p.creates...), Deletes: append([]string{}, p.deletes...),
+		Opens: []client.Access{}, Closes: []client.Access{},
+	}
+	for _, r := range p.rewrites {
+		out.Opens = append(out.Opens, r.beyond(r.after, r.before)...)
+		out.Closes = append(out.Closes, r.beyond(r.before, r.after)...)
+	}
+	return out
+}
+
+// beyond lists the traffic that the rules a allow and the rules b do not: widening
+// tcp/80 to tcp/80-90 opens tcp/81-90 and closes nothing. A rule that b covers
+// only in part, other than by ports, is listed whole.
+func (r rewrite) beyond(a, b []state.RuleSpec) (access []client.Access) {
+	b = slices.SortedFunc(slices.Values(b), func(x, y state.RuleSpec) int { return cmp.Compare(x.Rule.Lo, y.Rule.Lo) })
+	for _, spec := range without(a, b) {
+		list := func(lo, hi int) {
+			part := spec
+			part.Rule.Lo, part.Rule.Hi = uint16(lo), uint16(hi)
+			access = append(access, client.Access{Group: r.name, Members: r.members, Rule: ruletext.Format(describeSpec(part))})
+		}
+		next, last := int(spec.Rule.Lo), int(spec.Rule.Hi)
+		for _, other := range b {
+			lo, hi := int(other.Rule.Lo), int(other.Rule.Hi)
+			divisible := ruletext.HasPorts(spec.Rule.Proto) || lo <= next && last <= hi
+			if next > last || hi < next || lo > last || !divisible || !coversButForPorts(other, spec) {
+				continue
+			}
+			if lo > next {
+				list(next, lo-1)
+			}
+			next = hi + 1
+		}
+		if next <= last {
+			list(next, last)
+		}
+	}
+	return access
+}
+
+func coversButForPorts(wide, narrow state.RuleSpec) bool {
+	w, n := wide.Rule, narrow.Rule
+	switch {
+	case w.Direction != n.Direction || w.Proto != n.Proto && w.Proto != policy.AnyProto:
+		return false
+	case wide.PeerName != "":
+		return wide.PeerName == narrow.PeerName
+	case narrow.PeerName != "":
+		return w.CIDR.Bits == 0
+	}
+	return w.CIDR.Bits <= n.CIDR.Bits && w.CIDR.Contains(n.CIDR.Addr)
+}

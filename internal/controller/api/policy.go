@@ -1,0 +1,186 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+// replanFor is how long an apply starts over when other changes keep overtaking it.
+const replanFor = time.Second
+
+func (s *Server) policyRoutes() {
+	route(s, op("export-policy", "GET "+tenantPath+"/policy", members, "Write all groups and rules as a file"), s.exportPolicy)
+	route(s, op("apply-policy", "PUT "+tenantPath+"/policy", members, "Make the groups and rules match a file, as one change"), s.applyPolicy)
+	route(s, op("plan-policy", "POST "+tenantPath+"/policy/plan", members, "Say what applying a file would open and close"), s.planPolicy)
+}
+
+// tenantPolicy is all of a tenant's groups at one version. Stored groups are
+// immutable, so the work on them is done outside the state's lock.
+type tenantPolicy struct {
+	version id.Version
+	settled bool // every change up to version is enforced
+	groups  []*state.Group
+	names   map[id.Group]string
+	members map[id.Group]int
+}
+
+func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
+	found, err := view(ctx, s, func(st *state.State, c *caller) (*tenantPolicy, error) {
+		t, _ := st.Tenant(c.tenant)
+		p := &tenantPolicy{version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
+		p.settled = st.Ledger().Oldest(t.ID) > p.version
+		p.names, p.members = make(map[id.Group]string, len(p.groups)), make(map[id.Group]int, len(p.groups))
+		for _, g := range p.groups {
+			p.names[g.ID], p.members[g.ID] = g.Name, st.MemberCount(g.ID)
+		}
+		return p, nil
+	})
+	return found.Body, err
+}
+
+func (s *Server) exportPolicy(ctx context.Context, _ *InTenant) (*tagged[client.Policy], error) {
+	p, err := s.readPolicy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var file string
+	err = s.labour(ctx, func() (err error) {
+		groups := make([]policyfile.Group, len(p.groups))
+		for i, g := range p.groups {
+			groups[i] = policyfile.Group{Name: g.Name, Description: g.Description}
+			for _, r := range p.rulesOf(g) {
+				groups[i].Rules = append(groups[i].Rules, policyfile.Rule{Rule: describeSpec(r)})
+			}
+		}
+		file, err = policyfile.Format(groups)
+		return err
+	})
+	return &tagged[client.Policy]{ETag: etag(p.version), Body: client.Policy{File: file, ETag: etag(p.version)}}, err
+}
+
+func (s *Server) parsePolicy(ctx context.Context, text string) (file []policyfile.Group, _ error) {
+	err := s.labour(ctx, func() error {
+		var bad *policyfile.Error
+		if file, bad = policyfile.Parse(text); bad != nil {
+			return atLine(bad.Line, fail(client.CodeInvalid, "", "%s", bad.Message))
+		}
+		return nil
+	})
+	return file, err
+}
+
+func (s *Server) makePlan(ctx context.Context, file []policyfile.Group) (*plan, error) {
+	current, err := s.readPolicy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := &plan{current: current, change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version}}
+	return p, s.labour(ctx, func() error { return p.reach(file) })
+}
+
+func (s *Server) planPolicy(ctx context.Context, in *struct {
+	InTenant
+	Body client.ApplyRequest
+}) (*reply[client.Plan], error) {
+	file, err := s.parsePolicy(ctx, in.Body.File)
+	if err != nil {
+		return nil, err
+	}
+	p, err := s.makePlan(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	if len(p.change.Edits) > 0 {
+		// The state machine's own checks, such as quotas, so that a plan fails where the apply would.
+		p.change.IfPolicy = 0
+		err := s.read(ctx, func(st *state.State) error {
+			c := callerOf(ctx)
+			if _, refusal := st.DryRun(&state.Command{At: state.TimeOf(c.began), Actor: c.token.ID, Change: &p.change}); refusal != nil {
+				return p.locate(refusal)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	out := &reply[client.Plan]{}
+	return out, s.labour(ctx, func() error {
+		out.Body = p.describe()
+		return nil
+	})
+}
+
+func (s *Server) applyPolicy(ctx context.Context, in *struct {
+	Editing
+	Body client.ApplyRequest
+}) (*reply[client.Change], error) {
+	ifMatch, err := parseETag(in.IfMatch)
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.parsePolicy(ctx, in.Body.File)
+	if err != nil {
+		return nil, err
+	}
+	c := callerOf(ctx)
+	for {
+		p, err := s.makePlan(ctx, file)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(p.change.Edits) == 0:
+			// This is also where the retry of an apply that succeeded ends up, so If-Match is not held against it.
+			return s.confirmPolicy(ctx, in.Waiting, p.current)
+		case ifMatch != 0 && ifMatch != p.current.version:
+			return nil, fail(client.CodeStale, "If-Match", "the groups or rules have changed since that etag was read: export them again, and redo your edit")
+		}
+		out, err := s.commit(ctx, in.Waiting, &state.Command{Change: &p.change, Replans: true},
+			func(*state.Result) (goal, []client.EditResult) { return goal{tenant: c.tenant}, nil })
+		refusal, refused := errors.AsType[*state.Error](err)
+		switch {
+		case !refused:
+			return out, err
+		case refusal.Code != state.CodeVersionMismatch:
+			return nil, p.locate(refusal)
+		case time.Since(c.began) > replanFor:
+			return nil, fail(client.CodeConflict, "", "other changes to the tenant keep overtaking this one, and nothing was applied: try again")
+		}
+	}
+}
+
+// confirmPolicy answers an apply that has nothing to change. The file may match only by
+// changes that are still rolling out, and a change with no effect waits for all of those.
+func (s *Server) confirmPolicy(ctx context.Context, w Waiting, p *tenantPolicy) (*reply[client.Change], error) {
+	c := callerOf(ctx)
+	if p.settled {
+		g := &goal{tenant: c.tenant, version: p.version}
+		if c.attempt != nil { // or an attempt that was held up could undo whatever comes next
+			result, err := s.submit(ctx, &state.Command{Settle: &state.Settle{Version: p.version}})
+			if err != nil {
+				return nil, err
+			}
+			g.version = result.Version
+		}
+		return s.resume(ctx, w, g)
+	}
+	nothing := state.Edit{UpdateGroup: &state.UpdateGroup{Group: state.GroupRef{Name: state.DefaultGroupName}}}
+	return s.commit(ctx, w, &state.Command{Change: &state.Change{Tenant: c.tenant, Edits: []state.Edit{nothing}}},
+		func(*state.Result) (goal, []client.EditResult) { return goal{tenant: c.tenant}, nil })
+}
+
+// atLine points an error at a line of the request's file. Zero is the file as a whole.
+func atLine(line int, e *client.Error) *client.Error {
+	if e.Field = "file"; line != 0 {
+		e.Line, e.Message = line, fmt.Sprintf("line %d: %s", line, e.Message)
+	}
+	return e
+}

@@ -1,0 +1,292 @@
+// Package policyfile reads and writes the file that holds a tenant's groups and rules.
+//
+//	groups:
+//	  web:
+//	    description: public front ends
+//	    rules:
+//	      - ingress tcp/443 from 0.0.0.0/0
+//	      - {direction: egress, protocol: tcp, ports: 5432, peer_group: db}
+//
+// JSON is YAML, so it needs no reader of its own.
+package policyfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/fold"
+)
+
+// Group is a group as a file gives it. Line is zero unless it was read from one.
+type Group struct {
+	Name, Description string
+	Rules             []Rule
+	Line              int
+}
+
+// Rule is a rule that ruletext.Compile accepts.
+type Rule struct {
+	client.Rule
+	Line int
+}
+
+// Error says what is wrong with a file, and where.
+type Error struct {
+	Line    int
+	Message string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.Message) }
+
+func wrong(n *yaml.Node, format string, args ...any) *Error {
+	return &Error{Line: n.Line, Message: fmt.Sprintf(format, args...)}
+}
+
+// Parse reads a file. Applying a file deletes what it leaves out, so nothing in it is ever skipped:
+// an empty file, a second document, and a repeated or unknown key are all errors.
+func Parse(text string) ([]Group, *Error) {
+	if json.Valid([]byte(text)) {
+		text = jsonString.ReplaceAllStringFunc(text, requote)
+	}
+	d := yaml.NewDecoder(strings.NewReader(text))
+	var root *yaml.Node
+	for {
+		var document yaml.Node
+		if err := d.Decode(&document); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, syntaxError(err, text)
+		}
+		switch n := document.Content[0]; {
+		case isNull(n):
+		case root != nil:
+			return nil, wrong(n, "a second document starts here: put all the groups in one")
+		default:
+			root = n
+		}
+	}
+	if root == nil {
+		return nil, &Error{Line: 1, Message: `the file is empty: to delete all groups, write "groups: {}"`}
+	}
+	top, err := fields(root, "groups")
+	if err != nil {
+		return nil, err
+	}
+	if top["groups"] == nil || isNull(top["groups"]) {
+		return nil, wrong(root, `the file lists no groups: to delete them all, write "groups: {}"`)
+	}
+	var groups []Group
+	err = eachPair(top["groups"], func(key, value *yaml.Node) *Error {
+		g, err := parseGroup(key, value)
+		groups = append(groups, g)
+		return err
+	})
+	return groups, err
+}
+
+var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// requote rewrites the two escapes that JSON has and the YAML library lacks: the slash and the surrogate pair.
+func requote(quoted string) string {
+	var text string
+	_ = json.Unmarshal([]byte(quoted), &text) // the whole file is valid
+	return strconv.Quote(text)
+}
+
+func syntaxError(err error, text string) *Error {
+	e := &Error{Line: 1, Message: strings.TrimPrefix(err.Error(), "yaml: ")}
+	if _, err := fmt.Sscanf(e.Message, "line %d:", &e.Line); err == nil {
+		_, e.Message, _ = strings.Cut(e.Message, ": ")
+	}
+	switch {
+	case strings.Contains(text, "```"):
+		e.Message += " (remove the ``` lines)"
+	case strings.Contains(text, "\u00a0"):
+		e.Message += " (the file has no-break spaces, as text from a web page may: make them plain ones)"
+	case strings.Contains(text, "\t"):
+		e.Message += " (YAML is indented with spaces, not tabs)"
+	}
+	e.Message = "this is not valid YAML or JSON: " + e.Message
+	return e
+}
+
+func parseGroup(name, body *yaml.Node) (Group, *Error) {
+	g := Group{Name: strings.TrimSpace(name.Value), Line: name.Line}
+	f, err := fields(body, "description", "rules")
+	if err != nil {
+		return g, err
+	}
+	if g.Description, err = scalar(f["description"]); err != nil || isNull(f["rules"]) {
+		return g, err
+	}
+	if f["rules"].Kind != yaml.SequenceNode {
+		return g, expected(f["rules"], `a list of rules, each on a line that begins with "- "`)
+	}
+	for _, n := range f["rules"].Content {
+		r, err := parseRule(n)
+		if err != nil {
+			return g, err
+		}
+		g.Rules = append(g.Rules, Rule{r, n.Line})
+	}
+	return g, nil
+}
+
+func parseRule(n *yaml.Node) (client.Rule, *Error) {
+	if n.Kind == yaml.ScalarNode {
+		r, err := ruletext.Parse(n.Value)
+		if err != nil {
+			return r, wrong(n, "%s", err.Message)
+		}
+		return r, nil
+	}
+	var r client.Rule
+	var icmpType, icmpCode string
+	targets := map[string]*string{
+		"direction": (*string)(&r.Direction), "protocol": (*string)(&r.Protocol), "ports": (*string)(&r.Ports),
+		"icmp_type": &icmpType, "icmp_code": &icmpCode, "cidr": &r.CIDR, "peer_group": (*string)(&r.PeerGroup),
+	}
+	keys := []string{"direction", "protocol", "ports", "icmp_type", "icmp_code", "cidr", "peer_group"}
+	f, err := fields(n, keys...)
+	if err != nil {
+		return r, err
+	}
+	for _, key := range keys {
+		if *targets[key], err = scalar(f[key]); err != nil {
+			return r, err
+		}
+		if f[key] != nil && *targets[key] == "" {
+			return r, wrong(f[key], "%s has no value: give it one, or leave the key out", key)
+		}
+	}
+	if r.ICMPType, err = number(f["icmp_type"], icmpType); err != nil {
+		return r, err
+	}
+	if r.ICMPCode, err = number(f["icmp_code"], icmpCode); err != nil {
+		return r, err
+	}
+	if _, _, err := ruletext.Compile(r); err != nil {
+		if f[err.Field] != nil {
+			n = f[err.Field]
+		}
+		return r, wrong(n, "%s", err.Message)
+	}
+	return r, nil
+}
+
+func number(n *yaml.Node, text string) (*int, *Error) {
+	if n == nil {
+		return nil, nil
+	}
+	value, err := strconv.Atoi(text)
+	if err != nil {
+		return nil, expected(n, "a whole number")
+	}
+	return &value, nil
+}
+
+func isNull(n *yaml.Node) bool { return n == nil || n.Tag == "!!null" }
+
+func expected(n *yaml.Node, what string) *Error {
+	if n.Kind == yaml.AliasNode {
+		// A few aliases can stand for billions of rules.
+		return wrong(n, "aliases are not read: put the shared rules in a group of their own")
+	}
+	return wrong(n, "expected %s", what)
+}
+
+func scalar(n *yaml.Node) (string, *Error) {
+	switch {
+	case isNull(n):
+		return "", nil
+	case n.Kind != yaml.ScalarNode:
+		return "", expected(n, "a single value")
+	}
+	return strings.TrimSpace(n.Value), nil
+}
+
+// eachPair visits a mapping, whose keys must differ in more than letter case.
+func eachPair(n *yaml.Node, visit func(key, value *yaml.Node) *Error) *Error {
+	if isNull(n) {
+		return nil
+	}
+	if n.Kind != yaml.MappingNode {
+		return expected(n, `lines of the form "name: value"`)
+	}
+	seen := map[string]int{}
+	for pair := range slices.Chunk(n.Content, 2) {
+		key := pair[0]
+		if key.Kind != yaml.ScalarNode {
+			return expected(key, "a name")
+		}
+		if line := seen[fold.Text(key.Value)]; line != 0 {
+			return wrong(key, "%.80q was already given on line %d: merge the two", key.Value, line)
+		}
+		seen[fold.Text(key.Value)] = key.Line
+		if err := visit(key, pair[1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func fields(n *yaml.Node, known ...string) (map[string]*yaml.Node, *Error) {
+	found := map[string]*yaml.Node{}
+	return found, eachPair(n, func(key, value *yaml.Node) *Error {
+		if !slices.Contains(known, fold.Text(key.Value)) {
+			return wrong(key, "%.80q is not a key here: use %s, and check the indentation", key.Value, strings.Join(known, ", "))
+		}
+		found[fold.Text(key.Value)] = value
+		return nil
+	})
+}
+
+// Format writes a file that Parse reads.
+func Format(groups []Group) (string, error) {
+	type body struct {
+		Description *yaml.Node `yaml:"description,omitempty"`
+		Rules       []string   `yaml:"rules"`
+	}
+	bodies := make(map[string]body, len(groups))
+	for _, g := range groups {
+		var b body
+		if g.Description != "" {
+			b.Description = &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: g.Description}
+			if strings.ContainsFunc(g.Description, isInvisible) {
+				b.Description.Style = yaml.DoubleQuotedStyle
+			}
+		}
+		for _, r := range g.Rules {
+			b.Rules = append(b.Rules, ruletext.Format(r.Rule))
+		}
+		bodies[g.Name] = b
+	}
+	var out bytes.Buffer
+	e := yaml.NewEncoder(&out)
+	e.SetIndent(2)
+	err := errors.Join(e.Encode(map[string]any{"groups": bodies}), e.Close())
+	// Invisible characters can only be in double quotes, where an escape reads back the same and cannot reorder a terminal's text.
+	var text strings.Builder
+	for _, r := range out.String() {
+		if r != '\n' && isInvisible(r) {
+			fmt.Fprintf(&text, `\U%08X`, r)
+		} else {
+			text.WriteRune(r)
+		}
+	}
+	return text.String(), err
+}
+
+func isInvisible(r rune) bool { return !unicode.IsGraphic(r) }

@@ -1,0 +1,35 @@
+package api
+
+import (
+	"context"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+func (s *Server) poolRoutes() {
+	// Pools are few, so the first page holds them all.
+	route(s, op("list-pools", "GET /v1/pools", operators, "List address pools"),
+		func(ctx context.Context, _ *Paged) (*reply[client.Page[client.Pool]], error) {
+			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Pool], error) {
+				return page(c, st, state.Page[state.Pool]{Items: st.Pools()}, func(p state.Pool) client.Pool {
+					return client.Pool{CIDR: p.Prefix.String(), Size: p.Size(), Ready: st.Enforced(id.Fleet, p.Added)}
+				}), nil
+			})
+		})
+	route(s, op("add-pool", "POST /v1/pools", operators, "Add an address pool, and wait until every host knows of it"),
+		func(ctx context.Context, in *struct {
+			Keyed
+			Waiting
+			Body client.PoolSpec
+		}) (*reply[client.Change], error) {
+			prefix, err := ruletext.ParseCIDR(in.Body.CIDR)
+			if err != nil {
+				return nil, fail(client.CodeInvalid, "cidr", "%s", err.Message)
+			}
+			return s.commit(ctx, in.Waiting, &state.Command{AddPool: &state.AddPool{Prefix: prefix}},
+				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: id.Fleet}, nil })
+		})
+}

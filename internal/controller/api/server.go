@@ -1,0 +1,173 @@
+// Package api serves Palisade's HTTP API from one replica. The OpenAPI document
+// is made from the same declarations that route the requests.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/console"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/pki"
+	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+// Backend is the replica behind the API. The functions that it is given run
+// under its read lock: they must be brief, and must not call it again.
+type Backend interface {
+	// Submit fills in Request and At, and returns once the command has been applied here.
+	// After an error the command may still commit.
+	Submit(context.Context, *state.Command) (state.Result, error)
+	// Read shows a state that holds everything committed before the call.
+	Read(context.Context, func(*state.State)) error
+	// Peek shows this replica's state, however old.
+	Peek(func(*state.State))
+	// Await returns once done holds. It tries again whenever a command touches the tenant.
+	Await(ctx context.Context, tenant id.Tenant, done func(*state.State) bool) error
+	AwaitEnforced(context.Context, id.Tenant, id.Version) error
+	Progress(id.Tenant, id.Version) rollout.Progress
+	Fleet() rollout.Overview
+	// Lag is how long the typical host takes over an update.
+	Lag() time.Duration
+	CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
+	Backup(context.Context, io.Writer) error
+	Consensus() *consensus.Node
+}
+
+// Options are the parts of a Server that its caller may supply.
+type Options struct {
+	Log *slog.Logger
+	// Authority and Cluster are what enrolment hands on to new hosts and controllers.
+	Authority *pki.Authority
+	Cluster   pki.Cluster
+	// Registry, if set, is served at /metrics with the API's own collectors added.
+	Registry *prometheus.Registry
+}
+
+const (
+	// quorumTimeout outlasts an election. It is under the client's AttemptTimeout,
+	// so that a controller with no quorum says so before it is taken for dead.
+	quorumTimeout = 2 * time.Second
+	// maxBody holds a change of state.MaxEdits edits several times over.
+	maxBody = 4 << 20
+)
+
+// Server is the API's http.Handler.
+type Server struct {
+	backend Backend
+	opts    Options
+	mux     *http.ServeMux
+	api     huma.API
+	metrics *metrics
+	// logBudget keeps a flood of refusals from becoming a flood of log lines.
+	logBudget *rate.Limiter
+
+	open, unattended            *admission.Budget
+	reads, waits, writes, files *admission.Gate
+	rollouts                    *admission.Throttle
+	fleet                       atomic.Int64 // how many hosts the latest request found
+}
+
+// New returns the API of a replica.
+func New(backend Backend, opts Options) *Server {
+	if opts.Log == nil {
+		opts.Log = slog.New(slog.DiscardHandler)
+	}
+	if opts.Registry == nil {
+		opts.Registry = prometheus.NewRegistry()
+	}
+	s := &Server{
+		backend:    backend,
+		opts:       opts,
+		mux:        http.NewServeMux(),
+		logBudget:  rate.NewLimiter(20, 200),
+		open:       admission.NewBudget(openUnits, openUnitsPerTenant),
+		unattended: admission.NewBudget(openUnits, openUnitsPerTenant),
+		reads:      admission.NewGate(allReads, tenantReads),
+		waits:      admission.NewGate(allWaits, tenantWaits),
+		writes:     admission.NewGate(allWrites, tenantWrites),
+		files:      admission.NewGate(allFiles, tenantFiles),
+	}
+	s.rollouts = admission.NewThrottle(s.signal)
+	s.metrics = newMetrics(s)
+	s.api = huma.NewAPI(humaConfig(), adapter{s})
+	s.routes()
+	s.mux.Handle("GET "+console.Path, console.Handler())
+	s.mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
+	s.mux.HandleFunc("/", s.noRoute)
+	return s
+}
+
+func (s *Server) routes() {
+	s.changeRoutes()
+	s.tenantRoutes()
+	s.tokenRoutes()
+	s.groupRoutes()
+	s.vmRoutes()
+	s.policyRoutes()
+	s.explainRoutes()
+	s.probeRoutes()
+	s.auditRoutes()
+	s.hostRoutes()
+	s.poolRoutes()
+	s.imageRoutes()
+	s.enrolRoutes()
+	s.controllerRoutes()
+	s.statusRoutes()
+	s.metricsRoutes()
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+
+// OpenAPI returns the API's description.
+func (s *Server) OpenAPI() *huma.OpenAPI { return s.api.OpenAPI() }
+
+// NewServer returns an HTTP server with the limits that the API needs. The caller adds TLS.
+func NewServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    128 << 10, // a wait may name thousands of VMs
+		HTTP2: &http.HTTP2Config{
+			// Thousands of changes may wait on one connection for a dead host's lease.
+			MaxConcurrentStreams: 10_000,
+			SendPingTimeout:      30 * time.Second,
+			WriteByteTimeout:     30 * time.Second,
+		},
+	}
+}
+
+func humaConfig() huma.Config {
+	return huma.Config{
+		OpenAPI: &huma.OpenAPI{
+			Info: &huma.Info{
+				Title:   "Palisade",
+				Version: "1",
+				Description: "Runs tenants' VMs and keeps tenants apart. A write waits until it is enforced on every host, " +
+					"unless it says wait=committed. A name may stand for an id in any request.",
+			},
+			Components: &huma.Components{
+				SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}},
+			},
+		},
+		Formats:       map[string]huma.Format{"application/json": {Marshal: marshal, Unmarshal: unmarshal}},
+		DefaultFormat: "application/json",
+	}
+}
+
+func marshal(w io.Writer, v any) error { return json.NewEncoder(w).Encode(v) }

@@ -1,0 +1,103 @@
+package api
+
+import (
+	"context"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/id"
+)
+
+func (s *Server) tenantRoutes() {
+	route(s, op("list-tenants", "GET /v1/tenants", operators, "List tenants"),
+		func(ctx context.Context, in *Paged) (*reply[client.Page[client.Tenant]], error) {
+			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Tenant], error) {
+				return page(c, st, st.Tenants(in.last, in.Limit), describeTenant), nil
+			})
+		})
+	route(s, op("get-tenant", "GET "+tenantPath, members, "Read a tenant, with its quota and usage"),
+		func(ctx context.Context, _ *InTenant) (*reply[client.Tenant], error) {
+			return view(ctx, s, func(st *state.State, c *caller) (client.Tenant, error) {
+				t, _ := st.Tenant(c.tenant)
+				return describeTenant(t), nil
+			})
+		})
+	route(s, op("create-tenant", "POST /v1/tenants", operators, "Create a tenant, closed to ingress and open to egress"), s.createTenant)
+	route(s, op("set-quota", "PATCH "+tenantPath+"/quota", operators, "Alter a tenant's quota"), s.setQuota)
+	route(s, op("delete-tenant", "DELETE "+tenantPath, operators, "Delete a tenant with its VMs, groups and tokens"),
+		func(ctx context.Context, in *struct {
+			InTenant
+			Keyed
+			Waiting
+		}) (*reply[client.Change], error) {
+			tenant := callerOf(ctx).tenant
+			return s.commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant}},
+				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: tenant}, nil })
+		})
+}
+
+func (s *Server) createTenant(ctx context.Context, in *struct {
+	Keyed
+	Body client.TenantSpec
+}) (*reply[client.Tenant], error) {
+	if fold.Text(in.Body.Name) == string(client.Self) {
+		return nil, fail(client.CodeInvalid, "name", `"self" stands for the caller's own tenant: choose another name`)
+	}
+	result, err := s.submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: new(patched(state.DefaultQuotas(), in.Body.Quota))}})
+	if err != nil {
+		return nil, err
+	}
+	return s.tenantAfterWrite(result.Tenant)
+}
+
+func (s *Server) setQuota(ctx context.Context, in *struct {
+	InTenant
+	Keyed
+	Body client.Quota
+}) (*reply[client.Tenant], error) {
+	set, err := view(ctx, s, func(st *state.State, c *caller) (*state.SetQuotas, error) {
+		t, _ := st.Tenant(c.tenant)
+		return &state.SetQuotas{Tenant: t.ID, Quotas: patched(t.Quotas, in.Body)}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.submit(ctx, &state.Command{SetQuotas: set.Body}); err != nil {
+		return nil, err
+	}
+	return s.tenantAfterWrite(set.Body.Tenant)
+}
+
+func (s *Server) tenantAfterWrite(tenant id.Tenant) (*reply[client.Tenant], error) {
+	var t state.Tenant
+	var ok bool
+	if s.backend.Peek(func(st *state.State) { t, ok = st.Tenant(tenant) }); !ok {
+		return nil, missing("tenant", tenant.String())
+	}
+	return &reply[client.Tenant]{Body: describeTenant(t)}, nil
+}
+
+func patched(q state.Quotas, patch client.Quota) state.Quotas {
+	for limit, value := range map[*int]*int{
+		&q.VMs: patch.VMs, &q.CPUs: patch.CPUs, &q.MemoryMiB: patch.MemoryMiB, &q.Groups: patch.Groups, &q.Rules: patch.Rules,
+		&q.RulesPerGroup: patch.RulesPerGroup, &q.GroupsPerVM: patch.GroupsPerVM, &q.MembersPerGroup: patch.MembersPerGroup,
+	} {
+		if value != nil {
+			*limit = *value
+		}
+	}
+	return q
+}
+
+func describeTenant(t state.Tenant) client.Tenant {
+	q, u := &t.Quotas, t.Usage
+	return client.Tenant{
+		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: t.Created.Time(),
+		Quota: client.Quota{
+			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
+			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
+		},
+		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, Groups: u.Groups, Rules: u.Rules},
+	}
+}

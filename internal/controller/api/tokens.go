@@ -1,0 +1,158 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/fold"
+)
+
+const (
+	joinTokenLife    = time.Hour
+	longestTokenLife = 100 * 365 * 24 * time.Hour
+	unlimitedUses    = math.MaxInt32
+)
+
+var roles = map[state.Role]client.Role{
+	state.RoleOperator:       client.RoleOperator,
+	state.RoleTenant:         client.RoleTenant,
+	state.RoleJoinHost:       client.RoleHostJoin,
+	state.RoleJoinController: client.RoleControllerJoin,
+}
+
+func (s *Server) tokenRoutes() {
+	list := func(ctx context.Context, in *Paged) (*reply[client.Page[client.Token]], error) {
+		return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Token], error) {
+			return page(c, st, st.Tokens(c.tenant, in.last, in.Limit), describeToken), nil
+		})
+	}
+	route(s, op("list-tokens", "GET /v1/tokens", operators, "List the operator and join tokens"), list)
+	route(s, op("list-tenant-tokens", "GET "+tenantPath+"/tokens", members, "List a tenant's tokens"),
+		func(ctx context.Context, in *struct {
+			InTenant
+			Paged
+		}) (*reply[client.Page[client.Token]], error) {
+			return list(ctx, &in.Paged)
+		})
+	route(s, op("who-am-i", "GET /v1/whoami", members, "Describe the caller's token"),
+		func(ctx context.Context, _ *struct{}) (*reply[client.Token], error) {
+			return view(ctx, s, func(_ *state.State, c *caller) (client.Token, error) { return describeToken(c.token), nil })
+		})
+	route(s, op("create-token", "POST /v1/tokens", members, "Create a token; a tenant can create only its own"), s.createToken)
+	route(s, op("revoke-token", "DELETE /v1/tokens/{token}", members, "Revoke a token"),
+		func(ctx context.Context, in *struct {
+			Keyed
+			Token string `path:"token" doc:"Its id, not its secret."`
+		}) (*struct{}, error) {
+			token, ok := state.ParseTokenID(in.Token)
+			if !ok {
+				// The text is not repeated, since it may be a secret.
+				return nil, fail(client.CodeNotFound, "token", "that is not a token's id: list the tokens to see their ids")
+			}
+			_, err := s.submit(ctx, &state.Command{RevokeToken: &state.RevokeToken{Token: token}})
+			return nil, err
+		})
+}
+
+func (s *Server) createToken(ctx context.Context, in *struct {
+	Keyed
+	Body client.TokenSpec
+}) (*reply[client.Token], error) {
+	create, err := s.compileToken(ctx, &in.Body)
+	if err != nil {
+		return nil, err
+	}
+	var secret string
+	if in.Body.SecretSHA256 == "" {
+		secret = client.NewSecret()
+		create.Hash = state.HashToken(secret)
+	} else if create.Hash, err = parseSHA256("secret_sha256", in.Body.SecretSHA256); err != nil {
+		return nil, err
+	}
+	result, err := s.submit(ctx, &state.Command{CreateToken: create})
+	if err != nil {
+		return nil, err
+	}
+	var token *state.Token
+	s.backend.Peek(func(st *state.State) { token = st.Token(result.Token) })
+	if token == nil || token.Hash != create.Hash {
+		return nil, fail(client.CodeConflict, "", "an earlier request with this Idempotency-Key made the token %s, whose secret cannot be shown again: revoke it and make another", tokenID(result.Token))
+	}
+	out := &reply[client.Token]{Body: describeToken(token)}
+	out.Body.Secret = secret
+	return out, nil
+}
+
+func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*state.CreateToken, error) {
+	create := &state.CreateToken{Name: spec.Name, Uses: spec.Uses}
+	for role, name := range roles {
+		if string(name) == fold.Text(spec.Role) {
+			create.Role = role
+		}
+	}
+	if spec.TTLSeconds < 0 || spec.TTLSeconds > int(longestTokenLife/time.Second) {
+		return nil, fail(client.CodeInvalid, "ttl_seconds", "a token's life is from 1 second to 100 years")
+	}
+	life := time.Duration(spec.TTLSeconds) * time.Second
+	switch create.Role {
+	case state.RoleJoinHost:
+		life, create.Uses = cmp.Or(life, joinTokenLife), cmp.Or(create.Uses, unlimitedUses)
+	case state.RoleJoinController:
+		life, create.Uses = cmp.Or(life, joinTokenLife), cmp.Or(create.Uses, 1)
+	case state.RoleOperator, state.RoleTenant:
+	default:
+		return nil, fail(client.CodeInvalid, "role", "the role %.40q is unknown: use operator, tenant, host-join or controller-join", spec.Role)
+	}
+	c := callerOf(ctx)
+	if life != 0 {
+		create.Expires = state.TimeOf(c.began.Add(life))
+	}
+	// Otherwise a token lent for an hour could be traded for one that never ends.
+	if own := c.token.Expires; own != 0 && (create.Expires == 0 || create.Expires > own) {
+		create.Expires = own
+	}
+	if create.Role != state.RoleTenant {
+		if spec.Tenant != "" {
+			return nil, fail(client.CodeInvalid, "tenant", "only a token with the role tenant is limited to a tenant: leave the tenant out, or use that role")
+		}
+		return create, nil
+	}
+	ref := string(cmp.Or(spec.Tenant, client.Self))
+	return create, s.read(ctx, func(st *state.State) error {
+		var found bool
+		if create.Tenant, found = c.findTenant(st, ref); !found {
+			return noTenant(ref)
+		}
+		return nil
+	})
+}
+
+func tokenID(t state.TokenID) client.TokenID { return client.TokenID(t.String()) }
+
+func describeToken(t *state.Token) client.Token {
+	out := client.Token{ID: tokenID(t.ID), Name: t.Name, Role: roles[t.Role]}
+	if t.Uses < unlimitedUses/2 {
+		out.UsesLeft = t.Uses
+	}
+	if t.Role == state.RoleTenant {
+		out.Tenant = client.TenantID(t.Tenant.String())
+	}
+	if t.Expires != 0 {
+		out.Expires = new(t.Expires.Time())
+	}
+	return out
+}
+
+func parseSHA256(field, text string) (sum [32]byte, _ error) {
+	b, err := hex.DecodeString(strings.TrimPrefix(fold.Text(text), "sha256:"))
+	if err != nil || len(b) != len(sum) {
+		return sum, fail(client.CodeInvalid, field, "this is not a SHA-256 hash: give its 64 hexadecimal digits, as sha256sum prints them")
+	}
+	return [32]byte(b), nil
+}

@@ -1,0 +1,169 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/vm"
+)
+
+// InVM is the input of the routes about one VM.
+type InVM struct {
+	VM client.VMID `path:"vm" doc:"An id or a name."`
+}
+
+type vmRead struct {
+	InTenant
+	InVM
+}
+
+// hostCallTimeout is under what the client allows for a call that reaches a host.
+const hostCallTimeout = 8 * time.Second
+
+func (s *Server) vmRoutes() {
+	const vms, one = tenantPath + "/vms", tenantPath + "/vms/{vm}"
+	route(s, op("list-vms", "GET "+vms, members, "List VMs"), s.listVMs)
+	route(s, op("get-vm", "GET "+one, members, "Read a VM"), s.getVM)
+	route(s, op("get-console-log", "GET "+one+"/console-log", members, "Read the end of a VM's console output"), s.consoleLog)
+	route(s, op("create-vm", "POST "+vms, members, "Create a VM, and wait until it runs"),
+		func(ctx context.Context, in *struct {
+			Editing
+			Body client.VMSpec
+		}) (*reply[client.Change], error) {
+			return s.editOne(ctx, &in.Editing, "", client.Edit{CreateVM: &in.Body})
+		})
+	route(s, op("update-vm", "PATCH "+one, members, "Change a VM's name, labels, groups or size"),
+		func(ctx context.Context, in *struct {
+			Editing
+			InVM
+			Body client.VMPatch
+		}) (*reply[client.Change], error) {
+			return s.editOne(ctx, &in.Editing, "", client.Edit{UpdateVM: &client.UpdateVM{VM: in.VM, VMPatch: in.Body}})
+		})
+	action := func(name, pattern, summary string, edit func(client.VMID) client.Edit) {
+		route(s, op(name, pattern, members, summary), func(ctx context.Context, in *struct {
+			Editing
+			InVM
+		}) (*reply[client.Change], error) {
+			return s.editOne(ctx, &in.Editing, "", edit(in.VM))
+		})
+	}
+	action("start-vm", "POST "+one+"/start", "Start a VM", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} })
+	action("stop-vm", "POST "+one+"/stop", "Stop a VM, keeping its address and disk", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} })
+	action("reboot-vm", "POST "+one+"/reboot", "Reboot a VM", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} })
+	action("delete-vm", "DELETE "+one, "Delete a VM", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} })
+}
+
+// hasLabel matches "key" or "key=value" as names are matched.
+func hasLabel(v *state.VM, label string) bool {
+	key, value, hasValue := strings.Cut(label, "=")
+	key, value = strings.TrimSpace(key), strings.TrimSpace(value)
+	for k, got := range v.Labels {
+		if strings.EqualFold(k, key) && (!hasValue || strings.EqualFold(got, value)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Server) listVMs(ctx context.Context, in *struct {
+	InTenant
+	Paged
+	Label string `query:"label" doc:"Only VMs with this label: key, or key=value, in any letter case."`
+	State string `query:"state" enum:"starting,running,stopping,stopped,failed,crashed,unreachable"`
+}) (*reply[client.Page[client.VM]], error) {
+	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
+		keep := func(v *state.VM) bool {
+			if in.Label != "" && !hasLabel(v, in.Label) {
+				return false
+			}
+			if in.State == "" {
+				return true
+			}
+			status, _ := st.Status(v)
+			return string(status) == in.State
+		}
+		// The filter looks at one full page of VMs at most, however few match: a scan
+		// of a large tenant under the state's lock would hold up everyone's changes.
+		scanned := st.VMs(c.tenant, in.last, client.MaxPage, nil)
+		found := state.Page[*state.VM]{Next: scanned.Next}
+		for i, v := range scanned.Items {
+			if len(found.Items) == in.Limit {
+				found.Next = st.VMs(c.tenant, in.last, i, nil).Next
+				break
+			}
+			if keep(v) {
+				found.Items = append(found.Items, v)
+			}
+		}
+		return c.vmPage(st, found), nil
+	})
+}
+
+func (c *caller) findVM(st *state.State, ref client.VMID) (*state.VM, error) {
+	if v := st.VM(c.tenant, vmRef(ref)); v != nil {
+		return v, nil
+	}
+	return nil, missing("VM", string(ref))
+}
+
+func (s *Server) getVM(ctx context.Context, in *vmRead) (*tagged[client.VM], error) {
+	out, err := view(ctx, s, func(st *state.State, c *caller) (client.VM, error) {
+		v, err := c.findVM(st, in.VM)
+		if err != nil {
+			return client.VM{}, err
+		}
+		return c.describeVM(st, v), nil
+	})
+	return &tagged[client.VM]{ETag: out.Body.ETag, Body: out.Body}, err
+}
+
+func (s *Server) consoleLog(ctx context.Context, in *vmRead) (*reply[client.ConsoleLog], error) {
+	found, err := view(ctx, s, func(st *state.State, c *caller) (*state.VM, error) { return c.findVM(st, in.VM) })
+	if err != nil {
+		return nil, err
+	}
+	answer, err := s.callHost(ctx, found.Body, vm.Call{Console: true})
+	return &reply[client.ConsoleLog]{Body: client.ConsoleLog{Text: string(answer.Console)}}, err
+}
+
+// callHost carries a call to a VM's driver.
+func (s *Server) callHost(ctx context.Context, v *state.VM, call vm.Call) (vm.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, hostCallTimeout)
+	defer cancel()
+	call.VM = v.ID
+	answer, err := s.backend.CallHost(ctx, v.Host, call)
+	if errors.Is(err, vm.ErrNotRunning) || errors.Is(err, vm.ErrUnsupported) {
+		return answer, fail(client.CodeConflict, "", "%s: %v", v.Name, err)
+	}
+	if err != nil {
+		return answer, fail(client.CodeHostUnreachable, "", "the host of VM %s could not serve the request: %v", v.Name, err)
+	}
+	return answer, nil
+}
+
+func (c *caller) vmPage(st *state.State, p state.Page[*state.VM]) client.Page[client.VM] {
+	return page(c, st, p, func(v *state.VM) client.VM { return c.describeVM(st, v) })
+}
+
+func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
+	status, reason := st.Status(v)
+	out := client.VM{
+		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
+		State: client.VMState(status), Reason: reason, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
+		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
+		Created: v.Created.Time(), ETag: etag(v.Version),
+	}
+	for i, g := range v.Groups {
+		out.Groups[i] = client.GroupID(g.String())
+		out.GroupNames = append(out.GroupNames, st.Group(v.Tenant, state.GroupRef{ID: g}).Name)
+	}
+	if c.isOperator() {
+		out.Host, out.HostName = client.HostID(v.Host.String()), hostName(st, v.Host)
+	}
+	return out
+}

@@ -1,0 +1,137 @@
+package consensus
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/pause"
+)
+
+// snapshotBytes of commands call for a snapshot, however few they are. A restart
+// replays them, at about a second for this many, and answers no one meanwhile.
+const snapshotBytes = 8 << 20
+
+// A large machine waits for commands of this fraction of its last snapshot's size,
+// so that saving it takes a bounded share of the time.
+const savedBytesPerLogByte = 10
+
+// No quorum waits for a replica without a vote to restart, so it saves this much more rarely.
+// Each capture holds up its hosts, and a large fleet has many such replicas.
+const nonVoterLateness = 4
+
+// applyAtOnce bounds how many commands of a backlog are joined into one Apply.
+const applyAtOnce = 512
+
+// applier is the one goroutine that calls the machine.
+type applier struct {
+	*Node
+	commands, bytes int     // since the last snapshot
+	lateness        float64 // of the next one, drawn so that replicas do not all save at once
+	snapshotting    atomic.Bool
+	savedBytes      atomic.Int64 // in the last snapshot
+}
+
+func (n *Node) runMachine() {
+	a := &applier{Node: n}
+	a.savedBytes.Store(n.snapshots.size(n.loaded))
+	a.startCount()
+	for tasks := range n.tasks.batches(n.ctx) {
+		for len(tasks) > 0 && n.Err() == nil {
+			var task core.Task
+			task, tasks = joinFirst(tasks)
+			if err := a.run(task); err != nil {
+				n.fail(err)
+			}
+		}
+	}
+}
+
+// joinFirst returns the first task, with the commands of those that follow it directly.
+// Much of what an Apply costs does not grow with its commands, so a backlog clears faster.
+func joinFirst(tasks []core.Task) (first core.Task, rest []core.Task) {
+	first, rest = tasks[0], tasks[1:]
+	for ; len(rest) > 0 && first.Last.Index > 0 && rest[0].Last.Index > 0; rest = rest[1:] {
+		if len(first.Commands)+len(rest[0].Commands) > applyAtOnce {
+			break
+		}
+		first.Last, first.Commands = rest[0].Last, append(first.Commands, rest[0].Commands...)
+	}
+	return first, rest
+}
+
+func (a *applier) startCount() {
+	a.commands, a.bytes, a.lateness = 0, 0, 0.75+rand.Float64()/2 //nolint:gosec // no secret
+	if !slices.ContainsFunc(a.Status().Members, func(m Member) bool { return m.ID == a.cfg.ID && m.Voter }) {
+		a.lateness *= nonVoterLateness
+	}
+}
+
+func (a *applier) run(task core.Task) error {
+	switch {
+	case task.Reads > 0:
+		a.completeReads(task.Reads)
+	case task.Restore.Index > 0:
+		a.startCount()
+		a.cfg.Log.Info("loading the leader's snapshot", "index", task.Restore.Index)
+		return a.snapshots.restore(task.Restore, a.cfg.Machine)
+	case task.Keep.Index > 0:
+		a.workers.Go(func() { // unlinking a large file takes milliseconds
+			if err := a.snapshots.prune(task.Keep); err != nil {
+				a.diskFailed(err)
+			}
+		})
+	case len(task.Commands) > 0:
+		a.commands += len(task.Commands)
+		for _, command := range task.Commands {
+			a.bytes += len(command)
+		}
+		a.cfg.Machine.Apply(task.Commands)
+		enough := int(a.lateness * float64(max(snapshotBytes, a.savedBytes.Load()/savedBytesPerLogByte)))
+		if (a.commands >= a.cfg.SnapshotEvery || a.bytes >= enough) && a.snapshotting.CompareAndSwap(false, true) {
+			a.startCount()
+			encode := a.cfg.Machine.Snapshot()
+			a.workers.Go(func() { a.save(task.Last, encode) })
+		}
+	}
+	return nil
+}
+
+func (a *applier) save(at core.Position, encode func(io.Writer) error) {
+	defer a.snapshotting.Store(false)
+	gently := func(w io.Writer) error { return encode(&gentleWriter{ctx: a.ctx, out: w, since: time.Now()}) }
+	if err := a.snapshots.save(at, gently); err != nil {
+		a.diskFailed(err)
+		return
+	}
+	if size := a.snapshots.size(at); size > 0 { // the leader's may have replaced it
+		a.savedBytes.Store(size)
+	}
+	a.post(func(time.Time) { a.core.Snapshotted(at) })
+}
+
+// A snapshot is saved in stints, with a rest after each, so that it takes about a third of a core and
+// no goroutine waits long behind it. The rest is fixed: a starved replica must still finish.
+const (
+	stint     = time.Millisecond
+	stintRest = 2 * time.Millisecond
+)
+
+// gentleWriter makes whoever writes to it rest.
+type gentleWriter struct {
+	ctx   context.Context
+	out   io.Writer
+	since time.Time
+}
+
+func (w *gentleWriter) Write(p []byte) (int, error) {
+	if time.Since(w.since) >= stint {
+		_ = pause.For(w.ctx, stintRest) // a replica that is stopping finishes at full speed
+		w.since = time.Now()
+	}
+	return w.out.Write(p)
+}

@@ -1,0 +1,247 @@
+// Package memory runs the consensus core on a disk in memory, for deterministic simulations. The caller owns
+// time and the network: it calls Tick every core.TickInterval, delivers what Outbox returns with Receive, and
+// calls Sync whenever the disk is to finish its writes. To cut the power, it drops the Replica and starts
+// another on the same Disk.
+package memory
+
+import (
+	"bytes"
+	"cmp"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+)
+
+// Disk is a replica's durable state. The zero value is an empty disk.
+type Disk struct {
+	// Data is the data disk. Assign an earlier Copy to roll it back, or the zero value to wipe it.
+	Data    Data
+	members core.Membership
+}
+
+// Data is the log and its snapshots.
+type Data struct {
+	saved  core.Saved
+	images map[core.Position][]byte
+}
+
+// Copy returns a copy that later writes leave alone.
+func (d Data) Copy() Data {
+	d.saved.Entries, d.images = slices.Clone(d.saved.Entries), maps.Clone(d.images)
+	return d
+}
+
+func (d *Data) write(w core.Write) {
+	s := &d.saved
+	s.Hard = w.Hard
+	if w.Replace {
+		s.Snapshot, s.Entries = w.Snapshot, nil
+	} else if w.Snapshot.Index > 0 {
+		s.Snapshot, s.Entries = w.Snapshot, s.Entries[w.Snapshot.Index-s.Snapshot.Index:]
+	}
+	if len(w.Entries) > 0 {
+		s.Entries = append(s.Entries[:w.Entries[0].GetIndex()-s.Snapshot.Index-1], w.Entries...)
+	}
+}
+
+func (d *Data) store(at core.Position, image []byte) {
+	if d.images == nil {
+		d.images = map[core.Position][]byte{}
+	}
+	d.images[at] = image
+}
+
+// Packet is a message in flight, with its snapshot if it has one.
+type Packet struct {
+	core.Message
+	image []byte
+}
+
+// Config is what a Replica starts from.
+type Config struct {
+	ID            core.NodeID
+	Members       []core.Member
+	Gone          []core.NodeID
+	Disk          *Disk
+	Machine       core.Machine // fresh
+	Rand          *rand.Rand
+	SnapshotEvery int // commands; 0 means never
+}
+
+// Replica is one run of a replica. Its methods call the machine and the callbacks of reads before they
+// return; those may call the Replica again.
+type Replica struct {
+	cfg      Config
+	core     *core.Core
+	now      time.Time
+	outbox   []Packet
+	unsynced []core.Write
+	reads    []read
+	applied  int // commands since the last snapshot
+	settling bool
+	err      error
+}
+
+type read struct {
+	ticket core.Ticket
+	done   func()
+}
+
+// Start starts a replica on its disk.
+func Start(cfg Config, now time.Time) (*Replica, error) {
+	members, err := core.NewMembership(cfg.Members)
+	if err != nil {
+		return nil, err
+	}
+	disk := cfg.Disk
+	if disk.members.Version > 0 {
+		members = disk.members
+	}
+	r := &Replica{cfg: cfg}
+	if at := disk.Data.saved.Snapshot; at.Index > 0 {
+		r.run(core.Task{Restore: at})
+	}
+	r.core, err = core.New(core.Config{
+		ID: cfg.ID, Members: members, Gone: cfg.Gone, Saved: disk.Data.Copy().saved,
+		SaveMembers: func(m core.Membership) error { disk.members = m; return nil },
+		Rand:        cfg.Rand, Log: slog.New(slog.DiscardHandler),
+	}, now)
+	if err != nil {
+		return nil, err
+	}
+	r.settle(now)
+	return r, r.err
+}
+
+// Tick advances the replica's timers by one core.TickInterval.
+func (r *Replica) Tick(now time.Time) {
+	r.core.Tick(now)
+	r.settle(now)
+}
+
+// Receive delivers a packet.
+func (r *Replica) Receive(now time.Time, p Packet) {
+	if at, ok := p.Snapshot(); ok {
+		r.cfg.Disk.Data.store(at, p.image)
+	}
+	r.core.Receive(now, p.Message)
+	r.settle(now)
+}
+
+// Dirty reports whether writes are waiting for Sync.
+func (r *Replica) Dirty() bool { return len(r.unsynced) > 0 }
+
+// Sync makes the writes so far durable. That may lead to more.
+func (r *Replica) Sync(now time.Time) {
+	for _, w := range r.unsynced {
+		r.cfg.Disk.Data.write(w)
+	}
+	r.core.Written(len(r.unsynced))
+	r.unsynced = nil
+	r.settle(now)
+}
+
+// Outbox returns the packets to send since the last call.
+func (r *Replica) Outbox() []Packet {
+	out := r.outbox
+	r.outbox = nil
+	return out
+}
+
+// Propose passes a command to the leader. It may still be lost.
+func (r *Replica) Propose(command []byte) error {
+	defer r.settle(r.now)
+	return r.core.Propose(command)
+}
+
+// ProposeAsLeader logs a command in this replica's present term as leader, or not at all.
+func (r *Replica) ProposeAsLeader(command []byte) error {
+	defer r.settle(r.now)
+	return r.core.ProposeAsLeader(command)
+}
+
+// Read calls done once the machine holds everything that was committed before the call.
+func (r *Replica) Read(done func()) {
+	r.reads = append(r.reads, read{r.core.Read(), done})
+	r.settle(r.now)
+}
+
+// Change asks once for the next member list.
+func (r *Replica) Change(next core.Membership) {
+	r.core.Change(next)
+	r.settle(r.now)
+}
+
+// HandTo asks once that the leader pass its office on.
+func (r *Replica) HandTo(id core.NodeID) {
+	r.core.HandTo(id)
+	r.settle(r.now)
+}
+
+// Leader returns the leader, or 0 if none is known, and the present term.
+func (r *Replica) Leader() (core.NodeID, uint64) { return r.core.Leader() }
+
+// Status returns the replica's view of the cluster.
+func (r *Replica) Status() core.Status { return r.core.Status() }
+
+// Err returns why the replica has stopped, if it has.
+func (r *Replica) Err() error { return cmp.Or(r.err, r.core.Err()) }
+
+func (r *Replica) settle(now time.Time) {
+	r.now = now
+	if r.settling {
+		return
+	}
+	r.settling = true
+	defer func() { r.settling = false }()
+	for r.err == nil {
+		effects := r.core.Effects(now)
+		if len(effects.Messages)+len(effects.Writes)+len(effects.Tasks) == 0 {
+			return
+		}
+		for _, m := range effects.Messages {
+			p := Packet{Message: m}
+			if at, ok := m.Snapshot(); ok {
+				p.image, ok = r.cfg.Disk.Data.images[at]
+				r.core.SnapshotSent(m.To, ok)
+				if !ok {
+					continue
+				}
+			}
+			r.outbox = append(r.outbox, p)
+		}
+		r.unsynced = append(r.unsynced, effects.Writes...)
+		for _, task := range effects.Tasks {
+			r.run(task)
+		}
+	}
+}
+
+func (r *Replica) run(task core.Task) {
+	data := &r.cfg.Disk.Data
+	switch {
+	case r.err != nil:
+	case task.Restore.Index > 0:
+		r.err = r.cfg.Machine.Restore(bytes.NewReader(data.images[task.Restore]))
+	case task.Keep.Index > 0:
+		maps.DeleteFunc(data.images, func(at core.Position, _ []byte) bool { return at.Index < task.Keep.Index })
+	case task.Reads > 0:
+		for len(r.reads) > 0 && r.reads[0].ticket <= task.Reads {
+			done := r.reads[0].done
+			r.reads = r.reads[1:]
+			done()
+		}
+	case len(task.Commands) > 0:
+		r.cfg.Machine.Apply(task.Commands)
+		if r.applied += len(task.Commands); r.cfg.SnapshotEvery > 0 && r.applied >= r.cfg.SnapshotEvery {
+			var image bytes.Buffer
+			r.applied, r.err = 0, r.cfg.Machine.Snapshot()(&image)
+			data.store(task.Last, image.Bytes())
+			r.core.Snapshotted(task.Last)
+		}
+	}
+}

@@ -1,0 +1,344 @@
+// Package consensus keeps a state machine identical on several replicas, through crashes, partitions and the
+// loss or rollback of a minority's disks. It is the daemon around package core: disk, sockets and timers.
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+)
+
+type (
+	// NodeID names a replica. It is never 0, and a removed replica's is never used again.
+	NodeID = core.NodeID
+	// Member is one replica of the cluster.
+	Member = core.Member
+	// Machine is the replicated state machine.
+	Machine = core.Machine
+	// Status is a replica's view of the cluster.
+	Status = core.Status
+	// Peer is how another member stands.
+	Peer = core.Peer
+)
+
+// Reasons for refusing a call, and for stopping.
+var (
+	ErrNoLeader  = core.ErrNoLeader
+	ErrNotLeader = core.ErrNotLeader
+	ErrBusy      = core.ErrBusy
+	ErrTooLarge  = core.ErrTooLarge
+	ErrRemoved   = core.ErrRemoved
+	ErrClosed    = errors.New("this replica is shut down")
+)
+
+// pace trades a little of a busy cluster's commit time for about a third of its CPU. An idle one does not wait.
+const pace = 2 * time.Millisecond
+
+// Config is what a Node starts from.
+type Config struct {
+	ID NodeID
+	// Cluster names the cluster; one restored from a backup needs a new name. Replicas, data folders and
+	// member files of different clusters refuse each other.
+	Cluster string
+	// Dir holds the log and snapshots. It may be empty or an old copy.
+	Dir string
+	// MembersFile keeps the member list once it has changed. It must not roll back with Dir.
+	MembersFile string
+	// Members is the list to use until then. Founders all have the same one. A replica that joins later has
+	// the present members, and itself as a non-voter.
+	Members []Member
+	// Gone lists voters that the operator has declared lost for good, so that the others, if they are a
+	// majority, can start without them and remove them. Should one of the others have an old disk too,
+	// acknowledged commands may be lost.
+	Gone []NodeID
+
+	Listener             net.Listener // plain TCP; the Node closes it, and so does a failed Open
+	ServerTLS, ClientTLS *tls.Config
+	Identify             func(tls.ConnectionState) (NodeID, error) // applied to both ends
+
+	Machine Machine
+	// OnMessage receives what Send sent, from one goroutine for each sender. It may keep the payload.
+	OnMessage func(from NodeID, payload []byte)
+	// OnLeader is told, in order, of each new leader or term, and of 0 when no leader is known. Proposals made
+	// before may be lost. A new leader's machine may still lack commands; Read waits for them.
+	OnLeader func(NodeID)
+	Log      *slog.Logger
+
+	// SnapshotEvery is the least number of commands between snapshots; 0 means 250,000.
+	SnapshotEvery int
+}
+
+// Node is a running replica. Its methods are safe for concurrent use, also from the machine and the callbacks,
+// except that those must not call Close, and Apply must not wait for a Read.
+type Node struct {
+	cfg       Config
+	store     *store
+	snapshots snapshots
+	loaded    core.Position // the snapshot that it started from
+	transport *transport
+
+	ctx     context.Context // ends, with the reason, when the node stops
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+	close   func() error
+
+	writes  queue[core.Write]
+	tasks   queue[core.Task]
+	leaders queue[NodeID]
+	leader  atomic.Uint64
+
+	mu      sync.Mutex // never held across I/O, but for the rare write of MembersFile
+	core    *core.Core
+	term    uint64 // of the last call of OnLeader
+	members uint64 // the version that the transport has
+	readers []readers
+	wakeAt  time.Time // of the last timer set for the core
+}
+
+// readers are the calls of Read that share a ticket.
+type readers struct {
+	ticket core.Ticket
+	done   chan struct{}
+}
+
+// Open restores the machine from the newest snapshot and starts the replica, which applies the rest of the log
+// in the background.
+func Open(cfg Config) (*Node, error) {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, 250_000)
+	n := &Node{cfg: cfg}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.close = sync.OnceValue(n.shutDown)
+	if err := n.load(); err != nil {
+		n.stop(err)
+		_ = cfg.Listener.Close()
+		if n.store != nil {
+			_ = n.store.close()
+		}
+		return nil, err
+	}
+	n.transport = newTransport(n)
+	n.transport.setMembers(n.core.Members().Members)
+	n.post(func(time.Time) {})
+	for _, work := range []func(){n.tick, n.writeLog, n.runMachine, n.announceLeaders, n.transport.accept} {
+		n.workers.Go(work)
+	}
+	return n, nil
+}
+
+func (n *Node) load() error {
+	cfg := n.cfg
+	file := membersFile{cfg.MembersFile, cfg.Cluster}
+	members, err := file.load(cfg.Dir, cfg.Members)
+	if err != nil {
+		return err
+	}
+	var saved core.Saved
+	if n.store, saved, err = openStore(cfg.Dir, cfg.Cluster); err != nil {
+		return err
+	}
+	if n.snapshots, err = openSnapshots(cfg.Dir, saved.Snapshot); err != nil {
+		return err
+	}
+	if n.loaded = saved.Snapshot; n.loaded.Index > 0 {
+		if err := n.snapshots.restore(saved.Snapshot, cfg.Machine); err != nil {
+			return err
+		}
+	}
+	n.core, err = core.New(core.Config{
+		ID: cfg.ID, Members: members, Gone: cfg.Gone, Saved: saved, SaveMembers: file.save, Pace: pace,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, //nolint:gosec // must differ between runs, not be secret
+	}, time.Now())
+	return err
+}
+
+// do runs f on the core and passes the effects to the workers' queues. It returns why the node has stopped,
+// if it has, and then does not run f.
+func (n *Node) do(f func(now time.Time)) (err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err := n.Err(); err != nil {
+		return err
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the log in %s contradicts the cluster's; were most voters' disks lost or rolled back? (%v)", n.cfg.Dir, cause)
+			n.fail(err)
+		}
+	}()
+	now := time.Now()
+	f(now)
+	effects := n.core.Effects(now)
+	if members := n.core.Members(); members.Version != n.members {
+		n.members = members.Version
+		n.transport.setMembers(members.Members)
+	}
+	for _, m := range effects.Messages {
+		n.transport.send(m)
+	}
+	if !effects.Wake.IsZero() && !effects.Wake.Equal(n.wakeAt) {
+		n.wakeAt = effects.Wake
+		time.AfterFunc(n.wakeAt.Sub(now), func() { n.post(func(time.Time) {}) })
+	}
+	n.writes.push(effects.Writes...)
+	n.tasks.push(effects.Tasks...)
+	if leader, term := n.core.Leader(); leader != n.Leader() || leader != 0 && term != n.term {
+		n.term = term
+		n.leader.Store(uint64(leader))
+		n.leaders.push(leader)
+	}
+	if err := n.core.Err(); err != nil {
+		n.fail(err)
+	}
+	return nil
+}
+
+// post is do for callers that have nothing to do about a stopped node.
+func (n *Node) post(f func(now time.Time)) { _ = n.do(f) }
+
+func (n *Node) fail(err error) {
+	if n.Err() == nil {
+		n.cfg.Log.Error("replica stopped", "error", err)
+	}
+	n.stop(err)
+}
+
+func (n *Node) diskFailed(err error) { n.fail(fmt.Errorf("cannot write to %s: %w", n.cfg.Dir, err)) }
+
+func (n *Node) tick() {
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			n.post(n.core.Tick)
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) writeLog() {
+	for writes := range n.writes.batches(n.ctx) {
+		if err := n.store.write(writes); err != nil {
+			n.diskFailed(err)
+			return
+		}
+		n.post(func(time.Time) { n.core.Written(len(writes)) })
+	}
+}
+
+func (n *Node) announceLeaders() {
+	for leaders := range n.leaders.batches(n.ctx) {
+		for _, leader := range leaders {
+			if n.cfg.OnLeader != nil {
+				n.cfg.OnLeader(leader)
+			}
+		}
+	}
+}
+
+// Propose passes a command, which must not change afterwards, to the leader. It does not wait, and the command
+// may be lost even if it returns nil.
+func (n *Node) Propose(command []byte) error { return n.propose(n.core.Propose, command) }
+
+// ProposeAsLeader is Propose for a command that must be logged in this replica's present term or not at all.
+func (n *Node) ProposeAsLeader(command []byte) error {
+	return n.propose(n.core.ProposeAsLeader, command)
+}
+
+func (n *Node) propose(propose func([]byte) error, command []byte) error {
+	var refused error
+	stopped := n.do(func(time.Time) { refused = propose(command) })
+	return cmp.Or(stopped, refused)
+}
+
+// Read returns once the machine has applied everything that was committed before the call.
+func (n *Node) Read(ctx context.Context) error {
+	var done chan struct{}
+	n.post(func(time.Time) {
+		ticket := n.core.Read()
+		if len(n.readers) == 0 || n.readers[len(n.readers)-1].ticket != ticket {
+			n.readers = append(n.readers, readers{ticket, make(chan struct{})})
+		}
+		done = n.readers[len(n.readers)-1].done
+	})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.ctx.Done():
+		return n.Err()
+	}
+}
+
+func (n *Node) completeReads(ticket core.Ticket) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.readers = slices.DeleteFunc(n.readers, func(r readers) bool {
+		if r.ticket <= ticket {
+			close(r.done)
+		}
+		return r.ticket <= ticket
+	})
+}
+
+// Send passes a payload, which must not change afterwards, to a member's OnMessage, this one's included. It does
+// not wait, and drops the payload if the member cannot be reached or too much is queued for it.
+func (n *Node) Send(to NodeID, payload []byte) { n.transport.sendSide(to, payload) }
+
+// Leader returns the leader, or 0 if none is known.
+func (n *Node) Leader() NodeID {
+	if n.Err() != nil {
+		return 0
+	}
+	return NodeID(n.leader.Load())
+}
+
+// Status returns the replica's view of the cluster. Its slices must not be changed.
+func (n *Node) Status() Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	status := n.core.Status()
+	status.Leader = n.Leader()
+	return status
+}
+
+// Done is closed when the replica stops, by Close or by itself.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Err returns why the replica has stopped, or nil while it runs. After a plain Close it is ErrClosed.
+func (n *Node) Err() error { return context.Cause(n.ctx) }
+
+// Close hands over the leadership if it can, stops the replica and waits for the machine and the callbacks.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) shutDown() error {
+	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+	defer cancel()
+	resigned := false
+	_ = n.until(ctx, func() (bool, error) { // without a successor the others hold an election
+		leader, _ := n.core.Leader()
+		if leader == n.cfg.ID {
+			resigned = n.core.Resign()
+			return !resigned, nil
+		}
+		return !resigned || leader != 0, nil // the successor may need our vote
+	})
+	n.stop(ErrClosed)
+	n.transport.seal()
+	n.workers.Wait()
+	return n.store.close()
+}

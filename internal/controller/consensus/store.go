@@ -1,0 +1,190 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+)
+
+const storeFormat = 1
+
+// Two segments are always allocated, so the default of 64 MB would make an empty data folder 128 MB.
+func init() { wal.SegmentSizeBytes = 16 << 20 }
+
+// store is the durable log. It is read only when it is opened.
+type store struct {
+	lock      io.Closer
+	wal       *wal.WAL
+	stopPurge chan struct{}
+	purged    <-chan struct{}
+	purgeErr  <-chan error
+}
+
+// label heads each of the log's segments.
+type label struct {
+	Format  int    `cbor:"1,keyasint"`
+	Cluster string `cbor:"2,keyasint"`
+}
+
+func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
+	// The library's own lock comes too late: it reads the log first, and a log being written looks damaged.
+	lock, err := lockFolder(dataDir)
+	if err != nil {
+		return nil, core.Saved{}, err
+	}
+	defer func() {
+		if err != nil {
+			_ = lock.Close()
+		}
+	}()
+	dir := filepath.Join(dataDir, "log")
+	if !wal.Exist(dir) {
+		if err := createLog(dir, label{storeFormat, cluster}); err != nil {
+			return nil, core.Saved{}, fmt.Errorf("cannot write to %s: %w", dataDir, err)
+		}
+	}
+	log, found, saved, err := readLog(dir)
+	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), dir) { // a write was cut short
+		log, found, saved, err = readLog(dir)
+	}
+	_, ofSystem := errors.AsType[*fs.PathError](err)
+	switch {
+	case ofSystem:
+		return nil, saved, err
+	case err != nil:
+		return nil, saved, corrupt(dir, err)
+	case found.Format != storeFormat:
+		err = fmt.Errorf("%s has format %d, and this program reads format %d", dataDir, found.Format, storeFormat)
+	case found.Cluster != cluster:
+		err = fmt.Errorf("%s belongs to cluster %q, not %q", dataDir, found.Cluster, cluster)
+	}
+	if err != nil {
+		return nil, saved, errors.Join(err, log.Close())
+	}
+	s := &store{lock: lock, wal: log, stopPurge: make(chan struct{})}
+	s.purged, s.purgeErr = fileutil.PurgeFileWithDoneNotify(zap.NewNop(), dir, ".wal", 1, 5*time.Second, s.stopPurge)
+	return s, saved, nil
+}
+
+func lockFolder(dir string) (io.Closer, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if errors.Is(err, fileutil.ErrLocked) {
+		err = fmt.Errorf("%s is in use by another process", dir)
+	}
+	return lock, err
+}
+
+func createLog(dir string, l label) error {
+	encoded, err := cbor.Marshal(l)
+	if err != nil {
+		return err
+	}
+	log, err := wal.Create(zap.NewNop(), dir, encoded)
+	if err != nil {
+		return err
+	}
+	return errors.Join(log.Close(), syncDir(filepath.Dir(filepath.Dir(dir)))) // the data folder may be new too
+}
+
+func readLog(dir string) (log *wal.WAL, found label, saved core.Saved, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // the library panics on a record that it cannot decode
+			err = fmt.Errorf("%v", cause)
+		}
+		if err != nil && log != nil {
+			_ = log.Close()
+		}
+	}()
+	if err := checkTail(dir); err != nil {
+		return nil, found, saved, err
+	}
+	starts, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return nil, found, saved, err
+	}
+	if len(starts) == 0 {
+		return nil, found, saved, errors.New("its first segments are missing")
+	}
+	start := starts[len(starts)-1]
+	if log, err = wal.Open(zap.NewNop(), dir, start); err != nil {
+		return nil, found, saved, err
+	}
+	encoded, hard, entries, err := log.ReadAll()
+	if err != nil {
+		return log, found, saved, err
+	}
+	if len(entries) > 0 && entries[0].GetTerm() < start.GetTerm() {
+		entries = nil // the library keeps entries that were overruled at or before the snapshot
+	}
+	if n := len(entries); n > 0 && entries[n-1].GetTerm() > hard.GetTerm() { // torn between entries and term
+		hard.Term, hard.Vote = entries[n-1].Term, nil
+	}
+	saved = core.Saved{Hard: hard, Snapshot: core.Position{Index: start.GetIndex(), Term: start.GetTerm()}, Entries: entries}
+	return log, found, saved, cbor.Unmarshal(encoded, &found)
+}
+
+// write makes the writes durable, with one sync unless there is a snapshot among them.
+func (s *store) write(writes []core.Write) error {
+	select {
+	case err := <-s.purgeErr:
+		return err
+	default:
+	}
+	var hard *pb.HardState
+	var entries []*pb.Entry
+	for _, w := range writes {
+		if w.Snapshot.Index > 0 {
+			if err := s.save(hard, entries); err != nil {
+				return err
+			}
+			if err := s.startAt(w.Snapshot, w.Hard); err != nil {
+				return err
+			}
+			entries = nil
+		}
+		hard, entries = w.Hard, append(entries, w.Entries...)
+	}
+	return s.save(hard, entries)
+}
+
+// save syncs even where the library would not, as checkTail requires.
+func (s *store) save(hard *pb.HardState, entries []*pb.Entry) error {
+	if err := s.wal.Save(hard, entries); err != nil || len(entries) > 0 || hard == nil {
+		return err
+	}
+	return s.wal.Sync()
+}
+
+// startAt records a snapshot. It counts only once a commit index covers it, which must precede the entries
+// that follow it.
+func (s *store) startAt(at core.Position, hard *pb.HardState) error {
+	if err := s.wal.SaveSnapshot(&walpb.Snapshot{Index: new(at.Index), Term: new(at.Term), ConfState: &pb.ConfState{}}); err != nil {
+		return err
+	}
+	if err := s.save(&pb.HardState{Term: hard.Term, Vote: hard.Vote, Commit: new(at.Index)}, nil); err != nil {
+		return err
+	}
+	return s.wal.ReleaseLockTo(at.Index)
+}
+
+func (s *store) close() error {
+	close(s.stopPurge)
+	<-s.purged
+	return errors.Join(s.wal.Close(), s.lock.Close())
+}

@@ -1,0 +1,201 @@
+package console_test
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/local"
+)
+
+// markup would make an element, were it ever taken for more than text.
+const markup = `<i id="made">x</i>`
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startCluster(t *testing.T) *local.Cluster {
+	binary := filepath.Join(t.TempDir(), "palisade")
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "github.com/palisade-cloud/palisade/cmd/palisade").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	cluster, err := local.Start(t.Context(), local.Config{Dir: t.TempDir(), Binary: binary, Voters: 3, Hosts: 3, Pool: "10.64.0.0/24"})
+	check(t, err)
+	t.Cleanup(func() { check(t, cluster.Stop()) })
+	return cluster
+}
+
+func TestOnARealCluster(t *testing.T) {
+	b, cluster, ctx := newBrowser(t), startCluster(t), t.Context()
+	// The chart shows the writes of the controller that serves the page.
+	first := cluster.Access
+	first.Endpoints = first.Endpoints[:1]
+	operator := apitest.Must(first.Client())
+	defer operator.Close()
+	apitest.Must(operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
+	apitest.Must(operator.CreateTenant(ctx, client.TenantSpec{Name: "other"}))
+	acme := operator.Tenant("acme")
+	made := apitest.Must(acme.Change(ctx, []client.Edit{
+		{CreateGroup: &client.GroupSpec{Name: "web", Description: markup}},
+		{AddRule: &client.AddRule{Group: "web", Rule: client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "443", PeerGroup: "default"}}},
+		{CreateVM: &client.VMSpec{Name: "front", Groups: []client.GroupID{"web"}, Labels: map[string]string{"note": markup}}},
+		{CreateVM: &client.VMSpec{Name: "app-1"}}, {CreateVM: &client.VMSpec{Name: "app-2"}},
+	}))
+
+	b.do(chromedp.Navigate("https://" + cluster.Access.Endpoints[0]))
+	b.enter("token", "pal_wrong\r")
+	b.see(".error", "unknown, revoked or expired")
+	b.enter("token", " "+cluster.Access.Token+" \r")
+	b.seeCount(".racks .cell.held", 3)
+	b.see(".racks", "rack-3")
+	b.see("main", "Every change is enforced", "Last busy second")
+	b.seeCount(".chart path[d^=M]", 2)
+	b.click("host-2")
+	b.see("main", "rack-2", "running")
+
+	b.click("Tenants")
+	b.click("acme")
+	b.see("table", "front", "app-2", made.Results[2].Address, "note="+markup)
+	b.seeCount("#made", 0)
+	b.click("Explain")
+	b.enter("from", "app-1")
+	b.enter("to", "front")
+	b.enter("traffic", "tcp/443\r")
+	b.see("main", "Allowed", "web: tcp/443 from default")
+
+	// With most witnesses frozen, the revocation waits for as long as the test needs.
+	signal := func(s syscall.Signal) {
+		for _, h := range cluster.Hosts[1:] {
+			check(t, h.Signal(s))
+		}
+	}
+	signal(syscall.SIGSTOP)
+	apitest.Must(acme.RemoveRule(ctx, "web", made.Results[1].Rule, client.NoWait()))
+	b.see(".verdict", "Denied", "not yet in force")
+	b.click("Fleet")
+	b.see(".rollouts", "acme", "1 of 3 hosts", "host-2", "host-3")
+	b.see(".racks .cell:not(.held)", "host-2", "host-3")
+	signal(syscall.SIGCONT)
+	b.see("main", "Every change is enforced")
+
+	b.click("Sign out")
+	token := apitest.Must(operator.CreateToken(ctx, client.TokenSpec{Name: markup, Role: client.RoleTenant, Tenant: "acme"}))
+	b.enter("token", token.Secret+"\r")
+	b.see("table", "front")
+	if text := b.text("body"); strings.Contains(text, "Fleet") || strings.Contains(text, "host-") {
+		t.Errorf("a tenant sees the fleet:\n%s", text)
+	}
+	b.click("web")
+	b.see("main", "Group web", markup, "allows nothing", "front")
+	b.seeCount("#made", 0)
+	b.visit("/tenants/other")
+	b.see(".error", "other")
+	b.visit("/tenants/%")
+	b.see("main", "no such page")
+	b.visit("/tenants/acme")
+	b.see("table", "front")
+	check(t, operator.RevokeToken(ctx, token.ID))
+	b.see(".sign-in", "revoked")
+
+	b.enter("token", cluster.Access.Token+"\r")
+	b.see("table", "front")
+	cluster.Controllers[1].Kill()
+	cluster.Controllers[2].Kill()
+	b.see(".stale", "front")
+	b.visit("/")
+	b.do(chromedp.Reload())
+	b.see("main", "No quorum")
+	cluster.Controllers[0].Kill()
+	b.see(".error", "does not answer")
+}
+
+func TestLongWordsLeaveRoomForTheRest(t *testing.T) {
+	b, cluster := newBrowser(t), apitest.Start(t)
+	name, text := strings.Repeat("w", 63), strings.Repeat("W", 250)
+	apitest.Must(cluster.NewTenant("acme").Change(t.Context(), []client.Edit{
+		{CreateGroup: &client.GroupSpec{Name: name, Description: text}},
+		{CreateVM: &client.VMSpec{Name: name, Groups: []client.GroupID{client.GroupID(name)}, Labels: map[string]string{"note": text}}},
+	}, client.NoWait()))
+	b.do(chromedp.Navigate(cluster.HTTP.URL))
+	b.enter("token", cluster.Access.Token+"\r")
+	for _, view := range []struct{ route, shows string }{{"vms", "Labels"}, {"groups", "Description"}, {"groups/" + name, "Labels"}} {
+		b.visit("/tenants/acme/" + view.route)
+		b.see("th", view.shows)
+		if evaluate[bool](b, "[...document.querySelectorAll('html, .scrolls')].some(e => e.scrollWidth > e.clientWidth)") {
+			t.Errorf("%s is wider than the window", view.route)
+		}
+		if evaluate[bool](b, "[...document.querySelectorAll('td > .badge')].some(e => e.offsetHeight > 30)") {
+			t.Errorf("%s breaks a VM's state over several lines", view.route)
+		}
+	}
+}
+
+const largeFleet, largeGroup = 4000, 20_000
+
+// openLarge signs in to the real API and state machine, with hosts that are only records.
+func openLarge(t testing.TB) *browser {
+	b, cluster := newBrowser(t), apitest.Start(t)
+	for n := 4; n <= largeFleet; n++ {
+		cluster.AddHost(fmt.Sprint("host-", n))
+	}
+	tenant, edits := cluster.NewTenant("large"), make([]client.Edit, 1000)
+	for i := range edits {
+		edits[i].CreateVM = new(client.VMSpec)
+	}
+	for range largeGroup / len(edits) {
+		apitest.Must(tenant.Change(t.Context(), edits, client.NoWait()))
+	}
+	b.do(chromedp.Navigate(cluster.HTTP.URL))
+	b.enter("token", cluster.Access.Token+"\r")
+	b.seeCount(".racks .cell", largeFleet)
+	return b
+}
+
+func TestALargeGroupIsShownAPageAtATime(t *testing.T) {
+	b := openLarge(t)
+	b.visit("/tenants/large/groups/default")
+	b.see("main", "20,000 members", "Page 1")
+	const names = "section td strong"
+	b.seeCount(names, 50)
+	first := b.text(names)
+	b.click("Next")
+	b.see(".pager", "Page 2")
+	if b.count(names) != 50 || strings.Contains(first, strings.Fields(b.text(names))[0]) {
+		t.Errorf("the second page does not go on from the first:\n%s", b.text(names))
+	}
+	b.click("Previous")
+	b.see(names, first)
+}
+
+// BenchmarkViews times a view from the change of address until it is whole and laid out.
+func BenchmarkViews(b *testing.B) {
+	tab := openLarge(b)
+	for _, view := range []struct {
+		name, route, selector string
+		count                 int
+	}{
+		{"map of 4000 hosts", "/", ".racks .cell", largeFleet},
+		{"group of 20000", "/tenants/large/groups/default", "section td strong", 50},
+	} {
+		b.Run(view.name, func(b *testing.B) {
+			for b.Loop() {
+				tab.visit("/nowhere")
+				tab.seeCount(view.selector, 0)
+				tab.visit(view.route)
+				tab.seeCount(view.selector, view.count)
+				evaluate[int](tab, "document.body.offsetHeight")
+			}
+		})
+	}
+}
