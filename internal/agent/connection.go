@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // sendTimeout bounds how long a controller that has stopped reading can keep the agent from its witnesses.

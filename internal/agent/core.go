@@ -14,13 +14,13 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/filter"
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
-	"github.com/palisade-cloud/palisade/internal/rollout"
 	"github.com/palisade-cloud/palisade/internal/vm"
-	"github.com/palisade-cloud/palisade/internal/wire"
-	"github.com/palisade-cloud/palisade/internal/witness"
 )
 
 // LinkID numbers a Core's connections, so that news of an old one can be told from the present one's.

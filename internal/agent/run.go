@@ -13,12 +13,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/filter"
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
 	"github.com/palisade-cloud/palisade/internal/vm"
-	"github.com/palisade-cloud/palisade/internal/wire"
-	"github.com/palisade-cloud/palisade/internal/witness"
 )
 
 // Link is a connection to a controller, in whole messages. Send may be called from several goroutines.

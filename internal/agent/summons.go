@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/witness"
+	"github.com/palisade-cloud/palisade/internal/core/witness"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/mutant"
-	"github.com/palisade-cloud/palisade/internal/policy"
-	"github.com/palisade-cloud/palisade/internal/wire"
-	"github.com/palisade-cloud/palisade/internal/witness"
 )
 
 var (

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
-	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
 // mebibytes is a flag for an amount of memory. A bare number is in MiB.

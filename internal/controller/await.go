@@ -9,7 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // waiters are the clients that wait for something to be true of a tenant.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func TestWaitersBehindABarrierAreNotTested(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 const (

@@ -19,8 +19,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/node"
-	"github.com/palisade-cloud/palisade/internal/rollout"
 )
 
 // Config sets up a controller. Only Node is required.

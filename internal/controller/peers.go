@@ -5,7 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // messageKind is the first byte of a message between replicas. Kinds that a release does not know are ignored.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/poller"
-	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
 const (

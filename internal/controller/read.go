@@ -7,8 +7,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/backup"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // Read shows a state that holds every command committed before the call.

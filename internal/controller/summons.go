@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // datagramTimeout bounds how long one round's datagrams can hold up the step loop.

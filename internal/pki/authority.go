@@ -14,7 +14,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 const (

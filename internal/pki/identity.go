@@ -14,7 +14,7 @@ import (
 	"fmt"
 	"net/url"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 const (

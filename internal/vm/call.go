@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // Call is a request that a controller carries to one VM's driver. Exactly one

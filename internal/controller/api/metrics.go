@@ -12,7 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // slowestTimed is where the timing of a change is cut off, and it is counted as that slow.

@@ -8,8 +8,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/fold"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // plan is the change that takes a tenant's groups to those of a file.

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 const TurnsAtOnce = turnsAtOnce

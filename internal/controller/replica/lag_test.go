@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 func TestLagIsThatOfMostHosts(t *testing.T) {

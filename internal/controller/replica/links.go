@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // linksPerHost leaves room for a clone beside the real host. One more ends the oldest.

@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/mutant"
-	"github.com/palisade-cloud/palisade/internal/wire"
 )
 
 // Read is the greetings and renewals that one linearizable read answers.

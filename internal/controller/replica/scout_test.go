@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/policy"
-	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // connectBehindASlowRead plays the agent's next try, on a controller that takes a time to answer its greeting.

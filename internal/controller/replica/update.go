@@ -3,9 +3,9 @@ package replica
 import (
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/vm"
-	"github.com/palisade-cloud/palisade/internal/wire"
-	"github.com/palisade-cloud/palisade/internal/witness"
 )
 
 // keptEdits is the largest buffer that a link keeps between updates.

@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // Apply runs the next command of the log. A refused command uses up its version,

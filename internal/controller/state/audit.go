@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // audit holds each tenant's trail, and under id.Fleet the operators'. A queue's pending lists,

@@ -8,7 +8,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // kestrel builds 4,000 hosts and 9,000 tenants with about 120,000 VMs. The

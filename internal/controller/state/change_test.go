@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
-	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 func (f *fixture) judge(from, to string, port uint16) policy.Verdict {

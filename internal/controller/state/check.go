@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // References and quotas are checked once, on the result of all the edits, so

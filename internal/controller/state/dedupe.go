@@ -1,6 +1,6 @@
 package state
 
-import "github.com/palisade-cloud/palisade/internal/id"
+import "github.com/palisade-cloud/palisade/internal/core/id"
 
 // requestWindow is how many versions a request may take to reach the log, and so
 // for how many its id is remembered. A copy that comes after its id is forgotten

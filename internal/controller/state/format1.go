@@ -1,6 +1,6 @@
 package state
 
-import "github.com/palisade-cloud/palisade/internal/id"
+import "github.com/palisade-cloud/palisade/internal/core/id"
 
 // Format 1 of snapshots, which release 0.1.0 wrote, has in CBOR what format 2 packs. It is only read.
 const format1Magic = "palisade state, format 1\n"

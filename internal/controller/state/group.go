@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 func (ed *editor) createGroup(c *CreateGroup) *Error {

@@ -3,8 +3,8 @@ package state
 import (
 	"fmt"
 
-	"github.com/palisade-cloud/palisade/internal/fold"
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // Admits reports whether the host is enrolled with that key, and not revoked.

@@ -7,9 +7,9 @@ import (
 	"io"
 	"maps"
 
-	"github.com/palisade-cloud/palisade/internal/fold"
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // Load reads what Snapshot wrote, in this release or an earlier one.

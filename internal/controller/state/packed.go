@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // The records that number in the millions are packed: their fields in a fixed order, with no tags.

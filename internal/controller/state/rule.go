@@ -6,7 +6,7 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // compareRules puts ingress before egress, and then orders rules as a person would list them.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // State is everything that the cluster has agreed on.

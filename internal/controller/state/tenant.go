@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/palisade-cloud/palisade/internal/fold"
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 func noTenant(t id.Tenant) *Error { return refuse(CodeNotFound, "tenant", "there is no tenant %s", t) }

@@ -17,11 +17,11 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/daemon"
 	"github.com/palisade-cloud/palisade/internal/local"
 	"github.com/palisade-cloud/palisade/internal/namespace"
 	"github.com/palisade-cloud/palisade/internal/namespace/namespacetest"
-	"github.com/palisade-cloud/palisade/internal/rollout"
 )
 
 const webServer = "be-a-web-server"

@@ -1,8 +1,8 @@
 package filtertest
 
 import (
-	"github.com/palisade-cloud/palisade/internal/packet"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // These cases are about a responder that speaks first at a host that has no record of

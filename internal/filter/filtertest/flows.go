@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/packet"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // allowServices lets the clients reach every service of the servers.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/filter"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 const shortLease = 300 * time.Millisecond

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // The bits of a packet's tracking state.

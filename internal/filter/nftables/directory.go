@@ -1,8 +1,8 @@
 package nftables
 
 import (
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // directory is the mirror of the sets that list every VM of the host's tenants.

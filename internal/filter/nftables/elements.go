@@ -3,8 +3,8 @@ package nftables
 import (
 	"fmt"
 
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // tenant stages the elements for one tenant's allow lists.

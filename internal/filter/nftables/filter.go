@@ -20,11 +20,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/filter"
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
-	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/namespace"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // Config sets up a Filter.

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/filter/filtertest"
-	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/namespace"
-	"github.com/palisade-cloud/palisade/internal/packet"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // withPorts makes a namespace that has so many attached ports, and no filter.

@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/filter"
 	"github.com/palisade-cloud/palisade/internal/filter/filtertest"
 	"github.com/palisade-cloud/palisade/internal/filter/userspace"
-	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/namespace"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // mixedNetwork has one kernel host and one userspace host, which listens in the hub.

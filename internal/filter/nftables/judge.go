@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // The stamp numbers the states of the sets. It serves twice:

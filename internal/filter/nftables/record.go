@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
-	"github.com/palisade-cloud/palisade/internal/id"
 )
 
 // format is the version of the sets' layout and of the record. An agent takes over

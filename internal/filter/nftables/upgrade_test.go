@@ -9,9 +9,9 @@ import (
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
-	"github.com/palisade-cloud/palisade/internal/packet"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // releasedTables holds, for each host of a pair, every transaction that the agent of commit 933fd0a

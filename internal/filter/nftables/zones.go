@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/filter/nftables/nft"
-	"github.com/palisade-cloud/palisade/internal/id"
 )
 
 // firstZone starts the conntrack zones that Palisade takes for its own.

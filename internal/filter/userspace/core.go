@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/filter"
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // Config connects a Core to its surroundings. Send, Uplink and Observe are

@@ -1,9 +1,9 @@
 package userspace
 
 import (
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/mutant"
-	"github.com/palisade-cloud/palisade/internal/packet"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // Tracking never admits a packet. It only says which end initiated the flow,

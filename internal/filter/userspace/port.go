@@ -1,8 +1,8 @@
 package userspace
 
 import (
-	"github.com/palisade-cloud/palisade/internal/id"
-	"github.com/palisade-cloud/palisade/internal/policy"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // Port is a VM's connection to the filter. All that the filter remembers of

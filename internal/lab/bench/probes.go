@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
-	"github.com/palisade-cloud/palisade/internal/packet"
 )
 
 // probeTick is how often workers are sent orders. It bounds how soon after a

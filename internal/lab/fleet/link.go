@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/agent"
-	"github.com/palisade-cloud/palisade/internal/wire"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // link is an agent's connection in whole messages. It notes the grants of

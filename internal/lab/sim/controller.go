@@ -9,8 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // controller joins the real consensus core to the real replica, as the daemon does.

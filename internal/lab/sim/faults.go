@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
-	"github.com/palisade-cloud/palisade/internal/rollout"
 )
 
 // hostFaults and controlFaults are the whole menu. Each run draws its faults from a part of it.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/filter"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // A process is also its agent's filter.Filter, so that a fault can strike just before or just after any call.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
-	"github.com/palisade-cloud/palisade/internal/rollout"
 )
 
 // Which hosts the promises protect is decided from the faults alone, never from

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
-	"github.com/palisade-cloud/palisade/internal/policy"
 )
 
 // The policy is drawn from few groups, ports and peers, so that changes collide:

@@ -14,7 +14,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/namespace"
 	"github.com/palisade-cloud/palisade/internal/settings"
 	"github.com/palisade-cloud/palisade/internal/vm"

@@ -6,8 +6,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/filter/userspace"
-	"github.com/palisade-cloud/palisade/internal/id"
 	"github.com/palisade-cloud/palisade/internal/vm"
 )
 

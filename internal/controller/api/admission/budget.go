@@ -3,7 +3,7 @@ package admission
 import (
 	"sync"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // Budget bounds what open requests hold, which is memory and little else. It is

@@ -3,7 +3,7 @@ package admission
 import (
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/id"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // hogFloor is how much of the peak a floor keeps for a hog.

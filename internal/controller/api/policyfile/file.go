@@ -26,7 +26,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/fold"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
 // Group is a group as a file gives it. Line is zero unless it was read from one.

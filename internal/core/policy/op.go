@@ -1,0 +1,168 @@
+package policy
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// OpKind says what an Op does. The numbers are stored and sent, and never change.
+type OpKind uint8
+
+// The kinds of Op.
+const (
+	opVersion  OpKind = 1 // sets the version of the ops that follow
+	PutVM      OpKind = 2 // binds VM.Addr to VM, in place of whatever it was
+	DeleteVM   OpKind = 3 // ends the binding of VM.Addr
+	AddRule    OpKind = 4
+	RemoveRule OpKind = 5
+)
+
+// Op is one edit of a tenant's facts.
+type Op struct {
+	Kind  OpKind
+	VM    VM       // for PutVM; DeleteVM reads only VM.Addr
+	Group id.Group // for AddRule and RemoveRule
+	Rule  Rule
+}
+
+// ErrMalformed reports bytes that no encoder of this package wrote.
+var ErrMalformed = errors.New("malformed policy data")
+
+// The sizes of encoded ops, kind included. A PutVM is followed by four bytes for each group.
+const (
+	versionSize  = 9
+	putVMSize    = 18
+	deleteVMSize = 5
+	ruleSize     = 16
+)
+
+// groupPeer stands in a rule's prefix length when its peer is a group.
+const groupPeer = 255
+
+var le = binary.LittleEndian
+
+// AppendChange encodes the ops of one version. Encodings can be concatenated in the order of their versions.
+func AppendChange(b []byte, v id.Version, ops ...Op) []byte {
+	b = le.AppendUint64(append(b, byte(opVersion)), uint64(v))
+	for i := range ops {
+		b = appendOp(b, &ops[i])
+	}
+	return b
+}
+
+func appendOp(b []byte, op *Op) []byte {
+	b = append(b, byte(op.Kind))
+	switch op.Kind {
+	case PutVM:
+		b = le.AppendUint32(b, uint32(op.VM.Addr))
+		b = le.AppendUint64(b, uint64(op.VM.ID))
+		b = le.AppendUint32(b, uint32(op.VM.Host))
+		b = append(b, byte(len(op.VM.Groups)))
+		for _, g := range op.VM.Groups {
+			b = le.AppendUint32(b, uint32(g))
+		}
+	case DeleteVM:
+		b = le.AppendUint32(b, uint32(op.VM.Addr))
+	default:
+		r := &op.Rule
+		bits, peer := r.CIDR.Bits, uint32(r.CIDR.Addr)
+		if r.Peer != 0 {
+			bits, peer = groupPeer, uint32(r.Peer)
+		}
+		b = le.AppendUint32(b, uint32(op.Group))
+		b = append(b, byte(r.Direction), byte(r.Proto), bits)
+		b = le.AppendUint16(le.AppendUint16(b, r.Lo), r.Hi)
+		b = le.AppendUint32(b, peer)
+	}
+	return b
+}
+
+// opSize is the length of the first op in b, or zero if it is malformed.
+func opSize(b []byte) int {
+	n := 0
+	switch OpKind(b[0]) {
+	case opVersion:
+		n = versionSize
+	case PutVM:
+		if n = putVMSize; len(b) >= n {
+			n += 4 * int(b[n-1])
+		}
+	case DeleteVM:
+		n = deleteVMSize
+	case AddRule, RemoveRule:
+		n = ruleSize
+	}
+	if n > len(b) {
+		return 0
+	}
+	return n
+}
+
+// countVMs checks encoded ops, and counts the PutVMs among them.
+func countVMs(b []byte) (int, error) {
+	vms := 0
+	for len(b) > 0 {
+		n := opSize(b)
+		if n == 0 {
+			return 0, ErrMalformed
+		}
+		if OpKind(b[0]) == PutVM {
+			vms++
+		}
+		b = b[n:]
+	}
+	return vms, nil
+}
+
+// Decoder reads encoded ops one at a time, reusing its memory.
+type Decoder struct {
+	Version id.Version
+	Op      Op // valid, with its Groups, until the next call of Next
+	rest    []byte
+}
+
+// Reset starts on new bytes.
+func (d *Decoder) Reset(b []byte) { d.rest, d.Version = b, 0 }
+
+// Next reads the next op. It returns false at the end, and at the first malformed op.
+func (d *Decoder) Next() bool {
+	for len(d.rest) > 0 {
+		n := opSize(d.rest)
+		if n == 0 {
+			break
+		}
+		kind, b := OpKind(d.rest[0]), d.rest[1:n]
+		d.rest = d.rest[n:]
+		if kind == opVersion {
+			d.Version = id.Version(le.Uint64(b))
+			continue
+		}
+		d.Op.Kind = kind
+		d.Op.decode(b)
+		return true
+	}
+	d.rest = nil
+	return false
+}
+
+func (op *Op) decode(b []byte) {
+	switch op.Kind {
+	case PutVM:
+		op.VM = VM{Addr: Addr(le.Uint32(b)), ID: id.VM(le.Uint64(b[4:])), Host: id.Host(le.Uint32(b[12:])), Groups: op.VM.Groups[:0]}
+		for b = b[putVMSize-1:]; len(b) > 0; b = b[4:] {
+			op.VM.Groups = append(op.VM.Groups, id.Group(le.Uint32(b)))
+		}
+	case DeleteVM:
+		op.VM = VM{Addr: Addr(le.Uint32(b)), Groups: op.VM.Groups[:0]}
+	default:
+		op.Group = id.Group(le.Uint32(b))
+		op.Rule = Rule{Direction: Direction(b[4]), Proto: Proto(b[5]), Lo: le.Uint16(b[7:]), Hi: le.Uint16(b[9:])}
+		if bits, peer := b[6], le.Uint32(b[11:]); bits == groupPeer {
+			op.Rule.Peer = id.Group(peer)
+		} else {
+			op.Rule.CIDR = Prefix{Addr(peer), bits}
+		}
+	}
+}

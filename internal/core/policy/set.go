@@ -1,0 +1,124 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// Update takes a host's Set from one version to another in one step.
+// Its slices are the caller's again once Apply returns.
+type Update struct {
+	Epoch    id.Epoch
+	From, To id.Version
+	// Reset says that the update holds all that the host needs, and replaces all that it had. From is then ignored.
+	Reset   bool
+	Network *Network // nil if unchanged
+	Routes  []Route
+	Drops   []id.Tenant
+	Loads   []Load
+	Edits   []Edit
+}
+
+// Load gives the host a tenant's whole window. The Set keeps the table.
+type Load struct {
+	Tenant id.Tenant
+	Table  *Table
+}
+
+// Edit carries a held tenant's changes, as AppendChange encodes them, and its floor.
+type Edit struct {
+	Tenant id.Tenant
+	Floor  id.Version
+	Ops    []byte
+}
+
+// ErrOutOfOrder reports an update that does not continue from the head.
+var ErrOutOfOrder = errors.New("the update does not continue from the head")
+
+// Set is all the policy that one host enforces. The zero value is empty and admits nothing.
+// It is not safe for concurrent use, except by readers alone.
+type Set struct {
+	Epoch id.Epoch
+	Head  id.Version // never goes down within an epoch
+	Fleet Fleet
+
+	tables  flat[id.Tenant, *Table]
+	decoder Decoder
+}
+
+// Check reports the error that Apply would return.
+func (s *Set) Check(u *Update) error {
+	continues := s.Epoch != 0 && u.Epoch == s.Epoch && u.From == s.Head
+	if (!u.Reset && !continues) || (u.Epoch == s.Epoch && u.To < s.Head) {
+		return fmt.Errorf("%w: from %d to %d at head %d", ErrOutOfOrder, u.From, u.To, s.Head)
+	}
+	for _, e := range u.Edits {
+		if u.Reset || s.tables.get(e.Tenant) == nil {
+			return fmt.Errorf("%w: it edits %s, which is not held", ErrOutOfOrder, e.Tenant)
+		}
+		if _, err := countVMs(e.Ops); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Apply makes the whole update, or returns an error and changes nothing.
+func (s *Set) Apply(u *Update) error {
+	if err := s.Check(u); err != nil {
+		return err
+	}
+	if u.Reset {
+		*s = Set{Epoch: u.Epoch}
+	}
+	s.Head = u.To
+	if u.Network != nil {
+		s.Fleet.Network = *u.Network
+	}
+	for _, r := range u.Routes {
+		s.Fleet.route(r)
+	}
+	w, _ := warmers.Get().(*warmer)
+	for _, e := range u.Edits {
+		w.note(s.tables.get(e.Tenant), e.Ops, e.Floor)
+	}
+	w.read()
+	warmers.Put(w)
+	for _, e := range u.Edits {
+		s.tables.get(e.Tenant).edit(&s.decoder, e.Ops, e.Floor)
+	}
+	for _, t := range u.Drops {
+		s.tables.remove(t)
+	}
+	for _, l := range u.Loads {
+		s.tables.set(l.Tenant, l.Table)
+	}
+	return nil
+}
+
+// Table returns a tenant's window, or nil if the host does not hold it.
+func (s *Set) Table(t id.Tenant) *Table { return s.tables.get(t) }
+
+// Tables yields every held tenant, in no order.
+func (s *Set) Tables() iter.Seq2[id.Tenant, *Table] { return s.tables.all() }
+
+// Judge is the verdict on a flow of one tenant. A pool address is never taken for the outside.
+func (s *Set) Judge(tenant id.Tenant, f Flow) Verdict {
+	t := s.tables.get(tenant)
+	if t == nil {
+		return UnknownTenant
+	}
+	for _, end := range [...]End{f.From, f.To} {
+		switch {
+		case end.VM != 0:
+		case s.Fleet.InPool(end.Addr):
+			return Unbound
+		case s.Fleet.Reserved(end.Addr):
+			return Reserved
+		}
+	}
+	return t.Judge(f)
+}

@@ -1,0 +1,97 @@
+package rollout
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Command is rollout's entry in the replicated log. Any replica proposes a Join; the
+// rest comes from the leader. Each part states a fact that stays true, so applying
+// a command late or twice does no harm.
+type Command struct {
+	Join     *Join        `cbor:"1,keyasint,omitempty"`
+	Advances []Advance    `cbor:"2,keyasint,omitempty"`
+	Fences   []SessionRef `cbor:"3,keyasint,omitempty"`
+	// Losses are fenced sessions whose lease has surely run out.
+	Losses []SessionRef `cbor:"4,keyasint,omitempty"`
+	Panel  *PanelChange `cbor:"5,keyasint,omitempty"`
+	// Resume ends the hold that follows a restore.
+	Resume bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Join asks for a new session, which fences the host's older ones.
+type Join struct {
+	Host  id.Host  `cbor:"1,keyasint"`
+	Token id.Token `cbor:"2,keyasint"`
+	// After is the host's latest session as the agent knew it.
+	After   id.Session      `cbor:"3,keyasint,omitempty"`
+	Lease   time.Duration   `cbor:"4,keyasint"`
+	Tunnel  policy.Endpoint `cbor:"5,keyasint,omitzero"`
+	Witness policy.Endpoint `cbor:"6,keyasint,omitzero"`
+}
+
+// Advance says how far all of a tenant's hosts have got, leaving out those whose lease is lost.
+type Advance struct {
+	_      struct{} `cbor:",toarray"`
+	Tenant id.Tenant
+	// Every host denies what the tenant revoked up to Cleared, and also
+	// holds the tenant's facts and floor as of Opened. Opened <= Cleared.
+	Cleared, Opened id.Version
+}
+
+// SessionRef names a session.
+type SessionRef struct {
+	Host    id.Host    `cbor:"1,keyasint"`
+	Session id.Session `cbor:"2,keyasint"`
+}
+
+// PanelChange names the next panel.
+type PanelChange struct {
+	Replaces id.Version `cbor:"1,keyasint,omitempty"`
+	Seats    []Seat     `cbor:"2,keyasint"`
+}
+
+// Outcome is what a Command did.
+type Outcome struct {
+	// Freed are addresses that no host with a lease still binds to a VM.
+	Freed []policy.Addr
+	// Enforced has one entry for each change that is now confirmed.
+	Enforced []Mark
+	// Lost lists the hosts that are left with no lease at all.
+	Joined, Fenced, Lost []id.Host
+	// Rebooted lists those of Joined whose filter is not the one that joined before.
+	Rebooted []id.Host
+}
+
+// Mark names one change.
+type Mark struct {
+	Tenant  id.Tenant
+	Version id.Version
+}
+
+// Apply runs a command at the present version.
+func (l *Ledger) Apply(c *Command) Outcome {
+	out := Outcome{Freed: l.early}
+	l.early = nil
+	if c.Join != nil {
+		l.join(c.Join, &out)
+	}
+	for _, ref := range c.Fences {
+		l.fence(ref, &out)
+	}
+	for _, ref := range c.Losses {
+		l.lose(ref, &out)
+	}
+	if c.Resume {
+		l.held = false
+	}
+	for _, a := range c.Advances {
+		l.advance(a, &out)
+	}
+	if c.Panel != nil {
+		l.changePanel(c.Panel)
+	}
+	return out
+}

@@ -1,0 +1,232 @@
+package rollout
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// slot is a host's place in dense arrays. It differs between replicas, and is never stored.
+type slot = int32
+
+// supersededKept is how many of a host's former tokens are remembered, to tell a clone by.
+const supersededKept = 8
+
+// Host is what rollout knows of a server. Callers must not modify it.
+type Host struct {
+	ID   id.Host `cbor:"1,keyasint"`
+	Rack string  `cbor:"2,keyasint,omitempty"`
+	// Tunnel is as of the latest join.
+	Tunnel policy.Endpoint `cbor:"3,keyasint,omitzero"`
+	// Sessions are those whose lease is not lost, oldest first. All but the last are fenced.
+	Sessions []Session `cbor:"4,keyasint,omitempty"`
+	// Latest and Token are those of the latest join, whatever became of it.
+	Latest id.Session `cbor:"5,keyasint,omitempty"`
+	Token  id.Token   `cbor:"6,keyasint,omitempty"`
+	// Superseded are tokens that another has replaced. A filter never gets a token
+	// back, so one that joins again is a second machine, and sets Cloned.
+	Superseded []id.Token `cbor:"7,keyasint,omitempty"`
+	Cloned     bool       `cbor:"8,keyasint,omitempty"`
+	// Off says that the operator has declared the host off, and it has not joined since.
+	Off bool `cbor:"9,keyasint,omitempty"`
+	// Awaited says that the host has not joined since a restore.
+	Awaited bool `cbor:"10,keyasint,omitempty"`
+
+	slot      slot
+	tenants   []id.Tenant // sorted
+	tenantsAt id.Version
+	changedAt id.Version
+}
+
+// Session is one join of a host. It counts in the barriers logged after it, until its lease is lost.
+type Session struct {
+	ID      id.Session      `cbor:"1,keyasint"`
+	Token   id.Token        `cbor:"2,keyasint"`
+	Lease   time.Duration   `cbor:"3,keyasint"`
+	Witness policy.Endpoint `cbor:"4,keyasint,omitzero"`
+	// FencedAt is the version from which no one renews the lease, or zero.
+	FencedAt id.Version `cbor:"5,keyasint,omitempty"`
+}
+
+// Live returns the session that is not fenced, or nil.
+func (h *Host) Live() *Session {
+	if n := len(h.Sessions); n > 0 && h.Sessions[n-1].FencedAt == 0 {
+		return &h.Sessions[n-1]
+	}
+	return nil
+}
+
+// Slot is a small number that no other host of this Ledger value has, or has had.
+func (h *Host) Slot() int32 { return h.slot }
+
+// ChangedAt is the last version that changed the host's sessions or Cloned, or zero if none has since the ledger was loaded.
+func (h *Host) ChangedAt() id.Version { return h.changedAt }
+
+func (l *Ledger) changed(h *Host) {
+	h.changedAt = l.version
+	l.events.Hosts = append(l.events.Hosts, h.ID)
+}
+
+// Tenants returns the tenants that the host must hold, and the version at which the list last changed.
+func (h *Host) Tenants() ([]id.Tenant, id.Version) { return h.tenants, h.tenantsAt }
+
+func (h *Host) setTenant(t id.Tenant, held bool, at id.Version) {
+	if t == id.Fleet {
+		return
+	}
+	i, _ := slices.BinarySearch(h.tenants, t)
+	if h.tenantsAt = at; held {
+		h.tenants = slices.Insert(h.tenants, i, t)
+	} else {
+		h.tenants = slices.Delete(h.tenants, i, i+1)
+	}
+}
+
+// Host returns a host, or nil.
+func (l *Ledger) Host(h id.Host) *Host { return l.hosts[h] }
+
+// Hosts yields every host, in an order that differs between replicas.
+func (l *Ledger) Hosts() iter.Seq[*Host] {
+	return func(yield func(*Host) bool) {
+		for _, h := range l.slots {
+			if h != nil && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// Live reports whether the host has a session that is not fenced.
+func (l *Ledger) Live(h id.Host) bool { return l.hosts[h] != nil && l.hosts[h].Live() != nil }
+
+// AddHost enrols a host, or changes its rack.
+func (l *Ledger) AddHost(h id.Host, rack string) {
+	if l.hosts[h] == nil {
+		l.insert(&Host{ID: h})
+	}
+	l.hosts[h].Rack = rack
+	l.changed(l.hosts[h])
+}
+
+func (l *Ledger) insert(h *Host) {
+	h.slot = slot(len(l.slots))
+	l.slots = append(l.slots, h)
+	l.hosts[h.ID] = h
+	l.hold(l.windows[id.Fleet], h, +1)
+}
+
+// Why a host cannot be removed yet.
+var (
+	ErrHoldsTenants = errors.New("the host still has VMs, or their removal is not yet enforced")
+	ErrNeededSeat   = errors.New("the host is a witness that the panel cannot spare: try again in a few seconds, or stop the host and declare it off")
+	ErrAwaited      = errors.New("the host has not joined since the restore: start it, or stop it and declare it off")
+)
+
+// RemoveHost forgets a host that holds no tenant, and so can pass no packet.
+func (l *Ledger) RemoveHost(host id.Host) error {
+	h := l.hosts[host]
+	switch {
+	case h == nil:
+		return nil
+	case len(h.tenants) > 0:
+		return ErrHoldsTenants
+	case h.Awaited:
+		return ErrAwaited
+	case !l.spares(&l.panel, host) || !l.spares(&l.previous, host):
+		return ErrNeededSeat
+	}
+	l.hold(l.windows[id.Fleet], h, -1)
+	delete(l.hosts, host)
+	l.slots[h.slot] = nil
+	l.changed(h)
+	return nil
+}
+
+// DeclareOff takes the operator's word that a host is powered off:
+// its leases are lost at once, and as a witness it vouches for no one.
+func (l *Ledger) DeclareOff(host id.Host) {
+	h := l.hosts[host]
+	if h == nil {
+		return
+	}
+	h.Sessions, h.Superseded, h.Token, h.Cloned, h.Awaited, h.Off = nil, nil, 0, false, false, true
+	// A join that the host asked for before it was stopped must not bring it back.
+	h.Latest = id.Session(l.version)
+	l.markSeats(host, func(s *Seat) { s.Off = true })
+	l.changed(h)
+}
+
+// Shut fences a host that the operator has shut out, so that the witnesses stop vouching for it too.
+func (l *Ledger) Shut(host id.Host) {
+	if h := l.hosts[host]; h != nil {
+		// As in DeclareOff, a join that is on its way must fail.
+		if h.Latest = id.Session(l.version); h.Live() != nil {
+			h.Live().FencedAt = l.version
+		}
+		l.changed(h)
+	}
+}
+
+// join starts a session, unless another has begun since the agent asked.
+// A request that was held up could otherwise supersede the token of a later boot.
+func (l *Ledger) join(j *Join, out *Outcome) {
+	h := l.hosts[j.Host]
+	if h == nil || h.Latest != j.After {
+		return
+	}
+	l.changed(h)
+	if slices.Contains(h.Superseded, j.Token) {
+		h.Cloned = true
+		return
+	}
+	if h.Token != j.Token {
+		out.Rebooted = append(out.Rebooted, h.ID)
+	}
+	if h.Token != 0 && h.Token != j.Token {
+		h.Superseded = append(h.Superseded[max(0, len(h.Superseded)+1-supersededKept):], h.Token)
+	}
+	if s := h.Live(); s != nil {
+		s.FencedAt = l.version
+	}
+	for i := range h.Sessions {
+		// A filter that has left an address no longer speaks for whatever answers there.
+		if s := &h.Sessions[i]; s.Token == j.Token && s.Witness != j.Witness {
+			s.Witness = policy.Endpoint{}
+		}
+	}
+	if h.Tunnel != j.Tunnel && h.Tunnel != (policy.Endpoint{}) {
+		l.events.Fleet = true
+	}
+	h.Latest, h.Token, h.Tunnel, h.Off, h.Awaited = id.Session(l.version), j.Token, j.Tunnel, false, false
+	h.Sessions = append(h.Sessions, Session{ID: h.Latest, Token: j.Token, Lease: j.Lease, Witness: j.Witness})
+	l.markSeats(h.ID, func(s *Seat) { s.Off = s.Off && s.Addr != j.Witness })
+	out.Joined = append(out.Joined, h.ID)
+}
+
+func (l *Ledger) fence(ref SessionRef, out *Outcome) {
+	if h := l.hosts[ref.Host]; l.Live(ref.Host) && h.Live().ID == ref.Session {
+		h.Live().FencedAt = l.version
+		l.changed(h)
+		out.Fenced = append(out.Fenced, h.ID)
+	}
+}
+
+func (l *Ledger) lose(ref SessionRef, out *Outcome) {
+	h := l.hosts[ref.Host]
+	if h == nil {
+		return
+	}
+	i := slices.IndexFunc(h.Sessions, func(s Session) bool { return s.ID == ref.Session && s.FencedAt != 0 })
+	if i < 0 {
+		return
+	}
+	h.Sessions = slices.Delete(h.Sessions, i, i+1)
+	l.changed(h)
+	if len(h.Sessions) == 0 {
+		out.Lost = append(out.Lost, h.ID)
+	}
+}

@@ -1,0 +1,133 @@
+// Package rollout decides when a change is in force. It does no I/O and reads no clock.
+//
+// The Ledger is replicated: tenants' windows, hosts' sessions and the panel of
+// witnesses. Every replica has a Tracker, which hears what hosts acknowledge. The
+// leader's Coordinator turns that into Commands, which move floors, fence slow
+// hosts and write their leases off.
+package rollout
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Ledger is the replicated part of rollout. Its behaviour depends only on the calls made to it.
+type Ledger struct {
+	epoch   id.Epoch
+	secret  [32]byte
+	version id.Version
+	// held is set from a restore until no host can still enforce the epoch before it.
+	held bool
+
+	network   policy.Network
+	networkAt id.Version
+	// panel is the newest panel. Hosts may still know previous until the fleet's floor reaches panel.ID.
+	panel, previous Panel
+
+	hosts   map[id.Host]*Host
+	windows map[id.Tenant]*window // id.Fleet's is always there
+
+	// Derived, and local to this replica.
+	slots   []*Host // nil where a host was removed
+	rolling map[id.Tenant]*window
+	events  Events
+	early   []policy.Addr // only for mutant.EarlyReuse
+}
+
+// Events is what the latest command did that hosts must hear of. It is valid until the next command.
+type Events struct {
+	Edits []Edit
+	// Hosts lists those whose sessions or tunnel changed, or that were added or removed.
+	Hosts []id.Host
+	// Fleet says that every host should hear of this version at once.
+	Fleet bool
+}
+
+// Edit is a change of one tenant, a move of its floor, or both.
+type Edit struct {
+	Tenant id.Tenant
+	Ops    []byte // as policy.AppendChange writes them
+	Floor  id.Version
+	// Awaited says that a confirmation waits for the tenant's hosts to acknowledge this.
+	Awaited bool
+	// Gone says that the tenant has no facts left.
+	Gone bool
+}
+
+// NewLedger returns the ledger of a cluster that has applied no command.
+func NewLedger() *Ledger {
+	return &Ledger{
+		hosts:   map[id.Host]*Host{},
+		windows: map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
+		rolling: map[id.Tenant]*window{},
+	}
+}
+
+// Begin starts the first epoch. The witnesses' keys derive from the secret.
+func (l *Ledger) Begin(epoch id.Epoch, secret [32]byte) { l.epoch, l.secret = epoch, secret }
+
+// Restore starts a new epoch on a ledger read from a backup. Hosts may be ahead of
+// it, so no floor moves until each has joined again or is declared off, and a lease has passed.
+func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
+	l.epoch, l.version, l.held = epoch, max(l.version, atLeast), true
+	l.panel, l.previous = Panel{}, Panel{}
+	for _, h := range l.hosts {
+		h.Sessions, h.Superseded, h.Cloned, h.Awaited = nil, nil, false, true
+	}
+}
+
+// Next starts a command, and returns its version.
+func (l *Ledger) Next() id.Version {
+	l.version++
+	l.events = Events{Edits: l.events.Edits[:0], Hosts: l.events.Hosts[:0]}
+	return l.version
+}
+
+// Epoch names the present history of versions.
+func (l *Ledger) Epoch() id.Epoch { return l.epoch }
+
+// Version is that of the latest command.
+func (l *Ledger) Version() id.Version { return l.version }
+
+// Secret is what the witnesses' keys derive from.
+func (l *Ledger) Secret() [32]byte { return l.secret }
+
+// Held reports whether a restore still keeps changes from being confirmed and addresses from being handed out.
+func (l *Ledger) Held() bool { return l.held }
+
+// Events returns what the latest command did.
+func (l *Ledger) Events() *Events { return &l.events }
+
+// Network returns the pools and the controllers' addresses, and the version that last changed them.
+func (l *Ledger) Network() (policy.Network, id.Version) { return l.network, l.networkAt }
+
+// SetPools replaces the pools. A new pool takes its addresses away from the
+// outside, so none may be handed out until this version of id.Fleet is enforced.
+func (l *Ledger) SetPools(pools []policy.Prefix) {
+	l.network.Pools, l.networkAt = slices.Clone(pools), l.version
+	l.fleetBarrier()
+}
+
+// SetControllers replaces the controllers' addresses, which no VM may reach.
+func (l *Ledger) SetControllers(addrs []policy.Addr) {
+	l.network.Controllers, l.networkAt = slices.Clone(addrs), l.version
+	l.events.Fleet = true
+}
+
+// fleetBarrier makes this version one that every host must acknowledge.
+func (l *Ledger) fleetBarrier() {
+	l.events.Fleet = true
+	w := l.windows[id.Fleet]
+	if n := len(w.pending); n > 0 && w.pending[n-1].Version == l.version {
+		return
+	}
+	w.own()
+	w.pending = append(w.pending, pending{Version: l.version, Effect: policy.Effect{Revokes: true}})
+	l.rolling[id.Fleet] = w
+}
+
+// Tenants lists the tenants that have facts, in order.
+func (l *Ledger) Tenants() []id.Tenant { return slices.Sorted(maps.Keys(l.windows))[1:] }

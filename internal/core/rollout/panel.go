@@ -1,0 +1,78 @@
+package rollout
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// PanelSize is how many witnesses a fleet of at least that many hosts has.
+const PanelSize = 5
+
+// Panel is the hosts that extend leases when no controller answers.
+type Panel struct {
+	// ID is the version that named the panel, or zero if there is none.
+	ID    id.Version `cbor:"1,keyasint,omitempty"`
+	Seats []Seat     `cbor:"2,keyasint,omitempty"` // never modified in place
+}
+
+// Seat belongs to a host at one address. It outlasts a reboot, since two machines
+// cannot answer at one address, while a clone at another address never counts for it.
+type Seat struct {
+	Host id.Host         `cbor:"1,keyasint"`
+	Addr policy.Endpoint `cbor:"2,keyasint"`
+	// Off says that the operator has declared the host off, so nothing answers here.
+	Off bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Majority is how many of n witnesses must vouch for a lease.
+func Majority(n int) int { return n/2 + 1 }
+
+// blocked reports whether so many seats are off or refuse that the rest are no majority.
+func (p *Panel) blocked(refuses func(Seat) bool) bool {
+	rest := 0
+	for _, s := range p.Seats {
+		if !s.Off && !refuses(s) {
+			rest++
+		}
+	}
+	return rest < Majority(len(p.Seats))
+}
+
+// Has reports whether the host has a seat.
+func (p Panel) Has(h id.Host) bool {
+	return slices.ContainsFunc(p.Seats, func(s Seat) bool { return s.Host == h })
+}
+
+// Panel returns the newest panel.
+func (l *Ledger) Panel() Panel { return l.panel }
+
+// PreviousPanel returns the panel that hosts may still know while a change of panel is under way.
+func (l *Ledger) PreviousPanel() Panel { return l.previous }
+
+func (l *Ledger) panelChanging() bool { return l.Floor(id.Fleet) < l.panel.ID }
+
+// spares reports whether the panel could still acknowledge a fence without this host.
+func (l *Ledger) spares(p *Panel, host id.Host) bool {
+	return p.blocked(func(s Seat) bool { return s.Host != host && l.hosts[s.Host] != nil })
+}
+
+func (l *Ledger) markSeats(host id.Host, mark func(*Seat)) {
+	for _, p := range []*Panel{&l.panel, &l.previous} {
+		if i := slices.IndexFunc(p.Seats, func(s Seat) bool { return s.Host == host }); i >= 0 {
+			p.Seats = slices.Clone(p.Seats)
+			mark(&p.Seats[i])
+		}
+	}
+}
+
+// changePanel names a new panel, unless the one that it was planned against has gone or is still being rolled out.
+func (l *Ledger) changePanel(c *PanelChange) {
+	missing := slices.ContainsFunc(c.Seats, func(s Seat) bool { return !l.Live(s.Host) })
+	if c.Replaces != l.panel.ID || l.panelChanging() || missing {
+		return
+	}
+	l.previous, l.panel = l.panel, Panel{ID: l.version, Seats: c.Seats}
+	l.fleetBarrier()
+}

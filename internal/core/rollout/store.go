@@ -1,0 +1,132 @@
+package rollout
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+const storedFormat = 1
+
+type storedLedger struct {
+	Format    int            `cbor:"1,keyasint"`
+	Epoch     id.Epoch       `cbor:"2,keyasint"`
+	Secret    [32]byte       `cbor:"3,keyasint"`
+	Version   id.Version     `cbor:"4,keyasint"`
+	Held      bool           `cbor:"5,keyasint,omitempty"`
+	Network   policy.Network `cbor:"6,keyasint"`
+	NetworkAt id.Version     `cbor:"7,keyasint"`
+	Panel     Panel          `cbor:"8,keyasint"`
+	Previous  Panel          `cbor:"9,keyasint"`
+	Hosts     []Host         `cbor:"10,keyasint"`
+	Windows   []storedWindow `cbor:"11,keyasint"`
+}
+
+type storedWindow struct {
+	Tenant  id.Tenant  `cbor:"1,keyasint"`
+	Floor   id.Version `cbor:"2,keyasint"`
+	Facts   []byte     `cbor:"3,keyasint,omitempty"`
+	Pending []pending  `cbor:"4,keyasint,omitempty"`
+	table   *policy.Table
+}
+
+var storedDecoding = must(cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode())
+
+// must is for errors that only a mistake in this package can cause.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// Snapshot captures the ledger, and counts as a write to it. The function that it
+// returns encodes the capture, the same on every replica, and can run beside later commands.
+func (l *Ledger) Snapshot() func() []byte {
+	s := storedLedger{
+		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held,
+		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous,
+		Hosts: make([]Host, 0, len(l.hosts)), Windows: make([]storedWindow, 0, len(l.windows)),
+	}
+	for h := range l.Hosts() {
+		c := *h
+		c.Sessions, c.Superseded = slices.Clone(h.Sessions), slices.Clone(h.Superseded)
+		s.Hosts = append(s.Hosts, c)
+	}
+	for t, w := range l.windows {
+		w.shared = true
+		s.Windows = append(s.Windows, storedWindow{Tenant: t, Pending: w.pending, table: w.table})
+	}
+	return func() []byte {
+		slices.SortFunc(s.Hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
+		slices.SortFunc(s.Windows, func(a, b storedWindow) int { return cmp.Compare(a.Tenant, b.Tenant) })
+		size := 128 * len(s.Hosts) // a guess, so that the buffer seldom has to grow
+		for i := range s.Windows {
+			w := &s.Windows[i]
+			w.Floor, w.Facts = w.table.Floor(), w.table.Encode()
+			size += 32*(1+len(w.Pending)) + len(w.Facts)
+		}
+		out := bytes.NewBuffer(make([]byte, 0, size))
+		return must(out, cbor.MarshalToBuffer(&s, out)).Bytes()
+	}
+}
+
+// LoadLedger reads what Snapshot encoded.
+func LoadLedger(data []byte) (*Ledger, error) {
+	var s storedLedger
+	if err := storedDecoding.Unmarshal(data, &s); err != nil {
+		return nil, fmt.Errorf("reading the ledger: %w", err)
+	}
+	if s.Format != storedFormat {
+		return nil, fmt.Errorf("the ledger has format %d, and this release reads format %d", s.Format, storedFormat)
+	}
+	l := NewLedger()
+	l.epoch, l.secret, l.version, l.held = s.Epoch, s.Secret, s.Version, s.Held
+	l.network, l.networkAt, l.panel, l.previous = s.Network, s.NetworkAt, s.Panel, s.Previous
+	for i := range s.Hosts {
+		l.insert(&s.Hosts[i])
+	}
+	for _, w := range s.Windows {
+		if err := l.loadWindow(w); err != nil {
+			return nil, fmt.Errorf("reading the window of %s: %w", w.Tenant, err)
+		}
+	}
+	return l, nil
+}
+
+func (l *Ledger) loadWindow(s storedWindow) error {
+	table, err := policy.LoadTable(s.Facts, s.Floor)
+	if err != nil {
+		return err
+	}
+	w := l.windows[s.Tenant]
+	if w == nil {
+		w = newWindow(s.Tenant, nil)
+		l.windows[s.Tenant] = w
+	}
+	w.table, w.pending = table, s.Pending
+	for _, p := range w.pending {
+		w.edits += p.Edits
+		l.rolling[s.Tenant] = w
+	}
+	// Encode writes one PutVM for each form of a VM in the window.
+	var d policy.Decoder
+	for d.Reset(s.Facts); d.Next(); {
+		if d.Op.Kind != policy.PutVM {
+			continue
+		}
+		h := l.hosts[d.Op.VM.Host]
+		if h == nil {
+			return fmt.Errorf("%s is on %s, which is unknown", d.Op.VM.ID, d.Op.VM.Host)
+		}
+		l.hold(w, h, +1)
+	}
+	return nil
+}

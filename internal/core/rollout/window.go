@@ -1,0 +1,236 @@
+package rollout
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/mutant"
+)
+
+// WindowCap is how many edits a tenant may have unconfirmed before its grants are refused.
+// It is over ten times what the busiest tenant makes at peak while a dead host is waited out.
+const WindowCap = 200_000
+
+// window is one tenant's facts from its floor on, and its unconfirmed changes.
+type window struct {
+	tenant id.Tenant
+	table  *policy.Table
+	// pending is in the order of versions. Those that the floor has reached come first.
+	pending []pending
+	edits   int // the sum of pending's Edits
+	// shared says that a snapshot may be reading table and pending.
+	shared bool
+
+	// members are the slots of the hosts that have a VM of the tenant at any version of the window.
+	members []slot
+	holds   map[slot]hold
+}
+
+type hold struct {
+	index int // in members
+	forms int // forms of VMs in the window that are on this host
+	// before is the version before the host got the first of those VMs, or zero if the ledger was loaded since.
+	// It has none of them until it is past that version, so no barrier up to it waits for the host.
+	before id.Version
+}
+
+// pending is a change that is not yet confirmed.
+type pending struct {
+	Version id.Version    `cbor:"1,keyasint"`
+	Effect  policy.Effect `cbor:"2,keyasint"`
+	Edits   int           `cbor:"3,keyasint,omitempty"`
+	// FloorAt is the version of the command that moved the floor past this one, or zero.
+	// A grant is confirmed once the tenant's hosts have acknowledged it.
+	FloorAt id.Version `cbor:"4,keyasint,omitempty"`
+}
+
+func newWindow(t id.Tenant, table *policy.Table) *window {
+	return &window{tenant: t, table: table, holds: map[slot]hold{}}
+}
+
+// own must come before any write to table or pending.
+func (w *window) own() {
+	if w.shared {
+		w.table, w.pending, w.shared = w.table.Clone(), slices.Clone(w.pending), false
+	}
+}
+
+// reached is how many of the pending changes the floor has reached.
+func (w *window) reached() int {
+	n, _ := slices.BinarySearchFunc(w.pending, w.table.Floor()+1, byVersion)
+	return n
+}
+
+func byVersion(p pending, v id.Version) int { return cmp.Compare(p.Version, v) }
+
+func (w *window) find(v id.Version) *pending {
+	if i, ok := slices.BinarySearchFunc(w.pending, v, byVersion); ok {
+		return &w.pending[i]
+	}
+	return nil
+}
+
+// hold counts one more, or one fewer, form of a VM on the host.
+func (l *Ledger) hold(w *window, h *Host, delta int) {
+	held, was := w.holds[h.slot]
+	held.forms += delta
+	switch {
+	case !was:
+		held.index = len(w.members)
+		w.members = append(w.members, h.slot)
+		h.setTenant(w.tenant, true, l.version)
+	case held.forms == 0:
+		last := w.members[len(w.members)-1]
+		w.members[held.index] = last
+		moved := w.holds[last]
+		moved.index = held.index
+		w.holds[last] = moved
+		w.members = w.members[:len(w.members)-1]
+		delete(w.holds, h.slot)
+		h.setTenant(w.tenant, false, l.version)
+		return
+	}
+	w.holds[h.slot] = held
+}
+
+// Change makes a tenant's edits at the present version. Every host that they name must exist.
+func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
+	if len(ops) == 0 {
+		return
+	}
+	w := l.windows[t]
+	if w == nil {
+		w = newWindow(t, policy.NewTable())
+		l.windows[t] = w
+	}
+	w.own()
+	effect := w.table.Effect(ops)
+	for i := range ops {
+		op := &ops[i]
+		w.table.Apply(l.version, op)
+		if op.Kind == policy.PutVM {
+			h := l.hosts[op.VM.Host]
+			l.hold(w, h, +1)
+			if held := w.holds[h.slot]; held.forms == 1 {
+				held.before = l.version - 1
+				w.holds[h.slot] = held
+			}
+		}
+		if op.Kind == policy.DeleteVM && mutant.On(mutant.EarlyReuse) {
+			l.early = append(l.early, op.VM.Addr)
+		}
+	}
+	w.pending = append(w.pending, pending{Version: l.version, Effect: effect, Edits: len(ops)})
+	w.edits += len(ops)
+	l.rolling[t] = w
+	// With no revocation in the way, the floor moves with a grant. That ends no binding.
+	l.raise(w, 0)
+	l.events.Edits = append(l.events.Edits, Edit{
+		Tenant: t, Ops: policy.AppendChange(nil, l.version, ops...), Floor: w.table.Floor(), Awaited: true,
+	})
+}
+
+// raise moves the floor over grants, and over revocations up to cleared.
+// It returns the addresses that this frees, and whether it passed a grant.
+func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr, grant bool) {
+	floor := w.table.Floor()
+	for i := w.reached(); i < len(w.pending) && !l.held; i++ {
+		p := &w.pending[i]
+		if p.Effect.Revokes && p.Version > cleared {
+			break
+		}
+		p.FloorAt, floor, grant = l.version, p.Version, grant || p.Effect.Grants
+	}
+	w.table.Advance(floor, func(vm *policy.VM) {
+		l.hold(w, l.hosts[vm.Host], -1)
+		freed = append(freed, vm.Addr)
+	})
+	freed = slices.DeleteFunc(freed, w.table.Bound)
+	slices.Sort(freed)
+	return slices.Compact(freed), grant
+}
+
+// advance applies one tenant's part of a Command.
+func (l *Ledger) advance(a Advance, out *Outcome) {
+	w := l.rolling[a.Tenant]
+	if w == nil || l.held {
+		return
+	}
+	w.own()
+	before := w.table.Floor()
+	freed, grant := l.raise(w, a.Cleared)
+	if !mutant.On(mutant.EarlyReuse) {
+		out.Freed = append(out.Freed, freed...)
+	}
+	w.pending = slices.DeleteFunc(w.pending, func(p pending) bool {
+		done := p.FloorAt != 0 && (!p.Effect.Grants || p.FloorAt <= a.Opened)
+		if done {
+			w.edits -= p.Edits
+			out.Enforced = append(out.Enforced, Mark{a.Tenant, p.Version})
+		}
+		return done
+	})
+	if len(w.pending) == 0 {
+		delete(l.rolling, a.Tenant)
+	}
+	if a.Tenant == id.Fleet {
+		if w.table.Floor() >= l.panel.ID {
+			l.previous = Panel{}
+		}
+		return
+	}
+	gone := len(w.pending) == 0 && w.table.Empty()
+	if gone {
+		delete(l.windows, a.Tenant)
+	}
+	if gone || w.table.Floor() > before {
+		l.events.Edits = append(l.events.Edits, Edit{Tenant: a.Tenant, Floor: w.table.Floor(), Awaited: grant, Gone: gone})
+	}
+}
+
+var noFacts = policy.NewTable()
+
+// Table returns a tenant's window, which the caller must not modify.
+func (l *Ledger) Table(t id.Tenant) *policy.Table {
+	if w := l.windows[t]; w != nil {
+		return w.table
+	}
+	return noFacts
+}
+
+// Floor is the version at or below which every revocation of the tenant has cleared.
+func (l *Ledger) Floor(t id.Tenant) id.Version { return l.Table(t).Floor() }
+
+// Grants reports whether the edits would start any fact.
+func (l *Ledger) Grants(t id.Tenant, ops []policy.Op) bool { return l.Table(t).Effect(ops).Grants }
+
+// Full reports whether the tenant's window is at its cap, so that its grants must wait.
+func (l *Ledger) Full(t id.Tenant) bool {
+	w := l.windows[t]
+	return w != nil && w.edits >= WindowCap
+}
+
+// Enforced reports whether a version has been applied and, if it changed the tenant, is confirmed.
+// A revocation can be confirmed before a grant that came ahead of it.
+func (l *Ledger) Enforced(t id.Tenant, v id.Version) bool {
+	w := l.rolling[t]
+	return v <= l.version && (w == nil || w.find(v) == nil)
+}
+
+// Oldest returns the tenant's oldest unconfirmed change, or id.Forever if it has none.
+func (l *Ledger) Oldest(t id.Tenant) id.Version {
+	if w := l.rolling[t]; w != nil {
+		return w.pending[0].Version
+	}
+	return id.Forever
+}
+
+// Members returns the Slot of each host that holds the tenant. It is valid until the next command.
+func (l *Ledger) Members(t id.Tenant) []int32 {
+	if w := l.windows[t]; w != nil {
+		return w.members
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package rollout
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// world is a leader and hosts that acknowledge everything at once, unless they are silent.
+type world struct {
+	*Ledger
+	t           *testing.T
+	now         time.Time
+	tracker     *Tracker
+	coordinator *Coordinator
+	silent      map[id.Host]bool
+	loading     map[id.Host][]id.Tenant
+	seen        Outcome // all commands' outcomes so far
+}
+
+// newWorld has hosts 1 to n, two to a rack, joined and with a settled panel.
+func newWorld(t *testing.T, n id.Host) *world {
+	w := &world{Ledger: NewLedger(), t: t, now: time.Unix(1e9, 0), silent: map[id.Host]bool{}, loading: map[id.Host][]id.Tenant{}}
+	w.Begin(1, [32]byte{})
+	w.lead()
+	for h := id.Host(1); h <= n; h++ {
+		w.do(func() { w.AddHost(h, fmt.Sprint("rack", (h-1)/2)) })
+		w.join(h, id.Token(h))
+	}
+	w.run(5 * time.Second)
+	return w
+}
+
+// lead starts a leader that has heard nothing.
+func (w *world) lead() {
+	w.tracker = NewTracker(w.now, w.Ledger, DefaultTiming)
+	w.coordinator = NewCoordinator(w.tracker)
+}
+
+func (w *world) do(command func()) id.Version {
+	v := w.Next()
+	command()
+	w.tracker.Applied(w.now)
+	return v
+}
+
+func (w *world) apply(c *Command) {
+	w.do(func() {
+		out := w.Apply(c)
+		w.seen.Freed, w.seen.Fenced = append(w.seen.Freed, out.Freed...), append(w.seen.Fenced, out.Fenced...)
+	})
+}
+
+func joinOf(h id.Host, token id.Token, after id.Session) *Command {
+	at := policy.Endpoint{Addr: policy.Addr(h), Port: 1}
+	return &Command{Join: &Join{Host: h, Token: token, After: after, Lease: DefaultTiming.Lease, Tunnel: at, Witness: at}}
+}
+
+func (w *world) join(h id.Host, token id.Token) { w.apply(joinOf(h, token, w.Host(h).Latest)) }
+
+func (w *world) change(t id.Tenant, ops ...policy.Op) id.Version {
+	return w.do(func() { w.Change(t, ops) })
+}
+
+// place gives the tenant a VM on each host, at address 1000 times the tenant plus the host.
+func (w *world) place(t id.Tenant, hosts ...id.Host) {
+	for _, h := range hosts {
+		a := policy.Addr(t)*1000 + policy.Addr(h)
+		w.change(t, policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: id.VM(a), Addr: a, Host: h}})
+	}
+	w.run(step * 2)
+}
+
+func (w *world) rule(t id.Tenant, kind policy.OpKind) id.Version {
+	return w.change(t, policy.Op{Kind: kind, Group: 1, Rule: policy.Rule{Direction: policy.Ingress}})
+}
+
+const step = 10 * time.Millisecond
+
+func (w *world) run(d time.Duration) {
+	for end := w.now.Add(d); w.now.Before(end); {
+		w.now = w.now.Add(step)
+		for h := range w.Hosts() {
+			if !w.silent[h.ID] {
+				w.tracker.Hear(w.now, &Ack{Host: h.ID, Token: h.Token, Head: w.Version(), Loading: w.loading[h.ID]})
+			}
+		}
+		w.tracker.Tick(w.now)
+		if c := w.coordinator.Plan(w.now); c != nil {
+			w.apply(c)
+		}
+	}
+}
+
+// enforcedAfter runs until the change is confirmed, and fails unless that takes from least to most.
+func (w *world) enforcedAfter(t id.Tenant, v id.Version, least, most time.Duration) {
+	w.t.Helper()
+	start := w.now
+	for !w.Enforced(t, v) && w.now.Sub(start) <= most {
+		w.run(step)
+	}
+	if took := w.now.Sub(start); took < least || took > most {
+		w.t.Fatalf("version %d: enforced is %v after %v, want true after %v to %v", v, w.Enforced(t, v), took, least, most)
+	}
+}
+
+func (w *world) stillPending(t id.Tenant, v id.Version, after time.Duration) {
+	w.t.Helper()
+	if w.run(after); w.Enforced(t, v) {
+		w.t.Fatalf("version %d was confirmed within %v", v, after)
+	}
+}
+
+func (w *world) witnesses() []id.Host {
+	var list []id.Host
+	for _, s := range w.Panel().Seats {
+		list = append(list, s.Host)
+	}
+	slices.Sort(list)
+	return list
+}
+
+// failOver goes on from a snapshot, as a replica that has only just caught up would.
+func (w *world) failOver() {
+	w.t.Helper()
+	saved := w.Snapshot()()
+	l, err := LoadLedger(saved)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	if !bytes.Equal(l.Snapshot()(), saved) {
+		w.t.Fatal("a loaded ledger saves differently")
+	}
+	w.Ledger = l
+	w.lead()
+}
