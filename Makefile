@@ -8,16 +8,16 @@ build:
 
 test:
 	go test -race ./...
-	@go test -race -run '^$$' -v ./internal/vm/netns | grep SKIPPED || true
+	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.
 test-qemu: build bin/guest.qcow2
 	PALISADE_TEST_GUEST=$(CURDIR)/bin/guest.qcow2 PALISADE_TEST_PROGRAM=$(CURDIR)/bin/palisade PALISADE_REQUIRE_KERNEL_TESTS=1 \
-		go test -count 1 -timeout 20m -v -exec 'unshare --pid --mount-proc --kill-child' ./internal/vm/qemu
+		go test -count 1 -timeout 20m -v -exec 'unshare --pid --mount-proc --kill-child' ./internal/host/vm/qemu
 
-bin/guest.qcow2: $(wildcard internal/vm/qemu/testdata/*.sh)
-	internal/vm/qemu/testdata/build-guest.sh $@
+bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)
+	internal/host/vm/qemu/testdata/build-guest.sh $@
 
 # Passes only if the checks catch each deliberately broken variant of the product.
 mutants:

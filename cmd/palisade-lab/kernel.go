@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/lab/bench"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
-	"github.com/palisade-cloud/palisade/internal/namespace"
 )
 
 func (f *benchFlags) registerKernel(cmd *cobra.Command) {

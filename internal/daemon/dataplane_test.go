@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/vm/qemu"
+	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
 )
 
 func TestAHostKeepsItsKindWhileItHasVMs(t *testing.T) {

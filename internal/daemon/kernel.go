@@ -17,12 +17,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/filter/nftables"
+	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/netns"
 	"github.com/palisade-cloud/palisade/internal/local"
-	"github.com/palisade-cloud/palisade/internal/namespace"
 	"github.com/palisade-cloud/palisade/internal/node"
-	"github.com/palisade-cloud/palisade/internal/vm"
-	"github.com/palisade-cloud/palisade/internal/vm/netns"
 )
 
 const vmNamespaceName = "vm-namespace"

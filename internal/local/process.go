@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
 

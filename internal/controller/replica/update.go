@@ -5,7 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/core/witness"
-	"github.com/palisade-cloud/palisade/internal/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm"
 )
 
 // keptEdits is the largest buffer that a link keeps between updates.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/agent"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/agent"
 )
 
 // link is an agent's connection in whole messages. It notes the grants of

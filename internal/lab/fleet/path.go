@@ -3,10 +3,10 @@ package fleet
 import (
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/filter"
-	"github.com/palisade-cloud/palisade/internal/filter/userspace"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
+	"github.com/palisade-cloud/palisade/internal/host/vm"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
-	"github.com/palisade-cloud/palisade/internal/vm"
 )
 
 // A dataPath is a host's filter, of either kind, from power-on to power-off.

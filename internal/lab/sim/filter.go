@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/filter"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
 // A process is also its agent's filter.Filter, so that a fault can strike just before or just after any call.

@@ -1,0 +1,43 @@
+package agent
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/vm"
+)
+
+// leaseGate keeps a host that has just booted from using a lease until its VMs have
+// their ports. With a lease it counts as healthy, and must lose none of their packets.
+//
+// To extend a lease late is always safe, so the Core need not know.
+type leaseGate struct {
+	filter.Filter
+	shut bool
+	held []filter.Ticket
+}
+
+// newLeaseGate shuts the gate only if that can stop no traffic: no lease is in force, and no VM runs.
+func newLeaseGate(f filter.Filter, driver vm.Driver) (*leaseGate, error) {
+	s, err := f.State()
+	runs := slices.ContainsFunc(driver.List(), func(s vm.Status) bool { return s.Phase == vm.Running })
+	return &leaseGate{Filter: f, shut: s.Head == 0 && !runs}, err
+}
+
+// Extend implements filter.Filter.
+func (g *leaseGate) Extend(t filter.Ticket) error {
+	if g.shut {
+		g.held = append(g.held, t)
+		return nil
+	}
+	return g.Filter.Extend(t)
+}
+
+func (g *leaseGate) open() (err error) {
+	for _, t := range g.held {
+		err = errors.Join(err, g.Filter.Extend(t))
+	}
+	g.shut, g.held = false, nil
+	return err
+}

@@ -1,0 +1,130 @@
+// Package filtertest is the conformance suite that every filter passes. It
+// drives filters through filter.Filter, as an agent would, and judges them by
+// real packets alone.
+package filtertest
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+)
+
+// The addresses that the suite uses.
+var (
+	// Pool holds the VMs' addresses.
+	Pool = policy.PrefixFrom(netip.MustParsePrefix("10.77.0.0/16"))
+	// Outside holds the addresses beyond the fleet, and a controller's. Every host has a route to it.
+	Outside = policy.PrefixFrom(netip.MustParsePrefix("203.0.113.0/24"))
+)
+
+// Deliver takes an IPv4 packet, or any other frame's payload. It may be called
+// from any goroutine, and does not keep the bytes.
+type Deliver func(packet []byte)
+
+// NewNetwork makes an empty network that lasts as long as the test. It gives
+// outside every packet that a host sends on to Outside and, if it can, every
+// packet that a VM gets through to a host itself.
+type NewNetwork func(t *testing.T, outside Deliver) Network
+
+// Network joins hosts.
+type Network interface {
+	// AddHost starts a host whose filter has no policy and no lease.
+	AddHost(id.Host) Host
+	// Settle returns once the packets sent so far have been judged at both ends.
+	Settle()
+	// Sleep lets at least d pass on the hosts' clocks.
+	Sleep(d time.Duration)
+}
+
+// Host is a filter and the machine around it.
+type Host interface {
+	filter.Filter
+	// Tunnel is where other hosts reach this one.
+	Tunnel() policy.Endpoint
+	// Plug connects a VM. The policy may not know it yet, or ever.
+	Plug(tenant id.Tenant, vm id.VM, addr policy.Addr, deliver Deliver) Port
+	// FromOutside has an IPv4 packet arrive untunnelled, as if routed to the host.
+	FromOutside(packet []byte)
+	// Wipe takes the filter's tables and tracked flows away without telling it. Ports stay plugged.
+	Wipe()
+}
+
+// Port is a VM's end of its connection to the filter.
+type Port interface {
+	// Send sends an IP packet as it is, of either version, as the VM would to its gateway.
+	Send(packet []byte)
+	Close()
+}
+
+// LinkPort is a Port with a link layer, which a VM could try to forge.
+type LinkPort interface {
+	Port
+	// SendFrame sends to the gateway's MAC address, or to all for ARP, from any address.
+	SendFrame(from [6]byte, etherType uint16, payload []byte)
+}
+
+// Run runs the suite, each case on a network of its own.
+func Run(t *testing.T, newNetwork NewNetwork) {
+	for _, c := range []struct {
+		name string
+		run  func(*world)
+	}{
+		{"AllowedFlowsPassBothWays", allowedFlowsPassBothWays},
+		{"BothEndsNeedARule", bothEndsNeedARule},
+		{"RepliesNeedTheirFlow", repliesNeedTheirFlow},
+		{"RevocationCutsOpenFlows", revocationCutsOpenFlows},
+		{"ResponderJudgesTheWholeFlow", responderJudgesTheWholeFlow},
+		{"ResponderSeesTheInitiatorsGroups", responderSeesTheInitiatorsGroups},
+		{"RefusedFlowHasNoReplies", refusedFlowHasNoReplies},
+		{"StraySegmentsSpoilNoCall", straySegmentsSpoilNoCall},
+		{"CallOverrulesAnAdmittedStray", callOverrulesAnAdmittedStray},
+		{"StraySegmentsSpoilNoCallFromOutside", straySegmentsSpoilNoCallFromOutside},
+		{"FlowSurvivesAWipeOfEitherHost", flowSurvivesAWipe},
+		{"LostAnswerReversesNoFlow", lostAnswerReversesNoFlow},
+		{"EarlyAnswerReversesNoFlow", earlyAnswerReversesNoFlow},
+		{"ForgottenInitiatorKeepsItsDirection", forgottenInitiatorKeepsItsDirection},
+		{"DisputedFlowNeedsARule", disputedFlowNeedsARule},
+		{"DisputedFlowIsJudgedWhole", disputedFlowIsJudgedWhole},
+		{"CalledFlowNeverTurnsBack", calledFlowNeverTurnsBack},
+		{"FloodOfCallsSavesNoFlowFromARevocation", floodOfCallsSavesNoFlowFromARevocation},
+		{"CallSettlesADispute", callSettlesADispute},
+		{"NeighboursKeepTheirDirection", neighboursKeepTheirDirection},
+		{"FloodSparesNeighbours", floodSparesNeighbours},
+		{"RelatedICMP", relatedICMP},
+		{"OnlyAFlowsEndsReportErrors", onlyAFlowsEndsReportErrors},
+		{"Fragments", fragments},
+
+		{"GrantWaitsForTheFloor", grantWaitsForTheFloor},
+		{"RegrantWaitsForTheFloor", regrantWaitsForTheFloor},
+		{"MoveWaitsForTheFloor", moveWaitsForTheFloor},
+		{"SwapsUnderTraffic", swapsUnderTraffic},
+		{"NeighbourChurnDropsNothing", neighbourChurnDropsNothing},
+		{"RandomWindows", randomWindows},
+
+		{"NothingPassesWithoutALease", nothingPassesWithoutALease},
+		{"LeaseCountsFromArm", leaseCountsFromArm},
+		{"ExtendNeverShortens", extendNeverShortens},
+		{"WipeStartsANewLife", wipeStartsANewLife},
+		{"ResetKeepsLeaseAndFlows", resetKeepsLeaseAndFlows},
+		{"UpdatesOutOfOrderAreRefused", updatesOutOfOrderAreRefused},
+
+		{"TheWall", theWall},
+		{"StaleHostCannotReachTheNextOwner", staleHostCannotReachTheNextOwner},
+		{"NextOwnerInheritsNoFlow", nextOwnerInheritsNoFlow},
+		{"UnknownVMIsClosed", unknownVMIsClosed},
+		{"Spoofing", spoofing},
+		{"HostsAreOutOfReach", hostsAreOutOfReach},
+		{"OutsideAddresses", outsideAddresses},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, newNetwork)
+			c.run(w)
+			w.checkForbidden()
+		})
+	}
+}

@@ -1,0 +1,138 @@
+package filtertest
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+)
+
+const shortLease = 300 * time.Millisecond
+
+func nothingPassesWithoutALease(w *world) {
+	a, b := w.pair(w.h2)
+	local := w.boot(red, w.h1, servers)
+	w.enforce(red, add(servers, allIngress), add(clients, allIngress))
+	w.restart(w.h1)
+	ticket := w.arm(w.h1, longLease)
+	w.refused(a, b, https)
+	w.refused(b, a, https)
+	w.refused(a, local, https)
+	w.refused(a, outsider(w.h1, stranger), https)
+	w.refused(outsider(w.h1, stranger), a, https)
+
+	w.net.Settle()
+	w.must(w.h1.Extend(ticket))
+	w.open(a, b, https)
+	w.open(a, local, https)
+}
+
+// An agent that is paused between asking for a lease and using the answer gains no time.
+func leaseCountsFromArm(w *world) {
+	a, b := w.pair(w.h2)
+	w.allowServices()
+	w.restart(w.h1)
+	late := w.arm(w.h1, shortLease)
+	w.net.Sleep(shortLease)
+	w.must(w.h1.Extend(late))
+	w.refused(a, b, https)
+	w.net.Settle()
+
+	slow := w.arm(w.h1, shortLease)
+	w.net.Sleep(shortLease / 2)
+	w.must(w.h1.Extend(slow))
+	// These may pass or not, as the machine is quick or slow. If they do, the flow is an open one.
+	f := w.flow(a, b, dns)
+	f.out.send()
+	w.net.Settle()
+	f.back.send()
+	w.net.Sleep(shortLease / 2)
+	f.dropped()
+	w.refused(a, b, https)
+}
+
+func extendNeverShortens(w *world) {
+	a, b := w.pair(w.h2)
+	w.allowServices()
+	w.restart(w.h1)
+	long, short := w.arm(w.h1, longLease), w.arm(w.h1, shortLease)
+	w.must(w.h1.Extend(long))
+	w.must(w.h1.Extend(short))
+	w.net.Sleep(shortLease)
+	w.open(a, b, https)
+}
+
+func wipeStartsANewLife(w *world) {
+	a, b := w.pair(w.h2)
+	local := w.boot(red, w.h1, servers)
+	w.allowServices()
+	flows := append(w.openAll(a, b), w.openAll(a, local)...)
+	w.must(w.h1.Remember([]byte("memo")))
+	before, ticket := w.state(w.h1), w.arm(w.h1, longLease)
+	allDropped := func() {
+		for _, f := range flows {
+			f.dropped()
+		}
+		w.refused(b, a, ssh)
+		w.refused(a, outsider(w.h1, stranger), https)
+		w.net.Settle()
+	}
+
+	w.h1.Wipe()
+	allDropped()
+	if s := w.state(w.h1); s.Token == before.Token || s.Token == 0 || s.Head != 0 || s.Epoch != 0 || len(s.Memo) != 0 {
+		w.t.Errorf("the state after a wipe is %+v, and was %+v", s, before)
+	}
+	w.reset(w.h1)
+	w.arm(w.h1, longLease)
+	w.must(w.h1.Extend(ticket))
+	allDropped()
+
+	w.lease(w.h1, longLease)
+	w.openAll(a, b)
+}
+
+func resetKeepsLeaseAndFlows(w *world) {
+	a, b := w.pair(w.h2)
+	w.allowServices()
+	kept, cut := w.open(a, b, dns), w.open(a, b, https)
+	memo := bytes.Repeat([]byte{0, 0xff, '"', '\n'}, filter.MaxMemo/4)
+	w.must(w.h1.Remember(memo))
+	token := w.state(w.h1).Token
+
+	w.change(red, remove(servers, from(clients, https)))
+	w.reset(w.h1)
+	w.reset(w.h2)
+	kept.back.passes()
+	cut.dropped()
+	if s := w.state(w.h1); s.Token != token || s.Epoch != epoch || s.Head != w.head() || !bytes.Equal(s.Memo, memo) {
+		w.t.Errorf("the state after a reset is %+v", s)
+	}
+}
+
+func updatesOutOfOrderAreRefused(w *world) {
+	a, b := w.pair(w.h1)
+	w.enforce(red, add(servers, from(clients, ssh)))
+	stale := w.snapshot(w.head())
+	w.enforce(red, remove(servers, from(clients, ssh)), add(servers, from(clients, https)))
+	head := w.head()
+	grant := []policy.Edit{{Tenant: red, Floor: head + 2, Ops: policy.AppendChange(nil, head+2, add(servers, allIngress))}}
+	for name, u := range map[string]*policy.Update{
+		"after a gap":       {Epoch: epoch, From: head + 1, To: head + 2, Edits: grant},
+		"from the past":     {Epoch: epoch, From: head - 1, To: head + 2, Edits: grant},
+		"of another epoch":  {Epoch: epoch + 1, From: head, To: head + 2, Edits: grant},
+		"an older snapshot": stale,
+	} {
+		if err := w.h1.Apply(u); !errors.Is(err, policy.ErrOutOfOrder) {
+			w.t.Errorf("an update %s gave %v", name, err)
+		}
+		if got := w.state(w.h1).Head; got != head {
+			w.t.Errorf("an update %s moved the head from %d to %d", name, head, got)
+		}
+		w.refused(a, b, ssh)
+		w.open(a, b, https)
+		w.reset(w.h1)
+	}
+}

@@ -1,0 +1,126 @@
+// Package userspace is a packet filter that needs no root. VMs plug into it
+// through ports that carry bare IPv4 packets, so they have no link layer to
+// forge, and it tunnels between hosts as VXLAN over a UDP socket.
+//
+// Core holds all the logic. It does no I/O, starts no goroutine and has no
+// timer: state expires when it is next looked at. Serve adds the socket.
+package userspace
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+)
+
+// Config connects a Core to its surroundings. Send, Uplink and Observe are
+// called with no lock held, so they may send packets themselves. They must not
+// keep the bytes that they are given.
+type Config struct {
+	Host id.Host
+	// Token must be random and not zero. A Core has one life.
+	Token id.Token
+	// Now must count the time that the machine spends suspended, and never step.
+	Now func() time.Time
+	// Send carries a datagram to another host's Receive.
+	Send func(to netip.AddrPort, datagram []byte)
+	// Uplink takes allowed packets for addresses outside the pools. If it is nil they are dropped.
+	Uplink func(packet []byte)
+	// Observe, unless it is nil, is told of every packet that is dropped.
+	Observe func(Drop)
+}
+
+// Core is the filter of one host. It is safe for concurrent use.
+type Core struct {
+	cfg   Config
+	birth time.Time
+
+	// mu is held from a packet's lease check to its verdict, and over a whole update.
+	mu       sync.Mutex
+	set      policy.Set
+	memo     []byte
+	deadline instant // of the lease in force; never goes down
+	armed    []armedLease
+	tickets  uint64
+	ports    map[id.VM]*Port
+}
+
+var _ filter.Filter = (*Core)(nil)
+
+// instant is the time since a Core's birth.
+type instant = time.Duration
+
+type armedLease struct {
+	ticket   filter.Ticket
+	deadline instant
+}
+
+// NewCore returns a filter with no policy and no lease, which passes nothing.
+func NewCore(cfg Config) *Core {
+	return &Core{cfg: cfg, birth: cfg.Now(), ports: map[id.VM]*Port{}}
+}
+
+func (c *Core) now() instant { return c.cfg.Now().Sub(c.birth) }
+
+// State implements filter.Filter.
+func (c *Core) State() (filter.State, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return filter.State{Token: c.cfg.Token, Epoch: c.set.Epoch, Head: c.set.Head, Memo: bytes.Clone(c.memo)}, nil
+}
+
+// Apply implements filter.Filter.
+func (c *Core) Apply(u *policy.Update) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.set.Apply(u)
+}
+
+// Remember implements filter.Filter.
+func (c *Core) Remember(memo []byte) error {
+	if len(memo) > filter.MaxMemo {
+		return fmt.Errorf("a memo of %d bytes is over the limit of %d", len(memo), filter.MaxMemo)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.memo = append(c.memo[:0], memo...)
+	return nil
+}
+
+// Arm implements filter.Filter.
+func (c *Core) Arm(length time.Duration) (filter.Ticket, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.now()
+	c.armed = slices.DeleteFunc(c.armed, func(a armedLease) bool { return a.deadline <= max(now, c.deadline) })
+	c.tickets++
+	// The token sets the tickets of two lives apart.
+	ticket := filter.Ticket(uint64(c.cfg.Token)<<32 ^ uint64(c.cfg.Token) + c.tickets)
+	c.armed = append(c.armed, armedLease{ticket, now + length})
+	return ticket, nil
+}
+
+// Extend implements filter.Filter.
+func (c *Core) Extend(t filter.Ticket) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, a := range c.armed {
+		if a.ticket == t {
+			c.deadline = max(c.deadline, a.deadline)
+		}
+	}
+	return nil
+}
+
+// LeaseLeft is how much longer packets pass if nothing extends the lease. It is zero once they do not.
+func (c *Core) LeaseLeft() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(0, c.deadline-c.now())
+}

@@ -1,0 +1,152 @@
+package netns
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
+	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
+)
+
+const guestArg = "be-a-vm"
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 2 && os.Args[1] == guestArg {
+		ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
+		err := Main(ctx)
+		if stop(); err != nil {
+			fmt.Println(err)
+			os.Exit(1)
+		}
+		return
+	}
+	namespacetest.Main(m)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t *testing.T, dir string) *Driver {
+	self, err := os.Executable()
+	must(t, err)
+	d, err := Open(Config{Dir: dir, Command: []string{self, guestArg}})
+	must(t, err)
+	return d
+}
+
+func TestConformance(t *testing.T) {
+	d := open(t, t.TempDir())
+	vmtest.Run(t, vmtest.Harness{
+		Driver: d,
+		Crash: func(v id.VM) {
+			pid, err := PID(d.Dir, v)
+			must(t, err)
+			must(t, unix.Kill(pid, unix.SIGKILL))
+		},
+		Reopen: func() vm.Driver {
+			must(t, d.Close())
+			d = open(t, d.Dir)
+			return d
+		},
+	})
+}
+
+func TestStartSaysWhyItFailed(t *testing.T) {
+	d := open(t, t.TempDir())
+	d.Command = []string{"/bin/sh", "-c", "read order; echo out of order; exit 3"}
+	if err := d.Start(t.Context(), vm.Spec{ID: 1, Addr: 0x0a000001}); err == nil || !strings.Contains(err.Error(), "out of order") {
+		t.Errorf("got %v", err)
+	}
+	if list := d.List(); len(list) != 0 {
+		t.Errorf("the driver lists %v", list)
+	}
+}
+
+func TestProgramsEndWithTheirVM(t *testing.T) {
+	d := open(t, t.TempDir())
+	must(t, d.Start(t.Context(), vm.Spec{ID: 2, Addr: 0x0a000002, Name: "web"}))
+	pid, err := PID(d.Dir, 2)
+	must(t, err)
+	line := Enter(pid, "sh", "-c", "uname -n; exec sleep 600")
+	program := exec.Command(line[0], line[1:]...)
+	out, err := program.StdoutPipe()
+	must(t, err)
+	must(t, program.Start())
+	var name string
+	if _, err := fmt.Fscanln(out, &name); err != nil || name != "web" {
+		t.Errorf("the VM is called %q: %v", name, err)
+	}
+	must(t, d.Destroy(t.Context(), 2))
+	if program.Wait() == nil {
+		t.Error("the program ended by itself")
+	}
+}
+
+func TestVMsDoNotHoldUpAShutdown(t *testing.T) {
+	d := open(t, t.TempDir())
+	must(t, d.Start(t.Context(), vm.Spec{ID: 4, Addr: 0x0a000004}))
+	pid, err := PID(d.Dir, 4)
+	must(t, err)
+	must(t, unix.Kill(pid, unix.SIGTERM))
+	for start := time.Now(); err == nil; time.Sleep(50 * time.Millisecond) {
+		if _, err = PID(d.Dir, 4); time.Since(start) > 30*time.Second {
+			t.Fatal("the VM runs on")
+		}
+	}
+	must(t, d.Destroy(t.Context(), 4))
+}
+
+func TestVMsDoNotInheritTheAgentsOOMScore(t *testing.T) {
+	// Lowering it, as the agent's unit does, takes a privilege. Raising it shows the same.
+	const own = "/proc/self/oom_score_adj"
+	before, err := os.ReadFile(own)
+	must(t, err)
+	if os.WriteFile(own, []byte("0"), 0) != nil {
+		t.Skip("this process may not have a score of 0")
+	}
+	must(t, os.WriteFile(own, []byte("1"), 0))
+	defer func() { must(t, os.WriteFile(own, before, 0)) }()
+	d := open(t, t.TempDir())
+	must(t, d.Start(t.Context(), vm.Spec{ID: 5, Addr: 0x0a000005}))
+	pid, err := PID(d.Dir, 5)
+	must(t, err)
+	if score, err := os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid)); string(score) != "0\n" {
+		t.Errorf("the VM's score is %q: %v", score, err)
+	}
+	must(t, d.Destroy(t.Context(), 5))
+}
+
+func TestVMsEndWithTheirHost(t *testing.T) {
+	host, err := namespace.New()
+	must(t, err)
+	var d *Driver
+	dir := t.TempDir()
+	must(t, host.Do(func() error { d = open(t, dir); return nil }))
+	must(t, d.Start(t.Context(), vm.Spec{ID: 3, Addr: 0x0a000003}))
+	must(t, d.Close())
+	must(t, host.Close())
+	for start := time.Now(); err == nil; time.Sleep(50 * time.Millisecond) {
+		if _, err = PID(dir, 3); time.Since(start) > time.Minute {
+			t.Fatal("the VM runs on")
+		}
+	}
+	// After a reboot it is to be started again, so it must not be listed as crashed.
+	if list := open(t, dir).List(); len(list) != 0 {
+		t.Errorf("the next life lists %v", list)
+	}
+}

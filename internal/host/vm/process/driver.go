@@ -1,0 +1,136 @@
+// Package process runs each VM as a child process behind the userspace filter.
+// It needs no root. The VMs and the filter end with the agent.
+package process
+
+import (
+	"context"
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
+	"github.com/palisade-cloud/palisade/internal/host/vm"
+)
+
+// Config describes a host.
+type Config struct {
+	Host id.Host
+	// Tunnel is bound to the host's tunnel address. The driver closes it.
+	Tunnel userspace.Conn
+	// Command starts a program that calls Main.
+	Command []string
+}
+
+// Driver implements vm.Driver.
+type Driver struct {
+	command []string
+	filter  *userspace.Filter
+	drops   *dropLog
+
+	mu  sync.Mutex
+	vms map[id.VM]*entry
+}
+
+var _ vm.Driver = (*Driver)(nil)
+
+type entry struct {
+	*machine
+	boot    uint32
+	stopped bool // it was asked to end
+}
+
+// Open starts the host's filter, with no VM behind it.
+func Open(cfg Config) *Driver {
+	d := &Driver{command: cfg.Command, drops: newDropLog(), vms: map[id.VM]*entry{}}
+	d.filter = userspace.Serve(cfg.Tunnel, userspace.Config{Host: cfg.Host, Observe: d.drops.note})
+	return d
+}
+
+// Filter returns the filter that the VMs are plugged into.
+func (d *Driver) Filter() *userspace.Filter { return d.filter }
+
+// List implements vm.Driver.
+func (d *Driver) List() []vm.Status {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	list := make([]vm.Status, 0, len(d.vms))
+	for vmID, e := range d.vms {
+		s := vm.Status{ID: vmID, Boot: e.boot}
+		switch {
+		case e.running():
+			s.Phase = vm.Running
+		case e.stopped:
+			s.Phase = vm.Stopped
+		default:
+			s.Phase, s.Reason = vm.Crashed, "its process ended: "+e.cmd.ProcessState.String()
+		}
+		list = append(list, s)
+	}
+	return list
+}
+
+// Start implements vm.Driver.
+func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
+	m, err := boot(ctx, d.command, d.filter.Core, spec)
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.vms[spec.ID] = &entry{machine: m, boot: spec.Boot}
+	return nil
+}
+
+// Stop implements vm.Driver.
+func (d *Driver) Stop(_ context.Context, vmID id.VM) error {
+	d.mu.Lock()
+	e := d.vms[vmID]
+	if e != nil {
+		e.stopped = true
+	}
+	d.mu.Unlock()
+	if e != nil {
+		e.kill()
+	}
+	return nil
+}
+
+// Destroy implements vm.Driver.
+func (d *Driver) Destroy(ctx context.Context, vmID id.VM) error {
+	err := d.Stop(ctx, vmID)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.vms, vmID)
+	return err
+}
+
+// Call implements vm.Driver.
+func (d *Driver) Call(ctx context.Context, call vm.Call) (vm.Answer, error) {
+	d.mu.Lock()
+	e := d.vms[call.VM]
+	d.mu.Unlock()
+	if e != nil && call.Console {
+		return vm.Answer{Console: e.console.bytes()}, nil
+	}
+	var answer vm.Answer
+	tag := call.Trace
+	if call.Probe != nil {
+		tag = call.Probe.Tag
+	}
+	if e != nil && e.running() {
+		if err := e.call(ctx, "Guest.Call", call, &answer); err != nil {
+			return vm.Answer{}, err
+		}
+	} else if call.Trace == 0 { // the host can trace what was sent to a VM that is off
+		return vm.Answer{}, vm.ErrNotRunning
+	}
+	answer.Drops = d.drops.of(call.VM, tag)
+	return answer, nil
+}
+
+// Close ends every VM and the filter.
+func (d *Driver) Close() error {
+	for _, s := range d.List() {
+		_ = d.Destroy(context.Background(), s.ID) // cannot fail
+	}
+	return d.filter.Close()
+}

@@ -1,0 +1,123 @@
+package qemu
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+
+	"github.com/google/renameio/v2"
+	"github.com/kdomanski/iso9660"
+
+	"github.com/palisade-cloud/palisade/internal/host/vm"
+)
+
+// maxDisk bounds the size of the disk that an image describes.
+const maxDisk = 2 << 40
+
+// imageFormat is what an image's first bytes say. Whatever is not qcow2 is a raw disk.
+type imageFormat struct {
+	qcow2 bool
+	size  uint64 // as the guest sees it
+}
+
+// qcow2Header is the start of a qcow2 file. Version 2 ends before IncompatibleFeatures.
+type qcow2Header struct {
+	Magic                [4]byte
+	Version              uint32
+	BackingFileOffset    uint64
+	_                    [8]byte
+	Size                 uint64
+	CryptMethod          uint32
+	_                    [36]byte
+	IncompatibleFeatures uint64
+}
+
+const qcow2ExternalData = 1 << 2
+
+// inspectImage refuses an image that names another file. It reads the header
+// itself, since qemu-img would parse the whole untrusted file as root.
+func inspectImage(path string) (imageFormat, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return imageFormat{}, err
+	}
+	defer f.Close()
+	var h qcow2Header
+	if err := binary.Read(f, binary.BigEndian, &h); err != nil {
+		return imageFormat{}, fmt.Errorf("the image is too short to be a disk: %w", err)
+	}
+	switch {
+	case string(h.Magic[:]) != "QFI\xfb":
+		size, err := f.Seek(0, io.SeekEnd)
+		return imageFormat{size: uint64(size)}, err
+	case h.BackingFileOffset != 0 || h.Version >= 3 && h.IncompatibleFeatures&qcow2ExternalData != 0:
+		return imageFormat{}, errors.New("the image names another file as its backing or data file: flatten it with qemu-img convert")
+	case h.CryptMethod != 0:
+		return imageFormat{}, errors.New("the image is encrypted")
+	case h.Size > maxDisk:
+		return imageFormat{}, fmt.Errorf("the image's disk is over the limit of %d GiB", maxDisk>>30)
+	}
+	return imageFormat{qcow2: true, size: h.Size}, nil
+}
+
+// prepareDisk gives the guest a copy-on-write disk, unless it has one.
+func (g *guest) prepareDisk(ctx context.Context, image vm.Image) error {
+	if _, err := os.Stat(g.path(diskFile)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := g.driver.images.link(ctx, image, g.path(baseFile)); err != nil {
+		return err
+	}
+	base, err := inspectImage(g.path(baseFile))
+	if err != nil {
+		return err
+	}
+	disk, err := renameio.NewPendingFile(g.path(diskFile), renameio.WithTempDir(g.dir))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = disk.Cleanup() }()
+	// The disk names no backing file: QEMU's command line joins the two.
+	create := exec.CommandContext(ctx, diskTool, "create", "-q", "-f", "qcow2", "/proc/self/fd/3", strconv.FormatUint(base.size, 10))
+	create.ExtraFiles = []*os.File{disk.File}
+	if out, err := create.CombinedOutput(); err != nil {
+		return fmt.Errorf("creating the disk: %w: %s", err, bytes.TrimSpace(out))
+	}
+	return disk.CloseAtomicallyReplace()
+}
+
+// writeSeed writes cloud-init's NoCloud disk, the only way in which a tenant's text reaches its guest.
+func writeSeed(path string, spec vm.Spec) error {
+	// JSON is YAML, and quotes whatever the text holds.
+	metaData, err := json.Marshal(struct {
+		ID   string   `json:"instance-id"`
+		Name string   `json:"local-hostname,omitempty"`
+		Keys []string `json:"public-keys,omitempty"`
+	}{spec.ID.String(), spec.Name, spec.SSHKeys})
+	if err != nil {
+		return err
+	}
+	iso, err := iso9660.NewWriter()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = iso.Cleanup() }()
+	var image bytes.Buffer
+	if err := errors.Join(
+		iso.AddFile(bytes.NewReader(metaData), "meta-data"),
+		iso.AddFile(bytes.NewReader([]byte(spec.UserData)), "user-data"),
+		iso.WriteTo(&image, "cidata"),
+	); err != nil {
+		return fmt.Errorf("making the NoCloud disk: %w", err)
+	}
+	// BusyBox finds no label on a disk so small that its probes for other file systems read past the end.
+	const padding = 1 << 20
+	return errors.Join(os.WriteFile(path, image.Bytes(), 0o600), os.Truncate(path, int64(image.Len())+padding))
+}

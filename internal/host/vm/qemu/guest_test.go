@@ -1,0 +1,283 @@
+package qemu
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/agent"
+	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
+	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
+	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
+)
+
+// These tests boot guests. `make test-qemu` builds the image and the program, and runs them as root.
+
+// Without this the agent would destroy guests that a restore does not know.
+var _ agent.DiskDriver = (*Driver)(nil)
+
+const patience = 3 * time.Minute
+
+var imagePath, programPath = os.Getenv("PALISADE_TEST_GUEST"), os.Getenv("PALISADE_TEST_PROGRAM")
+
+func TestMain(m *testing.M) {
+	if imagePath != "" {
+		namespacetest.Main(m)
+	}
+	os.Exit(m.Run())
+}
+
+func guestImage(t *testing.T) []byte {
+	if imagePath == "" {
+		t.Skip("it boots a guest: run make test-qemu")
+	}
+	t.Parallel()
+	content, err := os.ReadFile(imagePath)
+	must(t, err)
+	return content
+}
+
+func needGuest(t *testing.T) vm.Image {
+	image, _ := serve(t, guestImage(t))
+	return image
+}
+
+// host is a driver that a test can replace, as a restart of the agent does.
+type host struct {
+	*Driver
+	t *testing.T
+}
+
+func newHost(t *testing.T) *host { return hostIn(t, t.TempDir()) }
+
+// hostIn destroys the folder's guests when the test ends.
+func hostIn(t *testing.T, dir string) *host {
+	h := &host{t: t}
+	h.open(Config{Dir: dir, DNS: []net.IP{net.IPv4(192, 0, 2, 53)}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	t.Cleanup(func() {
+		for _, s := range h.List() {
+			must(t, h.Destroy(t.Context(), s.ID))
+		}
+		h.Close()
+	})
+	return h
+}
+
+func (h *host) open(cfg Config) {
+	d, err := Open(cfg)
+	must(h.t, err)
+	h.Driver = d
+}
+
+// restartAround calls during, unless it is nil, while there is no driver.
+func (h *host) restartAround(during func()) {
+	h.Close()
+	if during != nil {
+		during()
+	}
+	h.open(h.cfg)
+}
+
+func (h *host) pid(v id.VM) int { return h.find(v).record.Load().PID }
+
+func eventually(t *testing.T, done func() (bool, any)) {
+	t.Helper()
+	for start := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		if ok, seen := done(); ok {
+			return
+		} else if time.Since(start) > patience {
+			t.Fatalf("gave up waiting, having seen: %v", seen)
+		}
+	}
+}
+
+func (h *host) awaitConsole(v id.VM, want string) string {
+	h.t.Helper()
+	var text string
+	eventually(h.t, func() (bool, any) {
+		answer, err := h.Call(h.t.Context(), vm.Call{VM: v, Console: true})
+		must(h.t, err)
+		text = string(answer.Console)
+		return strings.Contains(text, want), text
+	})
+	return text
+}
+
+func (h *host) awaitStatus(want vm.Status) {
+	h.t.Helper()
+	eventually(h.t, func() (bool, any) { return slices.Contains(h.List(), want), h.List() })
+}
+
+func specOf(v id.VM, image vm.Image, userData string) vm.Spec {
+	return vm.Spec{ID: v, Addr: 0x0a4d0400 + policy.Addr(v), Boot: 1, CPUs: 1, MemoryMB: 192, Image: &image, UserData: userData}
+}
+
+func TestConformance(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	vmtest.Run(t, vmtest.Harness{
+		Driver: h, Template: specOf(0, image, ""),
+		Crash:  func(v id.VM) { must(t, syscall.Kill(h.pid(v), syscall.SIGKILL)) },
+		Reopen: func() vm.Driver { h.restartAround(nil); return h },
+	})
+}
+
+func TestAGuestsLife(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x11, image, `echo "user data runs"`)
+	spec.Name, spec.SSHKeys = "web-1", []string{`ssh-ed25519 AAAA "me": x`}
+	started := time.Now()
+	must(t, h.Start(t.Context(), spec))
+	t.Logf("started in %v", time.Since(started))
+	text := h.awaitConsole(spec.ID, "user data runs")
+	t.Logf("booted in %v", time.Since(started))
+	for _, want := range []string{
+		"address " + spec.Addr.String() + "/32 mtu 1450 dns [192.0.2.53]", "boot 1 is up",
+		`{"instance-id":"vm-0000000011","local-hostname":"web-1","public-keys":["ssh-ed25519 AAAA \"me\": x"]}`,
+	} {
+		if !strings.Contains(text, want) {
+			t.Errorf("the console lacks %q:\n%s", want, text)
+		}
+	}
+
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.pid(spec.ID)))
+	must(t, err)
+	for _, want := range []string{fmt.Sprintf(`Uid:(\s+%d){4}`, firstUID+0x11), `CapPrm:\s+0+\n`, `NoNewPrivs:\s+1`, `Seccomp:\s+2`} {
+		if !regexp.MustCompile(want).Match(status) {
+			t.Errorf("QEMU's status lacks %s:\n%s", want, status)
+		}
+	}
+
+	// The disk survives a clean stop, and a new agent.
+	must(t, h.Stop(t.Context(), spec.ID))
+	h.awaitConsole(spec.ID, "guest: shutting down")
+	h.restartAround(nil)
+	spec.Boot++
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 2 is up")
+
+	// It does not survive a delete, and the image has not been written to.
+	must(t, h.Destroy(t.Context(), spec.ID))
+	if left, _ := os.ReadDir(GuestsDir(h.cfg.Dir)); len(left) != 0 {
+		t.Errorf("left behind: %v", left)
+	}
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 1 is up")
+}
+
+func TestAGuestThatIsSetAsideKeepsItsDisk(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x61, image, "echo the first guest wrote this >/disk/note; cat /disk/note")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "the first guest wrote this")
+	g := h.find(spec.ID)
+	must(t, h.SetAside(t.Context(), spec.ID))
+	h.restartAround(nil)
+	kept, err := filepath.Glob(filepath.Join(h.cfg.Dir, "kept", spec.ID.String()+"-*"))
+	if _, tapErr := net.InterfaceByName(nftables.PortName(spec.ID)); err != nil || len(kept) != 1 || len(h.List()) != 0 || tapErr == nil {
+		t.Fatalf("kept %v (%v), listed %v, and the tap device: %v", kept, err, h.List(), tapErr)
+	}
+	if console, _ := os.ReadFile(filepath.Join(kept[0], consoleFile)); !strings.Contains(string(console), "guest: shutting down") {
+		t.Errorf("the guest did not shut down cleanly:\n%s", console)
+	}
+
+	// The manual's way to make one image of the two files. It boots with what the guest wrote.
+	disk, flat := filepath.Join(kept[0], diskFile), g.dir+".qcow2"
+	must(t, exec.Command(diskTool, "rebase", "-u", "-b", baseFile, "-F", "qcow2", disk).Run())
+	must(t, exec.Command(diskTool, "convert", "-O", "qcow2", disk, flat).Run())
+	content, err := os.ReadFile(flat)
+	must(t, err)
+	saved, _ := serve(t, content)
+	must(t, h.Start(t.Context(), specOf(0x62, saved, "")))
+	h.awaitConsole(0x62, "boot 2 is up")
+
+	// Its way to give them to a new VM, which shows them to no other tenant.
+	heir := specOf(0x63, image, "cat /disk/note")
+	must(t, h.Start(t.Context(), heir))
+	h.awaitConsole(heir.ID, "boot 1 is up")
+	must(t, h.Stop(t.Context(), heir.ID))
+	must(t, exec.Command("ln", "-f", filepath.Join(kept[0], baseFile), disk, h.find(heir.ID).dir).Run())
+	must(t, os.RemoveAll(kept[0]))
+	heir.Boot++
+	must(t, h.Start(t.Context(), heir))
+	h.awaitConsole(heir.ID, "the first guest wrote this")
+}
+
+func TestAGuestThatEndsShowsWhy(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	for i, c := range []struct{ script, reason string }{
+		{"echo c >/proc/sysrq-trigger", "the guest's kernel panicked"},
+		{"poweroff -f", "the guest powered itself off"},
+	} {
+		spec := specOf(0x21+id.VM(i), image, "sleep 1; "+c.script)
+		must(t, h.Start(t.Context(), spec))
+		h.awaitConsole(spec.ID, "is up")
+		// It ends while no agent is there to see it.
+		g := h.find(spec.ID)
+		h.restartAround(func() {
+			eventually(t, func() (bool, any) {
+				status, err := g.monitor(patience, "query-status")
+				return status != "running", err
+			})
+		})
+		h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: c.reason})
+	}
+}
+
+func TestAGuestThatIgnoresThePowerButtonIsCutOff(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x31, image, "rm /etc/acpi/PWRF/*; echo deaf")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "deaf")
+	h.grace = time.Second
+	must(t, h.Stop(t.Context(), spec.ID))
+	if h.find(spec.ID).alive() || h.List()[0].Phase != vm.Stopped {
+		t.Errorf("the guest is %+v", h.List())
+	}
+}
+
+func TestAfterAHostRebootAGuestIsStoppedNotCrashed(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x41, image, "")
+	must(t, h.Start(t.Context(), spec))
+	g := h.find(spec.ID)
+	h.restartAround(func() {
+		must(t, g.cutPower())
+		must(t, g.update(func(r *record) { r.HostBoot = "earlier" }))
+	})
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Stopped})
+}
+
+func TestAStartThatFailsSaysWhy(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	dir := t.TempDir()
+	secret, overlay := filepath.Join(dir, "secret"), filepath.Join(dir, "overlay")
+	must(t, os.WriteFile(secret, make([]byte, 4096), 0o600))
+	must(t, exec.Command(diskTool, "create", "-f", "qcow2", "-F", "raw", "-b", secret, overlay).Run())
+	content, err := os.ReadFile(overlay)
+	must(t, err)
+	backed, _ := serve(t, content)
+	vast := specOf(0x52, image, "")
+	vast.CPUs = 9999
+
+	for want, spec := range map[string]vm.Spec{"names another file": specOf(0x51, backed, ""), "CPUs": vast, "needs an image": {ID: 0x53}} {
+		if err := h.Start(t.Context(), spec); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	// What a failed start leaves is listed, so that the agent removes it with the VM.
+	if list := h.List(); len(list) != 2 || list[0].Phase != vm.Failed || list[1].Phase != vm.Failed {
+		t.Errorf("the driver lists %+v", list)
+	}
+}

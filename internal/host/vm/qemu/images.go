@@ -1,0 +1,173 @@
+package qemu
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/pause"
+)
+
+const (
+	maxImageBytes = 64 << 30
+	fetchTimeout  = time.Hour
+	// stallTimeout ends a download from which nothing comes.
+	stallTimeout = time.Minute
+	// retryAfter keeps a host from fetching a bad image over and over.
+	retryAfter = time.Minute
+	// keepUnused is how long an image stays after its last guest has gone.
+	keepUnused = 7 * 24 * time.Hour
+)
+
+var checksumPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// imageCache holds images under their checksums. A file gets that name only
+// once it has been verified. Each guest holds a hard link to its image, so the
+// link count says whether an image is in use.
+type imageCache struct {
+	ctx context.Context // downloads outlast the Start that began them
+	dir string
+
+	mu      sync.Mutex
+	fetches map[vm.Image]*fetch // under way, or failed less than retryAfter ago
+}
+
+type fetch struct {
+	done chan struct{}
+	err  error
+}
+
+func openImageCache(ctx context.Context, dir string) (*imageCache, error) {
+	c := &imageCache{ctx: ctx, dir: dir, fetches: map[vm.Image]*fetch{}}
+	if err := errors.Join(os.RemoveAll(c.partialDir()), os.MkdirAll(c.partialDir(), 0o700)); err != nil {
+		return nil, err
+	}
+	return c, c.prune(time.Now())
+}
+
+func (c *imageCache) partialDir() string { return filepath.Join(c.dir, "partial") }
+
+// link makes path a name of the image, which it fetches if need be.
+func (c *imageCache) link(ctx context.Context, image vm.Image, path string) error {
+	if !checksumPattern.MatchString(image.SHA256) {
+		return fmt.Errorf("%.80q is not a SHA-256 checksum", image.SHA256)
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	cached := filepath.Join(c.dir, image.SHA256)
+	if err := os.Link(cached, path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f := c.begin(image, cached)
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-f.done:
+	}
+	if f.err != nil {
+		return f.err
+	}
+	return os.Link(cached, path)
+}
+
+// begin joins the download of an image, or starts it.
+func (c *imageCache) begin(image vm.Image, cached string) *fetch {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := c.fetches[image]; f != nil {
+		return f
+	}
+	f := &fetch{done: make(chan struct{})}
+	c.fetches[image] = f
+	go func() {
+		f.err = c.download(image, cached)
+		close(f.done)
+		if f.err != nil {
+			_ = pause.For(c.ctx, retryAfter)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.fetches, image)
+	}()
+	return f
+}
+
+func (c *imageCache) download(image vm.Image, cached string) error {
+	file, err := renameio.NewPendingFile(cached, renameio.WithTempDir(c.partialDir()), renameio.WithPermissions(0o400))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	sum := sha256.New()
+	if err := get(c.ctx, image.URL, io.MultiWriter(file, sum)); err != nil {
+		// Tenants see this error, and the URL may hold a credential.
+		if withURL, ok := errors.AsType[*url.Error](err); ok {
+			err = withURL.Err
+		}
+		return fmt.Errorf("fetching the image: %w", err)
+	}
+	if got := hex.EncodeToString(sum.Sum(nil)); got != image.SHA256 {
+		return fmt.Errorf("the image has the checksum %s, but was registered with %s", got, image.SHA256)
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+func get(ctx context.Context, address string, to io.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	stalled := time.AfterFunc(stallTimeout, cancel)
+	defer stalled.Stop()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return err
+	}
+	// The checksum is of the file's bytes, so the client must not unpack them.
+	req.Header.Set("Accept-Encoding", "identity")
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return fmt.Errorf("the server answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
+	}
+	for total := int64(0); max(total, resp.ContentLength) <= maxImageBytes; stalled.Reset(stallTimeout) {
+		n, err := io.CopyN(to, resp.Body, 1<<20)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		total += n
+	}
+	return fmt.Errorf("it is over the limit of %d GiB", maxImageBytes>>30)
+}
+
+// prune removes the images that no guest has used for keepUnused. Making or removing a link sets a file's ctime.
+func (c *imageCache) prune(now time.Time) error {
+	entries, err := os.ReadDir(c.dir)
+	for _, e := range entries {
+		var st unix.Stat_t
+		path := filepath.Join(c.dir, e.Name())
+		if !e.IsDir() && unix.Stat(path, &st) == nil && st.Nlink == 1 && now.Sub(time.Unix(st.Ctim.Unix())) > keepUnused {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}

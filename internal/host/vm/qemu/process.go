@@ -1,0 +1,165 @@
+package qemu
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/host/vm"
+)
+
+// The descriptors that QEMU inherits. It opens no file of the guest by name.
+const (
+	baseFD = 3 + iota
+	diskFD
+	seedFD
+	tapFD
+	monitorFD
+	aliveFD
+)
+
+const killTimeout = 10 * time.Second
+
+// arguments builds QEMU's command line from numbers alone: no text of a tenant's reaches it.
+//
+// The disks are a graph that is spelt out in full, so QEMU probes no format and
+// follows no file name that an image may hold.
+func arguments(spec vm.Spec, base imageFormat, accel accelerator) []string {
+	mac := spec.ID.MAC()
+	node := func(name string, fd int, options string) string {
+		return fmt.Sprintf(`{"node-name":%q,%s,"file":{"driver":"file","filename":"/dev/fdset/%d"}}`, name, options, fd)
+	}
+	const readOnlyRaw = `"driver":"raw","read-only":true`
+	baseOptions := readOnlyRaw
+	if base.qcow2 {
+		baseOptions = `"driver":"qcow2","read-only":true,"backing":null`
+	}
+	args := []string{
+		"-name", spec.ID.String(), "-S", "-nodefaults", "-no-user-config", "-display", "none",
+		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
+		"-machine", "q35,graphics=off", "-accel", accel.option, "-cpu", "max",
+		"-smp", strconv.Itoa(int(spec.CPUs)), "-m", strconv.Itoa(int(spec.MemoryMB)),
+		"-action", "shutdown=pause,panic=pause", "-device", "pvpanic-pci", "-device", "virtio-rng-pci",
+		"-chardev", "stdio,id=console,signal=off", "-serial", "chardev:console",
+		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d,server=on,wait=off", monitorFD), "-mon", "monitor,mode=control",
+		"-blockdev", node("base", baseFD, baseOptions),
+		"-blockdev", node("disk", diskFD, `"driver":"qcow2","backing":"base","discard":"unmap"`),
+		"-blockdev", node("seed", seedFD, readOnlyRaw),
+		"-device", "virtio-blk-pci,drive=disk,bootindex=0", "-device", "virtio-blk-pci,drive=seed",
+		"-netdev", fmt.Sprintf("tap,id=net,fd=%d", tapFD),
+		"-device", fmt.Sprintf("virtio-net-pci,netdev=net,romfile=,mac=%s", net.HardwareAddr(mac[:])),
+	}
+	for _, fd := range []int{baseFD, diskFD, seedFD} {
+		args = append(args, "-add-fd", fmt.Sprintf("fd=%d,set=%d", fd, fd))
+	}
+	return args
+}
+
+// launch starts QEMU as the guest's own user, with no network but its tap, in a session that outlives the agent.
+func (g *guest) launch(spec vm.Spec) (pid int, err error) {
+	base, err := inspectImage(g.path(baseFile))
+	if err != nil {
+		return 0, err
+	}
+	var opened []*os.File
+	keep := func(f *os.File, openErr error) *os.File {
+		opened, err = append(opened, f), errors.Join(err, openErr)
+		return f
+	}
+	defer func() {
+		for _, f := range opened {
+			f.Close()
+		}
+	}()
+	const logFlags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	cmd := exec.Command(emulator, arguments(spec, base, g.driver.accel)...)
+	cmd.Dir, cmd.Env = "/", []string{}
+	cmd.Stdout = keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
+	cmd.Stderr = keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
+	cmd.ExtraFiles = []*os.File{
+		baseFD - 3:    keep(os.Open(g.path(baseFile))),
+		diskFD - 3:    keep(os.OpenFile(g.path(diskFile), os.O_RDWR, 0)),
+		seedFD - 3:    keep(os.Open(g.path(seedFile))),
+		tapFD - 3:     keep(createTap(spec)),
+		monitorFD - 3: keep(g.listenMonitor()),
+		aliveFD - 3:   keep(g.lockAlive()),
+	}
+	if err != nil {
+		return 0, err
+	}
+	uid := g.record.Load().UID
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Setsid:     true,
+		Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWIPC,
+		Credential: &syscall.Credential{Uid: uid, Gid: uid, Groups: g.driver.accel.groups},
+	}
+	if err := cmd.Start(); err != nil {
+		return 0, err
+	}
+	go func() { _ = cmd.Wait() }() // only reaps: check finds out what happened
+	vm.Unshield(cmd.Process.Pid)
+	return cmd.Process.Pid, nil
+}
+
+func (g *guest) lockAlive() (*os.File, error) {
+	f, err := os.OpenFile(g.path(aliveFile), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("another QEMU has the guest's disk: %w", err)
+	}
+	return f, nil
+}
+
+// alive reports whether QEMU holds its lock. A process id alone may have been reused.
+func (g *guest) alive() bool {
+	f, err := os.Open(g.path(aliveFile))
+	if err != nil {
+		return !errors.Is(err, os.ErrNotExist)
+	}
+	defer f.Close()
+	// The unlock is explicit, or a child forked meanwhile would share the lock until it execs.
+	return unix.Flock(int(f.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil || unix.Flock(int(f.Fd()), unix.LOCK_UN) != nil
+}
+
+// kill returns once the guest has no QEMU. It first asks QEMU to quit, which
+// flushes the disk, and also reaches one whose process id was never saved.
+func (g *guest) kill() error {
+	var process *os.Process
+	if pid := g.record.Load().PID; pid != 0 {
+		// This holds a pidfd, so if QEMU is alive after it, it names QEMU for good.
+		process, _ = os.FindProcess(pid) // never fails on Linux
+		defer func() { _ = process.Release() }()
+	}
+	for start, asked := time.Now(), false; g.alive(); time.Sleep(10 * time.Millisecond) {
+		switch waited := time.Since(start); {
+		case !asked:
+			_, _ = g.monitor(monitorTimeout, "quit")
+			asked = true
+		case waited > 2*killTimeout:
+			return errors.New("QEMU does not end")
+		case waited > killTimeout && process != nil:
+			_ = process.Kill() // fails only if it has ended
+		}
+	}
+	return nil
+}
+
+// lastError is the last line of QEMU's own output, or else err.
+func (g *guest) lastError(err error) string {
+	text, _ := readTail(g.path(errorsFile), 1024)
+	if text = bytes.TrimSpace(text); len(text) == 0 {
+		return err.Error()
+	}
+	return string(text[bytes.LastIndexByte(text, '\n')+1:])
+}
