@@ -9,7 +9,7 @@ import (
 	"syscall"
 
 	"github.com/palisade-cloud/palisade/internal/cli"
-	"github.com/palisade-cloud/palisade/internal/daemon"
+	"github.com/palisade-cloud/palisade/internal/cli/daemon"
 )
 
 // version is the release that CHANGELOG.md names first.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/local"
+	"github.com/palisade-cloud/palisade/internal/cli/local"
 )
 
 // The test binary doubles as the program, so that the daemons run under the race detector too.

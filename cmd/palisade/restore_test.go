@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/local"
+	"github.com/palisade-cloud/palisade/internal/cli/local"
 )
 
 func (r *rig) restore(file, name string, flags ...string) []string {

@@ -9,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/poller"
+	"github.com/palisade-cloud/palisade/internal/node/poller"
 )
 
 // hosts are the agents connected to this controller.

@@ -12,8 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/pki"
-	"github.com/palisade-cloud/palisade/internal/poller"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
+	"github.com/palisade-cloud/palisade/internal/node/poller"
 )
 
 const handshakeTimeout = 10 * time.Second

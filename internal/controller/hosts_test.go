@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/poller"
+	"github.com/palisade-cloud/palisade/internal/node/poller"
 )
 
 // admitHost connects an enrolled host to a pump. The function has the pump hear a message from it.

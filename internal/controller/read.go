@@ -5,10 +5,10 @@ import (
 	"io"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/backup"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
 
 // Read shows a state that holds every command committed before the call.

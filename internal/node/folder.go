@@ -14,7 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/palisade-cloud/palisade/internal/settings"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 // format is the version of the settings files.

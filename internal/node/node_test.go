@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/access"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
 func founder(t *testing.T, address string) Founder {

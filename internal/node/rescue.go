@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/backup"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/settings"
+	"github.com/palisade-cloud/palisade/internal/node/backup"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 // DeclareGone records the operator's word that another voter will never return. It counts from the next start.

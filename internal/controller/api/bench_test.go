@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/local"
 )
 
 // BenchmarkKestrelReads times what people wait for, with 4,000 hosts, 9,000 tenants and

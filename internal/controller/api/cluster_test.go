@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/local"
+	"github.com/palisade-cloud/palisade/internal/cli/local"
 )
 
 // startCluster runs three controllers and some hosts, each a process of the real program.

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/pki"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
 // eventually bounds waits that are expected to end; it is no speed goal.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/palisade-cloud/palisade/internal/pause"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
-	"github.com/palisade-cloud/palisade/internal/pause"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // AddMember adds a replica, or changes its address or role, and waits until that is committed. A new voter

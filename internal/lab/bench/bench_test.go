@@ -17,11 +17,11 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/lab/bench"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
-	"github.com/palisade-cloud/palisade/internal/local"
 )
 
 var full = flag.Bool("full", false, "run the scenarios on 4,000 hosts, one at a time; that needs 32 cores and 64 GB")

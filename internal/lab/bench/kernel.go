@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
-	"github.com/palisade-cloud/palisade/internal/local"
 )
 
 // MaxKernelHosts is how many hosts of a run can have a namespace and a process each.

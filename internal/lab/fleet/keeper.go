@@ -19,11 +19,11 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/prometheus/procfs"
 
+	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
-	"github.com/palisade-cloud/palisade/internal/local"
 	"github.com/palisade-cloud/palisade/internal/node"
-	"github.com/palisade-cloud/palisade/internal/pki"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
 // Keeper runs one controller, the real binary, and subjects it to faults.

@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm"
-	"github.com/palisade-cloud/palisade/internal/settings"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 // Config describes a host.

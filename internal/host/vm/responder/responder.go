@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/vm"
-	"github.com/palisade-cloud/palisade/internal/pause"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // Remembered is how many recent probes can be traced.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
-	"github.com/palisade-cloud/palisade/internal/local"
-	"github.com/palisade-cloud/palisade/internal/pause"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 const upUsage = `Palisade is up, with %d controllers and %d hosts. Their data and logs are in %s.

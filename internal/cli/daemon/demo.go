@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palisade-cloud/palisade/internal/demo"
+	"github.com/palisade-cloud/palisade/internal/cli/demo"
 )
 
 func demoCommand() *cobra.Command {

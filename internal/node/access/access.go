@@ -14,7 +14,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/settings"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 // Access is all that it takes to call a cluster's API and to be sure that it is that cluster.

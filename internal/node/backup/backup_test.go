@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/pki"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
 func TestOnlyAWholeBackupIsRead(t *testing.T) {

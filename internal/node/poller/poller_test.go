@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/poller"
+	"github.com/palisade-cloud/palisade/internal/node/poller"
 )
 
 // polled is the near end of a connection, and all that has been read from it.

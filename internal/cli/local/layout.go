@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"net/netip"
 
-	"github.com/palisade-cloud/palisade/internal/access"
 	"github.com/palisade-cloud/palisade/internal/node"
-	"github.com/palisade-cloud/palisade/internal/settings"
+	"github.com/palisade-cloud/palisade/internal/node/access"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 const format = 1

@@ -11,7 +11,7 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/pki"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
 const format = 1

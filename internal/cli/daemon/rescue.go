@@ -8,7 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/node"
-	"github.com/palisade-cloud/palisade/internal/settings"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 // offlineCommand makes a command that works on the folder of a stopped controller.
