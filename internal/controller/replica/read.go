@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 // Read is the greetings and renewals that one linearizable read answers.
@@ -13,12 +12,6 @@ type Read struct {
 }
 
 func (l *Link) awaitRead() {
-	if mutant.On(mutant.LeaseWithoutRead) && l.record != nil {
-		l.covered = l.asked
-		l.urgency.Store(atOnce)
-		l.schedule()
-		return
-	}
 	if l.queued {
 		return
 	}

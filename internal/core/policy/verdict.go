@@ -2,7 +2,6 @@ package policy
 
 import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 // End is one end of a flow. VM is zero for an address outside the pools.
@@ -121,14 +120,7 @@ func (t *Table) covers(stretch Span, groups []id.Group, d Direction, f *Flow, pe
 			rules := t.rules.get(g)
 			for i := range rules {
 				r := &rules[i]
-				joins := r.Has(reached)
-				if mutant.On(mutant.FloorAndHeadOnly) {
-					joins = joins || (reached > stretch.From && r.To == id.Forever)
-				}
-				if mutant.On(mutant.FactsIntersected) {
-					joins = joins && r.To == id.Forever
-				}
-				if joins && r.Matches(d, f.Proto, f.Port, peer, peerGroups) {
+				if r.Has(reached) && r.Matches(d, f.Proto, f.Port, peer, peerGroups) {
 					if r.To >= stretch.To {
 						return true
 					}

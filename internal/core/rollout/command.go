@@ -73,8 +73,7 @@ type Mark struct {
 
 // Apply runs a command at the present version.
 func (l *Ledger) Apply(c *Command) Outcome {
-	out := Outcome{Freed: l.early}
-	l.early = nil
+	var out Outcome
 	if c.Join != nil {
 		l.join(c.Join, &out)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 const (
@@ -112,9 +111,6 @@ func (c *Coordinator) advances(now time.Time) []Advance {
 // cleared is the version that all of the tenant's hosts have reached, or zero if that is below needed.
 func (c *Coordinator) cleared(w *window, needed id.Version) id.Version {
 	cleared := c.ledger.version
-	if mutant.On(mutant.NoBarrier) {
-		return cleared
-	}
 	for _, s := range w.members {
 		reached := c.reached[s]
 		if reached < needed {

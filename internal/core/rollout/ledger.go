@@ -34,7 +34,6 @@ type Ledger struct {
 	slots   []*Host // nil where a host was removed
 	rolling map[id.Tenant]*window
 	events  Events
-	early   []policy.Addr // only for mutant.EarlyReuse
 }
 
 // Events is what the latest command did that hosts must hear of. It is valid until the next command.

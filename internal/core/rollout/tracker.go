@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 // Ack says that a host's filter holds every version up to Head.
@@ -263,8 +262,5 @@ func (t *Tracker) witnessesKnow(fence id.Version) bool {
 			return t.seated(s, func(v *sessionView) bool { return v.head >= fence })
 		})
 	}
-	if mutant.On(mutant.FenceSkipsWitnesses) {
-		return true
-	}
-	return knows(&t.ledger.panel) && (mutant.On(mutant.FenceSkipsOldPanel) || knows(&t.ledger.previous))
+	return knows(&t.ledger.panel) && knows(&t.ledger.previous)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 // WindowCap is how many edits a tenant may have unconfirmed before its grants are refused.
@@ -118,9 +117,6 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 				w.holds[h.slot] = held
 			}
 		}
-		if op.Kind == policy.DeleteVM && mutant.On(mutant.EarlyReuse) {
-			l.early = append(l.early, op.VM.Addr)
-		}
 	}
 	w.pending = append(w.pending, pending{Version: l.version, Effect: effect, Edits: len(ops)})
 	w.edits += len(ops)
@@ -161,9 +157,7 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 	w.own()
 	before := w.table.Floor()
 	freed, grant := l.raise(w, a.Cleared)
-	if !mutant.On(mutant.EarlyReuse) {
-		out.Freed = append(out.Freed, freed...)
-	}
+	out.Freed = append(out.Freed, freed...)
 	w.pending = slices.DeleteFunc(w.pending, func(p pending) bool {
 		done := p.FloorAt != 0 && (!p.Effect.Grants || p.FloorAt <= a.Opened)
 		if done {

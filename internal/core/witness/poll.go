@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 // Poll is one request to one panel for one session.
@@ -37,9 +36,6 @@ func (p *Poll) Count(datagram []byte) bool {
 	m, ok := parse(datagram, vouch)
 	want := p.asked
 	want.Kind, want.Witness = vouch, m.Witness
-	if mutant.On(mutant.MixedVouches) {
-		want.Nonce = m.Nonce
-	}
 	if !ok || m != want {
 		return false
 	}

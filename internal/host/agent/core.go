@@ -73,8 +73,6 @@ type memo struct {
 	// Leased says that a replica has given the session a lease. Witnesses only extend one.
 	Leased bool       `cbor:"4,keyasint,omitempty"`
 	Panel  wire.Panel `cbor:"5,keyasint"`
-	// Key is kept only by mutant.VouchAfterRestart, which could not vouch without it.
-	Key wire.Key `cbor:"6,keyasint,omitzero"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.
@@ -134,7 +132,6 @@ func (c *Core) checkFilter(now time.Time) error {
 	c.token, c.memo, c.held, c.lease, c.leasedUntil = s.Token, memo{}, nil, lease{}, time.Time{}
 	var m memo
 	if cbor.Unmarshal(s.Memo, &m) == nil && m.Epoch == s.Epoch {
-		c.key = m.Key
 		c.setMemo(m)
 	}
 	return nil

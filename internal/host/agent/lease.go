@@ -10,7 +10,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 // lease is the agent's work to keep one session's lease. A new session starts it afresh.
@@ -53,9 +52,6 @@ func (c *Core) arm(now time.Time) (request, bool) {
 }
 
 func (c *Core) extend(now time.Time, r request) error {
-	if mutant.On(mutant.LeaseFromReceipt) {
-		r, _ = c.arm(now)
-	}
 	if err := c.Filter.Extend(r.ticket); err != nil {
 		return err
 	}
@@ -158,7 +154,7 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 		c.summoned(now, s)
 		return
 	}
-	if c.informed || mutant.On(mutant.VouchAfterRestart) {
+	if c.informed {
 		if vouch := c.roster.Answer(c.Host, c.key, b); vouch != nil {
 			c.Env.SendDatagram(from, vouch)
 			return

@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/core/witness"
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 var (
@@ -36,9 +35,6 @@ func (c *Core) update(now time.Time, u *wire.Update) error {
 		c.link.waitingSince = now
 		c.Env.Send(&wire.Up{Ack: u.Seq})
 		return nil
-	}
-	if mutant.On(mutant.AckBeforeApply) {
-		c.Env.Send(&wire.Up{Ack: u.Seq})
 	}
 	if err := c.enter(u.Reset); err != nil {
 		return err
@@ -188,9 +184,7 @@ func (c *Core) stand(s *wire.Standing, panel *wire.Panel) error {
 		m = memo{Epoch: c.epoch}
 	}
 	if s != nil {
-		if c.key = s.Key; mutant.On(mutant.VouchAfterRestart) {
-			m.Key = s.Key
-		}
+		c.key = s.Key
 		if s.Session != m.Session {
 			m.Session, m.Lease, m.Leased = s.Session, s.Lease, false
 			c.link.served = false

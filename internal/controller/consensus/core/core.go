@@ -25,8 +25,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 // Timeouts count ticks, so that a replica that was itself stalled does not blame its leader. Only the two that
@@ -162,12 +160,9 @@ func New(cfg Config, now time.Time) (*Core, error) {
 	c.observe()
 	c.resetElectionTimer()
 	c.election.quiet = loyalTicks
-	switch {
-	case c.members.voters() == 1 && c.members.isVoter(cfg.ID):
+	if c.members.voters() == 1 && c.members.isVoter(cfg.ID) {
 		c.campaign() // nobody else holds a vote of ours
-	case mutant.On(mutant.NoRestartedVoterRule):
-		c.sure = true
-	default:
+	} else {
 		c.silentUntil = now.Add(Silence)
 	}
 	return c, nil

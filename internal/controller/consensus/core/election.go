@@ -5,8 +5,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 // election is the state of a replica that does not lead. The library's own election timer draws from a
@@ -78,7 +76,7 @@ func (c *Core) follow(m *pb.Message, sent time.Duration) {
 // mayVote is stricter than Raft, which repeats a vote for the same candidate: a leader whose disk was rolled
 // back could then win the same term twice, and fill it with different entries.
 func (c *Core) mayVote(term uint64) bool {
-	return mutant.On(mutant.NoRestartedVoterRule) || term > c.sureTerm && (term != c.term || c.vote == 0)
+	return term > c.sureTerm && (term != c.term || c.vote == 0)
 }
 
 // canvass opens a ballot and sends the library's request, which it addressed to the proxy, to the voters.

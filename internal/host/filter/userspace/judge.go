@@ -3,7 +3,6 @@ package userspace
 import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/mutant"
 )
 
 // Tracking never admits a packet. It only says which end initiated the flow,
@@ -85,9 +84,6 @@ func (c *Core) judgeReceived(j *journey, p *Port, peer policy.End) refusal {
 }
 
 func (c *Core) judge(p *Port, key flowKey, s state) refusal {
-	if mutant.On(mutant.EstablishedNotJudged) && s.expires != 0 {
-		return refusal{}
-	}
 	flow := policy.Flow{From: key.peer, To: p.end, Proto: policy.Proto(key.proto), Port: key.local.service()}
 	if s.initiator {
 		flow.From, flow.To, flow.Port = p.end, key.peer, key.remote.service()
