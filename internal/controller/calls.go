@@ -9,8 +9,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 )
 
 // callLife is how long a replica keeps the way back for a call's answer.

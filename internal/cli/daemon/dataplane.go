@@ -15,7 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/process"
 	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
 	"github.com/palisade-cloud/palisade/internal/node"
@@ -24,7 +24,7 @@ import (
 // A dataPlane is a host's filter and the VMs behind it.
 type dataPlane struct {
 	filter filter.Filter
-	driver vm.Driver
+	driver driver.Driver
 	close  func()
 }
 

@@ -18,9 +18,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/netns"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
@@ -31,7 +32,7 @@ const vmNamespaceName = "vm-namespace"
 func namespacesDir(hostDir string) string { return filepath.Join(hostDir, "namespaces") }
 
 type closingDriver interface {
-	vm.Driver
+	driver.Driver
 	Close() error
 }
 

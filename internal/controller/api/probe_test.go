@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // scriptedHosts gives set answers to a probe and to its trace. With no trace, that host cannot be reached.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // InVM is the input of the routes about one VM.

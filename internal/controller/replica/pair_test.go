@@ -13,10 +13,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 )
 
 // pair is one replica that is its own log, and one agent, joined by hand.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // Bounded wait confirms the VM's grant in the end, and its host keeps its lease. So only the host's report can hold "running" back.

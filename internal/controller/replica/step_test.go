@@ -7,7 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // A step can wait long for the state, and then finds a fence that is newer than its call.

@@ -3,9 +3,9 @@ package replica
 import (
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/core/witness"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 )
 
 // keptEdits is the largest buffer that a link keeps between updates.

@@ -13,7 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // fixture drives a state as controllers would: every command goes through its encoding.

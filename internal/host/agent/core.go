@@ -17,10 +17,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 )
 
 // LinkID numbers a Core's connections, so that news of an old one can be told from the present one's.

@@ -15,10 +15,11 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // Link is a connection to a controller, in whole messages. Send may be called from several goroutines.
@@ -37,7 +38,7 @@ type Config struct {
 	Pinned      bool
 	TLS         *tls.Config
 	Filter      filter.Filter
-	Driver      vm.Driver
+	Driver      driver.Driver
 	// Tunnel is where other hosts reach the filter.
 	Tunnel netip.AddrPort
 	// Witness must have the same address at every start. If it is bound to no

@@ -14,7 +14,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 	epochName = "vms-epoch"
 )
 
-// DiskDriver is a vm.Driver whose VMs hold data.
+// DiskDriver is a driver.Driver whose VMs hold data.
 type DiskDriver interface {
 	// SetAside takes a VM off the network, stops it and forgets it, but keeps its disk for the operator.
 	SetAside(ctx context.Context, vm id.VM) error
@@ -42,7 +43,7 @@ type assignment struct {
 
 // keeper makes the driver's VMs match the host's assignment. It touches none before it has been given one.
 type keeper struct {
-	driver vm.Driver
+	driver driver.Driver
 	disks  DiskDriver // nil if VMs hold no data
 	dir    string
 	report func([]vm.Status)
@@ -80,7 +81,7 @@ type outcome struct {
 	at   time.Time
 }
 
-func newKeeper(driver vm.Driver, dir string, report func([]vm.Status), log *slog.Logger) *keeper {
+func newKeeper(driver driver.Driver, dir string, report func([]vm.Status), log *slog.Logger) *keeper {
 	disks, _ := driver.(DiskDriver)
 	return &keeper{
 		driver: driver, disks: disks, dir: dir, report: report, log: log,

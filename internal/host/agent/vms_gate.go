@@ -4,8 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // leaseGate keeps a host that has just booted from using a lease until its VMs have
@@ -19,7 +20,7 @@ type leaseGate struct {
 }
 
 // newLeaseGate shuts the gate only if that can stop no traffic: no lease is in force, and no VM runs.
-func newLeaseGate(f filter.Filter, driver vm.Driver) (*leaseGate, error) {
+func newLeaseGate(f filter.Filter, driver driver.Driver) (*leaseGate, error) {
 	s, err := f.State()
 	runs := slices.ContainsFunc(driver.List(), func(s vm.Status) bool { return s.Phase == vm.Running })
 	return &leaseGate{Filter: f, shut: s.Head == 0 && !runs}, err

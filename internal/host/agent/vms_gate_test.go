@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // closedSocket is a witness's socket that hears nothing.
@@ -56,7 +56,7 @@ func (c *promptController) heardRunning() (vms []id.VM) {
 }
 
 // serve runs an agent until the test ends, and gives it a session and VMs.
-func serve(t *testing.T, f *userspace.Core, driver vm.Driver, vms ...id.VM) *promptController {
+func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) *promptController {
 	d := newDaemon(t.Context(), Config{
 		Host: 1, Dir: t.TempDir(), Controllers: []string{"controller"}, Filter: f, Driver: driver,
 		Tunnel: netip.MustParseAddrPort("127.0.0.1:2"), Witness: closedSocket{}, Log: slog.New(slog.DiscardHandler),

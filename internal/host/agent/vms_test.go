@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -22,7 +23,7 @@ type fates = map[id.VM]string
 
 // fateDriver notes what became of each VM.
 type fateDriver struct {
-	vm.Driver
+	driver.Driver
 	mu    sync.Mutex
 	fates fates
 	stuck bool                    // nothing can be set aside

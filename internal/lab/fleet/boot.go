@@ -8,8 +8,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
@@ -30,7 +30,7 @@ func ParseVMName(name string) (v record.VM, err error) {
 
 // A boot is what a packed host has from power-on to power-off: a filter and
 // its guests. It stands for the kernel, so it outlives agents. It is the
-// agent's vm.Driver.
+// agent's driver.Driver.
 type boot struct {
 	host    record.Host
 	journal *journal
@@ -104,7 +104,7 @@ func (b *boot) running() int {
 	return len(b.byNumber)
 }
 
-// List implements vm.Driver.
+// List implements driver.Driver.
 func (b *boot) List() []vm.Status {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -115,7 +115,7 @@ func (b *boot) List() []vm.Status {
 	return list
 }
 
-// Start implements vm.Driver.
+// Start implements driver.Driver.
 func (b *boot) Start(_ context.Context, spec vm.Spec) error {
 	number, err := ParseVMName(spec.Name)
 	if err != nil {
@@ -134,7 +134,7 @@ func (b *boot) Start(_ context.Context, spec vm.Spec) error {
 	return nil
 }
 
-// Stop implements vm.Driver.
+// Stop implements driver.Driver.
 func (b *boot) Stop(_ context.Context, v id.VM) error {
 	b.mu.Lock()
 	g := b.guests[v]
@@ -149,7 +149,7 @@ func (b *boot) Stop(_ context.Context, v id.VM) error {
 	return nil
 }
 
-// Destroy implements vm.Driver.
+// Destroy implements driver.Driver.
 func (b *boot) Destroy(ctx context.Context, v id.VM) error {
 	err := b.Stop(ctx, v)
 	b.mu.Lock()
@@ -158,5 +158,5 @@ func (b *boot) Destroy(ctx context.Context, v id.VM) error {
 	return err
 }
 
-// Call implements vm.Driver. These guests send only what the bench orders.
+// Call implements driver.Driver. These guests send only what the bench orders.
 func (*boot) Call(context.Context, vm.Call) (vm.Answer, error) { return vm.Answer{}, vm.ErrUnsupported }

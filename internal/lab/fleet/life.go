@@ -10,9 +10,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -158,7 +158,7 @@ func (a *agentLife) Extend(t filter.Ticket) error {
 	return err
 }
 
-// Start implements vm.Driver.
+// Start implements driver.Driver.
 func (a *agentLife) Start(ctx context.Context, spec vm.Spec) error {
 	if err := a.step(); err != nil {
 		return err
@@ -166,7 +166,7 @@ func (a *agentLife) Start(ctx context.Context, spec vm.Spec) error {
 	return a.boot.Start(ctx, spec)
 }
 
-// Stop implements vm.Driver.
+// Stop implements driver.Driver.
 func (a *agentLife) Stop(ctx context.Context, v id.VM) error {
 	if err := a.step(); err != nil {
 		return err
@@ -174,7 +174,7 @@ func (a *agentLife) Stop(ctx context.Context, v id.VM) error {
 	return a.boot.Stop(ctx, v)
 }
 
-// Destroy implements vm.Driver.
+// Destroy implements driver.Driver.
 func (a *agentLife) Destroy(ctx context.Context, v id.VM) error {
 	if err := a.step(); err != nil {
 		return err

@@ -3,9 +3,9 @@ package fleet
 import (
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 )
 

@@ -15,8 +15,9 @@ import (
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
@@ -28,7 +29,7 @@ type Config struct {
 	Command []string
 }
 
-// Driver implements vm.Driver.
+// Driver implements driver.Driver.
 type Driver struct {
 	Config
 	host *namespace.Net
@@ -38,7 +39,7 @@ type Driver struct {
 	vms map[id.VM]saved
 }
 
-var _ vm.Driver = (*Driver)(nil)
+var _ driver.Driver = (*Driver)(nil)
 
 const format = 1
 
@@ -105,7 +106,7 @@ func (d *Driver) save(v id.VM, s saved) error {
 	return nil
 }
 
-// List implements vm.Driver.
+// List implements driver.Driver.
 func (d *Driver) List() []vm.Status {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -122,7 +123,7 @@ func (d *Driver) List() []vm.Status {
 	return list
 }
 
-// Start implements vm.Driver.
+// Start implements driver.Driver.
 func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	// A crash leaves the port for a moment, or for as long as a program holds the namespace.
 	if err := errors.Join(os.MkdirAll(d.path(spec.ID, ""), 0o700), d.end(ctx, spec.ID)); err != nil {
@@ -138,7 +139,7 @@ func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	return nil
 }
 
-// Stop implements vm.Driver.
+// Stop implements driver.Driver.
 func (d *Driver) Stop(ctx context.Context, v id.VM) error {
 	d.mu.Lock()
 	s, ok := d.vms[v]
@@ -151,7 +152,7 @@ func (d *Driver) Stop(ctx context.Context, v id.VM) error {
 	return errors.Join(d.save(v, s), d.end(ctx, v))
 }
 
-// Destroy implements vm.Driver.
+// Destroy implements driver.Driver.
 func (d *Driver) Destroy(ctx context.Context, v id.VM) error {
 	d.mu.Lock()
 	delete(d.vms, v)
@@ -162,7 +163,7 @@ func (d *Driver) Destroy(ctx context.Context, v id.VM) error {
 	return os.RemoveAll(d.path(v, ""))
 }
 
-// Call implements vm.Driver. The kernel does not say what it drops, so an answer has no Drops.
+// Call implements driver.Driver. The kernel does not say what it drops, so an answer has no Drops.
 func (d *Driver) Call(ctx context.Context, call vm.Call) (answer vm.Answer, err error) {
 	if call.Console {
 		text, err := os.ReadFile(d.path(call.VM, consoleFile))

@@ -13,9 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
 )
 
@@ -58,7 +59,7 @@ func TestConformance(t *testing.T) {
 			must(t, err)
 			must(t, unix.Kill(pid, unix.SIGKILL))
 		},
-		Reopen: func() vm.Driver {
+		Reopen: func() driver.Driver {
 			must(t, d.Close())
 			d = open(t, d.Dir)
 			return d

@@ -16,10 +16,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/host/filter/nftables/nft"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/responder"
 )
 

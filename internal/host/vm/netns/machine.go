@@ -18,9 +18,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -84,7 +85,7 @@ func (d *Driver) boot(ctx context.Context, spec vm.Spec) error {
 	if theirs.Close(); err != nil {
 		return err
 	}
-	vm.Unshield(cmd.Process.Pid)
+	driver.Unshield(cmd.Process.Pid)
 	err = d.plug(spec, cmd.Process.Pid, func() error {
 		if err := json.NewEncoder(orders).Encode(bootOrder{Name: spec.Name, ID: spec.ID, Addr: spec.Addr}); err != nil {
 			return err

@@ -7,8 +7,9 @@ import (
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // Config describes a host.
@@ -20,7 +21,7 @@ type Config struct {
 	Command []string
 }
 
-// Driver implements vm.Driver.
+// Driver implements driver.Driver.
 type Driver struct {
 	command []string
 	filter  *userspace.Filter
@@ -30,7 +31,7 @@ type Driver struct {
 	vms map[id.VM]*entry
 }
 
-var _ vm.Driver = (*Driver)(nil)
+var _ driver.Driver = (*Driver)(nil)
 
 type entry struct {
 	*machine
@@ -48,7 +49,7 @@ func Open(cfg Config) *Driver {
 // Filter returns the filter that the VMs are plugged into.
 func (d *Driver) Filter() *userspace.Filter { return d.filter }
 
-// List implements vm.Driver.
+// List implements driver.Driver.
 func (d *Driver) List() []vm.Status {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -68,7 +69,7 @@ func (d *Driver) List() []vm.Status {
 	return list
 }
 
-// Start implements vm.Driver.
+// Start implements driver.Driver.
 func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	m, err := boot(ctx, d.command, d.filter.Core, spec)
 	if err != nil {
@@ -80,7 +81,7 @@ func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	return nil
 }
 
-// Stop implements vm.Driver.
+// Stop implements driver.Driver.
 func (d *Driver) Stop(_ context.Context, vmID id.VM) error {
 	d.mu.Lock()
 	e := d.vms[vmID]
@@ -94,7 +95,7 @@ func (d *Driver) Stop(_ context.Context, vmID id.VM) error {
 	return nil
 }
 
-// Destroy implements vm.Driver.
+// Destroy implements driver.Driver.
 func (d *Driver) Destroy(ctx context.Context, vmID id.VM) error {
 	err := d.Stop(ctx, vmID)
 	d.mu.Lock()
@@ -103,7 +104,7 @@ func (d *Driver) Destroy(ctx context.Context, vmID id.VM) error {
 	return err
 }
 
-// Call implements vm.Driver.
+// Call implements driver.Driver.
 func (d *Driver) Call(ctx context.Context, call vm.Call) (vm.Answer, error) {
 	d.mu.Lock()
 	e := d.vms[call.VM]

@@ -8,8 +8,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/responder"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 )
 
 // linkBacklog is the packets that wait for a VM that does not read. More are

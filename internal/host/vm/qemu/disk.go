@@ -15,7 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/kdomanski/iso9660"
 
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // maxDisk bounds the size of the disk that an image describes.

@@ -20,7 +20,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 const (
@@ -40,7 +41,7 @@ type Config struct {
 	Log *slog.Logger
 }
 
-// Driver implements vm.Driver.
+// Driver implements driver.Driver.
 type Driver struct {
 	cfg      Config
 	images   *imageCache
@@ -56,7 +57,7 @@ type Driver struct {
 	guests map[id.VM]*guest
 }
 
-var _ vm.Driver = (*Driver)(nil)
+var _ driver.Driver = (*Driver)(nil)
 
 // Open takes over the guests that an earlier agent left in cfg.Dir.
 func Open(cfg Config) (*Driver, error) {
@@ -133,7 +134,7 @@ func (d *Driver) find(vmID id.VM) *guest {
 	return d.guests[vmID]
 }
 
-// List implements vm.Driver.
+// List implements driver.Driver.
 func (d *Driver) List() []vm.Status {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -145,7 +146,7 @@ func (d *Driver) List() []vm.Status {
 	return list
 }
 
-// Start implements vm.Driver. It returns once QEMU runs, not once the guest has booted.
+// Start implements driver.Driver. It returns once QEMU runs, not once the guest has booted.
 func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	if spec.Image == nil {
 		return errors.New("this host runs real guests, so the VM needs an image")
@@ -153,7 +154,7 @@ func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	return d.guest(spec.ID).start(ctx, spec)
 }
 
-// Stop implements vm.Driver. It presses the power button, and cuts the power after shutdownGrace.
+// Stop implements driver.Driver. It presses the power button, and cuts the power after shutdownGrace.
 func (d *Driver) Stop(ctx context.Context, vmID id.VM) error {
 	if g := d.find(vmID); g != nil {
 		return g.stop(ctx)
@@ -161,7 +162,7 @@ func (d *Driver) Stop(ctx context.Context, vmID id.VM) error {
 	return nil
 }
 
-// Destroy implements vm.Driver.
+// Destroy implements driver.Driver.
 func (d *Driver) Destroy(_ context.Context, vmID id.VM) error {
 	g := d.find(vmID)
 	if g == nil {
@@ -219,7 +220,7 @@ func (d *Driver) forget(vmID id.VM) {
 	delete(d.guests, vmID)
 }
 
-// Call implements vm.Driver. A real guest sends no probes.
+// Call implements driver.Driver. A real guest sends no probes.
 func (d *Driver) Call(_ context.Context, call vm.Call) (vm.Answer, error) {
 	g := d.find(call.VM)
 	switch {

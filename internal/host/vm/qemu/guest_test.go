@@ -16,10 +16,11 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
 )
 
@@ -129,7 +130,7 @@ func TestConformance(t *testing.T) {
 	vmtest.Run(t, vmtest.Harness{
 		Driver: h, Template: specOf(0, image, ""),
 		Crash:  func(v id.VM) { must(t, syscall.Kill(h.pid(v), syscall.SIGKILL)) },
-		Reopen: func() vm.Driver { h.restartAround(nil); return h },
+		Reopen: func() driver.Driver { h.restartAround(nil); return h },
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 func must(t *testing.T, err error) {

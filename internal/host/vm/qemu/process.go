@@ -13,7 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // The descriptors that QEMU inherits. It opens no file of the guest by name.
@@ -105,7 +106,7 @@ func (g *guest) launch(spec vm.Spec) (pid int, err error) {
 		return 0, err
 	}
 	go func() { _ = cmd.Wait() }() // only reaps: check finds out what happened
-	vm.Unshield(cmd.Process.Pid)
+	driver.Unshield(cmd.Process.Pid)
 	return cmd.Process.Pid, nil
 }
 

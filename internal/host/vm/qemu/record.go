@@ -10,7 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // The files in a guest's folder. Only root can open them: QEMU inherits descriptors.

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
 )
 
 // createTap puts a tap device behind the filter. It lasts as long as a process has the file open.

@@ -1,4 +1,4 @@
-// Package vmtest is the conformance suite that every vm.Driver passes.
+// Package vmtest is the conformance suite that every driver.Driver passes.
 package vmtest
 
 import (
@@ -11,7 +11,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/vm"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // patience bounds the wait for a status that must come. Only a failing test waits that long.
@@ -19,13 +20,13 @@ const patience = time.Minute
 
 // Harness is a driver that has no VM yet, and what only its own test can do.
 type Harness struct {
-	Driver vm.Driver
+	Driver driver.Driver
 	// Template is completed with an id, an address and a boot number for each VM.
 	Template vm.Spec
 	// Crash ends a running VM behind the driver's back.
 	Crash func(id.VM)
 	// Reopen closes the driver and opens another, as a restarted agent does. It is nil if VMs end with their agent.
-	Reopen func() vm.Driver
+	Reopen func() driver.Driver
 }
 
 // Run takes two VMs through their lives. It leaves none behind if it passes.

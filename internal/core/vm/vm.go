@@ -1,9 +1,7 @@
-// Package vm says what an agent needs of the thing that runs its VMs.
+// Package vm describes a VM as controllers and hosts speak of it to each other.
 package vm
 
 import (
-	"context"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -48,20 +46,4 @@ type Status struct {
 	Boot   uint32 `cbor:"2,keyasint,omitempty"`
 	Phase  Phase  `cbor:"3,keyasint"`
 	Reason string `cbor:"4,keyasint,omitempty"`
-}
-
-// Driver runs VMs behind the host's filter. Calls may be slow, and run at the same time for different VMs.
-type Driver interface {
-	// List reports every VM that the driver has, those that an earlier agent left included.
-	// The agent calls it about once a second, so it must be cheap.
-	List() []Status
-	// Start returns once the VM can send and receive. The VM is not running when it is called.
-	// ctx bounds the call, not the VM's life.
-	Start(ctx context.Context, spec Spec) error
-	// Stop shuts a VM down and keeps its disk. It does nothing to one that is not running.
-	Stop(ctx context.Context, vm id.VM) error
-	// Destroy ends a VM at once and removes all trace of it.
-	Destroy(ctx context.Context, vm id.VM) error
-	// Call serves a request that a controller passed on. It may take as long as the probe lasts.
-	Call(ctx context.Context, call Call) (Answer, error)
 }

@@ -62,7 +62,7 @@ type Drop struct {
 	Count  uint32 `cbor:"4,keyasint"`
 }
 
-// Errors of Driver.Call.
+// Errors of a Call.
 var (
 	ErrNotRunning  = errors.New("the VM is not running")
 	ErrUnsupported = errors.New("this kind of VM does not support the request")
