@@ -185,7 +185,7 @@ func (c *controller) noteOutcomes(results []replica.Applied) {
 	}
 }
 
-func (c *controller) onLeader(leader consensus.NodeID) {
+func (c *controller) onLeader(leader consensus.NodeID, _ uint64) {
 	c.leading.Store(leader == c.Node.ID)
 	if leader != 0 {
 		c.submissions.retryAll()

@@ -72,7 +72,7 @@ type Config struct {
 	OnMessage func(from NodeID, payload []byte)
 	// OnLeader is told, in order, of each new leader or term, and of 0 when no leader is known. Proposals made
 	// before may be lost. A new leader's machine may still lack commands; Read waits for them.
-	OnLeader func(NodeID)
+	OnLeader func(leader NodeID, term uint64)
 	Log      *slog.Logger
 
 	// SnapshotEvery is the least number of commands between snapshots; 0 means 250,000.
@@ -95,15 +95,21 @@ type Node struct {
 
 	writes  queue[core.Write]
 	tasks   queue[core.Task]
-	leaders queue[NodeID]
+	leaders queue[leadership]
 	leader  atomic.Uint64
 
 	mu      sync.Mutex // never held across I/O, but for the rare write of MembersFile
 	core    *core.Core
-	term    uint64 // of the last call of OnLeader
-	members uint64 // the version that the transport has
+	term    uint64        // of the last call of OnLeader
+	deposed chan struct{} // closed, and replaced, at the next
+	members uint64        // the version that the transport has
 	readers []readers
 	wakeAt  time.Time // of the last timer set for the core
+}
+
+type leadership struct {
+	leader NodeID
+	term   uint64
 }
 
 // readers are the calls of Read that share a ticket.
@@ -117,7 +123,7 @@ type readers struct {
 func Open(cfg Config) (*Node, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, 250_000)
-	n := &Node{cfg: cfg}
+	n := &Node{cfg: cfg, deposed: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.load(); err != nil {
@@ -196,7 +202,9 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 	if leader, term := n.core.Leader(); leader != n.Leader() || leader != 0 && term != n.term {
 		n.term = term
 		n.leader.Store(uint64(leader))
-		n.leaders.push(leader)
+		n.leaders.push(leadership{leader, term})
+		close(n.deposed)
+		n.deposed = make(chan struct{})
 	}
 	if err := n.core.Err(); err != nil {
 		n.fail(err)
@@ -241,9 +249,9 @@ func (n *Node) writeLog() {
 
 func (n *Node) announceLeaders() {
 	for leaders := range n.leaders.batches(n.ctx) {
-		for _, leader := range leaders {
+		for _, l := range leaders {
 			if n.cfg.OnLeader != nil {
-				n.cfg.OnLeader(leader)
+				n.cfg.OnLeader(l.leader, l.term)
 			}
 		}
 	}
@@ -267,16 +275,44 @@ func (n *Node) propose(propose func([]byte) error, command []byte) error {
 // Read returns once the machine has applied everything that was committed before the call.
 func (n *Node) Read(ctx context.Context) error {
 	var done chan struct{}
+	n.post(func(time.Time) { done = n.awaitTicket(n.core.Read()) })
+	return n.await(ctx, done, nil)
+}
+
+// LeaderRead is Read with a proof of leadership. It returns the term in which this replica led, from before the
+// call until a quorum confirmed the read, or else ErrNotLeader as soon as it does not lead.
+func (n *Node) LeaderRead(ctx context.Context) (term uint64, err error) {
+	var done, deposed chan struct{}
 	n.post(func(time.Time) {
-		ticket := n.core.Read()
-		if len(n.readers) == 0 || n.readers[len(n.readers)-1].ticket != ticket {
-			n.readers = append(n.readers, readers{ticket, make(chan struct{})})
+		var ticket core.Ticket
+		if ticket, term, err = n.core.LeaderRead(); err == nil {
+			done, deposed = n.awaitTicket(ticket), n.deposed
 		}
-		done = n.readers[len(n.readers)-1].done
 	})
+	if err == nil {
+		err = n.await(ctx, done, deposed)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err == nil && !n.core.Leads(term) {
+		err = ErrNotLeader
+	}
+	return term, err
+}
+
+func (n *Node) awaitTicket(ticket core.Ticket) chan struct{} {
+	if len(n.readers) == 0 || n.readers[len(n.readers)-1].ticket != ticket {
+		n.readers = append(n.readers, readers{ticket, make(chan struct{})})
+	}
+	return n.readers[len(n.readers)-1].done
+}
+
+func (n *Node) await(ctx context.Context, done, deposed <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil
+	case <-deposed:
+		return ErrNotLeader
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-n.ctx.Done():

@@ -146,7 +146,7 @@ func TestLeadershipIsHandedOver(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	var told atomic.Uint64
-	c.replicas[1].cfg.OnLeader = func(leader NodeID) { told.Store(uint64(leader)) }
+	c.replicas[1].cfg.OnLeader = func(leader NodeID, _ uint64) { told.Store(uint64(leader)) }
 	c.start(1, 2, 3).settle(1, 2, 3)
 	check(t, c.replicas[1].TransferLeadership(c.ctx(), 3))
 	c.await("OnLeader names replica 3", func() bool { return told.Load() == 3 })
@@ -155,6 +155,25 @@ func TestLeadershipIsHandedOver(t *testing.T) {
 		t.Errorf("Propose after Close: %v", err)
 	}
 	c.write(1, 1)
+}
+
+func TestLeaderReadNeedsAQuorumInOneTerm(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3).start(1, 2, 3)
+	var leader NodeID
+	c.await("the leader's read names its term", func() bool {
+		leader = c.settle(1, 2, 3)
+		term, err := c.replicas[leader].LeaderRead(c.ctx())
+		return err == nil && term == c.replicas[leader].Status().Term
+	})
+	a, b := others(leader)
+	if _, err := c.replicas[a].LeaderRead(c.ctx()); !errors.Is(err, ErrNotLeader) {
+		t.Errorf("a follower's read: %v", err)
+	}
+	c.crash(a, b)
+	if _, err := c.replicas[leader].LeaderRead(c.ctx()); !errors.Is(err, ErrNotLeader) {
+		t.Errorf("a lone leader's read: %v", err)
+	}
 }
 
 func TestStalledMachineAndSnapshotHoldUpNobodyElse(t *testing.T) {

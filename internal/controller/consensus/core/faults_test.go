@@ -184,7 +184,7 @@ func TestRandomFaults(t *testing.T) {
 	}
 	running.Wait()
 	t.Log(seen)
-	for _, path := range []string{"commit", "read", "snapshot sent", "damage repaired", "unsure leader", "removed"} {
+	for _, path := range []string{"commit", "read", "leader's read", "snapshot sent", "damage repaired", "unsure leader", "removed"} {
 		if seen[path] == 0 && *seeds >= 48 {
 			t.Errorf("never ran: %s", path)
 		}

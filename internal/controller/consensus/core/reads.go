@@ -30,6 +30,18 @@ func (c *Core) Read() Ticket {
 	return c.reads.wanted
 }
 
+// LeaderRead is Read for a leader, and returns its term. If the replica still Leads in that term when the read
+// completes, a quorum confirmed after this call that it led: no replica leads twice in one term.
+func (c *Core) LeaderRead() (_ Ticket, term uint64, _ error) {
+	if !c.leads() {
+		return 0, 0, ErrNotLeader
+	}
+	return c.Read(), c.term, nil
+}
+
+// Leads reports whether this replica leads, in the given term.
+func (c *Core) Leads(term uint64) bool { return c.leads() && c.term == term }
+
 func (c *Core) sendRead() {
 	r := &c.reads
 	inFlight := r.sent > r.confirmed && c.ticks < r.retryAt

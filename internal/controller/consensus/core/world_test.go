@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -198,6 +199,14 @@ func (w *world) propose(n *node) uint64 {
 // read starts a read, which must find all that any replica has applied by now.
 func (w *world) read(n *node) *bool {
 	need, machine, done := len(w.history), n.machine, false
+	newest := slices.Max(append(slices.Collect(maps.Keys(w.leaders)), 0))
+	n.LeaderRead(func(term uint64, err error) {
+		if err == nil && (term < newest || machine.applied < need) {
+			panic(fmt.Sprintf("replica %d read as the leader of term %d, after term %d was won", n.id, term, newest))
+		} else if err == nil {
+			w.seen["leader's read"]++
+		}
+	})
 	n.Read(func() {
 		if machine.applied < need {
 			panic(fmt.Sprintf("replica %d read %d commands, after %d were committed", n.id, machine.applied, need))

@@ -170,6 +170,24 @@ func (r *Replica) Read(done func()) {
 	r.settle(r.now)
 }
 
+// LeaderRead is Read with a proof of leadership. done gets the term in which this replica led, from before the
+// call until a quorum confirmed the read, or else core.ErrNotLeader.
+func (r *Replica) LeaderRead(done func(term uint64, err error)) {
+	ticket, term, err := r.core.LeaderRead()
+	if err != nil {
+		done(0, err)
+		return
+	}
+	r.reads = append(r.reads, read{ticket, func() {
+		if r.core.Leads(term) {
+			done(term, nil)
+		} else {
+			done(0, core.ErrNotLeader)
+		}
+	}})
+	r.settle(r.now)
+}
+
 // Change asks once for the next member list.
 func (r *Replica) Change(next core.Membership) {
 	r.core.Change(next)
