@@ -17,6 +17,7 @@ const (
 	DeleteVM   OpKind = 3 // ends the binding of VM.Addr
 	AddRule    OpKind = 4
 	RemoveRule OpKind = 5
+	opFloating OpKind = 6 // sets VM.Floating for the PutVM that follows
 )
 
 // Op is one edit of a tenant's facts.
@@ -35,6 +36,7 @@ const (
 	versionSize  = 9
 	putVMSize    = 18
 	deleteVMSize = 5
+	floatingSize = 5
 	ruleSize     = 16
 )
 
@@ -53,6 +55,9 @@ func AppendChange(b []byte, v id.Version, ops ...Op) []byte {
 }
 
 func appendOp(b []byte, op *Op) []byte {
+	if op.Kind == PutVM && op.VM.Floating != 0 {
+		b = le.AppendUint32(append(b, byte(opFloating)), uint32(op.VM.Floating))
+	}
 	b = append(b, byte(op.Kind))
 	switch op.Kind {
 	case PutVM:
@@ -91,6 +96,8 @@ func opSize(b []byte) int {
 		}
 	case DeleteVM:
 		n = deleteVMSize
+	case opFloating:
+		n = floatingSize
 	case AddRule, RemoveRule:
 		n = ruleSize
 	}
@@ -128,6 +135,7 @@ func (d *Decoder) Reset(b []byte) { d.rest, d.Version = b, 0 }
 
 // Next reads the next op. It returns false at the end, and at the first malformed op.
 func (d *Decoder) Next() bool {
+	var floating Addr
 	for len(d.rest) > 0 {
 		n := opSize(d.rest)
 		if n == 0 {
@@ -135,13 +143,17 @@ func (d *Decoder) Next() bool {
 		}
 		kind, b := OpKind(d.rest[0]), d.rest[1:n]
 		d.rest = d.rest[n:]
-		if kind == opVersion {
+		switch kind {
+		case opVersion:
 			d.Version = id.Version(le.Uint64(b))
-			continue
+		case opFloating:
+			floating = Addr(le.Uint32(b))
+		default:
+			d.Op.Kind = kind
+			d.Op.decode(b)
+			d.Op.VM.Floating = floating
+			return true
 		}
-		d.Op.Kind = kind
-		d.Op.decode(b)
-		return true
 	}
 	d.rest = nil
 	return false

@@ -65,6 +65,8 @@ type VM struct {
 	Addr   Addr
 	Host   id.Host
 	Groups []id.Group // at most MaxGroups, and never modified
+	// Floating, unless zero, stands for Addr towards the outside. Only Host needs to know it.
+	Floating Addr
 }
 
 // MaxGroups is the most groups that the encoding can give one VM.

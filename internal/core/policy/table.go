@@ -13,7 +13,7 @@ import (
 type Table struct {
 	floor id.Version
 	// An address is in at most one of steady and varied. Nearly all are in steady,
-	// which holds no pointer: they are the same over the whole window, and have few groups.
+	// which holds no pointer: they are the same over the whole window, and have few groups and no floating address.
 	steady flat[Addr, steadyVM]
 	varied flat[Addr, []VMSpan] // in the order of their versions
 	rules  flat[id.Group, []RuleSpan]
@@ -110,7 +110,7 @@ func (t *Table) rebind(v id.Version, a Addr, next *VM) {
 // settle stores a VM in the compact form, if it fits.
 func (t *Table) settle(vm *VM) bool {
 	s := steadyVM{idLow: uint32(vm.ID), idHigh: uint16(vm.ID >> 32), count: uint16(len(vm.Groups)), host: vm.Host}
-	if copy(s.groups[:], vm.Groups) < len(vm.Groups) {
+	if copy(s.groups[:], vm.Groups) < len(vm.Groups) || vm.Floating != 0 {
 		return false
 	}
 	t.steady.set(vm.Addr, s)
@@ -219,6 +219,9 @@ func (t *Table) Effect(ops []Op) Effect {
 		replaced := old.ID != op.VM.ID || old.Host != op.VM.Host
 		e.Revokes = e.Revokes || replaced || !subset(old.Groups, op.VM.Groups)
 		e.Grants = e.Grants || replaced || !subset(op.VM.Groups, old.Groups)
+		if old.Floating != op.VM.Floating {
+			e.Revokes, e.Grants = e.Revokes || old.Floating != 0, e.Grants || op.VM.Floating != 0
+		}
 	}
 	return e
 }
