@@ -19,9 +19,9 @@ test-qemu: build bin/guest.qcow2
 bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)
 	internal/host/vm/qemu/testdata/build-guest.sh $@
 
-# Passes only if the checks catch each deliberately broken variant of the product.
+# Passes only if the checks catch each deliberately broken variant of the product. ONLY=NAME picks some.
 mutants:
-	go test -tags mutants -p 1 -count 1 -timeout 30m -v -run '^TestMutants$$' ./internal/lab/sim ./cmd/palisade-lab
+	go test -count 1 -timeout 30m -v -run '^TestCaught/$(ONLY)' ./internal/lab/mutants -mutants
 
 # Outside tools judge the alert rules and the OpenAPI document. promtool comes with Prometheus.
 check-api:
