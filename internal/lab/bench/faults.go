@@ -42,6 +42,8 @@ func (f *injected) worsen(c fault.Condition, n int) fault.Condition {
 	case workload.Pause:
 		c.Frozen = true
 	case workload.Partition:
+		c.Partitioned = true
+	case workload.Cut:
 		c.Cut = true
 	case workload.Isolate:
 		c.Island = n + 1
@@ -58,8 +60,12 @@ func (f *injected) worsen(c fault.Condition, n int) fault.Condition {
 // conditions sums up the active faults. Only the goroutine that alters faults calls it.
 func (r *run) conditions() fault.Conditions {
 	all := fault.Conditions{
-		RTT:   workload.Seconds(r.spec.Fleet.RTTMs / 1000),
+		RTT: workload.Seconds(r.spec.Fleet.RTTMs / 1000), PacketLoss: r.spec.Fleet.LossPercent / 100,
 		Hosts: map[record.Host]fault.Condition{}, Controllers: map[int]fault.Condition{}, Sockets: map[netip.AddrPort]record.Host{},
+	}
+	for i := range r.keepers {
+		addr, _ := netip.ParseAddrPort(r.addresses(i).Hosts) // fleet.NewKeeper takes no other form
+		all.ControllerAddrs = append(all.ControllerAddrs, addr)
 	}
 	for n := range r.faults {
 		f := &r.faults[n]

@@ -29,7 +29,9 @@ type Condition struct {
 	Down   bool
 	Loses  Loss
 	Frozen bool
-	// Cut parts a host from the controllers, or a controller from its peers.
+	// Partitioned parts a host from the controllers, or a controller from its peers.
+	Partitioned bool
+	// Cut stops all of a host's control messages, those of other hosts too.
 	Cut bool
 	// Island, unless zero, confines the node to others with the same number.
 	Island          int
@@ -40,7 +42,12 @@ type Condition struct {
 
 // Conditions lists the nodes that are under a fault.
 type Conditions struct {
-	RTT         time.Duration
+	RTT time.Duration
+	// PacketLoss is the share, from 0 to 1, of control packets lost on their way to or from a host.
+	PacketLoss float64
+	// ControllerAddrs are where the controllers serve hosts, by the controllers' indexes.
+	ControllerAddrs []netip.AddrPort
+
 	Hosts       map[record.Host]Condition
 	Controllers map[int]Condition
 	// Sockets names the owners of the UDP sockets of those Hosts.
@@ -60,7 +67,7 @@ func HostToController(host record.Host, controller int) Path {
 	return func(c *Conditions) (bool, time.Duration) {
 		h := c.Hosts[host]
 		blocked, delay := c.between(h, c.Controllers[controller])
-		return blocked || h.Cut || h.Frozen, delay
+		return blocked || h.Partitioned || h.Cut || h.Frozen, delay
 	}
 }
 
@@ -73,8 +80,13 @@ func ClientToController(controller int) Path {
 func BetweenControllers(a, b int) Path {
 	return func(c *Conditions) (bool, time.Duration) {
 		blocked, delay := c.between(c.Controllers[a], c.Controllers[b])
-		return blocked || c.Controllers[a].Cut || c.Controllers[b].Cut, delay
+		return blocked || c.Controllers[a].Partitioned || c.Controllers[b].Partitioned, delay
 	}
+}
+
+// quiet reports whether no datagram needs a closer look.
+func (c *Conditions) quiet() bool {
+	return c.RTT == 0 && c.PacketLoss == 0 && len(c.Hosts) == 0 && len(c.Controllers) == 0
 }
 
 // Board holds the conditions in force in one process.

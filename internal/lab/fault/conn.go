@@ -3,8 +3,11 @@ package fault
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -13,12 +16,19 @@ import (
 // Dial connects over a path. While the path is blocked it hangs, as a
 // handshake whose packets vanish would.
 func (b *Board) Dial(ctx context.Context, path Path, addr string) (net.Conn, error) {
+	var dialer net.Dialer
+	if now := b.Now(); now.PacketLoss > 0 && slices.ContainsFunc(now.ControllerAddrs, func(a netip.AddrPort) bool { return a.String() == addr }) {
+		dialer.Control = func(_, _ string, socket syscall.RawConn) (err error) {
+			closed := socket.Control(func(fd uintptr) { err = loseArrivals(int(fd), now.PacketLoss) })
+			return errors.Join(closed, err)
+		}
+	}
 	if err := b.Await(ctx, path.open); err != nil {
 		return nil, err
 	}
 	_, delay := path(b.Now())
 	time.Sleep(2 * delay)
-	c, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	c, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func TestCutHoldsBytesAndTheCloseUntilHealed(t *testing.T) {
 	must(host.Write([]byte("a")))
 	expect(t, controller, "a")
 
-	b.Post(on(1, Condition{Cut: true}))
+	b.Post(on(1, Condition{Partitioned: true}))
 	must(host.Write([]byte("b")))
 	must(controller.Write([]byte("c")))
 	expectSilence(t, controller)

@@ -9,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
-// Socket is a host's UDP socket under the board's conditions. A datagram is
+// Socket is the UDP socket of a host's tunnel, under the board's conditions. A datagram is
 // delayed or lost by its sender, on behalf of both ends.
 type Socket struct {
 	*net.UDPConn

@@ -47,6 +47,9 @@ func NewKeeper(binary, dir, address string) (*Keeper, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, err := netip.ParseAddrPort(addrs.Hosts); err != nil {
+		return nil, fmt.Errorf("%q is not an IP address, with or without a port", address)
+	}
 	k := &Keeper{board: fault.NewBoard(), process: local.NewController(binary, dir), condition: fault.Condition{Down: true}}
 	k.description.Controller = addrs.API
 	k.ctx, k.stop = context.WithCancel(context.Background())
@@ -164,8 +167,16 @@ func (k *Keeper) Impose(all fault.Conditions, _ *None) error {
 		return loseDisk(k.process.DataDir(), was.Loses, is.Loses)
 	}
 	if was.Down {
+		if all.PacketLoss > 0 {
+			k.process.Env = []string{fault.PlainTCP}
+		}
 		if err := k.process.Start(); err != nil {
 			return err
+		}
+		if all.PacketLoss > 0 {
+			if err := fault.LoseAtServer(k.ctx, k.process.PID(), all.ControllerAddrs[k.index].Port(), all.PacketLoss); err != nil {
+				return errors.Join(fmt.Errorf("fleet.loss_percent: %w", err), k.process.Err())
+			}
 		}
 	}
 	if is.Frozen {

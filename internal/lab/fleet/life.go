@@ -194,25 +194,16 @@ func (s witnessSocket) ReadFrom(p []byte) (int, net.Addr, error) {
 		if s.agent.step() != nil {
 			return 0, nil, net.ErrClosed
 		}
-		if err != nil || !s.cutFrom(from) {
+		if err != nil || !s.Board.Inbound(s.Host, from.(*net.UDPAddr).AddrPort()).Lost() {
 			return n, from, err
 		}
 	}
-}
-
-// cutFrom reports whether the sender is a controller that a fault keeps from this host. Its own socket obeys no board.
-func (s witnessSocket) cutFrom(sender net.Addr) bool {
-	controller := slices.Index(s.agent.host.worker.controllers, sender.String())
-	if controller < 0 {
-		return false
-	}
-	blocked, _ := fault.HostToController(s.Host, controller)(s.Board.Now())
-	return blocked
 }
 
 func (s witnessSocket) WriteTo(p []byte, to net.Addr) (int, error) {
 	if s.agent.step() != nil {
 		return 0, net.ErrClosed
 	}
-	return s.Socket.WriteTo(p, to)
+	s.Board.Outbound(s.Host, to.(*net.UDPAddr).AddrPort()).Carry(p, func(p []byte) { _, _ = s.UDPConn.WriteTo(p, to) }) // or it is lost on the way
+	return len(p), nil
 }

@@ -40,6 +40,7 @@ type Fleet struct {
 	Hosts       int     `json:"hosts" minimum:"1" maximum:"1000000"`
 	Racks       int     `json:"racks" minimum:"1"`
 	RTTMs       float64 `json:"rtt_ms" required:"false" minimum:"0" maximum:"60000"`
+	LossPercent float64 `json:"loss_percent" required:"false" minimum:"0" exclusiveMaximum:"100"`
 	Controllers int     `json:"controllers" enum:"3,5"`
 }
 
@@ -101,6 +102,7 @@ const (
 	Rollback  FaultKind = "rollback"
 	Pause     FaultKind = "pause"
 	Partition FaultKind = "partition"
+	Cut       FaultKind = "cut"
 	Isolate   FaultKind = "isolate"
 	Slow      FaultKind = "slow"
 	Scramble  FaultKind = "scramble"
@@ -130,7 +132,7 @@ func (t Target) IsController() bool { return t == Leader || t == Followers || t 
 type Fault struct {
 	AtS     float64   `json:"at_s" minimum:"0" maximum:"1000000"`
 	ForS    float64   `json:"for_s" minimum:"0" maximum:"1000000"`
-	Kind    FaultKind `json:"kind" enum:"kill,reboot,wipe,rollback,pause,partition,isolate,slow,scramble,clock,outside"`
+	Kind    FaultKind `json:"kind" enum:"kill,reboot,wipe,rollback,pause,partition,cut,isolate,slow,scramble,clock,outside"`
 	Target  Target    `json:"target" required:"false" enum:"hosts,racks,witnesses,leader,followers,controllers"`
 	Count   int       `json:"count" required:"false" minimum:"1"`
 	SameAs  *int      `json:"same_as" required:"false" minimum:"0"`

@@ -126,6 +126,8 @@ func (f Fault) validate(s *Spec) error {
 		return fmt.Errorf("at_s: %v is after the last phase, which ends at %v", f.AtS, s.Length().Seconds())
 	case (f.DelayMs > 0) != (f.Kind == Slow || f.Kind == Scramble):
 		return fmt.Errorf("delay_ms: slow and scramble need it, and no other kind takes it (kind is %s)", f.Kind)
+	case f.Kind == Cut && f.Target.IsController():
+		return fmt.Errorf("target: cut takes only hosts, and %q are controllers; use partition or isolate", f.Target)
 	case f.Kind == Outside && f.Target != Controllers:
 		return fmt.Errorf("target: outside takes only %q", Controllers)
 	case (f.Rate > 0) != (f.Kind == Clock):

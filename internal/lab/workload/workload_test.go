@@ -82,6 +82,8 @@ func TestErrorsNameTheKey(t *testing.T) {
 		{`"rule_add"`, `"rule_new"`, "phases[0].mix.rule_new"},
 		{`"largest","large_group_share"`, `"loudest","large_group_share"`, "phases[0].busiest"},
 		{`"partition"`, `"slow"`, "faults[0].delay_ms"},
+		{`"racks":5`, `"racks":5,"loss_percent":100`, "fleet.loss_percent"},
+		{`"partition","target":"hosts"`, `"cut","target":"leader"`, "faults[0].target"},
 		{`"partition"`, `"clock"`, "faults[0].rate"},
 		{`"count":1}`, `"count":41}`, "faults[0].count"},
 		{`"at_s":5`, `"at_s":20`, "faults[0].at_s"},

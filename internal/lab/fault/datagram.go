@@ -1,0 +1,90 @@
+package fault
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+// A Passage is what the conditions do to one control datagram. Its zero value lets it through untouched.
+//
+// Controllers are the real binary, so all is done at the hosts. A datagram between a host and a controller meets
+// its path at the host, either way. One between two hosts meets it at the sender. Scrambles are the receiver's.
+type Passage struct {
+	lost bool
+	// Each copy is held for delay, and then for up to scramble.
+	delay, scramble time.Duration
+}
+
+// doubledShare is the share of scrambled datagrams that come twice.
+const doubledShare = 0.2
+
+// Outbound gives the passage of a control datagram that a host sends, to a controller or to another host.
+func (b *Board) Outbound(host record.Host, to netip.AddrPort) Passage {
+	c := b.Now()
+	if c.quiet() {
+		return Passage{}
+	}
+	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
+	if i := slices.Index(c.ControllerAddrs, to); i >= 0 {
+		return c.controllerPassage(c.Hosts[host], c.Controllers[i])
+	}
+	return c.passage(c.Hosts[host], c.Hosts[c.Sockets[to]])
+}
+
+// Inbound gives the passage of a control datagram that has reached a host's socket.
+func (b *Board) Inbound(host record.Host, from netip.AddrPort) Passage {
+	c := b.Now()
+	if c.quiet() {
+		return Passage{}
+	}
+	h := c.Hosts[host]
+	i := slices.Index(c.ControllerAddrs, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
+	if i < 0 {
+		// The sender may be in a process that has not heard of the cut yet.
+		return Passage{lost: h.Cut, scramble: h.Scramble}
+	}
+	p := c.controllerPassage(h, c.Controllers[i])
+	p.scramble = max(h.Scramble, c.Controllers[i].Scramble)
+	return p
+}
+
+func (c *Conditions) passage(a, b Condition) Passage {
+	blocked, delay := c.between(a, b)
+	return Passage{lost: blocked || a.Cut || b.Cut || c.PacketLoss > 0 && rand.Float64() < c.PacketLoss, delay: delay}
+}
+
+func (c *Conditions) controllerPassage(host, controller Condition) Passage {
+	p := c.passage(host, controller)
+	p.lost = p.lost || host.Partitioned
+	return p
+}
+
+// Direct reports whether the datagram goes on at once, and once. A caller that then passes it on by itself needs no closure.
+func (p Passage) Direct() bool { return p == Passage{} }
+
+// Lost reports whether the datagram never arrives.
+func (p Passage) Lost() bool { return p.lost }
+
+// Carry calls deliver for each copy that arrives: before it returns if the passage is direct, and otherwise
+// from a timer's goroutine with a copy of the bytes.
+func (p Passage) Carry(datagram []byte, deliver func([]byte)) {
+	hold := func() {
+		held := bytes.Clone(datagram)
+		time.AfterFunc(p.delay+rand.N(p.scramble+1), func() { deliver(held) })
+	}
+	switch {
+	case p.lost:
+	case p.Direct():
+		deliver(datagram)
+	case p.scramble > 0 && rand.Float64() < doubledShare:
+		hold()
+		hold()
+	default:
+		hold()
+	}
+}
