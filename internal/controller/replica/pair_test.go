@@ -204,7 +204,6 @@ func (p *pair) Hangup() {
 func (p *pair) State() (filter.State, error) {
 	return filter.State{Token: 1, Epoch: p.set.Epoch, Head: p.set.Head, Memo: p.memo}, nil
 }
-func (p *pair) Apply(u *policy.Update) error             { return p.set.Apply(u) }
-func (p *pair) Remember(memo []byte) error               { p.memo = memo; return nil }
-func (p *pair) Arm(time.Duration) (filter.Ticket, error) { return 1, nil }
-func (p *pair) Extend(filter.Ticket) error               { return nil }
+func (p *pair) Apply(u *policy.Update) error { return p.set.Apply(u) }
+func (p *pair) Remember(memo []byte) error   { p.memo = memo; return nil }
+func (p *pair) Extend(time.Time) error       { return nil }

@@ -22,6 +22,13 @@ const (
 	flagByAddress = 0x10
 )
 
+// The marks, one of which is the first byte of the inner source MAC address. Any other is
+// dropped, so no frame of release 0.2.3, whose hosts guessed, is believed.
+const (
+	MarkInitiator = 0x22
+	MarkReply     = 0x62
+)
+
 // Tunnel is the header of a packet between hosts. It is plain VXLAN: the
 // network identifier is the tenant, and the inner MAC addresses are the VMs.
 type Tunnel struct {

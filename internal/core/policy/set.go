@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -104,6 +105,11 @@ func (s *Set) Table(t id.Tenant) *Table { return s.tables.get(t) }
 
 // Tables yields every held tenant, in no order.
 func (s *Set) Tables() iter.Seq2[id.Tenant, *Table] { return s.tables.all() }
+
+// Tenants lists the held tenants, in no order.
+func (s *Set) Tenants() []id.Tenant {
+	return slices.AppendSeq(make([]id.Tenant, 0, s.tables.count), s.tables.keys)
+}
 
 // Judge is the verdict on a flow of one tenant. A pool address is never taken for the outside.
 func (s *Set) Judge(tenant id.Tenant, f Flow) Verdict {

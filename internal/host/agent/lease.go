@@ -9,7 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/core/witness"
-	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
 // lease is the agent's work to keep one session's lease. A new session starts it afresh.
@@ -30,9 +29,9 @@ type lease struct {
 
 // request is a lease that was armed in the filter before anyone was asked for it.
 type request struct {
-	nonce  wire.Nonce
-	ticket filter.Ticket
-	at     time.Time
+	nonce wire.Nonce
+	until time.Time
+	at    time.Time
 }
 
 type poll struct {
@@ -44,15 +43,11 @@ type poll struct {
 const openPolls = 4
 
 func (c *Core) arm(now time.Time) (request, bool) {
-	ticket, err := c.Filter.Arm(c.memo.Lease)
-	if err != nil {
-		c.Log.Error("cannot arm a lease in the filter", "err", err)
-	}
-	return request{nonce: wire.Nonce(c.Rand.Uint64() | 1), ticket: ticket, at: now}, err == nil
+	return request{nonce: wire.Nonce(c.Rand.Uint64() | 1), until: now.Add(c.memo.Lease), at: now}, true
 }
 
 func (c *Core) extend(now time.Time, r request) error {
-	if err := c.Filter.Extend(r.ticket); err != nil {
+	if err := c.Filter.Extend(r.until); err != nil {
 		return err
 	}
 	if r.at.After(c.lease.from) {

@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 // Link is a connection to a controller, in whole messages. Send may be called from several goroutines.
@@ -110,7 +111,7 @@ func (d *daemon) run() error {
 func (cfg Config) withDefaults() Config {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	if cfg.Now == nil {
-		cfg.Now = time.Now
+		cfg.Now = boottime.Now
 	}
 	if cfg.Dial == nil {
 		cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {

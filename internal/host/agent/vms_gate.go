@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
@@ -16,7 +17,7 @@ import (
 type leaseGate struct {
 	filter.Filter
 	shut bool
-	held []filter.Ticket
+	held []time.Time
 }
 
 // newLeaseGate shuts the gate only if that can stop no traffic: no lease is in force, and no VM runs.
@@ -27,7 +28,7 @@ func newLeaseGate(f filter.Filter, driver driver.Driver) (*leaseGate, error) {
 }
 
 // Extend implements filter.Filter.
-func (g *leaseGate) Extend(t filter.Ticket) error {
+func (g *leaseGate) Extend(t time.Time) error {
 	if g.shut {
 		g.held = append(g.held, t)
 		return nil

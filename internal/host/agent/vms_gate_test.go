@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 // closedSocket is a witness's socket that hears nothing.
@@ -91,7 +92,7 @@ func TestFirstLeaseWaitsForTheVMsPorts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := userspace.NewCore(userspace.Config{Host: 1, Token: 1, Now: time.Now})
+				f := userspace.NewCore(userspace.Config{Host: 1, Token: 1, Now: boottime.Now})
 				if test.restarted {
 					if err := f.Apply(&policy.Update{Epoch: 1, To: 1, Reset: true}); err != nil {
 						t.Fatal(err)

@@ -5,35 +5,38 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // Filter enforces a host's policy. It may outlive the agent that drives it, and
 // passes nothing unless it holds a lease. One goroutine of one agent calls it at a time.
 type Filter interface {
-	// State reports what the filter holds. The agent calls it at its start and about
-	// once a second. A filter that finds its tables gone or tampered with starts a
+	// State reports what the filter holds. It is called a few times a second, so
+	// is cheap. A filter that finds its tables gone or tampered with starts a
 	// new life here: a new token, no policy, no memo and no lease.
 	State() (State, error)
 
 	// Apply takes the filter to u.To. No packet sees a part of the update, and when
 	// it returns nil, every packet judged from then on sees all of it. It refuses what
 	// policy.Set.Check refuses, also against a head that an earlier agent left.
-	// An agent's first update, and the first after an error, is a Reset. A Reset keeps
-	// the lease and the tracked connections, and drops no flow that both sides allow.
+	// A new agent may continue from that head. The first update after an error is a Reset,
+	// which keeps the lease and the records of flows, and drops no flow that both sides allow.
 	Apply(u *policy.Update) error
 
-	// Remember keeps up to MaxMemo bytes beside the token, for the next agent.
+	// Remember keeps up to MaxMemo bytes beside the token, for the next agent. It is as cheap as State.
 	Remember(memo []byte) error
 
-	// Arm starts a lease of this length, counted from a moment within the call,
-	// that has no effect until Extend. Several can be armed at once.
-	Arm(length time.Duration) (Ticket, error)
+	// Extend lets packets pass until a deadline on the filter's clock, which is boottime.Now's.
+	// It never shortens the lease in force. A life begins only in State, so between the loss of
+	// the tables and that call, Apply, Remember and Extend give the next life nothing.
+	Extend(until time.Time) error
+}
 
-	// Extend puts an armed lease to use. However late it is called, that lease ends
-	// where Arm put it. It never shortens the lease in force, and a ticket that has
-	// run out, or is of an earlier life, does nothing.
-	Extend(Ticket) error
+// Meter counts what a filter drops. It may be called at any time, from any goroutine.
+type Meter interface {
+	// Drops is all zero for a VM that is not plugged in.
+	Drops(id.VM) (packet.Drops, error)
 }
 
 // Preparer is a Filter that would hold up other tenants if it loaded a large one within Apply.
@@ -44,7 +47,7 @@ type Preparer interface {
 }
 
 // MaxMemo is the size that a memo never exceeds.
-const MaxMemo = 1024
+const MaxMemo = 4096
 
 // State is what a filter keeps for as long as its tables last.
 type State struct {
@@ -52,7 +55,8 @@ type State struct {
 	Epoch id.Epoch
 	Head  id.Version
 	Memo  []byte
+	// Tenants are those that it holds, in no order.
+	Tenants []id.Tenant
+	// LeasedUntil is the latest deadline that Extend was given in this life, or else zero.
+	LeasedUntil time.Time
 }
-
-// Ticket names an armed lease. Only the filter that made it knows its meaning.
-type Ticket uint64

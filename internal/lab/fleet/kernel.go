@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 // kernelPath is the nftables filter of the network namespace that the worker has to itself.
@@ -78,6 +79,10 @@ func (k *kernelPath) leaseLeft() time.Duration {
 		return f.LeaseLeft()
 	}
 	return 0
+}
+
+func (k *kernelPath) deadline(t time.Time) time.Time {
+	return boottime.Now().Add(k.host.clock.Real(t.Sub(k.host.clock.Now())))
 }
 
 type kernelPort struct {

@@ -10,11 +10,11 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
-	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 // An agentLife is one run of a packed host's agent. It stands between the agent
@@ -35,13 +35,6 @@ type agentLife struct {
 	controller atomic.Int32 // the one that it dialled last
 	// renewed says that a replica's grant has arrived since the last Extend.
 	renewed atomic.Bool
-
-	armed []armedAt // the newest few
-}
-
-type armedAt struct {
-	ticket filter.Ticket
-	at     record.Time
 }
 
 func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
@@ -128,31 +121,18 @@ func (a *agentLife) Remember(memo []byte) error {
 	return a.filter.Remember(memo)
 }
 
-// Arm implements filter.Filter.
-func (a *agentLife) Arm(length time.Duration) (filter.Ticket, error) {
-	if err := a.step(); err != nil {
-		return 0, err
-	}
-	at := Now()
-	ticket, err := a.filter.Arm(length)
-	if a.armed = append(a.armed, armedAt{ticket, at}); len(a.armed) > 64 {
-		a.armed = slices.Delete(a.armed, 0, 32)
-	}
-	return ticket, err
-}
-
 // Extend implements filter.Filter.
-func (a *agentLife) Extend(t filter.Ticket) error {
+func (a *agentLife) Extend(until time.Time) error {
 	if err := a.step(); err != nil {
 		return err
 	}
 	lease := Lease{Host: a.host.number, FromReplica: a.renewed.Swap(false)}
-	err := a.filter.Extend(t)
+	err := a.filter.Extend(a.path.deadline(until))
 	lease.At = Now() // Until the call returns, the kernel may not have it.
 	left := a.filter.LeaseLeft()
 	lease.Until = Now().Add(a.host.clock.Real(left))
-	if i := slices.IndexFunc(a.armed, func(armed armedAt) bool { return armed.ticket == t }); i >= 0 && left > 0 {
-		lease.Asked = a.armed[i].at
+	if left > 0 {
+		lease.Asked = Now().Add(a.host.clock.Real(until.Sub(a.host.clock.Now()) - rollout.DefaultTiming.Lease))
 		a.journal.leases.Put(lease)
 	}
 	return err

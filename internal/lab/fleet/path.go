@@ -15,6 +15,8 @@ type dataPath interface {
 	open() (leasedFilter, func(), error)
 	plug(spec vm.Spec, deliver func([]byte)) (port, error)
 	leaseLeft() time.Duration
+	// deadline takes a time on the agent's clock to the filter's.
+	deadline(time.Time) time.Time
 	// impose does what faults do to the tunnel.
 	impose(*fault.Conditions) error
 	close(plugged []port) error
@@ -42,6 +44,7 @@ func newUserspacePath(h *packedHost, b *boot) (userspacePath, error) {
 
 func (u userspacePath) open() (leasedFilter, func(), error) { return u.Filter, func() {}, nil }
 func (u userspacePath) leaseLeft() time.Duration            { return u.LeaseLeft() }
+func (u userspacePath) deadline(t time.Time) time.Time      { return t }
 func (u userspacePath) impose(*fault.Conditions) error      { return nil } // Its socket follows the board.
 func (u userspacePath) close([]port) error                  { return u.Close() }
 

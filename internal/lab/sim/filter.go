@@ -70,17 +70,8 @@ func (p *process) Remember(memo []byte) error {
 	return p.write(func() error { return p.filter.Remember(memo) })
 }
 
-// Arm implements filter.Filter.
-func (p *process) Arm(length time.Duration) (t filter.Ticket, err error) {
-	err = p.write(func() error {
-		t, err = p.filter.Arm(length)
-		return err
-	})
-	return t, err
-}
-
 // Extend implements filter.Filter.
-func (p *process) Extend(t filter.Ticket) error {
+func (p *process) Extend(t time.Time) error {
 	return p.write(func() error {
 		if p.polled {
 			p.w.saw(Vouched)

@@ -36,6 +36,8 @@ type Network interface {
 	AddHost(id.Host) Host
 	// Settle returns once the packets sent so far have been judged at both ends.
 	Settle()
+	// Now reads the hosts' clock.
+	Now() time.Time
 	// Sleep lets at least d pass on the hosts' clocks.
 	Sleep(d time.Duration)
 }

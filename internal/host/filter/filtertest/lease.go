@@ -70,7 +70,7 @@ func wipeStartsANewLife(w *world) {
 	w.allowServices()
 	flows := append(w.openAll(a, b), w.openAll(a, local)...)
 	w.must(w.h1.Remember([]byte("memo")))
-	before, ticket := w.state(w.h1), w.arm(w.h1, longLease)
+	before := w.state(w.h1)
 	allDropped := func() {
 		for _, f := range flows {
 			f.dropped()
@@ -86,8 +86,6 @@ func wipeStartsANewLife(w *world) {
 		w.t.Errorf("the state after a wipe is %+v, and was %+v", s, before)
 	}
 	w.reset(w.h1)
-	w.arm(w.h1, longLease)
-	w.must(w.h1.Extend(ticket))
 	allDropped()
 
 	w.lease(w.h1, longLease)

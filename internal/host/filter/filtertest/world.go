@@ -164,12 +164,7 @@ func (w *world) opsAfter(tenant id.Tenant, after id.Version) []byte {
 	return b
 }
 
-func (w *world) arm(h *host, length time.Duration) filter.Ticket {
-	w.t.Helper()
-	ticket, err := h.Arm(length)
-	w.must(err)
-	return ticket
-}
+func (w *world) arm(_ *host, length time.Duration) time.Time { return w.net.Now().Add(length) }
 
 func (w *world) lease(h *host, length time.Duration) {
 	w.t.Helper()

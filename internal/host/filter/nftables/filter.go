@@ -53,7 +53,6 @@ type Filter struct {
 	mu       sync.Mutex
 	record   record
 	memo     []byte
-	armed    map[filter.Ticket]armed
 	zones    zoneTable
 	compiler *compiler
 
@@ -73,7 +72,7 @@ var (
 // one that passes nothing. Traffic that an earlier agent allowed goes on undisturbed.
 func Open(cfg Config) (*Filter, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	f := &Filter{cfg: cfg, tunnel: policy.EndpointFrom(cfg.Tunnel), stop: make(chan struct{}), armed: map[filter.Ticket]armed{}}
+	f := &Filter{cfg: cfg, tunnel: policy.EndpointFrom(cfg.Tunnel), stop: make(chan struct{})}
 	if err := f.open(); err != nil {
 		f.Close()
 		return nil, err
@@ -173,7 +172,11 @@ func (f *Filter) State() (filter.State, error) {
 	if err != nil {
 		return filter.State{}, err
 	}
-	return filter.State{Token: f.record.token, Epoch: f.record.epoch, Head: f.record.head, Memo: bytes.Clone(f.memo)}, nil
+	s := filter.State{Token: f.record.token, Epoch: f.record.epoch, Head: f.record.head, Memo: bytes.Clone(f.memo), Tenants: f.compiler.policy.Tenants()}
+	if f.record.deadline != 0 {
+		s.LeasedUntil = time.Unix(0, int64(f.record.deadline))
+	}
+	return s, nil
 }
 
 // Apply implements filter.Filter, in one transaction.

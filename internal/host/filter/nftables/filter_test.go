@@ -23,6 +23,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
 	"github.com/palisade-cloud/palisade/internal/host/filter/nftables/nft"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 func (h *testHost) state() filter.State {
@@ -104,9 +105,9 @@ func TestLeaseEndsByItsDeadline(t *testing.T) {
 	h.Wipe()
 	h.state()
 	must(t, h.Apply(p.snapshot()))
-	ticket, err := h.Arm(length)
+	until := boottime.Now().Add(length)
 	deadline := time.Now().Add(length)
-	must(t, errors.Join(err, h.Extend(ticket)))
+	must(t, h.Extend(until))
 	early, margin := aim(p.client, p.server, udp(4000, 53), 1), length
 	for ; time.Until(deadline) > 0; time.Sleep(time.Millisecond) {
 		before, left := early.arrived(), time.Until(deadline)

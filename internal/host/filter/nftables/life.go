@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/nftables/nft"
 )
 
@@ -45,7 +44,6 @@ func (f *Filter) begin() error {
 		return explain(f.conn, err)
 	}
 	f.resume(r, nil, newMirror())
-	f.armed = map[filter.Ticket]armed{}
 	// The zones start over, so the old flows must be gone before any is given out.
 	return errors.Join(f.zones.clean(f.conn), f.describe())
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 func TestMain(m *testing.M) { namespacetest.Main(m) }
@@ -63,6 +64,7 @@ func newTestNetwork(t testing.TB, outside filtertest.Deliver) *testNetwork {
 
 // Settle has little to wait for: the kernel carries a packet all the way within the call that sends it.
 func (n *testNetwork) Settle()               { time.Sleep(time.Millisecond) }
+func (n *testNetwork) Now() time.Time        { return boottime.Now() }
 func (n *testNetwork) Sleep(d time.Duration) { time.Sleep(d) }
 
 func (n *testNetwork) listen(w *namespace.Wire, deliver func([]byte)) {
@@ -240,7 +242,5 @@ func (h *testHost) restart() {
 
 func (h *testHost) lease(length time.Duration) {
 	h.t.Helper()
-	ticket, err := h.Arm(length)
-	must(h.t, err)
-	must(h.t, h.Extend(ticket))
+	must(h.t, h.Extend(boottime.Now().Add(length)))
 }

@@ -27,6 +27,7 @@ type network struct {
 	drops   func(userspace.Drop)
 }
 
+func (n *network) Now() time.Time        { return time.Unix(0, n.elapsed.Load()) }
 func (n *network) Settle()               {}
 func (n *network) Sleep(d time.Duration) { n.elapsed.Add(int64(d)) }
 
@@ -52,7 +53,7 @@ func (h *host) Wipe() {
 	h.net.lives++
 	h.Core = userspace.NewCore(userspace.Config{
 		Host: h.id, Token: h.net.lives, Uplink: h.net.outside, Observe: h.net.drops,
-		Now: func() time.Time { return time.Unix(0, h.net.elapsed.Load()) },
+		Now: h.net.Now,
 		Send: func(to netip.AddrPort, datagram []byte) {
 			for _, other := range h.net.hosts {
 				if other.tunnel.IP() == to {

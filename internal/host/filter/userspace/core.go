@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -46,8 +45,7 @@ type Core struct {
 	set      policy.Set
 	memo     []byte
 	deadline instant // of the lease in force; never goes down
-	armed    []armedLease
-	tickets  uint64
+	until    time.Time
 	ports    map[id.VM]*Port
 }
 
@@ -55,11 +53,6 @@ var _ filter.Filter = (*Core)(nil)
 
 // instant is the time since a Core's birth.
 type instant = time.Duration
-
-type armedLease struct {
-	ticket   filter.Ticket
-	deadline instant
-}
 
 // NewCore returns a filter with no policy and no lease, which passes nothing.
 func NewCore(cfg Config) *Core {
@@ -72,7 +65,10 @@ func (c *Core) now() instant { return c.cfg.Now().Sub(c.birth) }
 func (c *Core) State() (filter.State, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return filter.State{Token: c.cfg.Token, Epoch: c.set.Epoch, Head: c.set.Head, Memo: bytes.Clone(c.memo)}, nil
+	return filter.State{
+		Token: c.cfg.Token, Epoch: c.set.Epoch, Head: c.set.Head, Memo: bytes.Clone(c.memo),
+		Tenants: c.set.Tenants(), LeasedUntil: c.until,
+	}, nil
 }
 
 // Apply implements filter.Filter.
@@ -93,27 +89,12 @@ func (c *Core) Remember(memo []byte) error {
 	return nil
 }
 
-// Arm implements filter.Filter.
-func (c *Core) Arm(length time.Duration) (filter.Ticket, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := c.now()
-	c.armed = slices.DeleteFunc(c.armed, func(a armedLease) bool { return a.deadline <= max(now, c.deadline) })
-	c.tickets++
-	// The token sets the tickets of two lives apart.
-	ticket := filter.Ticket(uint64(c.cfg.Token)<<32 ^ uint64(c.cfg.Token) + c.tickets)
-	c.armed = append(c.armed, armedLease{ticket, now + length})
-	return ticket, nil
-}
-
 // Extend implements filter.Filter.
-func (c *Core) Extend(t filter.Ticket) error {
+func (c *Core) Extend(until time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, a := range c.armed {
-		if a.ticket == t {
-			c.deadline = max(c.deadline, a.deadline)
-		}
+	if until.After(c.until) {
+		c.until, c.deadline = until, until.Sub(c.birth)
 	}
 	return nil
 }

@@ -71,9 +71,7 @@ func (p *pair) load(rules ...policy.Op) {
 			Epoch: 1, To: p.version, Reset: true, Loads: []policy.Load{{Tenant: tenant, Table: table}},
 			Routes: []policy.Route{{Host: 1, Tunnel: p.net.hosts[0].tunnel}, {Host: 2, Tunnel: p.net.hosts[1].tunnel}},
 		}))
-		ticket, err := h.Arm(1000 * time.Hour)
-		p.must(err)
-		p.must(h.Extend(ticket))
+		p.must(h.Extend(p.net.Now().Add(1000 * time.Hour)))
 	}
 }
 

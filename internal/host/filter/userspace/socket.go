@@ -5,11 +5,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 // Conn is the part of *net.UDPConn that carries the tunnel. Its datagrams must
@@ -34,7 +32,7 @@ func Serve(conn Conn, cfg Config) *Filter {
 		cfg.Token = id.Token(rand.Uint64())
 	}
 	if cfg.Now == nil {
-		cfg.Now = bootTime
+		cfg.Now = boottime.Now
 	}
 	cfg.Send = func(to netip.AddrPort, datagram []byte) {
 		_, _ = conn.WriteToUDPAddrPort(datagram, to) // a failed send is a packet lost on the way
@@ -63,14 +61,4 @@ func (f *Filter) Close() error {
 	err := f.conn.Close()
 	<-f.done
 	return err
-}
-
-// bootTime reads the one clock that neither steps nor stops in suspend. Go's
-// monotonic clock stops, so a host that woke would still hold its old lease.
-func bootTime() time.Time {
-	var ts unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &ts); err != nil {
-		panic(err) // every kernel that Go runs on has this clock
-	}
-	return time.Unix(ts.Unix())
 }

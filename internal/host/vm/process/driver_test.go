@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 const guestArg = "be-a-vm"
@@ -106,9 +107,7 @@ func twoHosts(t *testing.T) (first, second *Driver) {
 		must(t, d.Filter().Apply(&policy.Update{
 			Epoch: 1, To: 1, Reset: true, Routes: []policy.Route{route1, route2}, Loads: []policy.Load{{Tenant: 5, Table: table}},
 		}))
-		ticket, err := d.Filter().Arm(time.Hour)
-		must(t, err)
-		must(t, d.Filter().Extend(ticket))
+		must(t, d.Filter().Extend(boottime.Now().Add(time.Hour)))
 	}
 	return first, second
 }
