@@ -17,15 +17,15 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-	"github.com/palisade-cloud/palisade/internal/node"
 )
 
 // Config sets up a controller. Only Node is required.
 type Config struct {
-	Node *node.Controller
+	Node *home.Controller
 	Log  *slog.Logger
 	// Now is the clock that leases are waited out by.
 	Now    func() time.Time

@@ -103,7 +103,7 @@ func newEnrolment(hostID string, controllers []string, authority, cert, key []by
 
 // CreateHost enrols a host and writes its folder.
 func CreateHost(ctx context.Context, dir string, invitation access.Access, spec HostSpec, network HostNetwork) (client.HostID, error) {
-	f, err := createFolder(dir, hostFile)
+	f, err := CreateFolder(dir, hostFile)
 	if err != nil {
 		return "", err
 	}
@@ -123,20 +123,20 @@ func CreateHost(ctx context.Context, dir string, invitation access.Access, spec 
 	if err != nil {
 		return "", err
 	}
-	if err := errors.Join(f.write(authorityFile, []byte(invitation.CA)), f.write(hostCertFile, []byte(answer.Certificate))); err != nil {
+	if err := errors.Join(f.WriteFile(AuthorityFile, []byte(invitation.CA)), f.WriteFile(hostCertFile, []byte(answer.Certificate))); err != nil {
 		return "", err
 	}
-	return answer.Host, settings.Write(f.path(hostFile), hostSettings{format, spec.Name, string(answer.Host), answer.Controllers, network})
+	return answer.Host, settings.Write(f.Path(hostFile), hostSettings{Format, spec.Name, string(answer.Host), answer.Controllers, network})
 }
 
-func (f folder) hostKey() (crypto.Signer, error) {
-	keyPEM, err := os.ReadFile(f.path(hostKeyFile))
+func (f Folder) hostKey() (crypto.Signer, error) {
+	keyPEM, err := os.ReadFile(f.Path(hostKeyFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		key, err := pki.NewKey()
 		if err != nil {
 			return nil, err
 		}
-		return key, f.write(hostKeyFile, pki.KeyPEM(key))
+		return key, f.WriteFile(hostKeyFile, pki.KeyPEM(key))
 	} else if err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (f folder) hostKey() (crypto.Signer, error) {
 
 // A Host is an open host's folder.
 type Host struct {
-	folder
+	Folder
 	Name string
 	HostNetwork
 	*Enrolment
@@ -160,12 +160,12 @@ func IsHost(dir string) bool {
 // OpenHost claims a host's folder until Close.
 func OpenHost(dir string) (*Host, error) {
 	var s hostSettings
-	f, err := openFolder(dir, hostFile, "`palisade agent join`", &s)
+	f, err := OpenFolder(dir, hostFile, "`palisade agent join`", &s)
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{folder: f, Name: s.Name, HostNetwork: s.HostNetwork}
-	files, err := f.read(authorityFile, hostCertFile, hostKeyFile)
+	h := &Host{Folder: f, Name: s.Name, HostNetwork: s.HostNetwork}
+	files, err := f.ReadFiles(AuthorityFile, hostCertFile, hostKeyFile)
 	if err == nil {
 		h.Enrolment, err = newEnrolment(s.HostID, s.Controllers, files[0], files[1], files[2])
 	}
@@ -192,5 +192,5 @@ func (h *Host) RenewFrom(ctx context.Context, addr string) error {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	return h.Renew(conn, func(cert []byte) error { return h.write(hostCertFile, cert) })
+	return h.Renew(conn, func(cert []byte) error { return h.WriteFile(hostCertFile, cert) })
 }

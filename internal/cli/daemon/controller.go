@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/controller"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
@@ -20,7 +21,7 @@ func controllerCommand() *cobra.Command {
 		Long:  "Run the controller whose folder `palisade init`, `palisade controller join` or `palisade restore` made.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			n, err := node.OpenController(flags.dir)
+			n, err := home.OpenController(flags.dir)
 			if err != nil {
 				return err
 			}
@@ -57,8 +58,8 @@ func (f *controllerFlags) register(cmd *cobra.Command) {
 
 var apiName = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
 
-func (f *controllerFlags) spec(voter bool) (spec node.ControllerSpec, err error) {
-	spec = node.ControllerSpec{Name: fold.Text(f.name), Voter: voter}
+func (f *controllerFlags) spec(voter bool) (spec home.ControllerSpec, err error) {
+	spec = home.ControllerSpec{Name: fold.Text(f.name), Voter: voter}
 	for _, name := range f.apiNames {
 		if name = fold.Text(name); !apiName.MatchString(name) {
 			return spec, fmt.Errorf("--api-name: %q is not a DNS name or an IPv4 address; give it with no scheme or port", name)
@@ -95,7 +96,7 @@ func controllerJoinCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			id, err := node.JoinController(cmd.Context(), flags.dir, invitation, spec)
+			id, err := home.JoinController(cmd.Context(), flags.dir, invitation, spec)
 			if err != nil {
 				return err
 			}

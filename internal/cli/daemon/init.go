@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/cli"
-	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
@@ -18,13 +18,13 @@ type foundingFlags struct{ controllerFlags }
 
 // found makes the controller's folder by calling create, which hands the operator's access to its
 // second argument before it commits to anything: a cluster whose only token was lost is of no use.
-func (f *foundingFlags) found(cmd *cobra.Command, create func(node.Founder, func(access.Access) error) error) error {
+func (f *foundingFlags) found(cmd *cobra.Command, create func(home.Founder, func(access.Access) error) error) error {
 	spec, err := f.spec(true)
 	if err != nil {
 		return err
 	}
 	path := cli.ConfigPath(cmd)
-	err = create(node.Founder{Dir: f.dir, ControllerSpec: spec}, func(operator access.Access) error {
+	err = create(home.Founder{Dir: f.dir, ControllerSpec: spec}, func(operator access.Access) error {
 		// An earlier cluster's file is set aside, never overwritten: its token may exist nowhere else.
 		aside := path + time.Now().Format(".20060102-150405.000")
 		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
@@ -52,7 +52,7 @@ func initCommand() *cobra.Command {
 		Short: "Make a new cluster, with this machine as its first controller",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return flags.found(cmd, func(founder node.Founder, keep func(access.Access) error) error { return node.Found(keep, founder) })
+			return flags.found(cmd, func(founder home.Founder, keep func(access.Access) error) error { return home.Found(keep, founder) })
 		},
 	}
 	flags.register(cmd)
@@ -81,8 +81,8 @@ func restoreCommand() *cobra.Command {
 				return fmt.Errorf("stop every old controller for good, and power off every host enrolled after %s, then add --old-cluster-is-off: "+
 					"the restored cluster cannot see them, and they could go on passing traffic that it has revoked", taken)
 			}
-			if err := flags.found(cmd, func(founder node.Founder, keep func(access.Access) error) error {
-				return node.Restore(keep, founder, b)
+			if err := flags.found(cmd, func(founder home.Founder, keep func(access.Access) error) error {
+				return home.Restore(keep, founder, b)
 			}); err != nil {
 				return err
 			}

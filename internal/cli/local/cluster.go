@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -84,7 +85,7 @@ type Cluster struct {
 // A Controller is one of a cluster's controllers.
 type Controller struct {
 	*Process
-	node.ControllerSpec
+	home.ControllerSpec
 	Name string
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net/netip"
 
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
@@ -17,7 +18,7 @@ const format = 1
 type layout struct {
 	Format      int                   `json:"format"`
 	Block       netip.Addr            `json:"block"`
-	Controllers []node.ControllerSpec `json:"controllers"`
+	Controllers []home.ControllerSpec `json:"controllers"`
 	Hosts       int                   `json:"hosts"`
 	Kernel      bool                  `json:"kernel,omitempty"`
 }
@@ -41,22 +42,22 @@ func (c *Cluster) loadOrFound() (layout, error) {
 	}
 
 	l = layout{Format: format, Block: LoopbackBlock(), Hosts: c.cfg.Hosts, Kernel: c.cfg.Kernel}
-	var founders []node.Founder
+	var founders []home.Founder
 	for i := range c.cfg.Voters + c.cfg.Replicas {
 		listen := node.AddressesAt(netip.AddrPortFrom(l.address(i+1), node.APIPort))
 		if l.Kernel {
 			listen = reachableFromMachines(listen, i+1)
 		}
-		spec := node.ControllerSpec{Name: fmt.Sprintf("controller-%d", i+1), Voter: i < c.cfg.Voters, Listen: listen, Advertise: listen}
+		spec := home.ControllerSpec{Name: fmt.Sprintf("controller-%d", i+1), Voter: i < c.cfg.Voters, Listen: listen, Advertise: listen}
 		if c.cfg.Advertise != nil {
 			if spec.Advertise, err = c.cfg.Advertise(listen); err != nil {
 				return l, err
 			}
 		}
 		l.Controllers = append(l.Controllers, spec)
-		founders = append(founders, node.Founder{Dir: c.dir(spec.Name), ControllerSpec: spec})
+		founders = append(founders, home.Founder{Dir: c.dir(spec.Name), ControllerSpec: spec})
 	}
-	err = node.Found(func(operator access.Access) error {
+	err = home.Found(func(operator access.Access) error {
 		c.Access = operator
 		return operator.Save(AccessPath(c.cfg.Dir))
 	}, founders...)

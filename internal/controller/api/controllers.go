@@ -11,9 +11,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
-	"github.com/palisade-cloud/palisade/internal/node"
 )
 
 // membershipTimeout is under the time that clients give a change of members.
@@ -46,7 +46,7 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	var target consensus.NodeID
 	err := s.read(ctx, func(st *state.State) error {
 		// A join that broke off may have left a record with no member, and a founder that never ran has no record.
-		target, _ = node.ParseID(client.ControllerID(in.Controller))
+		target, _ = home.ParseID(client.ControllerID(in.Controller))
 		for _, record := range st.Controllers() {
 			if fold.Text(record.Name) == fold.Text(in.Controller) {
 				target = consensus.NodeID(record.Node)

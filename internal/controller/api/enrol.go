@@ -9,9 +9,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
-	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
@@ -53,7 +53,7 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 	Body client.EnrolControllerRequest
 }) (*reply[client.ControllerEnrolment], error) {
 	at := in.Body.Addresses
-	joiner, ok := node.ParseID(in.Body.ID)
+	joiner, ok := home.ParseID(in.Body.ID)
 	if !ok {
 		return nil, fail(client.CodeInvalid, "id", "a controller's id is c- and 16 hexadecimal digits, the first below 8")
 	}
@@ -64,7 +64,7 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 	}
 	err := s.read(ctx, func(st *state.State) error {
 		for _, c := range describeControllers(st, s.backend.Consensus().Status()) {
-			if c.ID != node.FormatID(joiner) && c.Addresses.Peers == at.Peers {
+			if c.ID != home.FormatID(joiner) && c.Addresses.Peers == at.Peers {
 				return fail(client.CodeConflict, "addresses", "the controller %s (%s) has that address: remove it first", c.Name, c.ID)
 			}
 		}

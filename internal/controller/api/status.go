@@ -13,10 +13,10 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-	"github.com/palisade-cloud/palisade/internal/node"
 )
 
 const (
@@ -97,7 +97,7 @@ func describeControllers(st *state.State, cluster consensus.Status) []client.Con
 	out := make([]client.Controller, len(cluster.Members))
 	for i, m := range cluster.Members {
 		out[i] = client.Controller{
-			ID: node.FormatID(m.ID), Name: controllerName(st, m.ID),
+			ID: home.FormatID(m.ID), Name: controllerName(st, m.ID),
 			Addresses: client.Addresses{Peers: m.Addr}, Voter: m.Voter, Leader: m.ID == cluster.Leader,
 		}
 		if record := controllerRecord(st, m.ID); record != nil {
@@ -121,7 +121,7 @@ func controllerName(st *state.State, member consensus.NodeID) string {
 	if record := controllerRecord(st, member); record != nil {
 		return record.Name
 	}
-	return string(node.FormatID(member))
+	return string(home.FormatID(member))
 }
 
 func controllerProblems(st *state.State, cluster consensus.Status, quorum bool) (problems []string) {

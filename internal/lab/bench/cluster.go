@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -49,15 +50,15 @@ func (r *run) kept() []*fleet.Remote {
 func (r *run) startControllers(ctx context.Context) error {
 	staging := filepath.Join(r.Dir, "founders")
 	defer os.RemoveAll(staging)
-	founders := make([]node.Founder, len(r.keepers))
+	founders := make([]home.Founder, len(r.keepers))
 	for i := range founders {
-		spec := node.ControllerSpec{Name: controllerName(i), Voter: i < r.spec.Fleet.Controllers, Listen: r.addresses(i), Advertise: r.addresses(i)}
+		spec := home.ControllerSpec{Name: controllerName(i), Voter: i < r.spec.Fleet.Controllers, Listen: r.addresses(i), Advertise: r.addresses(i)}
 		if r.spec.Fleet.RTTMs > 0 || hitsControllers(r.spec, workload.Partition, workload.Isolate, workload.Slow) {
 			spec.Listen = fleet.BehindProxy(spec.Advertise)
 		}
-		founders[i] = node.Founder{Dir: filepath.Join(staging, spec.Name), ControllerSpec: spec}
+		founders[i] = home.Founder{Dir: filepath.Join(staging, spec.Name), ControllerSpec: spec}
 	}
-	if err := node.Found(func(a access.Access) error { r.access = a; return nil }, founders...); err != nil {
+	if err := home.Found(func(a access.Access) error { r.access = a; return nil }, founders...); err != nil {
 		return err
 	}
 	if err := r.access.Save(filepath.Join(r.Dir, "config.json")); err != nil {

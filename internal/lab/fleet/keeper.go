@@ -21,6 +21,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
@@ -93,7 +94,7 @@ func (k *Keeper) Install(in Installation, _ *None) error {
 		}
 		k.process.Binary, k.process.Args = self, []string{SkewedCommand, k.process.Dir}
 	}
-	c, err := node.OpenController(k.process.Dir)
+	c, err := home.OpenController(k.process.Dir)
 	if err != nil {
 		return err
 	}
@@ -121,7 +122,7 @@ func (k *Keeper) Install(in Installation, _ *None) error {
 // relay carries one peer's connection to the controller. Only its certificate
 // tells which peer that is, so the relay ends TLS and goes on in the peer's name.
 // Any error just ends the connection, as it would without a proxy.
-func (k *Keeper) relay(front *tls.Conn, c *node.Controller) {
+func (k *Keeper) relay(front *tls.Conn, c *home.Controller) {
 	defer front.Close()
 	if front.HandshakeContext(k.ctx) != nil {
 		return

@@ -12,8 +12,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/palisade-cloud/palisade/internal/controller"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
-	"github.com/palisade-cloud/palisade/internal/node"
 )
 
 // SkewedCommand is the subcommand of this program that calls RunSkewed.
@@ -30,7 +30,7 @@ func setRate(dir string, rate float64) error {
 // Linux cannot change the speed of one process's clock, and a release binary
 // must have no switch for it, so this program stands in for that binary.
 func RunSkewed(ctx context.Context, dir string) error {
-	n, err := node.OpenController(dir)
+	n, err := home.OpenController(dir)
 	if err != nil {
 		return err
 	}

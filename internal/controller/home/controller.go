@@ -1,4 +1,5 @@
-package node
+// Package home keeps a controller's folder: it founds a cluster or joins one, opens the folder, and rescues what it holds.
+package home
 
 import (
 	"crypto/rand"
@@ -16,13 +17,15 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 const (
-	controllerFile = "controller.json"
-	membersFile    = "members.json"
+	authorityKeyFile = "ca.key"
+	controllerFile   = "controller.json"
+	membersFile      = "members.json"
 )
 
 // ControllerSpec describes a controller.
@@ -31,8 +34,8 @@ type ControllerSpec struct {
 	// Voter says whether it is meant to vote. One that joins a running cluster does so once it has caught up.
 	Voter bool `json:"voter"`
 	// Listen is where it binds, and Advertise where others connect.
-	Listen    Addresses `json:"listen"`
-	Advertise Addresses `json:"advertise"`
+	Listen    node.Addresses `json:"listen"`
+	Advertise node.Addresses `json:"advertise"`
 	// APINames are further DNS names or addresses by which clients know it, such as a load balancer's.
 	APINames []string `json:"api_names,omitempty"`
 }
@@ -52,7 +55,7 @@ type controllerSettings struct {
 
 // A Controller is an open controller's folder.
 type Controller struct {
-	folder
+	node.Folder
 	controllerSettings
 	CA *pki.Authority
 	*pki.ControllerCredentials
@@ -62,7 +65,7 @@ type Controller struct {
 func OpenController(dir string) (*Controller, error) {
 	c := &Controller{}
 	var err error
-	if c.folder, err = openFolder(dir, controllerFile, "`palisade init` or `palisade controller join`", &c.controllerSettings); err != nil {
+	if c.Folder, err = node.OpenFolder(dir, controllerFile, "`palisade init` or `palisade controller join`", &c.controllerSettings); err != nil {
 		return nil, err
 	}
 	if err := c.loadCredentials(); err != nil {
@@ -73,7 +76,7 @@ func OpenController(dir string) (*Controller, error) {
 }
 
 func (c *Controller) loadCredentials() error {
-	files, err := c.read(authorityFile, authorityKeyFile)
+	files, err := c.ReadFiles(node.AuthorityFile, authorityKeyFile)
 	if err != nil {
 		return err
 	}
@@ -92,20 +95,20 @@ func (c *Controller) loadCredentials() error {
 	return err
 }
 
-// writeController completes a folder that createFolder has claimed.
-func (f folder) writeController(authority *pki.Authority, s controllerSettings) error {
-	if err := errors.Join(f.write(authorityFile, authority.CertificatePEM()), f.write(authorityKeyFile, authority.KeyPEM())); err != nil {
+// writeController completes a folder that node.CreateFolder has claimed.
+func writeController(f node.Folder, authority *pki.Authority, s controllerSettings) error {
+	if err := errors.Join(f.WriteFile(node.AuthorityFile, authority.CertificatePEM()), f.WriteFile(authorityKeyFile, authority.KeyPEM())); err != nil {
 		return err
 	}
-	s.Format = format
-	return settings.Write(f.path(controllerFile), s)
+	s.Format = node.Format
+	return settings.Write(f.Path(controllerFile), s)
 }
 
 // Consensus is the folder's part of the replica's configuration. peers is a plain TCP listener on Listen.Peers.
 func (c *Controller) Consensus(peers net.Listener) consensus.Config {
 	return consensus.Config{
 		ID: c.ID, Cluster: c.Cluster.String(), Dir: c.DataDir(),
-		MembersFile: c.path(membersFile), Members: c.FirstMembers, Gone: c.Gone,
+		MembersFile: c.Path(membersFile), Members: c.FirstMembers, Gone: c.Gone,
 		Listener: peers, ServerTLS: c.PeerTLS(), ClientTLS: c.PeerTLS(), Identify: identify,
 	}
 }
@@ -141,8 +144,8 @@ func random() uint64 {
 }
 
 // FormatID writes a controller's id as the API shows it.
-func FormatID(node consensus.NodeID) client.ControllerID {
-	return client.ControllerID(fmt.Sprintf("c-%016x", uint64(node)))
+func FormatID(n consensus.NodeID) client.ControllerID {
+	return client.ControllerID(fmt.Sprintf("c-%016x", uint64(n)))
 }
 
 // ParseID reads what FormatID writes, in any letter case.

@@ -1,4 +1,4 @@
-package node
+package home
 
 import (
 	"errors"
@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
 func founder(t *testing.T, address string) Founder {
-	at, err := ParseAddresses(address)
+	at, err := node.ParseAddresses(address)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +85,7 @@ func TestOneProcessOwnsAFolder(t *testing.T) {
 	_, err = OpenController(f.Dir)
 	wantError(t, err, "in use")
 	c.Close()
-	if err := os.RemoveAll(DataDir(f.Dir)); err != nil {
+	if err := os.RemoveAll(node.DataDir(f.Dir)); err != nil {
 		t.Fatal(err)
 	}
 	if again := open(t, f.Dir); again.ID != c.ID {
@@ -92,19 +93,6 @@ func TestOneProcessOwnsAFolder(t *testing.T) {
 	}
 }
 
-func TestAddressesAsTyped(t *testing.T) {
-	for text, want := range map[string]Addresses{
-		"192.0.2.1\r\n":  {"192.0.2.1:7443", "192.0.2.1:7444", "192.0.2.1:7445"},
-		"192.0.2.1:9000": {"192.0.2.1:9000", "192.0.2.1:9001", "192.0.2.1:9002"},
-	} {
-		if got, err := ParseAddresses(text); got != want || err != nil {
-			t.Errorf("%q: %v, %v", text, got, err)
-		}
-	}
-	for _, text := range []string{"", "ctl-1", "192.0.2", "192.0.2.1/24", "https://192.0.2.1", "[::1]:7443", "192.0.2.1:0", "192.0.2.1:65534", "192.0.2.1:70000"} {
-		if got, err := ParseAddresses(text); err == nil {
-			t.Errorf("%q gave %v", text, got)
-		}
-	}
+func TestAFounderMustBeReachable(t *testing.T) {
 	wantError(t, Found(discard, founder(t, "0.0.0.0")), "other machines")
 }

@@ -1,4 +1,4 @@
-package node
+package home
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
@@ -49,7 +50,7 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		if refusal := restored.Apply(&state.Command{At: state.TimeOf(now), Restore: restore}).Err; refusal != nil {
 			return refusal
 		}
-		return consensus.Seed(DataDir(founder.Dir), s.Cluster.String(), restored.Snapshot())
+		return consensus.Seed(node.DataDir(founder.Dir), s.Cluster.String(), restored.Snapshot())
 	})
 }
 
@@ -57,7 +58,7 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 func found(authority *pki.Authority, founders []Founder, keep func(access.Access) error, begin func(s *controllerSettings, token [32]byte) error) (err error) {
 	operator := access.Access{CA: string(authority.CertificatePEM()), Token: client.NewSecret()}
 	s := controllerSettings{Cluster: pki.Cluster(random())}
-	folders := make([]folder, len(founders))
+	folders := make([]node.Folder, len(founders))
 	for i, f := range founders {
 		if folders[i], err = createController(f.Dir, f.ControllerSpec); err != nil {
 			return err
@@ -74,21 +75,21 @@ func found(authority *pki.Authority, founders []Founder, keep func(access.Access
 	}
 	for i, f := range founders {
 		s.ID, s.ControllerSpec = s.FirstMembers[i].ID, f.ControllerSpec
-		if err := folders[i].writeController(authority, s); err != nil {
+		if err := writeController(folders[i], authority, s); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func createController(dir string, spec ControllerSpec) (folder, error) {
+func createController(dir string, spec ControllerSpec) (node.Folder, error) {
 	if err := state.CheckControllerName(spec.Name); err != nil {
-		return folder{}, err
+		return node.Folder{}, err
 	}
 	if err := spec.Advertise.CheckReachable(); err != nil {
-		return folder{}, err
+		return node.Folder{}, err
 	}
-	return createFolder(dir, controllerFile)
+	return node.CreateFolder(dir, controllerFile)
 }
 
 // JoinController adds a controller to a running cluster and writes its folder. It counts for no quorum
@@ -115,11 +116,11 @@ func JoinController(ctx context.Context, dir string, invitation access.Access, s
 	}
 	s.Cluster = pki.Cluster(answer.Cluster)
 	for _, member := range answer.Controllers {
-		node, ok := ParseID(member.ID)
+		peer, ok := ParseID(member.ID)
 		if !ok {
 			return "", fmt.Errorf("the cluster names a controller %q, which is not an id", member.ID)
 		}
-		s.FirstMembers = append(s.FirstMembers, consensus.Member{ID: node, Addr: member.Addresses.Peers, Voter: member.Voter})
+		s.FirstMembers = append(s.FirstMembers, consensus.Member{ID: peer, Addr: member.Addresses.Peers, Voter: member.Voter})
 	}
-	return FormatID(s.ID), f.writeController(authority, s)
+	return FormatID(s.ID), writeController(f, authority, s)
 }

@@ -1,4 +1,4 @@
-package node
+package home
 
 import (
 	"fmt"
@@ -43,7 +43,7 @@ func (c *Controller) DeclareGone(voter client.ControllerID) error {
 		return nil
 	}
 	c.Gone = append(c.Gone, gone)
-	return settings.Write(c.path(controllerFile), c.controllerSettings)
+	return settings.Write(c.Path(controllerFile), c.controllerSettings)
 }
 
 // Salvage writes all that the stopped controller's disk holds as a backup.
