@@ -37,11 +37,13 @@ type Addresses struct {
 
 // Controller is one replica of the control plane.
 type Controller struct {
-	ID        ControllerID `json:"id"`
-	Name      string       `json:"name"`
-	Addresses Addresses    `json:"addresses"`
-	Voter     bool         `json:"voter"`
-	Leader    bool         `json:"leader,omitempty"`
+	ID          ControllerID `json:"id"`
+	Name        string       `json:"name"`
+	Addresses   Addresses    `json:"addresses"`
+	Voter       bool         `json:"voter"`
+	Leader      bool         `json:"leader,omitempty"`
+	Unreachable bool         `json:"unreachable,omitempty" doc:"Only in the status: it did not answer the controller that was asked."`
+	Release     string       `json:"release,omitempty" doc:"Only in the status, and absent if unknown."`
 }
 
 // EnrolControllerRequest adds a controller, which does not vote until it has caught up and asks to.

@@ -16,6 +16,8 @@ const (
 	LeaseHeld   Lease = "held"   // it is heard from and renews
 	LeaseQuiet  Lease = "quiet"  // it has not been heard from lately
 	LeaseFenced Lease = "fenced" // it can no longer renew, and is being waited out
+	// LeaseUnknown is only in the Status of a controller that has no quorum.
+	LeaseUnknown Lease = "unknown"
 )
 
 // Host is a server that runs VMs.
@@ -31,9 +33,10 @@ type Host struct {
 	Cordoned      bool    `json:"cordoned,omitempty" doc:"It gets no new VM."`
 	Revoked       bool    `json:"revoked,omitempty" doc:"Its certificate is no longer accepted."`
 	Lease         Lease   `json:"lease" enum:"none,off,held,quiet,fenced"`
-	Acked         Version `json:"acked" doc:"The newest version that it has acknowledged."`
-	LagMS         int64   `json:"lag_ms" doc:"The age of the oldest change that it has yet to acknowledge."`
-	HeardAgoMS    int64   `json:"heard_ago_ms"`
+	Acked         Version `json:"acked" doc:"The newest version that it has acknowledged, or 0 if that is unknown."`
+	LagMS         *int64  `json:"lag_ms,omitempty" doc:"The age of the oldest change that it has yet to acknowledge. Absent if unknown."`
+	HeardAgoMS    *int64  `json:"heard_ago_ms,omitempty" doc:"Absent if unknown."`
+	Release       string  `json:"release,omitempty" doc:"Of its agent, when that last joined. Absent if unknown."`
 	Witness       bool    `json:"witness,omitempty"`
 	Awaited       bool    `json:"awaited,omitempty" doc:"It has not joined since a restore, so nothing can be confirmed."`
 	Cloned        bool    `json:"cloned,omitempty" doc:"Two machines have claimed to be this host."`

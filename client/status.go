@@ -10,21 +10,22 @@ import (
 )
 
 // Status says whether the cluster is healthy, and what is holding what up.
-// A controller answers even without a quorum, from what it last knew.
+// A controller answers even without a quorum. Its counts are then the last that it knew, and it says nothing of hosts or rollouts.
 type Status struct {
-	Healthy     bool          `json:"healthy"`
-	Problems    []string      `json:"problems" doc:"Empty when healthy."`
-	Quorum      bool          `json:"quorum"`
-	Epoch       Epoch         `json:"epoch"`
-	Version     Version       `json:"version"`
-	Controllers []Controller  `json:"controllers"`
-	Hosts       map[Lease]int `json:"hosts" doc:"How many hosts are in each lease state."`
-	Witnesses   []string      `json:"witnesses" doc:"Names of hosts."`
-	Tenants     int           `json:"tenants"`
-	VMs         int           `json:"vms"`
-	Addresses   AddressCounts `json:"addresses"`
-	Pending     int           `json:"pending" doc:"Changes that are committed and not yet enforced."`
-	Rollouts    []Rollout     `json:"rollouts" doc:"The oldest rollouts in flight."`
+	Healthy      bool           `json:"healthy"`
+	Problems     []string       `json:"problems" doc:"Empty when healthy."`
+	Quorum       bool           `json:"quorum"`
+	Epoch        Epoch          `json:"epoch"`
+	Version      Version        `json:"version"`
+	Controllers  []Controller   `json:"controllers"`
+	Hosts        map[Lease]int  `json:"hosts" doc:"How many hosts are in each lease state."`
+	HostReleases map[string]int `json:"host_releases" doc:"How many hosts run each release, or an unknown one."`
+	Witnesses    []string       `json:"witnesses" doc:"Names of hosts."`
+	Tenants      int            `json:"tenants"`
+	VMs          int            `json:"vms"`
+	Addresses    AddressCounts  `json:"addresses"`
+	Pending      int            `json:"pending" doc:"Changes that are committed and not yet enforced."`
+	Rollouts     []Rollout      `json:"rollouts" doc:"The oldest rollouts in flight."`
 }
 
 // AddressCounts covers all pools.

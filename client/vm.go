@@ -5,6 +5,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 )
 
@@ -70,13 +71,15 @@ type VMPatch struct {
 
 // VMFilter narrows a list of VMs. The zero value keeps them all.
 type VMFilter struct {
-	Label string // "key" or "key=value"
-	State VMState
+	Label  string   // "key" or "key=value"
+	Labels []string // more of the same; a VM must have them all
+	State  VMState
 }
 
 // VMs lists the tenant's VMs.
 func (t *TenantClient) VMs(ctx context.Context, f VMFilter) iter.Seq2[VM, error] {
-	return list[VM](ctx, t.c, t.path+"/vms", url.Values{"label": {f.Label}, "state": {string(f.State)}})
+	labels := slices.DeleteFunc(append([]string{f.Label}, f.Labels...), func(label string) bool { return label == "" })
+	return list[VM](ctx, t.c, t.path+"/vms", url.Values{"label": labels, "state": {string(f.State)}})
 }
 
 // VM reads one VM.

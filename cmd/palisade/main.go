@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -12,19 +13,15 @@ import (
 	"github.com/palisade-cloud/palisade/internal/cli/daemon"
 )
 
-// version is the release that CHANGELOG.md names first.
-const version = "0.2.3"
-
 func main() {
-	root := cli.New()
-	root.Version = version
-	daemon.AddCommands(root)
+	root := cli.New(daemon.AddCommands)
 
 	// The first signal asks for an orderly end, and a second has its usual effect.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	if err := root.ExecuteContext(ctx); err != nil {
+	err := root.ExecuteContext(ctx)
+	if err != nil && !errors.Is(err, cli.ErrNo) {
 		fmt.Fprintln(os.Stderr, "palisade:", err)
-		os.Exit(1)
 	}
+	os.Exit(cli.ExitStatus(err))
 }

@@ -41,6 +41,14 @@ func setUp(t *testing.T) (c *apitest.Cluster, operator, tenant user) {
 
 // run returns standard output, and standard error with the command's error after it.
 func (u user) run(input string, args ...string) (string, string, bool) {
+	out, errs, err := u.execute(input, args...)
+	if err != nil {
+		errs += err.Error()
+	}
+	return out, errs, err == nil
+}
+
+func (u user) execute(input string, args ...string) (string, string, error) {
 	var out, errs strings.Builder
 	root := cli.New()
 	root.SetIn(strings.NewReader(input))
@@ -48,10 +56,7 @@ func (u user) run(input string, args ...string) (string, string, bool) {
 	root.SetErr(&errs)
 	root.SetArgs(append([]string{"--config", u.config}, args...))
 	err := root.ExecuteContext(u.t.Context())
-	if err != nil {
-		errs.WriteString(err.Error())
-	}
-	return out.String(), errs.String(), err == nil
+	return out.String(), errs.String(), err
 }
 
 func (u user) sees(command, pattern string) string {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -11,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const hostHeader = "NAME ID RACK LEASE LAG VMS CPUS MIB NOTES"
+const hostHeader = "NAME ID RACK LEASE LAG VMS CPUS MIB NOTES HEARD RELEASE"
 
 func hostRow(h client.Host) []any {
 	var notes []string
@@ -24,9 +25,19 @@ func hostRow(h client.Host) []any {
 		}
 	}
 	return []any{
-		h.Name, h.ID, h.Rack, h.Lease, time.Duration(h.LagMS) * time.Millisecond, h.VMs,
+		h.Name, h.ID, h.Rack, h.Lease, age(h.LagMS), h.VMs,
 		fmt.Sprintf("%d/%d", h.UsedCPUs, h.CPUs), fmt.Sprintf("%d/%d", h.UsedMemoryMiB, h.MemoryMiB), strings.Join(notes, ","),
+		age(h.HeardAgoMS), cmp.Or(h.Release, unknown),
 	}
+}
+
+const unknown = "unknown"
+
+func age(ms *int64) any {
+	if ms == nil {
+		return unknown
+	}
+	return time.Duration(*ms) * time.Millisecond
 }
 
 func hostCommand() *cobra.Command {

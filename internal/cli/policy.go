@@ -16,6 +16,14 @@ func applyCommand() *cobra.Command {
 	var path, ifMatch string
 	var dryRun bool
 	cmd := writeCommand("apply", "Make the groups and rules match a YAML or JSON file, as one change", func(s *Session, _ []string) error {
+		for _, name := range []string{"no-wait", "timeout", "idempotency-key"} {
+			if dryRun && s.Flags().Changed(name) {
+				return fmt.Errorf("a dry run makes no change, so it has no use for --%s", name)
+			}
+		}
+		if !dryRun && s.Flags().Changed("exit-code") {
+			return errors.New("--exit-code goes with --dry-run")
+		}
 		file, err := s.readText(path)
 		if err != nil {
 			return err
@@ -37,6 +45,7 @@ func applyCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what access would open and close, and change nothing")
 	cmd.Flags().StringVar(&ifMatch, "if-match", "", "refuse if anything has changed since export or --dry-run printed this `etag`")
 	_ = cmd.MarkFlagRequired("file") // it is defined above
+	exitCodeFlag(cmd, "with --dry-run, if the tenant does not match the file")
 	return cmd
 }
 
@@ -50,7 +59,7 @@ func (s *Session) plan(file, ifMatch string) error {
 	if want, now := bareETag(ifMatch), bareETag(plan.ETag); want != "" && want != "*" && want != now && plan.Edits > 0 {
 		return fmt.Errorf("apply would refuse --if-match %s, since the etag is now %s: export again, and redo your edit", want, now)
 	}
-	return s.Print(plan, func(t Table) {
+	return s.printVerdict(plan.Edits == 0, plan, func(t Table) {
 		for _, name := range plan.Creates {
 			t.Row("create", name)
 		}
@@ -101,7 +110,7 @@ func explainCommand() *cobra.Command {
 			return err
 		}
 		verdict := map[bool]string{true: "allowed", false: "denied"}
-		return s.Print(e, func(t Table) {
+		return s.printVerdict(e.Allowed, e, func(t Table) {
 			t.Line("%s at version %d: %s from %s to %s", verdict[e.Allowed], e.Version, args[2], e.Egress.Address, e.Ingress.Address)
 			t.Row("egress", verdict[e.Egress.Allowed], e.Egress.Reason)
 			t.Row("ingress", verdict[e.Ingress.Allowed], e.Ingress.Reason)
@@ -110,6 +119,7 @@ func explainCommand() *cobra.Command {
 			}
 		})
 	})
+	exitCodeFlag(cmd, "if the flow is denied")
 	cmd.Example = "  palisade explain web-1 db-1 tcp/5432\n  palisade explain 203.0.113.9 web-1 tcp/443"
 	return cmd
 }

@@ -22,10 +22,11 @@ func vmProbe() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.Print(p, func(t Table) { t.Line("%s from %s to %s: %s", args[2], args[0], args[1], p.Summary) })
+		return s.printVerdict(p.Answered == p.Sent, p, func(t Table) { t.Line("%s from %s to %s: %s", args[2], args[0], args[1], p.Summary) })
 	})
 	cmd.Flags().IntVar(&count, "count", 1, "packets to send on the one flow, within 5 seconds in all")
 	cmd.Flags().DurationVar(&interval, "interval", 10*time.Millisecond, "the time between packets")
+	exitCodeFlag(cmd, "unless every packet is answered")
 	cmd.Example = "  palisade vm probe web-1 db-1 tcp/5432\n  palisade vm probe web-1 10.0.0.7 icmp --count 100"
 	return cmd
 }

@@ -37,6 +37,7 @@ func rawCommand() *cobra.Command {
 		}
 		return err
 	})
+	cmd.Annotations[takesTenant] = "no" // the path says
 	cmd.Example = "  palisade api GET /openapi.json\n  echo '{\"name\": \"web\"}' | palisade api POST /v1/tenants/self/groups -f -"
 	cmd.Flags().StringVarP(&bodyFile, "file", "f", "", "the request's body, or - for standard input")
 	return cmd

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/release"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -25,13 +26,17 @@ const (
 	OperatorSection = "operator"
 )
 
-// New returns the root command with every API command under it. Its caller prints the error that Execute returns.
-func New() *cobra.Command {
+// New returns the root command with every API command under it, and those that more adds.
+// Its caller prints the error that Execute returns, and exits with its ExitStatus.
+func New(more ...func(root *cobra.Command)) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "palisade",
 		Short:         "Run tenants' VMs on your own servers, and keep the tenants apart",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		Version:       release.Number,
+
+		PersistentPreRunE: refuseIdleFlags,
 	}
 	flags := root.PersistentFlags()
 	flags.String("config", "", "the file with the cluster's endpoints, CA and token (default $PALISADE_CONFIG, or palisade/config.json in your settings)")
@@ -49,6 +54,10 @@ func New() *cobra.Command {
 	section(tenantSection, "Within a tenant:", vmCommand(), groupCommand(), ruleCommand(), memberCommand(), applyCommand(), exportCommand(),
 		explainCommand(), auditCommand(), waitCommand(), tokenCommand(), rawCommand())
 	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), imageCommand())
+	for _, add := range more {
+		add(root)
+	}
+	guardFlags(root)
 	return root
 }
 
@@ -98,7 +107,7 @@ func tenantFlag(cmd *cobra.Command) client.TenantID {
 // what arguments it takes: NAME is required, [NAME] is not, and NAME... repeats.
 func Command(use, short string, run func(s *Session, args []string) error) *cobra.Command {
 	return &cobra.Command{
-		Use: use, Short: short, Args: argsOf(use),
+		Use: use, Short: short, Args: argsOf(use), Annotations: map[string]string{callsAPI: "yes"},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			a, err := Access(cmd)
 			if err != nil {
@@ -129,7 +138,7 @@ func argsOf(use string) cobra.PositionalArgs {
 // parent returns a command that only holds others. A misspelt one among them is an error, not a page of help.
 func parent(name, short string, children ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: name, Short: short, Aliases: []string{name + "s"}, Args: cobra.NoArgs,
+		Use: name, Short: short, Aliases: []string{name + "s"}, Args: cobra.NoArgs, Annotations: map[string]string{onlyHelps: "yes"},
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(children...)

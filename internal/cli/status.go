@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -44,9 +45,12 @@ func drawStatus(t Table, status *client.Status) {
 	for _, problem := range status.Problems {
 		t.Line("problem: %s", problem)
 	}
-	var controllers, hosts []string
+	var controllers, releases []string
 	for _, c := range status.Controllers {
+		releases = append(releases, c.Name+" "+cmp.Or(c.Release, unknown))
 		switch {
+		case c.Unreachable:
+			c.Name += " (unreachable)"
 		case c.Leader:
 			c.Name += " (leader)"
 		case !c.Voter:
@@ -54,13 +58,12 @@ func drawStatus(t Table, status *client.Status) {
 		}
 		controllers = append(controllers, c.Name)
 	}
-	for _, lease := range slices.Sorted(maps.Keys(status.Hosts)) {
-		hosts = append(hosts, fmt.Sprintf("%d %s", status.Hosts[lease], lease))
-	}
 	t.Line("")
 	t.Row("version", status.Version)
 	t.Row("controllers", strings.Join(controllers, ", "))
-	t.Row("host leases", strings.Join(hosts, ", "))
+	t.Row("their releases", strings.Join(releases, ", "))
+	t.Row("host leases", counted(status.Hosts, "%d %s"))
+	t.Row("host releases", counted(status.HostReleases, "%d on %s"))
 	t.Row("witnesses", strings.Join(status.Witnesses, ", "))
 	t.Row("tenants", status.Tenants)
 	t.Row("VMs", status.VMs)
@@ -74,4 +77,12 @@ func drawStatus(t Table, status *client.Status) {
 	for _, r := range status.Rollouts[:min(len(status.Rollouts), rolloutsShown)] {
 		t.Row(r.Name, r.Version, time.Duration(r.AgeMS)*time.Millisecond, r.Pending, &r.Progress)
 	}
+}
+
+func counted[K ~string](counts map[K]int, format string) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf(format, counts[key], key))
+	}
+	return strings.Join(parts, ", ")
 }

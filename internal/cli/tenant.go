@@ -31,17 +31,21 @@ func tenantCommand() *cobra.Command {
 			}
 		}
 	}
-	return parent("tenant", "Create tenants and set their quotas", create, quota, tenantDelete(),
+	show := Command("show [TENANT]", "Show a tenant's usage and quota; a tenant can see its own", func(s *Session, args []string) error {
+		if len(args) > 0 {
+			if s.Flags().Changed("tenant") {
+				return errors.New("name the tenant once: as the argument, or with --tenant")
+			}
+			s.Tenant = s.Client.Tenant(client.TenantID(args[0]))
+		}
+		return s.printTenant(s.Tenant.Get(s.Context()))
+	})
+	show.Annotations[takesTenant] = "yes"
+	return parent("tenant", "Create tenants and set their quotas", create, quota, show, tenantDelete(),
 		Command("list", "List tenants", func(s *Session, _ []string) error {
 			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED", func(t client.Tenant) []any {
 				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created}
 			})
-		}),
-		Command("show [TENANT]", "Show a tenant's usage and quota; a tenant can see its own", func(s *Session, args []string) error {
-			if len(args) > 0 {
-				s.Tenant = s.Client.Tenant(client.TenantID(args[0]))
-			}
-			return s.printTenant(s.Tenant.Get(s.Context()))
 		}),
 	)
 }

@@ -3,13 +3,17 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
 func tokenCommand() *cobra.Command {
@@ -19,11 +23,7 @@ func tokenCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			tokens := s.Tenant.Tokens(s.Context())
-			if me.Role == client.RoleOperator && tenantFlag(s.Command) == "" {
-				tokens = s.Client.Tokens(s.Context())
-			}
-			return PrintList(s, tokens, "ID NAME ROLE EXPIRES IN-USE-HERE", func(t client.Token) []any {
+			return PrintList(s, s.tokens(me), "ID NAME ROLE EXPIRES IN-USE-HERE", func(t client.Token) []any {
 				var expires any = "never"
 				if t.Expires != nil {
 					expires = *t.Expires
@@ -31,10 +31,52 @@ func tokenCommand() *cobra.Command {
 				return []any{t.ID, t.Name, t.Role, expires, map[bool]string{true: "yes"}[t.ID == me.ID]}
 			})
 		}),
-		Command("revoke ID", "Revoke a token", func(s *Session, args []string) error {
-			return s.printDone(s.Client.RevokeToken(s.Context(), client.TokenID(args[0])), "revoked %s", args[0])
+		Command("revoke TOKEN", "Revoke a token, given by id or by name", func(s *Session, args []string) error {
+			token, err := s.findToken(args[0])
+			if err != nil {
+				return err
+			}
+			return s.printDone(s.Client.RevokeToken(s.Context(), token), "revoked %s", token)
 		}),
 	)
+}
+
+// tokens lists those of the tenant that is named, or else of the caller's own kind.
+func (s *Session) tokens(me *client.Token) iter.Seq2[client.Token, error] {
+	if me.Role == client.RoleOperator && tenantFlag(s.Command) == "" {
+		return s.Client.Tokens(s.Context())
+	}
+	return s.Tenant.Tokens(s.Context())
+}
+
+// findToken resolves a name among the tokens that `token list` shows. An id comes first, and
+// without --tenant needs no read, so that a token can be revoked while reads are being refused.
+func (s *Session) findToken(ref string) (client.TokenID, error) {
+	if _, isID := state.ParseTokenID(ref); isID && !s.Flags().Changed("tenant") {
+		return client.TokenID(ref), nil
+	}
+	me, err := s.Client.WhoAmI(s.Context())
+	if err != nil {
+		return "", err
+	}
+	var named []string
+	for t, err := range s.tokens(me) {
+		switch {
+		case err != nil:
+			return "", err
+		case fold.Text(t.ID) == fold.Text(ref):
+			return t.ID, nil
+		case t.Name != "" && fold.Text(t.Name) == fold.Text(ref):
+			named = append(named, string(t.ID))
+		}
+	}
+	switch len(named) {
+	case 0:
+		return "", fmt.Errorf("there is no token %q among those that `palisade token list` shows; an operator finds a tenant's with --tenant", ref)
+	case 1:
+		return client.TokenID(named[0]), nil
+	}
+	return "", fmt.Errorf("%d tokens are called %q: give one of the ids %s", len(named), ref, strings.Join(named, ", "))
 }
 
 func tokenCreate() *cobra.Command {

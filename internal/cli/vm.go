@@ -35,8 +35,12 @@ func vmCreate() *cobra.Command {
 	var count int
 	var groups, keyFiles []string
 	var userDataFile string
+	var labels labels
 	cmd := editCommand("create NAME...", "Create VMs, and wait until they run", func(s *Session, names []string) (_ []client.Edit, err error) {
 		if err := s.checkSize(); err != nil {
+			return nil, err
+		}
+		if spec.Labels, err = labels.values(); err != nil {
 			return nil, err
 		}
 		if s.Flags().Changed("count") {
@@ -73,7 +77,7 @@ func vmCreate() *cobra.Command {
 	f.StringSliceVarP(&groups, "group", "g", nil, `its groups (default: the group named default; "" for none)`)
 	f.IntVar(&spec.CPUs, "cpus", 0, "virtual CPUs (default 1)")
 	f.Var((*mebibytes)(&spec.MemoryMiB), "memory", "memory, in MiB or such as 8G (default 512)")
-	f.StringToStringVarP(&spec.Labels, "label", "l", nil, "labels, as key=value")
+	f.VarP(&labels, "label", "l", "labels, as key=value")
 	f.StringVar((*string)(&spec.Image), "image", "", "the image to boot")
 	f.StringArrayVar(&keyFiles, "ssh-key", nil, "a `file` of public keys")
 	f.StringVar(&userDataFile, "user-data", "", "a `file` for cloud-init")
@@ -103,7 +107,11 @@ func vmUpdate() *cobra.Command {
 	var patch client.VMPatch
 	var name string
 	var groups []string
-	cmd := editCommand("update VM", "Change a VM's name, labels, groups or size", func(s *Session, args []string) ([]client.Edit, error) {
+	var labels labels
+	cmd := editCommand("update VM", "Change a VM's name, labels, groups or size", func(s *Session, args []string) (_ []client.Edit, err error) {
+		if patch.SetLabels, err = labels.values(); err != nil {
+			return nil, err
+		}
 		if s.Flags().Changed("name") {
 			patch.Name = &name
 		}
@@ -115,7 +123,7 @@ func vmUpdate() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&name, "name", "", "its new name")
 	f.StringSliceVarP(&groups, "group", "g", nil, `all its groups ("" for none)`)
-	f.StringToStringVarP(&patch.SetLabels, "label", "l", nil, "labels to set, as key=value")
+	f.VarP(&labels, "label", "l", "labels to set, as key=value")
 	f.StringSliceVar(&patch.RemoveLabels, "remove-label", nil, "keys of labels to remove")
 	f.IntVar(&patch.CPUs, "cpus", 0, "virtual CPUs, while it is stopped")
 	f.Var((*mebibytes)(&patch.MemoryMiB), "memory", "memory, in MiB or such as 8G, while it is stopped")
@@ -142,7 +150,7 @@ func vmList() *cobra.Command {
 		filter.State = client.VMState(fold.Text(filter.State))
 		return s.printVMs(s.Tenant.VMs(s.Context(), filter))
 	})
-	cmd.Flags().StringVarP(&filter.Label, "label", "l", "", "only VMs with this label: key, or key=value")
+	cmd.Flags().VarP((*labels)(&filter.Labels), "label", "l", "only VMs with all these labels, each as key or key=value")
 	cmd.Flags().StringVar((*string)(&filter.State), "state", "", "only VMs in this state")
 	return cmd
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,6 +84,8 @@ func (s *Session) write(do func(context.Context, []client.WriteOption) (*client.
 			}
 		}
 		switch {
+		case change.Done() && s.Name() == "wait": // the change began earlier than this command
+			t.Line("version %d enforced", change.Version)
 		case change.Done():
 			t.Line("version %d enforced in %v", change.Version, time.Since(began).Round(time.Millisecond))
 		case change.Stage == client.Enforced:
@@ -143,7 +146,7 @@ func waitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		change.Tenant = me.Tenant // an operator has none, and waits for the version in whichever tenants it changed
+		change.Tenant = cmp.Or(tenantFlag(s.Command), me.Tenant) // with none, the wait is for whichever tenants the version changed
 		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			done, err := s.Client.Wait(ctx, change, opts...)
 			if err != nil && client.CodeOf(err) != client.CodeWaitTimeout {

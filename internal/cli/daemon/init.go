@@ -51,6 +51,8 @@ func initCommand() *cobra.Command {
 		Use:   "init --address IP",
 		Short: "Make a new cluster, with this machine as its first controller",
 		Args:  cobra.NoArgs,
+
+		Annotations: map[string]string{cli.WritesConfig: "yes"},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return flags.found(cmd, func(founder home.Founder, keep func(access.Access) error) error { return home.Found(keep, founder) })
 		},
@@ -70,7 +72,8 @@ func restoreCommand() *cobra.Command {
 		Long: "Rebuild a cluster from a backup, in a new epoch. Whatever was changed after the backup is undone, revocations\n" +
 			"included. Nothing is confirmed, and no address is handed out, until every host in the backup has taken the\n" +
 			"restored policy or has been declared off.",
-		Args: cobra.ExactArgs(1),
+		Args:        cobra.ExactArgs(1),
+		Annotations: map[string]string{cli.WritesConfig: "yes"},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			b, err := backup.Read(args[0])
 			if err != nil {

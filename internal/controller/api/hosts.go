@@ -90,9 +90,8 @@ func (s *Server) hostRoutes() {
 // declareOff refuses a host that is plainly alive: barriers would stop waiting for a filter that still passes traffic.
 func (s *Server) declareOff(h id.Host) (*state.Command, error) {
 	status := statusOfHost(s.backend.Fleet(), h)
-	if hasSession := status.State != rollout.HostDown && status.State != rollout.HostOff; hasSession && status.HeardAgo < offAfter {
-		return nil, fail(client.CodeConflict, "host", "the host was heard from %.1f s ago, so it is not off: power it off, wait %v, and try again",
-			status.HeardAgo.Seconds(), offAfter)
+	if status.State == rollout.HostLeased || status.State != rollout.HostOff && 0 < status.HeardAgo && status.HeardAgo < offAfter {
+		return nil, fail(client.CodeConflict, "host", "the host was heard from just now, so it is not off: power it off, wait %v, and try again", offAfter)
 	}
 	return &state.Command{DeclareHostOff: &state.HostCommand{Host: h}}, nil
 }
@@ -184,11 +183,19 @@ func statusOfHost(fleet rollout.Overview, h id.Host) rollout.HostStatus {
 
 func describeHost(h state.Host, fleet rollout.Overview) client.Host {
 	status := statusOfHost(fleet, h.ID)
-	return client.Host{
+	out := client.Host{
 		ID: client.HostID(h.ID.String()), Name: h.Name, Rack: h.Rack,
 		CPUs: h.Capacity.CPUs, MemoryMiB: h.Capacity.MemoryMiB, UsedCPUs: h.Used.CPUs, UsedMemoryMiB: h.Used.MemoryMiB, VMs: h.VMs,
 		Cordoned: h.Cordoned, Revoked: h.Revoked,
-		Lease: leases[status.State], Acked: client.Version(status.Acked), LagMS: status.Lag.Milliseconds(), HeardAgoMS: status.HeardAgo.Milliseconds(),
+		Lease: leases[status.State], Acked: client.Version(status.Acked), Release: h.Release,
 		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited,
 	}
+	// Nothing waits for a host that has no lease, so no lag is measured. That does not make it current.
+	if status.State == rollout.HostLeased || status.Lag > 0 {
+		out.LagMS = new(status.Lag.Milliseconds())
+	}
+	if status.HeardAgo > 0 {
+		out.HeardAgoMS = new(status.HeardAgo.Milliseconds())
+	}
+	return out
 }

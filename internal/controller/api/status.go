@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -16,16 +17,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
-const (
-	// slowRollout is an age that no rollout among healthy hosts reaches.
-	slowRollout     = time.Second
-	rollCallTimeout = 500 * time.Millisecond
-	// namedInProblem is how many hosts or rollouts one status names.
-	namedInProblem = 5
-)
+const rollCallTimeout = 500 * time.Millisecond
 
 func (s *Server) statusRoutes() {
 	route(s, op("get-status", "GET /v1/status", operators, "Say whether the cluster is healthy, and what holds what up"), s.status)
@@ -56,9 +50,15 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 	if err != nil && client.CodeOf(err) != client.CodeUnavailable {
 		return nil, err
 	}
-	fleet, cluster := s.backend.Fleet(), s.backend.Consensus().Status()
-	cluster.Peers = <-rollCall // its own are known to the leader alone
-	out := client.Status{Quorum: err == nil, Pending: fleet.Pending, Hosts: map[client.Lease]int{}, Witnesses: []string{}, Rollouts: []client.Rollout{}}
+	fleet, cluster, rollCalled := s.backend.Fleet(), s.backend.Consensus().Status(), <-rollCall
+	out := client.Status{
+		Quorum: err == nil, Pending: fleet.Pending,
+		Hosts: map[client.Lease]int{}, HostReleases: map[string]int{}, Witnesses: []string{}, Rollouts: []client.Rollout{},
+	}
+	if !out.Quorum {
+		// With no leader every host seems late, whatever its health, and the last leader may be long gone.
+		fleet.Rollouts, cluster.Leader = nil, 0
+	}
 	for _, r := range fleet.Rollouts {
 		out.Rollouts = append(out.Rollouts, client.Rollout{
 			Version: client.Version(r.Version), AgeMS: r.Age.Milliseconds(), Pending: r.Pending, Progress: s.progress(r.Progress, true),
@@ -69,9 +69,15 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 		out.Epoch, out.Version = epochOf(st), client.Version(st.Ledger().Version())
 		out.Tenants, out.VMs = counts.Tenants, counts.VMs
 		out.Addresses = client.AddressCounts{Total: counts.Addresses, Free: counts.AddressesFree, Waiting: counts.AddressesWaiting}
-		out.Controllers = describeControllers(st, cluster)
+		out.Controllers = describeControllers(st, cluster, rollCalled...)
 		for _, h := range fleet.Hosts {
-			out.Hosts[leases[h.State]]++
+			record, _ := st.Host(h.Host)
+			out.HostReleases[cmp.Or(record.Release, "unknown")]++
+			if out.Quorum {
+				out.Hosts[leases[h.State]]++
+			} else {
+				out.Hosts[client.LeaseUnknown]++
+			}
 			if h.Witness {
 				out.Witnesses = append(out.Witnesses, hostName(st, h.Host))
 			}
@@ -83,7 +89,9 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 				out.Rollouts[i].Tenant, out.Rollouts[i].Name = client.TenantID(r.Tenant.String()), t.Name
 			}
 		}
-		out.Problems = slices.Concat(controllerProblems(st, cluster, out.Quorum), hostProblems(st, fleet), rolloutProblems(st, &out))
+		if out.Problems = controllerProblems(st, cluster, rollCalled, out.Quorum); out.Quorum {
+			out.Problems = slices.Concat(out.Problems, hostProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(st, &out))
+		}
 	})
 	slices.Sort(out.Witnesses)
 	if out.Healthy = len(out.Problems) == 0; out.Healthy {
@@ -92,8 +100,8 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 	return &reply[client.Status]{Body: out}, nil
 }
 
-// describeControllers joins the consensus layer's members with their records in the state.
-func describeControllers(st *state.State, cluster consensus.Status) []client.Controller {
+// describeControllers joins the consensus layer's members with their records in the state, and their answers to a roll call.
+func describeControllers(st *state.State, cluster consensus.Status, rollCall ...consensus.Peer) []client.Controller {
 	out := make([]client.Controller, len(cluster.Members))
 	for i, m := range cluster.Members {
 		out[i] = client.Controller{
@@ -102,6 +110,11 @@ func describeControllers(st *state.State, cluster consensus.Status) []client.Con
 		}
 		if record := controllerRecord(st, m.ID); record != nil {
 			out[i].Addresses.API, out[i].Addresses.Hosts = record.APIAddr, record.HostsAddr
+		}
+		for _, p := range rollCall {
+			if p.ID == m.ID {
+				out[i].Unreachable, out[i].Release = !p.Reachable, p.Release
+			}
 		}
 	}
 	slices.SortFunc(out, func(a, b client.Controller) int { return strings.Compare(a.Name, b.Name) })
@@ -122,72 +135,6 @@ func controllerName(st *state.State, member consensus.NodeID) string {
 		return record.Name
 	}
 	return string(home.FormatID(member))
-}
-
-func controllerProblems(st *state.State, cluster consensus.Status, quorum bool) (problems []string) {
-	if !quorum {
-		problems = append(problems, "this controller cannot reach a quorum, so it can change nothing, and what follows is what it last knew")
-	}
-	for _, c := range st.Controllers() {
-		if c.Key != [32]byte{} { // a joiner clears it as its last step
-			problems = append(problems, fmt.Sprintf("controller %s has yet to finish joining: start it, or remove it", c.Name))
-		}
-	}
-	for _, p := range cluster.Peers {
-		switch name := controllerName(st, p.ID); {
-		case !p.Reachable:
-			problems = append(problems, fmt.Sprintf("controller %s cannot be reached", name))
-		case !p.Sure && slices.ContainsFunc(cluster.Members, func(m consensus.Member) bool { return m.ID == p.ID && m.Voter }):
-			problems = append(problems, fmt.Sprintf("controller %s has restarted, and counts towards no majority until it has caught up", name))
-		}
-	}
-	return problems
-}
-
-func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
-	for _, kind := range []struct {
-		problem string
-		has     func(rollout.HostStatus) bool
-	}{
-		{"quiet hosts", func(h rollout.HostStatus) bool { return h.State == rollout.HostQuiet }},
-		{"fenced hosts, whose leases are being waited out", func(h rollout.HostStatus) bool { return h.State == rollout.HostFenced }},
-		{"hosts with no lease, whose VMs pass no traffic", func(h rollout.HostStatus) bool { return h.State == rollout.HostDown }},
-		{"hosts that two machines claim to be (revoke them, and enrol each machine afresh)", func(h rollout.HostStatus) bool { return h.Cloned }},
-		{"hosts that have not joined since the restore (start them, or declare them off)", func(h rollout.HostStatus) bool { return h.Awaited }},
-	} {
-		var names []string
-		for _, h := range fleet.Hosts {
-			if kind.has(h) {
-				names = append(names, hostName(st, h.Host))
-			}
-		}
-		slices.Sort(names)
-		if len(names) > namedInProblem {
-			names = append(names[:namedInProblem], fmt.Sprintf("and %d more", len(names)-namedInProblem))
-		}
-		if len(names) > 0 {
-			problems = append(problems, kind.problem+": "+strings.Join(names, ", "))
-		}
-	}
-	if !fleet.WitnessesAnswer {
-		problems = append(problems, "too few witnesses answer, so a dead host cannot be waited out: start them, or declare them off")
-	}
-	return problems
-}
-
-func rolloutProblems(st *state.State, status *client.Status) (problems []string) {
-	if st.Ledger().Held() {
-		problems = append(problems, "after the restore, nothing is confirmed and no address is handed out until every host has joined or is declared off")
-	}
-	for _, r := range status.Rollouts[:min(len(status.Rollouts), namedInProblem)] {
-		if r.AgeMS >= slowRollout.Milliseconds() {
-			problems = append(problems, fmt.Sprintf("version %d of %s has waited %.1f s: %s", r.Version, r.Name, float64(r.AgeMS)/1000, &r.Progress))
-		}
-	}
-	if a := status.Addresses; a.Total > 0 && a.Free+a.Waiting == 0 {
-		problems = append(problems, "every address is taken, so no VM can be created: add a pool")
-	}
-	return problems
 }
 
 func (s *Server) digest(ctx context.Context, in *struct {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,12 +74,12 @@ func hasLabel(v *state.VM, label string) bool {
 func (s *Server) listVMs(ctx context.Context, in *struct {
 	InTenant
 	Paged
-	Label string `query:"label" doc:"Only VMs with this label: key, or key=value, in any letter case."`
-	State string `query:"state" enum:"starting,running,stopping,stopped,failed,crashed,unreachable"`
+	Labels []string `query:"label,explode" maxItems:"32" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it to ask for several."`
+	State  string   `query:"state" enum:"starting,running,stopping,stopped,failed,crashed,unreachable"`
 }) (*reply[client.Page[client.VM]], error) {
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 		keep := func(v *state.VM) bool {
-			if in.Label != "" && !hasLabel(v, in.Label) {
+			if slices.ContainsFunc(in.Labels, func(label string) bool { return label != "" && !hasLabel(v, label) }) {
 				return false
 			}
 			if in.State == "" {

@@ -14,6 +14,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/node/pause"
+
+	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
 const (
@@ -42,6 +44,7 @@ type hello struct {
 	Addr     string `cbor:"4,keyasint"` // where the sender listens, for a receiver whose member list is behind
 	Sure     bool   `cbor:"5,keyasint"`
 	Commit   uint64 `cbor:"6,keyasint"`
+	Release  string `cbor:"7,keyasint"`
 }
 
 // conn carries length-prefixed frames from the dialling end to the accepting end.
@@ -74,7 +77,7 @@ func (t *transport) greet(secure *tls.Conn, purpose lane) (_ *conn, err error) {
 		return nil, err
 	}
 	status := t.Status()
-	frame, err := cbor.Marshal(hello{protocolVersion, t.cfg.Cluster, purpose, t.address(t.cfg.ID), status.Sure, status.Commit})
+	frame, err := cbor.Marshal(hello{protocolVersion, t.cfg.Cluster, purpose, t.address(t.cfg.ID), status.Sure, status.Commit, release.Number})
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,8 @@ package consensus
 import (
 	"context"
 	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
 // RollCall asks every member, this one included, how it stands now, and returns when all have answered or failed
@@ -16,6 +18,7 @@ func (n *Node) RollCall(ctx context.Context) []Peer {
 	for i, member := range status.Members {
 		if peers[i].ID = member.ID; member.ID == n.cfg.ID {
 			peers[i].Reachable, peers[i].Sure, commits[i] = n.Err() == nil, n.Err() == nil && status.Sure, status.Commit
+			peers[i].Release = release.Number
 			continue
 		}
 		asked++
@@ -34,6 +37,7 @@ func (n *Node) RollCall(ctx context.Context) []Peer {
 			if c != nil {
 				i := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == c.peer })
 				peers[i].Reachable, peers[i].Sure, commits[i] = true, c.said.Sure, c.said.Commit
+				peers[i].Release = c.said.Release
 			}
 		}
 	}

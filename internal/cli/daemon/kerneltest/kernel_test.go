@@ -35,8 +35,7 @@ func TestMain(m *testing.M) {
 	if os.Args[1] == webServer {
 		err = serveWeb(":80", func() { fmt.Println("listening") })
 	} else {
-		root := cli.New()
-		daemon.AddCommands(root)
+		root := cli.New(daemon.AddCommands)
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		err = root.ExecuteContext(ctx)
 		stop()

@@ -208,7 +208,11 @@ func (b *Backend) Fleet() rollout.Overview {
 	o := rollout.Overview{WitnessesAnswer: true}
 	for _, h := range slices.Sorted(slices.Values(b.hosts)) {
 		status := rollout.HostStatus{Host: h, State: rollout.HostLeased}
-		if b.faults.HostsSilent {
+		if record := b.state.Ledger().Host(h); record == nil {
+			continue
+		} else if record.Off {
+			status.State = rollout.HostOff
+		} else if b.faults.HostsSilent {
 			status.State, status.HeardAgo = rollout.HostQuiet, time.Minute
 		}
 		o.Hosts = append(o.Hosts, status)

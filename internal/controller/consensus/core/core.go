@@ -341,6 +341,7 @@ type Peer struct {
 	Reachable bool
 	Sure      bool
 	Behind    uint64 // log entries
+	Release   string // known only to a roll call
 }
 
 // Status returns the replica's view of the cluster.
@@ -349,7 +350,7 @@ func (c *Core) Status() Status {
 	for _, member := range c.members.Members {
 		if c.leads() && member.ID != c.cfg.ID {
 			f := c.office.followers[member.ID]
-			s.Peers = append(s.Peers, Peer{member.ID, c.reachable(f), f.sure, c.disk.last - min(f.match, c.disk.last)})
+			s.Peers = append(s.Peers, Peer{ID: member.ID, Reachable: c.reachable(f), Sure: f.sure, Behind: c.disk.last - min(f.match, c.disk.last)})
 		}
 	}
 	return s

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+)
+
+// A flag that is given either has an effect or is refused. This file sees to that for every command.
+
+// Annotations of a command.
+const (
+	// callsAPI marks those that Command makes.
+	callsAPI = "calls-api"
+	// onlyHelps marks those that only hold others.
+	onlyHelps = "only-helps"
+	// takesTenant overrides, as "yes" or "no", what the command's section says of --tenant.
+	takesTenant = "takes-tenant"
+	// WritesConfig marks one that takes --config though it calls no API.
+	WritesConfig = "writes-config"
+)
+
+// mayBeEmpty lists the flags for which "" means none. Elsewhere it is a script's unset variable.
+var mayBeEmpty = []string{"description", "group"}
+
+// guardFlags makes each flag of a command, and of those under it, refuse a value that would be lost.
+func guardFlags(cmd *cobra.Command) {
+	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+		_, isList := f.Value.(pflag.SliceValue)
+		_, isLabels := f.Value.(*labels)
+		f.Value = &guarded{Value: f.Value, repeats: isList || isLabels,
+			emptyOK: slices.Contains(mayBeEmpty, f.Name) || cmd.HasParent() && cmd.Annotations[callsAPI] == ""}
+		if f.DefValue == "0s" || f.DefValue == "[]" {
+			f.DefValue = "" // help knows these for zero only by the value's type
+		}
+	})
+	for _, child := range cmd.Commands() {
+		guardFlags(child)
+	}
+}
+
+type guarded struct {
+	pflag.Value
+	repeats, emptyOK bool
+	given            *string
+}
+
+func (g *guarded) Set(text string) error {
+	switch {
+	case strings.TrimSpace(text) == "" && !g.emptyOK:
+		return errors.New("it is empty: give a value, or leave the flag out")
+	case g.given != nil && *g.given != text && !g.repeats:
+		return fmt.Errorf("it takes one value, and was already given %q", *g.given)
+	}
+	g.given = &text
+	return g.Value.Set(text)
+}
+
+// refuseIdleFlags refuses those of the root's flags that the command would not read.
+func refuseIdleFlags(cmd *cobra.Command, _ []string) error {
+	top := cmd
+	for top.HasParent() && top.Parent().HasParent() {
+		top = top.Parent()
+	}
+	api, tenant := cmd.Annotations[callsAPI] != "", top.GroupID == tenantSection
+	if said, ok := cmd.Annotations[takesTenant]; ok {
+		tenant = said == "yes"
+	}
+	if cmd.Annotations[onlyHelps] != "" || top.GroupID == "" { // help and completion are in no section
+		return nil
+	}
+	reads := map[string]bool{"config": api || cmd.Annotations[WritesConfig] != "", "endpoint": api, "output": api, "tenant": api && tenant}
+	for name, read := range reads {
+		if !read && cmd.Root().PersistentFlags().Changed(name) {
+			return fmt.Errorf("`%s` has no use for --%s: leave it out", cmd.CommandPath(), name)
+		}
+	}
+	return nil
+}
+
+// labels is a flag that gathers "key=value", or "key" alone, from any number of values.
+type labels []string
+
+func (l *labels) Type() string   { return "label" }
+func (l *labels) String() string { return strings.Join(*l, ",") }
+
+// Set takes several labels with commas between them. The value of a label on its own may hold commas.
+func (l *labels) Set(text string) error {
+	if key, value, _ := strings.Cut(text, "="); !strings.Contains(key, ",") && !strings.Contains(value, "=") {
+		*l = append(*l, strings.Trim(text, `"`))
+		return nil
+	}
+	list, err := csv.NewReader(strings.NewReader(text)).Read()
+	*l = append(*l, list...)
+	return err
+}
+
+// values returns the labels for a VM, each of which needs a value and a key of its own.
+func (l labels) values() (map[string]string, error) {
+	values, seen := map[string]string{}, map[string]bool{}
+	for _, label := range l {
+		key, value, ok := strings.Cut(label, "=")
+		switch {
+		case !ok:
+			return nil, fmt.Errorf("--label %q has no value: write key=value", label)
+		case seen[fold.Text(key)]:
+			return nil, fmt.Errorf("--label sets %q twice: a VM has one value for each key", key)
+		}
+		values[key], seen[fold.Text(key)] = value, true
+	}
+	return values, nil
+}

@@ -1,0 +1,139 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/palisade-cloud/palisade/internal/cli"
+	"github.com/palisade-cloud/palisade/internal/cli/daemon"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/core/release"
+)
+
+func TestEveryLabelFilterApplies(t *testing.T) {
+	_, _, acme := setUp(t)
+	acme.sees("vm create both -l tier=web -l env=prod", "enforced")
+	acme.sees("vm create first -l tier=web,env=test -l note=a,b", "enforced")
+	acme.sees("vm create second -l env=prod", "enforced")
+	for _, filter := range []string{"-l tier=web -l env=prod", "-l env=prod -l tier", "-l tier=web,env=prod", "-l tier,env=prod"} {
+		acme.sees("vm list "+filter, `^NAME[^\n]*\nboth [^\n]*\n$`)
+	}
+	acme.sees("vm list -l note=a,b", `^NAME[^\n]*\nfirst [^\n]*\n$`)
+	acme.fails("vm create c -l a=1 -l A=2", "twice")
+	acme.fails("vm update both -l a=1,a=2", "twice")
+	acme.fails("vm update both -l a", "key=value")
+}
+
+func TestNoFlagOfAnyCommandLosesAValue(t *testing.T) {
+	pairs := map[string][2]string{"bool": {"true", "false"}, "duration": {"1s", "2s"}, "format": {"table", "json"}}
+	checked := 0
+	var walk func(*cobra.Command)
+	walk = func(cmd *cobra.Command) {
+		cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+			values, ok := pairs[f.Value.Type()]
+			if !ok {
+				values = [2]string{"11", "22"}
+			}
+			if f.Value.Set(values[0]) != nil {
+				return
+			}
+			checked++
+			if f.Value.Set(values[1]) == nil && !strings.Contains(f.Value.String(), values[0]) {
+				t.Errorf("%s --%s forgets its first value", cmd.CommandPath(), f.Name)
+			}
+		})
+		for _, child := range cmd.Commands() {
+			walk(child)
+		}
+	}
+	if walk(cli.New(daemon.AddCommands)); checked < 100 {
+		t.Errorf("only %d flags were tried", checked)
+	}
+}
+
+func TestAFlagWithNoEffectIsRefused(t *testing.T) {
+	_, operator, acme := setUp(t)
+	operator.fails("vm list -t acme -t other", `already given "acme"`)
+	operator.sees("vm list -t acme -t acme", "NAME")
+	for _, command := range []string{"host list", "status", "tenant list", "api GET /v1/whoami"} {
+		operator.fails(command+" -t acme", "no use for --tenant")
+	}
+	operator.sees("tenant show -t acme", "tenant acme")
+	operator.fails("tenant show other -t acme", "once")
+	acme.fails("apply -f - --dry-run --no-wait", "no use for --no-wait")
+	acme.fails("apply -f - --exit-code", "goes with --dry-run")
+	// As from a variable that is not set.
+	for _, command := range []string{"vm list --label=", "vm list --state=", "apply -f - --if-match=", "token create --save=", "vm list --tenant="} {
+		acme.fails(command, "it is empty")
+	}
+	acme.sees("vm create alone --group=", "enforced")
+	acme.sees("vm show alone", `groups +-\n`)
+}
+
+func TestATokenIsRevokedByAUniqueName(t *testing.T) {
+	_, operator, acme := setUp(t)
+	for _, name := range []string{"bot", "twin", "Twin", "spare"} {
+		acme.sees("token create "+name, "pal_")
+	}
+	acme.sees("token revoke BOT", "revoked tok-")
+	acme.fails("token revoke bot", "no token")
+	acme.fails("token revoke twin", `2 tokens .*tok-\w+, tok-\w+`)
+	operator.fails("token revoke spare", "--tenant")
+	operator.sees("token revoke spare -t acme", "revoked tok-")
+	if left := strings.ToLower(acme.sees("token list", "")); strings.Count(left, "twin") != 2 || strings.Contains(left, "bot") || strings.Contains(left, "spare") {
+		t.Errorf("these are left:\n%s", left)
+	}
+}
+
+func TestAScriptCanTellNoFromFailure(t *testing.T) {
+	_, _, acme := setUp(t)
+	acme.sees("vm create a b", "enforced")
+	for _, c := range []struct {
+		command, input string
+		status         int
+	}{
+		{"explain a 192.0.2.1 tcp/443 --exit-code", "", 0},
+		{"explain a b tcp/443", "", 0},
+		{"explain a b tcp/443 --exit-code", "", 2},
+		{"explain a b tcp/443 --exit-code -o json", "", 2},
+		{"explain a nobody tcp/443 --exit-code", "", 1},
+		{"apply -f - --dry-run --exit-code", "groups: {}", 0},
+		{"apply -f - --dry-run", "groups: {web: {}}", 0},
+		{"apply -f - --dry-run --exit-code", "groups: {web: {}}", 2},
+		{"apply -f - --dry-run --exit-code", "groups: [", 1},
+	} {
+		out, _, err := acme.execute(c.input, strings.Fields(c.command)...)
+		if cli.ExitStatus(err) != c.status || (out == "") != (c.status == 1) {
+			t.Errorf("%s with %q: %v, after %q; want the status %d", c.command, c.input, err, out, c.status)
+		}
+	}
+}
+
+func TestADeadHostShowsNoMadeUpFigures(t *testing.T) {
+	c, operator, _ := setUp(t)
+	operator.sees("vm create web db --host host-1 -t acme", "enforced")
+	operator.sees("vm stop db -t acme", "enforced")
+	operator.sees("host show host-1", `held +0s `)
+	c.Set(apitest.Faults{HostsSilent: true})
+	operator.sees("host show host-1", `quiet +unknown .* 1m0s `)
+	operator.sees("host declare-off host-1", `off +unknown .* unknown +unknown\n`)
+	c.Set(apitest.Faults{})
+	out, _, healthy := operator.run("", "status")
+	if healthy || !strings.Contains(out, "host host-1 is declared off (start it, or drain it): acme/web\n") {
+		t.Errorf("with a VM on a host that is off:\n%s", out)
+	}
+	operator.sees("host drain host-1", "enforced")
+	operator.sees("status", `^healthy.*their releases +\S+ `+release.Number+`\n.*2 held, 1 off`)
+}
+
+func TestWithoutAQuorumNoHostIsBlamed(t *testing.T) {
+	c, operator, _ := setUp(t)
+	c.Set(apitest.Faults{NoQuorum: true, HostsSilent: true})
+	out, _, healthy := operator.run("", "status")
+	if healthy || !strings.Contains(out, "has no quorum") || !strings.Contains(out, "3 unknown") || strings.Count(out, "problem:") != 1 || strings.Contains(out, "leader") {
+		t.Errorf("the status is:\n%s", out)
+	}
+}

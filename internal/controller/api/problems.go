@@ -1,0 +1,122 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+// The problems of a status say what a controller has seen. A controller cannot tell a machine that is off from one
+// that is cut off, so none of them advises an act that is safe only for the first, such as declaring it off or gone.
+
+const (
+	// slowRollout is an age that no rollout among healthy hosts reaches.
+	slowRollout = time.Second
+	// namedInProblem is how many hosts, VMs or rollouts one status names.
+	namedInProblem = 5
+)
+
+func controllerProblems(st *state.State, cluster consensus.Status, rollCall []consensus.Peer, quorum bool) (problems []string) {
+	if !quorum {
+		problems = append(problems, fmt.Sprintf("controller %s has no quorum, so it can change nothing, and cannot tell how the hosts are", controllerName(st, cluster.ID)))
+	}
+	for _, c := range st.Controllers() {
+		if c.Key != [32]byte{} { // a joiner clears it as its last step
+			problems = append(problems, fmt.Sprintf("controller %s has yet to finish joining: start it, or remove it", c.Name))
+		}
+	}
+	for _, p := range rollCall {
+		switch name := controllerName(st, p.ID); {
+		case !p.Reachable:
+			problems = append(problems, fmt.Sprintf("controller %s cannot be reached", name))
+		case !p.Sure && slices.ContainsFunc(cluster.Members, func(m consensus.Member) bool { return m.ID == p.ID && m.Voter }):
+			problems = append(problems, fmt.Sprintf("controller %s has restarted, and counts towards no majority until it has caught up", name))
+		}
+	}
+	return problems
+}
+
+func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
+	named := func(has func(rollout.HostStatus) bool) string {
+		var names []string
+		for _, h := range fleet.Hosts {
+			if has(h) {
+				names = append(names, hostName(st, h.Host))
+			}
+		}
+		return firstFew(names)
+	}
+	for _, kind := range []struct {
+		problem string
+		has     func(rollout.HostStatus) bool
+	}{
+		{"quiet hosts", func(h rollout.HostStatus) bool { return h.State == rollout.HostQuiet }},
+		{"fenced hosts, whose leases are being waited out", func(h rollout.HostStatus) bool { return h.State == rollout.HostFenced }},
+		{"hosts with no lease, whose VMs pass no traffic", func(h rollout.HostStatus) bool { return h.State == rollout.HostDown }},
+		{"hosts that two machines claim to be (revoke them, and enrol each machine afresh)", func(h rollout.HostStatus) bool { return h.Cloned }},
+		{"hosts that have not joined since the restore (check their power, agents and network)", func(h rollout.HostStatus) bool { return h.Awaited }},
+	} {
+		if names := named(kind.has); names != "" {
+			problems = append(problems, kind.problem+": "+names)
+		}
+	}
+	if !fleet.WitnessesAnswer {
+		problems = append(problems, "too few witnesses answer, so a dead host cannot be waited out: check the power, agents and network of "+
+			named(func(h rollout.HostStatus) bool { return h.Witness }))
+	}
+	return problems
+}
+
+// downVMProblems names the VMs that should run on hosts that are declared off. Without any, such a host is no problem.
+func downVMProblems(st *state.State, fleet rollout.Overview) (problems []string) {
+	others := 0
+	for _, status := range fleet.Hosts {
+		if status.State != rollout.HostOff {
+			continue
+		}
+		h, _ := st.Host(status.Host)
+		var names []string
+		for _, v := range st.HostVMs(h.ID, "", h.VMs).Items {
+			if t, _ := st.Tenant(v.Tenant); !v.Stopped {
+				names = append(names, t.Name+"/"+v.Name)
+			}
+		}
+		if len(problems) == namedInProblem {
+			others += len(names)
+		} else if len(names) > 0 {
+			problems = append(problems, fmt.Sprintf("VMs that are down, since host %s is declared off (start it, or drain it): %s", h.Name, firstFew(names)))
+		}
+	}
+	if others > 0 {
+		problems = append(problems, fmt.Sprintf("VMs that are down on further hosts that are declared off: %d", others))
+	}
+	return problems
+}
+
+func rolloutProblems(st *state.State, status *client.Status) (problems []string) {
+	if st.Ledger().Held() {
+		problems = append(problems, "after the restore, nothing is confirmed and no address is handed out until every host has joined or is known to be off")
+	}
+	for _, r := range status.Rollouts[:min(len(status.Rollouts), namedInProblem)] {
+		if r.AgeMS >= slowRollout.Milliseconds() {
+			problems = append(problems, fmt.Sprintf("version %d of %s has waited %.1f s: %s", r.Version, r.Name, float64(r.AgeMS)/1000, &r.Progress))
+		}
+	}
+	if a := status.Addresses; a.Total > 0 && a.Free+a.Waiting == 0 {
+		problems = append(problems, "every address is taken, so no VM can be created: add a pool")
+	}
+	return problems
+}
+
+func firstFew(names []string) string {
+	if slices.Sort(names); len(names) > namedInProblem {
+		names = append(names[:namedInProblem], fmt.Sprintf("and %d more", len(names)-namedInProblem))
+	}
+	return strings.Join(names, ", ")
+}
