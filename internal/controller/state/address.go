@@ -42,9 +42,16 @@ func (a *addresses) take(n int, open func(Pool) bool) {
 	a.freed = a.freed[n:]
 }
 
-// poolOpen reports whether every host knows the pool. Until then one could take
+// poolKnown reports whether every host knows the pool. Until then one could take
 // its addresses for the outside, which rules may allow across tenants.
-func (s *State) poolOpen(p Pool) bool { return s.ledger.Enforced(id.Fleet, p.Added) }
+func (s *State) poolKnown(p Pool) bool { return s.ledger.Enforced(id.Fleet, p.Added) }
+
+// poolOpen reports whether new VMs get their addresses from the pool.
+func (s *State) poolOpen(p Pool) bool { return !p.Floating && s.poolKnown(p) }
+
+func heldAfterRestore() *Error {
+	return refuse(CodePoolDry, "", "after a restore no address is handed out until every host has rejoined or been declared off")
+}
 
 func (ed *editor) addressVMs() *Error {
 	var created []*VM
@@ -57,7 +64,7 @@ func (ed *editor) addressVMs() *Error {
 		return nil
 	}
 	if ed.base.ledger.Held() {
-		return refuse(CodePoolDry, "", "after a restore no address is handed out until every host has rejoined or been declared off")
+		return heldAfterRestore()
 	}
 	next := ed.base.addresses.peek(len(created), ed.base.poolOpen)
 	if len(next) < len(created) {
@@ -80,7 +87,7 @@ var unusable = []netip.Prefix{
 	netip.MustParsePrefix("169.254.0.0/16"), netip.MustParsePrefix("224.0.0.0/3"),
 }
 
-func (w *write) addPool(p policy.Prefix) *Error {
+func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 	if err := checkPrefix("cidr", p); err != nil {
 		return err
 	}
@@ -100,8 +107,12 @@ func (w *write) addPool(p policy.Prefix) *Error {
 		}
 		prefixes = append(prefixes, old.Prefix)
 	}
-	w.addresses.pools = append(w.addresses.pools, Pool{Prefix: p, Added: w.version})
+	w.addresses.pools = append(w.addresses.pools, Pool{Prefix: p, Added: w.version, Floating: floating})
 	w.ledger.SetPools(append(prefixes, p))
-	w.record(id.Fleet, "add pool "+p.String(), id.Fleet)
+	what := "add pool "
+	if floating {
+		what = "add floating pool "
+	}
+	w.record(id.Fleet, what+p.String(), id.Fleet)
 	return nil
 }

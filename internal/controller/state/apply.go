@@ -93,7 +93,7 @@ func (w *write) dispatch(c *Command) *Error {
 	case c.RemoveHost != nil:
 		return w.onHost(c.RemoveHost.Host, w.removeHost)
 	case c.AddPool != nil:
-		return w.addPool(c.AddPool.Prefix)
+		return w.addPool(c.AddPool.Prefix, c.AddPool.Floating)
 	case c.AddImage != nil:
 		return w.addImage(*c.AddImage)
 	case c.RemoveImage != nil:

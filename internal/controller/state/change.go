@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
@@ -27,6 +28,12 @@ type editor struct {
 	regrants   bool       // an edit added a rule or a member that was there
 	made       Made
 	notes      []string
+
+	quarantines []Quarantine // the tenant's, as the edits have left them
+	floating    overlay[policy.Addr, Floating]
+	attached    map[policy.Addr]id.VM
+	released    []policy.Addr
+	pools       []Pool // a copy, once a floating address has been drawn
 }
 
 // DryRun returns what the command's Change would do if it were applied next.
@@ -56,7 +63,10 @@ func (w *write) change(c *Change) *Error {
 		return refuse(CodeWindowFull, "",
 			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
 	}
+	w.storeTaken(ed)
 	w.store(ed.draft, e)
+	requarantined := !slices.Equal(ed.tenant.Quarantines, ed.quarantines)
+	ed.tenant.Quarantines = ed.quarantines
 	if len(ops) == 0 || ed.regrants {
 		w.follow(c.Tenant)
 	}
@@ -68,7 +78,7 @@ func (w *write) change(c *Change) *Error {
 	if more := len(c.Edits) - len(ed.notes); more > 0 {
 		what += fmt.Sprintf("; and %d more", more)
 	}
-	if len(e.groups)+len(e.vms) == 0 {
+	if len(e.groups)+len(e.vms)+len(ed.floating.diffs) == 0 && !requarantined {
 		what = strings.TrimSpace(what + " (no effect)")
 	}
 	w.record(c.Tenant, what)
@@ -86,7 +96,7 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	case c.IfPolicy != 0 && c.IfPolicy != t.PolicyVersion:
 		return nil, nil, mismatch("the tenant's policy", t.PolicyVersion, c.IfPolicy)
 	}
-	ed := &editor{draft: w.newDraft(), tenant: t, operator: w.actor.Role == RoleOperator}
+	ed := &editor{draft: w.newDraft(), tenant: t, operator: w.actor.Role == RoleOperator, quarantines: t.Quarantines}
 	for i := range c.Edits {
 		if err := ed.apply(&c.Edits[i]); err != nil {
 			err.Edit = i + 1
@@ -98,13 +108,16 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 			return nil, nil, err
 		}
 	}
-	return ed, ed.effect(), nil
+	e := ed.effect()
+	ed.withholdRules(e.of(c.Tenant))
+	return ed, e, nil
 }
 
 func (ed *editor) apply(e *Edit) *Error {
 	kinds := set(e.CreateGroup != nil, e.UpdateGroup != nil, e.DeleteGroup != nil, e.AddRule != nil, e.RemoveRule != nil,
 		e.SetRules != nil, e.AddMember != nil, e.RemoveMember != nil, e.CreateVM != nil, e.UpdateVM != nil,
-		e.StartVM != nil, e.StopVM != nil, e.RebootVM != nil, e.MoveVM != nil, e.DeleteVM != nil)
+		e.StartVM != nil, e.StopVM != nil, e.RebootVM != nil, e.MoveVM != nil, e.DeleteVM != nil,
+		e.Cut != nil, e.Lift != nil, e.Take != nil, e.Attach != nil, e.Detach != nil, e.Release != nil)
 	ed.ifVersion = e.IfVersion
 	switch {
 	case kinds != 1:
@@ -137,6 +150,18 @@ func (ed *editor) apply(e *Edit) *Error {
 		return ed.rebootVM(*e.RebootVM)
 	case e.MoveVM != nil:
 		return ed.moveVM(e.MoveVM)
+	case e.Cut != nil:
+		return ed.cut(e.Cut)
+	case e.Lift != nil:
+		return ed.lift(e.Lift)
+	case e.Take != nil:
+		return ed.take(e.Take)
+	case e.Attach != nil:
+		return ed.attach(e.Attach)
+	case e.Detach != nil:
+		return ed.detach(*e.Detach)
+	case e.Release != nil:
+		return ed.release(*e.Release)
 	default:
 		return ed.deleteVM(*e.DeleteVM)
 	}

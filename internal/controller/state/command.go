@@ -175,9 +175,10 @@ type RemoveController struct {
 	Node uint64 `cbor:"1,keyasint"`
 }
 
-// AddPool adds every address of a prefix to those that VMs get.
+// AddPool adds every address of a prefix to those that VMs get, or that tenants can take.
 type AddPool struct {
-	Prefix policy.Prefix `cbor:"1,keyasint"`
+	Prefix   policy.Prefix `cbor:"1,keyasint"`
+	Floating bool          `cbor:"2,keyasint,omitempty"`
 }
 
 // RemoveImage forgets an image that no VM uses.

@@ -95,7 +95,8 @@ func sameGroup(a, b *Group) bool {
 }
 
 func sameVM(a, b *VM) bool {
-	return sameSpec(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels)
+	return sameSpec(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels) &&
+		a.Floating == b.Floating && slices.Equal(a.Quarantines, b.Quarantines)
 }
 
 // sameSpec reports whether the VM's host has nothing new to learn of how to run it.
@@ -160,11 +161,11 @@ func (d *draft) effect() *effect {
 	for _, diff := range e.vms {
 		was, v := diff.Before, diff.either()
 		ops := e.of(v.Tenant)
-		op := policy.Op{Kind: policy.DeleteVM, VM: policy.VM{ID: v.ID, Addr: v.Addr, Host: v.Host, Groups: v.Groups}}
+		op := policy.Op{Kind: policy.DeleteVM, VM: policy.VM{ID: v.ID, Addr: v.Addr, Host: v.Host, Groups: v.groupsInForce(), Floating: v.Floating}}
 		if diff.After != nil {
 			op.Kind, v.Version = policy.PutVM, d.version
 		}
-		if was == nil || diff.After == nil || was.Host != v.Host || !slices.Equal(was.Groups, v.Groups) {
+		if was == nil || diff.After == nil || was.Host != v.Host || was.Floating != v.Floating || !slices.Equal(was.groupsInForce(), op.VM.Groups) {
 			*ops = append(*ops, op)
 		}
 	}

@@ -48,6 +48,13 @@ type Edit struct {
 	RebootVM     *VMRef       `cbor:"14,keyasint,omitempty"`
 	MoveVM       *MoveVM      `cbor:"15,keyasint,omitempty"`
 	DeleteVM     *VMRef       `cbor:"16,keyasint,omitempty"`
+
+	Cut     *Cut         `cbor:"17,keyasint,omitzero"`
+	Lift    *Lift        `cbor:"18,keyasint,omitzero"`
+	Take    *Take        `cbor:"19,keyasint,omitzero"`
+	Attach  *Attach      `cbor:"20,keyasint,omitzero"`
+	Detach  *policy.Addr `cbor:"21,keyasint,omitzero"`
+	Release *policy.Addr `cbor:"22,keyasint,omitzero"`
 }
 
 // RuleSpec is a rule whose peer group may still be a name.

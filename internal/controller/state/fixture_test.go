@@ -34,7 +34,7 @@ func newFixture(t testing.TB, hosts int, pool string) *fixture {
 	for range hosts {
 		f.join(f.enrol(Size{64, 64 << 10}))
 	}
-	f.must(Command{AddPool: &AddPool{prefix(pool)}})
+	f.must(Command{AddPool: &AddPool{Prefix: prefix(pool)}})
 	f.tenant = f.newTenant("acme")
 	f.clear(id.Fleet, f.tenant)
 	return f

@@ -27,14 +27,14 @@ func TestAddressesWaitForHostsAndTheLongestFreeGoesFirst(t *testing.T) {
 	f.tenant = f.newTenant("other")
 	equal(t, "reused", slices.Equal(f.change(createVMs("w", 2)).Addrs, []policy.Addr{first[2], first[0]}), true)
 
-	f.must(Command{AddPool: &AddPool{prefix("10.9.9.9/32")}})
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("10.9.9.9/32")}})
 	f.refused(f.edits(createVM("new")), CodePoolDry, "1 in pools that hosts have yet to learn")
 	f.clear(id.Fleet)
 	equal(t, "from the new pool", f.change(createVM("new")).Addrs[0].String(), "10.9.9.9")
 
-	f.refused(Command{AddPool: &AddPool{prefix("10.0.0.0/8")}}, CodeConflict, "10.0.0.0/30")
-	f.refused(Command{AddPool: &AddPool{prefix("0.0.0.0/0")}}, CodeInvalid)
-	f.refused(Command{AddPool: &AddPool{policy.Prefix{Bits: 33}}}, CodeInvalid)
+	f.refused(Command{AddPool: &AddPool{Prefix: prefix("10.0.0.0/8")}}, CodeConflict, "10.0.0.0/30")
+	f.refused(Command{AddPool: &AddPool{Prefix: prefix("0.0.0.0/0")}}, CodeInvalid)
+	f.refused(Command{AddPool: &AddPool{Prefix: policy.Prefix{Bits: 33}}}, CodeInvalid)
 }
 
 func TestPlacementSpreadsOverOpenHostsWithRoom(t *testing.T) {
@@ -188,7 +188,7 @@ func TestControllersAreReservedAddresses(t *testing.T) {
 	network, _ := f.ledger.Network()
 	equal(t, "reserved", fmt.Sprint(network.Controllers), "[192.0.2.1]")
 	equal(t, "for hosts", fmt.Sprint(f.HostsAddrs(put-1), f.HostsAddrs(put)), fmt.Sprint([]string{c.HostsAddr}, []string{}))
-	f.refused(Command{AddPool: &AddPool{prefix("192.0.2.0/24")}}, CodeConflict, "controller")
+	f.refused(Command{AddPool: &AddPool{Prefix: prefix("192.0.2.0/24")}}, CodeConflict, "controller")
 
 	join := f.must(Command{CreateToken: &CreateToken{Role: RoleJoinController, Uses: 1, Expires: f.now + 100}}).Token
 	c.Key = HashToken("another")

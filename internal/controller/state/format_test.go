@@ -18,6 +18,7 @@ const (
 	goldenCommands  = "testdata/format1/commands.hex"
 	goldenSnapshot1 = "testdata/format1/snapshot"
 	goldenSnapshot2 = "testdata/format2/snapshot"
+	goldenSnapshot3 = "testdata/format3/snapshot"
 )
 
 // A log and the snapshots of every format must mean the same for ever, or
@@ -31,11 +32,11 @@ func TestStoredFormats(t *testing.T) {
 		s.Apply(c)
 	}
 	if *update {
-		equal(t, "write", os.WriteFile(goldenSnapshot2, snapshot(t, s), 0o644), nil)
+		equal(t, "write", os.WriteFile(goldenSnapshot3, snapshot(t, s), 0o644), nil)
 	}
-	want := must(os.ReadFile(goldenSnapshot2))
+	want := must(os.ReadFile(goldenSnapshot3))
 	equal(t, "the log gives the snapshot", bytes.Equal(snapshot(t, s), want), true)
-	for _, file := range []string{goldenSnapshot1, goldenSnapshot2} {
+	for _, file := range []string{goldenSnapshot1, goldenSnapshot2, goldenSnapshot3} {
 		loaded := must(Load(bytes.NewReader(must(os.ReadFile(file)))))
 		equal(t, file+" loads as the same state", bytes.Equal(snapshot(t, loaded), want), true)
 	}

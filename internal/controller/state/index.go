@@ -92,12 +92,27 @@ func (s *State) storeVM(diff Diff[VM]) {
 		s.vms.remove(v.ID)
 	}
 	rename(&t.vmNames, v.ID, was.Name, now.Name)
+	s.readdress(v.ID, was.Addr, now.Addr)
+	s.readdress(v.ID, was.Floating, now.Floating)
 	walkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {
 		s.updateUse(g, func(u *groupUse) { include(&u.members, v.ID, by > 0) })
 	})
 	if was.Host != now.Host || was.Size != now.Size {
 		s.countVM(t, diff.Before, -1)
 		s.countVM(t, diff.After, +1)
+	}
+}
+
+// readdress is rename for one of a VM's addresses.
+func (s *State) readdress(v id.VM, was, now policy.Addr) {
+	if was == now {
+		return
+	}
+	if s.holders[was] == v {
+		delete(s.holders, was)
+	}
+	if now != 0 {
+		s.holders[now] = v
 	}
 }
 

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -42,12 +44,27 @@ func DefaultQuotas() Quotas {
 	}
 }
 
+// DefaultFloating is the quota of floating addresses that a tenant has unless it is given another.
+const DefaultFloating = 5
+
+// FloatingLimit is how many floating addresses the tenant may hold.
+func (q Quotas) FloatingLimit() int { return *cmp.Or(q.Floating, new(DefaultFloating)) }
+
+func (q Quotas) String() string {
+	text := fmt.Sprintf("{VMs:%d CPUs:%d MemoryMiB:%d Groups:%d Rules:%d RulesPerGroup:%d GroupsPerVM:%d MembersPerGroup:%d",
+		q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup)
+	if q.Floating != nil {
+		text += fmt.Sprint(" Floating:", *q.Floating)
+	}
+	return text + "}"
+}
+
 // DefaultSize is that of a VM that is given no other.
 func DefaultSize() Size { return Size{CPUs: 1, MemoryMiB: 512} }
 
 func (q Quotas) check() *Error {
 	switch {
-	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup) < 0:
+	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit()) < 0:
 		return refuse(CodeInvalid, "quotas", "a quota cannot be negative")
 	case q.RulesPerGroup > MaxRulesPerGroup:
 		return refuse(CodeInvalid, "quotas.rules_per_group", "a group can have at most %d rules each way", MaxRulesPerGroup)

@@ -18,7 +18,7 @@ func Load(in io.Reader) (*State, error) {
 	if _, err := io.ReadFull(in, magic); err != nil {
 		return nil, fmt.Errorf("state: read the start of the snapshot: %w", err)
 	}
-	if string(magic) != snapshotMagic && string(magic) != format1Magic {
+	if string(magic) != snapshotMagic && string(magic) != format2Magic && string(magic) != format1Magic {
 		return nil, fmt.Errorf("state: not a snapshot that this release can read: it starts with %q, not %q", magic, snapshotMagic)
 	}
 	s, frames := New(), decoding.NewDecoder(in)
@@ -37,7 +37,7 @@ func Load(in io.Reader) (*State, error) {
 			if ledger = append(ledger, p.Ledger...); p.Header != nil {
 				p.Header.Ledger, ledger = append(ledger, p.Header.Ledger...), nil
 			}
-			err = s.load(&p)
+			err = s.load(&p, string(magic) == format2Magic)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("state: the snapshot is damaged or cut short: %w", err)
@@ -48,7 +48,7 @@ func Load(in io.Reader) (*State, error) {
 	}
 }
 
-func (s *State) load(p *part) (err error) {
+func (s *State) load(p *part, format2 bool) (err error) {
 	if h := p.Header; h != nil {
 		if s.ledger, err = rollout.LoadLedger(h.Ledger); err != nil {
 			return err
@@ -69,6 +69,12 @@ func (s *State) load(p *part) (err error) {
 	for _, t := range p.Tokens {
 		s.storeToken(t)
 	}
+	for _, f := range p.Floating {
+		if s.tenants[f.Tenant] == nil {
+			return fmt.Errorf("%s has no tenant", f.Addr)
+		}
+		s.storeFloating(f)
+	}
 	return errors.Join(
 		unpackAll(p.Groups, func(p *packer) error {
 			g := new(Group)
@@ -77,6 +83,7 @@ func (s *State) load(p *part) (err error) {
 		}),
 		unpackAll(p.VMs, func(p *packer) error {
 			v := new(VM)
+			p.format2 = format2
 			v.pack(p)
 			return s.loadVM(v)
 		}),

@@ -47,11 +47,13 @@ type Quotas struct {
 	RulesPerGroup   int `cbor:"6,keyasint"` // each way
 	GroupsPerVM     int `cbor:"7,keyasint"`
 	MembersPerGroup int `cbor:"8,keyasint"`
+	// Floating is nil for the default, which is how tenants of earlier releases get that.
+	Floating *int `cbor:"9,keyasint,omitzero"`
 }
 
 // Usage is what a tenant holds.
 type Usage struct {
-	VMs, Groups, Rules int
+	VMs, Groups, Rules, Floating int
 	Size
 }
 
@@ -63,8 +65,9 @@ type Tenant struct {
 	Quotas       Quotas    `cbor:"4,keyasint"`
 	DefaultGroup id.Group  `cbor:"5,keyasint"`
 	// PolicyVersion is that of the last change to a group, a rule, or the groups of an existing VM.
-	PolicyVersion id.Version `cbor:"6,keyasint"`
-	Usage         Usage      `cbor:"-"`
+	PolicyVersion id.Version   `cbor:"6,keyasint"`
+	Quarantines   []Quarantine `cbor:"7,keyasint,omitempty"`
+	Usage         Usage        `cbor:"-"`
 }
 
 // Group is a security group. Membership is recorded on the VMs.
@@ -104,6 +107,9 @@ type VM struct {
 	// Reported and Reason are Host's last word on this Boot.
 	Reported vm.Phase `cbor:"19,keyasint,omitempty"`
 	Reason   string   `cbor:"20,keyasint,omitempty"`
+
+	Floating    policy.Addr  `cbor:"21,keyasint,omitempty"`
+	Quarantines []Quarantine `cbor:"22,keyasint,omitempty"`
 }
 
 // Status is how a VM is doing, as its owner sees it.
@@ -188,6 +194,9 @@ type Pool struct {
 	Added id.Version `cbor:"2,keyasint"`
 	// Issued counts the addresses, from the lowest, that have ever been handed out.
 	Issued int `cbor:"3,keyasint,omitempty"`
+	// Floating pools serve only tenants that take an address. Released is oldest first, and its items are never written to.
+	Floating bool      `cbor:"4,keyasint,omitempty"`
+	Released []Release `cbor:"5,keyasint,omitempty"`
 }
 
 // Image is a disk image that hosts fetch and verify.
@@ -213,7 +222,7 @@ type AuditEntry struct {
 // Counts sizes up the whole state.
 type Counts struct {
 	Tenants, VMs, Groups, Rules, Hosts int
-	// Addresses = VMs + AddressesFree + AddressesWaiting.
+	// Addresses = VMs + AddressesFree + AddressesWaiting. Floating pools do not count.
 	Addresses, AddressesFree int
 	// AddressesWaiting have lost their VM, but some host may still know them as its.
 	AddressesWaiting int

@@ -17,6 +17,8 @@ type packer struct {
 	bytes   []byte
 	reading bool
 	damaged bool
+	// format2 says that the bytes lack the fields that format 3 added.
+	format2 bool
 }
 
 func unpacker(b []byte) *packer { return &packer{bytes: b, reading: true} }
@@ -139,6 +141,16 @@ func (v *VM) pack(p *packer) {
 	p.flag(&v.HasRun)
 	packNumber(p, &v.Reported)
 	packText(p, &v.Reason)
+	if p.format2 {
+		return
+	}
+	packNumber(p, &v.Floating)
+	for i := range packList(p, &v.Quarantines) {
+		q := &v.Quarantines[i]
+		p.flag(&q.ByOperator)
+		packNumber(p, &q.Since)
+		packText(p, &q.Reason)
+	}
 }
 
 func (g *Group) pack(p *packer) {

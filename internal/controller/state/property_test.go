@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -49,6 +50,10 @@ func (r *randomCommands) edit(t id.Tenant) Edit {
 	if t != 0 && r.IntN(10) > 0 {
 		v.Name = pick(r.Rand, r.tenants[t].vmNames.Keys())
 	}
+	var floating policy.Addr
+	if t != 0 {
+		floating = pick(r.Rand, r.tenants[t].floating.Keys())
+	}
 	return pick(r.Rand, []Edit{
 		createGroup(r.name("g"), r.rule(t)), renameGroup(g, r.name("g")), deleteGroup(g),
 		addRule(g, r.rule(t)), addRule(g, r.rule(t)), removeRule(g, r.rule(t)),
@@ -59,6 +64,9 @@ func (r *randomCommands) edit(t id.Tenant) Edit {
 		{UpdateVM: &UpdateVM{VM: v, Size: &Size{CPUs: 1 + r.IntN(40)}}},
 		{StartVM: &v}, {StopVM: &v}, {RebootVM: &v},
 		{MoveVM: &MoveVM{VM: v, Host: pick(r.Rand, []id.Host{0, r.host()}), LoseDisk: true}},
+		pick(r.Rand, []Edit{{Cut: &Cut{VM: &v}}, {Lift: &Lift{VM: &v}}, {Cut: &Cut{Reason: r.name("why")}}, {Lift: &Lift{}}, {Lift: &Lift{}}}),
+		{Take: &Take{VM: pick(r.Rand, []*VMRef{nil, &v})}}, {Attach: &Attach{floating, v}},
+		pick(r.Rand, []Edit{{Detach: &floating}, {Release: &floating}, {Release: &floating}}),
 	})
 }
 
@@ -93,13 +101,14 @@ func (r *randomCommands) next() Command {
 		c = pick(r.Rand, []Command{
 			{CreateTenant: &CreateTenant{Name: r.name("t")}}, {CreateTenant: &CreateTenant{Name: r.name("t")}},
 			{DeleteTenant: &DeleteTenant{pick(r.Rand, []id.Tenant{t, 1})}},
-			{SetQuotas: &SetQuotas{t, Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3}}},
+			{SetQuotas: &SetQuotas{t, Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2)}}},
 			{CreateToken: &CreateToken{Role: RoleTenant, Tenant: t, Hash: HashToken(r.name("s")), Expires: r.now + 50}},
 			{CordonHost: &CordonHost{h, false}}, {CordonHost: &CordonHost{h, false}},
 			{DrainHost: &DrainHost{h, r.IntN(2) == 0}}, {DeclareHostOff: &HostCommand{h}},
 			{EnrolHost: &EnrolHost{Name: r.name("h"), Capacity: Size{32, 8192}}},
 			{RemoveHost: &HostCommand{pick(r.Rand, r.hostNames.Values()[1:])}},
-			{AddPool: &AddPool{prefix(r.name("10.1.0.") + "/32")}},
+			{AddPool: &AddPool{Prefix: prefix(r.name("10.1.0.") + "/32")}},
+			{AddPool: &AddPool{Prefix: prefix(r.name("203.0.113.") + "/32"), Floating: true}},
 			{AddImage: &Image{"disk", "https://images.example/disk", HashToken("disk")}}, {RemoveImage: &RemoveImage{"disk"}},
 			{PutController: &Controller{Node: 1, Name: "c", APIAddr: "c:1", HostsAddr: r.name("192.0.2.") + ":2", PeerAddr: "c:3"}},
 		})
@@ -187,7 +196,8 @@ func checkIndexes(t *testing.T, s *State) {
 			}
 		}
 		slices.SortFunc(live, compareRules)
-		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules), true)
+		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules) || len(s.tenants[g.Tenant].Quarantines) > 0, true)
+		equal(t, "a tenant in quarantine has no rule in force", len(live) == 0 || len(s.tenants[g.Tenant].Quarantines) == 0, true)
 		for _, r := range g.Rules {
 			if r.Peer != 0 {
 				equal(t, "a rule's peer exists", s.Group(g.Tenant, GroupRef{ID: r.Peer}) != nil, true)
@@ -206,12 +216,30 @@ func checkIndexes(t *testing.T, s *State) {
 		equal(t, "VM on its host", slices.Contains(s.vmsOn(s.hosts[v.Host]), v), true)
 		spans := s.ledger.Table(v.Tenant).Spans(v.Addr)
 		last := spans[len(spans)-1]
-		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.Groups), true)
+		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.groupsInForce()), true)
+		equal(t, "the ledger has its floating address", last.Floating, v.Floating)
+		equal(t, "VM by address", s.Holder(v.Addr), v)
+		if v.Floating != 0 {
+			equal(t, "VM by floating address", s.Holder(v.Floating), v)
+			equal(t, "a floating address is its tenant's", s.FindFloating(v.Floating).Tenant, v.Tenant)
+		}
 		for _, g := range v.Groups {
 			members[g]++
 			equal(t, "member listed", slices.Contains(s.Members(v.Tenant, g, "", 100).Items, v), true)
 		}
 	}
+	unheld, floatingIn := s.floating.len(), map[policy.Addr]id.Tenant{}
+	for _, f := range s.floating.capture().byID() {
+		u := usage[f.Tenant]
+		u.Floating++
+		usage[f.Tenant], floatingIn[f.Addr] = u, f.Tenant
+	}
+	for _, p := range s.Pools() {
+		if p.Floating {
+			unheld -= p.Size() - p.Free()
+		}
+	}
+	equal(t, "floating addresses unaccounted for", unheld, 0)
 	for _, tenant := range s.ledger.Tenants() {
 		table := s.ledger.Table(tenant)
 		for a := range table.Addrs() {
@@ -219,6 +247,10 @@ func checkIndexes(t *testing.T, s *State) {
 				equal(t, "one VM for an address in all windows", owners[a] == 0 || owners[a] == span.ID, true)
 				equal(t, "a live binding has a VM", span.To != id.Forever || s.FindVM(span.ID) != nil, true)
 				owners[a] = span.ID
+				if span.Floating != 0 {
+					equal(t, "one tenant for a floating address in all windows", cmp.Or(floatingIn[span.Floating], tenant), tenant)
+					floatingIn[span.Floating] = tenant
+				}
 			}
 		}
 		for g := range table.Groups() {

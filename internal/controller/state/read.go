@@ -169,8 +169,10 @@ func (s *State) Counts() Counts {
 		AddressesFree: len(s.addresses.freed),
 	}
 	for _, p := range s.addresses.pools {
-		c.Addresses += p.Size()
-		c.AddressesFree += p.Size() - p.Issued
+		if !p.Floating {
+			c.Addresses += p.Size()
+			c.AddressesFree += p.Size() - p.Issued
+		}
 	}
 	c.AddressesWaiting = c.Addresses - c.AddressesFree - c.VMs
 	return c

@@ -36,8 +36,9 @@ type Made struct {
 	Affected []id.Tenant `cbor:"7,keyasint,omitempty"`
 	// Addrs are those of a change's VMs, and zero for one that the same change deleted.
 	Addrs []policy.Addr `cbor:"8,keyasint,omitempty"`
-	// Handled has a VM for each start, stop, reboot and move: by the time of a replay, its name may be another's.
-	Handled []id.VM `cbor:"9,keyasint,omitempty"`
+	// Handled has a VM for each start, stop, reboot and move, and each Cut and Lift of a VM: by the time of a replay, its name may be another's.
+	Handled  []id.VM       `cbor:"9,keyasint,omitempty"`
+	Floating []policy.Addr `cbor:"10,keyasint,omitempty"` // one for each Take
 }
 
 // Preview is what a change would do.

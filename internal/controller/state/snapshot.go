@@ -17,7 +17,8 @@ import (
 // A snapshot is snapshotMagic, then frames. Each frame holds one part and its
 // checksum, so neither writing nor loading holds all the records' bytes at once.
 const (
-	snapshotMagic  = "palisade state, format 2\n"
+	snapshotMagic  = "palisade state, format 3\n"
+	format2Magic   = "palisade state, format 2\n" // of releases 0.2.x, and only read
 	recordsPerPart = 1024
 	packedPerPart  = 128 << 10 // bytes, after which no further record starts
 )
@@ -42,7 +43,8 @@ type part struct {
 	Receipts []byte `cbor:"14,keyasint,omitempty"`
 	Audit    []byte `cbor:"15,keyasint,omitempty"`
 	// Ledger is the next piece of the ledger. All come before the header.
-	Ledger []byte `cbor:"16,keyasint,omitempty"`
+	Ledger   []byte      `cbor:"16,keyasint,omitempty"`
+	Floating []*Floating `cbor:"17,keyasint,omitempty"`
 	format1Part
 }
 
@@ -64,7 +66,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	s.copying.Lock()
 	ledger := s.ledger.Snapshot()
 	s.copying.Unlock()
-	tokens, groups, vms := s.tokens.capture(), s.groups.capture(), s.vms.capture()
+	tokens, groups, vms, floating := s.tokens.capture(), s.groups.capture(), s.vms.capture(), s.floating.capture()
 	head := header{
 		Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, Images: s.images.Values(),
 		Controllers: s.controllers, ControllersChanged: s.controllersChanged, Followers: maps.Clone(s.followers),
@@ -91,6 +93,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		writeAll(&w, hosts, func(some []Host) part { return part{Hosts: some} })
 		writeAll(&w, tenants, func(some []Tenant) part { return part{Tenants: some} })
 		writeAll(&w, tokens.byID(), func(some []*Token) part { return part{Tokens: some} })
+		writeAll(&w, floating.byID(), func(some []*Floating) part { return part{Floating: some} })
 		writePacked(&w, groups.byID(), func(g **Group, p *packer) { (*g).pack(p) }, func(b []byte) part { return part{Groups: b} })
 		writePacked(&w, vms.byID(), func(v **VM, p *packer) { (*v).pack(p) }, func(b []byte) part { return part{VMs: b} })
 		writePacked(&w, requests, (*seenRequest).pack, func(b []byte) part { return part{Requests: b} })

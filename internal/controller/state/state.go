@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -21,9 +22,10 @@ type State struct {
 	ledger *rollout.Ledger
 	issued counters
 
-	vms    records[id.VM, VM]
-	groups records[id.Group, Group]
-	tokens records[TokenID, Token]
+	vms      records[id.VM, VM]
+	groups   records[id.Group, Group]
+	tokens   records[TokenID, Token]
+	floating records[policy.Addr, Floating]
 	// copying lets readers take snapshots: the ledger marks what it shares.
 	copying sync.Mutex
 
@@ -46,6 +48,7 @@ type State struct {
 	groupUses   map[id.Group]*groupUse
 	tokenHashes map[[32]byte]*Token
 	tokensOf    map[id.Tenant]*btree.Map[TokenID, *Token]
+	holders     map[policy.Addr]id.VM // of own and floating addresses
 	imageUses   map[string]int
 	openHosts   *btree.BTreeG[slot]
 	ruleCount   int
@@ -55,6 +58,7 @@ type tenant struct {
 	Tenant
 	vmNames    btree.Map[string, id.VM]
 	groupNames btree.Map[string, id.Group]
+	floating   btree.Map[policy.Addr, *Floating]
 }
 
 type host struct {
@@ -81,6 +85,7 @@ func New() *State {
 		groupUses:   map[id.Group]*groupUse{},
 		tokenHashes: map[[32]byte]*Token{},
 		tokensOf:    map[id.Tenant]*btree.Map[TokenID, *Token]{},
+		holders:     map[policy.Addr]id.VM{},
 		imageUses:   map[string]int{},
 		openHosts:   btree.NewBTreeGOptions(slot.before, btree.Options{Degree: 6}), // each placer copies the nodes that it touches
 	}

@@ -73,6 +73,9 @@ func (w *write) deleteTenant(target id.Tenant) *Error {
 		d.groups.remove(g, w.findGroup(g))
 	}
 	w.commit(d)
+	for _, a := range t.floating.Keys() {
+		w.releaseFloating(t, a)
+	}
 	for _, token := range w.tokensOwnedBy(target) {
 		w.dropToken(token)
 	}
