@@ -22,6 +22,13 @@ type Edit struct {
 	RebootVM     VMID         `json:"reboot_vm,omitempty"`
 	MoveVM       *MoveVM      `json:"move_vm,omitempty"`
 	DeleteVM     VMID         `json:"delete_vm,omitempty"`
+
+	Quarantine     *AddQuarantine  `json:"quarantine,omitempty"`
+	LiftQuarantine *LiftQuarantine `json:"lift_quarantine,omitempty"`
+	TakeAddress    *FloatingSpec   `json:"take_address,omitempty"`
+	AttachAddress  *AttachAddress  `json:"attach_address,omitempty"`
+	DetachAddress  string          `json:"detach_address,omitempty"`
+	ReleaseAddress string          `json:"release_address,omitempty"`
 }
 
 // UpdateGroup renames or describes a group.

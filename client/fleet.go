@@ -95,19 +95,22 @@ func (c *Client) DrainHost(ctx context.Context, host HostID, r DrainRequest, opt
 	return c.write(ctx, call{method: http.MethodPost, path: hostPath(host) + "/drain", in: r}, opts)
 }
 
-// Pool is a range of addresses that all tenants' VMs draw from.
+// Pool is a range of addresses that all tenants draw from.
 type Pool struct {
-	CIDR  string `json:"cidr"`
-	Size  int    `json:"size"`
-	Ready bool   `json:"ready" doc:"Every host knows of it, so its addresses are handed out."`
+	CIDR     string `json:"cidr"`
+	Size     int    `json:"size"`
+	Ready    bool   `json:"ready" doc:"Every host knows of it, so its addresses are handed out."`
+	Floating bool   `json:"floating,omitempty"`
+	Free     *int   `json:"free,omitempty" doc:"Of a floating pool. Shown to operators only."`
 }
 
 // PoolSpec describes a new pool.
 type PoolSpec struct {
-	CIDR string `json:"cidr" example:"10.64.0.0/16"`
+	CIDR     string `json:"cidr" example:"10.64.0.0/16"`
+	Floating bool   `json:"floating,omitempty" doc:"Tenants take floating addresses from it, and new VMs get none."`
 }
 
-// Pools lists the address pools.
+// Pools lists the address pools. A tenant sees only the floating ones.
 func (c *Client) Pools(ctx context.Context) iter.Seq2[Pool, error] {
 	return list[Pool](ctx, c, "/v1/pools", nil)
 }

@@ -16,6 +16,8 @@ type Tenant struct {
 	Quota   Quota     `json:"quota"`
 	Usage   Usage     `json:"usage"`
 	Created time.Time `json:"created"`
+
+	Quarantines []Quarantine `json:"quarantines,omitempty" doc:"Those of the whole tenant."`
 }
 
 // Quota caps what a tenant may hold. In a request, a nil field keeps its present value or the default.
@@ -28,6 +30,7 @@ type Quota struct {
 	RulesPerGroup   *int `json:"rules_per_group,omitempty" doc:"Each way."`
 	GroupsPerVM     *int `json:"groups_per_vm,omitempty"`
 	MembersPerGroup *int `json:"members_per_group,omitempty"`
+	Floating        *int `json:"floating_addresses,omitempty"`
 }
 
 // Usage is what a tenant holds.
@@ -37,6 +40,7 @@ type Usage struct {
 	MemoryMiB int `json:"memory_mib"`
 	Groups    int `json:"groups"`
 	Rules     int `json:"rules"`
+	Floating  int `json:"floating_addresses"`
 }
 
 // TenantSpec describes a new tenant.

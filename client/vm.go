@@ -27,22 +27,24 @@ const (
 
 // VM is a virtual machine.
 type VM struct {
-	ID         VMID              `json:"id"`
-	Tenant     TenantID          `json:"tenant"`
-	Name       string            `json:"name,omitempty"`
-	State      VMState           `json:"state"`
-	Reason     string            `json:"reason,omitempty" doc:"Why it is not running."`
-	Address    string            `json:"address"`
-	Groups     []GroupID         `json:"groups"`
-	GroupNames []string          `json:"group_names,omitempty" doc:"In the order of groups."`
-	CPUs       int               `json:"cpus"`
-	MemoryMiB  int               `json:"memory_mib"`
-	Image      ImageID           `json:"image,omitempty"`
-	Labels     map[string]string `json:"labels,omitempty"`
-	Host       HostID            `json:"host,omitempty" doc:"Shown to operators only."`
-	HostName   string            `json:"host_name,omitempty" doc:"Shown to operators only."`
-	Created    time.Time         `json:"created"`
-	ETag       string            `json:"etag" doc:"For If-Match on this VM's routes."`
+	ID              VMID              `json:"id"`
+	Tenant          TenantID          `json:"tenant"`
+	Name            string            `json:"name,omitempty"`
+	State           VMState           `json:"state"`
+	Reason          string            `json:"reason,omitempty" doc:"Why it is not running."`
+	Address         string            `json:"address"`
+	FloatingAddress string            `json:"floating_address,omitempty"`
+	Quarantines     []Quarantine      `json:"quarantines,omitempty" doc:"While it has any, no packet passes."`
+	Groups          []GroupID         `json:"groups"`
+	GroupNames      []string          `json:"group_names,omitempty" doc:"In the order of groups."`
+	CPUs            int               `json:"cpus"`
+	MemoryMiB       int               `json:"memory_mib"`
+	Image           ImageID           `json:"image,omitempty"`
+	Labels          map[string]string `json:"labels,omitempty"`
+	Host            HostID            `json:"host,omitempty" doc:"Shown to operators only."`
+	HostName        string            `json:"host_name,omitempty" doc:"Shown to operators only."`
+	Created         time.Time         `json:"created"`
+	ETag            string            `json:"etag" doc:"For If-Match on this VM's routes."`
 }
 
 // VMSpec describes a new VM. Every field has a default.

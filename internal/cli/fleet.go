@@ -84,14 +84,22 @@ func hostCommand() *cobra.Command {
 }
 
 func poolCommand() *cobra.Command {
-	return parent("pool", "Add addresses for VMs",
-		writeCommand("add CIDR", "Add a pool, and wait until every host knows of it", func(s *Session, args []string) error {
-			return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
-				return s.Client.AddPool(ctx, client.PoolSpec{CIDR: args[0]}, opts...)
-			})
-		}),
+	var floating bool
+	add := writeCommand("add CIDR", "Add a pool, and wait until every host knows of it", func(s *Session, args []string) error {
+		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+			return s.Client.AddPool(ctx, client.PoolSpec{CIDR: args[0], Floating: floating}, opts...)
+		})
+	})
+	add.Flags().BoolVar(&floating, "floating", false, "tenants take floating addresses from it, and new VMs get none")
+	return parent("pool", "Add addresses for VMs; tenants can list the floating pools", add,
 		Command("list", "List pools", func(s *Session, _ []string) error {
-			return PrintList(s, s.Client.Pools(s.Context()), "CIDR SIZE READY", func(p client.Pool) []any { return []any{p.CIDR, p.Size, p.Ready} })
+			return PrintList(s, s.Client.Pools(s.Context()), "CIDR SIZE READY FLOATING FREE", func(p client.Pool) []any {
+				row := []any{p.CIDR, p.Size, p.Ready, p.Floating, ""}
+				if p.Free != nil {
+					row[4] = *p.Free
+				}
+				return row
+			})
 		}),
 	)
 }

@@ -41,13 +41,15 @@ func tenantCommand() *cobra.Command {
 		return s.printTenant(s.Tenant.Get(s.Context()))
 	})
 	show.Annotations[takesTenant] = "yes"
-	return parent("tenant", "Create tenants and set their quotas", create, quota, show, tenantDelete(),
+	cmd := parent("tenant", "Create tenants and set their quotas", create, quota, show, tenantDelete(),
 		Command("list", "List tenants", func(s *Session, _ []string) error {
 			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED", func(t client.Tenant) []any {
 				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created}
 			})
 		}),
 	)
+	cmd.AddCommand(tenantQuarantineCommands()...)
+	return cmd
 }
 
 type limit struct {
@@ -63,6 +65,7 @@ func limitsOf(q *client.Quota, u client.Usage) []limit {
 		{"memory", "memory, in MiB or such as 64G", &q.MemoryMiB, u.MemoryMiB},
 		{"groups", "groups", &q.Groups, u.Groups},
 		{"rules", "rules", &q.Rules, u.Rules},
+		{"floating", "floating addresses", &q.Floating, u.Floating},
 		{"rules-per-group", "rules a group, each way", &q.RulesPerGroup, ""},
 		{"groups-per-vm", "groups a VM", &q.GroupsPerVM, ""},
 		{"members-per-group", "members a group", &q.MembersPerGroup, ""},
@@ -84,6 +87,9 @@ func (s *Session) printTenant(tenant *client.Tenant, err error) error {
 	}
 	return s.Print(tenant, func(t Table) {
 		t.Line("tenant %s (%s)", tenant.Name, tenant.ID)
+		if len(tenant.Quarantines) > 0 {
+			t.Line("cut off by %s", quarantineText(tenant.Quarantines))
+		}
 		t.Row("RESOURCE", "USED", "QUOTA")
 		for _, limit := range limitsOf(&tenant.Quota, tenant.Usage) {
 			row := []any{limit.flag, limit.used, *cmp.Or(*limit.quota, new(0))}

@@ -18,13 +18,15 @@ func vmCommand() *cobra.Command {
 	action := func(name, short string, edit func(client.VMID) client.Edit) *cobra.Command {
 		return editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) { return each(args, edit), nil })
 	}
-	return parent("vm", "Create, run and delete VMs",
+	cmd := parent("vm", "Create, run and delete VMs",
 		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmConsoleLog(), vmProbe(),
 		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
 		action("stop", "Stop VMs, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
 		action("reboot", "Reboot VMs", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
 		action("delete", "Delete VMs, with their disks", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} }),
 	)
+	cmd.AddCommand(vmQuarantineCommands()...)
+	return cmd
 }
 
 // maxCount is the most VMs that one change creates.
@@ -157,6 +159,9 @@ func vmList() *cobra.Command {
 
 func (s *Session) printVMs(vms iter.Seq2[client.VM, error]) error {
 	return PrintList(s, vms, "NAME ID STATE ADDRESS CPUS MIB GROUPS HOST LABELS", func(v client.VM) []any {
+		if len(v.Quarantines) > 0 {
+			v.State += ",quarantined"
+		}
 		return []any{v.Name, v.ID, v.State, v.Address, v.CPUs, v.MemoryMiB, strings.Join(v.GroupNames, ","), v.HostName, labelText(v.Labels)}
 	})
 }
@@ -179,7 +184,13 @@ func vmShow() *cobra.Command {
 			t.Row("name", v.Name)
 			t.Row("id", v.ID)
 			t.Row("state", strings.TrimSuffix(string(v.State)+": "+v.Reason, ": "))
+			if len(v.Quarantines) > 0 {
+				t.Row("cut off by", quarantineText(v.Quarantines))
+			}
 			t.Row("address", v.Address)
+			if v.FloatingAddress != "" {
+				t.Row("floating", v.FloatingAddress)
+			}
 			t.Row("groups", strings.Join(v.GroupNames, ", "))
 			t.Row("size", fmt.Sprintf("%d CPUs, %d MiB", v.CPUs, v.MemoryMiB))
 			t.Row("image", v.Image)

@@ -75,6 +75,8 @@ func (s *Session) write(do func(context.Context, []client.WriteOption) (*client.
 	return errors.Join(err, s.Print(change, func(t Table) {
 		for _, r := range change.Results {
 			switch {
+			case r.Address != "" && r.VM == "":
+				t.Row(r.Address)
 			case r.Address != "":
 				t.Row(r.VM, r.Address)
 			case r.Group != "":

@@ -24,7 +24,7 @@ import (
 // so a new one is expected to be closed until it is listed here.
 var (
 	openToAll       = []string{"GET /healthz", "GET /readyz"}
-	openToTenants   = []string{"GET /v1/whoami", "POST /v1/tokens", "DELETE /v1/tokens/{token}", "GET /v1/images", "GET /openapi.json"}
+	openToTenants   = []string{"GET /v1/whoami", "POST /v1/tokens", "DELETE /v1/tokens/{token}", "GET /v1/images", "GET /v1/pools", "GET /openapi.json"}
 	closedToTenants = []string{"DELETE /v1/tenants/{tenant}", "PATCH /v1/tenants/{tenant}/quota"}
 	openToJoiners   = map[client.Role]string{client.RoleHostJoin: "POST /v1/enrol/host", client.RoleControllerJoin: "POST /v1/enrol/controller"}
 )
@@ -58,7 +58,7 @@ func TestEveryRouteChecksItsCaller(t *testing.T) {
 		joiners[role] = must(c.Operator.CreateToken(ctx, client.TokenSpec{Role: role})).Secret
 	}
 	fill := strings.NewReplacer("{tenant}", string(owner.ID), "{group}", string(made.Results[0].Group), "{rule}", string(made.Results[1].Rule),
-		"{vm}", string(made.Results[2].VM), "{version}", fmt.Sprint(made.Version), "{host}", "host-1", "{token}", string(owner.Token.ID))
+		"{vm}", string(made.Results[2].VM), "{version}", fmt.Sprint(made.Version), "{host}", "host-1", "{address}", "10.64.0.0", "{token}", string(owner.Token.ID))
 	before := must(c.Operator.Digest(ctx, 0))
 
 	routes := routesOf(c)

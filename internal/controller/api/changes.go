@@ -128,6 +128,10 @@ func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []cl
 		case e.StartVM != "", e.StopVM != "", e.RebootVM != "", e.MoveVM != nil:
 			g.vms = append(g.vms, made.Handled[0])
 			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
+		case e.Quarantine != nil && e.Quarantine.VM != "", e.LiftQuarantine != nil && e.LiftQuarantine.VM != "":
+			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
+		case e.TakeAddress != nil:
+			r.Address, made.Floating = made.Floating[0].String(), made.Floating[1:]
 		}
 	}
 	return g, results

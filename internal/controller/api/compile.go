@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // compiler turns the API's edits into the state machine's. It settles spelling
@@ -28,6 +29,9 @@ func kindOf(e *client.Edit) (string, error) {
 		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
 		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
 		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
+		{"quarantine", e.Quarantine != nil}, {"lift_quarantine", e.LiftQuarantine != nil},
+		{"take_address", e.TakeAddress != nil}, {"attach_address", e.AttachAddress != nil},
+		{"detach_address", e.DetachAddress != ""}, {"release_address", e.ReleaseAddress != ""},
 	} {
 		if k.set && kind != "" {
 			return "", fail(client.CodeInvalid, "", "the edit sets both %s and %s: make them two edits", kind, k.name)
@@ -81,6 +85,23 @@ func (c compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, err
 		out.RebootVM = new(vmRef(e.RebootVM))
 	case e.DeleteVM != "":
 		out.DeleteVM = new(vmRef(e.DeleteVM))
+	case e.Quarantine != nil:
+		out.Cut = &state.Cut{Reason: e.Quarantine.Reason}
+		out.Cut.VM, err = compileTarget(e.Quarantine.QuarantineTarget)
+	case e.LiftQuarantine != nil:
+		out.Lift = &state.Lift{All: e.LiftQuarantine.All}
+		out.Lift.VM, err = compileTarget(e.LiftQuarantine.QuarantineTarget)
+	case e.TakeAddress != nil:
+		out.Take, err = compileTake(e.TakeAddress)
+	case e.AttachAddress != nil:
+		out.Attach = &state.Attach{VM: vmRef(e.AttachAddress.VM)}
+		out.Attach.Addr, err = compileAddr(e.AttachAddress.Address)
+	case e.DetachAddress != "":
+		out.Detach = new(policy.Addr)
+		*out.Detach, err = compileAddr(e.DetachAddress)
+	case e.ReleaseAddress != "":
+		out.Release = new(policy.Addr)
+		*out.Release, err = compileAddr(e.ReleaseAddress)
 	}
 	*edits = append(*edits, out)
 	return kind, err

@@ -39,7 +39,7 @@ func (s *Server) explain(ctx context.Context, in *struct {
 		if q.to, err = c.findEnd(st, "to", in.To); err != nil {
 			return out, err
 		}
-		if q.from.vm == nil && q.to.vm == nil {
+		if q.followFloating(); q.from.vm == nil && q.to.vm == nil && !q.owns(q.from.addr) && !q.owns(q.to.addr) {
 			return out, fail(client.CodeInvalid, "from", "neither end is one of the tenant's VMs: name at least one")
 		}
 		out, holdUp = q.answer()
@@ -100,6 +100,23 @@ type question struct {
 	proto    policy.Proto
 	port     uint16
 	traffic  string
+	via      policy.Addr // the floating address by which the outside calls to
+}
+
+// owns reports whether the address is one of the tenant's floating ones.
+func (q *question) owns(addr policy.Addr) bool {
+	f := q.st.FindFloating(addr)
+	return f != nil && f.Tenant == q.tenant
+}
+
+// followFloating puts VMs in place of their floating addresses. Only the outside can call one.
+func (q *question) followFloating() {
+	if v := q.st.Holder(q.from.addr); v != nil && q.owns(q.from.addr) {
+		q.from = end{v, v.Addr}
+	}
+	if v := q.st.Holder(q.to.addr); v != nil && q.owns(q.to.addr) && q.from.vm == nil {
+		q.via, q.to = q.to.addr, end{v, v.Addr}
+	}
 }
 
 // answer judges the flow by the newest version, and says how a rollout, if any, keeps the hosts from agreeing.
@@ -113,6 +130,8 @@ func (q *question) answer() (out client.Explanation, holdUp string) {
 	case q.st.Ledger().Oldest(q.tenant) == id.Forever:
 	case out.Allowed && table.Judge(policy.Flow{From: q.from.policyEnd(), To: q.to.policyEnd(), Proto: q.proto, Port: q.port}) != policy.Allow:
 		holdUp = "the grant stays shut until every host has applied the tenant's earlier revocations"
+	case out.Allowed && q.via != 0 && table.Floating(q.to.addr) != q.via:
+		holdUp = "the floating address opens once every host has applied the tenant's earlier revocations"
 	case !out.Allowed && q.lately(table, policy.Egress, q.from, q.to) && q.lately(table, policy.Ingress, q.to, q.from):
 		holdUp = "the revocation is not yet enforced on every host, so the flow may still pass"
 	}
@@ -138,6 +157,10 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 		return out
 	}
 	out.VM = client.VMID(self.vm.ID.String())
+	if cut := describeQuarantines(q.st.Quarantines(self.vm)); len(cut) > 0 {
+		out.Reason = fmt.Sprintf("%s is cut off by %s", self, cut[0])
+		return out
+	}
 	var names, reasons, nearMisses []string
 	for _, member := range self.vm.Groups {
 		g := q.st.Group(q.tenant, state.GroupRef{ID: member})
@@ -176,6 +199,13 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 // outsider judges an address that is not one of the tenant's VMs. A free pool
 // address and another tenant's get the same answer.
 func (q *question) outsider(addr policy.Addr) (allowed bool, reason string) {
+	switch v := q.st.Holder(addr); {
+	case !q.owns(addr):
+	case v == nil:
+		return false, fmt.Sprintf("the floating address %s is attached to no VM", addr)
+	default:
+		return false, fmt.Sprintf("the floating address %s is for the outside; VMs reach %s at %s", addr, v.Name, v.Addr)
+	}
 	if slices.ContainsFunc(q.st.Pools(), func(p state.Pool) bool { return p.Prefix.Contains(addr) }) {
 		return false, fmt.Sprintf("%s is a pool address that none of the tenant's VMs has, and no rule reaches those", addr)
 	}
@@ -202,7 +232,7 @@ func (q *question) lately(table *policy.Table, d policy.Direction, self, peer en
 	}
 	if self.vm == nil && !table.Bound(self.addr) {
 		allowed, _ := q.outsider(self.addr)
-		return allowed
+		return allowed || q.owns(self.addr) && peer.vm == nil // it may just have been detached
 	}
 	peerGroups := groupsOf(peer)
 	return slices.ContainsFunc(groupsOf(self), func(g id.Group) bool {

@@ -82,7 +82,7 @@ func weigh(cmd *state.Command) (edits int, revokes bool) {
 		case e.SetRules != nil:
 			edits += len(e.SetRules.Rules)
 			revokes = true
-		case e.RemoveRule != nil, e.RemoveMember != nil, e.DeleteGroup != nil, e.DeleteVM != nil, e.StopVM != nil,
+		case e.RemoveRule != nil, e.RemoveMember != nil, e.DeleteGroup != nil, e.DeleteVM != nil, e.StopVM != nil, e.Cut != nil, e.Detach != nil,
 			e.UpdateVM != nil && e.UpdateVM.Groups != nil:
 			revokes = true
 		}

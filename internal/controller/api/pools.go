@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
@@ -11,11 +12,16 @@ import (
 
 func (s *Server) poolRoutes() {
 	// Pools are few, so the first page holds them all.
-	route(s, op("list-pools", "GET /v1/pools", operators, "List address pools"),
+	route(s, op("list-pools", "GET /v1/pools", members, "List address pools; a tenant sees only the floating ones"),
 		func(ctx context.Context, _ *Paged) (*reply[client.Page[client.Pool]], error) {
 			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Pool], error) {
-				return page(c, st, state.Page[state.Pool]{Items: st.Pools()}, func(p state.Pool) client.Pool {
-					return client.Pool{CIDR: p.Prefix.String(), Size: p.Size(), Ready: st.Enforced(id.Fleet, p.Added)}
+				pools := slices.DeleteFunc(st.Pools(), func(p state.Pool) bool { return !p.Floating && !c.isOperator() })
+				return page(c, st, state.Page[state.Pool]{Items: pools}, func(p state.Pool) client.Pool {
+					out := client.Pool{CIDR: p.Prefix.String(), Size: p.Size(), Ready: st.Enforced(id.Fleet, p.Added), Floating: p.Floating}
+					if p.Floating && c.isOperator() {
+						out.Free = new(p.Free())
+					}
+					return out
 				}), nil
 			})
 		})
@@ -29,7 +35,7 @@ func (s *Server) poolRoutes() {
 			if err != nil {
 				return nil, fail(client.CodeInvalid, "cidr", "%s", err.Message)
 			}
-			return s.commit(ctx, in.Waiting, &state.Command{AddPool: &state.AddPool{Prefix: prefix}},
+			return s.commit(ctx, in.Waiting, &state.Command{AddPool: &state.AddPool{Prefix: prefix, Floating: in.Body.Floating}},
 				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: id.Fleet}, nil })
 		})
 }

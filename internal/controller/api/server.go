@@ -123,6 +123,8 @@ func (s *Server) routes() {
 	s.auditRoutes()
 	s.hostRoutes()
 	s.poolRoutes()
+	s.floatingRoutes()
+	s.quarantineRoutes()
 	s.imageRoutes()
 	s.enrolRoutes()
 	s.controllerRoutes()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -87,17 +88,18 @@ func patched(q state.Quotas, patch client.Quota) state.Quotas {
 			*limit = *value
 		}
 	}
+	q.Floating = cmp.Or(patch.Floating, q.Floating)
 	return q
 }
 
 func describeTenant(t state.Tenant) client.Tenant {
 	q, u := &t.Quotas, t.Usage
 	return client.Tenant{
-		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: t.Created.Time(),
+		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: t.Created.Time(), Quarantines: describeQuarantines(t.Quarantines, nil),
 		Quota: client.Quota{
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
-			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
+			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup, Floating: new(q.FloatingLimit()),
 		},
-		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, Groups: u.Groups, Rules: u.Rules},
+		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, Groups: u.Groups, Rules: u.Rules, Floating: u.Floating},
 	}
 }

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func vmQuarantineCommands() []*cobra.Command {
+	return quarantineCommands("VM...", "VMs, by name or address,", vmTargets)
+}
+
+func tenantQuarantineCommands() []*cobra.Command {
+	return quarantineCommands("TENANT", "a tenant's VMs, new ones too,", func(s *Session, args []string) ([]client.QuarantineTarget, error) {
+		s.Tenant = s.Client.Tenant(client.TenantID(args[0]))
+		return []client.QuarantineTarget{{WholeTenant: true}}, nil
+	})
+}
+
+// quarantineCommands returns the command that cuts its targets off, and the one that restores them.
+func quarantineCommands(use, what string, find func(*Session, []string) ([]client.QuarantineTarget, error)) []*cobra.Command {
+	var reason string
+	var all bool
+	cut := editCommand("quarantine "+use, "Cut "+what+" off from everything", func(s *Session, args []string) (edits []client.Edit, _ error) {
+		targets, err := find(s, args)
+		for _, t := range targets {
+			edits = append(edits, client.Edit{Quarantine: &client.AddQuarantine{QuarantineTarget: t, Reason: reason}})
+		}
+		return edits, err
+	})
+	cut.Flags().StringVar(&reason, "reason", "", "why; the tenant sees it")
+	lift := writeCommand("unquarantine "+use, "Give "+what+" their network back", func(s *Session, args []string) error {
+		targets, err := find(s, args)
+		if err != nil {
+			return err
+		}
+		var edits []client.Edit
+		for _, t := range targets {
+			edits = append(edits, client.Edit{LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: t, All: all}})
+		}
+		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+			change, err := s.Tenant.Change(ctx, edits, opts...)
+			if err == nil {
+				s.noteQuarantinesLeft(change.Results)
+			}
+			return change, err
+		})
+	})
+	lift.Flags().BoolVar(&all, "all", false, "end the tenant's own quarantine too (operators only)")
+	return []*cobra.Command{cut, lift}
+}
+
+// vmTargets lets an operator who knows only addresses leave the tenant out.
+func vmTargets(s *Session, args []string) ([]client.QuarantineTarget, error) {
+	targets := make([]client.QuarantineTarget, len(args))
+	for i, arg := range args {
+		targets[i].VM = client.VMID(arg)
+	}
+	if _, err := netip.ParseAddr(strings.TrimSpace(args[0])); err != nil || tenantFlag(s.Command) != "" {
+		return targets, nil //nolint:nilerr // it is a name
+	}
+	owner, err := s.Client.AddressOwner(s.Context(), args[0])
+	switch {
+	case err == nil:
+		fmt.Fprintf(s.ErrOrStderr(), "%s is tenant %s's\n", owner.Address, owner.TenantName)
+		s.Tenant = s.Client.Tenant(owner.Tenant)
+	case client.CodeOf(err) != client.CodeForbidden: // a tenant's token looks only in its own tenant
+		return nil, err
+	}
+	return targets, nil
+}
+
+// noteQuarantinesLeft keeps a lift from passing for the end of every quarantine.
+func (s *Session) noteQuarantinesLeft(lifts []client.EditResult) {
+	for _, r := range lifts {
+		var name string
+		var left []client.Quarantine
+		if r.VM == "" {
+			if t, err := s.Tenant.Get(s.Context()); err == nil {
+				name, left = t.Name, t.Quarantines
+			}
+		} else if v, err := s.Tenant.VM(s.Context(), r.VM); err == nil {
+			name, left = v.Name, v.Quarantines
+		}
+		if len(left) > 0 {
+			fmt.Fprintln(s.ErrOrStderr(), Harmless(name+" is still cut off by "+quarantineText(left)))
+		}
+	}
+}
+
+func quarantineText(list []client.Quarantine) string {
+	texts := make([]string, len(list))
+	for i, q := range list {
+		texts[i] = q.String()
+	}
+	return strings.Join(texts, ", and ")
+}

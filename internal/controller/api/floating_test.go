@@ -1,0 +1,86 @@
+package api_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+)
+
+func TestAFloatingAddressReachesAnotherTenantOnlyOnceHostsHaveDroppedIt(t *testing.T) {
+	t.Parallel()
+	const address = "203.0.113.7"
+	c, ctx := apitest.Start(t), t.Context()
+	first, second := openTenant(t, c, "first"), openTenant(t, c, "second")
+	refusal(t, errOf(first.TakeAddress(ctx, client.FloatingSpec{})), client.CodeNoAddress, "no floating pool")
+	passTo := func(next *apitest.Tenant, free func()) {
+		t.Helper()
+		c.Set(apitest.Faults{HostsSilent: true})
+		free()
+		refusal(t, errOf(next.TakeAddress(ctx, client.FloatingSpec{})), client.CodeNoAddress, "1 are waiting")
+		c.Set(apitest.Faults{})
+		must(next.TakeAddress(ctx, client.FloatingSpec{VM: "a"}))
+		if owner := must(c.Operator.AddressOwner(ctx, address)); owner.Tenant != next.ID || owner.VMName != "a" || !owner.Floating {
+			t.Errorf("the owner is %+v", owner)
+		}
+	}
+	passTo(first, func() {
+		must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: address + "/32", Floating: true}, client.NoWait()))
+	})
+	passTo(second, func() {
+		must(first.DetachAddress(ctx, address, client.NoWait()))
+		if must(first.ReleaseAddress(ctx, address, client.NoWait())).Done() {
+			t.Error("the release was confirmed before the detachment")
+		}
+	})
+	passTo(first, func() { must(c.Operator.Tenant(second.ID).Delete(ctx, client.NoWait())) })
+}
+
+func TestAFloatingAddressStandsForOneVM(t *testing.T) {
+	t.Parallel()
+	c, ctx := apitest.Start(t), t.Context()
+	acme, other := openTenant(t, c, "acme"), openTenant(t, c, "other")
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "203.0.113.0/24", Floating: true}))
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "192.168.7.0/24", Floating: true}))
+	must(c.Operator.Tenant(acme.ID).SetQuota(ctx, client.Quota{Floating: new(2)}))
+	refusal(t, errOf(acme.TakeAddress(ctx, client.FloatingSpec{})), client.CodeInvalid, "public and private", "192.168.7.0/24")
+	refusal(t, errOf(acme.TakeAddress(ctx, client.FloatingSpec{Pool: apitest.Pool})), client.CodeNotFound, "203.0.113.0/24")
+	public := must(acme.TakeAddress(ctx, client.FloatingSpec{Pool: "203.0.113.0/24", VM: "a"})).Results[0].Address
+	private := must(acme.TakeAddress(ctx, client.FloatingSpec{Pool: "192.168.7.0/24"})).Results[0].Address
+	refusal(t, errOf(acme.TakeAddress(ctx, client.FloatingSpec{Pool: "192.168.7.0/24"})), client.CodeQuota)
+	refusal(t, errOf(acme.AttachAddress(ctx, private, "a")), client.CodeConflict, public)
+	refusal(t, errOf(acme.ReleaseAddress(ctx, public)), client.CodeInUse)
+	refusal(t, errOf(other.AttachAddress(ctx, public, "a")), client.CodeNotFound)
+	refusal(t, errOf(other.DetachAddress(ctx, public)), client.CodeNotFound)
+	refusal(t, errOf(other.FloatingAddress(ctx, public)), client.CodeNotFound)
+	if pools := must(client.All(acme.Client.Pools(ctx))); len(pools) != 2 || pools[0].Free != nil {
+		t.Errorf("the tenant sees the pools %+v", pools)
+	}
+
+	explains := func(tenant *apitest.Tenant, from, to string, allowed, inForce bool, reason string) {
+		t.Helper()
+		e := must(tenant.Explain(ctx, from, to, "tcp/80"))
+		if e.Allowed != allowed || e.InForce != inForce || !strings.Contains(e.Ingress.Reason, reason) {
+			t.Errorf("%s to %s: explain says %+v", from, to, e)
+		}
+	}
+	explains(acme, outsider, public, true, true, "a is in default")
+	explains(acme, public, outsider, true, true, "outside the pools")
+	explains(acme, outsider, private, false, true, "attached to no VM")
+	explains(acme, "b", public, false, true, "for the outside")
+	explains(other, "b", public, false, true, "no rule reaches")
+	c.Set(apitest.Faults{HostsSilent: true})
+	must(acme.AttachAddress(ctx, public, "b", client.NoWait()))
+	explains(acme, outsider, public, true, false, "b is in default")
+	c.Set(apitest.Faults{})
+	explains(acme, outsider, public, true, true, "b is in default")
+	if a, b := must(acme.VM(ctx, "a")), must(acme.VM(ctx, "b")); a.FloatingAddress != "" || b.FloatingAddress != public {
+		t.Errorf("after the move a has %q and b %q", a.FloatingAddress, b.FloatingAddress)
+	}
+
+	must(acme.DeleteVM(ctx, "b"))
+	if f := must(acme.FloatingAddress(ctx, public)); f.VM != "" {
+		t.Errorf("it is still attached: %+v", f)
+	}
+}

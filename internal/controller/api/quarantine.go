@@ -1,0 +1,49 @@
+package api
+
+import (
+	"context"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+func (s *Server) quarantineRoutes() {
+	route(s, op("quarantine", "POST "+tenantPath+"/quarantine", members, "Cut a VM or the whole tenant off, as a revocation"),
+		func(ctx context.Context, in *struct {
+			Editing
+			Body client.AddQuarantine
+		}) (*reply[client.Change], error) {
+			return s.editOne(ctx, &in.Editing, "", client.Edit{Quarantine: &in.Body})
+		})
+	route(s, op("lift-quarantine", "POST "+tenantPath+"/quarantine/lift", members, "End a quarantine"),
+		func(ctx context.Context, in *struct {
+			Editing
+			Body client.LiftQuarantine
+		}) (*reply[client.Change], error) {
+			return s.editOne(ctx, &in.Editing, "", client.Edit{LiftQuarantine: &in.Body})
+		})
+}
+
+// compileTarget gives nil for the whole tenant, which an empty name must never mean.
+func compileTarget(t client.QuarantineTarget) (*state.VMRef, error) {
+	switch {
+	case t.WholeTenant == (t.VM != ""):
+		return nil, fail(client.CodeInvalid, "vm", "name a VM or set whole_tenant, and not both")
+	case t.WholeTenant:
+		return nil, nil
+	}
+	return new(vmRef(t.VM)), nil
+}
+
+func describeQuarantines(ofTenant, ofVM []state.Quarantine) (out []client.Quarantine) {
+	for i, list := range [...][]state.Quarantine{ofTenant, ofVM} {
+		for _, q := range list {
+			by := client.RoleTenant
+			if q.ByOperator {
+				by = client.RoleOperator
+			}
+			out = append(out, client.Quarantine{By: by, WholeTenant: i == 0, Since: q.Since.Time(), Reason: q.Reason})
+		}
+	}
+	return out
+}
