@@ -9,6 +9,7 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - gocritic
     - intrange
@@ -23,17 +24,100 @@ linters:
   settings:
     depguard:
       rules:
+        # Imports point one way: lab, cli, controller or host, node, core. Tests are exempt.
         product-does-not-import-the-lab:
-          files: ["$all", "!$test", "!**/internal/lab/**", "!**/cmd/palisade-lab/**"]
+          list-mode: lax
+          files: ["$all", "!**/internal/lab/**", "!**/cmd/palisade-lab/**", "!$test"]
           deny:
-            - pkg: github.com/palisade-cloud/palisade/internal/lab
-              desc: the test bench must stay out of the product's binary
+            - {pkg: github.com/palisade-cloud/palisade/internal/lab, desc: the test bench must stay out of the product's binary}
+        controller:
+          list-mode: lax
+          files: ["**/internal/controller/**", "!$test"]
+          allow:
+            - github.com/palisade-cloud/palisade/client
+            - github.com/palisade-cloud/palisade/internal/controller
+            - github.com/palisade-cloud/palisade/internal/core
+            - github.com/palisade-cloud/palisade/internal/node
+          deny:
+            - pkg: github.com/palisade-cloud/palisade/
+              desc: the controller's side meets the host's only in core and node
+        host:
+          list-mode: lax
+          files: ["**/internal/host/**", "!$test"]
+          allow:
+            - github.com/palisade-cloud/palisade/internal/core
+            - github.com/palisade-cloud/palisade/internal/host
+            - github.com/palisade-cloud/palisade/internal/node
+          deny:
+            - pkg: github.com/palisade-cloud/palisade/
+              desc: the host's side meets the controller's only in core and node
+        node:
+          list-mode: lax
+          files: ["**/internal/node/**", "!$test"]
+          allow:
+            - github.com/palisade-cloud/palisade/client
+            - github.com/palisade-cloud/palisade/internal/core
+            - github.com/palisade-cloud/palisade/internal/node
+          deny:
+            - pkg: github.com/palisade-cloud/palisade/
+              desc: node is shared by both sides, so it imports neither
+        core:
+          list-mode: lax
+          files: ["**/internal/core/**", "!$test"]
+          allow:
+            - github.com/palisade-cloud/palisade/internal/core
+          deny:
+            - pkg: github.com/palisade-cloud/palisade/
+              desc: core imports only core
+        state:
+          list-mode: lax
+          files: ["**/internal/controller/state/**", "!$test"]
+          allow:
+            - github.com/palisade-cloud/palisade/internal/controller/state
+            - github.com/palisade-cloud/palisade/internal/core
+          deny:
+            - pkg: github.com/palisade-cloud/palisade/
+              desc: the state machine imports only core
+        client:
+          list-mode: lax
+          files: ["**/client/*.go", "!$test"]
+          deny:
+            - pkg: github.com/palisade-cloud/palisade/
+              desc: the public client stands alone
+        audit:
+          list-mode: lax
+          files: ["**/audit/*.go", "!**/internal/**", "!$test"]
+          allow:
+            - github.com/palisade-cloud/palisade/client
+          deny:
+            - pkg: github.com/palisade-cloud/palisade/
+              desc: the audit judges from outside, through the public client
+        no-io:
+          list-mode: lax
+          files: ["**/internal/core/**", "!$test"]
+          deny:
+            - {pkg: os, desc: &pure pure code is given its input and returns its effects}
+            - {pkg: syscall, desc: *pure }
+            - {pkg: golang.org/x/sys, desc: *pure }
+            - {pkg: crypto/tls, desc: *pure }
+            - {pkg: crypto/rand, desc: *pure }
+            - {pkg: log$, desc: *pure }
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$
+          msg: pure code is given the time
     nolintlint:
       require-explanation: true
       require-specific: true
   exclusions:
     presets:
       - std-error-handling # unchecked Close, Flush and printing
+    rules:
+      - linters: [forbidigo]
+        path-except: internal/(core|controller/state|controller/consensus/core)/
+      - linters: [forbidigo]
+        path: _test\.go$
 
 formatters:
   enable:
