@@ -1,0 +1,35 @@
+# Quarantine
+
+The need: one command cuts a VM or a tenant off, as a confirmed revocation, and one restores it. It must beat allow-all
+rules, end open connections, survive the tenant's later edits, cover VMs that are made meanwhile, and lose nothing that the tenant wrote.
+
+## Options
+
+| design | new for hosts | why not |
+| --- | --- | --- |
+| A deny flag on a VM and on a tenant | two facts, in the window and in both filters | The first deny in a model of allow-only rules, and a second way for the filters to disagree. |
+| Move the VM out of its groups, and remember them | nothing | The tenant's next `member add` lets it out, and `export` and Terraform see a drift that they would repair. |
+| Stop the VM | nothing | It is no barrier, and it destroys the evidence in memory. |
+| **Keep facts from the hosts** | nothing | Chosen. |
+
+A flow needs a rule at each of its VMs. So a VM that hosts believe to be in no group is cut off, and so is a tenant that they believe to have no rules. The state machine
+keeps the records as the tenant edits them, and filters the edits on their way to the ledger (`state/quarantine.go`). The window, the barrier and the filters are
+unchanged, and every packet is judged anew, so open connections end.
+
+## A tenant: its rules, or its VMs' memberships?
+
+Withholding memberships would have served for both, with one mechanism. These sizes are worked out from the encoding (16 bytes a rule, 18 a VM), not measured.
+
+| withheld | edits at most, by the default quotas | bytes for each host | a VM made meanwhile |
+| --- | --- | --- | --- |
+| memberships | 100,000 | 1.8 MB | needs its own check |
+| rules | 20,000 | 0.3 MB | has groups with no rules |
+
+A real tenant has far fewer rules than VMs when it has many VMs, so rules it is.
+
+## Two holders
+
+The first sketch had one level: none, the tenant's, or the operator's. Then an operator who quarantined a VM on top of the tenant's own quarantine, and later lifted it,
+would have opened a VM that its owner had shut. So each places and lifts its own. A lift that ends nothing while the VM stays cut off is refused, since "enforced" would read as "restored".
+
+In the API the whole tenant is `whole_tenant: true`, never an absent VM. A script's unset variable must not cut off a customer.
