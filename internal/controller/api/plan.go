@@ -59,6 +59,16 @@ func (p *plan) add(line int, e state.Edit) {
 // reach works out the edits. Groups are created before any rule is set, so that they may refer to each other.
 // The default group cannot be deleted, so a file that leaves it out leaves it alone.
 func (p *plan) reach(file []policyfile.Group) error {
+	// The quota is all that bounds such a change, so a file far past it must not reach the log.
+	t, listed := p.current.tenant, 0
+	if len(file) > max(t.Quotas.Groups, t.Usage.Groups, state.MaxEdits) {
+		return atLine(0, fail(client.CodeQuota, "", "the file has %d groups, and the quota is %d; ask the operator for more", len(file), t.Quotas.Groups))
+	}
+	for _, g := range file {
+		if listed += len(g.Rules); listed > max(t.Quotas.Rules, t.Usage.Rules, state.MaxRulesPerChange) {
+			return atLine(g.Line, fail(client.CodeQuota, "", "the file has %d rules by the end of this group, and the quota is %d; ask the operator for more", listed, t.Quotas.Rules))
+		}
+	}
 	slices.SortFunc(file, func(a, b policyfile.Group) int { return cmp.Compare(fold.Text(a.Name), fold.Text(b.Name)) })
 	existing := map[string]*state.Group{}
 	for _, g := range p.current.groups {

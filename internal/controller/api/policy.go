@@ -25,6 +25,7 @@ func (s *Server) policyRoutes() {
 // tenantPolicy is all of a tenant's groups at one version. Stored groups are
 // immutable, so the work on them is done outside the state's lock.
 type tenantPolicy struct {
+	tenant  state.Tenant
 	version id.Version
 	settled bool // every change up to version is enforced
 	groups  []*state.Group
@@ -35,7 +36,7 @@ type tenantPolicy struct {
 func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 	found, err := view(ctx, s, func(st *state.State, c *caller) (*tenantPolicy, error) {
 		t, _ := st.Tenant(c.tenant)
-		p := &tenantPolicy{version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
+		p := &tenantPolicy{tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
 		p.settled = st.Ledger().Oldest(t.ID) > p.version
 		p.names, p.members = make(map[id.Group]string, len(p.groups)), make(map[id.Group]int, len(p.groups))
 		for _, g := range p.groups {
@@ -52,7 +53,7 @@ func (s *Server) exportPolicy(ctx context.Context, _ *InTenant) (*tagged[client.
 		return nil, err
 	}
 	var file string
-	err = s.labour(ctx, func() (err error) {
+	err = s.labour(ctx, func() error {
 		groups := make([]policyfile.Group, len(p.groups))
 		for i, g := range p.groups {
 			groups[i] = policyfile.Group{Name: g.Name, Description: g.Description}
@@ -60,8 +61,8 @@ func (s *Server) exportPolicy(ctx context.Context, _ *InTenant) (*tagged[client.
 				groups[i].Rules = append(groups[i].Rules, policyfile.Rule{Rule: describeSpec(r)})
 			}
 		}
-		file, err = policyfile.Format(groups)
-		return err
+		file = policyfile.Format(groups)
+		return nil
 	})
 	return &tagged[client.Policy]{ETag: etag(p.version), Body: client.Policy{File: file, ETag: etag(p.version)}}, err
 }

@@ -11,7 +11,6 @@
 package policyfile
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,7 +19,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"go.yaml.in/yaml/v3"
 
@@ -57,6 +55,9 @@ func wrong(n *yaml.Node, format string, args ...any) *Error {
 // Parse reads a file. Applying a file deletes what it leaves out, so nothing in it is ever skipped:
 // an empty file, a second document, and a repeated or unknown key are all errors.
 func Parse(text string) ([]Group, *Error) {
+	if Marks(text) > MaxMarks {
+		return nil, &Error{Line: 1, Message: fmt.Sprintf("the file has over %d list items, keys and commas, which is the limit", MaxMarks)}
+	}
 	if json.Valid([]byte(text)) {
 		text = jsonString.ReplaceAllStringFunc(text, requote)
 	}
@@ -252,41 +253,3 @@ func fields(n *yaml.Node, known ...string) (map[string]*yaml.Node, *Error) {
 		return nil
 	})
 }
-
-// Format writes a file that Parse reads.
-func Format(groups []Group) (string, error) {
-	type body struct {
-		Description *yaml.Node `yaml:"description,omitempty"`
-		Rules       []string   `yaml:"rules"`
-	}
-	bodies := make(map[string]body, len(groups))
-	for _, g := range groups {
-		var b body
-		if g.Description != "" {
-			b.Description = &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: g.Description}
-			if strings.ContainsFunc(g.Description, isInvisible) {
-				b.Description.Style = yaml.DoubleQuotedStyle
-			}
-		}
-		for _, r := range g.Rules {
-			b.Rules = append(b.Rules, ruletext.Format(r.Rule))
-		}
-		bodies[g.Name] = b
-	}
-	var out bytes.Buffer
-	e := yaml.NewEncoder(&out)
-	e.SetIndent(2)
-	err := errors.Join(e.Encode(map[string]any{"groups": bodies}), e.Close())
-	// Invisible characters can only be in double quotes, where an escape reads back the same and cannot reorder a terminal's text.
-	var text strings.Builder
-	for _, r := range out.String() {
-		if r != '\n' && isInvisible(r) {
-			fmt.Fprintf(&text, `\U%08X`, r)
-		} else {
-			text.WriteRune(r)
-		}
-	}
-	return text.String(), err
-}
-
-func isInvisible(r rune) bool { return !unicode.IsGraphic(r) }

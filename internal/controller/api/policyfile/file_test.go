@@ -3,6 +3,7 @@ package policyfile
 import (
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 const clean = `groups:
@@ -28,8 +29,8 @@ var variants = map[string]string{
 func TestFilesAsPeopleSaveThem(t *testing.T) {
 	for name, text := range variants {
 		groups, bad := Parse(text)
-		if got, err := Format(groups); bad != nil || err != nil || got != clean {
-			t.Errorf("%s: %v, %v\n%s", name, bad, err, got)
+		if got := Format(groups); bad != nil || got != clean {
+			t.Errorf("%s: %v\n%s", name, bad, got)
 		}
 	}
 }
@@ -73,4 +74,29 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("the error %v points nowhere", err)
 		}
 	})
+}
+
+func FuzzFormat(f *testing.F) {
+	for _, text := range []string{"null", "No", "1e3", "0x10", "a: b", "a #b", "- a", `"\`, "é\u202e\u2028x", "~", "a, [b]", "a  b", "2026-01-02"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if text = strings.TrimSpace(text); !utf8.ValidString(text) || text == "" || len(text) > 63 {
+			return
+		}
+		for _, escaped := range []string{"", marks + "-"} {
+			file := format([]Group{{Name: text, Description: text}}, escaped)
+			if got, err := Parse(file); err != nil || got[0].Name != text || got[0].Description != text {
+				t.Errorf("%q reads back as %+v, %v", file, got, err)
+			}
+		}
+	})
+}
+
+func TestAFileOfTooManyNodesIsNotParsed(t *testing.T) {
+	for _, unit := range []string{"a,", "- \n", "? \n", "[", "-\u2028"} {
+		if _, err := Parse(strings.Repeat(unit, MaxMarks+1)); err == nil || !strings.Contains(err.Message, "the limit") {
+			t.Errorf("%q: %v", unit, err)
+		}
+	}
 }

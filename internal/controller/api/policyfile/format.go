@@ -1,0 +1,87 @@
+package policyfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+)
+
+// MaxMarks bounds a file by the signs that can begin a YAML node. The parser
+// makes up to two nodes of each, and cannot be stopped part of the way.
+const MaxMarks = 500_000
+
+const marks = ":,?[{"
+
+// Marks counts those signs, wherever they stand.
+func Marks(text string) (n int) {
+	for i := range len(text) {
+		// Any byte past ASCII may begin one of YAML's other line breaks.
+		if c := text[i]; strings.IndexByte(marks, c) >= 0 || c == '-' && (i+1 == len(text) || text[i+1] <= ' ' || text[i+1] > '~') {
+			n++
+		}
+	}
+	return n
+}
+
+// Format writes a file that Parse reads, with the groups in the order given.
+func Format(groups []Group) string {
+	if text := format(groups, ""); Marks(text) <= MaxMarks {
+		return text
+	}
+	return format(groups, marks+"-")
+}
+
+func format(groups []Group, escaped string) string {
+	if len(groups) == 0 {
+		return "groups: {}\n"
+	}
+	var out strings.Builder
+	out.WriteString("groups:\n")
+	for _, g := range groups {
+		fmt.Fprintf(&out, "  %s:\n", quote(g.Name, ""))
+		if g.Description != "" {
+			fmt.Fprintf(&out, "    description: %s\n", quote(g.Description, escaped))
+		}
+		if len(g.Rules) == 0 {
+			out.WriteString("    rules: []\n")
+			continue
+		}
+		out.WriteString("    rules:\n")
+		for _, r := range g.Rules {
+			fmt.Fprintf(&out, "      - %s\n", ruletext.Format(r.Rule))
+		}
+	}
+	return out.String()
+}
+
+var (
+	plain = regexp.MustCompile(`^\pL[\pL\pN ._/()'-]*$`)
+	// notText are the words that some reader of YAML takes for another type.
+	notText = []string{"null", "true", "false", "yes", "no", "on", "off", "y", "n"}
+)
+
+// quote escapes invisible characters, so that they read back the same and cannot reorder a terminal's text.
+func quote(text, escaped string) string {
+	if plain.MatchString(text) && !slices.Contains(notText, fold.Text(text)) && !strings.ContainsAny(text, escaped) {
+		return text
+	}
+	out := []byte{'"'}
+	for _, r := range text {
+		switch {
+		case r == '"' || r == '\\':
+			out = append(out, '\\', byte(r))
+		case strings.ContainsRune(escaped, r):
+			out = fmt.Appendf(out, `\x%02X`, r)
+		case unicode.IsGraphic(r):
+			out = append(out, string(r)...)
+		default:
+			out = fmt.Appendf(out, `\U%08X`, r)
+		}
+	}
+	return string(append(out, '"'))
+}
