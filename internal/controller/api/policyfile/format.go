@@ -70,6 +70,9 @@ func quote(text, escaped string) string {
 	if plain.MatchString(text) && !slices.Contains(notText, fold.Text(text)) && !strings.ContainsAny(text, escaped) {
 		return text
 	}
+	if !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) || strings.ContainsRune(escaped, r) }) {
+		return "'" + strings.ReplaceAll(text, "'", "''") + "'"
+	}
 	out := []byte{'"'}
 	for _, r := range text {
 		switch {
