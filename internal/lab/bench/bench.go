@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,11 +11,11 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
@@ -73,14 +74,15 @@ type run struct {
 	start record.Time // of the first phase
 
 	// mu guards all below, and the world from the first phase on.
-	mu      sync.Mutex
-	world   *workload.World
-	names   names
-	changes *workload.Generator
-	prober  *workload.Prober
-	log     changeLog
-	reads   []record.Read
-	faults  []injected
+	mu       sync.Mutex
+	world    *workload.World
+	names    names
+	changes  *workload.Generator
+	prober   *workload.Prober
+	log      changeLog
+	reads    []record.Read
+	faults   []injected
+	strained []record.Span
 	// edited is the last change sent, for reads to aim at.
 	edited *workload.Change
 }
@@ -92,7 +94,7 @@ func Run(ctx context.Context, spec *workload.Spec, o Options) (report *Report, r
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	if r.Dir == "" {
-		if r.Dir, err = os.MkdirTemp("", "palisade-lab-"); err != nil {
+		if r.Dir, err = os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "palisade-lab-"); err != nil { // /tmp is often in memory
 			return nil, nil, err
 		}
 		defer func() {
@@ -130,12 +132,12 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 		Workload: r.spec.Name, Seed: r.spec.Seed, Hosts: r.spec.Fleet.Hosts, VMs: r.spec.Tenants.VMs,
 		Filter: r.filterName(), LoadS: round(time.Since(loadBegan).Seconds()),
 	}
-	rec := &record.Record{
-		Pools: r.pools, Changes: r.firstLoad(),
-		Timing: record.Timing{
-			Lease: rollout.DefaultTiming.Lease, Suspect: 1500 * time.Millisecond, MassSuspect: 30 * time.Second,
-			Hosts: r.spec.Fleet.Hosts, Slack: 5 * time.Second,
-		},
+	rec := &record.Record{Pools: r.pools, Changes: r.firstLoad(), Timing: record.Promised(r.spec.Fleet.Hosts)}
+	rec.Timing.RoundTrip = workload.Seconds(r.spec.Fleet.RTTMs / 1000)
+	for i, k := range r.keepers {
+		if k.InMemory {
+			rec.InMemory = append(rec.InMemory, controllerName(i))
+		}
 	}
 	if err := r.checkpoint(ctx); err != nil {
 		return nil, nil, err
@@ -143,8 +145,11 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	if err := r.phases(ctx, report); err != nil {
 		return nil, nil, err
 	}
-	rec.Start, rec.End, rec.Reads = r.start, fleet.Now(), r.reads
+	r.mu.Lock()
+	rec.Start, rec.End, rec.Reads, rec.Strained = r.start, fleet.Now(), r.reads, slices.Clone(r.strained)
+	r.mu.Unlock()
 	outcomes := r.log.outcomes.TakeAll()
+	r.chargeDetours(outcomes)
 	rec.Changes = appendChanges(append(rec.Changes, r.log.moves...), outcomes, r.log.edits.TakeAll())
 
 	r.say("reading the final state")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,13 +17,18 @@ import (
 // outcome is what became of one arrival. It holds no pointers.
 type outcome struct {
 	due, sent, answered record.Time
-	version             record.Version
-	tenant              workload.TenantIx // None if no change could be drawn
-	edits               int32             // how many of the log's edits are its own
-	phase               int32
-	state               record.Outcome
-	kind                workload.Kind
-	large               bool
+	// asked is when the request that settled it began, which for a create may follow others that found no address.
+	asked record.Time
+	// tries is how many of the log's tries are its own, and detour the time that those at faulty controllers took.
+	tries   int32
+	detour  time.Duration
+	version record.Version
+	tenant  workload.TenantIx // None if no change could be drawn
+	edits   int32             // how many of the log's edits are its own
+	phase   int32
+	state   record.Outcome
+	kind    workload.Kind
+	large   bool
 }
 
 // never is the time of a change that was not enforced: slower than any other.
@@ -39,6 +45,7 @@ func (o *outcome) took() time.Duration {
 type changeLog struct {
 	outcomes fleet.Shelf[outcome]
 	edits    fleet.Shelf[record.Edit]
+	tries    fleet.Shelf[try]
 	// errors counts the changes that were not enforced, by cause.
 	errors map[string]int
 	// placements are those of the VMs created, and moves what the cluster made of some afterwards.
@@ -74,7 +81,7 @@ func appendChanges(to []record.Change, outcomes []outcome, edits []record.Edit) 
 	for _, o := range outcomes {
 		c := record.Change{
 			Tenant: tenantNumber(o.tenant), Outcome: o.state, Version: o.version,
-			Due: o.due, Sent: o.sent, Answered: o.answered, Edits: edits[:o.edits:o.edits],
+			Due: o.due, Sent: max(o.sent, o.asked), Answered: o.answered, Detour: o.detour, Edits: edits[:o.edits:o.edits],
 		}
 		if edits = edits[o.edits:]; o.state == record.Enforced {
 			c.Confirmed = o.answered
@@ -124,6 +131,10 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 	var reply *client.Change
 	var made []createdVM
 	var err error
+	var route *route
+	if slices.ContainsFunc(r.spec.Faults, func(f workload.Fault) bool { return f.Target.IsController() }) {
+		answering, route = r.follow(answering)
+	}
 	if o.sent = fleet.Now(); c.Kind == workload.VMCreate {
 		reply, made, err = r.create(ctx, answering, c.Tenant, request, &o)
 	} else {
@@ -148,10 +159,10 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 	if reply != nil {
 		o.version = record.Version(reply.Version)
 	}
-	r.settle(c, o, made, cause)
+	r.settle(c, o, made, route.taken(), cause)
 }
 
-func (r *run) settle(c *workload.Change, o outcome, made []createdVM, cause string) {
+func (r *run) settle(c *workload.Change, o outcome, made []createdVM, tries []try, cause string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, vm := range made {
@@ -166,6 +177,10 @@ func (r *run) settle(c *workload.Change, o outcome, made []createdVM, cause stri
 	for _, e := range c.Edits {
 		edits = appendEdit(edits, r.world, e)
 	}
+	for _, t := range tries {
+		r.log.tries.Put(t)
+	}
+	o.tries = int32(len(tries))
 	r.log.put(o, edits, cause)
 	for i, vm := range made {
 		if v := c.Edits[i].VM; vm.runs != vm.placed {

@@ -37,6 +37,7 @@ func (r *run) create(ctx, answering context.Context, t workload.TenantIx, reques
 		}
 	})
 	for {
+		o.asked = fleet.Now()
 		reply, err = r.names.tenants[t].Change(answering, request, slow, client.NoRetryOverloaded())
 		if client.CodeOf(err) != client.CodeNoAddress || !sleep(answering, 50*time.Millisecond+rand.N(100*time.Millisecond)) {
 			break

@@ -23,6 +23,8 @@ type injected struct {
 	workload.Fault
 	hosts       []workload.HostIx
 	controllers []int
+	// leader says that one of controllers led, or that it was not known which did.
+	leader bool
 	// witnesses says how many of hosts were known to be on the panel, of seats.
 	witnesses, seats int
 	// tenants are those that had a VM on one of hosts while it lasted.
@@ -156,7 +158,7 @@ func (r *run) markOutside(n int, begins bool) {
 // for what some controller last knew, and returns nil if none answers.
 func (r *run) look(ctx context.Context, f *injected) (view *client.Status) {
 	wait := 300 * time.Millisecond
-	if f.Target.IsController() && f.SameAs == nil {
+	if f.Target.IsController() {
 		wait = 3 * time.Second // an election may be under way
 	}
 	var reachable []*client.Client
@@ -244,7 +246,7 @@ func (r *run) drawTargets(rng *rand.Rand, f *injected, view *client.Status) erro
 		}
 		f.controllers = voters[:f.Count]
 	}
-	f.seats = len(panel)
+	f.seats, f.leader = len(panel), leaderIn(view) < 0 || slices.Contains(f.controllers, leaderIn(view))
 	for _, h := range panel {
 		if slices.Contains(f.hosts, h) || faulty(h) {
 			f.witnesses++

@@ -55,14 +55,15 @@ func TestAHostIsHealthyAgainAtItsNextLeaseOrSoonAfterAQuorum(t *testing.T) {
 	}
 	faults := []injected{down(5, 20, 0), down(8, 12, 1, 2), down(12, 30, 1)}
 	quorum := quorumAfter(10*second, faults, 3)
-	if quorum != 20*second || quorumAfter(6*second, faults, 3) != 6*second {
+	// Two voters have restarted by then, so it takes all three.
+	if quorum != 30*second || quorumAfter(6*second, faults, 3) != 6*second {
 		t.Fatalf("the quorum is back at %v", quorum)
 	}
 	leases := []fleet.Lease{{Asked: 9 * second, At: 11 * second}, {Asked: 21 * second, At: 22 * second}}
 	if got := healthyAgain(10*second, quorum, leases); got != 22*second {
 		t.Errorf("with a new lease: %v", got)
 	}
-	if got := healthyAgain(10*second, quorum, leases[:1]); got != 25*second {
+	if got := healthyAgain(10*second, quorum, leases[:1]); got != 35*second {
 		t.Errorf("with only a lease that was asked for during the fault: %v", got)
 	}
 }

@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
@@ -21,21 +23,44 @@ func (r *run) recordFaults(rec *record.Record, leases [][]fleet.Lease) {
 	for i := range r.faults {
 		f := &r.faults[i]
 		entry := record.Fault{
-			Kind: record.FaultKind(f.Kind), From: f.begun, To: f.undoing, Rate: f.Rate,
-			Control: f.Target.IsController() || 2*f.witnesses >= f.seats && f.witnesses > 0,
+			Kind: record.FaultKind(f.Kind), From: f.begun, To: f.undoing, Rate: f.Rate, Delay: workload.Seconds(f.DelayMs / 1000), Control: f.Target.IsController(),
 		}
+		quorum := quorumAfter(f.undone, r.faults, r.spec.Fleet.Controllers)
 		for _, h := range f.hosts {
 			entry.Hosts = append(entry.Hosts, hostNumber(h))
 			if f.sickens(len(r.hosts)) {
-				well := healthyAgain(f.undone, quorumAfter(f.undone, r.faults, r.spec.Fleet.Controllers), leases[h])
-				rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: hostNumber(h), From: f.beginning, To: well})
+				rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: hostNumber(h), From: f.beginning, To: healthyAgain(f.undone, quorum, leases[h])})
 			}
 		}
 		rec.Faults = append(rec.Faults, entry)
+		if outage, is := r.outageOf(f); is {
+			rec.Outages = append(rec.Outages, outage)
+		}
 	}
 	for _, ofHost := range leases {
 		rec.Lapses = appendLapses(rec.Lapses, ofHost, rec.End)
+		for _, l := range ofHost {
+			if l.Asked != 0 && !l.FromReplica {
+				rec.Vouches = append(rec.Vouches, record.Vouch{Host: l.Host, At: l.At})
+			}
+		}
 	}
+}
+
+// outageOf tells whether a fault took the leader, the quorum, every host's way to them, or the witnesses' majority.
+func (r *run) outageOf(f *injected) (o record.Outage, is bool) {
+	o = record.Outage{From: f.beginning, To: f.undone}
+	switch {
+	case f.Kind == workload.Outside, f.Kind == workload.Partition && len(f.hosts) == len(r.hosts):
+		return o, true
+	case !f.Target.IsController():
+		o.Witnesses = true
+		return o, f.witnesses > 0 && 2*f.witnesses >= f.seats
+	case f.Kind == workload.Clock:
+		return o, f.leader && (f.Rate < 0.99 || f.Rate > 1.01)
+	}
+	o.To = quorumAfter(f.begun, r.faults, r.spec.Fleet.Controllers)
+	return o, f.leader || o.To > f.begun
 }
 
 // sickens tells whether the fault's hosts cease to be healthy.
@@ -59,24 +84,37 @@ func healthyAgain(ended, quorum record.Time, leases []fleet.Lease) record.Time {
 	return latest
 }
 
-// quorumAfter is the first moment from t on at which faults leave a majority of the voters alone.
+// quorumAfter is the first moment from t on at which the faults leave a quorum: a majority of voters
+// that have not restarted since there last was one, or else all voters.
 func quorumAfter(t record.Time, faults []injected, voters int) record.Time {
-	for {
-		out, next := map[int]bool{}, record.Forever
+	moments := []record.Time{t}
+	for _, f := range faults {
+		moments = append(moments, f.beginning, f.undone)
+	}
+	slices.Sort(moments)
+	unsure := map[int]bool{}
+	for _, at := range moments {
+		out := map[int]bool{}
 		for _, f := range faults {
-			hinders := f.Kind != workload.Slow && f.Kind != workload.Scramble && f.Kind != workload.Clock
-			if hinders && len(f.controllers) > 0 && f.beginning <= t && t < f.undone {
-				next = min(next, f.undone)
+			if c := f.worsen(fault.Condition{}, 0); f.lasts(at) && (c.Down || c.Frozen || c.Partitioned || c.Island != 0) {
 				for _, i := range f.controllers {
-					out[i] = true
+					if out[i] = true; c.Down {
+						unsure[i] = true
+					}
 				}
 			}
 		}
-		if 2*len(out) < voters {
-			return t
+		missing := maps.Clone(out)
+		maps.Copy(missing, unsure)
+		if len(out) > 0 && 2*len(missing) >= voters {
+			continue
 		}
-		t = next
+		if at >= t {
+			return at
+		}
+		maps.DeleteFunc(unsure, func(i int, _ bool) bool { return !out[i] })
 	}
+	return record.Forever
 }
 
 // appendLapses appends the gaps between one host's leases, up to the end of the run.

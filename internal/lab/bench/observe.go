@@ -27,6 +27,9 @@ func (r *run) sendReads(ctx context.Context) error {
 		r.mu.Lock()
 		c := r.edited
 		r.edited = nil
+		if c == nil && at%time.Second == 0 { // A workload with no changes is read too.
+			c = &workload.Change{Edits: []workload.Edit{{Kind: workload.RuleAdd}}}
+		}
 		if c != nil && c.Kind != workload.VMCreate {
 			e := c.Edits[0]
 			vm := r.names.vms[e.VM]

@@ -19,7 +19,7 @@ func TestAddressReuse(t *testing.T) {
 	spec := scenario(t, 14)
 	spec.SpareAddresses = 0
 	spec.Phases[0].VMChurnPerMin = 900
-	spec.Faults = []workload.Fault{{AtS: 1, ForS: 9, Kind: workload.Partition, Target: workload.Hosts, Count: 1}}
+	spec.Faults = []workload.Fault{{AtS: 1, ForS: 9, Kind: workload.Cut, Target: workload.Hosts, Count: 1}}
 	_, rec := mustPass(t, spec, options(t))
 	cut, vms := rec.Faults[0], vmsOf(rec)
 	host := cut.Hosts[0]

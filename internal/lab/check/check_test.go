@@ -49,7 +49,7 @@ var (
 func newScript() *script {
 	return &script{record.Record{
 		Pools:  []record.Prefix{{Addr: pool, Bits: 8}},
-		Timing: record.Timing{Lease: 5 * time.Second, Suspect: 1500 * time.Millisecond, MassSuspect: 30 * time.Second, Hosts: 100},
+		Timing: record.Timing{Lease: 5 * time.Second},
 		Changes: []record.Change{
 			{Tenant: 1, Outcome: record.Initial, Edits: []record.Edit{create(a, a), create(b, b), join(a, ga), join(b, gb), allEgress, allow(80)}},
 			{Tenant: 2, Outcome: record.Initial, Edits: []record.Edit{create(x, x)}},
@@ -227,7 +227,7 @@ func TestCleanReuse(t *testing.T) {
 		{"a host still routes to the old owner", CleanReuse, "old owner's host", func(s *script) { s.reuseB(); s.packet(31, 32, 80, dropFar) }},
 		{"a cut-off host is still leased", CleanReuse, "cut off since", func(s *script) {
 			s.reuseB()
-			s.fault(record.Partition, 1, 5, 99)
+			s.fault(record.Cut, 1, 5, 99)
 			p, f := s.packet(31, 32, 81, pass)
 			p.To, p.Dst, f.VM, f.Host = 0, 8<<24, 0, 1
 		}},
@@ -300,33 +300,6 @@ func TestNoNeedlessDrop(t *testing.T) {
 		{"a faulty host's lease", "", "", func(s *script) {
 			s.fault("pause", 1, 0, 9)
 			s.Lapses = []record.Span{{Host: 1, From: ms(5), To: ms(60)}}
-		}},
-	})
-}
-
-func TestWaits(t *testing.T) {
-	stall := func(s *script, host record.Host, until int) {
-		s.Timing.Slack = time.Second
-		s.fault(record.Partition, host, 5, 60_000)
-		s.change(10, until, revoke(80))
-	}
-	run(t, []story{
-		{"one lease", "", "", func(s *script) { stall(s, 2, 7000); s.packet(3000, 3001, 80, pass) }},
-		{"two leases", BoundedWait, "", func(s *script) { stall(s, 2, 12_000) }},
-		{"two leases for a grant behind one dead host", BoundedWait, "", func(s *script) { stall(s, 2, 7000); s.change(11, 12_000, allow(81)) }},
-		{"and for a repeated grant", BoundedWait, "", func(s *script) { stall(s, 2, 7000); s.change(11, 12_000, allEgress, deleteB) }},
-		{"behind two hosts that fail in turn", "", "", func(s *script) {
-			stall(s, 2, 7000)
-			s.fault("kill", 1, 500, 60_000)
-			s.change(11, 12_000, allEgress, deleteB)
-		}},
-		{"behind a host that stutters", "", "", func(s *script) { stall(s, 2, 7000); s.change(11, 12_000, allow(81)); s.Faults[0].Kind = "slow" }},
-		{"for another tenant's host", BoundedWait, "", func(s *script) { stall(s, 3, 7000) }},
-		{"with no stable leader", "", "", func(s *script) { stall(s, 2, 12_000); s.Faults[0].Control = true }},
-		{"a revocation held back by a barrier", NeverQueue, "", func(s *script) {
-			s.change(1, 2, create(fresh, fresh))
-			stall(s, 4, 7000)
-			s.packet(3000, 3001, 80, pass)
 		}},
 	})
 }

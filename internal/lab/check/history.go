@@ -18,11 +18,10 @@ const never step = 1<<31 - 1
 // of a group's rules, for each step that changed it: no intervals and no windows,
 // which are the product's way and so would share the product's mistakes.
 type history struct {
-	steps    []stepInfo
-	vms      map[record.VM]*timeline[vmState]
-	groups   map[record.Group]*timeline[[]*record.Rule]
-	holders  map[record.Addr][]record.VM // every VM that ever had the address
-	placedOn map[record.Host]bool        // every host that ever had a VM
+	steps   []stepInfo
+	vms     map[record.VM]*timeline[vmState]
+	groups  map[record.Group]*timeline[[]*record.Rule]
+	holders map[record.Addr][]record.VM // every VM that ever had the address
 }
 
 // stepInfo bounds the instant of a step. Each of the times rises with the step.
@@ -148,7 +147,7 @@ func (t *tenant) replay() {
 	h := &t.history
 	*h = history{
 		steps: []stepInfo{{}}, vms: map[record.VM]*timeline[vmState]{}, groups: map[record.Group]*timeline[[]*record.Rule]{},
-		holders: map[record.Addr][]record.VM{}, placedOn: map[record.Host]bool{},
+		holders: map[record.Addr][]record.VM{},
 	}
 	for _, c := range t.changes {
 		if !acknowledged(c) {
@@ -171,7 +170,6 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 		if e.Op == record.CreateVM {
 			h.holders[e.Addr] = append(h.holders[e.Addr], e.VM)
 		}
-		h.placedOn[e.Host] = true
 		switch unknown := c.Outcome == record.Unknown; {
 		case unknown && editsRules(e):
 			l := timelineOf(h.groups, e.Group)

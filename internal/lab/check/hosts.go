@@ -26,19 +26,30 @@ type hostIndex struct {
 	worstError time.Duration
 
 	unhealthy spans
-	// disturbed covers every fault, however mild, and the time to get over it.
-	// A fault of the control plane disturbs host zero.
+	// disturbed covers every fault of a host, however mild, and the time to get over it.
 	disturbed spans
+	// anyFaulty is all of disturbed, and strained the record's, under host zero.
+	anyFaulty, strained spans
 	// cut is when a host could hear nothing from the control plane.
 	cut spans
 	// wild is when a lease may have been timed by a clock outside the assumed rates.
 	wild spans
-	// faults are in the order of their starts.
-	faults []record.Fault
+
+	timing  record.Timing
+	hazards map[record.Host][]hazard
+	vouches map[record.Host][]record.Time // in order
+	// mass is when many hosts may have been late. It and outages are in the order of their starts.
+	mass            []record.Span
+	outages         []record.Outage
+	slowControllers []record.Fault
 }
 
 func indexHosts(rec *record.Record) *hostIndex {
-	x := &hostIndex{errors: map[record.Host]time.Duration{}, unhealthy: spans{}, disturbed: spans{}, cut: spans{}, wild: spans{}}
+	x := &hostIndex{
+		errors: map[record.Host]time.Duration{}, unhealthy: spans{}, disturbed: spans{}, anyFaulty: spans{}, strained: spans{0: rec.Strained}, cut: spans{}, wild: spans{},
+		timing: rec.Timing, hazards: map[record.Host][]hazard{}, vouches: map[record.Host][]record.Time{},
+		outages: slices.SortedFunc(slices.Values(rec.Outages), func(a, b record.Outage) int { return cmp.Compare(a.From, b.From) }),
+	}
 	for _, m := range rec.Machines {
 		x.worstError = max(x.worstError, m.Uncertainty)
 		for _, h := range m.Hosts {
@@ -49,27 +60,52 @@ func indexHosts(rec *record.Record) *hostIndex {
 		x.unhealthy.add(s.Host, s.From, s.To)
 		x.disturbed.add(s.Host, s.From, s.To)
 	}
-	x.faults = slices.SortedFunc(slices.Values(rec.Faults), func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
-	for _, f := range x.faults {
-		hosts := f.Hosts
-		if f.Control || len(hosts) == rec.Timing.Hosts {
-			hosts = append(slices.Clip(hosts), 0)
-		}
-		for _, h := range hosts {
-			x.disturbed.add(h, f.From, f.To.Add(aftermath(rec.Timing)))
-			switch {
-			case (f.Kind == record.Partition || f.Kind == record.Isolate) && h != 0:
-				x.cut.add(h, f.From, f.To)
-			case f.Kind == record.Clock && (f.Rate < 0.99 || f.Rate > 1.01):
-				x.wild.add(h, f.From, f.To.Add(2*rec.Timing.Lease))
-			}
+	for _, f := range rec.Faults {
+		x.addFault(f)
+	}
+	for _, s := range rec.Unhealthy {
+		// An outage may keep a host from recovering, or make it unhealthy with no fault of its own.
+		if from := x.lastFaultBy(s); from < s.To {
+			x.hazards[s.Host] = append(x.hazards[s.Host], hazard{Span: record.Span{Host: s.Host, From: from, To: s.To}})
 		}
 	}
+	for _, v := range slices.SortedFunc(slices.Values(rec.Vouches), func(a, b record.Vouch) int { return cmp.Compare(a.At, b.At) }) {
+		x.vouches[v.Host] = append(x.vouches[v.Host], v.At)
+	}
+	x.mass = massSpans(x.disturbed, rec.Timing.Hosts)
 	return x
 }
 
-// aftermath is how long the promises about time stay off after a fault has ended.
-func aftermath(t record.Timing) time.Duration { return t.Lease + t.Slack }
+// lastFaultBy is the end of the last silence within a host's span, or else its start.
+func (x *hostIndex) lastFaultBy(s record.Span) record.Time {
+	from := s.From
+	for _, z := range x.hazards[s.Host] {
+		if z.silent && s.From <= z.To && z.To <= s.To {
+			from = max(from, z.To)
+		}
+	}
+	return from
+}
+
+func (x *hostIndex) addFault(f record.Fault) {
+	if f.Control && f.Delay > 0 {
+		x.slowControllers = append(x.slowControllers, f)
+	}
+	recovered := f.To.Add(x.timing.Lease)
+	if len(f.Hosts) > 0 {
+		x.anyFaulty.add(0, f.From.Add(-x.timing.Slack), recovered)
+	}
+	for _, h := range f.Hosts {
+		x.disturbed.add(h, f.From, recovered)
+		x.hazards[h] = append(x.hazards[h], hazard{record.Span{Host: h, From: f.From, To: f.To}, f.Kind.Silences()}, hazard{Span: record.Span{Host: h, From: f.To, To: recovered}})
+		switch {
+		case f.Kind == record.Cut || f.Kind == record.Isolate:
+			x.cut.add(h, f.From, f.To)
+		case f.Kind == record.Clock && (f.Rate < 0.99 || f.Rate > 1.01):
+			x.wild.add(h, f.From, f.To.Add(2*x.timing.Lease))
+		}
+	}
+}
 
 // checkLeases counts the lapses that began while a host was healthy.
 func (c *checker) checkLeases() {

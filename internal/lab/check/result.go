@@ -4,6 +4,7 @@ package check
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -74,11 +75,18 @@ type Result struct {
 	BlindSpot time.Duration `json:"blind_spot_ns"`
 	// UnknownChanges counts changes whose facts could be judged only one way.
 	UnknownChanges int `json:"unknown_changes"`
+	// SlowUnderStrain counts the changes and packets that were late by more than the slack, though within Bounded wait,
+	// while a machine of the run could not keep time. They prove nothing either way.
+	SlowUnderStrain int `json:"slow_under_strain"`
+	// InMemory names the controllers that had no real disk.
+	InMemory []string `json:"in_memory,omitempty"`
 	// ReadsChecked, TenantsCompared and DigestsCompared say how much evidence
 	// stands behind Linearizable, NothingLost and IdenticalReplicas.
 	ReadsChecked    int `json:"reads_checked"`
 	TenantsCompared int `json:"tenants_compared"`
 	DigestsCompared int `json:"digests_compared"`
+	// ReadsSkipped counts the reads whose check was given up.
+	ReadsSkipped int `json:"reads_skipped"`
 }
 
 // Held reports whether every promise held.
@@ -95,6 +103,14 @@ func (r *Result) Inconclusive() string {
 		return fmt.Sprintf("only %d of %d probes had to be denied, under 10%%", p.MustDeny, p.Sent)
 	case p.LostInTransit*1000 > p.MustAllow:
 		return fmt.Sprintf("%d of %d allowed probes between healthy hosts were lost in transit, over 0.1%%", p.LostInTransit, p.MustAllow)
+	case r.ReadsChecked <= r.ReadsSkipped:
+		return fmt.Sprintf("%d reads were checked, and %d skipped", r.ReadsChecked, r.ReadsSkipped)
+	case r.TenantsCompared == 0:
+		return "no tenant's final state was compared with its changes"
+	case r.DigestsCompared == 0:
+		return "no two replicas were compared"
+	case len(r.InMemory) > 0:
+		return fmt.Sprintf("the data of %s was in memory (tmpfs), where a sync costs nothing; give --dir a folder on a disk", strings.Join(r.InMemory, ", "))
 	}
 	return ""
 }

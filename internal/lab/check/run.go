@@ -22,7 +22,7 @@ const examples = 10
 func Run(rec *record.Record) *Result {
 	c := &checker{rec: rec, hosts: indexHosts(rec), tenants: map[record.Tenant]*tenant{}, owners: map[record.VM]*tenant{}}
 	c.result.Broken = map[Promise]int{}
-	c.result.BlindSpot = 4 * c.hosts.worstError
+	c.result.BlindSpot, c.result.InMemory = 4*c.hosts.worstError, rec.InMemory
 
 	c.splitChanges()
 	c.eachTenant((*tenant).replay)
@@ -35,6 +35,7 @@ func Run(rec *record.Record) *Result {
 		t.checkFinal()
 		t.checkReads()
 	})
+	c.result.ReadsSkipped = len(rec.Reads) - c.result.ReadsChecked
 	c.checkLeases()
 	c.checkDigests()
 

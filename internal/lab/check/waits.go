@@ -1,99 +1,278 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
-// checkPromptness holds a delivery that step at allows to Revocations never queue:
-// undisturbed hosts apply a revocation within the slack, confirmed or not.
-func (w *firewall) checkPromptness(f *flight, at step) {
-	slack := w.rec.Timing.Slack
-	if slack == 0 {
-		return
-	}
-	heard := w.newest(f.start.Add(-slack))
-	if heard <= at || w.firstAllowing(f, heard) != never {
-		return
-	}
-	if since := f.start.Add(-slack); !w.hosts.disturbed.touch(f.Host, since, f.end) && !w.hosts.disturbed.touch(f.fate.Host, since, f.end) {
-		w.report(NeverQueue, w.id, f.At, "%s: it is denied by %s, requested over %v before, and both hosts were reachable",
-			w.describeFlight(f), describe(w.steps[heard].change), slack)
-	}
+// trips is the most round trips on the path of one change: its request, two barriers, and a commit before, between and after them.
+const trips = 6
+
+// A hazard is a stretch in which one of a tenant's hosts may fail to acknowledge.
+type hazard struct {
+	record.Span
+	// silent says that it renews no lease meanwhile, so that it is out for good after one wait.
+	silent bool
 }
 
-// checkWaits holds each confirmation to Bounded wait.
+// hazards lists what the faults did to hosts while those held the tenant.
+func (t *tenant) hazards() (all []hazard) {
+	held := map[record.Host][]record.Span{} // by faulty host, or by zero for a place that the client never learned
+	hold := func(h record.Host, from, to record.Time) {
+		if h == 0 || t.hosts.hazards[h] != nil {
+			held[h] = append(held[h], record.Span{From: from, To: to})
+		}
+	}
+	for _, l := range t.vms {
+		for i, v := range l.states {
+			until := record.Forever
+			if i+1 < len(l.from) {
+				until = t.steps[l.from[i+1]].settled
+			}
+			if v.exists() {
+				hold(v.host, t.steps[l.from[i]].earliest, until)
+			}
+		}
+		for _, d := range l.doubts {
+			if d.edit.Op == record.CreateVM || d.edit.Op == record.MoveVM {
+				hold(d.edit.Host, d.since, record.Forever)
+			}
+		}
+	}
+	add := func(hazards []hazard, tenancies []record.Span) {
+		for _, z := range hazards {
+			part := hazard{record.Span{Host: z.Host, From: record.Forever}, z.silent}
+			for _, s := range tenancies {
+				if s.From <= z.To && z.From <= s.To {
+					part.From, part.To = min(part.From, max(s.From, z.From)), max(part.To, min(s.To, z.To))
+				}
+			}
+			if z.silent && part.From != record.Forever {
+				part.From = z.From // Its lease runs out from there, whenever the tenant came.
+			}
+			if part.From != record.Forever {
+				all = append(all, part)
+			}
+		}
+	}
+	for h, tenancies := range held {
+		add(t.hosts.hazards[h], tenancies)
+	}
+	if anywhere := held[0]; anywhere != nil {
+		for _, hazards := range t.hosts.hazards {
+			add(hazards, anywhere)
+		}
+	}
+	return all
+}
+
+// checkWaits holds each change to Bounded wait.
 func (t *tenant) checkWaits() {
 	if t.rec.Timing.Slack == 0 {
 		return
 	}
-	for _, s := range t.steps[1:] {
-		c := s.change
-		waited := max(c.Answered, c.Confirmed)
-		// A new VM also waits for a free address, and for its boot.
-		if waited.Sub(c.Sent) <= t.rec.Timing.Slack || slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM }) {
-			continue
+	var hazards []hazard
+	known, revoked := false, record.Time(0) // when the revocations so far had all been confirmed
+	judge := func(c *record.Change, barriers int) {
+		if max(c.Answered, c.Confirmed).Sub(c.Sent) <= t.rec.Timing.Slack {
+			return
 		}
-		if due := t.deadline(&s); waited > due && !t.hosts.disturbed.touch(0, c.Sent, due) {
-			t.report(BoundedWait, t.id, c.Sent, "%s waited %v, and the faults of its tenant's hosts explain %v",
-				describe(c), waited.Sub(c.Sent).Round(time.Millisecond), due.Sub(c.Sent).Round(time.Millisecond))
+		if !known {
+			hazards, known = t.hazards(), true
+		}
+		t.checkWait(c, barriers, hazards)
+	}
+	for _, s := range t.steps[1:] {
+		if slices.ContainsFunc(s.change.Edits, revokes) {
+			revoked = max(revoked, s.latest)
+		}
+		barriers := 1
+		switch {
+		// A VM whose host is lost before it has started is moved, which revokes one place and grants another.
+		case slices.ContainsFunc(s.change.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM }):
+			barriers = 3
+		// A grant passes one barrier for the revocations before it, and one for its floor.
+		// An edit that alters nothing waits for every change before it, grants included.
+		case (s.grants || s.repeats) && revoked > s.change.Sent:
+			barriers = 2
+		}
+		judge(s.change, barriers)
+	}
+	for _, c := range t.changes {
+		if c.Outcome == record.Unknown {
+			judge(c, 2)
 		}
 	}
 }
 
-// deadline is when a change is due under a stable leader.
-func (t *tenant) deadline(s *stepInfo) record.Time {
-	due, stops := t.dueAfter(s.change.Sent, 1)
-	// A grant passes one barrier for the revocations before it, and one for its floor. An edit that alters nothing
-	// waits for every change before it, grants included. But a host that stops once is out when its lease is lost.
-	if (s.grants || s.repeats) && stops > 1 {
-		due, _ = t.dueAfter(s.change.Sent, 2)
+func revokes(e record.Edit) bool {
+	return e.Op != record.AddRule && e.Op != record.AddMember && e.Op != record.CreateVM
+}
+
+func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
+	timing, began, ended := t.rec.Timing, t.reached(c), max(c.Answered, c.Confirmed)
+	margin := timing.Slack + trips*timing.RoundTrip
+	// Without this margin a host that is merely overworked could not be told from one of another tenant.
+	short := margin + t.hosts.lag(began, ended)
+
+	due := began
+	for range barriers {
+		due = t.cleared(began, due, short, hazards)
+	}
+	due = t.afterOutages(began, due, short)
+	if ended <= max(due.Add(margin), began.Add(short)) {
+		return
+	}
+	// Load may slow any host, and so any change, up to the bound. It may not hide a wait for another tenant's host.
+	if loaded := t.hosts.waitFrom(began); ended <= t.afterOutages(began, loaded, margin).Add(margin) && !timing.Unloaded {
+		if !t.hosts.anyFaulty.touch(0, began, ended) {
+			return
+		}
+		if t.hosts.strained.touch(0, began, ended) {
+			t.update(func(r *Result) { r.SlowUnderStrain++ })
+			return
+		}
+	}
+	t.report(BoundedWait, t.id, c.Sent, "%s waited %v, and the faults of its tenant's hosts and of the leader explain %v",
+		describe(c), ended.Sub(c.Sent).Round(time.Millisecond), due.Sub(c.Sent).Round(time.Millisecond))
+}
+
+// reached is when a change's time starts to count. A client may lose two of its timeouts to a faulty controller, and no more.
+func (c *checker) reached(change *record.Change) record.Time {
+	return change.Sent.Add(min(change.Detour, 2*c.rec.Timing.Wait))
+}
+
+// cleared is when a barrier must be clear that began between two times, or up to a margin later.
+func (c *checker) cleared(earliest, latest record.Time, margin time.Duration, hazards []hazard) record.Time {
+	due := latest
+	for _, z := range hazards {
+		if z.From > latest.Add(margin) || z.To < earliest {
+			continue
+		}
+		since := max(latest, z.From)
+		if z.silent {
+			since = z.From
+		}
+		out := c.hosts.waitFrom(since)
+		out = max(out, c.hosts.waitFrom(c.hosts.lastVouch(z.Host, since, out)))
+		if z.silent && z.From < earliest {
+			out = c.afterOutagesUntil(z.From, earliest, out, margin)
+		}
+		due = max(due, out)
 	}
 	return due
 }
 
-// dueAfter is when a change is due if each fault holds so many barriers.
-// It also counts how often the tenant's hosts can have stopped meanwhile, as far as that is once or more often.
-func (t *tenant) dueAfter(sent record.Time, barriers int) (due record.Time, stops int) {
-	timing := t.rec.Timing
-	due = sent.Add(timing.Slack)
-	for _, f := range t.hosts.faults {
-		if f.From > due {
-			break
-		}
-		hit := 0
-		for _, h := range f.Hosts {
-			if t.placedOn[h] {
-				hit++
-			}
-		}
-		if hit == 0 {
-			continue
-		}
-		// The lease is counted twice over the drift of 1%: on the host, and on the leader.
-		hold := time.Duration(barriers) * (t.suspicion(f.From, max(f.To, due)) + timing.Lease*102/100)
-		if f.To.Add(hold) >= sent {
-			due = max(due, max(sent, f.From).Add(hold+timing.Slack))
-			if stops += hit; !f.Kind.Silences() {
-				stops++
-			}
-		}
-	}
-	return due, stops
+// afterOutages puts off a time that is due by an election and one more wait, for each outage that comes between.
+func (c *checker) afterOutages(from, due record.Time, margin time.Duration) record.Time {
+	return c.afterOutagesUntil(from, record.Forever, due, margin)
 }
 
-// suspicion is the longest time to suspect a host that can apply between two times.
-func (c *checker) suspicion(from, to record.Time) time.Duration {
-	quiet := 0
-	for _, f := range c.hosts.faults {
-		if f.From <= to && from <= f.To.Add(aftermath(c.rec.Timing)) {
-			quiet += len(f.Hosts)
+// afterOutagesUntil counts only the outages whose election was over by a time.
+func (c *checker) afterOutagesUntil(from, until, due record.Time, margin time.Duration) record.Time {
+	for _, o := range c.hosts.outages {
+		elected := o.To.Add(c.rec.Timing.Election)
+		switch {
+		case o.From > due.Add(margin) || elected >= until && until != record.Forever:
+		case elected >= from:
+			due = c.hosts.waitFrom(max(due, o.To).Add(c.rec.Timing.Election))
+		default: // The new leader's own wait may not be over.
+			due = max(due, c.hosts.waitFrom(elected))
 		}
 	}
-	if quiet*20 > c.rec.Timing.Hosts {
-		return c.rec.Timing.MassSuspect
+	return due
+}
+
+// checkPromptness holds a delivery that step at allows to Revocations never queue:
+// hosts that can be reached apply a revocation within the slack, confirmed or not.
+func (w *firewall) checkPromptness(f *flight, at step) {
+	timing := w.rec.Timing
+	if timing.Slack == 0 {
+		return
 	}
-	return c.rec.Timing.Suspect
+	if heard := w.newest(f.start.Add(-timing.Slack)); heard <= at || w.firstAllowing(f, heard) != never {
+		return
+	}
+	// It is the first step from which the packet is denied that had to arrive, behind all before it.
+	closed, requested := at, record.Time(0)
+	for ; w.firstAllowing(f, closed) != never; closed++ {
+		requested = max(requested, w.reached(w.steps[closed+1].change))
+	}
+	requested = max(requested, w.steps[closed].earliest)
+	for _, o := range w.hosts.outages {
+		if !o.Witnesses && o.From <= f.end {
+			requested = max(requested, o.To.Add(timing.Election+timing.Wait))
+		}
+	}
+	since := f.start.Add(-timing.Slack - trips*timing.RoundTrip - w.hosts.lag(requested, f.end))
+	switch {
+	case requested > since || w.hosts.disturbed.touch(f.Host, since, f.end) || w.hosts.disturbed.touch(f.fate.Host, since, f.end):
+	case w.hosts.strained.touch(0, requested, f.end) && f.start.Sub(requested) <= timing.Wait:
+		w.update(func(r *Result) { r.SlowUnderStrain++ })
+	default:
+		w.report(NeverQueue, w.id, f.At, "%s: it is denied by %s, requested %v before, and both hosts were reachable",
+			w.describeFlight(f), describe(w.steps[closed].change), f.start.Sub(w.steps[closed].change.Sent).Round(time.Millisecond))
+	}
+}
+
+// waitFrom is the end of the longest wait for a host that counts from a time.
+func (x *hostIndex) waitFrom(t record.Time) record.Time {
+	due := t.Add(x.timing.Wait)
+	for _, s := range x.mass {
+		if s.From <= due && t <= s.To {
+			due = max(due, min(t.Add(x.timing.MassWait), s.To.Add(x.timing.Wait)))
+		}
+	}
+	return due
+}
+
+// lastVouch is the last vouch for a host between two times, or else the first of them.
+func (x *hostIndex) lastVouch(h record.Host, from, to record.Time) record.Time {
+	if i, _ := slices.BinarySearch(x.vouches[h], to); i > 0 {
+		return max(from, x.vouches[h][i-1])
+	}
+	return from
+}
+
+// lag is what slow controllers can add to the messages of one change between two times.
+func (x *hostIndex) lag(from, to record.Time) (sum time.Duration) {
+	for _, f := range x.slowControllers {
+		if f.From <= to && from <= f.To.Add(trips*f.Delay) {
+			sum += trips * f.Delay
+		}
+	}
+	return sum
+}
+
+// massSpans finds when over 5% of the hosts, and more than two, may have been late.
+func massSpans(disturbed spans, hosts int) (mass []record.Span) {
+	type event struct {
+		at   record.Time
+		host record.Host
+		step int
+	}
+	var events []event
+	for h, list := range disturbed {
+		for _, s := range list {
+			events = append(events, event{s.From, h, 1}, event{s.To + 1, h, -1})
+		}
+	}
+	slices.SortFunc(events, func(a, b event) int { return cmp.Or(cmp.Compare(a.at, b.at), b.step-a.step) })
+	late, open := map[record.Host]int{}, false
+	for _, e := range events {
+		if late[e.host] += e.step; late[e.host] == 0 {
+			delete(late, e.host)
+		}
+		many := len(late) > 2 && len(late)*20 > hosts
+		if many && !open {
+			mass = append(mass, record.Span{From: e.at})
+		} else if !many && open {
+			mass[len(mass)-1].To = e.at
+		}
+		open = many
+	}
+	return mass
 }

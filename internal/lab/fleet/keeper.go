@@ -52,8 +52,10 @@ func NewKeeper(binary, dir, address string) (*Keeper, error) {
 		return nil, fmt.Errorf("%q is not an IP address, with or without a port", address)
 	}
 	k := &Keeper{board: fault.NewBoard(), process: local.NewController(binary, dir), condition: fault.Condition{Down: true}}
-	k.description.Controller = addrs.API
+	k.description.Controller, k.description.InMemory = addrs.API, inMemory(dir)
 	k.ctx, k.stop = context.WithCancel(context.Background())
+	k.lateness = WatchLateness(k.ctx)
+	go k.lateness.watchDisk(k.ctx, dir)
 	return k, nil
 }
 
@@ -204,7 +206,7 @@ func (k *Keeper) Checkpoint(None, *None) error {
 func (k *Keeper) Status(_ None, s *Status) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	s.Usage = usageOf(syscall.RUSAGE_CHILDREN)
+	s.Usage, s.Late = usageOf(syscall.RUSAGE_CHILDREN), k.lateness.Total()
 	if k.condition.Down {
 		return nil
 	}

@@ -23,7 +23,7 @@ import (
 )
 
 // Protocol is the version of the calls between a driver and its parts.
-const Protocol = 1
+const Protocol = 2
 
 // Now reads the monotonic clock that all processes of a machine share.
 func Now() record.Time {
@@ -40,6 +40,8 @@ type Description struct {
 	Protocol int
 	// Controller is the API address of a keeper's controller. A worker has none.
 	Controller string
+	// InMemory says that its controller's folder is not on a disk.
+	InMemory bool
 	// Address is where a worker's hosts take datagrams.
 	Address string
 	// Kernel says that a worker has a network namespace to itself, and runs one host on nftables.
@@ -62,7 +64,10 @@ func usageOf(who int) Usage {
 func OwnUsage() Usage { return usageOf(syscall.RUSAGE_SELF) }
 
 // common is the calls that every part takes.
-type common struct{ description Description }
+type common struct {
+	description Description
+	lateness    *Lateness
+}
 
 // Describe says what kind of part this is.
 func (c *common) Describe(_ None, d *Description) error {

@@ -64,6 +64,7 @@ func NewWorker(dir string, address netip.Addr, kernel bool, log *slog.Logger) *W
 	w := &Worker{address: address, dir: dir, log: log, board: fault.NewBoard(), hosts: map[record.Host]host{}}
 	w.description.Address, w.description.Kernel = address.String(), kernel
 	w.ctx, w.stop = context.WithCancel(context.Background())
+	w.lateness = WatchLateness(w.ctx)
 	return w
 }
 
@@ -157,13 +158,15 @@ type Status struct {
 	Leased, VMs int
 	// Updates counts all that its hosts have received.
 	Updates int64
+	// Late is the part's Lateness so far.
+	Late time.Duration
 }
 
 // Status fails if an agent has ended by itself.
 func (w *Worker) Status(_ None, s *Status) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s.Usage, s.Updates = OwnUsage(), w.updates.Load()
+	s.Usage, s.Updates, s.Late = OwnUsage(), w.updates.Load(), w.lateness.Total()
 	for _, h := range w.hosts {
 		if err := h.status(s); err != nil {
 			return err

@@ -1,6 +1,9 @@
 package record
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Outcome is what the client learned of a change.
 type Outcome uint8
@@ -30,7 +33,9 @@ type Change struct {
 	// reply that gave the Version or refused, and Confirmed after the one that
 	// said "enforced". They are equal if one reply did both.
 	Due, Sent, Answered, Confirmed Time
-	Edits                          []Edit
+	// Detour is the time that the client spent on tries at controllers that were under a fault.
+	Detour time.Duration
+	Edits  []Edit
 }
 
 // Op is the kind of an edit. Rules and members are sets: to add what is there,

@@ -11,7 +11,7 @@ import (
 
 const (
 	header = "palisade record %d\n"
-	format = 1
+	format = 2
 	// chunk bounds the entries in one gob message, which is built whole in memory.
 	chunk = 1 << 16
 )

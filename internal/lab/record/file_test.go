@@ -19,6 +19,10 @@ func sample() *Record {
 		Faults:    []Fault{{Kind: Partition, Hosts: []Host{1}}},
 		Unhealthy: []Span{{1, 2, 3}},
 		Lapses:    []Span{{1, 2, Forever}},
+		InMemory:  []string{"a"},
+		Outages:   []Outage{{1, 2, true}},
+		Vouches:   []Vouch{{1, 2}},
+		Strained:  []Span{{0, 2, 3}},
 		Final:     []Final{{Tenant: 1}},
 		Digests:   []Digest{{"a", 1, "x"}},
 	}
@@ -45,8 +49,8 @@ func TestSaveAndLoad(t *testing.T) {
 	}
 	for text, message := range map[string]string{
 		"{}":                         "not the record",
-		"palisade record 2\n":        "format 2",
-		"palisade record 1\n":        "cut short",
+		"palisade record 1\n":        "format 1",
+		"palisade record 2\n":        "cut short",
 		file.String()[:file.Len()-1]: "cut short",
 	} {
 		if _, err := Load(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), message) {

@@ -46,12 +46,19 @@ type Record struct {
 	// Machines lists the machines whose clock is not the client's own.
 	Machines []Machine
 
+	// InMemory names the controllers whose disk was really memory, so that syncing it cost nothing and kept nothing.
+	InMemory []string
+
 	Changes []Change
 	Reads   []Read
 	Sends   []Send
 	Fates   []Fate
 
-	Faults []Fault
+	Faults  []Fault
+	Outages []Outage
+	Vouches []Vouch
+	// Strained holds the spans in which some machine of the run was too busy to run a timer, or to sync its disk, on time.
+	Strained []Span
 	// Unhealthy holds the spans in which the promises to healthy hosts did not
 	// apply to a host.
 	Unhealthy []Span
@@ -62,18 +69,6 @@ type Record struct {
 	// entry is not compared.
 	Final   []Final
 	Digests []Digest
-}
-
-// Timing holds the constants that the promises about time refer to.
-type Timing struct {
-	Lease time.Duration
-	// Suspect is the time to suspect a host; MassSuspect replaces it while over
-	// 5% of Hosts are quiet.
-	Suspect, MassSuspect time.Duration
-	Hosts                int
-	// Slack is what the run allows for commits and messages on top of a promised
-	// bound. With zero, waits are not judged.
-	Slack time.Duration
 }
 
 // Machine says how well the stamps taken on some hosts agree with the client's.
@@ -97,6 +92,7 @@ type FaultKind string
 // The kinds that the checks treat specially. Any other kind may be recorded too.
 const (
 	Partition FaultKind = "partition"
+	Cut       FaultKind = "cut"
 	Isolate   FaultKind = "isolate"
 	Clock     FaultKind = "clock"
 )
@@ -104,7 +100,7 @@ const (
 // Silences reports whether the kind stops a host from its start to its end. Under any other a host may answer now and then.
 func (k FaultKind) Silences() bool {
 	switch k {
-	case Partition, Isolate, "kill", "kill-in-call", "pause", "pause-in-call", "reboot", "wipe", "rollback", "flush", "declare-off":
+	case Cut, Isolate, "kill", "kill-in-call", "pause", "pause-in-call", "reboot", "wipe", "rollback", "flush", "declare-off":
 		return true
 	}
 	return false
@@ -112,14 +108,15 @@ func (k FaultKind) Silences() bool {
 
 // Fault is one injected fault. From is stamped once it is in full effect, and To
 // before it starts to be undone: nothing from the control plane reached a
-// partitioned or isolated host in between.
+// cut or isolated host in between.
 type Fault struct {
 	Kind     FaultKind
 	From, To Time
 	Hosts    []Host
-	// Control is set if the fault hit a controller, or so many witnesses that no
-	// majority may be left.
+	// Control is set if the fault hit a controller.
 	Control bool
+	// Delay is the most that it added to a message.
+	Delay time.Duration
 	// Rate is the speed of the clock, for Clock.
 	Rate float64
 }
@@ -155,6 +152,10 @@ func (r *Record) Merge(part *Record) {
 	r.Sends = append(r.Sends, part.Sends...)
 	r.Fates = append(r.Fates, part.Fates...)
 	r.Faults = append(r.Faults, part.Faults...)
+	r.Outages = append(r.Outages, part.Outages...)
+	r.Vouches = append(r.Vouches, part.Vouches...)
+	r.Strained = append(r.Strained, part.Strained...)
+	r.InMemory = append(r.InMemory, part.InMemory...)
 	r.Unhealthy = append(r.Unhealthy, part.Unhealthy...)
 	r.Lapses = append(r.Lapses, part.Lapses...)
 	r.Final = append(r.Final, part.Final...)

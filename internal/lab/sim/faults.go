@@ -35,10 +35,8 @@ func (w *world) begin(kind record.FaultKind, severe bool, hosts ...*host) (end f
 	i, names := len(w.rec.Faults), ""
 	f := record.Fault{Kind: kind, From: w.now, To: record.Forever, Control: len(hosts) == 0}
 	for _, h := range hosts {
-		if severe || h.shaken() {
-			w.excuse(h)
-		}
-		h.faults, h.rested, names = h.faults+1, 0, names+" "+h.name
+		w.sicken(h, severe)
+		names += " " + h.name
 		f.Hosts = append(f.Hosts, record.Host(h.id))
 	}
 	if f.Control {
@@ -53,7 +51,7 @@ func (w *world) begin(kind record.FaultKind, severe bool, hosts ...*host) (end f
 		w.tracef("fault %d ends", i)
 		w.rec.Faults[i].To = w.now
 		for _, h := range hosts {
-			h.faults--
+			h.faults, h.relieved = h.faults-1, w.now
 		}
 		if f.Control {
 			w.controlFaults, w.regrouped = w.controlFaults-1, w.now.Add(regrouping)

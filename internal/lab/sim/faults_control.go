@@ -9,6 +9,7 @@ import (
 
 func (w *world) control(kind record.FaultKind, c *controller) (end func()) {
 	defer w.tracef("  it hits %s", c.name)
+	w.hitController(kind, c)
 	return w.begin(kind, true)
 }
 
@@ -73,6 +74,7 @@ func (w *world) slowDisk(c *controller) {
 	c.syncDelay += delay
 	w.lasting(d, func() { c.syncDelay -= delay })
 	w.lasting(d+delay, w.control("slow-disk", c))
+	w.rec.Faults[len(w.rec.Faults)-1].Delay = delay
 }
 
 func (w *world) handOver(c *controller) {
@@ -91,4 +93,5 @@ func (w *world) lateReplica(c *controller) {
 	c.late += delay
 	w.lasting(d, func() { c.late -= delay })
 	w.lasting(d+delay, w.control("late-replica", c))
+	w.rec.Faults[len(w.rec.Faults)-1].Delay = delay
 }

@@ -61,7 +61,7 @@ func (w *world) cutOff(kind record.FaultKind, d time.Duration, from []*node, hos
 	var nodes []*node
 	for _, h := range hosts {
 		if nodes = append(nodes, h.node); h.cloned {
-			kind = "cut" // its clone still hears the controllers
+			kind = "clone-cut" // its clone still hears the controllers
 		}
 	}
 	w.lasting(d, w.begin(kind, true, hosts...), w.net.sever(nodes, from))

@@ -75,6 +75,7 @@ func (p *process) Extend(t time.Time) error {
 	return p.write(func() error {
 		if p.polled {
 			p.w.saw(Vouched)
+			p.w.vouchedFor(p.host)
 		} else {
 			p.renewedAt = p.w.now
 		}

@@ -16,7 +16,9 @@ const (
 	// regrouping is how long controllers may take to serve again after a fault.
 	regrouping = 3 * time.Second
 	// mild is the longest kill or pause of an agent that leaves its host healthy.
-	mild       = 2 * time.Second
+	mild = 2 * time.Second
+	// renewal is the time in which a host renews its lease. Two faults with less between them are one long one.
+	renewal    = time.Second
 	watchEvery = 50 * time.Millisecond
 )
 
@@ -24,6 +26,8 @@ type health struct {
 	faults int
 	// rested is how long the host has been free of faults, with the controllers well.
 	rested time.Duration
+	// relieved is when its last fault ended.
+	relieved record.Time
 	// excused is when the host stopped being healthy, or zero while it is.
 	excused record.Time
 	lapsed  bool
@@ -37,7 +41,54 @@ func (w *world) excuse(h *host) {
 	}
 }
 
+// sicken begins a fault on a host. A mild one leaves it healthy, whatever becomes of the controllers.
+func (w *world) sicken(h *host, severe bool) {
+	if severe || h.shaken() {
+		w.excuse(h)
+	}
+	h.faults, h.rested = h.faults+1, 0
+}
+
+// service says whether the controllers owe the hosts their service.
+type service struct {
+	// lone is the one controller under a fault, while the others can do without it.
+	lone *controller
+	// resumes is when they have had time to elect a leader, after the last outage.
+	resumes record.Time
+}
+
 func (w *world) controlWell() bool { return w.controlFaults == 0 && w.now > w.regrouped }
+
+// serving is controlWell, but for a follower's fault, which changes nothing.
+func (w *world) serving() bool { return w.now > w.resumes }
+
+// hitController is told of a controller's fault just before it begins.
+func (w *world) hitController(kind record.FaultKind, c *controller) {
+	spare := w.controlFaults == 0 && w.serving() && (!c.voter || w.voters > 1) && slices.ContainsFunc(w.controllers, (*controller).leads) &&
+		!slices.ContainsFunc(w.controllers, func(other *controller) bool { return other.voter && !other.raft.Status().Sure })
+	switch w.lone = nil; {
+	case !spare:
+	case !c.leads():
+		w.lone = c
+	case slices.Contains([]record.FaultKind{"crash", "wipe", "rollback", "pause-controller", "depose", "hand-over"}, kind):
+		w.lone = c
+		w.noteOutage(false)
+	}
+}
+
+// noteOutage records that there is no leader, or no majority of witnesses, just now.
+func (w *world) noteOutage(witnesses bool) {
+	if !witnesses {
+		w.resumes = w.now.Add(regrouping)
+	}
+	for i, o := range slices.Backward(w.rec.Outages) {
+		if o.Witnesses == witnesses && w.now <= o.To {
+			w.rec.Outages[i].To = w.now.Add(watchEvery)
+			return
+		}
+	}
+	w.rec.Outages = append(w.rec.Outages, record.Outage{From: w.now, To: w.now.Add(watchEvery), Witnesses: witnesses})
+}
 
 // witnessesWell reports whether each panel that a host may know has a majority that no fault has touched lately.
 func (w *world) witnessesWell() bool {
@@ -56,9 +107,15 @@ func (w *world) witnessesWell() bool {
 
 // assess excuses the hosts that the present faults leave without a promise.
 func (w *world) assess() {
+	if w.controlFaults != 1 || w.lone != nil && w.lone.leads() && w.serving() {
+		w.lone = nil
+	}
+	if w.controlFaults > 0 && w.lone == nil {
+		w.noteOutage(false)
+	}
 	witnesses := w.witnessesWell()
 	if !witnesses {
-		w.withoutWitnesses()
+		w.noteOutage(true)
 	}
 	if w.controlWell() {
 		return
@@ -71,17 +128,20 @@ func (w *world) assess() {
 	}
 }
 
-// withoutWitnesses records that Bounded wait does not apply just now.
-func (w *world) withoutWitnesses() {
-	const kind = "witnesses"
-	i := len(w.rec.Faults) - 1
-	for i >= 0 && w.rec.Faults[i].Kind != kind {
-		i--
-	}
-	if i >= 0 && w.now.Sub(w.rec.Faults[i].To) <= watchEvery {
-		w.rec.Faults[i].To = w.now
-	} else {
-		w.rec.Faults = append(w.rec.Faults, record.Fault{Kind: kind, Control: true, From: w.now, To: w.now})
+// vouchedFor is told when witnesses vouch for a host.
+func (w *world) vouchedFor(h *host) {
+	w.rec.Vouches = append(w.rec.Vouches, record.Vouch{Host: record.Host(h.id), At: w.now})
+}
+
+// recordTiming tells the checker how to judge waits, given the seed's time to suspect many hosts.
+func (w *world) recordTiming(massSuspect time.Duration) {
+	t := record.Promised(len(w.hosts))
+	t.MassWait += massSuspect - 30*time.Second
+	t.RoundTrip, t.Unloaded = 2*w.net.latency, true
+	w.rec.Timing = t
+	// This client finds a controller by trying one at random five times a second, so a change counts from its commit.
+	for i, c := range w.rec.Changes {
+		w.rec.Changes[i].Detour = c.Answered.Sub(c.Sent)
 	}
 }
 

@@ -84,6 +84,7 @@ type world struct {
 	silentSince            record.Time
 	messengers             []*host
 	regrouped, lastRunning record.Time
+	service
 	// healing is set while no new fault may begin, and frozen while an agent is held in mid-call.
 	healing, frozen bool
 }
@@ -292,8 +293,7 @@ func (w *world) digest(name string, s *state.State) {
 func (w *world) judge() Outcome {
 	rec := &w.rec
 	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}}
-	// Up to two quiet hosts never count as many, as if they were 5% of the fleet.
-	rec.Timing = record.Timing{Lease: w.timing.Lease, Suspect: 1500 * time.Millisecond, MassSuspect: w.timing.MassSuspect + w.timing.Suspect, Hosts: 40, Slack: time.Second}
+	w.recordTiming(w.timing.MassSuspect)
 	for _, p := range w.sent {
 		rec.Sends = append(rec.Sends, p.Send)
 	}

@@ -1,0 +1,41 @@
+package record
+
+import "time"
+
+// Timing holds the constants that the promises about time refer to.
+type Timing struct {
+	Lease time.Duration
+	// Wait is the longest that a host may hold a barrier. MassWait replaces it while over 5% of Hosts, and more than two, are late.
+	Wait, MassWait time.Duration
+	Hosts          int
+	// Election is the longest that the controllers may take to get a leader, given a quorum.
+	Election time.Duration
+	// Slack is what the run allows for commits and messages on top of a promised bound. With zero, times are not judged.
+	Slack time.Duration
+	// RoundTrip is what the run adds to every round trip on purpose.
+	RoundTrip time.Duration
+	// Unloaded says that work takes no time, as in a simulation, so that only a fault can explain any wait.
+	Unloaded bool
+}
+
+// Promised is the timing of docs/guarantees.md, for a fleet of so many hosts.
+func Promised(hosts int) Timing {
+	return Timing{
+		Lease: 5 * time.Second, Wait: 6600 * time.Millisecond, MassWait: 36500 * time.Millisecond, Hosts: hosts,
+		Election: 3 * time.Second, Slack: 2500 * time.Millisecond,
+	}
+}
+
+// An Outage is a time without one leader that has a quorum and reaches the hosts, or without a majority of witnesses.
+// The loss of a leader that leaves a quorum is an outage of no length. A follower's fault is none.
+type Outage struct {
+	From, To Time
+	// Witnesses says that only they were missing.
+	Witnesses bool
+}
+
+// A Vouch is a moment at which witnesses vouched for a host.
+type Vouch struct {
+	Host Host
+	At   Time
+}
