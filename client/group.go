@@ -68,6 +68,8 @@ type Rule struct {
 	CIDR      string    `json:"cidr,omitempty" example:"192.0.2.0/24"`
 	PeerGroup GroupID   `json:"peer_group,omitempty" doc:"A group of the same tenant."`
 	PeerName  string    `json:"peer_name,omitempty" doc:"The peer group's present name. Ignored in requests."`
+
+	Description *string `json:"description,omitempty" doc:"No part of the rule's identity. Adding a rule that exists sets this, unless it is absent."`
 }
 
 // Group is a security group.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -46,9 +48,16 @@ func groupCommand() *cobra.Command {
 }
 
 func drawRules(t Table, rules []client.Rule) {
-	t.Row("ID", "RULE")
+	described := slices.ContainsFunc(rules, func(r client.Rule) bool { return r.Description != nil })
+	row := func(cells ...any) {
+		if !described {
+			cells = cells[:2]
+		}
+		t.Row(cells...)
+	}
+	row("ID", "RULE", "DESCRIPTION")
 	for _, r := range rules {
-		t.Row(r.ID, ruletext.Format(r))
+		row(r.ID, ruletext.Format(r), *cmp.Or(r.Description, new("")))
 	}
 }
 
@@ -82,14 +91,15 @@ func groupUpdate() *cobra.Command {
 }
 
 func ruleCommand() *cobra.Command {
-	add := editCommand("add GROUP RULE...", "Allow traffic", func(_ *Session, args []string) ([]client.Edit, error) {
-		return additions(client.GroupID(args[0]), args[1:])
+	add := editCommand("add GROUP RULE...", "Allow traffic", func(s *Session, args []string) ([]client.Edit, error) {
+		return additions(client.GroupID(args[0]), args[1:], s.description())
 	})
+	add.Flags().String("description", "", "what the rules are for; it also describes anew a rule that exists")
 	add.Example = "  palisade rule add db ingress tcp/5432 from web"
 	remove := editCommand("remove GROUP RULE...", "Revoke rules, given in full or by id", func(_ *Session, args []string) ([]client.Edit, error) {
 		return removals(client.GroupID(args[0]), args[1:])
 	})
-	replace := editCommand("replace GROUP OLD NEW...", "Swap one rule for others; what both allow loses no packet", func(_ *Session, args []string) ([]client.Edit, error) {
+	replace := editCommand("replace GROUP OLD NEW...", "Swap one rule for others; what both allow loses no packet", func(s *Session, args []string) ([]client.Edit, error) {
 		group, rules := client.GroupID(args[0]), splitRules(args[1:])
 		if len(rules) < 2 {
 			return nil, errors.New("give the old rule, and then the new one")
@@ -98,9 +108,16 @@ func ruleCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		in, err := additions(group, rules[1:])
+		description := s.description()
+		if description == nil {
+			if description, err = s.describedAs(out[0].RemoveRule); err != nil {
+				return nil, err
+			}
+		}
+		in, err := additions(group, rules[1:], description)
 		return append(out, in...), err
 	})
+	replace.Flags().String("description", "", "what the new rules are for (default: the old rule's)")
 	list := Command("list GROUP", "List a group's rules", func(s *Session, args []string) error {
 		g, err := s.Tenant.Group(s.Context(), client.GroupID(args[0]))
 		if err != nil {
@@ -112,6 +129,27 @@ func ruleCommand() *cobra.Command {
 		cmd.Long = cmd.Short + ".\n\n" + ruleHelp
 	}
 	return parent("rule", "Allow and revoke traffic", add, remove, replace, list)
+}
+
+func (s *Session) description() *string {
+	if !s.Flags().Changed("description") {
+		return nil
+	}
+	return new(s.Flags().Lookup("description").Value.String())
+}
+
+// describedAs returns the description of a rule that is to be removed. If there is no such rule, the change will say so.
+func (s *Session) describedAs(old *client.RemoveRule) (*string, error) {
+	g, err := s.Tenant.Group(s.Context(), old.Group)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range g.Rules {
+		if fold.Text(r.ID) == fold.Text(old.ID) || old.Rule != nil && ruletext.Same(r, *old.Rule) {
+			return r.Description, nil
+		}
+	}
+	return nil, nil
 }
 
 // splitRules finds the rules among arguments, however they were quoted. A rule
@@ -145,9 +183,10 @@ func parseRules(args []string) (rules []client.Rule, _ error) {
 	return rules, nil
 }
 
-func additions(group client.GroupID, args []string) (edits []client.Edit, _ error) {
+func additions(group client.GroupID, args []string, description *string) (edits []client.Edit, _ error) {
 	rules, err := parseRules(args)
 	for _, r := range rules {
+		r.Description = description
 		edits = append(edits, client.Edit{AddRule: &client.AddRule{Group: group, Rule: r}})
 	}
 	return edits, err

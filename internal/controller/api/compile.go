@@ -128,7 +128,7 @@ func compileRule(field string, r client.Rule) (state.RuleSpec, error) {
 	if err != nil {
 		return state.RuleSpec{}, under(field, fail(client.CodeInvalid, err.Field, "%s", err.Message))
 	}
-	return state.RuleSpec{Rule: rule, PeerName: peerName}, nil
+	return state.RuleSpec{Rule: rule, PeerName: peerName, Description: r.Description}, nil
 }
 
 func compileRules(rules []client.Rule) ([]state.RuleSpec, error) {

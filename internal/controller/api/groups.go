@@ -143,6 +143,9 @@ func describeGroup(st *state.State, g *state.Group) client.Group {
 func describeRule(st *state.State, g *state.Group, r policy.Rule) client.Rule {
 	out := ruletext.Describe(r)
 	out.ID = client.RuleID(state.RuleID(g.ID, r).String())
+	if text := g.RuleDescription(r); text != "" {
+		out.Description = &text
+	}
 	if r.Peer != 0 {
 		out.PeerName = st.Group(g.Tenant, state.GroupRef{ID: r.Peer}).Name
 	}

@@ -91,7 +91,7 @@ func (o *overlay[ID, T]) net(same func(a, b *T) bool) []Diff[T] {
 }
 
 func sameGroup(a, b *Group) bool {
-	return a.Name == b.Name && a.Description == b.Description && slices.Equal(a.Rules, b.Rules)
+	return a.Name == b.Name && a.Description == b.Description && slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions)
 }
 
 func sameVM(a, b *VM) bool {

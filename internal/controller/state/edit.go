@@ -62,6 +62,8 @@ type RuleSpec struct {
 	Rule policy.Rule `cbor:"1,keyasint"`
 	// PeerName, if set, is looked up and becomes the rule's peer group.
 	PeerName string `cbor:"2,keyasint,omitempty"`
+	// Description, if nil, lets AddRule keep the one that the rule has.
+	Description *string `cbor:"3,keyasint,omitzero"`
 }
 
 // CreateGroup makes a group. Its rules may name the group itself.

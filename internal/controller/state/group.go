@@ -23,8 +23,7 @@ func (ed *editor) createGroup(c *CreateGroup) *Error {
 	}
 	ed.made.Groups = append(ed.made.Groups, g.ID)
 	ed.note("create group", name)
-	g.Rules, err = ed.rules(c.Rules)
-	return err
+	return ed.replaceRules(g, c.Rules)
 }
 
 func (ed *editor) updateGroup(u *UpdateGroup) *Error {
@@ -80,6 +79,11 @@ func (ed *editor) addRule(a *AddRule) *Error {
 	} else {
 		g.Rules = slices.Insert(g.Rules, i, r)
 	}
+	if a.Rule.Description != nil {
+		if err := g.describeRule(r, *a.Rule.Description); err != nil {
+			return err.within("rule")
+		}
+	}
 	ed.made.Rules = append(ed.made.Rules, RuleID(g.ID, r))
 	ed.noteRule("allow", g, r)
 	return nil
@@ -103,8 +107,9 @@ func (ed *editor) removeRule(rm *RemoveRule) *Error {
 		return refuse(CodeNotFound, "rule", "group %s has no rule %s", g.Name, rm.ID)
 	}
 	ed.noteRule("revoke", g, g.Rules[i])
+	err = g.describeRule(g.Rules[i], "")
 	g.Rules = slices.Delete(g.Rules, i, i+1)
-	return nil
+	return err
 }
 
 func (ed *editor) setRules(s *SetRules) *Error {
@@ -113,8 +118,7 @@ func (ed *editor) setRules(s *SetRules) *Error {
 		return err
 	}
 	ed.note("set the rules of group", g.Name)
-	g.Rules, err = ed.rules(s.Rules)
-	return err
+	return ed.replaceRules(g, s.Rules)
 }
 
 func (ed *editor) setMember(m *Member, in bool) *Error {
@@ -142,20 +146,24 @@ func (ed *editor) setMember(m *Member, in bool) *Error {
 	return nil
 }
 
-// rules resolves a whole rule list.
-func (ed *editor) rules(specs []RuleSpec) ([]policy.Rule, *Error) {
+// replaceRules gives a group a whole rule list.
+func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
 	if ed.rulesRead += len(specs); ed.rulesRead > MaxRulesPerChange {
-		return nil, refuse(CodeInvalid, "rules", "one change can list at most %d rules", MaxRulesPerChange)
+		return refuse(CodeInvalid, "rules", "one change can list at most %d rules", MaxRulesPerChange)
 	}
 	rules := make([]policy.Rule, len(specs))
 	for i, spec := range specs {
 		var err *Error
 		if rules[i], err = ed.rule(spec); err != nil {
-			return nil, err.within(fmt.Sprintf("rules[%d]", i))
+			return err.within(fmt.Sprintf("rules[%d]", i))
 		}
 	}
+	if err := g.describeRules(rules, specs); err != nil {
+		return err
+	}
 	slices.SortFunc(rules, compareRules)
-	return slices.Compact(rules), nil
+	g.Rules = slices.Compact(rules)
+	return nil
 }
 
 func (ed *editor) rule(spec RuleSpec) (policy.Rule, *Error) {

@@ -78,6 +78,7 @@ func (s *State) load(p *part, format2 bool) (err error) {
 	return errors.Join(
 		unpackAll(p.Groups, func(p *packer) error {
 			g := new(Group)
+			p.format2 = format2
 			g.pack(p)
 			return s.loadGroup(g)
 		}),

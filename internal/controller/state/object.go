@@ -80,6 +80,8 @@ type Group struct {
 	Version     id.Version `cbor:"6,keyasint"` // of the last change to this record
 	// Rules are distinct, and in the order of compareRules.
 	Rules []policy.Rule `cbor:"7,keyasint,omitempty"`
+	// RuleDescriptions are of some of Rules, in the same order.
+	RuleDescriptions []RuleDescription `cbor:"-"`
 }
 
 // VM is a virtual machine. State.Status says how it is doing.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // The records that number in the millions are packed: their fields in a fixed order, with no tags.
@@ -161,15 +162,25 @@ func (g *Group) pack(p *packer) {
 	packNumber(p, &g.Created)
 	packNumber(p, &g.Version)
 	for i := range packList(p, &g.Rules) {
-		r := &g.Rules[i]
-		packNumber(p, &r.Direction)
-		packNumber(p, &r.Proto)
-		packNumber(p, &r.Lo)
-		packNumber(p, &r.Hi)
-		packNumber(p, &r.Peer)
-		packNumber(p, &r.CIDR.Addr)
-		packNumber(p, &r.CIDR.Bits)
+		p.rule(&g.Rules[i])
 	}
+	if p.format2 {
+		return
+	}
+	for i := range packList(p, &g.RuleDescriptions) {
+		p.rule(&g.RuleDescriptions[i].Rule)
+		packText(p, &g.RuleDescriptions[i].Text)
+	}
+}
+
+func (p *packer) rule(r *policy.Rule) {
+	packNumber(p, &r.Direction)
+	packNumber(p, &r.Proto)
+	packNumber(p, &r.Lo)
+	packNumber(p, &r.Hi)
+	packNumber(p, &r.Peer)
+	packNumber(p, &r.CIDR.Addr)
+	packNumber(p, &r.CIDR.Bits)
 }
 
 func (r *seenRequest) pack(p *packer) {

@@ -1,0 +1,63 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// RuleDescription is a tenant's words for a rule. It lies beside the rule and not in it, so it is
+// no part of the rule's identity, and nothing that goes to hosts has room for it.
+type RuleDescription struct {
+	Rule policy.Rule
+	Text string
+}
+
+func (g *Group) findDescription(r policy.Rule) (int, bool) {
+	return slices.BinarySearchFunc(g.RuleDescriptions, r, func(d RuleDescription, r policy.Rule) int { return compareRules(d.Rule, r) })
+}
+
+// RuleDescription returns a rule's description, or "".
+func (g *Group) RuleDescription(r policy.Rule) string {
+	if i, found := g.findDescription(r); found {
+		return g.RuleDescriptions[i].Text
+	}
+	return ""
+}
+
+// describeRule sets a description in a draft's copy of a group. The empty text removes it.
+func (g *Group) describeRule(r policy.Rule, text string) *Error {
+	text, err := cleanText("description", text, MaxTextLength)
+	if err != nil {
+		return err
+	}
+	switch i, found := g.findDescription(r); {
+	case found && text == "":
+		g.RuleDescriptions = slices.Delete(g.RuleDescriptions, i, i+1)
+	case found:
+		g.RuleDescriptions[i].Text = text
+	case text != "":
+		g.RuleDescriptions = slices.Insert(g.RuleDescriptions, i, RuleDescription{r, text})
+	}
+	return nil
+}
+
+// describeRules replaces all of a group's descriptions. The rules are those that the specs resolve to.
+func (g *Group) describeRules(rules []policy.Rule, specs []RuleSpec) *Error {
+	g.RuleDescriptions = nil
+	for i, spec := range specs {
+		if spec.Description == nil || *spec.Description == "" {
+			continue
+		}
+		earlier := g.RuleDescription(rules[i])
+		err := g.describeRule(rules[i], *spec.Description)
+		if err == nil && earlier != "" && earlier != g.RuleDescription(rules[i]) {
+			err = refuse(CodeInvalid, "description", "the rule is listed twice, once described as %q: list it once", earlier)
+		}
+		if err != nil {
+			return err.within(fmt.Sprintf("rules[%d]", i))
+		}
+	}
+	return nil
+}
