@@ -119,6 +119,7 @@ func (s *Server) routes() {
 	s.vmRoutes()
 	s.policyRoutes()
 	s.explainRoutes()
+	s.searchRoutes()
 	s.probeRoutes()
 	s.auditRoutes()
 	s.hostRoutes()

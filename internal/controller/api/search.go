@@ -1,0 +1,123 @@
+package api
+
+import (
+	"context"
+	"net/netip"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+const (
+	maxHits = 50
+	// tenantsPerLook is how many tenants an operator's search covers while it holds the state's lock once.
+	tenantsPerLook = 200
+)
+
+func (s *Server) searchRoutes() {
+	route(s, op("search", "GET /v1/search", members, "Find VMs, groups, hosts and tenants by address, id or the start of a name"), s.search)
+}
+
+// search seeks in the indexes of names, so its cost does not grow with a tenant's size.
+type search struct {
+	text        string
+	addr        policy.Addr
+	exact, more []client.Hit // each stops at one over maxHits
+}
+
+func (s *Server) search(ctx context.Context, in *struct {
+	Text string `query:"q" required:"true" maxLength:"200" doc:"An address, an id, or the start of a name, in any letter case. TENANT/TEXT looks in one tenant."`
+}) (*reply[client.Found], error) {
+	c, q := callerOf(ctx), search{text: fold.Text(strings.TrimSuffix(strings.TrimSpace(in.Text), "/32"))}
+	scope, text, scoped := strings.Cut(q.text, "/")
+	if scoped {
+		q.text = fold.Text(text)
+	} else if !c.isOperator() {
+		scope, scoped = string(client.Self), true
+	}
+	if addr, err := netip.ParseAddr(q.text); err == nil {
+		q.addr = policy.AddrFrom(addr)
+	}
+	if _, err := netip.ParseAddr(scope); q.text == "" || scoped && err == nil {
+		return nil, fail(client.CodeInvalid, "q", "give one address, an id, or the start of a name")
+	}
+	err := s.read(ctx, func(st *state.State) error {
+		if !scoped {
+			q.inFleet(st)
+			return nil
+		}
+		owner, visible := c.findTenant(st, scope)
+		t, exists := st.Tenant(owner)
+		if !visible || !exists {
+			return noTenant(scope)
+		}
+		q.inTenant(st, t)
+		return nil
+	})
+	for cursor, left := "", !scoped; left && err == nil; left = cursor != "" {
+		s.backend.Peek(func(st *state.State) {
+			tenants := st.Tenants(cursor, tenantsPerLook)
+			for _, t := range tenants.Items {
+				q.inTenant(st, t)
+			}
+			cursor = tenants.Next
+		})
+	}
+	hits := append(append([]client.Hit{}, q.exact...), q.more...)
+	return &reply[client.Found]{Body: client.Found{Items: hits[:min(len(hits), maxHits)], More: len(hits) > maxHits}}, err
+}
+
+func (q *search) inFleet(st *state.State) {
+	tenantHit := func(t state.Tenant) client.Hit {
+		return client.Hit{Kind: client.KindTenant, ID: t.ID.String(), Name: t.Name}
+	}
+	t, found := st.TenantNamed(q.text)
+	if byID, ok := id.ParseTenant(q.text); ok {
+		t, found = st.Tenant(byID)
+	}
+	gather(q, t, found, tenantHit, st.Tenants)
+
+	h, err := findHost(st, client.HostID(q.text))
+	gather(q, h, err == nil, func(h state.Host) client.Hit {
+		return client.Hit{Kind: client.KindHost, ID: h.ID.String(), Name: h.Name}
+	}, st.Hosts)
+}
+
+func (q *search) inTenant(st *state.State, t state.Tenant) {
+	v := st.VM(t.ID, vmRef(q.text))
+	if holder := st.Holder(q.addr); holder != nil && holder.Tenant == t.ID {
+		v = holder
+	} else if f := st.FindFloating(q.addr); f != nil && f.Tenant == t.ID {
+		q.exact = append(q.exact, client.Hit{Kind: client.KindFloating, ID: q.text, Name: q.text, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name, Address: q.text})
+	}
+	gather(q, v, v != nil, func(v *state.VM) client.Hit {
+		return client.Hit{Kind: client.KindVM, ID: v.ID.String(), Name: v.Name, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name, Address: v.Addr.String()}
+	}, func(cursor string, limit int) state.Page[*state.VM] { return st.VMs(t.ID, cursor, limit, nil) })
+
+	g := st.Group(t.ID, groupRef(q.text))
+	gather(q, g, g != nil, func(g *state.Group) client.Hit {
+		return client.Hit{Kind: client.KindGroup, ID: g.ID.String(), Name: g.Name, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name}
+	}, func(cursor string, limit int) state.Page[*state.Group] { return st.Groups(t.ID, cursor, limit) })
+}
+
+// gather adds an exact match, if one was found, and the items of a list whose names go on from the text.
+func gather[T any](q *search, exact T, found bool, hit func(T) client.Hit, list func(cursor string, limit int) state.Page[T]) {
+	if found && len(q.exact) <= maxHits {
+		q.exact = append(q.exact, hit(exact))
+	}
+	for cursor := q.text; cursor != "" && q.addr == 0 && len(q.more) <= maxHits; {
+		next := list(cursor, 1)
+		if len(next.Items) == 0 {
+			return
+		}
+		h := hit(next.Items[0])
+		if !strings.HasPrefix(fold.Text(h.Name), q.text) {
+			return
+		}
+		q.more, cursor = append(q.more, h), next.Next
+	}
+}
