@@ -2,15 +2,22 @@ package console_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/console"
 )
+
+var pictures = flag.String("pictures", "", "a folder in which to save pictures of the views")
 
 // browser is one tab of headless Chromium. An uncaught exception or a breach of the content policy fails the test.
 type browser struct {
@@ -114,6 +121,20 @@ func (b *browser) click(label string) {
 func (b *browser) enter(field, keys string) {
 	b.t.Helper()
 	b.do(chromedp.SendKeys(chromedp.CSS("input[name="+field+"]"), keys))
+}
+
+// open starts at a route, and signs in there.
+func (b *browser) open(cluster *apitest.Cluster, route, token string) {
+	b.t.Helper()
+	b.do(chromedp.Navigate(cluster.HTTP.URL + console.Path + "#" + route))
+	b.enter("token", token+"\r")
+}
+
+// photograph saves a picture of the page, if -pictures names a folder.
+func (b *browser) photograph(name string) {
+	if *pictures != "" {
+		check(b.t, os.WriteFile(filepath.Join(*pictures, name+".png"), apitest.Must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100))), 0o644))
+	}
 }
 
 func (b *browser) visit(route string) { evaluate[string](b, "location.hash = %q", route) }

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
 // markup would make an element, were it ever taken for more than text.
@@ -87,7 +88,7 @@ func TestOnARealCluster(t *testing.T) {
 	b.see(".rollouts", "acme", "1 of 3 hosts", "host-2", "host-3")
 	b.see(".racks .cell:not(.held)", "host-2", "host-3")
 	signal(syscall.SIGCONT)
-	b.see("main", "Every change is enforced")
+	b.see("main", "Every change is enforced", "3 controllers on "+release.Number)
 
 	b.click("Sign out")
 	token := apitest.Must(operator.CreateToken(ctx, client.TokenSpec{Name: markup, Role: client.RoleTenant, Tenant: "acme"}))
@@ -115,36 +116,18 @@ func TestOnARealCluster(t *testing.T) {
 	b.see(".stale", "front")
 	b.visit("/")
 	b.do(chromedp.Reload())
-	b.see("main", "No quorum")
+	b.see("main", "No quorum", cluster.Controllers[1].Name+" cannot be reached", cluster.Controllers[2].Name+" cannot be reached", "Unknown without a quorum")
+	if text := b.text(".problems"); strings.Contains(text, "host-") || strings.Contains(text, "declare") || strings.Contains(text, "witness") {
+		t.Errorf("with only controllers down, the problems are:\n%s", text)
+	}
 	cluster.Controllers[0].Kill()
 	b.see(".error", "does not answer")
-}
-
-func TestLongWordsLeaveRoomForTheRest(t *testing.T) {
-	b, cluster := newBrowser(t), apitest.Start(t)
-	name, text := strings.Repeat("w", 63), strings.Repeat("W", 250)
-	apitest.Must(cluster.NewTenant("acme").Change(t.Context(), []client.Edit{
-		{CreateGroup: &client.GroupSpec{Name: name, Description: text}},
-		{CreateVM: &client.VMSpec{Name: name, Groups: []client.GroupID{client.GroupID(name)}, Labels: map[string]string{"note": text}}},
-	}, client.NoWait()))
-	b.do(chromedp.Navigate(cluster.HTTP.URL))
-	b.enter("token", cluster.Access.Token+"\r")
-	for _, view := range []struct{ route, shows string }{{"vms", "Labels"}, {"groups", "Description"}, {"groups/" + name, "Labels"}} {
-		b.visit("/tenants/acme/" + view.route)
-		b.see("th", view.shows)
-		if evaluate[bool](b, "[...document.querySelectorAll('html, .scrolls')].some(e => e.scrollWidth > e.clientWidth)") {
-			t.Errorf("%s is wider than the window", view.route)
-		}
-		if evaluate[bool](b, "[...document.querySelectorAll('td > .badge')].some(e => e.offsetHeight > 30)") {
-			t.Errorf("%s breaks a VM's state over several lines", view.route)
-		}
-	}
 }
 
 const largeFleet, largeGroup = 4000, 20_000
 
 // openLarge signs in to the real API and state machine, with hosts that are only records.
-func openLarge(t testing.TB) *browser {
+func openLarge(t testing.TB) (*browser, *apitest.Tenant) {
 	b, cluster := newBrowser(t), apitest.Start(t)
 	for n := 4; n <= largeFleet; n++ {
 		cluster.AddHost(fmt.Sprint("host-", n))
@@ -156,14 +139,13 @@ func openLarge(t testing.TB) *browser {
 	for range largeGroup / len(edits) {
 		apitest.Must(tenant.Change(t.Context(), edits, client.NoWait()))
 	}
-	b.do(chromedp.Navigate(cluster.HTTP.URL))
-	b.enter("token", cluster.Access.Token+"\r")
+	b.open(cluster, "/", cluster.Access.Token)
 	b.seeCount(".racks .cell", largeFleet)
-	return b
+	return b, tenant
 }
 
-func TestALargeGroupIsShownAPageAtATime(t *testing.T) {
-	b := openLarge(t)
+func TestALargeTenantIsPagedAndFiltered(t *testing.T) {
+	b, tenant := openLarge(t)
 	b.visit("/tenants/large/groups/default")
 	b.see("main", "20,000 members", "Page 1")
 	const names = "section td strong"
@@ -174,19 +156,32 @@ func TestALargeGroupIsShownAPageAtATime(t *testing.T) {
 	if b.count(names) != 50 || strings.Contains(first, strings.Fields(b.text(names))[0]) {
 		t.Errorf("the second page does not go on from the first:\n%s", b.text(names))
 	}
+	second := b.text(names)
+	b.do(chromedp.Reload())
+	b.see(names, second)
 	b.click("Previous")
 	b.see(names, first)
+
+	// The API's filter looks at a thousand VMs for each page, and this one comes last.
+	apitest.Must(tenant.CreateVM(t.Context(), client.VMSpec{Name: "zebra", Labels: map[string]string{"tier": "web", "env": "prod"}}))
+	apitest.Must(tenant.CreateVM(t.Context(), client.VMSpec{Name: "yak", Labels: map[string]string{"env": "prod"}}))
+	b.visit("/tenants/large/vms")
+	b.enter("label", "tier=web, env=prod\r")
+	b.seeCount(names, 1)
+	b.see(names, "zebra")
 }
 
 // BenchmarkViews times a view from the change of address until it is whole and laid out.
 func BenchmarkViews(b *testing.B) {
-	tab := openLarge(b)
+	tab, _ := openLarge(b)
 	for _, view := range []struct {
 		name, route, selector string
 		count                 int
 	}{
 		{"map of 4000 hosts", "/", ".racks .cell", largeFleet},
 		{"group of 20000", "/tenants/large/groups/default", "section td strong", 50},
+		{"filter of 20000", "/tenants/large/vms?label=none", "section .empty:not(.loading)", 1},
+		{"search", "/search?q=v", "section td strong", 50},
 	} {
 		b.Run(view.name, func(b *testing.B) {
 			for b.Loop() {

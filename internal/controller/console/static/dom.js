@@ -43,13 +43,20 @@ export function form(attributes, submit, ...children) {
 export const input = (name, label, attributes = {}) =>
   el("input", { name, "aria-label": label, placeholder: label, autocomplete: "off", spellcheck: "false", ...attributes });
 
+export const chips = (...items) => el("div", { class: "chips" }, items);
+
 export const go = (route) => (location.hash = route);
 
 export const number = (n) => n.toLocaleString("en");
 export const plural = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const memory = (mib) => (mib < 1024 ? `${mib} MiB` : `${number(+(mib / 1024).toFixed(1))} GiB`);
 
+export const moment = (time) => new Date(time).toLocaleString("sv"); // as 2026-03-01 14:05:09, in local time
+
+// duration never takes a figure that is missing for zero.
 export function duration(ms) {
+  if (ms === undefined) return "unknown";
   if (ms < 1000) return `${ms < 10 ? +ms.toFixed(1) : Math.round(ms)} ms`;
-  return ms < 120_000 ? `${+(ms / 1000).toFixed(1)} s` : `${Math.round(ms / 60_000)} min`;
+  if (ms < 120_000) return `${+(ms / 1000).toFixed(1)} s`;
+  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${number(Math.round(ms / 3_600_000))} h`;
 }

@@ -3,7 +3,8 @@ import { badge, card, code, el, empty, form, go, input, link, muted, number } fr
 import { live } from "./live.js";
 import { peer, towards, traffic } from "./rules.js";
 
-export function explainView(tenant, { from, to, traffic }) {
+export function explainView(tenant, query) {
+  const { from, to, traffic } = query;
   const route = path`/tenants/${tenant}/explain`;
   const field = (name, label, value, placeholder) => el("label", {}, label, input(name, label, { value, placeholder, required: true }));
   const ask = form({ class: "fields" }, (values) => go(`${route}?${new URLSearchParams(values)}`),
@@ -12,7 +13,7 @@ export function explainView(tenant, { from, to, traffic }) {
     field("traffic", "Traffic", traffic, "tcp/443"),
     el("button", { class: "primary" }, "Explain"));
   const answer = from && to && traffic
-    ? live({ load: () => get(route, { from, to, traffic }), draw: (explanation) => verdict(tenant, explanation) })
+    ? live({ load: () => get(route, query), draw: (explanation) => verdict(tenant, explanation) })
     : empty("Name two ends to see whether policy allows a flow between them, and why.");
   return card("Explain a flow", null, ask, answer);
 }

@@ -25,24 +25,29 @@ export function fleetPage() {
 function summary(status) {
   const hosts = Object.values(status.hosts).reduce((sum, n) => sum + n, 0);
   const leader = status.controllers.find((controller) => controller.leader);
+  const answering = status.controllers.filter((controller) => !controller.unreachable);
+  const releases = (counts, noun) => Object.entries(counts).map(([release, n]) => `${plural(n, noun)} on ${release === "unknown" ? "an unknown release" : release}`);
+  const controllerReleases = {};
+  for (const { release = "unknown" } of status.controllers) controllerReleases[release] = (controllerReleases[release] ?? 0) + 1;
   // Slow rollouts have a panel of their own.
   const problems = status.problems.filter((problem) => !status.rollouts.some(({ version }) => problem.startsWith(`version ${version} `)));
   return [
     el("div", { class: "title" },
       el("h1", {}, "Fleet"),
       status.healthy ? badge("Healthy", "good") : badge(status.quorum ? "Needs attention" : "No quorum", status.quorum ? "warn" : "bad"),
-      muted(`version ${number(status.version)}`)),
+      muted([`version ${number(status.version)}`, ...releases(controllerReleases, "controller"), ...releases(status.host_releases, "host")].join(" · "))),
     el("dl", { class: "figures card" },
-      figure("Hosts renewing", number(status.hosts.held ?? 0), `of ${number(hosts)}`),
+      figure("Hosts renewing", status.quorum ? number(status.hosts.held ?? 0) : "unknown", `of ${number(hosts)}`),
       figure("VMs", number(status.vms), `in ${plural(status.tenants, "tenant")}`),
       figure("Changes pending", number(status.pending), "not yet enforced"),
       figure("Free addresses", number(status.addresses.free), `${number(status.addresses.waiting)} waiting for reuse`),
-      figure("Controllers", number(status.controllers.length), leader ? `${leader.name} leads` : "no leader")),
+      figure("Controllers answering", number(answering.length), `of ${status.controllers.length}, ${leader ? `${leader.name} leads` : "no leader"}`)),
     problems.length > 0 && el("ul", { class: "problems" }, problems.map((problem) => el("li", {}, problem))),
   ];
 }
 
 function rollouts(status) {
+  if (!status.quorum) return empty("Unknown without a quorum.");
   if (status.rollouts.length === 0) return empty("Every change is enforced.");
   const shown = status.rollouts.slice(0, rolloutsShown);
   const others = status.pending - shown.reduce((sum, rollout) => sum + rollout.pending, 0);

@@ -1,5 +1,5 @@
-import { get, getAll, path } from "./api.js";
-import { badge, card, duration, el, empty, figure, form, go, input, link, memory, muted, number, plural, put } from "./dom.js";
+import { get, getList, path } from "./api.js";
+import { badge, card, duration, el, empty, figure, link, memory, muted, number, plural, put } from "./dom.js";
 import { live, pagedTable } from "./live.js";
 import { vmColumns } from "./vms.js";
 
@@ -59,8 +59,7 @@ export function hostMap() {
     return view;
   }
 
-  const find = form({}, ({ host }) => go(path`/hosts/${host}`), input("host", "Open a host by name", { required: true }));
-  return card("Hosts by rack", find, live({ load: () => getAll("/hosts"), draw }));
+  return card("Hosts by rack", null, live({ load: () => getList("/hosts").then(({ items }) => items), draw }));
 }
 
 export function hostPage(name) {
@@ -68,10 +67,10 @@ export function hostPage(name) {
   const summary = (host) => [
     el("div", { class: "title" },
       el("h1", {}, host.name), badge(...states[stateOf(host)]), marksOf(host).map((mark) => badge(mark)),
-      muted([host.rack, host.id].filter(Boolean).join(" · "))),
+      muted([host.rack, host.id, `release ${host.release ?? "unknown"}`].filter(Boolean).join(" · "))),
     el("dl", { class: "figures card" },
-      figure("Lag", duration(host.lag_ms), `at version ${number(host.acked)}`),
-      figure("Last heard", duration(host.heard_ago_ms), "ago"),
+      figure("Lag", duration(host.lag_ms), host.acked > 0 && `at version ${number(host.acked)}`),
+      figure("Last heard", duration(host.heard_ago_ms), "heard_ago_ms" in host && "ago"),
       figure("VMs", number(host.vms)),
       figure("CPUs", number(host.used_cpus), `of ${number(host.cpus)}`),
       figure("Memory", memory(host.used_memory_mib), `of ${memory(host.memory_mib)}`)),

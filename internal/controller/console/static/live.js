@@ -1,4 +1,4 @@
-import { get } from "./api.js";
+import { getList } from "./api.js";
 import { el, empty, put } from "./dom.js";
 
 const pageSize = 50;
@@ -6,7 +6,7 @@ const pageSize = 50;
 // live keeps a panel up to date for as long as it is on the page, with one request
 // at a time. When a request fails, what is shown is marked as old.
 export function live({ load, draw, everyMS = 2000 }) {
-  const body = el("div", {}, empty("Loading…"));
+  const body = el("div", {}, el("p", { class: "empty loading" }, "Loading…"));
   const alert = el("p", { class: "error", role: "alert", hidden: true });
   const node = el("div", { class: "live" }, alert, body);
   let shown, timer;
@@ -14,7 +14,7 @@ export function live({ load, draw, everyMS = 2000 }) {
 
   async function refresh() {
     clearTimeout(timer);
-    const mine = ++turn;
+    const [mine, began] = [++turn, performance.now()];
     const { data, error } = await load().then((data) => ({ data }), (error) => ({ error }));
     if (mine !== turn) return;
     alert.hidden = !error;
@@ -27,7 +27,8 @@ export function live({ load, draw, everyMS = 2000 }) {
       const drawn = draw(data);
       if (drawn !== body.firstChild) put(body, drawn);
     }
-    timer = setTimeout(tick, everyMS);
+    // A panel that is dear to load, such as a filter over a large tenant, rests for longer.
+    timer = setTimeout(tick, error ? everyMS : Math.max(everyMS, 10 * (performance.now() - began)));
   }
 
   function tick() {
@@ -43,17 +44,18 @@ export function live({ load, draw, everyMS = 2000 }) {
 // table takes columns as {title, cell, numeric}.
 export function table(columns, rows) {
   const align = (column) => ({ class: column.numeric && "numeric" });
-  return el("div", { class: "scrolls" }, el("table", {},
+  return el("table", {},
     el("thead", {}, el("tr", {}, columns.map((column) => el("th", align(column), column.title)))),
-    el("tbody", {}, rows.map((row) => el("tr", {}, columns.map((column) => el("td", align(column), column.cell(row))))))));
+    el("tbody", {}, rows.map((row) => el("tr", {}, columns.map((column) => el("td", { ...align(column), "data-title": column.title }, el("div", {}, column.cell(row))))))));
 }
 
 // pagedTable shows one page of a list, so its cost does not grow with the list.
+// The tab's history remembers which, so that a reload or a step back finds it again.
 export function pagedTable(route, query, columns, whenEmpty) {
-  const cursors = [""];
+  const cursors = [...(history.state?.[route] ?? [""])];
   const load = async () => {
     const pageNumber = cursors.length;
-    const { items, next } = await get(route, { ...query, cursor: cursors.at(-1), limit: pageSize });
+    const { items, next } = await getList(route, query, { cursor: cursors.at(-1), count: pageSize });
     return { items, next, pageNumber };
   };
   const draw = ({ items, next, pageNumber }) => {
@@ -61,11 +63,12 @@ export function pagedTable(route, query, columns, whenEmpty) {
       disabled: !enabled,
       click: () => {
         cursors.splice(keep, Infinity, ...more);
+        history.replaceState({ ...history.state, [route]: cursors }, "");
         panel.refresh();
       },
     }, label);
     return [
-      items.length > 0 ? table(columns, items) : empty(whenEmpty),
+      items.length > 0 ? table(columns, items) : empty(pageNumber > 1 ? "There are no more." : whenEmpty),
       (pageNumber > 1 || next) && el("div", { class: "pager" },
         turn("Previous", pageNumber > 1, pageNumber - 1), `Page ${pageNumber}`, turn("Next", next, pageNumber, next)),
     ];

@@ -1,16 +1,15 @@
 import { get, path } from "./api.js";
-import { card, el, empty, figure, form, go, input, link, memory, muted, number, plural } from "./dom.js";
+import { badge, card, code, el, empty, figure, link, memory, moment, muted, number, plural } from "./dom.js";
 import { explainView } from "./explain.js";
 import { live, pagedTable, table } from "./live.js";
 import { peer, towards, traffic } from "./rules.js";
-import { vmColumns, vmTones } from "./vms.js";
+import { quarantines, vmColumns, vmsView, vmView } from "./vms.js";
 
 const numeric = (title, value) => ({ title, numeric: true, cell: (row) => number(value(row)) });
 
 export function tenantsPage() {
-  const find = form({}, ({ tenant }) => go(path`/tenants/${tenant}`), input("tenant", "Open a tenant by name", { required: true }));
   const columns = [
-    { title: "Name", cell: (tenant) => el("strong", {}, link(path`/tenants/${tenant.name}`, tenant.name)) },
+    { title: "Name", cell: (tenant) => [el("strong", {}, link(path`/tenants/${tenant.name}`, tenant.name)), tenant.quarantines && [" ", badge("quarantined", "bad")]] },
     { title: "Id", cell: (tenant) => muted(tenant.id) },
     numeric("VMs", (tenant) => tenant.usage.vms),
     numeric("Groups", (tenant) => tenant.usage.groups),
@@ -18,14 +17,15 @@ export function tenantsPage() {
     numeric("CPUs", (tenant) => tenant.usage.cpus),
     { title: "Memory", numeric: true, cell: (tenant) => memory(tenant.usage.memory_mib) },
   ];
-  return [el("div", { class: "title" }, el("h1", {}, "Tenants")), card("All tenants", find, pagedTable("/tenants", {}, columns, "There are no tenants yet."))];
+  return [el("div", { class: "title" }, el("h1", {}, "Tenants")), card("All tenants", null, pagedTable("/tenants", {}, columns, "There are no tenants yet."))];
 }
 
-export function tenantPage(tenant, [tab = "vms", group], query, operator) {
+export function tenantPage(tenant, [tab = "vms", item], query, operator) {
   const route = path`/tenants/${tenant}`;
   const tabs = new Map([
-    ["vms", ["VMs", () => vmsView(route, query, operator)]],
-    ["groups", ["Groups", () => (group ? groupView(tenant, group, operator) : groupsView(route))]],
+    ["vms", ["VMs", () => (item ? vmView(tenant, item, operator) : vmsView(route, query, operator))]],
+    ["groups", ["Groups", () => (item ? groupView(tenant, item, operator) : groupsView(route))]],
+    ["floating", ["Floating addresses", () => floatingView(route)]],
     ["explain", ["Explain", () => explainView(tenant, query)]],
   ]);
   return [
@@ -36,23 +36,25 @@ export function tenantPage(tenant, [tab = "vms", group], query, operator) {
   ];
 }
 
-function summary({ id, name, usage, quota }) {
+function summary({ id, name, usage, quota, quarantines: cutOff }) {
   const used = (label, key, show = number) => figure(label, show(usage[key]), `of ${show(quota[key])}`);
   return [
     el("div", { class: "title" }, el("h1", {}, name), muted(id)),
     el("dl", { class: "figures card" },
-      used("VMs", "vms"), used("Groups", "groups"), used("Rules", "rules"), used("CPUs", "cpus"), used("Memory", "memory_mib", memory)),
+      used("VMs", "vms"), used("Groups", "groups"), used("Rules", "rules"), used("CPUs", "cpus"), used("Memory", "memory_mib", memory),
+      used("Floating addresses", "floating_addresses")),
+    quarantines(cutOff),
   ];
 }
 
-function vmsView(route, { state, label }, operator) {
-  const filter = form({ class: "fields" }, (values) => go(`${route}/vms?${new URLSearchParams(values)}`),
-    el("select", { name: "state", "aria-label": "State", change: () => filter.requestSubmit() },
-      el("option", { value: "" }, "any state"),
-      Object.keys(vmTones).map((name) => el("option", { selected: name === state }, name))),
-    input("label", "Label, as key or key=value", { value: label }));
-  const none = state || label ? "No VM matches." : "This tenant has no VMs.";
-  return card("VMs", filter, pagedTable(`${route}/vms`, { state, label }, vmColumns(operator), none));
+function floatingView(route) {
+  const columns = [
+    { title: "Address", cell: (floating) => code(floating.address) },
+    { title: "VM", cell: (floating) => (floating.vm ? link(route + path`/vms/${floating.vm}`, floating.vm_name) : muted("detached")) },
+    { title: "Pool", cell: (floating) => code(floating.pool) },
+    { title: "Taken", cell: (floating) => moment(floating.taken) },
+  ];
+  return card("Floating addresses", null, pagedTable(`${route}/floating-addresses`, {}, columns, "This tenant has no floating addresses."));
 }
 
 function groupsView(route) {
@@ -73,6 +75,7 @@ function groupView(tenant, name, operator) {
     { title: "Direction", cell: (rule) => rule.direction },
     { title: "Traffic", cell: traffic },
     { title: "Peer", cell: (rule) => [muted(towards(rule)), peer(tenant, rule)] },
+    { title: "Description", cell: (rule) => rule.description && muted(rule.description) },
     { title: "Id", cell: (rule) => muted(rule.id) },
   ];
   const draw = (group) => card(`Group ${group.name}`, muted([group.description, plural(group.members, "member")].filter(Boolean).join(" · ")),

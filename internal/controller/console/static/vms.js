@@ -1,19 +1,42 @@
-import { path } from "./api.js";
-import { badge, code, el, link, memory, muted, plural } from "./dom.js";
+import { get, path } from "./api.js";
+import { badge, card, chips, code, el, form, go, input, link, memory, moment, muted, plural } from "./dom.js";
+import { live, pagedTable } from "./live.js";
 
-export const vmTones = { running: "good", starting: "warn", stopping: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad" };
-
-const chips = (items) => el("div", { class: "chips" }, items);
+const tones = { running: "good", starting: "warn", stopping: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad" };
 
 export function vmColumns(withHost) {
   const group = (vm) => (id, i) => link(path`/tenants/${vm.tenant}/groups/${id}`, vm.group_names?.[i] ?? id);
   return [
-    { title: "Name", cell: (vm) => el("strong", { title: vm.id }, vm.name) },
-    { title: "State", cell: (vm) => [badge(vm.state, vmTones[vm.state]), vm.reason && muted(" ", vm.reason)] },
-    { title: "Address", cell: (vm) => code(vm.address) },
+    { title: "Name", cell: (vm) => el("strong", {}, link(path`/tenants/${vm.tenant}/vms/${vm.id}`, vm.name)) },
+    { title: "State", cell: (vm) => [badge(vm.state, tones[vm.state]), vm.quarantines && [" ", badge("quarantined", "bad")], vm.reason && muted(" ", vm.reason)] },
+    { title: "Address", cell: (vm) => chips(code(vm.address), vm.floating_address && el("span", {}, code(vm.floating_address), muted(" floating"))) },
     { title: "Groups", cell: (vm) => chips(vm.groups.map(group(vm))) },
     { title: "Size", cell: (vm) => `${plural(vm.cpus, "CPU")}, ${memory(vm.memory_mib)}` },
     { title: "Labels", cell: (vm) => chips(Object.entries(vm.labels ?? {}).map(([key, value]) => badge(`${key}=${value}`))) },
     withHost && { title: "Host", cell: (vm) => link(path`/hosts/${vm.host}`, vm.host_name) },
   ].filter(Boolean);
+}
+
+// splitLabels reads labels as the CLI does: with commas between them, unless that is in the value of a lone one.
+const splitLabels = (text) => (/^[^,=]*=[^=]*$/.test(text) ? [text] : text.split(",").map((label) => label.trim()).filter(Boolean));
+
+export function vmsView(route, query, operator) {
+  const ask = ({ state, label }) => go(`${route}/vms?${new URLSearchParams([["state", state], ...splitLabels(label).map((one) => ["label", one])])}`);
+  const filter = form({ class: "fields" }, ask,
+    el("select", { name: "state", "aria-label": "State", change: () => filter.requestSubmit() },
+      el("option", { value: "" }, "any state"),
+      Object.keys(tones).map((name) => el("option", { selected: name === query.state }, name))),
+    input("label", "Labels, such as tier=web, env=prod", { value: [query.label ?? []].flat().join(", ") }));
+  const none = query.state || query.label ? "No VM matches." : "This tenant has no VMs.";
+  return card("VMs", filter, pagedTable(`${route}/vms`, query, vmColumns(operator), none));
+}
+
+export const quarantines = (list) => list && el("ul", { class: "problems" }, list.map(({ by, whole_tenant, since, reason }) =>
+  el("li", {}, `The ${by} has quarantined ${whole_tenant ? "the whole tenant" : "this VM"} since ${moment(since)}, so no packet passes${reason ? `: ${reason}` : "."}`)));
+
+export function vmView(tenant, name, operator) {
+  const draw = (vm) => card(`VM ${vm.name}`, muted(vm.id),
+    el("dl", { class: "facts" }, vmColumns(operator).slice(1).map(({ title, cell }) => [el("dt", {}, title), el("dd", {}, cell(vm))])),
+    quarantines(vm.quarantines));
+  return live({ load: () => get(path`/tenants/${tenant}/vms/${name}`), draw });
 }

@@ -1,0 +1,127 @@
+package console_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+)
+
+const floatingPool = "203.0.113.0/28"
+
+// furnish gives a tenant one of everything, all with the name and the text.
+func furnish(t *testing.T, cluster *apitest.Cluster, tenant, name, text string) (address, floating string) {
+	ctx, operator := t.Context(), cluster.Operator.Tenant(cluster.NewTenant(tenant).ID)
+	apitest.Must(cluster.Operator.AddPool(ctx, client.PoolSpec{CIDR: floatingPool, Floating: true}))
+	apitest.Must(operator.SetQuota(ctx, client.Quota{Floating: new(2)}))
+	rule := client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "443", CIDR: "198.51.100.128/25", Description: &text}
+	made := apitest.Must(operator.Change(ctx, []client.Edit{
+		{CreateGroup: &client.GroupSpec{Name: name, Description: text, Rules: []client.Rule{rule}}},
+		{CreateVM: &client.VMSpec{Name: name, Host: "host-1", Groups: []client.GroupID{client.GroupID(name)}, Labels: map[string]string{"note": text}}},
+		{TakeAddress: &client.FloatingSpec{VM: client.VMID(name)}}, {TakeAddress: &client.FloatingSpec{}},
+	}))
+	apitest.Must(operator.Quarantine(ctx, client.AddQuarantine{QuarantineTarget: client.QuarantineTarget{VM: client.VMID(name)}, Reason: text}))
+	return made.Results[1].Address, made.Results[2].Address
+}
+
+func TestNoViewIsWiderThanItsWindow(t *testing.T) {
+	b, cluster := newBrowser(t), apitest.Start(t)
+	name := strings.Repeat("w", 63)
+	furnish(t, cluster, name[:57], name, strings.Repeat("W", 250))
+	b.open(cluster, "/", cluster.Access.Token)
+	tenant := "/tenants/" + name[:57]
+	for i, view := range []struct{ route, shows string }{
+		{"/", "host-3"}, {"/hosts/host-1", "running"}, {"/tenants", "All tenants"}, {"/search?q=w", "group"},
+		{tenant + "/vms", "note="}, {tenant + "/vms/" + name, "has quarantined"}, {tenant + "/groups", "default"}, {tenant + "/groups/" + name, "tcp/443"},
+		{tenant + "/floating", "detached"}, {tenant + "/explain?from=192.0.2.1&traffic=tcp/443&to=" + name, "Denied"},
+	} {
+		b.visit(view.route)
+		b.see("main", view.shows)
+		b.seeCount(".loading", 0)
+		for _, width := range []int64{320, 901, 1440} {
+			b.do(chromedp.EmulateViewport(width, 900))
+			b.photograph(fmt.Sprintf("wide-%d-%d", i, width))
+			if evaluate[bool](b, "[...document.querySelectorAll('html, .card')].some(e => e.scrollWidth > e.clientWidth)") {
+				t.Errorf("%s is wider than %d", view.route, width)
+			}
+			if evaluate[bool](b, "[...document.querySelectorAll('td > div > .badge')].some(e => e.offsetHeight > 30)") {
+				t.Errorf("%s breaks a VM's state over several lines at %d", view.route, width)
+			}
+		}
+	}
+}
+
+func TestSearchLeadsToAVMAndWhatStandsInItsWay(t *testing.T) {
+	b, cluster := newBrowser(t), apitest.Start(t)
+	address, floating := furnish(t, cluster, "acme", "web-1", markup)
+	b.open(cluster, "/", cluster.Access.Token)
+	for _, text := range []string{address, " " + floating, "acme/WEB"} {
+		b.visit("/tenants")
+		b.see("main", "All tenants")
+		b.enter("q", text+"\r")
+		b.see("table", "web-1", address)
+		b.click("web-1")
+		b.see("main", "VM web-1", floating+" floating", "The operator has quarantined this VM", markup)
+	}
+	b.photograph("vm")
+	b.click("Floating addresses")
+	b.see("table", floating, "web-1", "detached", floatingPool)
+	b.visit("/tenants/acme/groups/web-1")
+	b.see("main", "198.51.100.128/25", "quarantined")
+	b.see("td[data-title=Description]", markup)
+	b.seeCount("#made", 0)
+	b.visit("/search?q=192.0.2.1")
+	b.see("main", "Nothing has that address")
+	b.visit("/tenants/acme/vms?colour=red")
+	b.see(".error", "colour")
+}
+
+func TestADeadHostHasNoMadeUpFigures(t *testing.T) {
+	b, cluster := newBrowser(t), apitest.Start(t)
+	furnish(t, cluster, "acme", "web-1", "")
+	cluster.Set(apitest.Faults{HostsSilent: true})
+	b.open(cluster, "/hosts/host-1", cluster.Access.Token)
+	b.see(".figures", "Lag\nunknown", "Last heard\n60 s")
+	apitest.Must(cluster.Operator.DeclareHostOff(t.Context(), "host-1"))
+	cluster.Set(apitest.Faults{})
+	b.see(".figures", "Last heard\nunknown\n", "Lag\nunknown\n")
+	b.click("Fleet")
+	b.see("main", "Needs attention", "host-1 is declared off", "acme/web-1")
+	b.photograph("declared-off")
+}
+
+func TestASecondTenantSignsInInTheSameTab(t *testing.T) {
+	b, cluster := newBrowser(t), apitest.Start(t)
+	acme, zed := cluster.NewTenant("acme"), cluster.NewTenant("zed")
+	b.open(cluster, "/tenants/acme/groups", acme.Token.Secret)
+	b.see("main", "acme", "default")
+	b.click("Sign out")
+	b.enter("token", zed.Token.Secret+"\r")
+	b.see("main", "zed", "has no VMs")
+	check(t, cluster.Operator.RevokeToken(t.Context(), zed.Token.ID))
+	b.see(".sign-in", "revoked")
+	b.enter("token", acme.Token.Secret+"\r")
+	b.see("main", "acme", "has no VMs")
+	b.seeCount(".error:not([hidden])", 0)
+}
+
+func TestAnOutageLosesNeitherTheTokenNorThePage(t *testing.T) {
+	b, cluster := newBrowser(t), apitest.Start(t)
+	acme := cluster.NewTenant("acme")
+	cluster.Set(apitest.Faults{NoQuorum: true})
+	b.open(cluster, "/tenants/acme/groups/default", acme.Token.Secret)
+	b.see(".error", "cannot reach a majority")
+	cluster.Set(apitest.Faults{})
+	b.see("main", "Group default")
+
+	cluster.Set(apitest.Faults{NoQuorum: true})
+	b.do(chromedp.Reload())
+	b.see(".error", "cannot reach a majority")
+	b.see("body", "acme-admin", "Members")
+	cluster.Set(apitest.Faults{})
+	b.see("main", "Group default")
+}
