@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -33,6 +34,9 @@ func (p *tenantPolicy) rulesOf(g *state.Group) []state.RuleSpec {
 	specs := make([]state.RuleSpec, len(g.Rules))
 	for i, r := range g.Rules {
 		specs[i] = p.byName(state.RuleSpec{Rule: r})
+		if text := g.RuleDescription(r); text != "" {
+			specs[i].Description = &text
+		}
 	}
 	return specs
 }
@@ -46,7 +50,7 @@ func (p *tenantPolicy) byName(spec state.RuleSpec) state.RuleSpec {
 
 func describeSpec(spec state.RuleSpec) client.Rule {
 	r := ruletext.Describe(spec.Rule)
-	if spec.PeerName != "" {
+	if r.Description = spec.Description; spec.PeerName != "" {
 		r.CIDR, r.PeerGroup = "", client.GroupID(spec.PeerName)
 	}
 	return r
@@ -103,7 +107,7 @@ func (p *plan) reach(file []policyfile.Group) error {
 		if len(r.after) > 2*state.MaxRulesPerGroup {
 			return atLine(want.Line, fail(client.CodeInvalid, "", "a group can have at most %d rules each way", state.MaxRulesPerGroup))
 		}
-		if len(without(r.after, r.before))+len(without(r.before, r.after)) > 0 {
+		if len(without(r.after, r.before))+len(without(r.before, r.after)) > 0 || !maps.Equal(descriptions(r.before), descriptions(r.after)) {
 			p.rewrites = append(p.rewrites, r)
 			p.add(want.Line, state.Edit{SetRules: &state.SetRules{Group: state.GroupRef{Name: want.Name}, Rules: r.after}})
 		}
@@ -118,14 +122,36 @@ func (p *plan) reach(file []policyfile.Group) error {
 	return nil
 }
 
+// bare is a rule's identity, which its description is no part of.
+func bare(r state.RuleSpec) state.RuleSpec {
+	r.Description = nil
+	return r
+}
+
+type described struct {
+	rule state.RuleSpec
+	text string
+}
+
+// descriptions pairs rules with their descriptions. A rule that is listed twice may have two.
+func descriptions(rules []state.RuleSpec) map[described]bool {
+	pairs := map[described]bool{}
+	for _, r := range rules {
+		if r.Description != nil {
+			pairs[described{bare(r), *r.Description}] = true
+		}
+	}
+	return pairs
+}
+
 // without returns the distinct rules of a that b lacks.
 func without(a, b []state.RuleSpec) (rest []state.RuleSpec) {
 	seen := make(map[state.RuleSpec]bool, len(b))
 	for _, r := range b {
-		seen[r] = true
+		seen[bare(r)] = true
 	}
 	for _, r := range a {
-		if !seen[r] {
+		if r = bare(r); !seen[r] {
 			seen[r], rest = true, append(rest, r)
 		}
 	}

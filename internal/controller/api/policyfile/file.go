@@ -5,6 +5,7 @@
 //	    description: public front ends
 //	    rules:
 //	      - ingress tcp/443 from 0.0.0.0/0
+//	      - {rule: ingress tcp/22 from 192.0.2.0/24, description: the office}
 //	      - {direction: egress, protocol: tcp, ports: 5432, peer_group: db}
 //
 // JSON is YAML, so it needs no reader of its own.
@@ -145,26 +146,52 @@ func parseGroup(name, body *yaml.Node) (Group, *Error) {
 	return g, nil
 }
 
-func parseRule(n *yaml.Node) (client.Rule, *Error) {
+// partKeys are those of a rule that is given part by part.
+var partKeys = []string{"direction", "protocol", "ports", "icmp_type", "icmp_code", "cidr", "peer_group"}
+
+func parseRule(n *yaml.Node) (r client.Rule, _ *Error) {
 	if n.Kind == yaml.ScalarNode {
-		r, err := ruletext.Parse(n.Value)
-		if err != nil {
-			return r, wrong(n, "%s", err.Message)
-		}
-		return r, nil
+		return parseLine(n)
 	}
-	var r client.Rule
+	f, err := fields(n, append([]string{"rule", "description"}, partKeys...)...)
+	if err != nil {
+		return r, err
+	}
+	description, err := scalar(f["description"])
+	switch {
+	case err != nil:
+	case f["rule"] == nil:
+		r, err = parseParts(n, f)
+	case slices.ContainsFunc(partKeys, func(key string) bool { return f[key] != nil }):
+		err = wrong(n, "the rule is given both as a line and part by part: keep one")
+	default:
+		r, err = parseLine(f["rule"])
+	}
+	if description != "" {
+		r.Description = &description
+	}
+	return r, err
+}
+
+func parseLine(n *yaml.Node) (client.Rule, *Error) {
+	line, err := scalar(n)
+	if err != nil {
+		return client.Rule{}, err
+	}
+	r, bad := ruletext.Parse(line)
+	if bad != nil {
+		return r, wrong(n, "%s", bad.Message)
+	}
+	return r, nil
+}
+
+func parseParts(n *yaml.Node, f map[string]*yaml.Node) (r client.Rule, err *Error) {
 	var icmpType, icmpCode string
 	targets := map[string]*string{
 		"direction": (*string)(&r.Direction), "protocol": (*string)(&r.Protocol), "ports": (*string)(&r.Ports),
 		"icmp_type": &icmpType, "icmp_code": &icmpCode, "cidr": &r.CIDR, "peer_group": (*string)(&r.PeerGroup),
 	}
-	keys := []string{"direction", "protocol", "ports", "icmp_type", "icmp_code", "cidr", "peer_group"}
-	f, err := fields(n, keys...)
-	if err != nil {
-		return r, err
-	}
-	for _, key := range keys {
+	for _, key := range partKeys {
 		if *targets[key], err = scalar(f[key]); err != nil {
 			return r, err
 		}

@@ -53,7 +53,11 @@ func format(groups []Group, escaped string) string {
 		}
 		out.WriteString("    rules:\n")
 		for _, r := range g.Rules {
-			fmt.Fprintf(&out, "      - %s\n", ruletext.Format(r.Rule))
+			if r.Description == nil {
+				fmt.Fprintf(&out, "      - %s\n", ruletext.Format(r.Rule))
+			} else {
+				fmt.Fprintf(&out, "      - rule: %s\n        description: %s\n", ruletext.Format(r.Rule), quote(*r.Description, escaped))
+			}
 		}
 	}
 	return out.String()
