@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 type (
@@ -165,7 +166,7 @@ func (n *Node) load() error {
 	n.core, err = core.New(core.Config{
 		ID: cfg.ID, Members: members, Gone: cfg.Gone, Saved: saved, SaveMembers: file.save, Pace: pace,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, //nolint:gosec // must differ between runs, not be secret
-	}, time.Now())
+	}, boottime.Now())
 	return err
 }
 
@@ -183,7 +184,7 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 			n.fail(err)
 		}
 	}()
-	now := time.Now()
+	now := boottime.Now()
 	f(now)
 	effects := n.core.Effects(now)
 	if members := n.core.Members(); members.Version != n.members {

@@ -138,9 +138,11 @@ func (w *world) keepWitnessesBusy() {
 func TestADeadHostHoldsABarrierForNineSecondsWhileReadsAreSlow(t *testing.T) {
 	script(t, func(w *world) {
 		h := w.ordinary()
-		_, leader := w.onFollower(h)
-		leader.late = 100 * time.Millisecond
-		w.lasting(10*time.Second, w.control("scripted", leader), func() { leader.late = 0 })
+		w.onFollower(h)
+		for _, c := range w.controllers { // a leader that alone was slow would hand over
+			c.late = 50 * time.Millisecond
+			w.lasting(10*time.Second, w.control("scripted", c), func() { c.late = 0 })
+		}
 		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
 		v := w.barrier()
 		w.await(9*time.Second, "the barrier", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })

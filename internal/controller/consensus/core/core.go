@@ -28,7 +28,7 @@ import (
 )
 
 // Timeouts count ticks, so that a replica that was itself stalled does not blame its leader. Only the two that
-// safety rests on, voteLifetime and Silence, read the clock.
+// safety rests on, voteLifetime and Silence, read the clock. It must never step, and must count a suspend.
 const (
 	// TickInterval is how often the driver calls Tick.
 	TickInterval = 25 * time.Millisecond
@@ -39,8 +39,7 @@ const (
 	loyalTicks       = 11 // a follower refuses other candidates for this long after it heard its leader
 	minElectionTicks = 12
 	maxElectionTicks = 20
-	retryTicks       = 6  // for reads and markers
-	stuckDiskTicks   = 80 // a leader whose write takes longer hands over
+	retryTicks       = 6 // for reads and markers
 	voteLifetime     = maxElectionTicks * TickInterval
 )
 
@@ -115,13 +114,15 @@ type Core struct {
 	leader NodeID
 	role   raft.StateType
 
-	election election
-	office   office
-	reads    reads
-	disk     disk
-	hard     *pb.HardState // the newest, which the next write carries
-	handed   uint64        // the last index given to the machine
-	out      Effects
+	election  election
+	office    office
+	reads     reads
+	disk      disk
+	speed     speed
+	settledAt uint64        // the tick until which an office that was handed to it is kept
+	hard      *pb.HardState // the newest, which the next write carries
+	handed    uint64        // the last index given to the machine
+	out       Effects
 }
 
 // New starts a replica.
@@ -173,7 +174,10 @@ func (c *Core) Tick(now time.Time) {
 	if c.err != nil || now.Before(c.silentUntil) {
 		return
 	}
-	c.ticks++
+	c.ticks, c.uptime = c.ticks+1, now.Sub(c.started)
+	if c.ticks%probeTicks == 0 {
+		c.probe()
+	}
 	if c.leads() {
 		c.tickOffice()
 	} else {
@@ -195,9 +199,12 @@ func (c *Core) Receive(now time.Time, m Message) {
 	if c.err != nil || c.outdated(m) {
 		return
 	}
-	if m.Raft != nil {
+	switch {
+	case m.Raft != nil:
 		c.receiveRaft(now, m)
-	} else if c.leads() {
+	case m.Probe != nil:
+		c.probed(now.Sub(c.started), m)
+	case c.leads():
 		c.serve(m)
 	}
 }
@@ -217,6 +224,7 @@ func (c *Core) receiveRaft(now time.Time, m Message) {
 		c.count(now, m)
 	case pb.MsgTimeoutNow:
 		if c.members.isVoter(c.cfg.ID) {
+			c.settledAt = c.ticks + settleTicks
 			c.step(m.Raft)
 		}
 	case pb.MsgReadIndex:

@@ -47,8 +47,8 @@ type disk struct {
 
 type pendingWrite struct {
 	Write
-	issued  uint64    // tick
-	answers []Message // what may be said only once the write is durable
+	issued  time.Duration // uptime
+	answers []Message     // what may be said only once the write is durable
 }
 
 func (c *Core) load(saved Saved) error {
@@ -150,7 +150,7 @@ func (c *Core) write(m *pb.Message, mustSync bool) {
 }
 
 func (c *Core) issue(w Write) {
-	c.disk.pending = append(c.disk.pending, pendingWrite{Write: w, issued: c.ticks})
+	c.disk.pending = append(c.disk.pending, pendingWrite{Write: w, issued: c.uptime})
 	c.out.Writes = append(c.out.Writes, w)
 }
 
@@ -171,6 +171,7 @@ func (c *Core) Written(n int) {
 		w := d.pending[0]
 		d.pending[0] = pendingWrite{}
 		d.pending = d.pending[1:]
+		c.speed.writes = [2]time.Duration{c.uptime - w.issued, c.speed.writes[0]}
 		if err := c.record(w.Write); err != nil {
 			c.err = err
 			return

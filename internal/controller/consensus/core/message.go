@@ -27,6 +27,7 @@ type Message struct {
 
 	Raft    *pb.Message `cbor:"-"`
 	Members *Membership `cbor:"4,keyasint,omitempty"` // a committed list that the receiver may lack
+	Probe   *Probe      `cbor:"11,keyasint,omitempty"`
 
 	// Requests to the leader.
 	Commands [][]byte    `cbor:"5,keyasint,omitempty"`

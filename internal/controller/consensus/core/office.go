@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -25,6 +26,7 @@ type office struct {
 	lastEntry    time.Time
 	urgent       bool // a waiting command is the leader's own
 	beat         bool // the heartbeats now queued are the timer's, not a read's
+	slow         int  // ticks at which another voter would have been quicker, less the others
 
 	successor     NodeID // no command is logged while it is set
 	successorTold bool
@@ -243,9 +245,7 @@ func (c *Core) tickOffice() {
 	if c.ticks >= o.handOverEnds {
 		o.successor = 0
 	}
-	if len(c.disk.pending) > 0 && c.ticks-c.disk.pending[0].issued > stuckDiskTicks {
-		c.Resign()
-	}
+	c.yieldIfSlow()
 	for _, id := range c.cfg.Gone {
 		if next, err := c.members.Without(id); err == nil && c.ticks%retryTicks == 0 {
 			c.change(next)
@@ -270,12 +270,20 @@ func (c *Core) handOver(to NodeID) {
 	}
 }
 
-// tellSuccessor starts the successor's campaign once it holds the whole log.
+// tellSuccessor starts the successor's campaign once the whole log is on its way there. To wait for its
+// answer would cost a slow leader another round trip.
 func (c *Core) tellSuccessor() {
-	if o := &c.office; o.successor != 0 && !o.successorTold && o.followers[o.successor].match >= c.disk.last {
+	if o := &c.office; o.successor != 0 && !o.successorTold && c.sentAll(o.successor) {
 		o.successorTold = true
 		c.send(o.successor, Message{Raft: &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.cfg.ID)), Term: new(c.term)}})
 	}
+}
+
+func (c *Core) sentAll(to NodeID) (sent bool) {
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		sent = sent || NodeID(id) == to && p.State == tracker.StateReplicate && p.Next > c.disk.last
+	})
+	return sent
 }
 
 // asked notes a heartbeat addressed to the proxy, which carries the count of reads that await a quorum.

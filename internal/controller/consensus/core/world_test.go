@@ -24,6 +24,7 @@ type world struct {
 	flights  []flight
 	cut      map[[2]core.NodeID]bool // from, to
 	loss     float64                 // the share of packets lost, and also of those doubled and of those held long
+	ordered  bool                    // as on TCP
 	history  []uint64                // every command that any machine has applied, in order
 	leaders  map[uint64]*memory.Replica
 	proposed uint64
@@ -36,16 +37,18 @@ type flight struct {
 }
 
 type node struct {
-	*memory.Replica // nil while down
-	id              core.NodeID
-	members         []core.Member
-	gone            []core.NodeID
-	disk            memory.Disk
-	machine         *machine
-	drift           float64
-	nextTick        time.Time
-	paused, stuck   bool // the process; its disk
-	damaged         bool // its disk was set back, and it has not been sure since
+	*memory.Replica    // nil while down
+	id                 core.NodeID
+	members            []core.Member
+	gone               []core.NodeID
+	disk               memory.Disk
+	machine            *machine
+	drift              float64
+	nextTick           time.Time
+	paused, stuck      bool          // the process; its disk
+	slowLink, slowDisk time.Duration // added to each message to or from it, and to each sync
+	syncAt             time.Duration
+	damaged            bool // its disk was set back, and it has not been sure since
 }
 
 func newWorld(seed uint64, voters int) *world {
@@ -139,7 +142,10 @@ func (w *world) step() {
 			n.nextTick = now.Add(core.TickInterval - quantum/2)
 			n.Tick(now)
 		}
-		if n.Dirty() && !n.stuck && w.rand.IntN(2) == 0 {
+		if !n.Dirty() {
+			n.syncAt = w.now + n.slowDisk
+		} else if !n.stuck && w.now >= n.syncAt && w.rand.IntN(2) == 0 {
+			n.syncAt = w.now + n.slowDisk
 			n.Sync(now)
 		}
 		for _, p := range n.Outbox() {
@@ -161,7 +167,11 @@ func (w *world) send(p memory.Packet) {
 	if w.cut[[2]core.NodeID{p.From, p.To}] || w.rand.Float64() < w.loss {
 		return
 	}
-	w.flights = append(w.flights, flight{w.now + time.Duration(w.rand.IntN(3))*quantum, p})
+	delay := w.nodes[p.From-1].slowLink + w.nodes[p.To-1].slowLink
+	if !w.ordered {
+		delay += time.Duration(w.rand.IntN(3)) * quantum
+	}
+	w.flights = append(w.flights, flight{w.now + delay, p})
 	if w.rand.Float64() < w.loss {
 		w.flights = append(w.flights, flight{w.now + time.Duration(w.rand.IntN(800))*quantum, p})
 	}

@@ -1,0 +1,106 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// Voters time their disks and their round trips to each other, so each knows how long a commit would take if it led.
+// A leader hands over when another would be much quicker. Safety rests on none of this.
+const (
+	probeTicks = 2 * heartbeatTicks
+	// slowTicks is how long a leader must have been slow, which is longer than a leader may be silent.
+	slowTicks = maxElectionTicks
+	// settleTicks keeps an office that was handed over from being passed on. If leading is what makes a
+	// replica slow, each must still lead long enough to wait out a lease.
+	settleTicks = 20 * slowTicks
+)
+
+// Probe is what voters tell each other of their speed.
+type Probe struct {
+	_ struct{} `cbor:",toarray"`
+	// Echo is the Sent of the receiver's last probe, plus the time since that arrived. It is 0 before the first.
+	Echo         time.Duration
+	Disk, Commit time.Duration
+}
+
+// speed is what a replica has timed.
+type speed struct {
+	writes [2]time.Duration // the last two; the quicker counts, since one slow write says little
+	voters map[NodeID]timed
+}
+
+// timed is another voter's last probe.
+type timed struct {
+	Probe
+	sent, arrived, roundTrip time.Duration
+}
+
+func (c *Core) probed(uptime time.Duration, m Message) {
+	if c.speed.voters == nil {
+		c.speed.voters = map[NodeID]timed{}
+	}
+	v := timed{Probe: *m.Probe, sent: m.Sent, arrived: uptime}
+	if v.Echo > 0 {
+		v.roundTrip = max(uptime-v.Echo, 0)
+	}
+	c.speed.voters[m.From] = v
+}
+
+func (c *Core) probe() {
+	if !c.members.isVoter(c.cfg.ID) {
+		return
+	}
+	disk, commit := c.diskTime(), c.commitTime()
+	for _, member := range c.members.Members {
+		if member.Voter && member.ID != c.cfg.ID {
+			p := &Probe{Disk: disk, Commit: commit}
+			if v, heard := c.speed.voters[member.ID]; heard {
+				p.Echo = v.sent + c.uptime - v.arrived
+			}
+			c.send(member.ID, Message{Probe: p})
+		}
+	}
+}
+
+func (c *Core) diskTime() time.Duration {
+	took := min(c.speed.writes[0], c.speed.writes[1])
+	if len(c.disk.pending) > 0 {
+		took = max(took, c.uptime-c.disk.pending[0].issued)
+	}
+	return took
+}
+
+// overdue is how long a voter's next probe has been awaited.
+func (c *Core) overdue(v timed) time.Duration { return c.uptime - v.arrived - probeTicks*TickInterval }
+
+// commitTime is how long this replica's disk and the quickest majority would take over an entry.
+func (c *Core) commitTime() time.Duration {
+	times := make([]time.Duration, 1, 8)
+	for _, member := range c.members.Members {
+		if member.Voter && member.ID != c.cfg.ID {
+			v := c.speed.voters[member.ID]
+			times = append(times, max(v.roundTrip+v.Disk, c.overdue(v)))
+		}
+	}
+	slices.Sort(times)
+	return max(c.diskTime(), times[len(times)/2])
+}
+
+// yieldIfSlow hands over once another voter would have committed in under half the time for a while.
+func (c *Core) yieldIfSlow() {
+	o, own := &c.office, c.commitTime()
+	best, least := NodeID(0), (own-TickInterval)/2
+	for _, member := range c.members.Members {
+		if v, heard := c.speed.voters[member.ID]; heard && v.Commit < least && c.fitToLead(member.ID) {
+			best, least = member.ID, v.Commit
+		}
+	}
+	if best == 0 {
+		o.slow = max(o.slow-1, 0)
+	} else if o.slow++; o.slow >= slowTicks && o.successor == 0 && (c.ticks >= c.settledAt || own > slowTicks*TickInterval) {
+		c.cfg.Log.Warn("handing over, since another controller would commit sooner", "to", best, "commit", own, "its_commit", least)
+		o.slow = 0
+		c.handOver(best)
+	}
+}
