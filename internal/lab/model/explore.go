@@ -1,5 +1,5 @@
-// Package model checks two protocols exhaustively at small sizes: the restarted-voter rule, and leases with
-// their fences and witnesses. Each model also has flaws that can be switched on, which it must catch.
+// Package model checks protocols exhaustively at small sizes: the restarted-voter rule, leases and their timing,
+// floors, and restores. Each model also has flaws that can be switched on, which it must catch.
 //
 //	go test ./internal/lab/model                         # seconds
 //	go test ./internal/lab/model -v -large -timeout 1h   # minutes, and several GB
@@ -29,6 +29,14 @@ type Step struct {
 }
 
 func (s Step) String() string { return fmt.Sprintf(s.format+"%.0[3]s", s.a, s.b, "") }
+
+// try visits the state that a step leads to, if the step is possible.
+func try[S any](s S, visit func(Step, S), possible bool, step string, change func(*S)) {
+	if possible {
+		change(&s)
+		visit(Step{format: step}, s)
+	}
+}
 
 // Result is the outcome of a search.
 type Result struct {

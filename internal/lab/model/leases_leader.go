@@ -1,0 +1,153 @@
+package model
+
+// tenure is where the leader that the search follows stands.
+type tenure uint8
+
+const (
+	following tenure = iota
+	campaigning
+	leading
+	deposed // and unaware of it
+)
+
+type leaderState struct {
+	role tenure
+	// saw and sawOff are the version and the seats that were off when it was deposed.
+	saw    uint8
+	sawOff Mask
+
+	// What it has noted since the request was armed.
+	elected, granted bool
+	// refusals are, by seat, the sessions whose fence was acknowledged with a time from before the request was armed.
+	refusals [maxWitnesses]Mask
+	// offEarly are the seats that were declared off before then.
+	offEarly Mask
+	// By token: the newest version acknowledged, and the newest panel acknowledged before then.
+	acked, knewPanel [maxTokens + 1]uint8
+
+	// What it has concluded.
+	cleared uint8
+	lost    Mask
+}
+
+func (m Leases) electionSteps(s LeaseState, visit func(Step, LeaseState)) {
+	l := &s.leader
+	switch {
+	case l.role == following && m.Flaw == CampaignNoted:
+		l.role, l.elected = campaigning, s.request.armed()
+		visit(Step{"a replica campaigns", 0, 0}, s)
+	case l.role < leading:
+		if l.role == following && m.Flaw != ElectionNotNoted {
+			l.elected = s.request.armed()
+		}
+		l.role = leading
+		visit(Step{"the leader is elected", 0, 0}, s)
+	case l.role == leading && m.Failover:
+		l.role, l.saw, l.sawOff = deposed, s.version, s.off
+		visit(Step{"the leader is deposed, and does not know", 0, 0}, s)
+	}
+}
+
+// grantSteps has whoever leads note the request and pick a version, and later confirm with a quorum that it still leads.
+func (m Leases) grantSteps(s LeaseState, visit func(Step, LeaseState)) {
+	r, term := s.request, func(o tenure) tenure { return max(o, campaigning) }
+	if r.used || !r.armed() && m.Flaw != OldGrantCounts {
+		return
+	}
+	session := max(r.session, 1)
+	live := func(version uint8) bool { return s.views[version].fences() < session }
+	if live(s.version) || m.Flaw == FencedIsGranted {
+		next := s
+		next.request.reader, next.request.read = s.leader.role, s.version
+		if s.leader.role == leading && r.armed() && m.Flaw != NoteAfterRead && live(s.version) {
+			next.leader.granted = true
+		}
+		visit(Step{"whoever leads notes the request, and reads version %[1]d", int(s.version), 0}, next)
+	}
+	if r.read != 0 && (term(r.reader) == term(s.leader.role) || m.Flaw == ReadWithoutQuorum) {
+		next := s
+		next.request.reader, next.request.read, next.request.granted = 0, 0, r.read
+		visit(Step{"the read is confirmed, and a grant leaves", 0, 0}, next)
+	}
+	switch head := s.machines[r.machine].head; {
+	case m.Flaw == ReadWithoutQuorum && s.leader.role == leading && r.armed() && live(head):
+		s.request.reader, s.request.read = following, head
+		visit(Step{"an earlier leader notes the request, and reads version %[1]d", int(head), 0}, s)
+	case m.Flaw == NoteAtAnother && s.leader.role == leading && live(s.version):
+		s.request.granted = s.version
+		visit(Step{"an earlier leader notes the request, and this one confirms the read", 0, 0}, s)
+	case m.Flaw == GrantWithoutRead && live(head):
+		s.request.granted = head
+		visit(Step{"a replica grants at version %[1]d", int(head), 0}, s)
+	}
+}
+
+// conclude calls sessions lost, and barriers clear, as soon as the leader may.
+func (m Leases) conclude(s *LeaseState) {
+	l, r := &s.leader, s.request
+	if l.role < leading {
+		return
+	}
+	saw, off := s.version, s.off
+	if l.role == deposed {
+		saw, off = l.saw, l.sawOff
+	}
+	// The barriers up to this one were committed before the request was armed.
+	early := saw
+	if r.armed() {
+		if early = r.armedAt; m.Flaw == ProposalAsCommit {
+			early++
+		}
+	}
+	cleared := saw
+	for session := uint8(1); session <= s.views[saw].latest; session++ {
+		reached := l.acked[s.tokens[session]]
+		if m.Flaw == AnyTokenAcks {
+			reached = max(l.acked[1], l.acked[2])
+		}
+		// A session has no lease without the version of its join.
+		reached = max(reached, s.first(func(v view) bool { return v.latest == session }))
+
+		fenced := session <= s.views[saw].fences() || m.Flaw == UnseenFence && session <= s.now().fences()
+		unvouched := fenced && m.unvouched(s, session, s.views[saw].panel, off)
+		ungranted := !l.elected && (!l.granted || session != r.session)
+		if unvouched && (ungranted || m.Flaw == CommitLosesSession) {
+			l.lost |= Of(int(session)) // max(G, W) + L'
+		}
+		if unvouched || fenced && m.Flaw == CommitCoversVouch {
+			reached = max(reached, early) // max(C, W) + L'
+		}
+		if !l.lost.has(int(session)) {
+			cleared = min(cleared, reached)
+		}
+	}
+	l.cleared = max(l.cleared, cleared)
+}
+
+// unvouched reports whether W, for a fenced session, is from before the request was armed.
+func (m Leases) unvouched(s *LeaseState, session, newest uint8, off Mask) bool {
+	l, token := &s.leader, s.tokens[session]
+	fence := s.first(func(v view) bool { return v.fences() >= session })
+	// An older panel has vouched for nothing armed since the host acknowledged a newer.
+	oldest := l.knewPanel[token]
+	if m.Flaw == OldPanelForgotten {
+		oldest = s.views[l.acked[token]].panel
+	}
+	if m.Flaw == OldPanelSkipped {
+		oldest = newest
+	}
+	// The host cannot ask a panel named after the fence: the update that names it also reports the fence.
+	for panel := min(oldest, newest); panel <= newest && s.namedAt(panel) < fence; panel++ {
+		seats := m.Panels[panel]
+		rest := seats &^ (off & l.offEarly)
+		for w, refused := range l.refusals {
+			if refused.has(int(session)) {
+				rest &^= Of(w)
+			}
+		}
+		if n := rest.size(); n >= majority(seats.size()) && (m.Flaw != OneSeatShort || n > majority(seats.size())) {
+			return false
+		}
+	}
+	return true
+}

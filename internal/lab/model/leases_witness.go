@@ -1,0 +1,92 @@
+package model
+
+// witness is a seat, whichever boot of whichever machine answers at its address.
+type witness struct {
+	knows     uint8 // how many fences
+	restarted bool  // and not yet renewed by a replica
+	// What it has stored since the request was armed: a vouch for it, and a start without its times.
+	vouched, lostTimes bool
+}
+
+// vouchSteps lets a witness vouch at any time, as if its relay had gone unanswered.
+func (m Leases) vouchSteps(s LeaseState, w int, visit func(Step, LeaseState)) {
+	r, seat := s.request, s.witnesses[w]
+	if seat.restarted && (m.Flaw != VouchAfterRestart || s.off.has(w)) {
+		return
+	}
+	if m.Flaw == NewSessionErases && s.now().latest > r.session {
+		next := s
+		next.witnesses[w].vouched = false
+		visit(Step{"witness %[1]d vouches for a newer session", w, 0}, next)
+	}
+	live := seat.knows < max(r.session, 1) || m.Flaw == VouchAfterFence
+	if r.used || !r.armed() && m.Flaw != OldVouchCounts || !live && !r.relayed.has(w) {
+		return
+	}
+	if m.Flaw == VouchAfterRelay && !r.relayed.has(w) {
+		s.request.relayed |= Of(w)
+		visit(Step{"witness %[1]d relays the request", w, 0}, s)
+		return
+	}
+	s.request.vouched |= Of(w)
+	if m.Flaw == VouchBeforeStore && int(s.faults) < m.WitnessFaults {
+		next := s
+		next.faults++
+		next.witnesses[w].restarted = true
+		visit(Step{"witness %[1]d vouches and restarts", w, 0}, next)
+	}
+	s.witnesses[w].vouched = r.armed() && m.Flaw != VouchNotReported
+	visit(Step{"witness %[1]d vouches", w, 0}, s)
+}
+
+// acknowledge has a witness hear of some fences, and report its times.
+func (m Leases) acknowledge(s *LeaseState, w int, fences uint8) {
+	seat := &s.witnesses[w]
+	seat.knows = fences
+	for session := uint8(1); session <= fences && !seat.lostTimes; session++ {
+		if !seat.vouched || session != s.request.session || m.Flaw == RejoinedUnlisted && session < s.now().latest {
+			s.leader.refusals[w] |= Of(int(session))
+		}
+	}
+}
+
+func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) {
+	seat, fences, armed := s.witnesses[w], s.now().fences(), s.request.armed()
+	for knows := seat.knows + 1; knows <= fences && !s.off.has(w); knows++ {
+		next := s
+		m.acknowledge(&next, w, knows)
+		visit(Step{"witness %[1]d acknowledges the fence of session %[2]d", w, int(knows)}, next)
+	}
+	if seat.restarted {
+		next := s
+		if s.off.has(w) && m.Flaw != SeatStaysOff {
+			next.off &^= Of(w)
+		}
+		next.witnesses[w].restarted = false
+		if m.acknowledge(&next, w, fences); m.Flaw == FencesLostAtStart {
+			next.witnesses[w].knows = 0
+		}
+		visit(Step{"witness %[1]d joins if it must, and a replica renews it", w, 0}, next)
+	}
+	if int(s.faults) == m.WitnessFaults {
+		return
+	}
+	s.faults++
+	if m.Flaw == CloneAcksForSeat {
+		next := s
+		next.leader.refusals[w] = Mask(2<<fences - 2)
+		visit(Step{"a clone of witness %[1]d acknowledges", w, 0}, next)
+	}
+	s.witnesses[w] = witness{restarted: true, vouched: seat.vouched, lostTimes: seat.lostTimes && m.Flaw != LossNotStored}
+	visit(Step{"witness %[1]d restarts with its times", w, 0}, s)
+	s.witnesses[w] = witness{restarted: true, lostTimes: armed && m.Flaw != LostTimesAreNever}
+	visit(Step{"witness %[1]d restarts without its times", w, 0}, s)
+
+	s.off |= Of(w)
+	if s.leader.role != deposed { // else it never sees this
+		if s.leader.offEarly &^= Of(w); !armed || m.Flaw == OffNeverVouched {
+			s.leader.offEarly |= Of(w)
+		}
+	}
+	visit(Step{"witness %[1]d is switched and declared off", w, 0}, s)
+}
