@@ -126,7 +126,7 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener) error {
 	server.TLSConfig = c.Node.APITLS()
 	server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
 	failed := make(chan error, 1)
-	go func() { failed <- server.ServeTLS(l, "", "") }()
+	go func() { failed <- server.ServeTLS(api.Listen(l), "", "") }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("serving the API: %w", err)

@@ -174,12 +174,16 @@ func TestAStaleReplicaJudgesTokensByTheLog(t *testing.T) {
 	if err := c.Operator.RevokeToken(ctx, old.Token.ID); err != nil {
 		t.Fatal(err)
 	}
-	c.Set(apitest.Faults{Stale: must(state.Load(&saved))})
-
-	must(fresh.Get(ctx))
-	must(c.Operator.Tenant("fresh").Get(ctx))
-	refusal(t, errOf(old.Get(ctx)), client.CodeUnauthorized)
-	refusal(t, errOf(old.CreateGroup(ctx, group("web"))), client.CodeUnauthorized)
+	stale := apitest.Faults{Stale: must(state.Load(&saved))}
+	for _, try := range []func(){
+		func() { must(fresh.Get(ctx)) },
+		func() { must(c.Operator.Tenant("fresh").Get(ctx)) },
+		func() { refusal(t, errOf(old.Get(ctx)), client.CodeUnauthorized) },
+		func() { refusal(t, errOf(old.CreateGroup(ctx, group("web"))), client.CodeUnauthorized) },
+	} {
+		c.Set(stale)
+		try()
+	}
 }
 
 // unborn is a controller whose log works, but does not yet hold the cluster's first command.

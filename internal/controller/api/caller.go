@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -28,7 +29,11 @@ type caller struct {
 	token  *state.Token // nil on a public route
 	tenant id.Tenant    // the one in the path; id.Fleet if there is none
 	hosts  int          // that hold that tenant
-	units  int          // held in server.open
+
+	answer  answer
+	payer   share.Holder
+	charged int    // bytes, in server.memory
+	leave   func() // ends the turn that it has
 
 	attempt *attempt // nil unless the request is a write with a key
 }
@@ -49,9 +54,8 @@ func (c *caller) account() id.Tenant {
 }
 
 func (c *caller) admit(who access, hasTenant bool) error {
-	c.began = time.Now()
 	if who == public {
-		return nil
+		return c.reserve()
 	}
 	scheme, secret, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
 	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
@@ -62,6 +66,9 @@ func (c *caller) admit(who access, hasTenant bool) error {
 	identify := func(st *state.State) { err = c.identify(st, who, hasTenant) }
 	if c.server.backend.Peek(identify); err != nil && err.Code != client.CodeForbidden {
 		// The token or the tenant may be too new for this replica.
+		if err := c.reserve(); err != nil {
+			return err
+		}
 		if err := c.server.readFresh(c.request.Context(), identify); err != nil {
 			return err
 		}

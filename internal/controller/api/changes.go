@@ -140,11 +140,11 @@ func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []cl
 func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Change], error) {
 	c := callerOf(ctx)
 	g := &goal{tenant: c.tenant, version: id.Version(in.Version)}
-	gate := s.waits
+	read := s.read
 	if c.tenant == id.Fleet {
-		gate = s.reads // it looks at every tenant
+		read = s.readInTurn // it looks at every tenant
 	}
-	err := s.readThrough(ctx, gate, func(st *state.State) error {
+	err := read(ctx, func(st *state.State) error {
 		if in.Epoch != "" && client.Epoch(fold.Text(in.Epoch)) != epochOf(st) {
 			return fail(client.CodeConflict, "epoch", "the cluster has been restored from a backup since that change: read the tenant, and make the change again if it is missing")
 		}
@@ -165,7 +165,7 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 		}
 		return nil
 	})
-	if err != nil {
+	if c.endTurn(); err != nil {
 		return nil, err
 	}
 	return s.resume(ctx, in.Waiting, g)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -20,10 +21,11 @@ import (
 const membershipTimeout = 10 * time.Second
 
 func (s *Server) controllerRoutes() {
-	route(s, op("list-controllers", "GET /v1/controllers", operators, "List the controllers, on one page"),
-		func(ctx context.Context, _ *Paged) (*reply[client.Page[client.Controller]], error) {
-			return view(ctx, s, func(st *state.State, _ *caller) (client.Page[client.Controller], error) {
-				return client.Page[client.Controller]{Items: describeControllers(st, s.backend.Consensus().Status()), Version: client.Version(st.Ledger().Version())}, announced(st)
+	route(s, op("list-controllers", "GET /v1/controllers", operators, "List the controllers"),
+		func(ctx context.Context, in *Paged) (*reply[client.Page[client.Controller]], error) {
+			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Controller], error) {
+				found, err := pageOf(describeControllers(st, s.backend.Consensus().Status()), in, func(c client.Controller) string { return string(c.ID) })
+				return page(c, st, found, func(c client.Controller) client.Controller { return c }), cmp.Or(announced(st), err)
 			})
 		})
 	route(s, op("remove-controller", "DELETE /v1/controllers/{controller}", operators, "Remove a controller for good"), s.removeController)
@@ -103,6 +105,9 @@ func (s *Server) changeMembers(ctx context.Context, change func(context.Context,
 func (s *Server) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
 	// A revoked token, or a missing quorum, must be found while it can still be told.
 	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil {
+		return nil, err
+	}
+	if err := callerOf(ctx).charge(mostCharged / 2); err != nil { // it holds a snapshot for as long as it is read
 		return nil, err
 	}
 	return &huma.StreamResponse{Body: func(out huma.Context) {

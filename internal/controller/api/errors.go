@@ -126,8 +126,8 @@ func (c *caller) refused(err error) *client.Error {
 	return e
 }
 
-func (c *caller) writeError(w http.ResponseWriter, err error) {
-	e := c.refused(err)
+func (c *caller) writeError(err error) {
+	e, w := c.refused(err), &c.answer
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(e.Status)
 	_ = marshal(w, e) // the client has gone
@@ -136,19 +136,16 @@ func (c *caller) writeError(w http.ResponseWriter, err error) {
 // huma takes the form of its own errors from package variables.
 func init() {
 	huma.DefaultArrayNullable = false
-	huma.NewError = func(status int, message string, details ...error) huma.StatusError {
-		return fromHuma(status, message, details)
+	huma.NewError = func(_ int, message string, details ...error) huma.StatusError {
+		return fromHuma(message, details)
 	}
-	huma.NewErrorWithContext = func(ctx huma.Context, status int, message string, details ...error) huma.StatusError {
-		return callerOf(ctx.Context()).refused(fromHuma(status, message, details))
+	huma.NewErrorWithContext = func(ctx huma.Context, _ int, message string, details ...error) huma.StatusError {
+		return callerOf(ctx.Context()).refused(fromHuma(message, details))
 	}
 }
 
 // fromHuma words what huma found wrong before a handler ran.
-func fromHuma(status int, message string, details []error) *client.Error {
-	if status == http.StatusRequestEntityTooLarge {
-		return tooLarge()
-	}
+func fromHuma(message string, details []error) *client.Error {
 	for _, err := range details {
 		if d, ok := errors.AsType[*huma.ErrorDetail](err); ok {
 			if d.Location != "body" {

@@ -22,8 +22,10 @@ var strict = json.JoinOptions(
 	jsonv1.MatchCaseSensitiveDelimiter(true), jsontext.AllowInvalidUTF8(true),
 )
 
+var byteOrderMark = []byte("\ufeff")
+
 func unmarshal(data []byte, v any) error {
-	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), v, strict); err != nil {
+	if err := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), v, strict); err != nil {
 		return explainJSON(err)
 	}
 	return nil
@@ -55,8 +57,12 @@ func explainJSON(err error) error {
 	return badField("", err.Error())
 }
 
-// badField writes a place as the API's errors do: edits[2].add_rule.rule.
 func badField(at jsontext.Pointer, problem string) error {
+	return fmt.Errorf("%s%s%.300s", fieldAt(at), fieldMark, problem)
+}
+
+// fieldAt writes a place as the API's errors do: edits[2].add_rule.rule.
+func fieldAt(at jsontext.Pointer) string {
 	var field strings.Builder
 	for name := range at.Tokens() {
 		if _, err := strconv.Atoi(name); err == nil {
@@ -65,7 +71,7 @@ func badField(at jsontext.Pointer, problem string) error {
 			fmt.Fprintf(&field, ".%.80s", strings.ReplaceAll(name, fieldMark, ""))
 		}
 	}
-	return errors.New(strings.TrimPrefix(field.String(), ".") + fieldMark + problem)
+	return fmt.Sprintf("%.200s", strings.TrimPrefix(field.String(), "."))
 }
 
 func jsonKind(t reflect.Type) string {

@@ -77,8 +77,8 @@ func (c *caller) settle(err error) error {
 }
 
 // settleUnread is settle for a request whose body no handler will read.
-func (c *caller) settleUnread(w http.ResponseWriter, err error) error {
-	if _, failed := io.Copy(io.Discard, http.MaxBytesReader(w, c.request.Body, maxBody)); failed != nil {
+func (c *caller) settleUnread(err error) error {
+	if _, failed := io.Copy(io.Discard, http.MaxBytesReader(nil, c.request.Body, maxPolicyBody)); failed != nil {
 		return fail(client.CodeMalformed, "", "the request's body is cut short or too large")
 	}
 	return c.settle(err)

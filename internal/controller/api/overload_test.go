@@ -1,19 +1,16 @@
 package api_test
 
 import (
-	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 // lagging is a cluster whose hosts are far behind.
@@ -48,48 +45,6 @@ func TestWhenHostsLagOnlyTheFloodingTenantIsRefused(t *testing.T) {
 		all.Wait()
 		if len(answers) != 3 || answers["quiet OK "] != 40 || answers["loud OK "] == 0 || answers["loud Too Many Requests 1"] == 0 {
 			t.Errorf("the answers were %v", answers)
-		}
-	})
-}
-
-// slowReads is a cluster whose linearizable reads queue behind other work.
-type slowReads struct{ api.Backend }
-
-func (b slowReads) Read(ctx context.Context, f func(*state.State)) error {
-	time.Sleep(100 * time.Millisecond)
-	return b.Backend.Read(ctx, f)
-}
-
-func TestAWaitForACommittedChangeIsNotRefusedWithOtherReads(t *testing.T) {
-	c := apitest.Start(t)
-	tenant := c.NewTenant("busy")
-	synctest.Test(t, func(t *testing.T) {
-		server := api.New(slowReads{c.Backend}, api.Options{})
-		var all sync.WaitGroup
-		var readsRefused, waitsFailed atomic.Int32
-		get := func(path string) int {
-			r := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/tenants/self/"+path, nil)
-			r.Header.Set("Authorization", "Bearer "+tenant.Token.Secret)
-			w := httptest.NewRecorder()
-			server.ServeHTTP(w, r)
-			return w.Code
-		}
-		for range 1500 {
-			all.Go(func() {
-				if get("groups/default") == http.StatusTooManyRequests {
-					readsRefused.Add(1)
-				}
-			})
-			all.Go(func() {
-				if get("changes/1") != http.StatusOK {
-					waitsFailed.Add(1)
-				}
-			})
-			time.Sleep(time.Millisecond)
-		}
-		all.Wait()
-		if readsRefused.Load() == 0 || waitsFailed.Load() > 0 {
-			t.Errorf("%d reads were refused, and %d waits failed", readsRefused.Load(), waitsFailed.Load())
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -51,4 +52,16 @@ func page[S, T any](c *caller, st *state.State, p state.Page[S], convert func(S)
 		out.Items[i] = convert(item)
 	}
 	return out
+}
+
+// pageOf takes a page from a short list that has no index.
+func pageOf[T any](all []T, in *Paged, key func(T) string) (state.Page[T], error) {
+	last := slices.IndexFunc(all, func(item T) bool { return key(item) == in.last })
+	if last < 0 && in.last != "" {
+		return state.Page[T]{}, fail(client.CodeConflict, "cursor", "the list has changed since that page: start again")
+	}
+	if all = all[last+1:]; len(all) <= in.Limit {
+		return state.Page[T]{Items: all}, nil
+	}
+	return state.Page[T]{Items: all[:in.Limit], Next: key(all[in.Limit-1])}, nil
 }

@@ -11,18 +11,18 @@ import (
 )
 
 func (s *Server) poolRoutes() {
-	// Pools are few, so the first page holds them all.
 	route(s, op("list-pools", "GET /v1/pools", members, "List address pools; a tenant sees only the floating ones"),
-		func(ctx context.Context, _ *Paged) (*reply[client.Page[client.Pool]], error) {
+		func(ctx context.Context, in *Paged) (*reply[client.Page[client.Pool]], error) {
 			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Pool], error) {
 				pools := slices.DeleteFunc(st.Pools(), func(p state.Pool) bool { return !p.Floating && !c.isOperator() })
-				return page(c, st, state.Page[state.Pool]{Items: pools}, func(p state.Pool) client.Pool {
+				found, err := pageOf(pools, in, func(p state.Pool) string { return p.Prefix.String() })
+				return page(c, st, found, func(p state.Pool) client.Pool {
 					out := client.Pool{CIDR: p.Prefix.String(), Size: p.Size(), Ready: st.Enforced(id.Fleet, p.Added), Floating: p.Floating}
 					if p.Floating && c.isOperator() {
 						out.Free = new(p.Free())
 					}
 					return out
-				}), nil
+				}), err
 			})
 		})
 	route(s, op("add-pool", "POST /v1/pools", operators, "Add an address pool, and wait until every host knows of it"),

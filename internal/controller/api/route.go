@@ -40,8 +40,6 @@ func op(name, pattern string, who access, summary string) huma.Operation {
 		// The schema check would decode each body a second time, and refuse
 		// spellings such as "TCP" or 443. Handlers and the state machine check every field.
 		SkipValidateBody: true,
-		// A misspelt parameter must not pass for its default.
-		RejectUnknownQueryParameters: true,
 	}
 	if who != public {
 		o.Security = []map[string][]string{{"token": {}}}
@@ -68,26 +66,59 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 	who := o.Extensions[accessKey].(access)
 	hasTenant := strings.HasPrefix(o.Path, tenantPath)
 	keyed := slices.ContainsFunc(o.Parameters, func(p *huma.Param) bool { return p.Name == keyHeader })
-	a.mux.HandleFunc(o.Method+" "+o.Path, func(w http.ResponseWriter, r *http.Request) {
-		c := &caller{server: a.Server, request: r, header: w.Header()}
-		defer c.release()
+	var bodyLimit int64
+	if o.RequestBody != nil {
+		bodyLimit, o.MaxBodyBytes = o.MaxBodyBytes, -1 // receive enforces it
+	}
+	a.serve(o.Method+" "+o.Path, func(c *caller) error {
+		r := c.request
 		if keyed {
 			if err := c.beginAttempt(); err != nil {
-				c.writeError(w, err)
-				return
+				return err
 			}
 		}
 		if err := c.admit(who, hasTenant); err != nil {
 			if client.CodeOf(err) == client.CodeNotFound { // the tenant may exist for another attempt
-				err = c.settleUnread(w, err)
+				return c.settleUnread(err)
 			}
-			c.writeError(w, err)
-			return
+			return err
+		}
+		if err := checkParameters(o.Parameters, r); err != nil {
+			return err
+		}
+		if err := c.receive(bodyLimit); err != nil {
+			return err
 		}
 		// The API speaks only JSON, whatever a tool such as curl calls it.
 		delete(r.Header, "Content-Type")
 		delete(r.Header, "Accept")
-		handle(exchange{humago.NewContext(o, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)), w)})
+		handle(exchange{humago.NewContext(o, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)), &c.answer)})
+		return nil
+	})
+}
+
+// serve is the one way to the mux, so that every answer is charged for and has a deadline.
+func (s *Server) serve(pattern string, handle func(*caller) error) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		c := &caller{server: s, request: r, header: w.Header(), began: time.Now()}
+		c.answer = answer{ResponseWriter: w, caller: c, status: http.StatusOK}
+		defer c.refund()
+		defer c.endTurn()
+		if err := handle(c); err != nil {
+			c.writeError(err)
+		}
+		c.answer.finish()
+	})
+}
+
+// servePublic is serve for a plain handler that needs no token.
+func (s *Server) servePublic(pattern string, handler http.Handler) {
+	s.serve(pattern, func(c *caller) error {
+		err := c.admit(public, false)
+		if err == nil {
+			handler.ServeHTTP(&c.answer, c.request)
+		}
+		return err
 	})
 }
 
@@ -100,14 +131,13 @@ type humaContext = huma.Context
 func (exchange) SetReadDeadline(time.Time) error { return nil }
 func (e exchange) Unwrap() huma.Context          { return e.humaContext }
 
-func (s *Server) noRoute(w http.ResponseWriter, r *http.Request) {
-	c := &caller{server: s, request: r, header: w.Header()}
+func (s *Server) noRoute(c *caller) error {
+	r := c.request
 	if allow := s.methodsFor(r); allow != "" {
-		w.Header().Set("Allow", allow)
-		c.writeError(w, fail(client.CodeWrongMethod, "", "%.100q does not take %.10s, only %s", r.URL.Path, r.Method, allow))
-		return
+		c.header.Set("Allow", allow)
+		return fail(client.CodeWrongMethod, "", "%.100q does not take %.10s, only %s", r.URL.Path, r.Method, allow)
 	}
-	c.writeError(w, fail(client.CodeNotFound, "", "there is no route %.10s %.100q: /openapi.json lists the routes", r.Method, r.URL.Path))
+	return fail(client.CodeNotFound, "", "there is no route %.10s %.100q: /openapi.json lists the routes", r.Method, r.URL.Path)
 }
 
 // methodsFor lists the methods that have a route at r's path. The mux's own 405 is not JSON.

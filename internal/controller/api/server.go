@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
+	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/console"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -61,8 +64,6 @@ const (
 	// quorumTimeout outlasts an election. It is under the client's AttemptTimeout,
 	// so that a controller with no quorum says so before it is taken for dead.
 	quorumTimeout = 2 * time.Second
-	// maxBody holds a change of state.MaxEdits edits several times over.
-	maxBody = 4 << 20
 )
 
 // Server is the API's http.Handler.
@@ -75,10 +76,14 @@ type Server struct {
 	// logBudget keeps a flood of refusals from becoming a flood of log lines.
 	logBudget *rate.Limiter
 
-	open, unattended            *admission.Budget
-	reads, waits, writes, files *admission.Gate
-	rollouts                    *admission.Throttle
-	fleet                       atomic.Int64 // how many hosts the latest request found
+	memory       *share.Budget
+	reads, files *share.Turns
+	hostCalls    sync.Map // id.Host to *share.Budget
+
+	unattended *admission.Budget
+	writes     *admission.Gate
+	rollouts   *admission.Throttle
+	fleet      atomic.Int64 // how many hosts the latest request found
 }
 
 // New returns the API of a replica.
@@ -94,20 +99,19 @@ func New(backend Backend, opts Options) *Server {
 		opts:       opts,
 		mux:        http.NewServeMux(),
 		logBudget:  rate.NewLimiter(20, 200),
-		open:       admission.NewBudget(openUnits, openUnitsPerTenant),
-		unattended: admission.NewBudget(openUnits, openUnitsPerTenant),
-		reads:      admission.NewGate(allReads, tenantReads),
-		waits:      admission.NewGate(allWaits, tenantWaits),
+		memory:     share.NewBudget(requestMemory),
+		reads:      share.NewTurns(readTurns),
+		files:      share.NewTurns(fileTurns),
+		unattended: admission.NewBudget(unattendedChanges, unattendedChanges/3),
 		writes:     admission.NewGate(allWrites, tenantWrites),
-		files:      admission.NewGate(allFiles, tenantFiles),
 	}
 	s.rollouts = admission.NewThrottle(s.signal)
 	s.metrics = newMetrics(s)
 	s.api = huma.NewAPI(humaConfig(), adapter{s})
 	s.routes()
-	s.mux.Handle("GET "+console.Path, console.Handler())
-	s.mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
-	s.mux.HandleFunc("/", s.noRoute)
+	s.servePublic("GET "+console.Path, console.Handler())
+	s.servePublic("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
+	s.serve("/", s.noRoute)
 	return s
 }
 
@@ -143,14 +147,18 @@ func NewServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       30 * time.Second,
+		ReadTimeout:       bodyTime,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    128 << 10, // a wait may name thousands of VMs
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
 		HTTP2: &http.HTTP2Config{
 			// Thousands of changes may wait on one connection for a dead host's lease.
 			MaxConcurrentStreams: 10_000,
 			SendPingTimeout:      30 * time.Second,
-			WriteByteTimeout:     30 * time.Second,
+			WriteByteTimeout:     answerTime,
+			MaxReadFrameSize:     16 << 10, // each connection keeps a buffer of its largest frame
 		},
 	}
 }
@@ -173,4 +181,8 @@ func humaConfig() huma.Config {
 	}
 }
 
-func marshal(w io.Writer, v any) error { return json.NewEncoder(w).Encode(v) }
+// marshal fails only if the client has gone or its answer was refused, and huma would panic at that.
+func marshal(w io.Writer, v any) error {
+	_ = json.NewEncoder(w).Encode(v)
+	return nil
+}

@@ -2,10 +2,8 @@ package api
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -21,9 +19,6 @@ type vmRead struct {
 	InTenant
 	InVM
 }
-
-// hostCallTimeout is under what the client allows for a call that reaches a host.
-const hostCallTimeout = 8 * time.Second
 
 func (s *Server) vmRoutes() {
 	const vms, one = tenantPath + "/vms", tenantPath + "/vms/{vm}"
@@ -79,7 +74,7 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 }) (*reply[client.Page[client.VM]], error) {
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 		keep := func(v *state.VM) bool {
-			if slices.ContainsFunc(in.Labels, func(label string) bool { return label != "" && !hasLabel(v, label) }) {
+			if slices.ContainsFunc(in.Labels, func(label string) bool { return !hasLabel(v, label) }) {
 				return false
 			}
 			if in.State == "" {
@@ -130,21 +125,6 @@ func (s *Server) consoleLog(ctx context.Context, in *vmRead) (*reply[client.Cons
 	}
 	answer, err := s.callHost(ctx, found.Body, vm.Call{Console: true})
 	return &reply[client.ConsoleLog]{Body: client.ConsoleLog{Text: string(answer.Console)}}, err
-}
-
-// callHost carries a call to a VM's driver.
-func (s *Server) callHost(ctx context.Context, v *state.VM, call vm.Call) (vm.Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, hostCallTimeout)
-	defer cancel()
-	call.VM = v.ID
-	answer, err := s.backend.CallHost(ctx, v.Host, call)
-	if errors.Is(err, vm.ErrNotRunning) || errors.Is(err, vm.ErrUnsupported) {
-		return answer, fail(client.CodeConflict, "", "%s: %v", v.Name, err)
-	}
-	if err != nil {
-		return answer, fail(client.CodeHostUnreachable, "", "the host of VM %s could not serve the request: %v", v.Name, err)
-	}
-	return answer, nil
 }
 
 func (c *caller) vmPage(st *state.State, p state.Page[*state.VM]) client.Page[client.VM] {

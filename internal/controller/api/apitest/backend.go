@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -25,7 +26,7 @@ type Faults struct {
 	LoseAnswers int
 	// VMFailure, if set, is the reason why no VM starts.
 	VMFailure string
-	// Stale, if set, is what Peek shows.
+	// Stale, if set, is what Peek shows until the next Read.
 	Stale *state.State
 	// Console is what every VM's console holds.
 	Console string
@@ -39,6 +40,7 @@ type Backend struct {
 	mu         sync.RWMutex
 	state      *state.State
 	faults     Faults
+	caughtUp   atomic.Bool
 	hosts      []id.Host
 	unsettled  []id.Tenant
 	reassigned []id.Host
@@ -79,6 +81,7 @@ func (b *Backend) Set(f Faults) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.faults = f
+	b.caughtUp.Store(false)
 	b.playHosts()
 }
 
@@ -153,6 +156,7 @@ func (b *Backend) Read(_ context.Context, read func(*state.State)) error {
 	if b.faults.NoQuorum {
 		return errNoQuorum
 	}
+	b.caughtUp.Store(true)
 	read(b.state)
 	return nil
 }
@@ -161,7 +165,7 @@ func (b *Backend) Read(_ context.Context, read func(*state.State)) error {
 func (b *Backend) Peek(read func(*state.State)) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if b.faults.Stale != nil {
+	if b.faults.Stale != nil && !b.caughtUp.Load() {
 		read(b.faults.Stale)
 	} else {
 		read(b.state)

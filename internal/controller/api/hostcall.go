@@ -1,0 +1,52 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/share"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+const (
+	// hostCallTimeout is under what the client allows for a call that reaches a host.
+	hostCallTimeout = 8 * time.Second
+	// callsPerHost is shared out on each controller, so one tenant has at most 16 calls there on one host.
+	callsPerHost = 32
+	// callCost covers the longest answer, a console's output, on its way here.
+	callCost = 256 << 10
+)
+
+// callHost carries a call to a VM's driver.
+func (s *Server) callHost(ctx context.Context, v *state.VM, call vm.Call) (vm.Answer, error) {
+	c := callerOf(ctx)
+	c.endTurn()
+	if err := c.charge(callCost); err != nil {
+		return vm.Answer{}, err
+	}
+	found, _ := s.hostCalls.LoadOrStore(v.Host, share.NewBudget(callsPerHost))
+	slots := found.(*share.Budget)
+	if !slots.Take(c.payer, 1) {
+		return vm.Answer{}, overloaded()
+	}
+	defer slots.Return(c.payer, 1)
+	// The host goes on with a call whose client has left, so its slot stays taken.
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		deadline = time.Now().Add(hostCallTimeout)
+	}
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	defer cancel()
+	call.VM = v.ID
+	answer, err := s.backend.CallHost(ctx, v.Host, call)
+	if errors.Is(err, vm.ErrNotRunning) || errors.Is(err, vm.ErrUnsupported) {
+		return answer, fail(client.CodeConflict, "", "%s: %v", v.Name, err)
+	}
+	if err != nil {
+		return answer, fail(client.CodeHostUnreachable, "", "the host of VM %s could not serve the request: %v", v.Name, err)
+	}
+	return answer, nil
+}

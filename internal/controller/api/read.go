@@ -1,0 +1,93 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/api/share"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+// Work that takes a core, and memory that is not yet charged for, is done in turns. None waits for others while it has one.
+const (
+	readTurns, fileTurns = 4, 2
+	// turnPatience is under the client's AttemptTimeout, so that a busy controller is not taken for dead.
+	turnPatience = 1500 * time.Millisecond
+)
+
+func (c *caller) endTurn() {
+	if c.leave != nil {
+		c.leave()
+		c.leave = nil
+	}
+}
+
+// inTurn does work in a turn. A GET keeps the turn until its answer is encoded and charged for.
+func (c *caller) inTurn(ctx context.Context, turns *share.Turns, work func() error) error {
+	c.endTurn()
+	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	if c.leave = turns.Take(ctx, c.payer); c.leave == nil {
+		return overloaded()
+	}
+	if c.request.Method != http.MethodGet {
+		defer c.endTurn()
+	}
+	return work()
+}
+
+// readFresh is a linearizable read on nobody's behalf.
+func (s *Server) readFresh(ctx context.Context, f func(*state.State)) error {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if s.backend.Read(ctx, f) != nil {
+		return noQuorum()
+	}
+	return nil
+}
+
+// read runs f, which must be cheap, on a linearizable view, if the caller's token holds in that view.
+func (s *Server) read(ctx context.Context, f func(*state.State) error) (outcome error) {
+	c := callerOf(ctx)
+	c.endTurn()
+	err := s.readFresh(ctx, func(st *state.State) {
+		if st.Authenticate(c.hash, state.TimeOf(c.began)) == nil {
+			outcome = unknownToken()
+		} else {
+			outcome = f(st)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return outcome
+}
+
+// readInTurn is read for an f that may be dear. The state only moves on, so its view is as fresh.
+func (s *Server) readInTurn(ctx context.Context, f func(*state.State) error) error {
+	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil {
+		return err
+	}
+	return callerOf(ctx).inTurn(ctx, s.reads, func() (err error) {
+		s.backend.Peek(func(st *state.State) { err = f(st) })
+		return err
+	})
+}
+
+// view answers with what f finds in a linearizable read. The tenant in the path, if any, exists.
+func view[T any](ctx context.Context, s *Server, f func(*state.State, *caller) (T, error)) (*reply[T], error) {
+	c, out := callerOf(ctx), &reply[T]{}
+	return out, s.readInTurn(ctx, func(st *state.State) (err error) {
+		if _, ok := st.Tenant(c.tenant); c.tenant != 0 && !ok {
+			return missing("tenant", c.tenant.String())
+		}
+		out.Body, err = f(st, c)
+		return err
+	})
+}
+
+// labour runs work on a whole policy file. That can take a core for a second.
+func (s *Server) labour(ctx context.Context, work func() error) error {
+	return callerOf(ctx).inTurn(ctx, s.files, work)
+}

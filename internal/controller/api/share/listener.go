@@ -1,0 +1,110 @@
+package share
+
+import (
+	"container/list"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// Listen bounds a listener's open connections to most, or to a quarter of the process's descriptors if that
+// is less. Each further one closes the oldest of whichever tenant, or unknown address, has the most.
+func Listen(l net.Listener, most int) net.Listener {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
+		most = int(min(uint64(most), files.Cur/4))
+	}
+	return &listener{Listener: l, most: most, held: map[Holder]*list.List{}}
+}
+
+type listener struct {
+	net.Listener
+	most int
+
+	mu   sync.Mutex
+	open int
+	held map[Holder]*list.List // of *Conn, oldest first
+}
+
+// Conn is what such a listener accepts.
+type Conn struct {
+	net.Conn
+	listener *listener
+	claimed  atomic.Bool
+	holder   Holder
+	place    *list.Element // nil once closed
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Conn: raw, listener: l}
+	l.mu.Lock()
+	surplus := l.surplus()
+	c.add(Stranger(raw.RemoteAddr().String()))
+	l.mu.Unlock()
+	if surplus != nil {
+		_ = surplus.Close()
+	}
+	return c, nil
+}
+
+// surplus returns the connection that must make room for another, if any. Strangers lose a tie.
+func (l *listener) surplus() (c *Conn) {
+	if l.open < l.most {
+		return nil
+	}
+	most := 0
+	for holder, conns := range l.held {
+		if n := conns.Len(); n > most || n == most && holder.Tenant == strangers {
+			most, c = n, conns.Front().Value.(*Conn)
+		}
+	}
+	return c
+}
+
+// Claim counts the connection as a tenant's. The first claim stands.
+func (c *Conn) Claim(who Holder) {
+	if c.claimed.Load() || c.claimed.Swap(true) {
+		return
+	}
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	if c.remove() {
+		c.add(Holder{Tenant: who.Tenant})
+	}
+}
+
+// Close makes room for another.
+func (c *Conn) Close() error {
+	c.listener.mu.Lock()
+	c.remove()
+	c.listener.mu.Unlock()
+	return c.Conn.Close()
+}
+
+func (c *Conn) add(who Holder) {
+	l := c.listener
+	if l.held[who] == nil {
+		l.held[who] = list.New()
+	}
+	c.holder, c.place = who, l.held[who].PushBack(c)
+	l.open++
+}
+
+func (c *Conn) remove() bool {
+	if c.place == nil {
+		return false
+	}
+	l := c.listener
+	conns := l.held[c.holder]
+	if conns.Remove(c.place); conns.Len() == 0 {
+		delete(l.held, c.holder)
+	}
+	c.place = nil
+	l.open--
+	return true
+}
