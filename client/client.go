@@ -1,6 +1,6 @@
 // Package client is the Go client of Palisade's API, and defines the API's JSON types.
 //
-// A Client spreads calls over the controllers, leaves out those that fail, and
+// A Client spreads calls over the controllers, leaves out those that fail or are slow, and
 // retries. Every write carries an idempotency key, so a retry never applies
 // twice. A write returns once it is enforced on every host, unless NoWait is
 // given.
@@ -35,8 +35,8 @@ type Config struct {
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// HTTPClient, if set, is used as it is, and TLS and Dial are not.
 	HTTPClient *http.Client
-	// AttemptTimeout is how long a silent controller is given before the next is
-	// tried. The default, 2.5 s, is just over the longest that a working one is silent.
+	// AttemptTimeout is how long a silent controller is given before the next is tried, if
+	// none is known to be better. The default, 2.5 s, is just over the longest that a working one is silent.
 	AttemptTimeout time.Duration
 	// RetryFor is how long a call goes on without any controller serving it. Default 15 s.
 	RetryFor time.Duration
@@ -55,23 +55,15 @@ type Client struct {
 
 // pool is what clients with different tokens share.
 type pool struct {
-	began     time.Time
-	http      *http.Client
-	endpoints []*endpoint
-	turn      atomic.Uint64
+	began      time.Time
+	http       *http.Client
+	endpoints  []*endpoint
+	turn       atomic.Uint64
+	comparing  atomic.Bool
+	comparedAt atomic.Int64 // as a time.Duration since began
 	// version is the VersionHeader of a recent answer.
 	version atomic.Pointer[[]string]
 }
-
-type endpoint struct {
-	base string
-	// shunnedUntil is 0 while the endpoint works, or else the time (Unix ns) of its next trial.
-	shunnedUntil atomic.Int64
-	answeredAt   atomic.Int64 // as a time.Duration since the pool began
-}
-
-// shunFor is the gap between trials of an endpoint that has failed.
-const shunFor = 2 * time.Second
 
 // New returns a client. It makes no connection yet.
 func New(cfg Config) (*Client, error) {
@@ -98,7 +90,9 @@ func New(cfg Config) (*Client, error) {
 		if u.Port() == "" {
 			u.Host = net.JoinHostPort(u.Hostname(), strconv.Itoa(DefaultPort))
 		}
-		p.endpoints = append(p.endpoints, &endpoint{base: u.String()})
+		e := &endpoint{base: u.String()}
+		e.dropCalls()
+		p.endpoints = append(p.endpoints, e)
 	}
 	if p.http == nil {
 		p.http = &http.Client{Transport: newTransport(cfg)}
@@ -144,39 +138,3 @@ func (c *Client) WithRetryFor(d time.Duration) *Client {
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
-
-// pick takes the working endpoints in turn, from the first. One that has failed is asked every shunFor
-// whether it is ready, in the background, so a dead controller delays no further caller.
-func (c *Client) pick(now time.Time, failed *endpoint) *endpoint {
-	n := uint64(len(c.endpoints))
-	turn := c.turn.Add(1) - 1
-	for i := range n {
-		e := c.endpoints[(turn+i)%n]
-		until := e.shunnedUntil.Load()
-		if until == 0 {
-			return e
-		}
-		if now.UnixNano() >= until && e.shunnedUntil.CompareAndSwap(until, now.Add(shunFor).UnixNano()) {
-			go c.try(e)
-		}
-	}
-	if c.endpoints[turn%n] == failed {
-		turn++
-	}
-	return c.endpoints[turn%n]
-}
-
-func (c *Client) try(e *endpoint) {
-	ctx, cancel := context.WithTimeout(context.Background(), c.cfg.AttemptTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.base+"/readyz", nil)
-	if err != nil {
-		return
-	}
-	if response, err := c.http.Do(request); err == nil {
-		if response.StatusCode < http.StatusMultipleChoices {
-			e.shunnedUntil.Store(0)
-		}
-		response.Body.Close()
-	}
-}

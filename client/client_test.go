@@ -20,16 +20,22 @@ import (
 
 // controllers plays a handler for each endpoint, with no network, so that tests can run on a fake clock.
 type controllers struct {
+	test     context.Context
 	handlers map[string]http.HandlerFunc
 	mu       sync.Mutex
-	requests []*http.Request
+	requests []*http.Request // but for those that only ask whether it is ready
 }
 
 func (c *controllers) RoundTrip(r *http.Request) (*http.Response, error) {
 	c.mu.Lock()
-	c.requests = append(c.requests, r)
+	if r.URL.Path != "/readyz" {
+		c.requests = append(c.requests, r)
+	}
 	c.mu.Unlock()
-	w := httptest.NewRecorder()
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(c.test, cancel)()
+	w, r := httptest.NewRecorder(), r.WithContext(ctx)
 	c.handlers[r.Host](w, r)
 	if err := r.Context().Err(); err != nil {
 		return nil, err
@@ -38,7 +44,7 @@ func (c *controllers) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func connect(t *testing.T, cfg client.Config, handlers ...http.HandlerFunc) (*client.TenantClient, *controllers) {
-	played := &controllers{handlers: map[string]http.HandlerFunc{}}
+	played := &controllers{test: t.Context(), handlers: map[string]http.HandlerFunc{}}
 	for i, h := range handlers {
 		cfg.Endpoints = append(cfg.Endpoints, fmt.Sprintf("c%d.test:7443", i))
 		played.handlers[cfg.Endpoints[i]] = h
@@ -61,9 +67,14 @@ func answering(status int, body any) http.HandlerFunc {
 
 // inTurn answers with each handler once, and then always with the last.
 func inTurn(handlers ...http.HandlerFunc) http.HandlerFunc {
+	var mu sync.Mutex
 	return func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
 		h := handlers[0]
-		handlers = handlers[min(1, len(handlers)-1):]
+		if r.URL.Path != "/readyz" {
+			handlers = handlers[min(1, len(handlers)-1):]
+		}
+		mu.Unlock()
 		h(w, r)
 	}
 }
@@ -89,7 +100,7 @@ func TestCallsBeginAtTheFirstEndpoint(t *testing.T) {
 func TestAWriteFailsOverUnderOneKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, played := connect(t, client.Config{}, paused, noQuorum, enforced)
-		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 3 {
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 2 { // it finds out about the second meanwhile
 			t.Fatalf("%v, after %d requests", err, len(played.requests))
 		}
 		for _, r := range played.requests {
@@ -104,8 +115,8 @@ func TestAWriteFailsOverUnderOneKey(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if time.Since(began) > 0 || len(played.requests) != 103 {
-			t.Errorf("later calls took %v and %d requests", time.Since(began), len(played.requests)-3)
+		if time.Since(began) > 0 || len(played.requests) != 102 {
+			t.Errorf("later calls took %v and %d requests", time.Since(began), len(played.requests)-2)
 		}
 	})
 }
@@ -143,6 +154,50 @@ func TestASilentControllerDelaysOnlyTheFirstCaller(t *testing.T) {
 			t.Errorf("%d calls were delayed", delayed)
 		}
 	})
+}
+
+func late(delay *atomic.Int64) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-time.After(time.Duration(delay.Load())):
+		case <-r.Context().Done():
+		}
+		enforced(w, r)
+	}
+}
+
+func TestASlowControllerIsLeftOutUntilItRecovers(t *testing.T) {
+	for _, by := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			var usual, delay atomic.Int64
+			usual.Store(int64(5 * time.Millisecond))
+			tenant, played := connect(t, client.Config{}, late(&usual), late(&delay), late(&usual))
+			share := func(length time.Duration) (percent int) {
+				var all sync.WaitGroup
+				played.requests = nil
+				for range length / (5 * time.Millisecond) {
+					all.Go(func() {
+						began := time.Now()
+						if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || time.Since(began) > 1100*time.Millisecond {
+							t.Errorf("slower by %v: %v after %v", by, err, time.Since(began))
+						}
+					})
+					time.Sleep(5 * time.Millisecond)
+				}
+				all.Wait()
+				sent := len(played.requests)
+				return 100 - 100*len(slices.DeleteFunc(played.requests, func(r *http.Request) bool { return r.Host == "c1.test:7443" }))/sent
+			}
+			delay.Store(int64(by))
+			share(1500 * time.Millisecond)
+			during := share(10 * time.Second)
+			delay.Store(usual.Load())
+			share(3 * time.Second)
+			if after := share(time.Second); during > 0 || after < 30 {
+				t.Errorf("slower by %v, it had %d%% of the calls, and then %d%%", by, during, after)
+			}
+		})
+	}
 }
 
 // To send the write again would add to the load of a busy cluster, and leave it in doubt.
@@ -298,7 +353,7 @@ func TestAWaitStaysWithTheControllerThatAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		timedOut := answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: &client.Change{Version: 7, Stage: client.Committed}})
 		tenant, played := connect(t, client.Config{}, inTurn(timedOut, timedOut, enforced), paused, paused)
-		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 3 {
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 2 { // it finds out about the second meanwhile
 			t.Errorf("%v, after %d requests", err, len(played.requests))
 		}
 	})
@@ -347,7 +402,7 @@ func TestAnEndpointWithNoPortMeansTheDefault(t *testing.T) {
 	for endpoint, want := range map[string]string{
 		"c.test": "c.test:7443", "https://c.test/": "c.test:7443", "[::1]": "[::1]:7443", "c.test:443": "c.test:443",
 	} {
-		played := &controllers{handlers: map[string]http.HandlerFunc{want: answering(http.StatusOK, client.Tenant{})}}
+		played := &controllers{test: t.Context(), handlers: map[string]http.HandlerFunc{want: answering(http.StatusOK, client.Tenant{})}}
 		c, err := client.New(client.Config{Endpoints: []string{endpoint}, HTTPClient: &http.Client{Transport: played}})
 		if err == nil {
 			_, err = c.Tenant(client.Self).Get(t.Context())

@@ -15,7 +15,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 )
 
@@ -63,20 +62,20 @@ func (c *Client) do(ctx context.Context, r call) error {
 	if r.thread == nil {
 		r.thread = new(thread)
 	}
-	var failed *endpoint
+	var justFailed *endpoint
 	refusals := 0
 	inDoubt, patient := false, !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
 	giveUp := now.Add(c.cfg.RetryFor)
 	for attempt := 0; ; attempt++ {
 		to := r.thread.at
-		if to == nil || attempt > 0 {
-			to = c.pick(now, failed)
+		if to == nil || attempt > 0 || to.standing.Load() != working {
+			to = c.pick(justFailed)
 		}
 		r.thread.at = to
-		err := c.attempt(ctx, to, &r, body)
+		err := c.attempt(ctx, to, &r, body, attempt == 0)
 		if err == nil || err.Code != CodeUnavailable {
-			to.shunnedUntil.Store(0)
+			to.standing.CompareAndSwap(failed, working)
 		}
 		if err == nil {
 			return nil
@@ -88,8 +87,8 @@ func (c *Client) do(ctx context.Context, r call) error {
 		switch {
 		case err.Code == CodeUnavailable:
 			inDoubt = inDoubt || write && !neverSent(err.cause)
-			if failed = to; ctx.Err() == nil {
-				to.shunnedUntil.Store(now.Add(shunFor).UnixNano())
+			if justFailed = to; ctx.Err() == nil {
+				to.standing.Store(failed)
 			}
 			if rounds := (attempt + 1) / len(c.endpoints); rounds > 0 {
 				pause = jitter(20 * time.Millisecond << min(rounds, 4))
@@ -134,19 +133,17 @@ func (c *Client) stayAway(ctx context.Context, pause time.Duration, after *Error
 	return sleep(ctx, pause)
 }
 
-func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte) *Error {
+func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte, first bool) *Error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience := c.cfg.AttemptTimeout + r.slow
-	var silent atomic.Bool
-	watchdog := c.watch(to, patience, func() { silent.Store(true); cancel() })
+	began, watchdog := time.Now(), c.watch(to, c.cfg.AttemptTimeout+r.slow, first, cancel)
 	defer watchdog.stop()
 	unreachable := func(err error) *Error {
 		if u, ok := errors.AsType[*url.Error](err); ok {
 			err = u.Err
 		}
-		if silent.Load() {
-			err = fmt.Errorf("no answer in %v", patience)
+		if watchdog.stop() {
+			err = fmt.Errorf("no answer in %v", time.Since(began).Round(suspectAfter))
 		}
 		return &Error{Code: CodeUnavailable, Message: fmt.Sprintf("cannot reach %s: %v", to.base, err), cause: err}
 	}

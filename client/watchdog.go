@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"io"
 	"sync"
 	"time"
@@ -12,34 +13,82 @@ const reprieves = 2
 // watchdog ends an attempt whose controller has fallen silent. One that answers other calls is only
 // busy, and sending it, or its peers, the same request again would make it busier.
 type watchdog struct {
+	client   *Client
+	to       *endpoint
 	patience time.Duration
+	first    bool // the call's first attempt
+	end      func()
 
-	mu    sync.Mutex
-	timer *time.Timer // nil once stopped
+	mu       sync.Mutex
+	timer    *time.Timer // nil once stopped
+	deadline time.Time
+	gap      time.Duration // until the next comparison
+	spared   int
+	silent   bool
+	unfollow func() bool // set while the endpoint may drop the attempt
 }
 
-func (c *Client) watch(to *endpoint, patience time.Duration, silent func()) *watchdog {
-	w, spared := &watchdog{patience: patience}, 0
+func (c *Client) watch(to *endpoint, patience time.Duration, first bool, end func()) *watchdog {
+	w := &watchdog{client: c, to: to, patience: patience, first: first, end: end, gap: suspectAfter, deadline: time.Now().Add(patience)}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.timer = time.AfterFunc(patience, func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		left := time.Duration(to.answeredAt.Load()) + c.cfg.AttemptTimeout - time.Since(c.began)
-		if spared++; w.timer != nil && left > 0 && spared <= reprieves {
-			w.timer.Reset(left)
-		} else {
-			silent()
-		}
-	})
+	w.timer = time.AfterFunc(min(suspectAfter, patience), w.wake)
 	return w
 }
 
-func (w *watchdog) stop() {
+func (w *watchdog) wake() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.timer.Stop()
-	w.timer = nil
+	if w.timer == nil {
+		return
+	}
+	c, left := w.client, time.Until(w.deadline)
+	if left > 0 {
+		// Only a first attempt is dropped early, so that one which is slow to upload still gets through.
+		if w.first {
+			w.first, w.unfollow = false, context.AfterFunc(w.to.calls.Load().ctx, w.fire)
+		}
+		c.compareEvery(suspectAfter)
+		w.gap *= 2
+		left = min(left, w.gap)
+	} else if w.spared++; w.spared <= reprieves {
+		left = time.Duration(w.to.answeredAt.Load()) + c.cfg.AttemptTimeout - time.Since(c.began)
+	}
+	if left > 0 {
+		w.timer.Reset(left)
+	} else {
+		w.silent = true
+		w.end()
+	}
+}
+
+func (w *watchdog) fire() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.silent = true
+	w.end()
+}
+
+// heard notes that some of the answer has come.
+func (w *watchdog) heard() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.deadline, w.first = time.Now().Add(w.patience), false
+	if w.unfollow != nil {
+		w.unfollow()
+	}
+}
+
+// stop reports whether the watchdog ended the attempt.
+func (w *watchdog) stop() (silent bool) {
+	w.heard()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.timer != nil {
+		w.timer.Stop()
+		w.timer = nil
+	}
+	return w.silent
 }
 
 // watchedReader puts the watchdog back whenever bytes arrive.
@@ -49,9 +98,6 @@ type watchedReader struct {
 }
 
 func (r watchedReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	if err == nil {
-		r.watchdog.timer.Reset(r.watchdog.patience)
-	}
-	return n, err
+	r.watchdog.heard()
+	return r.Reader.Read(p)
 }

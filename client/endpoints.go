@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// suspectAfter is how long a call takes before the client compares the controllers. It may only be
+	// waiting for hosts, so the call itself is no evidence. It is also the least gap between comparisons.
+	suspectAfter = 100 * time.Millisecond
+	// leftBehind is how long a controller may say nothing after another was found ready, before it loses its calls.
+	leftBehind = 3 * suspectAfter
+	// recheckEvery is the gap between comparisons while a controller is left out.
+	recheckEvery = 2 * time.Second
+)
+
+// standing orders endpoints, best first.
+type standing = int32
+
+const (
+	working standing = iota
+	slow
+	failed
+)
+
+type endpoint struct {
+	base       string
+	standing   atomic.Int32
+	answeredAt atomic.Int64 // as a time.Duration since the pool began
+	// lateBefore says that it was late in the last comparison. Once is no reason to leave it out.
+	lateBefore bool
+	// calls ends when the endpoint is found silent, and is then replaced.
+	calls atomic.Pointer[cancellable]
+}
+
+type cancellable struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (e *endpoint) dropCalls() {
+	ctx, cancel := context.WithCancel(context.Background())
+	if old := e.calls.Swap(&cancellable{ctx, cancel}); old != nil {
+		old.cancel()
+	}
+}
+
+// pick takes the best endpoints in turn, from the first, and the one that just failed last of all.
+func (c *Client) pick(justFailed *endpoint) *endpoint {
+	best, choices := failed, make([]*endpoint, 0, 8)
+	for _, e := range c.endpoints {
+		s := e.standing.Load()
+		if s != working {
+			c.compareEvery(recheckEvery)
+		}
+		switch {
+		case e == justFailed && len(c.endpoints) > 1:
+		case s < best:
+			best, choices = s, append(choices[:0], e)
+		case s == best:
+			choices = append(choices, e)
+		}
+	}
+	return choices[(c.turn.Add(1)-1)%uint64(len(choices))]
+}
+
+// compareEvery starts a comparison in the background, unless one ended within gap or is under way.
+func (c *Client) compareEvery(gap time.Duration) {
+	if len(c.endpoints) > 1 && time.Since(c.began)-time.Duration(c.comparedAt.Load()) >= gap && c.comparing.CompareAndSwap(false, true) {
+		go func() {
+			c.compare()
+			c.comparedAt.Store(int64(time.Since(c.began)))
+			c.comparing.Store(false)
+		}()
+	}
+}
+
+// compare asks every controller whether it is ready, which takes it a linearizable read, and ranks them by the quickest.
+func (c *Client) compare() {
+	ctx, cancel := context.WithTimeout(context.Background(), c.cfg.AttemptTimeout)
+	defer cancel()
+	type answer struct {
+		from  *endpoint
+		ready bool
+	}
+	began, answers, silent := time.Now(), make(chan answer, len(c.endpoints)), map[*endpoint]bool{}
+	for _, e := range c.endpoints {
+		silent[e] = true
+		go func() { answers <- answer{e, c.ready(ctx, e)} }()
+	}
+	var timely time.Duration
+	for enough := (<-chan time.Time)(nil); len(silent) > 0; {
+		select {
+		case a := <-answers:
+			delete(silent, a.from)
+			took := time.Since(began)
+			if a.ready && enough == nil {
+				timely = took + min(2*took, suspectAfter) + suspectAfter/2
+				enough = time.After(timely - took + leftBehind)
+			}
+			a.from.rank(a.ready, took > timely)
+		case <-enough:
+			for e := range silent {
+				if e.rank(true, true); time.Duration(e.answeredAt.Load()) < began.Add(timely).Sub(c.began) {
+					e.standing.Store(failed)
+					e.dropCalls()
+				}
+			}
+			return
+		}
+	}
+}
+
+func (e *endpoint) rank(ready, late bool) {
+	switch {
+	case !ready:
+		e.standing.Store(failed)
+	case !late:
+		e.standing.Store(working)
+	case e.lateBefore:
+		e.standing.Store(slow)
+	}
+	e.lateBefore = late
+}
+
+func (c *Client) ready(ctx context.Context, e *endpoint) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.base+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode < http.StatusMultipleChoices
+}
