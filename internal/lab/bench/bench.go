@@ -71,7 +71,8 @@ type run struct {
 	hosts    []fleet.Identity // by index
 	pools    []record.Prefix
 
-	start record.Time // of the first phase
+	joined time.Duration // how long the hosts took to get their first leases
+	start  record.Time   // of the first phase
 
 	// mu guards all below, and the world from the first phase on.
 	mu       sync.Mutex
@@ -130,7 +131,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	}
 	report := &Report{
 		Workload: r.spec.Name, Seed: r.spec.Seed, Hosts: r.spec.Fleet.Hosts, VMs: r.spec.Tenants.VMs,
-		Filter: r.filterName(), LoadS: round(time.Since(loadBegan).Seconds()),
+		Filter: r.filterName(), LoadS: round(time.Since(loadBegan).Seconds()), JoinS: round(r.joined.Seconds()),
 	}
 	rec := &record.Record{Pools: r.pools, Changes: r.firstLoad(), Timing: record.Promised(r.spec.Fleet.Hosts)}
 	rec.Timing.RoundTrip = workload.Seconds(r.spec.Fleet.RTTMs / 1000)

@@ -154,7 +154,7 @@ func (r *run) watchParts(ctx context.Context) {
 	var before []fleet.Status
 	for since := fleet.Now(); sleep(ctx, every); {
 		asked := fleet.Now()
-		now, err := callAll[fleet.Status](ctx, slices.Concat(r.kept(), r.workers), "Status", func(int) any { return fleet.None{} })
+		now, err := statuses(ctx, slices.Concat(r.kept(), r.workers))
 		if err != nil {
 			r.fail(err)
 			return
@@ -203,6 +203,7 @@ func (r *run) startHosts(ctx context.Context) error {
 		r.hosts = append(r.hosts, enrolled[r.workerOf(h)][hostNumber(h)])
 	}
 	r.say("%d controllers are up, and %d hosts in %d processes are enrolled", len(r.keepers), len(r.hosts), len(r.workers))
+	defer func(began time.Time) { r.joined = time.Since(began) }(time.Now())
 	if err := tell(ctx, r.workers, "Impose", r.conditions()); err != nil {
 		return err
 	}
@@ -213,7 +214,11 @@ func (r *run) startHosts(ctx context.Context) error {
 func (r *run) awaitHosts(ctx context.Context, vms int) error {
 	var best fleet.Status
 	for advanced := time.Now(); time.Since(advanced) < patience; sleep(ctx, 100*time.Millisecond) {
-		s, err := status(ctx, r.workers)
+		all, err := statuses(ctx, r.workers)
+		var s fleet.Status
+		for _, worker := range all {
+			s.Leased, s.VMs = s.Leased+worker.Leased, s.VMs+worker.VMs
+		}
 		if err != nil || s.Leased == len(r.hosts) && s.VMs >= vms {
 			return err
 		}

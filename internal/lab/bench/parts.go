@@ -184,17 +184,8 @@ func tell(ctx context.Context, parts []*fleet.Remote, method string, args any) e
 	return err
 }
 
-// status sums up some parts. MaxRSS is that of the largest.
-func status(ctx context.Context, parts []*fleet.Remote) (sum fleet.Status, err error) {
-	all, err := callAll[fleet.Status](ctx, parts, "Status", func(int) any { return fleet.None{} })
-	for _, s := range all {
-		sum.CPU += s.CPU
-		sum.MaxRSS = max(sum.MaxRSS, s.MaxRSS)
-		sum.Leased += s.Leased
-		sum.VMs += s.VMs
-		sum.Updates += s.Updates
-	}
-	return sum, err
+func statuses(ctx context.Context, parts []*fleet.Remote) ([]fleet.Status, error) {
+	return callAll[fleet.Status](ctx, parts, "Status", func(int) any { return fleet.None{} })
 }
 
 // forEach calls do for 0 to n-1, so many at a time, until one fails.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
 
@@ -42,12 +43,7 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 	for _, job := range []func(context.Context) error{
 		func(ctx context.Context) error { r.sendChanges(ctx, answering, &flying); return nil },
 		r.sendProbes, r.sendReads, r.injectFaults, r.profile, r.showProgress,
-		func(ctx context.Context) error {
-			r.until(ctx, r.spec.Length())
-			after, err := r.usage(ctx)
-			report.setUsage(before, after, fleet.Now().Sub(r.start))
-			return err
-		},
+		func(ctx context.Context) error { return r.followUsage(ctx, before, report) },
 	} {
 		jobs.Go(func() {
 			if err := job(ctx); err != nil {
@@ -74,14 +70,30 @@ func (r *run) awaitRecovery(ctx context.Context) {
 
 // usages are those of the controllers, the workers and the driver.
 type usages struct {
-	controllers, workers, driver fleet.Usage
-	updates                      int64
+	at                           record.Time
+	controllers, workers, driver []fleet.Status
 }
 
 func (r *run) usage(ctx context.Context) (usages, error) {
-	controllers, err1 := status(ctx, r.kept())
-	workers, err2 := status(ctx, r.workers)
-	return usages{controllers.Usage, workers.Usage, fleet.OwnUsage(), workers.Updates}, errors.Join(err1, err2)
+	controllers, err1 := statuses(ctx, r.kept())
+	workers, err2 := statuses(ctx, r.workers)
+	return usages{fleet.Now(), controllers, workers, []fleet.Status{{Usage: fleet.OwnUsage()}}}, errors.Join(err1, err2)
+}
+
+// followUsage takes a reading at the end of each phase.
+func (r *run) followUsage(ctx context.Context, first usages, report *Report) error {
+	last, at := first, time.Duration(0)
+	for _, p := range r.spec.Phases {
+		at += workload.Seconds(p.Seconds)
+		r.until(ctx, at)
+		now, err := r.usage(ctx)
+		if err != nil {
+			return err
+		}
+		report.Phases, last = append(report.Phases, PhaseReport{Controllers: resources(last.controllers, now.controllers, now.at.Sub(last.at))}), now
+	}
+	report.setUsage(first, last)
+	return nil
 }
 
 func (r *run) showProgress(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -20,6 +21,8 @@ type Report struct {
 	VMs      int     `json:"vms"`
 	Filter   string  `json:"filter"`
 	LoadS    float64 `json:"load_s"`
+	// JoinS is the part of it from the start of all agents at once until each host held a lease.
+	JoinS float64 `json:"join_s"`
 	// ColdStartS is set only if it was asked for.
 	ColdStartS float64 `json:"cold_start_s,omitempty"`
 	Load
@@ -36,9 +39,13 @@ type Report struct {
 	Controllers Resources `json:"controllers"`
 	Workers     Resources `json:"workers"`
 	Driver      Resources `json:"driver"`
+	// PerHost is the workers' use, shared out over their hosts.
+	PerHost PerHost `json:"per_host"`
 
-	Phases []Load        `json:"phases"`
+	Phases []PhaseReport `json:"phases"`
 	Faults []FaultReport `json:"faults"`
+	// BeforeFaults covers the changes that were due before the first fault, if there is one.
+	BeforeFaults *Load `json:"before_faults,omitempty"`
 
 	Check *check.Result `json:"check"`
 	// Passed means that every promise held, in a run that could have shown otherwise.
@@ -74,6 +81,8 @@ type Classes struct {
 	SmallTenants Times `json:"small_tenants"`
 	VMCreate     Times `json:"vm_create"`
 	Bystanders   Times `json:"bystanders"`
+	// OtherControllers are changes during a controller's fault whose client never turned to that controller.
+	OtherControllers Times `json:"other_controllers"`
 }
 
 // Times are percentiles in milliseconds.
@@ -113,6 +122,20 @@ func round(x float64) float64 { return math.Round(x*100) / 100 }
 type Resources struct {
 	Cores    float64 `json:"cores"`
 	MaxRSSMB int64   `json:"max_rss_mb"`
+	// BusiestCores is the mean cores of the one that used most.
+	BusiestCores float64 `json:"busiest_cores"`
+}
+
+// PerHost is the mean of what a packed host uses, its share of the bench's own records included.
+type PerHost struct {
+	Millicores float64 `json:"millicores"`
+	RSSMB      float64 `json:"rss_mb"`
+}
+
+// PhaseReport covers the changes that were due in one phase. The controllers' memory is their most by its end.
+type PhaseReport struct {
+	Load
+	Controllers Resources `json:"controllers"`
 }
 
 // FaultReport covers the changes that were due while one fault lasted.
@@ -120,6 +143,8 @@ type FaultReport struct {
 	Kind    workload.FaultKind `json:"kind"`
 	Targets string             `json:"targets"`
 	Load
+	// After3S leaves out the first seconds, in which work is still moving off the faulty node.
+	After3S    Load   `json:"after_3s"`
 	RecoveredS Figure `json:"recovered_s"`
 }
 
@@ -165,7 +190,7 @@ func (r *run) loadOf(outcomes []outcome, keep func(*outcome) bool) (l Load) {
 }
 
 func (r *run) classesOf(outcomes []*outcome, took func(*outcome) time.Duration) Classes {
-	var all, revocations, grants, large, small, creates, bystanders []time.Duration
+	var all, revocations, grants, large, small, creates, bystanders, others []time.Duration
 	for _, o := range outcomes {
 		if all = append(all, took(o)); o.tenant == workload.None {
 			continue
@@ -181,8 +206,9 @@ func (r *run) classesOf(outcomes []*outcome, took func(*outcome) time.Duration) 
 		count(&small, r.world.Tenants[o.tenant].Size <= smallTenant)
 		count(&creates, o.kind == workload.VMCreate)
 		count(&bystanders, r.isBystander(o))
+		count(&others, o.detour == 0 && slices.ContainsFunc(r.faults, func(f injected) bool { return len(f.controllers) > 0 && f.lasts(o.due) }))
 	}
-	return Classes{timesOf(all), timesOf(revocations), timesOf(grants), timesOf(large), timesOf(small), timesOf(creates), timesOf(bystanders)}
+	return Classes{timesOf(all), timesOf(revocations), timesOf(grants), timesOf(large), timesOf(small), timesOf(creates), timesOf(bystanders), timesOf(others)}
 }
 
 func (f *injected) lasts(at record.Time) bool { return f.beginning <= at && at < f.undone }
@@ -209,24 +235,43 @@ func (r *run) summarise(report *Report, outcomes []outcome, leases [][]fleet.Lea
 	}
 	report.Load, report.NotEnforced = r.loadOf(outcomes, func(*outcome) bool { return true }), r.log.errors
 	for i := range r.spec.Phases {
-		report.Phases = append(report.Phases, r.loadOf(outcomes, func(o *outcome) bool { return int(o.phase) == i }))
+		report.Phases[i].Load = r.loadOf(outcomes, func(o *outcome) bool { return int(o.phase) == i })
+	}
+	if len(r.faults) > 0 {
+		// A change that is due just before a fault is held up by it too.
+		first := slices.MinFunc(r.faults, func(a, b injected) int { return cmp.Compare(a.beginning, b.beginning) }).beginning.Add(-time.Second)
+		report.BeforeFaults = new(r.loadOf(outcomes, func(o *outcome) bool { return o.due < first }))
 	}
 	report.Faults = []FaultReport{}
 	for i := range r.faults {
 		f := &r.faults[i]
 		report.Faults = append(report.Faults, FaultReport{
 			Kind: f.Kind, Targets: f.describeTargets(), RecoveredS: figure(r.recovery(f, leases), time.Second),
-			Load: r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) }),
+			Load:    r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) }),
+			After3S: r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) && o.due >= f.beginning.Add(3*time.Second) }),
 		})
 	}
 }
 
-func (r *Report) setUsage(before, after usages, over time.Duration) {
-	resources := func(before, after fleet.Usage) Resources {
-		return Resources{round(float64(after.CPU-before.CPU) / float64(over)), after.MaxRSS >> 20}
+// resources compares two readings of the same processes.
+func resources(before, after []fleet.Status, over time.Duration) (r Resources) {
+	for i, s := range after {
+		cores := float64(s.CPU-before[i].CPU) / float64(over)
+		r.Cores, r.BusiestCores, r.MaxRSSMB = r.Cores+cores, max(r.BusiestCores, round(cores)), max(r.MaxRSSMB, s.MaxRSS>>20)
 	}
-	r.UpdatesPerS = int(float64(after.updates-before.updates) / over.Seconds())
-	r.Controllers, r.Workers, r.Driver = resources(before.controllers, after.controllers), resources(before.workers, after.workers), resources(before.driver, after.driver)
+	r.Cores = round(r.Cores)
+	return r
+}
+
+func (r *Report) setUsage(before, after usages) {
+	over := after.at.Sub(before.at)
+	r.Controllers, r.Workers, r.Driver = resources(before.controllers, after.controllers, over), resources(before.workers, after.workers, over), resources(before.driver, after.driver, over)
+	var updates, memory int64
+	for i, s := range after.workers {
+		updates, memory = updates+s.Updates-before.workers[i].Updates, memory+s.MaxRSS
+	}
+	r.UpdatesPerS = int(float64(updates) / over.Seconds())
+	r.PerHost = PerHost{round(1000 * r.Workers.Cores / float64(r.Hosts)), round(float64(memory) / (1 << 20) / float64(r.Hosts))}
 }
 
 func (r *Report) judge(result *check.Result) {

@@ -42,8 +42,15 @@ func (r *Report) WriteSummary(w io.Writer) {
 		row(fmt.Sprint("phase ", i), r.Phases[i].EnforcedMs.All)
 		row("  small tenants", r.Phases[i].EnforcedMs.SmallTenants)
 	}
+	if r.BeforeFaults != nil {
+		row("before any fault", r.BeforeFaults.EnforcedMs.All)
+		row("  small tenants", r.BeforeFaults.EnforcedMs.SmallTenants)
+	}
 	for i, f := range r.Faults {
 		row(fmt.Sprint("during fault ", i), f.EnforcedMs.All)
+		row("  after 3 s", f.After3S.EnforcedMs.All)
+		row("  bystanders", f.EnforcedMs.Bystanders)
+		row("  by other controllers", f.EnforcedMs.OtherControllers)
 	}
 	if r.RefusedMs != nil {
 		row("accepted changes", r.AcceptedMs.All)
@@ -62,6 +69,8 @@ func (r *Report) WriteSummary(w io.Writer) {
 	fmt.Fprintf(w, "hosts received %d updates a second\n", r.UpdatesPerS)
 	fmt.Fprintf(w, "cores (and MB of the largest process): controllers %.2f (%d), workers %.2f (%d), driver %.2f (%d)\n",
 		r.Controllers.Cores, r.Controllers.MaxRSSMB, r.Workers.Cores, r.Workers.MaxRSSMB, r.Driver.Cores, r.Driver.MaxRSSMB)
+	fmt.Fprintf(w, "each host: %.2f millicores and %.2f MB; the busiest worker: %.2f cores; all hosts joined in %.1f s\n",
+		r.PerHost.Millicores, r.PerHost.RSSMB, r.Workers.BusiestCores, r.JoinS)
 	WriteJudgement(w, r.Check)
 }
 
@@ -73,6 +82,9 @@ func WriteJudgement(w io.Writer, r *check.Result) {
 		p.WronglyAllowed, p.WronglyDenied, p.DeniedAtFaultyHosts, p.LostInTransit)
 	fmt.Fprintf(w, "%d addresses reused across tenants, %d healthy leases lost; %d reads, %d tenants and %d digests compared\n",
 		r.AddressesReusedAcrossTenants, r.HealthyLeasesLost, r.ReadsChecked, r.TenantsCompared, r.DigestsCompared)
+	if r.SlowUnderStrain > 0 {
+		fmt.Fprintf(w, "%d changes and packets were slow while a machine could not keep time, and were held only to the bounded wait\n", r.SlowUnderStrain)
+	}
 	if r.BlindSpot > 0 {
 		fmt.Fprintf(w, "the machines' clocks could hide a violation of up to %v\n", r.BlindSpot)
 	}

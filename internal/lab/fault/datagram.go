@@ -2,6 +2,7 @@ package fault
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -16,6 +17,8 @@ import (
 // its path at the host, either way. One between two hosts meets it at the sender. Scrambles are the receiver's.
 type Passage struct {
 	lost bool
+	// loss is the chance of each of its packets to be lost.
+	loss float64
 	// Each copy is held for delay, and then for up to scramble.
 	delay, scramble time.Duration
 }
@@ -55,7 +58,7 @@ func (b *Board) Inbound(host record.Host, from netip.AddrPort) Passage {
 
 func (c *Conditions) passage(a, b Condition) Passage {
 	blocked, delay := c.between(a, b)
-	return Passage{lost: blocked || a.Cut || b.Cut || c.PacketLoss > 0 && rand.Float64() < c.PacketLoss, delay: delay}
+	return Passage{lost: blocked || a.Cut || b.Cut, loss: c.PacketLoss, delay: delay}
 }
 
 func (c *Conditions) controllerPassage(host, controller Condition) Passage {
@@ -67,10 +70,15 @@ func (c *Conditions) controllerPassage(host, controller Condition) Passage {
 // Direct reports whether the datagram goes on at once, and once. A caller that then passes it on by itself needs no closure.
 func (p Passage) Direct() bool { return p == Passage{} }
 
-// Lost reports whether the datagram never arrives.
-func (p Passage) Lost() bool { return p.lost }
+// packetRoom is how much of a datagram one packet of an ordinary network carries.
+const packetRoom = 1472
 
-// Carry calls deliver for each copy that arrives: before it returns if the passage is direct, and otherwise
+// Loses draws whether a datagram of some size never arrives. One lost fragment loses all of it.
+func (p Passage) Loses(size int) bool {
+	return p.lost || p.loss > 0 && rand.Float64() >= math.Pow(1-p.loss, float64(1+max(size-1, 0)/packetRoom))
+}
+
+// Carry calls deliver for each copy that arrives: before it returns if nothing delays it, and otherwise
 // from a timer's goroutine with a copy of the bytes.
 func (p Passage) Carry(datagram []byte, deliver func([]byte)) {
 	hold := func() {
@@ -78,8 +86,8 @@ func (p Passage) Carry(datagram []byte, deliver func([]byte)) {
 		time.AfterFunc(p.delay+rand.N(p.scramble+1), func() { deliver(held) })
 	}
 	switch {
-	case p.lost:
-	case p.Direct():
+	case p.Loses(len(datagram)):
+	case p.delay == 0 && p.scramble == 0:
 		deliver(datagram)
 	case p.scramble > 0 && rand.Float64() < doubledShare:
 		hold()

@@ -49,7 +49,7 @@ func TestEachFaultReachesDatagrams(t *testing.T) {
 		"controller isolated":    {onController(Condition{Island: 1}), [5]Passage{lost, lost}},
 		"controller slow":        {onController(Condition{Delay: d}), [5]Passage{late, late}},
 		"controller scrambled":   {onController(Condition{Scramble: d}), [5]Passage{1: mixed}},
-		"loss":                   {Conditions{PacketLoss: 1}, [5]Passage{lost, lost, lost, lost}},
+		"loss":                   {Conditions{PacketLoss: 1}, [5]Passage{{loss: 1}, {loss: 1}, {loss: 1}, {loss: 1}}},
 	} {
 		b := boardWith(c.Conditions)
 		got := [5]Passage{b.Outbound(1, controllerAddr), b.Inbound(1, controllerAddr), b.Outbound(1, hostAddrs[2]), b.Outbound(2, hostAddrs[1]), b.Inbound(1, hostAddrs[2])}
@@ -78,6 +78,18 @@ func TestAScrambleReordersAndDoubles(t *testing.T) {
 			t.Errorf("got %v", got)
 		}
 	})
+}
+
+func TestALargeDatagramIsLostWithAnyOfItsFragments(t *testing.T) {
+	for size, want := range map[int]int{packetRoom: 90_000, 3*packetRoom + 1: 65_610} {
+		arrived, datagram := 0, make([]byte, size)
+		for range 100_000 {
+			Passage{loss: 0.1}.Carry(datagram, func([]byte) { arrived++ })
+		}
+		if arrived < want-2000 || arrived > want+2000 {
+			t.Errorf("%d bytes: %d arrived, want about %d", size, arrived, want)
+		}
+	}
 }
 
 func TestNoFaultAllocatesNothing(t *testing.T) {

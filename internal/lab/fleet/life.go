@@ -174,7 +174,7 @@ func (s witnessSocket) ReadFrom(p []byte) (int, net.Addr, error) {
 		if s.agent.step() != nil {
 			return 0, nil, net.ErrClosed
 		}
-		if err != nil || !s.Board.Inbound(s.Host, from.(*net.UDPAddr).AddrPort()).Lost() {
+		if err != nil || !s.Board.Inbound(s.Host, from.(*net.UDPAddr).AddrPort()).Loses(n) {
 			return n, from, err
 		}
 	}

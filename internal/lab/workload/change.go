@@ -67,11 +67,10 @@ func NewGenerator(w *World) *Generator {
 	for i := range largest {
 		largest[i] = TenantIx(i)
 	}
-	random := slices.Clone(largest)
-	g.rng.Shuffle(len(random), func(i, j int) { random[i], random[j] = random[j], random[i] })
 	slices.SortStableFunc(largest, func(a, b TenantIx) int { return cmp.Compare(w.Tenants[b].Size, w.Tenants[a].Size) })
 	for _, p := range w.Spec.Phases {
-		mix := p.Mix.weights()
+		mix, random := p.Mix.weights(), slices.Clone(largest)
+		g.rng.Shuffle(len(random), func(i, j int) { random[i], random[j] = random[j], random[i] })
 		g.phases = append(g.phases, phaseDraws{
 			mix:    newWeighted(len(mix), func(i int) float64 { return mix[i] }),
 			rank:   newWeighted(len(largest), func(i int) float64 { return math.Pow(float64(i+1), -p.TenantZipf) }),
