@@ -353,7 +353,7 @@ func TestAWaitStaysWithTheControllerThatAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		timedOut := answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: &client.Change{Version: 7, Stage: client.Committed}})
 		tenant, played := connect(t, client.Config{}, inTurn(timedOut, timedOut, enforced), paused, paused)
-		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 2 { // it finds out about the second meanwhile
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 3 {
 			t.Errorf("%v, after %d requests", err, len(played.requests))
 		}
 	})
