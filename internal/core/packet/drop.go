@@ -33,7 +33,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	Spoofed:       {"spoofed", "the source address is not the sender's"},
 	Unbound:       {"unbound", policy.Unbound.String()},
 	NotRunning:    {"not_running", "the VM is not running on its host"},
-	Reserved:      {"reserved", policy.Reserved.String()},
+	Reserved:      {"reserved", "no rule reaches a host, a controller, the tunnel's port or an address that is not unicast"},
 	BadFragment:   {"bad_fragment", "fragments overlap or contradict each other"},
 	NoEgressRule:  {"no_egress_rule", policy.NoEgressRule.String()},
 	NoIngressRule: {"no_ingress_rule", policy.NoIngressRule.String()},
@@ -54,6 +54,9 @@ func Denial(v policy.Verdict) Reason {
 		policy.Allow:         0,
 		policy.Unbound:       Unbound,
 		policy.Reserved:      Reserved,
+		policy.NotUnicast:    Reserved,
+		policy.TunnelPort:    Reserved,
+		policy.ICMPError:     NoFlow,
 		policy.NoEgressRule:  NoEgressRule,
 		policy.NoIngressRule: NoIngressRule,
 	}[v]

@@ -71,17 +71,17 @@ func resum(b []byte) []byte {
 
 // The kernel filter reads and writes the same bytes.
 func TestTunnelFormat(t *testing.T) {
-	tunnel := Tunnel{Tenant: 0xa1b2c3, From: 0x1122334455, To: 0x66778899aa, Role: Role{Reply: true, Sure: true}}
+	tunnel := Tunnel{Tenant: 0xa1b2c3, From: 0x1122334455, To: 0x66778899aa, Reply: true}
 	b := tunnel.Append(nil, []byte{0xff})
-	if got, want := hex.EncodeToString(b), "08000000a1b2c300"+"0266778899aa"+"0e1122334455"+"0800ff"; got != want {
+	if got, want := hex.EncodeToString(b), "08000000a1b2c300"+"0266778899aa"+"621122334455"+"0800ff"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	if got, inner, err := ParseTunnel(b); got != tunnel || len(inner) != 1 || err != nil {
 		t.Errorf("got %+v, %x, %v", got, inner, err)
 	}
-	b[14] |= flagByAddress
-	if got, _, _ := ParseTunnel(b); got.Role != (Role{Reply: true}) {
-		t.Errorf("a role that was tracked by address is read as %+v", got.Role)
+	b[14] = MarkInitiator
+	if got, _, err := ParseTunnel(b); got.Reply || err != nil {
+		t.Errorf("an initiator's packet is read as %+v, %v", got, err)
 	}
 }
 

@@ -27,11 +27,10 @@ const (
 
 // ICMP types.
 const (
-	EchoReply        = 0
-	Unreachable      = 3
-	EchoRequest      = 8
-	TimeExceeded     = 11
-	ParameterProblem = 12
+	EchoReply    = 0
+	Unreachable  = 3
+	EchoRequest  = 8
+	TimeExceeded = 11
 )
 
 // MaxLen is the length of the longest IPv4 datagram.
@@ -114,6 +113,9 @@ func Parse(b []byte) (Packet, error) {
 		if n == 0 || p.More && n%8 != 0 || ipLen+p.Offset+n > MaxLen {
 			return Packet{}, ErrMalformed
 		}
+		if p.Offset == 0 && !showsFlow(p.Proto, p.Payload) {
+			return Packet{}, ErrMalformed
+		}
 		return p, nil
 	}
 	n, ok := transportLen(p.Proto, p.Payload)
@@ -131,10 +133,13 @@ func Parse(b []byte) (Packet, error) {
 // IsFragment reports whether p is only a part of a datagram.
 func (p *Packet) IsFragment() bool { return p.More || p.Offset != 0 }
 
+// IsICMPError reports whether the packet is about another packet.
+func (h *Header) IsICMPError() bool { return h.Proto == ICMP && policy.IsICMPError(h.Type) }
+
 // Quoted returns the header of the packet that an ICMP error is about. It
 // reports false for any other packet.
 func (p *Packet) Quoted() (Header, bool) {
-	if p.Proto != ICMP || p.Type != Unreachable && p.Type != TimeExceeded && p.Type != ParameterProblem {
+	if !p.IsICMPError() {
 		return Header{}, false
 	}
 	b := p.Payload
@@ -171,6 +176,12 @@ func transportLen(proto uint8, b []byte) (n int, ok bool) {
 	default:
 		return 0, true
 	}
+}
+
+// showsFlow reports whether a first fragment, of at least 8 bytes, can be judged without the rest.
+func showsFlow(proto uint8, b []byte) bool {
+	_, whole := transportLen(proto, b)
+	return (whole || proto != TCP) && (proto != ICMP || !policy.IsICMPError(b[0]))
 }
 
 // readTransport reads no further than quoteLen.

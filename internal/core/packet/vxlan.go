@@ -13,13 +13,6 @@ const TunnelLen = 8 + 14
 const (
 	vxlanHasVNI = 0x08000000
 	etherIPv4   = 0x0800
-
-	// Flags in the first byte of the inner source MAC address.
-	flagReply = 0x04
-	flagSure  = 0x08
-	// flagByAddress comes from the kernel filter. Its record of a flow outlives
-	// the peer, so it cannot be sure that the address has the same owner.
-	flagByAddress = 0x10
 )
 
 // The marks, one of which is the first byte of the inner source MAC address. Any other is
@@ -34,27 +27,16 @@ const (
 type Tunnel struct {
 	Tenant   id.Tenant
 	From, To id.VM
-	Role
-}
-
-// Role is what the sender's host says of the packet's place in its flow.
-type Role struct {
-	// Reply says that the packet goes from the responder to the initiator.
+	// Reply says that the sender's host has the record of the packet's flow, and has judged it.
 	Reply bool
-	// Sure says that the sender's host saw the flow between these very VMs
-	// open. Without it, Reply is a guess that the receiver's record overrules.
-	Sure bool
 }
 
 // Append appends the header and the packet that it carries to dst.
 func (t Tunnel) Append(dst, inner []byte) []byte {
 	dst = be.AppendUint32(be.AppendUint32(dst, vxlanHasVNI), uint32(t.Tenant)<<8)
 	to, from := t.To.MAC(), t.From.MAC()
-	if t.Reply {
-		from[0] |= flagReply
-	}
-	if t.Sure {
-		from[0] |= flagSure
+	if from[0] = MarkInitiator; t.Reply {
+		from[0] = MarkReply
 	}
 	dst = append(append(dst, to[:]...), from[:]...)
 	return append(be.AppendUint16(dst, etherIPv4), inner...)
@@ -62,7 +44,7 @@ func (t Tunnel) Append(dst, inner []byte) []byte {
 
 // ParseTunnel splits a datagram into its header and the packet that it carries.
 func ParseTunnel(b []byte) (Tunnel, []byte, error) {
-	if len(b) < TunnelLen || be.Uint32(b) != vxlanHasVNI {
+	if len(b) < TunnelLen || be.Uint32(b) != vxlanHasVNI || b[14] != MarkInitiator && b[14] != MarkReply {
 		return Tunnel{}, nil, ErrMalformed
 	}
 	if be.Uint16(b[20:]) != etherIPv4 {
@@ -72,6 +54,6 @@ func ParseTunnel(b []byte) (Tunnel, []byte, error) {
 		Tenant: id.Tenant(be.Uint32(b[4:]) >> 8),
 		To:     id.VMFromMAC([6]byte(b[8:])),
 		From:   id.VMFromMAC([6]byte(b[14:])),
-		Role:   Role{Reply: b[14]&flagReply != 0, Sure: b[14]&(flagSure|flagByAddress) == flagSure},
+		Reply:  b[14] == MarkReply,
 	}, b[TunnelLen:], nil
 }

@@ -21,14 +21,14 @@ type Route struct {
 // Fleet is what every host knows of the network, whatever its tenants.
 type Fleet struct {
 	Network
-	tunnels   map[id.Host]Endpoint
-	hostAddrs map[Addr]int32 // how many hosts have each address
+	tunnels flat[id.Host, Endpoint]
+	// hostAddrs and hostPorts count the tunnels that have each address, and each port.
+	hostAddrs, hostPorts tally
 }
 
 // Tunnel returns where to send packets for a host's VMs.
 func (f *Fleet) Tunnel(h id.Host) (Endpoint, bool) {
-	e, ok := f.tunnels[h]
-	return e, ok
+	return f.tunnels.lookup(h)
 }
 
 // InPool reports whether the address is one that VMs are given.
@@ -38,21 +38,65 @@ func (f *Fleet) InPool(a Addr) bool {
 
 // Reserved reports whether the address is a host's or a controller's, which no VM may reach.
 func (f *Fleet) Reserved(a Addr) bool {
-	return f.hostAddrs[a] > 0 || slices.Contains(f.Controllers, a)
+	return f.hostAddrs.get(uint32(a)) > 0 || slices.Contains(f.Controllers, a)
 }
 
-func (f *Fleet) route(r Route) {
-	if f.tunnels == nil {
-		f.tunnels, f.hostAddrs = map[id.Host]Endpoint{}, map[Addr]int32{}
+// NotUnicastBlocks are "this network", loopback, link-local, and everything from multicast to broadcast.
+var NotUnicastBlocks = [...]Prefix{{0, 8}, {127 << 24, 8}, {169<<24 | 254<<16, 16}, {224 << 24, 3}}
+
+// Bars says what keeps every VM from this port of an address that is not a VM of its own tenant. It gives Allow if nothing does.
+//
+// A packet for the outside leaves from its host's address, and hosts have more addresses than their tunnels'.
+// So on a tunnel's port, anywhere, it could pass for a host's own.
+func (f *Fleet) Bars(a Addr, proto Proto, port uint16) Verdict {
+	switch {
+	case f.InPool(a):
+		return Unbound
+	case f.Reserved(a):
+		return Reserved
+	case slices.ContainsFunc(NotUnicastBlocks[:], func(p Prefix) bool { return p.Contains(a) }):
+		return NotUnicast
+	case proto == UDP && f.hostPorts.get(uint32(port)) > 0:
+		return TunnelPort
 	}
-	if old, ok := f.tunnels[r.Host]; ok {
-		delete(f.tunnels, r.Host)
-		if f.hostAddrs[old.Addr]--; f.hostAddrs[old.Addr] == 0 {
-			delete(f.hostAddrs, old.Addr)
-		}
+	return Allow
+}
+
+// Judge denies the flows that no rule can allow, and gives Allow for the rest.
+func (f *Fleet) Judge(flow Flow) Verdict {
+	switch {
+	case flow.Proto == ICMP && IsICMPError(uint8(flow.Port>>8)):
+		return ICMPError
+	case flow.From.VM == 0:
+		return f.Bars(flow.From.Addr, AnyProto, 0)
+	case flow.To.VM == 0:
+		return f.Bars(flow.To.Addr, flow.Proto, flow.Port)
+	}
+	return Allow
+}
+
+// Route adds, changes or removes a host.
+func (f *Fleet) Route(r Route) {
+	count := func(e Endpoint, by int32) {
+		f.hostAddrs.add(uint32(e.Addr), by)
+		f.hostPorts.add(uint32(e.Port), by)
+	}
+	if old, ok := f.tunnels.lookup(r.Host); ok {
+		f.tunnels.remove(r.Host)
+		count(old, -1)
 	}
 	if r.Tunnel != (Endpoint{}) {
-		f.tunnels[r.Host] = r.Tunnel
-		f.hostAddrs[r.Tunnel.Addr]++
+		f.tunnels.set(r.Host, r.Tunnel)
+		count(r.Tunnel, 1)
+	}
+}
+
+type tally struct{ flat[uint32, int32] }
+
+func (t *tally) add(key uint32, by int32) {
+	if n := t.get(key) + by; n == 0 {
+		t.remove(key)
+	} else {
+		t.set(key, n)
 	}
 }

@@ -36,6 +36,9 @@ const (
 // ICMPPort is what stands for a port in ICMP rules and flows.
 func ICMPPort(typ, code uint8) uint16 { return uint16(typ)<<8 | uint16(code) }
 
+// IsICMPError reports whether the type is destination unreachable, time exceeded or parameter problem.
+func IsICMPError(typ uint8) bool { return typ == 3 || typ == 11 || typ == 12 }
+
 // Rule allows flows. Equal rules are the same rule.
 type Rule struct {
 	Direction Direction `cbor:"1,keyasint"`

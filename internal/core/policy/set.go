@@ -80,7 +80,7 @@ func (s *Set) Apply(u *Update) error {
 		s.Fleet.Network = *u.Network
 	}
 	for _, r := range u.Routes {
-		s.Fleet.route(r)
+		s.Fleet.Route(r)
 	}
 	w, _ := warmers.Get().(*warmer)
 	for _, e := range u.Edits {
@@ -117,14 +117,8 @@ func (s *Set) Judge(tenant id.Tenant, f Flow) Verdict {
 	if t == nil {
 		return UnknownTenant
 	}
-	for _, end := range [...]End{f.From, f.To} {
-		switch {
-		case end.VM != 0:
-		case s.Fleet.InPool(end.Addr):
-			return Unbound
-		case s.Fleet.Reserved(end.Addr):
-			return Reserved
-		}
+	if v := s.Fleet.Judge(f); v != Allow {
+		return v
 	}
 	return t.Judge(f)
 }

@@ -28,6 +28,9 @@ const (
 	Reserved
 	NoEgressRule
 	NoIngressRule
+	NotUnicast
+	TunnelPort
+	ICMPError
 )
 
 func (v Verdict) String() string {
@@ -38,6 +41,9 @@ func (v Verdict) String() string {
 		Reserved:      "the address belongs to a host or a controller",
 		NoEgressRule:  "no egress rule of the initiator matches",
 		NoIngressRule: "no ingress rule of the responder matches",
+		NotUnicast:    "multicast, broadcast, link-local and loopback addresses are not carried",
+		TunnelPort:    "the tunnel between hosts uses that UDP port, so it is closed at every outside address",
+		ICMPError:     "an ICMP error passes with the flow that it quotes, and by no rule",
 	}[v]
 }
 

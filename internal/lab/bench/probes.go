@@ -50,7 +50,7 @@ func (r *run) nextOrder() (o fleet.Order, ok bool) {
 	case workload.Open:
 		o.Role, o.TCPFlags = record.Opens, packet.SYN
 	case workload.Accept:
-		o.Role, o.TCPFlags = record.Replies, packet.SYN|packet.ACK
+		o.Role, o.TCPFlags = record.Accepts, packet.SYN|packet.ACK
 	case workload.Back:
 		o.Role, o.TCPFlags = record.Replies, packet.ACK
 	case workload.Forward:

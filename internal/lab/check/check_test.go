@@ -250,24 +250,6 @@ func TestCleanReuse(t *testing.T) {
 func TestNoNeedlessDrop(t *testing.T) {
 	wide := allow(80)
 	wide.Rule.High = 90
-	reversible := func(s *script) {
-		s.Changes[0].Edits = append(s.Changes[0].Edits,
-			record.Edit{Op: record.AddRule, Group: gb, Rule: allEgress.Rule}, record.Edit{Op: record.AddRule, Group: ga})
-	}
-	wildReply := func(s *script, v record.Verdict, droppedAt int) {
-		s.fault(record.Clock, 2, 0, 9).Rate = 0.5
-		s.reply(1, 2, v)
-		s.packet(droppedAt, droppedAt+1, 80, drop)
-	}
-	earlyReply := func(s *script, v record.Verdict, rebooted ...record.Host) {
-		reversible(s)
-		s.packet(1, 2, 80, pass)
-		for _, h := range rebooted {
-			s.fault("reboot", h, 3, 4)
-		}
-		s.reply(5, 6, v)
-		s.packet(7, 8, 80, dropFar)
-	}
 	run(t, []story{
 		{"in a swap", NoNeedlessDrop, "", func(s *script) { s.change(10, 20, revoke(80), wide); s.packet(15, 16, 80, drop) }},
 		{"between a revocation and a regrant", "", "", func(s *script) {
@@ -287,14 +269,6 @@ func TestNoNeedlessDrop(t *testing.T) {
 			s.Fates = append(s.Fates, record.Fate{Tag: p.Tag, At: ms(3), Host: 1, Verdict: drop})
 		}},
 		{"a reply after a reboot", "", "", func(s *script) { s.packet(1, 2, 80, pass); s.fault("reboot", 2, 3, 4); s.reply(5, 6, drop) }},
-		{"after a reply that a wild clock left unjudged", "", "", func(s *script) { reversible(s); wildReply(s, pass, 20_000) }},
-		{"unless it could open no flow", NoNeedlessDrop, "", func(s *script) { wildReply(s, pass, 20_000) }},
-		{"or was dropped at its source", NoNeedlessDrop, "", func(s *script) { reversible(s); wildReply(s, drop, 20_000) }},
-		{"or is long forgotten", NoNeedlessDrop, "", func(s *script) { reversible(s); wildReply(s, pass, 300_000) }},
-		{"after a reply that both hosts had to guess at", "", "", func(s *script) { earlyReply(s, pass, 1, 2) }},
-		{"unless it never arrived", NoNeedlessDrop, "", func(s *script) { earlyReply(s, dropFar, 1, 2) }},
-		{"or the initiator's host remembered", NoNeedlessDrop, "", func(s *script) { earlyReply(s, pass, 2) }},
-		{"or the responder's did", NoNeedlessDrop, "", func(s *script) { earlyReply(s, pass, 1) }},
 		{"at a faulty host", "", "", func(s *script) { s.fault("pause", 2, 0, 9); s.packet(1, 2, 80, dropFar) }},
 		{"a healthy host's lease", NoNeedlessDrop, "lost its lease", func(s *script) { s.Lapses = []record.Span{{Host: 1, From: ms(5), To: ms(6)}} }},
 		{"a faulty host's lease", "", "", func(s *script) {
@@ -339,8 +313,7 @@ func TestCounts(t *testing.T) {
 	s.packet(3, 4, 80, drop)
 	s.packet(6, 7, 80, drop)
 	s.packet(15, 16, 80, pass)
-	s.packet(4, 5, 80, pass)
-	s.Fates = s.Fates[:len(s.Fates)-1]
+	s.packet(4, 5, 80, record.Lost)
 	s.reuseB()
 	got := Run(&s.Record)
 	want := Probes{Sent: 7, Delivered: 3, MustDeny: 2, MustAllow: 3, WronglyAllowed: 1, WronglyDenied: 1, DeniedAtFaultyHosts: 1, LostInTransit: 1}

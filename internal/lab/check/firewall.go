@@ -18,8 +18,9 @@ import (
 // of their ends, the packets build that firewall in one pass, with no search.
 type firewall struct {
 	*tenant
-	forced []forcedStep // rising in both step and time
-	probes Probes
+	forced  []forcedStep // rising in both step and time
+	probes  Probes
+	refuted map[*record.Edit]step
 }
 
 // forcedStep says that the firewall had reached a step by the end of a flight.
@@ -31,7 +32,7 @@ type forcedStep struct {
 func (t *tenant) checkPackets() {
 	slices.SortFunc(t.flights, func(a, b flight) int { return cmp.Or(cmp.Compare(a.end, b.end), cmp.Compare(a.Tag, b.Tag)) })
 	connect(t.flights)
-	w := firewall{tenant: t}
+	w := firewall{tenant: t, refuted: t.refuted()}
 	for i := range t.flights {
 		w.judge(&t.flights[i])
 	}
@@ -55,16 +56,17 @@ func (w *firewall) judge(f *flight) {
 			w.probes.Delivered++
 		}
 	}
-	f.conn.age(f)
 	if to := f.receiver().vm; f.delivered() && to != 0 && w.owners[to] != w.tenant {
 		w.wronglyAllowed(TheWall, f, "the receiver is not a VM of the sender's tenant")
 		return
 	}
 	if w.hosts.wild.touch(f.Host, f.start, f.end) || f.fate != nil && w.hosts.wild.touch(f.fate.Host, f.start, f.end) {
-		w.noteReversal(f, 0) // that host may enforce any version
-		return
+		return // that host may enforce any version
 	}
 	w.checkReuse(f)
+	if f.Proto != record.TCP && f.next != nil {
+		defer func() { f.opened = w.opened(f) }()
+	}
 
 	oldest, forcer := w.position(f.start)
 	at := w.firstAllowing(f, oldest)
@@ -97,15 +99,13 @@ func (w *firewall) position(at record.Time) (step, *flight) {
 // firstAllowing returns the first step from the given one that could be in force
 // during the flight and lets the packet be delivered, or never.
 func (w *firewall) firstAllowing(f *flight, from step) step {
-	v := view{&w.history, w.rec.Pools, f.end, true}
+	v := w.view(f, true)
 	to, best := w.newest(f.end), never
-	// What the sender meant does not bind the filter: a packet may open a flow, or
-	// answer one if the other side has sent on the same ports.
-	answers := f.conn.firstSent[1-f.side()] <= f.end && (f.Proto != record.ICMP || f.Role == record.Replies)
 	try := func(receiver end) {
-		opening, answering := f.opening(receiver), f.answering(receiver)
-		if best = min(best, v.first(&opening, true, from, to)); answers && best > from {
-			best = min(best, v.first(&answering, true, from, to))
+		for _, flow := range [...]flow{f.opening(receiver), f.answering(receiver)} {
+			if best > from && w.mayBelong(f, &flow) {
+				best = min(best, v.first(&flow, true, from, to))
+			}
 		}
 	}
 	try(f.receiver())
@@ -130,7 +130,7 @@ func (w *firewall) explain(f *flight, oldest step, forcer *flight) {
 	// Allowing is not monotonic, but "some step from k on allows it" is.
 	closed := step(sort.Search(int(oldest), func(k int) bool { return w.firstAllowing(f, step(k)) == never }))
 	if closed == 0 {
-		w.wronglyAllowed(OneFirewall, f, "no version requested by then allows it")
+		w.wronglyAllowed(OneFirewall, f, "no version requested by then allows a flow that it can belong to")
 		return
 	}
 	s := &w.steps[closed]

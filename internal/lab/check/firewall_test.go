@@ -105,6 +105,7 @@ func BenchmarkKestrel(bench *testing.B) {
 			Tag: record.Tag(i), At: at, From: record.VM(from), To: record.VM(to), Host: record.Host(from),
 			Src: pool + record.Addr(from), Dst: pool + record.Addr(to), SrcPort: uint16(i), DstPort: uint16(rng.IntN(24)), Proto: record.UDP,
 		})
+		rec.Fates = append(rec.Fates, record.Fate{Tag: record.Tag(i), At: at, Verdict: record.Lost})
 	}
 	for bench.Loop() {
 		if got := Run(rec); !got.Held() || got.Probes.MustAllow == 0 || got.Probes.MustDeny == 0 {

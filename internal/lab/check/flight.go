@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -9,11 +10,13 @@ import (
 // flight is a packet and one end of it.
 type flight struct {
 	*record.Send
-	fate *record.Fate // nil if it was lost in transit
+	fate *record.Fate // nil if it vanished
 	// The true flight lies within [start, end], whatever the clocks' errors.
 	start, end record.Time
-	conn       *connection
-	previous   *flight // of the same connection, in the order of their ends
+	// These link the flights on the same ports, in the order of their ends.
+	first, previous, next *flight
+	// opened says whether a datagram made a record. It is maybe until the flight has been judged.
+	opened certainty
 	// duplicate marks a second delivery, which is judged but not counted.
 	duplicate bool
 }
@@ -43,8 +46,11 @@ func (f *flight) answering(receiver end) flow { return flow{receiver, f.sender()
 
 func (c *checker) describeFlight(f *flight) string {
 	text := fmt.Sprintf("%s %d (%v from VM %d at %v:%d on host %d to VM %d at %v:%d), sent at %s",
-		[...]string{"packet", "packet", "reply"}[f.Role], f.Tag, f.Proto,
+		[...]string{"packet", "packet", "reply", "SYN-ACK"}[f.Role], f.Tag, f.Proto,
 		f.From, f.Src, f.SrcPort, f.Host, f.receiver().vm, f.Dst, f.DstPort, c.when(f.At))
+	if f.fate == nil {
+		return text + " and vanished"
+	}
 	if f.delivered() {
 		return fmt.Sprintf("%s and delivered on host %d at %s", text, f.fate.Host, c.when(f.fate.At))
 	}
@@ -79,9 +85,12 @@ func (c *checker) splitPackets() {
 	}
 }
 
+// transit is how long a packet that vanished may have been on its way.
+const transit = time.Second
+
 func (c *checker) assign(f flight) {
 	margin := c.hosts.errors[f.Host]
-	f.start, f.end = f.At.Add(-margin), f.At.Add(margin)
+	f.start, f.end = f.At.Add(-margin), f.At.Add(margin+transit)
 	if f.fate != nil {
 		f.end = f.fate.At.Add(c.hosts.errors[f.fate.Host])
 	}
@@ -96,52 +105,5 @@ func (c *checker) assign(f flight) {
 		c.report(SoundRecord, t.id, f.At, "%s: the clocks differ by more than the record says", c.describeFlight(&f))
 	default:
 		t.flights = append(t.flights, f)
-	}
-}
-
-// connection is what the record shows of one pair of VMs and ports. It goes by
-// the VMs' identities, so the new owner of an address has none of the old one's.
-type connection struct {
-	// firstSent is when each side first sent on it.
-	firstSent [2]record.Time
-	// proof is the latest delivery which shows that both hosts tracked it.
-	proof   *flight
-	replied bool
-	// murky says that a host may have taken the responder for the initiator.
-	murky bool
-	// guessed says that the responder's host may have done so, with no record to go by.
-	guessed bool
-	last    *flight
-}
-
-type socket struct {
-	vm   record.VM
-	addr record.Addr
-	port uint16
-}
-
-// side tells the two ends of a connection apart.
-func (f *flight) side() int {
-	if f.Src < f.Dst || f.Src == f.Dst && f.SrcPort < f.DstPort {
-		return 0
-	}
-	return 1
-}
-
-func connect(flights []flight) {
-	type key struct {
-		ends  [2]socket
-		proto record.Proto
-	}
-	conns := map[key]*connection{}
-	for i := range flights {
-		f := &flights[i]
-		k, side := key{proto: f.Proto}, f.side()
-		k.ends[side], k.ends[1-side] = socket{f.From, f.Src, f.SrcPort}, socket{f.receiver().vm, f.Dst, f.DstPort}
-		if f.conn = conns[k]; f.conn == nil {
-			f.conn = &connection{firstSent: [2]record.Time{record.Forever, record.Forever}}
-			conns[k] = f.conn
-		}
-		f.conn.firstSent[side] = min(f.conn.firstSent[side], f.start)
 	}
 }

@@ -27,6 +27,11 @@ type view struct {
 	pools   []record.Prefix
 	now     record.Time
 	hopeful bool
+	refuted map[*record.Edit]step
+}
+
+func (w *firewall) view(f *flight, hopeful bool) view {
+	return view{&w.history, w.rec.Pools, f.end, hopeful, w.refuted}
 }
 
 func (v *view) vm(id record.VM, k step) (vmState, step) {
@@ -37,7 +42,7 @@ func (v *view) vm(id record.VM, k step) (vmState, step) {
 	state, next := l.at(k)
 	for _, d := range l.doubts {
 		switch op := d.edit.Op; {
-		case d.since > v.now:
+		case !v.doubts(d, k, &next):
 		case op == record.MoveVM && v.hopeful:
 			state.host = 0
 		case op == record.MoveVM:
@@ -58,7 +63,7 @@ func (v *view) rules(id record.Group, k step) ([]*record.Rule, step) {
 	}
 	rules, next := l.at(k)
 	for _, d := range l.doubts {
-		if d.since <= v.now && v.hopeful == (d.edit.Op == record.AddRule) {
+		if v.doubts(d, k, &next) && v.hopeful == (d.edit.Op == record.AddRule) {
 			rules = editRules(rules, d.edit)
 		}
 	}

@@ -76,7 +76,7 @@ func (b *boot) note(bytes []byte, fate record.Fate) {
 }
 
 func (b *boot) dropped(d userspace.Drop) {
-	fate := record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason)<<4 | uint8(d.Verdict)}
+	fate := record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason)}
 	if d.Inbound {
 		fate.Verdict = record.DroppedAtDestination
 	}

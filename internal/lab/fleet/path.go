@@ -49,5 +49,5 @@ func (u userspacePath) impose(*fault.Conditions) error      { return nil } // It
 func (u userspacePath) close([]port) error                  { return u.Close() }
 
 func (u userspacePath) plug(spec vm.Spec, deliver func([]byte)) (port, error) {
-	return u.Plug(spec.Tenant, spec.ID, spec.Addr, deliver), nil
+	return u.Plug(spec, deliver), nil
 }

@@ -1,10 +1,10 @@
-about: Only the first packet of a flow is judged.
+about: Only the first packet of a flow is judged at its responder's host.
 sim: One firewall
 cluster: One firewall
 edits:
-  - file: internal/host/filter/userspace/judge.go
+  - file: internal/core/flow/flow.go
     old: |
-      key flowKey, s state) refusal {
+      func (r *Room) judge(set *policy.Set, k key) policy.Verdict {
     new: |
-      key flowKey, s state) refusal {
-      if s.expires != 0 { return refusal{} }
+      func (r *Room) judge(set *policy.Set, k key) policy.Verdict {
+      if _, ok := r.records.others.peek(k); ok { return policy.Allow }

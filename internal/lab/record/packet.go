@@ -64,7 +64,8 @@ func (p Proto) String() string {
 // Tag identifies a packet. It is unique in the run and travels in the payload.
 type Tag uint64
 
-// Role is a packet's place in its flow, as its sender meant it.
+// Role is a packet's place in its flow, as its sender meant it. The checker reads from it only
+// what a filter can see: whether the packet is a SYN, a SYN-ACK or an echo request.
 type Role uint8
 
 const (
@@ -75,6 +76,8 @@ const (
 	Continues
 	// Replies is a packet from the responder.
 	Replies
+	// Accepts is the responder's SYN-ACK.
+	Accepts
 )
 
 // Send is a packet as its sender saw it. A flow is the two VMs, the protocol and
@@ -106,9 +109,11 @@ const (
 	// DroppedAtDestination means that it left the sender's host, and the filter
 	// of another host dropped it.
 	DroppedAtDestination
+	// Lost means that the network between two hosts owned up to losing it.
+	Lost
 )
 
-// Fate is the end of a packet's flight. A packet that was lost in transit has
+// Fate is the end of a packet's flight. A packet that vanished has
 // none, and one that the network doubled may have several.
 type Fate struct {
 	Tag Tag

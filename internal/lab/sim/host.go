@@ -83,7 +83,7 @@ func (m *machine) newFilter() {
 }
 
 func (m *machine) plug(g *guest) {
-	g.port = m.filter.Plug(g.Tenant, g.ID, g.Addr, func(b []byte) { m.arrived(g.ID, b) })
+	g.port = m.filter.Plug(g.Spec, func(b []byte) { m.arrived(g.ID, b) })
 }
 
 func (m *machine) leased() bool { return m.filter != nil && m.filter.LeaseLeft() > 0 }

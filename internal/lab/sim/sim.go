@@ -294,9 +294,7 @@ func (w *world) judge() Outcome {
 	rec := &w.rec
 	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}}
 	w.recordTiming(w.timing.MassSuspect)
-	for _, p := range w.sent {
-		rec.Sends = append(rec.Sends, p.Send)
-	}
+	w.recordSends()
 	for _, h := range w.hosts {
 		if h.excused != 0 {
 			rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: record.Host(h.id), From: h.excused, To: record.Forever})

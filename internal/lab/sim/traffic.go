@@ -23,6 +23,8 @@ type probe struct {
 	record.Send
 	at     *machine
 	tenant id.Tenant
+	// inTransit says that the network has it, and has handed it to no filter.
+	inTransit bool
 }
 
 type traffic struct {
@@ -57,8 +59,13 @@ func (w *world) probe() {
 	g := pick(s, m.guests...)
 	p := probe{at: m, tenant: g.Tenant, Send: record.Send{
 		From: record.VM(g.ID), Src: record.Addr(g.Addr), Dst: record.Addr(outside),
-		Proto: pick(s, record.TCP, record.UDP, record.UDP), SrcPort: uint16(1024 + len(w.sent)), DstPort: pick[uint16](s, lowPort, highPort),
+		Proto: pick(s, record.TCP, record.TCP, record.UDP, record.UDP, record.ICMP), SrcPort: uint16(tunnelPort + 1 + len(w.sent)), DstPort: pick[uint16](s, lowPort, highPort),
 	}}
+	if p.Proto == record.ICMP {
+		p.DstPort = packet.EchoRequest
+	} else if w.chance(0.3) {
+		p.SrcPort = pick[uint16](s, lowPort, highPort) // so that flows meet on the same ports, and may be allowed both ways
+	}
 	switch addr, vms := w.pool.Addr+policy.Addr(w.rng.IntN(1<<(32-w.pool.Bits))), w.vmsOf(g.Tenant); {
 	case w.chance(0.2): // to the outside
 	case w.chance(0.15):
@@ -81,21 +88,30 @@ func (w *world) emit(p probe) {
 	if i < 0 {
 		return
 	}
-	p.Tag, p.At, p.Host = record.Tag(len(w.sent)), w.now, record.Host(m.host.id)
+	p.Tag, p.At, p.Host, p.inTransit = record.Tag(len(w.sent)), w.now, record.Host(m.host.id), false
 	if p.From == 0 && !w.placed(p.To, m) {
 		return // the operator's network would not route it there
 	}
 	w.sent = append(w.sent, p)
-	h := packet.Header{Src: policy.Addr(p.Src), Dst: policy.Addr(p.Dst), Proto: uint8(p.Proto), SrcPort: p.SrcPort, DstPort: p.DstPort}
-	if p.Proto == record.TCP {
-		h.Flags = [...]uint8{record.Opens: packet.SYN, record.Continues: packet.ACK, record.Replies: packet.ACK}[p.Role]
-	}
-	b := packet.Probe{Header: h, Tag: uint64(p.Tag)}.Append(nil)
+	b := packet.Probe{Header: header(&p.Send), Tag: uint64(p.Tag)}.Append(nil)
 	if p.From == 0 {
 		m.filter.FromUplink(b)
 	} else {
 		m.guests[i].port.Send(b)
 	}
+}
+
+func header(p *record.Send) packet.Header {
+	h := packet.Header{Src: policy.Addr(p.Src), Dst: policy.Addr(p.Dst), Proto: uint8(p.Proto), SrcPort: p.SrcPort, DstPort: p.DstPort}
+	switch {
+	case p.Proto == record.TCP:
+		h.Flags = [...]uint8{record.Opens: packet.SYN, record.Accepts: packet.SYN | packet.ACK, record.Continues: packet.ACK, record.Replies: packet.ACK}[p.Role]
+	case p.Proto == record.ICMP && p.Role == record.Opens:
+		h.Type, h.EchoID = packet.EchoRequest, p.SrcPort
+	case p.Proto == record.ICMP:
+		h.Type, h.EchoID = packet.EchoReply, p.DstPort
+	}
+	return h
 }
 
 func (w *world) placed(vm record.VM, m *machine) bool {
@@ -110,24 +126,44 @@ func (m *machine) tunnel(to netip.AddrPort, datagram []byte) {
 	if w.chance(0.1) && !w.healing {
 		held = w.spread(time.Millisecond, 12*time.Second)
 	}
+	carried := func(inTransit bool) {
+		if p, ok := packet.ParseProbe(datagram[packet.TunnelLen:]); ok {
+			w.sent[p.Tag].inTransit = inTransit
+		}
+	}
+	carried(true)
 	w.net.datagram(m.node, peer.node, 0, func() {
 		w.after(held, func() {
 			if peer.filter != nil {
+				carried(false)
 				peer.filter.Receive(netip.AddrPortFrom(m.addr.IP(), tunnelPort), datagram)
 			}
 		})
 	})
 }
 
-func (m *machine) fate(b []byte, f record.Fate) probe {
-	parsed, _ := packet.ParseProbe(b)
+// recordSends ends the record of the traffic. What the network never handed over, it has lost.
+func (w *world) recordSends() {
+	for _, p := range w.sent {
+		if w.rec.Sends = append(w.rec.Sends, p.Send); p.inTransit {
+			w.rec.Fates = append(w.rec.Fates, record.Fate{Tag: p.Tag, At: p.At, Host: p.Host, Verdict: record.Lost})
+		}
+	}
+}
+
+// fate records what became of a probe. It reports false for a filter's own reset.
+func (m *machine) fate(b []byte, f record.Fate) (probe, bool) {
+	parsed, ok := packet.ParseProbe(b)
+	if !ok {
+		return probe{}, false
+	}
 	p := m.w.sent[parsed.Tag]
 	f.Tag, f.At, f.Host = p.Tag, m.now, record.Host(m.host.id)
 	if f.Verdict == record.DroppedAtSource && p.at != m {
 		f.Verdict = record.DroppedAtDestination
 	}
 	m.w.rec.Fates = append(m.w.rec.Fates, f)
-	return p
+	return p, true
 }
 
 func (m *machine) dropped(d userspace.Drop) {
@@ -137,7 +173,10 @@ func (m *machine) dropped(d userspace.Drop) {
 // arrived takes a delivery to a VM, or with zero to the outside, and often answers it.
 func (m *machine) arrived(vm id.VM, b []byte) {
 	w := m.w
-	p := m.fate(b, record.Fate{Verdict: record.Delivered, VM: record.VM(vm)})
+	p, ok := m.fate(b, record.Fate{Verdict: record.Delivered, VM: record.VM(vm)})
+	if !ok {
+		return
+	}
 	if m.now.Sub(p.At) > w.timing.Lease {
 		w.saw(HeldPacketDelivered)
 	}
@@ -151,16 +190,21 @@ func (m *machine) arrived(vm id.VM, b []byte) {
 	} else {
 		w.worked[w.rng.IntN(remembered)] = p
 	}
-	if w.chance(0.6) {
+	if w.chance(0.4) {
 		return
 	}
 	answer := probe{at: m, tenant: p.tenant, Send: record.Send{
 		From: record.VM(vm), To: p.From, Src: p.Dst, Dst: p.Src, SrcPort: p.DstPort, DstPort: p.SrcPort, Proto: p.Proto, Role: record.Replies,
 	}}
-	if p.Role == record.Replies {
-		if answer.Role = record.Opens; p.Proto == record.TCP {
-			answer.Role = record.Continues
+	switch {
+	case p.Proto != record.TCP:
+		if p.Role == record.Replies {
+			answer.Role = record.Opens
 		}
+	case w.chance(0.1): // a hostile VM
+		answer.Role = pick(w.schedule, record.Opens, record.Accepts, record.Continues)
+	default:
+		answer.Role = [...]record.Role{record.Opens: record.Accepts, record.Accepts: record.Continues, record.Continues: record.Replies, record.Replies: record.Continues}[p.Role]
 	}
 	w.after(w.spread(100*time.Microsecond, 2*time.Second), func() { w.emit(answer) })
 }

@@ -124,6 +124,8 @@ func (w *world) recordRescues(v id.Version) {
 // for long among the many; the design says that this choice always works.
 func (w *world) checkFloors() (violations []check.Violation) {
 	pinned := record.Record{Pools: w.rec.Pools, Sends: w.rec.Sends, Fates: w.rec.Fates, Faults: w.rec.Faults, Timing: record.Timing{Lease: w.timing.Lease}}
+	// Hosts hear of a revocation before its step, so these times cannot show that a packet was owed, or was a reply.
+	pinned.Unhealthy = []record.Span{{To: record.Forever}}
 	for i, c := range w.rec.Changes {
 		c.Outcome, c.Sent, c.Confirmed = record.Enforced, w.truth.floored[i], w.truth.floored[i]
 		pinned.Changes = append(pinned.Changes, c)

@@ -44,8 +44,8 @@ func (p *Prober) findVM(among []VMIx, fits func(VMIx) bool) (VMIx, bool) {
 	return None, false
 }
 
-// findEnd is findVM, but prefers the tenant's VMs on faulty hosts. Each end's
-// host judges the whole flow, so stale rules show only when both ends are there.
+// findEnd is findVM, but prefers the tenant's VMs on faulty hosts. A stale
+// rule shows at the responder's host, and a stale binding at either end's.
 func (p *Prober) findEnd(t TenantIx, among []VMIx, fits func(VMIx) bool) (VMIx, bool) {
 	if exposed := p.exposed[t]; len(exposed) > 0 && p.rng.IntN(4) > 0 {
 		if v, ok := p.findVM(exposed, fits); ok {

@@ -62,9 +62,8 @@ func repliesNeedTheirFlow(w *world) {
 
 func revocationCutsOpenFlows(w *world) {
 	w.pairs(func(a, b *guest) {
-		// The servers may open anything towards the clients, so a filter that took
-		// an answer for a new flow would let it through.
-		w.enforce(red, add(clients, allIngress), add(spare, allEgress))
+		// The servers may call the clients, so a filter that took a segment for a new flow would let it through.
+		w.enforce(red, add(clients, anyTCP), add(spare, allEgress))
 		bystander := from(0, ssh)
 		w.enforce(red, add(servers, bystander), a.in(clients, spare))
 		kept := w.open(a, b, ssh)
@@ -73,7 +72,7 @@ func revocationCutsOpenFlows(w *world) {
 			func() {
 				w.enforce(red, remove(servers, from(clients, https)), remove(servers, from(clients, dns)), remove(servers, from(clients, ping)))
 			},
-			func() { w.enforce(red, a.in(spare), add(spare, allIngress)) },
+			func() { w.enforce(red, a.in(spare), add(spare, anyTCP)) },
 		} {
 			w.allowServices()
 			flows := w.openAll(a, b)
@@ -93,19 +92,23 @@ func revocationCutsOpenFlows(w *world) {
 func responderJudgesTheWholeFlow(w *world) {
 	a, b := w.pair(w.h2)
 	w.enforce(red, add(servers, allIngress))
-	for _, c := range []struct {
-		informed *host
-		rule     policy.Op
-	}{{w.h2, add(clients, allEgress)}, {w.h2, add(servers, allIngress)}, {w.h1, add(clients, allEgress)}} {
+	for _, rule := range []policy.Op{add(clients, allEgress), add(servers, allIngress)} {
 		flows := w.openAll(a, b)
-		w.change(red, remove(c.rule.Group, c.rule.Rule))
-		w.push(c.informed)
+		w.change(red, remove(rule.Group, rule.Rule))
+		w.push(w.h2)
 		for _, f := range flows {
 			f.dropped()
 		}
 		w.refused(a, b, https)
-		w.enforce(red, c.rule)
+		w.enforce(red, rule)
 	}
+}
+
+// A change reaches late the hosts whose verdicts it cannot alter, so a grant must work without the initiator's.
+func theInitiatorsHostReadsNoRule(w *world) {
+	a, b := w.boot(red, w.h1), w.boot(red, w.h2, servers)
+	w.raiseFloor(w.change(red, a.in(clients), add(clients, allEgress), add(servers, allIngress)), w.h2)
+	w.openAll(a, b)
 }
 
 // The responder's host alone must also see an initiator leave the group that gave it its egress.
@@ -121,8 +124,6 @@ func responderSeesTheInitiatorsGroups(w *world) {
 	w.refused(a, b, https)
 }
 
-// An initiator's host that checks only egress tracks a flow that the responder's host then refuses.
-// If it took the next packet back for a reply, that would pass on two egress rules alone.
 func refusedFlowHasNoReplies(w *world) {
 	w.pairs(func(a, b *guest) {
 		for _, s := range services {
@@ -132,40 +133,6 @@ func refusedFlowHasNoReplies(w *world) {
 			f.dropped()
 		}
 	})
-}
-
-func flowSurvivesAWipe(w *world) {
-	a, b := w.pair(w.h2)
-	w.allowServices()
-	flows := w.openAll(a, b)
-	for _, h := range w.hosts() {
-		w.restart(h)
-		w.lease(h, longLease)
-		for _, f := range flows {
-			f.passes()
-		}
-	}
-}
-
-func floodSparesNeighbours(w *world) {
-	const flood = 80000
-	a, b := w.pair(w.h2)
-	w.allowServices()
-	flows := w.openAll(a, b)
-
-	w.enforce(blue, add(spare, allEgress), add(spare, allIngress))
-	noisy, sink := w.boot(blue, w.h1, spare), w.boot(blue, w.h2, spare)
-	var buf []byte
-	for i := range flood {
-		h := packet.Header{Src: noisy.Addr, Dst: sink.Addr, Proto: packet.UDP, SrcPort: uint16(1 + i%1000), DstPort: uint16(1 + i/1000)}
-		buf = h.Append(buf[:0], nil)
-		noisy.port.Send(buf)
-	}
-	w.net.Settle()
-	for _, f := range flows[:2] {
-		f.back.passes()
-	}
-	w.openAll(a, b)
 }
 
 // errorAbout sends, in the direction of h, a "port unreachable" that quotes a packet's headers.
@@ -204,6 +171,7 @@ func fragments(w *world) {
 		"reversed":                {[][2]int{{2400, size}, {1200, 2400}, {0, 1200}}, true},
 		"overlapping":             {[][2]int{{0, 1200}, {1192, 2400}, {2400, size}}, false},
 		"overlapping the headers": {[][2]int{{0, 600}, {0, 1200}, {1200, 2400}, {2400, size}}, false},
+		"overlapping, reversed":   {[][2]int{{2400, size}, {1192, 2400}, {0, 1200}}, false},
 		"incomplete":              {[][2]int{{0, 1200}, {2400, size}}, false},
 	}
 	w.pairs(func(a, b *guest) {
@@ -220,117 +188,37 @@ func fragments(w *world) {
 				for _, cut := range order.cuts {
 					a.port.Send(whole.AppendFragment(nil, cut[0], cut[1]))
 				}
-				for _, tag := range []uint64{first, last} {
-					if what := "fragments " + name + " to " + s.String(); order.wellFormed && s == dns {
-						w.expect(tag, b.ID, what)
-					} else {
-						w.forbid(tag, what)
-					}
+				switch what := "fragments " + name + " to " + s.String(); {
+				case s != dns:
+					w.forbid(first, what)
+					w.forbid(last, what)
+				case order.wellFormed:
+					w.expect(first, b.ID, what)
+					w.expect(last, b.ID, what)
+				default:
+					w.forbid(last, what) // The start is allowed, and may arrive. The guest cannot use it.
 				}
 			}
 		}
 	})
 }
 
-// stray is the responder's half of an earlier connection on the same ports.
-func (f flow) stray() *half {
-	old := *f.back
-	old.header.Flags, old.header.Seq = packet.ACK, 1<<30
-	return &old
-}
-
-// A server may still be sending on a connection that both hosts have forgotten when its client calls again from the same port.
-func straySegmentsSpoilNoCall(w *world) {
-	afterStrays := func(a, b *guest, s service) flow {
-		f := w.flow(a, b, s)
-		old := f.stray()
-		old.dropped()
-		old.dropped()
-		w.net.Settle()
-		return f
-	}
+// A third VM that knows a flow's ports has no part in it, whichever end it writes to, and whatever the rules allow it.
+func onlyAFlowsEndsReportErrors(w *world) {
 	w.pairs(func(a, b *guest) {
-		w.allowServices()
-		f, unanswered := afterStrays(a, b, https), afterStrays(a, b, https)
-		f.passes()
-		f.back.passes()
-		f.passes()
-		unanswered.out.passes()
-
-		// A call opens the way for its own answers alone, and a refused call for none.
-		afterStrays(a, b, https).back.dropped()
-		refused := afterStrays(a, b, ssh)
-		refused.out.dropped()
-		w.net.Settle()
-		refused.back.dropped()
-		refused.back.dropped()
-		w.net.Settle()
-
-		w.enforce(red, remove(servers, from(clients, https)))
-		f.dropped()
-		unanswered.back.dropped()
-		unanswered.back.dropped()
-		w.net.Settle()
-	})
-}
-
-// Where the server may call too, its stray segment arrives, and both hosts take it for the initiator's.
-// After the call the flow lives and dies by the client's rules alone.
-func callOverrulesAnAdmittedStray(w *world) {
-	a, b := w.pair(w.h2)
-	w.enforce(red, add(servers, from(clients, https)), add(clients, allIngress))
-	f := w.flow(a, b, https)
-	old := f.stray()
-	old.passes()
-	f.passes()
-	f.back.passes()
-	f.passes()
-
-	w.enforce(red, remove(clients, allIngress))
-	f.passes()
-	w.enforce(red, remove(servers, from(clients, https)))
-	f.dropped()
-	old.dropped()
-}
-
-// A stray segment to the outside passes as the start of a flow of the VM's own, which a host may masquerade.
-func straySegmentsSpoilNoCallFromOutside(w *world) {
-	a, caller := w.boot(red, w.h1, clients), outsider(w.h1, stranger)
-	w.enforce(red, add(clients, allEgress), add(clients, from(0, https)))
-	afterStrays := func(s service) flow {
-		f := w.flow(caller, a, s)
-		old := f.stray()
-		old.passes()
-		old.passes()
-		return f
-	}
-	answered := func(f flow) {
-		w.t.Helper()
-		f.out.passes()
-		if answer, err := packet.Parse(f.back.passes()); err != nil || answer.Src != a.Addr || answer.SrcPort != https.port {
-			w.t.Errorf("the answer came from %s:%d (%v)", answer.Src, answer.SrcPort, err)
+		w.enforce(red, add(servers, allIngress), add(clients, allIngress), add(spare, allEgress))
+		f := w.open(a, b, dns)
+		request, answer := f.out.passes(), f.back.passes()
+		for _, third := range []*guest{w.boot(red, w.h1, spare), w.boot(red, w.h2, spare), outsider(w.h1, stranger)} {
+			w.forbid(w.flow(third, a, dns).out.errorAbout(request), "a third party's error to the initiator")
+			w.forbid(w.flow(third, b, dns).out.errorAbout(answer), "a third party's error to the responder")
 		}
-	}
-	f, reversed := afterStrays(https), afterStrays(https)
-	for range 3 {
-		answered(f)
-		answered(reversed)
-	}
 
-	// The call lives and dies by the ingress rule alone, and a refused call opens nothing.
-	refused := afterStrays(ssh)
-	refused.out.dropped()
-	w.net.Settle()
-	w.enforce(red, remove(clients, allEgress))
-	answered(f)
-	refused.back.dropped()
-	w.net.Settle()
-	w.enforce(red, remove(clients, from(0, https)), add(clients, allEgress))
-	f.dropped()
-
-	// The VM can call out on the same ports again.
-	own := reversed.stray()
-	own.header.Flags, own.header.Ack = packet.SYN, 0
-	own.passes()
-	own.passes()
+		// Outside, any router on the way may report.
+		far, router := outsider(w.h1, stranger), outsider(w.h1, stranger+1)
+		fromRouter := w.flow(router, a, dns).out
+		w.expect(fromRouter.errorAbout(w.open(a, far, https).out.passes()), a.ID, "a router's error about a call to the outside")
+		w.expect(fromRouter.errorAbout(w.open(far, a, https).back.passes()), a.ID, "a router's error about an answer to the outside")
+		w.forbid(fromRouter.errorAbout(w.flow(a, far, https).out.next(nil)), "a router's error about no flow")
+	})
 }

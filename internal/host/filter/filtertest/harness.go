@@ -34,11 +34,11 @@ type NewNetwork func(t *testing.T, outside Deliver) Network
 type Network interface {
 	// AddHost starts a host whose filter has no policy and no lease.
 	AddHost(id.Host) Host
-	// Settle returns once the packets sent so far have been judged at both ends.
+	// Settle returns once the packets sent so far have been judged at both ends, and they and their resets delivered.
 	Settle()
 	// Now reads the hosts' clock.
 	Now() time.Time
-	// Sleep lets at least d pass on the hosts' clocks.
+	// Sleep moves the hosts' clocks on by at least d, which may be days.
 	Sleep(d time.Duration)
 }
 
@@ -47,12 +47,18 @@ type Host interface {
 	filter.Filter
 	// Tunnel is where other hosts reach this one.
 	Tunnel() policy.Endpoint
-	// Plug connects a VM. The policy may not know it yet, or ever.
+	// Plug connects a VM, with room for flow.MinRoom records. The policy may not know it yet, or ever.
 	Plug(tenant id.Tenant, vm id.VM, addr policy.Addr, deliver Deliver) Port
 	// FromOutside has an IPv4 packet arrive untunnelled, as if routed to the host.
 	FromOutside(packet []byte)
-	// Wipe takes the filter's tables and tracked flows away without telling it. Ports stay plugged.
+	// Wipe takes the filter's tables and records away without telling it. Ports stay plugged.
 	Wipe()
+}
+
+// Tamperer is a Host whose filter other programs can reach.
+type Tamperer interface {
+	// Tamper does what a reload of another firewall might, such as detaching the filter.
+	Tamper()
 }
 
 // Port is a VM's end of its connection to the filter.
@@ -82,23 +88,31 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ResponderJudgesTheWholeFlow", responderJudgesTheWholeFlow},
 		{"ResponderSeesTheInitiatorsGroups", responderSeesTheInitiatorsGroups},
 		{"RefusedFlowHasNoReplies", refusedFlowHasNoReplies},
-		{"StraySegmentsSpoilNoCall", straySegmentsSpoilNoCall},
-		{"CallOverrulesAnAdmittedStray", callOverrulesAnAdmittedStray},
-		{"StraySegmentsSpoilNoCallFromOutside", straySegmentsSpoilNoCallFromOutside},
-		{"FlowSurvivesAWipeOfEitherHost", flowSurvivesAWipe},
-		{"LostAnswerReversesNoFlow", lostAnswerReversesNoFlow},
-		{"EarlyAnswerReversesNoFlow", earlyAnswerReversesNoFlow},
-		{"ForgottenInitiatorKeepsItsDirection", forgottenInitiatorKeepsItsDirection},
-		{"DisputedFlowNeedsARule", disputedFlowNeedsARule},
-		{"DisputedFlowIsJudgedWhole", disputedFlowIsJudgedWhole},
-		{"CalledFlowNeverTurnsBack", calledFlowNeverTurnsBack},
-		{"FloodOfCallsSavesNoFlowFromARevocation", floodOfCallsSavesNoFlowFromARevocation},
-		{"CallSettlesADispute", callSettlesADispute},
-		{"NeighboursKeepTheirDirection", neighboursKeepTheirDirection},
-		{"FloodSparesNeighbours", floodSparesNeighbours},
+		{"TheInitiatorsHostReadsNoRule", theInitiatorsHostReadsNoRule},
 		{"RelatedICMP", relatedICMP},
 		{"OnlyAFlowsEndsReportErrors", onlyAFlowsEndsReportErrors},
 		{"Fragments", fragments},
+
+		{"AConnectionLivesByItsSYN", aConnectionLivesByItsSYN},
+		{"ADatagramPassesByEitherDirection", aDatagramPassesByEitherDirection},
+		{"PeersFindEachOtherAgain", peersFindEachOtherAgain},
+		{"TheInitiatorsHostNeedsNoRecord", theInitiatorsHostNeedsNoRecord},
+		{"ALostRecordEndsItsConnection", aLostRecordEndsItsConnection},
+		{"RecordsOutliveARepair", recordsOutliveARepair},
+		{"StraySegmentsOpenNothing", straySegmentsOpenNothing},
+		{"ASYNCarriesNoDataUntilItIsAnswered", aSYNCarriesNoDataUntilItIsAnswered},
+		{"ABareSYNEndsItsOwnConnection", aBareSYNEndsItsOwnConnection},
+		{"PortsCanBeUsedTheOtherWayRound", portsCanBeUsedTheOtherWayRound},
+		{"ALateSYNOrAForgedEndCostsNothing", aLateSYNOrAForgedEndCostsNothing},
+		{"OnlyAnEchoReplyAnswersAnEcho", onlyAnEchoReplyAnswersAnEcho},
+		{"OtherProtocolsAreDatagrams", otherProtocolsAreDatagrams},
+		{"IdleRecordsEnd", idleRecordsEnd},
+		{"TheOutsideHasRecordsToo", theOutsideHasRecordsToo},
+
+		{"NothingIsEvictedWhileThereIsRoom", nothingIsEvictedWhileThereIsRoom},
+		{"FloodsEvictNoConnectionAndRefuseNoFlow", floodsEvictNoConnectionAndRefuseNoFlow},
+		{"AFullVMRefusesAndSparesItsNeighbours", aFullVMRefusesAndSparesItsNeighbours},
+		{"DropsAreCountedByReason", dropsAreCountedByReason},
 
 		{"GrantWaitsForTheFloor", grantWaitsForTheFloor},
 		{"RegrantWaitsForTheFloor", regrantWaitsForTheFloor},
@@ -108,7 +122,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"RandomWindows", randomWindows},
 
 		{"NothingPassesWithoutALease", nothingPassesWithoutALease},
-		{"LeaseCountsFromArm", leaseCountsFromArm},
+		{"LeaseEndsAtItsDeadline", leaseEndsAtItsDeadline},
 		{"ExtendNeverShortens", extendNeverShortens},
 		{"WipeStartsANewLife", wipeStartsANewLife},
 		{"ResetKeepsLeaseAndFlows", resetKeepsLeaseAndFlows},

@@ -184,11 +184,15 @@ func hostsAreOutOfReach(w *world) {
 	w.allowEverything()
 	a := w.boot(red, w.h1, spare)
 	everyone := policy.AddrFrom(netip.MustParseAddr("224.0.0.1"))
-	for _, addr := range []policy.Addr{w.h1.Tunnel().Addr, w.h2.Tunnel().Addr, controller, everyone, 0xffffffff} {
+	linkLocal := policy.AddrFrom(netip.MustParseAddr("169.254.7.7"))
+	for _, addr := range []policy.Addr{w.h1.Tunnel().Addr, w.h2.Tunnel().Addr, controller, everyone, linkLocal, 0xffffffff} {
 		for _, s := range services {
 			w.refused(a, outsider(w.h1, addr), s)
 		}
 	}
+	w.refused(a, outsider(w.h1, stranger), service{policy.UDP, w.h1.Tunnel().Port})
+	w.open(a, outsider(w.h1, stranger), service{policy.TCP, w.h1.Tunnel().Port})
+
 	// A VM builds the tunnel packet that one host would send the other for another tenant.
 	victims := []*guest{w.boot(blue, w.h1, spare), w.boot(blue, w.h2, spare)}
 	for i, h := range w.hosts() {
@@ -217,11 +221,11 @@ func outsideAddresses(w *world) {
 	w.refusedBothWays(a, outsider(w.h1, Pool.Addr+9))
 	w.refused(outsider(w.h1, b.Addr), a, https)
 
-	w.enforce(red, remove(clients, allEgress))
+	w.enforce(red, remove(clients, allEgress), remove(clients, allIngress))
 	for _, f := range outbound {
 		f.dropped()
 	}
 	inbound.passes()
-	w.enforce(red, remove(clients, allIngress), remove(clients, only))
+	w.enforce(red, remove(clients, only))
 	inbound.dropped()
 }

@@ -3,65 +3,66 @@ package filtertest
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
-const shortLease = 300 * time.Millisecond
+const shortLease = time.Minute
 
 func nothingPassesWithoutALease(w *world) {
 	a, b := w.pair(w.h2)
 	local := w.boot(red, w.h1, servers)
 	w.enforce(red, add(servers, allIngress), add(clients, allIngress))
 	w.restart(w.h1)
-	ticket := w.arm(w.h1, longLease)
 	w.refused(a, b, https)
 	w.refused(b, a, https)
 	w.refused(a, local, https)
 	w.refused(a, outsider(w.h1, stranger), https)
 	w.refused(outsider(w.h1, stranger), a, https)
 
-	w.net.Settle()
-	w.must(w.h1.Extend(ticket))
+	w.lease(w.h1, longLease)
 	w.open(a, b, https)
 	w.open(a, local, https)
 }
 
-// An agent that is paused between asking for a lease and using the answer gains no time.
-func leaseCountsFromArm(w *world) {
+func leaseEndsAtItsDeadline(w *world) {
 	a, b := w.pair(w.h2)
 	w.allowServices()
+	w.enforce(red, add(clients, allIngress))
 	w.restart(w.h1)
-	late := w.arm(w.h1, shortLease)
-	w.net.Sleep(shortLease)
-	w.must(w.h1.Extend(late))
+	w.lease(w.h1, -time.Millisecond)
 	w.refused(a, b, https)
-	w.net.Settle()
 
-	slow := w.arm(w.h1, shortLease)
-	w.net.Sleep(shortLease / 2)
-	w.must(w.h1.Extend(slow))
-	// These may pass or not, as the machine is quick or slow. If they do, the flow is an open one.
-	f := w.flow(a, b, dns)
-	f.out.send()
-	w.net.Settle()
-	f.back.send()
-	w.net.Sleep(shortLease / 2)
-	f.dropped()
+	w.lease(w.h1, shortLease)
+	flows := append(w.openAll(a, b), w.openAll(b, a)...)
+	w.net.Sleep(shortLease)
+	for _, f := range flows {
+		f.dropped()
+	}
 	w.refused(a, b, https)
+
+	// The records outlast the lapse.
+	w.lease(w.h1, longLease)
+	for _, f := range flows {
+		f.back.passes()
+	}
 }
 
 func extendNeverShortens(w *world) {
 	a, b := w.pair(w.h2)
 	w.allowServices()
-	w.restart(w.h1)
-	long, short := w.arm(w.h1, longLease), w.arm(w.h1, shortLease)
-	w.must(w.h1.Extend(long))
-	w.must(w.h1.Extend(short))
+	until := w.state(w.h1).LeasedUntil.Add(time.Second)
+	w.must(w.h1.Extend(until))
+	w.lease(w.h1, shortLease)
 	w.net.Sleep(shortLease)
 	w.open(a, b, https)
+	if got := w.state(w.h1).LeasedUntil; !got.Equal(until) {
+		w.t.Errorf("leased until %v, want %v", got, until)
+	}
 }
 
 func wipeStartsANewLife(w *world) {
@@ -82,7 +83,7 @@ func wipeStartsANewLife(w *world) {
 
 	w.h1.Wipe()
 	allDropped()
-	if s := w.state(w.h1); s.Token == before.Token || s.Token == 0 || s.Head != 0 || s.Epoch != 0 || len(s.Memo) != 0 {
+	if s := w.state(w.h1); s.Token == before.Token || s.Token == 0 || s.Head != 0 || s.Epoch != 0 || len(s.Memo)+len(s.Tenants) != 0 || !s.LeasedUntil.IsZero() {
 		w.t.Errorf("the state after a wipe is %+v, and was %+v", s, before)
 	}
 	w.reset(w.h1)
@@ -105,7 +106,8 @@ func resetKeepsLeaseAndFlows(w *world) {
 	w.reset(w.h2)
 	kept.back.passes()
 	cut.dropped()
-	if s := w.state(w.h1); s.Token != token || s.Epoch != epoch || s.Head != w.head() || !bytes.Equal(s.Memo, memo) {
+	if s := w.state(w.h1); s.Token != token || s.Epoch != epoch || s.Head != w.head() || !bytes.Equal(s.Memo, memo) ||
+		!slices.Equal(slices.Sorted(slices.Values(s.Tenants)), []id.Tenant{blue, red}) {
 		w.t.Errorf("the state after a reset is %+v", s)
 	}
 }

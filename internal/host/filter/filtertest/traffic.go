@@ -47,6 +47,7 @@ func (w *world) receiver(at id.VM) Deliver {
 	return func(b []byte) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		w.recent = append(w.recent, arrival{at, bytes.Clone(b)})
 		for _, rest := range bytes.Split(b, []byte(marker))[1:] {
 			if tag, err := strconv.ParseUint(string(rest[:min(len(rest), 9)]), 10, 64); err == nil {
 				w.arrived[tag] = arrival{at, bytes.Clone(b)}
@@ -55,6 +56,16 @@ func (w *world) receiver(at id.VM) Deliver {
 			}
 		}
 	}
+}
+
+// taken returns what has arrived since its last call.
+func (w *world) taken() []arrival {
+	w.net.Settle()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	recent := w.recent
+	w.recent = nil
+	return recent
 }
 
 // tagged returns a new tag, and a payload of 16 bytes that carries it.
@@ -134,12 +145,12 @@ type half struct {
 	other    *half
 }
 
-// flow is a conversation with plausible TCP flags and sequence numbers.
-type flow struct{ out, back *half }
+// conversation is a flow with plausible TCP flags and sequence numbers.
+type conversation struct{ out, back *half }
 
 // flow prepares a new flow and sends nothing.
-func (w *world) flow(initiator, responder *guest, s service) flow {
-	w.ports++
+func (w *world) flow(initiator, responder *guest, s service) conversation {
+	w.ports = w.ports%65535 + 1
 	out := packet.Header{Src: initiator.Addr, Dst: responder.Addr, Proto: uint8(s.proto)}
 	switch s.proto {
 	case policy.ICMP:
@@ -150,7 +161,7 @@ func (w *world) flow(initiator, responder *guest, s service) flow {
 	default:
 		out.SrcPort, out.DstPort = w.ports, s.port
 	}
-	f := flow{
+	f := conversation{
 		out:  &half{w: w, from: initiator, to: responder, header: out},
 		back: &half{w: w, from: responder, to: initiator, header: packet.Probe{Header: out}.Answered().Header},
 	}
@@ -159,7 +170,7 @@ func (w *world) flow(initiator, responder *guest, s service) flow {
 }
 
 // open starts a flow that must pass.
-func (w *world) open(initiator, responder *guest, s service) flow {
+func (w *world) open(initiator, responder *guest, s service) conversation {
 	w.t.Helper()
 	f := w.flow(initiator, responder, s)
 	f.passes()
@@ -167,9 +178,9 @@ func (w *world) open(initiator, responder *guest, s service) flow {
 	return f
 }
 
-func (w *world) openAll(initiator, responder *guest) []flow {
+func (w *world) openAll(initiator, responder *guest) []conversation {
 	w.t.Helper()
-	var flows []flow
+	var flows []conversation
 	for _, s := range services {
 		flows = append(flows, w.open(initiator, responder, s))
 	}
@@ -181,13 +192,13 @@ func (w *world) refused(initiator, responder *guest, s service) {
 	w.flow(initiator, responder, s).out.dropped()
 }
 
-func (f flow) passes() {
+func (f conversation) passes() {
 	f.out.w.t.Helper()
 	f.out.passes()
 	f.back.passes()
 }
 
-func (f flow) dropped() {
+func (f conversation) dropped() {
 	f.back.dropped()
 	f.out.dropped()
 }
@@ -229,9 +240,56 @@ func (h *half) dropped() {
 	h.w.forbid(h.send(), what)
 }
 
+// causes sends a packet, and requires that nothing arrives anywhere, or else just a segment like this one.
+func (h *half) causes(b []byte, at *guest, want packet.Header) {
+	w := h.w
+	w.t.Helper()
+	w.taken()
+	h.from.port.Send(b)
+	var got, wanted []string
+	for _, a := range w.taken() {
+		if p, err := packet.Parse(a.packet); err == nil {
+			p.IPID = 0
+			got = append(got, fmt.Sprintf("%+v at %s", p.Header, a.at))
+		}
+	}
+	if want.IPID = 0; at != nil {
+		wanted = []string{fmt.Sprintf("%+v at %s", want, at.ID)}
+	}
+	if !slices.Equal(got, wanted) {
+		w.t.Errorf("%s: these arrived: %v, want %v", h, got, wanted)
+	}
+}
+
+// passesEmpty sends a segment with no data, which must arrive.
+func (h *half) passesEmpty() {
+	h.w.t.Helper()
+	p, err := packet.Parse(h.next(nil))
+	h.w.must(err)
+	h.causes(p.Bytes, h.to, p.Header)
+}
+
+// isIgnored sends a packet that must be dropped in silence.
+func (h *half) isIgnored() {
+	h.w.t.Helper()
+	h.causes(h.with(h.header.Flags).next([]byte("data")), nil, packet.Header{})
+}
+
+// isReset sends a segment that must be dropped, and answered by a reset that its sender would accept.
+func (h *half) isReset() {
+	h.w.t.Helper()
+	p, err := packet.Parse(h.with(h.header.Flags).next([]byte("data")))
+	h.w.must(err)
+	want := packet.Header{Src: p.Dst, Dst: p.Src, Proto: packet.TCP, SrcPort: p.DstPort, DstPort: p.SrcPort, Flags: packet.RST, Seq: p.Ack}
+	if p.Flags == packet.FIN {
+		want.Flags, want.Seq, want.Ack = packet.RST|packet.ACK, 0, p.Seq+uint32(len("data"))+1
+	}
+	h.causes(p.Bytes, h.from, want)
+}
+
 // stream keeps an open flow busy in both directions, and tries a closed flow,
 // until the function that it returns is called. That checks every packet.
-func (w *world) stream(open flow, closed *half) (stop func()) {
+func (w *world) stream(open conversation, closed *half) (stop func()) {
 	quit, done := make(chan struct{}), make(chan struct{})
 	var lost *half
 	go func() {

@@ -16,7 +16,7 @@ const (
 	blue id.Tenant = 0x000007
 
 	epoch     id.Epoch = 0x1122334455667788
-	longLease          = time.Hour
+	longLease          = 30 * 24 * time.Hour
 )
 
 // The groups. Their numbers use all 32 bits, as real ones do.
@@ -46,6 +46,7 @@ type world struct {
 	mu        sync.Mutex
 	tags      uint64
 	arrived   map[uint64]arrival
+	recent    []arrival     // every packet, tagged or not, since taken was last called
 	news      chan struct{} // closed and replaced at each arrival
 	forbidden map[uint64]string
 }
@@ -164,12 +165,10 @@ func (w *world) opsAfter(tenant id.Tenant, after id.Version) []byte {
 	return b
 }
 
-func (w *world) arm(_ *host, length time.Duration) time.Time { return w.net.Now().Add(length) }
-
 func (w *world) lease(h *host, length time.Duration) {
 	w.t.Helper()
 	w.net.Settle()
-	w.must(h.Extend(w.arm(h, length)))
+	w.must(h.Extend(w.net.Now().Add(length)))
 }
 
 func (w *world) state(h *host) filter.State {

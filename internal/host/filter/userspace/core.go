@@ -2,7 +2,7 @@
 // through ports that carry bare IPv4 packets, so they have no link layer to
 // forge, and it tunnels between hosts as VXLAN over a UDP socket.
 //
-// Core holds all the logic. It does no I/O, starts no goroutine and has no
+// Package flow decides, and Core checks leases and bindings and carries the packets. It does no I/O, starts no goroutine and has no
 // timer: state expires when it is next looked at. Serve adds the socket.
 package userspace
 
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
@@ -41,25 +42,32 @@ type Core struct {
 	birth time.Time
 
 	// mu is held from a packet's lease check to its verdict, and over a whole update.
-	mu       sync.Mutex
-	set      policy.Set
-	memo     []byte
-	deadline instant // of the lease in force; never goes down
-	until    time.Time
-	ports    map[id.VM]*Port
+	mu    sync.Mutex
+	set   policy.Set
+	memo  []byte
+	until time.Time // the end of the lease; never goes down
+	ports map[id.VM]*Port
 }
 
-var _ filter.Filter = (*Core)(nil)
+var (
+	_ filter.Filter = (*Core)(nil)
+	_ filter.Meter  = (*Core)(nil)
+)
 
-// instant is the time since a Core's birth.
-type instant = time.Duration
+// Drop is a packet that was not passed on.
+type Drop struct {
+	Reason packet.Reason
+	// Inbound says that the packet was on its way to VM. Otherwise VM sent it.
+	Inbound bool
+	VM      id.VM // zero if the packet names none
+	// Packet is the IP packet, or the bytes in which none was found.
+	Packet []byte
+}
 
 // NewCore returns a filter with no policy and no lease, which passes nothing.
 func NewCore(cfg Config) *Core {
 	return &Core{cfg: cfg, birth: cfg.Now(), ports: map[id.VM]*Port{}}
 }
-
-func (c *Core) now() instant { return c.cfg.Now().Sub(c.birth) }
 
 // State implements filter.Filter.
 func (c *Core) State() (filter.State, error) {
@@ -94,7 +102,7 @@ func (c *Core) Extend(until time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if until.After(c.until) {
-		c.until, c.deadline = until, until.Sub(c.birth)
+		c.until = until
 	}
 	return nil
 }
@@ -103,5 +111,5 @@ func (c *Core) Extend(until time.Time) error {
 func (c *Core) LeaseLeft() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return max(0, c.deadline-c.now())
+	return max(0, c.until.Sub(c.cfg.Now()))
 }

@@ -1,21 +1,45 @@
 package userspace_test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 )
 
-// These tests cover what this filter does beyond the conformance suite.
+func TestConformance(t *testing.T) { filtertest.Run(t, filtertest.Reference) }
+
+// A stream proves little unless it is the same each time, and meets every outcome often.
+func TestStreamsRepeatAndReachEveryOutcome(t *testing.T) {
+	filtertest.Compare(t, filtertest.Reference, 1, 2000)
+	var all string
+	for seed := range uint64(5) {
+		all += strings.Join(filtertest.Transcript(t, filtertest.Reference, seed, 1000), "\n")
+	}
+	for _, outcome := range []string{
+		`with 4 bytes: vm-\w+ got`, `an error .*: vm-\w+ got`, `an error .*: no_flow`, `got .*Flags:4 .*no_flow`, `whole: true`, `whole: false`,
+		`no_egress_rule`, `no_ingress_rule`, `unbound`, `reserved`,
+	} {
+		if n := len(regexp.MustCompile(outcome).FindAllString(all, -1)); n < 10 {
+			t.Errorf("%q comes %d times", outcome, n)
+		}
+	}
+}
+
+// The other tests cover what this filter does beyond the conformance suite.
 
 const (
 	tenant     id.Tenant   = 9
@@ -27,121 +51,51 @@ const (
 
 var (
 	request = packet.Probe{Header: packet.Header{Src: clientAddr, Dst: serverAddr, Proto: packet.UDP, SrcPort: 40000, DstPort: 53}}
-	syn     = packet.Probe{Header: packet.Header{Src: clientAddr, Dst: serverAddr, Proto: packet.TCP, SrcPort: 40000, DstPort: 53, Flags: packet.SYN}}
 
 	// Group 1 is the client's and group 2 the server's.
 	toServer = policy.Op{Kind: policy.AddRule, Group: 2, Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Lo: 53, Hi: 53, Peer: 1}}
-	toClient = policy.Op{Kind: policy.AddRule, Group: 1, Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Hi: 65535}}
 )
 
 // pair is a client on one host and a server on another.
 type pair struct {
-	tb             testing.TB
-	net            *network
-	client, server filtertest.Port
-	version        id.Version
+	hosts          [2]*userspace.Core
+	client, server *userspace.Port
+	now            time.Time
 	delivered      int
 	lastDrop       userspace.Drop
 }
 
-func newPair(tb testing.TB, rules ...policy.Op) *pair {
-	p := &pair{tb: tb}
-	p.net = &network{drops: func(d userspace.Drop) { p.lastDrop = d }}
-	deliver := func([]byte) { p.delivered++ }
-	p.client = p.net.AddHost(1).Plug(tenant, clientVM, clientAddr, deliver)
-	p.server = p.net.AddHost(2).Plug(tenant, serverVM, serverAddr, deliver)
-	p.load(rules...)
-	return p
-}
+var tunnels = [2]policy.Endpoint{{Addr: 0xc0000201, Port: 4789}, {Addr: 0xc0000202, Port: 4789}}
 
-// load gives both hosts a lease and these rules, besides open egress.
-func (p *pair) load(rules ...policy.Op) {
+// newPair gives both hosts a lease and these rules, besides open egress.
+func newPair(tb testing.TB, rules ...policy.Op) *pair {
 	egress := policy.Rule{Direction: policy.Egress, Proto: policy.AnyProto, Hi: 65535}
-	ops := append([]policy.Op{
+	ops := policy.AppendChange(nil, 1, append([]policy.Op{
 		{Kind: policy.PutVM, VM: policy.VM{ID: clientVM, Addr: clientAddr, Host: 1, Groups: []id.Group{1}}},
 		{Kind: policy.PutVM, VM: policy.VM{ID: serverVM, Addr: serverAddr, Host: 2, Groups: []id.Group{2}}},
 		{Kind: policy.AddRule, Group: 1, Rule: egress},
 		{Kind: policy.AddRule, Group: 2, Rule: egress},
-	}, rules...)
-	p.version++
-	for _, h := range p.net.hosts {
-		table, err := policy.LoadTable(policy.AppendChange(nil, p.version, ops...), p.version)
-		p.must(err)
-		p.must(h.Apply(&policy.Update{
-			Epoch: 1, To: p.version, Reset: true, Loads: []policy.Load{{Tenant: tenant, Table: table}},
-			Routes: []policy.Route{{Host: 1, Tunnel: p.net.hosts[0].tunnel}, {Host: 2, Tunnel: p.net.hosts[1].tunnel}},
+	}, rules...)...)
+	p := &pair{}
+	for i := range p.hosts {
+		p.hosts[i] = userspace.NewCore(userspace.Config{
+			Host: id.Host(i + 1), Token: 1, Now: func() time.Time { return p.now },
+			Send:    func(_ netip.AddrPort, b []byte) { p.hosts[1-i].Receive(tunnels[i].IP(), b) },
+			Observe: func(d userspace.Drop) { p.lastDrop = d },
+		})
+		table, err := policy.LoadTable(ops, 1)
+		err = errors.Join(err, p.hosts[i].Extend(p.now.Add(1000*time.Hour)), p.hosts[i].Apply(&policy.Update{
+			Epoch: 1, To: 1, Reset: true, Loads: []policy.Load{{Tenant: tenant, Table: table}},
+			Routes: []policy.Route{{Host: 1, Tunnel: tunnels[0]}, {Host: 2, Tunnel: tunnels[1]}},
 		}))
-		p.must(h.Extend(p.net.Now().Add(1000 * time.Hour)))
-	}
-}
-
-func (p *pair) must(err error) {
-	p.tb.Helper()
-	if err != nil {
-		p.tb.Fatal(err)
-	}
-}
-
-// expect sends a packet from whichever VM has its source address.
-func (p *pair) expect(probe packet.Probe, passes bool) {
-	p.tb.Helper()
-	from, before := p.client, p.delivered
-	if probe.Src == serverAddr {
-		from = p.server
-	}
-	from.Send(probe.Append(nil))
-	if got := p.delivered > before; got != passes {
-		p.tb.Errorf("%+v: delivered is %v; the last drop was %q", probe.Header, got, p.lastDrop.Why())
-	}
-}
-
-func TestResponderMaySpeakFirstAfterEitherHostReboots(t *testing.T) {
-	for _, rules := range [][]policy.Op{{toServer}, {toServer, toClient}} {
-		for rebooted := range 2 {
-			for _, first := range []packet.Probe{request, syn} {
-				p := newPair(t, rules...)
-				answer := first.Answered().Answered().Answered()
-				p.expect(first, true)
-				p.expect(first.Answered(), true)
-				p.net.hosts[rebooted].Wipe()
-				p.load(rules...)
-				p.expect(answer, true)
-
-				// It is still the client's flow, so revoking that ends it, though the server may open others.
-				p.load(toClient)
-				p.expect(answer, false)
-				p.expect(answer.Answered(), false)
-			}
+		if err != nil {
+			tb.Fatal(err)
 		}
 	}
-}
-
-func TestIdleFlowsAreForgotten(t *testing.T) {
-	p := newPair(t, toServer)
-	ack := syn.Answered().Answered()
-	for _, probe := range []packet.Probe{request, request.Answered(), syn, syn.Answered(), ack} {
-		p.expect(probe, true)
-	}
-	p.net.Sleep(time.Hour)
-	p.expect(request.Answered(), false)
-	p.expect(ack.Answered(), true)
-
-	fin := ack
-	fin.Flags |= packet.FIN
-	p.expect(fin, true)
-	p.expect(ack.Answered(), true)
-	p.net.Sleep(time.Hour)
-	p.expect(ack.Answered(), false)
-}
-
-func TestRevokedFlowDoesNotAgeIntoANewOne(t *testing.T) {
-	p := newPair(t, toServer, toClient)
-	p.expect(request, true)
-	p.load(toClient)
-	for range 20 {
-		p.net.Sleep(time.Minute)
-		p.expect(request.Answered(), false)
-	}
+	deliver := func([]byte) { p.delivered++ }
+	p.client = p.hosts[0].Plug(vm.Spec{Tenant: tenant, ID: clientVM, Addr: clientAddr}, deliver)
+	p.server = p.hosts[1].Plug(vm.Spec{Tenant: tenant, ID: serverVM, Addr: serverAddr}, deliver)
+	return p
 }
 
 func heapInUse() int64 {
@@ -152,57 +106,57 @@ func heapInUse() int64 {
 }
 
 func TestAFloodCostsBoundedMemoryAndSparesBusyFlows(t *testing.T) {
-	everything := toClient
-	everything.Group = 2
+	everything := toServer
+	everything.Rule.Hi = 65535
 	p := newPair(t, everything)
-	p.expect(request, true)
-	before := heapInUse()
-	flood := request
-	for i := range 4 * userspace.MaxFlows {
+	p.client.Send(request.Append(nil))
+	before, flood := heapInUse(), request
+	for i := range 8 * flow.MinRoom {
 		flood.SrcPort, flood.DstPort = uint16(i), uint16(100+i>>16)
 		p.client.Send(flood.Append(nil))
-		if i%(userspace.MaxFlows/4) == 0 {
-			p.expect(request.Answered(), true)
+		if i%(flow.MinRoom/2) == 0 {
+			p.server.Send(request.Answered().Append(nil))
 		}
 	}
-	if grown := heapInUse() - before; grown > 16<<20 {
-		t.Errorf("two VMs' flows take %d MiB", grown>>20)
+	if grown := heapInUse() - before; grown > 256*flow.MinRoom || p.lastDrop.Reason != 0 {
+		t.Errorf("a full room takes %d bytes a record; the last drop is %v", grown/flow.MinRoom, p.lastDrop)
 	}
-	p.expect(request.Answered(), true)
 }
 
 func TestEveryDropIsReported(t *testing.T) {
 	p := newPair(t, toServer)
-	first, second := p.net.hosts[0], p.net.hosts[1]
-	tunnelled := func(from *host, tunnel packet.Tunnel, probe packet.Probe) func() {
-		return func() { second.Receive(from.tunnel.IP(), tunnel.Append(nil, probe.Append(nil))) }
+	first, second := tunnels[0].IP(), tunnels[1].IP()
+	tunnelled := func(from netip.AddrPort, tunnel packet.Tunnel, probe packet.Probe) func() {
+		return func() { p.hosts[1].Receive(from, tunnel.Append(nil, probe.Append(nil))) }
 	}
 	good := packet.Tunnel{Tenant: tenant, From: clientVM, To: serverVM}
 	wrongFrom, wrongTo, wrongTenant := good, good, good
 	wrongFrom.From, wrongTo.To, wrongTenant.Tenant = 3, 3, 3
+	unmarked := good.Append(nil, request.Append(nil))
+	unmarked[14] = 0x06 // a reply, as release 0.2.3 marked one
 	forged, closed, outward := request, request, request
-	forged.Src, closed.DstPort, outward.Dst = serverAddr, 54, 0xe0000001
+	forged.Src, closed.DstPort, outward.Dst = serverAddr, 54, 0xcb007107
 
 	for _, c := range []struct {
 		send func()
 		want string
 	}{
-		{func() { p.client.Send([]byte{0x60}) }, "out vm-0000000001: not IPv4"},
+		{func() { p.client.Send([]byte{0x60}) }, "out vm-0000000001: not_ipv4"},
 		{func() { p.client.Send([]byte{0x45}) }, "out vm-0000000001: malformed"},
-		{func() { p.client.Send(forged.Append(nil)) }, "out vm-0000000001: the source address is not the sender's"},
-		{func() { p.client.Send(closed.Append(nil)) }, "out vm-0000000001: no ingress rule of the responder matches"},
-		{func() { p.client.Send(outward.Append(nil)) }, "out vm-0000000001: the host has no route to the destination"},
-		{func() { p.server.Send(request.Answered().Append(nil)) }, "in vm-0000000001: no rule allows it, and it answers no open flow"},
-		{func() { second.Receive(first.tunnel.IP(), []byte{8}) }, "in vm-0000000000: malformed"},
-		{tunnelled(second, good, request), "in vm-0000000002: the VM is not placed on that host"},
-		{tunnelled(first, wrongFrom, request), "in vm-0000000002: an address is not bound to that VM of the tenant"},
-		{tunnelled(first, wrongTo, request), "in vm-0000000003: the VM is not running on the host"},
-		{tunnelled(first, wrongTenant, request), "in vm-0000000002: the host does not hold the tenant"},
-		{func() { p.net.Sleep(1000 * time.Hour); p.client.Send(request.Append(nil)) }, "out vm-0000000001: the host has no lease"},
+		{func() { p.client.Send(forged.Append(nil)) }, "out vm-0000000001: spoofed"},
+		{func() { p.client.Send(closed.Append(nil)) }, "in vm-0000000002: no_ingress_rule"},
+		{func() { p.client.Send(outward.Append(nil)) }, "out vm-0000000001: no_route"},
+		{func() { p.hosts[1].Receive(first, []byte{8}) }, "in vm-0000000000: malformed"},
+		{func() { p.hosts[1].Receive(first, unmarked) }, "in vm-0000000000: malformed"},
+		{tunnelled(second, good, request), "in vm-0000000002: unbound"},
+		{tunnelled(first, wrongFrom, request), "in vm-0000000002: unbound"},
+		{tunnelled(first, wrongTo, request), "in vm-0000000003: not_running"},
+		{tunnelled(first, wrongTenant, request), "in vm-0000000002: unbound"},
+		{func() { p.now = p.now.Add(1000 * time.Hour); p.client.Send(request.Append(nil)) }, "out vm-0000000001: no_lease"},
 	} {
 		c.send()
 		d := p.lastDrop
-		got := fmt.Sprintf("%s %s: %s", map[bool]string{true: "in", false: "out"}[d.Inbound], d.VM, d.Why())
+		got := fmt.Sprintf("%s %s: %s", map[bool]string{true: "in", false: "out"}[d.Inbound], d.VM, d.Reason.Name())
 		if got != c.want || len(d.Packet) == 0 || p.delivered != 0 {
 			t.Errorf("got %q with %d bytes, want %q; %d delivered", got, len(d.Packet), c.want, p.delivered)
 		}
@@ -247,7 +201,7 @@ func BenchmarkPacket(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
 			if probe.SrcPort++; probe.SrcPort == 0 {
-				p.net.Sleep(5 * time.Minute)
+				p.now = p.now.Add(time.Second)
 			}
 			p.client.Send(probe.Append(buf))
 		}
@@ -272,8 +226,8 @@ func BenchmarkIdleFilter(b *testing.B) {
 				b.Fatal(err)
 			}
 			f := userspace.Serve(conn, userspace.Config{})
-			for vm := range id.VM(30) {
-				f.Plug(tenant, vm, 0, nil)
+			for v := range id.VM(30) {
+				f.Plug(vm.Spec{ID: v}, nil)
 			}
 			filters = append(filters, f)
 		}

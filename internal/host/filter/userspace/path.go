@@ -5,203 +5,216 @@ import (
 	"net/netip"
 	"sync"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // journey is one packet's way through the host. It is decided under the lock
-// and carried out after it. With neither a refusal nor a destination, the
+// and carried out after it. With neither a reason nor a next hop, the
 // packet is a fragment that waits for the rest.
 type journey struct {
-	packet.Packet
-	now     instant
+	flow.Passage
+	// tunnel names the ends, also of a packet that stays on the host.
+	tunnel  packet.Tunnel
 	inbound bool
-	vm      id.VM
 
-	refusal
-	// At most one destination is set.
+	dropped packet.Reason
+	// next is where the packet goes, and back where a reset would.
+	next, back hop
+}
+
+// hop has at most one field set.
+type hop struct {
 	port   *Port
 	remote policy.Endpoint
 	uplink bool
+}
 
-	tunnel packet.Tunnel
+// vm is the VM of this host that the packet has reached.
+func (j *journey) vm() id.VM {
+	if j.inbound {
+		return j.tunnel.To
+	}
+	return j.tunnel.From
 }
 
 // Send takes a packet from the VM.
 func (p *Port) Send(b []byte) {
 	c := p.core
-	j := journey{vm: p.end.VM}
-	c.mu.Lock()
-	if c.begin(&j, b) {
-		j.refusal = c.fromVM(&j, p)
+	j := journey{tunnel: packet.Tunnel{Tenant: p.room.Tenant, From: p.room.VM.VM}}
+	if c.begin(&j, b, nil) {
+		j.dropped = c.fromVM(&j, p)
 	}
-	c.mu.Unlock()
 	c.finish(&j)
 }
 
 // Receive takes a datagram that another host sent to this one's tunnel.
 func (c *Core) Receive(from netip.AddrPort, datagram []byte) {
 	t, inner, err := packet.ParseTunnel(datagram)
-	j := journey{inbound: true, vm: t.To, tunnel: t}
 	if err != nil {
-		j.Bytes, j.refusal = datagram, unreadable(err)
-		c.finish(&j)
-		return
+		inner = datagram
 	}
-	c.mu.Lock()
-	if c.begin(&j, inner) {
-		j.refusal = c.fromTunnel(&j, policy.AddrFrom(from.Addr()))
+	j := journey{inbound: true, tunnel: t}
+	if c.begin(&j, inner, err) {
+		j.dropped = c.fromTunnel(&j, policy.AddrFrom(from.Addr()))
 	}
-	c.mu.Unlock()
 	c.finish(&j)
 }
 
 // FromUplink takes a packet that reached the host untunnelled.
 func (c *Core) FromUplink(b []byte) {
 	j := journey{inbound: true}
-	c.mu.Lock()
-	if c.begin(&j, b) {
-		j.refusal = c.fromOutside(&j)
+	if c.begin(&j, b, nil) {
+		j.dropped = c.fromOutside(&j)
 	}
-	c.mu.Unlock()
 	c.finish(&j)
 }
 
-// begin makes the checks that every packet gets.
-func (c *Core) begin(j *journey, b []byte) bool {
-	var err error
-	if j.Packet, err = packet.Parse(b); err != nil {
-		j.Bytes, j.refusal = b, unreadable(err)
-	} else if j.now = c.now(); j.now >= c.deadline {
-		j.reason = NoLease
+// begin takes the lock, and makes the checks that every packet gets. err is that of the packet's wrapping.
+func (c *Core) begin(j *journey, b []byte, err error) bool {
+	if err == nil {
+		j.Packet, err = packet.Parse(b)
 	}
-	return !j.refused()
+	c.mu.Lock()
+	switch now := c.cfg.Now(); {
+	case errors.Is(err, packet.ErrNotIPv4):
+		j.Bytes, j.dropped = b, packet.NotIPv4
+	case err != nil:
+		j.Bytes, j.dropped = b, packet.Malformed
+	case !now.Before(c.until):
+		j.dropped = packet.NoLease
+	default:
+		j.Policy, j.Now = &c.set, now.Sub(c.birth)
+	}
+	return j.dropped == 0
 }
 
-func unreadable(err error) refusal {
-	if errors.Is(err, packet.ErrNotIPv4) {
-		return refusal{reason: NotIPv4}
+func (c *Core) fromVM(j *journey, p *Port) packet.Reason {
+	if j.Src != p.room.VM.Addr {
+		return packet.Spoofed
 	}
-	return refusal{reason: Malformed}
-}
-
-func (c *Core) fromVM(j *journey, p *Port) refusal {
-	if j.Src != p.end.Addr {
-		return refusal{reason: Spoofed}
-	}
-	if r := c.checkPlaced(p); r.refused() {
+	if r := c.checkPlaced(p); r != 0 {
 		return r
 	}
-	vm, host := c.set.Table(p.tenant).Lookup(j.Dst)
-	peer := policy.End{Addr: j.Dst, VM: vm}
-	if whole, r := p.partsOut.complete(j, peer); !whole {
+	to, host := c.set.Table(p.room.Tenant).Lookup(j.Dst)
+	j.Peer, j.tunnel.To = policy.End{Addr: j.Dst, VM: to}, to
+	whole, r := p.room.GatherSent(&j.Passage)
+	if !whole {
 		return r
 	}
-	role, r := c.judgeSent(j, p, peer)
-	if r.refused() {
-		return r
-	}
-	j.tunnel = packet.Tunnel{Tenant: p.tenant, From: p.end.VM, To: vm, Role: role}
+	j.back.port = p
+	j.tunnel.Reply, r = p.room.Send(&j.Passage)
 	switch {
-	case vm == 0:
-		j.uplink = c.cfg.Uplink != nil && j.Dst.IP().IsGlobalUnicast()
+	case r != 0:
+		return r
+	case to == 0:
+		j.next.uplink = c.cfg.Uplink != nil
 	case host == c.cfg.Host:
-		j.inbound, j.vm = true, vm
+		j.inbound = true
 		return c.toVM(j)
 	default:
-		j.remote, _ = c.set.Fleet.Tunnel(host)
+		j.next.remote, _ = c.set.Fleet.Tunnel(host)
 	}
-	if !j.uplink && j.remote == (policy.Endpoint{}) {
-		return refusal{reason: NoRoute}
+	if j.next == (hop{}) {
+		return packet.NoRoute
 	}
-	return refusal{}
+	return 0
 }
 
-func (c *Core) fromTunnel(j *journey, sender policy.Addr) refusal {
+func (c *Core) fromTunnel(j *journey, sender policy.Addr) packet.Reason {
 	table := c.set.Table(j.tunnel.Tenant)
 	if table == nil {
-		return refusalOf(policy.UnknownTenant)
+		return packet.Unbound
 	}
-	vm, host := table.Lookup(j.Src)
-	if vm == 0 || vm != j.tunnel.From {
-		return refusalOf(policy.Unbound)
-	}
+	from, host := table.Lookup(j.Src)
+	remote, known := c.set.Fleet.Tunnel(host)
 	// Only the address is compared: VXLAN senders choose their source port freely.
-	if e, ok := c.set.Fleet.Tunnel(host); !ok || e.Addr != sender {
-		return refusal{reason: WrongHost}
+	if from == 0 || from != j.tunnel.From || !known || remote.Addr != sender {
+		return packet.Unbound
 	}
+	j.back.remote = remote
 	return c.toVM(j)
 }
 
-func (c *Core) fromOutside(j *journey) refusal {
-	if c.set.Fleet.InPool(j.Src) {
-		return refusal{reason: Spoofed}
-	}
+func (c *Core) fromOutside(j *journey) packet.Reason {
 	// A deleted VM may still be plugged in with the address, but only one port is bound to it.
 	for _, p := range c.ports {
-		if p.end.Addr == j.Dst && !c.checkPlaced(p).refused() {
-			j.vm, j.tunnel = p.end.VM, packet.Tunnel{Tenant: p.tenant, To: p.end.VM}
-			return c.toVM(j)
+		if p.room.VM.Addr != j.Dst || c.checkPlaced(p) != 0 {
+			continue
 		}
+		j.tunnel, j.back.uplink = packet.Tunnel{Tenant: p.room.Tenant, To: p.room.VM.VM}, c.cfg.Uplink != nil
+		if c.set.Fleet.InPool(j.Src) {
+			return packet.Spoofed
+		}
+		return c.toVM(j)
 	}
-	return refusalOf(policy.Unbound)
+	return packet.Unbound
 }
 
 // toVM is the last step of every packet for a VM of this host, wherever it came from.
-func (c *Core) toVM(j *journey) refusal {
+func (c *Core) toVM(j *journey) packet.Reason {
 	p := c.ports[j.tunnel.To]
-	switch {
-	case p == nil:
-		return refusal{reason: NotRunning}
-	case p.tenant != j.tunnel.Tenant:
-		return refusal{reason: WrongTenant}
-	case p.end.Addr != j.Dst:
-		return refusalOf(policy.Unbound)
+	if p == nil {
+		return packet.NotRunning
 	}
-	if r := c.checkPlaced(p); r.refused() {
+	if p.room.Tenant != j.tunnel.Tenant || p.room.VM.Addr != j.Dst || c.checkPlaced(p) != 0 {
+		return packet.Unbound
+	}
+	j.Peer = policy.End{Addr: j.Src, VM: j.tunnel.From}
+	whole, r := p.room.GatherReceived(&j.Passage)
+	if !whole {
 		return r
 	}
-	peer := policy.End{Addr: j.Src, VM: j.tunnel.From}
-	if whole, r := p.partsIn.complete(j, peer); !whole {
-		return r
-	}
-	r := c.judgeReceived(j, p, peer)
-	if !r.refused() {
-		j.port = p
+	if r = p.room.Receive(&j.Passage, j.tunnel.Reply); r == 0 {
+		j.next.port = p
 	}
 	return r
 }
 
 // checkPlaced refuses a port unless the whole window has its VM at its address on this host.
-func (c *Core) checkPlaced(p *Port) refusal {
-	if c.ports[p.end.VM] != p {
-		return refusal{reason: NotRunning}
+func (c *Core) checkPlaced(p *Port) packet.Reason {
+	if c.ports[p.room.VM.VM] != p {
+		return packet.NotRunning
 	}
-	table := c.set.Table(p.tenant)
-	if table == nil {
-		return refusalOf(policy.UnknownTenant)
+	if table := c.set.Table(p.room.Tenant); table != nil {
+		if vm, host := table.Lookup(p.room.VM.Addr); vm == p.room.VM.VM && host == c.cfg.Host {
+			return 0
+		}
 	}
-	switch vm, host := table.Lookup(p.end.Addr); {
-	case vm != p.end.VM:
-		return refusalOf(policy.Unbound)
-	case host != c.cfg.Host:
-		return refusal{reason: WrongHost}
-	}
-	return refusal{}
+	return packet.Unbound
 }
 
+// finish gives up the lock, and sends the packet, or its reset, on its way.
 func (c *Core) finish(j *journey) {
+	if j.dropped == 0 {
+		c.mu.Unlock()
+		c.forward(j)
+		return
+	}
+	// The wall holds for counters too.
+	if p := c.ports[j.vm()]; p != nil && p.room.Tenant == j.tunnel.Tenant {
+		p.count(j.inbound, j.dropped)
+	}
+	c.mu.Unlock()
+	if c.cfg.Observe != nil {
+		c.cfg.Observe(Drop{Reason: j.dropped, Inbound: j.inbound, VM: j.vm(), Packet: j.Bytes})
+	}
+	if reset, ok := flow.Reset(&j.Packet, j.dropped); ok {
+		j.Bytes, j.next = reset.Append(nil, nil), j.back
+		j.tunnel.From, j.tunnel.To, j.tunnel.Reply = j.tunnel.To, j.tunnel.From, true
+		c.forward(j)
+	}
+}
+
+func (c *Core) forward(j *journey) {
 	switch {
-	case j.refused():
-		if c.cfg.Observe != nil {
-			c.cfg.Observe(Drop{Reason: j.reason, Verdict: j.verdict, Inbound: j.inbound, VM: j.vm, Packet: j.Bytes})
-		}
-	case j.port != nil:
-		j.port.deliver(j.Bytes)
-	case j.uplink:
+	case j.next.port != nil:
+		j.next.port.deliver(j.Bytes)
+	case j.next.uplink:
 		c.cfg.Uplink(j.Bytes)
-	case j.remote == policy.Endpoint{}:
+	case j.next.remote == policy.Endpoint{}:
 	case len(j.Bytes) <= packet.MTU:
 		c.sendTunnelled(j, j.Bytes)
 	default:
@@ -217,6 +230,6 @@ var datagramBuffers = sync.Pool{New: func() any { return new(datagramBuffer) }}
 
 func (c *Core) sendTunnelled(j *journey, inner []byte) {
 	buf := datagramBuffers.Get().(*datagramBuffer)
-	c.cfg.Send(j.remote.IP(), j.tunnel.Append(buf[:0], inner))
+	c.cfg.Send(j.next.remote.IP(), j.tunnel.Append(buf[:0], inner))
 	datagramBuffers.Put(buf)
 }

@@ -1,34 +1,34 @@
 package userspace
 
 import (
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// Port is a VM's connection to the filter. All that the filter remembers of
-// the VM's traffic lives here, so the next owner of its address inherits none
-// of it, and no VM can use up another's share.
+// Port is a VM's connection to the filter.
 type Port struct {
 	core    *Core
-	tenant  id.Tenant
-	end     policy.End
 	deliver func(packet []byte)
 
 	// Guarded by core.mu.
-	flows             tracker
-	partsIn, partsOut reassembler
+	room  flow.Room
+	drops *packet.Drops // nil until there is one
 }
 
 // Plug connects a VM, in place of any earlier port of the same VM. It passes
-// nothing until the policy binds addr to the VM on this host.
+// nothing until the policy binds the VM to its address on this host.
 //
 // deliver is called with no lock held, perhaps from several goroutines at once.
 // It may call Send, must not keep the packet, and should not block.
-func (c *Core) Plug(tenant id.Tenant, vm id.VM, addr policy.Addr, deliver func(packet []byte)) *Port {
-	p := &Port{core: c, tenant: tenant, end: policy.End{Addr: addr, VM: vm}, deliver: deliver}
+func (c *Core) Plug(spec vm.Spec, deliver func(packet []byte)) *Port {
+	p := &Port{core: c, deliver: deliver}
+	p.room = flow.Room{Tenant: spec.Tenant, VM: policy.End{Addr: spec.Addr, VM: spec.ID}, Size: flow.RoomFor(spec.MemoryMB)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.ports[vm] = p
+	c.ports[spec.ID] = p
 	return p
 }
 
@@ -37,7 +37,28 @@ func (p *Port) Close() {
 	c := p.core
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ports[p.end.VM] == p {
-		delete(c.ports, p.end.VM)
+	if c.ports[p.room.VM.VM] == p {
+		delete(c.ports, p.room.VM.VM)
+	}
+}
+
+// Drops implements filter.Meter.
+func (c *Core) Drops(v id.VM) (packet.Drops, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.ports[v]; p != nil && p.drops != nil {
+		return *p.drops, nil
+	}
+	return packet.Drops{}, nil
+}
+
+func (p *Port) count(inbound bool, r packet.Reason) {
+	if p.drops == nil {
+		p.drops = new(packet.Drops)
+	}
+	if inbound {
+		p.drops.To[r]++
+	} else {
+		p.drops.From[r]++
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
@@ -156,11 +157,11 @@ func TestProbes(t *testing.T) {
 	denied := vm.Probe{Tag: 998, To: server.Addr, Proto: policy.TCP, Port: 22, Count: 2}
 	_, err = first.Call(t.Context(), vm.Call{VM: client.ID, Probe: &denied})
 	must(t, err)
-	awaitTrace(t, first, client.ID, denied.Tag, vm.Answer{Drops: []vm.Drop{{Reason: policy.NoIngressRule.String(), Count: 2}}})
+	awaitTrace(t, second, server.ID, denied.Tag, vm.Answer{Drops: []vm.Drop{{Inbound: true, Reason: policy.NoIngressRule.String(), Count: 2}}})
 
 	must(t, second.Stop(t.Context(), server.ID))
 	check(vm.Probe{Proto: policy.TCP, Port: 443, Count: 1},
-		vm.Answer{Sent: 1}, vm.Answer{Drops: []vm.Drop{{Inbound: true, Reason: "the VM is not running on the host", Count: 1}}})
+		vm.Answer{Sent: 1}, vm.Answer{Drops: []vm.Drop{{Inbound: true, Reason: packet.NotRunning.String(), Count: 1}}})
 	if _, err := second.Call(t.Context(), vm.Call{VM: server.ID, Probe: &vm.Probe{Count: 1}}); !errors.Is(err, vm.ErrNotRunning) {
 		t.Errorf("a probe from a stopped VM gave %v", err)
 	}

@@ -37,7 +37,7 @@ func (l *dropLog) note(d userspace.Drop) {
 		return
 	}
 	key := dropKey{d.VM, responder.TagOf(p)}
-	kind := vm.Drop{Inbound: d.Inbound, Reply: p.Answer, Reason: d.Why()}
+	kind := vm.Drop{Inbound: d.Inbound, Reply: p.Answer, Reason: d.Reason.String()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	drops, _ := l.recent.Get(key)

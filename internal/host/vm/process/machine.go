@@ -54,7 +54,7 @@ func boot(ctx context.Context, command []string, core *userspace.Core, spec vm.S
 	guestLink.Close()
 	guestControl.Close()
 	inbound := make(chan []byte, linkBacklog)
-	port := core.Plug(spec.Tenant, spec.ID, spec.Addr, func(b []byte) {
+	port := core.Plug(spec, func(b []byte) {
 		select {
 		case inbound <- bytes.Clone(b):
 		default:

@@ -1,4 +1,4 @@
-package userspace_test
+package filtertest
 
 import (
 	"net/netip"
@@ -8,51 +8,47 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 )
 
-func TestConformance(t *testing.T) {
-	filtertest.Run(t, func(_ *testing.T, outside filtertest.Deliver) filtertest.Network {
-		return &network{outside: outside}
-	})
-}
+// Reference is a network of the Go filter, which is the specification.
+func Reference(_ *testing.T, outside Deliver) Network { return &network{outside: outside} }
 
 // network carries datagrams at once, and has a clock that moves only when told.
 type network struct {
-	outside filtertest.Deliver
-	hosts   []*host
+	outside Deliver
+	hosts   []*goHost
 	elapsed atomic.Int64
 	lives   id.Token
-	drops   func(userspace.Drop)
 }
 
 func (n *network) Now() time.Time        { return time.Unix(0, n.elapsed.Load()) }
 func (n *network) Settle()               {}
 func (n *network) Sleep(d time.Duration) { n.elapsed.Add(int64(d)) }
 
-func (n *network) AddHost(hostID id.Host) filtertest.Host {
-	h := &host{net: n, id: hostID, tunnel: policy.Endpoint{Addr: 0xc0000201 + policy.Addr(len(n.hosts)), Port: 4789}}
+func (n *network) AddHost(hostID id.Host) Host {
+	h := &goHost{net: n, id: hostID, tunnel: policy.Endpoint{Addr: 0xc0000201 + policy.Addr(len(n.hosts)), Port: 4789}}
 	n.hosts = append(n.hosts, h)
 	h.Wipe()
 	return h
 }
 
-type host struct {
+type goHost struct {
 	*userspace.Core
 	net    *network
 	id     id.Host
 	tunnel policy.Endpoint
-	ports  []*port
+	ports  []*goPort
 }
 
-func (h *host) Tunnel() policy.Endpoint { return h.tunnel }
-func (h *host) FromOutside(b []byte)    { h.FromUplink(b) }
+func (h *goHost) Tunnel() policy.Endpoint { return h.tunnel }
+func (h *goHost) FromOutside(b []byte)    { h.FromUplink(b) }
 
-func (h *host) Wipe() {
+func (h *goHost) Wipe() {
 	h.net.lives++
 	h.Core = userspace.NewCore(userspace.Config{
-		Host: h.id, Token: h.net.lives, Uplink: h.net.outside, Observe: h.net.drops,
+		Host: h.id, Token: h.net.lives, Uplink: h.net.outside,
 		Now: h.net.Now,
 		Send: func(to netip.AddrPort, datagram []byte) {
 			for _, other := range h.net.hosts {
@@ -63,18 +59,26 @@ func (h *host) Wipe() {
 		},
 	})
 	for _, p := range h.ports {
-		p.plug()
+		if !p.closed {
+			p.plug()
+		}
 	}
 }
 
-type port struct {
+type goPort struct {
 	*userspace.Port
-	plug func()
+	plug   func()
+	closed bool
 }
 
-func (h *host) Plug(tenant id.Tenant, vm id.VM, addr policy.Addr, deliver filtertest.Deliver) filtertest.Port {
-	p := &port{}
-	p.plug = func() { p.Port = h.Core.Plug(tenant, vm, addr, deliver) }
+func (p *goPort) Close() {
+	p.closed = true
+	p.Port.Close()
+}
+
+func (h *goHost) Plug(tenant id.Tenant, v id.VM, addr policy.Addr, deliver Deliver) Port {
+	p := &goPort{}
+	p.plug = func() { p.Port = h.Core.Plug(vm.Spec{ID: v, Tenant: tenant, Addr: addr}, deliver) }
 	p.plug()
 	h.ports = append(h.ports, p)
 	return p

@@ -1,0 +1,138 @@
+// Package flow says which packets belong to a flow. It is the specification that every filter follows.
+//
+// The responder's host keeps the one record of a flow, and judges the flow whole, on every packet,
+// against the present window. Nothing is ever inferred from a packet that has no record:
+//
+//  1. A packet that matches a record at its sender's host, of a flow that is still allowed, leaves
+//     as a reply. It opens nothing, and its receiver's host needs neither a record nor a rule.
+//  2. A SYN is never a reply, and ends its sender's record of the reverse flow. Only an echo reply answers an echo.
+//  3. Any other packet leaves as an initiator's, and the receiver's host judges that direction. If it is allowed,
+//     a datagram or a SYN makes a record. Another TCP segment needs one, and else its sender gets a reset.
+//  4. An ICMP error passes with the flow that it quotes, and by no rule.
+//
+// The outside has no host, so a VM's Room also plays that part for the flows that the VM opens to it.
+package flow
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Room is all that a host remembers of one VM's traffic. So the next owner of the VM's address
+// inherits none of it, and no VM can use up another's share. It owns no memory until it is used.
+type Room struct {
+	Tenant id.Tenant
+	VM     policy.End
+	// Size is the most records that it holds.
+	Size int
+
+	records           records
+	partsIn, partsOut reassembler
+}
+
+// Passage is one packet between a Room's VM and a peer. The caller has checked the
+// lease, and that the window binds both ends' addresses as they claim.
+type Passage struct {
+	packet.Packet
+	Peer   policy.End
+	Policy *policy.Set
+	// Now counts from any fixed moment.
+	Now time.Duration
+}
+
+// Send judges a whole datagram from the VM. If the peer is a VM it drops nothing, and reads no rule
+// but for a flow that the peer opened: a host need not learn at once of rules that only others judge.
+func (r *Room) Send(p *Passage) (reply bool, drop packet.Reason) {
+	if p.Peer.VM != 0 {
+		return r.answers(p, inbound), 0
+	}
+	if v := p.Policy.Fleet.Bars(p.Peer.Addr, policy.Proto(p.Proto), p.DstPort); v != policy.Allow {
+		return false, packet.Denial(v)
+	}
+	if r.answers(p, inbound) {
+		return true, 0
+	}
+	return false, r.admit(p, outbound)
+}
+
+// Receive judges a whole datagram for the VM. reply is what Send said of it, and false if it comes from outside.
+func (r *Room) Receive(p *Passage, reply bool) packet.Reason {
+	if reply || p.Peer.VM == 0 && r.answers(p, outbound) {
+		return 0
+	}
+	return r.admit(p, inbound)
+}
+
+// answers plays the sender's host: it reports whether the packet is a reply in a flow that was opened this way.
+func (r *Room) answers(p *Passage, way way) bool {
+	if p.IsICMPError() {
+		return r.quotes(p, way, keyOfCall)
+	}
+	k, ok := keyOfAnswer(&p.Header, p.Peer, way)
+	if !ok {
+		return false
+	}
+	if isSYN(&p.Header) {
+		r.records.remove(k)
+		return false
+	}
+	rec, ok := r.records.find(k, p.Now)
+	if !ok || !rec.carries(&p.Packet) && !isSYNACK(&p.Header) || r.judge(p.Policy, k) != policy.Allow {
+		return false
+	}
+	r.records.put(k, rec.afterResponder(&p.Packet), p.Now)
+	return true
+}
+
+// admit plays the receiver's host, for a packet that is no reply.
+func (r *Room) admit(p *Passage, way way) packet.Reason {
+	if p.IsICMPError() {
+		if r.quotes(p, way, keyOfAnswer) {
+			return 0
+		}
+		return packet.NoFlow
+	}
+	k, answerable := keyOfCall(&p.Header, p.Peer, way)
+	if denied := packet.Denial(r.judge(p.Policy, k)); denied != 0 || !answerable {
+		return denied
+	}
+	rec, ok := r.records.find(k, p.Now)
+	switch {
+	case p.Proto == packet.TCP && !isSYN(&p.Header) && !(ok && rec.carries(&p.Packet)):
+		return packet.NoFlow
+	case !ok && !r.records.makeRoom(r.Size, p.Policy.Table(r.Tenant), p.Now):
+		return packet.FlowLimit
+	}
+	r.records.put(k, rec.afterInitiator(&p.Packet), p.Now)
+	return 0
+}
+
+// quotes reports whether an ICMP error is about a packet that its receiver sent, in a flow that is recorded and allowed.
+func (r *Room) quotes(p *Passage, way way, keyOf func(*packet.Header, policy.End, way) (key, bool)) bool {
+	quoted, ok := p.Quoted()
+	if !ok || quoted.Src != p.Dst {
+		return false
+	}
+	peer := p.Peer
+	if peer.VM == 0 && p.Dst == r.VM.Addr {
+		peer.Addr = quoted.Dst // any router on the way may report
+	} else if quoted.Dst != p.Src {
+		return false
+	}
+	k, ok := keyOf(&quoted, peer, way)
+	if ok {
+		_, ok = r.records.find(k, p.Now)
+	}
+	return ok && r.judge(p.Policy, k) == policy.Allow
+}
+
+func (r *Room) judge(set *policy.Set, k key) policy.Verdict {
+	f := policy.Flow{From: k.peer(), To: r.VM, Proto: policy.Proto(k.proto), Port: k.service}
+	if k.way == outbound {
+		f.From, f.To = f.To, f.From
+	}
+	return set.Judge(r.Tenant, f)
+}

@@ -1,0 +1,210 @@
+package filtertest
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Compare feeds one seeded stream of packets and updates to a network and to Reference. After
+// each step both must have delivered the same packets, resets included, and counted the same drops.
+func Compare(t *testing.T, newNetwork NewNetwork, seed uint64, steps int) {
+	t.Helper()
+	got, want := newStream(t, newNetwork, seed), newStream(t, Reference, seed)
+	var past []string
+	for i := range steps {
+		did, gotResult := got.step()
+		_, wantResult := want.step()
+		if gotResult != wantResult {
+			t.Fatalf("seed %d, step %d: %s\n got: %s\nwant: %s\nafter:\n%s",
+				seed, i, did, gotResult, wantResult, strings.Join(past[max(0, i-40):], "\n"))
+		}
+		past = append(past, did+": "+wantResult)
+	}
+}
+
+// Transcript is what a network makes of a stream: a line for each step.
+func Transcript(t *testing.T, newNetwork NewNetwork, seed uint64, steps int) (lines []string) {
+	s := newStream(t, newNetwork, seed)
+	for range steps {
+		did, result := s.step()
+		lines = append(lines, did+": "+result)
+	}
+	return lines
+}
+
+// stream is hostile traffic among a few VMs and ports, so that flows collide, on hosts whose windows differ.
+// What it draws never depends on what the filters do.
+type stream struct {
+	*world
+	rng     *rand.Rand
+	guests  []*guest // red's, and then one of blue's
+	flows   []conversation
+	counted map[*guest]packet.Drops
+}
+
+func newStream(t *testing.T, newNetwork NewNetwork, seed uint64) *stream {
+	s := &stream{world: newWorld(t, newNetwork), rng: rand.New(rand.NewPCG(seed, 0)), counted: map[*guest]packet.Drops{}}
+	s.enforce(red, add(clients, allEgress), add(servers, allEgress), add(servers, allIngress))
+	s.enforce(blue, add(spare, allEgress), add(spare, allIngress))
+	for i := range 4 {
+		s.guests = append(s.guests, s.boot(red, s.hosts()[i%2], randomGroups(s.rng)...))
+	}
+	s.guests = append(s.guests, s.boot(blue, s.h2, spare))
+	return s
+}
+
+func (s *stream) reds() []*guest { return s.guests[:len(s.guests)-1] }
+
+func (s *stream) step() (did, result string) {
+	switch n := s.rng.IntN(100); {
+	case n < 2:
+		return s.fragments()
+	case n < 12:
+		did = s.update()
+	case n < 13:
+		did = s.upset()
+	case n < 27 || len(s.flows) == 0:
+		did = s.begin()
+	default:
+		did = s.carryOn(pick(s.rng, s.flows[max(0, len(s.flows)-8):]...))
+	}
+	var results []string
+	for _, a := range s.taken() {
+		if p, err := packet.Parse(a.packet); err == nil {
+			p.IPID = 0
+			results = append(results, fmt.Sprintf("%s got %+v with %d bytes", a.at, p.Header, len(p.Payload)))
+		}
+	}
+	return did, strings.Join(append(results, s.newDrops()...), "; ")
+}
+
+func (s *stream) newDrops() (lines []string) {
+	for _, g := range s.guests {
+		now, before := s.drops(g), s.counted[g]
+		for r := range packet.Reasons {
+			if from, to := now.From[r]-before.From[r], now.To[r]-before.To[r]; from+to != 0 {
+				lines = append(lines, fmt.Sprintf("%s dropped %d from and %d to %s", r.Name(), from, to, g.ID))
+			}
+		}
+		s.counted[g] = now
+	}
+	return lines
+}
+
+func (s *stream) update() string {
+	if s.rng.IntN(2) == 0 {
+		s.change(red, s.randomEdits(s.rng, s.reds())...)
+	}
+	hosts := pick(s.rng, s.hosts(), s.hosts(), s.hosts()[:1], s.hosts()[1:])
+	s.raiseFloor(s.head()-id.Version(pick(s.rng, 0, 0, 1, 3)), hosts...)
+	return fmt.Sprintf("the windows are %d to %d and %d to %d; the last change is %+v", s.h1.floor, s.h1.head, s.h2.floor, s.h2.head, s.log[s.head()-1].ops)
+}
+
+func (s *stream) upset() string {
+	g, h := pick(s.rng, s.reds()...), pick(s.rng, s.hosts()...)
+	switch s.rng.IntN(5) {
+	case 0:
+		s.move(g)
+		delete(s.counted, g)
+		return fmt.Sprint(g.ID, " moves")
+	case 1:
+		s.enforce(red, g.deleted())
+		g.port.Close()
+		*g = *s.plug(red, h, g.Addr)
+		s.change(red, g.in(randomGroups(s.rng)...))
+		delete(s.counted, g)
+		return fmt.Sprint(g.ID, " takes over ", g.Addr)
+	case 2:
+		s.reset(h)
+		return fmt.Sprint(h.id, " is reset")
+	}
+	// No sum of these comes within seconds of an idle time, so the real time that a stream takes does not count.
+	d := pick(s.rng, flow.DatagramIdle*3/5, flow.DatagramIdle*3/5, flow.ConnectionIdle*3/5)
+	s.net.Sleep(d)
+	for _, h := range s.hosts() {
+		s.lease(h, longLease)
+	}
+	return fmt.Sprint(d.Round(time.Second), " pass")
+}
+
+func (s *stream) ends() (a, b *guest) {
+	order := s.rng.Perm(len(s.reds()))
+	a, b = s.guests[order[0]], s.guests[order[1]]
+	switch s.rng.IntN(12) {
+	case 0:
+		b = s.guests[len(s.guests)-1]
+	case 1:
+		b = outsider(s.host(a), pick(s.rng, controller, Pool.Addr+9, 0xe0000001))
+	case 2, 3:
+		b = outsider(s.host(a), stranger)
+	case 4, 5:
+		a = outsider(s.host(b), stranger)
+	}
+	return a, b
+}
+
+func (s *stream) begin() string {
+	a, b := s.ends()
+	port := uint16(1 + s.rng.IntN(3))
+	s.ports = uint16(s.rng.IntN(3))
+	f := s.flow(a, b, pick(s.rng, ping, service{policy.TCP, port}, service{policy.TCP, port}, service{policy.UDP, port}, service{proto: 47}))
+	f.out.header.Seq, f.back.header.Seq = s.rng.Uint32(), s.rng.Uint32()
+	if b.ID != 0 || b.Addr == stranger {
+		s.flows = append(s.flows, f)
+	}
+	did := f.out.String()
+	f.out.send()
+	return did
+}
+
+func (s *stream) carryOn(f conversation) string {
+	h, payload := pick(s.rng, f.out, f.back), pick(s.rng, nil, []byte("data"))
+	if up, ok := h.from.port.(uplink); ok && up.host != s.host(h.to) {
+		h.from.port = uplink{s.host(h.to)} // routes follow a VM that moves
+	}
+	switch n := s.rng.IntN(10); {
+	case n == 0:
+		quoted := pick(s.rng, h.other, h.other, h.other, pick(s.rng, s.flows...).out).header
+		h.errorAbout(quoted.Append(nil, make([]byte, 8)))
+		return fmt.Sprintf("an error from %s to %s about %+v", h.from.ID, h.to.ID, quoted)
+	case n < 4 && h.header.Proto == packet.TCP:
+		h = h.with(pick[uint8](s.rng, packet.SYN, packet.SYN|packet.ACK, packet.ACK, packet.FIN|packet.ACK, packet.RST, packet.RST|packet.ACK, uint8(s.rng.Uint32())))
+	case n < 2 && h.header.Proto == packet.ICMP:
+		h = h.with(0)
+		h.header.Type = pick[uint8](s.rng, packet.EchoReply, packet.EchoRequest, 13)
+	}
+	did := fmt.Sprintf("%s with %d bytes", h, len(payload))
+	h.from.port.Send(h.next(payload))
+	return did
+}
+
+// fragments tells only whether a datagram's end arrived, since a filter may pass fragments on one at a time.
+func (s *stream) fragments() (did, result string) {
+	const size = 3000
+	a, b := s.ends()
+	s.ports = 10000 + uint16(s.tags%50000)
+	out := s.flow(a, b, service{policy.UDP, uint16(1 + s.rng.IntN(3))}).out
+	out.header.IPID = s.ports
+	_, tail := s.tagged()
+	did = out.String()
+	whole, err := packet.Parse(out.next(append(make([]byte, size-8-len(tail)), tail...)))
+	s.must(err)
+	cuts := [][2]int{{0, 1200}, {1200 - 8*pick(s.rng, 0, 0, 1), 2400}, {2400, size}}
+	s.rng.Shuffle(len(cuts), func(i, j int) { cuts[i], cuts[j] = cuts[j], cuts[i] })
+	for _, cut := range cuts {
+		a.port.Send(whole.AppendFragment(nil, cut[0], cut[1]))
+	}
+	arrived := slices.ContainsFunc(s.taken(), func(a arrival) bool { return a.at == b.ID && bytes.Contains(a.packet, tail) })
+	s.newDrops()
+	return fmt.Sprint("fragments ", cuts, " of ", did), fmt.Sprint("whole: ", arrived)
+}
