@@ -23,23 +23,29 @@ const (
 
 // Token is a credential. The controllers keep only its hash.
 type Token struct {
-	ID       TokenID    `json:"id"`
-	Name     string     `json:"name,omitempty"`
-	Role     Role       `json:"role"`
-	Tenant   TenantID   `json:"tenant,omitempty"`
-	Expires  *time.Time `json:"expires,omitempty"`
-	UsesLeft int        `json:"uses_left,omitempty" doc:"For a join token."`
-	Secret   string     `json:"secret,omitempty" doc:"Only in the answer to the request that made it."`
+	ID         TokenID    `json:"id"`
+	Name       string     `json:"name,omitempty"`
+	Role       Role       `json:"role"`
+	Tenant     TenantID   `json:"tenant,omitempty"`
+	Expires    *time.Time `json:"expires,omitempty"`
+	UsesLeft   int        `json:"uses_left,omitempty" doc:"For a join token."`
+	Parent     TokenID    `json:"parent,omitempty" doc:"The token that made it. Revoking that one revokes this one."`
+	ReadOnly   bool       `json:"read_only,omitempty"`
+	Groups     []GroupID  `json:"groups,omitempty" doc:"It can change only these, and the VMs that are in no others."`
+	GroupNames []string   `json:"group_names,omitempty" doc:"In the same order. A deleted group has its id here."`
+	Secret     string     `json:"secret,omitempty" doc:"Only in the answer to the request that made it."`
 }
 
 // TokenSpec describes a new token.
 type TokenSpec struct {
-	Name         string   `json:"name,omitempty"`
-	Role         Role     `json:"role" enum:"operator,tenant,host-join,controller-join"`
-	Tenant       TenantID `json:"tenant,omitempty" doc:"For the role tenant."`
-	TTLSeconds   int      `json:"ttl_seconds,omitempty" doc:"Absent means an hour for a join token, and no expiry for the others."`
-	Uses         int      `json:"uses,omitempty" doc:"For a join token: how many machines it may enrol. Absent means one controller, or any number of hosts."`
-	SecretSHA256 string   `json:"secret_sha256,omitempty" doc:"The hash, in hex, of a long random secret that the caller made. With it, a retry cannot lose the secret."`
+	Name         string    `json:"name,omitempty"`
+	Role         Role      `json:"role" enum:"operator,tenant,host-join,controller-join"`
+	Tenant       TenantID  `json:"tenant,omitempty" doc:"For the role tenant."`
+	TTLSeconds   int       `json:"ttl_seconds,omitempty" doc:"Absent means an hour for a join token, and no expiry for the others."`
+	Uses         int       `json:"uses,omitempty" doc:"For a join token: how many machines it may enrol. Absent means one controller, or any number of hosts."`
+	ReadOnly     bool      `json:"read_only,omitempty" doc:"It can read all that its role can, but for backups, and change nothing."`
+	Groups       []GroupID `json:"groups,omitzero" doc:"For the role tenant: it can change only these groups' rules, and the VMs that are in no others. It can read the whole tenant."`
+	SecretSHA256 string    `json:"secret_sha256,omitempty" doc:"The hash, in hex, of a long random secret that the caller made. With it, a retry cannot lose the secret."`
 }
 
 // NewSecret returns a secret for a token. The prefix lets secret scanners find one that has leaked.
@@ -71,9 +77,36 @@ func (c *Client) Tokens(ctx context.Context) iter.Seq2[Token, error] {
 	return list[Token](ctx, c, "/v1/tokens", nil)
 }
 
-// RevokeToken ends a token. No write that commits later can use it.
+// Revocation lists the tokens that were revoked, from the one that was named.
+type Revocation struct {
+	Revoked []RevokedToken `json:"revoked"`
+}
+
+// RevokedToken is a token that is no more.
+type RevokedToken struct {
+	ID   TokenID `json:"id"`
+	Name string  `json:"name,omitempty"`
+}
+
+// RevokeToken ends a token, those that it made, and so on. No write that commits later can use them.
 func (c *Client) RevokeToken(ctx context.Context, token TokenID) error {
-	return c.do(ctx, call{method: http.MethodDelete, path: "/v1/tokens" + segment(token)})
+	_, err := c.Revoke(ctx, token, RevokeOptions{})
+	return err
+}
+
+// RevokeOptions adjust Revoke.
+type RevokeOptions struct {
+	// KeepChildren keeps the tokens that it made. Use it to replace a token that has not leaked.
+	KeepChildren bool
+}
+
+// Revoke is RevokeToken with options, and says which tokens went.
+func (c *Client) Revoke(ctx context.Context, token TokenID, opts RevokeOptions) (*Revocation, error) {
+	path := "/v1/tokens" + segment(token)
+	if opts.KeepChildren {
+		path += "?keep_children=true"
+	}
+	return fetch[Revocation](ctx, c, call{method: http.MethodDelete, path: path})
 }
 
 // WhoAmI describes the caller's own token.

@@ -17,28 +17,46 @@ import (
 )
 
 func tokenCommand() *cobra.Command {
-	return parent("token", "Create and revoke API tokens", tokenCreate(),
+	return parent("token", "Create and revoke API tokens", tokenCreate(), tokenRevoke(),
 		Command("list", "List a tenant's tokens, or else the operators'", func(s *Session, _ []string) error {
 			me, err := s.Client.WhoAmI(s.Context())
 			if err != nil {
 				return err
 			}
-			return PrintList(s, s.tokens(me), "ID NAME ROLE EXPIRES IN-USE-HERE", func(t client.Token) []any {
+			return PrintList(s, s.tokens(me), "ID NAME ROLE LIMITED-TO EXPIRES MADE-BY IN-USE-HERE", func(t client.Token) []any {
 				var expires any = "never"
 				if t.Expires != nil {
 					expires = *t.Expires
 				}
-				return []any{t.ID, t.Name, t.Role, expires, map[bool]string{true: "yes"}[t.ID == me.ID]}
+				limit := strings.Join(t.GroupNames, ",")
+				if t.ReadOnly {
+					limit = "reading"
+				}
+				return []any{t.ID, t.Name, t.Role, limit, expires, t.Parent, map[bool]string{true: "yes"}[t.ID == me.ID]}
 			})
 		}),
-		Command("revoke TOKEN", "Revoke a token, given by id or by name", func(s *Session, args []string) error {
-			token, err := s.findToken(args[0])
-			if err != nil {
-				return err
-			}
-			return s.printDone(s.Client.RevokeToken(s.Context(), token), "revoked %s", token)
-		}),
 	)
+}
+
+func tokenRevoke() *cobra.Command {
+	var opts client.RevokeOptions
+	cmd := Command("revoke TOKEN", "Revoke a token, given by id or by name, and the tokens that it made", func(s *Session, args []string) error {
+		token, err := s.findToken(args[0])
+		if err != nil {
+			return err
+		}
+		done, err := s.Client.Revoke(s.Context(), token, opts)
+		if err != nil {
+			return err
+		}
+		return s.Print(done, func(t Table) {
+			for _, gone := range done.Revoked {
+				t.Line("%s", strings.TrimSpace(fmt.Sprint("revoked ", gone.ID, " ", gone.Name)))
+			}
+		})
+	})
+	cmd.Flags().BoolVar(&opts.KeepChildren, "keep-children", false, "keep the tokens that it made, as when it is replaced and has not leaked")
+	return cmd
 }
 
 // tokens lists those of the tenant that is named, or else of the caller's own kind.
@@ -80,7 +98,8 @@ func (s *Session) findToken(ref string) (client.TokenID, error) {
 }
 
 func tokenCreate() *cobra.Command {
-	var operator bool
+	var operator, readOnly bool
+	var groups []string
 	var ttl time.Duration
 	var save string
 	cmd := Command("create [NAME]", "Create a token for a tenant, or with --operator for an operator", func(s *Session, args []string) error {
@@ -88,6 +107,10 @@ func tokenCreate() *cobra.Command {
 			return errors.New("--ttl must be more than zero; leave it out for a token that never expires")
 		}
 		spec := client.TokenSpec{Role: client.RoleTenant, Tenant: tenantFlag(s.Command), TTLSeconds: int(math.Ceil(ttl.Seconds()))}
+		spec.ReadOnly = readOnly
+		for _, g := range groups {
+			spec.Groups = append(spec.Groups, client.GroupID(g))
+		}
 		if operator {
 			spec.Role = client.RoleOperator
 		}
@@ -118,6 +141,8 @@ func tokenCreate() *cobra.Command {
 		return s.Print(token, func(t Table) { t.Line("created %s; to use it, set PALISADE_CONFIG=%s", token.ID, save) })
 	})
 	cmd.Flags().BoolVar(&operator, "operator", false, "it may do everything, in every tenant")
+	cmd.Flags().BoolVar(&readOnly, "read-only", false, "it can change nothing")
+	cmd.Flags().StringSliceVarP(&groups, "group", "g", nil, "it can change only this `group`'s rules, and VMs that are in no other; repeat for several")
 	cmd.Flags().Var((*Lifetime)(&ttl), "ttl", "how long it lasts, such as 12h or 30d (default: for ever)")
 	cmd.Flags().StringVar(&save, "save", "", "write a whole config `file` to hand to its user, instead of printing the secret")
 	return cmd

@@ -43,7 +43,7 @@ func (s *Server) imageRoutes() {
 
 func (c *caller) describeImage(image *state.Image) client.Image {
 	out := client.Image{Name: client.ImageID(image.Name), SHA256: hex.EncodeToString(image.SHA256[:])}
-	if c.isOperator() {
+	if c.isOperator() && !c.token.ReadOnly {
 		out.URL = image.URL // it may hold a credential
 	}
 	return out

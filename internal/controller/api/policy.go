@@ -16,10 +16,16 @@ import (
 // replanFor is how long an apply starts over when other changes keep overtaking it.
 const replanFor = time.Second
 
+// markCost is the memory of a parsed rule and of its place in a plan; groupCost, of a group that has been read.
+const markCost, groupCost = 512, 128
+
 func (s *Server) policyRoutes() {
 	route(s, op("export-policy", "GET "+tenantPath+"/policy", members, "Write all groups and rules as a file"), s.exportPolicy)
-	route(s, op("apply-policy", "PUT "+tenantPath+"/policy", members, "Make the groups and rules match a file, as one change"), s.applyPolicy)
-	route(s, op("plan-policy", "POST "+tenantPath+"/policy/plan", members, "Say what applying a file would open and close"), s.planPolicy)
+	apply := op("apply-policy", "PUT "+tenantPath+"/policy", members, "Make the groups and rules match a file, as one change")
+	plan := op("plan-policy", "POST "+tenantPath+"/policy/plan", members, "Say what applying a file would open and close")
+	apply.MaxBodyBytes, plan.MaxBodyBytes = maxPolicyBody, maxPolicyBody
+	route(s, apply, s.applyPolicy)
+	route(s, plan, s.planPolicy)
 }
 
 // tenantPolicy is all of a tenant's groups at one version. Stored groups are
@@ -36,6 +42,9 @@ type tenantPolicy struct {
 func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 	found, err := view(ctx, s, func(st *state.State, c *caller) (*tenantPolicy, error) {
 		t, _ := st.Tenant(c.tenant)
+		if err := c.charge(groupCost * t.Usage.Groups); err != nil {
+			return nil, err
+		}
 		p := &tenantPolicy{tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
 		p.settled = st.Ledger().Oldest(t.ID) > p.version
 		p.names, p.members = make(map[id.Group]string, len(p.groups)), make(map[id.Group]int, len(p.groups))
@@ -68,6 +77,9 @@ func (s *Server) exportPolicy(ctx context.Context, _ *InTenant) (*tagged[client.
 }
 
 func (s *Server) parsePolicy(ctx context.Context, text string) (file []policyfile.Group, _ error) {
+	if err := callerOf(ctx).charge(markCost * policyfile.Marks(text)); err != nil {
+		return nil, err
+	}
 	err := s.labour(ctx, func() error {
 		var bad *policyfile.Error
 		if file, bad = policyfile.Parse(text); bad != nil {
@@ -83,7 +95,7 @@ func (s *Server) makePlan(ctx context.Context, file []policyfile.Group) (*plan, 
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{current: current, change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version}}
+	p := &plan{current: current, change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version, WholePolicy: true}}
 	return p, s.labour(ctx, func() error { return p.reach(file) })
 }
 
@@ -100,9 +112,12 @@ func (s *Server) planPolicy(ctx context.Context, in *struct {
 		return nil, err
 	}
 	if len(p.change.Edits) > 0 {
+		if refusal := (&state.Command{Change: &p.change}).Check(); refusal != nil {
+			return nil, p.locate(refusal)
+		}
 		// The state machine's own checks, such as quotas, so that a plan fails where the apply would.
 		p.change.IfPolicy = 0
-		err := s.read(ctx, func(st *state.State) error {
+		err := s.readInTurn(ctx, func(st *state.State) error {
 			c := callerOf(ctx)
 			if _, refusal := st.DryRun(&state.Command{At: state.TimeOf(c.began), Actor: c.token.ID, Change: &p.change}); refusal != nil {
 				return p.locate(refusal)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 // access says who may call a route.
@@ -53,6 +55,9 @@ func route[I, O any](s *Server, o huma.Operation, handle func(context.Context, *
 		out, err := handle(ctx, in)
 		if err != nil {
 			c := callerOf(ctx)
+			if refusal, ok := errors.AsType[*state.Error](err); ok {
+				err = fromState(refusal)
+			}
 			return nil, c.refused(c.settle(err))
 		}
 		return out, nil
@@ -83,6 +88,12 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 			}
 			return err
 		}
+		if c.token != nil && c.token.ReadOnly && !reads(o) {
+			return fail(client.CodeForbidden, "", "this token is read-only, and can neither change anything, nor send packets, nor take a backup")
+		}
+		if len(r.Header.Get(keyHeader)) > state.MaxTextLength {
+			return fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", state.MaxTextLength)
+		}
 		if err := checkParameters(o.Parameters, r); err != nil {
 			return err
 		}
@@ -95,6 +106,11 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 		handle(exchange{humago.NewContext(o, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)), &c.answer)})
 		return nil
 	})
+}
+
+// reads reports whether a read-only token may call a route. A backup holds the cluster's keys. The state lets a token revoke only itself.
+func reads(o *huma.Operation) bool {
+	return o.Method == http.MethodGet && o.OperationID != "backup" || o.OperationID == "plan-policy" || o.OperationID == "revoke-token"
 }
 
 // serve is the one way to the mux, so that every answer is charged for and has a deadline.

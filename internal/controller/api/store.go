@@ -12,6 +12,9 @@ import (
 
 // submit commits a command as the caller's. The state machine's refusal is returned as a *state.Error.
 func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
+	if err := cmd.Check(); err != nil {
+		return state.Result{}, err
+	}
 	c := callerOf(ctx)
 	cmd.Actor = c.token.ID
 	if c.attempt != nil {

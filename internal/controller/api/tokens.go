@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 const (
 	joinTokenLife    = time.Hour
 	longestTokenLife = 100 * 365 * 24 * time.Hour
+	maxTokenGroups   = 100
 	unlimitedUses    = math.MaxInt32
 )
 
@@ -29,7 +31,7 @@ var roles = map[state.Role]client.Role{
 func (s *Server) tokenRoutes() {
 	list := func(ctx context.Context, in *Paged) (*reply[client.Page[client.Token]], error) {
 		return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Token], error) {
-			return page(c, st, st.Tokens(c.tenant, in.last, in.Limit), describeToken), nil
+			return page(c, st, st.Tokens(c.tenant, in.last, in.Limit), func(t *state.Token) client.Token { return describeToken(st, t) }), nil
 		})
 	}
 	route(s, op("list-tokens", "GET /v1/tokens", operators, "List the operator and join tokens"), list)
@@ -42,22 +44,32 @@ func (s *Server) tokenRoutes() {
 		})
 	route(s, op("who-am-i", "GET /v1/whoami", members, "Describe the caller's token"),
 		func(ctx context.Context, _ *struct{}) (*reply[client.Token], error) {
-			return view(ctx, s, func(_ *state.State, c *caller) (client.Token, error) { return describeToken(c.token), nil })
+			return view(ctx, s, func(st *state.State, c *caller) (client.Token, error) { return describeToken(st, c.token), nil })
 		})
 	route(s, op("create-token", "POST /v1/tokens", members, "Create a token; a tenant can create only its own"), s.createToken)
-	route(s, op("revoke-token", "DELETE /v1/tokens/{token}", members, "Revoke a token"),
-		func(ctx context.Context, in *struct {
-			Keyed
-			Token string `path:"token" doc:"Its id, not its secret."`
-		}) (*struct{}, error) {
-			token, ok := state.ParseTokenID(in.Token)
-			if !ok {
-				// The text is not repeated, since it may be a secret.
-				return nil, fail(client.CodeNotFound, "token", "that is not a token's id: list the tokens to see their ids")
-			}
-			_, err := s.submit(ctx, &state.Command{RevokeToken: &state.RevokeToken{Token: token}})
-			return nil, err
-		})
+	route(s, op("revoke-token", "DELETE /v1/tokens/{token}", members, "Revoke a token, and the tokens that it made"), s.revokeToken)
+}
+
+func (s *Server) revokeToken(ctx context.Context, in *struct {
+	Keyed
+	Token        string `path:"token" doc:"Its id, not its secret."`
+	KeepChildren bool   `query:"keep_children" doc:"Keep the tokens that it made, as when it is replaced and has not leaked."`
+}) (*reply[client.Revocation], error) {
+	token, ok := state.ParseTokenID(in.Token)
+	if !ok {
+		// The text is not repeated, since it may be a secret.
+		return nil, fail(client.CodeNotFound, "token", "that is not a token's id: list the tokens to see their ids")
+	}
+	revoke := &state.RevokeToken{Token: token, Children: state.RevokeChildren}
+	if in.KeepChildren {
+		revoke.Children = state.KeepChildren
+	}
+	result, err := s.submit(ctx, &state.Command{RevokeToken: revoke})
+	out := &reply[client.Revocation]{Body: client.Revocation{Revoked: make([]client.RevokedToken, len(result.Revoked))}}
+	for i, t := range result.Revoked {
+		out.Body.Revoked[i] = client.RevokedToken{ID: tokenID(t.ID), Name: t.Name}
+	}
+	return out, err
 }
 
 func (s *Server) createToken(ctx context.Context, in *struct {
@@ -79,18 +91,22 @@ func (s *Server) createToken(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	var token *state.Token
-	s.backend.Peek(func(st *state.State) { token = st.Token(result.Token) })
-	if token == nil || token.Hash != create.Hash {
+	var out *reply[client.Token]
+	s.backend.Peek(func(st *state.State) {
+		if token := st.Token(result.Token); token != nil && token.Hash == create.Hash {
+			out = &reply[client.Token]{Body: describeToken(st, token)}
+		}
+	})
+	if out == nil {
 		return nil, fail(client.CodeConflict, "", "an earlier request with this Idempotency-Key made the token %s, whose secret cannot be shown again: revoke it and make another", tokenID(result.Token))
 	}
-	out := &reply[client.Token]{Body: describeToken(token)}
 	out.Body.Secret = secret
 	return out, nil
 }
 
 func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*state.CreateToken, error) {
-	create := &state.CreateToken{Name: spec.Name, Uses: spec.Uses}
+	c := callerOf(ctx)
+	create := &state.CreateToken{Name: spec.Name, Uses: spec.Uses, Parent: c.token.ID, Scope: state.Scope{ReadOnly: spec.ReadOnly}}
 	for role, name := range roles {
 		if string(name) == fold.Text(spec.Role) {
 			create.Role = role
@@ -109,7 +125,6 @@ func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*sta
 	default:
 		return nil, fail(client.CodeInvalid, "role", "the role %.40q is unknown: use operator, tenant, host-join or controller-join", spec.Role)
 	}
-	c := callerOf(ctx)
 	if life != 0 {
 		create.Expires = state.TimeOf(c.began.Add(life))
 	}
@@ -121,7 +136,13 @@ func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*sta
 		if spec.Tenant != "" {
 			return nil, fail(client.CodeInvalid, "tenant", "only a token with the role tenant is limited to a tenant: leave the tenant out, or use that role")
 		}
+		if spec.Groups != nil {
+			return nil, fail(client.CodeInvalid, "groups", "only a tenant's token can be limited to groups")
+		}
 		return create, nil
+	}
+	if spec.Groups != nil && len(spec.Groups) == 0 || len(spec.Groups) > maxTokenGroups {
+		return nil, fail(client.CodeInvalid, "groups", "name from 1 to %d groups, or leave the field out for a token with no such limit", maxTokenGroups)
 	}
 	ref := string(cmp.Or(spec.Tenant, client.Self))
 	return create, s.read(ctx, func(st *state.State) error {
@@ -129,14 +150,30 @@ func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*sta
 		if create.Tenant, found = c.findTenant(st, ref); !found {
 			return noTenant(ref)
 		}
+		for _, ref := range spec.Groups {
+			g := st.Group(create.Tenant, groupRef(ref))
+			if g == nil {
+				return missing("group", string(ref))
+			}
+			create.Scope.Groups = append(create.Scope.Groups, g.ID)
+		}
+		slices.Sort(create.Scope.Groups)
+		create.Scope.Groups = slices.Compact(create.Scope.Groups)
 		return nil
 	})
 }
 
 func tokenID(t state.TokenID) client.TokenID { return client.TokenID(t.String()) }
 
-func describeToken(t *state.Token) client.Token {
-	out := client.Token{ID: tokenID(t.ID), Name: t.Name, Role: roles[t.Role]}
+func describeToken(st *state.State, t *state.Token) client.Token {
+	out := client.Token{ID: tokenID(t.ID), Name: t.Name, Role: roles[t.Role], ReadOnly: t.ReadOnly}
+	if t.Parent != 0 {
+		out.Parent = tokenID(t.Parent)
+	}
+	for _, key := range t.Groups {
+		g := cmp.Or(st.Group(t.Tenant, state.GroupRef{ID: key}), &state.Group{Name: key.String()})
+		out.Groups, out.GroupNames = append(out.Groups, client.GroupID(key.String())), append(out.GroupNames, g.Name)
+	}
 	if t.Uses < unlimitedUses/2 {
 		out.UsesLeft = t.Uses
 	}

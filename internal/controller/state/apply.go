@@ -69,7 +69,7 @@ func (w *write) dispatch(c *Command) *Error {
 	case c.CreateToken != nil:
 		return w.createToken(c.CreateToken)
 	case c.RevokeToken != nil:
-		return w.revokeToken(c.RevokeToken.Token)
+		return w.revokeToken(c.RevokeToken)
 	case c.EnrolHost != nil:
 		return w.enrolHost(c.EnrolHost)
 	case c.PutController != nil:

@@ -24,6 +24,7 @@ type editor struct {
 	vmNames    map[string]id.VM
 	deleted    []deletedGroup
 	rulesRead  int
+	whole      bool       // see Change.WholePolicy
 	ifVersion  id.Version // of the edit in hand
 	regrants   bool       // an edit added a rule or a member that was there
 	made       Made
@@ -39,7 +40,7 @@ type editor struct {
 // DryRun returns what the command's Change would do if it were applied next.
 func (s *State) DryRun(c *Command) (Preview, *Error) {
 	actor, err := s.authorise(c)
-	if err != nil {
+	if err != nil && (actor == nil || !actor.ReadOnly) { // it may see what another token would do
 		return Preview{}, err
 	}
 	if c.Change == nil {
@@ -91,12 +92,12 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	switch {
 	case t == nil || !w.actor.reaches(c.Tenant):
 		return nil, nil, noTenant(c.Tenant)
-	case len(c.Edits) > MaxEdits:
+	case len(c.Edits) > MaxEdits && !c.WholePolicy:
 		return nil, nil, refuse(CodeInvalid, "edits", "the change has %d edits; the limit is %d", len(c.Edits), MaxEdits)
 	case c.IfPolicy != 0 && c.IfPolicy != t.PolicyVersion:
 		return nil, nil, mismatch("the tenant's policy", t.PolicyVersion, c.IfPolicy)
 	}
-	ed := &editor{draft: w.newDraft(), tenant: t, operator: w.actor.Role == RoleOperator, quarantines: t.Quarantines}
+	ed := &editor{draft: w.newDraft(), tenant: t, operator: w.actor.Role == RoleOperator, quarantines: t.Quarantines, whole: c.WholePolicy}
 	for i := range c.Edits {
 		if err := ed.apply(&c.Edits[i]); err != nil {
 			err.Edit = i + 1
@@ -110,7 +111,7 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	}
 	e := ed.effect()
 	ed.withholdRules(e.of(c.Tenant))
-	return ed, e, nil
+	return ed, e, w.actor.covers(e)
 }
 
 func (ed *editor) apply(e *Edit) *Error {

@@ -136,11 +136,14 @@ type CreateToken struct {
 	Hash    [32]byte  `cbor:"4,keyasint"`           // from HashToken
 	Expires Time      `cbor:"5,keyasint,omitempty"` // zero for never; a join token must expire
 	Uses    int       `cbor:"6,keyasint,omitempty"` // for a join token, at least 1
+	Parent  TokenID   `cbor:"7,keyasint,omitempty"` // the actor, since release 0.3.0
+	Scope   Scope     `cbor:"8,keyasint,omitzero"`
 }
 
 // RevokeToken deletes a token.
 type RevokeToken struct {
-	Token TokenID `cbor:"1,keyasint"`
+	Token    TokenID  `cbor:"1,keyasint"`
+	Children Children `cbor:"2,keyasint,omitempty"`
 }
 
 // EnrolHost admits a host. The same name and key again give the same host, even

@@ -12,6 +12,8 @@ type Change struct {
 	Edits  []Edit    `cbor:"2,keyasint"`
 	// IfPolicy, unless zero, must equal the tenant's PolicyVersion.
 	IfPolicy id.Version `cbor:"3,keyasint,omitempty"`
+	// WholePolicy lifts MaxEdits and MaxRulesPerChange, for a policy file whose size the submitter has held to the quota.
+	WholePolicy bool `cbor:"4,keyasint,omitempty"`
 }
 
 // GroupRef names a group by id or, if the id is zero, by the name that it has

@@ -154,9 +154,9 @@ func TestTokensAndEnrolment(t *testing.T) {
 		c.Actor = tenant
 		f.refused(c, CodeForbidden)
 	}
-	f.refused(Command{Actor: tenant, RevokeToken: &RevokeToken{f.operator}}, CodeNotFound)
-	f.refused(Command{RevokeToken: &RevokeToken{f.operator}}, CodeConflict, "last")
-	f.must(Command{RevokeToken: &RevokeToken{tenant}})
+	f.refused(Command{Actor: tenant, RevokeToken: &RevokeToken{Token: f.operator}}, CodeNotFound)
+	f.refused(Command{RevokeToken: &RevokeToken{Token: f.operator}}, CodeConflict, "last")
+	f.must(Command{RevokeToken: &RevokeToken{Token: tenant}})
 	f.refused(Command{Actor: tenant, Change: &Change{Tenant: f.tenant}}, CodeUnauthenticated)
 	equal(t, "no actor", f.Apply(new(f.edits())).Err.Code, CodeUnauthenticated)
 

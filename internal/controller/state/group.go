@@ -148,7 +148,7 @@ func (ed *editor) setMember(m *Member, in bool) *Error {
 
 // replaceRules gives a group a whole rule list.
 func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
-	if ed.rulesRead += len(specs); ed.rulesRead > MaxRulesPerChange {
+	if ed.rulesRead += len(specs); ed.rulesRead > MaxRulesPerChange && !ed.whole {
 		return refuse(CodeInvalid, "rules", "one change can list at most %d rules", MaxRulesPerChange)
 	}
 	rules := make([]policy.Rule, len(specs))

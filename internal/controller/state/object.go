@@ -172,6 +172,9 @@ type Token struct {
 	Created Time      `cbor:"6,keyasint"`
 	Expires Time      `cbor:"7,keyasint,omitempty"`
 	Uses    int       `cbor:"8,keyasint,omitempty"` // left, for a join token
+	// Parent made it, or made the revoked token that did. Releases before 0.3.0 did not record one.
+	Parent TokenID `cbor:"9,keyasint,omitempty"`
+	Scope  `cbor:"10,keyasint,omitzero"`
 }
 
 // HashToken returns what is stored of a secret. Secrets are long and random,

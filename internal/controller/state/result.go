@@ -39,6 +39,7 @@ type Made struct {
 	// Handled has a VM for each start, stop, reboot and move, and each Cut and Lift of a VM: by the time of a replay, its name may be another's.
 	Handled  []id.VM       `cbor:"9,keyasint,omitempty"`
 	Floating []policy.Addr `cbor:"10,keyasint,omitempty"` // one for each Take
+	Revoked  []Revoked     `cbor:"11,keyasint,omitempty"`
 }
 
 // Preview is what a change would do.
@@ -96,9 +97,11 @@ func refuse(code Code, field, format string, args ...any) *Error {
 	return &Error{Code: code, Field: field, Message: fmt.Sprintf(format, args...)}
 }
 
-// within puts the error's field inside another.
+// within puts the field of the error, if there is one, inside another.
 func (e *Error) within(field string) *Error {
-	e.Field = field + "." + e.Field
+	if e != nil {
+		e.Field = field + "." + e.Field
+	}
 	return e
 }
 

@@ -48,7 +48,7 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 		t.Role == RoleTenant && (c.Change != nil || c.CreateToken != nil || c.RevokeToken != nil),
 		t.Role == RoleJoinHost && c.EnrolHost != nil,
 		t.Role == RoleJoinController && c.PutController != nil:
-		return t, nil
+		return t, t.permits(c)
 	}
 	return nil, refuse(CodeForbidden, "", "a %s token cannot do this; use an operator's", t.Role)
 }
@@ -80,6 +80,9 @@ func (w *write) createToken(c *CreateToken) *Error {
 		return refuse(CodeConflict, "", "a token with that secret exists")
 	}
 
+	if err := w.checkScope(c); err != nil {
+		return err
+	}
 	held, limit := w.tokensOwnedBy(c.Tenant), MaxTokens
 	if c.Tenant == id.Fleet {
 		limit = MaxFleetTokens
@@ -91,7 +94,7 @@ func (w *write) createToken(c *CreateToken) *Error {
 	for _, t := range expired {
 		w.dropToken(t)
 	}
-	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: c.Expires, Uses: c.Uses})
+	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: c.Expires, Uses: c.Uses, Parent: c.Parent, Scope: c.Scope})
 	w.record(t.Tenant, "create "+t.String())
 	return nil
 }
@@ -102,20 +105,6 @@ func (w *write) mintToken(t Token) *Token {
 	w.storeToken(&t)
 	w.result.Token = t.ID
 	return &t
-}
-
-func (w *write) revokeToken(target TokenID) *Error {
-	t := w.Token(target)
-	if t == nil || !w.actor.reaches(t.Tenant) {
-		return refuse(CodeNotFound, "token", "there is no token %s", target)
-	}
-	lasting := func(other *Token) bool { return other != t && other.Role == RoleOperator && other.Expires == 0 }
-	if t.Role == RoleOperator && !slices.ContainsFunc(w.tokensOwnedBy(id.Fleet), lasting) {
-		return refuse(CodeConflict, "token", "%s is the last operator token that never expires; create another first", t.ID)
-	}
-	w.dropToken(t)
-	w.record(t.Tenant, "revoke "+t.String())
-	return nil
 }
 
 // spendJoinToken takes one use from the actor, if that is a join token. It must be a handler's last check.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -55,15 +54,13 @@ func (ed *editor) createVMs(c *CreateVM) *Error {
 func (ed *editor) modelVM(c *CreateVM) (v *VM, err *Error) {
 	v = &VM{
 		Tenant: ed.tenant.ID, Created: ed.at, Boot: 1, Placed: ed.version, Host: c.Host, Pinned: c.Host != 0,
-		Size: c.Size.or(DefaultSize()), UserData: strings.TrimPrefix(c.UserData, "\ufeff"),
+		Size: c.Size.or(DefaultSize()),
 	}
-	switch {
-	case c.Host != 0 && !ed.operator:
+	if c.Host != 0 && !ed.operator {
 		return nil, refuse(CodeForbidden, "host", "only an operator can choose a VM's host")
-	case len(v.UserData) > MaxUserData:
-		return nil, refuse(CodeInvalid, "user_data", "the user data is %d bytes long; the limit is %d", len(v.UserData), MaxUserData)
-	case !utf8.ValidString(v.UserData):
-		return nil, refuse(CodeInvalid, "user_data", "the user data must be UTF-8 text")
+	}
+	if v.UserData, err = cleanUserData(c.UserData); err != nil {
+		return nil, err
 	}
 	if c.Image != "" {
 		image := ed.base.Image(c.Image)

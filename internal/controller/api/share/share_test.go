@@ -1,0 +1,104 @@
+package share
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+func TestGreedyHoldersLeaveRoom(t *testing.T) {
+	b := NewBudget(9000)
+	fill := func(who Holder) (n int) {
+		for b.Take(who, 1) {
+			n++
+		}
+		return n
+	}
+	if first, second := fill(Holder{1, 1}), fill(Holder{1, 2}); first != 3000 || second != 1000 {
+		t.Errorf("two tokens of a tenant got %d and %d", first, second)
+	}
+	for token := range uint64(100) {
+		fill(Holder{1, token})
+	}
+	if b.Used() > 4500 {
+		t.Errorf("one tenant holds %d", b.Used())
+	}
+	for tenant := range id.Tenant(10) {
+		fill(Holder{2 + tenant, 1})
+	}
+	if !b.Take(Holder{99, 1}, 20) {
+		t.Error("a light tenant is refused")
+	}
+	for who, n := range b.tokens {
+		b.Return(who, n)
+	}
+	if b.Used()+len(b.tenants)+len(b.tokens) != 0 {
+		t.Errorf("%+v is left", b)
+	}
+}
+
+func TestATurnWaitsBehindFewOfAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := NewTurns(4)
+		work := func(ctx context.Context, who Holder) {
+			if end := turns.Take(ctx, who); end != nil {
+				time.Sleep(time.Millisecond)
+				end()
+			}
+		}
+		flood, stop := context.WithCancel(t.Context())
+		var all sync.WaitGroup
+		for i := range 3000 {
+			all.Go(func() { work(flood, Holder{id.Tenant(i % 3), 1}) })
+		}
+		synctest.Wait()
+		for _, who := range []Holder{{7, 1}, {1, 2}} {
+			began := time.Now()
+			if work(t.Context(), who); time.Since(began) > 8*time.Millisecond {
+				t.Errorf("%v waited %v", who, time.Since(began))
+			}
+		}
+		stop()
+		if all.Wait(); len(turns.all)+len(turns.tenants)+len(turns.tokens)+turns.Waiting() != 0 {
+			t.Errorf("%+v is left", turns)
+		}
+	})
+}
+
+func TestIdleStrangersMakeRoomAndTenantsStay(t *testing.T) {
+	inner, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := Listen(inner, 8)
+	defer l.Close()
+	var accepted []*Conn
+	for i := range 40 {
+		dialled, err := new(net.Dialer).DialContext(t.Context(), "tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer dialled.Close()
+		conn, _ := l.Accept()
+		defer conn.Close()
+		if accepted = append(accepted, conn.(*Conn)); i < 2 {
+			accepted[i].Claim(Holder{Tenant: 1})
+		}
+	}
+	var open []int
+	for i, conn := range accepted {
+		if _, err := io.WriteString(conn, "x"); err == nil {
+			open = append(open, i)
+		}
+	}
+	if !slices.Equal(open, []int{0, 1, 34, 35, 36, 37, 38, 39}) {
+		t.Errorf("the connections %v are open", open)
+	}
+}
