@@ -41,6 +41,9 @@ type Passage struct {
 	Policy *policy.Set
 	// Now counts from any fixed moment.
 	Now time.Duration
+	// Floating is the address that stands for the VM's on the outside, or zero. The Packet has the VM's own.
+	// The caller sets it for Receive, having checked that the VM has it, and Send sets it for the caller.
+	Floating policy.Addr
 }
 
 // Send judges a whole datagram from the VM. If the peer is a VM it drops nothing, and reads no rule
@@ -79,7 +82,7 @@ func (r *Room) answers(p *Passage, way way) bool {
 		r.records.remove(k)
 		return false
 	}
-	rec, ok := r.records.find(k, p.Now)
+	rec, ok := r.find(p, k, false)
 	if !ok || !rec.carries(&p.Packet) && !isSYNACK(&p.Header) || r.judge(p.Policy, k) != policy.Allow {
 		return false
 	}
@@ -96,12 +99,15 @@ func (r *Room) admit(p *Passage, way way) packet.Reason {
 		return packet.NoFlow
 	}
 	k, answerable := keyOfCall(&p.Header, p.Peer, way)
-	if denied := packet.Denial(r.judge(p.Policy, k)); denied != 0 || !answerable {
+	if denied := packet.Denial(r.judge(p.Policy, k)); denied != 0 {
 		return denied
 	}
-	rec, ok := r.records.find(k, p.Now)
+	opens := p.Proto != packet.TCP || isSYN(&p.Header)
+	rec, ok := r.find(p, k, opens)
 	switch {
-	case p.Proto == packet.TCP && !isSYN(&p.Header) && !(ok && rec.carries(&p.Packet)):
+	case !answerable:
+		return 0
+	case !opens && !(ok && rec.carries(&p.Packet)):
 		return packet.NoFlow
 	case !ok && !r.records.makeRoom(r.Size, p.Policy.Table(r.Tenant), p.Now):
 		return packet.FlowLimit
@@ -124,7 +130,7 @@ func (r *Room) quotes(p *Passage, way way, keyOf func(*packet.Header, policy.End
 	}
 	k, ok := keyOf(&quoted, peer, way)
 	if ok {
-		_, ok = r.records.find(k, p.Now)
+		_, ok = r.find(p, k, false)
 	}
 	return ok && r.judge(p.Policy, k) == policy.Allow
 }

@@ -28,9 +28,10 @@ type partial struct {
 }
 
 type datagramKey struct {
-	peer  policy.End
-	ipID  uint16
-	proto uint8
+	peer     policy.End
+	floating policy.Addr
+	ipID     uint16
+	proto    uint8
 }
 
 // GatherSent takes a packet from the VM, and reports whether the passage now holds a whole datagram.
@@ -44,7 +45,7 @@ func (r *reassembler) gather(p *Passage) (bool, packet.Reason) {
 		return true, 0
 	}
 	r.partial = slices.DeleteFunc(r.partial, func(d partial) bool { return d.expires <= p.Now })
-	key := datagramKey{p.Peer, p.IPID, p.Proto}
+	key := datagramKey{p.Peer, p.Floating, p.IPID, p.Proto}
 	i := slices.IndexFunc(r.partial, func(d partial) bool { return d.key == key })
 	if i < 0 {
 		if len(r.partial) == maxPartial {

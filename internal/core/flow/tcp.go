@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // The idle times after which a record ends.
@@ -26,9 +27,10 @@ const (
 )
 
 type record struct {
-	seen  time.Duration
-	ack   uint32 // what acknowledges the SYN-ACK
-	state state
+	seen     time.Duration
+	ack      uint32      // what acknowledges the SYN-ACK
+	floating policy.Addr // under which a flow with the outside was opened
+	state    state
 }
 
 func (r record) expired(now time.Duration) bool {

@@ -138,7 +138,7 @@ func refusedFlowHasNoReplies(w *world) {
 // errorAbout sends, in the direction of h, a "port unreachable" that quotes a packet's headers.
 func (h *half) errorAbout(quoted []byte) uint64 {
 	tag, payload := h.w.tagged()
-	header := packet.Header{Src: h.from.Addr, Dst: h.to.Addr, Proto: packet.ICMP, Type: packet.Unreachable, Code: 3}
+	header := packet.Header{Src: h.header.Src, Dst: h.header.Dst, Proto: packet.ICMP, Type: packet.Unreachable, Code: 3}
 	h.from.port.Send(header.Append(nil, slices.Concat(quoted[:28], payload)))
 	return tag
 }

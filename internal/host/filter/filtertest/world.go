@@ -142,7 +142,7 @@ func (w *world) reset(h *host) {
 func (w *world) snapshot(floor id.Version) *policy.Update {
 	u := &policy.Update{
 		Epoch: epoch, To: w.head(), Reset: true,
-		Network: &policy.Network{Pools: []policy.Prefix{Pool}, Controllers: []policy.Addr{controller}},
+		Network: &policy.Network{Pools: []policy.Prefix{Pool, FloatingPool}, Controllers: []policy.Addr{controller}},
 	}
 	for _, h := range w.hosts() {
 		u.Routes = append(u.Routes, policy.Route{Host: h.id, Tunnel: h.Tunnel()})

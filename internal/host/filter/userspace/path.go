@@ -141,8 +141,11 @@ func (c *Core) fromTunnel(j *journey, sender policy.Addr) packet.Reason {
 func (c *Core) fromOutside(j *journey) packet.Reason {
 	// A deleted VM may still be plugged in with the address, but only one port is bound to it.
 	for _, p := range c.ports {
-		if p.room.VM.Addr != j.Dst || c.checkPlaced(p) != 0 {
+		if c.checkPlaced(p) != 0 || p.room.VM.Addr != j.Dst && (j.Dst == 0 || p.room.Floating(&c.set) != j.Dst) {
 			continue
+		}
+		if j.Dst != p.room.VM.Addr {
+			j.Floating, j.Packet = j.Dst, j.WithDst(p.room.VM.Addr)
 		}
 		j.tunnel, j.back.uplink = packet.Tunnel{Tenant: p.room.Tenant, To: p.room.VM.VM}, c.cfg.Uplink != nil
 		if c.set.Fleet.InPool(j.Src) {
@@ -202,7 +205,7 @@ func (c *Core) finish(j *journey) {
 		c.cfg.Observe(Drop{Reason: j.dropped, Inbound: j.inbound, VM: j.vm(), Packet: j.Bytes})
 	}
 	if reset, ok := flow.Reset(&j.Packet, j.dropped); ok {
-		j.Bytes, j.next = reset.Append(nil, nil), j.back
+		j.Packet, j.next = packet.Packet{Header: reset, Bytes: reset.Append(nil, nil)}, j.back
 		j.tunnel.From, j.tunnel.To, j.tunnel.Reply = j.tunnel.To, j.tunnel.From, true
 		c.forward(j)
 	}
@@ -212,6 +215,8 @@ func (c *Core) forward(j *journey) {
 	switch {
 	case j.next.port != nil:
 		j.next.port.deliver(j.Bytes)
+	case j.next.uplink && j.Floating != 0:
+		c.cfg.Uplink(j.WithSrc(j.Floating).Bytes)
 	case j.next.uplink:
 		c.cfg.Uplink(j.Bytes)
 	case j.next.remote == policy.Endpoint{}:
