@@ -3,7 +3,7 @@ sim: No lease outlives its session
 edits:
   - file: internal/host/agent/lease.go
     old: |
-      if err := c.Filter.Extend(r.ticket);
+      if err := c.Filter.Extend(r.until);
     new: |
       r, _ = c.arm(now)
-      if err := c.Filter.Extend(r.ticket);
+      if err := c.Filter.Extend(r.until);
