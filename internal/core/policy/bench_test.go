@@ -34,7 +34,7 @@ func coldUpdate(b *testing.B, edits int) {
 		u := Update{Epoch: 1, Reset: true}
 		for t := range id.Tenant(tenants) {
 			table, _ := LoadTable(facts, 0)
-			u.Loads = append(u.Loads, Load{t + 1, table})
+			u.Loads = append(u.Loads, Load{Tenant: t + 1, Table: table})
 		}
 		if err := sets[i].Apply(&u); err != nil {
 			b.Fatal(err)

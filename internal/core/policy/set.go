@@ -27,6 +27,9 @@ type Update struct {
 type Load struct {
 	Tenant id.Tenant
 	Table  *Table
+	// Ops and Floor are what has happened since Table was made, as in an Edit. No packet sees the table without them.
+	Ops   []byte
+	Floor id.Version
 }
 
 // Edit carries a held tenant's changes, as AppendChange encodes them, and its floor.
@@ -64,6 +67,11 @@ func (s *Set) Check(u *Update) error {
 			return err
 		}
 	}
+	for _, l := range u.Loads {
+		if _, err := countVMs(l.Ops); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -95,6 +103,7 @@ func (s *Set) Apply(u *Update) error {
 		s.tables.remove(t)
 	}
 	for _, l := range u.Loads {
+		l.Table.edit(&s.decoder, l.Ops, l.Floor)
 		s.tables.set(l.Tenant, l.Table)
 	}
 	return nil
