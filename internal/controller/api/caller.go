@@ -98,7 +98,6 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 		return noTenant(ref)
 	}
 	c.tenant, c.hosts = tenant, len(st.Ledger().Members(tenant))
-	c.server.fleet.Store(int64(len(st.Ledger().Members(id.Fleet))))
 	return nil
 }
 

@@ -131,7 +131,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for use, n := range map[string]int{"used": counts.VMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
 		gauge("addresses", "Pool addresses. A waiting one has lost its VM, but some host may still allow it.", float64(n), prometheus.Labels{"state": use})
 	}
-	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.rollouts.Queued()+g.writes.Queued()), nil)
+	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.writes.Waiting()), nil)
 	gauge("api_reads_queued", "Reads, and work on policy files, that wait for their turn.", float64(g.reads.Waiting()+g.files.Waiting()), nil)
 	gauge("api_memory_bytes", "What open requests are charged for.", float64(g.memory.Used()), nil)
 }

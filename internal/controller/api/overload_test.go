@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -9,8 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 // lagging is a cluster whose hosts are far behind.
@@ -21,6 +25,10 @@ func (lagging) Lag() time.Duration { return time.Second }
 func TestWhenHostsLagOnlyTheFloodingTenantIsRefused(t *testing.T) {
 	c := apitest.Start(t)
 	loud, quiet := c.NewTenant("loud"), c.NewTenant("quiet")
+	for i := range 100 {
+		c.AddHost(fmt.Sprint("more-", i))
+		must(loud.CreateVM(t.Context(), client.VMSpec{}))
+	}
 	synctest.Test(t, func(t *testing.T) {
 		server := api.New(lagging{c.Backend}, api.Options{})
 		var mu sync.Mutex
@@ -46,5 +54,56 @@ func TestWhenHostsLagOnlyTheFloodingTenantIsRefused(t *testing.T) {
 		if len(answers) != 3 || answers["quiet OK "] != 40 || answers["loud OK "] == 0 || answers["loud Too Many Requests 1"] == 0 {
 			t.Errorf("the answers were %v", answers)
 		}
+	})
+}
+
+// slowLog commits 200 commands a second.
+type slowLog struct {
+	api.Backend
+	turn chan struct{}
+}
+
+func (l slowLog) Submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
+	time.Sleep(5 * time.Millisecond)
+	return l.Backend.Submit(ctx, cmd)
+}
+
+func TestARunawayTokenShutsNoOtherOut(t *testing.T) {
+	c := apitest.Start(t)
+	acme := c.NewTenant("acme")
+	other := must(c.Operator.CreateToken(t.Context(), client.TokenSpec{Name: "other", Role: client.RoleTenant, Tenant: acme.ID}))
+	synctest.Test(t, func(t *testing.T) {
+		server := api.New(slowLog{c.Backend, make(chan struct{}, 1)}, api.Options{})
+		send := func(secret, method, path, body string) int {
+			r := httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader(body))
+			r.Header.Set("Authorization", "Bearer "+secret)
+			w := httptest.NewRecorder()
+			server.ServeHTTP(w, r)
+			return w.Code
+		}
+		var runaway sync.WaitGroup
+		for range 3000 {
+			runaway.Go(func() {
+				for send(acme.Token.Secret, http.MethodDelete, "/v1/tenants/acme/vms/missing", "") != http.StatusUnauthorized {
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		served := func(secret, method, path, body string) {
+			began := time.Now()
+			if status := send(secret, method, path, body); status >= http.StatusMultipleChoices || time.Since(began) > time.Second/4 {
+				t.Errorf("%s %s got %d after %v", method, path, status, time.Since(began))
+			}
+		}
+		for range 4 {
+			time.Sleep(2 * time.Second)
+			served(other.Secret, http.MethodPatch, "/v1/tenants/acme/groups/default", `{"rules": []}`)
+			served(other.Secret, http.MethodPatch, "/v1/tenants/acme/groups/default", `{"description": "x"}`)
+			served(c.Access.Token, http.MethodPatch, "/v1/tenants/acme/groups/default", `{"rules": []}`)
+		}
+		served(c.Access.Token, http.MethodDelete, "/v1/tokens/"+string(acme.Token.ID), "")
+		runaway.Wait()
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -80,10 +79,8 @@ type Server struct {
 	reads, files *share.Turns
 	hostCalls    sync.Map // id.Host to *share.Budget
 
-	unattended *admission.Budget
-	writes     *admission.Gate
-	rollouts   *admission.Throttle
-	fleet      atomic.Int64 // how many hosts the latest request found
+	writes     *admission.Queue
+	unattended *share.Budget
 }
 
 // New returns the API of a replica.
@@ -102,10 +99,9 @@ func New(backend Backend, opts Options) *Server {
 		memory:     share.NewBudget(requestMemory),
 		reads:      share.NewTurns(readTurns),
 		files:      share.NewTurns(fileTurns),
-		unattended: admission.NewBudget(unattendedChanges, unattendedChanges/3),
-		writes:     admission.NewGate(allWrites, tenantWrites),
+		writes:     admission.New(),
+		unattended: share.NewBudget(unattendedChanges),
 	}
-	s.rollouts = admission.NewThrottle(s.signal)
 	s.metrics = newMetrics(s)
 	s.api = huma.NewAPI(humaConfig(), adapter{s})
 	s.routes()

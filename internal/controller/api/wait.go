@@ -17,6 +17,8 @@ const (
 	defaultHold = 30 * time.Second
 	// namedHolders bounds an answer when thousands of hosts hold a change up.
 	namedHolders = 10
+	// unattendedChanges bounds the changes that are timed though no request waits for them.
+	unattendedChanges = 60_000
 )
 
 // Waiting is the input of every request that can wait for a rollout.
@@ -87,7 +89,7 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 // timeUnattended times a change that no request is left to wait for. Leaving
 // those out would drop the slowest changes from the metrics.
 func (s *Server) timeUnattended(c *caller, g goal) {
-	account, began := c.account(), c.began
+	account, began := c.holder(), c.began
 	if !s.unattended.Take(account, 1) {
 		return
 	}

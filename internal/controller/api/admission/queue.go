@@ -1,0 +1,118 @@
+// Package admission is the one queue in which clients' writes wait for the log. It is fair between tenants, and
+// then between a tenant's tokens, by what their writes cost, and revocations go first. A window of work may be in
+// flight, so the rate follows from how quick commits and hosts are. Who would wait too long is refused on arrival.
+package admission
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+)
+
+// Reasons why a request does not get its turn.
+var (
+	ErrOverloaded = errors.New("overloaded")
+	ErrStalled    = errors.New("the log is not moving")
+)
+
+// Queue is safe for concurrent use.
+type Queue struct {
+	mu       sync.Mutex
+	schedule schedule
+	timer    *time.Timer // for the next landing, while requests wait
+}
+
+// New returns an empty queue.
+func New() *Queue {
+	q := &Queue{schedule: schedule{window: maxWindow, down: true}}
+	q.timer = time.AfterFunc(math.MaxInt64, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.advance(time.Now())
+	})
+	return q
+}
+
+// Enter waits for the request's turn. Unless it fails, the caller must Leave.
+func (q *Queue) Enter(ctx context.Context, r Request) (*Ticket, error) {
+	q.mu.Lock()
+	now := time.Now()
+	q.schedule.land(now)
+	t := q.schedule.arrive(now, r)
+	q.advance(now)
+	waits := t != nil && t.element != nil
+	if waits {
+		t.turn = make(chan struct{})
+	}
+	q.mu.Unlock()
+	switch {
+	case t == nil:
+		return nil, ErrOverloaded
+	case waits:
+		return t, q.wait(ctx, t)
+	}
+	return t, nil
+}
+
+func (q *Queue) wait(ctx context.Context, t *Ticket) error {
+	overdue := time.NewTicker(patience)
+	defer overdue.Stop()
+	for {
+		select {
+		case <-t.turn:
+			return nil
+		case <-overdue.C:
+		case <-ctx.Done():
+		}
+		if err := q.giveUp(t, ctx.Err()); err != nil {
+			return err
+		}
+	}
+}
+
+// giveUp withdraws a request that still waits, if there is a reason to.
+func (q *Queue) giveUp(t *Ticket, reason error) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if t.element == nil {
+		return nil
+	}
+	if reason == nil {
+		reason = q.schedule.overdue(time.Now(), t)
+	}
+	if reason != nil {
+		q.schedule.withdraw(t)
+	}
+	return reason
+}
+
+// Leave reports that a request was applied, or else timed out. lag is how long the typical host takes over an update.
+func (q *Queue) Leave(t *Ticket, applied bool, lag time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	q.schedule.finish(now, t, applied, lag)
+	q.advance(now)
+}
+
+// Waiting returns the number of requests that wait for their turn.
+func (q *Queue) Waiting() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.schedule.waiting
+}
+
+func (q *Queue) advance(now time.Time) {
+	s := &q.schedule
+	landing := s.land(now)
+	for t := s.start(now); t != nil; t = s.start(now) {
+		if t.turn != nil {
+			close(t.turn)
+		}
+	}
+	if s.waiting > 0 && !landing.IsZero() {
+		q.timer.Reset(landing.Sub(now))
+	}
+}

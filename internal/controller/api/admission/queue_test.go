@@ -1,0 +1,289 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// plant is one controller's share of a cluster, on a simulated clock: a log and hosts that each work off one line.
+type plant struct {
+	*Queue
+	commit, perCommand time.Duration
+	perHostEdit        time.Duration
+
+	mu                 sync.Mutex
+	rand               *rand.Rand
+	logFree, hostsFree time.Time
+	longestLogLine     time.Duration
+	all                sync.WaitGroup
+}
+
+const peak = 700 // a controller's third of Kestrel's changes a second
+
+func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		p := &plant{
+			Queue: New(), commit: 2 * time.Millisecond, perCommand: time.Second / time.Duration(logRate),
+			perHostEdit: 200 * time.Nanosecond, rand: rand.New(rand.NewPCG(1, 1)),
+		}
+		p.write(Request{}, new(tally))
+		time.Sleep(lease)
+		play(t, p)
+		time.Sleep(patience)
+		p.Queue.mu.Lock()
+		defer p.Queue.mu.Unlock()
+		p.schedule.land(time.Now())
+		if all := &p.schedule.all; len(all.children)+len(all.turns)+all.queued[grant]+all.queued[revocation]+all.load != 0 {
+			t.Errorf("an idle queue still holds %+v", all)
+		}
+	})
+}
+
+// tally is what became of some requests.
+type tally struct {
+	served, refused             []time.Duration
+	stalled, refusedRevocations int
+}
+
+func p99(times []time.Duration) time.Duration {
+	if slices.Sort(times); len(times) == 0 {
+		return 0
+	}
+	return times[len(times)*99/100]
+}
+
+func (c *tally) String() string {
+	return fmt.Sprintf("%d served (p99 %v), %d refused (%d late, %d revocations), %d stalled",
+		len(c.served), p99(c.served), len(c.refused), len(slices.DeleteFunc(slices.Clone(c.refused), func(d time.Duration) bool { return d == 0 })), c.refusedRevocations, c.stalled)
+}
+
+func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	wait := max(time.Until(*free), 0) + work
+	if *free = time.Now().Add(wait); free == &p.logFree {
+		p.longestLogLine = max(p.longestLogLine, wait)
+	}
+	return wait
+}
+
+func (p *plant) write(r Request, c *tally) {
+	began := time.Now()
+	ticket, err := p.Enter(context.Background(), r)
+	if err == nil {
+		took := p.commit + p.line(&p.logFree, p.perCommand*time.Duration(1+r.Edits/8))
+		if time.Sleep(min(took, 2*patience)); took > 2*patience {
+			err = ErrStalled
+			p.Leave(ticket, false, 0)
+		} else {
+			lag := 2*time.Millisecond + p.line(&p.hostsFree, p.perHostEdit*time.Duration(r.Edits*r.Hosts))
+			p.Leave(ticket, true, lag)
+			time.Sleep(lag)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case err == nil:
+		c.served = append(c.served, time.Since(began))
+	case errors.Is(err, ErrStalled):
+		c.stalled++
+	default:
+		if c.refused = append(c.refused, time.Since(began)); r.Revokes {
+			c.refusedRevocations++
+		}
+	}
+}
+
+// offer sends requests at an even rate, whatever becomes of them.
+func (p *plant) offer(rate int, length time.Duration, draw func() Request) *tally {
+	c := new(tally)
+	p.all.Go(func() {
+		for range int(length.Seconds() * float64(rate)) {
+			r := draw()
+			p.all.Go(func() { p.write(r, c) })
+			time.Sleep(time.Second / time.Duration(rate))
+		}
+	})
+	return c
+}
+
+// loop keeps so many requests open.
+func (p *plant) loop(open int, length time.Duration, r Request) *tally {
+	c, end := new(tally), time.Now().Add(length)
+	for range open {
+		p.all.Go(func() {
+			for time.Now().Before(end) {
+				p.write(r, c)
+				time.Sleep(patience / 4)
+			}
+		})
+	}
+	return c
+}
+
+// kestrel draws from 9,000 tenants, of which the busiest are the largest.
+func (p *plant) kestrel() Request {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	rank := int(math.Pow(1+p.rand.Float64()*(math.Pow(9000, 0.1)-1), 10))
+	return Request{Tenant: id.Tenant(rank), Token: 1, Edits: 1, Bytes: 150, Hosts: min(4000, 1+9000/rank), Revokes: p.rand.IntN(10) < 6}
+}
+
+func always(r Request) func() Request { return func() Request { return r } }
+
+func want(t *testing.T, what string, c *tally, ok bool) {
+	t.Helper()
+	if t.Logf("%s: %v", what, c); !ok {
+		t.Errorf("%s: not as wanted", what)
+	}
+}
+
+func TestABurstIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []time.Duration{2 * time.Millisecond, 50 * time.Millisecond} {
+		simulate(t, 5*peak, func(t *testing.T, p *plant) {
+			p.commit = commit
+			burst := p.offer(4*peak, 4*time.Second, p.kestrel)
+			p.all.Wait()
+			want(t, "the burst", burst, len(burst.refused) == 0)
+		})
+	}
+}
+
+func TestAnElectionIsNoOverload(t *testing.T) {
+	t.Parallel()
+	simulate(t, 10*peak, func(t *testing.T, p *plant) {
+		all := p.offer(4*peak, 3*time.Second, p.kestrel)
+		time.Sleep(time.Second)
+		p.line(&p.logFree, 800*time.Millisecond)
+		p.all.Wait()
+		want(t, "all", all, len(all.refused)+all.stalled == 0)
+	})
+}
+
+func TestOverloadIsRefusedAtOnceAndSparesTheLight(t *testing.T) {
+	t.Parallel()
+	simulate(t, 11*peak, func(t *testing.T, p *plant) {
+		onset := p.offer(15*peak, 2*time.Second, p.kestrel)
+		time.Sleep(2 * time.Second)
+		flood := p.offer(15*peak, 4*time.Second, p.kestrel)
+		grants := p.offer(2, 4*time.Second, always(Request{Tenant: 10_001, Edits: 1, Hosts: 5}))
+		revocations := p.offer(2, 4*time.Second, always(Request{Tenant: 10_002, Edits: 1, Hosts: 5, Revokes: true}))
+		p.all.Wait()
+		want(t, "its start, which could be a burst", onset, onset.stalled == 0 && p99(onset.served) < 4*patience)
+		want(t, "the flood", flood, len(flood.served) > 9*peak*4 && p99(flood.refused) == 0 && p99(flood.served) < 3*patience)
+		want(t, "a light tenant's grants", grants, len(grants.refused) == 0 && p99(grants.served) < patience)
+		want(t, "a light tenant's revocations", revocations, len(revocations.refused) == 0 && p99(revocations.served) < 2*p.longestLogLine)
+		if most := maxWindow / requestCost * p.perCommand; p.longestLogLine > most {
+			t.Errorf("a command of the controllers could have waited %v, over %v", p.longestLogLine, most)
+		}
+	})
+}
+
+func TestAStarvedLogIsGivenLittleAtATime(t *testing.T) {
+	t.Parallel()
+	simulate(t, peak/4, func(t *testing.T, p *plant) {
+		flood := p.offer(peak, 20*time.Second, p.kestrel)
+		p.all.Wait()
+		want(t, "the flood", flood, flood.stalled == 0 && p.longestLogLine < patience)
+	})
+}
+
+func TestARunawayTenantSlowsOthersLittle(t *testing.T) {
+	t.Parallel()
+	for _, runaway := range []Request{{Edits: 1, Hosts: 4000}, {Edits: 1, Hosts: 1, Revokes: true}, {Edits: 1, Bytes: 64 << 10}} {
+		simulate(t, 15*peak, func(t *testing.T, p *plant) {
+			runaway.Tenant = 10_000
+			others, its := p.offer(peak, 2*time.Second, p.kestrel), p.offer(15_000, 2*time.Second, always(runaway))
+			p.all.Wait()
+			want(t, "the others", others, len(others.refused) == 0 && p99(others.served) < 35*time.Millisecond)
+			want(t, "the runaway", its, len(its.served) > 0 && len(its.refused) > 0)
+		})
+	}
+}
+
+func TestARunawayTokenCostsItsTenantsOthersNoRefusal(t *testing.T) {
+	t.Parallel()
+	simulate(t, 2*peak, func(t *testing.T, p *plant) {
+		r := Request{Tenant: 1, Token: 1, Edits: 1, Hosts: 3, Revokes: true}
+		runaway := p.loop(3000, 3*time.Second, r)
+		r.Token = 2
+		revocations := p.offer(50, 3*time.Second, always(r))
+		r.Token, r.Revokes = 3, false
+		grants := p.offer(50, 3*time.Second, always(r))
+		p.all.Wait()
+		want(t, "the runaway", runaway, len(runaway.refused) > 0)
+		want(t, "revocations", revocations, len(revocations.refused) == 0 && p99(revocations.served) < 50*time.Millisecond)
+		want(t, "grants", grants, len(grants.refused) == 0 && p99(grants.served) < 50*time.Millisecond)
+	})
+}
+
+func TestARevocationPassesItsOwnTokensGrants(t *testing.T) {
+	t.Parallel()
+	simulate(t, peak, func(t *testing.T, p *plant) {
+		r := Request{Tenant: 1, Edits: 1}
+		grants := p.offer(5*peak, 3*time.Second, always(r))
+		r.Revokes = true
+		revocations := p.offer(peak/2, 3*time.Second, always(r))
+		p.all.Wait()
+		want(t, "grants", grants, len(grants.refused) > 0)
+		want(t, "revocations", revocations, len(revocations.refused) == 0 && p99(revocations.served) < 100*time.Millisecond)
+	})
+}
+
+func TestTenantsShareByCostWhateverTheirTokens(t *testing.T) {
+	t.Parallel()
+	simulate(t, peak, func(t *testing.T, p *plant) {
+		var small, large, tokens []*tally
+		for i := range id.Tenant(10) {
+			small = append(small, p.loop(100, 20*time.Second, Request{Tenant: 10 + i}))
+			large = append(large, p.loop(100, 20*time.Second, Request{Tenant: 20 + i, Edits: 24}))
+			tokens = append(tokens, p.loop(10, 20*time.Second, Request{Tenant: 1, Token: uint64(i)}))
+		}
+		p.all.Wait()
+		share := float64(len(small[0].served))
+		near := func(c *tally, part float64) bool { return math.Abs(float64(len(c.served))/share/part-1) < 0.25 }
+		want(t, "changes of four times the cost", large[0], near(large[0], 0.25))
+		want(t, "one of ten tokens", tokens[0], near(tokens[0], 0.1))
+	})
+}
+
+func TestAnOutageIsNoOverloadAndItsBacklogOfRevocationsIsServed(t *testing.T) {
+	t.Parallel()
+	simulate(t, 7*peak, func(t *testing.T, p *plant) {
+		p.line(&p.logFree, time.Hour)
+		during := p.offer(peak, 5*time.Second, p.kestrel)
+		p.all.Wait()
+		want(t, "during", during, len(during.served)+len(during.refused) == 0)
+		p.logFree = time.Now()
+		backlog, later := p.offer(30*peak, time.Second, p.kestrel), p.offer(peak, 5*time.Second, p.kestrel)
+		p.all.Wait()
+		want(t, "the backlog", backlog, backlog.refusedRevocations+backlog.stalled == 0)
+		want(t, "after it", later, later.refusedRevocations+later.stalled == 0)
+	})
+}
+
+func TestACallerThatGivesUpLeavesItsPlace(t *testing.T) {
+	t.Parallel()
+	simulate(t, peak, func(t *testing.T, p *plant) {
+		huge, _ := p.Enter(t.Context(), Request{Edits: 5000})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		if _, err := p.Enter(ctx, Request{Tenant: 1}); !errors.Is(err, context.DeadlineExceeded) || p.Waiting() != 0 {
+			t.Errorf("got %v, and %d wait", err, p.Waiting())
+		}
+		p.Leave(huge, true, 0)
+	})
+}

@@ -1,0 +1,228 @@
+package admission
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// Costs are in the unit of one edit on one host. journal/fair-queue.md has the measurements behind them.
+const (
+	requestCost  = 512
+	editCost     = requestCost / 8
+	bytesPerUnit = 8
+
+	// maxWindow is the most cost that may be in flight. The window bounds the wait of the controllers' own
+	// commands and reads, which do not queue here.
+	maxWindow = 512 * requestCost
+	// ownWindow is how much more one tenant may have in flight than all others together. It is also the least window.
+	ownWindow = 32 * requestCost
+)
+
+const (
+	lease = 5 * time.Second
+	// patience is the longest wait for a turn that is accepted.
+	patience = lease / 5
+	// slowCommit is more than any disk or distance explains, since an election begins after little more.
+	slowCommit = patience / 5
+)
+
+// Request is a write that wants to go to the log.
+type Request struct {
+	Tenant id.Tenant
+	Token  uint64
+	// Edits and Bytes are what it adds to the log, and Hosts is how many must apply each edit.
+	Edits, Bytes, Hosts int
+	Revokes             bool
+}
+
+func (r *Request) logCost() int { return requestCost + r.Edits*editCost + r.Bytes/bytesPerUnit }
+
+// hostCost is capped so that one change cannot close the window for as long as hosts take over it.
+func (r *Request) hostCost() int { return min(r.Edits*r.Hosts, maxWindow/4) }
+
+func (r *Request) price() int { return min(r.logCost(), maxWindow) + r.hostCost() }
+
+func (r *Request) kind() kind {
+	if r.Revokes {
+		return revocation
+	}
+	return grant
+}
+
+// Ticket is a request that waits or is in flight: to the log until it is applied, and then to hosts for their usual lag.
+type Ticket struct {
+	Request
+	number           uint64
+	token            *flow
+	element          *list.Element // nil unless it waits
+	load             int
+	arrived, started time.Time
+	lands            time.Time
+	turn             chan struct{} // closed when it starts, if it had to wait
+}
+
+// schedule makes a Queue's decisions. It is given the time, and starts nothing by itself.
+type schedule struct {
+	all     flow
+	window  int
+	tickets uint64
+	landing []*Ticket // by lands
+
+	waiting  int
+	pace     pace
+	workedAt time.Time // when the log or the hosts last finished anything
+	// down says that no write has been applied since the start, or since one took longer than patience.
+	down bool
+	// recovered is when the backlog of the last outage should be gone.
+	recovered time.Time
+}
+
+// arrive queues a request, or returns nil if it would wait too long for its turn.
+// A revocation is refused only if earlier ones of its own token wait.
+func (s *schedule) arrive(now time.Time, r Request) *Ticket {
+	token := s.all.child(uint64(r.Tenant)).child(r.Token)
+	defer token.review()
+	refused := s.pace.tooSlow(token, revocation, 0)
+	if r.Revokes {
+		refused = refused && !s.recovering(now)
+	} else if token.next != nil || s.all.load >= s.window {
+		refused = refused || s.pace.tooSlow(token, grant, r.price())
+	}
+	if refused {
+		return nil
+	}
+	if s.waiting+s.all.load == 0 {
+		s.workedAt = now
+	}
+	s.tickets++
+	t := &Ticket{Request: r, number: s.tickets, token: token, arrived: now}
+	t.element = token.lines[r.kind()].PushBack(t)
+	s.count(t, 1)
+	return t
+}
+
+func (s *schedule) count(t *Ticket, sign int) {
+	s.waiting += sign
+	for f := t.token; f != nil; f = f.parent {
+		f.queued[t.kind()] += sign * t.price()
+	}
+	if s.waiting == 0 {
+		s.pace = pace{}
+	}
+}
+
+func (s *schedule) recovering(now time.Time) bool { return s.down || now.Before(s.recovered) }
+
+// start returns the next request that may go to the log, if any.
+func (s *schedule) start(now time.Time) *Ticket {
+	turns := s.all.turns
+	if len(turns) == 0 || s.all.load >= s.window {
+		return nil
+	}
+	tenant := turns[0]
+	if others := s.all.load - tenant.load; tenant.load >= others+ownWindow { // true of one tenant at most
+		switch {
+		case len(turns) == 1:
+			return nil
+		case len(turns) > 2 && turns.Less(2, 1):
+			tenant = turns[2]
+		default:
+			tenant = turns[1]
+		}
+	}
+	t := tenant.next
+	t.started = now
+	s.pace.served += t.price()
+	s.pace.share += max(tenant.due-s.all.clock, 0)
+	if t.token.passed++; !t.Revokes || t.token.queued[grant] == 0 {
+		t.token.passed = 0
+	}
+	for f := t.token; f.parent != nil; f = f.parent {
+		f.parent.clock = max(f.parent.clock, f.due)
+		f.used = max(f.used+t.price(), f.parent.clock)
+	}
+	t.carry(t.logCost())
+	s.withdraw(t)
+	return t
+}
+
+// withdraw takes a request out of its line.
+func (s *schedule) withdraw(t *Ticket) {
+	t.token.lines[t.kind()].Remove(t.element)
+	t.element = nil
+	s.count(t, -1)
+	t.token.review()
+}
+
+// overdue returns why a request must wait no longer, or nil. Only a wrong guess of its wait leads to ErrOverloaded.
+func (s *schedule) overdue(now time.Time, t *Ticket) error {
+	switch {
+	case now.Sub(s.workedAt) > 2*patience:
+		return ErrStalled
+	case now.Sub(t.arrived) < 3*patience, t.Revokes && (s.recovering(now) || t.element.Prev() == nil):
+		return nil
+	}
+	return ErrOverloaded
+}
+
+// finish ends a request's time in the log. Unless it was applied, it must have timed out.
+func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag time.Duration) {
+	if now.Sub(t.started) > slowCommit {
+		s.window = max(min(s.window, s.all.load)-t.load/2, ownWindow)
+	} else {
+		s.window = min(s.window+t.load, maxWindow)
+	}
+	s.down = s.down || min(now.Sub(t.started), now.Sub(s.workedAt)) > patience
+	if applied {
+		if s.work(now); s.down {
+			s.down, s.recovered = false, now.Add(lease)
+		}
+	}
+	if !applied || lag <= 0 || t.hostCost() == 0 {
+		t.end()
+		return
+	}
+	t.carry(t.hostCost())
+	t.lands = now.Add(min(lag, patience/2))
+	s.landing = append(s.landing, t)
+}
+
+// land ends the requests that hosts should have applied by now, and returns when to call it again, or zero.
+func (s *schedule) land(now time.Time) time.Time {
+	for len(s.landing) > 0 {
+		t := s.landing[0]
+		if now.Before(t.lands) {
+			return t.lands
+		}
+		s.landing[0], s.landing = nil, s.landing[1:]
+		s.work(t.lands)
+		t.end()
+	}
+	return time.Time{}
+}
+
+// work advances the pace. Its clock nearly stands while the log does, so an election is not taken for overload.
+func (s *schedule) work(at time.Time) {
+	gap := min(at.Sub(s.workedAt), slowCommit/2)
+	if gap <= 0 {
+		return
+	}
+	s.workedAt = at
+	if s.waiting > 0 {
+		s.pace.tick(gap, s.all.load)
+	}
+}
+
+func (t *Ticket) carry(load int) {
+	for f := t.token; f != nil; f = f.parent {
+		f.load += load - t.load
+	}
+	t.load = load
+}
+
+func (t *Ticket) end() {
+	t.carry(0)
+	t.token.review()
+}

@@ -1,0 +1,71 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+// submit commits a command as the caller's. The state machine's refusal is returned as a *state.Error.
+func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
+	if err := cmd.Check(); err != nil {
+		return state.Result{}, err
+	}
+	c := callerOf(ctx)
+	cmd.Actor = c.token.ID
+	if c.attempt != nil {
+		c.attempt.label(cmd)
+	}
+	ticket, err := s.writes.Enter(ctx, c.weigh(cmd))
+	if errors.Is(err, admission.ErrOverloaded) {
+		return state.Result{}, overloaded()
+	} else if err != nil {
+		return state.Result{}, noQuorum()
+	}
+	// A client that hangs up does not take its command out of the log, so it keeps its place in the window.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quorumTimeout)
+	defer cancel()
+	result, err := s.backend.Submit(ctx, cmd)
+	s.writes.Leave(ticket, err == nil, s.backend.Lag())
+	if err != nil {
+		return result, noQuorum()
+	}
+	if c.attempt != nil {
+		c.attempt.settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
+		c.header[client.VersionHeader] = []string{strconv.FormatUint(uint64(result.Version), 10)}
+	}
+	if result.Err != nil {
+		return result, result.Err
+	}
+	return result, nil
+}
+
+// weigh says what a command costs, and whether it may take access away.
+func (c *caller) weigh(cmd *state.Command) admission.Request {
+	r := admission.Request{Tenant: c.account(), Token: uint64(c.token.ID), Bytes: int(c.request.ContentLength)}
+	if r.Bytes < 0 || r.Bytes > smallBody { // a whole policy file may come to one edit
+		r.Bytes = len(cmd.Encode())
+	}
+	if cmd.Change == nil {
+		r.Revokes = cmd.RevokeToken != nil || cmd.RevokeHost != nil || cmd.DeleteTenant != nil || cmd.DeclareHostOff != nil
+		return r
+	}
+	r.Edits, r.Hosts = len(cmd.Change.Edits), c.hosts
+	for i := range cmd.Change.Edits {
+		switch e := &cmd.Change.Edits[i]; {
+		case e.CreateGroup != nil:
+			r.Edits += len(e.CreateGroup.Rules)
+		case e.SetRules != nil:
+			r.Edits += len(e.SetRules.Rules)
+			r.Revokes = true
+		case e.RemoveRule != nil, e.RemoveMember != nil, e.DeleteGroup != nil, e.DeleteVM != nil, e.StopVM != nil, e.Cut != nil, e.Detach != nil,
+			e.UpdateVM != nil && e.UpdateVM.Groups != nil:
+			r.Revokes = true
+		}
+	}
+	return r
+}
