@@ -31,7 +31,8 @@ type VM struct {
 	Tenant          TenantID          `json:"tenant"`
 	Name            string            `json:"name,omitempty"`
 	State           VMState           `json:"state"`
-	Reason          string            `json:"reason,omitempty" doc:"Why it is not running."`
+	Reason          string            `json:"reason,omitempty" doc:"Why it is not running, or what ails it."`
+	AtFlowLimit     bool              `json:"at_flow_limit,omitempty" doc:"A new flow was refused within the last minute, because its connections fill its room."`
 	Address         string            `json:"address"`
 	FloatingAddress string            `json:"floating_address,omitempty"`
 	Quarantines     []Quarantine      `json:"quarantines,omitempty" doc:"While it has any, no packet passes."`

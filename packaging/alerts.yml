@@ -64,3 +64,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Controllers are turning requests away. Their logs name the tenants."
+      - alert: PalisadeVMsAtFlowLimit
+        expr: max(palisade_vms_at_flow_limit) > 0
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "New connections are refused for VMs that have filled their room. Their agents' logs name them. More memory gives a VM more room."

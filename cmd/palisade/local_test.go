@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -70,10 +71,16 @@ func TestUpKeepsItsDataAndLeavesNoProcess(t *testing.T) {
 	suggested, end := up()
 	var last string
 	for _, args := range suggested {
-		last, _ = r.try("", append(args, "-t", "acme")...) // the first probe is meant to fail
+		if args[0] != "status" && args[0] != "tenant" {
+			args = append(args, "-t", "acme")
+		}
+		last, _ = r.try("", args...) // the first probe is meant to fail
 	}
 	if !strings.Contains(last, "answered") {
 		t.Fatalf("after %q: %s", suggested, last)
+	}
+	if out, _ := r.try("", "-t", "acme", "vm", "drops", "db"); !regexp.MustCompile(`no_ingress_rule +0 +1 `).MatchString(out) {
+		t.Errorf("after the first probe, the drops are:\n%s", out)
 	}
 	r.refused("already running", "", "up", "--dir", r.dir)
 	r.ok(end(syscall.SIGINT))

@@ -19,7 +19,7 @@ func vmCommand() *cobra.Command {
 		return editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) { return each(args, edit), nil })
 	}
 	cmd := parent("vm", "Create, run and delete VMs",
-		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmConsoleLog(), vmProbe(),
+		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmConsoleLog(), vmProbe(), vmDrops(),
 		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
 		action("stop", "Stop VMs, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
 		action("reboot", "Reboot VMs", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
@@ -161,6 +161,9 @@ func (s *Session) printVMs(vms iter.Seq2[client.VM, error]) error {
 	return PrintList(s, vms, "NAME ID STATE ADDRESS CPUS MIB GROUPS HOST LABELS", func(v client.VM) []any {
 		if len(v.Quarantines) > 0 {
 			v.State += ",quarantined"
+		}
+		if v.AtFlowLimit {
+			v.State += ",at-flow-limit"
 		}
 		return []any{v.Name, v.ID, v.State, v.Address, v.CPUs, v.MemoryMiB, strings.Join(v.GroupNames, ","), v.HostName, labelText(v.Labels)}
 	})

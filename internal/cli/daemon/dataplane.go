@@ -53,7 +53,7 @@ func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) 
 	}
 	switch kind {
 	case "process":
-		return openUserspace(h)
+		return openUserspace(h, log)
 	case "netns":
 		return openKernel(h, log, openNamespaces)
 	}
@@ -86,7 +86,7 @@ func checkKind(hostDir, kind string) error {
 
 const vmProcessName = "vm-process"
 
-func openUserspace(h *node.Host) (dataPlane, error) {
+func openUserspace(h *node.Host, log *slog.Logger) (dataPlane, error) {
 	tunnel, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(h.Tunnel))
 	if err != nil {
 		return dataPlane{}, err
@@ -96,7 +96,7 @@ func openUserspace(h *node.Host) (dataPlane, error) {
 		return dataPlane{}, err
 	}
 	d := process.Open(process.Config{Host: h.ID, Tunnel: tunnel, Command: []string{self, vmProcessName}})
-	return dataPlane{d.Filter(), d, func() { d.Close() }}, nil
+	return dataPlane{d.Filter(), driver.Metered(d, d.Filter(), log), func() { d.Close() }}, nil
 }
 
 func vmProcessCommand() *cobra.Command {

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 func (s *Server) explainRoutes() {
@@ -122,6 +123,10 @@ func (q *question) followFloating() {
 // answer judges the flow by the newest version, and says how a rollout, if any, keeps the hosts from agreeing.
 func (q *question) answer() (out client.Explanation, holdUp string) {
 	out.Version = client.Version(q.st.Ledger().Version())
+	if q.from == q.to && q.from.vm != nil {
+		self := client.Side{VM: client.VMID(q.from.vm.ID.String()), Address: q.from.addr.String(), Allowed: true, Reason: "a VM's packets to itself never leave it, so no rule applies"}
+		return client.Explanation{Allowed: true, InForce: true, Version: out.Version, Egress: self, Ingress: self}, ""
+	}
 	out.Egress, out.Ingress = q.side(policy.Egress, q.from, q.to), q.side(policy.Ingress, q.to, q.from)
 	out.Allowed = out.Egress.Allowed && out.Ingress.Allowed
 
@@ -142,6 +147,8 @@ func (q *question) answer() (out client.Explanation, holdUp string) {
 			}
 			if status, reason := q.st.Status(e.vm); status != state.StatusRunning {
 				out.Obstacles = append(out.Obstacles, strings.TrimSuffix(fmt.Sprintf("VM %s is %s: %s", e, status, reason), ": "))
+			} else if reason == vm.AtFlowLimit && (e == q.to || q.to.vm == nil) {
+				out.Obstacles = append(out.Obstacles, fmt.Sprintf("VM %s is %s, but %s", e, status, reason))
 			}
 		}
 	}
@@ -153,12 +160,16 @@ func (q *question) answer() (out client.Explanation, holdUp string) {
 func (q *question) side(d policy.Direction, self, peer end) client.Side {
 	out := client.Side{Address: self.addr.String()}
 	if self.vm == nil {
-		out.Allowed, out.Reason = q.outsider(self.addr)
+		out.Allowed, out.Reason = q.outsider(d, self)
 		return out
 	}
 	out.VM = client.VMID(self.vm.ID.String())
 	if cut := describeQuarantines(q.st.Quarantines(self.vm)); len(cut) > 0 {
 		out.Reason = fmt.Sprintf("%s is cut off by %s", self, cut[0])
+		return out
+	}
+	if v := q.barred(d, self); v != policy.Allow {
+		out.Reason = v.String()
 		return out
 	}
 	var names, reasons, nearMisses []string
@@ -198,7 +209,8 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 
 // outsider judges an address that is not one of the tenant's VMs. A free pool
 // address and another tenant's get the same answer.
-func (q *question) outsider(addr policy.Addr) (allowed bool, reason string) {
+func (q *question) outsider(d policy.Direction, self end) (allowed bool, reason string) {
+	addr := self.addr
 	switch v := q.st.Holder(addr); {
 	case !q.owns(addr):
 	case v == nil:
@@ -206,18 +218,33 @@ func (q *question) outsider(addr policy.Addr) (allowed bool, reason string) {
 	default:
 		return false, fmt.Sprintf("the floating address %s is for the outside; VMs reach %s at %s", addr, v.Name, v.Addr)
 	}
-	if slices.ContainsFunc(q.st.Pools(), func(p state.Pool) bool { return p.Prefix.Contains(addr) }) {
+	switch v := q.barred(d, self); v {
+	case policy.Allow:
+		return true, fmt.Sprintf("%s is outside the pools, so it needs no rule", addr)
+	case policy.Unbound:
 		return false, fmt.Sprintf("%s is a pool address that none of the tenant's VMs has, and no rule reaches those", addr)
-	}
-	network, _ := q.st.Ledger().Network()
-	reserved := slices.Contains(network.Controllers, addr)
-	for h := range q.st.Ledger().Hosts() {
-		reserved = reserved || h.Tunnel.Addr == addr
-	}
-	if reserved {
+	case policy.Reserved:
 		return false, fmt.Sprintf("%s is the operator's, and no rule reaches it", addr)
+	default:
+		return false, fmt.Sprintf("no rule allows %s with %s: %s", q.traffic, addr, v)
 	}
-	return true, fmt.Sprintf("%s is outside the pools, so it needs no rule", addr)
+}
+
+// barred is the filter's verdict, before it reads any rule, on one end's part in the flow.
+func (q *question) barred(d policy.Direction, self end) policy.Verdict {
+	someVM := policy.End{VM: 1}
+	f := policy.Flow{From: someVM, To: self.policyEnd(), Proto: q.proto, Port: q.port}
+	if d == policy.Egress {
+		f.From, f.To = f.To, f.From
+	}
+	var fleet policy.Fleet
+	if self.vm == nil {
+		fleet.Network, _ = q.st.Ledger().Network()
+		for h := range q.st.Ledger().Hosts() {
+			fleet.Route(policy.Route{Host: h.ID, Tunnel: h.Tunnel})
+		}
+	}
+	return fleet.Judge(f)
 }
 
 // lately reports whether some version that a host may still enforce could allow this end's side of the flow.
@@ -231,11 +258,11 @@ func (q *question) lately(table *policy.Table, d policy.Direction, self, peer en
 		return slices.Compact(groups)
 	}
 	if self.vm == nil && !table.Bound(self.addr) {
-		allowed, _ := q.outsider(self.addr)
+		allowed, _ := q.outsider(d, self)
 		return allowed || q.owns(self.addr) && peer.vm == nil // it may just have been detached
 	}
 	peerGroups := groupsOf(peer)
-	return slices.ContainsFunc(groupsOf(self), func(g id.Group) bool {
+	return (self.vm == nil || q.barred(d, self) == policy.Allow) && slices.ContainsFunc(groupsOf(self), func(g id.Group) bool {
 		return slices.ContainsFunc(table.Rules(g), func(r policy.RuleSpan) bool { return r.Matches(d, q.proto, q.port, peer.addr, peerGroups) })
 	})
 }

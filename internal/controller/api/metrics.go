@@ -127,6 +127,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("version", "The newest version that this controller has applied.", version, nil)
 	gauge("tenants", "Tenants.", float64(counts.Tenants), nil)
 	gauge("vms", "VMs.", float64(counts.VMs), nil)
+	gauge("vms_at_flow_limit", "VMs for which a new flow was refused within the last minute, for want of room.", float64(counts.VMsAtFlowLimit), nil)
 	gauge("rules", "Rules.", float64(counts.Rules), nil)
 	for use, n := range map[string]int{"used": counts.VMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
 		gauge("addresses", "Pool addresses. A waiting one has lost its VM, but some host may still allow it.", float64(n), prometheus.Labels{"state": use})

@@ -25,6 +25,7 @@ func (s *Server) vmRoutes() {
 	route(s, op("list-vms", "GET "+vms, members, "List VMs"), s.listVMs)
 	route(s, op("get-vm", "GET "+one, members, "Read a VM"), s.getVM)
 	route(s, op("get-console-log", "GET "+one+"/console-log", members, "Read the end of a VM's console output"), s.consoleLog)
+	route(s, op("get-drops", "GET "+one+"/drops", members, "Count a running VM's dropped packets, by reason"), s.drops)
 	route(s, op("create-vm", "POST "+vms, members, "Create a VM, and wait until it runs"),
 		func(ctx context.Context, in *struct {
 			Editing
@@ -135,7 +136,7 @@ func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
 	status, reason := st.Status(v)
 	out := client.VM{
 		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
-		State: client.VMState(status), Reason: reason, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
+		State: client.VMState(status), Reason: reason, AtFlowLimit: reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
 		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
 		Created: v.Created.Time(), ETag: etag(v.Version), Quarantines: describeQuarantines(st.Quarantines(v)),
 	}

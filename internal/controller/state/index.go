@@ -92,6 +92,7 @@ func (s *State) storeVM(diff Diff[VM]) {
 		s.vms.remove(v.ID)
 	}
 	rename(&t.vmNames, v.ID, was.Name, now.Name)
+	s.countLimit(&was, &now)
 	s.readdress(v.ID, was.Addr, now.Addr)
 	s.readdress(v.ID, was.Floating, now.Floating)
 	walkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {

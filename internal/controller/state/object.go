@@ -231,6 +231,7 @@ type Counts struct {
 	Addresses, AddressesFree int
 	// AddressesWaiting have lost their VM, but some host may still know them as its.
 	AddressesWaiting int
+	VMsAtFlowLimit   int
 }
 
 // Page is part of a list. Next, unless empty, is the cursor that continues it.

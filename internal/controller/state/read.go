@@ -166,7 +166,7 @@ func (s *State) Images(cursor string, limit int) Page[*Image] {
 func (s *State) Counts() Counts {
 	c := Counts{
 		Tenants: len(s.tenants), VMs: s.vms.len(), Groups: s.groups.len(), Rules: s.ruleCount, Hosts: len(s.hosts),
-		AddressesFree: len(s.addresses.freed),
+		AddressesFree: len(s.addresses.freed), VMsAtFlowLimit: s.atFlowLimit,
 	}
 	for _, p := range s.addresses.pools {
 		if !p.Floating {

@@ -52,6 +52,7 @@ type State struct {
 	imageUses   map[string]int
 	openHosts   *btree.BTreeG[slot]
 	ruleCount   int
+	atFlowLimit int // VMs
 }
 
 type tenant struct {

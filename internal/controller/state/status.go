@@ -51,7 +51,17 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 	case v.Reported != vm.Running:
 		return StatusStarting, "its host has not yet reported it running"
 	}
-	return StatusRunning, ""
+	return StatusRunning, v.Reason
+}
+
+// countLimit keeps the number of VMs that are at their limit of flows.
+func (s *State) countLimit(was, now *VM) {
+	if was.Reason == vm.AtFlowLimit {
+		s.atFlowLimit--
+	}
+	if now.Reason == vm.AtFlowLimit {
+		s.atFlowLimit++
+	}
 }
 
 // ReportChanges reports whether applying the report would change anything. A host
@@ -70,10 +80,11 @@ func (w *write) report(reports []VMReport) {
 	}
 }
 
-// setPhase changes nothing that is indexed.
+// setPhase bypasses storeVM, since it changes no name, address, group or size.
 func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 	v.Reported, v.Reason = phase, reason
 	v.HasRun = v.HasRun || phase == vm.Running || phase == vm.Crashed
+	w.countLimit(w.FindVM(v.ID), &v)
 	w.vms.set(v.ID, &v)
 	w.touch(v.Tenant)
 }

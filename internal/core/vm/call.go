@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // Call is a request that a controller carries to one VM's driver. Exactly one
-// of Probe, Trace and Console is set.
+// of Probe, Trace, Console and Counters is set.
 type Call struct {
 	VM    id.VM  `cbor:"1,keyasint"`
 	Probe *Probe `cbor:"2,keyasint,omitempty"`
@@ -17,6 +18,8 @@ type Call struct {
 	Trace uint32 `cbor:"3,keyasint,omitempty"`
 	// Console asks for the last MaxConsole bytes of the VM's console.
 	Console bool `cbor:"4,keyasint,omitempty"`
+	// Counters asks for all that the filter has dropped of the VM's packets.
+	Counters bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Probe has a VM send tagged packets of one flow, and count the answers. The
@@ -48,8 +51,9 @@ type Answer struct {
 	// Received counts, for a Trace, the probe's packets that reached the VM.
 	Received uint32 `cbor:"4,keyasint,omitempty"`
 	// Drops are those that the host saw, for a Probe or a Trace, if its filter reports them.
-	Drops   []Drop `cbor:"5,keyasint,omitempty"`
-	Console []byte `cbor:"6,keyasint,omitempty"`
+	Drops    []Drop        `cbor:"5,keyasint,omitempty"`
+	Console  []byte        `cbor:"6,keyasint,omitempty"`
+	Counters *packet.Drops `cbor:"7,keyasint,omitempty"`
 }
 
 // Drop counts a probe's packets that one host dropped for one reason.

@@ -40,6 +40,9 @@ const (
 	Crashed Phase = 4 // it ended without being asked to
 )
 
+// AtFlowLimit is the Reason of a running VM for which its host has lately refused a flow. It is stored, and never changes.
+const AtFlowLimit = "it is at its limit of connections, and new ones are refused"
+
 // Status is what became of one boot of a VM.
 type Status struct {
 	ID     id.VM  `cbor:"1,keyasint"`

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -60,7 +61,8 @@ func (b *Backend) AddHost(name string) {
 	enrol := &state.EnrolHost{Name: name, Capacity: state.Size{CPUs: 100_000, MemoryMiB: 100 << 20}, Key: state.HashToken(name)}
 	h := b.apply(&state.Command{Actor: b.operator, EnrolHost: enrol}).Host
 	b.hosts = append(b.hosts, h)
-	b.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Lease: time.Second}}})
+	tunnel := policy.Endpoint{Addr: 198<<24 | 18<<16 + policy.Addr(len(b.hosts)), Port: 4789}
+	b.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: tunnel, Lease: time.Second}}})
 }
 
 // Fence fences a host's session, or if it is fenced already, writes its lease off.
@@ -74,6 +76,14 @@ func (b *Backend) Fence(name string) {
 		c = &rollout.Command{Fences: session}
 	}
 	b.apply(&state.Command{Rollout: c})
+}
+
+// Report has a VM's host say that it runs, with this reason.
+func (b *Backend) Report(target id.VM, reason string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	v := b.state.FindVM(target)
+	b.apply(&state.Command{Reports: []state.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running, Reason: reason}}}})
 }
 
 // Set replaces the faults. Hosts that are no longer silent catch up.

@@ -1,0 +1,71 @@
+package driver_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/agent"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+)
+
+// twoVMs has one VM that runs and one that is stopped, with the same drops.
+type twoVMs struct {
+	driver.Driver
+	drops packet.Drops
+}
+
+func (*twoVMs) List() []vm.Status {
+	return []vm.Status{{ID: 1, Phase: vm.Running}, {ID: 2, Phase: vm.Stopped}}
+}
+
+func (h *twoVMs) Drops(id.VM) (packet.Drops, error) { return h.drops, nil }
+
+func TestAVMIsAtItsLimitWhileFlowsAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := new(twoVMs)
+		d := driver.Metered(h, h, slog.New(slog.DiscardHandler))
+		for i, step := range []struct {
+			counter *uint64
+			wait    time.Duration
+			want    string
+		}{
+			{&h.drops.To[packet.NoIngressRule], 0, ""},
+			{&h.drops.To[packet.FlowLimit], 0, vm.AtFlowLimit},
+			{new(uint64), 50 * time.Second, vm.AtFlowLimit},
+			{new(uint64), 50 * time.Second, ""},
+			{&h.drops.From[packet.FlowLimit], 0, vm.AtFlowLimit},
+		} {
+			*step.counter++
+			time.Sleep(step.wait)
+			if list := d.List(); list[0].Reason != step.want || list[1].Reason != "" {
+				t.Errorf("step %d: the list is %+v, want the reason %q for the first alone", i, list, step.want)
+			}
+		}
+		if got, err := d.Call(t.Context(), vm.Call{VM: 1, Counters: true}); err != nil || *got.Counters != h.drops {
+			t.Errorf("the counters are %v, %v", got.Counters, err)
+		}
+		if _, err := d.Call(t.Context(), vm.Call{VM: 2, Counters: true}); !errors.Is(err, vm.ErrNotRunning) {
+			t.Errorf("a stopped VM's counters gave %v", err)
+		}
+	})
+}
+
+type withDisks struct{ twoVMs }
+
+func (*withDisks) SetAside(context.Context, id.VM) error { return nil }
+
+// An agent that took such a driver for one with no disks would destroy VMs that a restore has forgotten.
+func TestMeteringHidesNoDisks(t *testing.T) {
+	for want, d := range map[bool]driver.Driver{false: new(twoVMs), true: new(withDisks)} {
+		if _, got := driver.Metered(d, nil, nil).(agent.DiskDriver); got != want {
+			t.Errorf("%T keeps disks: %v", d, got)
+		}
+	}
+}
