@@ -11,6 +11,7 @@ import (
 //   - A TCP segment belongs to a connection whose SYN was delivered, whose responder has
 //     answered it, and whose responder has sent no SYN of its own since.
 //   - A datagram opens its sender's flow, unless it answers one that its receiver opened and still may.
+//   - A flow with the outside belongs to the floating address, or none, that it was opened under.
 //
 // Packets overlap and hosts fail, so the record cannot always tell. A delivery needs a flow
 // that may exist, and a drop is wrong if the flow surely does.
@@ -77,6 +78,11 @@ func (f *flight) mayHaveGone(from, to end) bool {
 
 func (f *flight) went(from, to end) bool { return f.delivered() && f.mayHaveGone(from, to) }
 
+// mayShareAddress is false if the packet surely used another floating address than the call. A VM's gets one only as it leaves.
+func (f *flight) mayShareAddress(call *flight) bool {
+	return f.Floating == call.Floating || f.From != 0 && !f.delivered() || call.From != 0 && !call.delivered()
+}
+
 // mayBelong reports whether the packet may be one of this flow's.
 func (w *firewall) mayBelong(f *flight, to *flow) bool {
 	initiator, responder := to.initiator, to.responder
@@ -86,11 +92,13 @@ func (w *firewall) mayBelong(f *flight, to *flow) bool {
 	case !f.canAnswer():
 		return false
 	case f.Proto != record.TCP:
-		return f.any(func(g *flight) bool { return g.mayHaveGone(initiator, responder) && g.opened != no })
+		return f.any(func(g *flight) bool {
+			return g.mayHaveGone(initiator, responder) && g.opened != no && f.mayShareAddress(g)
+		})
 	}
 	return f.any(func(g *flight) bool { return g.Role == record.Accepts && g.isFrom(responder) }) &&
 		f.any(func(call *flight) bool {
-			return call.isSYN() && call.mayHaveGone(initiator, responder) && !w.surelyEnded(call, f, responder)
+			return call.isSYN() && call.mayHaveGone(initiator, responder) && f.mayShareAddress(call) && !w.surelyEnded(call, f, responder)
 		})
 }
 
@@ -134,6 +142,9 @@ func (w *firewall) keeps(call, f *flight) bool {
 	}
 	if w.hosts.unhealthy.touch(keeper.host, call.start, f.end) || w.hosts.wild.touch(keeper.host, call.start, f.end) {
 		return false
+	}
+	if (call.From == 0 || call.fate.VM == 0) && f.any(func(g *flight) bool { return g.end >= call.start && !g.mayShareAddress(call) }) {
+		return false // the same ports have one record, whichever address they use
 	}
 	v := w.view(f, false)
 	for k := min(w.settledAt(call.start), w.oldest(call.start)); k <= w.newest(f.end); {

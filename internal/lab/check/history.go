@@ -18,10 +18,11 @@ const never step = 1<<31 - 1
 // of a group's rules, for each step that changed it: no intervals and no windows,
 // which are the product's way and so would share the product's mistakes.
 type history struct {
-	steps   []stepInfo
-	vms     map[record.VM]*timeline[vmState]
-	groups  map[record.Group]*timeline[[]*record.Rule]
-	holders map[record.Addr][]record.VM // every VM that ever had the address
+	steps    []stepInfo
+	vms      map[record.VM]*timeline[vmState] // zero has only the quarantine of the whole tenant
+	groups   map[record.Group]*timeline[[]*record.Rule]
+	holders  map[record.Addr][]record.VM // every VM that ever had the address
+	floaters map[record.Addr]record.VM   // the last to be given a floating address
 }
 
 // stepInfo bounds the instant of a step. Each of the times rises with the step.
@@ -44,9 +45,11 @@ type effect struct{ grants, repeats bool }
 type vmState struct {
 	created, deleted bool
 	// Zero stands for any address or host, and comes only from a doubt.
-	addr   record.Addr
-	host   record.Host
-	groups []record.Group
+	addr     record.Addr
+	host     record.Host
+	groups   []record.Group
+	floating record.Addr
+	cutOff   bool
 }
 
 func (v *vmState) exists() bool { return v.created && !v.deleted }
@@ -102,9 +105,13 @@ func editVM(v vmState, e *record.Edit) vmState {
 	case record.CreateVM:
 		v.created, v.addr, v.host = true, e.Addr, e.Host
 	case record.DeleteVM:
-		v.deleted, v.groups = true, nil
+		v.deleted, v.groups, v.floating = true, nil, 0
 	case record.MoveVM:
 		v.host = e.Host
+	case record.Quarantine, record.Lift:
+		v.cutOff = e.Op == record.Quarantine
+	case record.Float:
+		v.floating = e.Addr
 	case record.AddMember:
 		if !slices.Contains(v.groups, e.Group) {
 			v.groups = append(slices.Clip(v.groups), e.Group)
@@ -147,7 +154,7 @@ func (t *tenant) replay() {
 	h := &t.history
 	*h = history{
 		steps: []stepInfo{{}}, vms: map[record.VM]*timeline[vmState]{}, groups: map[record.Group]*timeline[[]*record.Rule]{},
-		holders: map[record.Addr][]record.VM{},
+		holders: map[record.Addr][]record.VM{}, floaters: map[record.Addr]record.VM{},
 	}
 	for _, c := range t.changes {
 		if !acknowledged(c) {
@@ -170,6 +177,9 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 		if e.Op == record.CreateVM {
 			h.holders[e.Addr] = append(h.holders[e.Addr], e.VM)
 		}
+		if e.Op == record.Float {
+			did.repeats = h.takeFloating(k, e) == e.VM || did.repeats
+		}
 		switch unknown := c.Outcome == record.Unknown; {
 		case unknown && editsRules(e):
 			l := timelineOf(h.groups, e.Group)
@@ -177,22 +187,47 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 		case unknown:
 			l := timelineOf(h.vms, e.VM)
 			l.doubts = append(l.doubts, doubt{c.Sent, e})
+		case e.VM == 0 && e.Op == record.Float:
 		case editsRules(e):
 			timelineOf(h.groups, e.Group).edit(k, func(old []*record.Rule) []*record.Rule {
 				rules := editRules(old, e)
-				did = effect{did.grants || len(rules) > len(old), did.repeats || len(rules) == len(old)}
+				did = effect{did.grants || len(rules) > len(old), did.repeats || len(rules) == len(old) || h.tenantCutOff(k)}
 				return rules
 			})
 		default:
 			timelineOf(h.vms, e.VM).edit(k, func(old vmState) vmState {
 				v := editVM(old, e)
-				did.grants = did.grants || len(v.groups) > len(old.groups) || v.host != old.host
-				did.repeats = did.repeats || len(v.groups) == len(old.groups) && v.host == old.host && v.deleted == old.deleted
+				did.grants = did.grants || len(v.groups) > len(old.groups) || v.host != old.host || old.cutOff && !v.cutOff || v.floating != old.floating && !v.deleted
+				same := h.reach(e.VM, &v, k) == h.reach(e.VM, &old, k) && v.floating == old.floating
+				did.repeats = did.repeats || same && v.host == old.host && v.deleted == old.deleted
 				return v
 			})
 		}
 	}
 	return did
+}
+
+// reach counts what a quarantine takes away: a VM's memberships, or for zero the tenant's rules.
+func (h *history) reach(vm record.VM, v *vmState, k step) int {
+	if v.cutOff {
+		return 0
+	}
+	n := len(v.groups)
+	if vm == 0 {
+		for _, l := range h.groups {
+			rules, _ := l.at(k)
+			n += len(rules)
+		}
+	}
+	return n
+}
+
+func (h *history) tenantCutOff(k step) bool {
+	if h.vms[0] == nil {
+		return false
+	}
+	whole, _ := h.vms[0].at(k)
+	return whole.cutOff
 }
 
 // bound fills in the times of the steps.

@@ -8,9 +8,10 @@ import (
 
 // end is one end of a flow. A zero vm is the outside, and a zero host is any host.
 type end struct {
-	vm   record.VM
-	addr record.Addr
-	host record.Host
+	vm       record.VM
+	addr     record.Addr
+	host     record.Host
+	floating record.Addr // unless zero, the VM must have it
 }
 
 type flow struct {
@@ -70,14 +71,16 @@ func (v *view) rules(id record.Group, k step) ([]*record.Rule, step) {
 	return rules, next
 }
 
-// resolve reports whether the end is what it claims to be at a step, with its groups.
+// resolve reports whether the end is what it claims to be at a step, and in no quarantine, with its groups.
 func (v *view) resolve(e end, k step) (groups []record.Group, genuine bool, next step) {
 	if e.vm == 0 {
 		return nil, !slices.ContainsFunc(v.pools, func(p record.Prefix) bool { return p.Contains(e.addr) }), never
 	}
 	state, next := v.vm(e.vm, k)
-	genuine = state.exists() && (state.addr == e.addr || state.addr == 0) && (state.host == e.host || state.host == 0 || e.host == 0)
-	return state.groups, genuine, next
+	whole, wholeNext := v.vm(0, k)
+	genuine = state.exists() && (state.addr == e.addr || state.addr == 0) && (state.host == e.host || state.host == 0 || e.host == 0) &&
+		(state.floating == e.floating || e.floating == 0) && !state.cutOff && !whole.cutOff
+	return state.groups, genuine, min(next, wholeNext)
 }
 
 // allows is the meaning of policy. The answer holds for every step before next.

@@ -64,6 +64,7 @@ type Result struct {
 	Probes Probes `json:"probes"`
 	// LostChanges counts acknowledged changes that the final state lacks.
 	LostChanges                  int `json:"lost_changes"`
+	FloatingReusedAcrossTenants  int `json:"floating_reused_across_tenants,omitempty"`
 	AddressesReusedAcrossTenants int `json:"addresses_reused_across_tenants"`
 	HealthyLeasesLost            int `json:"healthy_leases_lost"`
 

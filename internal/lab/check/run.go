@@ -28,6 +28,7 @@ func Run(rec *record.Record) *Result {
 	c.eachTenant((*tenant).replay)
 	c.checkVersions()
 	c.checkBindings()
+	c.checkFloating()
 	c.splitPackets()
 	c.eachTenant(func(t *tenant) {
 		t.checkPackets()

@@ -109,7 +109,7 @@ func (t *tenant) checkWaits() {
 }
 
 func revokes(e record.Edit) bool {
-	return e.Op != record.AddRule && e.Op != record.AddMember && e.Op != record.CreateVM
+	return e.Op != record.AddRule && e.Op != record.AddMember && e.Op != record.CreateVM && e.Op != record.Lift
 }
 
 func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {

@@ -51,6 +51,10 @@ const (
 	CreateVM                   // VM, and the Addr and Host of the reply
 	DeleteVM                   // VM; it ends the VM's memberships too
 	MoveVM                     // VM, Host
+	// These three are only for changes whose outcome is known.
+	Quarantine // VM, or zero for the whole tenant
+	Lift       // the same
+	Float      // Addr goes to VM, or with zero to none
 )
 
 // Edit is one part of a change.
@@ -80,6 +84,12 @@ func (e Edit) String() string {
 		return fmt.Sprintf("delete VM %d", e.VM)
 	case MoveVM:
 		return fmt.Sprintf("move VM %d to host %d", e.VM, e.Host)
+	case Quarantine:
+		return fmt.Sprintf("quarantine VM %d", e.VM)
+	case Lift:
+		return fmt.Sprintf("lift the quarantine of VM %d", e.VM)
+	case Float:
+		return fmt.Sprintf("attach %v to VM %d", e.Addr, e.VM)
 	}
 	return fmt.Sprintf("op %d", e.Op)
 }

@@ -91,6 +91,8 @@ type Send struct {
 	// Host is where From ran.
 	Host     Host
 	Src, Dst Addr
+	// Floating is the address that the outside sent it to, or got it from, if that was not the VM's own.
+	Floating Addr
 	// The ports are as in this packet's header. For ICMP the initiator's port is
 	// the echo identifier and the responder's is the request's type, 8.
 	SrcPort, DstPort uint16

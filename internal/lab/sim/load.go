@@ -28,6 +28,7 @@ type tenant struct {
 type draft struct {
 	edits  []state.Edit
 	record []record.Edit
+	then   func() // if set, runs once it is logged
 }
 
 func (w *world) vmsOf(t id.Tenant) []*state.VM { return w.truth.VMs(t, "", everything, nil).Items }
@@ -98,8 +99,13 @@ func (w *world) send(t *tenant, d draft) {
 				d.record = append(d.record, w.created(w.truth.FindVM(made), d.edits[0].CreateVM.Groups)...)
 			}
 		}
+		for _, a := range r.Floating {
+			d.record = append(d.record, record.Edit{Op: record.Float, Addr: record.Addr(a), VM: record.VM(d.edits[0].Take.VM.ID)})
+		}
 		w.recordChange(t.id, sent, r.Version, d.record)
-		w.burst(t.id)
+		if w.burst(t.id); d.then != nil {
+			d.then()
+		}
 	})
 }
 
@@ -121,9 +127,15 @@ func (w *world) change(t *tenant) {
 	g := pick(s, t.groups...)
 	rules := w.truth.Group(t.id, state.GroupRef{ID: g}).Rules
 	var d draft
-	switch draw := w.rng.IntN(100); {
+	switch draw := w.rng.IntN(114); {
 	case len(vms) == 0 || draw < 14:
 		w.createVM(t)
+		return
+	case draw >= 111:
+		w.quarantine(t, pick(s, vms...))
+		return
+	case draw >= 100:
+		w.float(t, pick(s, vms...))
 		return
 	case draw < 22:
 		d.deleteVM(pick(s, vms...).ID)

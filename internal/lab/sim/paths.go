@@ -20,6 +20,7 @@ const (
 	Rescued             Path = "a VM was moved off a lost host"
 	TenantForgotten     Path = "a tenant was left with no facts"
 	AddressReused       Path = "an address went to another tenant"
+	FloatingReused      Path = "a floating address went to another tenant"
 	HeldPacketDelivered Path = "a packet was delivered after over a lease in flight"
 )
 
@@ -29,7 +30,7 @@ const HealthyFenced Path = "a healthy host was fenced"
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
 	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, CloneRefused,
-	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, HeldPacketDelivered,
+	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
 }
 
 func (w *world) saw(p Path) { w.outcome.Paths[p] = true }

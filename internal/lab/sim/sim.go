@@ -193,6 +193,7 @@ func (w *world) found() {
 	w.after(pick(w.schedule, 0, w.between(0, 20*time.Second)), func() {
 		w.submit(state.Command{AddPool: &state.AddPool{Prefix: half}}, func(state.Result) {})
 	})
+	w.submit(state.Command{AddPool: &state.AddPool{Prefix: floatingPool, Floating: true}}, func(state.Result) {})
 	racks := 1 + w.rng.IntN(8)
 	for i := range w.fleet {
 		name := fmt.Sprint("host-", i+1)
@@ -292,7 +293,7 @@ func (w *world) digest(name string, s *state.State) {
 
 func (w *world) judge() Outcome {
 	rec := &w.rec
-	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}}
+	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}, {Addr: record.Addr(floatingPool.Addr), Bits: floatingPool.Bits}}
 	w.recordTiming(w.timing.MassSuspect)
 	w.recordSends()
 	for _, h := range w.hosts {
@@ -304,6 +305,9 @@ func (w *world) judge() Outcome {
 	o.Check, o.Simulated, o.Changes = check.Run(rec), time.Duration(rec.End), len(rec.Changes)
 	if o.Violations = slices.Concat(o.Violations, o.Check.Violations, w.checkFloors()); o.Check.AddressesReusedAcrossTenants > 0 {
 		w.saw(AddressReused)
+	}
+	if o.Check.FloatingReusedAcrossTenants > 0 {
+		w.saw(FloatingReused)
 	}
 	return *o
 }

@@ -70,6 +70,11 @@ func (w *world) probe() {
 	case w.chance(0.2): // to the outside
 	case w.chance(0.15):
 		p.From, p.To, p.Src, p.Dst = 0, p.From, p.Dst, p.Src
+		if w.chance(0.6) {
+			p.Floating = record.Addr(w.drawFloating())
+		}
+	case w.chance(0.02):
+		p.Dst = record.Addr(w.drawFloating())
 	case w.chance(0.7) && len(vms) > 0:
 		to := pick(s, vms...)
 		p.To, p.Dst = record.VM(to.ID), record.Addr(to.Addr)
@@ -89,8 +94,11 @@ func (w *world) emit(p probe) {
 		return
 	}
 	p.Tag, p.At, p.Host, p.inTransit = record.Tag(len(w.sent)), w.now, record.Host(m.host.id), false
-	if p.From == 0 && !w.placed(p.To, m) {
-		return // the operator's network would not route it there
+	switch {
+	case p.From != 0:
+		p.Floating = 0 // its host chooses
+	case p.Floating == 0 && !w.placed(p.To, m):
+		return // the operator's network would not route it there, though a floating address's route may be stale
 	}
 	w.sent = append(w.sent, p)
 	b := packet.Probe{Header: header(&p.Send), Tag: uint64(p.Tag)}.Append(nil)
@@ -103,6 +111,9 @@ func (w *world) emit(p probe) {
 
 func header(p *record.Send) packet.Header {
 	h := packet.Header{Src: policy.Addr(p.Src), Dst: policy.Addr(p.Dst), Proto: uint8(p.Proto), SrcPort: p.SrcPort, DstPort: p.DstPort}
+	if p.Floating != 0 {
+		h.Dst = policy.Addr(p.Floating)
+	}
 	switch {
 	case p.Proto == record.TCP:
 		h.Flags = [...]uint8{record.Opens: packet.SYN, record.Accepts: packet.SYN | packet.ACK, record.Continues: packet.ACK, record.Replies: packet.ACK}[p.Role]
@@ -152,28 +163,35 @@ func (w *world) recordSends() {
 }
 
 // fate records what became of a probe. It reports false for a filter's own reset.
-func (m *machine) fate(b []byte, f record.Fate) (probe, bool) {
+func (m *machine) fate(b []byte, at id.VM, f record.Fate) (probe, bool) {
 	parsed, ok := packet.ParseProbe(b)
 	if !ok {
 		return probe{}, false
 	}
-	p := m.w.sent[parsed.Tag]
+	p := &m.w.sent[parsed.Tag]
+	// Only the filter knows which VM a floating address stood for.
+	if p.Floating != 0 && record.Addr(parsed.Dst) != p.Floating {
+		i := slices.IndexFunc(m.guests, func(g *guest) bool { return g.ID == at })
+		p.To, p.Dst, p.tenant = record.VM(at), record.Addr(parsed.Dst), m.guests[i].Tenant
+	} else if record.Addr(parsed.Src) != p.Src {
+		p.Floating = record.Addr(parsed.Src)
+	}
 	f.Tag, f.At, f.Host = p.Tag, m.now, record.Host(m.host.id)
 	if f.Verdict == record.DroppedAtSource && p.at != m {
 		f.Verdict = record.DroppedAtDestination
 	}
 	m.w.rec.Fates = append(m.w.rec.Fates, f)
-	return p, true
+	return *p, true
 }
 
 func (m *machine) dropped(d userspace.Drop) {
-	m.fate(d.Packet, record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason)})
+	m.fate(d.Packet, d.VM, record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason)})
 }
 
 // arrived takes a delivery to a VM, or with zero to the outside, and often answers it.
 func (m *machine) arrived(vm id.VM, b []byte) {
 	w := m.w
-	p, ok := m.fate(b, record.Fate{Verdict: record.Delivered, VM: record.VM(vm)})
+	p, ok := m.fate(b, vm, record.Fate{Verdict: record.Delivered, VM: record.VM(vm)})
 	if !ok {
 		return
 	}
@@ -194,7 +212,7 @@ func (m *machine) arrived(vm id.VM, b []byte) {
 		return
 	}
 	answer := probe{at: m, tenant: p.tenant, Send: record.Send{
-		From: record.VM(vm), To: p.From, Src: p.Dst, Dst: p.Src, SrcPort: p.DstPort, DstPort: p.SrcPort, Proto: p.Proto, Role: record.Replies,
+		From: record.VM(vm), To: p.From, Src: p.Dst, Dst: p.Src, SrcPort: p.DstPort, DstPort: p.SrcPort, Proto: p.Proto, Role: record.Replies, Floating: p.Floating,
 	}}
 	switch {
 	case p.Proto != record.TCP:
