@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"strings"
 	"time"
@@ -64,17 +63,10 @@ func New(more ...func(root *cobra.Command)) *cobra.Command {
 // Access returns the config file's content, as the flags and the environment amend it.
 // A token comes from the file or $PALISADE_TOKEN and never from a flag, which other users could see.
 func Access(cmd *cobra.Command) (access.Access, error) {
-	path := ConfigPath(cmd)
-	a, err := access.Load(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return a, fmt.Errorf("there is no config file at %s: set PALISADE_CONFIG to the file that your operator, `palisade init` or `palisade up` gave you", path)
-	}
+	a, err := access.LoadForUser(ConfigPath(cmd))
 	if endpoints, _ := cmd.Root().PersistentFlags().GetStringSlice("endpoint"); len(endpoints) > 0 {
 		a.Endpoints = endpoints
-	} else if list := os.Getenv("PALISADE_ENDPOINT"); list != "" {
-		a.Endpoints = strings.Split(list, ",")
 	}
-	a.Token = cmp.Or(os.Getenv("PALISADE_TOKEN"), a.Token)
 	return a, err
 }
 

@@ -1,0 +1,95 @@
+// This is Palisade's provider for Terraform and OpenTofu. It is a module of its own, so that the plugin framework stays out of the product.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log"
+	"os"
+	"time"
+
+	"github.com/hashicorp/terraform-plugin-framework/datasource"
+	"github.com/hashicorp/terraform-plugin-framework/provider"
+	"github.com/hashicorp/terraform-plugin-framework/provider/schema"
+	"github.com/hashicorp/terraform-plugin-framework/providerserver"
+	"github.com/hashicorp/terraform-plugin-framework/resource"
+	"github.com/hashicorp/terraform-plugin-framework/types"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/release"
+	"github.com/palisade-cloud/palisade/internal/node/access"
+)
+
+// address is the provider's source. Its domain is reserved, so no registry can ever answer for it.
+const address = "palisade.internal/palisade/palisade"
+
+// retryFor outlasts a restart of every controller. A write that is given up on may be left in doubt.
+const retryFor = 2 * time.Minute
+
+func main() {
+	if err := providerserver.Serve(context.Background(), func() provider.Provider { return palisade{} }, providerserver.ServeOpts{Address: address}); err != nil {
+		log.Fatal(err)
+	}
+}
+
+type palisade struct{}
+
+type settings struct {
+	Config types.String `tfsdk:"config"`
+	Tenant types.String `tfsdk:"tenant"`
+	Token  types.String `tfsdk:"token"`
+}
+
+func (palisade) Metadata(_ context.Context, _ provider.MetadataRequest, out *provider.MetadataResponse) {
+	out.TypeName, out.Version = "palisade", release.Number
+}
+
+func (palisade) Schema(_ context.Context, _ provider.SchemaRequest, out *provider.SchemaResponse) {
+	out.Schema.Attributes = map[string]schema.Attribute{
+		"config": schema.StringAttribute{Optional: true, Description: "The config file. Default: the one that the CLI would use."},
+		"tenant": schema.StringAttribute{Optional: true, Description: "The tenant, with an operator's token. Default: $PALISADE_TENANT."},
+		"token":  schema.StringAttribute{Optional: true, Sensitive: true, Description: "Default: $PALISADE_TOKEN, or else the file's."},
+	}
+}
+
+func (palisade) Configure(ctx context.Context, in provider.ConfigureRequest, out *provider.ConfigureResponse) {
+	var s settings
+	if out.Diagnostics = in.Config.Get(ctx, &s); out.Diagnostics.HasError() {
+		return
+	}
+	tenant, err := s.connect(ctx)
+	report(&out.Diagnostics, "Cannot use the cluster", err)
+	out.ResourceData = tenant
+}
+
+func (s settings) connect(ctx context.Context) (*client.TenantClient, error) {
+	for _, value := range []types.String{s.Config, s.Tenant, s.Token} {
+		if !value.IsNull() && value.ValueString() == "" { // the default could be another cluster or tenant
+			return nil, errors.New("a setting of the provider is empty, or not known until the apply: give its value, or leave it out")
+		}
+	}
+	a, err := access.LoadForUser(cmp.Or(s.Config.ValueString(), access.DefaultPath()))
+	if err != nil {
+		return nil, err
+	}
+	c, err := a.WithToken(cmp.Or(s.Token.ValueString(), a.Token)).Client()
+	if err != nil {
+		return nil, err
+	}
+	// A tenant that is missing must fail here. Later it would make every resource seem deleted.
+	tenant, err := c.Tenant(cmp.Or(client.TenantID(s.Tenant.ValueString()), client.TenantID(os.Getenv("PALISADE_TENANT")), client.Self)).Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.WithRetryFor(retryFor).Tenant(tenant.ID), nil
+}
+
+func (palisade) DataSources(context.Context) []func() datasource.DataSource { return nil }
+
+func (palisade) Resources(context.Context) []func() resource.Resource {
+	return []func() resource.Resource{
+		newResource[group]("group"), newResource[ruleSet]("rules"), newResource[vm]("vm"), newResource[floatingAddress]("floating_address"),
+		newResource[oneRule]("rule"),
+	}
+}
