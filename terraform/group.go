@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -60,5 +61,9 @@ func (g *group) update(ctx context.Context, t *client.TenantClient, _ *group) er
 
 func (g *group) delete(ctx context.Context, t *client.TenantClient) error {
 	_, err := t.DeleteGroup(ctx, g.id())
+	if client.CodeOf(err) == client.CodeInUse {
+		return fmt.Errorf("%w\n\nTerraform deletes before it updates. If this plan also removes those uses, keep the group for one apply; "+
+			"a group that has create_before_destroy = true in its lifecycle needs no such step", err)
+	}
 	return err
 }

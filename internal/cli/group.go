@@ -145,7 +145,7 @@ func (s *Session) describedAs(old *client.RemoveRule) (*string, error) {
 		return nil, err
 	}
 	for _, r := range g.Rules {
-		if fold.Text(r.ID) == fold.Text(old.ID) || old.Rule != nil && ruletext.Same(r, *old.Rule) {
+		if fold.Text(r.ID) == fold.Text(old.ID) || old.Rule != nil && slices.Contains(ruletext.Keys(r), ruletext.Keys(*old.Rule)[0]) {
 			return r.Description, nil
 		}
 	}
