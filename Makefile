@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-.PHONY: build test test-qemu check-api mutants lint dist test-dist clean
+.PHONY: build test test-qemu test-terraform install-terraform check-api mutants lint dist test-dist clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -19,6 +19,15 @@ test-qemu: build bin/guest.qcow2
 bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)
 	internal/host/vm/qemu/testdata/build-guest.sh $@
 
+# The provider is a module of its own. After a change to go.mod, run `go mod tidy` there too.
+test-terraform:
+	go test -C terraform -count 1 ./...
+
+PLUGINS := $(HOME)/.terraform.d/plugins/palisade.internal/palisade/palisade
+install-terraform:
+	CGO_ENABLED=0 go build -C terraform -trimpath -o \
+		"$(PLUGINS)/$$(go run ./cmd/palisade --version | cut -d' ' -f3)/$$(go env GOOS)_$$(go env GOARCH)/terraform-provider-palisade" .
+
 # Passes only if the checks catch each deliberately broken variant of the product. ONLY=NAME picks some.
 mutants:
 	go test -count 1 -timeout 30m -v -run '^TestCaught/$(ONLY)' ./internal/lab/mutants -mutants
@@ -31,6 +40,7 @@ check-api:
 lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
+	cd terraform && go vet ./... && $(GOLANGCI_LINT) run
 
 dist:
 	packaging/dist.sh
