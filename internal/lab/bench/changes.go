@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -93,18 +95,67 @@ func appendChanges(to []record.Change, outcomes []outcome, edits []record.Edit) 
 	return to
 }
 
+// An answer is a change that is over, on its way to the world and the log.
+type answer struct {
+	change *workload.Change
+	outcome
+	made  []createdVM
+	route []try
+	cause string
+}
+
 // sendChanges starts each change when it is due, however many are still in flight.
-// Their answers are waited for until answering ends.
+// Their answers are waited for until answering ends, and flying is done once all are in the log.
+//
+// Only this goroutine and one that takes the answers need the lock. If every request took it,
+// thousands would queue for it in a burst, and the next change would be late behind them.
 func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup) {
+	answers, idle := make(chan answer, 1<<14), make(chan func() answer)
+	var callers sync.WaitGroup
+	flying.Go(func() {
+		for a := range answers {
+			r.settle(a)
+		}
+	})
+	defer flying.Go(func() {
+		close(idle)
+		callers.Wait()
+		close(answers)
+	})
 	for a := range r.spec.Arrivals() {
-		if !r.until(ctx, a.Due) {
+		due := r.start.Add(a.Due)
+		if !sleepExactly(ctx, due) {
 			return
 		}
-		o := outcome{due: r.start.Add(a.Due), phase: int32(a.Phase), tenant: workload.None}
-		if c, request := r.draw(a, &o); c != nil {
-			flying.Go(func() { r.makeChange(ctx, answering, c, request, o) })
+		o := outcome{due: due, phase: int32(a.Phase), tenant: workload.None}
+		c, request := r.draw(a, &o)
+		if c == nil {
+			continue
+		}
+		call := func() answer { return r.makeChange(ctx, answering, c, request, o) }
+		select {
+		case idle <- call: // A used goroutine has the stack that a request needs.
+		default:
+			callers.Go(func() {
+				for more := true; more; call, more = <-idle {
+					if a := call(); ctx.Err() == nil {
+						answers <- a
+					}
+				}
+			})
 		}
 	}
+}
+
+// sleepExactly reports false if ctx ends first. Go's timers are up to a millisecond late, so the kernel does the last of it.
+func sleepExactly(ctx context.Context, until record.Time) bool {
+	if !sleep(ctx, until.Sub(fleet.Now())-2*time.Millisecond) {
+		return false
+	}
+	for at := unix.NsecToTimespec(int64(until)); fleet.Now() < until; {
+		_ = unix.ClockNanosleep(unix.CLOCK_MONOTONIC, unix.TIMER_ABSTIME, &at, nil) // A signal only wakes it early.
+	}
+	return true
 }
 
 func (r *run) draw(a workload.Arrival, o *outcome) (*workload.Change, []client.Edit) {
@@ -127,7 +178,7 @@ func (r *run) draw(a workload.Arrival, o *outcome) (*workload.Change, []client.E
 	return c, request
 }
 
-func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, request []client.Edit, o outcome) {
+func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, request []client.Edit, o outcome) answer {
 	var reply *client.Change
 	var made []createdVM
 	var err error
@@ -141,9 +192,6 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 		// A change is one request. Retrying a 429 would hide the refusal, and add to the stated load.
 		reply, err = r.names.tenants[c.Tenant].Change(answering, request, client.NoRetryOverloaded())
 		o.answered = fleet.Now()
-	}
-	if ctx.Err() != nil {
-		return
 	}
 	var cause string
 	switch refusal, _ := errors.AsType[*client.Error](err); {
@@ -159,10 +207,11 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 	if reply != nil {
 		o.version = record.Version(reply.Version)
 	}
-	r.settle(c, o, made, route.taken(), cause)
+	return answer{c, o, made, route.taken(), cause}
 }
 
-func (r *run) settle(c *workload.Change, o outcome, made []createdVM, tries []try, cause string) {
+func (r *run) settle(a answer) {
+	c, o, made := a.change, a.outcome, a.made
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, vm := range made {
@@ -177,11 +226,11 @@ func (r *run) settle(c *workload.Change, o outcome, made []createdVM, tries []tr
 	for _, e := range c.Edits {
 		edits = appendEdit(edits, r.world, e)
 	}
-	for _, t := range tries {
+	for _, t := range a.route {
 		r.log.tries.Put(t)
 	}
-	o.tries = int32(len(tries))
-	r.log.put(o, edits, cause)
+	o.tries = int32(len(a.route))
+	r.log.put(o, edits, a.cause)
 	for i, vm := range made {
 		if v := c.Edits[i].VM; vm.runs != vm.placed {
 			r.world.VMs[v].Host = vm.runs

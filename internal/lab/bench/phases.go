@@ -20,6 +20,10 @@ import (
 // It is past the longest wait that the promises allow.
 const grace = 40 * time.Second
 
+// The driver's heap is small and each collection scans the stack of every
+// request in flight, so at the default pace it would collect most of the time.
+const driverGCPercent = 400
+
 // phases runs the load, the probes and the faults, and waits for the last answer.
 func (r *run) phases(ctx context.Context, report *Report) error {
 	r.changes, r.prober = workload.NewGenerator(r.world), workload.NewProber(r.world)
@@ -27,9 +31,7 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 		return err
 	}
 	r.say("loaded in %.1f s; running for %v", report.LoadS, r.spec.Length())
-	// The driver's heap is small and each collection scans the stack of every
-	// request in flight, so at the default pace it would collect most of the time.
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer debug.SetGCPercent(debug.SetGCPercent(driverGCPercent))
 	runtime.GC()
 	before, err := r.usage(ctx)
 	if err != nil {
