@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,15 +23,15 @@ type outcome struct {
 	// asked is when the request that settled it began, which for a create may follow others that found no address.
 	asked record.Time
 	// tries is how many of the log's tries are its own, and detour the time that those at faulty controllers took.
-	tries   int32
-	detour  time.Duration
-	version record.Version
-	tenant  workload.TenantIx // None if no change could be drawn
-	edits   int32             // how many of the log's edits are its own
-	phase   int32
-	state   record.Outcome
-	kind    workload.Kind
-	large   bool
+	tries         int32
+	detour        time.Duration
+	version       record.Version
+	tenant        workload.TenantIx // None if no change could be drawn
+	edits         int32             // how many of the log's edits are its own
+	phase         int32
+	state         record.Outcome
+	kind          workload.Kind
+	large, probed bool
 }
 
 // never is the time of a change that was not enforced: slower than any other.
@@ -149,13 +150,16 @@ func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup
 
 // sleepExactly reports false if ctx ends first. Go's timers are up to a millisecond late, so the kernel does the last of it.
 func sleepExactly(ctx context.Context, until record.Time) bool {
-	if !sleep(ctx, until.Sub(fleet.Now())-2*time.Millisecond) {
-		return false
+	const last = 2 * time.Millisecond
+	at := unix.NsecToTimespec(int64(until))
+	for left := until.Sub(fleet.Now()); left > 0 && ctx.Err() == nil; left = until.Sub(fleet.Now()) {
+		if left > last {
+			sleep(ctx, left-last)
+		} else {
+			_ = unix.ClockNanosleep(unix.CLOCK_MONOTONIC, unix.TIMER_ABSTIME, &at, nil) // A signal only wakes it early.
+		}
 	}
-	for at := unix.NsecToTimespec(int64(until)); fleet.Now() < until; {
-		_ = unix.ClockNanosleep(unix.CLOCK_MONOTONIC, unix.TIMER_ABSTIME, &at, nil) // A signal only wakes it early.
-	}
-	return true
+	return ctx.Err() == nil
 }
 
 func (r *run) draw(a workload.Arrival, o *outcome) (*workload.Change, []client.Edit) {
@@ -169,7 +173,10 @@ func (r *run) draw(a workload.Arrival, o *outcome) (*workload.Change, []client.E
 		return nil, nil
 	}
 	o.tenant, o.kind, o.large = c.Tenant, c.Kind, c.Large
-	r.prober.Sent(c)
+	// Aiming costs more than drawing, and is wasted on changes that no probe is left for.
+	if o.probed = c.Kind >= workload.VMCreate || rand.Float64()*2*r.spec.Phases[a.Phase].ChangesPerS < r.spec.ProbesPerS; o.probed {
+		r.prober.Sent(c)
+	}
 	r.edited = c
 	request := make([]client.Edit, len(c.Edits))
 	for i, e := range c.Edits {
@@ -247,5 +254,7 @@ func (r *run) settle(a answer) {
 		r.changes.Abort(c)
 	default:
 	}
-	r.prober.Answered(c, o.state == record.Enforced)
+	if o.probed {
+		r.prober.Answered(c, o.state == record.Enforced)
+	}
 }
