@@ -1,5 +1,5 @@
 // Audit checks Palisade's promises from the outside. It knows only the manual,
-// the command line and package client. It builds a cluster of nftables hosts in
+// the command line and package client. It builds a cluster of kernel hosts in
 // namespaces of its own, which needs root, loads it, injures it, and checks what
 // clients and VMs saw against its own model. journal/audit.md has the details.
 package main

@@ -2,7 +2,7 @@
 # Measures one `palisade agent` that holds the two largest tenants of a running bench: its peak
 # memory under the load, and the time from its start to its lease. It needs root, jq and `make build`.
 #
-#   scripts/measure-agent.sh nftables workloads/kestrel-peak.json [flags of palisade-lab bench]
+#   scripts/measure-agent.sh kernel workloads/kestrel-peak.json [flags of palisade-lab bench]
 #
 # The bench knows nothing of this host, so it creates no VMs, and is ended before its check.
 set -euo pipefail

@@ -13,8 +13,8 @@ import (
 )
 
 func (f *benchFlags) registerKernel(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.filter, "filter", "userspace", "userspace, or nftables: each host is then a network namespace with a process of its own")
-	cmd.Flags().IntVar(&f.KernelHosts, "kernel-hosts", 0, "put this many of the hosts on nftables")
+	cmd.Flags().StringVar(&f.filter, "filter", "userspace", "userspace, or kernel: each host is then a network namespace with a process of its own")
+	cmd.Flags().IntVar(&f.KernelHosts, "kernel-hosts", 0, "put this many of the hosts on the kernel filter")
 	for _, name := range []string{"filter", "kernel-hosts"} {
 		cmd.MarkFlagsMutuallyExclusive(name, "listen")
 		cmd.MarkFlagsMutuallyExclusive(name, "address")
@@ -25,12 +25,12 @@ func (f *benchFlags) registerKernel(cmd *cobra.Command) {
 func (f *benchFlags) isolate(spec *workload.Spec) error {
 	switch fold.Text(f.filter) {
 	case "userspace":
-	case "nftables":
+	case "kernel":
 		if f.KernelHosts == 0 {
 			f.KernelHosts = spec.Fleet.Hosts
 		}
 	default:
-		return fmt.Errorf("--filter is userspace or nftables, not %q", f.filter)
+		return fmt.Errorf("--filter is userspace or kernel, not %q", f.filter)
 	}
 	if err := bench.CheckKernelHosts(spec, f.KernelHosts); err != nil || f.KernelHosts == 0 {
 		return err

@@ -93,7 +93,7 @@ func hostsCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd, "the `IP` at which other hosts reach these")
-	cmd.Flags().BoolVar(&kernel, "kernel", false, "run one host on nftables, in the namespace that the bench command has made for it")
+	cmd.Flags().BoolVar(&kernel, "kernel", false, "run one host on the kernel filter, in the namespace that the bench command has made for it")
 	cobra.CheckErr(cmd.Flags().MarkHidden("kernel"))
 	return cmd
 }

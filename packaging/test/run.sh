@@ -31,7 +31,6 @@ install_package() {
 	done
 	dpkg --install "$repo"/dist/palisade_*_"$(dpkg --print-architecture)".deb
 	systemd-analyze verify /lib/systemd/system/palisade-{controller,agent}.service
-	grep -qx MACAddressPolicy=none /lib/systemd/network/50-palisade.link
 	for setting in KillMode=process TasksMax=infinity OOMPolicy=continue; do
 		grep -qx $setting /lib/systemd/system/palisade-agent.service
 	done

@@ -34,15 +34,18 @@ type dataPlaneFlags struct {
 }
 
 func (f *dataPlaneFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.filter, "filter", "nftables", "the packet filter: nftables, or userspace, which needs no root")
-	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: netns or qemu behind nftables, or a process behind the userspace filter")
+	cmd.Flags().StringVar(&f.filter, "filter", "kernel", "the packet filter: kernel, or userspace, which needs no root")
+	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: netns or qemu behind the kernel filter, or a process behind the userspace filter")
 	cmd.Flags().IPSliceVar(&f.guestDNS, "guest-dns", nil, "the resolvers that QEMU guests are told of")
 }
 
 func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) {
-	kinds := map[string][]string{"userspace": {"process"}, "nftables": {"netns", "qemu"}}[fold.Text(f.filter)]
+	kinds := map[string][]string{"userspace": {"process"}, "kernel": {"netns", "qemu"}}[fold.Text(f.filter)]
 	kind, dir := fold.Text(f.vms), filepath.Dir(h.DataDir())
-	if kind == "" && len(kinds) > 0 {
+	if len(kinds) == 0 {
+		return dataPlane{}, fmt.Errorf("--filter is userspace or kernel, not %q", f.filter)
+	}
+	if kind == "" {
 		kind = kinds[0]
 	}
 	if !slices.Contains(kinds, kind) {
@@ -57,8 +60,8 @@ func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) 
 	case "netns":
 		return openKernel(h, log, openNamespaces)
 	}
-	return openKernel(h, log, func(*node.Host) (closingDriver, error) {
-		return qemu.Open(qemu.Config{Dir: qemuDir(dir), DNS: f.guestDNS, Log: log})
+	return openKernel(h, log, func(_ *node.Host, n driver.Network) (closingDriver, error) {
+		return qemu.Open(qemu.Config{Dir: qemuDir(dir), DNS: f.guestDNS, Network: n, Log: log})
 	})
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/netns"
@@ -36,13 +36,13 @@ type closingDriver interface {
 	Close() error
 }
 
-// openKernel puts a driver's VMs behind the nftables filter. Both outlive the agent.
-func openKernel(h *node.Host, log *slog.Logger, openDriver func(*node.Host) (closingDriver, error)) (dataPlane, error) {
-	f, err := nftables.Open(nftables.Config{Host: h.ID, Tunnel: h.Tunnel, Log: log})
+// openKernel puts a driver's VMs behind the kernel filter. Both outlive the agent.
+func openKernel(h *node.Host, log *slog.Logger, openDriver func(*node.Host, driver.Network) (closingDriver, error)) (dataPlane, error) {
+	f, err := kernel.Open(kernel.Config{Host: h.ID, Tunnel: h.Tunnel, Log: log})
 	if err != nil {
 		return dataPlane{}, err
 	}
-	d, err := openDriver(h)
+	d, err := openDriver(h, f)
 	if err != nil {
 		f.Close()
 		return dataPlane{}, err
@@ -50,20 +50,20 @@ func openKernel(h *node.Host, log *slog.Logger, openDriver func(*node.Host) (clo
 	return dataPlane{f, d, func() { d.Close(); f.Close() }}, nil
 }
 
-func openNamespaces(h *node.Host) (closingDriver, error) {
+func openNamespaces(h *node.Host, n driver.Network) (closingDriver, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	return netns.Open(netns.Config{Dir: namespacesDir(filepath.Dir(h.DataDir())), Command: []string{self, vmNamespaceName}})
+	return netns.Open(netns.Config{Dir: namespacesDir(filepath.Dir(h.DataDir())), Command: []string{self, vmNamespaceName}, Network: n})
 }
 
 // isolateCluster returns only if the local cluster is to run in this process. One whose
 // hosts are namespaces runs in a copy of the program, away from the machine's network.
 func isolateCluster(cmd *cobra.Command, cfg *local.Config, filter string) error {
 	filter = fold.Text(filter)
-	if cfg.Kernel = filter == "nftables"; !cfg.Kernel && filter != "userspace" {
-		return fmt.Errorf("--filter is userspace or nftables, not %q", filter)
+	if cfg.Kernel = filter == "kernel"; !cfg.Kernel && filter != "userspace" {
+		return fmt.Errorf("--filter is userspace or kernel, not %q", filter)
 	}
 	if namespace.Isolated() {
 		// The doors are for this process alone.
@@ -122,7 +122,7 @@ func vmExecCommand() *cobra.Command {
 			}
 			return syscall.Exec(path, line, os.Environ())
 		}
-		return fmt.Errorf("%s is not running as a namespace on this machine: that takes `palisade up --filter nftables`, or the VM's own host", v.Name)
+		return fmt.Errorf("%s is not running as a namespace on this machine: that takes `palisade up --filter kernel`, or the VM's own host", v.Name)
 	})
 	cmd.Example = "  palisade vm exec web ping 10.64.0.2\n  palisade vm exec db iperf3 --server"
 	cmd.Flags().SetInterspersed(false)

@@ -74,7 +74,7 @@ func upCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", ".palisade", "the cluster's folder")
-	flags.StringVar(&filter, "filter", "userspace", "userspace, or nftables: hosts and VMs are then network namespaces, and vm exec runs programs in them")
+	flags.StringVar(&filter, "filter", "userspace", "userspace, or kernel: hosts and VMs are then network namespaces, and vm exec runs programs in them")
 	flags.IntVar(&cfg.Voters, "controllers", 3, "voting controllers: 1, 3 or 5")
 	flags.IntVar(&cfg.Replicas, "replicas", 0, "further controllers that do not vote")
 	flags.IntVar(&cfg.Hosts, "hosts", 6, "hosts")

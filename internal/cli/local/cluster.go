@@ -46,7 +46,7 @@ type Config struct {
 	Voters   int // 1, 3 or 5
 	Replicas int // controllers that do not vote
 	Hosts    int
-	// Kernel makes each host a network namespace, with the nftables filter. The process must be namespace.Isolated.
+	// Kernel makes each host a network namespace, with the kernel filter. The process must be namespace.Isolated.
 	Kernel bool
 	// AgentArgs are added to each agent's own.
 	AgentArgs []string

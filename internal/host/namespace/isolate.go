@@ -16,9 +16,9 @@ const isolatedBy = "PALISADE_ISOLATED_BY"
 // Isolated reports whether this process is the one that Isolate started.
 func Isolated() bool { return os.Getenv(isolatedBy) == strconv.Itoa(os.Getppid()) }
 
-// Isolate runs this program again, with the same arguments, in a network namespace of its own whose
-// loopback device is down, and returns its exit status. Without root it also gets a user namespace,
-// in which it is root. It inherits files, from descriptor 3 on. An error means that it never started.
+// Isolate runs this program again, with the same arguments, in a network namespace of its own whose loopback
+// device is down, and with Pins of its own. It returns the program's exit status, and the caller must then end.
+// The program inherits files, from descriptor 3 on. An error means that it never started.
 func Isolate(files ...*os.File) (status int, err error) {
 	self, err := os.Executable()
 	if err != nil {
@@ -29,20 +29,17 @@ func Isolate(files ...*os.File) (status int, err error) {
 	cmd.Env = append(os.Environ(), isolatedBy+"="+strconv.Itoa(os.Getpid()))
 	// In a group of its own it hears a Ctrl-C once, from here.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL, Setsid: true}
-	if os.Geteuid() != 0 {
-		cmd.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER
-		cmd.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
-		cmd.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
-	}
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGHUP)
 	defer signal.Stop(signals)
 
-	// Pdeathsig follows the thread that started the child.
+	// Pdeathsig follows the thread that starts the child, and so do the mounts.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := cmd.Start(); err != nil {
-		return 0, fmt.Errorf("this machine does not allow a new network namespace (try as root): %w", err)
+	if err = ownPins(); err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return 0, fmt.Errorf("this machine does not allow new namespaces (try as root): %w", err)
 	}
 	ended := make(chan struct{})
 	go func() {

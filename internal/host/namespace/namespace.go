@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Net is a network namespace. It has no name, and ends with its last process and handle.
+// Net is a network namespace. It ends with its last process, handle and pin.
 type Net struct{ handle netns.NsHandle }
 
 // New makes a namespace that has only a loopback device.
@@ -50,6 +50,14 @@ func Of(pid int) (*Net, error) {
 
 // Close gives up the handle.
 func (n *Net) Close() error { return n.handle.Close() }
+
+// FD names the namespace in a request to the kernel.
+func (n *Net) FD() netlink.NsFd { return netlink.NsFd(n.handle) }
+
+// Netlink opens a handle on the namespace's devices, routes and tracked flows, which any thread can use.
+func (n *Net) Netlink() (*netlink.Handle, error) {
+	return netlink.NewHandleAt(n.handle, unix.NETLINK_ROUTE, unix.NETLINK_NETFILTER)
+}
 
 // Do runs f in the namespace. Sockets that f opens and processes that it starts stay there; goroutines do not.
 func (n *Net) Do(f func() error) error {
@@ -96,7 +104,7 @@ type End struct {
 // Link makes a veth pair between the calling thread's namespace and another. Both ends are down.
 func Link(here, there End, other *Net, mtu int) error {
 	veth := netlink.NewVeth(netlink.LinkAttrs{Name: here.Name, HardwareAddr: here.MAC, MTU: mtu, TxQLen: -1, NumTxQueues: 1, NumRxQueues: 1})
-	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = there.Name, there.MAC, netlink.NsFd(other.handle)
+	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = there.Name, there.MAC, other.FD()
 	if err := netlink.LinkAdd(veth); err != nil {
 		return fmt.Errorf("making the veth pair %s: %w", here.Name, err)
 	}
@@ -109,10 +117,15 @@ func Up(name string) (netlink.Link, error) {
 	if err != nil {
 		return nil, fmt.Errorf("finding %s: %w", name, err)
 	}
-	if err := os.WriteFile("/proc/sys/net/ipv6/conf/"+name+"/disable_ipv6", []byte("1"), 0); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+	return link, errors.Join(DisableIPv6(name), netlink.LinkSetUp(link))
+}
+
+// DisableIPv6 takes the name of a device of the calling thread's namespace, or "default" for those to come.
+func DisableIPv6(name string) error {
+	if err := os.WriteFile("/proc/sys/net/ipv6/conf/"+name+"/disable_ipv6", []byte("1"), 0); !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
-	return link, netlink.LinkSetUp(link)
+	return nil
 }
 
 // DeleteDevice deletes a device of the calling thread's namespace, if it is there.

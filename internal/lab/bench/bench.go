@@ -34,7 +34,7 @@ type Options struct {
 	Address netip.Addr
 	// HostsPerProcess is zero for one worker a core.
 	HostsPerProcess int
-	// KernelHosts is how many hosts use nftables. With any, the process must be namespace.Isolated.
+	// KernelHosts is how many hosts use the kernel filter. With any, the process must be namespace.Isolated.
 	KernelHosts int
 	// Replicas is how many controllers to add that do not vote.
 	Replicas int

@@ -13,13 +13,13 @@ import (
 // MaxKernelHosts is how many hosts of a run can have a namespace and a process each.
 const MaxKernelHosts = 500
 
-// CheckKernelHosts refuses a workload that cannot be run with so many hosts on nftables.
+// CheckKernelHosts refuses a workload that cannot be run with so many hosts on the kernel filter.
 func CheckKernelHosts(spec *workload.Spec, n int) error {
 	if n < 0 || n > min(spec.Fleet.Hosts, MaxKernelHosts) {
-		return fmt.Errorf("0 to %d of this fleet's hosts can use nftables, not %d", min(spec.Fleet.Hosts, MaxKernelHosts), n)
+		return fmt.Errorf("0 to %d of this fleet's hosts can use the kernel filter, not %d", min(spec.Fleet.Hosts, MaxKernelHosts), n)
 	}
 	if n > 0 && slices.ContainsFunc(spec.Faults, func(f workload.Fault) bool { return f.Kind == workload.Clock }) {
-		return errors.New("a workload with a clock fault cannot use nftables: the kernel's clock runs at one rate")
+		return errors.New("a workload with a clock fault cannot use the kernel filter: the kernel's clock runs at one rate")
 	}
 	return nil
 }
@@ -29,7 +29,7 @@ func (r *run) filterName() string {
 	case 0:
 		return "userspace"
 	case r.spec.Fleet.Hosts:
-		return "nftables"
+		return "kernel"
 	}
 	return "mixed"
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -15,16 +17,16 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables/nft"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// kernelPath is the nftables filter of the network namespace that the worker has to itself.
+// kernelPath is the kernel filter of the network namespace that the worker has to itself.
 // Each agent opens it anew, and takes over what the kernel has. Guests are the far ends of veth pairs.
 //
 // The kernel does not report drops. So every probe is noted as dropped as it is handed
@@ -33,19 +35,16 @@ type kernelPath struct {
 	host   *packedHost
 	boot   *boot
 	guests *namespace.Net
-	conn   *nft.Conn
 	taps   []*namespace.Wire
-	filter atomic.Pointer[nftables.Filter] // the latest agent's
+	filter atomic.Pointer[kernel.Filter] // the latest agent's
 	ports  atomic.Int64
+	until  atomic.Int64 // the lease, which outlasts agents
 }
 
 func newKernelPath(h *packedHost, b *boot) (_ *kernelPath, err error) {
 	h.Tunnel = netip.AddrPortFrom(h.Tunnel.Addr(), node.TunnelPort)
 	k := &kernelPath{host: h, boot: b}
 	if k.guests, err = namespace.New(); err != nil {
-		return nil, err
-	}
-	if k.conn, err = nft.Dial(); err != nil {
 		return nil, err
 	}
 	for _, device := range []string{namespace.Uplink, "lo"} {
@@ -66,19 +65,28 @@ func (k *kernelPath) arrived(b []byte) {
 }
 
 func (k *kernelPath) open() (leasedFilter, func(), error) {
-	f, err := nftables.Open(nftables.Config{Host: k.host.ID, Tunnel: k.host.Tunnel, Log: k.host.worker.log})
+	f, err := kernel.Open(kernel.Config{Host: k.host.ID, Tunnel: k.host.Tunnel, Log: k.host.worker.log})
 	if err != nil {
 		return nil, nil, err
 	}
 	k.filter.Store(f)
-	return f, func() { f.Close() }, nil
+	return leasedKernel{f, k}, func() { f.Close() }, nil
 }
 
 func (k *kernelPath) leaseLeft() time.Duration {
-	if f := k.filter.Load(); f != nil {
-		return f.LeaseLeft()
-	}
-	return 0
+	return max(0, time.Unix(0, k.until.Load()).Sub(boottime.Now()))
+}
+
+type leasedKernel struct {
+	*kernel.Filter
+	path *kernelPath
+}
+
+func (f leasedKernel) LeaseLeft() time.Duration { return f.path.leaseLeft() }
+
+func (f leasedKernel) Extend(until time.Time) error {
+	f.path.until.Store(max(f.path.until.Load(), until.UnixNano()))
+	return f.Filter.Extend(until)
 }
 
 func (k *kernelPath) deadline(t time.Time) time.Time {
@@ -93,7 +101,12 @@ type kernelPort struct {
 
 func (k *kernelPath) plug(spec vm.Spec, deliver func([]byte)) (port, error) {
 	p, device := &kernelPort{path: k, vm: spec.ID}, fmt.Sprint("guest", k.ports.Add(1))
-	err := nftables.Plug(spec.ID, spec.Addr, k.guests, device, func() error {
+	f := k.filter.Load()
+	// An agent may have been killed as it made or removed the VM's last port.
+	if err := f.Unplug(spec.ID); err != nil {
+		return nil, err
+	}
+	err := driver.PlugVeth(f, spec, k.guests, device, func() error {
 		return k.guests.Do(func() (err error) {
 			if _, err = namespace.Up(device); err == nil {
 				p.wire, err = namespace.Tap(device)
@@ -102,7 +115,7 @@ func (k *kernelPath) plug(spec vm.Spec, deliver func([]byte)) (port, error) {
 		})
 	})
 	if err != nil {
-		return nil, errors.Join(err, nftables.Unplug(spec.ID))
+		return nil, errors.Join(err, f.Unplug(spec.ID))
 	}
 	go p.wire.Receive(deliver) //nolint:errcheck // It ends with the port.
 	return p, nil
@@ -110,12 +123,12 @@ func (k *kernelPath) plug(spec vm.Spec, deliver func([]byte)) (port, error) {
 
 func (p *kernelPort) Send(b []byte) {
 	mac := p.vm.MAC()
-	_ = p.wire.Send(nftables.GatewayMAC, mac[:], unix.ETH_P_IP, b) // which then counts as a drop
+	_ = p.wire.Send(driver.GatewayMAC, mac[:], unix.ETH_P_IP, b) // which then counts as a drop
 	p.path.boot.note(b, record.Fate{Verdict: record.DroppedAtSource})
 }
 
 func (p *kernelPort) Close() {
-	if err := nftables.Unplug(p.vm); err != nil {
+	if err := p.path.filter.Load().Unplug(p.vm); err != nil {
 		p.path.host.worker.log.Error("cannot remove a port", "err", err)
 	}
 	go p.wire.Close() // That waits for the kernel.
@@ -123,37 +136,41 @@ func (p *kernelPort) Close() {
 
 // impose drops the datagrams that the host sends to other islands, as a fault.Socket would. It delays none.
 func (k *kernelPath) impose(c *fault.Conditions) error {
-	table := nft.Table{Family: unix.NFPROTO_IPV4, Name: "lab"}
-	chain := &nft.Chain{Name: "islands", Hook: &nft.Hook{Type: "filter", Number: unix.NF_INET_POST_ROUTING}}
-	dest, destPort := nft.Payload(unix.NFT_PAYLOAD_NETWORK_HEADER, 16, 4), nft.Payload(unix.NFT_PAYLOAD_TRANSPORT_HEADER, 2, 2)
+	var conn nftables.Conn
+	table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "lab"})
+	chain := conn.AddChain(&nftables.Chain{
+		Table: table, Name: "islands", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityFilter,
+	})
+	conn.FlushChain(chain)
+	rule := func(verdict expr.VerdictKind, tests ...expr.Any) {
+		conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: append(tests, &expr.Verdict{Kind: verdict})})
+	}
 	island := c.Hosts[k.host.number].Island
 	for socket, host := range c.Sockets {
-		verdict := nft.Drop
+		verdict := expr.VerdictDrop
 		if c.Hosts[host].Island == island {
-			verdict = nft.Accept
+			verdict = expr.VerdictAccept
 		}
-		chain.Rule(dest.Is(socket.Addr().AsSlice()...), destPort.Is(binary.BigEndian.AppendUint16(nil, socket.Port())...), verdict)
+		rule(verdict,
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 4}, &expr.Cmp{Register: 1, Data: socket.Addr().AsSlice()},
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2}, &expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, socket.Port())})
 	}
 	if island != 0 {
-		chain.Rule(nft.Meta(unix.NFT_META_L4PROTO, 1).Is(unix.IPPROTO_UDP), nft.Drop)
+		rule(expr.VerdictDrop, &expr.Meta{Register: 1, Key: expr.MetaKeyL4PROTO}, &expr.Cmp{Register: 1, Data: []byte{unix.IPPROTO_UDP}})
 	}
-	var b nft.Batch
-	b.AddTable(table)
-	b.AddChains(table, chain)
-	b.SetRules(table, chain)
-	return k.conn.Commit(&b)
+	return conn.Flush()
 }
 
 // close is a power cut.
 func (k *kernelPath) close(ports []port) error {
-	err := nftables.Remove()
+	err := kernel.Remove()
 	for _, p := range ports {
 		go p.(*kernelPort).wire.Close()
 	}
 	for _, tap := range k.taps {
 		go tap.Close()
 	}
-	return errors.Join(err, k.guests.Close(), k.conn.Close())
+	return errors.Join(err, k.guests.Close())
 }
 
 // preparingLife is an agentLife whose filter loads large tenants ahead.

@@ -44,7 +44,7 @@ type Description struct {
 	InMemory bool
 	// Address is where a worker's hosts take datagrams.
 	Address string
-	// Kernel says that a worker has a network namespace to itself, and runs one host on nftables.
+	// Kernel says that a worker has a network namespace to itself, and runs one host on the kernel filter.
 	Kernel bool
 }
 

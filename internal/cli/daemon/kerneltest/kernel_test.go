@@ -145,6 +145,7 @@ const (
 )
 
 func TestCluster(t *testing.T) {
+	namespacetest.Needs(t, "nsenter", "ping", "curl", "iperf3", "awk", "nft")
 	t.Parallel()
 	u := newUser(t)
 	cluster, err := local.Start(u.ctx, local.Config{Dir: u.dir, Binary: self, Voters: 1, Hosts: 3, Pool: "10.64.0.0/24", Kernel: true})
@@ -239,13 +240,12 @@ func TestCluster(t *testing.T) {
 		u.run("vm exec web ping -n -c 1 -i 0.1 -w 60 %s", db)
 	})
 
-	step("Flush", func(u user) {
+	step("AnotherFirewallIsReloaded", func(u user) {
 		u.ok(cluster.Hosts[1].Signal(syscall.SIGSTOP))
 		u.ok(cluster.Hosts[1].Net.Do(exec.Command("nft", "flush", "ruleset").Run))
-		u.fails(allLost, noEcho, "web", db)
+		u.run(oneEcho, "web", db)
 		u.fails(allLost, noEcho, "db", cluster.Hosts[1].Address)
 		u.ok(cluster.Hosts[1].Signal(syscall.SIGCONT))
-		u.run("vm exec web ping -n -c 1 -i 0.1 -w 60 %s", db)
 	})
 
 	step("LeaseOutlivesNoAgent", func(u user) {
@@ -267,10 +267,11 @@ func TestCluster(t *testing.T) {
 }
 
 func TestUpLeavesNothingBehind(t *testing.T) {
+	namespacetest.Needs(t, "nsenter")
 	t.Parallel()
 	u := newUser(t)
 	for life := range 2 {
-		up := u.start("up --filter nftables --controllers 1 --hosts 1 --dir %s", u.dir)
+		up := u.start("up --filter kernel --controllers 1 --hosts 1 --dir %s", u.dir)
 		up.await("Palisade is up")
 		if life == 0 {
 			u.run("tenant create acme")
@@ -280,8 +281,8 @@ func TestUpLeavesNothingBehind(t *testing.T) {
 		for u.command("vm exec web true").Run() != nil {
 			u.ok(u.ctx.Err())
 		}
-		program := u.start("vm exec web ping -n 127.0.0.1")
-		program.await("icmp_seq=1")
+		program := u.start("vm exec web %s %s", self, webServer)
+		program.await("listening")
 		u.ok(up.Process.Signal(syscall.SIGTERM))
 		u.ok(up.Wait())
 		if program.Wait(); u.ctx.Err() != nil { //nolint:errcheck // It is killed.

@@ -5,21 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 
-	"golang.org/x/sys/unix"
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/features"
 
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables/nft"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
 // Required names the environment variable that makes a failure of a machine without namespaces.
 const Required = "PALISADE_REQUIRE_KERNEL_TESTS"
 
-// Main is the whole of a TestMain. Where namespaces are not allowed it says so, and runs no test.
+// Main is the whole of a TestMain. Where namespaces or eBPF are not allowed it says so, and runs no test.
 func Main(m *testing.M) {
 	if namespace.Isolated() {
-		if err := errors.Join(namespace.LoopbackUp(), mayRewritePackets()); err != nil {
+		if err := errors.Join(namespace.LoopbackUp(), features.HaveProgramHelper(ebpf.SchedCLS, asm.FnLoop)); err != nil {
 			skip(err)
 		}
 		os.Exit(m.Run())
@@ -31,30 +33,22 @@ func Main(m *testing.M) {
 	os.Exit(status)
 }
 
-// mayRewritePackets fails without root on kernels that keep this from user namespaces.
-func mayRewritePackets() error {
-	conn, err := nft.Dial()
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	table, port := nft.Table{Family: unix.NFPROTO_IPV4, Name: "trial"}, nft.Payload(unix.NFT_PAYLOAD_TRANSPORT_HEADER, 0, 2)
-	chain := (&nft.Chain{Name: "trial"}).Rule(port.Becomes(port))
-	var b nft.Batch
-	b.AddTable(table)
-	b.AddChains(table, chain)
-	b.SetRules(table, chain)
-	b.DeleteTable(table)
-	if err := conn.Commit(&b); err != nil {
-		return fmt.Errorf("nftables may not rewrite packets here (try as root): %w", err)
-	}
-	return nil
-}
-
 func skip(why error) {
 	fmt.Println("SKIPPED: the kernel tests cannot run:", why)
 	if os.Getenv(Required) != "" {
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+// Needs skips a test unless these programs are installed.
+func Needs(t testing.TB, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil && os.Getenv(Required) != "" {
+			t.Fatal(err)
+		} else if err != nil {
+			t.Skipf("this test needs the program %s, which is not installed", program)
+		}
+	}
 }

@@ -1,4 +1,4 @@
-// Package netns runs each VM as a set of Linux namespaces behind the nftables
+// Package netns runs each VM as a set of Linux namespaces behind the kernel
 // filter, in which any of the host's programs can be started. It keeps tenants'
 // packets apart, but not their files: it is for trials and tests. VMs outlive the agent.
 package netns
@@ -27,12 +27,12 @@ type Config struct {
 	Dir string
 	// Command starts a program that calls Main.
 	Command []string
+	Network driver.Network
 }
 
 // Driver implements driver.Driver.
 type Driver struct {
 	Config
-	host *namespace.Net
 	life string
 
 	mu  sync.Mutex
@@ -72,9 +72,6 @@ func Open(cfg Config) (*Driver, error) {
 	if d.life, err = namespace.Life(); err != nil {
 		return nil, err
 	}
-	if d.host, err = namespace.Current(); err != nil {
-		return nil, err
-	}
 	for _, folder := range folders {
 		v, ok := id.ParseVM(folder.Name())
 		if !ok {
@@ -84,7 +81,6 @@ func Open(cfg Config) (*Driver, error) {
 		if settings.Read(d.path(v, savedFile), format, &s) == nil && s.Life == d.life {
 			d.vms[v] = s
 		} else if err := d.Destroy(context.Background(), v); err != nil { // The agent starts it again, if it should run.
-			d.Close()
 			return nil, err
 		}
 	}
@@ -92,7 +88,7 @@ func Open(cfg Config) (*Driver, error) {
 }
 
 // Close leaves the VMs running.
-func (d *Driver) Close() error { return d.host.Close() }
+func (d *Driver) Close() error { return nil }
 
 func (d *Driver) path(v id.VM, file string) string { return filepath.Join(d.Dir, v.String(), file) }
 

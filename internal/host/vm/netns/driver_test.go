@@ -14,7 +14,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/hosttest"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
@@ -42,10 +42,12 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func open(t *testing.T, dir string) *Driver {
+func open(t *testing.T, dir string) *Driver { return openBehind(t, dir, hosttest.New(t).Network) }
+
+func openBehind(t *testing.T, dir string, n driver.Network) *Driver {
 	self, err := os.Executable()
 	must(t, err)
-	d, err := Open(Config{Dir: dir, Command: []string{self, guestArg}})
+	d, err := Open(Config{Dir: dir, Command: []string{self, guestArg}, Network: n})
 	must(t, err)
 	return d
 }
@@ -61,7 +63,7 @@ func TestConformance(t *testing.T) {
 		},
 		Reopen: func() driver.Driver {
 			must(t, d.Close())
-			d = open(t, d.Dir)
+			d = openBehind(t, d.Dir, d.Network)
 			return d
 		},
 	})
@@ -79,6 +81,7 @@ func TestStartSaysWhyItFailed(t *testing.T) {
 }
 
 func TestProgramsEndWithTheirVM(t *testing.T) {
+	namespacetest.Needs(t, "nsenter")
 	d := open(t, t.TempDir())
 	must(t, d.Start(t.Context(), vm.Spec{ID: 2, Addr: 0x0a000002, Name: "web"}))
 	pid, err := PID(d.Dir, 2)
@@ -133,14 +136,12 @@ func TestVMsDoNotInheritTheAgentsOOMScore(t *testing.T) {
 }
 
 func TestVMsEndWithTheirHost(t *testing.T) {
-	host, err := namespace.New()
-	must(t, err)
 	var d *Driver
-	dir := t.TempDir()
-	must(t, host.Do(func() error { d = open(t, dir); return nil }))
+	dir, host := t.TempDir(), hosttest.New(t)
+	must(t, host.Do(func() error { d = openBehind(t, dir, host.Network); return nil }))
 	must(t, d.Start(t.Context(), vm.Spec{ID: 3, Addr: 0x0a000003}))
-	must(t, d.Close())
-	must(t, host.Close())
+	must(t, host.CutPower())
+	var err error
 	for start := time.Now(); err == nil; time.Sleep(50 * time.Millisecond) {
 		if _, err = PID(dir, 3); time.Since(start) > time.Minute {
 			t.Fatal("the VM runs on")

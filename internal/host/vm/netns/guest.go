@@ -10,6 +10,8 @@ import (
 	"os/signal"
 	"time"
 
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
@@ -17,9 +19,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables/nft"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/responder"
 )
 
@@ -43,7 +44,7 @@ type reply struct {
 }
 
 // Main is the first process of a VM. It answers probes, and returns when ctx ends, as at the host's
-// shutdown, or when the VM's device is gone, as it is when the host's own namespace ends.
+// shutdown, or when the VM's device is gone, as it is when the ports' namespace ends.
 func Main(ctx context.Context) error {
 	signal.Ignore(unix.SIGCHLD) // so that the kernel collects orphans
 	var order bootOrder
@@ -51,6 +52,7 @@ func Main(ctx context.Context) error {
 	if err := json.NewDecoder(os.Stdin).Decode(&order); err != nil || os.Getpid() != 1 {
 		return errors.Join(errors.New("only an agent can start a VM's process"), err)
 	}
+	namespace.ForgetPins()
 	lock, err := os.Create(lockFile)
 	if err != nil {
 		return err
@@ -60,7 +62,7 @@ func Main(ctx context.Context) error {
 		unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}),
 		unix.Sethostname([]byte(order.Name)),
 		namespace.LoopbackUp(),
-		namespace.Configure(device, order.Addr.IP(), nftables.Gateway, nftables.GatewayMAC),
+		namespace.Configure(device, order.Addr.IP(), driver.Gateway, driver.GatewayMAC),
 		hideProbes(),
 	); err != nil {
 		return err
@@ -75,7 +77,7 @@ func Main(ctx context.Context) error {
 	}
 	mac := order.ID.MAC()
 	r := responder.New(order.Addr, func(b []byte) {
-		_ = wire.Send(nftables.GatewayMAC, mac[:], unix.ETH_P_IP, b) // or it is lost, as any packet may be
+		_ = wire.Send(driver.GatewayMAC, mac[:], unix.ETH_P_IP, b) // or it is lost, as any packet may be
 	})
 	go serve(control, r)
 	fmt.Printf("namespace VM up at %s\n", order.Addr)
@@ -121,21 +123,19 @@ var probeStarts = [2]uint32{28, 40}
 
 // hideProbes keeps probes from the VM's own IP stack, which would reset them. The tap sees them first.
 func hideProbes() error {
-	conn, err := nft.Dial()
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	table := nft.Table{Family: unix.NFPROTO_IPV4, Name: "probes"}
-	chain := &nft.Chain{Name: "hide", Hook: &nft.Hook{Type: "filter", Number: unix.NF_INET_PRE_ROUTING}}
+	var conn nftables.Conn
+	table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "probes"})
+	chain := conn.AddChain(&nftables.Chain{
+		Table: table, Name: "hide", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityFilter,
+	})
 	for _, start := range probeStarts {
-		chain.Rule(nft.Payload(unix.NFT_PAYLOAD_NETWORK_HEADER, start, len(packet.ProbeMagic)).Is([]byte(packet.ProbeMagic)...), nft.Drop)
+		conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: start, Len: uint32(len(packet.ProbeMagic))},
+			&expr.Cmp{Register: 1, Data: []byte(packet.ProbeMagic)},
+			&expr.Verdict{Kind: expr.VerdictDrop},
+		}})
 	}
-	var b nft.Batch
-	b.AddTable(table)
-	b.AddChains(table, chain)
-	b.SetRules(table, chain)
-	return conn.Commit(&b)
+	return conn.Flush()
 }
 
 // onlyProbes spares the first process nearly all of the VM's other traffic.

@@ -19,7 +19,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -80,7 +79,7 @@ func (d *Driver) boot(ctx context.Context, spec vm.Spec) error {
 	}
 	defer orders.Close()
 	// With its own process ids, all that runs in the VM ends with the first process.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWPID | unix.CLONE_NEWUTS}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWPID | unix.CLONE_NEWUTS, Unshareflags: unix.CLONE_NEWNS}
 	err = cmd.Start()
 	if theirs.Close(); err != nil {
 		return err
@@ -109,7 +108,7 @@ func (d *Driver) plug(spec vm.Spec, pid int, boot func() error) error {
 		return err
 	}
 	defer guest.Close()
-	return d.host.Do(func() error { return nftables.Plug(spec.ID, spec.Addr, guest, device, boot) })
+	return driver.PlugVeth(d.Network, spec, guest, device, boot)
 }
 
 // end kills a VM, if it runs, and removes its port.
@@ -117,7 +116,7 @@ func (d *Driver) end(ctx context.Context, v id.VM) error {
 	for {
 		pid, err := PID(d.Dir, v)
 		if errors.Is(err, vm.ErrNotRunning) {
-			return d.host.Do(func() error { return nftables.Unplug(v) })
+			return d.Network.Unplug(v)
 		} else if err != nil {
 			return err
 		}

@@ -19,8 +19,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // preamble starts every guest's user data. The count of pings received shows
@@ -197,7 +197,7 @@ func TestGuestsOfTwoTenantsOnTwoHosts(t *testing.T) {
 		mac=$(cat /sys/class/net/eth0/address)
 		ip link set eth0 address 02:00:00:00:00:99; arp -s %[4]s %[5]s; miss "new MAC" %[1]s
 		ip link set eth0 address $mac; reach after %[1]s
-		echo finished`, target.addr, blueFar.addr, user.addr, nftables.Gateway, nftables.GatewayMAC)
+		echo finished`, target.addr, blueFar.addr, user.addr, driver.Gateway, driver.GatewayMAC)
 
 	const cut, kept, pings = `5000:(\d+)\.`, `5001:(\d+)\.`, `seq=(\d+)\.`
 	t.Log("allowed TCP works")

@@ -15,8 +15,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // dhcpPause follows each request, so that a guest's flood costs the agent little.
@@ -40,8 +40,12 @@ type dhcpServer struct {
 	dns  []net.IP
 }
 
-func listenDHCP(vmID id.VM, addr policy.Addr, dns []net.IP) (*dhcpServer, error) {
-	wire, err := namespace.Tap(nftables.PortName(vmID), toDHCPServer...)
+func listenDHCP(n driver.Network, vmID id.VM, addr policy.Addr, dns []net.IP) (*dhcpServer, error) {
+	var wire *namespace.Wire
+	err := n.AtPort(vmID, func(name string) (err error) {
+		wire, err = namespace.Tap(name, toDHCPServer...)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +58,7 @@ func (s *dhcpServer) serve(ctx context.Context) {
 	context.AfterFunc(ctx, func() { s.wire.Close() })
 	_ = s.wire.Receive(func(b []byte) {
 		if reply := s.answer(b); reply != nil {
-			_ = s.wire.Send(s.mac, nftables.GatewayMAC, unix.ETH_P_IP, reply) // the guest asks again
+			_ = s.wire.Send(s.mac, driver.GatewayMAC, unix.ETH_P_IP, reply) // the guest asks again
 		}
 		time.Sleep(dhcpPause)
 	})
@@ -70,7 +74,7 @@ func (s *dhcpServer) answer(b []byte) []byte {
 	if err != nil || request.OpCode != dhcpv4.OpcodeBootRequest || !bytes.Equal(request.ClientHWAddr, s.mac) {
 		return nil
 	}
-	addr, gateway := net.IP(s.addr.IP().AsSlice()), net.IP(nftables.Gateway.AsSlice())
+	addr, gateway := net.IP(s.addr.IP().AsSlice()), net.IP(driver.Gateway.AsSlice())
 	wanted := request.RequestedIPAddress()
 	if wanted == nil {
 		wanted = request.ClientIPAddr
@@ -90,7 +94,7 @@ func (s *dhcpServer) answer(b []byte) []byte {
 	if err != nil {
 		return nil
 	}
-	header := packet.Header{Src: policy.AddrFrom(nftables.Gateway), Dst: math.MaxUint32, Proto: packet.UDP, SrcPort: dhcpv4.ServerPort, DstPort: dhcpv4.ClientPort}
+	header := packet.Header{Src: policy.AddrFrom(driver.Gateway), Dst: math.MaxUint32, Proto: packet.UDP, SrcPort: dhcpv4.ServerPort, DstPort: dhcpv4.ClientPort}
 	return header.Append(nil, reply.ToBytes())
 }
 

@@ -1,4 +1,4 @@
-// Package qemu runs real guests, each on a tap device behind the nftables filter.
+// Package qemu runs real guests, each on a tap device behind the kernel filter.
 //
 // A guest outlives the agent. All that a later agent needs is in the guest's
 // folder, and QEMU itself is asked for the rest.
@@ -32,13 +32,14 @@ const (
 	shutdownGrace = time.Minute
 )
 
-// Config describes a host. The driver needs root, in the network namespace of the host's filter.
+// Config describes a host. The driver needs root.
 type Config struct {
 	// Dir holds the cached images and the guests' disks.
 	Dir string
 	// DNS lists the resolvers that DHCP names.
-	DNS []net.IP
-	Log *slog.Logger
+	DNS     []net.IP
+	Network driver.Network
+	Log     *slog.Logger
 }
 
 // Driver implements driver.Driver.

@@ -105,7 +105,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 
 // watch serves the guest's DHCP and notices its end, until it ends or the driver closes.
 func (g *guest) watch() error {
-	dhcp, err := listenDHCP(g.id, g.record.Load().Addr, g.driver.cfg.DNS)
+	dhcp, err := listenDHCP(g.driver.cfg.Network, g.id, g.record.Load().Addr, g.driver.cfg.DNS)
 	if err != nil {
 		return err
 	}
@@ -130,6 +130,7 @@ func (g *guest) watch() error {
 // whichever agent comes next can learn why the guest ended.
 var endings = map[string]string{
 	"shutdown":       "the guest powered itself off",
+	"suspended":      "the guest suspended itself",
 	"guest-panicked": "the guest's kernel panicked",
 	"internal-error": "the guest did something that QEMU cannot run",
 	"io-error":       "the host has no room for the guest's disk",
@@ -186,7 +187,7 @@ func (g *guest) pressPower(overdue bool) (done bool, err error) {
 func (g *guest) unplug() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return removeTap(g.id)
+	return g.driver.cfg.Network.Unplug(g.id)
 }
 
 func (g *guest) destroy() error {
@@ -210,5 +211,5 @@ func (g *guest) cutPower() error {
 		return err
 	}
 	g.unwatch()
-	return removeTap(g.id)
+	return g.driver.cfg.Network.Unplug(g.id)
 }

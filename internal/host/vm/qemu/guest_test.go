@@ -18,7 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
-	"github.com/palisade-cloud/palisade/internal/host/filter/nftables"
+	"github.com/palisade-cloud/palisade/internal/host/hosttest"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
@@ -66,7 +66,7 @@ func newHost(t *testing.T) *host { return hostIn(t, t.TempDir()) }
 // hostIn destroys the folder's guests when the test ends.
 func hostIn(t *testing.T, dir string) *host {
 	h := &host{t: t}
-	h.open(Config{Dir: dir, DNS: []net.IP{net.IPv4(192, 0, 2, 53)}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	h.open(Config{Dir: dir, Network: hosttest.New(t).Network, DNS: []net.IP{net.IPv4(192, 0, 2, 53)}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
 	t.Cleanup(func() {
 		for _, s := range h.List() {
 			must(t, h.Destroy(t.Context(), s.ID))
@@ -186,7 +186,11 @@ func TestAGuestThatIsSetAsideKeepsItsDisk(t *testing.T) {
 	must(t, h.SetAside(t.Context(), spec.ID))
 	h.restartAround(nil)
 	kept, err := filepath.Glob(filepath.Join(h.cfg.Dir, "kept", spec.ID.String()+"-*"))
-	if _, tapErr := net.InterfaceByName(nftables.PortName(spec.ID)); err != nil || len(kept) != 1 || len(h.List()) != 0 || tapErr == nil {
+	tapErr := h.cfg.Network.AtPort(spec.ID, func(name string) error {
+		_, err := net.InterfaceByName(name)
+		return err
+	})
+	if err != nil || len(kept) != 1 || len(h.List()) != 0 || tapErr == nil {
 		t.Fatalf("kept %v (%v), listed %v, and the tap device: %v", kept, err, h.List(), tapErr)
 	}
 	if console, _ := os.ReadFile(filepath.Join(kept[0], consoleFile)); !strings.Contains(string(console), "guest: shutting down") {

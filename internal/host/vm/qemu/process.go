@@ -89,7 +89,7 @@ func (g *guest) launch(spec vm.Spec) (pid int, err error) {
 		baseFD - 3:    keep(os.Open(g.path(baseFile))),
 		diskFD - 3:    keep(os.OpenFile(g.path(diskFile), os.O_RDWR, 0)),
 		seedFD - 3:    keep(os.Open(g.path(seedFile))),
-		tapFD - 3:     keep(createTap(spec)),
+		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),
 		monitorFD - 3: keep(g.listenMonitor()),
 		aliveFD - 3:   keep(g.lockAlive()),
 	}

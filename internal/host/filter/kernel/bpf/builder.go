@@ -1,0 +1,220 @@
+// Package bpf writes eBPF programs for tc from Go, with variables, conditions, loops and functions.
+//
+// A Builder's methods emit code when they are called, so Go's own control flow unrolls. An operand is an
+// integer, an Expr, or a pointer to an integer within a view. A view is a Go value that only lends its
+// layout to some memory of the kernel's, so one struct describes a map to both the program and its driver.
+//
+// All variables are in a scratch area for each CPU, where the verifier does not track them. It therefore
+// checks each function once, and an index must be masked in the expression that uses it.
+package bpf
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/btf"
+)
+
+// ScratchSize is the size of a value of the scratch map, a per-CPU array of one.
+const ScratchSize = 8192
+
+// Every function has the packet and the scratch area in these registers.
+const (
+	skbReg     = asm.R6
+	scratchReg = asm.R7
+)
+
+// The fixed part of a stack frame. The pointers of views follow.
+const (
+	savedScratch = -8
+	savedSKB     = -16
+	mapKey       = -24
+)
+
+// Builder collects one program.
+type Builder struct {
+	fn        *function // being written
+	functions []*function
+	views     []view
+	allocated uintptr // of the scratch area
+}
+
+type function struct {
+	name     string
+	callback bool
+	params   []*uint64
+	code     asm.Instructions
+	length   int   // of code, in the units of a jump
+	dead     bool  // nothing leads to the next instruction
+	stack    int16 // the last slot in use
+	// A loop's body leaves these for its caller if it returns.
+	returned, result *uint64
+}
+
+// A label is a place further on, and holds the jumps that lead there.
+type label []struct{ index, next int }
+
+// Program assembles body. It must end with Return.
+func Program(scratch *ebpf.Map, body func(*Builder)) asm.Instructions {
+	b := &Builder{}
+	b.define(&function{name: "palisade"}, func() {
+		b.emit(asm.Mov.Reg(skbReg, asm.R1), asm.LoadMapPtr(asm.R1, scratch.FD()))
+		b.lookup(0, func() { b.Return(Drop) })
+		b.emit(asm.Mov.Reg(scratchReg, asm.R0))
+		body(b)
+	})
+	var code asm.Instructions
+	for i, f := range b.functions {
+		f.code[0] = btf.WithFuncMetadata(f.code[0].WithSymbol(f.name), f.signature(i == 0))
+		code = append(code, f.code...)
+	}
+	return code
+}
+
+var (
+	long        = &btf.Int{Name: "long", Size: 8, Encoding: btf.Signed}
+	skbParam    = btf.FuncParam{Name: "skb", Type: &btf.Pointer{Target: &btf.Struct{Name: "__sk_buff"}}}
+	memoryParam = btf.FuncParam{Name: "scratch", Type: &btf.Pointer{Target: &btf.Struct{Name: "scratch", Size: ScratchSize}}}
+)
+
+func (f *function) signature(entry bool) *btf.Func {
+	params, linkage := []btf.FuncParam{skbParam, memoryParam}, btf.GlobalFunc
+	if entry {
+		params = params[:1]
+	} else if f.callback {
+		params, linkage = []btf.FuncParam{{Name: "i", Type: long}, {Name: "frame", Type: &btf.Pointer{Target: long}}}, btf.StaticFunc
+	}
+	return &btf.Func{Name: f.name, Linkage: linkage, Type: &btf.FuncProto{Return: long, Params: params}}
+}
+
+func (b *Builder) define(f *function, body func()) {
+	caller := b.fn
+	b.fn, f.stack, b.functions = f, mapKey, append(b.functions, f)
+	body()
+	b.exit(0)
+	b.fn = caller
+}
+
+// emit leaves out what nothing can reach, which the verifier would refuse.
+func (b *Builder) emit(code ...asm.Instruction) {
+	if f := b.fn; !f.dead {
+		f.code, f.length = append(f.code, code...), f.length+int(asm.Instructions(code).Size()/asm.InstructionSize)
+	}
+}
+
+func (b *Builder) jump(to *label, jump asm.Instruction) {
+	if f := b.fn; !f.dead {
+		b.emit(jump.WithReference(""))
+		*to = append(*to, label{{len(f.code) - 1, f.length}}...)
+		f.dead = jump.OpCode.JumpOp() == asm.Ja
+	}
+}
+
+func (b *Builder) land(l label) {
+	for _, jump := range l {
+		b.fn.code[jump.index].Offset, b.fn.dead = int16(b.fn.length-jump.next), false
+	}
+}
+
+func (b *Builder) exit(result any) {
+	b.eval(result, asm.R0, asm.R1, asm.R2, asm.R3)
+	b.emit(asm.Return())
+	b.fn.dead = true
+}
+
+// block gives back the stack slots of the views that body makes.
+func (b *Builder) block(body func()) {
+	stack := b.fn.stack
+	body()
+	b.fn.stack = stack
+}
+
+// If runs then or, if there is one, otherwise.
+func (b *Builder) If(c Cond, then func(), otherwise ...func()) {
+	var skip, end label
+	c(b, false, &skip)
+	b.block(then)
+	if len(otherwise) > 0 {
+		b.jump(&end, asm.Ja.Label(""))
+	}
+	b.land(skip)
+	for _, body := range otherwise {
+		b.block(body)
+	}
+	b.land(end)
+}
+
+// Return ends the function, from within loops too.
+func (b *Builder) Return(result any) {
+	f := b.fn
+	if !f.callback {
+		b.exit(result)
+		return
+	}
+	b.Set(f.result, result)
+	b.Set(f.returned, 1)
+	b.Break()
+}
+
+// ReturnIf is Return on a condition.
+func (b *Builder) ReturnIf(c Cond, result any) { b.If(c, func() { b.Return(result) }) }
+
+// Break ends the loop.
+func (b *Builder) Break() { b.exit(1) }
+
+// Continue ends one round of the loop.
+func (b *Builder) Continue() { b.exit(0) }
+
+// Loop runs body up to limit times. The body is a function of the kernel's, which allows eight
+// nested ones, and it cannot use the views that Lookup or Element have made outside it.
+func (b *Builder) Loop(limit any, body func(i *uint64)) {
+	f := &function{name: fmt.Sprintf("%s_%d", b.fn.name, len(b.functions)), callback: true}
+	f.returned, f.result = b.Var(0), New[uint64](b)
+	b.define(f, func() {
+		b.emit(asm.LoadMem(skbReg, asm.R2, 0, asm.DWord), asm.LoadMem(scratchReg, asm.R2, savedScratch-savedSKB, asm.DWord))
+		body(b.keep(asm.R1))
+	})
+	b.emit(asm.StoreMem(asm.RFP, savedSKB, skbReg, asm.DWord), asm.StoreMem(asm.RFP, savedScratch, scratchReg, asm.DWord))
+	callback := asm.Instruction{OpCode: asm.LoadImmOp(asm.DWord), Src: asm.PseudoFunc, Dst: asm.R2, Constant: -1}.WithReference(f.name)
+	b.helper(asm.FnLoop, limit, Expr(func(b *Builder, _ []asm.Register) { b.emit(callback) }), frame(savedSKB), 0)
+	b.ReturnIf(Ne(f.returned, 0), f.result)
+}
+
+// Call calls a function, which its first call defines. Its result is zero unless it returns another.
+func (b *Builder) Call(name string, body func(params []*uint64), args ...any) *uint64 {
+	i := slices.IndexFunc(b.functions, func(f *function) bool { return f.name == name })
+	if i < 0 {
+		i = len(b.functions)
+		b.define(&function{name: name}, func() {
+			for range args {
+				b.fn.params = append(b.fn.params, New[uint64](b))
+			}
+			b.emit(asm.Mov.Reg(skbReg, asm.R1), asm.Mov.Reg(scratchReg, asm.R2))
+			b.ReturnIf(Eq(register(scratchReg), 0), 0) // It never is.
+			body(b.fn.params)
+		})
+	}
+	for j, param := range b.functions[i].params {
+		b.Set(param, args[j])
+	}
+	b.emit(asm.Mov.Reg(asm.R1, skbReg), asm.Mov.Reg(asm.R2, scratchReg), asm.Call.Label(name))
+	return b.keep(asm.R0)
+}
+
+// Helper calls one of the kernel's functions.
+func (b *Builder) Helper(fn asm.BuiltinFunc, args ...any) *uint64 {
+	b.helper(fn, args...)
+	return b.keep(asm.R0)
+}
+
+func (b *Builder) helper(fn asm.BuiltinFunc, args ...any) {
+	for i, arg := range args {
+		b.eval(arg, asm.R1+asm.Register(i), asm.R0, asm.R8, asm.R9)
+	}
+	b.emit(fn.Call())
+}
+
+// Drop is the verdict of a tc program that ends a packet.
+const Drop = 2

@@ -1,0 +1,247 @@
+// Package kernel has Linux enforce a host's policy, with an eBPF program that it assembles.
+//
+// The policy, the lease and the records of flows are in pinned maps, and the ports are in a pinned network
+// namespace, so all of it outlives the agent. docs/kernel-filter.md follows a packet through it.
+package kernel
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
+)
+
+// Config sets up a Filter.
+type Config struct {
+	Host id.Host
+	// Tunnel is an IPv4 address of this host, and the UDP port for VXLAN.
+	Tunnel netip.AddrPort
+	Log    *slog.Logger // optional
+}
+
+// Filter drives the kernel's filter of one network namespace.
+type Filter struct {
+	cfg     Config
+	lock    net.PacketConn
+	net     *plumbing
+	stop    context.CancelFunc
+	repairs sync.WaitGroup
+
+	// mu guards life. Only State and Close replace it, so the methods of filter.Filter read it freely.
+	mu   sync.RWMutex
+	life *life
+	// wiring guards the plumbing and the rooms, and is taken after mu.
+	wiring sync.Mutex
+}
+
+var (
+	_ filter.Filter   = (*Filter)(nil)
+	_ filter.Preparer = (*Filter)(nil)
+	_ filter.Meter    = (*Filter)(nil)
+	_ driver.Network  = (*Filter)(nil)
+)
+
+// Open takes over the filter of the calling thread's network namespace, or makes
+// one that passes nothing. Traffic that an earlier agent allowed goes on undisturbed.
+func Open(cfg Config) (*Filter, error) {
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	ctx, stop := context.WithCancel(context.Background())
+	f := &Filter{cfg: cfg, stop: stop}
+	if err := f.open(); err != nil {
+		f.Close()
+		return nil, err
+	}
+	f.repairs.Go(func() {
+		for pause.For(ctx, time.Second) == nil {
+			if err := f.wire(f.look); err != nil {
+				cfg.Log.Error("cannot repair the kernel filter", "err", err)
+			}
+		}
+	})
+	return f, nil
+}
+
+func (f *Filter) open() (err error) {
+	if addr := f.cfg.Tunnel.Addr().Unmap(); !addr.Is4() || !addr.IsGlobalUnicast() || f.cfg.Tunnel.Port() == 0 {
+		return fmt.Errorf("the kernel filter cannot tunnel from %s: it needs a port, and an IPv4 address of this host that other hosts reach", f.cfg.Tunnel)
+	}
+	if cpu.IsBigEndian {
+		return errors.New("the kernel filter needs a little-endian machine")
+	}
+	if f.lock, err = lockHost(); err != nil {
+		return err
+	}
+	if f.net, err = openPlumbing(policy.EndpointFrom(f.cfg.Tunnel)); err != nil {
+		return err
+	}
+	return f.begin()
+}
+
+// lockHost takes an abstract socket's name, which belongs to the network namespace and is free again when its process ends.
+// It waits a little, since a child that the last holder was starting has a copy of the socket until it runs its program.
+// Release 0.2.3 takes the same name.
+func lockHost() (net.PacketConn, error) {
+	for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if lock, err := net.ListenPacket("unixgram", "@palisade-nftables"); !errors.Is(err, unix.EADDRINUSE) {
+			return lock, err
+		}
+	}
+	return nil, errors.New("another agent is driving this host's kernel filter")
+}
+
+// begin takes over the pinned life or starts a new one, and puts its program on every device.
+func (f *Filter) begin() error {
+	dir := filepath.Join(f.net.dir, mapsDir)
+	l, err := openLife(dir, f.cfg.Host)
+	if errors.Is(err, errForeign) || errors.Is(err, ebpf.ErrMapIncompatible) {
+		f.cfg.Log.Warn("replacing the maps that were left", "err", err)
+		if err = unpin(dir); err == nil {
+			l, err = openLife(dir, f.cfg.Host)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	f.life = l
+	// Until every device has the new program, the old life's may be passing packets.
+	if err := f.repair(); err != nil {
+		f.life = nil
+		l.close()
+		return err
+	}
+	return nil
+}
+
+// Close lets go of the filter. The kernel goes on enforcing the policy until the lease ends.
+func (f *Filter) Close() error {
+	f.stop()
+	f.repairs.Wait()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.end()
+	if f.net != nil {
+		f.net.close()
+	}
+	if f.lock != nil {
+		return f.lock.Close()
+	}
+	return nil
+}
+
+func (f *Filter) end() {
+	if f.life != nil {
+		f.life.close()
+		f.life = nil
+	}
+}
+
+var errNoLife = errors.New("the kernel filter is closed, or has lost its maps")
+
+// State implements filter.Filter.
+func (f *Filter) State() (filter.State, error) {
+	if f.life == nil || !f.life.pinned() {
+		f.cfg.Log.Warn("another program has removed the filter's maps, so it starts again")
+		f.mu.Lock()
+		f.end()
+		err := f.begin()
+		if f.mu.Unlock(); err != nil {
+			return filter.State{}, err
+		}
+	}
+	l, held := f.life, &f.life.tables.held
+	s := filter.State{Token: l.state.token, Epoch: held.Epoch, Head: held.Head, Memo: bytes.Clone(l.memo), Tenants: held.Tenants()}
+	if l.state.lease != 0 {
+		s.LeasedUntil = time.Unix(0, int64(l.state.lease))
+	}
+	return s, nil
+}
+
+// Apply implements filter.Filter. An agent that is killed within it leaves all of the update or none.
+func (f *Filter) Apply(u *policy.Update) error {
+	if f.life == nil {
+		return errNoLife
+	}
+	return f.life.tables.apply(u)
+}
+
+// Prepare implements filter.Preparer. The Load must carry this very table, unchanged.
+func (f *Filter) Prepare(_ id.Tenant, table *policy.Table) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.life != nil {
+		f.life.tables.prepare(table)
+	}
+}
+
+// Remember implements filter.Filter.
+func (f *Filter) Remember(b []byte) error {
+	m := memo{length: uint64(len(b))}
+	if copy(m.bytes[:], b) < len(b) {
+		return fmt.Errorf("a memo of %d bytes is over the limit of %d", len(b), filter.MaxMemo)
+	}
+	if f.life == nil {
+		return errNoLife
+	}
+	f.life.memo = m.bytes[:len(b)]
+	return f.life.Memo.Put(uint32(0), unsafe.Pointer(&m))
+}
+
+// Extend implements filter.Filter.
+func (f *Filter) Extend(until time.Time) error {
+	if f.life == nil {
+		return errNoLife
+	}
+	if lease := &f.life.state.lease; until.After(time.Unix(0, int64(*lease))) {
+		atomic.StoreUint64(lease, uint64(until.UnixNano()))
+	}
+	return nil
+}
+
+// Drops implements filter.Meter.
+func (f *Filter) Drops(vm id.VM) (drops packet.Drops, err error) {
+	err = f.wire(func() (err error) {
+		drops, err = f.life.rooms.drops(vm)
+		return err
+	})
+	return drops, err
+}
+
+// wire runs work on the plumbing or the rooms.
+func (f *Filter) wire(work func() error) error {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.life == nil {
+		return errNoLife
+	}
+	f.wiring.Lock()
+	defer f.wiring.Unlock()
+	return work()
+}
+
+// look is the work of every second. A life whose maps are gone is not mended: State replaces it.
+func (f *Filter) look() error {
+	if f.life.tables.forgetAbandoned(); !f.life.pinned() {
+		return nil
+	}
+	return f.repair()
+}

@@ -1,0 +1,203 @@
+package kernel
+
+import (
+	"unsafe"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// format is the version of all that this file lays out. An agent takes over
+// maps of its own format with no drop, whatever their program, and replaces any others.
+const format = 1
+
+// hostState is the one value of the state map.
+type hostState struct {
+	format uint32
+	host   id.Host
+	token  id.Token
+	// commit is the number of the last update, above the storeRef of the fleet's store. One write to it makes an update.
+	commit uint64
+	// lease is the deadline on the program's clock, which is CLOCK_BOOTTIME and skew, in nanoseconds. Only tests set skew.
+	lease, skew uint64
+
+	tunnelAddr                  policy.Addr
+	tunnelDevice, outsideDevice uint32
+}
+
+// A storeRef is a store's slot on its shelf, below the number of bits in a hash of its index.
+type storeRef uint32
+
+const (
+	slotBits = 13
+	refBits  = 24
+)
+
+func (r storeRef) slot() uint32 { return uint32(r) & (1<<slotBits - 1) }
+
+// A store is an array of cells: a storeHeader, the index, and then records.
+type cell [8]uint64
+
+type storeHeader struct{ used, keys uint32 }
+
+// A key is a kind of record above 32 bits that pick one. A word of the index has a key above the number of its newest record.
+type key uint64
+
+const (
+	cellBits   = 28
+	hashFactor = 0x9e3779b97f4a7c15
+)
+
+// The kinds of record in a tenant's store.
+const (
+	bindingKey key = (iota + 1) << 32 // by address: a binding
+	ingressKey                        // by group: a tree of rules
+	egressKey
+)
+
+// The kinds of record in the fleet's store. All but the trees are facts.
+const (
+	headKey       key = (iota + 4) << 32 // the epoch and the head
+	tenantKey                            // by tenant: its storeRef and its floor
+	localKey                             // by address of a VM on this host: its tenant
+	routeKey                             // by host: its tunnel's address and port
+	tunnelAddrKey                        // by address: how many tunnels have it
+	tunnelPortKey                        // by port: the same
+	poolsKey                             // a tree
+	reservedKey                          // a tree of the controllers, and of the blocks that are not unicast
+)
+
+// record starts every record. Nothing in a record changes once the index leads to it.
+type record struct {
+	update   uint64 // that wrote it
+	replaces uint32 // the record that holds before that update
+	cells    uint32
+}
+
+// A fact is a few numbers. It is absent if the first is zero.
+type fact struct {
+	record
+	values [6]uint64
+}
+
+// binding is one form of the VM at an address.
+type binding struct {
+	record
+	vm id.VM
+	// The address has had this VM on this host from since on, and these groups from from on.
+	since, from id.Version
+	host        id.Host
+	older       uint32 // the form before from, unless that is since
+	ended       uint32 // not zero if the address has no VM from from on
+	// groups are in order, and end at a zero. If they do not fit they go on in a second cell.
+	groups [3]id.Group
+}
+
+type moreGroups [16]id.Group
+
+// node is a rule, or bounds the rules in the cells that follow it. The root's record is the tree's.
+type node struct {
+	record
+	box
+}
+
+// box is a range of peers, of services and of versions. The first two include both ends.
+type box struct {
+	firstPeer, lastPeer       uint64 // an address, or a group above groupPeer
+	firstService, lastService uint32 // a protocol above a port
+	from, to                  id.Version
+}
+
+const groupPeer = 1 << 32
+
+// A room is an array of pages: a roomHeader, a ring of pieces, and then buckets of flowRecords.
+type page [pageSize]byte
+
+const (
+	pageSize        = 2048
+	ringSize        = 128
+	firstBucketPage = 1 + ringSize
+	bucketsPerPage  = pageSize / 256
+)
+
+// identity is what a VM's port is.
+type identity struct {
+	vm      id.VM
+	tenant  id.Tenant // zero if the policy must tell
+	addr    policy.Addr
+	device  uint32
+	records uint32 // that the VM is promised
+}
+
+type roomHeader struct {
+	identity
+	seeds  [2]uint64
+	pieces uint64 // ever put in the ring
+	// drops has those from the VM, and then those to it.
+	drops [2 * dropReasons]uint64
+}
+
+const dropReasons = 32
+
+var _ [dropReasons - packet.Reasons]struct{}
+
+// The ports map leads to a room from its VM's id, and from its device above this.
+const deviceKey = 1 << id.VMBits
+
+// flowKey is flow's key in two words.
+type flowKey struct {
+	who   uint64 // the peer's VM or, if it is outside, zero; the two flags; the protocol
+	where uint64 // the peer's address; the initiator's port; the service
+}
+
+const (
+	peerShift    = 24
+	outsideFlag  = 1 << 9
+	outboundFlag = 1 << 8
+)
+
+type flowRecord struct {
+	// control holds the update under which the flow was last allowed, a count of the flows that this place has had,
+	// and the state. It changes only by compare-and-swap, so no packet alters the record of a flow that is not its own.
+	control uint64
+	flowKey
+	seen uint32 // in ticks
+	ack  uint32
+}
+
+const (
+	stateMask  = 0xf
+	stampShift = 24
+	tickShift  = 24 // a tick is 17 ms
+)
+
+// The states of a flowRecord. Those of a flow mean what they do in package flow.
+const (
+	vacant = iota
+	beingWritten
+	datagram
+	opening
+	answered
+	established
+	closing
+)
+
+// A flow is in one of two buckets, and a room has places for twice the records that it promises.
+type bucket [8]flowRecord
+
+// piece is a fragment that has come lately.
+type piece struct {
+	datagram [2]uint64
+	time     uint64
+	// It has these bytes of the datagram. The last piece claims all that could follow too.
+	from, to uint32
+	size     uint32
+	// next, in a first piece, is where the pieces that have been sent on end.
+	next uint32
+	ip   ipHeader
+	transport
+	_ [maxPiece - unsafe.Sizeof(ipHeader{}) - unsafe.Sizeof(transport{})]byte
+}
+
+const maxPiece = 1500

@@ -1,0 +1,335 @@
+package kernel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/nftables"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
+)
+
+func TestMain(m *testing.M) { namespacetest.Main(m) }
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newNet(t testing.TB) *namespace.Net {
+	n, err := namespace.New()
+	must(t, err)
+	t.Cleanup(func() { n.Close() })
+	return n
+}
+
+// testNetwork is kernel hosts around a hub. The suite's outside is the host's end of the way there, before any masquerading.
+type testNetwork struct {
+	t       testing.TB
+	hub     *namespace.Hub
+	guests  *namespace.Net
+	outside filtertest.Deliver
+	hosts   []*testHost
+	skew    atomic.Int64
+	*courier
+}
+
+func newTestNetwork(t testing.TB, outside filtertest.Deliver) *testNetwork {
+	hub, err := namespace.NewHub(newNet(t))
+	must(t, err)
+	n := &testNetwork{t: t, hub: hub, guests: newNet(t), outside: outside}
+	n.courier = newCourier(t, n.guests)
+	return n
+}
+
+func suiteNetwork(t *testing.T, outside filtertest.Deliver) filtertest.Network {
+	return newTestNetwork(t, outside)
+}
+
+func (n *testNetwork) Now() time.Time { return boottime.Now().Add(time.Duration(n.skew.Load())) }
+
+func (n *testNetwork) Sleep(d time.Duration) {
+	n.Settle()
+	n.skew.Add(int64(d))
+	for _, h := range n.hosts {
+		h.setClock()
+	}
+}
+
+// A courier sends and receives all of a network's frames on one CPU. The kernel carries a
+// frame there too, in the order of its arrival, so the courier can tell when all have arrived.
+type courier struct {
+	jobs     chan func()
+	loopback int
+	mu       sync.Mutex
+	taps     map[int]filtertest.Deliver // by socket
+}
+
+func newCourier(t testing.TB, n *namespace.Net) *courier {
+	c := &courier{jobs: make(chan func(), 256), taps: map[int]filtertest.Deliver{}}
+	self := &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: 9}
+	must(t, n.Do(func() (err error) {
+		c.loopback, err = unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+		return errors.Join(err, unix.Bind(c.loopback, self), unix.Connect(c.loopback, self))
+	}))
+	t.Cleanup(func() { close(c.jobs) })
+	go func() {
+		runtime.LockOSThread()
+		var allowed, one unix.CPUSet
+		for _ = unix.SchedGetaffinity(0, &allowed); one.Count() == 0; {
+			if cpu := rand.IntN(1024); allowed.IsSet(cpu) {
+				one.Set(cpu)
+			}
+		}
+		_ = unix.SchedSetaffinity(0, &one) // A case fails if packets are late.
+		for done := 1; ; done++ {
+			job, ok := <-c.jobs
+			if !ok {
+				break
+			}
+			if job(); len(c.jobs) == 0 || done%64 == 0 {
+				c.collect()
+			}
+		}
+		unix.Close(c.loopback)
+		for socket := range c.taps {
+			unix.Close(socket)
+		}
+	}()
+	return c
+}
+
+func (c *courier) collect() {
+	const hops = 12 // of a packet between hosts, and of its reset
+	buf := make([]byte, 2048)
+	for range hops {
+		_, _ = unix.Write(c.loopback, buf[:1])
+		for _, err := unix.Read(c.loopback, buf); errors.Is(err, unix.EINTR); {
+			_, err = unix.Read(c.loopback, buf)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for socket, deliver := range c.taps {
+		for {
+			n, err := unix.Read(socket, buf)
+			if err != nil {
+				break
+			}
+			deliver(buf[ethLen:n])
+		}
+	}
+}
+
+func (c *courier) Settle() {
+	done := make(chan struct{})
+	c.jobs <- func() {
+		c.collect()
+		close(done)
+	}
+	<-done
+}
+
+// A tap is a device as the courier uses it.
+type tap struct {
+	*courier
+	socket int
+}
+
+// tap opens a device of the calling thread's namespace.
+func (c *courier) tap(name string, deliver filtertest.Deliver) (tap, error) {
+	link, err := namespace.Up(name)
+	if err != nil {
+		return tap{}, err
+	}
+	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	device := link.Attrs().Index
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.taps[socket] = deliver
+	return tap{c, socket}, errors.Join(err, unix.SetsockoptInt(socket, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
+		unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 4<<20), unix.Bind(socket, &unix.SockaddrLinklayer{Protocol: unix.ETH_P_ALL << 8, Ifindex: device}))
+}
+
+func (t tap) send(to, from []byte, etherType uint16, payload []byte) {
+	frame := slices.Concat(to, from, binary.BigEndian.AppendUint16(nil, etherType), payload)
+	t.jobs <- func() { _, _ = unix.Write(t.socket, frame) } // A lost packet fails the case.
+}
+
+type testHost struct {
+	*Filter
+	*testNetwork
+	netns  *namespace.Net
+	config Config
+	gate   tap
+}
+
+func (n *testNetwork) AddHost(host id.Host) filtertest.Host { return n.addHost(host) }
+
+func (n *testNetwork) addHost(host id.Host) *testHost {
+	addr := namespace.MachineAddr(len(n.hosts))
+	h := &testHost{testNetwork: n, config: Config{Host: host, Tunnel: netip.AddrPortFrom(addr, 4789+uint16(len(n.hosts))), Log: slog.New(slog.DiscardHandler)}}
+	var err error
+	h.netns, err = n.hub.Add(addr)
+	must(n.t, err)
+	n.hosts = append(n.hosts, h)
+	// Distributions turn this on, and it must not stop the filter's own packets.
+	h.do(func() error { return raiseSetting("ipv4/conf/all/rp_filter", 1) })
+	h.open()
+	n.t.Cleanup(func() {
+		h.Close()
+		go func() { // That waits for the kernel, and many can wait at once.
+			_ = h.netns.Do(Remove)
+			h.netns.Close()
+		}()
+	})
+	if n.outside != nil {
+		block := &net.IPNet{IP: filtertest.Outside.Addr.IP().AsSlice(), Mask: net.CIDRMask(int(filtertest.Outside.Bits), 32)}
+		h.do(func() (err error) {
+			h.gate, err = n.tap(gateName, n.outside)
+			return errors.Join(err, netlink.RouteAdd(&netlink.Route{Dst: block, Type: unix.RTN_BLACKHOLE}))
+		})
+	}
+	return h
+}
+
+func (h *testHost) do(f func() error) {
+	h.t.Helper()
+	must(h.t, h.netns.Do(f))
+}
+
+func (h *testHost) open() {
+	h.t.Helper()
+	h.do(func() (err error) {
+		h.Filter, err = Open(h.config)
+		return err
+	})
+	h.setClock()
+}
+
+// restart is an agent's end and the next one's start.
+func (h *testHost) restart() {
+	h.t.Helper()
+	must(h.t, h.Close())
+	h.open()
+}
+
+func (h *testHost) setClock() { h.life.state.skew = uint64(h.skew.Load()) }
+
+func (h *testHost) State() (filter.State, error) {
+	h.Settle()
+	defer h.setClock()
+	return h.Filter.State()
+}
+
+func (h *testHost) Apply(u *policy.Update) error {
+	h.Settle()
+	return h.Filter.Apply(u)
+}
+
+func (h *testHost) Extend(until time.Time) error {
+	h.Settle()
+	return h.Filter.Extend(until)
+}
+
+func (h *testHost) Tunnel() policy.Endpoint { return policy.EndpointFrom(h.config.Tunnel) }
+
+func (h *testHost) FromOutside(b []byte) {
+	h.gate.send(driver.GatewayMAC, driver.GatewayMAC, unix.ETH_P_IP, b)
+}
+
+// detach takes the programs off all devices, and flushes the host's ruleset.
+func (h *testHost) detach() {
+	h.Settle()
+	for _, handle := range []*netlink.Handle{h.net.inside, h.net.host} {
+		links, err := handle.LinkList()
+		must(h.t, err)
+		for _, link := range links {
+			_ = handle.QdiscDel(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_CLSACT}}) // Not all have one.
+		}
+	}
+	h.do(func() error {
+		var conn nftables.Conn
+		conn.FlushRuleset()
+		return conn.Flush()
+	})
+}
+
+// Tamper does not wait a second for the repair.
+func (h *testHost) Tamper() {
+	h.detach()
+	must(h.t, h.wire(h.look))
+}
+
+func (h *testHost) Wipe() {
+	must(h.t, h.wire(func() error { return unix.Unmount(filepath.Join(h.net.dir, mapsDir), unix.MNT_DETACH) }))
+	h.detach()
+}
+
+type testPort struct {
+	tap
+	host *testHost
+	vm   id.VM
+}
+
+var guestDevices atomic.Int64
+
+func (h *testHost) Plug(tenant id.Tenant, v id.VM, addr policy.Addr, deliver filtertest.Deliver) filtertest.Port {
+	h.Settle()
+	p, device := &testPort{host: h, vm: v}, fmt.Sprint("guest", guestDevices.Add(1))
+	must(h.t, driver.PlugVeth(h.Filter, vm.Spec{ID: v, Tenant: tenant, Addr: addr}, h.guests, device, func() error {
+		return h.guests.Do(func() (err error) {
+			p.tap, err = h.testNetwork.tap(device, deliver)
+			return err
+		})
+	}))
+	return p
+}
+
+func (p *testPort) Send(b []byte) {
+	if b[0]>>4 == 6 {
+		p.SendFrame(p.vm.MAC(), unix.ETH_P_IPV6, b)
+	} else {
+		p.SendFrame(p.vm.MAC(), unix.ETH_P_IP, b)
+	}
+}
+
+func (p *testPort) SendFrame(from [6]byte, etherType uint16, payload []byte) {
+	to := driver.GatewayMAC
+	if etherType == unix.ETH_P_ARP {
+		to = bytes.Repeat([]byte{0xff}, 6)
+	}
+	p.send(to, from[:], etherType, payload)
+}
+
+func (p *testPort) Close() {
+	p.Settle()
+	must(p.host.t, p.host.Unplug(p.vm))
+}
+
+func TestConformance(t *testing.T) { filtertest.Run(t, suiteNetwork) }

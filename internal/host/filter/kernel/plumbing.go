@@ -1,0 +1,203 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"github.com/cilium/ebpf"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+)
+
+// The devices but for the ports. The last two are a veth pair, which leads from the switch to the host.
+const (
+	tunnelName  = "tunnel"
+	outsideName = "outside"
+	gateName    = "palisade0"
+)
+
+// What is pinned in a host's folder under namespace.Pins.
+const (
+	switchFile = "switch"
+	mapsDir    = "maps"
+)
+
+// plumbing is the switch, and its ways to the host. The switch is a network namespace that has the ports and
+// the tunnel, and no address and no route. So only the program moves a packet, and without it none moves.
+type plumbing struct {
+	dir                string
+	tunnel             policy.Endpoint
+	hostNet, switchNet *namespace.Net
+	host, inside       *netlink.Handle
+	rules              *hostRules
+}
+
+// pinDir is the folder of the calling thread's network namespace.
+func pinDir() (string, error) {
+	life, err := namespace.Life()
+	return filepath.Join(namespace.Pins, path.Base(life)), err
+}
+
+func openPlumbing(tunnel policy.Endpoint) (*plumbing, error) {
+	p := &plumbing{tunnel: tunnel}
+	if err := p.open(); err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *plumbing) open() (err error) {
+	own, err := netlink.AddrList(nil, netlink.FAMILY_V4)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return err
+	}
+	if !slices.ContainsFunc(own, func(a netlink.Addr) bool { return a.IP.Equal(p.tunnel.Addr.IP().AsSlice()) }) {
+		return fmt.Errorf("the tunnel's address %s is not one of this host's", p.tunnel.Addr)
+	}
+	if p.dir, err = pinDir(); err != nil {
+		return err
+	}
+	if p.hostNet, err = namespace.Current(); err != nil {
+		return err
+	}
+	if p.switchNet, err = namespace.Pinned(filepath.Join(p.dir, switchFile)); err != nil {
+		if p.switchNet, err = namespace.New(); err != nil {
+			return fmt.Errorf("the kernel filter needs root: %w", err)
+		}
+	}
+	if p.host, err = p.hostNet.Netlink(); err != nil {
+		return err
+	}
+	if p.inside, err = p.switchNet.Netlink(); err != nil {
+		return err
+	}
+	if p.rules, err = openHostRules(p.tunnel); err != nil {
+		return err
+	}
+	err = errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), p.switchNet.Do(func() error { return namespace.DisableIPv6("default") }))
+	if err != nil {
+		return err
+	}
+	return p.replaceRelease023()
+}
+
+func (p *plumbing) close() {
+	if p.rules != nil {
+		p.rules.close()
+	}
+	for _, h := range []*netlink.Handle{p.host, p.inside} {
+		if h != nil {
+			h.Close()
+		}
+	}
+	for _, n := range []*namespace.Net{p.hostNet, p.switchNet} {
+		if n != nil {
+			n.Close()
+		}
+	}
+}
+
+// tunnelDevice is made from the host, where its socket then stays.
+func (p *plumbing) tunnelDevice() (netlink.Link, error) {
+	if link, err := p.inside.LinkByName(tunnelName); err == nil {
+		if v, ok := link.(*netlink.Vxlan); ok && v.Port == int(p.tunnel.Port) {
+			return link, nil
+		}
+		if err := p.inside.LinkDel(link); err != nil {
+			return nil, err
+		}
+	}
+	link := &netlink.Vxlan{LinkAttrs: netlink.NewLinkAttrs(), FlowBased: true, Port: int(p.tunnel.Port)}
+	link.Name, link.MTU, link.Namespace = tunnelName, packet.MTU, p.switchNet.FD()
+	if err := p.host.LinkAdd(link); err != nil {
+		return nil, fmt.Errorf("making a VXLAN device on UDP port %d: %w", p.tunnel.Port, err)
+	}
+	return p.inside.LinkByName(tunnelName)
+}
+
+func (p *plumbing) wayOut() (outside, gate netlink.Link, err error) {
+	if _, err := p.inside.LinkByName(outsideName); err != nil {
+		err := p.hostNet.Do(func() error {
+			return errors.Join(namespace.DeleteDevice(gateName),
+				namespace.Link(namespace.End{Name: gateName}, namespace.End{Name: outsideName}, p.switchNet, packet.MTU), namespace.DisableIPv6(gateName))
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	if gate, err = p.host.LinkByName(gateName); err != nil {
+		return nil, nil, err
+	}
+	if gate.Attrs().RawFlags&unix.IFF_NOARP == 0 {
+		err = p.host.LinkSetARPOff(gate)
+	}
+	outside, outsideErr := p.inside.LinkByName(outsideName)
+	return outside, gate, errors.Join(err, outsideErr)
+}
+
+// attach has a program judge all that arrives on a device, in place of any earlier one and with no gap, and brings the device up.
+func attach(h *netlink.Handle, link netlink.Link, program *loaded) error {
+	index := link.Attrs().Index
+	filters, err := h.FilterList(link, netlink.HANDLE_MIN_INGRESS)
+	if !slices.ContainsFunc(filters, func(f netlink.Filter) bool { b, ok := f.(*netlink.BpfFilter); return ok && b.Id == int(program.id) }) {
+		err = errors.Join(
+			h.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}}),
+			h.FilterReplace(&netlink.BpfFilter{
+				FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: netlink.HANDLE_MIN_INGRESS, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
+				Fd:          program.FD(), Name: "palisade", DirectAction: true,
+			}))
+	}
+	if err == nil && link.Attrs().RawFlags&unix.IFF_UP == 0 {
+		err = h.LinkSetUp(link)
+	}
+	if err != nil {
+		return fmt.Errorf("putting the filter on the device %s: %w", link.Attrs().Name, err)
+	}
+	return nil
+}
+
+// loaded is a program that the kernel has accepted.
+type loaded struct {
+	*ebpf.Program
+	id ebpf.ProgramID
+}
+
+// repair makes whatever is missing of the plumbing. No record and no policy is lost with it.
+func (f *Filter) repair() error {
+	p, l := f.net, f.life
+	tunnel, err := p.tunnelDevice()
+	if err != nil {
+		return err
+	}
+	outside, gate, err := p.wayOut()
+	if err != nil {
+		return err
+	}
+	l.state.tunnelAddr, l.state.tunnelDevice, l.state.outsideDevice = p.tunnel.Addr, uint32(tunnel.Attrs().Index), uint32(outside.Attrs().Index)
+	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), p.rules.repair(),
+		attach(p.inside, tunnel, l.program), attach(p.inside, outside, l.program), attach(p.host, gate, l.gate), f.repairPorts(), f.openOutside())
+}
+
+// Remove takes the filter and all its ports from the calling thread's network namespace, as a reboot would.
+func Remove() error {
+	dir, err := pinDir()
+	if err != nil {
+		return err
+	}
+	_ = unix.Unmount(filepath.Join(dir, mapsDir), unix.MNT_DETACH) // There may be none.
+	if inside, missing := namespace.Pinned(filepath.Join(dir, switchFile)); missing == nil {
+		defer inside.Close()
+		err = errors.Join(inside.Do(func() error { return namespace.DeleteDevices(func(name string) bool { return name != "lo" }) }),
+			unix.Unmount(filepath.Join(dir, switchFile), unix.MNT_DETACH))
+	}
+	return errors.Join(err, os.RemoveAll(dir), deleteTables(rulesTable))
+}

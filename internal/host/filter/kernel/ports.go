@@ -1,0 +1,111 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+)
+
+// A port's name has its VM's id, and its alias the rest of its identity, so a new life needs only the devices.
+const (
+	portPrefix = "pvm"
+	aliasText  = "tenant %x address %x records %d"
+)
+
+func portName(v id.VM) string { return fmt.Sprintf("%s%010x", portPrefix, uint64(v)) }
+
+func (i identity) alias() string {
+	return fmt.Sprintf(aliasText, uint32(i.tenant), uint32(i.addr), i.records)
+}
+
+func identify(link netlink.Link) (i identity, isPort bool) {
+	number, err := strconv.ParseUint(strings.TrimPrefix(link.Attrs().Name, portPrefix), 16, id.VMBits)
+	_, aliasErr := fmt.Sscanf(link.Attrs().Alias, aliasText, &i.tenant, &i.addr, &i.records)
+	i.vm, i.device = id.VM(number), uint32(link.Attrs().Index)
+	return i, err == nil && aliasErr == nil
+}
+
+// AtPort implements driver.Network.
+func (f *Filter) AtPort(v id.VM, do func(name string) error) error {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.life == nil {
+		return errNoLife
+	}
+	return f.net.switchNet.Do(func() error { return do(portName(v)) })
+}
+
+// Plug implements driver.Network.
+func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
+	if err := f.AtPort(spec.ID, create); err != nil {
+		return err
+	}
+	return f.wire(func() error {
+		h := f.net.inside
+		link, err := h.LinkByName(portName(spec.ID))
+		if err != nil {
+			return fmt.Errorf("finding the port %s: %w", portName(spec.ID), err)
+		}
+		port := identity{vm: spec.ID, tenant: spec.Tenant, addr: spec.Addr, device: uint32(link.Attrs().Index), records: uint32(flow.RoomFor(spec.MemoryMB))}
+		err = errors.Join(h.LinkSetMTU(link, packet.MTU), h.LinkSetHardwareAddr(link, driver.GatewayMAC), h.LinkSetAlias(link, port.alias()))
+		if err != nil {
+			return fmt.Errorf("setting up the port %s: %w", portName(spec.ID), err)
+		}
+		return errors.Join(f.connect(link, port), f.openOutside())
+	})
+}
+
+func (f *Filter) connect(link netlink.Link, port identity) error {
+	if err := f.life.rooms.provide(port); err != nil {
+		return fmt.Errorf("making room for the flows of %s: %w", port.vm, err)
+	}
+	return attach(f.net.inside, link, f.life.program)
+}
+
+// Unplug implements driver.Network.
+func (f *Filter) Unplug(v id.VM) error {
+	if err := f.AtPort(v, namespace.DeleteDevice); err != nil {
+		return err
+	}
+	return f.wire(func() error {
+		f.life.rooms.release(v)
+		return f.openOutside()
+	})
+}
+
+// repairPorts gives every port its room and the program, and frees the rooms of ports that are gone.
+func (f *Filter) repairPorts() error {
+	links, err := f.net.inside.LinkList()
+	for errors.Is(err, netlink.ErrDumpInterrupted) { // A driver is making or deleting a device.
+		links, err = f.net.inside.LinkList()
+	}
+	if err != nil {
+		return err
+	}
+	present := map[id.VM]bool{}
+	for _, link := range links {
+		if port, ok := identify(link); ok {
+			present[port.vm] = true
+			if failed := f.connect(link, port); !errors.Is(failed, unix.ENODEV) {
+				err = errors.Join(err, failed)
+			}
+		}
+	}
+	for v := range f.life.rooms.byVM {
+		if !present[v] {
+			f.life.rooms.release(v)
+		}
+	}
+	return err
+}

@@ -1,0 +1,147 @@
+package kernel
+
+import (
+	"github.com/cilium/ebpf/asm"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+)
+
+// The files named program_* write the eBPF program. They follow package flow step by step,
+// and TestSameVerdictsAsTheGoFilter holds the two together.
+
+var (
+	add, sub, mul, shl, shr = bpf.Add, bpf.Sub, bpf.Mul, bpf.Shl, bpf.Shr
+	and, or, xor            = bpf.And, bpf.Or, bpf.Xor
+	eq, ne, lt, le, gt, ge  = bpf.Eq, bpf.Ne, bpf.Lt, bpf.Le, bpf.Gt, bpf.Ge
+	all, either, not        = bpf.All, bpf.Any, bpf.Not
+)
+
+type program struct {
+	*bpf.Builder
+	*journey
+	maps *kernelMaps
+	skb  *skBuff
+}
+
+// journey is what the program knows of the packet. Flags are zero or one.
+type journey struct {
+	frame
+	host hostState
+	now  uint64
+	// broken says that a map lacked what it must have, so that no other finding can be trusted.
+	broken uint64
+
+	// Of the IP payload: the packet's place in its datagram's, and its size.
+	offset, size, more uint64
+	// Of TCP, and zero for the rest.
+	tcpFlags, tcpPayload uint64
+
+	// The update that the packet is judged under, the tenant's last, and its window.
+	update, stamp uint64
+	tenant        id.Tenant
+	fleet, store  storeRef
+	floor         id.Version
+
+	from, to end
+	reply    uint64
+	// room is that of the VM on this host that the packet has reached, which is the receiver if inbound.
+	room, inbound uint64
+	port          identity
+	seeds         [2]uint64
+	// ring is the room that has the packet as a piece, once its turn has come.
+	ring uint64
+
+	flow  flowVars
+	query query
+	// Only some fields of these are ever written.
+	sentVia, cameVia tunnelKey
+}
+
+// end is one end of the packet. All but its address is zero for the outside.
+type end struct {
+	vm      id.VM
+	addr    uint32
+	host    id.Host
+	binding uint32
+	device  uint32 // if it is on this host
+}
+
+// assemble writes the one program, which takes all that comes from ports, from the tunnel and from the outside.
+func assemble(m *kernelMaps) asm.Instructions {
+	return bpf.Program(m.Scratch, func(b *bpf.Builder) {
+		p := &program{Builder: b, journey: bpf.New[journey](b), maps: m, skb: bpf.Context[skBuff](b)}
+		try := func(reason any) { p.If(ne(reason, 0), func() { p.Return(p.drop(reason)) }) }
+
+		p.begin()
+		p.If(p.isARP(), func() { p.Return(p.answerARP()) })
+		try(p.arrive())
+		p.If(p.isFragment(), func() {
+			try(p.sequence())
+			p.ReturnIf(eq(&p.ring, 0), bpf.Drop)
+		})
+		// The outside has no host, so this one plays the part of the sender's, and of the receiver's, for it.
+		p.If(not(p.fromTunnel()), func() {
+			p.If(eq(&p.to.vm, 0), func() { try(p.bars(&p.to.addr, &p.ip.proto, &p.dstPort)) })
+			p.Set(&p.reply, p.answers())
+			p.If(all(eq(&p.inbound, 0), p.isLocal(&p.to)), func() { try(p.reachNeighbour()) })
+		})
+		p.If(all(eq(&p.reply, 0), either(eq(&p.to.vm, 0), p.isLocal(&p.to))), func() { try(p.admit()) })
+		device := p.address()
+		p.If(eq(device, 0), func() { try(packet.NoRoute) })
+		p.If(ne(&p.ring, 0), func() { p.release(device) })
+		p.Return(p.send(device))
+	})
+}
+
+// begin reads the lease before the policy, since a lease is of use only with the update that came with it.
+func (p *program) begin() {
+	for _, v := range []*uint64{&p.broken, &p.reply, &p.room, &p.inbound, &p.ring} {
+		p.Set(v, 0)
+	}
+	state := bpf.Lookup[hostState](p.Builder, p.maps.State, func() { p.Return(bpf.Drop) }, 0)
+	p.Set(&p.now, add(p.Helper(asm.FnKtimeGetBootNs), &state.skew))
+	p.Set(&p.host.lease, &state.lease)
+	commit := p.Var(&state.commit)
+	p.Set(&p.update, shr(commit, refBits))
+	p.Set(&p.fleet, and(commit, 1<<refBits-1))
+	p.Set(&p.host.host, &state.host)
+	p.Set(&p.host.tunnelAddr, &state.tunnelAddr)
+	p.Set(&p.host.tunnelDevice, &state.tunnelDevice)
+	p.Set(&p.host.outsideDevice, &state.outsideDevice)
+	p.Helper(asm.FnSkbLoadBytes, bpf.Packet, 0, bpf.Address(&p.frame), bpf.Clamp(&p.skb.len, 1, ethLen+ipLen+8+ipLen+8))
+}
+
+func (p *program) fromTunnel() bpf.Cond    { return eq(&p.skb.device, &p.host.tunnelDevice) }
+func (p *program) fromOutside() bpf.Cond   { return eq(&p.skb.device, &p.host.outsideDevice) }
+func (p *program) isLocal(e *end) bpf.Cond { return eq(&e.host, &p.host.host) }
+
+// function calls a function that has no parameters.
+func (p *program) function(name string, body func()) *uint64 {
+	return p.Call(name, func([]*uint64) { body() })
+}
+
+// must returns any reason that a function gave.
+func (p *program) must(reason *uint64) { p.ReturnIf(ne(reason, 0), reason) }
+
+func (p *program) giveUp() {
+	p.Set(&p.broken, 1)
+	p.Return(0)
+}
+
+func cellOf[T any](p *program, store, n any) *T {
+	return bpf.Lookup[T](p.Builder, p.maps.Stores, p.giveUp, and(store, 1<<slotBits-1), n)
+}
+
+func pageOf[T any](p *program, room, n any) *T {
+	return bpf.Lookup[T](p.Builder, p.maps.Rooms, p.giveUp, room, n)
+}
+
+func vmOf(m *mac) bpf.Expr { return or(shl(&m.high, 32), &m.low) }
+
+func (p *program) setMAC(m *mac, mark, vm any) {
+	p.Set(&m.mark, mark)
+	p.Set(&m.high, shr(vm, 32))
+	p.Set(&m.low, vm)
+}

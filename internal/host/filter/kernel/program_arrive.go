@@ -1,0 +1,194 @@
+package kernel
+
+import (
+	"unsafe"
+
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+)
+
+// vmMark is the first byte of every VM's own MAC address.
+var vmMark = id.VM(0).MAC()[0]
+
+// arrive checks the packet, the lease and both ends' bindings. It gives the reason to drop, as most functions do.
+func (p *program) arrive() *uint64 {
+	return p.function("arrive", func() {
+		p.If(p.fromTunnel(), p.arriveFromTunnel)
+		p.If(p.fromOutside(), p.arriveFromOutside)
+		p.arriveFromPort()
+	})
+}
+
+func (p *program) arriveFromPort() {
+	p.must(p.enter(or(deviceKey, &p.skb.device)))
+	p.must(p.parse())
+	p.ReturnIf(either(ne(&p.ip.src, &p.port.addr), not(p.isOwnMAC(&p.eth.from))), packet.Spoofed)
+	p.must(p.openTenant())
+	p.bindOwn(&p.from)
+	p.bind(&p.to, &p.ip.dst)
+	p.Return(0)
+}
+
+func (p *program) arriveFromTunnel() {
+	via := &p.cameVia
+	p.ReturnIf(ne(p.Helper(asm.FnSkbGetTunnelKey, bpf.Packet, bpf.Address(via), unsafe.Sizeof(*via), 0), 0), packet.Malformed)
+	// The socket listens on all of the host's addresses, and only the tunnel's is closed to VMs on every port.
+	p.ReturnIf(ne(&via.local, &p.host.tunnelAddr), packet.Unbound)
+	p.SetIf(eq(&p.eth.from.mark, packet.MarkReply), &p.reply, 1)
+	p.ReturnIf(all(eq(&p.reply, 0), ne(&p.eth.from.mark, packet.MarkInitiator)), packet.Malformed)
+	p.Set(&p.inbound, 1)
+	p.must(p.enter(vmOf(&p.eth.to)))
+	p.If(ne(&p.port.tenant, &via.id), func() {
+		p.Set(&p.room, 0) // The wall holds for counters too.
+		p.Return(packet.Unbound)
+	})
+	p.must(p.parse())
+	p.must(p.openTenant())
+	p.bindOwn(&p.to)
+	p.bind(&p.from, &p.ip.src)
+	p.ReturnIf(either(ne(&p.ip.dst, &p.to.addr), eq(&p.from.vm, 0), ne(&p.from.vm, vmOf(&p.eth.from))), packet.Unbound)
+	p.ReturnIf(ne(p.fact(routeKey, &p.from.host)[0], &via.remote), packet.Unbound)
+	p.Return(0)
+}
+
+// arriveFromOutside is the one place at which a packet comes in from the outside.
+func (p *program) arriveFromOutside() {
+	p.Set(&p.inbound, 1)
+	p.must(p.parse())
+	p.Set(&p.port.tenant, p.fact(localKey, &p.ip.dst)[0])
+	p.must(p.openTenant())
+	p.bind(&p.to, &p.ip.dst)
+	p.ReturnIf(not(p.isLocal(&p.to)), packet.Unbound)
+	p.must(p.reachNeighbour())
+	p.ReturnIf(p.inBlocks(poolsKey, &p.ip.src), packet.Spoofed)
+	p.setOutside(&p.from, &p.ip.src)
+	p.Return(0)
+}
+
+// reachNeighbour enters the room of a receiver that the window has on this host.
+func (p *program) reachNeighbour() *uint64 {
+	return p.function("reach_neighbour", func() {
+		p.Set(&p.inbound, 1)
+		p.must(p.enter(&p.to.vm))
+		p.If(ne(&p.port.tenant, &p.tenant), func() {
+			p.Set(&p.room, 0)
+			p.Return(packet.Unbound)
+		})
+		p.ReturnIf(ne(&p.port.addr, &p.to.addr), packet.Unbound)
+		p.Set(&p.to.device, &p.port.device)
+	})
+}
+
+// enter makes a room the packet's, given a key of the ports map.
+func (p *program) enter(portKey any) *uint64 {
+	return p.Call("enter", func(params []*uint64) {
+		p.Set(&p.room, 0)
+		missing := func() { p.Return(packet.NotRunning) }
+		slot := p.Var(bpf.Lookup[uint32](p.Builder, p.maps.Ports, missing, params[0]))
+		room := bpf.Lookup[roomHeader](p.Builder, p.maps.Rooms, missing, slot, 0)
+		// The kernel may give a hash map's value to another key while a program reads it.
+		p.If(all(ne(&room.vm, params[0]), ne(or(deviceKey, &room.device), params[0])), missing)
+		p.Set(&p.room, slot)
+		bpf.Copy(p.Builder, &p.port, &room.identity)
+		bpf.Copy(p.Builder, &p.seeds, &room.seeds)
+		p.If(eq(&p.port.tenant, 0), func() { p.Set(&p.port.tenant, p.fact(localKey, &p.port.addr)[0]) })
+	}, portKey)
+}
+
+// bindOwn refuses the room's VM unless the whole window has it at its address on this host.
+func (p *program) bindOwn(e *end) {
+	p.bind(e, &p.port.addr)
+	p.ReturnIf(either(ne(&e.vm, &p.port.vm), not(p.isLocal(e))), packet.Unbound)
+	p.Set(&e.device, &p.port.device)
+}
+
+func (p *program) isOwnMAC(m *mac) bpf.Cond { return all(eq(&m.mark, vmMark), eq(vmOf(m), &p.port.vm)) }
+
+// parse is packet.Parse, and then the check of the lease.
+func (p *program) parse() *uint64 {
+	return p.function("parse", func() {
+		malformedIf := func(any ...bpf.Cond) { p.ReturnIf(either(any...), packet.Malformed) }
+		p.ReturnIf(either(ne(&p.eth.kind, unix.ETH_P_IP), ne(&p.skb.vlanPresent, 0), le(&p.skb.len, ethLen), ne(shr(&p.ip.version, 4), 4)), packet.NotIPv4)
+		malformedIf(ne(&p.ip.version, plainIPv4), lt(&p.ip.length, ipLen), gt(add(&p.ip.length, ethLen), &p.skb.len), ne(p.ipChecksum(), 0))
+		p.Set(&p.offset, shl(and(&p.ip.fragment, offsetMask), 3))
+		p.Set(&p.size, sub(&p.ip.length, ipLen))
+		p.Set(&p.more, and(shr(&p.ip.fragment, 13), 1))
+		p.If(p.isFragment(), func() {
+			malformedIf(eq(&p.size, 0), all(ne(&p.more, 0), ne(and(&p.size, 7), 0)), gt(add(&p.offset, &p.ip.length), packet.MaxLen),
+				gt(&p.ip.length, maxPiece), ne(&p.skb.gsoSize, 0), all(eq(&p.offset, 0), p.isICMPError()))
+		})
+		p.If(eq(&p.offset, 0), func() {
+			udpLength := as[bpf.BE16](&p.seq)
+			malformedIf(
+				all(p.is(packet.TCP), either(lt(&p.size, tcpLen), lt(p.tcpHeaderLen(), tcpLen), gt(p.tcpHeaderLen(), &p.size))),
+				all(p.is(packet.UDP), either(lt(&p.size, 8), all(eq(&p.more, 0), ne(udpLength, &p.size)))),
+				all(p.is(packet.ICMP), lt(&p.size, 8)))
+			p.readTCP()
+		})
+		p.ReturnIf(ge(&p.now, &p.host.lease), packet.NoLease)
+	})
+}
+
+const (
+	plainIPv4  = 0x45 // with no options
+	offsetMask = 0x1fff
+)
+
+// readTCP counts the payload of all the pieces so far, and one byte for those to come.
+func (p *program) readTCP() {
+	p.If(p.is(packet.TCP), func() {
+		p.Set(&p.tcpFlags, &p.flags)
+		p.Set(&p.tcpPayload, sub(add(&p.offset, &p.size, &p.more), p.tcpHeaderLen()))
+	}, func() {
+		p.Set(&p.tcpFlags, 0)
+		p.Set(&p.tcpPayload, 0)
+	})
+}
+
+func (p *program) is(proto uint8) bpf.Cond { return eq(&p.ip.proto, proto) }
+func (p *program) isFragment() bpf.Cond    { return ne(or(&p.offset, &p.more), 0) }
+func (p *program) tcpHeaderLen() bpf.Expr  { return shl(shr(&p.words, 4), 2) }
+
+func (p *program) isICMPError() bpf.Cond {
+	kind := &as[icmpHeader](&p.transport).kind
+	return all(p.is(packet.ICMP), either(eq(kind, 3), eq(kind, 11), eq(kind, 12)))
+}
+
+// ipChecksum is zero for a header that holds its own, and is in the machine's byte order.
+func (p *program) ipChecksum() bpf.Expr {
+	words := as[[ipLen / 4]uint32](&p.ip)
+	sum := p.Var(add(&words[0], &words[1], &words[2], &words[3], &words[4]))
+	for range 3 {
+		p.Set(sum, add(and(sum, 0xffff), shr(sum, 16)))
+	}
+	return xor(sum, 0xffff)
+}
+
+func (p *program) isARP() bpf.Cond {
+	return all(eq(&p.eth.kind, unix.ETH_P_ARP), not(p.fromTunnel()), not(p.fromOutside()))
+}
+
+// answerARP tells a VM that asks in its own name where the gateway is. That takes no lease, since it lets nothing pass.
+func (p *program) answerARP() *uint64 {
+	const request, reply = 1, 2
+	return p.function("answer_arp", func() {
+		arp := as[arpPacket](&p.ip)
+		p.ReturnIf(either(ne(p.enter(or(deviceKey, &p.skb.device)), 0), lt(&p.skb.len, ethLen+unsafe.Sizeof(*arp))), bpf.Drop)
+		p.If(either(not(p.isOwnMAC(&p.eth.from)), not(p.isOwnMAC(&arp.sender)), all(ne(&arp.senderAddr, &p.port.addr), ne(&arp.senderAddr, 0))), func() {
+			p.count(packet.Spoofed)
+			p.Return(bpf.Drop)
+		})
+		p.ReturnIf(either(ne(&arp.op, request), ne(&arp.targetAddr, gateway)), bpf.Drop)
+		p.Set(&arp.op, reply)
+		p.Set(&arp.targetAddr, &arp.senderAddr)
+		p.Set(&arp.senderAddr, gateway)
+		p.setMACsToVM(&arp.target, &arp.sender, &p.port.vm)
+		p.setMACsToVM(&p.eth.to, &p.eth.from, &p.port.vm)
+		p.write(0, &p.frame, ethLen+unsafe.Sizeof(*arp))
+		p.Return(p.send(&p.port.device))
+	})
+}

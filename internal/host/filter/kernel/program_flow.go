@@ -1,0 +1,155 @@
+package kernel
+
+import (
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+)
+
+// flowVars is the flow that the packet may belong to.
+type flowVars struct {
+	from, to               end
+	proto, caller, service uint64
+	// recordable is zero for ICMP that is no part of an echo.
+	recordable uint64
+	key        flowKey
+	buckets    [2]uint64
+	// These are of its record. control is zero if it has none.
+	place, control, ack uint64
+}
+
+// role says whose a packet would be in its flow.
+type role bool
+
+const (
+	initiator role = false
+	responder role = true
+)
+
+// describe is flow's keyOfCall and keyOfAnswer. The flow's ends have been set.
+func (p *program) describe(ip *ipHeader, t *transport, sender role) {
+	f := &p.flow
+	caller, service, echo := &t.srcPort, &t.dstPort, packet.EchoRequest
+	if sender == responder {
+		caller, service, echo = service, caller, packet.EchoReply
+	}
+	p.Set(&f.proto, &ip.proto)
+	p.Set(&f.recordable, 1)
+	p.Set(&f.control, 0)
+	p.If(either(eq(&f.proto, packet.TCP), eq(&f.proto, packet.UDP)), func() {
+		p.Set(&f.caller, caller)
+		p.Set(&f.service, service)
+	}, func() {
+		p.Set(&f.caller, 0)
+		p.Set(&f.service, 0)
+	})
+	p.If(eq(&f.proto, packet.ICMP), func() {
+		icmp := as[icmpHeader](t)
+		p.Set(&f.caller, &icmp.id)
+		p.If(eq(&icmp.kind, echo), func() { p.Set(&f.service, or(packet.EchoRequest<<8, &icmp.code)) }, func() {
+			p.Set(&f.service, as[bpf.BE16](icmp))
+			p.Set(&f.recordable, 0)
+		})
+	})
+}
+
+// setEnds makes the packet's sender the flow's initiator, or its responder.
+func (p *program) setEnds(sender role) (senderEnd *end) {
+	senderEnd, receiverEnd := &p.flow.from, &p.flow.to
+	if sender == responder {
+		senderEnd, receiverEnd = receiverEnd, senderEnd
+	}
+	bpf.Copy(p.Builder, senderEnd, &p.from)
+	bpf.Copy(p.Builder, receiverEnd, &p.to)
+	return senderEnd
+}
+
+// denial judges the flow, unless its record says that the tenant's present window allows it.
+func (p *program) denial() *uint64 {
+	f, reason := &p.flow, p.Var(0)
+	p.If(eq(&f.from.vm, 0), func() { p.Set(reason, p.bars(&f.from.addr, 0, 0)) })
+	p.If(eq(&f.to.vm, 0), func() { p.Set(reason, p.bars(&f.to.addr, &f.proto, &f.service)) })
+	p.If(all(eq(reason, 0), ne(shr(&f.control, stampShift), &p.stamp)), func() { p.Set(reason, p.judge()) })
+	return reason
+}
+
+// answers plays the sender's host: it gives one if the packet is a reply.
+func (p *program) answers() *uint64 {
+	return p.function("answers", func() {
+		p.If(p.isICMPError(), func() {
+			p.findQuoted(responder, 0)
+			p.ReturnIf(ne(p.denial(), 0), 0)
+			p.Return(1)
+		})
+		p.setEnds(responder)
+		p.describe(&p.ip, &p.transport, responder)
+		p.ReturnIf(eq(p.findRecord(), 0), 0)
+		p.If(p.isSYN(), func() {
+			p.updateRecord(vacant)
+			p.Return(0)
+		})
+		p.ReturnIf(all(not(p.carries()), not(p.isSYNACK())), 0)
+		p.ReturnIf(ne(p.denial(), 0), 0)
+
+		state := p.Var(p.state())
+		p.If(all(p.isSYNACK(), either(eq(state, opening), eq(state, answered))), func() {
+			p.Set(state, answered)
+			p.Set(&p.record(&p.flow.place).ack, add(&p.seq, 1, &p.tcpPayload))
+		}, func() { p.noteEnd(state) })
+		p.updateRecord(state)
+		p.Return(1)
+	})
+}
+
+// admit plays the receiver's host, for a packet that is no reply.
+func (p *program) admit() *uint64 {
+	return p.function("admit", func() {
+		p.If(p.isICMPError(), func() {
+			p.findQuoted(initiator, packet.NoFlow)
+			p.ReturnIf(ne(p.denial(), 0), packet.NoFlow)
+			p.Return(0)
+		})
+		p.setEnds(initiator)
+		p.describe(&p.ip, &p.transport, initiator)
+		found := p.findRecord()
+		p.must(p.denial())
+		p.ReturnIf(eq(&p.flow.recordable, 0), 0)
+		p.ReturnIf(all(p.is(packet.TCP), not(p.isSYN()), either(eq(found, 0), not(p.carries()))), packet.NoFlow)
+		p.If(eq(found, 0), func() {
+			state := p.Var(datagram)
+			p.SetIf(p.isSYN(), state, opening)
+			p.Return(p.addRecord(state))
+		})
+
+		state := p.Var(p.state())
+		p.If(p.isSYN(), func() { p.SetIf(eq(state, closing), state, answered) }, func() {
+			acknowledges := all(eq(and(&p.tcpFlags, handshakeFlags|packet.FIN), packet.ACK), eq(&p.ack, &p.flow.ack))
+			p.SetIf(all(eq(state, answered), acknowledges), state, established)
+			p.noteEnd(state)
+		})
+		p.updateRecord(state)
+	})
+}
+
+// findQuoted finds the record of the flow that an ICMP error is about, in which its sender would have this role, or else returns none.
+func (p *program) findQuoted(sender role, none packet.Reason) {
+	quoted := as[icmpError](&p.transport)
+	p.ReturnIf(either(lt(&p.size, 8+ipLen+8), ne(&quoted.ip.version, plainIPv4), ne(and(&quoted.ip.fragment, offsetMask), 0), ne(&quoted.ip.src, &p.to.addr)), none)
+	// Any router on the way may report on a flow with the outside.
+	p.ReturnIf(all(ne(&p.from.vm, 0), ne(&quoted.ip.dst, &p.from.addr)), none)
+	p.Set(&p.setEnds(sender).addr, &quoted.ip.dst)
+	p.describe(&quoted.ip, as[transport](&quoted.start), !sender)
+	p.ReturnIf(eq(p.findRecord(), 0), none)
+}
+
+const handshakeFlags = packet.SYN | packet.ACK | packet.RST
+
+func (p *program) isSYN() bpf.Cond { return eq(and(&p.tcpFlags, handshakeFlags), packet.SYN) }
+func (p *program) isSYNACK() bpf.Cond {
+	return eq(and(&p.tcpFlags, handshakeFlags), packet.SYN|packet.ACK)
+}
+func (p *program) state() bpf.Expr   { return and(&p.flow.control, stateMask) }
+func (p *program) carries() bpf.Cond { return either(ne(p.state(), opening), eq(&p.tcpPayload, 0)) }
+
+func (p *program) noteEnd(state *uint64) {
+	p.SetIf(all(ge(state, answered), ne(and(&p.tcpFlags, packet.FIN|packet.RST), 0)), state, closing)
+}

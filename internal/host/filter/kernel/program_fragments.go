@@ -1,0 +1,112 @@
+package kernel
+
+import (
+	"time"
+
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+)
+
+// A program cannot build a datagram of 64 KiB, so it sends the pieces on in their order, each judged
+// under the first one's header. A piece that comes early waits in the ring of its VM's room.
+
+const (
+	pieceLife = 30 * time.Second
+	// pastTheEnd is beyond the end of any datagram.
+	pastTheEnd = 1 << 17
+)
+
+// datagramKey names the peer by identity too, so that an address's next owner completes nothing.
+func (p *program) datagramKey() [2]bpf.Expr {
+	return [2]bpf.Expr{
+		or(shl(xor(&p.from.vm, &p.to.vm), 24), shl(&p.ip.id, 8), &p.ip.proto),
+		or(shl(&p.from.addr, 32), &p.to.addr),
+	}
+}
+
+func (p *program) isOfDatagram(q *piece) bpf.Cond {
+	k := p.datagramKey()
+	return all(eq(&q.datagram[0], k[0]), eq(&q.datagram[1], k[1]))
+}
+
+func (p *program) piece(room, n any) *piece {
+	return pageOf[piece](p, room, add(1, and(n, ringSize-1)))
+}
+
+// eachPiece visits the pieces of the packet's datagram, newest first.
+func (p *program) eachPiece(room any, visit func(q *piece, n *uint64)) {
+	n := p.Var(&pageOf[roomHeader](p, room, 0).pieces)
+	p.Loop(ringSize, func(*uint64) {
+		p.If(eq(n, 0), p.Break)
+		p.Set(n, sub(n, 1))
+		q := p.piece(room, n)
+		p.If(all(p.isOfDatagram(q), gt(add(&q.time, pieceLife), &p.now)), func() { visit(q, n) })
+	})
+}
+
+// sequence puts a fragment in the ring. If its turn has come, it sets ring and gives it the first one's header.
+func (p *program) sequence() *uint64 {
+	return p.function("sequence", func() {
+		from, to, next, overlaps := p.Var(&p.offset), p.Var(add(&p.offset, &p.size)), p.Var(0), p.Var(0)
+		p.SetIf(eq(&p.more, 0), to, pastTheEnd)
+		p.eachPiece(&p.room, func(q *piece, _ *uint64) {
+			p.ReturnIf(all(eq(&q.from, from), eq(&q.to, to), eq(&q.size, &p.size)), 0) // a copy
+			p.SetIf(all(lt(&q.from, to), lt(from, &q.to)), overlaps, 1)
+			p.If(eq(&q.from, 0), func() {
+				p.Set(next, &q.next)
+				bpf.Copy(p.Builder, &p.transport, &q.transport)
+			})
+		})
+		p.If(ne(overlaps, 0), func() { // All that comes later overlaps this.
+			p.Set(from, 0)
+			p.Set(to, pastTheEnd)
+		})
+		q, k := p.piece(&p.room, p.Atomic(asm.FetchAdd, &pageOf[roomHeader](p, &p.room, 0).pieces, 1)), p.datagramKey()
+		p.Atomic(asm.Xchg, &q.datagram[1], 0)
+		p.Helper(asm.FnSkbLoadBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(&p.ip.length, 1, maxPiece))
+		p.Set(&q.time, &p.now)
+		p.Set(&q.from, from)
+		p.Set(&q.to, to)
+		p.Set(&q.size, &p.size)
+		p.Set(&q.next, 0)
+		p.Set(&q.datagram[0], k[0])
+		p.Atomic(asm.Xchg, &q.datagram[1], k[1])
+
+		p.ReturnIf(ne(overlaps, 0), packet.BadFragment)
+		p.SetIf(eq(from, next), &p.ring, &p.room)
+		p.readTCP()
+	})
+}
+
+// release sends the pieces that waited for the packet after it, or discards them if device is zero.
+// The kernel's packet becomes each in turn, and the caller is left with the last.
+func (p *program) release(device any) {
+	p.Call("release", func(params []*uint64) {
+		device := params[0]
+		p.Loop(ringSize, func(*uint64) {
+			p.If(eq(&p.more, 0), func() {
+				p.eachPiece(&p.ring, func(q *piece, _ *uint64) { p.Set(&q.datagram[1], 0) })
+				p.Break()
+			})
+			next, waiting := p.Var(add(&p.offset, &p.size)), p.Var(0)
+			p.eachPiece(&p.ring, func(q *piece, n *uint64) {
+				p.SetIf(eq(&q.from, 0), &q.next, next)
+				p.SetIf(eq(&q.from, next), waiting, add(n, ringSize))
+			})
+			p.If(either(eq(waiting, 0), ne(&p.broken, 0)), p.Break)
+			q := p.piece(&p.ring, waiting)
+			p.Set(&p.offset, next)
+			p.Set(&p.size, &q.size)
+			p.SetIf(eq(&q.to, pastTheEnd), &p.more, 0)
+			p.If(ne(device, 0), func() {
+				p.Helper(asm.FnCloneRedirect, bpf.Packet, device, 0)
+				p.resize(add(&p.size, ethLen+ipLen))
+				p.Helper(asm.FnSkbStoreBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(add(&p.size, ipLen), 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
+				p.If(not(p.isOfDatagram(q)), p.giveUp) // The ring came round meanwhile.
+			})
+		})
+	}, device)
+}

@@ -1,0 +1,164 @@
+package kernel
+
+import (
+	"unsafe"
+
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+)
+
+var gateway = policy.AddrFrom(driver.Gateway)
+
+const initialTTL = 64
+
+// address readies the packet for its next hop, and gives the device that leads there, or zero.
+func (p *program) address() *uint64 {
+	return p.function("address", func() {
+		done := func(device any) {
+			p.write(0, &p.eth, ethLen)
+			p.Return(device)
+		}
+		p.If(ne(&p.to.device, 0), func() {
+			p.setMACsToVM(&p.eth.to, &p.eth.from, &p.to.vm)
+			done(&p.to.device)
+		})
+		p.If(eq(&p.to.vm, 0), func() {
+			p.addressToOutside()
+			done(&p.host.outsideDevice)
+		})
+		route, via := p.fact(routeKey, &p.to.host), &p.sentVia
+		p.ReturnIf(eq(route[0], 0), 0)
+		p.Set(&via.id, &p.tenant)
+		p.Set(&via.remote, route[0])
+		p.Set(&via.local, &p.host.tunnelAddr)
+		p.Set(&via.ttl, initialTTL)
+		p.ReturnIf(ne(p.Helper(asm.FnSkbSetTunnelKey, bpf.Packet, bpf.Address(via), unsafe.Sizeof(*via), unix.BPF_F_ZERO_CSUM_TX), 0), 0)
+		// No helper sets the port, so a rule of the host's takes it from here.
+		p.Set(&p.skb.priority, or(tunnelPriority, shr(route[1], 8), shl(and(route[1], 0xff), 8)))
+		p.setMAC(&p.eth.to, vmMark, &p.to.vm)
+		p.setMAC(&p.eth.from, packet.MarkInitiator, &p.from.vm)
+		p.SetIf(ne(&p.reply, 0), &p.eth.from.mark, packet.MarkReply)
+		done(&p.host.tunnelDevice)
+	})
+}
+
+// addressToOutside is the one place at which a packet leaves for the outside. Its source MAC address tells the host's
+// rules whether to masquerade it, and in which of its VM's lists to count the flow.
+func (p *program) addressToOutside() {
+	p.setMAC(&p.eth.to, vmMark, 0)
+	p.If(ne(&p.reply, 0), func() { p.setMAC(&p.eth.from, markDirect, 0) }, func() {
+		p.setMAC(&p.eth.from, markMasquerade, and(&p.flow.buckets[0], sub(shr(&p.port.records, natListBits), 1)))
+	})
+}
+
+func (p *program) setMACsToVM(to, from *mac, vm any) {
+	p.setMAC(to, vmMark, vm)
+	p.setMAC(from, driver.GatewayMAC[0], id.VMFromMAC([6]byte(driver.GatewayMAC)))
+}
+
+// write copies from the frame to the kernel's packet, whose running checksum starts after the Ethernet header.
+func (p *program) write(offset int, from, size any) {
+	flags := 0
+	if offset >= ethLen {
+		flags = unix.BPF_F_RECOMPUTE_CSUM
+	}
+	p.SetIf(ne(p.Helper(asm.FnSkbStoreBytes, bpf.Packet, offset, bpf.Address(from), size, flags), 0), &p.broken, 1)
+}
+
+func (p *program) resize(size any) {
+	p.SetIf(ne(p.Helper(asm.FnSkbChangeTail, bpf.Packet, size, 0), 0), &p.broken, 1)
+}
+
+// send gives the program's verdict.
+func (p *program) send(device any) *uint64 {
+	verdict := p.Var(bpf.Drop)
+	p.If(all(eq(&p.broken, 0), ne(device, 0)), func() { p.Set(verdict, p.Helper(asm.FnRedirect, device, 0)) })
+	return verdict
+}
+
+func (p *program) count(reason any) {
+	p.Call("count", func(params []*uint64) {
+		p.ReturnIf(eq(&p.room, 0), 0)
+		drops := pageOf[roomHeader](p, &p.room, 0).drops[:]
+		p.Atomic(asm.AddAtomic, bpf.Element(p.Builder, drops, add(params[0], mul(&p.inbound, dropReasons))), 1)
+	}, reason)
+}
+
+// drop gives the verdict for a packet that may not pass, which sends a reset in its place if one is due.
+func (p *program) drop(reason any) *uint64 {
+	const dhcpPorts = 68<<16 | 67
+	return p.Call("drop", func(params []*uint64) {
+		reason := params[0]
+		// The VM's driver has heard its request for an address before the program.
+		p.ReturnIf(all(eq(&p.inbound, 0), eq(&p.eth.kind, unix.ETH_P_IP), eq(&p.ip.dst, ^uint32(0)), eq(as[bpf.BE32](&p.srcPort), dhcpPorts)), bpf.Drop)
+		p.count(reason)
+		p.If(ne(&p.ring, 0), func() {
+			p.release(0)
+			p.ReturnIf(ne(&p.more, 0), bpf.Drop)
+			p.readTCP()
+		})
+		p.ReturnIf(either(ne(reason, packet.NoFlow), not(p.is(packet.TCP)), ne(and(&p.tcpFlags, packet.RST), 0)), bpf.Drop)
+		p.becomeReset()
+		p.Return(p.send(p.address()))
+	}, reason)
+}
+
+// becomeReset is flow.Reset.
+func (p *program) becomeReset() {
+	sender := bpf.New[end](p.Builder)
+	bpf.Copy(p.Builder, sender, &p.from)
+	bpf.Copy(p.Builder, &p.from, &p.to)
+	bpf.Copy(p.Builder, &p.to, sender)
+	p.Set(&p.reply, 1)
+
+	p.If(ne(and(&p.tcpFlags, packet.ACK), 0), func() {
+		p.Set(&p.seq, &p.ack)
+		p.Set(&p.ack, 0)
+		p.Set(&p.flags, packet.RST)
+	}, func() {
+		p.Set(&p.ack, add(&p.seq, &p.tcpPayload, and(&p.tcpFlags, packet.FIN)))
+		p.Set(&p.seq, 0)
+		p.Set(&p.flags, packet.RST|packet.ACK)
+	})
+	for _, f := range [][2]any{
+		{&p.srcPort, p.Var(&p.dstPort)}, {&p.dstPort, p.Var(&p.srcPort)}, {&p.words, tcpLen / 4 << 4}, {&p.window, 0xffff}, {&p.sum, 0}, {&p.urgent, 0},
+		{&p.ip.src, &p.from.addr}, {&p.ip.dst, &p.to.addr}, {&p.ip.length, ipLen + tcpLen}, {&p.ip.ttl, initialTTL},
+		{&p.ip.tos, 0}, {&p.ip.id, 0}, {&p.ip.fragment, 0}, {&p.ip.sum, 0},
+	} {
+		p.Set(f[0], f[1])
+	}
+	p.Set(as[uint16](&p.ip.sum), p.ipChecksum())
+	p.resize(ethLen + ipLen + tcpLen)
+	p.write(ethLen, &p.ip, ipLen+tcpLen)
+
+	// The kernel adds the second sum only if no device is going to.
+	const sumAt, pseudoRest = ethLen + ipLen + 16, (packet.TCP + tcpLen) << 8
+	pseudo := p.Helper(asm.FnCsumDiff, 0, 0, bpf.Address(&p.ip.src), 8, pseudoRest)
+	p.Helper(asm.FnL4CsumReplace, bpf.Packet, sumAt, 0, pseudo, unix.BPF_F_PSEUDO_HDR)
+	p.Helper(asm.FnL4CsumReplace, bpf.Packet, sumAt, 0, p.Helper(asm.FnCsumDiff, 0, 0, bpf.Address(&p.transport), tcpLen, 0), 0)
+}
+
+// assembleGate writes the program at the host's end of the way to the outside. The host ignores
+// those frames, which are not for its MAC address, but for the ones that this finds it will forward.
+func assembleGate(m *kernelMaps) asm.Instructions {
+	const pass = 0
+	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
+		q := bpf.New[routeQuery](b)
+		bpf.Copy(b, q, bpf.New[routeQuery](b))
+		b.Set(&q.family, unix.AF_INET)
+		b.Set(&q.device, &bpf.Context[skBuff](b).device)
+		b.Helper(asm.FnSkbLoadBytes, bpf.Packet, ethLen+12, bpf.Address(&q.src), 4)
+		b.Helper(asm.FnSkbLoadBytes, bpf.Packet, ethLen+16, bpf.Address(&q.dst), 4)
+		route := b.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
+		b.ReturnIf(all(ne(route, unix.BPF_FIB_LKUP_RET_SUCCESS), ne(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH),
+			ne(route, unix.BPF_FIB_LKUP_RET_FRAG_NEEDED), ne(route, unix.BPF_FIB_LKUP_RET_UNSUPP_LWT)), bpf.Drop)
+		b.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
+		b.Return(pass)
+	})
+}

@@ -1,0 +1,203 @@
+package kernel
+
+import (
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+)
+
+// forever is the most rounds that the kernel allows a loop, for those that their data ends.
+const forever = 1 << 23
+
+// find gives the cell of a key's record as of the packet's update, or zero.
+func (p *program) find(store, k any) *uint64 {
+	return p.Call("find", func(params []*uint64) {
+		store, k := params[0], params[1]
+		bits, found := p.Var(shr(store, slotBits)), p.Var(0)
+		home := p.Var(shr(mul(k, uint64(hashFactor)), sub(64, bits)))
+		p.Loop(forever, func(i *uint64) {
+			p.If(eq(found, 0), func() {
+				at := p.Var(and(add(home, i), sub(shl(1, bits), 1)))
+				word := p.Var(bpf.Element(p.Builder, cellOf[cell](p, store, add(1, shr(at, 3)))[:], at))
+				p.If(eq(word, 0), p.Break)
+				p.If(ne(shr(word, cellBits), k), p.Continue)
+				p.Set(found, and(word, 1<<cellBits-1))
+				p.If(eq(found, 0), p.Break)
+			})
+			r := cellOf[record](p, store, found)
+			p.If(le(&r.update, &p.update), p.Break)
+			p.Set(found, &r.replaces)
+			p.If(eq(found, 0), p.Break)
+		})
+		p.Return(found)
+	}, store, k)
+}
+
+// fact reads the first values of one of the fleet's facts, and then the update that wrote it.
+func (p *program) fact(kind key, which any) [3]*uint64 {
+	values, found := [3]*uint64{p.Var(0), p.Var(0), p.Var(0)}, p.find(&p.fleet, or(kind, which))
+	p.If(ne(found, 0), func() {
+		f := cellOf[fact](p, &p.fleet, found)
+		p.Set(values[0], &f.values[0])
+		p.Set(values[1], &f.values[1])
+		p.Set(values[2], &f.update)
+	})
+	return values
+}
+
+// openTenant finds the window of the port's tenant.
+func (p *program) openTenant() *uint64 {
+	return p.function("open_tenant", func() {
+		p.Set(&p.tenant, &p.port.tenant)
+		window := p.fact(tenantKey, &p.tenant)
+		p.ReturnIf(eq(window[0], 0), packet.Unbound)
+		p.Set(&p.store, window[0])
+		p.Set(&p.floor, window[1])
+		p.Set(&p.stamp, window[2])
+	})
+}
+
+func (p *program) setOutside(e *end, addr any) {
+	p.Set(&e.addr, addr)
+	for _, field := range []any{&e.vm, &e.host, &e.binding, &e.device} {
+		p.Set(field, 0)
+	}
+}
+
+// bind is policy.Table.Lookup.
+func (p *program) bind(e *end, addr any) {
+	p.setOutside(e, addr)
+	found := p.find(&p.store, or(bindingKey, addr))
+	p.If(ne(found, 0), func() {
+		b := cellOf[binding](p, &p.store, found)
+		p.If(all(eq(&b.ended, 0), le(&b.since, &p.floor)), func() {
+			p.Set(&e.vm, &b.vm)
+			p.Set(&e.host, &b.host)
+			p.Set(&e.binding, found)
+		})
+	})
+}
+
+// bars is policy.Fleet.Bars.
+func (p *program) bars(addr, proto, port any) *uint64 {
+	return p.Call("bars", func(params []*uint64) {
+		addr, proto, port := params[0], params[1], params[2]
+		p.ReturnIf(p.inBlocks(poolsKey, addr), packet.Unbound)
+		p.ReturnIf(either(p.inBlocks(reservedKey, addr), ne(p.fact(tunnelAddrKey, addr)[0], 0)), packet.Reserved)
+		p.If(eq(proto, packet.UDP), func() { p.ReturnIf(ne(p.fact(tunnelPortKey, port)[0], 0), packet.Reserved) })
+	}, addr, proto, port)
+}
+
+func (p *program) inBlocks(tree key, addr any) bpf.Cond {
+	q := &p.query
+	p.Set(&q.addr, addr)
+	for _, field := range []any{&q.groups[0], &q.service, &q.reached, &q.effort} {
+		p.Set(field, 0)
+	}
+	p.Set(&q.until, 1)
+	p.search(&p.fleet, tree)
+	return ne(p.Var(&q.reached), 0)
+}
+
+// groups are in order, and end at a zero.
+type groups [32]id.Group
+
+// query asks a tree how far beyond reached its rules allow a service with a peer.
+type query struct {
+	addr, service  uint32
+	groups         groups
+	reached, until id.Version
+	effort         uint64
+}
+
+// maxEffort is the most nodes that one verdict visits, about a millisecond's worth. A scan of all
+// the rules that two VMs can have takes fewer, so only a window that is built to hold a CPU gets there.
+const maxEffort = 1 << 16
+
+// search walks a tree in the order of its peers, with the query's own peers, which are in order too.
+func (p *program) search(store, tree any) {
+	p.Call("search", func(params []*uint64) {
+		store, q := params[0], &p.query
+		at := p.find(store, params[1])
+		p.ReturnIf(eq(at, 0), 0)
+		last := p.Var(add(at, &cellOf[node](p, store, at).cells))
+		peer, nextGroup := p.Var(&q.addr), p.Var(0)
+		p.Loop(forever, func(*uint64) {
+			p.Set(&q.effort, add(&q.effort, 1))
+			p.If(either(ge(at, last), ge(&q.reached, &q.until), gt(&q.effort, maxEffort)), p.Break)
+			n := cellOf[node](p, store, at)
+			p.If(lt(peer, &n.firstPeer), func() {
+				p.Set(peer, or(groupPeer, bpf.Element(p.Builder, q.groups[:], nextGroup)))
+				p.Set(nextGroup, add(nextGroup, 1))
+				p.If(eq(peer, groupPeer), p.Break, p.Continue)
+			})
+			p.If(all(le(peer, &n.lastPeer), le(&n.firstService, &q.service), le(&q.service, &n.lastService), le(&n.from, &q.reached), lt(&q.reached, &n.to)), func() {
+				p.SetIf(eq(&n.cells, 1), &q.reached, &n.to)
+				p.Set(at, add(at, 1))
+			}, func() { p.Set(at, add(at, &n.cells)) })
+		})
+	}, store, tree)
+}
+
+// judge is policy.Table.Judge, for the flow.
+func (p *program) judge() *uint64 {
+	return p.function("judge", func() {
+		q, from, to := &p.query, &p.flow.from, &p.flow.to
+		fromGroups, toGroups := bpf.New[groups](p.Builder), bpf.New[groups](p.Builder)
+		p.Set(&q.service, or(shl(&p.flow.proto, 16), &p.flow.service))
+		p.Set(&q.effort, 0)
+		// Memberships are constant within each stretch of the window, so there only the rules' lives matter.
+		start := p.Var(&p.floor)
+		p.Loop(forever, func(*uint64) {
+			p.Set(&q.until, id.Forever)
+			p.groupsAt(start, from, fromGroups)
+			p.groupsAt(start, to, toGroups)
+			p.If(ne(&from.vm, 0), func() { p.cover(start, egressKey, fromGroups, to, toGroups, packet.NoEgressRule) })
+			p.If(ne(&to.vm, 0), func() { p.cover(start, ingressKey, toGroups, from, fromGroups, packet.NoIngressRule) })
+			p.ReturnIf(eq(&q.until, id.Forever), 0)
+			p.Set(start, &q.until)
+		})
+		p.Return(packet.NoIngressRule)
+	})
+}
+
+// groupsAt reads an end's groups at a version, and lowers the query's until to where they next change.
+func (p *program) groupsAt(version any, e *end, into *groups) {
+	q, form := &p.query, p.Var(&e.binding)
+	p.Set(&into[0], 0)
+	p.If(ne(form, 0), func() {
+		p.Loop(forever, func(*uint64) {
+			p.Set(&q.effort, add(&q.effort, 1))
+			b := cellOf[binding](p, &p.store, form)
+			p.If(gt(&b.from, version), func() {
+				p.SetIf(lt(&b.from, &q.until), &q.until, &b.from)
+				p.Set(form, &b.older)
+				p.If(gt(&q.effort, maxEffort), p.giveUp, p.Continue)
+			})
+			bpf.Copy(p.Builder, as[[len(b.groups)]id.Group](into), &b.groups)
+			rest := &into[len(b.groups)]
+			p.If(eq(&b.cells, 1), func() { p.Set(rest, 0) }, func() {
+				bpf.Copy(p.Builder, as[moreGroups](rest), cellOf[moreGroups](p, &p.store, add(form, 1)))
+			})
+			p.Break()
+		})
+	})
+}
+
+// cover returns the denial unless, at every version of the stretch, some rule of the groups matches the flow.
+func (p *program) cover(start any, rules key, own *groups, peer *end, peerGroups *groups, denial packet.Reason) {
+	q := &p.query
+	p.Set(&q.addr, &peer.addr)
+	bpf.Copy(p.Builder, &q.groups, peerGroups)
+	p.Set(&q.reached, start)
+	p.Loop(forever, func(*uint64) {
+		before := p.Var(&q.reached)
+		p.Loop(len(own), func(i *uint64) {
+			group := p.Var(bpf.Element(p.Builder, own[:], i))
+			p.If(either(eq(group, 0), ge(&q.reached, &q.until)), p.Break)
+			p.search(&p.store, or(rules, group))
+		})
+		p.If(either(ge(&q.reached, &q.until), eq(&q.reached, before)), p.Break)
+	})
+	p.ReturnIf(lt(&q.reached, &q.until), denial)
+}

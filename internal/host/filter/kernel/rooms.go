@@ -1,0 +1,105 @@
+package kernel
+
+import (
+	"errors"
+	"math/rand/v2"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+)
+
+// rooms gives each port an array of its own for its flows, its fragments and its counters.
+type rooms struct {
+	shelf *shelf
+	ports *ebpf.Map
+	byVM  map[id.VM]room
+}
+
+type room struct {
+	identity
+	slot uint32
+}
+
+func (r room) keys() [2]uint64 { return [2]uint64{uint64(r.vm), deviceKey | uint64(r.device)} }
+
+// open takes over the rooms to which the ports map leads, and retires the rest.
+func (rs *rooms) open(slots []uint32) error {
+	rs.byVM = map[id.VM]room{}
+	for _, slot := range slots {
+		h, err := rs.header(slot)
+		if err != nil {
+			return err
+		}
+		r, found := room{h.identity, slot}, uint32(0)
+		if rs.ports.Lookup(r.keys()[0], &found) == nil && found == slot {
+			rs.byVM[r.vm] = r
+		} else {
+			rs.shelf.retire(slot)
+		}
+	}
+	return nil
+}
+
+func (rs *rooms) header(slot uint32) (*roomHeader, error) {
+	array, err := rs.shelf.get(slot)
+	if err != nil {
+		return nil, err
+	}
+	defer array.Close()
+	first := new([pageSize / 8]uint64)
+	return as[roomHeader](first), array.Lookup(uint32(0), unsafe.Pointer(first))
+}
+
+// provide gives a port an empty room, unless it has one.
+func (rs *rooms) provide(port identity) error {
+	if rs.byVM[port.vm].identity == port {
+		return nil
+	}
+	rs.release(port.vm)
+	array, err := rs.shelf.newArray(firstBucketPage + 2*int(port.records)/(bucketsPerPage*ways))
+	if err != nil {
+		return err
+	}
+	defer array.Close()
+	first := new([pageSize / 8]uint64)
+	*as[roomHeader](first) = roomHeader{identity: port, seeds: [2]uint64{rand.Uint64(), rand.Uint64()}}
+	if err := array.Put(uint32(0), unsafe.Pointer(first)); err != nil {
+		return err
+	}
+	r := room{identity: port}
+	if r.slot, err = rs.shelf.put(array); err != nil {
+		return err
+	}
+	rs.byVM[r.vm] = r
+	// The VM's key comes last, since the next agent goes by it.
+	if err = errors.Join(rs.ports.Put(r.keys()[1], r.slot), rs.ports.Put(r.keys()[0], r.slot)); err != nil {
+		rs.release(r.vm)
+	}
+	return err
+}
+
+func (rs *rooms) release(vm id.VM) {
+	if r, ok := rs.byVM[vm]; ok {
+		for _, k := range r.keys() {
+			_ = rs.ports.Delete(k) // fails only if it is not there
+		}
+		rs.shelf.retire(r.slot)
+		delete(rs.byVM, vm)
+	}
+}
+
+func (rs *rooms) drops(vm id.VM) (drops packet.Drops, err error) {
+	r, ok := rs.byVM[vm]
+	if !ok {
+		return drops, nil
+	}
+	h, err := rs.header(r.slot)
+	if err == nil {
+		copy(drops.From[:], h.drops[:])
+		copy(drops.To[:], h.drops[dropReasons:])
+	}
+	return drops, err
+}

@@ -1,0 +1,112 @@
+package kernel
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// tenant is a store that holds what a policy.Table does. Every fact has its life,
+// which the program holds against the floor, so a move of the floor rewrites nothing.
+type tenant struct {
+	*store
+	host id.Host
+	// moved has the addresses whose VMs on this host have changed since the last commit.
+	moved []policy.Addr
+}
+
+func loadTenant(shelf *shelf, host id.Host, table *policy.Table) (*tenant, error) {
+	keys, cells := table.Len(), table.Len()
+	for g := range table.Groups() {
+		keys, cells = keys+2, cells+len(table.Rules(g))*fanout/(fanout-1)
+	}
+	s, err := newStore(shelf, keys, cells)
+	if err != nil {
+		return nil, err
+	}
+	t := &tenant{store: s, host: host}
+	if err := t.edit(table.Encode(), table.Floor()); err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// edit costs a cell for each VM that it changes, and the size of each list of rules.
+func (t *tenant) edit(ops []byte, floor id.Version) error {
+	t.floor = max(t.floor, floor)
+	lists := map[key][]box{}
+	var d policy.Decoder
+	for d.Reset(ops); d.Next(); {
+		op := &d.Op
+		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM {
+			if err := t.rebind(d.Version, op); err != nil {
+				return err
+			}
+			continue
+		}
+		k := ingressKey | key(op.Group)
+		if op.Rule.Direction == policy.Egress {
+			k = egressKey | key(op.Group)
+		}
+		rules, ok := lists[k]
+		if !ok {
+			rules = t.boxes(k)
+		}
+		rule := ruleBox(&op.Rule, d.Version)
+		switch i, lives := slices.BinarySearchFunc(rules, rule, compareBoxes); {
+		case op.Kind == policy.AddRule && !lives:
+			rules = slices.Insert(rules, i, rule)
+		case op.Kind == policy.RemoveRule && lives:
+			rules[i].to = d.Version
+		}
+		lists[k] = rules
+	}
+	for k, rules := range lists {
+		if err := t.setTree(k, rules); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// binding returns the address's newest form and its cell, or else one that has ended.
+func (t *tenant) binding(a policy.Addr) (binding, uint32) {
+	if n := t.find(bindingKey | key(a)); n != 0 {
+		return *at[binding](t.store, n), n
+	}
+	return binding{ended: 1}, 0
+}
+
+func (t *tenant) rebind(v id.Version, op *policy.Op) error {
+	var cells [2]cell
+	if err := t.reserve(len(cells)); err != nil {
+		return err
+	}
+	vm, b, size := &op.VM, as[binding](&cells), 1
+	was, n := t.binding(vm.Addr)
+	switch {
+	case op.Kind == policy.DeleteVM && was.ended != 0:
+		return nil
+	case op.Kind == policy.DeleteVM:
+		*b = binding{vm: was.vm, host: was.host, since: was.since, from: v, older: n, ended: 1}
+	case was.vm == vm.ID && was.host == vm.Host && (was.ended == 0 || was.from == v):
+		*b = binding{vm: vm.ID, host: vm.Host, since: was.since, from: v, older: n}
+	default:
+		*b = binding{vm: vm.ID, host: vm.Host, since: v, from: v}
+	}
+	groups := unsafe.Slice(&b.groups[0], len(b.groups)+len(moreGroups{}))
+	if copy(groups, vm.Groups) < len(vm.Groups) {
+		return fmt.Errorf("%s is in %d groups, and the kernel filter has room for %d", vm.ID, len(vm.Groups), len(groups))
+	}
+	if slices.Sort(groups[:len(vm.Groups)]); len(vm.Groups) > len(b.groups) {
+		size++
+	}
+	if b.host == t.host {
+		t.moved = append(t.moved, vm.Addr)
+	}
+	return t.put(bindingKey|key(vm.Addr), cells[:size])
+}

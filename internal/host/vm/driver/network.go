@@ -1,0 +1,43 @@
+package driver
+
+import (
+	"net"
+	"net/netip"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+)
+
+// Gateway is every VM's next hop. It is no address of the host's.
+var Gateway = netip.AddrFrom4([4]byte{169, 254, 1, 1})
+
+// GatewayMAC is the address of the host's end of every port.
+var GatewayMAC = net.HardwareAddr{0xfe, 0x70, 0x61, 0x6c, 0x69, 0x01}
+
+// Network is a filter for VMs that have a network device, their port. Its methods may run at the same time.
+type Network interface {
+	// Plug has create make the port, as AtPort would, and leave it down. It then brings it up behind the filter.
+	Plug(spec vm.Spec, create func(name string) error) error
+	// AtPort calls do in the network namespace of the ports, with the name of the VM's.
+	AtPort(vm id.VM, do func(name string) error) error
+	// Unplug deletes the VM's port, if it has one, and all that the filter remembers of its traffic.
+	Unplug(vm id.VM) error
+}
+
+// PlugVeth gives a VM a veth pair whose far end is the device of that name in its own
+// namespace. up must bring that end up. When PlugVeth returns, packets can pass both ways.
+func PlugVeth(n Network, spec vm.Spec, guest *namespace.Net, device string, up func() error) error {
+	mac := spec.ID.MAC()
+	err := n.Plug(spec, func(name string) error {
+		return namespace.Link(namespace.End{Name: name, MAC: GatewayMAC}, namespace.End{Name: device, MAC: mac[:]}, guest, packet.MTU)
+	})
+	if err == nil {
+		err = up()
+	}
+	if err != nil {
+		return err
+	}
+	return n.AtPort(spec.ID, namespace.AwaitCarrier)
+}
