@@ -4,7 +4,6 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -27,8 +26,10 @@ const (
 	WritesConfig = "writes-config"
 )
 
-// mayBeEmpty lists the flags for which "" means none. Elsewhere it is a script's unset variable.
-var mayBeEmpty = []string{"description", "group"}
+// mayBeEmpty reports whether a flag's help gives "" a meaning. Elsewhere it is a script's unset variable.
+func mayBeEmpty(f *pflag.Flag) bool {
+	return strings.Contains(f.Usage, `""`) || f.Name == "description"
+}
 
 // guardFlags makes each flag of a command, and of those under it, refuse a value that would be lost.
 func guardFlags(cmd *cobra.Command) {
@@ -36,7 +37,7 @@ func guardFlags(cmd *cobra.Command) {
 		_, isList := f.Value.(pflag.SliceValue)
 		_, isLabels := f.Value.(*labels)
 		f.Value = &guarded{Value: f.Value, repeats: isList || isLabels,
-			emptyOK: slices.Contains(mayBeEmpty, f.Name) || cmd.HasParent() && cmd.Annotations[callsAPI] == ""}
+			emptyOK: mayBeEmpty(f) || cmd.HasParent() && cmd.Annotations[callsAPI] == ""}
 		if f.DefValue == "0s" || f.DefValue == "[]" {
 			f.DefValue = "" // help knows these for zero only by the value's type
 		}

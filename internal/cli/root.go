@@ -164,7 +164,7 @@ func explainError(err error) error {
 }
 
 // maxInput is over the API's limit, so that the limit is stated in one place.
-const maxInput = 8 << 20
+const maxInput = 65 << 20
 
 // readText reads a text file, or standard input for "-", in whichever Unicode form it was saved.
 func (s *Session) readText(path string) (string, error) {

@@ -66,7 +66,7 @@ func TestAFlagWithNoEffectIsRefused(t *testing.T) {
 	acme.fails("apply -f - --dry-run --no-wait", "no use for --no-wait")
 	acme.fails("apply -f - --exit-code", "goes with --dry-run")
 	// As from a variable that is not set.
-	for _, command := range []string{"vm list --label=", "vm list --state=", "apply -f - --if-match=", "token create --save=", "vm list --tenant="} {
+	for _, command := range []string{"vm list --label=", "vm list --state=", "apply -f - --if-match=", "token create --save=", "token create --group=", "vm list --tenant="} {
 		acme.fails(command, "it is empty")
 	}
 	acme.sees("vm create alone --group=", "enforced")

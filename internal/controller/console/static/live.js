@@ -1,5 +1,5 @@
 import { getList } from "./api.js";
-import { el, empty, put } from "./dom.js";
+import { el, empty, number, put } from "./dom.js";
 
 const pageSize = 50;
 
@@ -40,6 +40,8 @@ export function live({ load, draw, everyMS = 2000 }) {
   refresh();
   return Object.assign(node, { refresh });
 }
+
+export const numeric = (title, value) => ({ title, numeric: true, cell: (row) => number(value(row)) });
 
 // table takes columns as {title, cell, numeric}.
 export function table(columns, rows) {

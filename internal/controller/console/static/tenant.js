@@ -1,11 +1,9 @@
 import { get, path } from "./api.js";
 import { badge, card, code, el, empty, figure, link, memory, moment, muted, number, plural } from "./dom.js";
 import { explainView } from "./explain.js";
-import { live, pagedTable, table } from "./live.js";
+import { live, numeric, pagedTable, table } from "./live.js";
 import { peer, towards, traffic } from "./rules.js";
 import { quarantines, vmColumns, vmsView, vmView } from "./vms.js";
-
-const numeric = (title, value) => ({ title, numeric: true, cell: (row) => number(value(row)) });
 
 export function tenantsPage() {
   const columns = [

@@ -1,6 +1,6 @@
 import { get, path } from "./api.js";
-import { badge, card, chips, code, el, form, go, input, link, memory, moment, muted, plural } from "./dom.js";
-import { live, pagedTable } from "./live.js";
+import { badge, card, chips, code, el, empty, form, go, input, link, memory, moment, muted, plural } from "./dom.js";
+import { live, numeric, pagedTable, table } from "./live.js";
 
 const tones = { running: "good", starting: "warn", stopping: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad" };
 
@@ -8,7 +8,7 @@ export function vmColumns(withHost) {
   const group = (vm) => (id, i) => link(path`/tenants/${vm.tenant}/groups/${id}`, vm.group_names?.[i] ?? id);
   return [
     { title: "Name", cell: (vm) => el("strong", {}, link(path`/tenants/${vm.tenant}/vms/${vm.id}`, vm.name)) },
-    { title: "State", cell: (vm) => [badge(vm.state, tones[vm.state]), vm.quarantines && [" ", badge("quarantined", "bad")], vm.reason && muted(" ", vm.reason)] },
+    { title: "State", cell: (vm) => [badge(vm.state, vm.at_flow_limit ? "warn" : tones[vm.state]), vm.quarantines && [" ", badge("quarantined", "bad")], vm.reason && muted(" ", vm.reason)] },
     { title: "Address", cell: (vm) => chips(code(vm.address), vm.floating_address && el("span", {}, code(vm.floating_address), muted(" floating"))) },
     { title: "Groups", cell: (vm) => chips(vm.groups.map(group(vm))) },
     { title: "Size", cell: (vm) => `${plural(vm.cpus, "CPU")}, ${memory(vm.memory_mib)}` },
@@ -38,5 +38,17 @@ export function vmView(tenant, name, operator) {
   const draw = (vm) => card(`VM ${vm.name}`, muted(vm.id),
     el("dl", { class: "facts" }, vmColumns(operator).slice(1).map(({ title, cell }) => [el("dt", {}, title), el("dd", {}, cell(vm))])),
     quarantines(vm.quarantines));
-  return live({ load: () => get(path`/tenants/${tenant}/vms/${name}`), draw });
+  const route = path`/tenants/${tenant}/vms/${name}`;
+  return [
+    live({ load: () => get(route), draw }),
+    card("Dropped packets", muted("since it started"), live({ load: () => get(`${route}/drops`), draw: drops })),
+  ];
+}
+
+function drops({ counts, flow_limit }) {
+  const columns = [{ title: "Reason", cell: (count) => count.description }, numeric("Sent by it", (count) => count.from), numeric("Sent to it", (count) => count.to)];
+  return [
+    counts.length > 0 ? table(columns, counts) : empty("Its host has dropped none."),
+    el("p", { class: "muted more" }, `A call that the rules refuse counts for the VM that was called. This one has room for ${plural(flow_limit, "connection")}.`),
+  ];
 }
