@@ -35,7 +35,7 @@ func TestJoinTokens(t *testing.T) {
 	r.refused("not the token itself", "", append(host("a"), "--token-file", once)...)
 	r.refused("cut short", once[:100], host("a")...)
 	r.refused("not open to a token", once, controller...)
-	r.refused("host-1 already", once, append(host("a"), "--name", "HOST-1")...)
+	r.refused("host-1 already", once, host("HOST-1")...)
 
 	stranger, err := access.ReadJoinToken(strings.NewReader(once))
 	r.ok(err)

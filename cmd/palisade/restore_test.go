@@ -62,7 +62,7 @@ func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
 	if _, err := r.acme.CreateVM(r.ctx, client.VMSpec{}, client.NoWait()); client.CodeOf(err) != client.CodeNoAddress {
 		t.Errorf("with host-3 unaccounted for, a create ended with %v", err)
 	}
-	r.refused("since the restore (start them, or declare them off): host-3", "", "status")
+	r.refused("since the restore (check their power, agents and network): host-3", "", "status")
 
 	r.ok(silent.Signal(syscall.SIGCONT))
 	_, err = r.Client.Wait(r.ctx, revoked)

@@ -49,7 +49,12 @@ export const go = (route) => (location.hash = route);
 
 export const number = (n) => n.toLocaleString("en");
 export const plural = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
-export const memory = (mib) => (mib < 1024 ? `${mib} MiB` : `${number(+(mib / 1024).toFixed(1))} GiB`);
+
+export function memory(mib) {
+  const steps = Math.min(3, Math.floor(Math.log2(Math.max(mib, 1)) / 10));
+  return `${number(+(mib / 1024 ** steps).toFixed(1))} ${"MGTP"[steps]}iB`;
+}
+
 
 export const moment = (time) => new Date(time).toLocaleString("sv"); // as 2026-03-01 14:05:09, in local time
 
