@@ -37,6 +37,8 @@ type probing struct {
 	proto    policy.Proto
 	// denial is the newest version's reason against the flow, if it has one.
 	denial string
+	// quarantine is the reason of an end that is cut off. Its host knows only that no rule matches.
+	quarantine string
 }
 
 type probeEnd struct {
@@ -78,6 +80,9 @@ func (s *Server) probe(ctx context.Context, in *struct {
 	if n := unexplained(&out); n > 0 {
 		phrases = append(phrases, counted(&out, n, p.guess(&out, traced)))
 	}
+	if len(out.Drops) > 0 && p.quarantine != "" {
+		phrases = append(phrases, p.quarantine)
+	}
 	out.Summary = summarize(&out, phrases)
 	return &reply[client.Probe]{Body: out}, nil
 }
@@ -115,6 +120,9 @@ func (c *caller) findProbeEnds(st *state.State, in client.ProbeRequest, spec *vm
 		return p, fail(client.CodeInvalid, "to", "a VM's packets to itself never reach its host: name another VM")
 	}
 	for _, e := range []*probeEnd{&p.from, &p.to} {
+		if e.vm != nil {
+			p.quarantine = cmp.Or(p.quarantine, cutOff(st, e.vm))
+		}
 		if e.vm != nil && c.isOperator() {
 			e.hostName = hostName(st, e.vm.Host)
 		}

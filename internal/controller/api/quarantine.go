@@ -47,3 +47,11 @@ func describeQuarantines(ofTenant, ofVM []state.Quarantine) (out []client.Quaran
 	}
 	return out
 }
+
+// cutOff says which quarantine a VM is in, if any.
+func cutOff(st *state.State, v *state.VM) string {
+	if all := describeQuarantines(st.Quarantines(v)); len(all) > 0 {
+		return v.Name + " is cut off by " + all[0].String()
+	}
+	return ""
+}
