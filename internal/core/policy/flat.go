@@ -6,116 +6,135 @@ import (
 )
 
 // flat is a hash table in one array. An edit reaches a table that has long left the
-// processor's caches, where a built-in map costs five misses a lookup and this costs one.
+// processor's caches, where a built-in map costs five misses a lookup and this costs one or two.
+// Its slots are in the order of their hashes, which keeps searches short with nine in ten of them used.
 // Tenants do not choose its keys. The zero value is empty.
 type flat[K ~uint32, V any] struct {
-	slots []flatSlot[K, V] // at most three quarters used
-	count int
+	// slots[0] is for the key zero, whose hash marks a free slot elsewhere.
+	// The next are the homes, and after them runs may spill over.
+	slots        []flatSlot[V]
+	homes, count int32
+	hasZero      bool
 }
 
-type flatSlot[K ~uint32, V any] struct {
-	key   K
-	used  bool
+type flatSlot[V any] struct {
+	hash  uint32
 	value V
 }
 
-func (f *flat[K, V]) home(k K) int {
-	h := uint32(k) * 0x9e3779b1
-	h = (h ^ h>>15) * 0x85ebca6b
-	return int(uint64(h) * uint64(len(f.slots)) >> 32)
-}
+// A key times spread is its hash, and a hash times gather is its key.
+const spread, gather = 0x9e3779b1, 0x0e8b2f51
 
-func (f *flat[K, V]) after(i int) int {
-	if i++; i == len(f.slots) {
-		return 0
+func (f *flat[K, V]) home(hash uint32) int { return 1 + int(uint64(hash)*uint64(f.homes)>>32) }
+
+// place returns the slot that has the key, or else the one that it should take.
+func (f *flat[K, V]) place(k K) (i int, found bool) {
+	hash := uint32(k) * spread
+	if hash == 0 {
+		return 0, f.hasZero
 	}
-	return i
-}
-
-// place returns the slot that has the key, or else the free one that would.
-func (f *flat[K, V]) place(k K) int {
-	i := f.home(k)
-	for f.slots[i].used && f.slots[i].key != k {
-		i = f.after(i)
+	for i = f.home(hash); i < len(f.slots); i++ {
+		if h := f.slots[i].hash; h == 0 || h >= hash {
+			return i, h == hash
+		}
 	}
-	return i
+	return i, false
 }
 
-// lookup returns the zero value for a missing key.
-func (f *flat[K, V]) lookup(k K) (value V, ok bool) {
-	if f.count == 0 {
-		return value, false
+// find returns nil for a missing key. The pointer is good until a key is added or removed.
+func (f *flat[K, V]) find(k K) *V {
+	if i, ok := f.place(k); ok {
+		return &f.slots[i].value
 	}
-	s := &f.slots[f.place(k)]
-	return s.value, s.used
+	return nil
 }
 
-func (f *flat[K, V]) get(k K) V {
-	value, _ := f.lookup(k)
+// get returns the zero value for a missing key.
+func (f *flat[K, V]) get(k K) (value V) {
+	if v := f.find(k); v != nil {
+		return *v
+	}
 	return value
+}
+
+// at is find, but adds a missing key with the zero value.
+func (f *flat[K, V]) at(k K) *V {
+	i, found := f.place(k)
+	if found {
+		return &f.slots[i].value
+	}
+	if f.count++; f.count > f.homes-f.homes/16 {
+		f.resize(f.count + f.count/4 + 1)
+		i, _ = f.place(k)
+	}
+	if f.hasZero = f.hasZero || k == 0; k != 0 {
+		free := i
+		for free < len(f.slots) && f.slots[free].hash != 0 {
+			free++
+		}
+		if free == len(f.slots) {
+			f.slots = append(f.slots, flatSlot[V]{})
+		}
+		copy(f.slots[i+1:], f.slots[i:free])
+	}
+	f.slots[i] = flatSlot[V]{hash: uint32(k) * spread}
+	return &f.slots[i].value
+}
+
+func (f *flat[K, V]) remove(k K) {
+	i, found := f.place(k)
+	if !found {
+		return
+	}
+	end := i + 1
+	for k != 0 && end < len(f.slots) && f.slots[end].hash != 0 && f.home(f.slots[end].hash) < end {
+		end++
+	}
+	copy(f.slots[i:], f.slots[i+1:end])
+	f.slots[end-1], f.hasZero = flatSlot[V]{}, f.hasZero && k != 0
+	if f.count--; f.homes > 64 && f.count < f.homes/4 {
+		f.resize(2*f.count + 1)
+	}
 }
 
 // reserve makes room for n keys in all.
 func (f *flat[K, V]) reserve(n int) {
-	if n*4 <= len(f.slots)*3 {
-		return
+	if homes := int32(n + n/9); homes > f.homes {
+		f.resize(homes)
 	}
+}
+
+func (f *flat[K, V]) resize(homes int32) {
 	old := f.slots
-	f.slots = make([]flatSlot[K, V], max(n*8/5+2, len(old)*3/2))
+	f.homes, f.slots = homes, make([]flatSlot[V], 1+homes+min(homes/8, 64))
+	if f.hasZero {
+		f.slots[0] = old[0]
+	}
+	last := 0
 	for _, s := range old {
-		if s.used {
-			f.slots[f.place(s.key)] = s
+		if s.hash == 0 {
+			continue
 		}
-	}
-}
-
-func (f *flat[K, V]) set(k K, value V) {
-	f.reserve(f.count + 1)
-	s := &f.slots[f.place(k)]
-	if !s.used {
-		f.count++
-	}
-	*s = flatSlot[K, V]{k, true, value}
-}
-
-func (f *flat[K, V]) remove(k K) {
-	if f.count == 0 {
-		return
-	}
-	hole := f.place(k)
-	if !f.slots[hole].used {
-		return
-	}
-	// Move back each later key that the hole would cut off from its home.
-	n := len(f.slots)
-	for i := f.after(hole); f.slots[i].used; i = f.after(i) {
-		if (i-f.home(f.slots[i].key)+n)%n >= (i-hole+n)%n {
-			f.slots[hole], hole = f.slots[i], i
+		if last = max(last+1, f.home(s.hash)); last == len(f.slots) {
+			f.slots = append(f.slots, s)
 		}
-	}
-	f.slots[hole] = flatSlot[K, V]{}
-	if f.count--; f.count == 0 && n > 64 {
-		f.slots = nil
+		f.slots[last] = s
 	}
 }
 
-func (f *flat[K, V]) all() iter.Seq2[K, V] {
-	return func(yield func(K, V) bool) {
+func (f *flat[K, V]) all() iter.Seq2[K, *V] {
+	return func(yield func(K, *V) bool) {
 		for i := range f.slots {
-			if s := &f.slots[i]; s.used && !yield(s.key, s.value) {
+			if s := &f.slots[i]; (s.hash != 0 || i == 0 && f.hasZero) && !yield(K(s.hash*gather), &s.value) {
 				return
 			}
 		}
 	}
 }
 
-func (f *flat[K, V]) keys(yield func(K) bool) { f.all()(func(k K, _ V) bool { return yield(k) }) }
+func (f *flat[K, V]) keys(yield func(K) bool) { f.all()(func(k K, _ *V) bool { return yield(k) }) }
 
-// clone copies each value with copyOf, unless that is nil.
-func (f *flat[K, V]) clone(copyOf func(V) V) flat[K, V] {
-	c := flat[K, V]{slices.Clone(f.slots), f.count}
-	for i := 0; copyOf != nil && i < len(c.slots); i++ {
-		c.slots[i].value = copyOf(c.slots[i].value)
-	}
-	return c
+func (f flat[K, V]) clone() flat[K, V] {
+	f.slots = slices.Clone(f.slots)
+	return f
 }

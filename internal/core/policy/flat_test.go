@@ -16,14 +16,18 @@ func TestFlatAgreesWithAMap(t *testing.T) {
 				f.remove(k)
 				delete(want, k)
 			} else {
-				f.set(k, i+1)
+				*f.at(k) = i + 1
 				want[k] = i + 1
 			}
-			if k := Addr(r.IntN(keys)); f.get(k) != want[k] || f.count != len(want) {
+			if k := Addr(r.IntN(keys)); f.get(k) != want[k] || int(f.count) != len(want) {
 				t.Fatalf("seed %d, step %d: key %d has %d of %d, want %d of %d", seed, i, k, f.get(k), f.count, want[k], len(want))
 			}
 		}
-		if got := maps.Collect(f.all()); !maps.Equal(got, want) {
+		got := map[Addr]int{}
+		for k, v := range f.all() {
+			got[k] = *v
+		}
+		if !maps.Equal(got, want) {
 			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
 		}
 	}

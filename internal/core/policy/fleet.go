@@ -28,7 +28,8 @@ type Fleet struct {
 
 // Tunnel returns where to send packets for a host's VMs.
 func (f *Fleet) Tunnel(h id.Host) (Endpoint, bool) {
-	return f.tunnels.lookup(h)
+	e := f.tunnels.get(h)
+	return e, e != Endpoint{}
 }
 
 // InPool reports whether the address is one that VMs are given.
@@ -81,12 +82,12 @@ func (f *Fleet) Route(r Route) {
 		f.hostAddrs.add(uint32(e.Addr), by)
 		f.hostPorts.add(uint32(e.Port), by)
 	}
-	if old, ok := f.tunnels.lookup(r.Host); ok {
+	if old, ok := f.Tunnel(r.Host); ok {
 		f.tunnels.remove(r.Host)
 		count(old, -1)
 	}
 	if r.Tunnel != (Endpoint{}) {
-		f.tunnels.set(r.Host, r.Tunnel)
+		*f.tunnels.at(r.Host) = r.Tunnel
 		count(r.Tunnel, 1)
 	}
 }
@@ -94,9 +95,8 @@ func (f *Fleet) Route(r Route) {
 type tally struct{ flat[uint32, int32] }
 
 func (t *tally) add(key uint32, by int32) {
-	if n := t.get(key) + by; n == 0 {
+	n := t.at(key)
+	if *n += by; *n == 0 {
 		t.remove(key)
-	} else {
-		t.set(key, n)
 	}
 }

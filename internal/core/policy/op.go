@@ -71,15 +71,11 @@ func appendOp(b []byte, op *Op) []byte {
 	case DeleteVM:
 		b = le.AppendUint32(b, uint32(op.VM.Addr))
 	default:
-		r := &op.Rule
-		bits, peer := r.CIDR.Bits, uint32(r.CIDR.Addr)
-		if r.Peer != 0 {
-			bits, peer = groupPeer, uint32(r.Peer)
-		}
+		r := packRule(&op.Rule)
 		b = le.AppendUint32(b, uint32(op.Group))
-		b = append(b, byte(r.Direction), byte(r.Proto), bits)
-		b = le.AppendUint16(le.AppendUint16(b, r.Lo), r.Hi)
-		b = le.AppendUint32(b, peer)
+		b = append(b, byte(r.direction), byte(r.proto), r.bits)
+		b = le.AppendUint16(le.AppendUint16(b, r.lo), r.hi)
+		b = le.AppendUint32(b, r.peer)
 	}
 	return b
 }
@@ -170,11 +166,7 @@ func (op *Op) decode(b []byte) {
 		op.VM = VM{Addr: Addr(le.Uint32(b)), Groups: op.VM.Groups[:0]}
 	default:
 		op.Group = id.Group(le.Uint32(b))
-		op.Rule = Rule{Direction: Direction(b[4]), Proto: Proto(b[5]), Lo: le.Uint16(b[7:]), Hi: le.Uint16(b[9:])}
-		if bits, peer := b[6], le.Uint32(b[11:]); bits == groupPeer {
-			op.Rule.Peer = id.Group(peer)
-		} else {
-			op.Rule.CIDR = Prefix{Addr(peer), bits}
-		}
+		r := packedRule{direction: Direction(b[4]), proto: Proto(b[5]), bits: b[6], lo: le.Uint16(b[7:]), hi: le.Uint16(b[9:]), peer: le.Uint32(b[11:])}
+		op.Rule = r.unpack()
 	}
 }

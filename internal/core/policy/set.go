@@ -87,6 +87,7 @@ func (s *Set) Apply(u *Update) error {
 	if u.Network != nil {
 		s.Fleet.Network = *u.Network
 	}
+	s.Fleet.tunnels.reserve(len(u.Routes))
 	for _, r := range u.Routes {
 		s.Fleet.Route(r)
 	}
@@ -104,7 +105,7 @@ func (s *Set) Apply(u *Update) error {
 	}
 	for _, l := range u.Loads {
 		l.Table.edit(&s.decoder, l.Ops, l.Floor)
-		s.tables.set(l.Tenant, l.Table)
+		*s.tables.at(l.Tenant) = l.Table
 	}
 	return nil
 }
@@ -113,7 +114,11 @@ func (s *Set) Apply(u *Update) error {
 func (s *Set) Table(t id.Tenant) *Table { return s.tables.get(t) }
 
 // Tables yields every held tenant, in no order.
-func (s *Set) Tables() iter.Seq2[id.Tenant, *Table] { return s.tables.all() }
+func (s *Set) Tables() iter.Seq2[id.Tenant, *Table] {
+	return func(yield func(id.Tenant, *Table) bool) {
+		s.tables.all()(func(t id.Tenant, table **Table) bool { return yield(t, *table) })
+	}
+}
 
 // Tenants lists the held tenants, in no order.
 func (s *Set) Tenants() []id.Tenant {

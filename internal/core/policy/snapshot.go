@@ -16,12 +16,12 @@ func (t *Table) Encode() []byte {
 	}
 	var later []edit
 	addrs := slices.AppendSeq(make([]Addr, 0, t.Len()), t.Addrs())
-	groups := slices.AppendSeq(make([]id.Group, 0, t.rules.count), t.rules.keys)
+	groups := slices.Collect(t.Groups())
 	slices.Sort(addrs)
 	slices.Sort(groups)
 	size := (putVMSize + 3*4) * len(addrs) // most VMs have at most three groups
-	for _, rules := range t.rules.all() {
-		size += ruleSize * len(rules)
+	for _, g := range t.groups.all() {
+		size += ruleSize * len(g.rules)
 	}
 	b := make([]byte, 0, size)
 	add := func(life Span, start, end Op) {
@@ -34,16 +34,18 @@ func (t *Table) Encode() []byte {
 			later = append(later, edit{life.To, end})
 		}
 	}
+	var buf [packedGroups]id.Group
 	for _, a := range addrs {
-		if s, ok := t.steady.lookup(a); ok {
-			b = appendOp(b, &Op{Kind: PutVM, VM: s.vm(a)})
+		if newest := t.newest(a); newest.change == nil {
+			b = appendOp(b, &Op{Kind: PutVM, VM: t.unpack(a, &newest.vm, &buf)})
+			continue
 		}
-		for _, s := range t.varied.get(a) {
+		for _, s := range t.Spans(a) {
 			add(s.Span, Op{Kind: PutVM, VM: s.VM}, Op{Kind: DeleteVM, VM: s.VM})
 		}
 	}
 	for _, g := range groups {
-		for _, r := range t.rules.get(g) {
+		for _, r := range t.Rules(g) {
 			add(r.Span, Op{Kind: AddRule, Group: g, Rule: r.Rule}, Op{Kind: RemoveRule, Group: g, Rule: r.Rule})
 		}
 	}
@@ -60,16 +62,40 @@ func LoadTable(ops []byte, floor id.Version) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Table{floor: floor}
-	t.steady.reserve(vms)
+	t := NewTable()
+	t.vms.reserve(vms)
+	t.reserveRules(ops)
 	t.edit(new(Decoder), ops, floor)
 	return t, nil
 }
 
-// edit applies ops that are known to be well formed, then moves the floor.
+// reserveRules makes room for the rules at the floor, which Encode writes group by group.
+func (t *Table) reserveRules(ops []byte) {
+	type run struct {
+		group id.Group
+		rules int
+	}
+	var runs []run
+	for ; len(ops) > 0 && OpKind(ops[0]) != opVersion; ops = ops[opSize(ops):] {
+		if OpKind(ops[0]) != AddRule {
+			continue
+		}
+		if g := id.Group(le.Uint32(ops[1:])); len(runs) == 0 || runs[len(runs)-1].group != g {
+			runs = append(runs, run{group: g})
+		}
+		runs[len(runs)-1].rules++
+	}
+	t.groups.reserve(len(runs))
+	for _, r := range runs {
+		t.groups.at(r.group).reserve(r.rules)
+	}
+	t.sweepAt += len(runs) // or the load would look for unused aliases, and find none
+}
+
+// edit moves the floor, and applies ops that are known to be well formed. In that order, those that the floor has passed never queue.
 func (t *Table) edit(d *Decoder, ops []byte, floor id.Version) {
+	t.Advance(floor, nil)
 	for d.Reset(ops); d.Next(); {
 		t.Apply(d.Version, &d.Op)
 	}
-	t.Advance(floor, nil)
 }

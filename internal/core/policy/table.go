@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -9,189 +8,73 @@ import (
 
 // Table holds one tenant's window: every fact that lives at any version from the floor on.
 // It needs no head, since a fact that has not ended counts as living for ever.
-// An edit, and a move of the floor, cost what they change.
+// An edit, and a move of the floor, cost what they change, and seldom allocate.
+//
+// Every host of a tenant holds all of it, so it is packed: about 22 bytes a VM and 12 a rule. Only
+// the few facts that start or end within the window have versions, and those wait in two queues.
 type Table struct {
-	floor id.Version
-	// An address is in at most one of steady and varied. Nearly all are in steady,
-	// which holds no pointer: they are the same over the whole window, and have few groups and no floating address.
-	steady flat[Addr, steadyVM]
-	varied flat[Addr, []VMSpan] // in the order of their versions
-	rules  flat[id.Group, []RuleSpan]
-	// untidy lists, in the order of versions, the places to tidy once the floor gets there.
-	untidy []untidy
-}
+	floor       id.Version
+	vms         flat[Addr, packedVM]
+	groups      flat[id.Group, group]
+	vmChanges   queue[vmChange]
+	ruleChanges queue[ruleChange]
 
-type steadyVM struct {
-	idLow  uint32
-	idHigh uint16
-	count  uint16
-	host   id.Host
-	groups [5]id.Group
-}
-
-func (s *steadyVM) vm(a Addr) VM {
-	return VM{ID: id.VM(s.idHigh)<<32 | id.VM(s.idLow), Addr: a, Host: s.host, Groups: s.groups[:s.count]}
-}
-
-// untidy names a group with a rule that ends at version, or else an address that changes at it.
-type untidy struct {
-	version id.Version
-	group   id.Group
-	addr    Addr
+	aliased pool[id.Group] // by alias, less one
+	sweepAt int            // how many aliases may be in use before sweepAliases
+	wide    pool[wideVM]
 }
 
 // NewTable returns a table with no facts, which admits nothing.
-func NewTable() *Table { return new(Table) }
+func NewTable() *Table { return &Table{sweepAt: firstSweep} }
 
 // Floor is the oldest version of the window.
 func (t *Table) Floor() id.Version { return t.floor }
 
-// Len is the number of addresses that are bound at some version of the window.
-func (t *Table) Len() int { return t.steady.count + t.varied.count }
-
 // Empty reports whether no fact lives at any version of the window.
-func (t *Table) Empty() bool { return t.Len()+t.rules.count == 0 }
-
-// Bound reports whether the address is bound at some version of the window.
-func (t *Table) Bound(a Addr) bool {
-	_, steady := t.steady.lookup(a)
-	return steady || len(t.varied.get(a)) > 0
+func (t *Table) Empty() bool {
+	if t.Len() > 0 {
+		return false
+	}
+	for range t.Groups() {
+		return false
+	}
+	return true
 }
 
-// Apply makes one edit at a version no older than any before it.
-// An edit that changes nothing, such as adding a rule twice, is ignored.
+// Apply makes one edit at a version no older than any before it. What an edit at or below the
+// floor ends is forgotten at once. An edit that changes nothing, such as adding a rule twice, is ignored.
 func (t *Table) Apply(v id.Version, op *Op) {
 	switch op.Kind {
 	case PutVM:
 		t.rebind(v, op.VM.Addr, &op.VM)
 	case DeleteVM:
 		t.rebind(v, op.VM.Addr, nil)
-	case AddRule:
-		if rules := t.rules.get(op.Group); liveRule(rules, &op.Rule) < 0 {
-			t.rules.set(op.Group, append(rules, RuleSpan{op.Rule, Span{v, id.Forever}}))
-		}
-	case RemoveRule:
-		rules := t.rules.get(op.Group)
-		if i := liveRule(rules, &op.Rule); i >= 0 {
-			rules[i].To = v
-			t.untidy = append(t.untidy, untidy{version: v, group: op.Group})
-		}
+	case AddRule, RemoveRule:
+		t.setRule(v, op.Group, packRule(&op.Rule), op.Kind == AddRule)
 	}
-}
-
-func liveRule(rules []RuleSpan, r *Rule) int {
-	for i := range rules {
-		if rules[i].To == id.Forever && rules[i].Rule == *r {
-			return i
-		}
-	}
-	return -1
-}
-
-// rebind ends what the address is bound to, and binds it to next unless that is nil.
-func (t *Table) rebind(v id.Version, a Addr, next *VM) {
-	spans := t.Spans(a)
-	if len(spans) == 0 && next != nil && v <= t.floor && t.settle(next) {
-		return
-	}
-	if n := len(spans); n > 0 && spans[n-1].To == id.Forever {
-		spans[n-1].To = v
-	}
-	if next != nil {
-		vm := *next
-		vm.Groups = slices.Clone(vm.Groups)
-		spans = append(spans, VMSpan{vm, Span{v, id.Forever}})
-	}
-	t.steady.remove(a)
-	t.varied.set(a, spans)
-	t.untidy = append(t.untidy, untidy{version: v, addr: a})
-}
-
-// settle stores a VM in the compact form, if it fits.
-func (t *Table) settle(vm *VM) bool {
-	s := steadyVM{idLow: uint32(vm.ID), idHigh: uint16(vm.ID >> 32), count: uint16(len(vm.Groups)), host: vm.Host}
-	if copy(s.groups[:], vm.Groups) < len(vm.Groups) || vm.Floating != 0 {
-		return false
-	}
-	t.steady.set(vm.Addr, s)
-	return true
 }
 
 // Advance raises the floor, never lowers it, and forgets the facts that have left the window.
 // It calls ended, unless that is nil, with each form of a VM that it forgets.
 func (t *Table) Advance(floor id.Version, ended func(*VM)) {
 	t.floor = max(t.floor, floor)
-	done := 0
-	for ; done < len(t.untidy) && t.untidy[done].version <= t.floor; done++ {
-		if u := t.untidy[done]; u.group != 0 {
-			t.tidyGroup(u.group)
-		} else {
-			t.tidyAddr(u.addr, ended)
-		}
-	}
-	if done > 0 {
-		t.untidy = t.untidy[:copy(t.untidy, t.untidy[done:])]
-	}
+	t.advanceVMs(ended)
+	t.advanceRules()
 }
-
-func (t *Table) tidyGroup(g id.Group) {
-	rules := slices.DeleteFunc(t.rules.get(g), func(r RuleSpan) bool { return r.To <= t.floor })
-	if len(rules) == 0 {
-		t.rules.remove(g)
-	} else {
-		t.rules.set(g, rules)
-	}
-}
-
-func (t *Table) tidyAddr(a Addr, ended func(*VM)) {
-	spans := t.varied.get(a)
-	for ; len(spans) > 0 && spans[0].To <= t.floor; spans = spans[1:] {
-		if ended != nil {
-			ended(&spans[0].VM)
-		}
-	}
-	if len(spans) == 0 || (spans[0].From <= t.floor && spans[0].To == id.Forever && t.settle(&spans[0].VM)) {
-		t.varied.remove(a)
-	} else {
-		t.varied.set(a, spans)
-	}
-}
-
-// Spans returns what the address is bound to over the window, oldest first. The caller must not modify it.
-func (t *Table) Spans(a Addr) []VMSpan {
-	if s, ok := t.steady.lookup(a); ok {
-		vm := s.vm(a)
-		return append(make([]VMSpan, 0, 2), VMSpan{
-			VM{ID: vm.ID, Addr: a, Host: vm.Host, Groups: slices.Clone(vm.Groups)}, Span{0, id.Forever},
-		})
-	}
-	return t.varied.get(a)
-}
-
-// Rules returns a group's rules over the window. The caller must not modify it.
-func (t *Table) Rules(g id.Group) []RuleSpan { return t.rules.get(g) }
-
-// Addrs yields, in no order, every address that is bound at some version of the window.
-func (t *Table) Addrs() iter.Seq[Addr] {
-	return func(yield func(Addr) bool) {
-		for a := range t.steady.keys {
-			if !yield(a) {
-				return
-			}
-		}
-		t.varied.keys(yield)
-	}
-}
-
-// Groups yields, in no order, every group that has a rule at some version of the window.
-func (t *Table) Groups() iter.Seq[id.Group] { return t.rules.keys }
 
 // Clone returns a copy that later edits of either leave alone.
 func (t *Table) Clone() *Table {
-	return &Table{
-		floor: t.floor, untidy: slices.Clone(t.untidy),
-		steady: t.steady.clone(nil), varied: t.varied.clone(slices.Clone), rules: t.rules.clone(slices.Clone),
+	c := &Table{
+		floor: t.floor, vms: t.vms.clone(), groups: t.groups.clone(), vmChanges: t.vmChanges.clone(), ruleChanges: t.ruleChanges.clone(),
+		aliased: t.aliased.clone(), sweepAt: t.sweepAt, wide: t.wide.clone(),
 	}
+	for _, g := range c.groups.all() {
+		g.rules = slices.Clone(g.rules)
+	}
+	for i := range c.wide.items {
+		c.wide.items[i].groups = slices.Clone(c.wide.items[i].groups)
+	}
+	return c
 }
 
 // Effect says whether a change ends facts, starts facts, or both.

@@ -141,6 +141,46 @@ func TestAFlowPassesExactlyWhenEveryVersionOfTheWindowAllowsIt(t *testing.T) {
 	}
 }
 
+// Groups come and go, far more than have aliases, while VMs keep theirs through every sweep.
+func TestMembershipsSurviveAnyNumberOfGroups(t *testing.T) {
+	for _, vms := range []int{10, 9000} {
+		r, table, want := rand.New(rand.NewPCG(1, 0)), NewTable(), map[Addr]VM{}
+		var history []VM
+		for v := id.Version(1); v < 30_000; v++ {
+			vm := VM{ID: id.VM(r.Uint64()>>24 | 1), Addr: Addr(r.IntN(vms)), Host: id.Host(r.Uint32())}
+			for range r.IntN(6) {
+				vm.Groups = append(vm.Groups, id.Group(r.IntN(int(v))+1))
+			}
+			table.Apply(v, &Op{Kind: PutVM, VM: vm})
+			table.Advance(v-min(v, 20), func(ended *VM) {
+				if was := want[ended.Addr]; was.ID != ended.ID || was.Host != ended.Host || !slices.Equal(was.Groups, ended.Groups) {
+					t.Fatalf("version %d ends %+v, want %+v", v, ended, was)
+				}
+			})
+			if floor := table.Floor(); floor > 0 {
+				want[history[floor-1].Addr] = history[floor-1]
+			}
+			history = append(history, vm)
+		}
+	}
+}
+
+func TestUsualEditsAllocateNothing(t *testing.T) {
+	s := newSample(1000)
+	table, v := load(t, s.snapshot(true, true), 0), id.Version(0)
+	step := func() {
+		put, rule := Op{Kind: PutVM, VM: s.vms[v%100]}, s.rules[v/2%100]
+		rule.Kind = RemoveRule - OpKind(v%2)
+		table.Apply(v+1, &put)
+		table.Apply(v+1, &rule)
+		table.Advance(v, nil)
+		v++
+	}
+	if n := testing.AllocsPerRun(1000, step); n != 0 {
+		t.Errorf("%v allocations a step", n)
+	}
+}
+
 func load(t *testing.T, ops []byte, floor id.Version) *Table {
 	t.Helper()
 	table, err := LoadTable(ops, floor)

@@ -47,90 +47,66 @@ func (v Verdict) String() string {
 	}[v]
 }
 
-// binding is an address's entry in either form, read without allocating.
-type binding struct {
-	steady steadyVM
-	varied []VMSpan
-}
-
-// find reads the entry of an address that has one VM on one host over the whole window.
-// Any other address gives a zero VM.
-func (t *Table) find(a Addr, b *binding) (id.VM, id.Host) {
-	var ok bool
-	if b.steady, ok = t.steady.lookup(a); ok {
-		return b.steady.vm(a).ID, b.steady.host
-	}
-	b.varied = t.varied.get(a)
-	next := t.floor
-	for i := range b.varied {
-		s := &b.varied[i]
-		if s.From > next || s.ID != b.varied[0].ID || s.Host != b.varied[0].Host {
-			break
-		}
-		if next = s.To; next == id.Forever {
-			return s.ID, s.Host
-		}
-	}
-	return 0, 0
-}
-
-// groupsAt returns the groups at version v, and the version at which they next change.
-// Successive calls must not go back in versions.
-func (b *binding) groupsAt(v id.Version) ([]id.Group, id.Version) {
-	for ; len(b.varied) > 0; b.varied = b.varied[1:] {
-		if s := &b.varied[0]; s.Has(v) {
-			return s.Groups, s.To
-		}
-	}
-	return b.steady.groups[:b.steady.count], id.Forever
-}
-
-// Lookup returns the VM that has the address, and its host, if both are the same
-// over the whole window. Otherwise the address can take part in no flow, and both are zero.
-func (t *Table) Lookup(a Addr) (id.VM, id.Host) {
-	var b binding
-	return t.find(a, &b)
-}
-
 // Judge admits a flow only if every version of the window allows it.
 // It trusts the caller that an end with no VM lies outside the pools.
 func (t *Table) Judge(f Flow) Verdict {
-	var from, to binding
-	fromVM, _ := t.find(f.From.Addr, &from)
-	toVM, _ := t.find(f.To.Addr, &to)
+	from, to := t.newest(f.From.Addr), t.newest(f.To.Addr)
+	fromVM, _ := t.steady(from)
+	toVM, _ := t.steady(to)
 	if fromVM != f.From.VM || toVM != f.To.VM || fromVM|toVM == 0 {
 		return Unbound
 	}
 	// Memberships are constant within each stretch, so there only the rules' lives matter.
-	for v := t.floor; v != id.Forever; {
-		fromGroups, fromUntil := from.groupsAt(v)
-		toGroups, toUntil := to.groupsAt(v)
-		stretch := Span{v, min(fromUntil, toUntil)}
-		if fromVM != 0 && !t.covers(stretch, fromGroups, Egress, &f, f.To.Addr, toGroups) {
+	var fromBuf, toBuf [packedGroups]id.Group
+	verdict := Allow
+	for until := id.Forever; until != 0; {
+		since := max(from.since(), to.since())
+		stretch := Span{max(since, t.floor), until}
+		fromGroups, toGroups := t.unpack(0, &from.vm, &fromBuf).Groups, t.unpack(0, &to.vm, &toBuf).Groups
+		switch {
+		case stretch.From >= stretch.To:
+		case fromVM != 0 && !t.covers(stretch, fromGroups, Egress, &f, f.To.Addr, toGroups):
 			return NoEgressRule
+		case toVM != 0 && !t.covers(stretch, toGroups, Ingress, &f, f.From.Addr, fromGroups):
+			verdict = NoIngressRule
 		}
-		if toVM != 0 && !t.covers(stretch, toGroups, Ingress, &f, f.From.Addr, fromGroups) {
-			return NoIngressRule
+		if until = since; from.since() == since {
+			t.older(&from)
+		} else {
+			t.older(&to)
 		}
-		v = stretch.To
 	}
-	return Allow
+	return verdict
 }
 
 // covers reports whether, at every version of the stretch, some rule of the groups matches the flow.
 func (t *Table) covers(stretch Span, groups []id.Group, d Direction, f *Flow, peer Addr, peerGroups []id.Group) bool {
-	reached := stretch.From
-	for advanced := true; advanced; {
+	matches := func(p *packedRule) bool {
+		r := p.unpack()
+		return r.Matches(d, f.Proto, f.Port, peer, peerGroups)
+	}
+	changing := false
+	for _, name := range groups {
+		g := t.groups.get(name)
+		for i := 0; i < len(g.rules) && g.rules[i].lo <= f.Port; i++ {
+			if matches(&g.rules[i]) {
+				return true
+			}
+		}
+		changing = changing || g.changing
+	}
+	// Changes come newest first, so the stretch is covered from its end.
+	reached := stretch.To
+	for advanced := changing; advanced; {
 		advanced = false
-		for _, g := range groups {
-			rules := t.rules.get(g)
-			for i := range rules {
-				r := &rules[i]
-				if r.Has(reached) && r.Matches(d, f.Proto, f.Port, peer, peerGroups) {
-					if r.To >= stretch.To {
-						return true
-					}
-					reached, advanced = r.To, true
+		for _, name := range groups {
+			g := t.groups.get(name)
+			for c := range t.changes(&g) {
+				if c.life.Has(reached-1) && matches(&c.rule) {
+					reached, advanced = c.life.From, true
+				}
+				if reached <= stretch.From {
+					return true
 				}
 			}
 		}

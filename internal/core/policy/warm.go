@@ -24,9 +24,11 @@ type place[K ~uint32] struct {
 // warmLimit is about as many places as the nearer caches hold.
 const warmLimit = 512
 
-// note lists the places of a table that well-formed ops, and then a move of its floor, will touch.
+func (w *warmer) full() bool { return len(w.groups)+len(w.addrs) >= warmLimit }
+
+// note lists the places of a table that a move of its floor, and well-formed ops, will touch.
 func (w *warmer) note(t *Table, ops []byte, floor id.Version) {
-	for ; len(ops) > 0 && len(w.groups)+len(w.addrs) < warmLimit; ops = ops[opSize(ops):] {
+	for ; len(ops) > 0 && !w.full(); ops = ops[opSize(ops):] {
 		switch key := le.Uint32(ops[1:]); OpKind(ops[0]) {
 		case AddRule, RemoveRule:
 			w.groups = append(w.groups, place[id.Group]{t, id.Group(key)})
@@ -34,30 +36,27 @@ func (w *warmer) note(t *Table, ops []byte, floor id.Version) {
 			w.addrs = append(w.addrs, place[Addr]{t, Addr(key)})
 		}
 	}
-	for _, u := range t.untidy {
-		switch {
-		case u.version > floor || len(w.groups)+len(w.addrs) >= warmLimit:
-			return
-		case u.group != 0:
-			w.groups = append(w.groups, place[id.Group]{t, u.group})
-		default:
-			w.addrs = append(w.addrs, place[Addr]{t, u.addr})
-		}
+	for c := t.ruleChanges.items; len(c) > 0 && c[0].version <= floor && !w.full(); c = c[1:] {
+		w.groups = append(w.groups, place[id.Group]{t, c[0].group})
+	}
+	for c := t.vmChanges.items; len(c) > 0 && c[0].version <= floor && !w.full(); c = c[1:] {
+		w.addrs = append(w.addrs, place[Addr]{t, c[0].addr})
 	}
 }
 
 func (w *warmer) read() {
 	var sum uint32
 	for _, p := range w.groups {
-		sum += p.table.rules.peek(p.key)
+		sum += p.table.groups.peek(p.key)
 	}
 	for _, p := range w.addrs {
-		sum += p.table.steady.peek(p.key) + p.table.varied.peek(p.key)
+		sum += p.table.vms.peek(p.key)
 	}
 	for _, p := range w.groups {
-		rules := p.table.rules.get(p.key)
-		for i := 0; i < len(rules) && i < 32; i++ {
-			sum += uint32(rules[i].Hi)
+		const perLine = 5
+		rules := p.table.groups.get(p.key).rules
+		for i := 0; i < len(rules) && i < 8*perLine; i += perLine {
+			sum += rules[i].peer
 		}
 	}
 	clear(w.groups)
@@ -70,6 +69,6 @@ func (f *flat[K, V]) peek(k K) uint32 {
 	if len(f.slots) == 0 {
 		return 0
 	}
-	i := f.home(k)
-	return uint32(f.slots[i].key + f.slots[min(i+2, len(f.slots)-1)].key)
+	i, last := f.home(uint32(k)*spread), len(f.slots)-1
+	return f.slots[i].hash + f.slots[min(i+2, last)].hash + f.slots[min(i+4, last)].hash + f.slots[min(i+6, last)].hash
 }

@@ -3,6 +3,6 @@ sim: No needless drop
 edits:
   - file: internal/core/policy/verdict.go
     old: |
-      if r.Has(reached) &&
+      if c.life.Has(reached-1) &&
     new: |
-      if r.Has(reached) && r.To == id.Forever &&
+      if c.life.Has(reached-1) && c.life.To == id.Forever &&

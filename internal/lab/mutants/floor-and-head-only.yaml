@@ -3,6 +3,6 @@ sim: The floor is the version in force
 edits:
   - file: internal/core/policy/verdict.go
     old: |
-      if r.Has(reached) &&
+      if c.life.Has(reached-1) &&
     new: |
-      if (r.Has(reached) || reached > stretch.From && r.To == id.Forever) &&
+      if (c.life.Has(reached-1) || reached < stretch.To && c.life.From <= t.floor) &&

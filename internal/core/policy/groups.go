@@ -1,0 +1,173 @@
+package policy
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// group is a table's entry for a group that has rules or an alias.
+type group struct {
+	// rules live over the whole window, and are sorted. Any others are among the table's changes.
+	rules []packedRule
+	// newest is the number of the group's last change, while it is changing.
+	newest   uint32
+	changing bool
+	alias    alias
+}
+
+// packedRule is a Rule in 12 bytes, as the encoding has it.
+type packedRule struct {
+	peer      uint32 // an address, or a group if bits is groupPeer
+	lo, hi    uint16
+	direction Direction
+	proto     Proto
+	bits      uint8
+}
+
+func packRule(r *Rule) packedRule {
+	p := packedRule{uint32(r.CIDR.Addr), r.Lo, r.Hi, r.Direction, r.Proto, r.CIDR.Bits}
+	if r.Peer != 0 {
+		p.peer, p.bits = uint32(r.Peer), groupPeer
+	}
+	return p
+}
+
+func (p *packedRule) unpack() Rule {
+	r := Rule{Direction: p.direction, Proto: p.proto, Lo: p.lo, Hi: p.hi}
+	if p.bits == groupPeer {
+		r.Peer = id.Group(p.peer)
+	} else {
+		r.CIDR = Prefix{Addr(p.peer), p.bits}
+	}
+	return r
+}
+
+func (p packedRule) compare(q packedRule) int {
+	major := func(r packedRule) uint64 { return uint64(r.lo)<<48 | uint64(r.hi)<<32 | uint64(r.peer) }
+	minor := func(r packedRule) uint32 { return uint32(r.direction)<<16 | uint32(r.proto)<<8 | uint32(r.bits) }
+	if c := cmp.Compare(major(p), major(q)); c != 0 {
+		return c
+	}
+	return cmp.Compare(minor(p), minor(q))
+}
+
+// ruleChange holds a rule whose life starts or ends at version. A later change that ends
+// that life takes the rule over, and leaves this one's empty.
+type ruleChange struct {
+	version  id.Version
+	life     Span
+	group    id.Group
+	previous uint32 // the group's last change
+	rule     packedRule
+}
+
+// changes yields the group's changes, newest first.
+func (t *Table) changes(g *group) iter.Seq[*ruleChange] {
+	return func(yield func(*ruleChange) bool) {
+		for c := t.ruleChanges.at(g.newest); g.changing && c != nil && yield(c); {
+			c = t.ruleChanges.at(c.previous)
+		}
+	}
+}
+
+// setRule makes a rule live from a version on, or not.
+func (t *Table) setRule(v id.Version, name id.Group, r packedRule, lives bool) {
+	g := t.groups.at(name)
+	defer t.tidy(name, g)
+	i, steady := slices.BinarySearchFunc(g.rules, r, packedRule.compare)
+	var starting *ruleChange
+	for c := range t.changes(g) {
+		if c.rule == r && c.life.To == id.Forever {
+			starting = c
+			break
+		}
+	}
+	life := Span{v, id.Forever}
+	switch {
+	case lives == (steady || starting != nil):
+		return
+	case steady:
+		g.rules, life = slices.Delete(g.rules, i, i+1), Span{0, v}
+	case !lives:
+		starting.life, life = Span{}, Span{starting.life.From, v}
+	}
+	switch {
+	case v > t.floor:
+		previous := t.ruleChanges.none()
+		if g.changing {
+			previous = g.newest
+		}
+		g.newest, g.changing = t.ruleChanges.push(ruleChange{v, life, name, previous, r}), true
+	case lives:
+		g.insert(i, r)
+	}
+}
+
+// insert grows the list by an eighth, where append would double it.
+func (g *group) insert(i int, r packedRule) {
+	if n := len(g.rules); n == cap(g.rules) {
+		g.reserve(n + n/8 + 1)
+	}
+	g.rules = slices.Insert(g.rules, i, r)
+}
+
+func (g *group) reserve(n int) { g.rules = append(slices.Grow([]packedRule(nil), n), g.rules...) }
+
+func (t *Table) advanceRules() {
+	t.ruleChanges.popWhile(func(n uint32, c *ruleChange) bool {
+		if c.version > t.floor {
+			return false
+		}
+		g := t.groups.find(c.group)
+		if c.life.To == id.Forever {
+			i, _ := slices.BinarySearchFunc(g.rules, c.rule, packedRule.compare)
+			g.insert(i, c.rule)
+		}
+		g.changing = g.newest != n
+		t.tidy(c.group, g)
+		return true
+	})
+}
+
+func (g *group) hasRules() bool { return len(g.rules) > 0 || g.changing }
+
+func (t *Table) tidy(name id.Group, g *group) {
+	if !g.hasRules() && g.alias == 0 {
+		t.groups.remove(name)
+	}
+}
+
+// Rules returns a group's rules over the window, in an order that depends on nothing else.
+func (t *Table) Rules(name id.Group) []RuleSpan {
+	g := t.groups.get(name)
+	rules := make([]RuleSpan, len(g.rules))
+	for i := range g.rules {
+		rules[i] = RuleSpan{g.rules[i].unpack(), Span{0, id.Forever}}
+	}
+	for c := range t.changes(&g) {
+		if life := c.life; life.To != 0 {
+			if life.From <= t.floor {
+				life.From = 0
+			}
+			rules = append(rules, RuleSpan{c.rule.unpack(), life})
+		}
+	}
+	slices.SortFunc(rules[len(g.rules):], func(a, b RuleSpan) int {
+		return cmp.Or(packRule(&a.Rule).compare(packRule(&b.Rule)), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
+	return rules
+}
+
+// Groups yields, in no order, every group that has a rule at some version of the window.
+func (t *Table) Groups() iter.Seq[id.Group] {
+	return func(yield func(id.Group) bool) {
+		for name, g := range t.groups.all() {
+			if g.hasRules() && !yield(name) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package policy
+
+import "slices"
+
+// queue holds the changes that the floor has yet to reach, oldest first. Each keeps its number until it
+// leaves, so the changes of one address or group form a chain that ends by itself. Numbers wrap round.
+type queue[T any] struct {
+	items []T
+	first uint32
+}
+
+// keptChanges is the most memory, in changes, that an empty queue keeps.
+const keptChanges = 1024
+
+// none is a number that no change has.
+func (q *queue[T]) none() uint32 { return q.first - 1 }
+
+// at returns nil once the change has left. The pointer is good until the queue is next altered.
+func (q *queue[T]) at(n uint32) *T {
+	if i := n - q.first; uint64(i) < uint64(len(q.items)) {
+		return &q.items[i]
+	}
+	return nil
+}
+
+func (q *queue[T]) push(item T) uint32 {
+	q.items = append(q.items, item)
+	return q.first + uint32(len(q.items)-1)
+}
+
+// popWhile removes changes for as long as settle takes them.
+func (q *queue[T]) popWhile(settle func(n uint32, item *T) bool) {
+	done := 0
+	for done < len(q.items) && settle(q.first+uint32(done), &q.items[done]) {
+		done++
+	}
+	if done == 0 {
+		return
+	}
+	q.items, q.first = q.items[:copy(q.items, q.items[done:])], q.first+uint32(done)
+	if len(q.items) == 0 && cap(q.items) > keptChanges {
+		q.items = nil
+	}
+}
+
+func (q queue[T]) clone() queue[T] { return queue[T]{slices.Clone(q.items), q.first} }
