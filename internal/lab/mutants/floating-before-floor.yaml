@@ -3,8 +3,8 @@ sim: One firewall
 edits:
   - file: internal/core/policy/floating.go
     old: |
-      if b.varied[i].Floating != b.varied[0].Floating {
+      if t.unpack(a, &b.vm, &buf).Floating != floating {
           return 0
     new: |
-      if b.varied[i].Floating != b.varied[0].Floating {
-          return b.varied[len(b.varied)-1].Floating
+      if t.unpack(a, &b.vm, &buf).Floating != floating {
+          return floating

@@ -45,6 +45,7 @@ type Network interface {
 // Host is a filter and the machine around it.
 type Host interface {
 	filter.Filter
+	filter.Meter
 	// Tunnel is where other hosts reach this one.
 	Tunnel() policy.Endpoint
 	// Plug connects a VM, with room for flow.MinRoom records. The policy may not know it yet, or ever.
@@ -116,6 +117,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 
 		{"GrantWaitsForTheFloor", grantWaitsForTheFloor},
 		{"RegrantWaitsForTheFloor", regrantWaitsForTheFloor},
+		{"ALoadCarriesLaterChanges", aLoadCarriesLaterChanges},
 		{"MoveWaitsForTheFloor", moveWaitsForTheFloor},
 		{"SwapsUnderTraffic", swapsUnderTraffic},
 		{"NeighbourChurnDropsNothing", neighbourChurnDropsNothing},

@@ -6,7 +6,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
 // A filter may keep records in buckets, and so be short of room anywhere between half and twice its nominal size.
@@ -40,7 +39,7 @@ func answer(f conversation) { f.back.from.port.Send(f.back.next(nil)) }
 func (w *world) drops(g *guest) packet.Drops {
 	w.t.Helper()
 	w.net.Settle()
-	d, err := w.host(g).Host.(filter.Meter).Drops(g.ID)
+	d, err := w.host(g).Drops(g.ID)
 	w.must(err)
 	return d
 }

@@ -112,7 +112,7 @@ func (s *stream) update() string {
 
 func (s *stream) upset() string {
 	g, h := pick(s.rng, s.reds()...), pick(s.rng, s.hosts()...)
-	switch s.rng.IntN(5) {
+	switch s.rng.IntN(6) {
 	case 0:
 		s.move(g)
 		delete(s.counted, g)
@@ -127,6 +127,9 @@ func (s *stream) upset() string {
 	case 2:
 		s.reset(h)
 		return fmt.Sprint(h.id, " is reset")
+	case 3:
+		s.reload(h, s.head()-id.Version(s.rng.IntN(6)), s.head()-id.Version(s.rng.IntN(3)))
+		return fmt.Sprint(h.id, " loads the tenant again")
 	}
 	// No sum of these comes within seconds of an idle time, so the real time that a stream takes does not count.
 	d := pick(s.rng, flow.DatagramIdle*3/5, flow.DatagramIdle*3/5, flow.ConnectionIdle*3/5)

@@ -42,6 +42,25 @@ func regrantWaitsForTheFloor(w *world) {
 	})
 }
 
+// No packet may see the old table by itself, which allows what was revoked and lacks what was granted.
+func aLoadCarriesLaterChanges(w *world) {
+	a, b := w.pair(w.h2)
+	revoked := service{policy.UDP, 99}
+	made := w.change(red, add(servers, from(clients, revoked)))
+	w.enforce(red, remove(servers, from(clients, revoked)), add(servers, from(clients, dns)))
+	stop := w.stream(w.open(a, b, dns), w.flow(a, b, revoked).out)
+	for range 20 {
+		w.reload(w.h2, made, 0)
+	}
+	stop()
+
+	granted := w.change(red, add(servers, from(clients, https)))
+	w.reload(w.h2, made, 0)
+	w.refused(a, b, https)
+	w.reload(w.h2, made, granted)
+	w.open(a, b, https)
+}
+
 func moveWaitsForTheFloor(w *world) {
 	a, b := w.pair(w.h2)
 	w.enforce(red, add(servers, allIngress), add(clients, allIngress))

@@ -139,6 +139,26 @@ func (w *world) reset(h *host) {
 	h.head = w.head()
 }
 
+// reload brings a host up to date as an agent does with a large tenant: red comes as a table that was
+// made, and prepared, some versions ago, with the changes since.
+func (w *world) reload(h *host, made, floor id.Version) {
+	w.t.Helper()
+	w.net.Settle()
+	all, since := w.opsAfter(red, 0), w.opsAfter(red, made)
+	table, err := policy.LoadTable(all[:len(all)-len(since)], min(made, h.floor))
+	w.must(err)
+	if slow, ok := h.Host.(filter.Preparer); ok {
+		slow.Prepare(red, table)
+	}
+	h.floor = max(h.floor, floor)
+	w.must(h.Apply(&policy.Update{
+		Epoch: epoch, From: h.head, To: w.head(),
+		Loads: []policy.Load{{Tenant: red, Table: table, Ops: since, Floor: h.floor}},
+		Edits: []policy.Edit{{Tenant: blue, Floor: h.floor, Ops: w.opsAfter(blue, h.head)}},
+	}))
+	h.head = w.head()
+}
+
 func (w *world) snapshot(floor id.Version) *policy.Update {
 	u := &policy.Update{
 		Epoch: epoch, To: w.head(), Reset: true,
