@@ -15,7 +15,7 @@ import (
 const (
 	maxHits = 50
 	// tenantsPerLook is how many tenants an operator's search covers while it holds the state's lock once.
-	tenantsPerLook = 200
+	tenantsPerLook = 50
 )
 
 func (s *Server) searchRoutes() {
@@ -58,7 +58,7 @@ func (s *Server) search(ctx context.Context, in *struct {
 		q.inTenant(st, t)
 		return nil
 	})
-	for cursor, left := "", !scoped; left && err == nil; left = cursor != "" {
+	for cursor, left := "", !scoped && q.addr == 0; left && err == nil; left = cursor != "" {
 		s.backend.Peek(func(st *state.State) {
 			tenants := st.Tenants(cursor, tenantsPerLook)
 			for _, t := range tenants.Items {
@@ -72,6 +72,18 @@ func (s *Server) search(ctx context.Context, in *struct {
 }
 
 func (q *search) inFleet(st *state.State) {
+	if q.addr != 0 {
+		var owner id.Tenant
+		if v := st.Holder(q.addr); v != nil {
+			owner = v.Tenant
+		} else if f := st.FindFloating(q.addr); f != nil {
+			owner = f.Tenant
+		}
+		if t, ok := st.Tenant(owner); ok {
+			q.inTenant(st, t)
+		}
+		return
+	}
 	tenantHit := func(t state.Tenant) client.Hit {
 		return client.Hit{Kind: client.KindTenant, ID: t.ID.String(), Name: t.Name}
 	}

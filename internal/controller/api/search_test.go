@@ -19,6 +19,9 @@ func TestSearchFindsOnlyWhatTheCallerMaySee(t *testing.T) {
 	must(acme.Change(ctx, append(many, client.Edit{CreateVM: &client.VMSpec{Name: "Web-1"}}, client.Edit{CreateGroup: &client.GroupSpec{Name: "web"}})))
 	theirs := must(zed.CreateVM(ctx, client.VMSpec{Name: "db"})).Results[0]
 
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "203.0.113.0/28", Floating: true}))
+	spare := must(zed.TakeAddress(ctx, client.FloatingSpec{})).Results[0].Address
+
 	for _, s := range []struct {
 		who        *client.Client
 		text, want string
@@ -30,6 +33,8 @@ func TestSearchFindsOnlyWhatTheCallerMaySee(t *testing.T) {
 		{c.Operator, "zed/d", "vm zed/db, group zed/default"},
 		{c.Operator, "host-", "host /host-1, host /host-2, host /host-3"},
 		{c.Operator, "ac", "tenant /acme"},
+		{c.Operator, spare, "floating_address zed/" + spare},
+		{acme.Client, spare, ""},
 		{zed.Client, "db", "vm zed/db"},
 		{acme.Client, theirs.Address, ""},
 		{acme.Client, string(theirs.VM), ""},

@@ -122,6 +122,7 @@ func TestOnARealCluster(t *testing.T) {
 	b.visit("/")
 	b.do(chromedp.Reload())
 	b.see("main", "No quorum", cluster.Controllers[1].Name+" cannot be reached", cluster.Controllers[2].Name+" cannot be reached", "Unknown without a quorum")
+	b.photograph("no-quorum")
 	if text := b.text(".problems"); strings.Contains(text, "host-") || strings.Contains(text, "declare") || strings.Contains(text, "witness") {
 		t.Errorf("with only controllers down, the problems are:\n%s", text)
 	}
