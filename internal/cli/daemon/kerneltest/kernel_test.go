@@ -26,15 +26,18 @@ import (
 
 const webServer = "be-a-web-server"
 
-// The test binary doubles as the program, and as a web server for curl.
+// The test binary doubles as the program, as a web server for curl, and as a client of ESP.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-test.") {
 		namespacetest.Main(m)
 	}
 	var err error
-	if os.Args[1] == webServer {
+	switch os.Args[1] {
+	case webServer:
 		err = serveWeb(":80", func() { fmt.Println("listening") })
-	} else {
+	case espClient:
+		err = callGateway(os.Args[2], os.Args[3])
+	default:
 		root := cli.New(daemon.AddCommands)
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		err = root.ExecuteContext(ctx)
@@ -52,7 +55,9 @@ func serveWeb(addr string, ready func()) error {
 		return err
 	}
 	ready()
-	return http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprintln(w, "hello", r.RemoteAddr) }))
+	return http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintln(w, "hello", r.RemoteAddr, "from", r.Context().Value(http.LocalAddrContextKey))
+	}))
 }
 
 var self, _ = os.Executable()

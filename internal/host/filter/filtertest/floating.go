@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
-	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -17,27 +16,6 @@ var (
 	site, otherSite = FloatingPool.Addr + 1, FloatingPool.Addr + 2
 	esp             = service{proto: 50}
 )
-
-// RunFloating runs the cases about floating addresses.
-func RunFloating(t *testing.T, newNetwork NewNetwork) {
-	for _, c := range []struct {
-		name string
-		run  func(*world)
-	}{
-		{"AFloatingAddressStandsForItsVM", aFloatingAddressStandsForItsVM},
-		{"ErrorsAndFragmentsAreTranslated", errorsAndFragmentsAreTranslated},
-		{"AFlowKeepsItsAddress", aFlowKeepsItsAddress},
-		{"AFloatingAddressMovesWithTheFloor", aFloatingAddressMovesWithTheFloor},
-		{"TheWallHoldsThroughFloatingAddresses", theWallHoldsThroughFloatingAddresses},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t, newNetwork)
-			c.run(w)
-			w.checkForbidden()
-		})
-	}
-}
 
 // floats is the edit that gives the VM this floating address, or none.
 func (g *guest) floats(a policy.Addr) policy.Op {

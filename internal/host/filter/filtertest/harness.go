@@ -137,6 +137,12 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"Spoofing", spoofing},
 		{"HostsAreOutOfReach", hostsAreOutOfReach},
 		{"OutsideAddresses", outsideAddresses},
+
+		{"AFloatingAddressStandsForItsVM", aFloatingAddressStandsForItsVM},
+		{"ErrorsAndFragmentsAreTranslated", errorsAndFragmentsAreTranslated},
+		{"AFlowKeepsItsAddress", aFlowKeepsItsAddress},
+		{"AFloatingAddressMovesWithTheFloor", aFloatingAddressMovesWithTheFloor},
+		{"TheWallHoldsThroughFloatingAddresses", theWallHoldsThroughFloatingAddresses},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,7 @@ package filtertest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -105,9 +106,36 @@ func (s *stream) update() string {
 	if s.rng.IntN(2) == 0 {
 		s.change(red, s.randomEdits(s.rng, s.reds())...)
 	}
+	if s.rng.IntN(6) == 0 {
+		s.refloat()
+	}
 	hosts := pick(s.rng, s.hosts(), s.hosts(), s.hosts()[:1], s.hosts()[1:])
 	s.raiseFloor(s.head()-id.Version(pick(s.rng, 0, 0, 1, 3)), hosts...)
 	return fmt.Sprintf("the windows are %d to %d and %d to %d; the last change is %+v", s.h1.floor, s.h1.head, s.h2.floor, s.h2.head, s.log[s.head()-1].ops)
+}
+
+// refloat takes one of two floating addresses from its VM, and mostly gives it to another.
+func (s *stream) refloat() {
+	var ops []policy.Op
+	a, next := pick(s.rng, site, otherSite), pick(s.rng, s.reds()...)
+	for _, g := range s.reds() {
+		if g.Floating == a {
+			ops = append(ops, g.floats(0))
+		} else if g == next {
+			ops = append(ops, g.floats(a))
+		}
+	}
+	s.change(red, ops...)
+}
+
+// readdress has the outside send to one of the addresses that the VM has, or may have had.
+func (s *stream) readdress(halves ...*half) {
+	for _, h := range halves {
+		if h.from.ID == 0 {
+			own := cmp.Or(h.to.Floating, h.to.Addr)
+			h.header.Dst = pick(s.rng, own, own, own, h.to.Addr, site)
+		}
+	}
 }
 
 func (s *stream) upset() string {
@@ -162,6 +190,7 @@ func (s *stream) begin() string {
 	s.ports = uint16(s.rng.IntN(3))
 	f := s.flow(a, b, pick(s.rng, ping, service{policy.TCP, port}, service{policy.TCP, port}, service{policy.UDP, port}, service{proto: 47}))
 	f.out.header.Seq, f.back.header.Seq = s.rng.Uint32(), s.rng.Uint32()
+	s.readdress(f.out, f.back)
 	if b.ID != 0 || b.Addr == stranger {
 		s.flows = append(s.flows, f)
 	}
@@ -175,9 +204,15 @@ func (s *stream) carryOn(f conversation) string {
 	if up, ok := h.from.port.(uplink); ok && up.host != s.host(h.to) {
 		h.from.port = uplink{s.host(h.to)} // routes follow a VM that moves
 	}
+	if s.rng.IntN(8) == 0 {
+		s.readdress(h)
+	}
 	switch n := s.rng.IntN(10); {
 	case n == 0:
 		quoted := pick(s.rng, h.other, h.other, h.other, pick(s.rng, s.flows...).out).header
+		if quoted.Src == h.to.Addr {
+			quoted.Src = h.header.Dst
+		}
 		h.errorAbout(quoted.Append(nil, make([]byte, 8)))
 		return fmt.Sprintf("an error from %s to %s about %+v", h.from.ID, h.to.ID, quoted)
 	case n < 4 && h.header.Proto == packet.TCP:
@@ -198,6 +233,7 @@ func (s *stream) fragments() (did, result string) {
 	s.ports = 10000 + uint16(s.tags%50000)
 	out := s.flow(a, b, service{policy.UDP, uint16(1 + s.rng.IntN(3))}).out
 	out.header.IPID = s.ports
+	s.readdress(out)
 	_, tail := s.tagged()
 	did = out.String()
 	whole, err := packet.Parse(out.next(append(make([]byte, size-8-len(tail)), tail...)))

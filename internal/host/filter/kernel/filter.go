@@ -26,6 +26,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/announce"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -52,6 +53,10 @@ type Filter struct {
 	life *life
 	// wiring guards the plumbing and the rooms, and is taken after mu.
 	wiring sync.Mutex
+
+	routes          *announce.Routes
+	announcement    atomic.Pointer[announcement]
+	announcementDue chan struct{}
 }
 
 var (
@@ -66,11 +71,12 @@ var (
 func Open(cfg Config) (*Filter, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	ctx, stop := context.WithCancel(context.Background())
-	f := &Filter{cfg: cfg, stop: stop}
+	f := &Filter{cfg: cfg, stop: stop, announcementDue: make(chan struct{}, 1)}
 	if err := f.open(); err != nil {
 		f.Close()
 		return nil, err
 	}
+	f.repairs.Go(func() { f.announce(ctx) })
 	f.repairs.Go(func() {
 		for pause.For(ctx, time.Second) == nil {
 			if err := f.wire(f.look); err != nil {
@@ -92,6 +98,9 @@ func (f *Filter) open() (err error) {
 		return err
 	}
 	if f.net, err = openPlumbing(policy.EndpointFrom(f.cfg.Tunnel)); err != nil {
+		return err
+	}
+	if f.routes, err = announce.Open(); err != nil {
 		return err
 	}
 	return f.begin()
@@ -123,6 +132,7 @@ func (f *Filter) begin() error {
 		return err
 	}
 	f.life = l
+	f.announceSoon()
 	// Until every device has the new program, the old life's may be passing packets.
 	if err := f.repair(); err != nil {
 		f.life = nil
@@ -141,6 +151,9 @@ func (f *Filter) Close() error {
 	f.end()
 	if f.net != nil {
 		f.net.close()
+	}
+	if f.routes != nil {
+		f.routes.Close()
 	}
 	if f.lock != nil {
 		return f.lock.Close()
@@ -181,7 +194,11 @@ func (f *Filter) Apply(u *policy.Update) error {
 	if f.life == nil {
 		return errNoLife
 	}
-	return f.life.tables.apply(u)
+	if err := f.life.tables.apply(u); err != nil {
+		return err
+	}
+	f.announceSoon()
+	return nil
 }
 
 // Prepare implements filter.Preparer. The Load must carry this very table, unchanged.
@@ -213,6 +230,7 @@ func (f *Filter) Extend(until time.Time) error {
 	}
 	if lease := &f.life.state.lease; until.After(time.Unix(0, int64(*lease))) {
 		atomic.StoreUint64(lease, uint64(until.UnixNano()))
+		f.announceSoon()
 	}
 	return nil
 }

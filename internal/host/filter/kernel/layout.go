@@ -54,13 +54,14 @@ const (
 	bindingKey key = (iota + 1) << 32 // by address: a binding
 	ingressKey                        // by group: a tree of rules
 	egressKey
+	floatingKey // by address of a VM on this host: a fact of its floating address, and the version since which it has had that
 )
 
 // The kinds of record in the fleet's store. All but the trees are facts.
 const (
-	headKey       key = (iota + 4) << 32 // the epoch and the head
+	headKey       key = (iota + 5) << 32 // the epoch and the head
 	tenantKey                            // by tenant: its storeRef and its floor
-	localKey                             // by address of a VM on this host: its tenant
+	localKey                             // by address of a VM on this host: its tenant and, if that is a floating address, its own
 	routeKey                             // by host: its tunnel's address and port
 	tunnelAddrKey                        // by address: how many tunnels have it
 	tunnelPortKey                        // by port: the same
@@ -147,14 +148,15 @@ const deviceKey = 1 << id.VMBits
 
 // flowKey is flow's key in two words.
 type flowKey struct {
-	who   uint64 // the peer's VM or, if it is outside, zero; the two flags; the protocol
+	who   uint64 // the peer's VM or, if it is outside, zero, and in a record the floating address; the two flags; the protocol
 	where uint64 // the peer's address; the initiator's port; the service
 }
 
 const (
-	peerShift    = 24
-	outsideFlag  = 1 << 9
-	outboundFlag = 1 << 8
+	peerShift     = 24
+	floatingShift = 32
+	outsideFlag   = 1 << 9
+	outboundFlag  = 1 << 8
 )
 
 type flowRecord struct {

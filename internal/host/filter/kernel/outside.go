@@ -28,6 +28,9 @@ func (f *Filter) openOutside() error {
 	for _, r := range f.life.rooms.byVM {
 		missing[r.addr], flows = true, flows+int(r.records)
 	}
+	for _, a := range f.announcement.Load().addrs {
+		missing[a] = true
+	}
 	routes, err := h.RouteList(gate, netlink.FAMILY_V4)
 	if errors.Is(err, netlink.ErrDumpInterrupted) {
 		err = nil

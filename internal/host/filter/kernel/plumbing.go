@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/announce"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -199,5 +200,5 @@ func Remove() error {
 		err = errors.Join(inside.Do(func() error { return namespace.DeleteDevices(func(name string) bool { return name != "lo" }) }),
 			unix.Unmount(filepath.Join(dir, switchFile), unix.MNT_DETACH))
 	}
-	return errors.Join(err, os.RemoveAll(dir), deleteTables(rulesTable))
+	return errors.Join(err, os.RemoveAll(dir), deleteTables(rulesTable), namespace.DeleteDevice(announce.Device))
 }

@@ -46,6 +46,8 @@ type journey struct {
 
 	from, to end
 	reply    uint64
+	// floating stands for the VM on the outside, unless it is zero. The frame has the VM's own address.
+	floating uint64
 	// room is that of the VM on this host that the packet has reached, which is the receiver if inbound.
 	room, inbound uint64
 	port          identity
@@ -97,7 +99,7 @@ func assemble(m *kernelMaps) asm.Instructions {
 
 // begin reads the lease before the policy, since a lease is of use only with the update that came with it.
 func (p *program) begin() {
-	for _, v := range []*uint64{&p.broken, &p.reply, &p.room, &p.inbound, &p.ring} {
+	for _, v := range []*uint64{&p.broken, &p.reply, &p.floating, &p.room, &p.inbound, &p.ring} {
 		p.Set(v, 0)
 	}
 	state := bpf.Lookup[hostState](p.Builder, p.maps.State, func() { p.Return(bpf.Drop) }, 0)

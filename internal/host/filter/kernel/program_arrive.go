@@ -59,10 +59,17 @@ func (p *program) arriveFromTunnel() {
 func (p *program) arriveFromOutside() {
 	p.Set(&p.inbound, 1)
 	p.must(p.parse())
-	p.Set(&p.port.tenant, p.fact(localKey, &p.ip.dst)[0])
+	way := p.fact(localKey, &p.ip.dst)
+	tenant, own := way[0], way[1]
+	p.If(eq(own, 0), func() { p.Set(own, &p.ip.dst) }, func() { p.Set(&p.floating, &p.ip.dst) })
+	p.Set(&p.port.tenant, tenant)
 	p.must(p.openTenant())
-	p.bind(&p.to, &p.ip.dst)
+	p.bind(&p.to, own)
 	p.ReturnIf(not(p.isLocal(&p.to)), packet.Unbound)
+	p.If(ne(&p.floating, 0), func() {
+		p.ReturnIf(ne(p.floatingOf(own), &p.floating), packet.Unbound)
+		p.translateIn()
+	})
 	p.must(p.reachNeighbour())
 	p.ReturnIf(p.inBlocks(poolsKey, &p.ip.src), packet.Spoofed)
 	p.setOutside(&p.from, &p.ip.src)

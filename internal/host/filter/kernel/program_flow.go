@@ -14,7 +14,7 @@ type flowVars struct {
 	key        flowKey
 	buckets    [2]uint64
 	// These are of its record. control is zero if it has none.
-	place, control, ack uint64
+	place, control, ack, floating uint64
 }
 
 // role says whose a packet would be in its flow.
@@ -87,6 +87,7 @@ func (p *program) answers() *uint64 {
 			p.updateRecord(vacant)
 			p.Return(0)
 		})
+		p.ReturnIf(not(p.sharesAddress(1, 0)), 0)
 		p.ReturnIf(all(not(p.carries()), not(p.isSYNACK())), 0)
 		p.ReturnIf(ne(p.denial(), 0), 0)
 
@@ -110,11 +111,14 @@ func (p *program) admit() *uint64 {
 		})
 		p.setEnds(initiator)
 		p.describe(&p.ip, &p.transport, initiator)
-		found := p.findRecord()
+		placed, opens, found := p.findRecord(), p.Var(1), p.Var(0)
 		p.must(p.denial())
+		p.SetIf(all(p.is(packet.TCP), not(p.isSYN())), opens, 0)
+		p.SetIf(p.sharesAddress(placed, opens), found, 1)
 		p.ReturnIf(eq(&p.flow.recordable, 0), 0)
-		p.ReturnIf(all(p.is(packet.TCP), not(p.isSYN()), either(eq(found, 0), not(p.carries()))), packet.NoFlow)
+		p.ReturnIf(all(eq(opens, 0), either(eq(found, 0), not(p.carries()))), packet.NoFlow)
 		p.If(eq(found, 0), func() {
+			p.If(ne(placed, 0), func() { p.updateRecord(vacant) }) // It is of another address.
 			state := p.Var(datagram)
 			p.SetIf(p.isSYN(), state, opening)
 			p.Return(p.addRecord(state))
@@ -138,7 +142,7 @@ func (p *program) findQuoted(sender role, none packet.Reason) {
 	p.ReturnIf(all(ne(&p.from.vm, 0), ne(&quoted.ip.dst, &p.from.addr)), none)
 	p.Set(&p.setEnds(sender).addr, &quoted.ip.dst)
 	p.describe(&quoted.ip, as[transport](&quoted.start), !sender)
-	p.ReturnIf(eq(p.findRecord(), 0), none)
+	p.ReturnIf(not(p.sharesAddress(p.findRecord(), 0)), none)
 }
 
 const handshakeFlags = packet.SYN | packet.ACK | packet.RST

@@ -106,6 +106,7 @@ func (p *program) release(device any) {
 				p.resize(add(&p.size, ethLen+ipLen))
 				p.Helper(asm.FnSkbStoreBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(add(&p.size, ipLen), 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
 				p.If(not(p.isOfDatagram(q)), p.giveUp) // The ring came round meanwhile.
+				p.translateOut()
 			})
 		})
 	}, device)

@@ -52,7 +52,8 @@ func (p *program) address() *uint64 {
 // rules whether to masquerade it, and in which of its VM's lists to count the flow.
 func (p *program) addressToOutside() {
 	p.setMAC(&p.eth.to, vmMark, 0)
-	p.If(ne(&p.reply, 0), func() { p.setMAC(&p.eth.from, markDirect, 0) }, func() {
+	p.translateOut()
+	p.If(ne(or(&p.reply, &p.floating), 0), func() { p.setMAC(&p.eth.from, markDirect, 0) }, func() {
 		p.setMAC(&p.eth.from, markMasquerade, and(&p.flow.buckets[0], sub(shr(&p.port.records, natListBits), 1)))
 	})
 }
@@ -116,6 +117,8 @@ func (p *program) becomeReset() {
 	bpf.Copy(p.Builder, &p.from, &p.to)
 	bpf.Copy(p.Builder, &p.to, sender)
 	p.Set(&p.reply, 1)
+	p.Set(&p.offset, 0)
+	p.Set(&p.size, tcpLen)
 
 	p.If(ne(and(&p.tcpFlags, packet.ACK), 0), func() {
 		p.Set(&p.seq, &p.ack)

@@ -62,7 +62,8 @@ func (p *program) findRecord() *uint64 {
 		f := &p.flow
 		p.ReturnIf(eq(&f.recordable, 0), 0)
 		p.hashFlow()
-		control := bpf.New[uint64](p.Builder)
+		control, own := bpf.New[uint64](p.Builder), p.Var(uint64(math.MaxUint64))
+		p.SetIf(ne(and(&f.key.who, outsideFlag), 0), own, uint64(1<<floatingShift-1))
 		for i := range f.buckets {
 			buckets := pageOf[[bucketsPerPage]bucket](p, &p.room, add(firstBucketPage, shr(&f.buckets[i], 3)))
 			b := bpf.Element(p.Builder, buckets[:], &f.buckets[i])
@@ -71,9 +72,10 @@ func (p *program) findRecord() *uint64 {
 				p.If(eq(&r.where, &f.key.where), func() {
 					p.Set(control, &r.control)
 					p.Set(&f.ack, &r.ack)
+					p.Set(&f.floating, shr(xor(&r.who, &f.key.who), floatingShift))
 					// If the place still has the same flow after the key is read, control is of that key.
 					sameFlow := eq(and(xor(control, &r.control), 1<<stampShift-1-stateMask), 0)
-					p.If(all(eq(&r.where, &f.key.where), eq(&r.who, &f.key.who), p.lives(r, control), sameFlow), func() {
+					p.If(all(eq(&r.where, &f.key.where), eq(and(&r.who, own), &f.key.who), p.lives(r, control), sameFlow), func() {
 						p.Set(&f.control, control)
 						p.Set(&f.place, add(mul(&f.buckets[i], ways), way))
 						p.Return(1)
@@ -112,7 +114,8 @@ func (p *program) addRecord(state any) *uint64 {
 		p.choosePlace()
 		r, taken := p.record(&f.place), p.Var(add(&f.control, stateMask+1))
 		p.If(ne(p.Atomic(asm.CmpXchg, &r.control, p.controlFor(taken, beingWritten), &f.control), &f.control), p.Continue)
-		bpf.Copy(p.Builder, &r.flowKey, &f.key)
+		p.Set(&r.who, or(&f.key.who, shl(&p.floating, floatingShift)))
+		p.Set(&r.where, &f.key.where)
 		p.Set(&r.seen, shr(&p.now, tickShift))
 		p.Atomic(asm.Xchg, &r.control, p.controlFor(taken, state))
 		p.Return(0)

@@ -207,6 +207,9 @@ func (s *store) needs(k key, n uint32) bool {
 		return b.ended == 0 || b.from > s.floor
 	case ingressKey, egressKey, poolsKey, reservedKey:
 		return at[node](s, n).to > s.floor
+	case floatingKey:
+		b := s.find(bindingKey | key(uint32(k)))
+		return s.fact(k)[0] != 0 && b != 0 && s.needs(bindingKey, b)
 	case localKey:
 		return s.fact(tenantKey | key(s.fact(k)[0]))[0] != 0
 	}

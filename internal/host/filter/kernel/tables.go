@@ -21,6 +21,8 @@ type tables struct {
 	tenants map[id.Tenant]*tenant
 	// held has the committed head, and an empty table for each tenant, for its Check.
 	held policy.Set
+	// floating has every floating address that leads to a VM on this host, or will once its floor has moved.
+	floating map[policy.Addr]struct{}
 	// failed says that the stores hold a part of an update.
 	failed bool
 	// replaced has the slots that the next commit puts out of use.
@@ -33,6 +35,7 @@ type tables struct {
 // open takes over the stores that the last commit leads to, and retires the rest of the slots.
 func (t *tables) open(slots []uint32) (err error) {
 	t.tenants, t.prepared = map[id.Tenant]*tenant{}, map[weak.Pointer[policy.Table]]*tenant{}
+	t.floating = map[policy.Addr]struct{}{}
 	if t.state.commit == 0 {
 		return t.apply(&policy.Update{Reset: true})
 	}
@@ -42,6 +45,9 @@ func (t *tables) open(slots []uint32) (err error) {
 	inUse, head := map[uint32]bool{t.fleet.ref.slot(): true}, t.fleet.fact(headKey)
 	held := &policy.Update{Reset: true, Epoch: id.Epoch(head[0]), To: id.Version(head[1])}
 	for k := range t.fleet.all {
+		if k.kind() == localKey && t.fleet.fact(k)[1] != 0 {
+			t.floating[policy.Addr(k)] = struct{}{}
+		}
 		if f := t.fleet.fact(k); k.kind() == tenantKey && f[0] != 0 {
 			s, err := openStore(t.shelf, storeRef(f[0]), t.committed())
 			if err != nil {
@@ -194,7 +200,7 @@ func (t *tables) editTenant(e policy.Edit) error {
 		t.fleet.setFact(tenantKey|key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor)))
 	for _, a := range tenant.moved {
 		if b, _ := tenant.binding(a); b.ended == 0 && b.host == tenant.host {
-			err = errors.Join(err, t.fleet.setFact(localKey|key(a), uint64(e.Tenant)))
+			err = errors.Join(err, t.fleet.setFact(localKey|key(a), uint64(e.Tenant)), t.leadTo(e.Tenant, a))
 		}
 	}
 	tenant.moved = nil

@@ -43,7 +43,11 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 	for d.Reset(ops); d.Next(); {
 		op := &d.Op
 		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM {
-			if err := t.rebind(d.Version, op); err != nil {
+			err := t.rebind(d.Version, op)
+			if err == nil && op.Kind == policy.PutVM && op.VM.Host == t.host {
+				err = t.float(d.Version, &op.VM)
+			}
+			if err != nil {
 				return err
 			}
 			continue

@@ -1,0 +1,70 @@
+package kernel
+
+import (
+	"unsafe"
+
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+)
+
+// floatingOf is policy.Table.Floating, for a VM that the window has on this host.
+func (p *program) floatingOf(own any) *uint64 {
+	addr, found := p.Var(0), p.find(&p.store, or(floatingKey, own))
+	p.If(ne(found, 0), func() {
+		f := cellOf[fact](p, &p.store, found)
+		p.SetIf(le(&f.values[1], &p.floor), addr, &f.values[0])
+	})
+	return addr
+}
+
+// sharesAddress is the rest of flow.Room.find, after findRecord.
+func (p *program) sharesAddress(found, opens any) bpf.Cond {
+	p.If(eq(&p.to.vm, 0), func() {
+		p.If(all(ne(found, 0), eq(opens, 0), eq(&p.flow.floating, 0)), func() { p.Set(&p.floating, 0) }, func() {
+			p.Set(&p.floating, p.floatingOf(&p.from.addr))
+		})
+	})
+	return all(ne(found, 0), eq(&p.flow.floating, &p.floating))
+}
+
+// translateIn is packet.WithDst, for the kernel's packet and for the frame.
+func (p *program) translateIn() {
+	quoted := &as[icmpError](&p.transport).ip
+	p.translate(&p.ip.dst, &quoted.src, &p.to.addr)
+	p.SetIf(all(p.isICMPError(), eq(&quoted.src, &p.floating)), &quoted.src, &p.to.addr)
+	p.Set(&p.ip.dst, &p.to.addr)
+}
+
+// translateOut is packet.WithSrc, for the kernel's packet alone, if it is due.
+func (p *program) translateOut() {
+	p.If(all(ne(&p.floating, 0), eq(&p.to.vm, 0)), func() {
+		p.function("translate_out", func() { p.translate(&p.ip.src, &as[icmpError](&p.transport).ip.dst, &p.floating) })
+	})
+}
+
+// translate changes, in the kernel's packet, the address that the frame has in one place, and that an ICMP error may have in another.
+func (p *program) translate(outer, quoted *bpf.BE32, to any) {
+	const word, portsLen = 4, 8
+	now := bpf.New[bpf.BE32](p.Builder)
+	p.Set(now, to)
+	change := func(helper asm.BuiltinFunc, sumAt, flags any) {
+		p.SetIf(ne(p.Helper(helper, bpf.Packet, sumAt, as[uint32](outer), as[uint32](now), flags), 0), &p.broken, 1)
+	}
+	offsetOf := func(field unsafe.Pointer) uintptr { return uintptr(field) - uintptr(unsafe.Pointer(&p.frame)) }
+	// An address and its header's checksum change by opposite amounts, so no sum that covers both does.
+	rewrite := func(addr *bpf.BE32, ip *ipHeader) {
+		change(asm.FnL3CsumReplace, offsetOf(unsafe.Pointer(&ip.sum)), word)
+		p.SetIf(ne(p.Helper(asm.FnSkbStoreBytes, bpf.Packet, offsetOf(unsafe.Pointer(addr)), bpf.Address(now), word, 0), 0), &p.broken, 1)
+	}
+	rewrite(outer, &p.ip)
+	p.If(all(eq(&p.offset, 0), ge(&p.size, portsLen)), func() {
+		const flags, tcpSumAt, udpSumAt = unix.BPF_F_PSEUDO_HDR | word, ethLen + ipLen + 16, ethLen + ipLen + 6
+		p.If(p.is(packet.TCP), func() { change(asm.FnL4CsumReplace, tcpSumAt, flags) })
+		p.If(p.is(packet.DCCP), func() { change(asm.FnL4CsumReplace, udpSumAt, flags) })
+		p.If(either(p.is(packet.UDP), p.is(packet.UDPLite)), func() { change(asm.FnL4CsumReplace, udpSumAt, flags|unix.BPF_F_MARK_MANGLED_0) })
+		p.If(all(p.isICMPError(), ge(&p.size, 8+ipLen+8), eq(quoted, outer)), func() { rewrite(quoted, &as[icmpError](&p.transport).ip) })
+	})
+}
