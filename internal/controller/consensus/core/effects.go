@@ -93,7 +93,7 @@ func (c *Core) Effects(now time.Time) Effects {
 			c.confirmRead(answer)
 		}
 		for _, m := range ready.Messages {
-			c.route(now, m, ready.MustSync)
+			c.route(now, m, &ready)
 		}
 	}
 	out := c.out
@@ -101,11 +101,11 @@ func (c *Core) Effects(now time.Time) Effects {
 	return out
 }
 
-func (c *Core) route(now time.Time, m *pb.Message, mustSync bool) {
+func (c *Core) route(now time.Time, m *pb.Message, ready *raft.Ready) {
 	to, kind := NodeID(m.GetTo()), m.GetType()
 	switch {
 	case kind == pb.MsgStorageAppend:
-		c.write(m, mustSync)
+		c.write(m, ready)
 	case kind == pb.MsgStorageApply:
 		c.hand(m)
 	case kind == pb.MsgPreVote || kind == pb.MsgVote:
@@ -122,7 +122,7 @@ func (c *Core) route(now time.Time, m *pb.Message, mustSync bool) {
 }
 
 // write queues a change to the log. A new commit index alone is not worth a write, and waits for the next.
-func (c *Core) write(m *pb.Message, mustSync bool) {
+func (c *Core) write(m *pb.Message, ready *raft.Ready) {
 	d := &c.disk
 	w := Write{Hard: c.hard, Entries: m.GetEntries()}
 	if meta := m.GetSnapshot().GetMetadata(); meta != nil {
@@ -132,15 +132,18 @@ func (c *Core) write(m *pb.Message, mustSync bool) {
 	if n := len(w.Entries); n > 0 {
 		d.last = w.Entries[n-1].GetIndex()
 	}
-	if mustSync || w.Replace {
+	if ready.MustSync || w.Replace {
 		c.issue(w)
 	}
-	answers := make([]Message, len(m.GetResponses()))
-	for i, r := range m.GetResponses() {
-		answers[i] = c.seal(NodeID(r.GetTo()), Message{Raft: r})
-		if r.GetType() == pb.MsgAppResp && !r.GetReject() && r.GetTerm() == c.term {
+	var answers []Message
+	for _, r := range m.GetResponses() {
+		if r.GetType() == pb.MsgAppResp && !r.GetReject() && r.GetTerm() == c.term && !c.leads() {
+			if r.GetIndex() == c.election.matched && ready.HardState != nil {
+				continue // it only told of a commit; a leader that lacks our answer asks again without one
+			}
 			c.election.matched = max(c.election.matched, r.GetIndex())
 		}
+		answers = append(answers, c.seal(NodeID(r.GetTo()), Message{Raft: r}))
 	}
 	if n := len(d.pending); n > 0 {
 		d.pending[n-1].answers = append(d.pending[n-1].answers, answers...)
