@@ -105,6 +105,10 @@ func (t *transport) dial(to NodeID, purpose lane) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if purpose != snapshotLane {
+		raw, _ := plain.(*net.TCPConn).SyscallConn() // fails only for a nil connection
+		plain = &spillConn{Conn: plain, raw: raw}
+	}
 	c, err := t.greet(tls.Client(plain, t.cfg.ClientTLS), purpose)
 	if err != nil {
 		return nil, err

@@ -138,7 +138,7 @@ func Open(cfg Config) (*Node, error) {
 	n.transport = newTransport(n)
 	n.transport.setMembers(n.core.Members().Members)
 	n.post(func(time.Time) {})
-	for _, work := range []func(){n.tick, n.writeLog, n.runMachine, n.announceLeaders, n.transport.accept} {
+	for _, work := range []func(){n.tick, n.writeLog, n.runMachine, n.announceLeaders, n.transport.accept, n.transport.loopBack} {
 		n.workers.Go(work)
 	}
 	return n, nil
@@ -170,9 +170,15 @@ func (n *Node) load() error {
 	return err
 }
 
-// do runs f on the core and passes the effects to the workers' queues. It returns why the node has stopped,
+// do runs f on the core, sends its messages and passes its other effects to the workers' queues. It returns why the node has stopped,
 // if it has, and then does not run f.
 func (n *Node) do(f func(now time.Time)) (err error) {
+	var effects core.Effects
+	defer func() {
+		for _, m := range effects.Messages {
+			n.transport.flush(m.To)
+		}
+	}()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err := n.Err(); err != nil {
@@ -186,13 +192,13 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 	}()
 	now := boottime.Now()
 	f(now)
-	effects := n.core.Effects(now)
+	effects = n.core.Effects(now)
 	if members := n.core.Members(); members.Version != n.members {
 		n.members = members.Version
 		n.transport.setMembers(members.Members)
 	}
 	for _, m := range effects.Messages {
-		n.transport.send(m)
+		n.transport.add(m)
 	}
 	if !effects.Wake.IsZero() && !effects.Wake.Equal(n.wakeAt) {
 		n.wakeAt = effects.Wake
@@ -333,7 +339,7 @@ func (n *Node) completeReads(ticket core.Ticket) {
 }
 
 // Send passes a payload, which must not change afterwards, to a member's OnMessage, this one's included. It does
-// not wait, and drops the payload if the member cannot be reached or too much is queued for it.
+// not wait for the member, and drops the payload if the member cannot be reached or too much is queued for it.
 func (n *Node) Send(to NodeID, payload []byte) { n.transport.sendSide(to, payload) }
 
 // Leader returns the leader, or 0 if none is known.

@@ -14,12 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
-const (
-	redialAfter = 50 * time.Millisecond
-	maxQueued   = maxFrame // bytes for one peer and lane; more is dropped
-	// itemWeight is charged for each queued item besides its payload. Raft bounds its entries in flight itself.
-	itemWeight = 1 << 10
-)
+const redialAfter = 50 * time.Millisecond
 
 // transport moves messages between replicas. Each replica dials the others for what it sends.
 type transport struct {
@@ -29,14 +24,16 @@ type transport struct {
 	addrs   map[NodeID]string
 	peers   map[NodeID]*peer
 
+	toSelf queue[[]byte]
+
 	spawnMu sync.Mutex
 	sealed  bool
 }
 
 // peer holds what waits to go to one replica.
 type peer struct {
-	raft      queue[core.Message]
-	side      queue[[]byte]
+	raft      line[core.Message]
+	side      line[[]byte]
 	snapshots queue[core.Message]
 }
 
@@ -74,29 +71,24 @@ func (t *transport) address(id NodeID) string {
 	return t.addrs[id]
 }
 
-// peer returns the queues to a replica, and starts their senders on first use. It is nil for a stranger.
+// peer returns the lines to another replica. It is nil for a stranger.
 func (t *transport) peer(id NodeID) *peer {
 	t.peersMu.Lock()
 	defer t.peersMu.Unlock()
 	if _, known := t.addrs[id]; t.peers[id] != nil || !known {
 		return t.peers[id]
 	}
-	p := &peer{}
-	t.peers[id] = p
-	if id == t.cfg.ID {
-		t.spawn(func() { t.loopBack(p) })
-		return p
+	p := &peer{
+		raft: line[core.Message]{transport: t, to: id, purpose: raftLane, encode: func(b []byte, m core.Message) []byte { return m.Append(b) }},
+		side: line[[]byte]{transport: t, to: id, purpose: sideLane, encode: func(b, payload []byte) []byte { return append(b, payload...) }},
 	}
-	var buffer []byte
-	t.spawn(func() {
-		pump(t, id, raftLane, &p.raft, func(m core.Message) []byte { buffer = m.Append(buffer[:0]); return buffer })
-	})
-	t.spawn(func() { pump(t, id, sideLane, &p.side, func(payload []byte) []byte { return payload }) })
+	t.peers[id] = p
 	t.spawn(func() { t.sendSnapshots(id, p) })
 	return p
 }
 
-func (t *transport) send(m core.Message) {
+// add queues a message, to be sent by the next flush.
+func (t *transport) add(m core.Message) {
 	p := t.peer(m.To)
 	if p == nil {
 		return
@@ -105,21 +97,33 @@ func (t *transport) send(m core.Message) {
 		p.snapshots.push(m)
 		return
 	}
-	weight := itemWeight
+	size := 0
 	for _, command := range m.Commands {
-		weight += len(command)
+		size += len(command)
 	}
-	p.raft.offer(weight, maxQueued, m)
+	for _, entry := range m.Raft.GetEntries() {
+		size += len(entry.GetData())
+	}
+	p.raft.add(m, size)
+}
+
+func (t *transport) flush(to NodeID) {
+	if p := t.peer(to); p != nil {
+		p.raft.flush()
+	}
 }
 
 func (t *transport) sendSide(to NodeID, payload []byte) {
-	if p := t.peer(to); p != nil {
-		p.side.offer(itemWeight+len(payload), maxQueued, payload)
+	if to == t.cfg.ID {
+		t.toSelf.offer(itemWeight+len(payload), maxQueued, payload)
+	} else if p := t.peer(to); p != nil {
+		p.side.add(payload, len(payload))
+		p.side.flush()
 	}
 }
 
-func (t *transport) loopBack(p *peer) {
-	for payloads := range p.side.batches(t.ctx) {
+func (t *transport) loopBack() {
+	for payloads := range t.toSelf.batches(t.ctx) {
 		for _, payload := range payloads {
 			t.deliver(t.cfg.ID, payload)
 		}
@@ -129,32 +133,6 @@ func (t *transport) loopBack(p *peer) {
 func (t *transport) deliver(from NodeID, payload []byte) {
 	if t.cfg.OnMessage != nil {
 		t.cfg.OnMessage(from, payload)
-	}
-}
-
-// pump sends a queue over one connection, which it dials as needed. What it cannot send, it drops.
-func pump[T any](t *transport, to NodeID, purpose lane, q *queue[T], encode func(T) []byte) {
-	var c *conn
-	var complained bool
-	for batch := range q.batches(t.ctx) {
-		if c == nil || c.ctx.Err() != nil {
-			var err error
-			if c, err = t.dial(to, purpose); err != nil {
-				if !complained && purpose == raftLane && t.Err() == nil {
-					t.cfg.Log.Warn("cannot reach a replica", "replica", to, "error", err)
-				}
-				complained = true
-				_ = pause.For(t.ctx, redialAfter)
-				continue
-			}
-			complained = false
-		}
-		for _, item := range batch {
-			c.write(encode(item))
-		}
-		if c.w.Flush() != nil {
-			c.close()
-		}
 	}
 }
 

@@ -116,6 +116,7 @@ type Core struct {
 
 	election  election
 	office    office
+	forwards  forwards
 	reads     reads
 	disk      disk
 	speed     speed

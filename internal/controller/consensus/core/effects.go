@@ -76,6 +76,7 @@ func (c *Core) Effects(now time.Time) Effects {
 	c.uptime = now.Sub(c.started)
 	for c.err == nil {
 		c.sendRead()
+		c.forward(now)
 		if c.leads() {
 			c.tally()
 			c.logWaiting(now)

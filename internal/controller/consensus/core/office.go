@@ -52,8 +52,34 @@ func (c *Core) Propose(command []byte) error {
 	case c.leads():
 		return c.enqueue(command)
 	}
-	c.send(c.leader, Message{Commands: [][]byte{command}})
+	c.forwards.waiting, c.forwards.bytes = append(c.forwards.waiting, command), c.forwards.bytes+len(command)
 	return nil
+}
+
+// forwards are the commands that a follower passes to the leader.
+type forwards struct {
+	waiting [][]byte
+	bytes   int
+	since   time.Time
+	sent    int // messages since then
+}
+
+// forwardsPerPace is how many messages of commands leave at once in one Pace. Further commands gather for the next.
+const forwardsPerPace = 3
+
+func (c *Core) forward(now time.Time) {
+	f := &c.forwards
+	if len(f.waiting) == 0 {
+		return
+	}
+	if due := f.since.Add(c.cfg.Pace); !now.Before(due) {
+		f.since, f.sent = now, 0
+	} else if f.sent >= forwardsPerPace && f.bytes < maxBatchBytes {
+		c.out.Wake = due
+		return
+	}
+	c.request(Message{Commands: f.waiting})
+	f.waiting, f.bytes, f.sent = nil, 0, f.sent+1
 }
 
 // ProposeAsLeader is Propose for a command that must be logged in this replica's present term or not at all.
