@@ -25,6 +25,7 @@ const (
 	CodeHostUnreachable Code = "host_unreachable"       // 409: the VM's host did not answer
 	CodeVMFailed        Code = "vm_failed"              // 409: committed, but a VM did not come up
 	CodeAlreadyApplied  Code = "already_applied"        // 409: committed by an earlier attempt, whose answer cannot be given again
+	CodeNoHistory       Code = "no_history"             // 410: the history does not reach back to that moment
 	CodeStale           Code = "precondition_failed"    // 412: If-Match names an older state
 	CodeTooLarge        Code = "too_large"              // 413
 	CodeInvalid         Code = "invalid"                // 422: a field has a bad value

@@ -4,8 +4,6 @@ import (
 	"context"
 	"iter"
 	"net/http"
-	"net/url"
-	"strconv"
 	"time"
 )
 
@@ -90,47 +88,4 @@ func (t *TenantClient) Delete(ctx context.Context, opts ...WriteOption) (*Change
 // wait failed, both results are set.
 func (t *TenantClient) Change(ctx context.Context, edits []Edit, opts ...WriteOption) (*Change, error) {
 	return t.c.write(ctx, call{method: http.MethodPost, path: t.path + "/changes", in: ChangeRequest{Edits: edits}}, opts)
-}
-
-// AuditEntry records one write.
-type AuditEntry struct {
-	Version    Version    `json:"version"`
-	At         time.Time  `json:"at"`
-	Actor      TokenID    `json:"actor,omitempty" doc:"Absent if the controllers acted by themselves."`
-	ActorName  string     `json:"actor_name,omitempty"`
-	Summary    string     `json:"summary"`
-	EnforcedAt *time.Time `json:"enforced_at,omitempty" doc:"Absent while it is being rolled out."`
-}
-
-// AuditQuery says which part of the audit trail to read.
-type AuditQuery struct {
-	After  Version // only newer entries
-	Follow bool    // at the end, wait for more until ctx ends
-}
-
-// Audit lists the tenant's writes, oldest first.
-func (t *TenantClient) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditEntry, error] {
-	return t.c.audit(ctx, t.path+"/audit", q)
-}
-
-// Audit lists the writes to hosts, pools, tenants and tokens, oldest first. Operators only.
-func (c *Client) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditEntry, error] {
-	return c.audit(ctx, "/v1/audit", q)
-}
-
-func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2[AuditEntry, error] {
-	return func(yield func(AuditEntry, error) bool) {
-		after := q.After
-		for {
-			for entry, err := range list[AuditEntry](ctx, c, path, url.Values{"after": {strconv.FormatUint(uint64(after), 10)}}) {
-				if !yield(entry, err) || err != nil {
-					return
-				}
-				after = entry.Version
-			}
-			if !q.Follow || !sleep(ctx, 250*time.Millisecond) {
-				return
-			}
-		}
-	}
 }

@@ -115,8 +115,8 @@ func (t *TenantClient) ConsoleLog(ctx context.Context, vm VMID) (*ConsoleLog, er
 
 // Explanation says whether policy allows a flow, and why.
 type Explanation struct {
-	Allowed   bool     `json:"allowed" doc:"By the newest committed version."`
-	InForce   bool     `json:"in_force" doc:"The hosts give this verdict now: nothing is in the way."`
+	Allowed   bool     `json:"allowed" doc:"By the newest committed version, or that of the moment asked about."`
+	InForce   bool     `json:"in_force" doc:"The hosts give this verdict now: nothing is in the way. For a past time, no rollout or stopped VM was; for a past version, false."`
 	Version   Version  `json:"version"`
 	Egress    Side     `json:"egress" doc:"The initiator's side."`
 	Ingress   Side     `json:"ingress" doc:"The responder's side."`

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,45 +15,129 @@ import (
 
 func auditCommand() *cobra.Command {
 	var query client.AuditQuery
+	var last int
 	cmd := Command("audit", "Show who changed what, and when it was enforced", func(s *Session, _ []string) error {
 		me, err := s.Client.WhoAmI(s.Context())
 		if err != nil {
 			return err
 		}
+		fleet := me.Role == client.RoleOperator && tenantFlag(s.Command) == ""
+		switch {
+		case s.Flags().Changed("group") && strings.TrimSpace(string(query.Group)) == "":
+			return errors.New("--group is empty: give a value, or leave the flag out")
+		case s.Flags().Changed("last") && last < 1:
+			return errors.New("--last must be at least 1")
+		case fleet && (query.Group != "" || query.VM != ""):
+			return errors.New("groups and VMs belong to a tenant: name it with --tenant")
+		}
+		query.NewestFirst, query.OnMissing = last > 0, s.noteMissing
 		entries := s.Tenant.Audit(s.Context(), query)
-		if me.Role == client.RoleOperator && tenantFlag(s.Command) == "" {
+		if fleet {
 			entries = s.Client.Audit(s.Context(), query)
 		}
-		if !query.Follow {
-			return PrintList(s, entries, "VERSION TIME ENFORCED ACTOR CHANGE", auditRow)
+		header := "VERSION TIME ENFORCED ACTOR CHANGE"
+		if fleet && (query.Token != "" || query.Address != "") {
+			header = "VERSION TIME ENFORCED ACTOR TENANT CHANGE"
 		}
+		all := []client.AuditEntry{}
 		for e, err := range entries {
 			switch {
-			case s.Context().Err() != nil:
+			case query.Follow && s.Context().Err() != nil:
 				return nil // an interrupt is how following ends
 			case err != nil:
-				return err
+			case !query.Follow:
+				all = append(all, e)
 			case s.wantsJSON():
 				err = s.printJSON(e, "")
 			default:
-				err = s.Print(e, func(t Table) { t.Row(auditRow(e)...) })
+				err = s.Print(e, func(t Table) { auditRows(t, e, header) })
 			}
 			if err != nil {
 				return err
 			}
+			if last > 0 && len(all) == last {
+				break
+			}
 		}
-		return nil
+		if query.NewestFirst {
+			slices.Reverse(all)
+		}
+		return s.Print(all, func(t Table) {
+			t.header(header)
+			for _, e := range all {
+				auditRows(t, e, header)
+			}
+		})
 	})
-	cmd.Long = cmd.Short + ".\n\nAn operator who names no tenant sees the writes to hosts, pools, tenants and tokens."
-	cmd.Flags().Uint64Var((*uint64)(&query.After), "after", 0, "only entries after this `version`")
-	cmd.Flags().BoolVarP(&query.Follow, "follow", "f", false, "go on printing new entries")
+	cmd.Long = cmd.Short + ".\n\nFilters add up. An operator who names no tenant sees the writes to hosts, pools, tenants and tokens or,\nwith --token or --address, those to all tenants too."
+	cmd.Example = "  palisade audit --group db --since 7d\n  palisade audit --vm web-1 --last 10\n  palisade audit --since 2026-03-03 --until '2026-03-03 18:00'"
+	flags := cmd.Flags()
+	flags.Uint64Var((*uint64)(&query.After), "after", 0, "only entries after this `version`")
+	flags.Var((*instant)(&query.Since), "since", "only entries from then on: "+timeForms)
+	flags.Var((*instant)(&query.Until), "until", "only entries up to then")
+	flags.StringVarP((*string)(&query.Group), "group", "g", "", "only changes to this `group`, its rules and its members")
+	flags.StringVar((*string)(&query.VM), "vm", "", "only changes to this `VM` and its memberships")
+	flags.StringVar((*string)(&query.Token), "token", "", "only what this token did, by `id` or name")
+	flags.StringVar(&query.Address, "address", "", "only the changes by which this `address` changed hands")
+	flags.IntVarP(&last, "last", "n", 0, "only the newest so many entries")
+	flags.BoolVarP(&query.Follow, "follow", "f", false, "go on printing new entries")
+	cmd.MarkFlagsMutuallyExclusive("follow", "last")
+	cmd.MarkFlagsMutuallyExclusive("follow", "until")
 	return cmd
 }
 
-func auditRow(e client.AuditEntry) []any {
-	enforced := "not yet"
-	if e.EnforcedAt != nil {
+func (s *Session) noteMissing(gap client.HistoryGap) {
+	what, until := "are missing from this history", ""
+	if gap.SummariesOnly {
+		what = "are from before release 0.3.0: they have no details, and some may be missing"
+	}
+	if gap.Until != nil {
+		until = ", up to " + gap.Until.Local().Format(time.DateTime) + ","
+	}
+	fmt.Fprintf(s.ErrOrStderr(), "versions %d to %d%s %s\n", gap.After+1, gap.Through, until, what)
+}
+
+// auditRows gives each detail a row. The role comes first in the actor, since a tenant can give a token any name.
+func auditRows(t Table, e client.AuditEntry, header string) {
+	enforced := "unknown"
+	if e.Pending {
+		enforced = "not yet"
+	} else if e.EnforcedAt != nil {
 		enforced = fmt.Sprintf("+%v", max(e.EnforcedAt.Sub(e.At), 0).Round(time.Millisecond))
 	}
-	return []any{e.Version, e.At, enforced, cmp.Or(e.ActorName, string(e.Actor)), e.Summary}
+	actor := "controllers"
+	if e.Actor != "" {
+		actor = strings.TrimSpace(fmt.Sprint(cmp.Or(e.ActorRole, "unknown"), " ", e.Actor, " ", e.ActorName))
+	}
+	cells := []any{e.Version, e.At, enforced, actor}
+	if strings.Contains(header, "TENANT") {
+		cells = append(cells, e.Tenant)
+	}
+	var lines []string
+	for _, d := range e.Details {
+		lines = append(lines, d.Text)
+	}
+	if e.Note != "" {
+		lines = slices.Insert(lines, 0, e.Note)
+	}
+	for _, line := range lines {
+		t.Row(append(cells, line)...)
+		cells = slices.Repeat([]any{" "}, len(cells))
+	}
+}
+
+func ownerCommand() *cobra.Command {
+	var at moment
+	cmd := Command("owner ADDRESS", "Say which tenant and VM has an address, or had it", func(s *Session, args []string) error {
+		o, err := s.Client.AddressOwnerAt(s.Context(), client.Moment(at), args[0])
+		if err != nil {
+			return err
+		}
+		return s.Print(o, func(t Table) {
+			t.header("ADDRESS FLOATING TENANT TENANT-ID VM VM-ID")
+			t.Row(o.Address, map[bool]string{true: "yes", false: "no"}[o.Floating], o.TenantName, o.Tenant, o.VMName, o.VM)
+		})
+	})
+	cmd.Flags().Var(&at, "at", "a version, "+timeForms)
+	return cmd
 }

@@ -104,8 +104,9 @@ func exportCommand() *cobra.Command {
 }
 
 func explainCommand() *cobra.Command {
+	var at moment
 	cmd := Command("explain FROM TO TRAFFIC", "Say whether a flow is allowed, and why", func(s *Session, args []string) error {
-		e, err := s.Tenant.Explain(s.Context(), args[0], args[1], args[2])
+		e, err := s.Tenant.ExplainAt(s.Context(), client.Moment(at), args[0], args[1], args[2])
 		if err != nil {
 			return err
 		}
@@ -120,6 +121,7 @@ func explainCommand() *cobra.Command {
 		})
 	})
 	exitCodeFlag(cmd, "if the flow is denied")
+	cmd.Flags().Var(&at, "at", "answer for the past: a version, "+timeForms)
 	cmd.Example = "  palisade explain web-1 db-1 tcp/5432\n  palisade explain 203.0.113.9 web-1 tcp/443"
 	return cmd
 }

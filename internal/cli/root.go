@@ -52,7 +52,7 @@ func New(more ...func(root *cobra.Command)) *cobra.Command {
 	}
 	section(tenantSection, "Within a tenant:", vmCommand(), floatingCommand(), groupCommand(), ruleCommand(), memberCommand(), applyCommand(), exportCommand(),
 		explainCommand(), searchCommand(), auditCommand(), waitCommand(), tokenCommand(), rawCommand())
-	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), imageCommand())
+	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), ownerCommand(), imageCommand())
 	for _, add := range more {
 		add(root)
 	}

@@ -107,7 +107,9 @@ func tokenCreate() *cobra.Command {
 			return errors.New("--ttl must be more than zero; leave it out for a token that never expires")
 		}
 		spec := client.TokenSpec{Role: client.RoleTenant, Tenant: tenantFlag(s.Command), TTLSeconds: int(math.Ceil(ttl.Seconds()))}
-		spec.ReadOnly = readOnly
+		if spec.ReadOnly = readOnly; s.Flags().Changed("group") && len(groups) == 0 {
+			return errors.New("--group is empty: name a group, or leave the flag out for a token with no such limit")
+		}
 		for _, g := range groups {
 			spec.Groups = append(spec.Groups, client.GroupID(g))
 		}

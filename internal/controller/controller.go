@@ -17,6 +17,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -28,15 +29,17 @@ type Config struct {
 	Node *home.Controller
 	Log  *slog.Logger
 	// Now is the clock that leases are waited out by.
-	Now    func() time.Time
-	Timing rollout.Timing
-	Pacing replica.Pacing
+	Now       func() time.Time
+	Timing    rollout.Timing
+	Pacing    replica.Pacing
+	Retention history.Retention
 }
 
 type controller struct {
 	Config
 	replica *replica.Replica
 	api     *api.Server
+	history recorder
 	log     *consensus.Node
 	// opened is closed once log is set. Its callbacks can run before that.
 	opened  chan struct{}
@@ -74,7 +77,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c := &controller{Config: cfg, opened: make(chan struct{}), stepWanted: newSignal(), readWanted: newSignal()}
 	c.replica = replica.New(c.Now(), replica.Config{Timing: c.Timing, Pacing: c.Pacing, WantStep: c.stepWanted.raise, WantRead: c.readWanted.raise})
-	c.api = api.New(c, api.Options{Log: c.Log, Authority: c.Node.CA, Cluster: c.Node.Cluster})
+	var err error
+	if c.history.Store, err = c.Node.OpenHistory(c.Retention, c.Log); err != nil {
+		return err
+	}
+	defer c.history.Close()
+	c.api = api.New(c, api.Options{Log: c.Log, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret()})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err
 	}
@@ -102,7 +110,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.readLoop, c.balanceLoop, c.begin, c.takeSeat, c.pruneLoop} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.readLoop, c.balanceLoop, c.begin, c.takeSeat, c.pruneLoop, c.history.Write, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { return c.serveHosts(ctx, listeners[1]) })
@@ -153,9 +161,10 @@ func (m machine) Apply(commands [][]byte) {
 		m.waiters.check(s, results)
 	})
 	m.noteOutcomes(results)
+	m.history.applied(m.replica, results)
 }
 
-func (m machine) Snapshot() func(io.Writer) error { return m.replica.Snapshot() }
+func (m machine) Snapshot() func(io.Writer) error { return m.history.before(m.replica.Snapshot()) }
 
 func (m machine) Restore(from io.Reader) error {
 	if err := m.replica.Restore(m.Now(), from); err != nil {
@@ -165,6 +174,7 @@ func (m machine) Restore(from io.Reader) error {
 		m.submissions.date(s)
 		m.waiters.checkAll(s)
 	})
+	m.history.restored(m.replica)
 	m.submissions.retryAll()
 	return nil
 }

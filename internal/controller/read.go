@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
 
 // Read shows a state that holds every command committed before the call.
@@ -39,5 +38,5 @@ func (c *controller) Backup(ctx context.Context, w io.Writer) error {
 	if err := c.log.Read(ctx); err != nil {
 		return err
 	}
-	return backup.Write(w, c.Node.CA, c.replica.Snapshot())
+	return c.Node.Backup(ctx, w, c.replica.Snapshot(), c.history.Store)
 }

@@ -2,12 +2,18 @@ package daemon
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
+	"strings"
+	"time"
 
+	"github.com/docker/go-units"
 	"github.com/spf13/cobra"
 
+	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/controller"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
@@ -15,12 +21,17 @@ import (
 
 func controllerCommand() *cobra.Command {
 	var flags serviceFlags
+	period, size := cli.Lifetime(history.DefaultPeriod), units.BytesSize(history.DefaultBytes)
 	cmd := &cobra.Command{
 		Use:   "controller",
 		Short: "Run a controller, or change the set of controllers",
 		Long:  "Run the controller whose folder `palisade init`, `palisade controller join` or `palisade restore` made.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			bytes, err := units.RAMInBytes(strings.TrimSpace(size))
+			if err != nil || bytes < units.MiB || period < cli.Lifetime(time.Minute) {
+				return errors.New("--history-size must be at least 1MiB, such as 50GiB, and --history-period at least 1m, such as 400d")
+			}
 			n, err := home.OpenController(flags.dir)
 			if err != nil {
 				return err
@@ -32,10 +43,12 @@ func controllerCommand() *cobra.Command {
 				return err
 			}
 			go paceCollector(ctx)
-			return untilStopped(ctx, controller.Run(ctx, controller.Config{Node: n, Log: log}))
+			return untilStopped(ctx, controller.Run(ctx, controller.Config{Node: n, Log: log, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}}))
 		},
 	}
 	flags.register(cmd, controllerDir)
+	cmd.Flags().Var(&period, "history-period", "how long history is kept")
+	cmd.Flags().StringVar(&size, "history-size", size, "the most disk that history takes")
 	cmd.AddCommand(controllerJoinCommand(), controllerListCommand(), controllerRemoveCommand(), declareGoneCommand(), salvageCommand())
 	return cmd
 }

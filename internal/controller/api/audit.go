@@ -1,55 +1,297 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"strconv"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+const (
+	// detailsPerPage ends a page early. One entry is never split.
+	detailsPerPage = 5000
+	// detailCost is the memory of one, from the file to the answer.
+	detailCost = 1 << 10
+	// historyTime is under the client's AttemptTimeout.
+	historyTime = 2 * time.Second
 )
 
 // AuditRange is the input of the audit routes.
 type AuditRange struct {
 	Paged
-	After uint64 `query:"after" doc:"Only entries with a later version. To follow the trail, ask again with the last version seen."`
+	After   uint64 `query:"after" doc:"Only entries with a later version. To follow the trail, ask again with the version of the last page."`
+	Since   string `query:"since" doc:"Only entries from this time on, in the form 2026-03-01T14:00:00Z."`
+	Until   string `query:"until" doc:"Only entries up to this time."`
+	Token   string `query:"token" doc:"Only what this token did: an id, or the name of one that is not revoked."`
+	Address string `query:"address" doc:"Only the changes by which this address changed hands."`
+	Order   string `query:"order" enum:"oldest,newest" doc:"Which comes first. Absent means the oldest."`
 }
 
 func (s *Server) auditRoutes() {
-	route(s, op("list-audit", "GET /v1/audit", operators, "List the writes to hosts, pools, tenants and tokens, oldest first"), s.audit)
-	route(s, op("list-tenant-audit", "GET "+tenantPath+"/audit", members, "List a tenant's recent changes, oldest first"),
+	route(s, op("list-audit", "GET /v1/audit", operators, "List the writes to hosts, pools, tenants and tokens or, by token or address, to all tenants too"),
+		func(ctx context.Context, in *AuditRange) (*reply[client.AuditPage], error) {
+			return s.audit(ctx, in, "", "")
+		})
+	route(s, op("list-tenant-audit", "GET "+tenantPath+"/audit", members, "List a tenant's changes"),
 		func(ctx context.Context, in *struct {
 			InTenant
 			AuditRange
-		}) (*reply[client.Page[client.AuditEntry]], error) {
-			return s.audit(ctx, &in.AuditRange)
+			Group string `query:"group" doc:"Only changes to this group, its rules and its members: an id or a name, even of a deleted one."`
+			VM    string `query:"vm" doc:"Only changes to this VM and its memberships: an id or a name, even of a deleted one."`
+		}) (*reply[client.AuditPage], error) {
+			return s.audit(ctx, &in.AuditRange, in.Group, in.VM)
 		})
 }
 
-func (s *Server) audit(ctx context.Context, in *AuditRange) (*reply[client.Page[client.AuditEntry]], error) {
-	after := in.After
-	if in.last != "" {
-		var err error
-		if after, err = strconv.ParseUint(in.last, 10, 64); err != nil {
-			return nil, fail(client.CodeInvalid, "cursor", notACursor)
-		}
+// inHistory runs work, in a turn, on a history that holds everything committed before the call, up to newest.
+func (s *Server) inHistory(ctx context.Context, work func(ctx context.Context, v *history.View, newest id.Version) error) error {
+	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil {
+		return err
 	}
-	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.AuditEntry], error) {
-		p := state.Page[state.AuditEntry]{Items: st.Audit(c.tenant, id.Version(after), in.Limit)}
-		if len(p.Items) == in.Limit {
-			p.Next = strconv.FormatUint(uint64(p.Items[in.Limit-1].Version), 10)
+	c := callerOf(ctx)
+	err := c.inTurn(ctx, s.lookBacks, func() error {
+		ctx, cancel := context.WithTimeout(ctx, historyTime)
+		defer cancel()
+		var newest id.Version
+		s.backend.Peek(func(st *state.State) { newest = st.Ledger().Version() })
+		v, err := s.opts.History.View(ctx, newest)
+		if err != nil {
+			return err
 		}
-		return page(c, st, p, describeAudit), nil
+		defer v.Close()
+		return work(ctx, v, newest)
+	})
+	if missing, ok := errors.AsType[*history.MissingError](err); ok {
+		since := ""
+		if missing.Until != 0 {
+			since = ", and from " + missing.Until.Time().Format(time.RFC3339Nano)
+		}
+		return fail(client.CodeNoHistory, "at", "this controller's history answers only from version %d on%s; what came before is past the retention, lost, or still being copied from the others", missing.Through, since)
+	}
+	if errors.Is(err, history.ErrChanged) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		return fail(client.CodeUnavailable, "", "this controller could not read its history in time: try again")
+	}
+	return err
+}
+
+// place is a cursor. Several tenants' records can share a version.
+type place struct {
+	version id.Version
+	seen    int
+}
+
+func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*reply[client.AuditPage], error) {
+	c, out := callerOf(ctx), &reply[client.AuditPage]{}
+	q, err := in.query()
+	if err != nil {
+		return nil, err
+	}
+	var from place
+	if _, err := fmt.Sscan(in.last, &from.version, &from.seen); in.last != "" && err != nil {
+		return nil, fail(client.CodeInvalid, "cursor", notACursor)
+	}
+	return out, s.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) error {
+		f, err := s.resolveFilter(ctx, v, in, group, vm)
+		if err != nil {
+			return err
+		}
+		q.Keys, q.Through = f.keys, newest
+		out.Body.Items, out.Body.Version = []client.AuditEntry{}, client.Version(newest)
+		for _, gap := range v.Gaps(q) {
+			if gap.Until == 0 || gap.Until >= f.created {
+				out.Body.Missing = append(out.Body.Missing, client.HistoryGap{
+					After: client.Version(gap.After), Through: client.Version(gap.Through), Until: timeOrNil(gap.Until), SummariesOnly: gap.Old,
+				})
+			}
+		}
+		records, next, err := readPage(ctx, v, q, from, in.Limit)
+		if next.version != 0 {
+			out.Body.Next = c.cursor(fmt.Sprint(uint64(next.version), next.seen))
+		}
+		if err != nil {
+			return err
+		}
+		out.Body.Items, err = s.describeRecords(ctx, records, f.matches)
+		return err
 	})
 }
 
-func describeAudit(e state.AuditEntry) client.AuditEntry {
-	out := client.AuditEntry{Version: client.Version(e.Version), At: e.Committed.Time(), ActorName: e.ActorName, Summary: e.What}
-	if e.Actor != 0 {
-		out.Actor = tokenID(e.Actor)
+func (in *AuditRange) query() (q history.Query, err error) {
+	q = history.Query{After: id.Version(in.After), NewestFirst: in.Order == "newest"}
+	if q.Since, err = parseTime("since", in.Since); err == nil {
+		q.Until, err = parseTime("until", in.Until)
 	}
-	if e.Enforced != 0 {
-		out.EnforcedAt = new(e.Enforced.Time())
+	if err == nil && q.Until != 0 && q.Since > q.Until {
+		err = fail(client.CodeInvalid, "until", "the range ends before it begins: swap since and until")
 	}
-	return out
+	return q, err
+}
+
+func readPage(ctx context.Context, v *history.View, q history.Query, from place, limit int) (records []*state.Record, next place, _ error) {
+	if from.version != 0 && q.NewestFirst {
+		q.Through = min(q.Through, from.version)
+	} else if from.version != 0 {
+		q.After = max(q.After, from.version-1)
+	}
+	var at place
+	details := 0
+	err := v.Scan(ctx, q, func(r *state.Record) bool {
+		if r.Version != at.version {
+			at = place{version: r.Version}
+		}
+		if len(records) == limit || details > detailsPerPage {
+			next = at
+			return false
+		}
+		if at.seen++; at.version != from.version || at.seen > from.seen {
+			records, details = append(records, r), details+countDetails(r)
+		}
+		return true
+	})
+	return records, next, cmp.Or(err, callerOf(ctx).charge(details*detailCost))
+}
+
+func (s *Server) describeRecords(ctx context.Context, records []*state.Record, keep func(*client.AuditDetail) bool) ([]client.AuditEntry, error) {
+	entries := make([]client.AuditEntry, len(records))
+	for i, r := range records {
+		entries[i] = describeRecord(r, keep)
+	}
+	times, err := s.enforcedAt(ctx, records)
+	for i, at := range times {
+		if entries[i].Pending = at == stillPending; !entries[i].Pending {
+			entries[i].EnforcedAt = timeOrNil(at)
+		}
+	}
+	return entries, err
+}
+
+const stillPending state.Time = math.MaxInt64
+
+// enforcedAt returns when each record came to be enforced: stillPending, or zero if that is not known.
+func (s *Server) enforcedAt(ctx context.Context, records []*state.Record) ([]state.Time, error) {
+	times := make([]state.Time, len(records))
+	var newest id.Version
+	s.backend.Peek(func(st *state.State) {
+		newest = st.Ledger().Version()
+		for i, r := range records {
+			if r.Waits && st.Awaits(r.Tenant, r.Version) {
+				times[i] = stillPending
+			}
+		}
+	})
+	v, err := s.opts.History.View(ctx, newest)
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	for i := 0; i < len(records) && err == nil; i++ {
+		if times[i] == 0 {
+			times[i], err = v.EnforcedAt(ctx, records[i])
+		}
+	}
+	return times, err
+}
+
+// filter is a query's keys, and what an entry's details must have to be shown.
+type filter struct {
+	keys    []history.Key
+	created state.Time // the tenant's, if known
+	want    client.AuditDetail
+}
+
+func (f *filter) matches(d *client.AuditDetail) bool {
+	return cmp.Or(f.want.Group, d.Group) == d.Group && cmp.Or(f.want.VM, d.VM) == d.VM && cmp.Or(f.want.Address, d.Address) == d.Address
+}
+
+func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {
+	c, group, vm := callerOf(ctx), groupRef(groupText), vmRef(vmText)
+	var token state.TokenID
+	var exists bool
+	s.backend.Peek(func(st *state.State) {
+		var t state.Tenant
+		t, exists = st.Tenant(c.tenant)
+		f.created = t.Created
+		group.ID = cmp.Or(group.ID, cmp.Or(st.Group(c.tenant, group), &state.Group{}).ID)
+		vm.ID = cmp.Or(vm.ID, cmp.Or(st.VM(c.tenant, vm), &state.VM{}).ID)
+		token, err = findToken(st, c.tenant, in.Token)
+	})
+	if err != nil {
+		return f, err
+	}
+	if c.tenant != id.Fleet && !exists { // an operator can ask about a deleted tenant
+		if last, err := v.Last(ctx, history.Tenant(c.tenant)); last == nil {
+			return f, cmp.Or[error](err, missing("tenant", c.tenant.String()))
+		}
+	}
+	if token != 0 {
+		f.keys = append(f.keys, history.Token(token))
+	}
+	if in.Address != "" {
+		a, err := compileAddr(in.Address)
+		if err != nil {
+			return f, err
+		}
+		f.keys, f.want.Address = append(f.keys, history.Address(a)), a.String()
+	}
+	if groupText != "" {
+		if group.ID == 0 {
+			if group.ID, err = v.LastGroupNamed(ctx, c.tenant, group.Name); group.ID == 0 {
+				return f, cmp.Or[error](err, missing("group", groupText))
+			}
+		}
+		f.keys, f.want.Group = append(f.keys, history.Group(c.tenant, group.ID)), client.GroupID(group.ID.String())
+	}
+	if vmText != "" {
+		if vm.ID == 0 {
+			if vm.ID, err = v.LastVMNamed(ctx, c.tenant, vm.Name); vm.ID == 0 {
+				return f, cmp.Or[error](err, missing("VM", vmText))
+			}
+		}
+		f.keys, f.want.VM = append(f.keys, history.VM(c.tenant, vm.ID)), client.VMID(vm.ID.String())
+	}
+	if groupText+vmText == "" && (c.tenant != id.Fleet || len(f.keys) == 0) {
+		f.keys = append(f.keys, history.Tenant(c.tenant))
+	}
+	return f, nil
+}
+
+// findToken takes an id on trust, since the token may be revoked. The empty text gives zero.
+func findToken(st *state.State, owner id.Tenant, ref string) (state.TokenID, error) {
+	if token, ok := state.ParseTokenID(ref); ok || ref == "" {
+		return token, nil
+	}
+	named := slices.DeleteFunc(st.Tokens(owner, "", math.MaxInt).Items, func(t *state.Token) bool { return fold.Text(t.Name) != fold.Text(ref) })
+	if len(named) != 1 {
+		// The text is not repeated, since it may be a secret.
+		return 0, fail(client.CodeNotFound, "token", "%d tokens have that name: give the token's id, as the trail and the list of tokens show it", len(named))
+	}
+	return named[0].ID, nil
+}
+
+// parseTime gives zero for the empty text.
+func parseTime(field, text string) (state.Time, error) {
+	if text == "" {
+		return 0, nil
+	}
+	t, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, fail(client.CodeInvalid, field, "%.40q is not a time such as 2026-03-01T14:00:00Z; in a URL, write + as %%2B", text)
+	}
+	return max(state.TimeOf(t), 1), nil
+}
+
+func timeOrNil(t state.Time) *time.Time {
+	if t == 0 {
+		return nil
+	}
+	return new(t.Time())
 }

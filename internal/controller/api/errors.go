@@ -31,6 +31,7 @@ var statuses = map[client.Code]int{
 	client.CodeHostUnreachable: http.StatusConflict,
 	client.CodeVMFailed:        http.StatusConflict,
 	client.CodeAlreadyApplied:  http.StatusConflict,
+	client.CodeNoHistory:       http.StatusGone,
 	client.CodeOutdated:        http.StatusPreconditionRequired,
 	client.CodeStale:           http.StatusPreconditionFailed,
 	client.CodeTooLarge:        http.StatusRequestEntityTooLarge,

@@ -22,6 +22,7 @@ func (s *Server) explainRoutes() {
 
 func (s *Server) explain(ctx context.Context, in *struct {
 	InTenant
+	InPast
 	From    string `query:"from" required:"true" doc:"The initiator: a VM or an IPv4 address."`
 	To      string `query:"to" required:"true" doc:"The responder: a VM or an IPv4 address."`
 	Traffic string `query:"traffic" required:"true" example:"tcp/443"`
@@ -30,17 +31,21 @@ func (s *Server) explain(ctx context.Context, in *struct {
 	if bad != nil {
 		return nil, fail(client.CodeInvalid, "traffic", "%s", bad.Message)
 	}
+	q := question{tenant: callerOf(ctx).tenant, proto: proto, port: port, traffic: fold.Text(in.Traffic)}
+	if in.At != "" {
+		return s.explainAt(ctx, in.At, q, in.From, in.To)
+	}
 	var holdUp string
 	var oldest id.Version
 	out, err := view(ctx, s, func(st *state.State, c *caller) (out client.Explanation, err error) {
-		q := question{st: st, tenant: c.tenant, proto: proto, port: port, traffic: fold.Text(in.Traffic)}
+		q.st = st
 		if q.from, err = c.findEnd(st, "from", in.From); err != nil {
 			return out, err
 		}
 		if q.to, err = c.findEnd(st, "to", in.To); err != nil {
 			return out, err
 		}
-		if q.followFloating(); q.from.vm == nil && q.to.vm == nil && !q.owns(q.from.addr) && !q.owns(q.to.addr) {
+		if !q.followFloating() {
 			return out, fail(client.CodeInvalid, "from", "neither end is one of the tenant's VMs: name at least one")
 		}
 		out, holdUp = q.answer()
@@ -111,25 +116,34 @@ func (q *question) owns(addr policy.Addr) bool {
 }
 
 // followFloating puts VMs in place of their floating addresses. Only the outside can call one.
-func (q *question) followFloating() {
+// It reports whether either end is the tenant's.
+func (q *question) followFloating() bool {
 	if v := q.st.Holder(q.from.addr); v != nil && q.owns(q.from.addr) {
 		q.from = end{v, v.Addr}
 	}
 	if v := q.st.Holder(q.to.addr); v != nil && q.owns(q.to.addr) && q.from.vm == nil {
 		q.via, q.to = q.to.addr, end{v, v.Addr}
 	}
+	return q.from.vm != nil || q.to.vm != nil || q.owns(q.from.addr) || q.owns(q.to.addr)
+}
+
+// judge gives the policy's verdict.
+func (q *question) judge() (out client.Explanation) {
+	out.Version = client.Version(q.st.Ledger().Version())
+	if q.from.vm != nil && q.from.addr == q.to.addr {
+		self := client.Side{VM: client.VMID(q.from.vm.ID.String()), Address: q.from.addr.String(), Allowed: true, Reason: "a VM's packets to itself never leave it, so no rule applies"}
+		return client.Explanation{Allowed: true, InForce: true, Version: out.Version, Egress: self, Ingress: self}
+	}
+	out.Egress, out.Ingress = q.side(policy.Egress, q.from, q.to), q.side(policy.Ingress, q.to, q.from)
+	out.Allowed = out.Egress.Allowed && out.Ingress.Allowed
+	return out
 }
 
 // answer judges the flow by the newest version, and says how a rollout, if any, keeps the hosts from agreeing.
 func (q *question) answer() (out client.Explanation, holdUp string) {
-	out.Version = client.Version(q.st.Ledger().Version())
-	if q.from == q.to && q.from.vm != nil {
-		self := client.Side{VM: client.VMID(q.from.vm.ID.String()), Address: q.from.addr.String(), Allowed: true, Reason: "a VM's packets to itself never leave it, so no rule applies"}
-		return client.Explanation{Allowed: true, InForce: true, Version: out.Version, Egress: self, Ingress: self}, ""
+	if out = q.judge(); out.InForce {
+		return out, ""
 	}
-	out.Egress, out.Ingress = q.side(policy.Egress, q.from, q.to), q.side(policy.Ingress, q.to, q.from)
-	out.Allowed = out.Egress.Allowed && out.Ingress.Allowed
-
 	table := q.st.Ledger().Table(q.tenant)
 	switch {
 	case q.st.Ledger().Oldest(q.tenant) == id.Forever:

@@ -53,7 +53,7 @@ func (s *Server) floatingRoutes() {
 	}
 	action("detach-floating-address", "DELETE "+one+"/vm", "Detach a floating address, and keep it", func(a string) client.Edit { return client.Edit{DetachAddress: a} })
 	action("release-floating-address", "DELETE "+one, "Give a floating address back", func(a string) client.Edit { return client.Edit{ReleaseAddress: a} })
-	route(s, op("get-address-owner", "GET /v1/addresses/{address}", operators, "Find who has an address now"), s.addressOwner)
+	route(s, op("get-address-owner", "GET /v1/addresses/{address}", operators, "Find who has an address, or had it"), s.addressOwner)
 }
 
 func compileAddr(text string) (policy.Addr, error) {
@@ -104,10 +104,16 @@ func describeFloating(st *state.State, f *state.Floating) client.FloatingAddress
 	return out
 }
 
-func (s *Server) addressOwner(ctx context.Context, in *InAddress) (*reply[client.AddressOwner], error) {
+func (s *Server) addressOwner(ctx context.Context, in *struct {
+	InAddress
+	InPast
+}) (*reply[client.AddressOwner], error) {
 	a, err := compileAddr(in.Address)
 	if err != nil {
 		return nil, err
+	}
+	if in.At != "" {
+		return s.addressOwnerAt(ctx, in.At, a)
 	}
 	return view(ctx, s, func(st *state.State, _ *caller) (client.AddressOwner, error) {
 		v, f := st.Holder(a), st.FindFloating(a)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -134,5 +136,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.writes.Waiting()), nil)
 	gauge("api_reads_queued", "Reads, and work on policy files, that wait for their turn.", float64(g.reads.Waiting()+g.files.Waiting()), nil)
+	gaps, size := g.opts.History.Status()
+	gauge("history_bytes", "The size of this controller's history on disk.", float64(size), nil)
+	gauge("history_gaps", "Ranges of versions that its history lacks, its start apart.", float64(len(slices.DeleteFunc(gaps, func(g history.Gap) bool { return g.After == 0 }))), nil)
 	gauge("api_memory_bytes", "What open requests are charged for.", float64(g.memory.Used()), nil)
 }

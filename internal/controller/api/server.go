@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/console"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -55,6 +56,9 @@ type Options struct {
 	// Authority and Cluster are what enrolment hands on to new hosts and controllers.
 	Authority *pki.Authority
 	Cluster   pki.Cluster
+	History   *history.Store
+	// HistorySecret, if set, lets the controllers that know it copy History.
+	HistorySecret string
 	// Registry, if set, is served at /metrics with the API's own collectors added.
 	Registry *prometheus.Registry
 }
@@ -75,9 +79,9 @@ type Server struct {
 	// logBudget keeps a flood of refusals from becoming a flood of log lines.
 	logBudget *rate.Limiter
 
-	memory       *share.Budget
-	reads, files *share.Turns
-	hostCalls    sync.Map // id.Host to *share.Budget
+	memory                  *share.Budget
+	reads, files, lookBacks *share.Turns
+	hostCalls               sync.Map // id.Host to *share.Budget
 
 	writes     *admission.Queue
 	unattended *share.Budget
@@ -98,6 +102,7 @@ func New(backend Backend, opts Options) *Server {
 		logBudget:  rate.NewLimiter(20, 200),
 		memory:     share.NewBudget(requestMemory),
 		reads:      share.NewTurns(readTurns),
+		lookBacks:  share.NewTurns(readTurns),
 		files:      share.NewTurns(fileTurns),
 		writes:     admission.New(),
 		unattended: share.NewBudget(unattendedChanges),
@@ -107,6 +112,9 @@ func New(backend Backend, opts Options) *Server {
 	s.routes()
 	s.servePublic("GET "+console.Path, console.Handler())
 	s.servePublic("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
+	if opts.HistorySecret != "" {
+		s.servePublic("GET "+history.Path, opts.History.Handler(opts.HistorySecret))
+	}
 	s.serve("/", s.noRoute)
 	return s
 }

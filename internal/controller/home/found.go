@@ -47,8 +47,13 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		// that compare them alone: no cluster issues one a microsecond, so the lost history is below this.
 		now := time.Now()
 		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token}
-		if refusal := restored.Apply(&state.Command{At: state.TimeOf(now), Restore: restore}).Err; refusal != nil {
-			return refusal
+		version := restored.Ledger().Version()
+		result := restored.Apply(&state.Command{At: state.TimeOf(now), Restore: restore})
+		if result.Err != nil {
+			return result.Err
+		}
+		if err := restoreHistory(founder.Dir, b, version, restored.TakeOldTrail(), &result); err != nil {
+			return err
 		}
 		return consensus.Seed(node.DataDir(founder.Dir), s.Cluster.String(), restored.Snapshot())
 	})

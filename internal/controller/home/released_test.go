@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
@@ -31,12 +33,18 @@ func TestReleasedFoldersAndBackupsOpenWhole(t *testing.T) {
 			if !bytes.Equal(encoded(t, got), encoded(t, want)) {
 				t.Error("the folder gives another state than it gave the release that wrote it")
 			}
-			if c := got.Counts(); c.Tenants != tenants || c.VMs != 360 || c.Hosts != 12 || len(got.Audit(id.Fleet, 0, 1000)) < c.Tenants+c.Hosts {
-				t.Errorf("the state holds %+v, or lacks part of the operators' trail", c)
+			if c := got.Counts(); c.Tenants != tenants || c.VMs != 360 || c.Hosts != 12 {
+				t.Errorf("the state holds %+v", c)
 			}
-			b, err := backup.Read(filepath.Join(dir, name+".backup"))
-			check(t, err)
-			check(t, Restore(discard, founder(t, "127.0.0.1"), b))
+			for _, file := range []string{path, filepath.Join(dir, name+".backup")} {
+				b, err := backup.Read(file)
+				check(t, err)
+				to := founder(t, "127.0.0.1")
+				check(t, Restore(discard, to, b))
+				if trail := operatorsTrail(t, open(t, to.Dir)); len(trail) < tenants+12 || !strings.HasPrefix(trail[len(trail)-1], "restore") {
+					t.Errorf("%s restores the operators' trail as %q", file, trail)
+				}
+			}
 		})
 	}
 }
@@ -60,4 +68,18 @@ func encoded(t *testing.T, s *state.State) []byte {
 	var b bytes.Buffer
 	check(t, s.Snapshot()(&b))
 	return b.Bytes()
+}
+
+func operatorsTrail(t *testing.T, c *Controller) (trail []string) {
+	h, err := c.OpenHistory(history.Retention{}, nil)
+	check(t, err)
+	defer h.Close()
+	v, err := h.View(t.Context(), 0)
+	check(t, err)
+	defer v.Close()
+	check(t, v.Scan(t.Context(), history.Query{Keys: []history.Key{history.Tenant(id.Fleet)}, Through: id.Forever}, func(r *state.Record) bool {
+		trail = append(trail, r.What)
+		return true
+	}))
+	return trail
 }

@@ -1,14 +1,15 @@
 package home
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
@@ -48,20 +49,26 @@ func (c *Controller) DeclareGone(voter client.ControllerID) error {
 
 // Salvage writes all that the stopped controller's disk holds as a backup.
 func (c *Controller) Salvage(w io.Writer) error {
-	m := &salvaged{state: state.New()}
+	h, err := c.OpenHistory(history.Retention{}, nil)
+	if err != nil {
+		return err
+	}
+	defer h.Close()
+	m := &salvaged{state: state.New(), history: h}
 	if err := consensus.Salvage(c.DataDir(), c.Cluster.String(), m); err != nil {
 		return err
 	}
 	if m.err != nil {
 		return m.err
 	}
-	return backup.Write(w, c.CA, m.Snapshot())
+	return c.Backup(context.Background(), w, m.Snapshot(), h)
 }
 
 // salvaged is the state machine with nobody listening.
 type salvaged struct {
-	state *state.State
-	err   error
+	state   *state.State
+	history *history.Store
+	err     error
 }
 
 func (m *salvaged) Apply(commands [][]byte) {
@@ -71,7 +78,8 @@ func (m *salvaged) Apply(commands [][]byte) {
 		}
 		var command *state.Command
 		if command, m.err = state.Decode(data); m.err == nil {
-			m.state.Apply(command)
+			result := m.state.Apply(command)
+			m.history.Add(m.state.Ledger().Version(), result.Records)
 		}
 	}
 }
@@ -79,6 +87,8 @@ func (m *salvaged) Apply(commands [][]byte) {
 func (m *salvaged) Snapshot() func(io.Writer) error { return m.state.Snapshot() }
 
 func (m *salvaged) Restore(r io.Reader) (err error) {
-	m.state, err = state.Load(r)
+	if m.state, err = state.Load(r); err == nil {
+		m.history.Loaded(m.state.Ledger().Version(), m.state.TakeOldTrail())
+	}
 	return err
 }

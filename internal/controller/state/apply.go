@@ -132,7 +132,9 @@ func (w *write) restore(r *Restore) *Error {
 	for _, h := range w.hostNames.Values() {
 		w.followLease(w.hosts[h])
 	}
-	w.record(id.Fleet, "restore from a backup")
+	for _, t := range append(w.tenantNames.Values(), id.Fleet) {
+		w.record(t, "restore from a backup, which undid every change made since it was taken")
+	}
 	return nil
 }
 

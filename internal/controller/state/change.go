@@ -2,17 +2,12 @@ package state
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
-
-// notedEdits is how many of a change's edits its audit entry spells out.
-const notedEdits = 4
 
 // editor turns a change into a draft.
 type editor struct {
@@ -28,7 +23,6 @@ type editor struct {
 	ifVersion  id.Version // of the edit in hand
 	regrants   bool       // an edit added a rule or a member that was there
 	made       Made
-	notes      []string
 
 	quarantines []Quarantine // the tenant's, as the edits have left them
 	floating    overlay[policy.Addr, Floating]
@@ -66,7 +60,7 @@ func (w *write) change(c *Change) *Error {
 	}
 	w.storeTaken(ed)
 	w.store(ed.draft, e)
-	requarantined := !slices.Equal(ed.tenant.Quarantines, ed.quarantines)
+	quarantines := ed.tenant.Quarantines
 	ed.tenant.Quarantines = ed.quarantines
 	if len(ops) == 0 || ed.regrants {
 		w.follow(c.Tenant)
@@ -75,14 +69,7 @@ func (w *write) change(c *Change) *Error {
 	for _, made := range ed.made.VMs {
 		w.result.Addrs = append(w.result.Addrs, cmp.Or(w.FindVM(made), &VM{}).Addr)
 	}
-	what := strings.Join(ed.notes, "; ")
-	if more := len(c.Edits) - len(ed.notes); more > 0 {
-		what += fmt.Sprintf("; and %d more", more)
-	}
-	if len(e.groups)+len(e.vms)+len(ed.floating.diffs) == 0 && !requarantined {
-		what = strings.TrimSpace(what + " (no effect)")
-	}
-	w.record(c.Tenant, what)
+	w.recordChange(ed, e, quarantines)
 	return nil
 }
 
@@ -165,15 +152,6 @@ func (ed *editor) apply(e *Edit) *Error {
 		return ed.release(*e.Release)
 	default:
 		return ed.deleteVM(*e.DeleteVM)
-	}
-}
-
-// noting reports whether the audit entry has room for the edit in hand.
-func (ed *editor) noting() bool { return len(ed.notes) < notedEdits }
-
-func (ed *editor) note(words ...string) {
-	if ed.noting() {
-		ed.notes = append(ed.notes, strings.Join(words, " "))
 	}
 }
 

@@ -122,7 +122,7 @@ type SetQuotas struct {
 	Quotas Quotas    `cbor:"2,keyasint"`
 }
 
-// DeleteTenant removes a tenant with its VMs, groups, tokens and audit trail.
+// DeleteTenant removes a tenant with its VMs, groups and tokens.
 type DeleteTenant struct {
 	Tenant id.Tenant `cbor:"1,keyasint"`
 }

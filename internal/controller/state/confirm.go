@@ -34,6 +34,6 @@ func (w *write) confirm(t id.Tenant) {
 	} else {
 		w.followers[t] = w.followers[t][done:]
 	}
-	w.settleAudit(t)
+	w.confirmRecords(t)
 	w.touch(t)
 }

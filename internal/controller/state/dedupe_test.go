@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"reflect"
-	"strings"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -117,24 +116,4 @@ func TestHistoryIsBoundedAndFair(t *testing.T) {
 	equal(t, "memory held", cap(h.queues[4].marks)+h.queues[4].cut < 100, true)
 	h.forget(4)
 	equal(t, "spare after a tenant is gone", h.spare, 10)
-}
-
-func TestAuditTrail(t *testing.T) {
-	f := newFixture(t, 1, "10.0.0.0/24")
-	start := f.ledger.Version()
-	c := f.edits(createGroup("web"), addRule("web", tcp(443, "10.0.0.0/8")), createVM("a"), addMember("web", "a"), createVM("b"))
-	c.Actor = f.must(Command{CreateToken: &CreateToken{Name: "ci", Role: RoleTenant, Tenant: f.tenant}}).Token
-	version, committed := f.must(c).Version, f.now
-	f.refused(f.edits(deleteVM("none")), CodeNotFound)
-	equal(t, "enforced early", f.Audit(f.tenant, version-1, 1)[0].Enforced, 0)
-	f.clear(f.tenant)
-
-	trail := f.Audit(f.tenant, start, 10)
-	equal(t, "entries", len(trail) == 2 && strings.HasPrefix(trail[0].What, "create tenant token"), true)
-	want := AuditEntry{
-		Version: version, Actor: c.Actor, ActorName: "ci", Committed: committed, Enforced: committed + 2,
-		What: "create group web; allow ingress tcp/443 from 10.0.0.0/8 in group web; create VM a; add VM a to group web; and 1 more",
-	}
-	equal(t, "entry", fmt.Sprint(trail[1]), fmt.Sprint(want))
-	equal(t, "after the last", len(f.Audit(f.tenant, version, 10)), 0)
 }

@@ -186,15 +186,11 @@ func (v *VM) groups() []id.Group {
 	return v.Groups
 }
 
-// commit stores a draft that needs no further check, and returns the tenants that it changed.
-func (w *write) commit(d *draft) []id.Tenant {
+// commit stores a draft that needs no further check.
+func (w *write) commit(d *draft) *effect {
 	e := d.effect()
 	w.store(d, e)
-	tenants := make([]id.Tenant, len(e.ops))
-	for i, o := range e.ops {
-		tenants[i] = o.tenant
-	}
-	return tenants
+	return e
 }
 
 func (w *write) store(d *draft, e *effect) {

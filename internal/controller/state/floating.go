@@ -51,7 +51,6 @@ func (ed *editor) take(t *Take) *Error {
 	}
 	ed.floating.add(a, Diff[Floating]{After: &Floating{Addr: a, Tenant: ed.tenant.ID, Taken: ed.at}})
 	ed.made.Floating = append(ed.made.Floating, a)
-	ed.note("take floating address", a.String())
 	if t.VM == nil {
 		return nil
 	}
@@ -135,7 +134,6 @@ func (ed *editor) attach(a *Attach) *Error {
 		ed.attached = map[policy.Addr]id.VM{}
 	}
 	v.Floating, ed.attached[a.Addr] = a.Addr, v.ID
-	ed.note("attach", a.Addr.String(), "to VM", v.Name)
 	return nil
 }
 
@@ -143,9 +141,6 @@ func (ed *editor) detach(a policy.Addr) *Error {
 	v, err := ed.holder(a)
 	if v != nil {
 		v.Floating = 0
-		ed.note("detach", a.String(), "from VM", v.Name)
-	} else {
-		ed.note("detach", a.String())
 	}
 	return err
 }
@@ -160,7 +155,6 @@ func (ed *editor) release(a policy.Addr) *Error {
 	}
 	ed.floating.remove(a, ed.base.FindFloating(a))
 	ed.released = append(ed.released, a)
-	ed.note("release floating address", a.String())
 	return nil
 }
 

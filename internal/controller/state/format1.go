@@ -6,11 +6,11 @@ import "github.com/palisade-cloud/palisade/internal/core/id"
 const format1Magic = "palisade state, format 1\n"
 
 type format1Part struct {
-	Groups1   []*Group                   `cbor:"5,keyasint,omitempty"`
-	VMs1      []*VM                      `cbor:"6,keyasint,omitempty"`
-	Requests1 []seenRequest              `cbor:"7,keyasint,omitempty"`
-	Receipts1 []format1Queue[receipt]    `cbor:"8,keyasint,omitempty"`
-	Audit1    []format1Queue[AuditEntry] `cbor:"9,keyasint,omitempty"`
+	Groups1   []*Group                 `cbor:"5,keyasint,omitempty"`
+	VMs1      []*VM                    `cbor:"6,keyasint,omitempty"`
+	Requests1 []seenRequest            `cbor:"7,keyasint,omitempty"`
+	Receipts1 []format1Queue[receipt]  `cbor:"8,keyasint,omitempty"`
+	Audit1    []format1Queue[oldEntry] `cbor:"9,keyasint,omitempty"`
 }
 
 type format1Queue[T any] struct {
@@ -39,7 +39,7 @@ func (s *State) loadFormat1(p *format1Part) error {
 	}
 	for _, q := range p.Audit1 {
 		for i := range q.Entries {
-			s.audit.add(q.Tenant, &q.Entries[i])
+			s.loadOldEntry(q.Tenant, &q.Entries[i])
 		}
 	}
 	return nil

@@ -50,7 +50,6 @@ func TestPackingKeepsEveryField(t *testing.T) {
 		testPacking(t, r, (*Group).pack, func(*Group) {})
 		testPacking(t, r, (*seenRequest).pack, func(*seenRequest) {})
 		testPacking(t, r, (*receipt).pack, func(r *receipt) { r.Version = 0 })
-		testPacking(t, r, (*AuditEntry).pack, func(e *AuditEntry) { e.Version = 0 })
 	}
 }
 

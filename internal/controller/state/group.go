@@ -22,7 +22,6 @@ func (ed *editor) createGroup(c *CreateGroup) *Error {
 		return err
 	}
 	ed.made.Groups = append(ed.made.Groups, g.ID)
-	ed.note("create group", name)
 	return ed.replaceRules(g, c.Rules)
 }
 
@@ -37,7 +36,6 @@ func (ed *editor) updateGroup(u *UpdateGroup) *Error {
 		}
 	}
 	if u.Name == nil {
-		ed.note("describe group", g.Name)
 		return nil
 	}
 	name, err := cleanEndName(*u.Name, id.ParseGroup)
@@ -47,7 +45,6 @@ func (ed *editor) updateGroup(u *UpdateGroup) *Error {
 	if g.ID == ed.tenant.DefaultGroup && name != g.Name {
 		return refuse(CodeConflict, "name", "the default group cannot be renamed")
 	}
-	ed.note("rename group", g.Name, "to", name)
 	return ed.nameGroup(g, name)
 }
 
@@ -59,7 +56,6 @@ func (ed *editor) deleteGroup(ref GroupRef) *Error {
 	if g.ID == ed.tenant.DefaultGroup {
 		return refuse(CodeConflict, "group", "the default group cannot be deleted; remove its rules instead")
 	}
-	ed.note("delete group", g.Name)
 	ed.deleted = append(ed.deleted, deletedGroup{g.ID, g.Name})
 	ed.groups.remove(g.ID, g)
 	return ed.nameGroup(g, "")
@@ -85,7 +81,6 @@ func (ed *editor) addRule(a *AddRule) *Error {
 		}
 	}
 	ed.made.Rules = append(ed.made.Rules, RuleID(g.ID, r))
-	ed.noteRule("allow", g, r)
 	return nil
 }
 
@@ -106,7 +101,6 @@ func (ed *editor) removeRule(rm *RemoveRule) *Error {
 	} else if i = slices.IndexFunc(g.Rules, func(r policy.Rule) bool { return RuleID(g.ID, r) == rm.ID }); i < 0 {
 		return refuse(CodeNotFound, "rule", "group %s has no rule %s", g.Name, rm.ID)
 	}
-	ed.noteRule("revoke", g, g.Rules[i])
 	err = g.describeRule(g.Rules[i], "")
 	g.Rules = slices.Delete(g.Rules, i, i+1)
 	return err
@@ -117,7 +111,6 @@ func (ed *editor) setRules(s *SetRules) *Error {
 	if err != nil {
 		return err
 	}
-	ed.note("set the rules of group", g.Name)
 	return ed.replaceRules(g, s.Rules)
 }
 
@@ -137,11 +130,6 @@ func (ed *editor) setMember(m *Member, in bool) *Error {
 		v.Groups = slices.Concat(v.Groups[:i], []id.Group{g.ID}, v.Groups[i:])
 	case found:
 		v.Groups = slices.Concat(v.Groups[:i], v.Groups[i+1:])
-	}
-	if in {
-		ed.note("add VM", v.Name, "to group", g.Name)
-	} else {
-		ed.note("remove VM", v.Name, "from group", g.Name)
 	}
 	return nil
 }
@@ -176,12 +164,6 @@ func (ed *editor) rule(spec RuleSpec) (policy.Rule, *Error) {
 		r.Peer = peer.ID
 	}
 	return r, checkRule(r)
-}
-
-func (ed *editor) noteRule(verb string, g *Group, r policy.Rule) {
-	if ed.noting() {
-		ed.note(verb, ed.describe(r), "in group", g.Name)
-	}
 }
 
 func (ed *editor) describe(r policy.Rule) string {

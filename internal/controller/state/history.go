@@ -39,8 +39,6 @@ type queue struct {
 	entries
 	spare int
 	cut   int // entries before the first that the arrays still hold
-	// pending is for the audit trail.
-	pending []id.Version
 }
 
 // entries are only appended to and cut from the front, so snapshots share them.
@@ -117,7 +115,7 @@ func newHistory(r retention, dropped func(packedEntry)) *history {
 }
 
 // push copies in an entry that is newer than the tenant's others, and drops what that leaves no room for.
-func (h *history) push(t id.Tenant, e packedEntry) *queue {
+func (h *history) push(t id.Tenant, e packedEntry) {
 	q, m := h.queues[t], mark{version: e.version, weight: e.weight}
 	if q == nil {
 		q = new(queue)
@@ -141,7 +139,6 @@ func (h *history) push(t id.Tenant, e packedEntry) *queue {
 		head, _ := h.oldest.PopMin()
 		h.pop(head.tenant)
 	}
-	return q
 }
 
 // pop drops the oldest entry, which is spare, of a queue that has been taken out of oldest.
@@ -185,16 +182,11 @@ type run struct {
 	entries
 }
 
-// capture returns every entry, in one or two runs for each tenant. It copies those that may yet be written to.
+// capture returns every entry, in a run for each tenant.
 func (h *history) capture() []run {
-	runs := make([]run, 0, len(h.queues)+len(h.queues)/8)
+	runs := make([]run, 0, len(h.queues))
 	for t, q := range h.queues {
-		if len(q.pending) == 0 {
-			runs = append(runs, run{t, q.entries})
-			continue
-		}
-		settled, tail := q.split(q.search(q.pending[0]))
-		runs = append(runs, run{t, settled}, run{t, tail.clone()})
+		runs = append(runs, run{t, q.entries})
 	}
-	return slices.DeleteFunc(runs, func(r run) bool { return len(r.marks) == 0 })
+	return runs
 }

@@ -62,6 +62,9 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 }
 
 func (w *write) cordonHost(h *host, cordoned bool) *Error {
+	if h.Cordoned == cordoned {
+		return nil
+	}
 	w.updateHost(h, func() { h.Cordoned = cordoned })
 	if cordoned {
 		w.record(id.Fleet, "cordon host "+h.Name)
@@ -73,6 +76,9 @@ func (w *write) cordonHost(h *host, cordoned bool) *Error {
 
 func (w *write) drainHost(h *host, loseDisks bool) *Error {
 	vms := w.vmsOn(h)
+	if h.Cordoned && len(vms) == 0 {
+		return nil
+	}
 	var withDisks []string
 	for _, v := range vms {
 		if v.Image != "" && !loseDisks {
@@ -98,32 +104,36 @@ func (w *write) drainHost(h *host, loseDisks bool) *Error {
 }
 
 // commitMoves stores a draft that only moves VMs, and tells their tenants why.
-func (w *write) commitMoves(d *draft, why string) []id.Tenant {
-	moved := map[id.Tenant][]string{}
-	for _, diff := range d.vms.diffs {
-		moved[diff.After.Tenant] = append(moved[diff.After.Tenant], diff.After.Name)
+func (w *write) commitMoves(d *draft, why string) (tenants []id.Tenant) {
+	e, moved := w.commit(d), map[id.Tenant][]Diff[VM]{}
+	for _, diff := range e.vms {
+		moved[diff.After.Tenant] = append(moved[diff.After.Tenant], diff)
 	}
-	tenants := w.commit(d)
-	for _, t := range tenants {
-		w.record(t, fmt.Sprintf("move VM %s: %s", list(moved[t], len(moved[t])), why))
+	for _, o := range e.ops {
+		tenants = append(tenants, o.tenant)
+		w.recordDiffs(w.record(o.tenant, "move VMs: "+why), nil, moved[o.tenant])
 	}
 	return tenants
 }
 
 // revokeHost shuts the host out of the controllers. Its lease is then waited out as any fenced one is.
 func (w *write) revokeHost(h *host) *Error {
+	if !h.Revoked {
+		w.record(id.Fleet, "revoke host "+h.Name)
+	}
 	w.updateHost(h, func() { h.Revoked = true })
 	w.ledger.Shut(h.ID)
 	w.followLease(h)
-	w.record(id.Fleet, "revoke host "+h.Name)
 	return nil
 }
 
 func (w *write) declareHostOff(h *host) *Error {
+	if !w.ledger.Host(h.ID).Off {
+		w.record(id.Fleet, "declare host "+h.Name+" off")
+	}
 	w.ledger.DeclareOff(h.ID)
 	w.followLease(h)
 	w.rescue([]id.Host{h.ID})
-	w.record(id.Fleet, "declare host "+h.Name+" off")
 	return nil
 }
 

@@ -30,6 +30,8 @@ func (w *write) addImage(image Image) *Error {
 	}
 	if old := w.Image(image.Name); old != nil && *old != image {
 		return refuse(CodeNameTaken, "name", "there is another image called %s already", old.Name)
+	} else if old != nil {
+		return nil
 	}
 	w.images.Set(fold.Text(image.Name), &image)
 	w.record(id.Fleet, "add image "+image.Name)

@@ -51,12 +51,8 @@ const DefaultFloating = 5
 func (q Quotas) FloatingLimit() int { return *cmp.Or(q.Floating, new(DefaultFloating)) }
 
 func (q Quotas) String() string {
-	text := fmt.Sprintf("{VMs:%d CPUs:%d MemoryMiB:%d Groups:%d Rules:%d RulesPerGroup:%d GroupsPerVM:%d MembersPerGroup:%d",
-		q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup)
-	if q.Floating != nil {
-		text += fmt.Sprint(" Floating:", *q.Floating)
-	}
-	return text + "}"
+	return fmt.Sprintf("%d VMs, %d CPUs, %d MiB, %d groups, %d rules, %d rules a group, %d groups a VM, %d members a group and %d floating addresses",
+		q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit())
 }
 
 // DefaultSize is that of a VM that is given no other.

@@ -56,6 +56,7 @@ func (s *State) load(p *part, format2 bool) (err error) {
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed}
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		maps.Copy(s.followers, h.Followers)
+		maps.Copy(s.awaited, h.Awaited)
 		for _, image := range h.Images {
 			s.images.Set(fold.Text(image.Name), image)
 		}
@@ -95,7 +96,7 @@ func (s *State) load(p *part, format2 bool) (err error) {
 			return nil
 		}),
 		unpackRuns(p.Receipts, s.receipts.addPacked),
-		unpackRuns(p.Audit, s.audit.addPacked),
+		unpackRuns(p.Audit, s.loadPackedEntry),
 		s.loadFormat1(&p.format1Part),
 	)
 }

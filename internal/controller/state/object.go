@@ -211,19 +211,6 @@ type Image struct {
 	SHA256 [32]byte `cbor:"3,keyasint"`
 }
 
-// AuditEntry records one successful write.
-type AuditEntry struct {
-	_         struct{} `cbor:",toarray"`
-	Version   id.Version
-	Actor     TokenID // zero if the controllers acted by themselves
-	ActorName string
-	What      string
-	Committed Time
-	Enforced  Time // zero until then
-	// Awaits lists the tenants that an operator's command changed.
-	Awaits []id.Tenant
-}
-
 // Counts sizes up the whole state.
 type Counts struct {
 	Tenants, VMs, Groups, Rules, Hosts int

@@ -190,20 +190,6 @@ func (r *seenRequest) pack(p *packer) {
 
 // The entries of histories leave out their versions, which the history holds.
 
-// packProgress is the start of pack. Enforced comes first, at a fixed size, so that it can be set in place.
-func (e *AuditEntry) packProgress(p *packer) {
-	packWord(p, &e.Enforced)
-	packNumber(p, &e.Committed)
-	packNumbers(p, &e.Awaits)
-}
-
-func (e *AuditEntry) pack(p *packer) {
-	e.packProgress(p)
-	packNumber(p, &e.Actor)
-	packText(p, &e.ActorName)
-	packText(p, &e.What)
-}
-
 // pack starts with the key, so that it can be read alone.
 func (r *receipt) pack(p *packer) {
 	p.fixed(r.Key[:])

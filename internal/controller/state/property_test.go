@@ -263,8 +263,8 @@ func checkIndexes(t *testing.T, s *State) {
 	for _, tenant := range s.tenants {
 		equal(t, "usage", tenant.Usage, usage[tenant.ID])
 		equal(t, "names", [2]int{tenant.vmNames.Len(), tenant.groupNames.Len()}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
-		for _, e := range s.Audit(tenant.ID, 0, 1000) {
-			equal(t, "audited as enforced", e.Enforced != 0, s.Enforced(tenant.ID, e.Version))
+		for _, a := range s.awaited[tenant.ID] {
+			equal(t, "a record that waits is enforced", s.Enforced(tenant.ID, a.Version), false)
 		}
 	}
 	for g, use := range s.groupUses {

@@ -44,7 +44,7 @@ func (ed *editor) quarantinesOf(ref *VMRef) (*[]Quarantine, string, *Error) {
 }
 
 func (ed *editor) cut(c *Cut) *Error {
-	list, name, err := ed.quarantinesOf(c.VM)
+	list, _, err := ed.quarantinesOf(c.VM)
 	if err != nil {
 		return err
 	}
@@ -58,10 +58,6 @@ func (ed *editor) cut(c *Cut) *Error {
 	} else if q.Reason != "" {
 		(*list)[i].Reason = q.Reason
 	}
-	if q.Reason != "" {
-		name += " (" + q.Reason + ")"
-	}
-	ed.note("quarantine", name)
 	return nil
 }
 
@@ -86,7 +82,6 @@ func (ed *editor) lift(l *Lift) *Error {
 		ed.regrants = true
 	}
 	*list = append([]Quarantine(nil), left...)
-	ed.note("lift the quarantine of", name)
 	return nil
 }
 

@@ -21,6 +21,7 @@ type Result struct {
 
 	Touched    []id.Tenant // whose waiters to wake; id.Fleet for hosts, pools and the like
 	Reassigned []id.Host   // whose Assignments changed
+	Records    []Record    // for the history
 	Outcome    rollout.Outcome
 }
 

@@ -41,7 +41,7 @@ type part struct {
 	VMs      []byte `cbor:"12,keyasint,omitempty"`
 	Requests []byte `cbor:"13,keyasint,omitempty"`
 	Receipts []byte `cbor:"14,keyasint,omitempty"`
-	Audit    []byte `cbor:"15,keyasint,omitempty"`
+	Audit    []byte `cbor:"15,keyasint,omitempty"` // in format 2
 	// Ledger is the next piece of the ledger. All come before the header.
 	Ledger   []byte      `cbor:"16,keyasint,omitempty"`
 	Floating []*Floating `cbor:"17,keyasint,omitempty"`
@@ -57,6 +57,7 @@ type header struct {
 	Controllers        []*Controller              `cbor:"6,keyasint,omitempty"`
 	ControllersChanged id.Version                 `cbor:"7,keyasint,omitempty"`
 	Followers          map[id.Tenant][]id.Version `cbor:"8,keyasint,omitempty"`
+	Awaited            map[id.Tenant][]awaited    `cbor:"20,keyasint,omitempty"`
 }
 
 // Snapshot captures the state without copying its VMs, groups or histories.
@@ -79,7 +80,11 @@ func (s *State) Snapshot() func(io.Writer) error {
 	for _, t := range s.tenants {
 		tenants = append(tenants, t.Tenant)
 	}
-	requests, receipts, trails := s.requests.recent, s.receipts.capture(), s.audit.capture()
+	requests, receipts := s.requests.recent, s.receipts.capture()
+	head.Awaited = make(map[id.Tenant][]awaited, len(s.awaited))
+	for t, list := range s.awaited {
+		head.Awaited[t] = slices.Clone(list)
+	}
 
 	return func(out io.Writer) error {
 		slices.SortFunc(hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
@@ -98,7 +103,6 @@ func (s *State) Snapshot() func(io.Writer) error {
 		writePacked(&w, vms.byID(), func(v **VM, p *packer) { (*v).pack(p) }, func(b []byte) part { return part{VMs: b} })
 		writePacked(&w, requests, (*seenRequest).pack, func(b []byte) part { return part{Requests: b} })
 		writeRuns(&w, receipts, func(b []byte) part { return part{Receipts: b} })
-		writeRuns(&w, trails, func(b []byte) part { return part{Audit: b} })
 		w.write(part{End: true})
 		return w.err
 	}
@@ -146,12 +150,7 @@ func writePacked[T any](w *partWriter, records []T, pack func(*T, *packer), wrap
 }
 
 func writeRuns(w *partWriter, runs []run, wrap func([]byte) part) {
-	slices.SortFunc(runs, func(a, b run) int {
-		if a.tenant != b.tenant {
-			return cmp.Compare(a.tenant, b.tenant)
-		}
-		return cmp.Compare(a.marks[0].version, b.marks[0].version)
-	})
+	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.tenant, b.tenant) })
 	var last lastEntry
 	for _, r := range runs {
 		for i := range r.marks {

@@ -38,7 +38,8 @@ type State struct {
 	followers          map[id.Tenant][]id.Version // see Enforced; only appended to and cut from the front
 	requests           requests
 	receipts           receipts
-	audit              audit
+	awaited            map[id.Tenant][]awaited // in order
+	oldTrail           []Record
 
 	writing write // used again for each command
 
@@ -82,7 +83,7 @@ func New() *State {
 		followers:   map[id.Tenant][]id.Version{},
 		requests:    requests{seen: map[uint64]struct{}{}},
 		receipts:    newReceipts(),
-		audit:       newAudit(),
+		awaited:     map[id.Tenant][]awaited{},
 		groupUses:   map[id.Group]*groupUse{},
 		tokenHashes: map[[32]byte]*Token{},
 		tokensOf:    map[id.Tenant]*btree.Map[TokenID, *Token]{},

@@ -103,7 +103,7 @@ func (w *write) rollOut(c *rollout.Command) {
 			w.confirm(mark.Tenant)
 		}
 	}
-	w.settleAudit(id.Fleet)
+	w.confirmRecords(id.Fleet)
 	for _, h := range slices.Concat(outcome.Lost, outcome.Rebooted) {
 		w.forgetRunning(w.hosts[h])
 	}

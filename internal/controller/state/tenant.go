@@ -39,9 +39,9 @@ func (w *write) createTenant(c *CreateTenant) *Error {
 	g.Description = "VMs join this group when no other is named."
 	g.Rules = []policy.Rule{{Direction: policy.Egress, Proto: policy.AnyProto, Hi: math.MaxUint16}}
 	w.storeTenant(Tenant{ID: t, Name: name, Created: w.at, Quotas: quotas, DefaultGroup: g.ID})
-	w.commit(d)
+	e := w.commit(d)
 	w.result.Tenant = t
-	w.record(t, "create the tenant")
+	w.recordDiffs(w.record(t, "create the tenant"), e.groups, nil)
 	w.record(id.Fleet, fmt.Sprintf("create tenant %s (%s)", name, t))
 	return nil
 }
@@ -54,8 +54,11 @@ func (w *write) setQuotas(c *SetQuotas) *Error {
 	if err := c.Quotas.check(); err != nil {
 		return err
 	}
-	t.Quotas = c.Quotas
-	w.record(t.ID, fmt.Sprintf("set the quotas to %+v", t.Quotas))
+	was := t.Quotas.String()
+	if t.Quotas = c.Quotas; t.Quotas.String() == was {
+		return nil
+	}
+	w.record(t.ID, "set the quotas to "+t.Quotas.String())
 	w.record(id.Fleet, "set the quotas of tenant "+t.Name)
 	return nil
 }
@@ -72,7 +75,12 @@ func (w *write) deleteTenant(target id.Tenant) *Error {
 	for _, g := range t.groupNames.Values() {
 		d.groups.remove(g, w.findGroup(g))
 	}
-	w.commit(d)
+	e := w.commit(d)
+	last := w.record(target, "delete the tenant")
+	w.recordDiffs(last, e.groups, e.vms)
+	if last.Deleted, last.Released = t.Name, t.floating.Keys(); t.Quarantines != nil {
+		last.Cut = &[2][]Quarantine{t.Quarantines}
+	}
 	for _, a := range t.floating.Keys() {
 		w.releaseFloating(t, a)
 	}
@@ -82,8 +90,6 @@ func (w *write) deleteTenant(target id.Tenant) *Error {
 	delete(w.tenants, target)
 	w.tenantNames.Delete(fold.Text(t.Name))
 	w.receipts.forget(target)
-	w.audit.forget(target)
-	w.touch(target)
 	w.record(id.Fleet, fmt.Sprintf("delete tenant %s (%s)", t.Name, target), target)
 	return nil
 }

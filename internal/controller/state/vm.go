@@ -22,11 +22,11 @@ func (ed *editor) createVMs(c *CreateVM) *Error {
 	if err != nil {
 		return err
 	}
-	var name string
 	for n := range max(c.Count, 1) {
 		v := *model
 		v.ID = issue(ed.base, &ed.issued.VMs, id.VMBits, func(v id.VM) bool { return ed.base.FindVM(v) != nil })
-		if name = strings.TrimSpace(c.Name); name == "" {
+		name := strings.TrimSpace(c.Name)
+		if name == "" {
 			name = v.ID.String()
 		} else {
 			if c.Count > 1 {
@@ -41,11 +41,6 @@ func (ed *editor) createVMs(c *CreateVM) *Error {
 		}
 		ed.vms.add(v.ID, Diff[VM]{After: &v})
 		ed.made.VMs = append(ed.made.VMs, v.ID)
-	}
-	if c.Count > 1 {
-		ed.note("create", strconv.Itoa(c.Count), "VMs, the last called", name)
-	} else {
-		ed.note("create VM", name)
 	}
 	return nil
 }
@@ -104,7 +99,6 @@ func (ed *editor) updateVM(u *UpdateVM) *Error {
 	if err != nil {
 		return err
 	}
-	words := []string{"update VM", v.Name}
 	if u.Name != nil && *u.Name != v.Name {
 		name, err := cleanEndName(*u.Name, id.ParseVM)
 		if err != nil {
@@ -113,28 +107,23 @@ func (ed *editor) updateVM(u *UpdateVM) *Error {
 		if err := ed.nameVM(v, name); err != nil {
 			return err
 		}
-		words = append(words, "(name "+name+")")
 	}
 	if u.Labels != nil || len(u.SetLabels)+len(u.RemoveLabels) > 0 {
 		if v.Labels, err = u.relabel(v.Labels); err != nil {
 			return err
 		}
-		words = append(words, "(labels)")
 	}
 	if u.Groups != nil {
 		if v.Groups, err = ed.groupSet(*u.Groups); err != nil {
 			return err
 		}
-		words = append(words, "(groups)")
 	}
 	if u.Size != nil && u.Size.or(v.Size) != v.Size {
 		if !v.Stopped {
 			return refuse(CodeConflict, "size", "VM %s must be stopped before its size can change", v.Name)
 		}
 		v.Size = u.Size.or(v.Size)
-		words = append(words, "(size)")
 	}
-	ed.note(words...)
 	return v.Size.check()
 }
 
@@ -175,7 +164,6 @@ func (ed *editor) startVM(ref VMRef) *Error {
 		v.Stopped = false
 		v.restart()
 	}
-	ed.note("start VM", v.Name)
 	return nil
 }
 
@@ -188,7 +176,6 @@ func (ed *editor) stopVM(ref VMRef) *Error {
 		v.Stopped = true
 		v.restart()
 	}
-	ed.note("stop VM", v.Name)
 	return nil
 }
 
@@ -201,7 +188,6 @@ func (ed *editor) rebootVM(ref VMRef) *Error {
 		return refuse(CodeConflict, "vm", "VM %s is stopped; start it instead", v.Name)
 	}
 	v.restart()
-	ed.note("reboot VM", v.Name)
 	return nil
 }
 
@@ -213,7 +199,6 @@ func (ed *editor) moveVM(m *MoveVM) *Error {
 	if err != nil {
 		return err
 	}
-	ed.note("move VM", v.Name)
 	if m.Host != 0 && m.Host == v.Host {
 		return nil
 	}
@@ -235,7 +220,6 @@ func (ed *editor) deleteVM(ref VMRef) *Error {
 	if err != nil {
 		return err
 	}
-	ed.note("delete VM", v.Name)
 	ed.vms.remove(v.ID, v)
 	return ed.nameVM(v, "")
 }

@@ -6,6 +6,7 @@ package backup
 import (
 	"archive/zip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -21,6 +22,7 @@ const (
 	authorityEntry = "ca.crt"
 	keyEntry       = "ca.key"
 	stateEntry     = "state"
+	historyEntry   = "history" // since release 0.3.0
 )
 
 type manifest struct {
@@ -33,10 +35,11 @@ type Backup struct {
 	Taken     time.Time
 	Authority *pki.Authority
 	State     []byte
+	History   []byte
 }
 
-// Write writes a backup whose state comes from snapshot. If snapshot fails, what was written is not an archive.
-func Write(w io.Writer, authority *pki.Authority, snapshot func(io.Writer) error) error {
+// Write writes a backup whose contents come from snapshot and history. If one fails, what was written is not an archive.
+func Write(w io.Writer, authority *pki.Authority, snapshot, history func(io.Writer) error) error {
 	now := time.Now().UTC()
 	archive := zip.NewWriter(w)
 	data := func(b []byte) func(io.Writer) error {
@@ -50,6 +53,7 @@ func Write(w io.Writer, authority *pki.Authority, snapshot func(io.Writer) error
 		{authorityEntry, data(authority.CertificatePEM())},
 		{keyEntry, data(authority.KeyPEM())},
 		{stateEntry, snapshot},
+		{historyEntry, history},
 	} {
 		body, err := archive.CreateHeader(&zip.FileHeader{Name: entry.name, Method: zip.Deflate, Modified: now})
 		if err != nil {
@@ -78,8 +82,8 @@ func read(path string) (*Backup, error) {
 	}
 	defer archive.Close()
 	entries := map[string][]byte{}
-	for _, name := range []string{manifestEntry, authorityEntry, keyEntry, stateEntry} {
-		if entries[name], err = fs.ReadFile(archive, name); err != nil {
+	for _, name := range []string{manifestEntry, authorityEntry, keyEntry, stateEntry, historyEntry} {
+		if entries[name], err = fs.ReadFile(archive, name); err != nil && (name != historyEntry || !errors.Is(err, fs.ErrNotExist)) {
 			return nil, err
 		}
 	}
@@ -91,5 +95,5 @@ func read(path string) (*Backup, error) {
 		return nil, fmt.Errorf("it is in format %d, and this release reads format %d", m.Format, format)
 	}
 	authority, err := pki.LoadAuthority(entries[authorityEntry], entries[keyEntry])
-	return &Backup{Taken: m.Taken, Authority: authority, State: entries[stateEntry]}, err
+	return &Backup{Taken: m.Taken, Authority: authority, State: entries[stateEntry], History: entries[historyEntry]}, err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -35,6 +36,7 @@ type Faults struct {
 
 // Backend is an api.Backend whose commands commit at once.
 type Backend struct {
+	History  *history.Store
 	log      *consensus.Node
 	operator state.TokenID
 
@@ -48,8 +50,8 @@ type Backend struct {
 	changed    chan struct{} // closed and replaced at each command
 }
 
-func newBackend(operatorSecret string, log *consensus.Node) *Backend {
-	b := &Backend{log: log, state: state.New(), changed: make(chan struct{})}
+func newBackend(operatorSecret string, log *consensus.Node, h *history.Store) *Backend {
+	b := &Backend{History: h, log: log, state: state.New(), changed: make(chan struct{})}
 	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret)}}).Token
 	return b
 }
@@ -98,6 +100,7 @@ func (b *Backend) Set(f Faults) {
 func (b *Backend) apply(c *state.Command) state.Result {
 	c.At = state.TimeOf(time.Now())
 	result := b.state.Apply(Must(state.Decode(c.Encode())))
+	b.History.Add(b.state.Ledger().Version(), result.Records)
 	if c.Rollout == nil && c.Reports == nil {
 		b.unsettled, b.reassigned = append(b.unsettled, result.Touched...), append(b.reassigned, result.Reassigned...)
 	}

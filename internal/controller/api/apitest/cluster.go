@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
@@ -35,11 +36,13 @@ type Cluster struct {
 func Start(t testing.TB) *Cluster {
 	t.Helper()
 	secret := client.NewSecret()
-	c := &Cluster{Backend: newBackend(secret, openLog(t))}
+	h := Must(history.Open(t.TempDir(), history.Retention{Bytes: 1 << 18}, nil)) // small files, and nothing prunes them
+	t.Cleanup(h.Close)
+	c := &Cluster{Backend: newBackend(secret, openLog(t), h)}
 	for i := range 3 {
 		c.AddHost(fmt.Sprint("host-", i+1))
 	}
-	c.API = api.New(c.Backend, api.Options{})
+	c.API = api.New(c.Backend, api.Options{History: h})
 	c.HTTP = httptest.NewUnstartedServer(nil)
 	c.HTTP.Config, c.HTTP.EnableHTTP2 = api.NewServer(c.API), true
 	c.HTTP.Listener = api.Listen(c.HTTP.Listener)

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// AuditEntry records what one write did to one tenant, or to the rest. A write that changed nothing has none.
+type AuditEntry struct {
+	Version    Version       `json:"version"`
+	At         time.Time     `json:"at"`
+	Tenant     TenantID      `json:"tenant,omitempty"`
+	Actor      TokenID       `json:"actor,omitempty" doc:"Absent if the controllers acted by themselves."`
+	ActorName  string        `json:"actor_name,omitempty" doc:"Chosen by whoever made the token, so it proves nothing."`
+	ActorRole  Role          `json:"actor_role,omitempty" doc:"Tells an operator from a tenant."`
+	Summary    string        `json:"summary"`
+	Note       string        `json:"note,omitempty" doc:"What the details do not show, such as a write to a token or a host. If there is one, it is the summary."`
+	Details    []AuditDetail `json:"details,omitempty" doc:"Each effect on groups, VMs, addresses and quarantine; with a filter, those that it matches."`
+	Pending    bool          `json:"pending,omitempty" doc:"It is being rolled out."`
+	EnforcedAt *time.Time    `json:"enforced_at,omitempty" doc:"Absent while it is pending, or if that part of the history is missing."`
+}
+
+// AuditDetail is one effect of a write, with the names of its time.
+type AuditDetail struct {
+	Action    string  `json:"action" enum:"create_group,rename_group,describe_group,delete_group,add_rule,remove_rule,describe_rule,create_vm,rename_vm,start_vm,stop_vm,reboot_vm,move_vm,resize_vm,relabel_vm,delete_vm,add_member,remove_member,take_address,attach_address,detach_address,release_address,quarantine,lift_quarantine"`
+	Text      string  `json:"text" doc:"The same in words."`
+	Group     GroupID `json:"group,omitempty"`
+	GroupName string  `json:"group_name,omitempty"`
+	Rule      *Rule   `json:"rule,omitempty"`
+	VM        VMID    `json:"vm,omitempty"`
+	VMName    string  `json:"vm_name,omitempty"`
+	Address   string  `json:"address,omitempty"`
+}
+
+// AuditPage is a page of entries.
+type AuditPage struct {
+	Page[AuditEntry]
+	Missing []HistoryGap `json:"missing,omitempty" doc:"The parts of the range asked for that this controller lacks, oldest first. Each page repeats them."`
+}
+
+// HistoryGap is a range of versions that was pruned, lost, or has yet to be copied from another controller.
+type HistoryGap struct {
+	After         Version    `json:"after"`
+	Through       Version    `json:"through"`
+	Until         *time.Time `json:"until,omitempty" doc:"It ends no later than this."`
+	SummariesOnly bool       `json:"summaries_only,omitempty" doc:"It is from before release 0.3.0: its latest entries are there, with no details."`
+}
+
+// AuditQuery says which part of the history to read. Filters add up.
+type AuditQuery struct {
+	After        Version // only newer entries
+	Since, Until time.Time
+	Group        GroupID // an id or a name, even of a deleted one
+	VM           VMID
+	Token        TokenID
+	Address      string // when it changed hands
+	NewestFirst  bool
+	Follow       bool // at the end, wait for more until ctx ends; not with NewestFirst
+	// OnMissing, if set, is told once of each gap in the range.
+	OnMissing func(HistoryGap)
+}
+
+// Audit lists the tenant's writes, oldest first.
+func (t *TenantClient) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditEntry, error] {
+	return t.c.audit(ctx, t.path+"/audit", q)
+}
+
+// Audit lists the writes to hosts, pools, tenants and tokens or, given a Token or an Address, those in all tenants too. Operators only.
+func (c *Client) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditEntry, error] {
+	return c.audit(ctx, "/v1/audit", q)
+}
+
+func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2[AuditEntry, error] {
+	return func(yield func(AuditEntry, error) bool) {
+		query := url.Values{
+			"limit": {strconv.Itoa(MaxPage)}, "after": {formatVersion(q.After)}, "since": {formatTime(q.Since)}, "until": {formatTime(q.Until)},
+			"group": {string(q.Group)}, "vm": {string(q.VM)}, "token": {string(q.Token)}, "address": {q.Address},
+		}
+		if q.NewestFirst {
+			query.Set("order", "newest")
+		}
+		told := map[Version]bool{}
+		for {
+			page, err := get[AuditPage](ctx, c, withQuery(path, query))
+			if err != nil {
+				yield(AuditEntry{}, err)
+				return
+			}
+			for _, gap := range page.Missing {
+				if q.OnMissing != nil && !told[gap.Through] {
+					told[gap.Through] = true
+					q.OnMissing(gap)
+				}
+			}
+			for _, entry := range page.Items {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			if query.Set("cursor", page.Next); page.Next != "" {
+				continue
+			}
+			if !q.Follow || !sleep(ctx, 250*time.Millisecond) {
+				return
+			}
+			query.Del("order")
+			query.Set("after", formatVersion(max(q.After, page.Version)))
+		}
+	}
+}
+
+// Moment is a point in the past.
+type Moment string
+
+// AtTime is the moment at a time, by the controllers' clocks.
+func AtTime(t time.Time) Moment { return Moment(formatTime(t)) }
+
+// AtVersion is the moment just after a version was committed.
+func AtVersion(v Version) Moment { return Moment(formatVersion(v)) }
+
+func formatVersion(v Version) string { return strconv.FormatUint(uint64(v), 10) }
+
+func formatTime(t time.Time) string {
+	if t.IsZero() {
+		return ""
+	}
+	return t.UTC().Format(time.RFC3339Nano)
+}
+
+// ExplainAt is Explain by the policy of an earlier moment, with the names and addresses of that moment.
+func (t *TenantClient) ExplainAt(ctx context.Context, at Moment, from, to, traffic string) (*Explanation, error) {
+	return get[Explanation](ctx, t.c, withQuery(t.path+"/explain", url.Values{"at": {string(at)}, "from": {from}, "to": {to}, "traffic": {traffic}}))
+}
+
+// AddressOwnerAt is AddressOwner at an earlier moment.
+func (c *Client) AddressOwnerAt(ctx context.Context, at Moment, address string) (*AddressOwner, error) {
+	return get[AddressOwner](ctx, c, withQuery("/v1/addresses"+segment(address), url.Values{"at": {string(at)}}))
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+const timeForms = `a time such as 2026-03-01T14:00:00Z, "2026-03-01 14:00" or 2026-03-01 (local time), or how long ago, such as 90m or 2d`
+
+// instant is a flag for a time.
+type instant time.Time
+
+func (t *instant) Type() string   { return "time" }
+func (t *instant) String() string { return "" }
+
+func (t *instant) Set(text string) error {
+	text = strings.ToUpper(strings.TrimSpace(text))
+	var ago Lifetime
+	if ago.Set(strings.TrimPrefix(strings.TrimSuffix(text, " AGO"), "-")) == nil {
+		*t = instant(time.Now().Add(-time.Duration(ago)))
+		return nil
+	}
+	for _, clock := range []string{"", "T15:04", "T15:04:05"} {
+		for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", " UTC"} {
+			place := time.Local
+			if zone == " UTC" {
+				place = time.UTC
+			}
+			if parsed, err := time.ParseInLocation(time.DateOnly+clock+zone, strings.Replace(text, " ", "T", 1), place); err == nil {
+				*t = instant(parsed)
+				return nil
+			}
+			if parsed, err := time.ParseInLocation(time.DateOnly+clock+zone, text, place); err == nil {
+				*t = instant(parsed)
+				return nil
+			}
+		}
+	}
+	return errors.New("give " + timeForms)
+}
+
+// moment is a flag for a time or a version.
+type moment client.Moment
+
+func (m *moment) Type() string   { return "time|version" }
+func (m *moment) String() string { return string(*m) }
+
+func (m *moment) Set(text string) error {
+	var t instant
+	if v, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64); err == nil {
+		*m = moment(client.AtVersion(client.Version(v)))
+	} else if t.Set(text) == nil {
+		*m = moment(client.AtTime(time.Time(t)))
+	} else {
+		return errors.New("give a version, " + timeForms)
+	}
+	return nil
+}

@@ -1,0 +1,182 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+const (
+	// clockSlack is how far ahead of this controller's clock a client's "now" may be.
+	clockSlack = time.Minute
+	// rolloutsChecked is how many of the changes before a moment are checked for not being enforced by then.
+	rolloutsChecked = 100
+)
+
+// InPast is the input of the reads that can answer for an earlier moment.
+type InPast struct {
+	At string `query:"at" doc:"A version, or a time such as 2026-03-01T14:00:00Z. Absent means now."`
+}
+
+// lookBack runs work on the past at a moment. A time stands for the last version before it that has the key, and is passed on.
+func (s *Server) lookBack(ctx context.Context, moment string, key history.Key, work func(context.Context, *history.View, *history.Past, state.Time) error) error {
+	return s.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
+		past, at := &history.Past{Store: s.opts.History, Peek: s.backend.Peek}, state.Time(0)
+		if n, notVersion := strconv.ParseUint(moment, 10, 64); notVersion == nil {
+			if past.Version = id.Version(n); past.Version > newest {
+				return fail(client.CodeInvalid, "at", "the newest version is %d: give an earlier one, or a time such as 2026-03-01T14:00:00Z", newest)
+			}
+		} else if at, err = parseTime("at", moment); err != nil {
+			return err
+		} else if at.Time().After(callerOf(ctx).began.Add(clockSlack)) {
+			return fail(client.CodeInvalid, "at", "%s is in the future", at.Time().Format(time.RFC3339))
+		} else if past.Version, err = v.VersionAt(ctx, key, at); err != nil {
+			return err
+		}
+		past.Version = min(past.Version, newest)
+		err = work(ctx, v, past, at)
+		return cmp.Or(past.Err, err) // after that error nothing is found
+	})
+}
+
+func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Addr) (*reply[client.AddressOwner], error) {
+	out := &reply[client.AddressOwner]{Body: client.AddressOwner{Address: a.String()}}
+	return out, s.lookBack(ctx, moment, history.Address(a), func(ctx context.Context, v *history.View, past *history.Past, at state.Time) error {
+		tenant, holder := past.Holder(ctx, a)
+		if tenant == id.Fleet {
+			return fail(client.CodeNotFound, "address", "no VM or tenant had the address %s then", a)
+		}
+		if holder != nil && at != 0 { // it may have been renamed since it got the address
+			renamed, err := v.VersionAt(ctx, history.VM(tenant, holder.ID), at)
+			if err != nil {
+				return err
+			}
+			past.Version = max(past.Version, renamed)
+			holder.Name = cmp.Or(past.VM(ctx, tenant, state.VMRef{ID: holder.ID}), holder).Name
+		}
+		owner := &out.Body
+		if owner.Tenant, owner.Floating = client.TenantID(tenant.String()), holder == nil || holder.Addr != a; holder != nil {
+			owner.VM, owner.VMName = client.VMID(holder.ID.String()), holder.Name
+		}
+		s.backend.Peek(func(st *state.State) {
+			t, _ := st.Tenant(tenant)
+			owner.TenantName = t.Name
+		})
+		if owner.TenantName != "" {
+			return nil
+		}
+		last, err := v.Last(ctx, history.Tenant(tenant))
+		owner.TenantName = cmp.Or(last, &state.Record{}).Deleted
+		return err
+	})
+}
+
+// explainAt answers a question that lacks its state and its ends.
+func (s *Server) explainAt(ctx context.Context, moment string, q question, from, to string) (*reply[client.Explanation], error) {
+	out := &reply[client.Explanation]{}
+	return out, s.lookBack(ctx, moment, history.Tenant(q.tenant), func(ctx context.Context, v *history.View, past *history.Past, at state.Time) (err error) {
+		e := excerpt{past, state.Excerpt{Version: past.Version, Groups: map[id.Group]*state.Group{}}}
+		e.Tenant = state.Tenant{ID: q.tenant, Quarantines: past.Quarantines(ctx, q.tenant)}
+		if q.from, err = e.addEnd(ctx, "from", from); err != nil {
+			return err
+		}
+		if q.to, err = e.addEnd(ctx, "to", to); err != nil || past.Err != nil {
+			return err
+		}
+		s.backend.Peek(func(st *state.State) {
+			if q.st = st.With(&e.Excerpt); q.followFloating() {
+				out.Body = q.judge()
+			} else {
+				err = fail(client.CodeInvalid, "from", "neither end was one of the tenant's VMs then: name at least one")
+			}
+		})
+		if err != nil {
+			return err
+		}
+		for _, end := range []end{q.from, q.to} {
+			if out.Body.Allowed && end.vm != nil && end.vm.Stopped {
+				out.Body.Obstacles = append(out.Body.Obstacles, fmt.Sprintf("VM %s was stopped", end))
+			}
+		}
+		rollouts, err := s.rolloutsAt(ctx, v, q.tenant, past.Version, at)
+		out.Body.Version, out.Body.Obstacles = client.Version(past.Version), append(out.Body.Obstacles, rollouts...)
+		out.Body.InForce = at != 0 && len(out.Body.Obstacles) == 0
+		return err
+	})
+}
+
+// rolloutsAt words the oldest of a tenant's changes that hosts may not have enforced at a time.
+func (s *Server) rolloutsAt(ctx context.Context, v *history.View, tenant id.Tenant, version id.Version, at state.Time) ([]string, error) {
+	var recent []*state.Record
+	q := history.Query{Keys: []history.Key{history.Tenant(tenant)}, Through: version, NewestFirst: true}
+	err := v.Scan(ctx, q, func(r *state.Record) bool {
+		recent = append(recent, &state.Record{Version: r.Version, At: r.At, Tenant: r.Tenant, Waits: r.Waits, Enforced: r.Enforced})
+		return at != 0 && len(recent) < rolloutsChecked
+	})
+	if err != nil || at == 0 {
+		return nil, err
+	}
+	times, err := s.enforcedAt(ctx, recent)
+	for i, enforced := range slices.Backward(times) {
+		if enforced > at {
+			return []string{fmt.Sprintf("version %d was not yet enforced on every host, so an earlier verdict may still have held", recent[i].Version)}, err
+		}
+	}
+	return nil, err
+}
+
+// excerpt gathers from the past what a question needs.
+type excerpt struct {
+	past *history.Past
+	state.Excerpt
+}
+
+// addEnd is findEnd for the past.
+func (e *excerpt) addEnd(ctx context.Context, field, ref string) (end, error) {
+	parsed, err := netip.ParseAddr(strings.TrimSpace(ref))
+	if err != nil || !parsed.Is4() {
+		v := e.past.VM(ctx, e.Tenant.ID, vmRef(ref))
+		if v == nil {
+			return end{}, fail(client.CodeNotFound, field, "there was no VM %.80q then: give a VM's name or id, or an IPv4 address", ref)
+		}
+		e.addVM(ctx, v)
+		return end{vm: v, addr: v.Addr}, nil
+	}
+	a := policy.AddrFrom(parsed)
+	tenant, v := e.past.Holder(ctx, a)
+	if tenant != e.Tenant.ID {
+		return end{addr: a}, nil
+	}
+	if v != nil {
+		if e.addVM(ctx, v); v.Addr == a {
+			return end{vm: v, addr: a}, nil
+		}
+	}
+	e.Floating = append(e.Floating, a)
+	return end{addr: a}, nil
+}
+
+func (e *excerpt) addVM(ctx context.Context, v *state.VM) {
+	e.VMs = append(e.VMs, v)
+	for _, key := range v.Groups {
+		name, rules := e.past.Group(ctx, v.Tenant, key)
+		g := &state.Group{ID: key, Tenant: v.Tenant, Name: name}
+		e.Groups[key] = g
+		for _, r := range rules {
+			if g.Rules = append(g.Rules, r.Rule); r.Rule.Peer != 0 && e.Groups[r.Rule.Peer] == nil {
+				e.Groups[r.Rule.Peer] = &state.Group{ID: r.Rule.Peer, Tenant: v.Tenant, Name: r.PeerName}
+			}
+		}
+	}
+}

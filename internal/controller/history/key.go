@@ -1,0 +1,132 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Key is something that records are found by.
+type Key struct {
+	kind   kind
+	tenant id.Tenant
+	number uint64
+	name   string
+}
+
+// The kinds, and hash, are part of the stored format.
+type kind byte
+
+const (
+	tenantKey kind = iota
+	tokenKey
+	groupKey
+	vmKey
+	addressKey
+	groupNameKey
+	vmNameKey
+	quarantineKey
+	confirmationKey
+)
+
+// Tenant finds all that was done to a tenant, or to id.Fleet.
+func Tenant(t id.Tenant) Key { return Key{kind: tenantKey, tenant: t} }
+
+// Token finds what a token did.
+func Token(t state.TokenID) Key { return Key{kind: tokenKey, number: uint64(t)} }
+
+// Group finds changes to a group, its rules and its members.
+func Group(t id.Tenant, g id.Group) Key { return Key{kind: groupKey, tenant: t, number: uint64(g)} }
+
+// VM finds changes to a VM and its memberships.
+func VM(t id.Tenant, v id.VM) Key { return Key{kind: vmKey, tenant: t, number: uint64(v)} }
+
+// Address finds when an address changed hands.
+func Address(a policy.Addr) Key { return Key{kind: addressKey, number: uint64(a)} }
+
+func nameKey(k kind, t id.Tenant, name string) Key {
+	return Key{kind: k, tenant: t, name: fold.Text(name)}
+}
+
+func confirmation(t id.Tenant, v id.Version) Key {
+	return Key{kind: confirmationKey, tenant: t, number: uint64(v)}
+}
+
+// hash takes a buffer to work in.
+func (k Key) hash(buf *[]byte) uint32 {
+	*buf = binary.LittleEndian.AppendUint32(append((*buf)[:0], byte(k.kind)), uint32(k.tenant))
+	*buf = append(binary.LittleEndian.AppendUint64(*buf, k.number), k.name...)
+	return crc32.Checksum(*buf, castagnoli)
+}
+
+var noVM state.VMFacts
+
+// eachKey may give a key more than once.
+func eachKey(r *state.Record, add func(Key)) {
+	t := r.Tenant
+	for _, v := range r.Confirms {
+		add(confirmation(t, v))
+	}
+	if r.Confirms != nil {
+		return
+	}
+	add(Tenant(t))
+	if r.Actor != 0 {
+		add(Token(r.Actor))
+	}
+	if r.Cut != nil {
+		add(Key{kind: quarantineKey, tenant: t})
+	}
+	for i := range r.Groups {
+		g := &r.Groups[i]
+		add(Group(t, g.ID))
+		changed(g.OldName(), g.Name, func(name string) { add(nameKey(groupNameKey, t, name)) })
+	}
+	address := func(a policy.Addr) { add(Address(a)) }
+	for i := range r.VMs {
+		v := &r.VMs[i]
+		was, now := cmp.Or(v.Before, &noVM), cmp.Or(v.After, &noVM)
+		add(VM(t, v.ID))
+		changed(was.Name, now.Name, func(name string) { add(nameKey(vmNameKey, t, name)) })
+		changed(was.Addr, now.Addr, address)
+		changed(was.Floating, now.Floating, address)
+		for _, groups := range [...][]state.NamedGroup{v.Joined, v.Left} {
+			for _, g := range groups {
+				add(Group(t, g.ID))
+			}
+		}
+	}
+	for _, addrs := range [...][]policy.Addr{r.Taken, r.Released} {
+		for _, a := range addrs {
+			address(a)
+		}
+	}
+}
+
+// changed visits two values if they differ, leaving out the zero one.
+func changed[T comparable](was, now T, visit func(T)) {
+	var zero T
+	for _, value := range [...]T{was, now} {
+		if was != now && value != zero {
+			visit(value)
+		}
+	}
+}
+
+// matches tells a record that has the keys from one that shares their hashes.
+func matches(r *state.Record, keys []Key) bool {
+	var found uint
+	eachKey(r, func(k Key) {
+		for i := range keys {
+			if keys[i] == k {
+				found |= 1 << i
+			}
+		}
+	})
+	return found == 1<<len(keys)-1
+}

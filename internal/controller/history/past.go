@@ -1,0 +1,198 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Past finds objects as they were at a version. The first later record about an object says how it was before,
+// and if there is none it is still so. After an error, which Err keeps, it finds nothing.
+type Past struct {
+	Store   *Store
+	Peek    func(func(*state.State))
+	Version id.Version
+	Err     error
+}
+
+// MissingError says that the history does not reach back so far.
+type MissingError struct{ Gap }
+
+func (e *MissingError) Error() string {
+	return fmt.Sprintf("the history is whole only from version %d", e.Through)
+}
+
+// since looks at the present, and then visits the records between the two, oldest first.
+func (p *Past) since(ctx context.Context, key Key, present func(*state.State), visit func(*state.Record) bool) {
+	q := Query{Keys: []Key{key}, After: p.Version}
+	p.Peek(func(st *state.State) {
+		q.Through = st.Ledger().Version()
+		present(st)
+	})
+	if p.Err != nil {
+		return
+	}
+	var v *View
+	if v, p.Err = p.Store.View(ctx, q.Through); p.Err != nil {
+		return
+	}
+	defer v.Close()
+	if gaps := v.Gaps(q); len(gaps) > 0 {
+		p.Err = &MissingError{gaps[len(gaps)-1]}
+	} else {
+		p.Err = v.Scan(ctx, q, visit)
+	}
+}
+
+// VersionAt returns a version at which the key's records were as at a time. The view must reach the present.
+func (v *View) VersionAt(ctx context.Context, key Key, at state.Time) (id.Version, error) {
+	q := Query{Keys: []Key{key}, Through: v.reached, Until: at, NewestFirst: true}
+	if gaps := gapsIn(v.spans, v.reached); len(gaps) > 0 {
+		last := gaps[len(gaps)-1]
+		if last.Until == 0 || at < last.Until {
+			return 0, &MissingError{last}
+		}
+		q.After = last.Through
+	}
+	version := q.After
+	err := v.Scan(ctx, q, func(r *state.Record) bool { version = r.Version; return false })
+	return version, err
+}
+
+// VM returns one of the tenant's VMs, with only its id and its facts, or nil.
+func (p *Past) VM(ctx context.Context, t id.Tenant, ref state.VMRef) *state.VM {
+	if ref.ID == 0 {
+		p.since(ctx, nameKey(vmNameKey, t, ref.Name), func(st *state.State) {
+			ref.ID = cmp.Or(st.VM(t, ref), &state.VM{}).ID
+		}, func(r *state.Record) bool {
+			ref.ID = vmThatWas(r, func(f *state.VMFacts) bool { return fold.Text(f.Name) == fold.Text(ref.Name) })
+			return false
+		})
+	}
+	if ref.ID == 0 {
+		return nil
+	}
+	var f *state.VMFacts
+	p.since(ctx, VM(t, ref.ID), func(st *state.State) { f = st.VM(t, ref).Facts() }, func(r *state.Record) bool {
+		f = r.VMs[slices.IndexFunc(r.VMs, func(c state.VMChange) bool { return c.ID == ref.ID })].Before
+		return false
+	})
+	if f == nil || p.Err != nil {
+		return nil
+	}
+	return &state.VM{ID: ref.ID, Tenant: t, Name: f.Name, Addr: f.Addr, Floating: f.Floating, Groups: f.Groups, Quarantines: f.Quarantines, Stopped: f.Stopped}
+}
+
+func vmThatWas(r *state.Record, so func(*state.VMFacts) bool) id.VM {
+	for _, c := range r.VMs {
+		if c.Before != nil && so(c.Before) {
+			return c.ID
+		}
+	}
+	return 0
+}
+
+// Holder returns the tenant that had an address, or id.Fleet, and its VM that had it, if any.
+func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *state.VM) {
+	var tenant id.Tenant
+	var holder id.VM
+	p.since(ctx, Address(a), func(st *state.State) {
+		if v := st.Holder(a); v != nil {
+			tenant, holder = v.Tenant, v.ID
+		} else if f := st.FindFloating(a); f != nil {
+			tenant = f.Tenant
+		}
+	}, func(r *state.Record) bool {
+		tenant, holder = r.Tenant, vmThatWas(r, func(f *state.VMFacts) bool { return f.Addr == a || f.Floating == a })
+		made := slices.ContainsFunc(r.VMs, func(c state.VMChange) bool { return c.Before == nil && c.After.Addr == a })
+		if holder == 0 && (made || slices.Contains(r.Taken, a)) {
+			tenant = id.Fleet
+		}
+		return false
+	})
+	if holder == 0 {
+		return tenant, nil
+	}
+	return tenant, p.VM(ctx, tenant, state.VMRef{ID: holder})
+}
+
+// Quarantines returns those of a whole tenant.
+func (p *Past) Quarantines(ctx context.Context, t id.Tenant) (cut []state.Quarantine) {
+	p.since(ctx, Key{kind: quarantineKey, tenant: t}, func(st *state.State) {
+		now, _ := st.Tenant(t)
+		cut = now.Quarantines
+	}, func(r *state.Record) bool {
+		cut = r.Cut[0]
+		return false
+	})
+	return cut
+}
+
+// Group returns the name and the rules, in no order, of a group that existed. Their peers may have later names.
+func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string, rules []state.NamedRule) {
+	var later []state.NamedRule // the whole list, at some later version
+	seen, named := map[policy.Rule]bool{}, false
+	had := func(some []state.NamedRule) {
+		for _, r := range some {
+			if !seen[r.Rule] {
+				seen[r.Rule], rules = true, append(rules, r)
+			}
+		}
+	}
+	p.since(ctx, Group(t, g), func(st *state.State) {
+		now := cmp.Or(st.Group(t, state.GroupRef{ID: g}), &state.Group{})
+		name = now.Name
+		for _, r := range now.Rules {
+			later = append(later, state.NamedRule{Rule: r, PeerName: cmp.Or(st.Group(t, state.GroupRef{ID: r.Peer}), &state.Group{}).Name})
+		}
+	}, func(r *state.Record) bool {
+		i := slices.IndexFunc(r.Groups, func(c state.GroupChange) bool { return c.ID == g })
+		if i < 0 {
+			return true // only its members changed
+		}
+		c := &r.Groups[i]
+		if !named {
+			name, named = c.OldName(), true
+		}
+		if c.Before != nil {
+			later = *c.Before
+			return false
+		}
+		had(c.Removed)
+		for _, added := range c.Added {
+			seen[added.Rule] = true
+		}
+		return true
+	})
+	had(later)
+	return name, rules
+}
+
+// Last returns the newest record with a key, or nil.
+func (v *View) Last(ctx context.Context, key Key) (last *state.Record, err error) {
+	err = v.Scan(ctx, Query{Keys: []Key{key}, Through: v.reached, NewestFirst: true}, func(r *state.Record) bool { last = r; return false })
+	return last, err
+}
+
+// LastGroupNamed returns the group that last gave up a name, or zero.
+func (v *View) LastGroupNamed(ctx context.Context, t id.Tenant, name string) (id.Group, error) {
+	r, err := v.Last(ctx, nameKey(groupNameKey, t, name))
+	for _, c := range cmp.Or(r, &state.Record{}).Groups {
+		if fold.Text(c.OldName()) == fold.Text(name) {
+			return c.ID, nil
+		}
+	}
+	return 0, err
+}
+
+// LastVMNamed is LastGroupNamed for a VM.
+func (v *View) LastVMNamed(ctx context.Context, t id.Tenant, name string) (id.VM, error) {
+	r, err := v.Last(ctx, nameKey(vmNameKey, t, name))
+	return vmThatWas(cmp.Or(r, &state.Record{}), func(f *state.VMFacts) bool { return fold.Text(f.Name) == fold.Text(name) }), err
+}

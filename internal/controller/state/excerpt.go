@@ -1,0 +1,39 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Excerpt is as much of a tenant, at an earlier version, as it takes to judge one flow.
+type Excerpt struct {
+	Version  id.Version
+	Tenant   Tenant
+	Groups   map[id.Group]*Group
+	VMs      []*VM
+	Floating []policy.Addr
+}
+
+// With returns a state for reading that holds only the excerpt and the pools of its time. It shares the present ledger.
+func (s *State) With(e *Excerpt) *State {
+	past := New()
+	past.ledger = s.ledger
+	past.addresses.pools = slices.DeleteFunc(s.Pools(), func(p Pool) bool { return p.Added > e.Version })
+	past.storeTenant(e.Tenant)
+	for _, g := range e.Groups {
+		slices.SortFunc(g.Rules, compareRules)
+		past.groups.set(g.ID, g)
+	}
+	for _, v := range e.VMs {
+		past.vms.set(v.ID, v)
+		if past.holders[v.Addr] = v.ID; v.Floating != 0 {
+			past.holders[v.Floating] = v.ID
+		}
+	}
+	for _, a := range e.Floating {
+		past.storeFloating(&Floating{Addr: a, Tenant: e.Tenant.ID})
+	}
+	return past
+}

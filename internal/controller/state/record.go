@@ -1,0 +1,268 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Record is what one command did to one tenant, or under id.Fleet to the rest. The state keeps none: they go
+// to package history, whose files hold them as they are tagged here. Each can be undone, to see the past.
+type Record struct {
+	Version id.Version `cbor:"1,keyasint"`
+	At      Time       `cbor:"2,keyasint,omitempty"`
+	Tenant  id.Tenant  `cbor:"3,keyasint,omitempty"`
+	// Actor is zero if the controllers acted by themselves.
+	Actor     TokenID `cbor:"4,keyasint,omitempty"`
+	ActorName string  `cbor:"5,keyasint,omitempty"`
+	ActorRole Role    `cbor:"6,keyasint,omitempty"`
+	// What words all that the fields below do not show.
+	What     string           `cbor:"7,keyasint,omitempty"`
+	Groups   []GroupChange    `cbor:"8,keyasint,omitempty"`
+	VMs      []VMChange       `cbor:"9,keyasint,omitempty"`
+	Taken    []policy.Addr    `cbor:"10,keyasint,omitempty"`
+	Released []policy.Addr    `cbor:"11,keyasint,omitempty"`
+	Cut      *[2][]Quarantine `cbor:"12,keyasint,omitempty"` // the tenant's quarantines, before and after
+	// Deleted is the tenant's name, in its last record.
+	Deleted string `cbor:"13,keyasint,omitempty"`
+
+	// Waits says that a later record Confirms this one. That has nothing else but a version, a time and a tenant.
+	Waits    bool         `cbor:"14,keyasint,omitempty"`
+	Confirms []id.Version `cbor:"15,keyasint,omitempty"`
+	// Old marks a record from the trail that releases before 0.3.0 kept. Only those have Enforced.
+	Old      bool `cbor:"17,keyasint,omitempty"`
+	Enforced Time `cbor:"16,keyasint,omitempty"`
+}
+
+// GroupChange is how a group changed. The empty name stands for not existing.
+type GroupChange struct {
+	ID          id.Group    `cbor:"1,keyasint"`
+	Name        string      `cbor:"2,keyasint,omitempty"`
+	Renamed     *string     `cbor:"3,keyasint,omitzero"` // from this
+	Description *string     `cbor:"4,keyasint,omitzero"` // if new
+	Added       []NamedRule `cbor:"5,keyasint,omitempty"`
+	Removed     []NamedRule `cbor:"6,keyasint,omitempty"`
+	Described   []NamedRule `cbor:"7,keyasint,omitempty"`
+	// Before is now and then the whole earlier list of rules, so that undoing need not start from the present.
+	Before *[]NamedRule `cbor:"8,keyasint,omitzero"`
+}
+
+// OldName is the name before the change.
+func (g *GroupChange) OldName() string { return *cmp.Or(g.Renamed, &g.Name) }
+
+// NamedRule is a rule with the words that went with it at the time.
+type NamedRule struct {
+	_           struct{} `cbor:",toarray"`
+	Rule        policy.Rule
+	PeerName    string
+	Description string
+}
+
+// NamedGroup is a group with its name at the time.
+type NamedGroup struct {
+	_    struct{} `cbor:",toarray"`
+	ID   id.Group
+	Name string
+}
+
+// VMChange is how a VM changed. Nil stands for not existing.
+type VMChange struct {
+	ID     id.VM        `cbor:"1,keyasint"`
+	Before *VMFacts     `cbor:"2,keyasint,omitempty"`
+	After  *VMFacts     `cbor:"3,keyasint,omitempty"`
+	Joined []NamedGroup `cbor:"4,keyasint,omitempty"`
+	Left   []NamedGroup `cbor:"5,keyasint,omitempty"`
+	// Did has the verbs for all else: start, stop, reboot, move, resize and relabel.
+	Did []string `cbor:"6,keyasint,omitempty"`
+}
+
+// VMFacts are all of a VM that bears on a verdict.
+type VMFacts struct {
+	Name        string       `cbor:"1,keyasint"`
+	Addr        policy.Addr  `cbor:"2,keyasint"`
+	Floating    policy.Addr  `cbor:"3,keyasint,omitempty"`
+	Groups      []id.Group   `cbor:"4,keyasint,omitempty"`
+	Quarantines []Quarantine `cbor:"5,keyasint,omitempty"`
+	Stopped     bool         `cbor:"6,keyasint,omitempty"`
+}
+
+// Facts returns nil for no VM.
+func (v *VM) Facts() *VMFacts {
+	if v == nil {
+		return nil
+	}
+	return &VMFacts{v.Name, v.Addr, v.Floating, v.Groups, v.Quarantines, v.Stopped}
+}
+
+// awaited is a record that is not yet enforced: for its own tenant or, in the operators' trail, for each of Tenants.
+type awaited struct {
+	_       struct{} `cbor:",toarray"`
+	Version id.Version
+	Tenants []id.Tenant
+}
+
+func (s *State) enforced(t id.Tenant, a awaited) bool {
+	return (t == id.Fleet || s.Enforced(t, a.Version)) && !slices.ContainsFunc(a.Tenants, func(t id.Tenant) bool { return !s.Enforced(t, a.Version) })
+}
+
+// Awaits reports whether a record that Waits has yet to be confirmed.
+func (s *State) Awaits(t id.Tenant, v id.Version) bool {
+	_, found := slices.BinarySearchFunc(s.awaited[t], v, func(a awaited, v id.Version) int { return cmp.Compare(a.Version, v) })
+	return found
+}
+
+// record notes that the command did something, at most once for each tenant, after it is stored.
+// The result is valid until the next call.
+func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) *Record {
+	r := Record{Version: w.version, At: w.at, Tenant: t, What: what}
+	if w.actor != nil {
+		r.Actor, r.ActorName, r.ActorRole = w.actor.ID, w.actor.Name, w.actor.Role
+	}
+	a := awaited{Version: w.version, Tenants: awaits}
+	if r.Waits = !w.enforced(t, a); r.Waits {
+		w.awaited[t] = append(w.awaited[t], a)
+	}
+	w.touch(t)
+	w.result.Records = append(w.result.Records, r)
+	return &w.result.Records[len(w.result.Records)-1]
+}
+
+// confirmRecords notes which of a tenant's records have come to be enforced.
+func (w *write) confirmRecords(t id.Tenant) {
+	var done []id.Version
+	left := slices.DeleteFunc(w.awaited[t], func(a awaited) bool {
+		enforced := w.enforced(t, a)
+		if enforced {
+			done = append(done, a.Version)
+		}
+		return enforced
+	})
+	if done == nil {
+		return
+	}
+	if w.awaited[t] = left; len(left) == 0 {
+		delete(w.awaited, t)
+	}
+	w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Tenant: t, Confirms: done})
+}
+
+// recordChange leaves no record of a change with no effect, so that such calls cannot push history out.
+func (w *write) recordChange(ed *editor, e *effect, quarantines []Quarantine) {
+	floating, cut := ed.floating.net(nil), !slices.Equal(quarantines, ed.quarantines)
+	if len(e.groups)+len(e.vms)+len(floating) == 0 && !cut {
+		return
+	}
+	r := w.record(ed.tenant.ID, "")
+	w.recordDiffs(r, e.groups, e.vms)
+	for _, d := range floating {
+		if d.After != nil {
+			r.Taken = append(r.Taken, d.After.Addr)
+		} else {
+			r.Released = append(r.Released, d.Before.Addr)
+		}
+	}
+	if cut {
+		r.Cut = &[2][]Quarantine{quarantines, ed.quarantines}
+	}
+}
+
+// recorder turns stored diffs into a record's changes.
+type recorder struct {
+	*write
+	deleted map[id.Group]string
+}
+
+func (w *write) recordDiffs(r *Record, groups []Diff[Group], vms []Diff[VM]) {
+	rec := recorder{write: w}
+	for _, d := range groups {
+		if d.After == nil {
+			if rec.deleted == nil {
+				rec.deleted = map[id.Group]string{}
+			}
+			rec.deleted[d.Before.ID] = d.Before.Name
+		}
+	}
+	for _, d := range groups {
+		r.Groups = append(r.Groups, rec.group(d))
+	}
+	for _, d := range vms {
+		r.VMs = append(r.VMs, rec.vm(d))
+	}
+}
+
+func (r recorder) name(g id.Group) string {
+	if found := r.findGroup(g); found != nil {
+		return found.Name
+	}
+	return r.deleted[g]
+}
+
+func (r recorder) rule(g *Group, rule policy.Rule) NamedRule {
+	return NamedRule{Rule: rule, PeerName: r.name(rule.Peer), Description: g.RuleDescription(rule)}
+}
+
+var noGroup Group
+
+func (r recorder) group(d Diff[Group]) GroupChange {
+	was, now := cmp.Or(d.Before, &noGroup), cmp.Or(d.After, &noGroup)
+	c := GroupChange{ID: d.either().ID, Name: now.Name}
+	if was.Name != now.Name {
+		c.Renamed = new(was.Name)
+	}
+	if was.Description != now.Description && d.After != nil {
+		c.Description = new(now.Description)
+	}
+	walkChanges(was.Rules, now.Rules, compareRules, func(rule policy.Rule, by int) {
+		if by > 0 {
+			c.Added = append(c.Added, r.rule(now, rule))
+		} else {
+			c.Removed = append(c.Removed, r.rule(was, rule))
+		}
+	})
+	if !slices.Equal(was.RuleDescriptions, now.RuleDescriptions) {
+		for _, rule := range now.Rules {
+			if _, stays := slices.BinarySearchFunc(was.Rules, rule, compareRules); stays && was.RuleDescription(rule) != now.RuleDescription(rule) {
+				c.Described = append(c.Described, r.rule(now, rule))
+			}
+		}
+	}
+	// On average this adds a quarter of a rule to each change.
+	if d.Before != nil && d.After != nil && mix(uint64(r.version)^uint64(c.ID))%uint64(4*len(was.Rules)+16) == 0 {
+		c.Before = new(make([]NamedRule, len(was.Rules)))
+		for i, rule := range was.Rules {
+			(*c.Before)[i] = NamedRule{Rule: rule, PeerName: r.name(rule.Peer)}
+		}
+	}
+	return c
+}
+
+func (r recorder) vm(d Diff[VM]) VMChange {
+	was, now := d.Before, d.After
+	c := VMChange{ID: d.either().ID, Before: was.Facts(), After: now.Facts()}
+	walkChanges(was.groups(), now.groups(), cmp.Compare, func(g id.Group, by int) {
+		if named := (NamedGroup{ID: g, Name: r.name(g)}); by > 0 {
+			c.Joined = append(c.Joined, named)
+		} else {
+			c.Left = append(c.Left, named)
+		}
+	})
+	if was == nil || now == nil {
+		return c
+	}
+	moved, restarted := was.Host != now.Host, was.Boot != now.Boot
+	for _, did := range [...]struct {
+		verb string
+		so   bool
+	}{
+		{"stop", now.Stopped && !was.Stopped}, {"resize", was.Size != now.Size}, {"move", moved}, {"start", was.Stopped && !now.Stopped},
+		{"reboot", restarted && !moved && was.Stopped == now.Stopped}, {"relabel", !maps.Equal(was.Labels, now.Labels)},
+	} {
+		if did.so {
+			c.Did = append(c.Did, did.verb)
+		}
+	}
+	return c
+}
