@@ -33,3 +33,14 @@ The first sketch had one level: none, the tenant's, or the operator's. Then an o
 would have opened a VM that its owner had shut. So each places and lifts its own. A lift that ends nothing while the VM stays cut off is refused, since "enforced" would read as "restored".
 
 In the API the whole tenant is `whole_tenant: true`, never an absent VM. A script's unset variable must not cut off a customer.
+
+## Figures
+
+From the CLI until enforced, five times each, on six userspace hosts and three controllers that shared a busy 32-core VM (84beab0).
+
+| | quarantine | lift |
+| --- | --- | --- |
+| a VM, by address | 14 to 16 ms | 16 to 26 ms |
+| a tenant with 19,800 rules | 26 to 60 ms | 61 to 100 ms |
+
+Since hosts know nothing of it, they count a quarantined VM's drops as "no rule matches". `explain` and `vm probe` add the real reason.

@@ -24,4 +24,5 @@ contents:
   - {src: LICENSE, dst: /usr/share/doc/palisade/copyright}
   - {src: CHANGELOG.md, dst: /usr/share/doc/palisade/CHANGELOG.md}
   - {src: packaging/alerts.yml, dst: /usr/share/palisade/alerts.yml}
+  - {src: packaging/bird.conf, dst: /usr/share/palisade/bird.conf}
   - {src: docs/*.md, dst: /usr/share/doc/palisade/}

@@ -97,6 +97,13 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 	if i := slices.IndexFunc(w.controllerIPs(), p.Contains); i >= 0 {
 		return refuse(CodeConflict, "cidr", "%s holds %s, the address of a controller", p, w.controllerIPs()[i])
 	}
+	if floating { // A tenant would get the host's address, and routers its route.
+		for h := range w.ledger.Hosts() {
+			if p.Contains(h.Tunnel.Addr) {
+				return refuse(CodeConflict, "cidr", "%s holds %s, the address of a host", p, h.Tunnel.Addr)
+			}
+		}
+	}
 	if len(w.addresses.pools) >= MaxPools {
 		return refuse(CodeQuota, "", "there are %d pools already, which is the limit", MaxPools)
 	}
