@@ -4,52 +4,50 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// callLife is how long a replica keeps the way back for a call's answer.
-const callLife = time.Minute
-
-// callsPerHost bounds what an agent that is not reading costs.
-const callsPerHost = 64
-
-// calls carries API clients' requests to hosts. Every replica is offered
-// each call, and one that has the host's connection passes it on.
+// calls are API clients' requests to hosts. A datagram tells the host, which fetches them and posts each result.
 type calls struct {
-	waiting sync.Map // wire.Nonce to chan *wire.Answer, on the replica that the client asked
-	carried sync.Map // carriedCall to consensus.NodeID, on the replica that serves the host
+	mu     sync.Mutex
+	byHost map[id.Host][]*call
 }
 
-type relayedCall struct {
-	Host id.Host   `cbor:"1,keyasint"`
-	Call wire.Call `cbor:"2,keyasint"`
+type call struct {
+	wire.Call
+	taken  atomic.Bool
+	result chan *wire.Result
 }
 
-// carriedCall includes the connection, so that only the host that was asked can answer.
-type carriedCall struct {
-	conn  *hostConn
-	nonce wire.Nonce
-}
-
-// CallHost has a host's driver do a call. It waits until ctx ends if no replica can reach the host.
-func (c *controller) CallHost(ctx context.Context, host id.Host, call vm.Call) (vm.Answer, error) {
-	m := &relayedCall{host, wire.Call{Nonce: wire.Nonce(rand.Uint64() | 1), Call: call}}
-	answered := make(chan *wire.Answer, 1)
-	c.calls.waiting.Store(m.Call.Nonce, answered)
-	defer c.calls.waiting.Delete(m.Call.Nonce)
-	c.carry(c.Node.ID, m)
-	c.broadcast(encodeMessage(callMessage, m))
-	select {
-	case a := <-answered:
-		return a.Answer, driverError(a.Error)
-	case <-ctx.Done():
-		return vm.Answer{}, ctx.Err()
+// CallHost has a host's driver do a call. It waits until ctx ends if this replica cannot reach the host.
+func (c *controller) CallHost(ctx context.Context, host id.Host, request vm.Call) (vm.Answer, error) {
+	open := &call{Call: wire.Call{ID: wire.CallID(rand.Uint64()), Call: request}, result: make(chan *wire.Result, 1)}
+	c.calls.edit(host, func(list []*call) []*call { return append(list, open) })
+	defer c.calls.edit(host, func(list []*call) []*call {
+		return slices.DeleteFunc(list, func(other *call) bool { return other == open })
+	})
+	again := time.NewTicker(timing.Retry)
+	defer again.Stop()
+	c.replica.Call(host)
+	for {
+		select {
+		case <-again.C:
+			if !open.taken.Load() {
+				c.replica.Call(host)
+			}
+		case result := <-open.result:
+			return result.Answer, driverError(result.Error)
+		case <-ctx.Done():
+			return vm.Answer{}, ctx.Err()
+		}
 	}
 }
 
@@ -65,35 +63,37 @@ func driverError(text string) error {
 	return errors.New(text)
 }
 
-func (c *controller) carry(origin consensus.NodeID, m *relayedCall) {
-	conn := c.hosts.newest(m.Host)
-	if conn == nil || conn.calls.Load() >= callsPerHost {
-		return
+func (cs *calls) edit(host id.Host, edit func([]*call) []*call) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.byHost == nil {
+		cs.byHost = map[id.Host][]*call{}
 	}
-	conn.calls.Add(1)
-	key := carriedCall{conn, m.Call.Nonce}
-	c.calls.carried.Store(key, origin)
-	time.AfterFunc(callLife, func() { c.calls.forget(key) })
-	_ = conn.Send(&wire.Down{Call: &m.Call}) // its pump notices a broken connection
-}
-
-func (c *controller) answered(conn *hostConn, a *wire.Answer) {
-	if origin, ok := c.calls.forget(carriedCall{conn, a.Nonce}); ok {
-		c.log.Send(origin, encodeMessage(answerMessage, a))
+	if cs.byHost[host] = edit(cs.byHost[host]); len(cs.byHost[host]) == 0 {
+		delete(cs.byHost, host)
 	}
 }
 
-func (c *calls) forget(key carriedCall) (origin consensus.NodeID, ok bool) {
-	value, _ := c.carried.LoadAndDelete(key)
-	if origin, ok = value.(consensus.NodeID); ok {
-		key.conn.calls.Add(-1)
+// take gives each call out once, so a repeated datagram repeats none.
+func (cs *calls) take(host id.Host) (taken []wire.Call) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, c := range cs.byHost[host] {
+		if !c.taken.Swap(true) {
+			taken = append(taken, c.Call)
+		}
 	}
-	return origin, ok
+	return taken
 }
 
-func (c *calls) answer(a *wire.Answer) {
-	answered, _ := c.waiting.LoadAndDelete(a.Nonce)
-	if answered, ok := answered.(chan *wire.Answer); ok {
-		answered <- a
-	}
+// finish takes a result only from the host that was asked.
+func (cs *calls) finish(host id.Host, result *wire.Result) {
+	cs.edit(host, func(list []*call) []*call {
+		return slices.DeleteFunc(list, func(c *call) bool {
+			if c.ID == result.ID {
+				c.result <- result
+			}
+			return c.ID == result.ID
+		})
+	})
 }

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 // Config sets up a controller. Only Node is required.
@@ -30,30 +30,22 @@ type Config struct {
 	Log  *slog.Logger
 	// Now is the clock that leases are waited out by.
 	Now       func() time.Time
-	Timing    rollout.Timing
-	Pacing    replica.Pacing
 	Retention history.Retention
 }
 
 type controller struct {
 	Config
-	replica *replica.Replica
-	api     *api.Server
-	history recorder
-	log     *consensus.Node
-	// opened is closed once log is set. Its callbacks can run before that.
-	opened  chan struct{}
-	leading atomic.Bool
-	// cannotSummon keeps a lasting error from being logged ten times a second.
-	cannotSummon sync.Once
+	replica    *replica.Replica
+	api        *api.Server
+	history    recorder
+	log        *consensus.Node
+	leadership atomic.Pointer[leadership]
 
-	stepWanted, readWanted signal
+	stepWanted, sendWanted signal
 
 	submissions submissions
 	waiters     waiters
-	hosts       hosts
 	calls       calls
-	balance     balance
 }
 
 // signal wakes one goroutine, however often it is raised before that runs.
@@ -71,12 +63,12 @@ func (s signal) raise() {
 // Run is the controller. It returns nil when ctx ends, or the reason why it cannot go on.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	cfg.Timing, cfg.Pacing = cmp.Or(cfg.Timing, rollout.DefaultTiming), cmp.Or(cfg.Pacing, replica.DefaultPacing)
 	if cfg.Now == nil {
-		cfg.Now = time.Now
+		cfg.Now = boottime.Now
 	}
-	c := &controller{Config: cfg, opened: make(chan struct{}), stepWanted: newSignal(), readWanted: newSignal()}
-	c.replica = replica.New(c.Now(), replica.Config{Timing: c.Timing, Pacing: c.Pacing, WantStep: c.stepWanted.raise, WantRead: c.readWanted.raise})
+	c := &controller{Config: cfg, stepWanted: newSignal(), sendWanted: newSignal()}
+	c.leadership.Store(new(leadership))
+	c.replica = replica.New(c.Now(), replica.Config{Self: replica.Peer(c.Node.ID), Salt: rand.Uint64(), WantStep: c.stepWanted.raise, WantSend: c.sendWanted.raise})
 	var err error
 	if c.history.Store, err = c.Node.OpenHistory(c.Retention, c.Log); err != nil {
 		return err
@@ -99,20 +91,25 @@ func (c *controller) run(ctx context.Context) error {
 		defer l.Close()
 		listeners[i] = l
 	}
+	socket, err := listenForDatagrams(ctx, c.Node.Listen.Hosts)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
 	logConfig := c.Node.Consensus(listeners[0])
 	logConfig.Machine, logConfig.OnMessage, logConfig.OnLeader, logConfig.Log = machine{c}, c.onMessage, c.onLeader, c.Log
-	var err error
 	if c.log, err = consensus.Open(logConfig); err != nil {
 		return err
 	}
 	defer c.log.Close()
-	close(c.opened)
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.readLoop, c.balanceLoop, c.begin, c.takeSeat, c.pruneLoop, c.history.Write, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.takeSeat, c.pruneLoop, c.history.Write, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
+	group.Go(func() error { c.sendLoop(ctx, socket); return nil })
+	group.Go(func() error { return c.receiveLoop(ctx, socket) })
 	group.Go(func() error { return c.serveHosts(ctx, listeners[1]) })
 	group.Go(func() error { return c.serveAPI(ctx, listeners[2]) })
 	group.Go(func() error {
@@ -183,11 +180,11 @@ func (c *controller) noteOutcomes(results []replica.Applied) {
 	for i := range results {
 		r := &results[i]
 		c.api.Count(&r.Outcome)
-		if !c.leading.Load() {
+		if c.leadership.Load().leader != c.Node.ID {
 			continue // the leader has said it, and this may be the replay of an old log
 		}
 		if len(r.Outcome.Fenced) > 0 {
-			c.Log.Warn("fenced hosts that held up a change", "hosts", fmt.Sprint(r.Outcome.Fenced), "version", r.Version)
+			c.Log.Warn("fenced hosts", "hosts", fmt.Sprint(r.Outcome.Fenced), "version", r.Version)
 		}
 		if len(r.Outcome.Lost) > 0 {
 			c.Log.Warn("hosts have lost their lease", "hosts", fmt.Sprint(r.Outcome.Lost), "version", r.Version)
@@ -195,8 +192,8 @@ func (c *controller) noteOutcomes(results []replica.Applied) {
 	}
 }
 
-func (c *controller) onLeader(leader consensus.NodeID, _ uint64) {
-	c.leading.Store(leader == c.Node.ID)
+func (c *controller) onLeader(leader consensus.NodeID, term uint64) {
+	c.leadership.Store(&leadership{leader, term})
 	if leader != 0 {
 		c.submissions.retryAll()
 	}

@@ -4,84 +4,137 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"io"
+	"log/slog"
 	"net"
-	"time"
+	"net/http"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
-	"github.com/palisade-cloud/palisade/internal/node/poller"
 )
 
-const handshakeTimeout = 10 * time.Second
+const (
+	// maxHostRequest holds a console's text, or the tenants of any host.
+	maxHostRequest = 4 << 20
+	// pullMemory bounds the large answers that are being written at once. A small one does not queue behind them.
+	pullMemory, smallPull = 128 << 20, 64 << 10
+)
 
+// serveHosts serves what does not fit in datagrams, and renews certificates.
 func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
-	pumps := make([]*pump, pumpCount())
-	for i := range pumps {
-		var err error
-		if pumps[i], err = newPump(c); err != nil {
-			return err
+	memory, mux := semaphore.NewWeighted(pullMemory), http.NewServeMux()
+	handleHost(mux, wire.PullPath, func(w http.ResponseWriter, r hostRequest, p *wire.Pull) error { return c.pull(w, r, p, memory) })
+	handleHost(mux, wire.CallsPath, func(w http.ResponseWriter, r hostRequest, _ *struct{}) error {
+		if !c.admits(r) {
+			return errNotAdmitted
 		}
-		defer pumps[i].stop()
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, p := range pumps {
-		group.Go(func() error { return p.run(ctx) })
-	}
-	context.AfterFunc(ctx, func() { _ = l.Close() })
-	config := c.Node.HostsTLS()
-	for {
-		accepted, err := l.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return group.Wait()
+		_, err := w.Write(wire.Marshal(c.calls.take(r.host)))
+		return err
+	})
+	handleHost(mux, wire.ResultPath, func(_ http.ResponseWriter, r hostRequest, result *wire.Result) error {
+		if !c.admits(r) {
+			return errNotAdmitted
 		}
-		if err != nil {
-			// Such as too many open files, which passes.
-			c.Log.Error("cannot accept a host", "err", err)
-			time.Sleep(100 * time.Millisecond)
-			continue
-		}
-		group.Go(func() error {
-			if err := c.greet(ctx, &poller.Conn{TCPConn: accepted.(*net.TCPConn)}, config, pumps); err != nil {
-				c.Log.Debug("a host's handshake failed", "from", accepted.RemoteAddr(), "err", err)
-				_ = accepted.Close()
-			}
-			return nil
-		})
+		c.calls.finish(r.host, result)
+		return nil
+	})
+	server := &http.Server{
+		Handler: mux, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
+		ReadTimeout: timing.MassFence, WriteTimeout: 2 * timing.MassFence, IdleTimeout: 2 * timing.Lease,
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			pki.RenewalProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				if err := c.renewCertificate(ctx, conn); err != nil {
+					c.Log.Debug("cannot renew a host's certificate", "from", conn.RemoteAddr(), "err", err)
+				}
+			},
+		},
 	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(tls.NewListener(l, c.Node.HostsTLS())); ctx.Err() == nil {
+		return fmt.Errorf("serving hosts: %w", err)
+	}
+	return nil
 }
 
-// greet finds out which host has connected, and hands it to a pump.
-func (c *controller) greet(ctx context.Context, raw *poller.Conn, config *tls.Config, pumps []*pump) error {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { _ = raw.TCPConn.Close() })()
-	conn := tls.Server(raw, config)
-	if err := conn.Handshake(); err != nil {
+// hostRequest says which host has asked, and with which key. The state may no longer admit it.
+type hostRequest struct {
+	context.Context
+	host id.Host
+	key  [32]byte
+}
+
+var errNotAdmitted = errors.New("this host is not enrolled")
+
+func (c *controller) admits(r hostRequest) (ok bool) {
+	c.Peek(func(s *state.State) { ok = s.Admits(r.host, r.key) })
+	return ok
+}
+
+func handleHost[T any](mux *http.ServeMux, path string, handle func(http.ResponseWriter, hostRequest, *T) error) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		err := func() error {
+			host, key, err := pki.PeerHost(*r.TLS)
+			if err != nil {
+				return err
+			}
+			body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxHostRequest))
+			if err != nil {
+				return err
+			}
+			in := new(T)
+			if err := wire.Unmarshal(body, in); err != nil {
+				return err
+			}
+			return handle(w, hostRequest{r.Context(), host, key}, in)
+		}()
+		if err != nil {
+			// An agent logs the text and tries again, whatever the cause.
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+}
+
+func (c *controller) pull(w http.ResponseWriter, r hostRequest, p *wire.Pull, memory *semaphore.Weighted) error {
+	if err := c.log.Read(r); err != nil {
 		return err
 	}
+	answer, err := c.replica.Pull(r.host, r.key, p)
+	if err != nil {
+		return err
+	}
+	size := len(answer.Update.Edits) + len(answer.Directory)
+	for _, s := range answer.Snapshots {
+		size += len(s.Facts) + len(s.Since)
+	}
+	// From here on the host notices a failure by an answer that is cut short.
+	if weight := min(int64(size), pullMemory); size > smallPull {
+		if http.NewResponseController(w).Flush() != nil || memory.Acquire(r, weight) != nil {
+			return nil //nolint:nilerr // the host has gone
+		}
+		defer memory.Release(weight)
+	}
+	_, _ = w.Write(wire.Marshal(answer))
+	return nil
+}
+
+func (c *controller) renewCertificate(ctx context.Context, conn *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.Lease)
+	defer cancel()
 	host, key, err := pki.PeerHost(conn.ConnectionState())
 	if err != nil {
 		return err
 	}
-	if pki.IsRenewal(conn.ConnectionState()) {
-		defer raw.Close()
-		return c.renewCertificate(ctx, conn, host, key)
-	}
-	h := &hostConn{Conn: wire.NewControllerConn(conn), raw: raw, host: host, since: time.Now()}
-	p := pumps[int(host)%len(pumps)]
-	h.link = c.replica.Connect(host, key, func(at time.Time) { p.schedule(h, at) })
-	p.adopt(h)
-	return nil
-}
-
-func (c *controller) renewCertificate(ctx context.Context, conn *tls.Conn, host id.Host, key [32]byte) error {
-	admitted := false
-	if err := c.Read(ctx, func(s *state.State) { admitted = s.Admits(host, key) }); err != nil || !admitted {
+	if err := c.log.Read(ctx); err != nil {
 		return err
+	}
+	if !c.admits(hostRequest{ctx, host, key}) {
+		return errNotAdmitted
 	}
 	return c.Node.CA.Renew(conn)
 }

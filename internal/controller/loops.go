@@ -2,70 +2,86 @@ package controller
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// Each loop rests between rounds, so that under load its rounds grow and their number does not.
-const (
-	stepRest = 2 * time.Millisecond
-	readRest = 20 * time.Millisecond
-	// readTimeout is past the time after which every agent in a read has gone elsewhere.
-	readTimeout = 3 * time.Second
-)
+// leadership is the leader and its term, which are read together.
+type leadership struct {
+	leader consensus.NodeID
+	term   uint64
+}
 
 // Errors of Propose are ignored here: the replica, or the agent, asks again for whatever does not reach the log.
 func (c *controller) stepLoop(ctx context.Context) {
-	tick := time.NewTicker(replica.StepEvery)
-	defer tick.Stop()
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
 		select {
 		case <-c.stepWanted:
-		case <-tick.C:
+		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
-		leader := c.log.Leader()
-		out := c.replica.Step(c.Now, leader == c.Node.ID)
+		is := c.leadership.Load()
+		out := c.replica.Step(c.Now, replica.Peer(is.leader), is.term)
 		if out.Lead != nil {
-			_ = c.log.ProposeAsLeader(out.Lead)
+			_ = c.log.ProposeAsLeader(dated(out.Lead))
 		}
-		for _, command := range out.Propose {
-			_ = c.log.Propose(command)
+		for i := range out.Propose {
+			_ = c.log.Propose(dated(&out.Propose[i]))
 		}
-		if out.ToLeader != nil && leader != 0 {
-			c.log.Send(leader, tagged(acksMessage, out.ToLeader))
+		if out.ToLeader != nil {
+			c.log.Send(is.leader, out.ToLeader)
 		}
-		if out.ToAll != nil {
-			c.broadcast(tagged(acksMessage, out.ToAll))
+		if out.ToOthers != nil {
+			c.broadcast(out.ToOthers)
 		}
-		if out.Missed != nil {
-			c.broadcast(tagged(missedMessage, out.Missed))
-			_ = c.replica.HearMissed(c.Now(), out.Missed) // it can read its own list
+		if out.Read != nil {
+			reads.Go(func() { c.confirm(ctx, out.Read) })
 		}
-		c.summon(ctx)
-		time.Sleep(stepRest)
+		timer.Reset(out.Again.Sub(c.Now()))
+		if out.Lead != nil || out.ToLeader != nil {
+			time.Sleep(timing.Step) // under load, messages and commands then grow, and their number does not
+		}
 	}
 }
 
-func (c *controller) readLoop(ctx context.Context) {
-	for {
-		select {
-		case <-c.readWanted:
-		case <-ctx.Done():
-			return
+func dated(c *state.Command) []byte {
+	c.At = state.TimeOf(time.Now())
+	return c.Encode()
+}
+
+// confirm answers the requests for leases that this replica has noted, if it still leads.
+func (c *controller) confirm(ctx context.Context, read *replica.Read) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Late)
+	defer cancel()
+	if term, err := c.log.LeaderRead(ctx); err == nil {
+		for peer, payload := range c.replica.Confirm(read, term) {
+			c.log.Send(consensus.NodeID(peer), payload)
 		}
-		if read := c.replica.BeginRead(); read != nil {
-			readCtx, cancel := context.WithTimeout(ctx, readTimeout)
-			if c.log.Read(readCtx) == nil {
-				c.replica.EndRead(read)
-			}
-			cancel()
-			time.Sleep(readRest)
+	}
+}
+
+// broadcast sends to every other replica.
+func (c *controller) broadcast(payload []byte) {
+	for _, m := range c.log.Status().Members {
+		if m.ID != c.Node.ID {
+			c.log.Send(m.ID, payload)
 		}
+	}
+}
+
+func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
+	if err := c.replica.Hear(replica.Peer(from), payload); err != nil {
+		c.Log.Warn("cannot read another controller's message", "from", from, "err", err)
 	}
 }
 

@@ -13,8 +13,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// historyBytes bounds one tenant's history, however recent.
-const historyBytes = 8 << 20
+const (
+	// historyBytes bounds one tenant's history, however recent.
+	historyBytes = 8 << 20
+	// backlogBytes of one tenant's changes wake the hosts that they do not concern, so that an update stays within a datagram.
+	backlogBytes = wire.MaxUpdate / 4
+)
 
 // history is recent changes, encoded once for all the hosts that need them.
 type history struct {
@@ -23,17 +27,29 @@ type history struct {
 	versions []id.Version
 	starts   []int // where each version's bytes begin
 	bytes    []byte
+	backlog  int // bytes that some hosts have not been woken for
 }
 
-func (h *history) add(v id.Version, b []byte) {
+// add reports whether that makes a backlog.
+func (h *history) add(v id.Version, b []byte) bool {
 	if len(h.bytes) > historyBytes {
 		h.forget(h.versions[len(h.versions)/2])
 	}
 	h.versions, h.starts, h.bytes = append(h.versions, v), append(h.starts, len(h.bytes)), append(h.bytes, b...)
+	if h.backlog += len(b); h.backlog < backlogBytes {
+		return false
+	}
+	h.backlog = 0
+	return true
 }
 
 func (h *history) after(v id.Version) int {
-	return sort.Search(len(h.versions), func(i int) bool { return h.versions[i] > v })
+	// Nearly every host lacks only the last few, and the rest is not in the cache.
+	from := len(h.versions)
+	for reach := 4; from > 0 && h.versions[from-1] > v; reach *= 4 {
+		from = max(0, from-reach)
+	}
+	return from + sort.Search(len(h.versions)-from, func(i int) bool { return h.versions[from+i] > v })
 }
 
 // since returns the changes after v, which must be at least base. Nothing ever overwrites them.
@@ -51,7 +67,7 @@ func (h *history) forget(upTo id.Version) {
 	}
 	kept := h.since(upTo)
 	cut := len(h.bytes) - len(kept)
-	*h = history{h.versions[n-1], slices.Clone(h.versions[n:]), slices.Clone(h.starts[n:]), slices.Clone(kept)}
+	*h = history{h.versions[n-1], slices.Clone(h.versions[n:]), slices.Clone(h.starts[n:]), slices.Clone(kept), h.backlog}
 	for i := range h.starts {
 		h.starts[i] -= cut
 	}
@@ -62,6 +78,7 @@ type tenantFeed struct {
 	touched id.Version // the last change or move of the floor
 	floor   id.Version
 	tenant  id.Tenant
+	gone    bool
 	history
 
 	mu     sync.Mutex // for cached, which readers of the feed fill
@@ -86,55 +103,62 @@ func (f *tenantFeed) snapshot(l *rollout.Ledger) snapshot {
 
 // feed turns the ledger's events into bytes for hosts.
 type feed struct {
+	// tenants keeps one that has no facts left until its changes are forgotten, in case it comes back.
 	tenants   map[id.Tenant]*tenantFeed
 	directory history
-	// reassignedAt is, by slot, the last version that changed a host's VMs.
-	reassignedAt []id.Version
+	// profileAt is, by slot, the last version that changed a host's VMs or what the state shows of them.
+	profileAt []id.Version
 
 	trimmedAt  time.Time
 	nextTrimTo id.Version // the version at trimmedAt
 	untrimmed  []*tenantFeed
-	trimTo     id.Version
+	trimTo     id.Version // a tenant that has no feed has not changed since
 }
 
 func newFeed(now time.Time, l *rollout.Ledger) *feed {
 	v := l.Version()
-	f := &feed{tenants: map[id.Tenant]*tenantFeed{}, directory: history{base: v}, trimmedAt: now}
+	f := &feed{tenants: map[id.Tenant]*tenantFeed{}, directory: history{base: v}, trimmedAt: now, trimTo: v, nextTrimTo: v}
 	for _, t := range l.Tenants() {
 		f.tenants[t] = &tenantFeed{tenant: t, touched: v, floor: l.Floor(t), history: history{base: v}}
 	}
 	return f
 }
 
-// record takes in the ledger's latest command.
-func (f *feed) record(l *rollout.Ledger, reassigned []id.Host) {
+// record takes in the ledger's latest command. It returns the tenants whose hosts, concerned or not, should now catch up.
+func (f *feed) record(l *rollout.Ledger, backlogs []id.Tenant) []id.Tenant {
 	v, events := l.Version(), l.Events()
 	for _, e := range events.Edits {
 		t := f.tenants[e.Tenant]
 		if t == nil {
-			t = &tenantFeed{tenant: e.Tenant, history: history{base: v - 1}}
+			t = &tenantFeed{tenant: e.Tenant, history: history{base: f.trimTo}}
 			f.tenants[e.Tenant] = t
 		}
-		if t.touched, t.floor = v, e.Floor; e.Ops != nil {
-			t.add(v, e.Ops)
-		}
-		if e.Gone {
-			delete(f.tenants, e.Tenant)
+		if t.touched, t.floor, t.gone = v, e.Floor, e.Gone; e.Ops != nil && t.add(v, e.Ops) {
+			backlogs = append(backlogs, e.Tenant)
 		}
 	}
 	for _, h := range events.Hosts {
-		f.directory.add(v, appendEntry(nil, h, l.Host(h)))
-	}
-	for _, host := range reassigned {
-		if h := l.Host(host); h != nil {
-			f.reassignedAt = grown(f.reassignedAt, h.Slot())
-			f.reassignedAt[h.Slot()] = v
+		if f.directory.add(v, appendEntry(nil, h, l.Host(h))) {
+			backlogs = append(backlogs, id.Fleet)
 		}
+	}
+	return backlogs
+}
+
+// sentToAll says that every host of a tenant is being sent its changes anyway.
+func (f *feed) sentToAll(tenant id.Tenant) {
+	if t := f.tenants[tenant]; t != nil {
+		t.backlog = 0
 	}
 }
 
-func (f *feed) reassignedSince(h *rollout.Host, v id.Version) bool {
-	return int(h.Slot()) < len(f.reassignedAt) && f.reassignedAt[h.Slot()] > v
+func (f *feed) touchProfile(h *rollout.Host, v id.Version) {
+	f.profileAt = rollout.Grown(f.profileAt, h.Slot())
+	f.profileAt[h.Slot()] = v
+}
+
+func (f *feed) profileChanged(h *rollout.Host, since id.Version) bool {
+	return int(h.Slot()) < len(f.profileAt) && f.profileAt[h.Slot()] > since
 }
 
 // appendEntry describes a host, which is nil if it was removed.
@@ -161,7 +185,9 @@ func (f *feed) trim(now time.Time, current id.Version, age time.Duration) {
 	n := min(len(f.untrimmed), trimAtOnce)
 	for _, t := range f.untrimmed[:n] {
 		t.forget(f.trimTo)
-		t.cached = snapshot{}
+		if t.cached = (snapshot{}); t.gone && t.touched <= f.trimTo {
+			delete(f.tenants, t.tenant)
+		}
 	}
 	f.untrimmed = f.untrimmed[n:]
 }

@@ -1,30 +1,41 @@
-// Package replica is all that a controller does with its copy of the state:
-// it applies commands, streams policy to hosts, renews their leases and, when it leads, plans rollouts.
+// Package replica is all that a controller does with its copy of the state: it applies commands,
+// sends updates to hosts, grants their leases and, when it leads, plans what to log.
 //
-// It does no I/O, has no clock of its own and starts no goroutine. Its methods are safe for
-// concurrent use, so that the daemon can serve thousands of links side by side.
+// No host is attached to a replica. Any can answer any host, from the head that the host names.
+//
+// It does no I/O, has no clock of its own and starts no goroutine. Its methods are safe for concurrent use.
 package replica
 
 import (
+	"cmp"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
+
+// Peer names a replica. It is never zero.
+type Peer uint64
 
 // Config sets up a Replica. Its functions must not block, or call the Replica.
 type Config struct {
-	Timing rollout.Timing
-	Pacing Pacing
-	// WantStep and WantRead say that Step, or BeginRead, has work.
-	WantStep, WantRead func()
+	Self Peer
+	// Salt is random, and new at each start.
+	Salt uint64
+	// WantStep and WantSend say that Step, or Send, has work.
+	WantStep, WantSend func()
+	// MaxUpdate and History are zero for wire.MaxUpdate and timing.History. A simulation's tenants would never reach those.
+	MaxUpdate int
+	History   time.Duration
 }
 
-// Replica is one controller's state and the hosts that it serves.
-// Locks are taken in the order mu, soft, links, a Link's, inbox.
+// Replica is one controller's state, and its work for hosts. Locks are taken in the order mu, soft, inbox.
 type Replica struct {
 	cfg Config
 
@@ -33,26 +44,33 @@ type Replica struct {
 	state *state.State
 	feed  *feed
 
-	links links
-
-	soft    sync.Mutex
-	tracker *rollout.Tracker
-	stepper stepper
+	// soft guards what is not replicated.
+	soft      sync.Mutex
+	sealer    wire.Sender
+	epochKey  wire.Key
+	tracker   *rollout.Tracker
+	rounds    rounds
+	grants    grants
+	proposals proposals
+	stepper   stepper
+	scratch   scratch
 
 	inbox inbox
 }
 
 // New returns a replica that has applied nothing.
 func New(now time.Time, cfg Config) *Replica {
-	r := &Replica{cfg: cfg}
+	cfg.MaxUpdate, cfg.History = cmp.Or(cfg.MaxUpdate, wire.MaxUpdate), cmp.Or(cfg.History, timing.History)
+	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}}
 	r.adopt(now, state.New())
 	return r
 }
 
 func (r *Replica) adopt(now time.Time, s *state.State) {
-	r.links.endAll()
-	r.state, r.feed = s, newFeed(now, s.Ledger())
-	r.tracker, r.stepper = rollout.NewTracker(now, s.Ledger(), r.cfg.Timing), stepper{}
+	ledger := s.Ledger()
+	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
+	r.tracker, r.stepper, r.grants = rollout.NewTracker(now, ledger), stepper{}, grants{count: r.grants.count}
+	r.rounds = newRounds(now, r.cfg.Self, r.tracker)
 }
 
 // Applied is a command's result.
@@ -77,6 +95,7 @@ func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 		if commands = append(commands, c); len(commands) == applyRun || i == len(encoded)-1 {
 			results = r.run(now, commands, results)
 			commands = commands[:0]
+			r.cfg.WantSend()
 		}
 	}
 	r.cfg.WantStep()
@@ -84,9 +103,10 @@ func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 }
 
 func (r *Replica) run(now time.Time, commands []*state.Command, results []Applied) []Applied {
-	var news news
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.soft.Lock()
+	defer r.soft.Unlock()
 	for _, c := range commands {
 		epoch := r.state.Ledger().Epoch()
 		result := r.state.Apply(c)
@@ -95,21 +115,69 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 			r.adopt(now, r.state)
 			continue
 		}
-		r.feed.record(r.state.Ledger(), result.Reassigned)
 		r.tracker.Applied(now)
-		news.note(r.state.Ledger().Events(), result.Reassigned)
-		if c.Rollout != nil && c.Rollout.Join == nil {
-			r.stepper.proposedAt = time.Time{}
+		r.announce(c, &result)
+	}
+	r.feed.trim(now, r.state.Ledger().Version(), r.cfg.History)
+	return results
+}
+
+// smallTenant is the most hosts of a tenant whose changes never wait for a round.
+const smallTenant = 100
+
+// announce records what a command means for hosts, and wakes those that it concerns.
+func (r *Replica) announce(c *state.Command, result *state.Result) {
+	ledger := r.state.Ledger()
+	events := ledger.Events()
+	wake := func(host id.Host) {
+		if h := ledger.Host(host); h != nil {
+			r.rounds.wake([]int32{h.Slot()}, true)
 		}
 	}
-	r.feed.trim(now, r.state.Ledger().Version(), r.cfg.Pacing.History)
-	r.soft.Unlock()
-	r.mu.Unlock()
+	for _, host := range events.Hosts {
+		if h := ledger.Host(host); h != nil {
+			r.rounds.follow(h)
+			wake(host)
+		}
+	}
+	r.scratch.backlogs = r.feed.record(ledger, r.scratch.backlogs[:0])
+	for _, tenant := range r.scratch.backlogs {
+		r.rounds.wake(ledger.Members(tenant), false)
+	}
+	for _, b := range events.Barriers {
+		members := len(ledger.Members(b.Tenant))
+		if r.rounds.wake(b.Hosts, members <= smallTenant); len(b.Hosts) == members {
+			r.feed.sentToAll(b.Tenant)
+		}
+	}
+	if events.Fleet {
+		r.rounds.wake(ledger.Members(id.Fleet), false)
+	}
+	// The wait for a fenced lease cannot end before the witnesses have acknowledged the fence.
+	if slices.ContainsFunc(events.Hosts, r.hasFence) {
+		for _, seat := range slices.Concat(ledger.Panel().Seats, ledger.PreviousPanel().Seats) {
+			wake(seat.Host)
+		}
+	}
+	for _, host := range result.Reassigned {
+		r.touchProfile(host)
+		wake(host)
+	}
+	// The host then reports again, so a late copy of an old report cannot stay.
+	for i := range c.Reports {
+		r.touchProfile(c.Reports[i].Host)
+	}
+}
 
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	r.announce(&news)
-	return results
+func (r *Replica) hasFence(host id.Host) bool {
+	h := r.state.Ledger().Host(host)
+	return h != nil && len(h.Sessions) > 0 && h.Sessions[0].FencedAt != 0
+}
+
+func (r *Replica) touchProfile(host id.Host) {
+	if h := r.state.Ledger().Host(host); h != nil {
+		r.feed.touchProfile(h, r.state.Ledger().Version())
+	}
 }
 
 // Snapshot captures the state. The function that it returns can run beside later commands.
@@ -119,7 +187,7 @@ func (r *Replica) Snapshot() func(io.Writer) error {
 	return r.state.Snapshot()
 }
 
-// Restore replaces the state with a snapshot. Every link ends.
+// Restore replaces the state with a snapshot.
 func (r *Replica) Restore(now time.Time, from io.Reader) error {
 	s, err := state.Load(from)
 	if err != nil {
@@ -140,22 +208,39 @@ func (r *Replica) View(read func(*state.State)) {
 	read(r.state)
 }
 
-func (r *Replica) track(use func(*rollout.Tracker)) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
+// lock is for work on the soft state that every rollout waits for.
+func (r *Replica) lock() {
+	r.mu.RLockAhead()
 	r.soft.Lock()
-	defer r.soft.Unlock()
-	use(r.tracker)
 }
 
-// Progress reports on one change. A replica that does not lead may be a shareEvery behind.
+func (r *Replica) unlock() {
+	r.soft.Unlock()
+	r.mu.RUnlock()
+}
+
+func (r *Replica) track(use func()) {
+	r.mu.RLock()
+	r.soft.Lock()
+	defer r.unlock()
+	use()
+}
+
+// Progress reports on one change. A replica that does not lead may be a timing.Share behind.
 func (r *Replica) Progress(now time.Time, t id.Tenant, v id.Version) (p rollout.Progress) {
-	r.track(func(tracker *rollout.Tracker) { p = tracker.Progress(now, t, v) })
+	r.track(func() { p = r.tracker.Progress(now, t, v) })
 	return p
 }
 
 // Overview reports on the whole fleet.
 func (r *Replica) Overview(now time.Time) (o rollout.Overview) {
-	r.track(func(tracker *rollout.Tracker) { o = tracker.Overview(now) })
+	r.track(func() { o = r.tracker.Overview(now) })
 	return o
+}
+
+// Lag is how long the typical host takes over an update. It does not grow when a few hosts fail.
+func (r *Replica) Lag() time.Duration {
+	r.soft.Lock()
+	defer r.soft.Unlock()
+	return r.rounds.trip
 }

@@ -5,111 +5,214 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-)
-
-const (
-	// StepEvery is the longest that a caller may leave between calls of Step.
-	StepEvery = 25 * time.Millisecond
-	// shareEvery is how often every replica hears the latest acknowledgements.
-	// That makes up for any that the leader missed, and readies the next leader.
-	shareEvery = 200 * time.Millisecond
-	// proposalLost is how long a proposal may take before it is made again.
-	proposalLost = 250 * time.Millisecond
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // stepper is what Step keeps between calls.
 type stepper struct {
-	coordinator *rollout.Coordinator // nil unless leading
-	// proposedAt is when the leader's command that is still on its way was made.
-	// With one at a time, commands grow with the load and their number does not.
-	proposedAt time.Time
+	office *office // nil unless leading
+	// beat is the latest that this replica has followed.
+	beat beat
+
+	// forLeader has the acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
+	forLeader  []byte
+	unshared   []int32
+	isUnshared []bool
 	sharedAt   time.Time
-	spare      mail
-	turns      []turn
+}
 
-	messengers []id.Host // the newest last
-	rounds     int       // of summonses
-	// peers are when each other replica last passed on its hosts' acknowledgements.
-	peers map[Peer]time.Time
-	// unreadSince is when this replica, as the leader, made the first list of missed hosts that no prompt read has followed.
-	unreadSince time.Time
+// office is one term of leadership.
+type office struct {
+	term      uint64
+	leases    *lease.Leader
+	planner   rollout.Planner
+	followers followers
+	// beatAt is zero until the first beat, which only asks who is there.
+	beatAt, stuckAt time.Time
+}
 
-	// reports are the newest of each VM that the state does not show yet. The first sent of them have been proposed.
-	reports    []state.VMReport
-	sent       int
-	reportedAt time.Time
+func (s *stepper) heard(h *rollout.Host, a *wire.Ack, latest *rollout.View) {
+	// The leader has heard its own hosts already, but for what they say as witnesses.
+	if s.office == nil || a.Vouches != nil {
+		s.forLeader = wire.AppendAck(s.forLeader, h.ID, &wire.Ack{Token: a.Token, Head: a.Head, Leased: a.Leased, Loading: a.Loading, Vouches: a.Vouches})
+	}
+	if s.isUnshared = rollout.Grown(s.isUnshared, h.Slot()); latest != nil && latest.Token == a.Token && !s.isUnshared[h.Slot()] {
+		s.isUnshared[h.Slot()], s.unshared = true, append(s.unshared, h.Slot())
+	}
 }
 
 // Effects is what a Step asks of its caller. Any of it may be lost.
 type Effects struct {
 	// Propose goes to the log through whichever replica leads, and Lead only if this one does.
-	Propose [][]byte
-	Lead    []byte
-	// ToLeader and ToAll go to other replicas' Hear.
-	ToLeader, ToAll []byte
-	// Missed goes to the HearMissed of every replica, this one included.
-	Missed []byte
+	// The caller dates them.
+	Propose []state.Command
+	Lead    *state.Command
+	// ToLeader and ToOthers go to other replicas' Hear.
+	ToLeader, ToOthers []byte
+	// Read, unless nil, is given to Confirm after a read that began later, and that this replica confirmed as leader.
+	Read *Read
+	// Again is when Step must next be called, if WantStep does not come first.
+	Again time.Time
 }
 
-// Step passes acknowledgements on and, on the leader, plans what to log. One goroutine calls it.
-// It takes a clock, not a time, because it may have to wait for the state.
-func (r *Replica) Step(clock func() time.Time, leading bool) Effects {
-	r.mu.RLockAhead()
-	defer r.mu.RUnlock()
-	r.soft.Lock()
-	defer r.soft.Unlock()
-	s := &r.stepper
+// Read is the batches of requests that the leader has noted.
+type Read struct {
+	term    uint64
+	epoch   id.Epoch
+	batches map[Peer][]batchID
+}
 
-	r.inbox.mu.Lock()
-	in := r.inbox.mail
-	r.inbox.mail, r.inbox.posted = s.spare, false
-	r.inbox.mu.Unlock()
-	s.spare = mail{acks: in.acks[:0], relayed: in.relayed[:0], reaches: in.reaches[:0], peers: in.peers[:0]}
-	// The wait for a fenced lease starts at now, which must therefore come after all that this step knows.
+// Step passes acknowledgements and requests on and, on the leader, plans what to log. One goroutine calls it,
+// with the leader and its term as consensus has them. It takes a clock, not a time, because it may have to wait for the state.
+func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) (out Effects) {
+	r.lock()
+	defer r.unlock()
+	s, ledger := &r.stepper, r.state.Ledger()
+	messages := r.inbox.take()
+	// Waits for leases count from now, which must therefore come after all that this step knows.
 	now := clock()
+	if leader != r.cfg.Self {
+		s.office = nil
+	} else if s.office == nil || s.office.term != term {
+		s.office = &office{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
+	}
 
-	for _, acks := range [][]rollout.Ack{in.acks, in.relayed} {
-		for i := range acks {
-			r.tracker.Hear(now, &acks[i])
+	toLeader := &message{from: r.cfg.Self, Epoch: ledger.Epoch(), Acks: s.forLeader, Ask: r.grants.next(now, r.cfg.Salt, leader)}
+	toOthers := &message{Epoch: ledger.Epoch()}
+	if s.office != nil {
+		messages = append(messages, toLeader)
+	}
+	for _, m := range messages {
+		if m.Epoch == ledger.Epoch() {
+			r.hear(now, m, toLeader, &out)
 		}
 	}
-	r.tracker.HearReaches(in.reaches)
-	r.tracker.Tick(now)
-	s.noteMessengers(&in)
-	s.notePeers(now, in.peers)
+	if s.office == nil && leader != 0 && (len(toLeader.Acks) > 0 || toLeader.Ask != nil || toLeader.Echo != nil) {
+		out.ToLeader = wire.Marshal(toLeader)
+	}
+	s.forLeader = s.forLeader[:0]
 
-	var out Effects
-	for _, j := range s.joinsDue(now, r.state.Ledger(), in.joins) {
-		out.Propose = append(out.Propose, encode(now, state.Command{Rollout: &rollout.Command{Join: j}}))
+	out.Propose = r.proposals.take()
+	if now.Sub(s.sharedAt) >= timing.Share {
+		s.sharedAt, toOthers.Acks = now, r.share()
 	}
-	if reports := r.reportsDue(now, in.reports); len(reports) > 0 {
-		out.Propose = append(out.Propose, encode(now, state.Command{Reports: reports}))
+	if out.Again = now.Add(timing.Beat); s.office != nil {
+		out.Lead, toOthers.Beat = r.lead(now)
+		out.Again = s.office.beatAt.Add(timing.Beat)
 	}
-	if now.Sub(s.sharedAt) >= shareEvery {
-		s.sharedAt, out.ToAll = now, encodeAcks(r.tracker.Gather(r.links.unshared()))
+	if len(toOthers.Acks) > 0 || toOthers.Beat != nil {
+		out.ToOthers = wire.Marshal(toOthers)
 	}
-	if !leading {
-		s.coordinator, s.proposedAt, out.ToLeader = nil, time.Time{}, encodeAcks(r.tracker.Gather(in.acks))
-		return out
-	}
-	if s.coordinator == nil {
-		s.coordinator, s.unreadSince = rollout.NewCoordinator(r.tracker), time.Time{}
-	}
-	if out.Missed = encodeMissed(s.coordinator.Missed(now)); !s.unreadSince.IsZero() {
-		s.coordinator.Unread(now, s.unreadSince)
-	} else if out.Missed != nil {
-		s.unreadSince = now
-	}
-	if now.Sub(s.proposedAt) >= proposalLost {
-		if plan := s.coordinator.Plan(now); plan != nil {
-			s.proposedAt, out.Lead = now, encode(now, state.Command{Rollout: plan})
-		}
+	if next := r.grants.sentAt.Add(timing.Batch); len(r.grants.asked) > 0 && next.Before(out.Again) {
+		out.Again = next
 	}
 	return out
 }
 
-func encode(now time.Time, c state.Command) []byte {
-	c.At = state.TimeOf(now)
-	return c.Encode()
+func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
+	ledger, office := r.state.Ledger(), r.stepper.office
+	// Peers have proved who they are, so only another release could send a list that cannot be read.
+	_ = wire.EachAck(m.Acks, func(host id.Host, a *wire.Ack) {
+		if h := ledger.Host(host); h != nil {
+			if r.tracker.Hear(now, h, a); a.Vouches != nil && office != nil {
+				office.leases.Hear(now, host, a.Head, a.Vouches)
+			}
+		}
+	})
+	for _, a := range m.Answers {
+		r.grants.confirm(a)
+		r.cfg.WantSend()
+	}
+	if m.Beat != nil && r.follow(m.Beat) {
+		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, ledger.Version()}
+	}
+	if office == nil {
+		return
+	}
+	if m.Echo != nil && m.Echo.Term == office.term {
+		office.followers.hear(m.from, m.Echo)
+	}
+	if m.Ask != nil && len(m.Ask.Hosts) == len(m.Ask.Sessions) {
+		for i, host := range m.Ask.Hosts {
+			office.leases.Note(now, host, m.Ask.Sessions[i])
+		}
+		if out.Read == nil {
+			out.Read = &Read{office.term, m.Epoch, map[Peer][]batchID{}}
+		}
+		out.Read.batches[m.from] = append(out.Read.batches[m.from], m.Ask.ID)
+	}
+}
+
+// follow acts on a beat, unless it is older than the last.
+func (r *Replica) follow(b *beat) bool {
+	last := &r.stepper.beat
+	if b.Term < last.Term || b.Term == last.Term && b.At <= last.At {
+		return false
+	}
+	if *last = *b; b.Live != nil {
+		r.rounds.setLive(b.Live)
+	}
+	r.rounds.stepIn(b.Stuck, uint64(b.At/int64(timing.Retry/2)))
+	if len(r.rounds.prompt) > 0 || r.rounds.mayBegin() {
+		r.cfg.WantSend()
+	}
+	return true
+}
+
+// share lists what this replica has heard from hosts since it last did. That makes up for any that the leader missed.
+func (r *Replica) share() (acks []byte) {
+	s := &r.stepper
+	for _, slot := range s.unshared {
+		if h, v := r.state.Ledger().HostAt(slot), r.tracker.Latest(slot); h != nil && v != nil {
+			acks = wire.AppendAck(acks, h.ID, new(v.Ack()))
+		}
+		s.isUnshared[slot] = false
+	}
+	s.unshared = s.unshared[:0]
+	return acks
+}
+
+func (r *Replica) lead(now time.Time) (command *state.Command, b *beat) {
+	office := r.stepper.office
+	var cmd rollout.Command
+	if now.Sub(office.beatAt) >= timing.Beat {
+		b = &beat{Term: office.term, At: now.UnixNano()}
+		stuck := office.leases.Review(now, max(timing.Retry, 2*r.rounds.patience()), &cmd)
+		if now.Sub(office.stuckAt) >= timing.Retry/2 {
+			b.Stuck, office.stuckAt = stuck, now
+		}
+		if !office.beatAt.IsZero() {
+			b.Live = office.followers.live(now, r.cfg.Self, r.tracker)
+		}
+		office.beatAt = now
+		r.follow(b)
+	}
+	if r.state.Ledger().Serves() {
+		cmd.Advances = office.planner.Advances(now, r.tracker)
+	}
+	if len(cmd.Advances)+len(cmd.Fences)+len(cmd.Losses) > 0 || cmd.Panel != nil || cmd.Resume || cmd.Upgrade {
+		command = &state.Command{Rollout: &cmd}
+	}
+	return command, b
+}
+
+// Confirm returns the answers, for each replica's Hear, to the batches of a read that this one confirmed as leader of a term.
+func (r *Replica) Confirm(read *Read, term uint64) map[Peer][]byte {
+	r.mu.RLockAhead()
+	defer r.mu.RUnlock()
+	ledger, payloads := r.state.Ledger(), map[Peer][]byte{}
+	if term != read.term || ledger.Epoch() != read.epoch {
+		return nil
+	}
+	for peer, batches := range read.batches {
+		m := message{Epoch: read.epoch}
+		for _, batch := range batches {
+			m.Answers = append(m.Answers, grantAnswer{batch, ledger.Version()})
+		}
+		payloads[peer] = wire.Marshal(&m)
+	}
+	return payloads
 }

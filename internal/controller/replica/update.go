@@ -3,72 +3,107 @@ package replica
 import (
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/core/witness"
 )
 
-// keptEdits is the largest buffer that a link keeps between updates.
-const keptEdits = 16 << 10
-
-// build makes the link's next update, or returns nil if the host lacks nothing.
-func (l *Link) build() (*wire.Update, error) {
-	s, ledger := &l.stream, l.r.state.Ledger()
-	switch {
-	case !s.whole && l.record.ChangedAt() <= s.sent:
-	case !l.r.state.Admits(l.host, l.key):
-		return nil, refusedUnknown
-	case l.record.Cloned && slices.Contains(l.record.Superseded, l.hello.Token):
-		return nil, refusedClone
-	}
-	u := &s.update
-	if cap(u.Edits) > keptEdits {
-		u.Edits = nil
-	}
-	*u = wire.Update{Seq: s.seq + 1, Edits: u.Edits[:0]}
-	if s.policy(u, ledger, l.r.feed, l.record) {
-		changed := l.describe(u) || s.loadChanged()
-		if !changed && u.Renewed == 0 && len(u.Edits)+len(u.Chunks)+len(u.Drops)+len(u.Directory) == 0 {
-			return nil, nil
-		}
-		s.sent, s.whole, s.restate = u.To, false, false
-	}
-	s.seq++
-	return u, nil
+// scratch is memory that is used again for each message.
+type scratch struct {
+	update   wire.Update
+	ack      wire.Ack
+	bundle   wire.Bundle
+	sealed   []byte
+	backlogs []id.Tenant
 }
 
-// describe adds what concerns the host itself, and reports whether any of that has changed.
-func (l *Link) describe(u *wire.Update) bool {
-	s, state, ledger := &l.stream, l.r.state, l.r.state.Ledger()
-	if l.covered.Nonce != 0 {
-		if live := l.record.Live(); live != nil && live.ID == l.covered.Session && live.Token == l.hello.Token {
-			u.Renewed = l.covered.Nonce
-		}
-		l.covered = wire.Renew{}
+// update makes the datagram's update that takes a host's filter from a version to the present one. It is valid until the next.
+func (r *Replica) update(h *rollout.Host, token id.Token, from id.Version) *wire.Update {
+	u, l := &r.scratch.update, &r.rounds.links[h.Slot()]
+	if _, at := h.Tenants(); l.listedAt != at {
+		l.tenants, l.listedAt = r.feedsOf(h), at
 	}
-	if s.whole || s.restate || l.record.ChangedAt() > s.sent {
-		u.Standing = &wire.Standing{Latest: l.record.Latest, Key: witness.KeyFor(ledger.Secret(), l.host)}
-		// An agent that comes back at other addresses must join again to make them known.
-		if live := l.record.Live(); live != nil && live.Token == l.hello.Token && live.Witness == l.hello.Witness && l.record.Tunnel == l.hello.Tunnel {
-			u.Standing.Session, u.Standing.Lease = live.ID, live.Lease
-		}
-	}
-	if panel := ledger.Panel(); s.whole || panel.ID > s.sent {
-		u.Panel = &wire.Panel{ID: panel.ID}
-		for _, seat := range panel.Seats {
-			key := witness.KeyFor(witness.KeyFor(ledger.Secret(), seat.Host), l.host)
-			u.Panel.Seats = append(u.Panel.Seats, wire.Seat{Host: seat.Host, Addr: seat.Addr, Key: key})
+	*u = wire.Update{Token: token, From: min(from, r.state.Ledger().Version()), To: r.state.Ledger().Version(), Edits: u.Edits[:0]}
+	if !r.addChanges(u, l.tenants, r.cfg.MaxUpdate) {
+		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
+	} else if r.profileChanged(h, from) {
+		// A few thousand tenants on one host, or as many pools, would not fit.
+		if u.Profile = r.profile(h, token); 8*(len(u.Profile.Tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
+			u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
 		}
 	}
-	if network, at := ledger.Network(); s.whole || at > s.sent {
-		u.Network = new(network)
+	return u
+}
+
+func (r *Replica) feedsOf(h *rollout.Host) []*tenantFeed {
+	tenants, _ := h.Tenants()
+	feeds := make([]*tenantFeed, len(tenants))
+	for i, t := range tenants {
+		feeds[i] = r.feed.tenants[t]
 	}
-	if u.Controllers = state.HostsAddrs(s.sent); s.whole {
-		u.Controllers = state.HostsAddrs(0)
+	return feeds
+}
+
+// addChanges fills in the edits and entries since u.From, or returns false if they are over a limit or forgotten.
+func (r *Replica) addChanges(u *wire.Update, tenants []*tenantFeed, limit int) bool {
+	if u.From < r.feed.directory.base {
+		return false
 	}
-	if s.whole || l.r.feed.reassignedSince(l.record, s.sent) {
-		specs, _ := state.Assignments(l.host)
-		u.VMs = new(append([]vm.Spec{}, specs...)) // never nil, which would be sent as no list at all
+	u.Directory = r.feed.directory.since(u.From)
+	limit -= len(u.Directory)
+	for _, t := range tenants {
+		if t.touched <= u.From {
+			continue
+		}
+		if u.From < t.base {
+			return false
+		}
+		ops := t.since(u.From)
+		if len(u.Edits)+len(ops) > limit {
+			return false
+		}
+		u.Edits = wire.AppendEdit(u.Edits, policy.Edit{Tenant: t.tenant, Floor: t.floor, Ops: ops})
 	}
-	return u.Standing != nil || u.Panel != nil || u.Network != nil || u.Controllers != nil || u.VMs != nil
+	return limit >= 0
+}
+
+func (r *Replica) profileChanged(h *rollout.Host, since id.Version) bool {
+	ledger := r.state.Ledger()
+	_, tenantsAt := h.Tenants()
+	_, networkAt := ledger.Network()
+	return max(h.ChangedAt(), tenantsAt, networkAt, ledger.Panel().ID) > since || r.feed.profileChanged(h, since) || r.state.HostsAddrs(since) != nil
+}
+
+func (r *Replica) profile(h *rollout.Host, token id.Token) *wire.Profile {
+	ledger := r.state.Ledger()
+	record, _ := r.state.Host(h.ID)
+	panel := ledger.Panel()
+	p := &wire.Profile{
+		Latest: h.Latest, Cloned: h.Cloned && slices.Contains(h.Superseded, token), VMsAt: record.Reassigned,
+		Panel: wire.Panel{ID: panel.ID}, Seated: panel.Has(h.ID) || ledger.PreviousPanel().Has(h.ID), Controllers: r.state.HostsAddrs(0),
+	}
+	if live := h.Live(); live != nil && live.Token == token {
+		p.Session, p.Tunnel, p.Addr = live.ID, h.Tunnel, live.Witness
+	}
+	for _, seat := range panel.Seats {
+		p.Panel.Seats = append(p.Panel.Seats, wire.Seat{Host: seat.Host, Addr: seat.Addr, Key: r.epochKey.ForWitness(seat.Host).ForAsker(h.ID)})
+	}
+	tenants, _ := h.Tenants()
+	p.Tenants = slices.Clone(tenants)
+	p.Network, _ = ledger.Network()
+	return p
+}
+
+// channel returns the one to a host, or nil if the host is revoked.
+func (r *Replica) channel(h *rollout.Host) *wire.Channel {
+	l := &r.rounds.links[h.Slot()]
+	if !l.keyed {
+		record, _ := r.state.Host(h.ID)
+		if record.Revoked {
+			return nil
+		}
+		l.channel, l.keyed = r.sealer.Channel(h.ID, r.epochKey.ForHost(h.ID, record.Key)), true
+	}
+	return &l.channel
 }

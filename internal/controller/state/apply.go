@@ -44,6 +44,9 @@ func (w *write) run(c *Command) *Error {
 	case c.Reports != nil:
 		w.report(c.Reports)
 		return nil
+	case c.Release != nil:
+		w.noteRelease(c.Release)
+		return nil
 	}
 
 	repeated := w.requests.admit(c.Request, w.version)

@@ -47,11 +47,12 @@ type Command struct {
 	// Replans says that the submitter meets a version mismatch with another command under the same key.
 	Replans bool `cbor:"28,keyasint,omitempty"`
 
-	// Controllers issue these four themselves, with no actor.
+	// Controllers issue these themselves, with no actor.
 	Genesis *Genesis         `cbor:"5,keyasint,omitempty"`
 	Restore *Restore         `cbor:"6,keyasint,omitempty"`
 	Rollout *rollout.Command `cbor:"7,keyasint,omitempty"`
 	Reports []VMReport       `cbor:"8,keyasint,omitempty"`
+	Release *HostRelease     `cbor:"40,keyasint,omitempty"`
 
 	// Any token may issue this.
 	Settle *Settle `cbor:"29,keyasint,omitempty"`
@@ -108,6 +109,12 @@ type Settle struct {
 type VMReport struct {
 	Host   id.Host   `cbor:"1,keyasint"`
 	Status vm.Status `cbor:"2,keyasint"`
+}
+
+// HostRelease is the release of a host's agent.
+type HostRelease struct {
+	Host    id.Host `cbor:"1,keyasint"`
+	Release string  `cbor:"2,keyasint"`
 }
 
 // CreateTenant makes a tenant and its default group.

@@ -13,6 +13,18 @@ func (s *State) Admits(target id.Host, key [32]byte) bool {
 	return h != nil && !h.Revoked && h.Key == key
 }
 
+// ReleaseChanges reports whether noting the release would change anything.
+func (s *State) ReleaseChanges(r *HostRelease) bool {
+	h := s.hosts[r.Host]
+	return h != nil && h.Release != cut(r.Release, MaxNameLength)
+}
+
+func (w *write) noteRelease(r *HostRelease) {
+	if h := w.hosts[r.Host]; h != nil {
+		w.updateHost(h, func() { h.Release = cut(r.Release, MaxNameLength) })
+	}
+}
+
 func noHost(h id.Host) *Error { return refuse(CodeNotFound, "host", "there is no host %s", h) }
 
 func (w *write) onHost(target id.Host, handle func(*host) *Error) *Error {

@@ -142,7 +142,7 @@ type Host struct {
 	Reassigned id.Version `cbor:"9,keyasint,omitempty"`
 	// Live follows the ledger: the host has a session that may hold a lease.
 	Live bool `cbor:"10,keyasint,omitempty"`
-	// Release is that of its agent, as of its last join. Agents before 0.3.0 did not say.
+	// Release is that of its agent. Agents before 0.3.0 did not say.
 	Release string `cbor:"11,keyasint,omitempty"`
 	Used    Size   `cbor:"-"`
 	VMs     int    `cbor:"-"`

@@ -15,8 +15,8 @@ const (
 // Offsets in an IP header.
 const (
 	ipSumAt = 10
-	srcAt = 12
-	dstAt = 16
+	srcAt   = 12
+	dstAt   = 16
 )
 
 // WithSrc returns a copy of the packet that has another source, and checksums to match.

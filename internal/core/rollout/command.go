@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -17,8 +18,10 @@ type Command struct {
 	// Losses are fenced sessions whose lease has surely run out.
 	Losses []SessionRef `cbor:"4,keyasint,omitempty"`
 	Panel  *PanelChange `cbor:"5,keyasint,omitempty"`
-	// Resume ends the hold that follows a restore.
+	// Resume ends the hold that follows a restore or an upgrade.
 	Resume bool `cbor:"6,keyasint,omitempty"`
+	// Upgrade is a leader's first command on a ledger that is not yet at Protocol.
+	Upgrade bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Join asks for a new session, which fences the host's older ones.
@@ -26,9 +29,10 @@ type Join struct {
 	Host  id.Host  `cbor:"1,keyasint"`
 	Token id.Token `cbor:"2,keyasint"`
 	// After is the host's latest session as the agent knew it.
-	After   id.Session      `cbor:"3,keyasint,omitempty"`
-	Lease   time.Duration   `cbor:"4,keyasint"`
-	Tunnel  policy.Endpoint `cbor:"5,keyasint,omitzero"`
+	After  id.Session      `cbor:"3,keyasint,omitempty"`
+	Lease  time.Duration   `cbor:"4,keyasint"`
+	Tunnel policy.Endpoint `cbor:"5,keyasint,omitzero"`
+	// Witness is the agent's socket, for replicas and for other hosts.
 	Witness policy.Endpoint `cbor:"6,keyasint,omitzero"`
 }
 
@@ -36,8 +40,8 @@ type Join struct {
 type Advance struct {
 	_      struct{} `cbor:",toarray"`
 	Tenant id.Tenant
-	// Every host denies what the tenant revoked up to Cleared, and also
-	// holds the tenant's facts and floor as of Opened. Opened <= Cleared.
+	// Every host denies what the tenant revoked up to Cleared, and
+	// admits what it granted below each floor that was logged up to Opened.
 	Cleared, Opened id.Version
 }
 
@@ -74,6 +78,10 @@ type Mark struct {
 // Apply runs a command at the present version.
 func (l *Ledger) Apply(c *Command) Outcome {
 	var out Outcome
+	if c.Upgrade && l.protocol != Protocol {
+		l.upgrade()
+		out.Fenced = slices.Clone(l.events.Hosts)
+	}
 	if c.Join != nil {
 		l.join(c.Join, &out)
 	}

@@ -33,7 +33,7 @@ type Host struct {
 	Cloned     bool       `cbor:"8,keyasint,omitempty"`
 	// Off says that the operator has declared the host off, and it has not joined since.
 	Off bool `cbor:"9,keyasint,omitempty"`
-	// Awaited says that the host has not joined since a restore.
+	// Awaited says that the host has not joined since a restore or an upgrade.
 	Awaited bool `cbor:"10,keyasint,omitempty"`
 
 	slot      slot
@@ -89,6 +89,12 @@ func (h *Host) setTenant(t id.Tenant, held bool, at id.Version) {
 // Host returns a host, or nil.
 func (l *Ledger) Host(h id.Host) *Host { return l.hosts[h] }
 
+// HostAt returns the host in a slot, or nil if it was removed.
+func (l *Ledger) HostAt(slot int32) *Host { return l.slots[slot] }
+
+// Slots is one more than the highest Slot.
+func (l *Ledger) Slots() int { return len(l.slots) }
+
 // Hosts yields every host, in an order that differs between replicas.
 func (l *Ledger) Hosts() iter.Seq[*Host] {
 	return func(yield func(*Host) bool) {
@@ -123,7 +129,7 @@ func (l *Ledger) insert(h *Host) {
 var (
 	ErrHoldsTenants = errors.New("the host still has VMs, or their removal is not yet enforced")
 	ErrNeededSeat   = errors.New("the host is a witness that the panel cannot spare: try again in a few seconds, or stop the host and declare it off")
-	ErrAwaited      = errors.New("the host has not joined since the restore: start it, or stop it and declare it off")
+	ErrAwaited      = errors.New("the host has not joined since the restore or the upgrade: start it, or stop it and declare it off")
 )
 
 // RemoveHost forgets a host that holds no tenant, and so can pass no packet.

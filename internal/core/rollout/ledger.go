@@ -2,8 +2,8 @@
 //
 // The Ledger is replicated: tenants' windows, hosts' sessions and the panel of
 // witnesses. Every replica has a Tracker, which hears what hosts acknowledge. The
-// leader's Coordinator turns that into Commands, which move floors, fence slow
-// hosts and write their leases off.
+// leader's Planner turns that into Commands, which move floors and confirm changes.
+// Package lease decides when a host need no longer be waited for.
 package rollout
 
 import (
@@ -19,8 +19,10 @@ type Ledger struct {
 	epoch   id.Epoch
 	secret  [32]byte
 	version id.Version
-	// held is set from a restore until no host can still enforce the epoch before it.
+	// held is set from a restore or an upgrade until no host can still enforce what came before it.
 	held bool
+	// protocol is the one that every session joined by. It is zero in data of releases before 0.3.0.
+	protocol int
 
 	network   policy.Network
 	networkAt id.Version
@@ -34,15 +36,25 @@ type Ledger struct {
 	slots   []*Host // nil where a host was removed
 	rolling map[id.Tenant]*window
 	events  Events
+	scoper  scoper
 }
 
 // Events is what the latest command did that hosts must hear of. It is valid until the next command.
 type Events struct {
-	Edits []Edit
+	Edits    []Edit
+	Barriers []Barrier
 	// Hosts lists those whose sessions or tunnel changed, or that were added or removed.
 	Hosts []id.Host
 	// Fleet says that every host should hear of this version at once.
 	Fleet bool
+	// PanelRetired says that no host with a lease asks the previous panel any more.
+	PanelRetired bool
+}
+
+// Barrier is hosts, by their Slot, whose acknowledgement of the command's version a confirmation waits for.
+type Barrier struct {
+	Tenant id.Tenant
+	Hosts  []int32
 }
 
 // Edit is a change of one tenant, a move of its floor, or both.
@@ -50,8 +62,6 @@ type Edit struct {
 	Tenant id.Tenant
 	Ops    []byte // as policy.AppendChange writes them
 	Floor  id.Version
-	// Awaited says that a confirmation waits for the tenant's hosts to acknowledge this.
-	Awaited bool
 	// Gone says that the tenant has no facts left.
 	Gone bool
 }
@@ -65,7 +75,7 @@ func NewLedger() *Ledger {
 	}
 }
 
-// Begin starts the first epoch. The witnesses' keys derive from the secret.
+// Begin starts the first epoch. Hosts' keys derive from the secret.
 func (l *Ledger) Begin(epoch id.Epoch, secret [32]byte) { l.epoch, l.secret = epoch, secret }
 
 // Restore starts a new epoch on a ledger read from a backup. Hosts may be ahead of
@@ -78,10 +88,28 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	}
 }
 
+// Protocol is the version of the host protocol, of the lease's rules and of the tunnel.
+const Protocol = 2
+
+// upgrade ends every session of an earlier protocol. No witness of this one can speak for those,
+// so as after a restore, nothing is confirmed until each host that has ever joined does so again.
+func (l *Ledger) upgrade() {
+	l.protocol, l.panel, l.previous = Protocol, Panel{}, Panel{}
+	for _, host := range slices.Sorted(maps.Keys(l.hosts)) {
+		if h := l.hosts[host]; h.Latest != 0 && !h.Off {
+			h.Sessions, h.Awaited, l.held = nil, true, true
+			l.changed(h)
+		}
+	}
+}
+
+// Serves reports whether the cluster has begun, and is ready for hosts of this release.
+func (l *Ledger) Serves() bool { return l.epoch != 0 && l.protocol == Protocol }
+
 // Next starts a command, and returns its version.
 func (l *Ledger) Next() id.Version {
 	l.version++
-	l.events = Events{Edits: l.events.Edits[:0], Hosts: l.events.Hosts[:0]}
+	l.events = Events{Edits: l.events.Edits[:0], Barriers: l.events.Barriers[:0], Hosts: l.events.Hosts[:0]}
 	return l.version
 }
 
@@ -91,10 +119,10 @@ func (l *Ledger) Epoch() id.Epoch { return l.epoch }
 // Version is that of the latest command.
 func (l *Ledger) Version() id.Version { return l.version }
 
-// Secret is what the witnesses' keys derive from.
+// Secret is what hosts' keys derive from.
 func (l *Ledger) Secret() [32]byte { return l.secret }
 
-// Held reports whether a restore still keeps changes from being confirmed and addresses from being handed out.
+// Held reports whether a restore or an upgrade still keeps changes from being confirmed and addresses from being handed out.
 func (l *Ledger) Held() bool { return l.held }
 
 // Events returns what the latest command did.
@@ -118,13 +146,13 @@ func (l *Ledger) SetControllers(addrs []policy.Addr) {
 
 // fleetBarrier makes this version one that every host must acknowledge.
 func (l *Ledger) fleetBarrier() {
-	l.events.Fleet = true
 	w := l.windows[id.Fleet]
 	if n := len(w.pending); n > 0 && w.pending[n-1].Version == l.version {
 		return
 	}
 	w.own()
-	w.pending = append(w.pending, pending{Version: l.version, Effect: policy.Effect{Revokes: true}})
+	w.pending = append(w.pending, pending{Version: l.version, Effect: policy.Effect{Revokes: true}, scope: &scope{all: true}})
+	l.wake(w, &w.pending[len(w.pending)-1])
 	l.rolling[id.Fleet] = w
 }
 

@@ -29,8 +29,8 @@ type Seat struct {
 // Majority is how many of n witnesses must vouch for a lease.
 func Majority(n int) int { return n/2 + 1 }
 
-// blocked reports whether so many seats are off or refuse that the rest are no majority.
-func (p *Panel) blocked(refuses func(Seat) bool) bool {
+// Blocked reports whether so many seats are off or refuse that the rest are no majority.
+func (p Panel) Blocked(refuses func(Seat) bool) bool {
 	rest := 0
 	for _, s := range p.Seats {
 		if !s.Off && !refuses(s) {
@@ -51,11 +51,12 @@ func (l *Ledger) Panel() Panel { return l.panel }
 // PreviousPanel returns the panel that hosts may still know while a change of panel is under way.
 func (l *Ledger) PreviousPanel() Panel { return l.previous }
 
-func (l *Ledger) panelChanging() bool { return l.Floor(id.Fleet) < l.panel.ID }
+// PanelChanging reports whether some host with a lease may not know the newest panel yet.
+func (l *Ledger) PanelChanging() bool { return l.Floor(id.Fleet) < l.panel.ID }
 
 // spares reports whether the panel could still acknowledge a fence without this host.
 func (l *Ledger) spares(p *Panel, host id.Host) bool {
-	return p.blocked(func(s Seat) bool { return s.Host != host && l.hosts[s.Host] != nil })
+	return p.Blocked(func(s Seat) bool { return s.Host != host && l.hosts[s.Host] != nil })
 }
 
 func (l *Ledger) markSeats(host id.Host, mark func(*Seat)) {
@@ -70,7 +71,7 @@ func (l *Ledger) markSeats(host id.Host, mark func(*Seat)) {
 // changePanel names a new panel, unless the one that it was planned against has gone or is still being rolled out.
 func (l *Ledger) changePanel(c *PanelChange) {
 	missing := slices.ContainsFunc(c.Seats, func(s Seat) bool { return !l.Live(s.Host) })
-	if c.Replaces != l.panel.ID || l.panelChanging() || missing {
+	if c.Replaces != l.panel.ID || l.PanelChanging() || missing {
 		return
 	}
 	l.previous, l.panel = l.panel, Panel{ID: l.version, Seats: c.Seats}

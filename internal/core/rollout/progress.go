@@ -2,11 +2,11 @@ package rollout
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // MaxWaiting is the most hosts that a Progress names.
@@ -43,14 +43,14 @@ const (
 type HostStatus struct {
 	Host  id.Host
 	State HostState
-	// Acked, Lag and HeardAgo are zero for a host that has no session.
+	// Acked and HeardAgo are zero if unknown.
 	Acked id.Version
-	// Lag is the age of the oldest change of its tenants that the host has not acknowledged.
+	// Lag is the age of the oldest change that concerns the host, and that it has not acknowledged.
 	Lag      time.Duration
 	HeardAgo time.Duration
 	Witness  bool
 	Cloned   bool
-	// Awaited says that the host has not joined since a restore.
+	// Awaited says that the host has not joined since a restore or an upgrade.
 	Awaited bool
 }
 
@@ -85,11 +85,19 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	if w == nil || w.find(v) == nil {
 		return progress
 	}
+	// A change waits for those before it too, and a host that holds any of them owes something.
+	// Every client that waits asks this each second, so it keeps no more hosts in order than it will name.
 	p := w.find(v)
-	// Every client that waits asks this each second, and commands wait meanwhile. So it
-	// reads only the flat array, and keeps no more hosts in order than it will name.
 	needed, furthest := max(v, p.FloorAt), make([]slot, 0, MaxWaiting+1)
-	waitsFor := func(s slot) {
+	var loaders []slot
+	if p.Effect.Grants {
+		loaders = t.loaders(now, w, needed)
+	}
+	for _, s := range members {
+		owes := t.reached[s] < t.debts[s].newest && t.holds(w, s, needed)
+		if !owes && !slices.Contains(loaders, s) {
+			continue
+		}
 		progress.Done--
 		i := len(furthest)
 		for i > 0 && t.reached[s] < t.reached[furthest[i-1]] {
@@ -99,23 +107,11 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 			furthest = slices.Insert(furthest, i, s)[:min(len(furthest)+1, MaxWaiting)]
 		}
 	}
-	for _, s := range members {
-		if t.reached[s] < needed && w.holds[s].before < needed {
-			waitsFor(s)
-		}
-	}
-	if p.Effect.Grants {
-		for _, s := range slices.Sorted(maps.Keys(t.loading)) {
-			if t.reached[s] >= needed && w.holds[s].forms > 0 && w.holds[s].before < needed && t.loads(s, tenant, needed) {
-				waitsFor(s)
-			}
-		}
-	}
 	for _, s := range furthest {
-		oldest := &t.views[s][0]
+		oldest := &t.hosts[s].sessions[0]
 		waiting := Waiting{Host: t.ledger.slots[s].ID, Fenced: oldest.FencedAt != 0}
-		if !oldest.lostAt.IsZero() {
-			waiting.LosesLeaseIn = max(oldest.lostAt.Sub(now), time.Millisecond)
+		if !oldest.LostAt.IsZero() {
+			waiting.LosesLeaseIn = max(oldest.LostAt.Sub(now), time.Millisecond)
 		}
 		progress.Waiting = append(progress.Waiting, waiting)
 	}
@@ -124,21 +120,11 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 
 // Overview reports on every host, and on the oldest rollouts.
 func (t *Tracker) Overview(now time.Time) Overview {
-	o := Overview{Hosts: make([]HostStatus, 0, len(t.ledger.hosts)), WitnessesAnswer: t.witnessesAnswer(now)}
-	owes := make([]id.Version, len(t.views)) // by slot: the oldest change that the host has not acknowledged
+	o := Overview{Hosts: make([]HostStatus, 0, len(t.ledger.hosts)), WitnessesAnswer: t.WitnessesHeard(now.Add(-timing.Late))}
 	for _, w := range t.ledger.rolling {
 		first := w.pending[0].Version
 		o.Pending += len(w.pending)
-		o.Rollouts = append(o.Rollouts, Rollout{Tenant: w.tenant, Version: first, Age: t.age(now, first), Pending: len(w.pending)})
-		for _, s := range w.members {
-			if t.reached[s] >= w.pending[len(w.pending)-1].Version {
-				continue
-			}
-			i, _ := slices.BinarySearchFunc(w.pending, t.reached[s]+1, byVersion)
-			if v := w.pending[i].Version; owes[s] == 0 || v < owes[s] {
-				owes[s] = v
-			}
-		}
+		o.Rollouts = append(o.Rollouts, Rollout{Tenant: w.tenant, Version: first, Age: t.Age(now, first), Pending: len(w.pending)})
 	}
 	slices.SortFunc(o.Rollouts, func(a, b Rollout) int { return cmp.Compare(a.Version, b.Version) })
 	o.Rollouts = o.Rollouts[:min(len(o.Rollouts), MaxRollouts)]
@@ -147,33 +133,40 @@ func (t *Tracker) Overview(now time.Time) Overview {
 		r.Progress = t.Progress(now, r.Tenant, r.Version)
 	}
 	for h := range t.ledger.Hosts() {
-		status := t.hostStatus(now, h)
-		if v := owes[h.slot]; v != 0 {
-			status.Lag = t.age(now, v)
-		}
-		o.Hosts = append(o.Hosts, status)
+		o.Hosts = append(o.Hosts, t.hostStatus(now, h))
 	}
 	slices.SortFunc(o.Hosts, func(a, b HostStatus) int { return cmp.Compare(a.Host, b.Host) })
 	return o
 }
 
+// WitnessesHeard reports whether enough of each panel to acknowledge a fence has been heard since a time.
+func (t *Tracker) WitnessesHeard(since time.Time) bool {
+	heard := func(seat Seat) bool {
+		h := t.ledger.hosts[seat.Host]
+		return h != nil && slices.ContainsFunc(t.hosts[h.slot].sessions, func(v View) bool { return v.Witness == seat.Addr && v.Heard.After(since) })
+	}
+	return t.ledger.panel.Blocked(heard) && t.ledger.previous.Blocked(heard)
+}
+
 func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
 	status := HostStatus{Host: h.ID, State: HostDown, Witness: t.ledger.panel.Has(h.ID), Cloned: h.Cloned, Awaited: h.Awaited}
-	views := t.views[h.slot]
-	if len(views) == 0 {
+	if heard := t.hosts[h.slot].heard; !heard.IsZero() {
+		status.HeardAgo = max(now.Sub(heard), time.Nanosecond)
+	}
+	v := t.Latest(h.slot)
+	if v == nil {
 		if h.Off {
 			status.State = HostOff
 		}
 		return status
 	}
-	v := &views[len(views)-1]
-	status.Acked, status.HeardAgo = max(v.head, t.told[h.slot]), now.Sub(v.heard)
+	status.Acked, status.Lag = v.Head, t.Age(now, t.Owes(h.slot))
 	switch {
 	case v.FencedAt != 0:
 		status.State = HostFenced
-	case status.HeardAgo > t.timing.quietAfter():
+	case now.Sub(v.Heard) > timing.Late:
 		status.State = HostQuiet
-	case v.leased:
+	case v.Leased:
 		status.State = HostLeased
 	}
 	return status

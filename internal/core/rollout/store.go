@@ -13,7 +13,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-const storedFormat = 1
+// storedFormat 1 differs only in that it has no Protocol.
+const storedFormat = 2
 
 type storedLedger struct {
 	Format    int            `cbor:"1,keyasint"`
@@ -27,6 +28,7 @@ type storedLedger struct {
 	Previous  Panel          `cbor:"9,keyasint"`
 	Hosts     []Host         `cbor:"10,keyasint"`
 	Windows   []storedWindow `cbor:"11,keyasint"`
+	Protocol  int            `cbor:"12,keyasint,omitempty"`
 }
 
 type storedWindow struct {
@@ -51,7 +53,7 @@ func must[T any](v T, err error) T {
 // returns encodes the capture, the same on every replica, and can run beside later commands.
 func (l *Ledger) Snapshot() func() []byte {
 	s := storedLedger{
-		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held,
+		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, Protocol: l.protocol,
 		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous,
 		Hosts: make([]Host, 0, len(l.hosts)), Windows: make([]storedWindow, 0, len(l.windows)),
 	}
@@ -84,11 +86,11 @@ func LoadLedger(data []byte) (*Ledger, error) {
 	if err := storedDecoding.Unmarshal(data, &s); err != nil {
 		return nil, fmt.Errorf("reading the ledger: %w", err)
 	}
-	if s.Format != storedFormat {
-		return nil, fmt.Errorf("the ledger has format %d, and this release reads format %d", s.Format, storedFormat)
+	if s.Format < 1 || s.Format > storedFormat {
+		return nil, fmt.Errorf("the ledger has format %d, and this release reads up to format %d", s.Format, storedFormat)
 	}
 	l := NewLedger()
-	l.epoch, l.secret, l.version, l.held = s.Epoch, s.Secret, s.Version, s.Held
+	l.epoch, l.secret, l.version, l.held, l.protocol = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol
 	l.network, l.networkAt, l.panel, l.previous = s.Network, s.NetworkAt, s.Panel, s.Previous
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])
@@ -112,8 +114,8 @@ func (l *Ledger) loadWindow(s storedWindow) error {
 		l.windows[s.Tenant] = w
 	}
 	w.table, w.pending = table, s.Pending
-	for _, p := range w.pending {
-		w.edits += p.Edits
+	for i, p := range w.pending {
+		w.edits, w.pending[i].scope = w.edits+p.Edits, &scope{all: true}
 		l.rolling[s.Tenant] = w
 	}
 	// Encode writes one PutVM for each form of a VM in the window.
@@ -128,5 +130,6 @@ func (l *Ledger) loadWindow(s storedWindow) error {
 		}
 		l.hold(w, h, +1)
 	}
+	l.indexGroups(w)
 	return nil
 }

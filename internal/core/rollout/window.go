@@ -25,6 +25,7 @@ type window struct {
 	// members are the slots of the hosts that have a VM of the tenant at any version of the window.
 	members []slot
 	holds   map[slot]hold
+	groups  map[id.Group]*group
 }
 
 type hold struct {
@@ -43,10 +44,11 @@ type pending struct {
 	// FloorAt is the version of the command that moved the floor past this one, or zero.
 	// A grant is confirmed once the tenant's hosts have acknowledged it.
 	FloorAt id.Version `cbor:"4,keyasint,omitempty"`
+	scope   *scope
 }
 
 func newWindow(t id.Tenant, table *policy.Table) *window {
-	return &window{tenant: t, table: table, holds: map[slot]hold{}}
+	return &window{tenant: t, table: table, holds: map[slot]hold{}, groups: map[id.Group]*group{}}
 }
 
 // own must come before any write to table or pending.
@@ -106,8 +108,10 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 	}
 	w.own()
 	effect := w.table.Effect(ops)
+	l.scoper.begin(len(l.slots), len(w.members)*3/4)
 	for i := range ops {
 		op := &ops[i]
+		l.concern(w, op)
 		w.table.Apply(l.version, op)
 		if op.Kind == policy.PutVM {
 			h := l.hosts[op.VM.Host]
@@ -118,26 +122,25 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 			}
 		}
 	}
-	w.pending = append(w.pending, pending{Version: l.version, Effect: effect, Edits: len(ops)})
+	w.pending = append(w.pending, pending{Version: l.version, Effect: effect, Edits: len(ops), scope: l.scoper.end()})
 	w.edits += len(ops)
 	l.rolling[t] = w
 	// With no revocation in the way, the floor moves with a grant. That ends no binding.
 	l.raise(w, 0)
-	l.events.Edits = append(l.events.Edits, Edit{
-		Tenant: t, Ops: policy.AppendChange(nil, l.version, ops...), Floor: w.table.Floor(), Awaited: true,
-	})
+	l.wake(w, &w.pending[len(w.pending)-1])
+	l.events.Edits = append(l.events.Edits, Edit{Tenant: t, Ops: policy.AppendChange(nil, l.version, ops...), Floor: w.table.Floor()})
 }
 
 // raise moves the floor over grants, and over revocations up to cleared.
-// It returns the addresses that this frees, and whether it passed a grant.
-func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr, grant bool) {
+// It returns the addresses that this frees.
+func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr) {
 	floor := w.table.Floor()
 	for i := w.reached(); i < len(w.pending) && !l.held; i++ {
 		p := &w.pending[i]
 		if p.Effect.Revokes && p.Version > cleared {
 			break
 		}
-		p.FloorAt, floor, grant = l.version, p.Version, grant || p.Effect.Grants
+		p.FloorAt, floor = l.version, p.Version
 	}
 	w.table.Advance(floor, func(vm *policy.VM) {
 		l.hold(w, l.hosts[vm.Host], -1)
@@ -145,7 +148,7 @@ func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr, gran
 	})
 	freed = slices.DeleteFunc(freed, w.table.Bound)
 	slices.Sort(freed)
-	return slices.Compact(freed), grant
+	return slices.Compact(freed)
 }
 
 // advance applies one tenant's part of a Command.
@@ -156,8 +159,14 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 	}
 	w.own()
 	before := w.table.Floor()
-	freed, grant := l.raise(w, a.Cleared)
-	out.Freed = append(out.Freed, freed...)
+	out.Freed = append(out.Freed, l.raise(w, a.Cleared)...)
+	for i := range w.pending[:w.reached()] {
+		if p := &w.pending[i]; p.FloorAt == l.version && p.Effect.Grants {
+			if l.wake(w, p); p.scope.all {
+				break
+			}
+		}
+	}
 	w.pending = slices.DeleteFunc(w.pending, func(p pending) bool {
 		done := p.FloorAt != 0 && (!p.Effect.Grants || p.FloorAt <= a.Opened)
 		if done {
@@ -170,8 +179,8 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 		delete(l.rolling, a.Tenant)
 	}
 	if a.Tenant == id.Fleet {
-		if w.table.Floor() >= l.panel.ID {
-			l.previous = Panel{}
+		if w.table.Floor() >= l.panel.ID && l.previous.ID != 0 {
+			l.previous, l.events.PanelRetired = Panel{}, true
 		}
 		return
 	}
@@ -180,7 +189,7 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 		delete(l.windows, a.Tenant)
 	}
 	if gone || w.table.Floor() > before {
-		l.events.Edits = append(l.events.Edits, Edit{Tenant: a.Tenant, Floor: w.table.Floor(), Awaited: grant, Gone: gone})
+		l.events.Edits = append(l.events.Edits, Edit{Tenant: a.Tenant, Floor: w.table.Floor(), Gone: gone})
 	}
 }
 

@@ -1,44 +1,34 @@
 // Package agent keeps one host's filter and VMs in step with the controllers.
 //
 // Core is the protocol, with no I/O of its own but its calls to the filter. Run gives it sockets, a clock and a disk.
-// The agent stores no policy: the filter keeps its own head, and a new agent fetches everything again.
+// The agent stores no policy: the filter keeps its own head, and a new agent continues from there.
 package agent
 
 import (
-	"cmp"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
-// LinkID numbers a Core's connections, so that news of an old one can be told from the present one's.
-type LinkID uint64
-
 // Env is the world as a Core acts on it. No method calls back into the Core before it returns.
 type Env interface {
-	// Connect starts a connection. Core.Connected or Core.Disconnected follows, unless Hangup comes first.
-	Connect(link LinkID, addr string)
-	// Hangup ends the connection, made or not.
-	Hangup()
-	// Behind reports whether the connection waits for this host, which has yet to handle what has come.
-	// The agent then stays, since a host that is short of CPU is only made slower by a new handshake.
-	Behind() bool
-	Send(*wire.Up)
-	SendDatagram(to policy.Endpoint, b []byte)
+	// Send does not keep the datagram.
+	Send(to policy.Endpoint, datagram []byte)
+	// Pull starts a pull. Core.Pulled follows.
+	Pull(*Pull)
+	// Called says that a replica has calls for the host's VMs.
+	Called(policy.Endpoint)
 	// Assign gives the whole list of VMs that the host should have.
-	Assign([]vm.Spec)
+	Assign(id.Epoch, []vm.Spec)
+	// Save stores what it is given. The controllers that it names are for SetControllers.
 	Save(Saved) error
 }
 
@@ -51,70 +41,83 @@ type Saved struct {
 
 // CoreConfig sets up a Core.
 type CoreConfig struct {
-	Host            id.Host
-	Controllers     []string
-	Pinned          bool // use no controller's address but these
-	Tunnel, Witness policy.Endpoint
-	Saved           Saved
-	Filter          filter.Filter
-	Env             Env
-	Rand            *rand.Rand // must differ between one start and the next
-	Log             *slog.Logger
-	// Prepare, unless nil, readies the filter for a large tenant in the background. Core.Prepared follows.
-	Prepare func(link LinkID, tenant id.Tenant, snapshot []byte)
+	Host id.Host
+	// Addr is the socket of Env.Send.
+	Tunnel, Addr policy.Endpoint
+	Saved        Saved
+	Filter       filter.Filter
+	Env          Env
+	Rand         *rand.Rand // must differ between one start and the next
+	Log          *slog.Logger
+	// OnLease, unless nil, is told just before each extension of the lease whether it comes from the witnesses.
+	OnLease func(vouched bool)
 }
 
 // memo is what the filter keeps for the next agent, so that a restart during an outage costs no lease.
-// It is written before the update that changed it is acknowledged.
+// It is written before the update that changes it is applied, so it is never behind the head.
 type memo struct {
-	Epoch   id.Epoch      `cbor:"1,keyasint"`
-	Session id.Session    `cbor:"2,keyasint,omitempty"` // zero once known to be fenced
-	Lease   time.Duration `cbor:"3,keyasint,omitempty"`
+	Epoch id.Epoch `cbor:"1,keyasint"`
+	// At is the version of the profile that it comes from.
+	At      id.Version `cbor:"2,keyasint,omitempty"`
+	Keys    wire.Keys  `cbor:"3,keyasint"`
+	Session id.Session `cbor:"4,keyasint,omitempty"` // zero once known to be fenced
 	// Leased says that a replica has given the session a lease. Witnesses only extend one.
-	Leased bool       `cbor:"4,keyasint,omitempty"`
-	Panel  wire.Panel `cbor:"5,keyasint"`
+	Leased bool       `cbor:"5,keyasint,omitempty"`
+	Panel  wire.Panel `cbor:"6,keyasint"`
+	Seated bool       `cbor:"7,keyasint,omitempty"`
+	// Vouched is no earlier than this machine's last vouch, in nanoseconds.
+	Vouched int64 `cbor:"8,keyasint"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.
+// A call's now must be read after its event, on the filter's clock.
 type Core struct {
 	CoreConfig
 	token     id.Token
-	memo      memo
 	checkedAt time.Time // when the filter's state was last read
-	// summonable is the last memo that had a panel, whose keys open a summons. It outlasts a flush of the filter.
-	summonable memo
+	memo      memo
+	// profile is nil until this agent has had one. No profile older than profileAt is of use.
+	profile   *wire.Profile
+	profileAt id.Version
 
-	// held is nil until this agent has given the filter a Reset, and after any error.
-	held   map[id.Tenant]bool
-	epoch  id.Epoch
-	head   id.Version
-	next   policy.Update // reused, with its Edits
-	roster *witness.Roster
-	key    wire.Key
-	// informed says that this agent has had a replica's lease, and so knows every fence that an earlier one acknowledged.
-	informed bool
-	// leasedUntil is about when the filter's lease ends, whichever session got it. It is zero at a restart.
+	// epoch is zero unless updates can continue from head: not at first, and not after any error.
+	epoch   id.Epoch
+	head    id.Version
+	held    []id.Tenant // sorted
+	loading []loading   // sorted
+
+	sealer wire.Sender
+	link   wire.Channel
+	seats  []wire.Channel
+	// replica is the one that served the host last.
+	replica     policy.Endpoint
+	controllers []policy.Endpoint
+
+	holder  *lease.Holder
+	witness *lease.Witness
+	// grants wait for the filter to hold their versions.
+	grants      []grant
 	leasedUntil time.Time
+	served      bool
 
-	link      link
-	dialer    dialer
-	lease     lease
-	joins     joins
-	summonses summonses
+	pulls   [2]lane
+	relay   relay
+	reports reports
 
-	statuses map[id.VM]vm.Status
-	tenantOf map[id.VM]id.Tenant // of the VMs assigned
-	loading  []id.Tenant         // as of the last update
+	// These are used again for each datagram.
+	update wire.Update
+	next   policy.Update
+	ack    wire.Ack
+	out    []byte
 }
 
 // NewCore starts an agent on a filter that may hold an earlier agent's tables and lease.
 func NewCore(now time.Time, cfg CoreConfig) (*Core, error) {
-	c := &Core{CoreConfig: cfg}
-	c.dialer.next = cfg.Rand.IntN(1 << 16)
+	c := &Core{CoreConfig: cfg, sealer: wire.Sender{Salt: cfg.Rand.Uint64()}, memo: memo{Vouched: now.UnixNano()}}
 	if err := c.checkFilter(now); err != nil {
 		return nil, err
 	}
-	c.roster = witness.NewRoster(c.memo.Epoch)
+	c.witness = lease.NewWitness(c.head, time.Unix(0, min(c.memo.Vouched, now.UnixNano())))
 	return c, nil
 }
 
@@ -127,124 +130,126 @@ func (c *Core) checkFilter(now time.Time) error {
 	}
 	if c.token != 0 {
 		c.Log.Warn("the filter lost its tables; loading them again")
-		c.disconnect(now, 0)
 	}
-	c.token, c.memo, c.held, c.lease, c.leasedUntil = s.Token, memo{}, nil, lease{}, time.Time{}
+	c.token, c.head, c.held, c.leasedUntil = s.Token, s.Head, slices.Sorted(slices.Values(s.Tenants)), s.LeasedUntil
+	c.epoch, c.loading, c.profile, c.holder = s.Epoch, nil, nil, nil
 	var m memo
-	if cbor.Unmarshal(s.Memo, &m) == nil && m.Epoch == s.Epoch {
-		c.setMemo(m)
+	if wire.Unmarshal(s.Memo, &m) != nil || m.Epoch != s.Epoch {
+		c.epoch, m = 0, memo{Vouched: c.memo.Vouched}
 	}
-	return nil
-}
-
-func (c *Core) remember(m memo) error {
-	b, err := cbor.Marshal(m)
-	if err == nil {
-		err = c.Filter.Remember(b)
-	}
-	if err != nil {
-		return err
-	}
-	if m.Session != c.memo.Session || m.Epoch != c.memo.Epoch {
-		c.lease = lease{}
-	}
-	if m.Panel.ID != c.memo.Panel.ID {
-		c.lease.polls = nil
-	}
+	c.profileAt = max(m.At, s.Head)
 	c.setMemo(m)
 	return nil
 }
 
+func (c *Core) remember(m memo) error {
+	err := c.Filter.Remember(wire.Marshal(m))
+	if err == nil {
+		c.setMemo(m)
+	}
+	return err
+}
+
 func (c *Core) setMemo(m memo) {
-	if c.memo = m; len(m.Panel.Seats) > 0 {
-		c.summonable = m
+	was := c.memo
+	c.memo = m
+	if m.Keys != was.Keys {
+		c.link = c.sealer.Channel(c.Host, m.Keys.Link)
+	}
+	if c.holder == nil || m.Session != was.Session || m.Keys != was.Keys {
+		c.holder, c.grants, c.served = lease.NewHolder(c.Rand), nil, false
+	}
+	if m.Seated && !was.Seated {
+		c.holder.Hurry()
+	}
+	c.holder.Seated = m.Seated
+	if !slices.Equal(m.Panel.Seats, was.Panel.Seats) {
+		c.holder.NewPanel()
+		c.seats = nil
+		for _, seat := range m.Panel.Seats {
+			c.seats = append(c.seats, c.sealer.Channel(c.Host, seat.Key))
+		}
 	}
 }
 
-// period is the time between renewals.
-func (c *Core) period() time.Duration {
-	return cmp.Or(c.memo.Lease, rollout.DefaultTiming.Lease) / rollout.RenewalsPerLease
+// SetControllers gives the addresses at which replicas may be.
+func (c *Core) SetControllers(addrs []policy.Endpoint) {
+	if c.controllers = addrs; len(addrs) > 0 && !slices.Contains(addrs, c.replica) {
+		c.replica = addrs[c.Rand.IntN(len(addrs))]
+	}
 }
 
-// timer is something that a Core does when its time comes.
-type timer struct {
-	due func(*Core) (time.Time, bool)
-	run func(*Core, time.Time)
+// nthReplica counts on from the one that served the host last.
+func (c *Core) nthReplica(n int) policy.Endpoint {
+	if n == 0 || len(c.controllers) == 0 {
+		return c.replica
+	}
+	return c.controllers[(slices.Index(c.controllers, c.replica)+n)%len(c.controllers)]
 }
 
-var timers = [...]timer{
-	{(*Core).checkDue, (*Core).check},
-	{(*Core).heedDue, (*Core).heed},
-	{(*Core).giveUpDue, (*Core).giveUp},
-	{(*Core).dialDue, (*Core).dial},
-	{(*Core).joinDue, (*Core).join},
-	{(*Core).renewDue, (*Core).renew},
-	{(*Core).pollDue, (*Core).poll},
+// Datagram handles one, which it overwrites and does not keep.
+func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
+	if c.memo.Epoch == 0 {
+		return // it has no keys
+	}
+	switch wire.KindOf(b) {
+	case wire.KindUpdate:
+		if ack := c.receive(now, from, b, c.out[:0]); ack != nil {
+			c.send(from, ack)
+		}
+	case wire.KindVia:
+		via, inner := wire.ParseVia(b)
+		if wire.KindOf(inner) == wire.KindAck {
+			c.gather(now, via, inner)
+		} else if ack := c.receive(now, via.Replica, inner, via.Append(c.out[:0])); ack != nil {
+			c.send(from, ack)
+		}
+	case wire.KindBundle:
+		c.handOn(now, from, b)
+	case wire.KindAsk:
+		c.asked(now, from, b)
+	case wire.KindVouch:
+		c.vouched(b)
+	case wire.KindUnknown:
+		c.pulls[updateLane].wanted = true
+	}
+}
+
+// send takes a datagram that was built in c.out.
+func (c *Core) send(to policy.Endpoint, datagram []byte) {
+	c.out = datagram
+	c.Env.Send(to, datagram)
 }
 
 // Due is when Tick next has something to do. It may be in the past.
 func (c *Core) Due() time.Time {
-	first, _ := c.checkDue()
-	for _, t := range timers[1:] {
-		if at, ok := t.due(c); ok && at.Before(first) {
-			first = at
+	due := c.holder.Due
+	sooner := func(at time.Time) {
+		if at.Before(due) {
+			due = at
 		}
 	}
-	return first
+	for i := range c.relay.open {
+		sooner(c.relay.open[i].due)
+	}
+	for i := range c.pulls {
+		if c.mustPull(i) {
+			sooner(c.pulls[i].retryAt)
+		}
+	}
+	return due
 }
 
 // Tick does what is due.
 func (c *Core) Tick(now time.Time) {
-	for _, t := range timers {
-		if at, ok := t.due(c); ok && !at.After(now) {
-			t.run(c, now)
+	c.answerGathered(now)
+	if !c.holder.Due.After(now) {
+		c.ask(now)
+	}
+	for i := range c.pulls {
+		if c.mustPull(i) && !c.pulls[i].retryAt.After(now) {
+			c.pull(i)
 		}
-	}
-}
-
-// The check usually comes with a renewal, and has a timer for when there is none.
-func (c *Core) checkDue() (time.Time, bool) { return c.checkedAt.Add(c.period() * 5 / 4), true }
-
-func (c *Core) check(now time.Time) {
-	if err := c.checkFilter(now); err != nil {
-		c.Log.Error("cannot read the filter's state", "err", err)
-	}
-}
-
-// Report gives the status of every VM that has one.
-func (c *Core) Report(statuses []vm.Status) {
-	var changed []vm.Status
-	next := make(map[id.VM]vm.Status, len(statuses))
-	for _, s := range statuses {
-		if next[s.ID] = s; c.statuses[s.ID] != s {
-			changed = append(changed, s)
-		}
-	}
-	c.statuses = next
-	c.sendReports(changed)
-}
-
-// followLoads notes which VMs wait for their tenants to load, and reports those that no longer do.
-func (c *Core) followLoads(u *wire.Update) {
-	if u.VMs != nil {
-		c.tenantOf = make(map[id.VM]id.Tenant, len(*u.VMs))
-		for _, spec := range *u.VMs {
-			c.tenantOf[spec.ID] = spec.Tenant
-		}
-	}
-	ended := slices.DeleteFunc(c.loading, func(t id.Tenant) bool { return slices.Contains(u.Loading, t) })
-	if c.loading = slices.Clone(u.Loading); len(ended) > 0 {
-		all := slices.Collect(maps.Values(c.statuses))
-		c.sendReports(slices.DeleteFunc(all, func(s vm.Status) bool { return !slices.Contains(ended, c.tenantOf[s.ID]) }))
-	}
-}
-
-// sendReports holds reports back until the host has a lease and the VM's tenant, since "running" must mean that packets pass.
-func (c *Core) sendReports(list []vm.Status) {
-	list = slices.DeleteFunc(list, func(s vm.Status) bool { return s.Phase == vm.Running && slices.Contains(c.loading, c.tenantOf[s.ID]) })
-	if c.link.served && len(list) > 0 {
-		slices.SortFunc(list, func(a, b vm.Status) int { return cmp.Compare(a.ID, b.ID) })
-		c.Env.Send(&wire.Up{Reports: list})
 	}
 }
 
@@ -252,9 +257,10 @@ func (c *Core) sendReports(list []vm.Status) {
 type Status struct {
 	Session id.Session
 	Head    id.Version
-	// Served says that the present connection has renewed the lease.
-	Served bool
+	// Served says that a replica has given this agent a lease for the session.
+	Served  bool
+	Replica policy.Endpoint
 }
 
 // Status reports how the agent stands.
-func (c *Core) Status() Status { return Status{c.memo.Session, c.head, c.link.served} }
+func (c *Core) Status() Status { return Status{c.memo.Session, c.head, c.served, c.replica} }

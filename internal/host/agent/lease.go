@@ -1,166 +1,156 @@
 package agent
 
 import (
-	"maps"
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/release"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/core/witness"
 )
 
-// lease is the agent's work to keep one session's lease. A new session starts it afresh.
-type lease struct {
-	// from is when the newest granted request was made. It only times the next
-	// requests: the deadline that counts is the filter's. It is zero at a restart.
-	from    time.Time
-	renewAt time.Time
-	asked   []request
-	// granted is a first lease that waits for tenants to load.
-	granted *request
-	// awaited are those tenants: what is left of the ones that were loading when the session began.
-	awaited []id.Tenant
-
-	pollAt time.Time
-	polls  []poll
+// grant is a replica's, for a request made at a time. It is of use only once the filter holds its version.
+type grant struct {
+	asked   time.Time
+	version id.Version
 }
 
-// request is a lease that was armed in the filter before anyone was asked for it.
-type request struct {
-	nonce wire.Nonce
-	until time.Time
-	at    time.Time
-}
+// grantsKept is how many wait for their versions. The newest takes the last place.
+const grantsKept = 4
 
-type poll struct {
-	request
-	*witness.Poll
-}
-
-// openPolls is how many requests to the witnesses can still be answered.
-const openPolls = 4
-
-func (c *Core) arm(now time.Time) (request, bool) {
-	return request{nonce: wire.Nonce(c.Rand.Uint64() | 1), until: now.Add(c.memo.Lease), at: now}, true
-}
-
-func (c *Core) extend(now time.Time, r request) error {
-	if err := c.Filter.Extend(r.until); err != nil {
-		return err
+// ask sends a request for a lease or, with no session, to join.
+func (c *Core) ask(now time.Time) {
+	if now.Sub(c.checkedAt) >= timing.WitnessRenew {
+		if err := c.checkFilter(now); err != nil {
+			c.Log.Error("cannot read the filter's state", "err", err)
+		}
 	}
-	if r.at.After(c.lease.from) {
-		c.lease.from, c.leasedUntil = r.at, r.at.Add(c.memo.Lease)
-	}
-	return nil
-}
-
-func (c *Core) renewDue() (time.Time, bool) {
-	return c.lease.renewAt, c.link.current && c.memo.Session != 0
-}
-
-func (c *Core) renew(now time.Time) {
-	if c.check(now); !c.link.current {
+	if c.memo.Epoch == 0 {
+		c.holder.Rest(now, timing.Renew)
 		return
 	}
-	// The jitter keeps hosts that started together from renewing together for ever.
-	pause := c.period() - time.Duration(c.Rand.Int64N(int64(c.period()/10)))
-	if c.seat() >= 0 {
-		pause /= 2 // where no summons can reach a host, the witnesses find the silence first, and then carry the others'
+	attempt, a := c.holder.Ask(now), c.acknowledgement(now, 0)
+	a.Request = &wire.Request{ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number, Reports: c.unreported(now)}
+	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
+	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned {
+		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel}
 	}
-	c.lease.renewAt = now.Add(pause)
-	if r, ok := c.arm(now); ok {
-		c.lease.asked = append(c.lease.asked, r)
-		c.await(now)
-		c.Env.Send(&wire.Up{Renew: &wire.Renew{Session: c.memo.Session, Nonce: r.nonce}})
+	c.send(c.nthReplica(attempt.Replica), c.link.Seal(c.out[:0], a))
+	if !attempt.Witnesses {
+		return
 	}
-	// One of these that went astray would keep the host loading for ever.
-	for _, t := range c.link.prepared {
-		c.Env.Send(&wire.Up{Prepared: t})
+	// Thousands of hosts may be asking at once, so a witness is not given the reports to relay.
+	a.Request.Reports = nil
+	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Relay: c.link.Seal(nil, a)}
+	if c.memo.Leased {
+		ask.Session = c.memo.Session
+	}
+	for i, seat := range c.memo.Panel.Seats {
+		c.send(seat.Addr, c.seats[i].Seal(c.out[:0], ask))
 	}
 }
 
-// renewed puts a replica's grant to use, now that the filter holds the version that came with it.
-func (c *Core) renewed(now time.Time, nonce wire.Nonce, loading []id.Tenant) error {
-	l := &c.lease
-	if i := slices.IndexFunc(l.asked, func(r request) bool { return r.nonce == nonce }); i >= 0 {
-		r := l.asked[i]
-		l.granted, l.asked = &r, slices.Delete(l.asked, 0, i+1)
-		if c.link.waitingSince = (time.Time{}); len(l.asked) > 0 {
-			c.link.waitingSince = l.asked[0].at
-		}
-		if now.Sub(r.at) < patience/2 {
-			c.dialer.failures = 0
-		}
-		if now.Sub(r.at) < hurry {
-			c.dialer.hurried, c.dialer.crowd, c.dialer.left = 0, 0, nil
+func (c *Core) answered(now time.Time, replica policy.Endpoint, a *wire.Answer, version id.Version) {
+	asked, own := c.holder.Asked(a.Request)
+	switch {
+	case !own:
+	case c.memo.Session == 0 && c.leasedUntil.IsZero():
+		c.holder.Rest(now, timing.Renew) // it may have to wait its turn, and is told when it has joined
+	case c.memo.Session == 0:
+		c.holder.Rest(now, timing.MaxRetry)
+	case a.Granted == c.memo.Session:
+		c.reported(now, asked, a.Reported)
+		c.grants = append(c.grants[:min(len(c.grants), grantsKept-1)], grant{asked, version})
+		if asked.Add(timing.Lease).After(c.leasedUntil) {
+			c.replica = replica
 		}
 	}
-	// Grants older than the session do not wait for it, so a host that is dark comes back only with their tenants.
+}
+
+func (c *Core) useGrants(now time.Time) {
+	// A host that is dark comes back only with the tenants whose grants did not wait for it.
 	// One whose lease still runs keeps it: it denies what it is loading, and its other tenants must not suffer.
-	l.awaited = slices.DeleteFunc(l.awaited, func(t id.Tenant) bool { return !slices.Contains(loading, t) })
-	if l.granted == nil || (len(l.awaited) > 0 && !c.memo.Leased && now.After(c.leasedUntil)) {
-		return nil
+	if len(c.grants) == 0 || now.After(c.leasedUntil) && slices.ContainsFunc(c.loading, func(l loading) bool { return l.old }) {
+		return
 	}
-	r := *l.granted
-	l.granted = nil
-	if err := c.extend(now, r); err != nil {
-		return err
+	var asked time.Time
+	c.grants = slices.DeleteFunc(c.grants, func(g grant) bool {
+		if g.version <= c.head && g.asked.After(asked) {
+			asked = g.asked
+		}
+		return g.version <= c.head
+	})
+	if asked.IsZero() || !c.extend(c.holder.Granted(asked), false) {
+		return
 	}
-	c.informed, c.joins = true, joins{}
-	if !c.memo.Leased {
-		m := c.memo
+	if m := c.memo; !m.Leased {
 		m.Leased = true
 		if err := c.remember(m); err != nil {
-			return err
+			c.Log.Error("cannot write to the filter", "err", err)
 		}
 	}
-	if !c.link.served {
-		c.link.served, c.link.fenced = true, false
-		c.Log.Info("leased", "controller", c.link.addr, "session", c.memo.Session, "version", c.head)
-		c.sendReports(slices.Collect(maps.Values(c.statuses)))
-	}
-	return nil
-}
-
-// The witnesses are asked once a renewal is half a period late. A host that
-// they keep alive then always has the lease left that a restart of its agent needs.
-func (c *Core) pollDue() (time.Time, bool) {
-	at := c.lease.from.Add(c.period() * 3 / 2)
-	if at.Before(c.lease.pollAt) {
-		at = c.lease.pollAt
-	}
-	return at, c.memo.Leased && len(c.memo.Panel.Seats) > 0
-}
-
-func (c *Core) poll(now time.Time) {
-	l := &c.lease
-	l.pollAt = now.Add(c.period()/4 + time.Duration(c.Rand.Int64N(int64(c.period()/4))))
-	if r, ok := c.arm(now); ok {
-		p := witness.Ask(c.memo.Epoch, c.Host, c.memo.Session, r.nonce, c.memo.Panel, c.Env.SendDatagram)
-		l.polls = append(l.polls[max(0, len(l.polls)+1-openPolls):], poll{r, p})
+	if !c.served {
+		c.served = true
+		c.Log.Info("leased", "controller", c.replica, "session", c.memo.Session, "version", c.head)
+		c.reportAgain(now, true)
 	}
 }
 
-// Datagram handles another host's request to this one as a witness, a witness's vouch, or a summons.
-func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
-	if s, ok := witness.Summoned(b, c.summonable.Epoch, c.Host, c.summonable.Panel, c.controllers); ok {
-		c.summoned(now, s)
+func (c *Core) extend(until time.Time, vouched bool) bool {
+	if c.OnLease != nil {
+		c.OnLease(vouched)
+	}
+	if err := c.Filter.Extend(until); err != nil {
+		c.Log.Error("cannot extend the lease in the filter", "err", err)
+		c.holder.Hurry()
+		return false
+	}
+	if until.After(c.leasedUntil) {
+		c.leasedUntil = until
+	}
+	return true
+}
+
+// vouched handles a witness's vouch. Only the key that opens it says whose it is.
+func (c *Core) vouched(datagram []byte) {
+	for i := range c.seats {
+		var v wire.Ask
+		if body, ok := c.seats[i].Open(bytes.Clone(datagram)); !ok || v.Parse(body) != nil {
+			continue
+		}
+		if asked, own := c.holder.Asked(v.Request); own && v.Session == c.memo.Session {
+			if until, ok := c.holder.Vouched(i, len(c.seats), asked); ok {
+				c.extend(until, true)
+			}
+		}
 		return
 	}
-	if c.informed {
-		if vouch := c.roster.Answer(c.Host, c.key, b); vouch != nil {
-			c.Env.SendDatagram(from, vouch)
+}
+
+// asked handles another host's request to this one as a witness.
+func (c *Core) asked(now time.Time, from policy.Endpoint, datagram []byte) {
+	host, ask := wire.HostOf(datagram), wire.Ask{}
+	channel := c.sealer.Channel(host, c.memo.Keys.Witness.ForAsker(host))
+	if body, ok := channel.Open(datagram); !ok || ask.Parse(body) != nil {
+		return
+	}
+	relay, vouch := c.witness.Asked(now, host, ask.Session, c.holder.Unserved(now))
+	if relay {
+		c.send(c.replica, wire.AppendGathered(wire.BeginGathered(c.out[:0], c.Host), ask.Relay))
+	}
+	if !vouch {
+		return
+	}
+	if m := c.memo; now.UnixNano() > m.Vouched {
+		// Writing ahead spares a write for each of thousands of vouches.
+		m.Vouched = now.Add(timing.Retry).UnixNano()
+		if err := c.remember(m); err != nil {
+			c.Log.Error("cannot write to the filter, and so cannot vouch", "err", err)
 			return
 		}
 	}
-	for _, p := range c.lease.polls {
-		if !p.Count(b) {
-			continue
-		}
-		if err := c.extend(now, p.request); err != nil {
-			c.Log.Error("cannot extend the lease in the filter", "err", err)
-		}
-	}
+	c.send(from, channel.Seal(c.out[:0], &ask.Vouch))
 }

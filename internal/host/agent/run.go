@@ -5,10 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/netip"
 	"sync"
 	"time"
@@ -16,21 +16,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/core/witness"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Link is a connection to a controller, in whole messages. Send may be called from several goroutines.
-type Link interface {
-	Send(*wire.Up) error
-	Receive() (*wire.Down, error)
-	Close() error
-}
-
-// Config sets up an agent. Dial, Now, WrapLink and OnStatus are optional.
+// Config sets up an agent. Dial, Now, OnLease and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Dir  string
@@ -42,16 +33,15 @@ type Config struct {
 	Driver      driver.Driver
 	// Tunnel is where other hosts reach the filter.
 	Tunnel netip.AddrPort
-	// Witness must have the same address at every start. If it is bound to no
-	// IP address, the tunnel's is given out. Run leaves it open, with a past read deadline.
-	Witness net.PacketConn
-	Log     *slog.Logger
+	// Socket must have the same address at every start. If it is bound to no IP address, the tunnel's is given out.
+	Socket Socket
+	Log    *slog.Logger
 
-	// Dial must give a syscall.Conn.
-	Dial     func(ctx context.Context, addr string) (net.Conn, error)
-	Now      func() time.Time
-	WrapLink func(Link) Link
-	// OnStatus is told of each change of Status.Session or Status.Served. It must not block.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Now is the filter's clock.
+	Now     func() time.Time
+	OnLease func(vouched bool)
+	// OnStatus is told of each change of the status, but for its Head. It must not block.
 	OnStatus func(Status)
 }
 
@@ -61,17 +51,16 @@ type daemon struct {
 	ctx    context.Context // Env's methods start goroutines that end with the agent
 	tasks  sync.WaitGroup
 	keeper *keeper
+	client *http.Client
+	named  chan []string // the controllers that the cluster names; it holds only the newest
 
 	// mu guards the core and all below. Whichever goroutine has an event runs the core.
-	mu      sync.Mutex
-	core    *Core
-	gate    *leaseGate
-	status  Status
-	timer   *time.Timer
-	due     time.Time
-	link    Link
-	backlog *backlog // of the latest connection
-	hangup  context.CancelFunc
+	mu     sync.Mutex
+	core   *Core
+	gate   *leaseGate
+	status Status
+	timer  *time.Timer
+	due    time.Time
 }
 
 // Run is the agent. It returns when ctx ends, and leaves the filter and the VMs running.
@@ -80,35 +69,22 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := d.start(); err != nil {
 		return err
 	}
-	return d.run()
+	defer d.timer.Stop()
+	defer d.client.CloseIdleConnections()
+	d.tasks.Go(func() { d.keeper.run(ctx) })
+	d.tasks.Go(d.resolve)
+	d.tasks.Go(func() {
+		d.Socket.Serve(ctx, func(from netip.AddrPort, b []byte) {
+			d.do(func(now time.Time) { d.core.Datagram(now, policy.EndpointFrom(from), b) })
+		})
+	})
+	<-ctx.Done()
+	d.do(nil) // no event is running after this, and none will
+	d.tasks.Wait()
+	return nil
 }
 
 func newDaemon(ctx context.Context, cfg Config) *daemon {
-	d := &daemon{Config: cfg.withDefaults(), ctx: ctx, hangup: func() {}, timer: time.NewTimer(0)}
-	d.keeper = newKeeper(d.Driver, d.Dir, d.report, d.Log)
-	return d
-}
-
-func (d *daemon) run() error {
-	defer d.timer.Stop()
-	d.tasks.Go(func() { d.keeper.run(d.ctx) })
-	d.tasks.Go(d.hearWitnesses)
-	for {
-		select {
-		case <-d.timer.C:
-			d.do(func(time.Time) { d.due = time.Time{} })
-		case <-d.ctx.Done():
-			err := d.Witness.SetReadDeadline(time.Unix(1, 0))
-			d.tasks.Wait()
-			if errors.Is(err, net.ErrClosed) {
-				return nil
-			}
-			return err
-		}
-	}
-}
-
-func (cfg Config) withDefaults() Config {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	if cfg.Now == nil {
 		cfg.Now = boottime.Now
@@ -118,58 +94,39 @@ func (cfg Config) withDefaults() Config {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)
 		}
 	}
-	return cfg
+	d := &daemon{Config: cfg, ctx: ctx, named: make(chan []string, 1), client: newClient(cfg)}
+	d.keeper = newKeeper(d.Driver, d.Dir, d.report, d.Log)
+	return d
 }
 
 func (d *daemon) start() error {
 	if len(d.Controllers) == 0 {
 		return errors.New("the agent has no controller's address")
 	}
-	bound, err := netip.ParseAddrPort(d.Witness.LocalAddr().String())
-	if err != nil {
-		return fmt.Errorf("the witness socket's address: %w", err)
-	}
-	if bound.Addr().IsUnspecified() {
-		bound = netip.AddrPortFrom(d.Tunnel.Addr(), bound.Port())
-	}
-	if err := d.Witness.SetReadDeadline(time.Time{}); err != nil {
-		return err
-	}
-	if udp, ok := d.Witness.(interface{ SetReadBuffer(int) error }); ok {
-		// Room for a request from each of thousands of hosts. The kernel may give less, and hosts then ask again.
-		_ = udp.SetReadBuffer(4 << 20)
+	addr := d.Socket.Addr()
+	if addr.Addr().IsUnspecified() {
+		addr = netip.AddrPortFrom(d.Tunnel.Addr(), addr.Port())
 	}
 	saved, err := load(d.Dir)
 	if err != nil {
 		d.Log.Warn("starting without the saved state", "err", err)
 	}
+	d.named <- saved.Controllers
 	if d.gate, err = newLeaseGate(d.Filter, d.Driver); err != nil {
 		return err
 	}
 	d.keeper.booting = d.gate.shut
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.core, err = NewCore(d.Now(), CoreConfig{
-		Host: d.Host, Controllers: d.Controllers, Pinned: d.Pinned, Saved: saved,
-		Tunnel: policy.EndpointFrom(d.Tunnel), Witness: policy.EndpointFrom(bound),
-		Filter: d.gate, Env: d, Log: d.Log, Prepare: d.preparer(),
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // nonces need only be fresh: a key authenticates them
+		Host: d.Host, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
+		Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // salts need only be fresh, not secret
 	})
+	if err == nil {
+		d.timer = time.AfterFunc(0, func() { d.do(func(time.Time) { d.due = time.Time{} }) })
+	}
 	return err
-}
-
-func (d *daemon) preparer() func(LinkID, id.Tenant, []byte) {
-	slow, ok := d.Filter.(filter.Preparer)
-	if !ok {
-		return nil
-	}
-	return func(l LinkID, tenant id.Tenant, snapshot []byte) {
-		d.tasks.Go(func() {
-			// A bad snapshot is reported when it is loaded for good.
-			if table, err := policy.LoadTable(snapshot, 0); err == nil {
-				slow.Prepare(tenant, table)
-			}
-			d.do(func(time.Time) { d.core.Prepared(l, tenant) })
-		})
-	}
 }
 
 // do gives the core an event, then has it do whatever is due.
@@ -187,44 +144,40 @@ func (d *daemon) do(event func(now time.Time)) {
 		d.core.Tick(now)
 		due = d.core.Due()
 	}
+	if due.Before(now) {
+		due = now
+	}
 	if d.due.IsZero() || due.Before(d.due) {
 		d.due = due
 		d.timer.Reset(due.Sub(now))
 	}
-	if s := d.core.Status(); d.OnStatus != nil && (s.Session != d.status.Session || s.Served != d.status.Served) {
-		d.status = s
-		d.OnStatus(s)
-	}
-}
-
-func (d *daemon) hearWitnesses() {
-	b := make([]byte, witness.MessageSize+1)
-	for d.ctx.Err() == nil {
-		n, from, err := d.Witness.ReadFrom(b)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if udp, ok := from.(*net.UDPAddr); ok && err == nil {
-			d.do(func(now time.Time) { d.core.Datagram(now, policy.EndpointFrom(udp.AddrPort()), b[:n]) })
+	if s := d.core.Status(); d.OnStatus != nil {
+		if d.status.Head = s.Head; s != d.status {
+			d.status = s
+			d.OnStatus(s)
 		}
 	}
 }
 
-// SendDatagram ignores errors, as it must a loss on the way.
-func (d *daemon) SendDatagram(to policy.Endpoint, b []byte) {
-	_, _ = d.Witness.WriteTo(b, net.UDPAddrFromAddrPort(to.IP()))
-}
+func (d *daemon) Send(to policy.Endpoint, b []byte) { d.Socket.Send(to.IP(), b) }
 
-func (d *daemon) Assign(specs []vm.Spec) { d.keeper.assign(d.core.epoch, specs) }
+func (d *daemon) Assign(epoch id.Epoch, specs []vm.Spec) { d.keeper.assign(epoch, specs) }
 
 // report opens the gate first, since "running" must mean that packets pass.
 func (d *daemon) report(list []vm.Status) {
-	d.do(func(time.Time) {
+	d.do(func(now time.Time) {
 		if err := d.gate.open(); err != nil {
 			d.Log.Error("cannot extend the lease in the filter", "err", err)
 		}
-		d.core.Report(list)
+		d.core.Report(now, list)
 	})
 }
 
-func (d *daemon) Save(s Saved) error { return save(d.Dir, s) }
+func (d *daemon) Save(s Saved) error {
+	select {
+	case <-d.named:
+	default:
+	}
+	d.named <- s.Controllers
+	return save(d.Dir, s)
+}

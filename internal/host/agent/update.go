@@ -2,203 +2,220 @@ package agent
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/core/witness"
 )
 
-var (
-	errNoAnswer = errors.New("it did not answer in time")
-	errOldEpoch = errors.New("the controller is of an epoch that a restore has replaced: shut it down")
-)
+// loading is a tenant that the host should hold, and denies until its snapshot has come.
+type loading struct {
+	tenant id.Tenant
+	// ops are its changes after since, which bring a snapshot of that version or later up to the head.
+	since, floor id.Version
+	ops          []byte
+	// old says that it was loading when the session began. Grants from before then did not wait for it.
+	old bool
+}
 
-// update applies one update whole and acknowledges it. After an error the link is of no more use.
-func (c *Core) update(now time.Time, u *wire.Update) error {
-	if u.Seq <= c.link.seq {
-		return nil // a late copy
+func (c *Core) findLoading(t id.Tenant) *loading {
+	if i, ok := slices.BinarySearchFunc(c.loading, t, func(l loading, t id.Tenant) int { return cmp.Compare(l.tenant, t) }); ok {
+		return &c.loading[i]
 	}
-	if c.link.seq++; u.Seq != c.link.seq {
-		return fmt.Errorf("%w: update %d came in place of %d", policy.ErrOutOfOrder, u.Seq, c.link.seq)
-	}
-	c.link.heard = now
-	if err := c.stage(u.Chunks); err != nil {
-		return err
-	}
-	if u.To == 0 {
-		c.link.waitingSince = now
-		c.Env.Send(&wire.Up{Ack: u.Seq})
+	return nil
+}
+
+func has(sorted []id.Tenant, t id.Tenant) bool {
+	_, ok := slices.BinarySearch(sorted, t)
+	return ok
+}
+
+// receive handles a replica's update, and appends its acknowledgement to b. It returns nil if there is none.
+func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, b []byte) []byte {
+	u := &c.update
+	if wire.KindOf(datagram) != wire.KindUpdate {
 		return nil
 	}
-	if err := c.enter(u.Reset); err != nil {
-		return err
+	if body, ok := c.link.Open(datagram); !ok || u.Parse(body) != nil || u.Token != c.token {
+		return nil
 	}
-	session := c.memo.Session
-	if err := c.apply(u); err != nil {
-		c.held = nil
-		return err
+	if u.Called {
+		c.Env.Called(replica)
 	}
-	if c.memo.Session != session {
-		c.lease.awaited = slices.Clone(u.Loading)
+	switch {
+	case c.epoch == 0 || u.From > c.head || u.To < c.head:
+	case u.Omitted:
+		// From any later head, the sender tries again.
+		if u.From == c.head {
+			c.replica, c.pulls[updateLane].wanted = replica, true
+		}
+	default:
+		if u.To > c.head {
+			c.replica = replica
+		}
+		if err := c.apply(now, u, nil); err != nil {
+			c.Log.Error("cannot apply an update; loading the filter again", "err", err)
+		}
 	}
-	if u.Standing != nil {
-		c.link.current, c.link.latest, c.link.waitingSince = true, u.Standing.Latest, time.Time{}
+	if u.Answer != nil {
+		c.answered(now, replica, u.Answer, u.To)
 	}
-	c.followLoads(u)
-	if err := c.renewed(now, u.Renewed, u.Loading); err != nil {
-		return err
-	}
-	c.Env.Send(&wire.Up{Ack: u.Seq})
+	c.useGrants(now)
+	return c.link.Seal(b, c.acknowledgement(now, u.Stamp))
+}
 
-	c.link.prepared = slices.DeleteFunc(c.link.prepared, func(t id.Tenant) bool { return !slices.Contains(u.Loading, t) })
-	if u.VMs != nil {
-		c.Env.Assign(*u.VMs)
+func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
+	a := &c.ack
+	*a = wire.Ack{Token: c.token, Head: c.head, Stamp: stamp, Leased: c.memo.Leased, Loading: a.Loading[:0]}
+	for i := range c.loading {
+		a.Loading = append(a.Loading, c.loading[i].tenant)
 	}
-	if u.Controllers != nil && !slices.Equal(u.Controllers, c.Saved.Controllers) {
-		c.Saved.Controllers = u.Controllers
+	if c.memo.Seated {
+		a.Vouches = c.witness.Vouches(now)
+		a.Vouches.Addr = c.Addr
+	}
+	return a
+}
+
+// apply does all that an acknowledgement speaks for: the memo, the filter and the witness's knowledge. It skips
+// what the filter has. pulled is nil for a datagram. After an error only a reset can follow.
+func (c *Core) apply(now time.Time, u *wire.Update, pulled *Pulled) (err error) {
+	p := &c.next
+	*p = policy.Update{Epoch: c.epoch, From: c.head, To: max(u.To, c.head), Edits: p.Edits[:0]}
+	defer func() {
+		if *p = (policy.Update{Edits: p.Edits}); err != nil {
+			c.epoch = 0
+		}
+	}()
+	directory := u.Directory
+	if pulled != nil && pulled.Reset {
+		p.Reset, p.Epoch, p.To, directory = true, pulled.Epoch, u.To, pulled.Directory
+		c.held, c.loading, c.profile, c.profileAt = nil, nil, nil, 0
+	}
+	if u.Profile != nil && (u.To > c.profileAt || u.To == c.profileAt && c.profile == nil) {
+		if err := c.adopt(now, u, p, pulled); err != nil {
+			return err
+		}
+	}
+	var entries []wire.Entry
+	if u.To > c.head || p.Reset {
+		if entries, err = wire.ParseEntries(directory); err != nil {
+			return err
+		}
+		for _, e := range entries {
+			p.Routes = append(p.Routes, e.Route)
+		}
+		if err := c.sortEdits(u, p); err != nil {
+			return err
+		}
+	}
+	if pulled != nil {
+		c.finishLoads(now, pulled, p)
+	}
+	if p.To == c.head && p.Network == nil && len(p.Loads) == 0 {
+		return nil
+	}
+	if err := c.Filter.Apply(p); err != nil {
+		return err
+	}
+	if c.epoch, c.head = p.Epoch, p.To; p.Reset {
+		c.witness.Reset(p.To, entries)
+	} else {
+		c.witness.Update(p.To, entries)
+	}
+	return nil
+}
+
+// sortEdits gives the filter the edits of held tenants, and keeps those of loading ones.
+func (c *Core) sortEdits(u *wire.Update, p *policy.Update) error {
+	edits, err := wire.ParseEdits(p.Edits, u.Edits)
+	p.Edits = edits[:0]
+	for _, e := range edits {
+		if u.From < c.head {
+			e.Ops = policy.After(e.Ops, c.head)
+		}
+		if has(c.held, e.Tenant) {
+			p.Edits = append(p.Edits, e)
+		} else if l := c.findLoading(e.Tenant); l != nil {
+			l.ops, l.floor = append(l.ops, policy.After(e.Ops, l.since)...), max(l.floor, e.Floor)
+		}
+	}
+	return err
+}
+
+// finishLoads adds the snapshots that the kept edits continue.
+func (c *Core) finishLoads(now time.Time, pulled *Pulled, p *policy.Update) {
+	at := pulled.Update.To
+	for _, load := range pulled.Loads {
+		if l := c.findLoading(load.Tenant); l != nil && l.since <= at {
+			load.Ops, load.Floor = policy.After(l.ops, at), l.floor
+			p.Loads, c.held = append(p.Loads, load), append(c.held, load.Tenant)
+		}
+	}
+	if len(p.Loads) > 0 {
+		slices.Sort(c.held)
+		c.loading = slices.DeleteFunc(c.loading, func(l loading) bool { return has(c.held, l.tenant) })
+		c.reportAgain(now, true)
+	}
+}
+
+// adopt takes a profile that is newer than the last.
+func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pulled) error {
+	profile, m := u.Profile, c.memo
+	if m.Epoch != p.Epoch {
+		m = memo{Epoch: p.Epoch, Vouched: m.Vouched}
+	}
+	if pulled != nil {
+		m.Keys = pulled.Keys
+	}
+	m.At, m.Panel, m.Seated = u.To, profile.Panel, profile.Seated
+	session := profile.Session
+	if profile.Tunnel != c.Tunnel || profile.Addr != c.Addr {
+		session = 0 // an agent that comes back at other addresses must join again to make them known
+	}
+	joined := session != m.Session
+	if joined {
+		if session == 0 {
+			c.Log.Warn("the session has ended; joining again", "session", m.Session)
+		}
+		m.Session, m.Leased = session, false
+	}
+	if profile.Cloned && (c.profile == nil || !c.profile.Cloned) {
+		c.Log.Error("another machine has joined as this host: stop one of them, and enrol it under its own name")
+	}
+	if err := c.remember(m); err != nil {
+		return err
+	}
+	if m.Session == 0 && c.profile != nil && profile.Latest != c.profile.Latest {
+		c.holder.Hurry() // its last request to join named another session
+	}
+	c.profile, c.profileAt, p.Network = profile, u.To, &profile.Network
+
+	c.held = slices.DeleteFunc(c.held, func(t id.Tenant) bool {
+		if !has(profile.Tenants, t) {
+			p.Drops = append(p.Drops, t)
+		}
+		return !has(profile.Tenants, t)
+	})
+	var next []loading
+	for _, t := range profile.Tenants {
+		if has(c.held, t) {
+			continue
+		}
+		l := *cmp.Or(c.findLoading(t), &loading{tenant: t, since: p.To})
+		l.old = l.old || joined
+		next = append(next, l)
+	}
+	c.loading = next
+	c.reportAgain(now, false)
+
+	if len(profile.Controllers) > 0 && !slices.Equal(profile.Controllers, c.Saved.Controllers) {
+		c.Saved.Controllers = profile.Controllers
 		if err := c.Env.Save(c.Saved); err != nil {
 			c.Log.Warn("cannot save the controllers' addresses", "err", err)
 		}
 	}
 	return nil
-}
-
-func (c *Core) stage(chunks []wire.Chunk) error {
-	for _, chunk := range chunks {
-		if c.link.staged == nil {
-			c.link.staged = map[id.Tenant][]byte{}
-		}
-		have := c.link.staged[chunk.Tenant]
-		if chunk.Offset == 0 && chunk.Size >= 0 && chunk.Size <= wire.MaxDown {
-			// The changes since the snapshot are appended to it, and rarely outgrow this.
-			have = make([]byte, 0, chunk.Size+chunk.Size/16)
-			c.link.prepared = slices.DeleteFunc(c.link.prepared, func(t id.Tenant) bool { return t == chunk.Tenant })
-		}
-		if have == nil || len(have) != chunk.Offset {
-			return fmt.Errorf("%w: a piece of %s is missing", policy.ErrOutOfOrder, chunk.Tenant)
-		}
-		c.link.staged[chunk.Tenant] = append(have, chunk.Data...)
-		if chunk.Prepare && c.Prepare != nil {
-			c.Prepare(c.link.id, chunk.Tenant, c.link.staged[chunk.Tenant])
-		}
-	}
-	return nil
-}
-
-// Prepared says that the work that CoreConfig.Prepare began has ended, well or not.
-func (c *Core) Prepared(l LinkID, tenant id.Tenant) {
-	if l == c.link.id {
-		c.link.prepared = append(c.link.prepared, tenant)
-		c.Env.Send(&wire.Up{Prepared: tenant})
-	}
-}
-
-// enter records the epoch of a Reset, unless the host has left it.
-func (c *Core) enter(epoch id.Epoch) error {
-	seen := c.Saved.Epochs
-	switch i := slices.Index(seen, epoch); {
-	case epoch == 0 || (i >= 0 && i == len(seen)-1):
-		return nil
-	case i >= 0:
-		return errOldEpoch
-	}
-	next := Saved{Epochs: append(slices.Clone(seen), epoch), Controllers: c.Saved.Controllers}
-	if err := c.Env.Save(next); err != nil {
-		return fmt.Errorf("saving the epoch: %w", err)
-	}
-	c.Saved = next
-	return nil
-}
-
-// apply does all that an acknowledgement speaks for: the filter, the roster and the memo.
-func (c *Core) apply(u *wire.Update) error {
-	entries, err := wire.ParseEntries(u.Directory)
-	if err != nil {
-		return err
-	}
-	p, err := c.forFilter(u, entries)
-	if err != nil {
-		return err
-	}
-	if err := c.Filter.Apply(p); err != nil {
-		return err
-	}
-	defer func() { clear(p.Edits[:cap(p.Edits)]); *p = policy.Update{Edits: p.Edits} }()
-	if p.Reset {
-		c.informed = c.informed && c.epoch == p.Epoch
-		c.held, c.epoch, c.roster = map[id.Tenant]bool{}, p.Epoch, witness.NewRoster(p.Epoch)
-	}
-	c.head = p.To
-	for _, t := range p.Drops {
-		delete(c.held, t)
-	}
-	for _, l := range p.Loads {
-		c.held[l.Tenant] = true
-	}
-	if len(c.link.staged) > 0 {
-		maps.DeleteFunc(c.link.staged, func(t id.Tenant, _ []byte) bool { return !slices.Contains(u.Loading, t) })
-	}
-	c.roster.Update(p.To, entries)
-	return c.stand(u.Standing, u.Panel)
-}
-
-func (c *Core) forFilter(u *wire.Update, entries []wire.Entry) (p *policy.Update, err error) {
-	p = &c.next
-	*p = policy.Update{Edits: p.Edits[:0], Epoch: cmp.Or(u.Reset, c.epoch), From: u.From, To: u.To, Reset: u.Reset != 0, Network: u.Network, Drops: u.Drops}
-	if !p.Reset && c.held == nil {
-		return nil, fmt.Errorf("%w: the host has nothing to continue from", policy.ErrOutOfOrder)
-	}
-	for _, e := range entries {
-		p.Routes = append(p.Routes, e.Route)
-	}
-	edits, err := wire.ParseEdits(p.Edits, u.Edits)
-	if err != nil {
-		return nil, err
-	}
-	p.Edits = edits[:0]
-	for _, e := range edits {
-		snapshot, loaded := c.link.staged[e.Tenant]
-		if !loaded {
-			p.Edits = append(p.Edits, e)
-			continue
-		}
-		table, err := policy.LoadTable(append(snapshot, e.Ops...), e.Floor)
-		if err != nil {
-			return nil, err
-		}
-		p.Loads = append(p.Loads, policy.Load{Tenant: e.Tenant, Table: table})
-	}
-	return p, nil
-}
-
-// stand takes news of the session and the panel, either of which may be nil.
-func (c *Core) stand(s *wire.Standing, panel *wire.Panel) error {
-	m := c.memo
-	if m.Epoch != c.epoch {
-		m = memo{Epoch: c.epoch}
-	}
-	if s != nil {
-		c.key = s.Key
-		if s.Session != m.Session {
-			m.Session, m.Lease, m.Leased = s.Session, s.Lease, false
-			c.link.served = false
-		}
-	}
-	if panel != nil {
-		m.Panel = *panel
-	}
-	if m.Epoch == c.memo.Epoch && m.Session == c.memo.Session && m.Panel.ID == c.memo.Panel.ID {
-		return nil
-	}
-	if m.Session == 0 && c.memo.Session != 0 {
-		c.Log.Warn("the session is fenced; joining again", "session", c.memo.Session)
-		c.link.fenced = true
-	}
-	return c.remember(m)
 }

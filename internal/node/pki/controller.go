@@ -64,7 +64,7 @@ func (c *ControllerCredentials) HostsTLS() *tls.Config {
 		_, _, err := PeerHost(conn)
 		return err
 	})
-	config.NextProtos = []string{renewalProtocol}
+	config.NextProtos = []string{RenewalProtocol}
 	return config
 }
 
@@ -84,7 +84,7 @@ func (c *ControllerCredentials) PeerTLS() *tls.Config {
 }
 
 // IsRenewal reports whether a connection to the hosts' listener asks only for a new certificate.
-func IsRenewal(conn tls.ConnectionState) bool { return conn.NegotiatedProtocol == renewalProtocol }
+func IsRenewal(conn tls.ConnectionState) bool { return conn.NegotiatedProtocol == RenewalProtocol }
 
 // Renew answers such a connection with a new certificate for the same host and key. The caller has
 // checked that the host is still admitted, and closes the connection.

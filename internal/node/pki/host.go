@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// renewalProtocol is offered in the handshake on the hosts' port. The handshake is the whole
+	// RenewalProtocol is offered in the handshake on the hosts' port. The handshake is the whole
 	// request, as it proves who asks and for which key. The answer is one certificate in PEM.
-	renewalProtocol = "palisade-renew/1"
+	RenewalProtocol = "palisade-renew/1"
 	renewalTimeout  = 10 * time.Second
 	maxCertificate  = 8 << 10
 )
@@ -59,7 +59,7 @@ func (h *HostCredentials) Due() bool { return due(h.cert.Load(), h.now()) }
 // closes. It uses the certificate once save has stored it.
 func (h *HostCredentials) Renew(raw net.Conn, save func(certPEM []byte) error) error {
 	config := h.TLS()
-	config.NextProtos = []string{renewalProtocol}
+	config.NextProtos = []string{RenewalProtocol}
 	conn := tls.Client(raw, config)
 	defer conn.Close()
 	if err := conn.SetDeadline(time.Now().Add(renewalTimeout)); err != nil {

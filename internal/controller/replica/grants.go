@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// grants takes hosts' requests to the leader in batches. The leader notes each, confirms with a read that it
+// still leads, and names its version. Once this replica has that version, it answers from its own state.
+type grants struct {
+	asked   []request
+	batches []batch // oldest first
+	count   uint64  // of batches
+	sentAt  time.Time
+	// strangers sent what could not be opened.
+	strangers []policy.Endpoint
+}
+
+type request struct {
+	host  id.Host
+	from  route
+	token id.Token
+	head  id.Version
+	*wire.Request
+}
+
+type batch struct {
+	id       batchID
+	sentAt   time.Time
+	requests []request
+	version  id.Version // zero until the leader has answered
+}
+
+// batchID never repeats, so an answer to an earlier start's batch means nothing.
+type batchID struct {
+	_           struct{} `cbor:",toarray"`
+	Salt, Count uint64
+}
+
+// grantAsk is a batch as the leader hears of it, and grantAnswer its reply.
+type grantAsk struct {
+	ID       batchID      `cbor:"1,keyasint"`
+	Hosts    []id.Host    `cbor:"2,keyasint"`
+	Sessions []id.Session `cbor:"3,keyasint"`
+}
+
+type grantAnswer struct {
+	ID      batchID    `cbor:"1,keyasint"`
+	Version id.Version `cbor:"2,keyasint"`
+}
+
+// ask drops a request past any number that hosts could need, since they ask again.
+func (g *grants) ask(r request, hosts int) {
+	if len(g.asked) < 2*hosts+updatesAtOnce {
+		g.asked = append(g.asked, r)
+	}
+}
+
+// next starts a batch if one is due. With no leader to ask, it drops the requests.
+func (g *grants) next(now time.Time, salt uint64, leader Peer) *grantAsk {
+	// Their hosts have asked again by now.
+	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return now.Sub(b.sentAt) > timing.Late })
+	if len(g.asked) == 0 || now.Sub(g.sentAt) < timing.Batch {
+		return nil
+	}
+	g.count++
+	b := batch{id: batchID{Salt: salt, Count: g.count}, sentAt: now, requests: g.asked}
+	if g.asked, g.sentAt = make([]request, 0, len(b.requests)), now; leader == 0 {
+		return nil
+	}
+	g.batches = append(g.batches, b)
+	ask := &grantAsk{ID: b.id}
+	for _, r := range b.requests {
+		ask.Hosts, ask.Sessions = append(ask.Hosts, r.host), append(ask.Sessions, r.Session)
+	}
+	return ask
+}
+
+func (g *grants) confirm(a grantAnswer) {
+	if i := slices.IndexFunc(g.batches, func(b batch) bool { return b.id == a.ID }); i >= 0 {
+		g.batches[i].version = a.Version
+	}
+}
+
+// answer sends the answers that are ready.
+func (r *Replica) answer(now time.Time, out *Outbox) {
+	g := &r.grants
+	for _, addr := range g.strangers {
+		out.Datagrams = append(out.Datagrams, Datagram{addr, []byte{byte(wire.KindUnknown)}})
+	}
+	g.strangers = g.strangers[:0]
+	for i := range g.batches {
+		b := &g.batches[i]
+		for ; b.version != 0 && b.version <= r.state.Ledger().Version() && len(b.requests) > 0 && out.updates < updatesAtOnce; b.requests = b.requests[1:] {
+			r.answerRequest(now, &b.requests[0], out)
+		}
+	}
+	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return len(b.requests) == 0 })
+}
+
+func (r *Replica) answerRequest(now time.Time, q *request, out *Outbox) {
+	ledger := r.state.Ledger()
+	h := ledger.Host(q.host)
+	if h == nil || r.channel(h) == nil {
+		return
+	}
+	if v := r.tracker.Latest(h.Slot()); v != nil && v.Token == q.token {
+		q.head = max(q.head, v.Head)
+	}
+	u := r.update(h, q.token, q.head)
+	u.Stamp, u.Answer = r.rounds.stamp(now), &wire.Answer{Request: q.ID}
+	if live := h.Live(); live != nil && live.ID == q.Session && live.Token == q.token {
+		u.Answer.Granted = live.ID
+	}
+	if !slices.ContainsFunc(q.Reports, func(s vm.Status) bool { return r.state.ReportChanges(h.ID, s) }) {
+		u.Answer.Reported = len(q.Reports)
+	}
+	out.updates++
+	if q.from.relay == 0 {
+		out.seal(q.from.addr, r.channel(h), u)
+	} else if relay := ledger.Host(q.from.relay); relay != nil && r.channel(relay) != nil {
+		b := r.bundleOf(q.Addr, r.channel(h), u)
+		b.Answers = !u.Omitted
+		out.seal(q.from.addr, r.channel(relay), b)
+	}
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// Why a pull is refused.
+var (
+	ErrNotEnrolled = errors.New("this host is not enrolled, or has been revoked: enrol it with a new join token")
+	ErrNotServing  = errors.New("the cluster has not started yet")
+)
+
+// Pull answers a host that has proved that it holds the key. A linearizable read must come first.
+// Nothing ever overwrites the bytes of the answer.
+func (r *Replica) Pull(host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, error) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	ledger := r.state.Ledger()
+	switch {
+	case !ledger.Serves():
+		return nil, ErrNotServing
+	case !r.state.Admits(host, key):
+		return nil, ErrNotEnrolled
+	}
+	h, to := ledger.Host(host), ledger.Version()
+	tenants := r.feedsOf(h)
+	out := &wire.Pulled{
+		Epoch: ledger.Epoch(), Keys: wire.Keys{Link: r.epochKey.ForHost(host, key), Witness: r.epochKey.ForWitness(host)},
+		Update: wire.Update{From: p.Head, To: to},
+	}
+	if p.Epoch != out.Epoch || p.Head > to || !r.addChanges(&out.Update, tenants, math.MaxInt) {
+		out.Reset, out.Update = true, wire.Update{To: to}
+	}
+	out.Update.Token, out.Update.Profile = p.Token, r.profile(h, p.Token)
+	for _, t := range tenants {
+		if _, held := slices.BinarySearch(p.Held, t.tenant); out.Reset || p.Tenants && !held {
+			s := t.snapshot(ledger)
+			out.Snapshots = append(out.Snapshots, wire.Snapshot{Tenant: t.tenant, Floor: t.floor, Facts: s.bytes, Since: t.since(s.version)})
+		}
+	}
+	if out.Reset || p.Directory {
+		for other := range ledger.Hosts() {
+			if other.Latest != 0 { // one that has never joined has no route and no session
+				out.Directory = appendEntry(out.Directory, other.ID, other)
+			}
+		}
+	}
+	if out.Reset || p.VMsAt != out.Update.Profile.VMsAt {
+		out.VMs, _ = r.state.Assignments(host)
+	}
+	return out, nil
+}

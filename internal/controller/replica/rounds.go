@@ -1,0 +1,315 @@
+package replica
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// rounds decides which hosts this replica sends to, and when. They clock themselves: what is due
+// leaves at once while little is in flight, and gathers only while a wide round is out.
+type rounds struct {
+	self    Peer
+	tracker *rollout.Tracker
+	began   time.Time
+	// live are the replicas that share the racks, as the leader last said.
+	live  []Peer
+	racks map[string]*rack
+
+	// These are indexed by slot. A wide change reads only marks.
+	marks []mark
+	links []link
+	mine  int // hosts with that mark
+
+	// prompt are the hosts that wait for no round. The racks of the others that are due are in gathered or, once their round has begun, in going.
+	prompt          []int32
+	gathered, going []*rack
+	// inFlight counts the hosts whose update went in a round, and is neither acknowledged nor overdue.
+	inFlight int
+
+	// unacked lists, the longest unchased first, the hosts that may not have acknowledged what they were sent.
+	unacked  []int32
+	chasedAt time.Time
+	// trip is about the median time from an update to its acknowledgement.
+	trip time.Duration
+}
+
+type mark uint8
+
+const (
+	mine mark = 1 << iota
+	gathered
+	prompt
+)
+
+// rack is hosts that one replica sends to, and that relay for each other. A host that names no rack is one by itself.
+type rack struct {
+	hash   uint64
+	due    []int32
+	listed bool // in gathered or going
+}
+
+// link is this replica's dealings with one host.
+type link struct {
+	rack *rack
+	// sent is the newest version sent, at sentAt. waitingSince is zero once that is acknowledged.
+	sent                 id.Version
+	sentAt, waitingSince time.Time
+	listed               bool // in unacked
+	// omittedFrom, unless zero, is one more than the head from which the changes did not fit. A newer head may do.
+	omittedFrom id.Version
+	// failures counts the chases since the host last answered promptly. Until it does, it is sent to only alone, with a back-off.
+	failures int
+	// again says that the host was woken meanwhile.
+	again, inFlight bool
+	// unfit keeps the host from being a relay, from a chase until it has answered promptly and directly.
+	unfit  bool
+	called bool
+
+	tenants  []*tenantFeed
+	listedAt id.Version
+	keyed    bool
+	channel  wire.Channel
+}
+
+func newRounds(now time.Time, self Peer, t *rollout.Tracker) rounds {
+	s := rounds{self: self, tracker: t, began: now, racks: map[string]*rack{}, trip: timing.MinChase / tripsPerChase}
+	for h := range t.Ledger().Hosts() {
+		s.follow(h)
+	}
+	return s
+}
+
+// follow takes note of a host that is new, or whose rack or key may have changed.
+func (s *rounds) follow(h *rollout.Host) {
+	slot := h.Slot()
+	s.marks, s.links = rollout.Grown(s.marks, slot), rollout.Grown(s.links, slot)
+	name := h.Rack
+	if name == "" {
+		name = "\x00" + h.ID.String()
+	}
+	if s.racks[name] == nil {
+		hash := fnv.New64a()
+		hash.Write([]byte(name))
+		s.racks[name] = &rack{hash: hash.Sum64()}
+	}
+	l := &s.links[slot]
+	l.rack, l.keyed, l.failures = s.racks[name], false, 0
+	s.assign(slot)
+}
+
+// sender picks a rack's replica by rendezvous hashing, so that one that comes or goes moves only its own racks.
+func (k *rack) sender(live []Peer) (best Peer) {
+	var highest uint64
+	for _, p := range live {
+		x := (k.hash ^ uint64(p)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+		x = (x ^ x>>31) * 0x94d049bb133111eb
+		if x ^= x >> 29; x >= highest {
+			best, highest = p, x
+		}
+	}
+	return best
+}
+
+func (s *rounds) assign(slot int32) {
+	if is := s.links[slot].rack.sender(s.live) == s.self; is == (s.marks[slot]&mine != 0) {
+		return
+	} else if s.marks[slot] ^= mine; !is {
+		s.mine--
+		return
+	}
+	if s.mine++; s.tracker.Owes(slot) != id.Forever {
+		s.enqueue(slot, false)
+	}
+}
+
+func (s *rounds) setLive(live []Peer) {
+	if slices.Equal(live, s.live) {
+		return
+	}
+	s.live = live
+	for h := range s.tracker.Ledger().Hosts() {
+		s.assign(h.Slot())
+	}
+}
+
+// wake has those of the hosts that are this replica's sent the present version.
+func (s *rounds) wake(slots []int32, atOnce bool) {
+	ignored := mine | prompt | gathered
+	if atOnce {
+		ignored = mine | prompt
+	}
+	for _, slot := range slots {
+		if s.marks[slot]&ignored == mine {
+			s.enqueue(slot, atOnce)
+		}
+	}
+}
+
+// stepIn sends to the hosts that the leader misses, if it is this replica's turn: their own sender may be at fault.
+func (s *rounds) stepIn(hosts []id.Host, turn uint64) {
+	for _, host := range hosts {
+		h := s.tracker.Ledger().Host(host)
+		if h != nil && len(s.live) > 0 && s.live[(s.links[h.Slot()].rack.hash+turn)%uint64(len(s.live))] == s.self {
+			s.enqueue(h.Slot(), false)
+		}
+	}
+}
+
+func (s *rounds) enqueue(slot int32, atOnce bool) {
+	l := &s.links[slot]
+	switch {
+	case l.failures > 0 && !l.waitingSince.IsZero():
+		l.again = true
+	case atOnce || l.failures > 0:
+		s.enqueuePrompt(slot)
+	case s.marks[slot]&gathered == 0:
+		s.marks[slot] |= gathered
+		if l.rack.due = append(l.rack.due, slot); !l.rack.listed {
+			l.rack.listed, s.gathered = true, append(s.gathered, l.rack)
+		}
+	}
+}
+
+func (s *rounds) enqueuePrompt(slot int32) {
+	if s.marks[slot]&prompt == 0 {
+		s.marks[slot] |= prompt
+		s.prompt = append(s.prompt, slot)
+	}
+}
+
+// mayBegin lets no stragglers, such as the racks that have lost a datagram, hold up the next round.
+func (s *rounds) mayBegin() bool {
+	return len(s.gathered) > 0 && s.inFlight <= max(s.mine/8, minBundle)
+}
+
+// nextRack returns the next rack of the round that is going out, which it may begin, or nil.
+func (s *rounds) nextRack() *rack {
+	if len(s.going) == 0 {
+		if !s.mayBegin() {
+			return nil
+		}
+		s.going, s.gathered = s.gathered, nil
+	}
+	k := s.going[0]
+	s.going, k.listed = s.going[1:], false
+	return k
+}
+
+// noteSent records that a host has been sent an update.
+func (s *rounds) noteSent(now time.Time, slot int32, u *wire.Update, inRound bool) {
+	l := &s.links[slot]
+	if l.sent, l.sentAt, l.again, l.called, l.omittedFrom = u.To, now, false, false, 0; u.Omitted {
+		l.omittedFrom = u.From + 1
+	}
+	if l.waitingSince.IsZero() {
+		l.waitingSince = now
+		if !l.listed {
+			l.listed, s.unacked = true, append(s.unacked, slot)
+		}
+	}
+	if inRound && !l.inFlight {
+		l.inFlight = true
+		s.inFlight++
+	}
+}
+
+func (s *rounds) land(l *link) {
+	if l.inFlight {
+		l.inFlight = false
+		s.inFlight--
+	}
+}
+
+const (
+	// tripsPerChase covers the spread of round trips within a wide round.
+	tripsPerChase = 4
+	// chasesAtOnce keeps a stall of many hosts, or of the network, from being answered with a flood.
+	chasesAtOnce = 64
+)
+
+// patience is how long an acknowledgement may take.
+func (s *rounds) patience() time.Duration {
+	return min(max(tripsPerChase*s.trip, timing.MinChase), timing.MaxRetry)
+}
+
+func (s *rounds) stamp(now time.Time) wire.Stamp {
+	return wire.Stamp(now.Sub(s.began).Microseconds()) | 1
+}
+
+// acknowledged follows the tracker's hearing of an acknowledgement that came to this replica.
+func (s *rounds) acknowledged(now time.Time, slot int32, a *wire.Ack, direct bool) {
+	l, v := &s.links[slot], s.tracker.Latest(slot)
+	if a.Stamp != 0 {
+		took := time.Duration(s.stamp(now)-a.Stamp) * time.Microsecond
+		if took < s.patience() {
+			l.failures, l.unfit = 0, l.unfit && !direct
+		}
+		// Equal steps up and down settle at the median, whatever a few slow hosts do.
+		step := s.trip / time.Duration(min(4+s.mine, 256))
+		if took < s.trip {
+			step = -step
+		}
+		s.trip = min(max(s.trip+step, timing.Step/10), timing.Lease)
+	}
+	switch {
+	case v == nil || v.Token != a.Token || l.waitingSince.IsZero():
+	case v.Head >= l.sent:
+		s.settle(slot)
+	case l.omittedFrom != 0 && v.Head >= l.omittedFrom:
+		l.omittedFrom = 0
+		s.enqueuePrompt(slot)
+	case a.Stamp != 0 && l.failures == 0 && l.sentAt.After(l.waitingSince):
+		l.waitingSince = l.sentAt // this answers an earlier update
+	}
+}
+
+func (s *rounds) settle(slot int32) {
+	l := &s.links[slot]
+	s.land(l)
+	if l.waitingSince = (time.Time{}); l.again {
+		s.enqueue(slot, false)
+	}
+}
+
+// chase sends again to the hosts whose acknowledgement is overdue. It returns when to call it next, or zero.
+func (s *rounds) chase(now time.Time) time.Time {
+	patience := s.patience()
+	if now.Sub(s.chasedAt) >= patience/4 {
+		s.chasedAt = now
+		var chased []int32
+		s.unacked = slices.DeleteFunc(s.unacked, func(slot int32) bool {
+			l := &s.links[slot]
+			if v := s.tracker.Latest(slot); !l.waitingSince.IsZero() && (v == nil || v.Head >= l.sent) {
+				s.settle(slot) // another replica heard it
+			}
+			if l.waitingSince.IsZero() {
+				l.listed = false
+				return true
+			}
+			if now.Sub(l.waitingSince) < timing.Backoff(patience, l.failures, timing.MaxRetry) {
+				return false
+			}
+			if s.land(l); len(chased) == chasesAtOnce {
+				return false
+			}
+			if s.marks[slot]&mine == 0 && !l.again {
+				l.waitingSince, l.listed = time.Time{}, false // it only stepped in, and will again if it is asked to
+				return true
+			}
+			l.failures, l.unfit, l.waitingSince, chased = l.failures+1, true, now, append(chased, slot)
+			s.enqueuePrompt(slot)
+			return true
+		})
+		s.unacked = append(s.unacked, chased...)
+	}
+	if len(s.unacked) == 0 {
+		return time.Time{}
+	}
+	return s.chasedAt.Add(patience / 4)
+}

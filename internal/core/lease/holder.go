@@ -1,0 +1,100 @@
+package lease
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// Holder is a host's side: when to ask, whom, and what an answer is worth. Make a new one for each session.
+type Holder struct {
+	salt uint64
+	rand *rand.Rand
+	// Seated says that the host is a witness, and so asks more often.
+	Seated bool
+
+	// Due is when to ask next. tries counts the requests since the last answer.
+	Due   time.Time
+	tries int
+	// from and granted are when the host asked for its newest lease, and for its newest from a replica.
+	from, granted time.Time
+	// vouched is, for each seat of the panel, when the host made the newest request that it vouched for.
+	vouched []time.Time
+}
+
+// NewHolder returns one that asks at once. Answers to any other's requests mean nothing to it.
+func NewHolder(rand *rand.Rand) *Holder { return &Holder{salt: rand.Uint64(), rand: rand} }
+
+// Attempt says whom to send a request to.
+type Attempt struct {
+	ID wire.RequestID
+	// Replica counts on from the one that served the host last.
+	Replica int
+	// Witnesses says to ask the panel too.
+	Witnesses bool
+}
+
+// Ask arms a lease that runs from now. While no answer comes, attempts try other replicas, and then the witnesses too.
+func (h *Holder) Ask(now time.Time) Attempt {
+	a := Attempt{ID: wire.RequestID{Salt: h.salt, At: now.UnixNano()}, Replica: h.tries, Witnesses: h.tries >= 2}
+	h.Due = now.Add(timing.Backoff(timing.Retry, h.tries/2, timing.MaxRetry))
+	h.tries++
+	return a
+}
+
+// Hurry asks at once, unless a request is already being repeated.
+func (h *Holder) Hurry() {
+	if h.tries <= 1 {
+		h.Due, h.tries = time.Time{}, 0
+	}
+}
+
+// Asked returns when a request was made, or false if it is not this holder's.
+func (h *Holder) Asked(request wire.RequestID) (time.Time, bool) {
+	return time.Unix(0, request.At), request.Salt == h.salt
+}
+
+// Rest takes an answer that is worth no lease, so that the host waits before it asks again.
+func (h *Holder) Rest(now time.Time, pause time.Duration) { h.Due, h.tries = now.Add(pause), 0 }
+
+// Granted takes a replica's grant, once the filter holds the version that came with it. It returns the lease's end.
+func (h *Holder) Granted(asked time.Time) time.Time {
+	h.granted = later(h.granted, asked)
+	return h.extend(asked)
+}
+
+// Vouched takes the vouch of one of a panel's seats. It returns the lease's end, if the vouch moves that.
+// Vouches for different requests add up: the lease runs from the oldest request among a majority.
+func (h *Holder) Vouched(seat, seats int, asked time.Time) (time.Time, bool) {
+	if len(h.vouched) != seats {
+		h.vouched = make([]time.Time, seats)
+	}
+	h.vouched[seat] = later(h.vouched[seat], asked)
+	from := slices.SortedFunc(slices.Values(h.vouched), time.Time.Compare)[seats-rollout.Majority(seats)]
+	if !from.After(h.from) {
+		return time.Time{}, false
+	}
+	return h.extend(from), true
+}
+
+// NewPanel forgets the vouches of the last one.
+func (h *Holder) NewPanel() { h.vouched = nil }
+
+func (h *Holder) extend(from time.Time) time.Time {
+	if from.After(h.from) {
+		period := timing.Renew
+		if h.Seated {
+			period = timing.WitnessRenew
+		}
+		// The jitter keeps hosts that started together from asking together for ever.
+		h.from, h.tries, h.Due = from, 0, from.Add(period-time.Duration(h.rand.Int64N(int64(period/10))))
+	}
+	return from.Add(timing.Lease)
+}
+
+// Unserved reports whether a witness's own requests find no replica, so that it need not relay another host's.
+func (h *Holder) Unserved(now time.Time) bool { return now.Sub(h.granted) > timing.WitnessSilence }

@@ -1,0 +1,198 @@
+// Package lease is the whole of leases: how a host keeps one, how a witness extends one, and how the leader
+// knows that one is over. It does no I/O and reads no clock. Every time given to it must count suspends and never step.
+//
+// A lease runs from the moment that its host asked. It comes from a replica's grant, which the leader
+// notes first, or from a majority of witnesses, who say when they last vouched as they acknowledge
+// a fence. So the wait for a fenced lease counts from the last of those, and not from the fence.
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// Leader fences sessions and writes their leases off, for one term.
+type Leader struct {
+	tracker *rollout.Tracker
+	ledger  *rollout.Ledger
+	// elected is no earlier than any grant of an earlier leader.
+	elected time.Time
+	// witnesses has the latest word from each seat.
+	witnesses map[rollout.Seat]*testimony
+
+	reviewed, panelReviewed time.Time
+	// deaf is when the leader last failed to hear enough witnesses, and massFault when many hosts were last late.
+	deaf, massFault time.Time
+	// rejoined is when the last host came back after a restore or an upgrade, or zero.
+	rejoined time.Time
+}
+
+// testimony is a witness's Vouches, on the leader's clock.
+type testimony struct {
+	head   id.Version
+	recent map[id.Session]time.Time
+	others time.Time
+}
+
+// NewLeader starts a term. It is called once the election is won.
+func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
+	return &Leader{tracker: t, ledger: t.Ledger(), elected: now, deaf: now, reviewed: now, witnesses: map[rollout.Seat]*testimony{}}
+}
+
+// Note must come before the read behind a session's grant, and that read must confirm this leader in this term.
+func (l *Leader) Note(now time.Time, host id.Host, session id.Session) {
+	if h := l.ledger.Host(host); h != nil && h.Live() != nil && h.Live().ID == session {
+		l.tracker.Latest(h.Slot()).Granted = now
+	}
+}
+
+// Hear takes a witness's acknowledgement of the fences up to head. Time that it spent on its way only makes vouches look later.
+func (l *Leader) Hear(now time.Time, host id.Host, head id.Version, v *wire.Vouches) {
+	seat := rollout.Seat{Host: host, Addr: v.Addr}
+	if last := l.witnesses[seat]; last != nil && last.head > head {
+		return
+	}
+	t := &testimony{head: head, others: now.Add(-v.Others), recent: make(map[id.Session]time.Time, len(v.Recent))}
+	for _, r := range v.Recent {
+		t.recent[r.Session] = later(t.recent[r.Session], now.Add(-r.Ago))
+	}
+	l.witnesses[seat] = t
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// Review adds what is due to the leader's next command, and returns the hosts that have held a barrier for longer than slow.
+// It is called every timing.Beat, and adds the same again until that is applied.
+func (l *Leader) Review(now time.Time, slow time.Duration, cmd *rollout.Command) (stuck []id.Host) {
+	if !l.ledger.Serves() {
+		cmd.Upgrade = l.ledger.Epoch() != 0
+		return nil
+	}
+	// A leader that was itself held up heard no one. And a fence that the witnesses cannot hear of frees no barrier.
+	if now.Sub(l.reviewed) > timing.WitnessSilence || !l.tracker.WitnessesHeard(now.Add(-timing.WitnessSilence)) {
+		l.deaf = now
+	}
+	l.reviewed = now
+
+	type lateHost struct {
+		rollout.SessionRef
+		by time.Duration
+	}
+	var late []lateHost
+	live, stuckUpTo := 0, l.tracker.VersionAt(now.Add(-slow))
+	for h := range l.ledger.Hosts() {
+		views := l.tracker.Sessions(h.Slot())
+		for i := range views {
+			v, ref := &views[i], rollout.SessionRef{Host: h.ID, Session: views[i].ID}
+			if v.FencedAt != 0 {
+				if l.waitOut(now, h.Slot(), v) {
+					cmd.Losses = append(cmd.Losses, ref)
+				}
+				continue
+			}
+			live++
+			by := now.Sub(l.granted(v))
+			if owed := l.tracker.Owes(h.Slot()); owed <= stuckUpTo {
+				stuck, by = append(stuck, h.ID), max(by, l.tracker.Age(now, owed))
+			}
+			if by >= timing.Late {
+				late = append(late, lateHost{ref, by})
+			}
+		}
+	}
+	if len(late) > max(2, live/20) {
+		l.massFault = now
+	}
+	patience := timing.Fence
+	// The stragglers of a mass return get the time that any host gets.
+	if !l.massFault.IsZero() && now.Sub(l.massFault) < timing.Fence {
+		patience = timing.MassFence
+	}
+	for _, h := range late {
+		if h.by >= patience && now.Sub(l.deaf) >= patience {
+			cmd.Fences = append(cmd.Fences, h.SessionRef)
+		}
+	}
+	for _, refs := range [][]rollout.SessionRef{cmd.Fences, cmd.Losses} {
+		slices.SortFunc(refs, func(a, b rollout.SessionRef) int { return cmp.Compare(a.Session, b.Session) })
+	}
+	if l.ledger.Held() {
+		cmd.Resume = l.mayResume(now)
+	} else if !l.massFault.Equal(now) && now.Sub(l.panelReviewed) >= timing.WitnessRenew {
+		cmd.Panel, l.panelReviewed = l.nextPanel(now), now
+	}
+	return stuck
+}
+
+// granted is no earlier than the time from which any grant of the session runs.
+func (l *Leader) granted(v *rollout.View) time.Time {
+	return later(later(v.Granted, v.Seen), l.elected)
+}
+
+// waitOut reports whether a fenced session's lease is over. Until then it frees the barriers that it can.
+func (l *Leader) waitOut(now time.Time, slot int32, v *rollout.View) bool {
+	if vouched, known := l.lastVouch(v); known && (v.Vouched.IsZero() || vouched.Before(v.Vouched)) {
+		v.Vouched = vouched
+	}
+	if v.Vouched.IsZero() {
+		return false
+	}
+	wait := timing.Outlast(v.Lease)
+	v.LostAt = later(l.granted(v), v.Vouched).Add(wait)
+	if now.Sub(v.Vouched) >= wait {
+		// Only grants are left, and none that was made since a version's commit is of use without that version.
+		l.tracker.Clear(slot, v, l.tracker.VersionAt(now.Add(-wait)))
+	}
+	return !now.Before(v.LostAt)
+}
+
+// lastVouch bounds when a majority last vouched for a fenced session, on any panel that it may know.
+// It cannot know a later panel than its fence: the update that names one also says that it is fenced.
+func (l *Leader) lastVouch(v *rollout.View) (last time.Time, known bool) {
+	last = v.OldPanels
+	for _, panel := range [...]rollout.Panel{l.ledger.Panel(), l.ledger.PreviousPanel()} {
+		if len(panel.Seats) == 0 || panel.ID > v.FencedAt {
+			continue
+		}
+		var times []time.Time
+		for _, seat := range panel.Seats {
+			if seat.Off {
+				times = append(times, l.tracker.DeclaredOff(seat.Host))
+			} else if t := l.witnesses[seat]; t != nil && t.head >= v.FencedAt {
+				times = append(times, later(t.recent[v.ID], t.others))
+			}
+		}
+		// Every majority has one of any this many, so the earliest of them will do.
+		enough := len(panel.Seats) - rollout.Majority(len(panel.Seats)) + 1
+		if len(times) < enough {
+			return last, false
+		}
+		slices.SortFunc(times, time.Time.Compare)
+		last = later(last, times[enough-1])
+	}
+	return last, true
+}
+
+// mayResume reports whether every lease from before a restore or an upgrade has run out.
+// A host can hold one until it has joined again, and so can any that it vouched for.
+func (l *Leader) mayResume(now time.Time) bool {
+	for h := range l.ledger.Hosts() {
+		if h.Awaited {
+			l.rejoined = time.Time{}
+			return false
+		}
+	}
+	l.rejoined = cmp.Or(l.rejoined, now)
+	return now.Sub(l.rejoined) >= timing.Outlast(timing.Lease)
+}

@@ -1,0 +1,85 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// nextPanel returns a better panel than the present one, or nil. It keeps the
+// witnesses that answer, and spreads the seats over as many racks as it can.
+func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
+	panel := l.ledger.Panel()
+	if l.ledger.PanelChanging() {
+		return nil
+	}
+	var sitting, others []*rollout.Host
+	for h := range l.ledger.Hosts() {
+		v := l.tracker.Latest(h.Slot())
+		if v == nil || v.FencedAt != 0 || v.Witness == (policy.Endpoint{}) {
+			continue
+		}
+		silence := now.Sub(v.Heard)
+		if slices.Contains(panel.Seats, rollout.Seat{Host: h.ID, Addr: v.Witness}) {
+			// A witness keeps its seat through a restart of its agent.
+			if silence < timing.Lease {
+				sitting = append(sitting, h)
+			}
+		} else if silence < timing.Late && (v.Head != 0 || len(panel.Seats) == 0) {
+			// The first panel does not wait to hear from its hosts. A fleet that joins all at once could not change it until all are in.
+			others = append(others, h)
+		}
+	}
+	if len(sitting) == rollout.PanelSize && racks(sitting) == rollout.PanelSize {
+		return nil
+	}
+	// The longest-lived sessions are the likeliest to last.
+	bySeniority := func(a, b *rollout.Host) int { return cmp.Compare(a.Latest, b.Latest) }
+	slices.SortFunc(sitting, bySeniority)
+	slices.SortFunc(others, bySeniority)
+	chosen := spread(append(slices.Clone(sitting), others...))
+	unchanged := len(chosen) == len(panel.Seats) && len(sitting) == len(chosen) && racks(sitting) == racks(chosen)
+	// With no one to take its seat, a witness keeps it until its lease is lost: it may be about to join again.
+	mayReturn := slices.ContainsFunc(panel.Seats, func(s rollout.Seat) bool {
+		h := l.ledger.Host(s.Host)
+		return h != nil && len(h.Sessions) > 0 && !slices.Contains(chosen, h)
+	})
+	if unchanged || len(chosen) == 0 || (len(chosen) < len(panel.Seats) && mayReturn) {
+		return nil
+	}
+	change := &rollout.PanelChange{Replaces: panel.ID}
+	for _, h := range chosen {
+		change.Seats = append(change.Seats, rollout.Seat{Host: h.ID, Addr: h.Live().Witness})
+	}
+	return change
+}
+
+// spread picks a panel, taking earlier hosts first, but no second from a rack while another rack has none.
+func spread(hosts []*rollout.Host) []*rollout.Host {
+	var chosen []*rollout.Host
+	seats := map[string]int{}
+	for perRack := 1; perRack <= rollout.PanelSize; perRack++ {
+		for _, h := range hosts {
+			if len(chosen) == rollout.PanelSize {
+				return chosen
+			}
+			if seats[h.Rack] < perRack && !slices.Contains(chosen, h) {
+				seats[h.Rack]++
+				chosen = append(chosen, h)
+			}
+		}
+	}
+	return chosen
+}
+
+func racks(hosts []*rollout.Host) int {
+	seen := map[string]bool{}
+	for _, h := range hosts {
+		seen[h.Rack] = true
+	}
+	return len(seen)
+}

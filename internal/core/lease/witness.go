@@ -1,0 +1,125 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// Witness is a host's side as a witness. Every host keeps one, so that any can be given a seat.
+type Witness struct {
+	// live has the sessions that were not fenced at head. Until whole it has only what has changed since
+	// the agent started, zeros included, and an earlier agent may have acknowledged fences that it lacks.
+	live  map[id.Host]id.Session
+	head  id.Version
+	whole bool
+
+	// vouched has each host's latest vouch, and ended those for sessions that have since been fenced or followed.
+	vouched map[id.Host]vouch
+	ended   []vouch
+	// forgotten is no earlier than any vouch that is in neither.
+	forgotten time.Time
+	relayed   map[id.Host]relayed
+}
+
+type vouch struct {
+	session id.Session
+	at      time.Time
+}
+
+// relayed is a run of requests that no replica has answered.
+type relayed struct{ first, last time.Time }
+
+const (
+	// horizon is an age past which a vouch no longer matters.
+	horizon = 2 * timing.Lease
+	// mostListed keeps an acknowledgement within a datagram.
+	mostListed = 256
+)
+
+// NewWitness returns one that knows no session. Earlier agents on this machine vouched no later than forgotten.
+func NewWitness(head id.Version, forgotten time.Time) *Witness {
+	return &Witness{head: head, live: map[id.Host]id.Session{}, vouched: map[id.Host]vouch{}, relayed: map[id.Host]relayed{}, forgotten: forgotten}
+}
+
+// Informed reports whether the witness knows of every fence up to its head.
+func (w *Witness) Informed() bool { return w.whole }
+
+// Update takes the witness to a new head. It must come before the host acknowledges that head.
+func (w *Witness) Update(head id.Version, entries []wire.Entry) {
+	w.head = head
+	for _, e := range entries {
+		w.live[e.Host] = e.Session
+		w.settle(e.Host)
+	}
+}
+
+// Reset takes the witness to a new head, with the entries of all hosts.
+func (w *Witness) Reset(head id.Version, entries []wire.Entry) {
+	w.head, w.live = head, make(map[id.Host]id.Session, len(entries))
+	w.Inform(entries)
+}
+
+// Inform gives the entries of all hosts, from a read that began after the agent started, at a version no later than the head.
+func (w *Witness) Inform(entries []wire.Entry) {
+	for _, e := range entries {
+		if _, changed := w.live[e.Host]; !changed {
+			w.live[e.Host] = e.Session
+		}
+	}
+	w.whole = true
+	for _, host := range slices.Sorted(maps.Keys(w.vouched)) {
+		w.settle(host)
+	}
+}
+
+// fenced is false for a session newer than the head: the witness cannot have acknowledged its fence, which is newer still.
+func (w *Witness) fenced(host id.Host, session id.Session) bool {
+	return session != w.live[host] && session.Joined() <= w.head
+}
+
+func (w *Witness) settle(host id.Host) {
+	if v, ok := w.vouched[host]; ok && w.fenced(host, v.session) {
+		w.ended = append(w.ended, v)
+		delete(w.vouched, host)
+	}
+}
+
+// Asked says what to do with a host's request: pass it on to a replica, vouch for it, both or neither.
+// Vouching is the last resort, since it lengthens the wait for that host. unserved is the witness's Holder.Unserved.
+// Before a vouch leaves, the caller must have stored a time no earlier than now for the next agent's NewWitness.
+func (w *Witness) Asked(now time.Time, host id.Host, session id.Session, unserved bool) (relay, vouches bool) {
+	run := w.relayed[host]
+	if now.Sub(run.last) > 2*timing.MaxRetry {
+		run.first = now
+	}
+	w.relayed[host] = relayed{run.first, now}
+	if !w.whole || session == 0 || w.fenced(host, session) || !unserved && now.Sub(run.first) < timing.Relay {
+		return !unserved, false
+	}
+	if last, ok := w.vouched[host]; ok && last.session != session {
+		w.ended = append(w.ended, last)
+	}
+	w.vouched[host] = vouch{session, now}
+	return !unserved, true
+}
+
+// Answered says that a replica has settled a host's request through this witness.
+func (w *Witness) Answered(host id.Host) { delete(w.relayed, host) }
+
+// Vouches is the witness's acknowledgement of the fences up to its head.
+func (w *Witness) Vouches(now time.Time) *wire.Vouches {
+	w.ended = slices.DeleteFunc(w.ended, func(v vouch) bool { return now.Sub(v.at) > horizon })
+	for ; len(w.ended) > mostListed; w.ended = w.ended[1:] {
+		w.forgotten = later(w.forgotten, w.ended[0].at)
+	}
+	v := &wire.Vouches{Others: min(max(now.Sub(w.forgotten), 0), horizon)}
+	for _, e := range w.ended {
+		v.Recent = append(v.Recent, wire.Vouched{Session: e.session, Ago: now.Sub(e.at)})
+	}
+	return v
+}

@@ -1,0 +1,226 @@
+package rollout
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// A change concerns the hosts whose verdicts it can alter. Only they are woken for it, and only they hold its barrier.
+// A flow between two VMs is judged at its responder's host, and one with the outside at its VM's.
+//
+// All here is derived, so replicas need not agree on it: any superset of those hosts is safe.
+
+// scope is the hosts that one change concerns.
+type scope struct {
+	all   bool // every host that holds the tenant
+	hosts []slot
+	// blocker is where the latest search for a host that holds the barrier ended, and the next begins.
+	blocker int
+}
+
+// scoper gathers the scope of one change.
+type scoper struct {
+	scope
+	limit int // of hosts, past which the scope is all
+	// A slot or a group that bears the present mark has been added.
+	mark  uint64
+	marks []uint64
+}
+
+func (s *scoper) begin(slots, limit int) {
+	s.mark++
+	s.scope, s.limit, s.marks = scope{hosts: s.hosts[:0]}, limit, Grown(s.marks, slot(slots))
+}
+
+func (s *scoper) end() *scope {
+	if s.all {
+		return &scope{all: true}
+	}
+	return &scope{hosts: slices.Clone(s.hosts)}
+}
+
+func (s *scoper) add(host slot) {
+	if !s.all && s.marks[host] != s.mark {
+		s.marks[host], s.hosts = s.mark, append(s.hosts, host)
+		s.all = len(s.hosts) > s.limit
+	}
+}
+
+func (s *scoper) addGroup(g *group) {
+	if g == nil || g.mark == s.mark {
+		return
+	}
+	g.mark, s.all = s.mark, s.all || len(g.hosts) > s.limit
+	for i := 0; i < len(g.hosts) && !s.all; i++ {
+		s.add(g.hosts[i])
+	}
+}
+
+// Grown returns the slice, made long enough to have the slot.
+func Grown[T any](s []T, slot int32) []T {
+	return append(s, make([]T, max(0, int(slot)+1-len(s)))...)
+}
+
+// group is where a security group reaches, at the newest version.
+type group struct {
+	hosts   []slot  // those with a member, in order
+	members []int32 // on each of those
+	egress  []policy.Rule
+	// admittedBy are the ingress rules, of any group, whose peer this is.
+	admittedBy []heldRule
+	mark       uint64
+}
+
+type heldRule struct {
+	group id.Group
+	policy.Rule
+}
+
+// everywhere is the egress rule that makes all others redundant.
+var everywhere = policy.Rule{Direction: policy.Egress, Proto: policy.AnyProto, Hi: 65535}
+
+// editGroup keeps only the groups that have something to say.
+func (w *window) editGroup(target id.Group, edit func(*group)) {
+	g := w.groups[target]
+	if g == nil {
+		g = new(group)
+		w.groups[target] = g
+	}
+	if edit(g); len(g.hosts)+len(g.egress)+len(g.admittedBy) == 0 {
+		delete(w.groups, target)
+	}
+}
+
+func (w *window) countMember(target id.Group, host slot, delta int32) {
+	w.editGroup(target, func(g *group) {
+		i, known := slices.BinarySearch(g.hosts, host)
+		if !known {
+			g.hosts, g.members = slices.Insert(g.hosts, i, host), slices.Insert(g.members, i, 0)
+		}
+		if g.members[i] += delta; g.members[i] == 0 {
+			g.hosts, g.members = slices.Delete(g.hosts, i, i+1), slices.Delete(g.members, i, i+1)
+		}
+	})
+}
+
+func (w *window) indexRule(owner id.Group, r policy.Rule, held bool) {
+	if r.Direction == policy.Egress {
+		w.editGroup(owner, func(g *group) { g.egress = setMember(g.egress, r, held) })
+	} else if r.Peer != 0 {
+		w.editGroup(r.Peer, func(g *group) { g.admittedBy = setMember(g.admittedBy, heldRule{owner, r}, held) })
+	}
+}
+
+func setMember[T comparable](set []T, item T, in bool) []T {
+	switch i := slices.Index(set, item); {
+	case in && i < 0:
+		return append(set, item)
+	case !in && i >= 0:
+		set[i] = set[len(set)-1]
+		return set[:len(set)-1]
+	}
+	return set
+}
+
+// indexGroups builds the index of a window that has just been loaded.
+func (l *Ledger) indexGroups(w *window) {
+	for a := range w.table.Addrs() {
+		vm := newest(w.table, a)
+		for _, g := range vm.Groups {
+			w.countMember(g, l.hosts[vm.Host].slot, +1)
+		}
+	}
+	for g := range w.table.Groups() {
+		for _, r := range w.table.Rules(g) {
+			if r.To == id.Forever {
+				w.indexRule(g, r.Rule, true)
+			}
+		}
+	}
+}
+
+// newest returns the VM that has the address at the newest version, or a zero one.
+func newest(t *policy.Table, a policy.Addr) policy.VM {
+	if spans := t.Spans(a); len(spans) > 0 && spans[len(spans)-1].To == id.Forever {
+		return spans[len(spans)-1].VM
+	}
+	return policy.VM{}
+}
+
+// concern adds the hosts of an edit to the scope, and takes the edit into the index. It comes before the table's edit.
+func (l *Ledger) concern(w *window, op *policy.Op) {
+	if op.Kind == policy.AddRule || op.Kind == policy.RemoveRule {
+		g := w.groups[op.Group]
+		l.scoper.addGroup(g)
+		if op.Rule.Direction == policy.Egress && g != nil && len(g.hosts) > 0 {
+			l.concernResponders(w, &op.Rule)
+		}
+		w.indexRule(op.Group, op.Rule, op.Kind == policy.AddRule)
+		return
+	}
+	was, is := newest(w.table, op.VM.Addr), op.VM
+	if op.Kind == policy.DeleteVM {
+		is = policy.VM{}
+	}
+	if was.ID != 0 && was.ID == is.ID && was.Host == is.Host {
+		l.concernMemberships(w, l.hosts[is.Host].slot, was.Groups, is.Groups)
+	} else {
+		l.scoper.all = true // every host checks bindings
+	}
+	for _, g := range is.Groups {
+		w.countMember(g, l.hosts[is.Host].slot, +1)
+	}
+	for _, g := range was.Groups {
+		w.countMember(g, l.hosts[was.Host].slot, -1)
+	}
+}
+
+func (l *Ledger) concernMemberships(w *window, host slot, was, is []id.Group) {
+	l.scoper.add(host)
+	sendsEverywhere := func(groups []id.Group) bool {
+		return slices.ContainsFunc(groups, func(g id.Group) bool { return w.groups[g] != nil && slices.Contains(w.groups[g].egress, everywhere) })
+	}
+	sameEgress := sendsEverywhere(was) && sendsEverywhere(is)
+	for _, target := range slices.Concat(was, is) {
+		g := w.groups[target]
+		if g == nil || slices.Contains(was, target) == slices.Contains(is, target) {
+			continue
+		}
+		for i := 0; i < len(g.admittedBy) && !l.scoper.all; i++ {
+			l.scoper.addGroup(w.groups[g.admittedBy[i].group])
+		}
+		for i := 0; i < len(g.egress) && !sameEgress && !l.scoper.all; i++ {
+			l.concernResponders(w, &g.egress[i])
+		}
+	}
+}
+
+// concernResponders adds the hosts of the VMs that an egress rule names.
+func (l *Ledger) concernResponders(w *window, r *policy.Rule) {
+	overlaps := func(pool policy.Prefix) bool { return pool.Contains(r.CIDR.Addr) || r.CIDR.Contains(pool.Addr) }
+	switch {
+	case r.Peer != 0:
+		l.scoper.addGroup(w.groups[r.Peer])
+	case r.CIDR.Bits == 32:
+		if vm := newest(w.table, r.CIDR.Addr); vm.ID != 0 {
+			l.scoper.add(l.hosts[vm.Host].slot)
+		}
+	case slices.ContainsFunc(l.network.Pools, overlaps):
+		l.scoper.all = true
+	}
+}
+
+// concerned returns a change's hosts. They are valid until the next command.
+func (w *window) concerned(p *pending) []slot {
+	if p.scope.all {
+		return w.members
+	}
+	return p.scope.hosts
+}
+
+// wake tells the replica that a confirmation waits for the change's hosts to acknowledge the present version.
+func (l *Ledger) wake(w *window, p *pending) {
+	l.events.Barriers = append(l.events.Barriers, Barrier{Tenant: w.tenant, Hosts: w.concerned(p)})
+}

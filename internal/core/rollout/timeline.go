@@ -1,0 +1,51 @@
+package rollout
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// Timeline says when this replica applied versions. It never makes one older than it is.
+type Timeline struct{ samples []sample }
+
+// sample stands for the versions applied from first to last.
+type sample struct {
+	version     id.Version
+	first, last time.Time
+}
+
+// samplesKept cover History twice over. The oldest stands for all before it.
+const samplesKept = 2 * int(timing.History/timing.Batch)
+
+func (t *Timeline) add(now time.Time, v id.Version) {
+	if s := &t.samples[len(t.samples)-1]; now.Sub(s.first) < timing.Batch {
+		s.version, s.last = v, now
+		return
+	}
+	if len(t.samples) >= 2*samplesKept {
+		t.samples = slices.Delete(t.samples, 0, samplesKept)
+	}
+	t.samples = append(t.samples, sample{v, now, now})
+}
+
+// VersionAt is a version that this replica had applied at the time, and nearly the newest.
+func (t *Timeline) VersionAt(at time.Time) id.Version {
+	i := sort.Search(len(t.samples), func(i int) bool { return t.samples[i].last.After(at) })
+	if i == 0 {
+		return 0
+	}
+	return t.samples[i-1].version
+}
+
+// Age is how long ago this replica applied the version, or zero if it has not.
+func (t *Timeline) Age(now time.Time, v id.Version) time.Duration {
+	i := sort.Search(len(t.samples), func(i int) bool { return t.samples[i].version >= v })
+	if i == len(t.samples) {
+		return 0
+	}
+	return now.Sub(t.samples[i].last)
+}

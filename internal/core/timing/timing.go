@@ -1,0 +1,51 @@
+// Package timing holds every constant of time in leases and in the link to hosts.
+// Each derives from the lease, or bounds a round trip that is measured.
+package timing
+
+import "time"
+
+const (
+	// Lease is how long a grant or a vouch lasts, from the moment that the host asked for it.
+	Lease = 5 * time.Second
+	// Renew is how often a host asks. A host that then restarts its agent for two seconds is still short of Fence.
+	Renew = Lease / 5
+	// WitnessRenew is how often a witness asks, so that it and the leader soon notice each other's silence.
+	WitnessRenew = Renew / 4
+	// WitnessSilence is that silence.
+	WitnessSilence = 3 * WitnessRenew
+
+	// Retry is how long a request, a proposal or a barrier goes unanswered before another way is tried.
+	Retry = Renew / 10
+	// MaxRetry ends every back-off between datagrams.
+	MaxRetry = 4 * Retry
+	// Relay is how long a witness gives the replicas to answer a request before it vouches.
+	Relay = 3 * Retry / 2
+
+	// Fence is how long a session may go without a grant, or hold a barrier. It is under a lease, so it adds nothing to a wait.
+	Fence = Lease - Renew
+	// Late is when a host begins to count towards a mass fault: well before the first of them is due a fence.
+	Late = Fence / 2
+	// MassFence takes the place of Fence while many hosts are late, since the fault is then likelier the controllers'.
+	MassFence = 6 * Lease
+	// History is the least time for which a replica keeps changes. A host that is further behind has been fenced.
+	History = MassFence
+
+	// Beat is how often the leader hears from each replica, and reviews the leases.
+	Beat = Retry / 4
+	// Share is how often every replica hears all acknowledgements, which readies the next leader.
+	Share = 2 * Retry
+	// Batch is the least time between a replica's batches of requests, each of which costs the leader a read.
+	Batch = Retry / 10
+	// MinChase is the least wait for an acknowledgement, which is otherwise a few measured round trips.
+	MinChase = Retry / 10
+	// Step is the least time between a replica's reports to the leader, and the leader's commands: under one commit.
+	Step = Retry / 100
+)
+
+// Outlast is how long to wait, on a clock up to 1% fast, for a lease on a clock up to 1% slow.
+func Outlast(lease time.Duration) time.Duration { return lease + lease*21/1000 }
+
+// Backoff is first, doubled for each failure, up to a limit.
+func Backoff(first time.Duration, failures int, limit time.Duration) time.Duration {
+	return min(first<<min(failures, 16), limit)
+}

@@ -1,0 +1,139 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Ack says that a filter holds every version up to Head. It stays true however late it comes.
+type Ack struct {
+	Token id.Token
+	Head  id.Version
+	// Stamp is that of the update which it answers, or zero.
+	Stamp Stamp
+	// Leased says that a replica has given the filter's latest session a lease.
+	Leased bool
+	// Loading are tenants new to the host. It denies them all traffic until they
+	// are loaded, which clears their revocations but opens none of their grants.
+	Loading []id.Tenant
+	Vouches *Vouches // only from a witness
+	Request *Request
+}
+
+// RequestID never repeats, even across restarts. Since it holds the time of asking, the host need not remember it.
+type RequestID struct {
+	_    struct{} `cbor:",toarray"`
+	Salt uint64   // of the agent's start
+	At   int64    // on the host's clock, in nanoseconds
+}
+
+// Request asks for a lease or, with no Session, only for an update.
+type Request struct {
+	ID      RequestID  `cbor:"1,keyasint"`
+	Session id.Session `cbor:"2,keyasint,omitempty"`
+	// Addr is the host's socket, which a relay's answer is sent on to.
+	Addr    policy.Endpoint `cbor:"3,keyasint"`
+	Release string          `cbor:"4,keyasint,omitempty"`
+	Join    *Join           `cbor:"5,keyasint,omitempty"`
+	Reports []vm.Status     `cbor:"6,keyasint,omitempty"`
+}
+
+// Join asks for a session, unless the host has had one since After.
+type Join struct {
+	After  id.Session      `cbor:"1,keyasint,omitempty"`
+	Tunnel policy.Endpoint `cbor:"2,keyasint,omitzero"`
+}
+
+// Vouches is a witness's acknowledgement of every fence up to its Ack's Head: it vouches for those
+// sessions no more, and says how long ago it last did.
+type Vouches struct {
+	Addr   policy.Endpoint `cbor:"1,keyasint"`
+	Recent []Vouched       `cbor:"2,keyasint,omitempty"`
+	// Others is the least time since it vouched for any fenced session that is not in Recent.
+	Others time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+// Vouched is the time since a vouch for a session.
+type Vouched struct {
+	_       struct{} `cbor:",toarray"`
+	Session id.Session
+	Ago     time.Duration
+}
+
+func (*Ack) kind() Kind { return KindAck }
+
+func (a *Ack) appendTo(b []byte) []byte {
+	b = le.AppendUint32(le.AppendUint64(b, uint64(a.Token)), uint32(a.Stamp))
+	b = binary.AppendUvarint(append(b, flag(a.Leased, 1)), uint64(a.Head))
+	b = binary.AppendUvarint(b, uint64(len(a.Loading)))
+	for _, t := range a.Loading {
+		b = binary.AppendUvarint(b, uint64(t))
+	}
+	return appendOptional(appendOptional(b, a.Vouches), a.Request)
+}
+
+func (a *Ack) read(r *reader) {
+	*a = Ack{Token: id.Token(r.fixed(8)), Stamp: Stamp(r.fixed(4)), Leased: r.fixed(1) != 0, Head: id.Version(r.varint())}
+	for n := r.varint(); n > 0 && !r.bad; n-- {
+		a.Loading = append(a.Loading, id.Tenant(r.varint()))
+	}
+	a.Vouches, a.Request = readOptional[Vouches](r), readOptional[Request](r)
+}
+
+// Parse reads an opened datagram, and keeps nothing of it.
+func (a *Ack) Parse(body []byte) error {
+	r := reader{rest: body}
+	a.read(&r)
+	return r.err()
+}
+
+// AppendAck adds a host's acknowledgement to a list that one replica passes to another.
+func AppendAck(list []byte, host id.Host, a *Ack) []byte {
+	return a.appendTo(le.AppendUint32(list, uint32(host)))
+}
+
+// EachAck visits such a list. The Ack is valid during the visit.
+func EachAck(list []byte, visit func(id.Host, *Ack)) error {
+	r, a := reader{rest: list}, new(Ack)
+	for len(r.rest) > 0 {
+		host := id.Host(r.fixed(4))
+		if a.read(&r); !r.bad {
+			visit(host, a)
+		}
+	}
+	return r.err()
+}
+
+// Ask is a host's request to a witness, which passes Relay on to a replica or else answers with a Vouch.
+type Ask struct {
+	Vouch
+	Relay []byte // a sealed Ack with a Request
+}
+
+// Vouch says that a witness knew of no fence of the session when the request reached it.
+type Vouch struct {
+	Request RequestID
+	Session id.Session
+}
+
+func (*Ask) kind() Kind   { return KindAsk }
+func (*Vouch) kind() Kind { return KindVouch }
+
+func (v *Vouch) appendTo(b []byte) []byte {
+	b = le.AppendUint64(le.AppendUint64(b, v.Request.Salt), uint64(v.Request.At))
+	return le.AppendUint64(b, uint64(v.Session))
+}
+
+func (a *Ask) appendTo(b []byte) []byte { return append(a.Vouch.appendTo(b), a.Relay...) }
+
+// Parse reads an opened Ask or Vouch, which Relay goes on pointing into.
+func (a *Ask) Parse(body []byte) error {
+	r := reader{rest: body}
+	a.Vouch = Vouch{RequestID{Salt: r.fixed(8), At: int64(r.fixed(8))}, id.Session(r.fixed(8))}
+	a.Relay = r.rest
+	return r.err()
+}

@@ -1,0 +1,71 @@
+package wire
+
+import (
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// These are the paths of a replica's HTTPS service to hosts. Each takes a POST. Bodies are CBOR, and
+// the client's certificate says which host asks.
+const (
+	PullPath   = "/2/pull"   // a Pull, for a Pulled
+	CallsPath  = "/2/calls"  // nothing, for a list of Call
+	ResultPath = "/2/result" // a Result, for nothing
+)
+
+// Pull asks for what a host lacks.
+type Pull struct {
+	Token id.Token `cbor:"1,keyasint"`
+	// Epoch and Head are what an update can continue from. Epoch is zero if the host needs a reset.
+	Epoch id.Epoch   `cbor:"2,keyasint,omitempty"`
+	Head  id.Version `cbor:"3,keyasint,omitempty"`
+	// Tenants asks for a snapshot of each tenant that the host should have, and that is not in Held.
+	Tenants bool        `cbor:"4,keyasint,omitempty"`
+	Held    []id.Tenant `cbor:"5,keyasint,omitempty"` // sorted
+	// Directory asks for the entries of all hosts.
+	Directory bool `cbor:"6,keyasint,omitempty"`
+	// VMsAt is the Profile.VMsAt of the VMs that the host knows, or zero.
+	VMsAt id.Version `cbor:"7,keyasint,omitempty"`
+}
+
+// Pulled is all as of Update.To, which is at least what was committed when the host asked.
+type Pulled struct {
+	Epoch id.Epoch `cbor:"1,keyasint"`
+	Keys  Keys     `cbor:"2,keyasint"`
+	// Reset says that this replaces all that the host holds. The update then has only its To and its profile.
+	Reset     bool       `cbor:"3,keyasint,omitempty"`
+	Update    Update     `cbor:"4,keyasint"` // always with a profile
+	Snapshots []Snapshot `cbor:"5,keyasint,omitempty"`
+	Directory []byte     `cbor:"6,keyasint,omitempty"`
+	VMs       []vm.Spec  `cbor:"7,keyasint,omitempty"` // unless the host knows them
+}
+
+// Keys are a host's own.
+type Keys struct {
+	Link    Key `cbor:"1,keyasint"`
+	Witness Key `cbor:"2,keyasint"`
+}
+
+// Snapshot is a tenant's window. Facts are shared by many hosts, and Since continues them.
+type Snapshot struct {
+	Tenant id.Tenant  `cbor:"1,keyasint"`
+	Floor  id.Version `cbor:"2,keyasint,omitempty"`
+	Facts  []byte     `cbor:"3,keyasint,omitempty"`
+	Since  []byte     `cbor:"4,keyasint,omitempty"`
+}
+
+// CallID ties a Result to its Call.
+type CallID uint64
+
+// Call carries an API client's request to a VM's driver.
+type Call struct {
+	ID   CallID  `cbor:"1,keyasint"`
+	Call vm.Call `cbor:"2,keyasint"`
+}
+
+// Result is what became of a Call.
+type Result struct {
+	ID     CallID    `cbor:"1,keyasint"`
+	Answer vm.Answer `cbor:"2,keyasint"`
+	Error  string    `cbor:"3,keyasint,omitempty"`
+}

@@ -1,0 +1,87 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// A relay hands on datagrams that are sealed for other hosts and by them, so it can neither read nor forge one.
+
+// Bundle has a relay hand on updates, and gather their acknowledgements.
+type Bundle struct {
+	// Wait is how long the relay waits for the last acknowledgement before it answers for the rest.
+	Wait time.Duration
+	// Answers says that the updates settle requests which the relay passed on as a witness.
+	Answers bool
+	// Parcels is written by AppendParcel.
+	Parcels []byte
+}
+
+func (*Bundle) kind() Kind { return KindBundle }
+
+func (m *Bundle) appendTo(b []byte) []byte {
+	return append(binary.AppendUvarint(append(b, flag(m.Answers, 1)), uint64(m.Wait)), m.Parcels...)
+}
+
+// Parse reads an opened datagram, which Parcels goes on pointing into.
+func (m *Bundle) Parse(body []byte) error {
+	r := reader{rest: body}
+	m.Answers, m.Wait = r.fixed(1) != 0, time.Duration(r.varint())
+	m.Parcels = r.rest
+	return r.err()
+}
+
+// AppendParcel adds a datagram, and where it goes, to Bundle.Parcels.
+func AppendParcel(b []byte, to policy.Endpoint, datagram []byte) []byte {
+	return appendBytes(appendEndpoint(b, to), datagram)
+}
+
+// EachParcel visits the parcels, up to any that is cut short.
+func (m *Bundle) EachParcel(visit func(to policy.Endpoint, datagram []byte)) {
+	for r := (reader{rest: m.Parcels}); len(r.rest) > 0; {
+		if to, datagram := r.endpoint(), r.bytes(); !r.bad {
+			visit(to, datagram)
+		}
+	}
+}
+
+// Via goes before an update that a relay hands on, and before its acknowledgement.
+type Via struct {
+	Replica policy.Endpoint
+	Bundle  uint16 // the relay's count
+}
+
+// Append begins a datagram, which a sealed one completes.
+func (v Via) Append(b []byte) []byte {
+	return le.AppendUint16(appendEndpoint(append(b, byte(KindVia)), v.Replica), v.Bundle)
+}
+
+// ParseVia splits a datagram of KindVia. What it carries is empty if it is cut short.
+func ParseVia(datagram []byte) (Via, []byte) {
+	r := reader{rest: datagram}
+	r.take(1)
+	v := Via{r.endpoint(), uint16(r.fixed(2))}
+	return v, r.rest
+}
+
+// BeginGathered begins a relay's datagram to a replica, which AppendGathered adds sealed acknowledgements to.
+func BeginGathered(b []byte, relay id.Host) []byte {
+	return le.AppendUint32(append(b, byte(KindGathered)), uint32(relay))
+}
+
+// AppendGathered adds a host's datagram.
+func AppendGathered(b, datagram []byte) []byte { return appendBytes(b, datagram) }
+
+// EachGathered visits the hosts' datagrams in one of KindGathered, up to any that is cut short.
+func EachGathered(datagram []byte, visit func(relay id.Host, datagram []byte)) {
+	r := reader{rest: datagram}
+	r.take(1)
+	for relay := id.Host(r.fixed(4)); len(r.rest) > 0; {
+		if inner := r.bytes(); !r.bad {
+			visit(relay, inner)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+// Package wire is the protocol between hosts and replicas, and among hosts. It does no I/O.
+//
+// Updates, acknowledgements and requests for a lease are sealed datagrams. Any of them may be lost,
+// repeated, reordered or replayed without harm. What does not fit in one is pulled over TLS.
+package wire
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+var le = binary.LittleEndian
+
+// Kind is a datagram's first byte. It gives the direction too. A new format takes new kinds.
+type Kind byte
+
+// The kinds of datagram. The last three are not sealed: they carry sealed ones, or nothing.
+const (
+	KindUpdate   Kind = 0x20 + iota // replica to host
+	KindAck                         // host to replica
+	KindBundle                      // replica to relay
+	KindAsk                         // host to witness
+	KindVouch                       // witness to host
+	KindVia                         // between a relay and a host, either way
+	KindGathered                    // relay to replica
+	KindUnknown                     // replica to host: it could not open a datagram, so the host should pull its key
+)
+
+// A sealed datagram is its kind, the host, the sender's salt and counter, the body, and the tag.
+const (
+	saltAt, nonceAt = 5, 9
+	headerSize      = 21
+	tagSize         = 16
+)
+
+// MaxDatagram is the size that no datagram exceeds. The kernel splits the few that exceed the link's MTU.
+const MaxDatagram = 32 << 10
+
+// KindOf returns a datagram's kind, or zero.
+func KindOf(datagram []byte) Kind {
+	if len(datagram) == 0 {
+		return 0
+	}
+	return Kind(datagram[0])
+}
+
+// HostOf returns the host whose key a sealed datagram claims to be under, or zero.
+func HostOf(datagram []byte) id.Host {
+	if len(datagram) < headerSize+tagSize {
+		return 0
+	}
+	return id.Host(le.Uint32(datagram[1:]))
+}
+
+// Key is a secret that two parties share.
+type Key [32]byte
+
+func (k Key) derive(purpose string, n uint64, more []byte) Key {
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write(append(le.AppendUint64([]byte(purpose), n), more...))
+	return Key(mac.Sum(nil))
+}
+
+// EpochKey is the root of an epoch's keys, so that no datagram means anything in another.
+func EpochKey(secret [32]byte, epoch id.Epoch) Key {
+	return Key(secret).derive("epoch", uint64(epoch), nil)
+}
+
+// ForHost derives, from an epoch's key, the one between a host and the replicas. It ends with the host's enrolment.
+func (k Key) ForHost(h id.Host, enrolled [32]byte) Key {
+	return k.derive("host", uint64(h), enrolled[:])
+}
+
+// ForWitness derives, from an epoch's key, the one that a host checks requests with when it is a witness.
+func (k Key) ForWitness(h id.Host) Key { return k.derive("witness", uint64(h), nil) }
+
+// ForAsker derives, from a witness's key, the one that it shares with one host.
+func (k Key) ForAsker(h id.Host) Key { return k.derive("asker", uint64(h), nil) }
+
+func (k Key) aead(salt uint64) cipher.AEAD {
+	derived := k.derive("salt", salt, nil)
+	block, _ := aes.NewCipher(derived[:16]) // the length is valid
+	aead, _ := cipher.NewGCM(block)         // and so is AES's block size
+	return aead
+}
+
+// Sender is one start of a process. It seals under keys of its own and counts its datagrams, so no nonce repeats.
+type Sender struct {
+	Salt    uint64 // random
+	counter uint64
+}
+
+// Channel seals and opens datagrams under one key, which is one host's. It is not safe for concurrent use.
+type Channel struct {
+	host   id.Host
+	sender *Sender
+	own    cipher.AEAD
+	// heard are the other senders' keys, the latest first.
+	heard [4]salted
+	key   Key
+}
+
+type salted struct {
+	salt uint64
+	aead cipher.AEAD
+}
+
+// Channel returns the sender's end of a channel.
+func (s *Sender) Channel(host id.Host, key Key) Channel {
+	return Channel{host: host, sender: s, key: key}
+}
+
+// Body is a message that can be sealed.
+type Body interface {
+	kind() Kind
+	appendTo([]byte) []byte
+}
+
+// Seal appends a message to b as a sealed datagram.
+func (c *Channel) Seal(b []byte, m Body) []byte {
+	if c.own == nil {
+		c.own = c.key.aead(c.sender.Salt)
+	}
+	c.sender.counter++
+	start := len(b)
+	b = le.AppendUint32(append(b, byte(m.kind())), uint32(c.host))
+	b = m.appendTo(le.AppendUint64(le.AppendUint64(b, c.sender.Salt), c.sender.counter))
+	body := start + headerSize
+	return c.own.Seal(b[:body], b[start+nonceAt:body], b[body:], b[start:body])
+}
+
+// Open returns the body of a datagram, which it overwrites, or false if that was not sealed under the channel's key.
+func (c *Channel) Open(datagram []byte) ([]byte, bool) {
+	if c.host == 0 || HostOf(datagram) != c.host {
+		return nil, false
+	}
+	from, at := salted{salt: le.Uint64(datagram[saltAt:])}, len(c.heard)-1
+	for i, known := range &c.heard {
+		if known.salt == from.salt && known.aead != nil {
+			from, at = known, i
+			break
+		}
+	}
+	if from.aead == nil {
+		from.aead = c.key.aead(from.salt)
+	}
+	sealed := datagram[headerSize:]
+	body, err := from.aead.Open(sealed[:0], datagram[nonceAt:headerSize], sealed, datagram[:headerSize])
+	if err != nil {
+		return nil, false
+	}
+	copy(c.heard[1:at+1], c.heard[:at])
+	c.heard[0] = from
+	return body, true
+}

@@ -1,0 +1,136 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// MaxUpdate is the most bytes of edits, entries and profile in a datagram. A host that lacks more pulls it.
+const MaxUpdate = MaxDatagram / 2
+
+// Stamp is a reading of a replica's clock, which the acknowledgement repeats so that the round trip can be measured.
+type Stamp uint32
+
+// Update takes a host whose head is at least From to To. The host skips what it has.
+type Update struct {
+	// Token names the filter that it is for.
+	Token    id.Token
+	Stamp    Stamp
+	From, To id.Version
+	// Omitted says that the changes since From are too many or too old for a datagram, and are left out.
+	Omitted bool
+	// Called says that the sender has calls for the host's VMs.
+	Called bool
+	// Edits is written by AppendEdit, and Directory by AppendEntry.
+	Edits, Directory []byte
+	// Profile is nil unless it may have changed since From.
+	Profile *Profile
+	Answer  *Answer
+}
+
+// Profile is what concerns one host alone, and what is small and seldom changes.
+type Profile struct {
+	// Session is the unfenced session of the filter's token, or zero if the agent must join.
+	Session id.Session `cbor:"1,keyasint,omitempty"`
+	// Latest is the host's latest session, of any token.
+	Latest id.Session `cbor:"2,keyasint,omitempty"`
+	// Tunnel and Addr are those that Session joined with.
+	Tunnel policy.Endpoint `cbor:"3,keyasint,omitzero"`
+	Addr   policy.Endpoint `cbor:"4,keyasint,omitzero"`
+	// Cloned says that another machine has joined as this host, so that this filter cannot.
+	Cloned bool `cbor:"5,keyasint,omitempty"`
+
+	Panel Panel `cbor:"6,keyasint"`
+	// Seated says that the host is on that panel, or on the one before.
+	Seated bool `cbor:"7,keyasint,omitempty"`
+
+	Tenants []id.Tenant `cbor:"8,keyasint,omitempty"` // sorted
+	// VMsAt is the version that last changed the host's VMs, which it pulls.
+	VMsAt       id.Version     `cbor:"9,keyasint,omitempty"`
+	Network     policy.Network `cbor:"10,keyasint"`
+	Controllers []string       `cbor:"11,keyasint,omitempty"`
+}
+
+// Panel is the witnesses as one host asks them.
+type Panel struct {
+	ID    id.Version `cbor:"1,keyasint,omitempty"`
+	Seats []Seat     `cbor:"2,keyasint,omitempty"`
+}
+
+// Seat is a witness, and the key that only it and the asking host have.
+type Seat struct {
+	Host id.Host         `cbor:"1,keyasint"`
+	Addr policy.Endpoint `cbor:"2,keyasint"`
+	Key  Key             `cbor:"3,keyasint"`
+}
+
+// Answer is a replica's to a Request.
+type Answer struct {
+	Request RequestID `cbor:"1,keyasint"`
+	// Granted, unless zero, is the session that has its lease once the filter holds the update's To.
+	Granted id.Session `cbor:"2,keyasint,omitempty"`
+	// Reported is the number of the request's reports if the state shows them all, or else zero.
+	Reported int `cbor:"3,keyasint,omitempty"`
+}
+
+const omittedBit, calledBit = 1, 2
+
+func (*Update) kind() Kind { return KindUpdate }
+
+func (u *Update) appendTo(b []byte) []byte {
+	b = le.AppendUint32(le.AppendUint64(b, uint64(u.Token)), uint32(u.Stamp))
+	b = append(b, flag(u.Omitted, omittedBit)|flag(u.Called, calledBit))
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(u.To)), uint64(u.To-u.From))
+	b = appendBytes(appendBytes(b, u.Edits), u.Directory)
+	return appendOptional(appendOptional(b, u.Profile), u.Answer)
+}
+
+// Parse reads an opened datagram, which Edits and Directory go on pointing into.
+func (u *Update) Parse(body []byte) error {
+	r := reader{rest: body}
+	u.Token, u.Stamp = id.Token(r.fixed(8)), Stamp(r.fixed(4))
+	flags := r.fixed(1)
+	u.Omitted, u.Called = flags&omittedBit != 0, flags&calledBit != 0
+	u.To = id.Version(r.varint())
+	u.From = u.To - id.Version(r.varint())
+	u.Edits, u.Directory = r.bytes(), r.bytes()
+	u.Profile, u.Answer = readOptional[Profile](&r), readOptional[Answer](&r)
+	return r.err()
+}
+
+// AppendEdit adds a tenant's edit to Update.Edits.
+func AppendEdit(b []byte, e policy.Edit) []byte {
+	return appendBytes(binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Tenant)), uint64(e.Floor)), e.Ops)
+}
+
+// ParseEdits appends the edits in b, which they go on pointing into, to list.
+func ParseEdits(list []policy.Edit, b []byte) ([]policy.Edit, error) {
+	r := reader{rest: b}
+	for len(r.rest) > 0 {
+		list = append(list, policy.Edit{Tenant: id.Tenant(r.varint()), Floor: id.Version(r.varint()), Ops: r.bytes()})
+	}
+	return list, r.err()
+}
+
+// Entry is what every host knows of another. A later entry for a host replaces an earlier one.
+type Entry struct {
+	policy.Route
+	// Session is the one that is not fenced, or zero.
+	Session id.Session
+}
+
+// AppendEntry adds an entry to Update.Directory.
+func AppendEntry(b []byte, e Entry) []byte {
+	return binary.AppendUvarint(appendEndpoint(le.AppendUint32(b, uint32(e.Host)), e.Tunnel), uint64(e.Session))
+}
+
+// ParseEntries reads Update.Directory.
+func ParseEntries(b []byte) (list []Entry, err error) {
+	r := reader{rest: b}
+	for len(r.rest) > 0 {
+		list = append(list, Entry{policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint()}, id.Session(r.varint())})
+	}
+	return list, r.err()
+}

@@ -1,0 +1,162 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// A host has up to two pulls open, so that a revocation too large for a datagram waits for no snapshot.
+const (
+	updateLane = iota
+	loadLane
+)
+
+type lane struct {
+	wanted, busy bool
+	failures     int
+	retryAt      time.Time
+}
+
+// Pull is one request over TLS.
+type Pull struct {
+	wire.Pull
+	From policy.Endpoint
+	// Patience is how long the replica may take to begin its answer.
+	Patience time.Duration
+	lane     int
+}
+
+// Pulled is an answer, with its snapshots decoded.
+type Pulled struct {
+	*wire.Pulled
+	Loads []policy.Load
+}
+
+// Decode does the work on an answer that need not hold up the Core.
+func Decode(answer *wire.Pulled) (*Pulled, error) {
+	p := &Pulled{Pulled: answer}
+	if answer.Update.Profile == nil {
+		return nil, wire.ErrMalformed
+	}
+	for i, s := range answer.Snapshots {
+		table, err := policy.LoadTable(slices.Concat(s.Facts, s.Since), s.Floor)
+		if err != nil {
+			return nil, err
+		}
+		p.Loads, answer.Snapshots[i] = append(p.Loads, policy.Load{Tenant: s.Tenant, Table: table}), wire.Snapshot{}
+	}
+	return p, nil
+}
+
+func (c *Core) mustPull(i int) bool {
+	switch {
+	case c.pulls[i].busy || c.replica == policy.Endpoint{}:
+		return false
+	case i == updateLane:
+		return c.pulls[i].wanted && c.epoch != 0
+	}
+	return c.epoch == 0 || c.profile == nil || len(c.loading) > 0 || c.profile.VMsAt > c.reports.vmsAt || !c.witness.Informed()
+}
+
+func (c *Core) pull(i int) {
+	l := &c.pulls[i]
+	l.busy, l.wanted = true, false
+	p := &Pull{
+		Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt},
+		From: c.nthReplica(l.failures), Patience: timing.MaxRetry, lane: i,
+	}
+	if c.epoch == 0 {
+		p.Patience = timing.Renew // hosts that start together queue for their handshakes
+	}
+	p.Patience = timing.Backoff(p.Patience, l.failures, 2*timing.Lease)
+	if i == loadLane {
+		p.Tenants, p.Held, p.Directory = true, slices.Clone(c.held), !c.witness.Informed()
+		for j := range c.loading {
+			c.loading[j].since, c.loading[j].ops = c.head, nil
+		}
+	}
+	c.Env.Pull(p)
+}
+
+// Pulled takes the outcome of a pull.
+func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
+	l := &c.pulls[p.lane]
+	if l.busy = false; p.Token != c.token {
+		return
+	}
+	if err == nil {
+		err = c.pulled(now, p, answer)
+	}
+	if err != nil {
+		if l.failures&(l.failures+1) == 0 { // ever more seldom
+			c.Log.Warn("cannot pull from a controller", "controller", p.From, "err", err)
+		}
+		pause := timing.Backoff(timing.Retry, l.failures/2, timing.Renew)
+		l.wanted, l.failures, l.retryAt = true, l.failures+1, now.Add(pause/2+time.Duration(c.Rand.Int64N(int64(pause/2))))
+		return
+	}
+	l.failures, c.replica = 0, p.From
+	c.useGrants(now)
+	// A barrier may be waiting for what has just come.
+	c.send(c.replica, c.link.Seal(c.out[:0], c.acknowledgement(now, 0)))
+}
+
+var errOldEpoch = errors.New("the controller is of an epoch that a restore has replaced: shut it down")
+
+func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
+	u := &answer.Update
+	if answer.Epoch == c.epoch && u.To < c.head {
+		// Another replica has brought the host further meanwhile. The snapshots are still of use.
+		answer.Reset = false
+	} else if !answer.Reset && (answer.Epoch != c.epoch || u.From > c.head) {
+		return policy.ErrOutOfOrder
+	}
+	if err := c.enter(answer.Epoch); err != nil {
+		return err
+	}
+	if err := c.apply(now, u, answer); err != nil {
+		return err
+	}
+	if answer.Keys != c.memo.Keys {
+		m := c.memo
+		m.Keys = answer.Keys
+		if err := c.remember(m); err != nil {
+			return err
+		}
+	}
+	if p.Directory && !c.witness.Informed() {
+		entries, err := wire.ParseEntries(answer.Directory)
+		if err != nil {
+			return err
+		}
+		c.witness.Inform(entries)
+	}
+	if at := u.Profile.VMsAt; answer.Reset || at > c.reports.vmsAt {
+		c.assign(now, at, answer.VMs)
+	}
+	return nil
+}
+
+// enter records an epoch, unless the host has left it.
+func (c *Core) enter(epoch id.Epoch) error {
+	seen := c.Saved.Epochs
+	switch i := slices.Index(seen, epoch); {
+	case i >= 0 && i == len(seen)-1:
+		return nil
+	case i >= 0:
+		return errOldEpoch
+	}
+	next := Saved{Epochs: append(slices.Clone(seen), epoch), Controllers: c.Saved.Controllers}
+	if err := c.Env.Save(next); err != nil {
+		return fmt.Errorf("saving the epoch: %w", err)
+	}
+	c.Saved = next
+	return nil
+}

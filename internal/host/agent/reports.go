@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// reports are the VMs' statuses. They travel with requests until a replica says that the state shows them.
+type reports struct {
+	vmsAt    id.Version // of the assignment
+	tenantOf map[id.VM]id.Tenant
+	statuses []vm.Status
+	// unconfirmed is what is left to send. Only an answer to a request made after changedAt speaks of it.
+	unconfirmed []vm.Status
+	changedAt   time.Time
+}
+
+// maxReason is more of a failure's text than the state keeps.
+const maxReason = 1024
+
+func (c *Core) assign(now time.Time, at id.Version, specs []vm.Spec) {
+	r := &c.reports
+	r.vmsAt, r.tenantOf = at, make(map[id.VM]id.Tenant, len(specs))
+	for _, spec := range specs {
+		r.tenantOf[spec.ID] = spec.Tenant
+	}
+	c.reportAgain(now, false)
+	c.Env.Assign(c.epoch, specs)
+}
+
+// Report gives the status of every VM that has one.
+func (c *Core) Report(now time.Time, statuses []vm.Status) {
+	statuses = slices.SortedFunc(slices.Values(statuses), func(a, b vm.Status) int { return cmp.Compare(a.ID, b.ID) })
+	for i := range statuses {
+		statuses[i].Reason = statuses[i].Reason[:min(len(statuses[i].Reason), maxReason)]
+	}
+	c.reports.statuses = statuses
+	c.reportAgain(now, true)
+}
+
+// reportAgain holds back a VM whose tenant is loading, since "running" must mean that packets pass.
+func (c *Core) reportAgain(now time.Time, atOnce bool) {
+	r := &c.reports
+	r.changedAt, r.unconfirmed = now, slices.DeleteFunc(slices.Clone(r.statuses), func(s vm.Status) bool {
+		return s.Phase == vm.Running && c.findLoading(r.tenantOf[s.ID]) != nil
+	})
+	if atOnce && c.served && len(r.unconfirmed) > 0 {
+		c.holder.Hurry()
+	}
+}
+
+// unreported returns as many as fit in a request, and none while the host is dark.
+func (c *Core) unreported(now time.Time) []vm.Status {
+	if !c.served || now.After(c.leasedUntil) {
+		return nil
+	}
+	const overhead = 24 // of one in CBOR
+	list, room := c.reports.unconfirmed, wire.MaxUpdate
+	for i, s := range list {
+		if room -= overhead + len(s.Reason); room < 0 {
+			return list[:i]
+		}
+	}
+	return list
+}
+
+func (c *Core) reported(now, asked time.Time, count int) {
+	if r := &c.reports; asked.After(r.changedAt) && count > 0 && count <= len(r.unconfirmed) {
+		r.unconfirmed, r.changedAt = r.unconfirmed[count:], now
+	}
+}

@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// Socket carries an agent's datagrams, to and from replicas and other hosts.
+type Socket interface {
+	Addr() netip.AddrPort
+	// Send may lose the datagram, and does not keep it.
+	Send(to netip.AddrPort, datagram []byte)
+	// Serve hands over each datagram until ctx ends. handle may be called from any goroutine.
+	Serve(ctx context.Context, handle func(from netip.AddrPort, datagram []byte))
+}
+
+// UDP is a Socket. Serve leaves it open.
+type UDP struct{ *net.UDPConn }
+
+// Addr implements Socket.
+func (u UDP) Addr() netip.AddrPort { return u.LocalAddr().(*net.UDPAddr).AddrPort() }
+
+// Send implements Socket. It ignores errors, as it must a loss on the way.
+func (u UDP) Send(to netip.AddrPort, datagram []byte) { _, _ = u.WriteToUDPAddrPort(datagram, to) }
+
+// Serve implements Socket.
+func (u UDP) Serve(ctx context.Context, handle func(netip.AddrPort, []byte)) {
+	// A witness needs room for a request from each of thousands of hosts. The kernel may give less, and they then ask again.
+	_ = u.SetReadBuffer(4 << 20)
+	_ = u.SetReadDeadline(time.Time{})
+	defer context.AfterFunc(ctx, func() { _ = u.SetReadDeadline(time.Unix(1, 0)) })()
+	b := make([]byte, wire.MaxDatagram)
+	for {
+		n, from, err := u.ReadFromUDPAddrPort(b)
+		if err == nil {
+			handle(from, b[:n])
+		} else if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+			return
+		}
+	}
+}
+
+// resolve keeps the core's list of controllers. A name that cannot be looked up keeps its last addresses.
+func (d *daemon) resolve() {
+	var named []string
+	known := map[string][]policy.Endpoint{}
+	for again := timing.History; ; {
+		select {
+		case named = <-d.named:
+		case <-time.After(again):
+		case <-d.ctx.Done():
+			return
+		}
+		addrs := d.Controllers
+		if !d.Pinned {
+			addrs = slices.Concat(named, addrs)
+		}
+		again = timing.History
+		var all []policy.Endpoint
+		for _, addr := range addrs {
+			if found := d.lookUp(addr); found != nil {
+				known[addr] = found
+			} else {
+				again = timing.Renew
+			}
+			for _, e := range known[addr] {
+				if !slices.Contains(all, e) {
+					all = append(all, e)
+				}
+			}
+		}
+		d.do(func(time.Time) { d.core.SetControllers(all) })
+	}
+}
+
+func (d *daemon) lookUp(addr string) (found []policy.Endpoint) {
+	ctx, cancel := context.WithTimeout(d.ctx, timing.Renew)
+	defer cancel()
+	host, portText, _ := net.SplitHostPort(addr)
+	port, _ := strconv.ParseUint(portText, 10, 16)
+	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip4", host)
+	for _, ip := range ips {
+		found = append(found, policy.Endpoint{Addr: policy.AddrFrom(ip), Port: uint16(port)})
+	}
+	return found
+}
