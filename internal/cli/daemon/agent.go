@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/cli/demo"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/node"
@@ -21,8 +22,9 @@ import (
 
 func agentCommand() *cobra.Command {
 	var (
-		flags serviceFlags
-		plane dataPlaneFlags
+		flags    serviceFlags
+		plane    dataPlaneFlags
+		cuttable bool
 	)
 	cmd := &cobra.Command{
 		Use:   "agent",
@@ -40,45 +42,50 @@ func agentCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return untilStopped(ctx, runAgent(ctx, h, plane, log))
+			return untilStopped(ctx, runAgent(ctx, h, plane, cuttable, log))
 		},
 	}
 	flags.register(cmd, hostDir)
 	plane.register(cmd)
+	cmd.Flags().BoolVar(&cuttable, demo.CutFlag, false, "let the demo cut this agent off")
+	cobra.CheckErr(cmd.Flags().MarkHidden(demo.CutFlag))
 	cmd.AddCommand(agentJoinCommand())
 	return cmd
 }
 
-func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, log *slog.Logger) error {
-	witness, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(h.Witness))
+func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable bool, log *slog.Logger) error {
+	udp, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(h.Witness))
 	if err != nil {
 		return err
 	}
-	defer witness.Close()
+	defer udp.Close()
 	plane, err := flags.open(h, log)
 	if err != nil {
 		return err
 	}
 	defer plane.close()
 
-	// The agent knows which controllers exist by now, so renewals follow wherever it last connected.
-	var latest atomic.Pointer[string]
-	dial := func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := h.Dial(ctx, addr)
-		if err == nil {
-			latest.Store(&addr)
-		}
-		return conn, err
+	var socket agent.Socket = agent.UDP{UDPConn: udp}
+	if cuttable {
+		socket = demo.Cuttable(socket)
 	}
+
+	// The agent knows which controllers exist by now, so renewals follow whichever served it last.
+	var latest atomic.Pointer[string]
+	var served bool
 	go keepRenewed(ctx, h, &latest, log)
 
 	return agent.Run(ctx, agent.Config{
-		Host: h.ID, Dir: h.DataDir(), Controllers: h.Controllers, TLS: h.TLS(), Dial: dial,
-		Filter: plane.filter, Driver: plane.driver, Tunnel: h.Tunnel, Witness: witness, Log: log,
+		Host: h.ID, Dir: h.DataDir(), Controllers: h.Controllers, TLS: h.TLS(), Dial: h.Dial,
+		Filter: plane.filter, Driver: plane.driver, Tunnel: h.Tunnel, Socket: socket, Log: log,
 		OnStatus: func(s agent.Status) {
 			if s.Served {
+				latest.Store(new(s.Replica.String()))
+			}
+			if s.Served && !served {
 				go shrink()
 			}
+			served = s.Served
 		},
 	})
 }
@@ -136,7 +143,7 @@ func agentJoinCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", hostDir, "the folder to make")
 	flags.StringVar(&address, "address", "", fmt.Sprintf("this machine's `IP[:PORT]` for VM traffic from other hosts (UDP port %d)", node.TunnelPort))
-	flags.Uint16Var(&witnessPort, "witness-port", node.WitnessPort, "the UDP port on which other hosts ask this one to extend their leases")
+	flags.Uint16Var(&witnessPort, "witness-port", node.WitnessPort, "the UDP port for updates from controllers, and for other hosts that relay them or ask to extend their leases")
 	flags.StringVar(&spec.Name, "name", machineName(), "the host's name")
 	flags.StringVar(&spec.Rack, "rack", "", "the rack, or whatever else fails as one; witnesses are spread over racks")
 	flags.IntVar(&spec.CPUs, "cpus", runtime.NumCPU(), "the CPUs to offer to VMs")

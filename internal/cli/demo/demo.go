@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
-	"github.com/palisade-cloud/palisade/internal/node"
 )
 
 const (
@@ -28,7 +26,6 @@ type demo struct {
 	out      io.Writer
 	began    time.Time
 	cluster  *local.Cluster
-	network  local.Network
 
 	acme, globex *client.TenantClient
 	// postgres is the rule that lets acme's group web reach its group db.
@@ -54,8 +51,7 @@ func Run(ctx context.Context, binary string, out io.Writer) error {
 func (d *demo) run(ctx context.Context, binary, dir string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	defer d.network.Close()
-	d.cluster, err = local.Start(ctx, local.Config{Dir: dir, Binary: binary, Voters: 3, Hosts: hosts, Pool: pool, Advertise: d.proxyHosts})
+	d.cluster, err = local.Start(ctx, local.Config{Dir: dir, Binary: binary, Voters: 3, Hosts: hosts, Pool: pool, AgentArgs: []string{"--" + CutFlag}})
 	if err != nil {
 		return err
 	}
@@ -79,14 +75,6 @@ func (d *demo) run(ctx context.Context, binary, dir string) (err error) {
 	}
 	fmt.Fprintln(d.out, "\nNo packet was wrongly allowed, and none was wrongly dropped.")
 	return nil
-}
-
-// proxyHosts sends hosts to a controller by way of d.network.
-func (d *demo) proxyHosts(listen node.Addresses) (node.Addresses, error) {
-	direct := netip.MustParseAddrPort(listen.Hosts)
-	advertise := listen
-	advertise.Hosts = netip.AddrPortFrom(direct.Addr(), direct.Port()+100).String()
-	return advertise, d.network.Proxy(advertise.Hosts, listen.Hosts)
 }
 
 func (d *demo) say(format string, args ...any) {

@@ -19,8 +19,10 @@ const cutHost = "host-3"
 // tenant. The address must not be given while that host still passes packets.
 func (d *demo) reuse(ctx context.Context) error {
 	i := slices.IndexFunc(d.cluster.Hosts, func(h *local.Host) bool { return h.Name == cutHost })
-	d.network.Cut(d.cluster.Hosts[i].Address)
-	d.say("%s, which runs db, is silently cut off from the controllers; VM traffic still reaches it", cutHost)
+	if err := d.cluster.Hosts[i].Signal(cutSignal); err != nil {
+		return err
+	}
+	d.say("%s, which runs db, is silently cut off from the controllers and the witnesses; VM traffic still reaches it", cutHost)
 
 	deleted, err := d.acme.DeleteVM(ctx, "web-1", client.NoWait())
 	if err != nil {
@@ -50,7 +52,9 @@ func (d *demo) reuse(ctx context.Context) error {
 		return err
 	}
 
-	d.network.Heal()
+	if err := d.cluster.Hosts[i].Signal(healSignal); err != nil {
+		return err
+	}
 	d.say("the cut is healed")
 	if err := d.awaitDB(ctx); err != nil {
 		return err

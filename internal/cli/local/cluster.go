@@ -52,8 +52,6 @@ type Config struct {
 	AgentArgs []string
 	// Pool, if set, is added unless the cluster has an address pool.
 	Pool string
-	// Advertise, if set, says where others are told to find a controller. The caller runs proxies there.
-	Advertise func(listen node.Addresses) (node.Addresses, error)
 }
 
 // Check refuses a shape that cannot be built.

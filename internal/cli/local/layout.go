@@ -49,11 +49,6 @@ func (c *Cluster) loadOrFound() (layout, error) {
 			listen = reachableFromMachines(listen, i+1)
 		}
 		spec := home.ControllerSpec{Name: fmt.Sprintf("controller-%d", i+1), Voter: i < c.cfg.Voters, Listen: listen, Advertise: listen}
-		if c.cfg.Advertise != nil {
-			if spec.Advertise, err = c.cfg.Advertise(listen); err != nil {
-				return l, err
-			}
-		}
 		l.Controllers = append(l.Controllers, spec)
 		founders = append(founders, home.Founder{Dir: c.dir(spec.Name), ControllerSpec: spec})
 	}

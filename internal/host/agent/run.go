@@ -48,11 +48,12 @@ type Config struct {
 // daemon is a Core's Env in the real world.
 type daemon struct {
 	Config
-	ctx    context.Context // Env's methods start goroutines that end with the agent
-	tasks  sync.WaitGroup
-	keeper *keeper
-	client *http.Client
-	named  chan []string // the controllers that the cluster names; it holds only the newest
+	ctx     context.Context // Env's methods start goroutines that end with the agent
+	tasks   sync.WaitGroup
+	keeper  *keeper
+	client  *http.Client
+	named   chan []string // the controllers that the cluster names; it holds only the newest
+	backlog backlog
 
 	// mu guards the core and all below. Whichever goroutine has an event runs the core.
 	mu     sync.Mutex
@@ -73,11 +74,8 @@ func Run(ctx context.Context, cfg Config) error {
 	defer d.client.CloseIdleConnections()
 	d.tasks.Go(func() { d.keeper.run(ctx) })
 	d.tasks.Go(d.resolve)
-	d.tasks.Go(func() {
-		d.Socket.Serve(ctx, func(from netip.AddrPort, b []byte) {
-			d.do(func(now time.Time) { d.core.Datagram(now, policy.EndpointFrom(from), b) })
-		})
-	})
+	d.tasks.Go(func() { d.Socket.Serve(ctx, d.receive) })
+	d.tasks.Go(d.catchUp)
 	<-ctx.Done()
 	d.do(nil) // no event is running after this, and none will
 	d.tasks.Wait()
@@ -95,6 +93,7 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 		}
 	}
 	d := &daemon{Config: cfg, ctx: ctx, named: make(chan []string, 1), client: newClient(cfg)}
+	d.backlog.waiting = make(chan struct{}, 1)
 	d.keeper = newKeeper(d.Driver, d.Dir, d.report, d.Log)
 	return d
 }
@@ -132,6 +131,10 @@ func (d *daemon) start() error {
 // do gives the core an event, then has it do whatever is due.
 func (d *daemon) do(event func(now time.Time)) {
 	d.mu.Lock()
+	d.doLocked(event)
+}
+
+func (d *daemon) doLocked(event func(now time.Time)) {
 	defer d.mu.Unlock()
 	now := d.Now()
 	if d.ctx.Err() != nil {

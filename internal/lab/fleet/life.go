@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
@@ -32,9 +33,8 @@ type agentLife struct {
 	done   chan struct{}
 	err    error // set before done is closed
 
-	controller atomic.Int32 // the one that it dialled last
-	// renewed says that a replica's grant has arrived since the last Extend.
-	renewed atomic.Bool
+	// vouched says that the next Extend comes from the witnesses.
+	vouched atomic.Bool
 }
 
 func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
@@ -53,8 +53,8 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 		}
 		a.err = agent.Run(a.ctx, agent.Config{
 			Host: h.ID, Dir: h.dir, Controllers: h.enrolled.Controllers, TLS: h.enrolled.TLS(),
-			Filter: driven, Driver: a, Tunnel: h.Tunnel, Witness: witnessSocket{witness, a},
-			Dial: a.dial, Now: a.now, WrapLink: a.wrapLink,
+			Filter: driven, Driver: a, Tunnel: h.Tunnel, Socket: controlSocket{agent.UDP{UDPConn: witness.UDPConn}, a},
+			Dial: a.dial, Now: a.now, OnLease: a.vouched.Store,
 			Log: h.worker.log.With("name", fmt.Sprint("host-", h.number)),
 		})
 	}()
@@ -92,7 +92,6 @@ func (a *agentLife) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if controller < 0 {
 		return nil, fmt.Errorf("%s is not one of the run's controllers", addr)
 	}
-	a.controller.Store(int32(controller))
 	return w.board.Dial(ctx, fault.HostToController(a.host.number, controller), addr)
 }
 
@@ -110,6 +109,7 @@ func (a *agentLife) Apply(u *policy.Update) error {
 	if err := a.step(); err != nil {
 		return err
 	}
+	a.host.worker.updates.Add(1)
 	return a.filter.Apply(u)
 }
 
@@ -126,13 +126,13 @@ func (a *agentLife) Extend(until time.Time) error {
 	if err := a.step(); err != nil {
 		return err
 	}
-	lease := Lease{Host: a.host.number, FromReplica: a.renewed.Swap(false)}
+	lease := Lease{Host: a.host.number, FromReplica: !a.vouched.Load()}
 	err := a.filter.Extend(a.path.deadline(until))
 	lease.At = Now() // Until the call returns, the kernel may not have it.
 	left := a.filter.LeaseLeft()
 	lease.Until = Now().Add(a.host.clock.Real(left))
 	if left > 0 {
-		lease.Asked = Now().Add(a.host.clock.Real(until.Sub(a.host.clock.Now()) - rollout.DefaultTiming.Lease))
+		lease.Asked = Now().Add(a.host.clock.Real(until.Sub(a.host.clock.Now()) - timing.Lease))
 		a.journal.leases.Put(lease)
 	}
 	return err
@@ -162,28 +162,32 @@ func (a *agentLife) Destroy(ctx context.Context, v id.VM) error {
 	return a.boot.Destroy(ctx, v)
 }
 
-// witnessSocket belongs to the agent, not to the kernel, so it freezes with it.
-type witnessSocket struct {
-	*fault.Socket
+// controlSocket is under the board's conditions. It belongs to the agent, not to the kernel, so it freezes with it.
+type controlSocket struct {
+	agent.UDP
 	agent *agentLife
 }
 
-func (s witnessSocket) ReadFrom(p []byte) (int, net.Addr, error) {
-	for {
-		n, from, err := s.Socket.ReadFrom(p)
-		if s.agent.step() != nil {
-			return 0, nil, net.ErrClosed
-		}
-		if err != nil || !s.Board.Inbound(s.Host, from.(*net.UDPAddr).AddrPort()).Loses(n) {
-			return n, from, err
-		}
+func (s controlSocket) Send(to netip.AddrPort, datagram []byte) {
+	if s.agent.step() != nil {
+		return
+	}
+	if p := s.agent.host.worker.board.Outbound(s.agent.host.number, to); p.Direct() {
+		s.UDP.Send(to, datagram)
+	} else {
+		p.Carry(datagram, func(b []byte) { s.UDP.Send(to, b) })
 	}
 }
 
-func (s witnessSocket) WriteTo(p []byte, to net.Addr) (int, error) {
-	if s.agent.step() != nil {
-		return 0, net.ErrClosed
-	}
-	s.Board.Outbound(s.Host, to.(*net.UDPAddr).AddrPort()).Carry(p, func(p []byte) { _, _ = s.UDPConn.WriteTo(p, to) }) // or it is lost on the way
-	return len(p), nil
+func (s controlSocket) Serve(ctx context.Context, handle func(netip.AddrPort, []byte)) {
+	s.UDP.Serve(ctx, func(from netip.AddrPort, datagram []byte) {
+		if s.agent.step() != nil {
+			return
+		}
+		if p := s.agent.host.worker.board.Inbound(s.agent.host.number, from); p.Direct() {
+			handle(from, datagram)
+		} else {
+			p.Carry(datagram, func(b []byte) { handle(from, b) })
+		}
+	})
 }

@@ -83,10 +83,7 @@ func (c *ControllerCredentials) PeerTLS() *tls.Config {
 	return config
 }
 
-// IsRenewal reports whether a connection to the hosts' listener asks only for a new certificate.
-func IsRenewal(conn tls.ConnectionState) bool { return conn.NegotiatedProtocol == RenewalProtocol }
-
-// Renew answers such a connection with a new certificate for the same host and key. The caller has
+// Renew answers a connection that has chosen RenewalProtocol with a new certificate for the same host and key. The caller has
 // checked that the host is still admitted, and closes the connection.
 func (a *Authority) Renew(conn *tls.Conn) error {
 	host, _, err := PeerHost(conn.ConnectionState())

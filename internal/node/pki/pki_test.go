@@ -90,7 +90,7 @@ func TestPeersAreIdentified(t *testing.T) {
 	if want := must(Fingerprint(host.cert.Load().Leaf.PublicKey)); err != nil || got != 1<<32-1 || fingerprint != want {
 		t.Errorf("PeerHost = %v, %x, %v", got, fingerprint, err)
 	}
-	if IsRenewal(conn) {
+	if conn.NegotiatedProtocol == RenewalProtocol {
 		t.Error("an ordinary connection was taken for a renewal")
 	}
 	conn = must(handshake(t, newController(a, 1<<63, 1<<64-1).PeerTLS(), c.PeerTLS()))
@@ -132,7 +132,7 @@ func TestCertificatesRenewForYears(t *testing.T) {
 		go func() {
 			conn := tls.Server(server, serverConfig)
 			defer conn.Close()
-			if conn.Handshake() == nil && IsRenewal(conn.ConnectionState()) {
+			if conn.Handshake() == nil && conn.ConnectionState().NegotiatedProtocol == RenewalProtocol {
 				_ = a.Renew(conn) // a failure shows at the other end
 			}
 		}()

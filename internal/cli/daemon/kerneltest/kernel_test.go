@@ -19,7 +19,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/cli/daemon"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 )
@@ -257,7 +257,7 @@ func TestCluster(t *testing.T) {
 		cache, queue := u.create("acme", "cache", "host-1"), u.create("acme", "queue", "host-2")
 		cluster.Hosts[0].Kill()
 		u.ok(cluster.Hosts[1].Signal(syscall.SIGSTOP))
-		deadline := time.Now().Add(rollout.DefaultTiming.Lease)
+		deadline := time.Now().Add(timing.Lease)
 		u.run(oneEcho, "web", cache)
 		u.run(oneEcho, "db", queue)
 		time.Sleep(time.Until(deadline))

@@ -1,0 +1,83 @@
+package agent
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// backlog is the datagrams that came while the core was busy. They are handled newest first: that update
+// holds all the older ones, so a host that is slow to apply them falls no further behind.
+type backlog struct {
+	// slow is set from a datagram that took long until the backlog is empty. The socket is then drained into it.
+	slow    atomic.Bool
+	waiting chan struct{}
+
+	mu        sync.Mutex
+	datagrams []datagram
+}
+
+type datagram struct {
+	from policy.Endpoint
+	data []byte
+}
+
+// backlogSize holds what a witness of thousands is asked in a moment. Past it, the older half is lost.
+const backlogSize = 4096
+
+func (d *daemon) receive(from netip.AddrPort, data []byte) {
+	b := &d.backlog
+	if !b.slow.Load() && d.mu.TryLock() {
+		began := time.Now()
+		d.doLocked(func(now time.Time) { d.core.Datagram(now, policy.EndpointFrom(from), data) })
+		if time.Since(began) > timing.MinChase {
+			b.slow.Store(true)
+		}
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.datagrams) == backlogSize {
+		b.datagrams = slices.Delete(b.datagrams, 0, backlogSize/2)
+	}
+	b.datagrams = append(b.datagrams, datagram{policy.EndpointFrom(from), bytes.Clone(data)})
+	select {
+	case b.waiting <- struct{}{}:
+	default:
+	}
+}
+
+func (d *daemon) catchUp() {
+	for {
+		select {
+		case <-d.backlog.waiting:
+		case <-d.ctx.Done():
+			return
+		}
+		for more := true; more && d.ctx.Err() == nil; {
+			d.mu.Lock()
+			var next datagram
+			next, more = d.backlog.pop()
+			d.doLocked(func(now time.Time) { d.core.Datagram(now, next.from, next.data) })
+		}
+	}
+}
+
+func (b *backlog) pop() (newest datagram, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	n := len(b.datagrams)
+	if n == 0 {
+		b.datagrams = nil
+		b.slow.Store(false)
+		return datagram{}, false
+	}
+	newest, b.datagrams = b.datagrams[n-1], b.datagrams[:n-1]
+	return newest, true
+}
