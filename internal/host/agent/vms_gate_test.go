@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -18,58 +17,53 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// closedSocket is a witness's socket that hears nothing.
-type closedSocket struct{ net.PacketConn }
-
-func (closedSocket) LocalAddr() net.Addr                    { return &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1} }
-func (closedSocket) SetReadDeadline(time.Time) error        { return nil }
-func (closedSocket) ReadFrom([]byte) (int, net.Addr, error) { return 0, nil, net.ErrClosed }
-
-// promptController grants every renewal at once, and notes which VMs it is told are running.
+// promptController is an agent's socket. It grants every request at once, and notes which VMs it is told are running.
 type promptController struct {
-	Link
 	agent   *daemon
-	seq     uint64
+	channel wire.Channel
 	running []id.VM
 }
 
-func (c *promptController) Send(m *wire.Up) error {
-	for _, s := range m.Reports {
+func (*promptController) Addr() netip.AddrPort { return netip.MustParseAddrPort("127.0.0.1:1") }
+
+func (*promptController) Serve(context.Context, func(netip.AddrPort, []byte)) {}
+
+func (c *promptController) Send(to netip.AddrPort, datagram []byte) {
+	var a wire.Ack
+	if body, ok := c.channel.Open(datagram); !ok || a.Parse(body) != nil || a.Request == nil {
+		return
+	}
+	for _, s := range a.Request.Reports {
 		c.running = append(c.running, s.ID)
 	}
-	if m.Renew != nil {
-		go c.update(&wire.Update{From: 1, To: 1, Renewed: m.Renew.Nonce})
-	}
-	return nil
-}
-
-func (c *promptController) update(u *wire.Update) {
-	c.agent.do(func(now time.Time) {
-		c.seq++
-		u.Seq, c.agent.link = c.seq, c
-		c.agent.core.Receive(now, c.agent.core.link.id, &wire.Down{Update: u})
-	})
+	grant := c.channel.Seal(nil, &wire.Update{Token: 1, From: 1, To: 1, Answer: &wire.Answer{Request: a.Request.ID, Granted: 1}})
+	go c.agent.do(func(now time.Time) { c.agent.core.Datagram(now, policy.EndpointFrom(to), grant) })
 }
 
 func (c *promptController) heardRunning() (vms []id.VM) {
-	c.agent.do(func(time.Time) { vms = slices.Sorted(slices.Values(c.running)) })
+	c.agent.do(func(time.Time) { vms = slices.Compact(slices.Sorted(slices.Values(c.running))) })
 	return vms
 }
 
 // serve runs an agent until the test ends, and gives it a session and VMs.
 func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) *promptController {
+	keys := wire.Keys{Link: wire.Key{1}}
+	c := &promptController{channel: new(wire.Sender).Channel(1, keys.Link)}
 	d := newDaemon(t.Context(), Config{
 		Host: 1, Dir: t.TempDir(), Controllers: []string{"controller"}, Filter: f, Driver: driver,
-		Tunnel: netip.MustParseAddrPort("127.0.0.1:2"), Witness: closedSocket{}, Log: slog.New(slog.DiscardHandler),
-		Dial: func(ctx context.Context, _ string) (net.Conn, error) { <-ctx.Done(); return nil, ctx.Err() },
+		Tunnel: netip.MustParseAddrPort("127.0.0.1:2"), Socket: c, Log: slog.New(slog.DiscardHandler),
 	})
+	c.agent = d
 	if err := d.start(); err != nil {
 		t.Fatal(err)
 	}
-	go d.run() //nolint:errcheck // It ends with the test.
+	go d.keeper.run(t.Context())
 	synctest.Wait()
-	c, specs := &promptController{agent: d}, of(1, vms...).specs
-	c.update(&wire.Update{Reset: 1, To: 1, VMs: &specs, Standing: &wire.Standing{Session: 1, Lease: 5 * time.Second}})
+	d.do(func(now time.Time) {
+		profile := &wire.Profile{Session: 1, Tunnel: d.core.Tunnel, Addr: d.core.Addr}
+		answer := &wire.Pulled{Epoch: 1, Keys: keys, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(1, vms...).specs}
+		d.core.Pulled(now, &Pull{Pull: wire.Pull{Token: 1}}, &Pulled{Pulled: answer}, nil)
+	})
 	synctest.Wait()
 	return c
 }

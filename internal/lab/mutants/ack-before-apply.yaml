@@ -3,7 +3,9 @@ sim: One firewall
 edits:
   - file: internal/host/agent/update.go
     old: |
-      if err := c.enter(u.Reset);
+      if u.Called {
     new: |
-      c.Env.Send(&wire.Up{Ack: u.Seq})
-      if err := c.enter(u.Reset);
+      if u.From <= c.head && !u.Omitted {
+        c.Env.Send(replica, c.link.Seal(nil, &wire.Ack{Token: c.token, Head: u.To}))
+      }
+      if u.Called {

@@ -16,9 +16,9 @@ edits:
       if op.Kind == policy.DeleteVM { l.early = append(l.early, op.VM.Addr) }
   - file: internal/core/rollout/window.go
     old: |
-      out.Freed = append(out.Freed, freed...)
+      out.Freed = append(out.Freed, l.raise(w, a.Cleared)...)
     new: |
-      _ = freed
+      l.raise(w, a.Cleared)
   - file: internal/core/rollout/command.go
     old: |
       var out Outcome

@@ -1,8 +1,8 @@
 about: A fenced lease's wait ignores the panel that is being replaced.
 sim: No lease outlives its session
 edits:
-  - file: internal/core/rollout/tracker.go
+  - file: internal/core/lease/leader.go
     old: |
-      knows(&t.ledger.panel) && knows(&t.ledger.previous)
+      {l.ledger.Panel(), l.ledger.PreviousPanel()}
     new: |
-      knows(&t.ledger.panel)
+      {l.ledger.Panel()}

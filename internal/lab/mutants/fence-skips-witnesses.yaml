@@ -1,8 +1,8 @@
-about: A fenced lease's wait starts before the witnesses know of the fence.
+about: A fenced lease's wait ignores the witnesses.
 sim: No lease outlives its session
 edits:
-  - file: internal/core/rollout/tracker.go
+  - file: internal/core/lease/leader.go
     old: |
-      knows(&t.ledger.panel) && knows(&t.ledger.previous)
+      last = v.OldPanels
     new: |
-      true || knows(nil)
+      if true { return l.granted(v), true }

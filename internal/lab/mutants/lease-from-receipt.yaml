@@ -3,7 +3,6 @@ sim: No lease outlives its session
 edits:
   - file: internal/host/agent/lease.go
     old: |
-      if err := c.Filter.Extend(r.until);
+      c.holder.Granted(asked)
     new: |
-      r, _ = c.arm(now)
-      if err := c.Filter.Extend(r.until);
+      c.holder.Granted(now)

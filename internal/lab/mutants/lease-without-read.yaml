@@ -1,14 +1,9 @@
-about: A replica renews a lease from its own copy of the state.
+about: A replica grants a lease from its own copy of the state.
 sim: No lease outlives its session
 edits:
-  - file: internal/controller/replica/read.go
+  - file: internal/controller/replica/grants.go
     old: |
-      func (l *Link) awaitRead() {
+      g.batches = append(g.batches, b)
     new: |
-      func (l *Link) awaitRead() {
-      if l.record != nil {
-        l.covered = l.asked
-        l.urgency.Store(atOnce)
-        l.schedule()
-        return
-      }
+      b.version = 1
+      g.batches = append(g.batches, b)

@@ -2,9 +2,8 @@ about: A barrier waits for no host.
 sim: One firewall
 cluster: One firewall
 edits:
-  - file: internal/core/rollout/coordinator.go
+  - file: internal/core/rollout/planner.go
     old: |
-      cleared := c.ledger.version
+      if t.reached[s] >= version {
     new: |
-      cleared := c.ledger.version
-      if true { return cleared }
+      if true {

@@ -1,25 +1,8 @@
-about: A restarted witness keeps its key, and vouches before it has heard of any fence.
+about: A restarted witness vouches before it has the roster of sessions.
 sim: No lease outlives its session
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/core/lease/witness.go
     old: |
-      if c.informed {
+      if !w.whole || session == 0 || w.fenced(host, session) ||
     new: |
-      if true {
-  - file: internal/host/agent/core.go
-    old: |
-      type memo struct {
-    new: |
-      type memo struct {
-      Key wire.Key `cbor:"99,keyasint"`
-  - file: internal/host/agent/core.go
-    old: |
-      m.Epoch == s.Epoch {
-    new: |
-      m.Epoch == s.Epoch {
-      c.key = m.Key
-  - file: internal/host/agent/update.go
-    old: |
-      c.key = s.Key
-    new: |
-      c.key, m.Key = s.Key, s.Key
+      if session == 0 || w.whole && w.fenced(host, session) ||

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"io"
-	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
@@ -10,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 )
 
@@ -25,18 +25,37 @@ type controller struct {
 	damaged         bool
 	syncDelay, late time.Duration
 	stops           int
+	// silent says that, while it is down, its machine does not even refuse a connection.
+	silent bool
 
 	// The rest belongs to one run of the process.
-	raft              *memory.Replica // nil while it is down
-	replica           *replica.Replica
-	links             []*connection
-	stepping, syncing bool
+	raft                       *memory.Replica // nil while it is down
+	replica                    *replica.Replica
+	stepping, syncing, sending bool
+	// sendAt is when Send is next due, or zero.
+	sendAt time.Time
+	outbox replica.Outbox
+}
+
+const (
+	firstController policy.Addr = 172<<24 | 16<<16
+	hostsPort                   = 7402
+)
+
+func (c *controller) endpoint() policy.Endpoint {
+	return policy.Endpoint{Addr: firstController + policy.Addr(c.id), Port: hostsPort}
+}
+
+func (w *world) controllerAt(e policy.Endpoint) *controller {
+	return w.controllers[e.Addr-firstController-1]
 }
 
 func (c *controller) start() {
 	w := c.w
-	c.stepping, c.syncing = false, false
-	c.replica = replica.New(c.clock(), replica.Config{Timing: w.timing, Pacing: w.pacing, WantStep: c.wantStep, WantRead: c.wantRead})
+	c.stepping, c.syncing, c.sending, c.sendAt = false, false, false, time.Time{}
+	c.replica = replica.New(c.clock(), replica.Config{
+		Self: replica.Peer(c.id), Salt: w.rng.Uint64(), WantStep: c.wantStep, WantSend: c.wantSend, MaxUpdate: w.maxUpdate, History: w.history,
+	})
 	var err error
 	c.raft, err = memory.Start(memory.Config{
 		ID: c.id, Members: w.members, Disk: &c.disk, Machine: c, Rand: w.fork(), SnapshotEvery: w.snapshotEvery,
@@ -51,16 +70,11 @@ func (c *controller) start() {
 // stop cuts the power, which loses the writes that were not synced.
 func (c *controller) stop() (restart func()) { return c.halt(c.chance(0.5)) }
 
-// halt is a stop that, if silent, leaves the agents' connections hanging.
+// halt is a stop that, if silent, leaves the agents' pulls hanging.
 func (c *controller) halt(silently bool) (restart func()) {
 	if c.stops++; c.stops == 1 {
-		for _, l := range c.links {
-			if l.served = nil; !silently {
-				l.reset()
-			}
-		}
 		c.endProcess()
-		c.raft, c.replica, c.links = nil, nil, nil
+		c.raft, c.replica, c.silent = nil, nil, silently
 	}
 	return func() {
 		if c.stops--; c.stops == 0 {
@@ -79,14 +93,15 @@ func (c *controller) leads() bool {
 
 func (c *controller) tick() {
 	c.raft.Tick(c.clock())
-	c.step()
-	c.later(min(core.TickInterval, replica.StepEvery), c.tick)
+	c.flush()
+	c.wantStep()
+	c.later(core.TickInterval, c.tick)
 }
 
 func (c *controller) wantStep() {
 	if !c.stepping {
 		c.stepping = true
-		c.later(c.between(0, 300*time.Microsecond), func() {
+		c.later(c.between(0, timing.Step), func() {
 			c.stepping = false
 			c.step()
 		})
@@ -94,49 +109,77 @@ func (c *controller) wantStep() {
 }
 
 func (c *controller) step() {
-	leader, _ := c.raft.Leader()
-	effects := c.replica.Step(c.clock, leader == c.id)
+	leader, term := c.raft.Leader()
+	effects := c.replica.Step(c.clock, replica.Peer(leader), term)
 	// A refused proposal is one more that was lost.
-	for _, command := range effects.Propose {
-		_ = c.raft.Propose(command)
-	}
 	if effects.Lead != nil {
-		_ = c.raft.ProposeAsLeader(effects.Lead)
+		_ = c.raft.ProposeAsLeader(effects.Lead.Encode())
+	}
+	for i := range effects.Propose {
+		_ = c.raft.Propose(effects.Propose[i].Encode())
 	}
 	for _, peer := range c.w.controllers {
+		if peer.id == leader {
+			c.tell(peer, effects.ToLeader)
+		}
 		if peer != c {
-			c.tell(peer, effects.ToAll)
-			if peer.id == leader {
-				c.tell(peer, effects.ToLeader)
-			}
+			c.tell(peer, effects.ToOthers)
 		}
 	}
-	c.summon(effects.Missed)
+	if effects.Read != nil {
+		c.confirm(effects.Read)
+	}
+	if wait := c.until(effects.Again); wait < core.TickInterval {
+		c.later(wait, c.wantStep)
+	}
 	c.flush()
 }
 
-func (c *controller) summon(missed []byte) {
-	for _, peer := range c.w.controllers {
-		hear := func() { c.w.must(peer.replica.HearMissed(peer.clock(), missed)) }
-		if missed != nil && peer == c {
-			hear()
-		} else if missed != nil {
-			c.send(peer, hear)
+// confirm answers requests for leases after a read that this controller confirmed as leader.
+func (c *controller) confirm(read *replica.Read) {
+	c.raft.LeaderRead(func(term uint64, err error) {
+		if err == nil {
+			c.later(c.spread(time.Microsecond, 5*time.Millisecond), func() {
+				payloads := c.replica.Confirm(read, term)
+				for _, peer := range c.w.controllers {
+					c.tell(peer, payloads[replica.Peer(peer.id)])
+				}
+			})
 		}
+	})
+}
+
+func (c *controller) wantSend() {
+	if !c.sending {
+		c.sending = true
+		c.later(c.between(0, 300*time.Microsecond), func() {
+			c.sending = false
+			c.sendDue()
+		})
 	}
-	s := c.replica.Summon(c.clock(), c.name)
-	if !c.w.firewalled {
-		for _, d := range s.Direct {
-			c.w.sendDatagram(c.node, policy.Endpoint{}, d.To, d.Data)
-		}
+}
+
+func (c *controller) sendDue() {
+	again := c.replica.Send(c.clock(), &c.outbox)
+	for _, d := range c.outbox.Datagrams {
+		c.w.sendDatagram(c.node, c.endpoint(), d.Addr, d.Data)
 	}
-	for _, host := range s.Through {
-		for _, l := range slices.Backward(c.links) {
-			if l.served != nil && l.agent.host.id == host {
-				l.sendDown(s.Message)
-				break
+	if len(c.outbox.Datagrams) > 0 {
+		c.wantSend()
+	} else if !again.IsZero() && (c.sendAt.IsZero() || again.Before(c.sendAt)) {
+		c.sendAt = again
+		c.later(c.until(again), func() {
+			if c.sendAt.Equal(again) {
+				c.sendAt = time.Time{}
+				c.sendDue()
 			}
-		}
+		})
+	}
+}
+
+func (c *controller) receive(from policy.Endpoint, b []byte) {
+	if c.raft != nil {
+		c.do(func() { c.replica.Receive(c.clock(), []replica.Datagram{{Addr: from, Data: b}}) })
 	}
 }
 
@@ -152,19 +195,15 @@ func (c *controller) send(peer *controller, receive func()) {
 			peer.do(receive)
 		}
 	}
+	if peer == c {
+		c.later(0, receive)
+		return
+	}
 	c.w.net.datagram(c.node, peer.node, c.w.peerLoss, func() {
 		if peer.late > 0 {
 			c.after(peer.late, arrive)
 		} else {
 			arrive()
-		}
-	})
-}
-
-func (c *controller) wantRead() {
-	c.later(c.between(0, time.Millisecond), func() {
-		if read := c.replica.BeginRead(); read != nil {
-			c.read(func() { c.replica.EndRead(read) })
 		}
 	})
 }

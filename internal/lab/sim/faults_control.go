@@ -36,7 +36,7 @@ func (w *world) damage(c *controller) {
 
 func (w *world) pauseController(c *controller) {
 	if !c.leads() {
-		w.silencing(c)
+		w.silencing()
 	}
 	w.lasting(w.length(), w.control("pause-controller", c), c.pause())
 }
@@ -64,7 +64,7 @@ func (w *world) outage(*controller) {
 func (w *world) cutFromHosts(c *controller) {
 	nodes := pick(w.schedule, []*node{c.node}, w.controllerNodes(nil))
 	if len(nodes) == 1 {
-		w.silencing(c)
+		w.silencing()
 	}
 	w.lasting(w.length(), w.control("cut-from-hosts", c), w.net.sever(nodes, w.machineNodes()))
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 const (
 	firstMachine policy.Addr = 192<<24 | 168<<16
 	tunnelPort               = 4789
-	witnessPort              = 4790
+	agentPort                = 4790
 )
 
 // host is an enrolled identity. One machine has it, or with a clone two.
@@ -49,7 +48,7 @@ type machine struct {
 	trap func() error
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
-	// starved, unless zero, is how long the agent takes to get round to each message of its connection.
+	// starved, unless zero, is how long the agent takes to get round to each datagram.
 	starved time.Duration
 	// renewedAt is when a replica's grant last extended the lease.
 	renewedAt record.Time
@@ -86,6 +85,8 @@ func (m *machine) plug(g *guest) {
 	g.port = m.filter.Plug(g.Spec, func(b []byte) { m.arrived(g.ID, b) })
 }
 
+func (m *machine) endpoint() policy.Endpoint { return policy.Endpoint{Addr: m.addr, Port: agentPort} }
+
 func (m *machine) leased() bool { return m.filter != nil && m.filter.LeaseLeft() > 0 }
 
 func (m *machine) startAgent() {
@@ -93,18 +94,17 @@ func (m *machine) startAgent() {
 	m.agent = p
 	cfg := agent.CoreConfig{
 		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
-		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Witness: policy.Endpoint{Addr: m.addr, Port: witnessPort},
+		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Addr: m.endpoint(),
+		OnLease: func(vouched bool) { p.polled = vouched },
 	}
-	if m.chance(0.5) {
-		cfg.Prepare = p.prepare
-	}
+	var controllers []policy.Endpoint
 	for _, c := range m.w.controllers {
-		cfg.Controllers = append(cfg.Controllers, c.name)
+		controllers = append(controllers, c.endpoint())
 	}
 	m.later(0, func() {
 		var err error
 		if p.core, err = agent.NewCore(m.clock(), cfg); err == nil {
-			p.handle(func(time.Time) {})
+			p.handle(func(time.Time) { p.core.SetControllers(controllers) })
 		} else if !p.ended() {
 			m.stopAgent()()
 		}
@@ -113,9 +113,6 @@ func (m *machine) startAgent() {
 
 func (m *machine) stopAgent() (restart func()) {
 	if m.stops++; m.stops == 1 {
-		if m.outages == 0 {
-			m.agent.Hangup()
-		}
 		m.endProcess()
 		m.agent = nil
 	}
@@ -143,9 +140,8 @@ func (m *machine) powerOff() (boot func()) {
 type process struct {
 	*machine
 	core    *agent.Core
-	link    *connection
 	timerAt time.Time
-	polled  bool // it is handling a datagram
+	polled  bool // the extension in hand comes from the witnesses
 }
 
 func (p *process) ended() bool { return p.agent != p }
@@ -171,60 +167,46 @@ func (p *process) handle(event func(now time.Time)) {
 	})
 }
 
-// prepare stands for a filter that needs time in the background for a large tenant.
-func (p *process) prepare(link agent.LinkID, tenant id.Tenant, _ []byte) {
-	p.after(cmp.Or(p.loadTime, p.spread(time.Millisecond, 400*time.Millisecond)), func() {
-		p.handle(func(time.Time) { p.core.Prepared(link, tenant) })
-	})
-}
-
-// Connect implements agent.Env.
-func (p *process) Connect(link agent.LinkID, addr string) {
-	if !p.ended() {
-		p.link = dial(p, link, p.w.controllers[slices.IndexFunc(p.w.controllers, func(c *controller) bool { return c.name == addr })])
-	}
-}
-
-// Hangup implements agent.Env.
-func (p *process) Hangup() {
-	if l := p.link; l != nil && !p.ended() {
-		p.link = nil
-		l.toServer(func() { l.end(nil) })
-	}
-}
-
-// Behind implements agent.Env.
-func (p *process) Behind() bool { return p.link != nil && p.link.unread > 0 }
+// Called implements agent.Env. No client of the simulation makes calls.
+func (p *process) Called(policy.Endpoint) {}
 
 // Send implements agent.Env.
-func (p *process) Send(m *wire.Up) {
-	if p.link != nil && !p.ended() {
-		p.link.sendUp(m)
-	}
-}
-
-// SendDatagram implements agent.Env.
-func (p *process) SendDatagram(to policy.Endpoint, b []byte) {
+func (p *process) Send(to policy.Endpoint, b []byte) {
 	if !p.ended() {
-		p.w.sendDatagram(p.node, policy.Endpoint{Addr: p.addr, Port: witnessPort}, to, b)
+		p.w.sendDatagram(p.node, p.endpoint(), to, b)
 	}
 }
 
+// sendDatagram carries one between agents and replicas. Each copy that arrives is its receiver's to overwrite.
 func (w *world) sendDatagram(sender *node, from, to policy.Endpoint, b []byte) {
-	peer, b := w.machines[to.Addr-firstMachine], slices.Clone(b)
-	w.net.datagram(sender, peer.node, 0.01, func() {
-		if q := peer.agent; q != nil {
-			q.handle(func(now time.Time) {
-				q.polled = true
-				q.core.Datagram(now, from, b)
-				q.polled = false
-			})
-		}
-	})
+	if len(b) > wire.MaxDatagram {
+		w.fail(NoCrash, "%s sends a datagram of %d bytes", sender.name, len(b))
+	}
+	b = slices.Clone(b)
+	if to.Port == hostsPort {
+		c := w.controllerAt(to)
+		w.net.datagram(sender, c.node, w.linkLoss, func() { c.receive(from, slices.Clone(b)) })
+		return
+	}
+	m := w.machines[to.Addr-firstMachine]
+	w.net.datagram(sender, m.node, w.linkLoss, func() { m.receive(from, slices.Clone(b)) })
+}
+
+func (m *machine) receive(from policy.Endpoint, b []byte) {
+	p := m.agent
+	if p == nil {
+		return
+	}
+	read := func() { p.handle(func(now time.Time) { p.core.Datagram(now, from, b) }) }
+	if m.starved > 0 {
+		m.after(m.starved, read)
+	} else {
+		read()
+	}
 }
 
 // Assign implements agent.Env. VMs start at once, but are reported late.
-func (p *process) Assign(specs []vm.Spec) {
+func (p *process) Assign(_ id.Epoch, specs []vm.Spec) {
 	if p.ended() {
 		return
 	}
@@ -244,12 +226,12 @@ func (p *process) Assign(specs []vm.Spec) {
 		}
 	}
 	p.after(p.spread(time.Millisecond, 2*time.Second), func() {
-		p.handle(func(time.Time) {
+		p.handle(func(now time.Time) {
 			var statuses []vm.Status
 			for _, g := range p.guests {
 				statuses = append(statuses, vm.Status{ID: g.ID, Boot: g.Boot, Phase: vm.Running})
 			}
-			p.core.Report(statuses)
+			p.core.Report(now, statuses)
 		})
 	})
 }

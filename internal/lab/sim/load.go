@@ -161,8 +161,7 @@ func (w *world) change(t *tenant) {
 // moveOnOrOff moves all of a tenant's VMs off a host, or one to it if it has none.
 func (w *world) moveOnOrOff(t *tenant, h *host) {
 	vms := w.vmsOf(t.id)
-	// Unconfirmed moves pile up. A hundred pieces take up to a second to send, and a host must recover within five.
-	if len(vms) == 0 || len(w.truth.waiting) >= maxWaiting || len(w.truth.Ledger().Table(t.id).Encode()) > 100*w.pacing.Chunk {
+	if len(vms) == 0 || len(w.truth.waiting) >= maxWaiting {
 		return
 	}
 	var d draft

@@ -13,6 +13,7 @@ const (
 	ResetUnderLease     Path = "a leased filter was reloaded"
 	Loading             Path = "a host acknowledged while it loaded a tenant"
 	FellBehind          Path = "a host fell behind the history"
+	UpdatePulled        Path = "a host pulled an update"
 	CloneRefused        Path = "a clone was refused"
 	RivalLeaders        Path = "two controllers believed that they led"
 	SnapshotSent        Path = "a replica was sent a snapshot"
@@ -29,7 +30,7 @@ const HealthyFenced Path = "a healthy host was fenced"
 
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
-	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, CloneRefused,
+	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, FellBehind, UpdatePulled,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
 }
 

@@ -3,16 +3,13 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 // returnTime is how soon after the controllers serve again a host must be served.
 const returnTime = time.Second
 
 // checkReturn runs when a fault of the controllers ends. If it was the last, then within returnTime of when each of
-// them can read, every host that had no fault of its own must hold a lease from a connection that lives at both ends.
-// One that has fallen behind the history has that time from the last piece of its snapshots, which a seed may have made tiny.
+// them can read, every host that had no fault of its own must have had a lease from one of them.
 func (w *world) checkReturn() {
 	if w.controlFaults > 0 {
 		return
@@ -34,7 +31,7 @@ func (w *world) checkReturn() {
 					if unread--; unread == 0 {
 						w.tracef("every controller can read")
 						for _, h := range waiting {
-							w.expectServed(h, events, w.now, returnTime)
+							w.expectServed(h, events)
 						}
 					}
 				})
@@ -43,19 +40,11 @@ func (w *world) checkReturn() {
 	})
 }
 
-// expectServed judges a host after a time, unless a fault has come between.
-func (w *world) expectServed(h *host, controlEvents int, since record.Time, after time.Duration) {
-	w.after(after, func() {
-		connected := h.agent != nil && h.agent.link != nil && h.agent.link.served != nil
-		switch {
-		case controlEvents != w.controlEvents || h.shaken() || !w.witnessesWell():
-		case connected && h.agent.core.Status().Served:
-		case h.renewedAt > since:
-			// It was served in time and is moving for some later reason, which may take no longer.
-			w.expectServed(h, controlEvents, w.now, returnTime)
-		case connected && w.now.Sub(h.agent.link.pieceAt) < returnTime:
-			w.expectServed(h, controlEvents, since, returnTime-w.now.Sub(h.agent.link.pieceAt))
-		default:
+// expectServed judges a host after returnTime, unless a fault has come between.
+func (w *world) expectServed(h *host, controlEvents int) {
+	since := w.now
+	w.after(returnTime, func() {
+		if controlEvents == w.controlEvents && !h.shaken() && w.witnessesWell() && h.renewedAt < since.Add(-renewal) {
 			w.fail(Reconnected, "%s is not served %v after the controllers' return", h.name, returnTime)
 		}
 	})

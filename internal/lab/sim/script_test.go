@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -77,13 +76,13 @@ func (w *world) bring(t *tenant, h *host) {
 	w.send(t, d)
 }
 
-// onFollower leaves the host with a controller that does not lead, and returns that and the leader.
-func (w *world) onFollower(h *host) (follower, leader *controller) {
-	for h.agent.link.server.leads() {
-		h.agent.link.end(nil)
-		w.pass(2 * time.Second)
-	}
-	return h.agent.link.server, w.controllers[slices.IndexFunc(w.controllers, (*controller).leads)]
+// leader returns the controller that leads, and follower another.
+func (w *world) leader() *controller {
+	return w.controllers[slices.IndexFunc(w.controllers, (*controller).leads)]
+}
+
+func (w *world) follower() *controller {
+	return pick(w.schedule, slices.DeleteFunc(slices.Clone(w.controllers), (*controller).leads)...)
 }
 
 // barrier logs a change of the first tenant that all its hosts must acknowledge.
@@ -129,7 +128,8 @@ func TestAHostIsNotFencedForItsControllersFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(w *world) {
-				c, leader := w.onFollower(w.ordinary())
+				w.ordinary()
+				c, leader := w.follower(), w.leader()
 				w.lasting(4*time.Second, w.control("scripted", c), fault(w, c, leader))
 				w.barrier()
 				// A host that was fenced by now could not outlast what follows.
@@ -179,7 +179,7 @@ func TestHostsAreServedSoonAfterAnOutage(t *testing.T) {
 	}
 }
 
-// The keys that open a summons are kept in the filter, and must not go with it.
+// Its keys go with the filter, so it must pull them.
 func TestAHostFlushedInAnOutageIsServedSoonAfterIt(t *testing.T) {
 	script(t, func(w *world) {
 		h := w.ordinary()
@@ -193,81 +193,4 @@ func TestAHostFlushedInAnOutageIsServedSoonAfterIt(t *testing.T) {
 			return s.Served && s.Session != old
 		})
 	})
-}
-
-// prepareSlowly gives a host no tenant, and an agent whose filter takes a time over each.
-func (w *world) prepareSlowly(d time.Duration) *host {
-	h := w.ordinary()
-	for _, t := range w.tenants {
-		for _, vm := range w.vmsOf(t.id) {
-			if vm.Host == h.id {
-				var move draft
-				move.moveVM(vm.ID, w.truth.Ledger().Panel().Seats[0].Host)
-				w.send(t, move)
-			}
-		}
-	}
-	for h.stopAgent()(); h.agent.core == nil || h.agent.core.Prepare == nil; w.pass(time.Second) {
-		h.stopAgent()()
-	}
-	h.loadTime = d
-	return h
-}
-
-func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
-	script(t, func(w *world) {
-		if w.pacing.Chunk == replica.DefaultPacing.Chunk {
-			return // no tenant counts as large
-		}
-		h := w.prepareSlowly(20 * time.Second)
-		w.lasting(25*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
-		w.bring(w.tenants[0], h)
-		w.pass(time.Second)
-		for range 2 {
-			v := w.barrier()
-			w.await(6500*time.Millisecond, "a grant", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
-		}
-		if !w.outcome.Paths[Fenced] {
-			w.fail(Progress, "the load held nothing up")
-		}
-	})
-}
-
-// The host is fenced over the first load just as the second begins, so its old session is lost before the second ends.
-func TestAGrantWaitsForALoadThatOutlastsItsSession(t *testing.T) {
-	played := false
-	script(t, func(w *world) {
-		if w.pacing.Chunk == replica.DefaultPacing.Chunk || len(w.tenants) < 2 {
-			return // no two tenants count as large
-		}
-		h, second := w.prepareSlowly(20*time.Second), w.tenants[1]
-		if len(w.vmsOf(w.tenants[0].id)) == 0 || len(w.vmsOf(second.id)) == 0 {
-			return
-		}
-		w.lasting(45*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
-		w.bring(w.tenants[0], h)
-		w.pass(900 * time.Millisecond)
-		w.bring(second, h)
-		w.pass(5900 * time.Millisecond)
-		if played = true; w.truth.Ledger().Oldest(second.id) == id.Forever {
-			w.fail(Progress, "a VM's move was confirmed in under 6 s, while its host was loading")
-		}
-		w.await(600*time.Millisecond, "the move", func() bool { return w.truth.Ledger().Oldest(second.id) == id.Forever })
-	}, 7, 8, 9, 10, 11, 12)
-	if !played {
-		t.Error("no seed had two large tenants")
-	}
-}
-
-// The connection that a host makes on a summons is lost too, and would hang for a second or more.
-func TestASummonedHostIsSummonedAgain(t *testing.T) {
-	for d := 600 * time.Millisecond; d < 900*time.Millisecond; d += 50 * time.Millisecond {
-		script(t, func(w *world) {
-			h := w.ordinary()
-			w.lasting(d, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), []*node{h.node}))
-			w.barrier()
-			w.pass(1300 * time.Millisecond)
-			w.expectNoFence()
-		})
-	}
 }

@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
-	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -61,12 +61,12 @@ type world struct {
 	// The seed's choice of cluster.
 	members                  []core.Member
 	voters, nonVoters, fleet int
-	timing                   rollout.Timing
-	pacing                   replica.Pacing
+	timing                   record.Timing
+	maxUpdate                int
+	history                  time.Duration
 	pool                     policy.Prefix
 	snapshotEvery            int
-	peerLoss                 float64
-	firewalled               bool // hosts get no datagram from a controller
+	peerLoss, linkLoss       float64
 
 	// The seed's choice of faults.
 	hostMenu     []func(*world, *host)
@@ -79,10 +79,7 @@ type world struct {
 	// controlEvents counts their beginnings and ends.
 	controlEvents int
 	// loneSilence is controlEvents as of the last time that one controller fell silent to the hosts, with the rest well.
-	loneSilence int
-	// silentSince is that time, and messengers are the hosts that were then in touch with another.
-	silentSince            record.Time
-	messengers             []*host
+	loneSilence            int
 	regrouped, lastRunning record.Time
 	service
 	// healing is set while no new fault may begin, and frozen while an agent is held in mid-call.
@@ -143,15 +140,13 @@ func (w *world) must(err error) {
 
 func (w *world) configure() {
 	s := w.schedule
-	w.timing, w.pacing = rollout.DefaultTiming, replica.DefaultPacing
-	w.timing.MassSuspect = pick(s, w.timing.MassSuspect, 3*time.Second, 3*time.Second)
-	w.pacing.SmallTenant = pick(s, w.pacing.SmallTenant, 1)
+	w.timing.Lease = timing.Lease
 	// The tenants are tiny and the runs short, so only tiny limits are ever reached.
-	w.pacing.Chunk, w.pacing.History = pick(s, w.pacing.Chunk, 200, 40), pick(s, w.pacing.History, 2*time.Second)
+	w.maxUpdate, w.history = pick(s, 0, 200, 40), pick(s, 0, 2*time.Second)
 	w.pool = policy.Prefix{Addr: 10 << 24, Bits: pick[uint8](s, 30, 29, 29, 28)}
 	w.snapshotEvery, w.peerLoss = pick(s, 0, 40, 150), pick(s, 0, 0.002, 0.01)
 	w.net.latency = pick(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
-	w.firewalled = w.outcome.Seed%4 == 3
+	w.linkLoss = pick(s, 0, 0.001, 0.01)
 	// A run with few kinds of fault piles them up in ways that an even mix never would.
 	w.hostMenu, w.controlMenu = some(s, 1+w.rng.IntN(8), hostFaults), some(s, 1+w.rng.IntN(5), controlFaults)
 	w.controlShare, w.ambushes = pick(s, 0, 0.2, 0.5, 0.9), pick(s, 0, 1, 3, 6)
@@ -294,7 +289,7 @@ func (w *world) digest(name string, s *state.State) {
 func (w *world) judge() Outcome {
 	rec := &w.rec
 	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}, {Addr: record.Addr(floatingPool.Addr), Bits: floatingPool.Bits}}
-	w.recordTiming(w.timing.MassSuspect)
+	w.recordTiming(timing.MassFence)
 	w.recordSends()
 	for _, h := range w.hosts {
 		if h.excused != 0 {

@@ -1,4 +1,4 @@
-package rollout
+package lease
 
 import (
 	"bytes"
@@ -10,13 +10,14 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // All times here are simulated.
 const (
 	atOnce      = 2 * step
-	lease       = 5105 * time.Millisecond
-	boundedWait = 6500 * time.Millisecond
+	lease       = 5105*time.Millisecond - step
+	boundedWait = 5200 * time.Millisecond
 )
 
 func TestADeadHostHoldsOnlyItsOwnTenantsAndForOneLease(t *testing.T) {
@@ -28,15 +29,15 @@ func TestADeadHostHoldsOnlyItsOwnTenantsAndForOneLease(t *testing.T) {
 	grant := w.rule(1, policy.AddRule)
 	w.enforcedAfter(2, w.rule(2, policy.RemoveRule), 0, atOnce)
 
-	w.stillPending(1, deleted, 3*time.Second)
+	w.stillPending(1, deleted, 4500*time.Millisecond)
 	p := w.tracker.Progress(w.now, 1, deleted)
-	if p.Hosts != 2 || p.Done != 1 || p.Waiting[0].Host != 12 || p.Waiting[0].LosesLeaseIn < 3*time.Second {
+	if p.Hosts != 2 || p.Done != 1 || p.Waiting[0].Host != 12 || p.Waiting[0].LosesLeaseIn < 500*time.Millisecond {
 		t.Errorf("progress: %+v", p)
 	}
 	if w.Floor(1) >= deleted || len(w.seen.Freed) > 0 {
 		t.Errorf("floor %d and freed %v while host 12 has its lease", w.Floor(1), w.seen.Freed)
 	}
-	w.enforcedAfter(1, grant, 3*time.Second, boundedWait-3*time.Second)
+	w.enforcedAfter(1, grant, lease-4500*time.Millisecond, boundedWait-4500*time.Millisecond)
 	if !slices.Equal(w.seen.Freed, []policy.Addr{1012}) || len(w.Members(1)) != 1 {
 		t.Errorf("freed %v, members %v", w.seen.Freed, w.Members(1))
 	}
@@ -89,7 +90,7 @@ func TestANewLeaderWaitsAWholeLease(t *testing.T) {
 	w.place(1, 12)
 	w.silent[12] = true
 	v := w.rule(1, policy.RemoveRule)
-	w.stillPending(1, v, 6*time.Second)
+	w.stillPending(1, v, 5*time.Second)
 	w.failOver()
 	w.enforcedAfter(1, v, lease, boundedWait)
 }
@@ -118,7 +119,7 @@ func TestManyQuietHostsGetThirtySeconds(t *testing.T) {
 	if w.run(29 * time.Second); len(w.seen.Fenced) > 0 {
 		t.Fatalf("fenced %v", w.seen.Fenced)
 	}
-	w.enforcedAfter(1, v, lease, 7*time.Second)
+	w.enforcedAfter(1, v, 0, 1100*time.Millisecond)
 }
 
 func TestThePanelSpansRacksAndReplacesADeadWitness(t *testing.T) {
@@ -190,9 +191,9 @@ func TestAHostIsRemovedOnlyWhenNothingNeedsIt(t *testing.T) {
 	}
 	w.place(1, 1)
 	w.change(1, policy.Op{Kind: policy.DeleteVM, VM: policy.VM{Addr: 1001}})
-	remove(ErrHoldsTenants)
+	remove(rollout.ErrHoldsTenants)
 	w.run(atOnce)
-	remove(ErrNeededSeat)
+	remove(rollout.ErrNeededSeat)
 	w.do(func() { w.DeclareOff(1) })
 	remove(nil)
 }
@@ -216,7 +217,7 @@ func TestANewLeaderGivesHostsTimeToFindIt(t *testing.T) {
 	w.silent[12] = true
 	w.failOver()
 	w.rule(1, policy.RemoveRule)
-	if w.run(4 * time.Second); len(w.seen.Fenced) > 0 {
+	if w.run(3900 * time.Millisecond); len(w.seen.Fenced) > 0 {
 		t.Errorf("fenced %v", w.seen.Fenced)
 	}
 }
@@ -226,7 +227,7 @@ func TestASmallPanelDoesNotShrinkForAWitnessThatMayReturn(t *testing.T) {
 	w.place(1, 3)
 	w.silent[3] = true
 	w.rule(1, policy.RemoveRule)
-	if w.run(4 * time.Second); len(w.seen.Fenced) != 1 || len(w.witnesses()) != 3 {
+	if w.run(4500 * time.Millisecond); len(w.seen.Fenced) != 1 || len(w.witnesses()) != 3 {
 		t.Errorf("fenced %v, witnesses %v", w.seen.Fenced, w.witnesses())
 	}
 }
@@ -247,7 +248,7 @@ func TestTheFirstPanelIsFullThoughNoHostHasBeenHeard(t *testing.T) {
 		w.join(h, id.Token(h))
 		w.silent[h] = h > 1
 	}
-	if w.run(500 * time.Millisecond); len(w.Panel().Seats) != PanelSize {
+	if w.run(500 * time.Millisecond); len(w.Panel().Seats) != rollout.PanelSize {
 		t.Errorf("the first panel is %v", w.Panel().Seats)
 	}
 }

@@ -1,4 +1,4 @@
-package rollout
+package lease
 
 import (
 	"bytes"
@@ -9,25 +9,30 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// world is a leader and hosts that acknowledge everything at once, unless they are silent.
+// world is a leader and hosts that acknowledge everything and renew at once, unless they are silent.
 type world struct {
-	*Ledger
-	t           *testing.T
-	now         time.Time
-	tracker     *Tracker
-	coordinator *Coordinator
-	silent      map[id.Host]bool
-	loading     map[id.Host][]id.Tenant
-	seen        Outcome // all commands' outcomes so far
+	*rollout.Ledger
+	t       *testing.T
+	now     time.Time
+	tracker *rollout.Tracker
+	leader  *Leader
+	planner rollout.Planner
+	silent  map[id.Host]bool
+	loading map[id.Host][]id.Tenant
+	seen    rollout.Outcome // all commands' outcomes so far
 }
 
 // newWorld has hosts 1 to n, two to a rack, joined and with a settled panel.
 func newWorld(t *testing.T, n id.Host) *world {
-	w := &world{Ledger: NewLedger(), t: t, now: time.Unix(1e9, 0), silent: map[id.Host]bool{}, loading: map[id.Host][]id.Tenant{}}
+	w := &world{Ledger: rollout.NewLedger(), t: t, now: time.Unix(1e9, 0), silent: map[id.Host]bool{}, loading: map[id.Host][]id.Tenant{}}
 	w.Begin(1, [32]byte{})
 	w.lead()
+	w.run(step)
 	for h := id.Host(1); h <= n; h++ {
 		w.do(func() { w.AddHost(h, fmt.Sprint("rack", (h-1)/2)) })
 		w.join(h, id.Token(h))
@@ -38,8 +43,8 @@ func newWorld(t *testing.T, n id.Host) *world {
 
 // lead starts a leader that has heard nothing.
 func (w *world) lead() {
-	w.tracker = NewTracker(w.now, w.Ledger, DefaultTiming)
-	w.coordinator = NewCoordinator(w.tracker)
+	w.tracker = rollout.NewTracker(w.now, w.Ledger)
+	w.leader, w.planner = NewLeader(w.now, w.tracker), rollout.Planner{}
 }
 
 func (w *world) do(command func()) id.Version {
@@ -49,16 +54,16 @@ func (w *world) do(command func()) id.Version {
 	return v
 }
 
-func (w *world) apply(c *Command) {
+func (w *world) apply(c *rollout.Command) {
 	w.do(func() {
 		out := w.Apply(c)
 		w.seen.Freed, w.seen.Fenced = append(w.seen.Freed, out.Freed...), append(w.seen.Fenced, out.Fenced...)
 	})
 }
 
-func joinOf(h id.Host, token id.Token, after id.Session) *Command {
+func joinOf(h id.Host, token id.Token, after id.Session) *rollout.Command {
 	at := policy.Endpoint{Addr: policy.Addr(h), Port: 1}
-	return &Command{Join: &Join{Host: h, Token: token, After: after, Lease: DefaultTiming.Lease, Tunnel: at, Witness: at}}
+	return &rollout.Command{Join: &rollout.Join{Host: h, Token: token, After: after, Lease: timing.Lease, Tunnel: at, Witness: at}}
 }
 
 func (w *world) join(h id.Host, token id.Token) { w.apply(joinOf(h, token, w.Host(h).Latest)) }
@@ -71,7 +76,7 @@ func (w *world) change(t id.Tenant, ops ...policy.Op) id.Version {
 func (w *world) place(t id.Tenant, hosts ...id.Host) {
 	for _, h := range hosts {
 		a := policy.Addr(t)*1000 + policy.Addr(h)
-		w.change(t, policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: id.VM(a), Addr: a, Host: h}})
+		w.change(t, policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: id.VM(a), Addr: a, Host: h, Groups: []id.Group{1}}})
 	}
 	w.run(step * 2)
 }
@@ -86,13 +91,17 @@ func (w *world) run(d time.Duration) {
 	for end := w.now.Add(d); w.now.Before(end); {
 		w.now = w.now.Add(step)
 		for h := range w.Hosts() {
-			if !w.silent[h.ID] {
-				w.tracker.Hear(w.now, &Ack{Host: h.ID, Token: h.Token, Head: w.Version(), Loading: w.loading[h.ID]})
+			if !w.silent[h.ID] && h.Live() != nil {
+				w.tracker.Hear(w.now, h, &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]})
+				w.leader.Hear(w.now, h.ID, w.Version(), &wire.Vouches{Addr: h.Live().Witness, Others: horizon})
+				w.leader.Note(w.now, h.ID, h.Latest)
 			}
 		}
-		w.tracker.Tick(w.now)
-		if c := w.coordinator.Plan(w.now); c != nil {
-			w.apply(c)
+		var c rollout.Command
+		w.leader.Review(w.now, timing.Retry, &c)
+		c.Advances = w.planner.Advances(w.now, w.tracker)
+		if len(c.Advances)+len(c.Fences)+len(c.Losses) > 0 || c.Panel != nil || c.Resume || c.Upgrade {
+			w.apply(&c)
 		}
 	}
 }
@@ -129,7 +138,7 @@ func (w *world) witnesses() []id.Host {
 func (w *world) failOver() {
 	w.t.Helper()
 	saved := w.Snapshot()()
-	l, err := LoadLedger(saved)
+	l, err := rollout.LoadLedger(saved)
 	if err != nil {
 		w.t.Fatal(err)
 	}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/agent"
+)
+
+var (
+	errRefused  = errors.New("connection refused")
+	errNoAnswer = errors.New("it did not answer in time")
+)
+
+// pull is one request of an agent, on a connection of its own.
+type pull struct {
+	*agent.Pull
+	agent    *process
+	server   *controller
+	up, down pipe
+	// settled says that the agent has had an answer, or has given up.
+	settled bool
+}
+
+// Pull implements agent.Env.
+func (p *process) Pull(request *agent.Pull) {
+	if p.ended() {
+		return
+	}
+	c := p.w.controllerAt(request.From)
+	l := &pull{Pull: request, agent: p, server: c, up: pipe{net: p.w.net, from: p.node, to: c.node}, down: pipe{net: p.w.net, from: c.node, to: p.node}}
+	p.after(p.until(p.clock().Add(request.Patience)), func() { l.settle(nil, errNoAnswer) })
+	// One round trip stands for the handshakes.
+	l.toServer(func() { l.down.send(func() { l.toServer(l.serve) }) })
+}
+
+func (l *pull) toServer(receive func()) {
+	l.up.send(func() {
+		switch c := l.server; {
+		case l.settled:
+		case c.raft != nil:
+			c.do(receive)
+		case !c.silent:
+			l.answer(nil, errRefused)
+		}
+	})
+}
+
+func (l *pull) serve() {
+	c, h := l.server, l.agent.host
+	request := new(wire.Pull)
+	c.w.must(wire.Unmarshal(wire.Marshal(&l.Pull.Pull), request))
+	c.read(func() {
+		answer, err := c.replica.Pull(h.id, h.key, request)
+		if err == nil && answer.Reset && request.Epoch == answer.Epoch {
+			c.w.saw(FellBehind)
+		} else if err == nil && !request.Tenants {
+			c.w.saw(UpdatePulled)
+		}
+		l.answer(wire.Marshal(answer), err)
+	})
+}
+
+func (l *pull) answer(body []byte, err error) { l.down.send(func() { l.settle(body, err) }) }
+
+func (l *pull) settle(body []byte, err error) {
+	if l.settled {
+		return
+	}
+	l.settled = true
+	p, takes := l.agent, time.Duration(0)
+	var pulled *agent.Pulled
+	if err == nil {
+		answer := new(wire.Pulled)
+		p.w.must(wire.Unmarshal(body, answer))
+		pulled, err = agent.Decode(answer)
+		p.w.must(err)
+		if len(pulled.Loads) > 0 {
+			takes = cmp.Or(p.loadTime, pick(p.schedule, 0, p.spread(time.Millisecond, 400*time.Millisecond)))
+		}
+	}
+	p.after(takes, func() { p.handle(func(now time.Time) { p.core.Pulled(now, l.Pull, pulled, err) }) })
+}
