@@ -10,15 +10,17 @@ import (
 
 const sec = 1000
 
-// timed runs stories under the timing that is promised, written out here so that no change to record.Promised can loosen it unseen.
+var promised = record.Timing{
+	Lease: 5 * time.Second, Wait: 5500 * time.Millisecond, MassWait: 36 * time.Second, Hosts: 100,
+	Election: 3 * time.Second, Slack: 250 * time.Millisecond,
+}
+
+// timed runs stories with their times judged.
 func timed(t *testing.T, stories []story) {
 	t.Helper()
 	for i, c := range stories {
 		stories[i].play = func(s *script) {
-			s.Timing = record.Timing{
-				Lease: 5 * time.Second, Wait: 5500 * time.Millisecond, MassWait: 36 * time.Second, Hosts: 100,
-				Election: 3 * time.Second, Slack: 250 * time.Millisecond,
-			}
+			s.Timing = promised
 			c.play(s)
 		}
 	}
@@ -149,5 +151,11 @@ func TestARunThatProvesLittleIsInconclusive(t *testing.T) {
 		if result := Run(&s.Record); !result.Held() || !strings.Contains(result.Inconclusive(), want) || (want == "") != (result.Inconclusive() == "") {
 			t.Errorf("want %q, got %q and %v", want, result.Inconclusive(), result.Violations)
 		}
+	}
+}
+
+func TestRunsAreHeldToThePromise(t *testing.T) {
+	if got := record.Promised(100); got != promised {
+		t.Errorf("got %+v, want %+v", got, promised)
 	}
 }

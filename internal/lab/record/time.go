@@ -21,8 +21,8 @@ type Timing struct {
 // Promised is the timing of docs/guarantees.md, for a fleet of so many hosts.
 func Promised(hosts int) Timing {
 	return Timing{
-		Lease: 5 * time.Second, Wait: 6600 * time.Millisecond, MassWait: 36500 * time.Millisecond, Hosts: hosts,
-		Election: 3 * time.Second, Slack: 2500 * time.Millisecond,
+		Lease: 5 * time.Second, Wait: 5500 * time.Millisecond, MassWait: 36 * time.Second, Hosts: hosts,
+		Election: 3 * time.Second, Slack: 250 * time.Millisecond,
 	}
 }
 

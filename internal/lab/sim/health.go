@@ -33,7 +33,19 @@ type health struct {
 	lapsed  bool
 }
 
+// shaken reports whether a fault, however mild, has touched the host lately.
 func (h *health) shaken() bool { return h.faults > 0 || h.rested < recovery }
+
+// cured reports whether a host is healthy again: it holds a lease that it asked for after its fault, or has had the time to.
+func (w *world) cured(h *host) bool {
+	if !h.shaken() {
+		return true
+	}
+	if h.faults > 0 || h.rested < renewal || w.now <= h.wildUntil || h.filter == nil {
+		return false
+	}
+	return h.filter.LeaseLeft() > max(0, w.timing.Lease-h.rested*98/100)
+}
 
 func (w *world) excuse(h *host) {
 	if h.rested = 0; h.excused == 0 {
@@ -43,7 +55,7 @@ func (w *world) excuse(h *host) {
 
 // sicken begins a fault on a host. A mild one leaves it healthy, whatever becomes of the controllers.
 func (w *world) sicken(h *host, severe bool) {
-	if severe || h.shaken() {
+	if severe || h.faults > 0 || h.relieved != 0 && w.now.Sub(h.relieved) < renewal {
 		w.excuse(h)
 	}
 	h.faults, h.rested = h.faults+1, 0
@@ -90,13 +102,14 @@ func (w *world) noteOutage(witnesses bool) {
 	w.rec.Outages = append(w.rec.Outages, record.Outage{From: w.now, To: w.now.Add(watchEvery), Witnesses: witnesses})
 }
 
-// witnessesWell reports whether each panel that a host may know has a majority that no fault has touched lately.
+// witnessesWell reports whether each panel that a host may know has a majority that is healthy,
+// and has had time for a replica to renew it since its last fault.
 func (w *world) witnessesWell() bool {
 	ledger := w.truth.Ledger()
 	well := func(p rollout.Panel) bool {
 		n := 0
 		for _, h := range w.hosts {
-			if p.Has(h.id) && !h.shaken() {
+			if p.Has(h.id) && h.excused == 0 && h.faults == 0 && h.rested >= renewal {
 				n++
 			}
 		}
@@ -117,12 +130,12 @@ func (w *world) assess() {
 	if !witnesses {
 		w.noteOutage(true)
 	}
-	if w.controlWell() {
+	if w.serving() {
 		return
 	}
 	for _, h := range w.hosts {
-		// A shaken host may have been fenced, and cannot join again without the controllers.
-		if !witnesses || h.shaken() {
+		// One that is not healthy yet may have been fenced, and cannot join again without the controllers.
+		if !witnesses || h.excused != 0 {
 			w.excuse(h)
 		}
 	}
@@ -137,7 +150,10 @@ func (w *world) vouchedFor(h *host) {
 func (w *world) recordTiming(massSuspect time.Duration) {
 	t := record.Promised(len(w.hosts))
 	t.MassWait += massSuspect - 30*time.Second
-	t.RoundTrip, t.Unloaded = 2*w.net.latency, true
+	t.RoundTrip, t.Unloaded = 2*w.net.latency, w.peerLoss == 0
+	if w.peerLoss > 0 { // Any commit may then wait for a message to be sent again, so only the bound itself is judged.
+		w.rec.Strained = []record.Span{{To: record.Forever}}
+	}
 	w.rec.Timing = t
 	// This client finds a controller by trying one at random five times a second, so a change counts from its commit.
 	for i, c := range w.rec.Changes {
@@ -149,10 +165,10 @@ func (w *world) recordTiming(massSuspect time.Duration) {
 func (w *world) watch() bool {
 	w.assess()
 	for _, h := range w.hosts {
-		if h.faults == 0 && w.controlWell() {
+		if h.faults == 0 && w.serving() {
 			h.rested += watchEvery
 		}
-		if h.excused != 0 && !h.shaken() {
+		if h.excused != 0 && w.cured(h) {
 			w.rec.Unhealthy = append(w.rec.Unhealthy, record.Span{Host: record.Host(h.id), From: h.excused, To: w.now})
 			h.excused, h.lapsed = 0, false
 		} else {
