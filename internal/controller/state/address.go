@@ -98,9 +98,9 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 		return refuse(CodeConflict, "cidr", "%s holds %s, the address of a controller", p, w.controllerIPs()[i])
 	}
 	if floating { // A tenant would get the host's address, and routers its route.
-		for h := range w.ledger.Hosts() {
-			if p.Contains(h.Tunnel.Addr) {
-				return refuse(CodeConflict, "cidr", "%s holds %s, the address of a host", p, h.Tunnel.Addr)
+		for _, h := range w.hostNames.Values() {
+			if a := w.ledger.Host(h).Tunnel.Addr; p.Contains(a) {
+				return refuse(CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.hosts[h].Name)
 			}
 		}
 	}

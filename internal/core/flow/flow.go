@@ -107,7 +107,7 @@ func (r *Room) admit(p *Passage, way way) packet.Reason {
 	switch {
 	case !answerable:
 		return 0
-	case !opens && !(ok && rec.carries(&p.Packet)):
+	case !opens && (!ok || !rec.carries(&p.Packet)):
 		return packet.NoFlow
 	case !ok && !r.records.makeRoom(r.Size, p.Policy.Table(r.Tenant), p.Now):
 		return packet.FlowLimit

@@ -110,7 +110,8 @@ func TestFloatingAddresses(t *testing.T) {
 			out, err = exec.Command("curl", "-sS", "--noproxy", "*", "-m", limit, "http://"+address).CombinedOutput()
 			return err
 		})
-		if text := string(out); vm == "" && err == nil || vm != "" && !(strings.Contains(text, "hello "+outsideAddr.String()) && strings.Contains(text, "from "+own[vm]+":")) {
+		right := strings.Contains(string(out), "hello "+outsideAddr.String()) && strings.Contains(string(out), "from "+own[vm]+":")
+		if vm == "" && err == nil || vm != "" && !right {
 			u.Errorf("curl %s got %q (%v), want an answer from %q", address, out, err, vm)
 		}
 	}
