@@ -14,8 +14,8 @@ import (
 // slows all rollouts. So a controller spends memory to make them rare:
 // it collects at heapGoal, unless that would take a GOGC outside these bounds.
 const (
-	heapGoal            = 1400e6
-	leastGOGC, mostGOGC = 200, 500
+	heapGoal            = 700e6
+	leastGOGC, mostGOGC = 100, 500
 )
 
 func gogcFor(liveBytes uint64) int {
