@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -78,6 +79,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 	a.serve(o.Method+" "+o.Path, func(c *caller) error {
 		r := c.request
 		if keyed {
+			growStack()
 			if err := c.beginAttempt(); err != nil {
 				return err
 			}
@@ -111,6 +113,14 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 // reads reports whether a read-only token may call a route. A backup holds the cluster's keys. The state lets a token revoke only itself.
 func reads(o *huma.Operation) bool {
 	return o.Method == http.MethodGet && o.OperationID != "backup" || o.OperationID == "plan-policy" || o.OperationID == "revoke-token"
+}
+
+// growStack has the stack that a write needs made now, while there are few frames to move.
+//
+//go:noinline
+func growStack() {
+	var room [8 << 10]byte
+	runtime.KeepAlive(&room)
 }
 
 // serve is the one way to the mux, so that every answer is charged for and has a deadline.

@@ -40,6 +40,11 @@ const (
 	MinChase = Retry / 10
 	// Step is the least time between a replica's reports to the leader, and the leader's commands: under one commit.
 	Step = Retry / 100
+
+	// Turn is the longest that a write is expected to wait for the log. One that would wait longer is refused.
+	Turn = Lease / 5
+	// SlowCommit is more than any disk or distance explains, since an election begins after little more.
+	SlowCommit = 2 * Retry
 )
 
 // Outlast is how long to wait, on a clock up to 1% fast, for a lease on a clock up to 1% slow.

@@ -9,6 +9,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // Reasons why a request does not get its turn.
@@ -57,7 +59,7 @@ func (q *Queue) Enter(ctx context.Context, r Request) (*Ticket, error) {
 }
 
 func (q *Queue) wait(ctx context.Context, t *Ticket) error {
-	overdue := time.NewTicker(patience)
+	overdue := time.NewTicker(timing.Turn)
 	defer overdue.Stop()
 	for {
 		select {

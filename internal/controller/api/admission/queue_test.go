@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // plant is one controller's share of a cluster, on a simulated clock: a log and hosts that each work off one line.
@@ -38,9 +39,9 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 			perHostEdit: 200 * time.Nanosecond, rand: rand.New(rand.NewPCG(1, 1)),
 		}
 		p.write(Request{}, new(tally))
-		time.Sleep(lease)
+		time.Sleep(timing.Lease)
 		play(t, p)
-		time.Sleep(patience)
+		time.Sleep(timing.Turn)
 		p.Queue.mu.Lock()
 		defer p.Queue.mu.Unlock()
 		p.schedule.land(time.Now())
@@ -83,7 +84,7 @@ func (p *plant) write(r Request, c *tally) {
 	ticket, err := p.Enter(context.Background(), r)
 	if err == nil {
 		took := p.commit + p.line(&p.logFree, p.perCommand*time.Duration(1+r.Edits/8))
-		if time.Sleep(min(took, 2*patience)); took > 2*patience {
+		if time.Sleep(min(took, 2*timing.Turn)); took > 2*timing.Turn {
 			err = ErrStalled
 			p.Leave(ticket, false, 0)
 		} else {
@@ -126,7 +127,7 @@ func (p *plant) loop(open int, length time.Duration, r Request) *tally {
 		p.all.Go(func() {
 			for time.Now().Before(end) {
 				p.write(r, c)
-				time.Sleep(patience / 4)
+				time.Sleep(timing.Turn / 4)
 			}
 		})
 	}
@@ -182,9 +183,9 @@ func TestOverloadIsRefusedAtOnceAndSparesTheLight(t *testing.T) {
 		grants := p.offer(2, 4*time.Second, always(Request{Tenant: 10_001, Edits: 1, Hosts: 5}))
 		revocations := p.offer(2, 4*time.Second, always(Request{Tenant: 10_002, Edits: 1, Hosts: 5, Revokes: true}))
 		p.all.Wait()
-		want(t, "its start, which could be a burst", onset, onset.stalled == 0 && p99(onset.served) < 4*patience)
-		want(t, "the flood", flood, len(flood.served) > 9*peak*4 && p99(flood.refused) == 0 && p99(flood.served) < 3*patience)
-		want(t, "a light tenant's grants", grants, len(grants.refused) == 0 && p99(grants.served) < patience)
+		want(t, "its start, which could be a burst", onset, onset.stalled == 0 && p99(onset.served) < 4*timing.Turn)
+		want(t, "the flood", flood, len(flood.served) > 9*peak*4 && p99(flood.refused) == 0 && p99(flood.served) < 3*timing.Turn)
+		want(t, "a light tenant's grants", grants, len(grants.refused) == 0 && p99(grants.served) < timing.Turn)
 		want(t, "a light tenant's revocations", revocations, len(revocations.refused) == 0 && p99(revocations.served) < 2*p.longestLogLine)
 		if most := maxWindow / requestCost * p.perCommand; p.longestLogLine > most {
 			t.Errorf("a command of the controllers could have waited %v, over %v", p.longestLogLine, most)
@@ -197,7 +198,7 @@ func TestAStarvedLogIsGivenLittleAtATime(t *testing.T) {
 	simulate(t, peak/4, func(t *testing.T, p *plant) {
 		flood := p.offer(peak, 20*time.Second, p.kestrel)
 		p.all.Wait()
-		want(t, "the flood", flood, flood.stalled == 0 && p.longestLogLine < patience)
+		want(t, "the flood", flood, flood.stalled == 0 && p.longestLogLine < timing.Turn)
 	})
 }
 

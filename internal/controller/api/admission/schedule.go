@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // Costs are in the unit of one edit on one host. journal/fair-queue.md has the measurements behind them.
@@ -18,14 +19,6 @@ const (
 	maxWindow = 512 * requestCost
 	// ownWindow is how much more one tenant may have in flight than all others together. It is also the least window.
 	ownWindow = 32 * requestCost
-)
-
-const (
-	lease = 5 * time.Second
-	// patience is the longest wait for a turn that is accepted.
-	patience = lease / 5
-	// slowCommit is more than any disk or distance explains, since an election begins after little more.
-	slowCommit = patience / 5
 )
 
 // Request is a write that wants to go to the log.
@@ -73,7 +66,7 @@ type schedule struct {
 	waiting  int
 	pace     pace
 	workedAt time.Time // when the log or the hosts last finished anything
-	// down says that no write has been applied since the start, or since one took longer than patience.
+	// down says that no write has been applied since the start, or since one took longer than timing.Turn.
 	down bool
 	// recovered is when the backlog of the last outage should be gone.
 	recovered time.Time
@@ -159,9 +152,9 @@ func (s *schedule) withdraw(t *Ticket) {
 // overdue returns why a request must wait no longer, or nil. Only a wrong guess of its wait leads to ErrOverloaded.
 func (s *schedule) overdue(now time.Time, t *Ticket) error {
 	switch {
-	case now.Sub(s.workedAt) > 2*patience:
+	case now.Sub(s.workedAt) > 2*timing.Turn:
 		return ErrStalled
-	case now.Sub(t.arrived) < 3*patience, t.Revokes && (s.recovering(now) || t.element.Prev() == nil):
+	case now.Sub(t.arrived) < 3*timing.Turn, t.Revokes && (s.recovering(now) || t.element.Prev() == nil):
 		return nil
 	}
 	return ErrOverloaded
@@ -169,15 +162,15 @@ func (s *schedule) overdue(now time.Time, t *Ticket) error {
 
 // finish ends a request's time in the log. Unless it was applied, it must have timed out.
 func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag time.Duration) {
-	if now.Sub(t.started) > slowCommit {
+	if now.Sub(t.started) > timing.SlowCommit {
 		s.window = max(min(s.window, s.all.load)-t.load/2, ownWindow)
 	} else {
 		s.window = min(s.window+t.load, maxWindow)
 	}
-	s.down = s.down || min(now.Sub(t.started), now.Sub(s.workedAt)) > patience
+	s.down = s.down || min(now.Sub(t.started), now.Sub(s.workedAt)) > timing.Turn
 	if applied {
 		if s.work(now); s.down {
-			s.down, s.recovered = false, now.Add(lease)
+			s.down, s.recovered = false, now.Add(timing.Lease)
 		}
 	}
 	if !applied || lag <= 0 || t.hostCost() == 0 {
@@ -185,7 +178,7 @@ func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag time.Durat
 		return
 	}
 	t.carry(t.hostCost())
-	t.lands = now.Add(min(lag, patience/2))
+	t.lands = now.Add(min(lag, timing.Turn/2))
 	s.landing = append(s.landing, t)
 }
 
@@ -205,7 +198,7 @@ func (s *schedule) land(now time.Time) time.Time {
 
 // work advances the pace. Its clock nearly stands while the log does, so an election is not taken for overload.
 func (s *schedule) work(at time.Time) {
-	gap := min(at.Sub(s.workedAt), slowCommit/2)
+	gap := min(at.Sub(s.workedAt), timing.SlowCommit/2)
 	if gap <= 0 {
 		return
 	}
