@@ -41,11 +41,10 @@ func statusOf(ctx context.Context, server http.Handler, token, request string) i
 func TestDecodingTakesMemoryNearTheBodysSize(t *testing.T) {
 	c := apitest.Start(t)
 	acme := c.NewTenant("acme")
-	many := func(item string, n int) string { return "[" + strings.Repeat(item+",", n) + item + "]" }
 	for field, body := range map[string]string{
-		"edits":                     `{"edits":` + many("{}", 1_390_000) + `}`,
-		"edits[0].create_vm.groups": `{"edits":[{"create_vm":{"groups":` + many(`""`, 1_390_000) + `}}]}`,
-		"":                          `{"edits":` + many(`{"create_group":{"rules":`+many("{}", 1000)+`}}`, 1300) + `}`,
+		"edits":                     `{"edits":` + listOf("{}", 1_390_000) + `}`,
+		"edits[0].create_vm.groups": `{"edits":[{"create_vm":{"groups":` + listOf(`""`, 1_390_000) + `}}]}`,
+		"":                          `{"edits":` + listOf(`{"create_group":{"rules":`+listOf("{}", 1000)+`}}`, 1300) + `}`,
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

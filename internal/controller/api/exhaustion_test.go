@@ -1,0 +1,224 @@
+package api_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
+)
+
+// careless is one tenant's client that does as it likes.
+type careless struct {
+	addr, token string
+	tls         *tls.Config
+	http        *http.Client
+
+	mu      sync.Mutex
+	answers map[int]int
+}
+
+// repeat has n clients send a request again and again.
+func (c *careless) repeat(n int, request, body string) func(context.Context) {
+	method, path, _ := strings.Cut(request, " ")
+	return many(n, func(ctx context.Context) {
+		for ctx.Err() == nil {
+			r := must(http.NewRequestWithContext(ctx, method, "https://"+c.addr+"/v1/tenants/self"+path, strings.NewReader(body)))
+			r.Header.Set("Authorization", "Bearer "+c.token)
+			if answer, err := c.http.Do(r); err == nil {
+				_, _ = io.Copy(io.Discard, answer.Body)
+				_ = answer.Body.Close()
+				c.mu.Lock()
+				c.answers[answer.StatusCode]++
+				c.mu.Unlock()
+			}
+			time.Sleep(time.Duration(n) * 100 * time.Microsecond) // at most 10,000 a second in all
+		}
+	})
+}
+
+// hold opens n connections, at 2,000 a second, and says something on each. It never reads.
+func (c *careless) hold(n int, say func(net.Conn)) func(context.Context) {
+	return func(ctx context.Context) {
+		var all sync.WaitGroup
+		for i := 0; i < n && ctx.Err() == nil; i++ {
+			all.Go(func() {
+				if conn, err := new(net.Dialer).DialContext(ctx, "tcp", c.addr); err == nil {
+					context.AfterFunc(ctx, func() { _ = conn.Close() })
+					_ = conn.(*net.TCPConn).SetReadBuffer(4096)
+					say(conn)
+				}
+			})
+			if i%20 == 0 {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		all.Wait()
+		<-ctx.Done()
+	}
+}
+
+// askWithNoWindow sends many HTTP/2 requests, and leaves no room for their answers.
+func (c *careless) askWithNoWindow(conn net.Conn) {
+	config := c.tls.Clone()
+	config.NextProtos = []string{"h2"}
+	secure := tls.Client(conn, config)
+	go func() { _, _ = io.Copy(io.Discard, secure) }()
+	_, err := io.WriteString(secure, http2.ClientPreface)
+	out := http2.NewFramer(secure, nil)
+	err = cmp.Or(err, out.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	var block bytes.Buffer
+	fields := hpack.NewEncoder(&block)
+	for stream := uint32(1); stream < 20_000 && err == nil; stream += 2 {
+		block.Reset()
+		for pair := range slices.Chunk([]string{":method", "GET", ":scheme", "https", ":authority", c.addr, ":path", "/v1/whoami", "authorization", "Bearer " + c.token}, 2) {
+			_ = fields.WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1]})
+		}
+		err = out.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true})
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func many(n int, each func(context.Context)) func(context.Context) {
+	return func(ctx context.Context) {
+		var all sync.WaitGroup
+		for range n {
+			all.Go(func() { each(ctx) })
+		}
+		all.Wait()
+	}
+}
+
+func listOf(item string, n int) string { return "[" + strings.Repeat(item+",", n-1) + item + "]" }
+
+func applying(file string) string { return string(must(json.Marshal(client.ApplyRequest{File: file}))) }
+
+// BenchmarkCarelessClient gives one controller, on four cores and with its memory capped at 1 GiB above its
+// idle size, ten times each kind of excess for 15 s, and times another tenant's revocations meanwhile.
+func BenchmarkCarelessClient(b *testing.B) {
+	binary := filepath.Join(b.TempDir(), "palisade")
+	must(exec.CommandContext(b.Context(), "go", "build", "-o", binary, "github.com/palisade-cloud/palisade/cmd/palisade").Output())
+	const rule = `{"direction":"ingress","protocol":"tcp","ports":"1","cidr":"10.0.0.0/8"}`
+	policy := fullPolicy(strings.Repeat("d", 255))
+	for _, try := range []struct {
+		name string
+		load func(*careless) func(context.Context)
+	}{
+		{"nothing", func(*careless) func(context.Context) { return func(ctx context.Context) { <-ctx.Done() } }},
+		{"empty edits", func(c *careless) func(context.Context) {
+			return c.repeat(160, "POST /changes", `{"edits":`+listOf("{}", 1_390_000)+`}`)
+		}},
+		{"many rules", func(c *careless) func(context.Context) {
+			return c.repeat(160, "POST /changes", `{"edits":`+listOf(`{"update_group":{"group":"default","rules":`+listOf(rule, 1000)+`}}`, 50)+`}`)
+		}},
+		{"user data", func(c *careless) func(context.Context) {
+			return c.repeat(160, "POST /vms", `{"user_data":"`+strings.Repeat("x", 4_000_000)+`"}`)
+		}},
+		{"dense file", func(c *careless) func(context.Context) {
+			return c.repeat(160, "PUT /policy", applying(listOf("a", policyfile.MaxMarks-1)))
+		}},
+		{"long file", func(c *careless) func(context.Context) {
+			return c.repeat(160, "PUT /policy", applying(strings.Repeat("a", 60<<20)))
+		}},
+		{"plans", func(c *careless) func(context.Context) { return c.repeat(160, "POST /policy/plan", applying(policy)) }},
+		{"exports", func(c *careless) func(context.Context) { return c.repeat(160, "GET /policy", "") }},
+		{"history", func(c *careless) func(context.Context) { return c.repeat(160, "GET /audit", "") }},
+		{"probes", func(c *careless) func(context.Context) {
+			return c.repeat(640, "POST /probe", `{"from":"a","to":"192.0.2.1","traffic":"icmp","count":5,"interval_ms":1000}`)
+		}},
+		{"missing VM", func(c *careless) func(context.Context) { return c.repeat(30_000, "DELETE /vms/none", "") }},
+		{"unknown token", func(c *careless) func(context.Context) {
+			c.token = "pal_guess"
+			return c.repeat(30_000, "GET /vms", "")
+		}},
+		{"idle connections", func(c *careless) func(context.Context) { return c.hold(15_000, func(net.Conn) {}) }},
+		{"unread pages", func(c *careless) func(context.Context) {
+			return c.hold(10_000, func(conn net.Conn) {
+				fmt.Fprintf(tls.Client(conn, c.tls), "GET /v1/tenants/self/groups?limit=1000 HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n", c.token)
+			})
+		}},
+		{"unfinished headers", func(c *careless) func(context.Context) {
+			return c.hold(10_000, func(conn net.Conn) {
+				fmt.Fprintf(tls.Client(conn, c.tls), "GET / HTTP/1.1\r\nX: %s", strings.Repeat("x", 120<<10))
+			})
+		}},
+		{"unread small answers", func(c *careless) func(context.Context) { return c.hold(64, c.askWithNoWindow) }},
+	} {
+		b.Run(try.name, func(b *testing.B) { beside(b, binary, policy, try.load) })
+	}
+}
+
+func beside(b *testing.B, binary, policy string, load func(*careless) func(context.Context)) {
+	ctx := b.Context()
+	c := must(local.Start(ctx, local.Config{Dir: b.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 2, Pool: "10.64.0.0/16"}))
+	defer c.Stop()
+	tokens := map[string]string{}
+	for _, name := range []string{"loud", "quiet"} {
+		must(c.Client.CreateTenant(ctx, client.TenantSpec{Name: name}))
+		tokens[name] = must(c.Client.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: client.TenantID(name)})).Secret
+		must(c.Client.Tenant(client.TenantID(name)).CreateVM(ctx, client.VMSpec{Name: "a", Host: "host-1"}))
+	}
+	must(c.Client.Tenant("loud").Apply(ctx, policy))
+
+	controller, roots := c.Controllers[0], x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(c.Access.CA))
+	host, _, _ := net.SplitHostPort(controller.Listen.API)
+	loud := &careless{addr: controller.Listen.API, token: tokens["loud"], tls: &tls.Config{RootCAs: roots, ServerName: host}, answers: map[int]int{}}
+	loud.http = &http.Client{Transport: &http.Transport{TLSClientConfig: loud.tls.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 64}}
+	quiet := must(client.New(client.Config{Endpoints: []string{loud.addr}, Token: tokens["quiet"], TLS: loud.tls, NoRetryOverloaded: true})).Tenant(client.Self)
+
+	process := must(procfs.NewProc(controller.PID()))
+	idle := must(process.NewStatus())
+	most := idle.VmData + 1<<30
+	if os.Getenv("UNCAPPED") == "" {
+		must(0, unix.Prlimit(process.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: most, Max: most}, nil))
+	}
+	run := load(loud)
+	during, stop := context.WithTimeout(ctx, 15*time.Second)
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer stop()
+	all.Go(func() { run(during) })
+	var took []time.Duration
+	for during.Err() == nil {
+		added, err := quiet.AddRule(ctx, "default", rule("ingress tcp/1 from default"))
+		began := time.Now()
+		if err == nil {
+			_, err = quiet.RemoveRule(ctx, "default", added.Results[0].Rule)
+		}
+		if took = append(took, time.Since(began)); err != nil {
+			b.Fatalf("the other tenant got %v; the controller: %.300v", err, c.Err())
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	all.Wait()
+	slices.Sort(took)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(idle.VmRSS>>20), "idle-MiB")
+	b.ReportMetric(float64((must(process.NewStatus()).VmHWM-idle.VmRSS)>>20), "more-MiB")
+	b.ReportMetric(float64(took[len(took)/2].Milliseconds()), "p50-ms")
+	b.ReportMetric(float64(took[len(took)-1].Milliseconds()), "max-ms")
+	b.Log("the careless client got", loud.answers)
+}
