@@ -24,7 +24,7 @@ const (
 
 func controllerProblems(st *state.State, cluster consensus.Status, rollCall []consensus.Peer, quorum bool) (problems []string) {
 	if !quorum {
-		problems = append(problems, fmt.Sprintf("controller %s has no quorum, so it can change nothing, and cannot tell how the hosts are", controllerName(st, cluster.ID)))
+		problems = append(problems, fmt.Sprintf("controller %s has no quorum: it can change nothing, cannot tell how the hosts are, and gives the counts that it last knew", controllerName(st, cluster.ID)))
 	}
 	for _, c := range st.Controllers() {
 		if c.Key != [32]byte{} { // a joiner clears it as its last step

@@ -41,7 +41,7 @@ function summary(status) {
       figure("VMs", number(status.vms), `in ${plural(status.tenants, "tenant")}`),
       figure("Changes pending", number(status.pending), "not yet enforced"),
       figure("Free addresses", number(status.addresses.free), `${number(status.addresses.waiting)} waiting for reuse`),
-      figure("Controllers answering", number(answering.length), `of ${status.controllers.length}, ${leader ? `${leader.name} leads` : "no leader"}`)),
+      figure("Controllers answering", number(answering.length), `of ${status.controllers.length}, ${leader ? `${leader.name} leads` : "no leader known"}`)),
     problems.length > 0 && el("ul", { class: "problems" }, problems.map((problem) => el("li", {}, problem))),
   ];
 }
