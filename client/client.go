@@ -38,7 +38,7 @@ type Config struct {
 	// AttemptTimeout is how long a silent controller is given before the next is tried, if
 	// none is known to be better. The default, 2.5 s, is just over the longest that a working one is silent.
 	AttemptTimeout time.Duration
-	// RetryFor is how long a call goes on without any controller serving it. Default 15 s.
+	// RetryFor is how long a call goes on without any controller serving it, once each has been tried. Default 15 s.
 	RetryFor time.Duration
 	// NoRetryOverloaded returns a 429 to the caller instead of retrying after
 	// Retry-After. A write that is in doubt is retried all the same.

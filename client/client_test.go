@@ -232,6 +232,16 @@ func TestAControllerThatAnswersOthersIsGivenLonger(t *testing.T) {
 	}
 }
 
+func TestEveryControllerIsTriedBeforeACallFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, _ := connect(t, client.Config{RetryFor: 5 * time.Second}, paused, paused, paused, paused, enforced)
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute) // until the client's checks of the others end
+	})
+}
+
 func TestAnOutageEndsInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, _ := connect(t, client.Config{RetryFor: 5 * time.Second}, noQuorum, paused)

@@ -106,7 +106,9 @@ func (c *Client) do(ctx context.Context, r call) error {
 			err.InDoubt = write && !verdict && (inDoubt || callersKey || err.Code == CodeInternal)
 			return err
 		}
-		if now = now.Add(pause); now.After(giveUp) || !c.stayAway(ctx, pause, err) {
+		// A few silent controllers must not use up the time before one that works is asked.
+		untried := err.Code == CodeUnavailable && attempt+1 < len(c.endpoints)
+		if now = now.Add(pause); now.After(giveUp) && !untried || !c.stayAway(ctx, pause, err) {
 			err.InDoubt = inDoubt || callersKey
 			if ctx.Err() != nil {
 				err.cause = ctx.Err()
