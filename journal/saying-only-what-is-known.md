@@ -26,6 +26,9 @@ print it as a figure. A lag of zero is shown only for a host that holds a lease:
 Without a quorum no host can renew, so every host looks late whatever its health. The status then drops all that it infers from hosts, and keeps the roll call of the controllers,
 which it makes itself. Even with a quorum, a controller cannot tell off from cut off, so no problem advises `declare-off`. The manual does, together with its condition.
 
+Trying this with two controllers frozen, and not killed, found one more fault. The CLI retries for 5 s and gives a silent controller 2.5 s, so it never asked the third. With five voters, two silent ones
+would have failed every command of a working cluster. The client now tries each controller before it gives up.
+
 ## Releases
 
 The controller's record in the state was the obvious place for its release. But a 0.2.3 replica stops on a logged command with a field that it does not know, so the first

@@ -37,7 +37,7 @@ func TestNoViewIsWiderThanItsWindow(t *testing.T) {
 	for i, view := range []struct{ route, shows string }{
 		{"/", "host-3"}, {"/hosts/host-1", "running"}, {"/tenants", "All tenants"}, {"/search?q=w", "group"},
 		{tenant + "/vms", "note="}, {tenant + "/vms/" + name, "has quarantined"}, {tenant + "/groups", "default"}, {tenant + "/groups/" + name, "tcp/443"},
-		{tenant + "/floating", "detached"}, {tenant + "/explain?from=192.0.2.1&traffic=tcp/443&to=" + name, "Denied"},
+		{"/history", "pool"}, {tenant + "/history", "tcp/443"}, {tenant + "/floating", "detached"}, {tenant + "/explain?from=192.0.2.1&traffic=tcp/443&to=" + name, "Denied"},
 	} {
 		b.visit(view.route)
 		b.see("main", view.shows)
@@ -78,6 +78,44 @@ func TestSearchLeadsToAVMAndWhatStandsInItsWay(t *testing.T) {
 	b.see("main", "Nothing has that address")
 	b.visit("/tenants/acme/vms?colour=red")
 	b.see(".error", "colour")
+}
+
+func TestHistorySaysWhoOpenedWhatAndWhen(t *testing.T) {
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	address, _ := furnish(t, cluster, "acme", "web-1", markup)
+	impostor := apitest.Must(cluster.Operator.CreateToken(ctx, client.TokenSpec{Name: "first-operator", Role: client.RoleTenant, Tenant: "acme"}))
+	acme := cluster.Operator.WithToken(impostor.Secret).Tenant(client.Self)
+	apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: "app"}))
+	opened := apitest.Must(acme.AddRule(ctx, "default", client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "192.0.2.0/24"}))
+	cluster.Set(apitest.Faults{HostsSilent: true})
+	apitest.Must(acme.RemoveRule(ctx, "default", opened.Results[0].Rule, client.NoWait()))
+
+	b.open(cluster, "/tenants/acme/history", cluster.Access.Token)
+	b.see("tbody tr:first-child", "first-operator tenant", "tcp/22 from 192.0.2.0/24", "not yet")
+	b.see("tbody", "first-operator operator", markup, "more line")
+	b.seeCount("#made", 0)
+	b.photograph("history")
+	b.enter("group", "web-1\r")
+	b.seeCount("tbody tr", 1)
+	b.see("tbody", "tcp/443 from 198.51.100.128/25")
+	b.visit("/tenants/acme/history?since=2999-01-01T00:00:00Z")
+	b.see("main", "No change matches")
+	b.enter("vm", "app\r") // the form keeps the time
+	b.await("both filters", func() bool {
+		return strings.Contains(evaluate[string](b, "location.hash"), "vm=app&token=&address=&since=2999-01-01T00%3A00%3A00")
+	})
+
+	b.visit(fmt.Sprintf("/tenants/acme/explain?from=192.0.2.1&to=app&traffic=tcp/22&at=%d", opened.Version))
+	b.see(".verdict", "Allowed", "in the past")
+	b.click("History")
+	b.see("main", "hosts, pools")
+	b.enter("address", address+"\r")
+	b.seeCount("tbody tr", 1)
+	b.see("tbody", "web-1", address, string(opened.Tenant))
+
+	// This cluster's history is whole, so the page is given an answer with a gap.
+	evaluate[bool](b, `!!(window.fetch = async () => Response.json({items: [], missing: [{after: 0, through: 1200}]}))`)
+	b.see(".problems", "From version 1 to 1,200, this controller's history is missing")
 }
 
 func TestADeadHostHasNoMadeUpFigures(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
@@ -93,6 +94,9 @@ func openLog(t testing.TB) *consensus.Node {
 		Members: []consensus.Member{{ID: 1, Addr: listener.Addr().String(), Voter: true}}, ServerTLS: &tls.Config{}, ClientTLS: &tls.Config{},
 	}))
 	t.Cleanup(func() { _ = log.Close() })
+	for !log.Status().Sure { // until then, the status has a problem
+		time.Sleep(time.Millisecond)
+	}
 	return log
 }
 

@@ -38,13 +38,13 @@ export async function get(route, query = {}) {
 }
 
 // getList reads a list until it has so many items, or the list ends. A page may be short or empty, and still have a next.
-export async function getList(route, query = {}, { cursor, count = Infinity } = {}) {
+export async function getList(route, query = {}, { cursor, count = Infinity, atLeast = count } = {}) {
   const items = [];
   let page;
   do {
     page = await get(route, { ...query, cursor, limit: Math.min(count - items.length, 1000) });
     items.push(...page.items);
     cursor = page.next;
-  } while (cursor && items.length < count);
+  } while (cursor && items.length < atLeast);
   return { ...page, items };
 }

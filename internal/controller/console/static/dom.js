@@ -20,7 +20,7 @@ export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
 export const link = (route, ...children) => el("a", { href: `#${route}` }, children);
-export const badge = (text, tone) => el("span", { class: `badge ${tone ?? ""}` }, text);
+export const badge = (text, tone) => el("span", { class: `badge ${tone || ""}` }, text);
 export const muted = (...children) => el("span", { class: "muted" }, children);
 export const code = (text) => el("code", {}, text);
 export const empty = (text) => el("p", { class: "empty" }, text);

@@ -1,5 +1,6 @@
 import { get, path } from "./api.js";
 import { badge, card, code, el, empty, form, go, input, link, muted, number } from "./dom.js";
+import { timeField, utc } from "./history.js";
 import { live } from "./live.js";
 import { peer, towards, traffic } from "./rules.js";
 
@@ -7,22 +8,23 @@ export function explainView(tenant, query) {
   const { from, to, traffic } = query;
   const route = path`/tenants/${tenant}/explain`;
   const field = (name, label, value, placeholder) => el("label", {}, label, input(name, label, { value, placeholder, required: true }));
-  const ask = form({ class: "fields" }, (values) => go(`${route}?${new URLSearchParams(values)}`),
+  const ask = form({ class: "fields" }, (values) => go(`${route}?${new URLSearchParams({ ...values, at: utc(values.at) })}`),
     field("from", "From", from, "a VM or an address"),
     field("to", "To", to, "a VM or an address"),
     field("traffic", "Traffic", traffic, "tcp/443"),
+    timeField("at", "At, if in the past", query.at),
     el("button", { class: "primary" }, "Explain"));
   const answer = from && to && traffic
-    ? live({ load: () => get(route, query), draw: (explanation) => verdict(tenant, explanation) })
+    ? live({ load: () => get(route, query), draw: (explanation) => verdict(tenant, explanation, query.at) })
     : empty("Name two ends to see whether policy allows a flow between them, and why.");
   return card("Explain a flow", null, ask, answer);
 }
 
-function verdict(tenant, { allowed, in_force, version, egress, ingress, obstacles }) {
+function verdict(tenant, { allowed, in_force, version, egress, ingress, obstacles }, at) {
   return [
     el("div", { class: "title verdict" },
       el("strong", { class: allowed ? "allowed" : "denied" }, allowed ? "Allowed" : "Denied"),
-      in_force ? badge("in force") : badge("not yet in force", "warn"),
+      at ? badge("in the past", "warn") : in_force ? badge("in force") : badge("not yet in force", "warn"),
       muted(`at version ${number(version)}`)),
     obstacles && el("ul", { class: "problems" }, obstacles.map((obstacle) => el("li", {}, obstacle))),
     el("div", { class: "sides" }, side(tenant, "Egress from", egress), side(tenant, "Ingress to", ingress)),

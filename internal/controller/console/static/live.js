@@ -53,14 +53,15 @@ export function table(columns, rows) {
 
 // pagedTable shows one page of a list, so its cost does not grow with the list.
 // The tab's history remembers which, so that a reload or a step back finds it again.
-export function pagedTable(route, query, columns, whenEmpty) {
+export function pagedTable(route, query, columns, whenEmpty, { atLeast, after } = {}) {
   const cursors = [...(history.state?.[route] ?? [""])];
   const load = async () => {
     const pageNumber = cursors.length;
-    const { items, next } = await getList(route, query, { cursor: cursors.at(-1), count: pageSize });
-    return { items, next, pageNumber };
+    const page = await getList(route, query, { cursor: cursors.at(-1), count: pageSize, atLeast });
+    return { ...page, version: undefined, pageNumber }; // the version alone is no reason to draw again
   };
-  const draw = ({ items, next, pageNumber }) => {
+  const draw = (page) => {
+    const { items, next, pageNumber } = page;
     const turn = (label, enabled, keep, ...more) => el("button", {
       disabled: !enabled,
       click: () => {
@@ -71,6 +72,7 @@ export function pagedTable(route, query, columns, whenEmpty) {
     }, label);
     return [
       items.length > 0 ? table(columns, items) : empty(pageNumber > 1 ? "There are no more." : whenEmpty),
+      after?.(page),
       (pageNumber > 1 || next) && el("div", { class: "pager" },
         turn("Previous", pageNumber > 1, pageNumber - 1), `Page ${pageNumber}`, turn("Next", next, pageNumber, next)),
     ];

@@ -1,6 +1,7 @@
 import { forgetToken, get, hasToken, identity, path, setIdentity, setToken } from "./api.js";
 import { el, empty, form, input, link, muted, put } from "./dom.js";
 import { fleetPage } from "./fleet.js";
+import { historyView } from "./history.js";
 import { hostPage } from "./hosts.js";
 import { live } from "./live.js";
 import { searchBox, searchPage } from "./search.js";
@@ -75,13 +76,16 @@ function show() {
 
   const { route: [section, name, ...rest], query } = place();
   const operator = me.role === "operator";
-  if (!operator && (["", "hosts"].includes(section) || (section === "tenants" && !name))) return location.replace(path`#/tenants/${me.tenant}`);
+  if (!operator && (["", "hosts", "history"].includes(section) || (section === "tenants" && !name))) return location.replace(path`#/tenants/${me.tenant}`);
 
   const tab = (route, label, current) => Object.assign(link(route, label), { ariaCurrent: current ? "page" : null });
-  put(nav, operator && [tab("/", "Fleet", ["", "hosts"].includes(section)), tab("/tenants", "Tenants", section === "tenants")]);
+  put(nav, operator && [
+    tab("/", "Fleet", ["", "hosts"].includes(section)), tab("/tenants", "Tenants", section === "tenants"), tab("/history", "History", section === "history"),
+  ]);
   put(search, searchBox(query.q));
   if (section === "tenants") put(main, name ? tenantPage(name, rest, query, operator) : tenantsPage());
   else if (section === "hosts" && name) put(main, hostPage(name));
+  else if (section === "history") put(main, historyView("", query));
   else if (section === "search") put(main, searchPage(query, operator));
   else put(main, section ? empty("There is no such page.") : fleetPage());
   scrollTo(0, 0);

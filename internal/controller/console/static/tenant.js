@@ -1,6 +1,7 @@
 import { get, path } from "./api.js";
 import { badge, card, code, el, empty, figure, link, memory, moment, muted, number, plural } from "./dom.js";
 import { explainView } from "./explain.js";
+import { historyTable, historyView } from "./history.js";
 import { live, numeric, pagedTable, table } from "./live.js";
 import { peer, towards, traffic } from "./rules.js";
 import { quarantines, vmColumns, vmsView, vmView } from "./vms.js";
@@ -24,6 +25,7 @@ export function tenantPage(tenant, [tab = "vms", item], query, operator) {
     ["vms", ["VMs", () => (item ? vmView(tenant, item, operator) : vmsView(route, query, operator))]],
     ["groups", ["Groups", () => (item ? groupView(tenant, item, operator) : groupsView(route))]],
     ["floating", ["Floating addresses", () => floatingView(route)]],
+    ["history", ["History", () => historyView(route, query)]],
     ["explain", ["Explain", () => explainView(tenant, query)]],
   ]);
   return [
@@ -81,5 +83,6 @@ function groupView(tenant, name, operator) {
   return [
     live({ load: () => get(route), draw }),
     card("Members", null, pagedTable(`${route}/members`, {}, vmColumns(operator), "This group has no members.")),
+    card("History", null, historyTable(path`/tenants/${tenant}`, { group: name })),
   ];
 }

@@ -1,5 +1,6 @@
 import { get, path } from "./api.js";
 import { badge, card, chips, code, el, empty, form, go, input, link, memory, moment, muted, plural } from "./dom.js";
+import { historyTable } from "./history.js";
 import { live, numeric, pagedTable, table } from "./live.js";
 
 const tones = { running: "good", starting: "warn", stopping: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad" };
@@ -42,6 +43,7 @@ export function vmView(tenant, name, operator) {
   return [
     live({ load: () => get(route), draw }),
     card("Dropped packets", muted("since it started"), live({ load: () => get(`${route}/drops`), draw: drops })),
+    card("History", null, historyTable(path`/tenants/${tenant}`, { vm: name })),
   ];
 }
 

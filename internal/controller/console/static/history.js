@@ -1,0 +1,63 @@
+import { path } from "./api.js";
+import { badge, card, duration, el, form, go, input, link, moment, muted, number, plural } from "./dom.js";
+import { pagedTable } from "./live.js";
+
+const detailsShown = 5;
+
+const columns = [
+  { title: "When", cell: (entry) => [el("time", {}, moment(entry.at)), el("br"), muted(`version ${number(entry.version)}`)] },
+  { title: "Who", cell: actor },
+  { title: "What", cell: effects },
+  { title: "Enforced after", cell: enforced },
+];
+
+const tenantColumn = { title: "Tenant", cell: ({ tenant }) => tenant && link(path`/tenants/${tenant}`, tenant) };
+
+// A token's name is whatever its maker chose, so its role stands beside it.
+function actor({ actor, actor_name, actor_role }) {
+  if (!actor) return muted("the controllers");
+  return [el("span", { title: actor }, actor_name || actor), " ", badge(actor_role ?? "role unknown", actor_role === "operator" && "warn")];
+}
+
+function effects({ summary, note, details = [] }) {
+  const lines = details.length > 0 ? [note, ...details.map((detail) => detail.text)].filter(Boolean) : [summary];
+  const rest = lines.slice(detailsShown);
+  return el("div", { class: "lines" }, lines.slice(0, detailsShown).join("\n"),
+    rest.length > 0 && el("details", {}, el("summary", {}, `and ${plural(rest.length, "more line")}`), rest.join("\n")));
+}
+
+function enforced({ at, pending, enforced_at }) {
+  // The two times may be of two controllers' clocks.
+  return pending ? badge("not yet", "warn") : duration(enforced_at && Math.max(0, Date.parse(enforced_at) - Date.parse(at)));
+}
+
+function gaps({ missing }) {
+  const gap = ({ after, through, until, summaries_only }) => el("li", {},
+    `From version ${number(after + 1)} to ${number(through)}${until ? `, no later than ${moment(until)}` : ""}, `,
+    summaries_only ? "there are only the latest entries, with no details." : "this controller's history is missing.");
+  return missing && el("ul", { class: "problems" }, missing.map(gap));
+}
+
+// historyTable lists the changes under the API's route of a tenant, or for "" those of the fleet.
+// One change can have thousands of details, so a page that the API ends early is left short.
+export const historyTable = (route, query) =>
+  pagedTable(`${route}/audit`, { order: "newest", ...query }, route ? columns : columns.toSpliced(2, 0, tenantColumn), "No change matches.", { atLeast: 1, after: gaps });
+
+// timeField takes local time. A page's address has it in UTC, so that a link means the same everywhere.
+export function timeField(name, label, time) {
+  const value = /^\d+-/.test(time) ? moment(time).replace(" ", "T") : undefined;
+  return el("label", {}, label, input(name, label, { type: "datetime-local", step: 1, value }));
+}
+
+export const utc = (local) => local && new Date(local).toISOString();
+
+export function historyView(route, query) {
+  const names = route ? { group: "Group", vm: "VM", token: "Token", address: "Address" } : { token: "Token", address: "Address" };
+  const ask = (values) => go(`${route}/history?${new URLSearchParams({ ...values, since: utc(values.since), until: utc(values.until) })}`);
+  return card("History", muted(route ? "newest first" : "hosts, pools, tenants and tokens; by token or address, every tenant too"),
+    form({ class: "fields narrow" }, ask,
+      Object.entries(names).map(([name, label]) => el("label", {}, label, input(name, label, { value: query[name], placeholder: "any" }))),
+      timeField("since", "Since", query.since), timeField("until", "Until", query.until),
+      el("button", { class: "primary" }, "Filter")),
+    historyTable(route, query));
+}
