@@ -14,7 +14,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/process"
 	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
@@ -98,8 +100,13 @@ func openUserspace(h *node.Host, log *slog.Logger) (dataPlane, error) {
 	if err != nil {
 		return dataPlane{}, err
 	}
-	d := process.Open(process.Config{Host: h.ID, Tunnel: tunnel, Command: []string{self, vmProcessName}})
-	return dataPlane{d.Filter(), driver.Metered(d, d.Filter(), log), func() { d.Close() }}, nil
+	var f *userspace.Filter
+	d := process.Open(process.Config{
+		Command: []string{self, vmProcessName},
+		Plug:    func(spec vm.Spec, deliver func([]byte)) process.Port { return f.Plug(spec, deliver) },
+	})
+	f = userspace.Serve(tunnel, userspace.Config{Host: h.ID, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
+	return dataPlane{f, driver.Metered(d, f, log), func() { d.Close(); f.Close() }}, nil
 }
 
 func vmProcessCommand() *cobra.Command {

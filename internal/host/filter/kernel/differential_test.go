@@ -1,10 +1,13 @@
 package kernel
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
 )
 
@@ -14,7 +17,39 @@ func TestSameVerdictsAsTheGoFilter(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			filtertest.Compare(t, suiteNetwork, seed, 3000)
+			filtertest.Compare(t, func(t *testing.T, outside filtertest.Deliver) filtertest.Network {
+				return restlessNetwork{newTestNetwork(t, outside)}
+			}, seed, 3000)
 		})
 	}
+}
+
+// restlessNetwork has hosts whose agents are killed now and then, in the middle of an update that they never commit.
+type restlessNetwork struct{ *testNetwork }
+
+func (n restlessNetwork) AddHost(host id.Host) filtertest.Host {
+	return &restlessHost{testHost: n.addHost(host)}
+}
+
+type restlessHost struct {
+	*testHost
+	updates int
+}
+
+func (h *restlessHost) Apply(u *policy.Update) error {
+	if h.updates++; h.updates%60 == 0 {
+		h.Settle()
+		t, doomed := &h.life.tables, &policy.Update{Epoch: u.Epoch, To: u.To + 1000, Network: &policy.Network{}}
+		for tenant := range t.tenants {
+			var ops []policy.Op
+			for i := range policy.Addr(8) {
+				ops = append(ops, policy.Op{Kind: policy.DeleteVM, VM: policy.VM{Addr: filtertest.Pool.Addr + 256 + i}})
+			}
+			doomed.Edits = append(doomed.Edits, policy.Edit{Tenant: tenant, Floor: doomed.To, Ops: policy.AppendChange(nil, doomed.To, ops...)})
+		}
+		t.fleet.update = t.committed() + 1
+		must(h.t, errors.Join(t.editFleet(doomed), t.editTenants(doomed)))
+		h.restart()
+	}
+	return h.testHost.Apply(u)
 }

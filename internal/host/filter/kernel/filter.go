@@ -236,12 +236,20 @@ func (f *Filter) Extend(until time.Time) error {
 }
 
 // Drops implements filter.Meter.
-func (f *Filter) Drops(vm id.VM) (drops packet.Drops, err error) {
-	err = f.wire(func() (err error) {
-		drops, err = f.life.rooms.drops(vm)
-		return err
-	})
-	return drops, err
+func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.life == nil {
+		return drops, errNoLife
+	}
+	room, err := f.life.rooms.find(vm)
+	if room == nil || err != nil {
+		return drops, err
+	}
+	copy(drops.From[:], room.drops[:])
+	copy(drops.To[:], room.drops[dropReasons:])
+	drops.From[packet.FlowLimit] += (*f.net.rules.refusals.Load())[room.addr]
+	return drops, nil
 }
 
 // wire runs work on the plumbing or the rooms.

@@ -101,16 +101,18 @@ type moreGroups [16]id.Group
 type node struct {
 	record
 	box
+	// rest counts its cells, and those after it in which no rule starts at an earlier service.
+	rest uint32
 }
 
-// box is a range of peers, of services and of versions. The first two include both ends.
+// box is the peers, the services and the versions of a rule. A service is a protocol above a port.
 type box struct {
-	firstPeer, lastPeer       uint64 // an address, or a group above groupPeer
-	firstService, lastService uint32 // a protocol above a port
-	from, to                  id.Version
+	addrs, groups, services span
+	from, to                id.Version
 }
 
-const groupPeer = 1 << 32
+// span includes both of its ends.
+type span struct{ first, last uint32 }
 
 // A room is an array of pages: a roomHeader, a ring of pieces, and then buckets of flowRecords.
 type page [pageSize]byte

@@ -133,11 +133,11 @@ func (l *life) open(host id.Host) error {
 
 func (l *life) load() error {
 	for into, code := range map[**loaded]*ebpf.ProgramSpec{
-		&l.program: {Name: "palisade", Instructions: assemble(&l.kernelMaps)},
-		&l.gate:    {Name: "palisade_gate", Instructions: assembleGate(&l.kernelMaps)},
+		&l.program: {Name: "palisade", License: "Apache-2.0", Instructions: assemble(&l.kernelMaps)},
+		// The kernel lets only a program under a licence like its own look up a route.
+		&l.gate: {Name: "palisade_gate", License: "Dual BSD/GPL", Instructions: assembleGate(&l.kernelMaps)},
 	} {
-		// The kernel keeps some of its helpers for programs that declare a licence like its own.
-		code.Type, code.License = ebpf.SchedCLS, "Dual MIT/GPL"
+		code.Type = ebpf.SchedCLS
 		program, err := ebpf.NewProgram(code)
 		if err != nil {
 			return fmt.Errorf("the kernel filter needs Linux 6.1 or later, with BTF: %w", err)

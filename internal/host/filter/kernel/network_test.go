@@ -17,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -270,14 +269,10 @@ func (h *testHost) detach() {
 		links, err := handle.LinkList()
 		must(h.t, err)
 		for _, link := range links {
-			_ = handle.QdiscDel(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_CLSACT}}) // Not all have one.
+			_ = handle.QdiscDel(clsact(link)) // Not all have one.
 		}
 	}
-	h.do(func() error {
-		var conn nftables.Conn
-		conn.FlushRuleset()
-		return conn.Flush()
-	})
+	h.do(flushRuleset)
 }
 
 // Tamper does not wait a second for the repair.
@@ -333,3 +328,5 @@ func (p *testPort) Close() {
 }
 
 func TestConformance(t *testing.T) { filtertest.Run(t, suiteNetwork) }
+
+func (h *testHost) lease(length time.Duration) { must(h.t, h.Extend(h.Now().Add(length))) }

@@ -39,7 +39,7 @@ func (f *Filter) openOutside() error {
 		if addr := addrOf(route.Dst.IP); missing[addr] {
 			delete(missing, addr)
 		} else if route.Protocol == routeProtocol {
-			err = errors.Join(err, f.forgetFlows(addr), h.RouteDel(&route))
+			err = errors.Join(err, f.forgetFlows(addr), f.net.rules.forget(addr), h.RouteDel(&route))
 		}
 	}
 	for addr := range missing {

@@ -151,7 +151,7 @@ func attach(h *netlink.Handle, link netlink.Link, program *loaded) error {
 	filters, err := h.FilterList(link, netlink.HANDLE_MIN_INGRESS)
 	if !slices.ContainsFunc(filters, func(f netlink.Filter) bool { b, ok := f.(*netlink.BpfFilter); return ok && b.Id == int(program.id) }) {
 		err = errors.Join(
-			h.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}}),
+			h.QdiscReplace(clsact(link)),
 			h.FilterReplace(&netlink.BpfFilter{
 				FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: netlink.HANDLE_MIN_INGRESS, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
 				Fd:          program.FD(), Name: "palisade", DirectAction: true,
@@ -164,6 +164,10 @@ func attach(h *netlink.Handle, link netlink.Link, program *loaded) error {
 		return fmt.Errorf("putting the filter on the device %s: %w", link.Attrs().Name, err)
 	}
 	return nil
+}
+
+func clsact(link netlink.Link) netlink.Qdisc {
+	return &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}}
 }
 
 // loaded is a program that the kernel has accepted.

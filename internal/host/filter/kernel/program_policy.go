@@ -102,6 +102,8 @@ func (p *program) inBlocks(tree key, addr any) bpf.Cond {
 // groups are in order, and end at a zero.
 type groups [32]id.Group
 
+const mostGroups = len(binding{}.groups) + len(moreGroups{})
+
 // query asks a tree how far beyond reached its rules allow a service with a peer.
 type query struct {
 	addr, service  uint32
@@ -114,29 +116,38 @@ type query struct {
 // the rules that two VMs can have takes fewer, so only a window that is built to hold a CPU gets there.
 const maxEffort = 1 << 16
 
-// search walks a tree in the order of its peers, with the query's own peers, which are in order too.
+// search raises the query's reached to the end of each rule of a tree that matches from there.
 func (p *program) search(store, tree any) {
 	p.Call("search", func(params []*uint64) {
 		store, q := params[0], &p.query
 		at := p.find(store, params[1])
 		p.ReturnIf(eq(at, 0), 0)
 		last := p.Var(add(at, &cellOf[node](p, store, at).cells))
-		peer, nextGroup := p.Var(&q.addr), p.Var(0)
 		p.Loop(forever, func(*uint64) {
 			p.Set(&q.effort, add(&q.effort, 1))
-			p.If(either(ge(at, last), ge(&q.reached, &q.until), gt(&q.effort, maxEffort)), p.Break)
+			p.If(either(ge(at, last), gt(&q.effort, maxEffort)), p.Break)
 			n := cellOf[node](p, store, at)
-			p.If(lt(peer, &n.firstPeer), func() {
-				p.Set(peer, or(groupPeer, bpf.Element(p.Builder, q.groups[:], nextGroup)))
-				p.Set(nextGroup, add(nextGroup, 1))
-				p.If(eq(peer, groupPeer), p.Break, p.Continue)
-			})
-			p.If(all(le(peer, &n.lastPeer), le(&n.firstService, &q.service), le(&q.service, &n.lastService), le(&n.from, &q.reached), lt(&q.reached, &n.to)), func() {
-				p.SetIf(eq(&n.cells, 1), &q.reached, &n.to)
-				p.Set(at, add(at, 1))
-			}, func() { p.Set(at, add(at, &n.cells)) })
+			skip := func(cells any) func() {
+				return func() {
+					p.Set(at, add(at, cells))
+					p.Continue()
+				}
+			}
+			p.If(lt(&q.service, &n.services.first), skip(&n.rest))
+			p.If(either(gt(&q.service, &n.services.last), lt(&q.reached, &n.from), ge(&q.reached, &n.to)), skip(&n.cells))
+			p.If(not(either(all(le(&n.addrs.first, &q.addr), le(&q.addr, &n.addrs.last)), anyWithin(q.groups[:mostGroups], &n.groups))), skip(&n.cells))
+			p.SetIf(eq(&n.cells, 1), &q.reached, &n.to)
+			p.If(ge(&q.reached, &q.until), p.Break, skip(1))
 		})
 	}, store, tree)
+}
+
+func anyWithin(groups []id.Group, s *span) bpf.Cond {
+	g, reaches := &groups[0], ge(&groups[0], &s.first)
+	if len(groups) > 1 {
+		reaches = either(reaches, anyWithin(groups[1:], s))
+	}
+	return all(ne(g, 0), le(g, &s.last), reaches)
 }
 
 // judge is policy.Table.Judge, for the flow.
@@ -147,14 +158,16 @@ func (p *program) judge() *uint64 {
 		p.Set(&q.service, or(shl(&p.flow.proto, 16), &p.flow.service))
 		p.Set(&q.effort, 0)
 		// Memberships are constant within each stretch of the window, so there only the rules' lives matter.
-		start := p.Var(&p.floor)
+		start, verdict := p.Var(&p.floor), p.Var(0)
 		p.Loop(forever, func(*uint64) {
 			p.Set(&q.until, id.Forever)
 			p.groupsAt(start, from, fromGroups)
 			p.groupsAt(start, to, toGroups)
-			p.If(ne(&from.vm, 0), func() { p.cover(start, egressKey, fromGroups, to, toGroups, packet.NoEgressRule) })
-			p.If(ne(&to.vm, 0), func() { p.cover(start, ingressKey, toGroups, from, fromGroups, packet.NoIngressRule) })
-			p.ReturnIf(eq(&q.until, id.Forever), 0)
+			p.If(ne(&from.vm, 0), func() { p.ReturnIf(p.lacksRule(start, egressKey, fromGroups, to, toGroups), packet.NoEgressRule) })
+			p.If(all(ne(&to.vm, 0), eq(verdict, 0)), func() {
+				p.SetIf(p.lacksRule(start, ingressKey, toGroups, from, fromGroups), verdict, packet.NoIngressRule)
+			})
+			p.ReturnIf(eq(&q.until, id.Forever), verdict)
 			p.Set(start, &q.until)
 		})
 		p.Return(packet.NoIngressRule)
@@ -184,8 +197,8 @@ func (p *program) groupsAt(version any, e *end, into *groups) {
 	})
 }
 
-// cover returns the denial unless, at every version of the stretch, some rule of the groups matches the flow.
-func (p *program) cover(start any, rules key, own *groups, peer *end, peerGroups *groups, denial packet.Reason) {
+// lacksRule holds if, at some version of the stretch, no rule of the groups matches the flow.
+func (p *program) lacksRule(start any, rules key, own *groups, peer *end, peerGroups *groups) bpf.Cond {
 	q := &p.query
 	p.Set(&q.addr, &peer.addr)
 	bpf.Copy(p.Builder, &q.groups, peerGroups)
@@ -199,5 +212,5 @@ func (p *program) cover(start any, rules key, own *groups, peer *end, peerGroups
 		})
 		p.If(either(ge(&q.reached, &q.until), eq(&q.reached, before)), p.Break)
 	})
-	p.ReturnIf(lt(&q.reached, &q.until), denial)
+	return lt(&q.reached, &q.until)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/cilium/ebpf"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/packet"
 )
 
 // rooms gives each port an array of its own for its flows, its fragments and its counters.
@@ -91,15 +90,11 @@ func (rs *rooms) release(vm id.VM) {
 	}
 }
 
-func (rs *rooms) drops(vm id.VM) (drops packet.Drops, err error) {
-	r, ok := rs.byVM[vm]
-	if !ok {
-		return drops, nil
+// find asks only the kernel, so it may run beside the other methods. It gives nil if the VM has no room.
+func (rs *rooms) find(vm id.VM) (*roomHeader, error) {
+	var slot uint32
+	if rs.ports.Lookup(uint64(vm), &slot) != nil {
+		return nil, nil
 	}
-	h, err := rs.header(r.slot)
-	if err == nil {
-		copy(drops.From[:], h.drops[:])
-		copy(drops.To[:], h.drops[dropReasons:])
-	}
-	return drops, err
+	return rs.header(slot)
 }

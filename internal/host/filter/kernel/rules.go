@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -36,7 +37,10 @@ var (
 type hostRules struct {
 	conn   *nftables.Conn
 	chains []chain
-	lists  *nftables.Set
+	// lists has the flows that each VM has masqueraded, and refused counts those that it may not.
+	lists, refused *nftables.Set
+	// refusals is the last reading of refused.
+	refusals atomic.Pointer[map[policy.Addr]uint64]
 }
 
 type chain struct {
@@ -53,9 +57,9 @@ func openHostRules(tunnel policy.Endpoint) (*hostRules, error) {
 	}
 	r := &hostRules{conn: conn, lists: &nftables.Set{
 		Table: rulesTable, Name: "lists", Dynamic: true, Size: 1 << 22, KeyType: nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeMark),
-	}}
-	r.chains = buildChains(tunnel, r.lists)
-	if err := r.install(); err != nil {
+	}, refused: &nftables.Set{Table: rulesTable, Name: "refused", Dynamic: true, KeyType: nftables.TypeIPAddr}}
+	r.chains = r.buildChains(tunnel)
+	if err := errors.Join(r.install(), r.readRefusals()); err != nil {
 		r.close()
 		return nil, err
 	}
@@ -89,7 +93,7 @@ func ownSpareTable(c *netlink.Conn) error {
 
 func (r *hostRules) install() error {
 	r.conn.AddTable(rulesTable)
-	err := r.conn.AddSet(r.lists, nil)
+	err := errors.Join(r.conn.AddSet(r.lists, nil), r.conn.AddSet(r.refused, nil))
 	for _, c := range r.chains {
 		r.conn.FlushChain(r.conn.AddChain(c.Chain))
 		for _, steps := range c.rules {
@@ -108,10 +112,31 @@ func (r *hostRules) repair() error {
 			return r.install()
 		}
 	}
+	return r.readRefusals()
+}
+
+func (r *hostRules) readRefusals() error {
+	elements, err := r.conn.GetSetElements(r.refused)
+	counts := map[policy.Addr]uint64{}
+	for _, e := range elements {
+		if e.Counter != nil {
+			counts[addrOf(e.Key)] = e.Counter.Packets
+		}
+	}
+	r.refusals.Store(&counts)
+	return err
+}
+
+// forget keeps an address's refusals from its next owner.
+func (r *hostRules) forget(addr policy.Addr) error {
+	gone := []nftables.SetElement{{Key: addr.IP().AsSlice()}}
+	if err := errors.Join(r.conn.SetDeleteElements(r.refused, gone), r.conn.Flush()); !errors.Is(err, unix.ENOENT) {
+		return errors.Join(err, r.readRefusals())
+	}
 	return nil
 }
 
-func buildChains(tunnel policy.Endpoint, lists *nftables.Set) []chain {
+func (r *hostRules) buildChains(tunnel policy.Endpoint) []chain {
 	const (
 		reg              = unix.NFT_REG32_00
 		beforeReassembly = -450
@@ -150,7 +175,8 @@ func buildChains(tunnel policy.Endpoint, lists *nftables.Set) []chain {
 			slices.Concat(fromVM, bitsAre(&expr.Ct{Key: expr.CtKeySTATE, Register: reg}, native(expr.CtStateBitINVALID), native(expr.CtStateBitINVALID)), rule{drop}),
 			slices.Concat(fromVM, bitsAre(&expr.Ct{Key: expr.CtKeySTATUS, Register: reg}, native(confirmed), native(0)), rule{
 				field(expr.PayloadBaseNetworkHeader, 12, 4), &expr.Payload{DestRegister: reg + 1, Base: expr.PayloadBaseLLHeader, Offset: 8, Len: 4},
-				&expr.Dynset{SrcRegKey: reg, SetName: lists.Name, Exprs: rule{&expr.Connlimit{Count: 1 << natListBits, Flags: expr.NFT_CONNLIMIT_F_INV}}}, drop,
+				&expr.Dynset{SrcRegKey: reg, SetName: r.lists.Name, Exprs: rule{&expr.Connlimit{Count: 1 << natListBits, Flags: expr.NFT_CONNLIMIT_F_INV}}},
+				&expr.Dynset{SrcRegKey: reg, SetName: r.refused.Name, Exprs: rule{&expr.Counter{}}}, drop,
 			})),
 		hook(rulesTable, "masquerade", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, *nftables.ChainPriorityNATSource, masquerade),
 		hook(spareTable, "masquerade", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, *nftables.ChainPriorityNATSource, masquerade),

@@ -163,7 +163,7 @@ func (s *store) put(k key, cells []cell) error {
 	return nil
 }
 
-// reserve makes space for one record. The numbers of all cells may change.
+// reserve makes space for a key and some cells. The numbers of all cells may change.
 func (s *store) reserve(cells int) error {
 	if h := s.header(); int(h.used)+cells <= len(s.cells) && h.keys < 1<<s.bits*5/8 {
 		return nil
@@ -176,7 +176,7 @@ func (s *store) reserve(cells int) error {
 			}
 		}
 	}
-	if err := s.allocate(keys, used+4*cells); err != nil {
+	if err := s.allocate(keys, used+cells+min(3*cells, 1<<12)); err != nil {
 		return err
 	}
 	for k, n := range old.all {

@@ -136,7 +136,6 @@ func (t *tables) editFleet(u *policy.Update) error {
 		for _, p := range blocks {
 			boxes = append(boxes, blockBox(p))
 		}
-		slices.SortFunc(boxes, compareBoxes)
 		err = errors.Join(err, s.setTree(k, boxes))
 	}
 	if u.Reset || u.Network != nil {

@@ -21,7 +21,7 @@ type tenant struct {
 func loadTenant(shelf *shelf, host id.Host, table *policy.Table) (*tenant, error) {
 	keys, cells := table.Len(), table.Len()
 	for g := range table.Groups() {
-		keys, cells = keys+2, cells+len(table.Rules(g))*fanout/(fanout-1)
+		keys, cells = keys+2, cells+treeSize(len(table.Rules(g)))
 	}
 	s, err := newStore(shelf, keys, cells)
 	if err != nil {
@@ -38,7 +38,7 @@ func loadTenant(shelf *shelf, host id.Host, table *policy.Table) (*tenant, error
 // edit costs a cell for each VM that it changes, and the size of each list of rules.
 func (t *tenant) edit(ops []byte, floor id.Version) error {
 	t.floor = max(t.floor, floor)
-	lists := map[key][]box{}
+	lists := map[key]*ruleList{}
 	var d policy.Decoder
 	for d.Reset(ops); d.Next(); {
 		op := &d.Op
@@ -56,21 +56,20 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 		if op.Rule.Direction == policy.Egress {
 			k = egressKey | key(op.Group)
 		}
-		rules, ok := lists[k]
-		if !ok {
-			rules = t.boxes(k)
+		if lists[k] == nil {
+			lists[k] = newRuleList(t.boxes(k))
 		}
-		rule := ruleBox(&op.Rule, d.Version)
-		switch i, lives := slices.BinarySearchFunc(rules, rule, compareBoxes); {
-		case op.Kind == policy.AddRule && !lives:
-			rules = slices.Insert(rules, i, rule)
-		case op.Kind == policy.RemoveRule && lives:
-			rules[i].to = d.Version
-		}
-		lists[k] = rules
+		lists[k].edit(d.Version, op)
 	}
-	for k, rules := range lists {
-		if err := t.setTree(k, rules); err != nil {
+	cells := 0
+	for _, l := range lists {
+		cells += treeSize(len(l.boxes))
+	}
+	if err := t.reserve(cells); err != nil { // so that the store moves once at most
+		return err
+	}
+	for k, l := range lists {
+		if err := t.setTree(k, l.boxes); err != nil {
 			return err
 		}
 	}
@@ -102,7 +101,7 @@ func (t *tenant) rebind(v id.Version, op *policy.Op) error {
 	default:
 		*b = binding{vm: vm.ID, host: vm.Host, since: v, from: v}
 	}
-	groups := unsafe.Slice(&b.groups[0], len(b.groups)+len(moreGroups{}))
+	groups := unsafe.Slice(&b.groups[0], mostGroups)
 	if copy(groups, vm.Groups) < len(vm.Groups) {
 		return fmt.Errorf("%s is in %d groups, and the kernel filter has room for %d", vm.ID, len(vm.Groups), len(groups))
 	}

@@ -9,32 +9,44 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// A tree holds boxes in the order of compareBoxes. Each node bounds the ones below it, which follow it in the
-// store, so a search skips whatever cannot match by adding a node's size to its place, and needs no stack.
+// Each node of a tree bounds the ones below it, which follow it in the store. So a search skips
+// whatever cannot match by adding a node's size to its place, and needs no stack.
 const fanout = 4
 
-// compareBoxes puts the lives of one rule side by side, with the one that has not ended last.
-func compareBoxes(a, b box) int {
-	return cmp.Or(cmp.Compare(a.firstPeer, b.firstPeer), cmp.Compare(a.lastPeer, b.lastPeer),
-		cmp.Compare(a.firstService, b.firstService), cmp.Compare(a.lastService, b.lastService), cmp.Compare(a.to, b.to))
+// treeSize is about how many cells a tree takes.
+func treeSize(rules int) int { return rules*fanout/(fanout-1) + 1 }
+
+var (
+	noSpan    = span{math.MaxUint32, 0}
+	wholeSpan = span{0, math.MaxUint32}
+)
+
+func (s span) join(t span) span { return span{min(s.first, t.first), max(s.last, t.last)} }
+func (s span) order() uint64    { return uint64(s.first)<<32 | uint64(s.last) }
+
+func byService(a, b box) int { return cmp.Compare(a.services.order(), b.services.order()) }
+
+func byPeer(a, b box) int {
+	return cmp.Or(cmp.Compare(a.addrs.order(), b.addrs.order()), cmp.Compare(a.groups.first, b.groups.first), byService(a, b))
 }
 
 func blockBox(p policy.Prefix) box {
-	return box{firstPeer: uint64(p.Addr), lastPeer: uint64(p.Addr) | math.MaxUint32>>p.Bits, lastService: math.MaxUint32, to: id.Forever}
+	return box{addrs: span{uint32(p.Addr), uint32(p.Addr) | math.MaxUint32>>p.Bits}, groups: noSpan, services: wholeSpan, to: id.Forever}
 }
 
-func ruleBox(r *policy.Rule, from id.Version) box {
+// ruleBox has every version.
+func ruleBox(r *policy.Rule) box {
 	b := blockBox(r.CIDR)
-	if b.from = from; r.Peer != 0 {
-		b.firstPeer, b.lastPeer = groupPeer|uint64(r.Peer), groupPeer|uint64(r.Peer)
+	if r.Peer != 0 {
+		b.addrs, b.groups = noSpan, span{uint32(r.Peer), uint32(r.Peer)}
 	}
 	if r.Proto != policy.AnyProto {
-		b.firstService, b.lastService = uint32(r.Proto)<<16|uint32(r.Lo), uint32(r.Proto)<<16|uint32(r.Hi)
+		b.services = span{uint32(r.Proto)<<16 | uint32(r.Lo), uint32(r.Proto)<<16 | uint32(r.Hi)}
 	}
 	return b
 }
 
-// boxes returns what a tree holds, in order.
+// boxes returns what a tree holds.
 func (s *store) boxes(k key) (boxes []box) {
 	if root := s.find(k); root != 0 {
 		boxes = make([]box, 0, at[node](s, root).cells+1)
@@ -47,19 +59,31 @@ func (s *store) boxes(k key) (boxes []box) {
 	return boxes
 }
 
-// setTree replaces a tree with those of the boxes, which are in order, that are within the window.
+// setTree replaces a tree with those of the boxes that are within the window.
 func (s *store) setTree(k key, boxes []box) error {
 	boxes = slices.DeleteFunc(boxes, func(b box) bool { return b.to <= max(b.from, s.floor) })
 	if len(boxes) == 0 {
 		boxes = []box{{}} // which no version is within
 	}
-	return s.put(k, appendTree(make([]cell, 0, 2*len(boxes)), boxes))
+	return s.put(k, appendTree(make([]cell, 0, treeSize(len(boxes))+fanout), boxes))
 }
 
+// appendTree divides boxes by their services or, where many have the same one, by their peers.
 func appendTree(cells []cell, boxes []box) []cell {
 	root, bounds := len(cells), boxes[0]
 	cells = append(cells, cell{})
 	if len(boxes) > 1 {
+		slices.SortFunc(boxes, byService)
+		middle, sharing := boxes[len(boxes)/2].services.first, 0
+		for _, b := range boxes {
+			if b.services.first <= middle && middle <= b.services.last {
+				sharing++
+			}
+		}
+		crowded := len(boxes) > fanout && sharing > len(boxes)/2
+		if crowded {
+			slices.SortFunc(boxes, byPeer)
+		}
 		each := 1
 		for each*fanout < len(boxes) {
 			each *= fanout
@@ -68,11 +92,42 @@ func appendTree(cells []cell, boxes []box) []cell {
 			child := len(cells)
 			cells = appendTree(cells, part)
 			b := &as[node](&cells[child]).box
-			bounds.lastPeer = max(bounds.lastPeer, b.lastPeer)
-			bounds.firstService, bounds.lastService = min(bounds.firstService, b.firstService), max(bounds.lastService, b.lastService)
-			bounds.from, bounds.to = min(bounds.from, b.from), max(bounds.to, b.to)
+			bounds = box{bounds.addrs.join(b.addrs), bounds.groups.join(b.groups), bounds.services.join(b.services), min(bounds.from, b.from), max(bounds.to, b.to)}
+		}
+		for child := root + 1; child < len(cells) && !crowded; child += int(as[node](&cells[child]).cells) {
+			as[node](&cells[child]).rest = uint32(len(cells) - child)
 		}
 	}
-	*as[node](&cells[root]) = node{record{cells: uint32(len(cells) - root)}, bounds}
+	size := uint32(len(cells) - root)
+	*as[node](&cells[root]) = node{record{cells: size}, bounds, size}
 	return cells
+}
+
+// ruleList is a tree's rules while an update edits them.
+type ruleList struct {
+	boxes []box
+	live  map[box]int // the place of each rule that has not ended, by its ruleBox
+}
+
+func newRuleList(boxes []box) *ruleList {
+	l := &ruleList{boxes, make(map[box]int, len(boxes))}
+	for i, b := range boxes {
+		if b.from = 0; b.to == id.Forever {
+			l.live[b] = i
+		}
+	}
+	return l
+}
+
+func (l *ruleList) edit(v id.Version, op *policy.Op) {
+	rule := ruleBox(&op.Rule)
+	switch i, lives := l.live[rule]; {
+	case op.Kind == policy.AddRule && !lives:
+		l.live[rule] = len(l.boxes)
+		rule.from = v
+		l.boxes = append(l.boxes, rule)
+	case op.Kind == policy.RemoveRule && lives:
+		l.boxes[i].to = v
+		delete(l.live, rule)
+	}
 }

@@ -1,5 +1,5 @@
-// Package process runs each VM as a child process behind the userspace filter.
-// It needs no root. The VMs and the filter end with the agent.
+// Package process runs each VM as a child process that sends and receives bare IP packets.
+// It needs no root. The VMs end with the agent.
 package process
 
 import (
@@ -8,24 +8,27 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // Config describes a host.
 type Config struct {
-	Host id.Host
-	// Tunnel is bound to the host's tunnel address. The driver closes it.
-	Tunnel userspace.Conn
+	// Plug connects a VM to the filter, which gives deliver the packets for it.
+	Plug func(spec vm.Spec, deliver func(packet []byte)) Port
 	// Command starts a program that calls Main.
 	Command []string
 }
 
+// Port takes a VM's packets to the filter.
+type Port interface {
+	Send(packet []byte)
+	Close()
+}
+
 // Driver implements driver.Driver.
 type Driver struct {
-	command []string
-	filter  *userspace.Filter
-	drops   *dropLog
+	Config
+	drops *dropLog
 
 	mu  sync.Mutex
 	vms map[id.VM]*entry
@@ -39,15 +42,10 @@ type entry struct {
 	stopped bool // it was asked to end
 }
 
-// Open starts the host's filter, with no VM behind it.
+// Open returns a driver with no VM.
 func Open(cfg Config) *Driver {
-	d := &Driver{command: cfg.Command, drops: newDropLog(), vms: map[id.VM]*entry{}}
-	d.filter = userspace.Serve(cfg.Tunnel, userspace.Config{Host: cfg.Host, Observe: d.drops.note})
-	return d
+	return &Driver{Config: cfg, drops: newDropLog(), vms: map[id.VM]*entry{}}
 }
-
-// Filter returns the filter that the VMs are plugged into.
-func (d *Driver) Filter() *userspace.Filter { return d.filter }
 
 // List implements driver.Driver.
 func (d *Driver) List() []vm.Status {
@@ -71,7 +69,7 @@ func (d *Driver) List() []vm.Status {
 
 // Start implements driver.Driver.
 func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
-	m, err := boot(ctx, d.command, d.filter.Core, spec)
+	m, err := boot(ctx, d.Config, spec)
 	if err != nil {
 		return err
 	}
@@ -128,10 +126,10 @@ func (d *Driver) Call(ctx context.Context, call vm.Call) (vm.Answer, error) {
 	return answer, nil
 }
 
-// Close ends every VM and the filter.
+// Close ends every VM.
 func (d *Driver) Close() error {
 	for _, s := range d.List() {
 		_ = d.Destroy(context.Background(), s.ID) // cannot fail
 	}
-	return d.filter.Close()
+	return nil
 }

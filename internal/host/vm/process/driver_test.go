@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
@@ -40,13 +41,20 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func open(t *testing.T, host id.Host) (*Driver, policy.Route) {
+type testHost struct {
+	*Driver
+	filter *userspace.Filter
+}
+
+func open(t *testing.T, host id.Host) (testHost, policy.Route) {
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	self, err := os.Executable()
 	must(t, err)
-	d := Open(Config{Host: host, Tunnel: conn, Command: []string{self, guestArg}})
-	t.Cleanup(func() { must(t, d.Close()) })
+	d := testHost{Driver: Open(Config{Command: []string{self, guestArg}})}
+	d.filter = userspace.Serve(conn, userspace.Config{Host: host, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
+	d.Plug = func(spec vm.Spec, deliver func([]byte)) Port { return d.filter.Plug(spec, deliver) }
+	t.Cleanup(func() { must(t, errors.Join(d.Close(), d.filter.Close())) })
 	return d, policy.Route{Host: host, Tunnel: policy.EndpointFrom(conn.LocalAddr().(*net.UDPAddr).AddrPort())}
 }
 
@@ -57,7 +65,7 @@ func TestConformance(t *testing.T) {
 
 func TestStartSaysWhyItFailed(t *testing.T) {
 	d, _ := open(t, 1)
-	d.command = []string{"/bin/sh", "-c", "echo out of order; exit 3"}
+	d.Command = []string{"/bin/sh", "-c", "echo out of order; exit 3"}
 	if err := d.Start(t.Context(), vm.Spec{ID: 1}); err == nil || !strings.Contains(err.Error(), "out of order") {
 		t.Errorf("got %v", err)
 	}
@@ -85,7 +93,7 @@ var (
 )
 
 // twoHosts runs the client on one host and the others on a second, over real sockets. All but TCP port 22 is allowed.
-func twoHosts(t *testing.T) (first, second *Driver) {
+func twoHosts(t *testing.T) (first, second testHost) {
 	first, route1 := open(t, 1)
 	second, route2 := open(t, 2)
 	ops := []policy.Op{
@@ -102,19 +110,19 @@ func twoHosts(t *testing.T) (first, second *Driver) {
 		must(t, d.Start(t.Context(), s))
 		ops = append(ops, policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: s.ID, Addr: s.Addr, Host: host, Groups: []id.Group{1}}})
 	}
-	for _, d := range []*Driver{first, second} {
+	for _, d := range []testHost{first, second} {
 		table, err := policy.LoadTable(policy.AppendChange(nil, 1, ops...), 1)
 		must(t, err)
-		must(t, d.Filter().Apply(&policy.Update{
+		must(t, d.filter.Apply(&policy.Update{
 			Epoch: 1, To: 1, Reset: true, Routes: []policy.Route{route1, route2}, Loads: []policy.Load{{Tenant: 5, Table: table}},
 		}))
-		must(t, d.Filter().Extend(boottime.Now().Add(time.Hour)))
+		must(t, d.filter.Extend(boottime.Now().Add(time.Hour)))
 	}
 	return first, second
 }
 
 // awaitTrace polls, because a packet that gets no answer may still be on its way.
-func awaitTrace(t *testing.T, d *Driver, at id.VM, tag uint32, want vm.Answer) {
+func awaitTrace(t *testing.T, d testHost, at id.VM, tag uint32, want vm.Answer) {
 	t.Helper()
 	for start := time.Now(); ; time.Sleep(time.Millisecond) {
 		got, err := d.Call(t.Context(), vm.Call{VM: at, Trace: tag})

@@ -9,7 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/responder"
 )
 
@@ -31,13 +30,14 @@ func newDropLog() *dropLog {
 	return &dropLog{recent: recent}
 }
 
-func (l *dropLog) note(d userspace.Drop) {
-	p, ok := packet.ParseProbe(d.Packet)
+// Dropped takes the filter's news of a packet that a VM sent or, if inbound, was to receive.
+func (d *Driver) Dropped(v id.VM, inbound bool, reason packet.Reason, b []byte) {
+	p, ok := packet.ParseProbe(b)
 	if !ok {
 		return
 	}
-	key := dropKey{d.VM, responder.TagOf(p)}
-	kind := vm.Drop{Inbound: d.Inbound, Reply: p.Answer, Reason: d.Reason.String()}
+	l, key := d.drops, dropKey{v, responder.TagOf(p)}
+	kind := vm.Drop{Inbound: inbound, Reply: p.Answer, Reason: reason.String()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	drops, _ := l.recent.Get(key)

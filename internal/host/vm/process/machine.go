@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 )
 
 // linkBacklog is the packets that wait for a VM that does not read. More are
@@ -28,7 +27,7 @@ type machine struct {
 	ended   chan struct{} // closed once the process is gone and its port unplugged
 }
 
-func boot(ctx context.Context, command []string, core *userspace.Core, spec vm.Spec) (*machine, error) {
+func boot(ctx context.Context, cfg Config, spec vm.Spec) (*machine, error) {
 	link, guestLink, err := socketPair(unix.SOCK_SEQPACKET)
 	if err != nil {
 		return nil, err
@@ -41,7 +40,7 @@ func boot(ctx context.Context, command []string, core *userspace.Core, spec vm.S
 	}
 	defer guestControl.Close()
 
-	m := &machine{cmd: exec.Command(command[0], command[1:]...), control: rpc.NewClient(control), ended: make(chan struct{})}
+	m := &machine{cmd: exec.Command(cfg.Command[0], cfg.Command[1:]...), control: rpc.NewClient(control), ended: make(chan struct{})}
 	m.cmd.ExtraFiles = []*os.File{guestLink, guestControl}
 	m.cmd.Env = []string{"GOMAXPROCS=1"}
 	m.cmd.Stdout, m.cmd.Stderr = &m.console, &m.console
@@ -54,7 +53,7 @@ func boot(ctx context.Context, command []string, core *userspace.Core, spec vm.S
 	guestLink.Close()
 	guestControl.Close()
 	inbound := make(chan []byte, linkBacklog)
-	port := core.Plug(spec, func(b []byte) {
+	port := cfg.Plug(spec, func(b []byte) {
 		select {
 		case inbound <- bytes.Clone(b):
 		default:
@@ -69,7 +68,7 @@ func boot(ctx context.Context, command []string, core *userspace.Core, spec vm.S
 }
 
 // serve carries packets between the process and its port until the process ends.
-func (m *machine) serve(port *userspace.Port, link net.Conn, inbound <-chan []byte) {
+func (m *machine) serve(port Port, link net.Conn, inbound <-chan []byte) {
 	var wg sync.WaitGroup
 	gone := make(chan struct{})
 	wg.Go(func() { _ = readPackets(link, port.Send) })

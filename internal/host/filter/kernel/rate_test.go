@@ -1,0 +1,258 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os/exec"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+)
+
+// plainHost forwards as a simple firewall would: a route for each VM, a point-to-point tunnel, and one rule that matters.
+const plainHost = `set -e
+sysctl -qw net.ipv4.ip_forward=1
+ip link add tunnel address fe:00:00:00:00:0%[3]d type vxlan id 1 local %[1]s remote %[2]s dstport 4789 noudpcsum
+ip link set tunnel up
+ip neighbour add 169.254.1.2 lladdr fe:00:00:00:00:0%[4]d dev tunnel
+ip route add 10.0.0.0/8 via 169.254.1.2 dev tunnel onlink
+nft 'add table ip plain; add chain ip plain forward { type filter hook forward priority 0; policy drop; }
+add rule ip plain forward ct state established accept; add rule ip plain forward th dport 53 accept'
+`
+
+const plainPort = `set -e
+ip link set %[1]s up
+ip neighbour add %[2]s lladdr %[3]s dev %[1]s
+ip route add %[2]s dev %[1]s
+`
+
+func shell(script string, args ...any) error {
+	if out, err := exec.Command("sh", "-c", fmt.Sprintf(script, args...)).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return nil
+}
+
+// plainNetwork gives VMs their ports on a plainHost.
+type plainNetwork struct {
+	*namespace.Net
+	driver.Network
+}
+
+func (n plainNetwork) AtPort(v id.VM, do func(string) error) error {
+	return n.Do(func() error { return do(portName(v)) })
+}
+
+func (n plainNetwork) Plug(spec vm.Spec, create func(string) error) error {
+	mac := spec.ID.MAC()
+	return n.AtPort(spec.ID, func(name string) error {
+		return errors.Join(create(name), shell(plainPort, name, spec.Addr, net.HardwareAddr(mac[:])))
+	})
+}
+
+// talker is a VM whose sockets Go does not poll: waking a poller would cost more than a packet.
+type talker struct {
+	*namespace.Net
+	addr          *unix.SockaddrInet4
+	udp, listener int
+}
+
+func newTalker(b *testing.B, n driver.Network, v policy.VM) talker {
+	t := talker{Net: stackVM(b, n, v), addr: &unix.SockaddrInet4{Addr: v.Addr.IP().As4(), Port: 53}}
+	must(b, t.Do(func() error {
+		t.udp, t.listener = socket(b, unix.SOCK_DGRAM), socket(b, unix.SOCK_STREAM)
+		return errors.Join(unix.Bind(t.udp, t.addr), unix.Bind(t.listener, t.addr), unix.Listen(t.listener, 128))
+	}))
+	return t
+}
+
+func socket(b *testing.B, kind int) int {
+	fd, err := unix.Socket(unix.AF_INET, kind|unix.SOCK_CLOEXEC, 0)
+	must(b, err)
+	return fd
+}
+
+// talkers builds two hosts that hold the crowd, or plain ones, and returns a VM on the first, another there, and one on the second.
+// The VMs are in 16 more groups, which have the given number of rules between them. None of those allows their traffic.
+func talkers(b *testing.B, plain bool, rules int, shape func(*crowd, *policy.Rule)) (all [3]talker) {
+	n, c := newTestNetwork(b, nil), newCrowd()
+	vms := []*policy.VM{&c.vms[0][0], &c.vms[0][crowdHosts], &c.vms[0][1]}
+	if rules > 0 {
+		c.rules[0] = nil
+		for _, v := range vms {
+			v.Groups = groupsFrom(large-15, 16)
+		}
+		for i := range rules - 3 {
+			r := c.rule(large-id.Group(i%16), policy.Direction(1+i/16%2))
+			shape(c, &r.Rule)
+			c.rules[0] = append(c.rules[0], r)
+		}
+	}
+	c.rules[0] = append(c.rules[0], addRule(large, allEgress), addRule(large, ingress(large, policy.UDP, 53)), addRule(large, ingress(large, policy.TCP, 53)))
+	var networks [2]driver.Network
+	for i := range networks {
+		if plain {
+			host, err := n.hub.Add(namespace.MachineAddr(i))
+			must(b, err)
+			b.Cleanup(func() { host.Close() })
+			must(b, host.Do(func() error { return shell(plainHost, namespace.MachineAddr(i), namespace.MachineAddr(1-i), i, 1-i) }))
+			networks[i] = plainNetwork{Net: host}
+			continue
+		}
+		h, u := n.addHost(id.Host(i+1)), c.snapshot(b, 2)
+		for j := range networks {
+			u.Routes[j].Tunnel = policy.Endpoint{Addr: policy.AddrFrom(namespace.MachineAddr(j)), Port: 4789 + uint16(j)}
+		}
+		must(b, h.Apply(u))
+		h.lease(time.Hour)
+		networks[i] = h.Filter
+	}
+	for i, v := range vms {
+		all[i] = newTalker(b, networks[v.Host-1], *v)
+	}
+	return all
+}
+
+// A trial does some work from one VM to another on one core, which carries each packet all the way, and gives the time of each unit.
+type trial func(b *testing.B, from, to talker) time.Duration
+
+// compare has the two setups take short turns, so that both meet the same noise, and reports the medians.
+func compare(b *testing.B, setups [2][3]talker, names [2]string, try trial) {
+	for peer, name := range []string{"OneHost", "TwoHosts"} {
+		b.Run(name, func(b *testing.B) {
+			runtime.LockOSThread()
+			var times [2][]time.Duration
+			for b.Loop() {
+				for i, vms := range setups {
+					must(b, vms[0].Do(func() error {
+						for range 20 {
+							times[i] = append(times[i], try(b, vms[0], vms[peer+1]))
+						}
+						return nil
+					}))
+				}
+			}
+			var medians [2]float64
+			for i, t := range times {
+				slices.Sort(t)
+				medians[i] = float64(t[len(t)/2])
+				b.ReportMetric(medians[i], names[i]+"-ns")
+			}
+			b.ReportMetric(100*medians[0]/medians[1], "percent")
+		})
+	}
+}
+
+func besidePlain(b *testing.B, try trial) {
+	namespacetest.Needs(b, "ip", "nft", "sysctl")
+	compare(b, [2][3]talker{talkers(b, true, 0, nil), talkers(b, false, 0, nil)}, [2]string{"plain", "filter"}, try)
+}
+
+const burst = 100
+
+// carry times the sending of small datagrams, one from each socket.
+func carry(b *testing.B, to talker, sockets ...int) time.Duration {
+	buf, start := make([]byte, 18), time.Now()
+	for _, fd := range sockets {
+		_ = unix.Sendto(fd, buf, 0, to.addr) // The read misses it.
+	}
+	sending := time.Since(start)
+	for range sockets {
+		_, err := unix.Read(to.udp, buf)
+		must(b, err)
+	}
+	return sending / time.Duration(len(sockets))
+}
+
+func BenchmarkSmallPackets(b *testing.B) {
+	besidePlain(b, func(b *testing.B, from, to talker) time.Duration {
+		carry(b, to, from.udp)
+		carry(b, from, to.udp)
+		return carry(b, to, slices.Repeat([]int{from.udp}, burst)...)
+	})
+}
+
+// The shapes of a long list of rules. None matches UDP port 53 between the talkers, and in each some rules come near.
+var shapes = map[string]func(c *crowd, r *policy.Rule){
+	"Mixed": func(c *crowd, r *policy.Rule) {
+		r.Proto, r.Lo, r.Hi = []policy.Proto{policy.TCP, policy.UDP}[c.IntN(2)], r.Lo+100, r.Hi+100
+	},
+	"OnePort": func(c *crowd, r *policy.Rule) {
+		*r = policy.Rule{Direction: r.Direction, Proto: policy.UDP, Lo: 53, Hi: 53, CIDR: policy.Prefix{Addr: policy.Addr(c.Uint32()&^0xff | 1<<23), Bits: 24}}
+	},
+	"WideRanges": func(c *crowd, r *policy.Rule) {
+		*r = policy.Rule{Direction: r.Direction, Proto: policy.UDP, Lo: uint16(c.IntN(50)), Hi: r.Hi + 100, Peer: id.Group(1 + c.IntN(crowdGroups-16))}
+	},
+}
+
+// BenchmarkFirstPacket sends datagrams that each need a whole verdict and a new record.
+func BenchmarkFirstPacket(b *testing.B) {
+	port := 0
+	first := func(b *testing.B, _, to talker) time.Duration {
+		var sockets []int
+		for range burst {
+			fd := socket(b, unix.SOCK_DGRAM)
+			defer unix.Close(fd)
+			port++ // A port comes round only when the room has long forgotten it.
+			must(b, unix.Bind(fd, &unix.SockaddrInet4{Port: 1024 + port%64001}))
+			sockets = append(sockets, fd)
+		}
+		return carry(b, to, sockets...)
+	}
+	for name, shape := range shapes {
+		b.Run(name, func(b *testing.B) {
+			compare(b, [2][3]talker{talkers(b, false, 20, shape), talkers(b, false, 20_000, shape)}, [2]string{"20-rules", "20000-rules"}, first)
+		})
+	}
+}
+
+// connect returns both ends of a connection, and what resets it.
+func connect(b *testing.B, to talker) (client, server int, hangUp func()) {
+	client = socket(b, unix.SOCK_STREAM)
+	must(b, unix.Connect(client, to.addr))
+	server, _, err := unix.Accept4(to.listener, unix.SOCK_CLOEXEC)
+	must(b, err)
+	return client, server, func() {
+		must(b, errors.Join(unix.SetsockoptLinger(client, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}), unix.Close(client), unix.Close(server)))
+	}
+}
+
+func BenchmarkConnections(b *testing.B) {
+	besidePlain(b, func(b *testing.B, _, to talker) time.Duration {
+		start := time.Now()
+		for range burst {
+			_, _, hangUp := connect(b, to)
+			hangUp()
+		}
+		return time.Since(start) / burst
+	})
+}
+
+// BenchmarkThroughput times 64 KiB of a connection.
+func BenchmarkThroughput(b *testing.B) {
+	buf := make([]byte, 64<<10)
+	besidePlain(b, func(b *testing.B, _, to talker) time.Duration {
+		client, server, hangUp := connect(b, to)
+		defer hangUp()
+		must(b, unix.SetsockoptInt(client, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1))
+		start := time.Now()
+		for left := burst * len(buf); left > 0; {
+			_, _ = unix.SendmsgN(client, buf, nil, nil, unix.MSG_DONTWAIT) // The buffer may be full.
+			n, err := unix.Read(server, buf)
+			must(b, err)
+			left -= n
+		}
+		return time.Since(start) / burst
+	})
+}
