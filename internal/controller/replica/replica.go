@@ -30,9 +30,9 @@ type Config struct {
 	Salt uint64
 	// WantStep and WantSend say that Step, or Send, has work.
 	WantStep, WantSend func()
-	// MaxUpdate and History are zero for wire.MaxUpdate and timing.History. A simulation's tenants would never reach those.
-	MaxUpdate int
-	History   time.Duration
+	// These are zero for wire.MaxUpdate, smallTenant and timing.History. A simulation's tenants would never reach those.
+	MaxUpdate, SmallTenant int
+	History                time.Duration
 }
 
 // Replica is one controller's state, and its work for hosts. Locks are taken in the order mu, soft, inbox.
@@ -61,6 +61,7 @@ type Replica struct {
 // New returns a replica that has applied nothing.
 func New(now time.Time, cfg Config) *Replica {
 	cfg.MaxUpdate, cfg.History = cmp.Or(cfg.MaxUpdate, wire.MaxUpdate), cmp.Or(cfg.History, timing.History)
+	cfg.SmallTenant = cmp.Or(cfg.SmallTenant, smallTenant)
 	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}}
 	r.adopt(now, state.New())
 	return r
@@ -146,7 +147,7 @@ func (r *Replica) announce(c *state.Command, result *state.Result) {
 	}
 	for _, b := range events.Barriers {
 		members := len(ledger.Members(b.Tenant))
-		if r.rounds.wake(b.Hosts, members <= smallTenant); len(b.Hosts) == members {
+		if r.rounds.wake(b.Hosts, members <= r.cfg.SmallTenant); len(b.Hosts) == members {
 			r.feed.sentToAll(b.Tenant)
 		}
 	}

@@ -8,8 +8,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 )
 
@@ -54,7 +56,8 @@ func (c *controller) start() {
 	w := c.w
 	c.stepping, c.syncing, c.sending, c.sendAt = false, false, false, time.Time{}
 	c.replica = replica.New(c.clock(), replica.Config{
-		Self: replica.Peer(c.id), Salt: w.rng.Uint64(), WantStep: c.wantStep, WantSend: c.wantSend, MaxUpdate: w.maxUpdate, History: w.history,
+		Self: replica.Peer(c.id), Salt: w.rng.Uint64(), WantStep: c.wantStep, WantSend: c.wantSend,
+		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, History: w.history,
 	})
 	var err error
 	c.raft, err = memory.Start(memory.Config{
@@ -178,6 +181,13 @@ func (c *controller) sendDue() {
 }
 
 func (c *controller) receive(from policy.Endpoint, b []byte) {
+	gathered := 0
+	if wire.KindOf(b) == wire.KindGathered {
+		wire.EachGathered(b, func(id.Host, []byte) { gathered++ })
+	}
+	if gathered > 2 {
+		c.w.saw(Relayed)
+	}
 	if c.raft != nil {
 		c.do(func() { c.replica.Receive(c.clock(), []replica.Datagram{{Addr: from, Data: b}}) })
 	}

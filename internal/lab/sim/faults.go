@@ -14,11 +14,12 @@ var (
 	hostFaults = []func(*world, *host){
 		(*world).killAgent, (*world).pauseAgent, (*world).trapAgent, (*world).trapAgent, (*world).reboot, (*world).flushFilter,
 		(*world).partition, (*world).partition, (*world).isolate, (*world).cutOneWay, (*world).slow, (*world).scramble,
-		(*world).wildClock, (*world).clone, (*world).declareOff, (*world).slowLoads,
+		(*world).wildClock, (*world).clone, (*world).declareOff, (*world).slowLoads, (*world).cut, (*world).cut, (*world).lose,
+		(*world).starve, (*world).killRelay, (*world).restartWitnesses,
 	}
 	controlFaults = []func(*world, *controller){
 		(*world).crash, (*world).damage, (*world).damage, (*world).pauseController, (*world).depose, (*world).cutPeer,
-		(*world).outage, (*world).cutFromHosts, (*world).slowDisk, (*world).handOver, (*world).lateReplica,
+		(*world).outage, (*world).cutFromHosts, (*world).slowDisk, (*world).handOver, (*world).lateReplica, (*world).restore,
 	}
 )
 
@@ -90,13 +91,24 @@ func (w *world) hostByID(h id.Host) *host {
 	return w.hosts[slices.IndexFunc(w.hosts, func(other *host) bool { return other.id == h })]
 }
 
-// strike draws one fault. It favours the leader.
+// strike draws one fault.
 func (w *world) strike(near *host) {
 	if w.healing {
 		return
 	}
-	if !w.chance(w.controlShare) {
-		pick(w.schedule, w.hostMenu...)(w, near)
+	if w.chance(w.controlShare) {
+		w.strikeControl()
+		return
+	}
+	pick(w.schedule, w.hostMenu...)(w, near)
+	if w.controlShare > 0 && w.chance(0.2) { // two faults coincide
+		w.after(w.between(0, 2*time.Second), w.strikeControl)
+	}
+}
+
+// strikeControl favours the leader.
+func (w *world) strikeControl() {
+	if w.healing {
 		return
 	}
 	c := pick(w.schedule, w.controllers...)
@@ -112,6 +124,18 @@ func (w *world) react(o *rollout.Outcome, newPanel bool) {
 	for path, happened := range map[Path]bool{Fenced: len(o.Fenced) > 0, LeaseLost: len(o.Lost) > 0, PanelChanged: newPanel} {
 		if happened {
 			w.saw(path)
+		}
+	}
+	for _, h := range w.hosts {
+		known := w.truth.Ledger().Host(h.id)
+		if known != nil && known.Cloned {
+			w.saw(CloneRefused)
+		}
+		if known != nil && known.Live() == nil && len(known.Sessions) > 0 && h.faults > 0 {
+			tenants, _ := known.Tenants()
+			if slices.ContainsFunc(o.Enforced, func(m rollout.Mark) bool { return slices.Contains(tenants, m.Tenant) }) {
+				w.saw(ConfirmedBeforeLoss)
+			}
 		}
 	}
 	for _, fenced := range o.Fenced {

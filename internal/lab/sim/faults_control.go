@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
@@ -85,6 +86,25 @@ func (w *world) handOver(c *controller) {
 			c.flush()
 		})
 	}
+}
+
+// restore begins a new epoch, as a restore from a backup that lacks nothing would. It lasts as long as the hold.
+func (w *world) restore(*controller) {
+	if w.restored {
+		return
+	}
+	w.restored, w.lone = true, nil
+	ends := []func(){w.begin("restore", true), w.begin("restore", true, w.hosts...)}
+	w.submit(state.Command{Restore: &state.Restore{Epoch: w.truth.Ledger().Epoch() + 2}}, func(state.Result) {
+		w.every(func() time.Duration { return watchEvery }, func() bool {
+			if w.truth.Ledger().Held() {
+				return true
+			}
+			w.saw(Resumed)
+			w.lasting(0, ends...)
+			return false
+		})
+	})
 }
 
 // lateReplica holds up all that a controller hears from its peers. It goes on serving its hosts, from an old state.

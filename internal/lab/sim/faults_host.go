@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -72,6 +73,71 @@ func (w *world) partition(h *host) {
 	hosts := append(some(w.schedule, pick(w.schedule, 0, 0, 1, 2, 3), w.hosts), h)
 	hosts = slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return !slices.Contains(hosts, h) })
 	w.cutOff(record.Partition, w.length(), w.controllerNodes(nil), hosts...)
+}
+
+// cut stops a host's control messages by every path, while its VMs' traffic flows.
+func (w *world) cut(h *host) { w.cutFor(w.length(), h) }
+
+func (w *world) cutFor(d time.Duration, h *host) {
+	h.muted++
+	w.lasting(d, func() { h.muted-- })
+	w.cutOff(record.Cut, d, w.controllerNodes(nil), h)
+}
+
+func (w *world) lose(h *host) {
+	h.lossy++
+	w.lasting(w.length(), w.begin("loss", true, h), func() { h.lossy-- })
+}
+
+// starve leaves an agent short of CPU. Its host stays healthy.
+func (w *world) starve(h *host) {
+	if h.starved != 0 {
+		return
+	}
+	d := w.length()
+	h.starved = w.spread(10*time.Millisecond, time.Second)
+	w.lasting(d, func() { h.starved = 0 })
+	w.lasting(d+h.starved, w.begin("starve", false, h))
+}
+
+// killRelay stops the next agent that takes a bundle, before it can answer for it.
+func (w *world) killRelay(*host) {
+	for _, h := range w.hosts {
+		h.relayTrap = func() {
+			for _, other := range w.hosts {
+				other.relayTrap = nil
+			}
+			if !w.healing {
+				w.saw(RelayDied)
+				pick(w.schedule, w.killAgent, w.pauseAgent, w.cut)(h)
+			}
+		}
+	}
+}
+
+// restartWitnesses has witnesses vouch for a host, and then start again or go, which must not make them forget it.
+func (w *world) restartWitnesses(h *host) {
+	var seated []*host
+	for _, seat := range w.truth.Ledger().Panel().Seats {
+		if seat.Host != h.id {
+			seated = append(seated, w.hostByID(seat.Host))
+		}
+	}
+	d := w.between(time.Second, 8*time.Second)
+	w.cutOff(record.Partition, d+2*w.timing.Lease, w.controllerNodes(nil), h)
+	if seated == nil {
+		return
+	}
+	w.cutOff(record.Partition, d, w.controllerNodes(nil), seated...)
+	w.after(d-w.spread(time.Millisecond, time.Second), func() {
+		for _, witness := range some(w.schedule, 1+w.rng.IntN(rollout.PanelSize), seated) {
+			if w.chance(0.2) {
+				w.declareOff(witness)
+			} else {
+				w.lasting(w.spread(time.Millisecond, time.Second), w.begin("kill", false, witness), witness.stopAgent())
+			}
+		}
+	})
 }
 
 func (w *world) isolate(h *host) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
@@ -73,7 +74,10 @@ func (p *process) Remember(memo []byte) error {
 // Extend implements filter.Filter.
 func (p *process) Extend(t time.Time) error {
 	return p.write(func() error {
-		if p.polled {
+		if p.handling == wire.KindVia && !p.w.net.open(p.node, p.w.controllers[0].node) {
+			p.w.saw(GrantRelayed)
+		}
+		if p.handling == wire.KindVouch {
 			p.w.saw(Vouched)
 			p.w.vouchedFor(p.host)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -46,6 +47,8 @@ type machine struct {
 	stops, outages int
 	// trap, if set, springs at one of the agent's next calls of the filter.
 	trap func() error
+	// relayTrap, if set, springs once the agent has taken its next bundle.
+	relayTrap func()
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
 	// starved, unless zero, is how long the agent takes to get round to each datagram.
@@ -73,12 +76,23 @@ func (w *world) newMachine(h *host, name string) *machine {
 func (m *machine) newFilter() {
 	m.token, m.flushed = id.Token(m.rng.Uint64()|1), false
 	m.filter = userspace.NewCore(userspace.Config{
-		Host: m.host.id, Token: m.token, Now: m.clock, Send: m.tunnel, Observe: m.dropped,
+		Host: m.host.id, Token: m.token, Now: m.clock, Send: m.tunnel, Observe: m.observe,
 		Uplink: func(b []byte) { m.arrived(0, b) },
 	})
 	for _, g := range m.guests {
 		m.plug(g)
 	}
+}
+
+// observe takes a drop. A VM that its host has yet to start is owed no packet, though its place is confirmed.
+func (m *machine) observe(d userspace.Drop) {
+	if probe, ok := packet.ParseProbe(d.Packet); ok && d.Reason == packet.NotRunning {
+		if v := m.w.truth.FindVM(id.VM(m.w.sent[probe.Tag].To)); v != nil && v.Host == m.host.id && !v.HasRun {
+			m.fate(d.Packet, d.VM, record.Fate{Verdict: record.Lost})
+			return
+		}
+	}
+	m.dropped(d)
 }
 
 func (m *machine) plug(g *guest) {
@@ -95,7 +109,6 @@ func (m *machine) startAgent() {
 	cfg := agent.CoreConfig{
 		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
 		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Addr: m.endpoint(),
-		OnLease: func(vouched bool) { p.polled = vouched },
 	}
 	var controllers []policy.Endpoint
 	for _, c := range m.w.controllers {
@@ -141,7 +154,8 @@ type process struct {
 	*machine
 	core    *agent.Core
 	timerAt time.Time
-	polled  bool // the extension in hand comes from the witnesses
+	// handling is the kind of the datagram in hand, or zero.
+	handling wire.Kind
 }
 
 func (p *process) ended() bool { return p.agent != p }
@@ -177,31 +191,26 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 	}
 }
 
-// sendDatagram carries one between agents and replicas. Each copy that arrives is its receiver's to overwrite.
-func (w *world) sendDatagram(sender *node, from, to policy.Endpoint, b []byte) {
-	if len(b) > wire.MaxDatagram {
-		w.fail(NoCrash, "%s sends a datagram of %d bytes", sender.name, len(b))
-	}
-	b = slices.Clone(b)
-	if to.Port == hostsPort {
-		c := w.controllerAt(to)
-		w.net.datagram(sender, c.node, w.linkLoss, func() { c.receive(from, slices.Clone(b)) })
-		return
-	}
-	m := w.machines[to.Addr-firstMachine]
-	w.net.datagram(sender, m.node, w.linkLoss, func() { m.receive(from, slices.Clone(b)) })
-}
-
 func (m *machine) receive(from policy.Endpoint, b []byte) {
-	p := m.agent
+	p, kind := m.agent, wire.KindOf(b)
 	if p == nil {
 		return
 	}
-	read := func() { p.handle(func(now time.Time) { p.core.Datagram(now, from, b) }) }
+	read := func() {
+		p.handle(func(now time.Time) {
+			p.handling = kind
+			p.core.Datagram(now, from, b)
+			p.handling = 0
+		})
+	}
 	if m.starved > 0 {
 		m.after(m.starved, read)
 	} else {
 		read()
+	}
+	if trap := m.relayTrap; trap != nil && kind == wire.KindBundle {
+		m.relayTrap = nil
+		trap()
 	}
 }
 

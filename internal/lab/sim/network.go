@@ -1,7 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // maxNodes bounds controllers, hosts and clones together.
@@ -64,6 +68,35 @@ func (n *network) datagram(from, to *node, loss float64, deliver func()) {
 	if n.chance(0.01) {
 		n.after(delay+n.spread(time.Millisecond, 10*time.Second), deliver)
 	}
+}
+
+// sendDatagram carries one between agents and replicas. Each copy that arrives is its receiver's to overwrite.
+func (w *world) sendDatagram(sender *node, from, to policy.Endpoint, b []byte) {
+	if len(b) > wire.MaxDatagram {
+		w.fail(NoCrash, "%s sends a datagram of %d bytes", sender.name, len(b))
+	}
+	receiver, receive := w.listener(to)
+	loss, b := w.linkLoss, slices.Clone(b)
+	if sender.lossy+receiver.lossy > 0 {
+		loss = 1.0 / 3
+	}
+	if sender.muted+receiver.muted > 0 && sender != receiver {
+		return
+	}
+	w.net.datagram(sender, receiver, loss, func() {
+		if receiver.muted == 0 {
+			receive(from, slices.Clone(b))
+		}
+	})
+}
+
+func (w *world) listener(at policy.Endpoint) (*node, func(from policy.Endpoint, b []byte)) {
+	if at.Port == hostsPort {
+		c := w.controllerAt(at)
+		return c.node, c.receive
+	}
+	m := w.machines[at.Addr-firstMachine]
+	return m.node, m.receive
 }
 
 // pipe is one direction of a connection. It keeps order. What meets a cut is sent again after

@@ -11,9 +11,14 @@ const (
 	Vouched             Path = "witnesses extended a lease"
 	OutageOutlasted     Path = "a healthy host outlasted a lease with no controller"
 	ResetUnderLease     Path = "a leased filter was reloaded"
-	Loading             Path = "a host acknowledged while it loaded a tenant"
+	Loading             Path = "a host loaded a new tenant"
 	FellBehind          Path = "a host fell behind the history"
 	UpdatePulled        Path = "a host pulled an update"
+	Relayed             Path = "a relay answered for a rack"
+	RelayDied           Path = "a relay failed with a bundle in hand"
+	GrantRelayed        Path = "a partitioned host had a grant through a witness"
+	ConfirmedBeforeLoss Path = "a change was confirmed while one of its tenant's hosts was fenced"
+	Resumed             Path = "the hold after a restore ended"
 	CloneRefused        Path = "a clone was refused"
 	RivalLeaders        Path = "two controllers believed that they led"
 	SnapshotSent        Path = "a replica was sent a snapshot"
@@ -30,7 +35,8 @@ const HealthyFenced Path = "a healthy host was fenced"
 
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
-	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, FellBehind, UpdatePulled,
+	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled,
+	Relayed, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
 }
 

@@ -77,8 +77,11 @@ func (l *pull) settle(body []byte, err error) {
 		p.w.must(wire.Unmarshal(body, answer))
 		pulled, err = agent.Decode(answer)
 		p.w.must(err)
+		if len(pulled.Loads) > 0 && !pulled.Reset {
+			p.w.saw(Loading)
+		}
 		if len(pulled.Loads) > 0 {
-			takes = cmp.Or(p.loadTime, pick(p.schedule, 0, p.spread(time.Millisecond, 400*time.Millisecond)))
+			takes = cmp.Or(p.loadTime, p.spread(10*time.Microsecond, 30*time.Millisecond))
 		}
 	}
 	p.after(takes, func() { p.handle(func(now time.Time) { p.core.Pulled(now, l.Pull, pulled, err) }) })

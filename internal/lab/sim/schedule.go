@@ -106,8 +106,10 @@ type node struct {
 	life    int
 	pauses  int
 	backlog []func()
-	// lag is added to every message to or from the machine, and scramble at most to its updates.
+	// lag is added to every message to or from the machine, and scramble at most.
 	lag, scramble time.Duration
+	// muted counts the faults that stop its control messages, and lossy those that lose a third of them.
+	muted, lossy int
 }
 
 func (n *node) clock() time.Time {

@@ -5,6 +5,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -59,20 +61,23 @@ type world struct {
 	tenants     []*tenant
 
 	// The seed's choice of cluster.
-	members                  []core.Member
-	voters, nonVoters, fleet int
-	timing                   record.Timing
-	maxUpdate                int
-	history                  time.Duration
-	pool                     policy.Prefix
-	snapshotEvery            int
-	peerLoss, linkLoss       float64
+	members                []core.Member
+	voters, nonVoters      int
+	fleet, racks           int
+	timing                 record.Timing
+	maxUpdate, smallTenant int
+	history                time.Duration
+	pool                   policy.Prefix
+	snapshotEvery          int
+	peerLoss, linkLoss     float64
 
 	// The seed's choice of faults.
 	hostMenu     []func(*world, *host)
 	controlMenu  []func(*world, *controller)
 	controlShare float64
 	ambushes     int
+	// restored says that the run has had its one restore.
+	restored bool
 
 	// controlFaults counts those in progress.
 	controlFaults int
@@ -90,7 +95,9 @@ type world struct {
 func Run(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	w.voters, w.nonVoters = pick(w.schedule, 1, 3, 3, 3, 3, 5), pick(w.schedule, 0, 0, 0, 1)
-	w.fleet = 1 + w.rng.IntN(8)
+	if w.fleet = 1 + w.rng.IntN(8); w.chance(0.1) {
+		w.fleet, w.racks = 9+w.rng.IntN(6), 1+w.rng.IntN(2)
+	}
 	return w.play(w.storm)
 }
 
@@ -143,6 +150,7 @@ func (w *world) configure() {
 	w.timing.Lease = timing.Lease
 	// The tenants are tiny and the runs short, so only tiny limits are ever reached.
 	w.maxUpdate, w.history = pick(s, 0, 200, 40), pick(s, 0, 2*time.Second)
+	w.smallTenant, w.racks = pick(s, 0, 1), cmp.Or(w.racks, pick(s, 1, 1+w.rng.IntN(8)))
 	w.pool = policy.Prefix{Addr: 10 << 24, Bits: pick[uint8](s, 30, 29, 29, 28)}
 	w.snapshotEvery, w.peerLoss = pick(s, 0, 40, 150), pick(s, 0, 0.002, 0.01)
 	w.net.latency = pick(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
@@ -189,12 +197,11 @@ func (w *world) found() {
 		w.submit(state.Command{AddPool: &state.AddPool{Prefix: half}}, func(state.Result) {})
 	})
 	w.submit(state.Command{AddPool: &state.AddPool{Prefix: floatingPool, Floating: true}}, func(state.Result) {})
-	racks := 1 + w.rng.IntN(8)
 	for i := range w.fleet {
 		name := fmt.Sprint("host-", i+1)
 		h := &host{key: state.HashToken(name), health: health{excused: 1}}
 		h.id = w.administer(state.Command{EnrolHost: &state.EnrolHost{
-			Name: name, Rack: fmt.Sprint("rack-", i%racks), Key: h.key, Capacity: state.Size{CPUs: 64, MemoryMiB: 1 << 20},
+			Name: name, Rack: fmt.Sprint("rack-", i%w.racks), Key: h.key, Capacity: state.Size{CPUs: 64, MemoryMiB: 1 << 20},
 		}}).Host
 		w.tracef("%s is host %d", name, h.id)
 		h.machine = w.newMachine(h, name)
@@ -258,6 +265,11 @@ func (w *world) heal() {
 	w.await(2*w.timing.Lease, "a full panel, and one session a host", func() bool {
 		return len(ledger.Panel().Seats) == min(len(w.hosts), rollout.PanelSize) && ledger.PreviousPanel().ID == 0 &&
 			!slices.ContainsFunc(w.hosts, func(h *host) bool { return len(ledger.Host(h.id).Sessions) != 1 || !ledger.Live(h.id) })
+	})
+	w.await(w.timing.Lease, "every VM to be reported running", func() bool {
+		return !slices.ContainsFunc(w.tenants, func(t *tenant) bool {
+			return slices.ContainsFunc(w.vmsOf(t.id), func(v *state.VM) bool { return v.Host != 0 && v.Reported != vm.Running })
+		})
 	})
 	w.await(w.timing.Lease, "every replica to catch up", func() bool {
 		return len(w.truth.unconfirmed) == 0 && !slices.ContainsFunc(w.controllers, func(c *controller) (behind bool) {

@@ -142,7 +142,7 @@ func (w *world) checkFloors() (violations []check.Violation) {
 // checkLease holds the invariant on which every barrier rests: a filter has no
 // lease once the log has no session for its token.
 func (w *world) checkLease(m *machine) {
-	if !m.leased() || w.now <= m.wildUntil {
+	if !m.leased() || w.now <= m.wildUntil || w.truth.Ledger().Held() {
 		return
 	}
 	if !slices.ContainsFunc(w.truth.Ledger().Host(m.host.id).Sessions, func(s rollout.Session) bool { return s.Token == m.token }) {
