@@ -63,11 +63,17 @@ func (w *world) outage(*controller) {
 }
 
 func (w *world) cutFromHosts(c *controller) {
-	nodes := pick(w.schedule, []*node{c.node}, w.controllerNodes(nil))
-	if len(nodes) == 1 {
-		w.silencing()
+	if w.chance(0.5) {
+		w.cutAllFromHosts(w.length())
+		return
 	}
-	w.lasting(w.length(), w.control("cut-from-hosts", c), w.net.sever(nodes, w.machineNodes()))
+	w.silencing()
+	w.lasting(w.length(), w.control("cut-from-hosts", c), w.net.sever([]*node{c.node}, w.machineNodes()))
+}
+
+func (w *world) cutAllFromHosts(d time.Duration) {
+	w.lone = nil
+	w.lasting(d, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), w.machineNodes()))
 }
 
 func (w *world) slowDisk(c *controller) {

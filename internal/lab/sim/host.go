@@ -84,15 +84,26 @@ func (m *machine) newFilter() {
 	}
 }
 
-// observe takes a drop. A VM that its host has yet to start is owed no packet, though its place is confirmed.
+// observe takes a drop. A VM is owed no packet before its host has started it, though its place is confirmed.
+// Nor is it while a faulty host is still loading its tenant, unless the host has reported it running.
 func (m *machine) observe(d userspace.Drop) {
-	if probe, ok := packet.ParseProbe(d.Packet); ok && d.Reason == packet.NotRunning {
-		if v := m.w.truth.FindVM(id.VM(m.w.sent[probe.Tag].To)); v != nil && v.Host == m.host.id && !v.HasRun {
-			m.fate(d.Packet, d.VM, record.Fate{Verdict: record.Lost})
-			return
+	if probe, ok := packet.ParseProbe(d.Packet); ok {
+		sent := &m.w.sent[probe.Tag]
+		for _, end := range []record.VM{sent.From, sent.To} {
+			v := m.w.truth.FindVM(id.VM(end))
+			if v != nil && v.Host == m.host.id && v.Reported == 0 &&
+				(d.Reason == packet.NotRunning || d.Reason == packet.Unbound && m.host.shaken() && !m.holds(v.Tenant)) {
+				m.fate(d.Packet, d.VM, record.Fate{Verdict: record.Lost})
+				return
+			}
 		}
 	}
 	m.dropped(d)
+}
+
+func (m *machine) holds(t id.Tenant) bool {
+	s, err := m.filter.State()
+	return err == nil && slices.Contains(s.Tenants, t)
 }
 
 func (m *machine) plug(g *guest) {
@@ -186,9 +197,14 @@ func (p *process) Called(policy.Endpoint) {}
 
 // Send implements agent.Env.
 func (p *process) Send(to policy.Endpoint, b []byte) {
-	if !p.ended() {
-		p.w.sendDatagram(p.node, p.endpoint(), to, b)
+	if p.ended() {
+		return
 	}
+	// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
+	if wire.KindOf(b) == wire.KindVouch && (p.w.maxUpdate != 0 || p.w.history != 0) {
+		p.w.vouchedFor(p.w.hostByID(wire.HostOf(b)))
+	}
+	p.w.sendDatagram(p.node, p.endpoint(), to, b)
 }
 
 func (m *machine) receive(from policy.Endpoint, b []byte) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 )
@@ -32,6 +33,11 @@ func (p *process) Pull(request *agent.Pull) {
 	c := p.w.controllerAt(request.From)
 	l := &pull{Pull: request, agent: p, server: c, up: pipe{net: p.w.net, from: p.node, to: c.node}, down: pipe{net: p.w.net, from: c.node, to: p.node}}
 	p.after(p.until(p.clock().Add(request.Patience)), func() { l.settle(nil, errNoAnswer) })
+	p.after(p.until(p.clock().Add(timing.Connect)), func() {
+		if !l.down.used {
+			l.settle(nil, errNoAnswer)
+		}
+	})
 	// One round trip stands for the handshakes.
 	l.toServer(func() { l.down.send(func() { l.toServer(l.serve) }) })
 }

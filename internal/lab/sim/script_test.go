@@ -102,10 +102,6 @@ func (w *world) blackout(d time.Duration, silently bool) {
 	}
 }
 
-func (w *world) cutAllFromHosts(d time.Duration) {
-	w.lasting(d, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), w.machineNodes()))
-}
-
 func (w *world) expectNoFence() {
 	if w.outcome.Paths[Fenced] {
 		w.fail(Progress, "a host was fenced")
