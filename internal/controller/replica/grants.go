@@ -45,9 +45,15 @@ type batchID struct {
 
 // grantAsk is a batch as the leader hears of it, and grantAnswer its reply.
 type grantAsk struct {
-	ID       batchID      `cbor:"1,keyasint"`
-	Hosts    []id.Host    `cbor:"2,keyasint"`
-	Sessions []id.Session `cbor:"3,keyasint"`
+	ID       batchID `cbor:"1,keyasint"`
+	Requests []asker `cbor:"2,keyasint"`
+}
+
+type asker struct {
+	_       struct{} `cbor:",toarray"`
+	Host    id.Host
+	Session id.Session
+	At      int64
 }
 
 type grantAnswer struct {
@@ -77,7 +83,7 @@ func (g *grants) next(now time.Time, salt uint64, leader Peer) *grantAsk {
 	g.batches = append(g.batches, b)
 	ask := &grantAsk{ID: b.id}
 	for _, r := range b.requests {
-		ask.Hosts, ask.Sessions = append(ask.Hosts, r.host), append(ask.Sessions, r.Session)
+		ask.Requests = append(ask.Requests, asker{Host: r.host, Session: r.Session, At: r.ID.At})
 	}
 	return ask
 }

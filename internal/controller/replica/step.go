@@ -135,9 +135,9 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	if m.Echo != nil && m.Echo.Term == office.term {
 		office.followers.hear(m.from, m.Echo)
 	}
-	if m.Ask != nil && len(m.Ask.Hosts) == len(m.Ask.Sessions) {
-		for i, host := range m.Ask.Hosts {
-			office.leases.Note(now, host, m.Ask.Sessions[i])
+	if m.Ask != nil {
+		for _, q := range m.Ask.Requests {
+			office.leases.Note(now, q.Host, q.Session, q.At)
 		}
 		if out.Read == nil {
 			out.Read = &Read{office.term, m.Epoch, map[Peer][]batchID{}}

@@ -46,9 +46,12 @@ func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
 }
 
 // Note must come before the read behind a session's grant, and that read must confirm this leader in this term.
-func (l *Leader) Note(now time.Time, host id.Host, session id.Session) {
+// asked is on the host's clock. A request no newer than one already noted gives no later lease, so a replay adds to no wait.
+func (l *Leader) Note(now time.Time, host id.Host, session id.Session, asked int64) {
 	if h := l.ledger.Host(host); h != nil && h.Live() != nil && h.Live().ID == session {
-		l.tracker.Latest(h.Slot()).Granted = now
+		if v := l.tracker.Latest(h.Slot()); v.Granted.IsZero() || asked > v.Asked {
+			v.Granted, v.Asked = now, asked
+		}
 	}
 }
 

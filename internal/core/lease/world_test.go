@@ -94,7 +94,7 @@ func (w *world) run(d time.Duration) {
 			if !w.silent[h.ID] && h.Live() != nil {
 				w.tracker.Hear(w.now, h, &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]})
 				w.leader.Hear(w.now, h.ID, w.Version(), &wire.Vouches{Addr: h.Live().Witness, Others: horizon})
-				w.leader.Note(w.now, h.ID, h.Latest)
+				w.leader.Note(w.now, h.ID, h.Latest, w.now.UnixNano())
 			}
 		}
 		var c rollout.Command

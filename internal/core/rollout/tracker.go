@@ -45,8 +45,10 @@ type View struct {
 	// OldPanels is a time after which the session asked no panel that has been retired.
 	OldPanels time.Time
 
-	// The leader keeps these: see package lease. Granted is the latest grant that this replica noted.
+	// The leader keeps these: see package lease. Granted is the latest grant that this replica noted,
+	// and Asked its request's time on the host's clock.
 	Granted time.Time
+	Asked   int64
 	// Vouched is zero until the witnesses have acknowledged the fence, and then no earlier than their last majority.
 	Vouched time.Time
 	// LostAt is zero or when the lease will surely be over.

@@ -20,6 +20,8 @@ const (
 	MaxRetry = 4 * Retry
 	// Relay is how long a witness gives the replicas to answer a request before it vouches.
 	Relay = 3 * Retry / 2
+	// Connect is how long a pull may take to connect. TCP would back off, and so miss the end of a cut by many seconds.
+	Connect = 2 * Renew
 
 	// Fence is how long a session may go without a grant, or hold a barrier. It is under a lease, so it adds nothing to a wait.
 	Fence = Lease - Renew

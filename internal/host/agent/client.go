@@ -18,7 +18,11 @@ import (
 // newClient keeps a connection only while pulls come one after another, as when VMs are being created.
 func newClient(cfg Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Dial(ctx, addr) },
+		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, timing.Connect)
+			defer cancel()
+			return cfg.Dial(ctx, addr)
+		},
 		TLSClientConfig: cfg.TLS, TLSHandshakeTimeout: timing.MassFence, IdleConnTimeout: timing.Lease, DisableCompression: true,
 	}}
 }

@@ -248,7 +248,7 @@ func (c *Core) Tick(now time.Time) {
 	}
 	for i := range c.pulls {
 		if c.mustPull(i) && !c.pulls[i].retryAt.After(now) {
-			c.pull(i)
+			c.pull(now, i)
 		}
 	}
 }

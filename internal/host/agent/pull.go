@@ -21,7 +21,8 @@ const (
 type lane struct {
 	wanted, busy bool
 	failures     int
-	retryAt      time.Time
+	// retryAt counts from the start of the last pull, so that no pause follows one that timed out.
+	began, retryAt time.Time
 }
 
 // Pull is one request over TLS.
@@ -65,9 +66,9 @@ func (c *Core) mustPull(i int) bool {
 	return c.epoch == 0 || c.profile == nil || len(c.loading) > 0 || c.profile.VMsAt > c.reports.vmsAt || !c.witness.Informed()
 }
 
-func (c *Core) pull(i int) {
+func (c *Core) pull(now time.Time, i int) {
 	l := &c.pulls[i]
-	l.busy, l.wanted = true, false
+	l.busy, l.wanted, l.began = true, false, now
 	p := &Pull{
 		Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt},
 		From: c.nthReplica(l.failures), Patience: timing.MaxRetry, lane: i,
@@ -99,7 +100,7 @@ func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 			c.Log.Warn("cannot pull from a controller", "controller", p.From, "err", err)
 		}
 		pause := timing.Backoff(timing.Retry, l.failures/2, timing.Renew)
-		l.wanted, l.failures, l.retryAt = true, l.failures+1, now.Add(pause/2+time.Duration(c.Rand.Int64N(int64(pause/2))))
+		l.wanted, l.failures, l.retryAt = true, l.failures+1, l.began.Add(pause/2+time.Duration(c.Rand.Int64N(int64(pause/2))))
 		return
 	}
 	l.failures, c.replica = 0, p.From
