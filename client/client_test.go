@@ -238,6 +238,19 @@ func TestEveryControllerIsTriedBeforeACallFails(t *testing.T) {
 		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil {
 			t.Error(err)
 		}
+		// One that has no quorum is not ready either, and still answers for its status.
+		tenant, _ = connect(t, client.Config{RetryFor: 5 * time.Second}, paused, paused, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/readyz" {
+				noQuorum(w, r)
+			} else {
+				enforced(w, r)
+			}
+		})
+		for range 4 {
+			if _, err := tenant.Get(t.Context()); err != nil {
+				t.Error(err)
+			}
+		}
 		time.Sleep(time.Minute) // until the client's checks of the others end
 	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -48,8 +49,9 @@ func (e *endpoint) dropCalls() {
 	}
 }
 
-// pick takes the best endpoints in turn, from the first, and the one that just failed last of all.
-func (c *Client) pick(justFailed *endpoint) *endpoint {
+// pick takes the best endpoints in turn, from the first, but none of those that last failed the call, until all have.
+func (c *Client) pick(failures []*endpoint) *endpoint {
+	avoided := failures[max(0, len(failures)-len(c.endpoints)+1):]
 	best, choices := failed, make([]*endpoint, 0, 8)
 	for _, e := range c.endpoints {
 		s := e.standing.Load()
@@ -57,7 +59,7 @@ func (c *Client) pick(justFailed *endpoint) *endpoint {
 			c.compareEvery(recheckEvery)
 		}
 		switch {
-		case e == justFailed && len(c.endpoints) > 1:
+		case slices.Contains(avoided, e):
 		case s < best:
 			best, choices = s, append(choices[:0], e)
 		case s == best:

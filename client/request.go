@@ -62,7 +62,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 	if r.thread == nil {
 		r.thread = new(thread)
 	}
-	var justFailed *endpoint
+	var failures []*endpoint // since the last answer
 	refusals := 0
 	inDoubt, patient := false, !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
@@ -70,12 +70,13 @@ func (c *Client) do(ctx context.Context, r call) error {
 	for attempt := 0; ; attempt++ {
 		to := r.thread.at
 		if to == nil || attempt > 0 || to.standing.Load() != working {
-			to = c.pick(justFailed)
+			to = c.pick(failures)
 		}
 		r.thread.at = to
 		err := c.attempt(ctx, to, &r, body, attempt == 0)
 		if err == nil || err.Code != CodeUnavailable {
 			to.standing.CompareAndSwap(failed, working)
+			failures = nil
 		}
 		if err == nil {
 			return nil
@@ -87,7 +88,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		switch {
 		case err.Code == CodeUnavailable:
 			inDoubt = inDoubt || write && !neverSent(err.cause)
-			if justFailed = to; ctx.Err() == nil {
+			if failures = append(failures, to); ctx.Err() == nil {
 				to.standing.Store(failed)
 			}
 			if rounds := (attempt + 1) / len(c.endpoints); rounds > 0 {

@@ -93,7 +93,7 @@ func TestOnARealCluster(t *testing.T) {
 	b.see(".rollouts", "acme", "1 of 3 hosts", "host-2", "host-3")
 	b.see(".racks .cell:not(.held)", "host-2", "host-3")
 	signal(syscall.SIGCONT)
-	b.see("main", "Every change is enforced", "3 controllers on "+release.Number)
+	b.see("main", "Every change is enforced", "3 controllers on "+release.Number, "3 hosts on "+release.Number)
 
 	b.click("Sign out")
 	token := apitest.Must(operator.CreateToken(ctx, client.TokenSpec{Name: markup, Role: client.RoleTenant, Tenant: "acme"}))
