@@ -20,6 +20,8 @@ const (
 	// smallBody is covered by openCost, whatever it holds.
 	smallBody = 512
 
+	// usualGrowth is how many times its size a dense body takes in all.
+	usualGrowth = 24
 	// Decoding makes a struct of each object, and a string or a reference of each other value. These
 	// are the most that a change within the state's limits can have, and about what each costs.
 	maxObjects, objectCost = 4*state.MaxEdits + state.MaxRulesPerChange, 400
@@ -36,6 +38,9 @@ func (c *caller) receive(limit int64) error {
 	room := max(limit, smallBody)
 	if size > room {
 		return tooLarge(limit)
+	}
+	if err := c.expect(usualGrowth * int(max(size, 0))); err != nil {
+		return err
 	}
 	var body bytes.Buffer
 	for n := int64(smallBody); ; n *= 4 { // a body of unknown size is charged as it grows

@@ -33,6 +33,7 @@ type caller struct {
 	answer  answer
 	payer   share.Holder
 	charged int    // bytes, in server.memory
+	spent   int    // of those
 	leave   func() // ends the turn that it has
 
 	attempt *attempt // nil unless the request is a write with a key

@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -192,9 +191,7 @@ func beside(b *testing.B, binary, policy string, load func(*careless) func(conte
 	process := must(procfs.NewProc(controller.PID()))
 	idle := must(process.NewStatus())
 	most := idle.VmData + 1<<30
-	if os.Getenv("UNCAPPED") == "" {
-		must(0, unix.Prlimit(process.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: most, Max: most}, nil))
-	}
+	must(0, unix.Prlimit(process.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: most, Max: most}, nil))
 	run := load(loud)
 	during, stop := context.WithTimeout(ctx, 15*time.Second)
 	var all sync.WaitGroup

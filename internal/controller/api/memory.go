@@ -75,17 +75,31 @@ func (c *caller) reserve() error {
 
 // charge adds to what the request holds until it ends.
 func (c *caller) charge(bytes int) error {
-	if bytes = min(bytes, mostCharged-c.charged); !c.server.memory.Take(c.payer, bytes) {
+	err := c.expect(bytes)
+	if err == nil {
+		c.spent += bytes
+	}
+	return err
+}
+
+// expect takes memory for charges to come. Without it, many large requests would
+// each get part of what they need, do that part of the work, and all be refused.
+func (c *caller) expect(bytes int) error {
+	more := min(c.spent+bytes, mostCharged) - c.charged
+	if more <= 0 {
+		return nil
+	}
+	if !c.server.memory.Take(c.payer, more) {
 		return overloaded()
 	}
-	c.charged += bytes
+	c.charged += more
 	return nil
 }
 
 func (c *caller) refund() {
 	if c.charged > 0 {
 		c.server.memory.Return(c.payer, c.charged)
-		c.charged = 0
+		c.charged, c.spent = 0, 0
 	}
 }
 

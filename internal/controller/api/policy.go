@@ -16,8 +16,8 @@ import (
 // replanFor is how long an apply starts over when other changes keep overtaking it.
 const replanFor = time.Second
 
-// markCost is the memory of a parsed rule and of its place in a plan; groupCost, of a group that has been read.
-const markCost, groupCost = 512, 128
+// markCost is the memory of a parsed rule and of its place in a plan.
+const markCost = 512
 
 func (s *Server) policyRoutes() {
 	route(s, op("export-policy", "GET "+tenantPath+"/policy", members, "Write all groups and rules as a file"), s.exportPolicy)
@@ -42,7 +42,7 @@ type tenantPolicy struct {
 func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 	found, err := view(ctx, s, func(st *state.State, c *caller) (*tenantPolicy, error) {
 		t, _ := st.Tenant(c.tenant)
-		if err := c.charge(groupCost * t.Usage.Groups); err != nil {
+		if err := c.expect(objectCost * (t.Usage.Groups + t.Usage.Rules) * 3); err != nil { // as text, and as an answer
 			return nil, err
 		}
 		p := &tenantPolicy{tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}

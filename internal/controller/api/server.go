@@ -153,7 +153,7 @@ func NewServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       bodyTime,
 		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    128 << 10, // a wait may name thousands of VMs
+		MaxHeaderBytes:    88 << 10, // a wait may name 5,000 VMs
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
