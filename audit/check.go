@@ -16,6 +16,8 @@ const (
 	oneFirewall     = "one firewall"
 	theWall         = "the wall"
 	cleanReuse      = "clean reuse"
+	strays          = "no packet without a flow"
+	explains        = "explain tells the truth"
 	confined        = "VMs are confined"
 	noNeedlessDrop  = "no needless drop"
 	outageProof     = "outage-proof traffic"
@@ -25,7 +27,7 @@ const (
 	bystanders      = "bystanders do not wait"
 	prompt          = "no fault, no wait"
 	keepsLease      = "healthy hosts keep leases"
-	fairShare       = "a runaway delays no other"
+	fairShare       = "good neighbours"
 	overloadRefused = "a 429 changes nothing"
 	oneOrder        = "one order of versions"
 	nothingLost     = "linearizable, nothing lost"
@@ -36,25 +38,28 @@ const (
 	recovers        = "recovers by itself"
 )
 
-var promises = []string{oneFirewall, theWall, cleanReuse, confined, noNeedlessDrop, outageProof, runningWorks,
+var promises = []string{oneFirewall, theWall, cleanReuse, strays, confined, noNeedlessDrop, outageProof, runningWorks,
 	neverQueue, boundedWait, bystanders, prompt, keepsLease, fairShare, overloadRefused,
-	oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, recovers}
+	oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, explains, recovers}
+
+// needFaults are the promises that a run may leave untested if someone else chooses its faults.
+var needFaults = []string{outageProof, neverQueue, boundedWait, bystanders, keepsLease, fairShare, overloadRefused, refusalsHold}
 
 const (
-	barrier  = 6500 * time.Millisecond // guarantees.md
-	healing  = 5 * time.Second         // lab.md: a host is healthy this long after its fault, given a quorum
-	settling = 3 * time.Second         // guarantees.md: a leader is stable this long after its election
+	oneWait, massWait = 5500 * time.Millisecond, 36 * time.Second // guarantees.md
+	healing           = 5 * time.Second                           // lab.md: a host is healthy this long after its fault, given a quorum
 	// The manual gives no figure for the next four.
 	electing = 3 * time.Second        // for a majority that is up to become a quorum
-	telling  = 500 * time.Millisecond // for a client to learn that a barrier has passed
-	atOnce   = time.Second            // well short of the time that it takes to fence a host
+	slack    = 250 * time.Millisecond // for commits and messages, on top of any promised time
+	atOnce   = time.Second            // for any change while no host is faulty
 	flight   = time.Second            // after which a datagram counts as dropped
 )
 
 type verdict struct {
-	checked map[string]int
-	broken  map[string][]string
-	figures map[string]int
+	checked  map[string]int
+	broken   map[string][]string
+	figures  map[string]int
+	optional []string
 }
 
 // expect counts one check of a promise. It calls why only if that fails.
@@ -78,7 +83,7 @@ func (v *verdict) print(w io.Writer) bool {
 		if v.checked[p] == 0 {
 			fmt.Fprintln(w, "    the run did not test this")
 		}
-		passed = passed && v.checked[p] > 0 && len(broken) == 0
+		passed = passed && (v.checked[p] > 0 || slices.Contains(v.optional, p)) && len(broken) == 0
 	}
 	for _, name := range slices.Sorted(maps.Keys(v.figures)) {
 		fmt.Fprintf(w, "%8d %s\n", v.figures[name], name)
@@ -91,15 +96,22 @@ type checker struct {
 	verdict
 	accepted   []*change
 	tenants    []*history
-	leaderless []span             // in order
-	succeeded  map[string]instant // by VM: when its address was known to have gone to another
+	leaderless []span               // in order
+	greeted    map[greeting]instant // when the first that arrived was sent
+	succeeded  map[string]instant   // by VM: when its address was known to have gone to another
 }
 
 func check(r *record) *verdict {
-	c := &checker{record: r, accepted: acceptedInOrder(r.Changes), succeeded: map[string]instant{},
-		verdict: verdict{map[string]int{}, map[string][]string{}, map[string]int{}}}
-	for t := range r.TenantHosts {
+	c := &checker{record: r, accepted: acceptedInOrder(r.Changes), succeeded: map[string]instant{}, greeted: map[greeting]instant{},
+		verdict: verdict{map[string]int{}, map[string][]string{}, map[string]int{}, nil}}
+	if r.Outside {
+		c.optional = needFaults
+	}
+	for t := range r.Tenants {
 		c.tenants = append(c.tenants, newHistory(c.accepted, t))
+	}
+	for _, s := range r.Strained {
+		c.figures["ms in which the audit's machine could not keep time"] += int((s.To - s.From).Milliseconds())
 	}
 	c.dateQuorums()
 	c.order()
@@ -115,8 +127,8 @@ func check(r *record) *verdict {
 	for _, f := range r.Faults {
 		c.figures["faults"]++
 		c.expect(recovers, f.Recovered != 0, func() string { return fmt.Sprintf("not healthy after %s at %v", f.Kind, f.Start) })
-		if f.Controllers && !f.Outage {
-			served := slices.ContainsFunc(c.accepted, func(ch *change) bool { return ch.Asked > f.Start+atOnce && ch.Answered < f.Start+healing })
+		if f.Controllers && !c.anyFault(func(g *fault) bool { return g.Outage && g.overlaps(f.Start, f.Begun+healing, 0) }) && f.Begun+healing < r.Ended {
+			served := slices.ContainsFunc(c.accepted, func(ch *change) bool { return ch.Asked > f.Start+atOnce && ch.Answered < f.Begun+healing })
 			c.expect(recovers, served, func() string { return fmt.Sprintf("a majority took no write in %s at %v", f.Kind, f.Start) })
 		}
 	}
@@ -127,14 +139,14 @@ func (c *change) String() string {
 	return fmt.Sprintf("tenant %d version %d (asked %v, answered %v, confirmed %v)", c.Tenant, c.Version, c.Asked, c.Answered, c.Confirmed)
 }
 
-// during names the last fault that began before t.
-func (c *checker) during(t instant) string {
-	for _, f := range slices.Backward(c.Faults) {
-		if f.Start <= t {
-			return fmt.Sprintf(" [%v into %s %v]", (t - f.Start).Round(time.Millisecond), f.Kind, f.Hosts)
+// during names the faults that were on at t, or had only just ended.
+func (c *checker) during(t instant) (text string) {
+	for _, f := range c.Faults {
+		if f.Start-atOnce <= t && t <= f.Healthy {
+			text += fmt.Sprintf(" [%v into %s %v]", (t - f.Start).Round(time.Millisecond), f.Kind, f.Hosts)
 		}
 	}
-	return ""
+	return text
 }
 
 func (c *checker) anyFault(f func(*fault) bool) bool { return slices.ContainsFunc(c.Faults, f) }
@@ -171,7 +183,7 @@ func (c *checker) verdicts() {
 		if ch.FailedVM {
 			c.figures["VMs that failed to start"]++
 			sick := func(f *fault) bool {
-				return !f.Harmless && f.touches(host) && f.overlaps(ch.Asked, ch.Finished, healing)
+				return !f.Harmless && f.touches(host) && f.Start <= ch.Finished && ch.Asked <= f.Healthy
 			}
 			c.expect(runningWorks, c.anyFault(sick), func() string { return "its VM failed on a healthy host: " + ch.String() })
 		}

@@ -4,15 +4,17 @@ import (
 	"io"
 	"maps"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const second = time.Second
+const second, ms = time.Second, time.Millisecond
 
 // The guests of the sample.
 const (
@@ -33,13 +35,17 @@ func (r *record) commit(tenant int, asked, confirmed instant, edits ...client.Ed
 }
 
 func (r *record) create(tenant int, at instant, name, address string) {
-	spec := &client.VMSpec{Name: name, Host: "host0", Groups: []client.GroupID{"default"}}
+	host := "host0"
+	if name == "old" {
+		host = "host1"
+	}
+	spec := &client.VMSpec{Name: name, Host: client.HostID(host), Groups: []client.GroupID{"default"}}
 	r.commit(tenant, at, at+2, client.Edit{CreateVM: spec}).Results = []client.EditResult{{Address: address}}
-	r.Guests = append(r.Guests, &guest{tenant, name, "host0", netip.MustParseAddr(address), at, forever})
+	r.Guests = append(r.Guests, &guest{tenant, name, host, netip.MustParseAddr(address), at, forever})
 }
 
 func (r *record) drop(kind packetKind, from, to int, port uint16, at instant) *packet {
-	p := &packet{Kind: kind, Protocol: client.UDP, Port: port, From: from, To: to, Sent: at}
+	p := &packet{Kind: kind, Protocol: client.UDP, Port: port, From: from, To: to, Sent: at, Left: at + 1}
 	r.Packets = append(r.Packets, p)
 	return p
 }
@@ -49,32 +55,32 @@ func (r *record) deliver(kind packetKind, from, to int, port uint16, at instant)
 }
 
 // sample keeps every promise. Port 1 is open until a revocation at 20 s, and port 2 from a
-// grant just after it. A dead host holds both up until 26 s. At 40 s an address changes tenants.
+// grant just after it. A dead host holds both up until 24.5 s. At 40 s an address changes tenants.
 func sample() *record {
-	r := &record{Format: recordFormat, TenantHosts: [][]string{{"host0", "host1"}, {"host0"}}}
+	r := &record{Format: recordFormat, Tenants: 2, Began: time.Unix(1000, 0), Ended: 100 * second, Hosts: []string{"host0", "host1", "host2"}, Voters: []string{"ctl0", "ctl1", "ctl2"}}
 	r.create(0, 1*second, "web", "10.0.0.1")
 	r.create(0, 2*second, "db", "10.0.0.2")
 	r.create(0, 3*second, "old", "10.0.0.3")
 	r.commit(0, 4*second, 4*second+2, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: ingress("1")}})
-	r.commit(0, 20*second, 26*second, client.Edit{RemoveRule: &client.RemoveRule{Group: "default", Rule: new(ingress("1"))}})
-	r.commit(0, 20*second+5, 26*second, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: ingress("2")}})
+	r.commit(0, 20*second, 24500*ms, client.Edit{RemoveRule: &client.RemoveRule{Group: "default", Rule: new(ingress("1"))}})
+	r.commit(0, 20*second+5, 24500*ms, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: ingress("2")}})
 	r.commit(0, 39*second, 39*second+2, client.Edit{DeleteVM: "old"})
 	r.create(1, 40*second, "stranger", "10.0.0.3")
-	r.Faults = []*fault{{Start: 19 * second, End: 28 * second, Recovered: 29 * second, Hosts: []string{"host1"}}}
+	r.Faults = []*fault{{Silent: true, Start: 19 * second, Begun: 19 * second, End: 28 * second, Recovered: 29 * second, Hosts: []string{"host1"}}}
 	r.Reads = []read{{Asked: 30 * second, Answered: 31 * second, Version: 65, Text: "default: egress any/ 0.0.0.0/0\ndefault: ingress udp/2 0.0.0.0/0\nstamp "}}
 	r.deliver(request, web, db, 1, 10*second)
 	r.deliver(echo, db, web, 1, 10*second+20)
 	r.deliver(request, web, db, 1, 20*second+100) // the revocation is still on its way
 	r.drop(request, web, db, 2, 22*second)        // the grant is still shut
 	r.deliver(request, web, db, 2, 27*second)
-	r.drop(reply, db, web, 1, 27*second)
+	r.drop(reply, db, web, 1, 27*second).Cause = 10 * second
 	return r
 }
 
 // powerCut takes the controllers from 50 s to 60 s. The product shows a quorum, in a new term, at the given time.
 func (r *record) powerCut(quorum instant) {
-	r.Faults = append(r.Faults, &fault{Start: 50 * second, End: 60 * second, Majority: 60 * second, Recovered: 70 * second, Controllers: true, Outage: true})
-	r.Sightings = []sighting{{0, 1, 1}, {quorum - 1, quorum, 2}}
+	r.Faults = append(r.Faults, &fault{Start: 50 * second, Begun: 50 * second, End: 60 * second, Majority: 60 * second, Recovered: 70 * second, Controllers: true, Leader: true, Outage: true})
+	r.Sightings = []sighting{{0, 1, 1, "ctl0"}, {quorum - 1, quorum, 2, "ctl1"}}
 }
 
 // revoke closes port 2.
@@ -92,7 +98,43 @@ func lateRevocation(quorum, sent instant) func(*record) {
 }
 
 func (r *record) overload() {
-	r.Faults = append(r.Faults, &fault{Start: 50 * second, End: 60 * second, Recovered: 61 * second, Harmless: true, Overload: true})
+	r.Faults = append(r.Faults, &fault{Start: 50 * second, End: 60 * second, Recovered: 61 * second, Overload: true})
+}
+
+// add appends a fault that lasts from 49 s to 70 s.
+func (r *record) add(f fault) {
+	f.Start, f.Begun, f.Majority, f.End, f.Recovered = 49*second, 49*second, 49*second, 70*second, 71*second
+	r.Faults = append(r.Faults, &f)
+	r.commit(1, 50*second+2*ms, 50*second+3*ms) // The majority takes writes.
+}
+
+func (r *record) send(p packet, delivered bool) {
+	if p.Left = p.Sent + 1; delivered {
+		p.Arrivals = []arrival{{p.To, p.Sent + 10}}
+	}
+	r.Packets = append(r.Packets, &p)
+}
+
+// between sends a datagram from port 3 of web to port 2 of db, which is open, and then one back to port 3, which is not.
+func between(greeted bool, back instant) func(*record) {
+	return func(r *record) {
+		if greeted {
+			r.send(packet{Kind: peer, Protocol: client.UDP, From: web, To: db, FromPort: 3, Port: 2, Sent: 45 * second}, true)
+		}
+		r.revoke(50*second, 50*second+2)
+		r.send(packet{Kind: peer, Protocol: client.UDP, From: db, To: web, FromPort: 2, Port: 3, Sent: back}, true)
+	}
+}
+
+// connected opens TCP port 7 at 45 s, for a connection from web to db, and every port for the other way. It closes port 7 at 50 s.
+func connected(at instant, delivered bool) func(*record) {
+	return func(r *record) {
+		rule := client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "7", CIDR: "0.0.0.0/0"}
+		reverse := client.Rule{Direction: client.Ingress, Protocol: client.TCP, CIDR: "10.0.0.2/32"}
+		r.commit(0, 45*second, 45*second+2, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: rule}}, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: reverse}})
+		r.commit(0, 50*second, 50*second+2, client.Edit{RemoveRule: &client.RemoveRule{Group: "default", Rule: &rule}})
+		r.send(packet{Kind: reply, Protocol: client.TCP, Form: message, From: db, To: web, Port: 7, Sent: at, Cause: 46 * second}, delivered)
+	}
 }
 
 func flooded(w writer, name string) func(*record) {
@@ -121,37 +163,56 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 			r.Faults[0].Outage = true
 			r.drop(request, web, db, 2, 27*second)
 		}, []string{outageProof}},
-		"slow revocation":              {func(r *record) { r.Changes[4].Confirmed += 2 * second }, []string{boundedWait}},
-		"slow bystander":               {func(r *record) { r.Faults[0].End, r.Changes[7].Confirmed = 41*second, 42*second }, []string{bystanders}},
-		"grant behind one dead host":   {func(r *record) { r.Changes[5].Confirmed += 2 * second }, []string{boundedWait}},
-		"grant behind a fitful host":   {func(r *record) { r.Faults[0].Fitful, r.Changes[5].Confirmed = true, 33*second }, nil},
-		"grant behind two hosts":       {func(r *record) { r.Faults[0].Hosts, r.Changes[5].Confirmed = r.TenantHosts[0], 33*second }, nil},
-		"grant behind a third barrier": {func(r *record) { r.Faults[0].Fitful, r.Changes[5].Confirmed = true, 34*second }, []string{boundedWait}},
-		"wait with no fault on":        {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
-		"host back within a second":    {lateRevocation(61*second, 62*second-100), nil},
-		"host slow to reconnect":       {lateRevocation(61*second, 62*second+100), []string{neverQueue}},
-		"slow quorum is no excuse":     {lateRevocation(65*second, 64*second+100), []string{neverQueue}},
-		"no quorum in time":            {func(r *record) { r.powerCut(66 * second) }, []string{recovers}},
-		"wait under a new leader":      {func(r *record) { r.powerCut(61 * second); r.revoke(62*second, 65*second) }, nil},
-		"wait under a stable leader":   {func(r *record) { r.powerCut(61 * second); r.revoke(62*second, 65*second+100) }, []string{bystanders}},
-		"wait before the leader fell":  {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{bystanders}},
+		"revocation at the bound":       {func(r *record) { r.Changes[4].Confirmed += 250 * ms }, nil},
+		"slow revocation":               {func(r *record) { r.Changes[4].Confirmed += 251 * ms }, []string{boundedWait}},
+		"host that died long before":    {func(r *record) { r.Faults[0].Start, r.Faults[0].Begun = 12*second, 12*second }, []string{bystanders}},
+		"host that the tenant has left": {func(r *record) { r.add(fault{Hosts: []string{"host1"}}); r.revoke(51*second, 51300*ms) }, []string{bystanders}},
+		"on a machine that stalls": {func(r *record) {
+			r.add(fault{Hosts: []string{"host1"}})
+			r.revoke(51*second, 51300*ms)
+			r.Strained = []span{{51 * second, 52 * second}}
+		}, nil},
+		"grant behind one dead host":     {func(r *record) { r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
+		"grant behind a fitful host":     {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 31*second }, nil},
+		"grant behind a third barrier":   {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 32*second }, []string{boundedWait}},
+		"wait with no fault on":          {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
+		"wait beside a follower's fault": {func(r *record) { r.add(fault{Controllers: true}); r.revoke(51*second, 53*second) }, []string{prompt}},
+		"host back within two seconds":   {lateRevocation(61*second, 63*second), nil},
+		"host slow to reconnect":         {lateRevocation(61*second, 63300*ms), []string{neverQueue}},
+		"slow quorum is no excuse":       {lateRevocation(65*second, 65300*ms), []string{neverQueue}},
+		"no quorum in time":              {func(r *record) { r.powerCut(66 * second) }, []string{recovers}},
+		"one wait under a new leader":    {func(r *record) { r.powerCut(61 * second); r.revoke(62*second, 66750*ms) }, nil},
+		"more than one":                  {func(r *record) { r.powerCut(61 * second); r.revoke(62*second, 66751*ms) }, []string{boundedWait}},
+		"wait before the leader fell":    {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{prompt}},
 		"wait after a second election": {func(r *record) {
 			r.powerCut(61 * second)
-			r.Sightings = append(r.Sightings, sighting{63 * second, 63*second + 1, 3})
-			r.revoke(62*second, 67*second)
+			r.Sightings = append(r.Sightings, sighting{63 * second, 63*second + 1, 3, "ctl2"})
+			r.revoke(62*second, 68*second)
 		}, nil},
 		"election with no fault": {func(r *record) {
-			r.Sightings = []sighting{{50 * second, 50*second + 1, 2}}
+			r.Sightings = []sighting{{50 * second, 50*second + 1, 2, "ctl1"}}
 			r.revoke(50*second, 52*second)
 		}, []string{prompt}},
-		"lease lost under load":       {func(r *record) { r.overload(); r.drop(request, web, db, 2, 55*second) }, []string{keepsLease}},
-		"revocation held at the door": {func(r *record) { r.overload(); r.revoke(52*second, 54*second).Answered = 54*second - 1 }, []string{fairShare}},
-		"clean 429":                   {flooded(writer{Name: "w0-1", Refused: 1}, "w0-1"), nil},
-		"last 429 took effect":        {flooded(writer{Name: "w0-1", Refused: 1}, "w0-2"), []string{overloadRefused}},
-		"earlier 429 took effect":     {flooded(writer{Name: "w0-1", Refused: 1, Failure: "no such group"}, "w0-1"), []string{overloadRefused}},
-		"429 without Retry-After":     {flooded(writer{Name: "w0-1", Refused: 1, NoRetryAfter: 1}, "w0-1"), []string{overloadRefused}},
-		"version given twice":         {func(r *record) { r.Changes[7].Version = 70 }, []string{oneOrder}},
-		"version from before":         {func(r *record) { r.commit(1, 50*second, 50*second+2).Version = 75 }, []string{oneOrder}},
+		"dark after a restart in an outage": {func(r *record) {
+			r.powerCut(61 * second)
+			r.add(fault{Hosts: []string{"host0"}, Harmless: true})
+			r.drop(request, web, db, 2, 55*second)
+		}, []string{keepsLease}},
+		"packet lost beside a runaway": {func(r *record) { r.overload(); r.drop(request, web, db, 2, 55*second) }, []string{fairShare}},
+		"answer to an open flow":       {between(true, 46*second), nil},
+		"answer to no flow":            {between(false, 46*second), []string{oneFirewall}},
+		"answer to a revoked flow":     {between(true, 51*second), []string{oneFirewall}},
+		"message in a connection":      {connected(47*second, true), nil},
+		"message lost":                 {connected(47*second, false), []string{noNeedlessDrop}},
+		"message by the reverse rule":  {connected(51*second, true), []string{oneFirewall}},
+		"stray segment":                {func(r *record) { r.deliver(stray, web, db, 2, 50*second) }, []string{strays}},
+		"revocation held at the door":  {func(r *record) { r.overload(); r.revoke(52*second, 54*second).Answered = 54*second - 1 }, []string{fairShare}},
+		"clean 429":                    {flooded(writer{Name: "w0-1", Refused: 1}, "w0-1"), nil},
+		"last 429 took effect":         {flooded(writer{Name: "w0-1", Refused: 1}, "w0-2"), []string{overloadRefused}},
+		"earlier 429 took effect":      {flooded(writer{Name: "w0-1", Refused: 1, Failure: "no such group"}, "w0-1"), []string{overloadRefused}},
+		"429 without Retry-After":      {flooded(writer{Name: "w0-1", Refused: 1, NoRetryAfter: 1}, "w0-1"), []string{overloadRefused}},
+		"version given twice":          {func(r *record) { r.Changes[7].Version = 70 }, []string{oneOrder}},
+		"version from before":          {func(r *record) { r.commit(1, 50*second, 50*second+2).Version = 75 }, []string{oneOrder}},
 		"refusal without cause": {func(r *record) {
 			c := r.commit(0, 50*second, 0, client.Edit{DeleteVM: "web"})
 			c.Version, c.Refused = 0, client.CodeNotFound
@@ -176,6 +237,34 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 				t.Errorf("want %q broken, got %q", test.want, broken)
 			}
 		})
+	}
+}
+
+func TestAListOfFaultsExcusesWhatItShould(t *testing.T) {
+	for list, want := range map[string]string{
+		`[]`: prompt,
+		`[{"from": 1019, "to": 1028, "within": 0.1, "kind": "power-cut", "machines": ["host1"]}]`: "",
+		`[{"from": 1010, "to": 1028, "kind": "power-cut", "machines": ["host1"]}]`:                bystanders,
+		`[{"from": 1019, "to": 1028, "kind": "cut", "machines": ["host2"]}]`:                      bystanders,
+		`[{"from": 1019, "to": 1028, "kind": "loss"}]`:                                            prompt,
+		`[{"from": 1019, "to": 1022, "kind": "one-way", "machines": ["ctl1"]}]`:                   prompt,
+		`[{"from": 1019, "to": 1036, "kind": "pause", "machines": ["ctl1", "ctl2"]}]`:             "",
+		`[{"from": 1019, "to": 1028, "kind": "fire"}]`:                                            "not one of",
+		`[{"from": 19, "to": 28, "kind": "cut"}]`:                                                 "within the run",
+		`[{"from": 1019, "to": 1028, "kind": "cut", "machines": ["host9"]}]`:                      "neither a host",
+	} {
+		r, path := sample(), filepath.Join(t.TempDir(), "faults.json")
+		r.Faults = nil
+		if err := os.WriteFile(path, []byte(list), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := r.readFaults(path); err != nil {
+			if want == "" || !strings.Contains(err.Error(), want) {
+				t.Errorf("%s: %v", list, err)
+			}
+		} else if got := strings.Join(slices.Sorted(maps.Keys(check(r).broken)), ""); got != want {
+			t.Errorf("%s: want %q broken, got %q", list, want, got)
+		}
 	}
 }
 

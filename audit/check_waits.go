@@ -8,11 +8,15 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-type span struct{ from, to instant }
+type span struct{ From, To instant }
+
+func touch(spans []span, from, to instant) bool {
+	return slices.ContainsFunc(spans, func(s span) bool { return s.From <= to && from <= s.To })
+}
 
 // dateQuorums finds the spans in which a fault left the hosts without a leader. One ends at the
-// first sign of a quorum, and at the latest a fixed time after the audit gave back a majority,
-// so a slow product cannot lengthen its own excuse. An election with no such fault excuses nothing.
+// first sign of a quorum, and at the latest a fixed time after a majority was given back, so a slow
+// product cannot lengthen its own excuse. A follower's fault excuses nothing, nor does an election with no fault.
 func (c *checker) dateQuorums() {
 	var elections []instant
 	term := 0
@@ -23,7 +27,7 @@ func (c *checker) dateQuorums() {
 	}
 	c.figures["elections"] = len(elections)
 	for _, f := range c.Faults {
-		if !f.Controllers {
+		if !f.Leader {
 			continue
 		}
 		seen := forever
@@ -37,16 +41,31 @@ func (c *checker) dateQuorums() {
 				seen = min(seen, ch.Answered)
 			}
 		}
-		c.expect(recovers, seen <= f.Majority+healing, func() string { return fmt.Sprintf("no quorum in time after %s at %v", f.Kind, f.Start) })
-		c.longest("time from a majority to a quorum", seen-f.Majority)
+		if !c.anyFault(func(g *fault) bool {
+			return g != f && g.Outage && g.overlaps(f.Majority, f.Majority+healing, 0) && g.End > f.End
+		}) {
+			c.expect(recovers, seen <= f.Majority+healing, func() string { return fmt.Sprintf("no quorum in time after %s at %v", f.Kind, f.Start) })
+			c.longest("time from a majority to a quorum", seen-f.Majority)
+		}
 		quorum := min(seen, f.Majority+electing)
-		c.leaderless = append(c.leaderless, span{f.Start, quorum})
+		if f.Outage || slices.ContainsFunc(elections, func(at instant) bool { return f.Start < at && at <= quorum }) {
+			c.leaderless = append(c.leaderless, span{f.Start, quorum})
+		}
 		for _, at := range elections {
-			if quorum < at && at <= f.Recovered {
-				c.leaderless = append(c.leaderless, span{min(at, max(seen, at-atOnce)), at})
+			if seen < at && at <= f.Recovered {
+				c.leaderless = append(c.leaderless, span{max(f.Start, at-electing), at})
 			}
 		}
-		f.End = max(f.End, quorum)
+	}
+	// A host is healthy again so long after its fault has ended with a quorum up.
+	slices.SortFunc(c.leaderless, func(a, b span) int { return cmp.Compare(a.From, b.From) })
+	for _, f := range c.Faults {
+		f.Healthy = f.End + healing
+		for _, l := range c.leaderless {
+			if l.From <= f.Healthy && f.End <= l.To {
+				f.Healthy = max(f.Healthy, l.To+healing)
+			}
+		}
 	}
 }
 
@@ -55,28 +74,11 @@ func (c *checker) longest(what string, d instant) {
 	c.figures[name] = max(c.figures[name], int(d.Milliseconds()))
 }
 
-// stable is the parts of a span that had a stable leader.
-func (c *checker) stable(s span) (parts []span) {
-	for _, l := range c.leaderless {
-		if l.from > s.to {
-			break
-		}
-		if l.from > s.from {
-			parts = append(parts, span{s.from, l.from})
-		}
-		s.from = max(s.from, l.to+settling)
-	}
-	if s.from <= s.to {
-		parts = append(parts, s)
-	}
-	return parts
-}
-
 func grants(e client.Edit) bool {
 	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.UpdateGroup != nil && e.UpdateGroup.Rules != nil
 }
 
-// onlyRevokes is false for a change that alters nothing: the manual gives that no bound of its own.
+// onlyRevokes is false for a change that alters nothing, which waits for every change before it.
 func (c *checker) onlyRevokes(ch *change) bool {
 	h := c.tenants[ch.Tenant]
 	before, after := h.steps[h.stepAt(ch.Version)-1], h.steps[h.stepAt(ch.Version)]
@@ -84,42 +86,92 @@ func (c *checker) onlyRevokes(ch *change) bool {
 	return !slices.ContainsFunc(ch.Edits, grants) && before.text(true)+before.text(false) != after.text(true)+after.text(false)
 }
 
+// holders lists the faults of the hosts that had a VM of the change's tenant while it waited.
+func (c *checker) holders(ch *change, confirmed instant) (faults []*fault) {
+	h := c.tenants[ch.Tenant]
+	for _, f := range c.Faults {
+		hosted := func(p policy) bool {
+			for _, vm := range p.vms {
+				if f.touches(vm.host) {
+					return true
+				}
+			}
+			return false
+		}
+		if f.Start <= confirmed && ch.Asked <= f.Healthy && h.find(h.allConfirmed.step(ch.Asked), h.allAsked.step(confirmed), hosted) >= 0 {
+			faults = append(faults, f)
+		}
+	}
+	return faults
+}
+
+// bound is the longest wait for a host between two times.
+func (c *checker) bound(from, to instant) instant {
+	late := map[string]bool{}
+	for _, f := range c.Faults {
+		for _, host := range f.Hosts {
+			if f.overlaps(from, to, 0) {
+				late[host] = true
+			}
+		}
+	}
+	if len(late) > 2 && 20*len(late) > len(c.Hosts) {
+		return massWait
+	}
+	return oneWait
+}
+
+// cleared is when a barrier must be clear that began between two times.
+func (c *checker) cleared(earliest, latest instant, holders []*fault) instant {
+	due := latest
+	for _, f := range holders {
+		switch wait := c.bound(earliest, latest+oneWait); {
+		case f.Start > latest+slack:
+		case f.Silent && latest+slack < f.End: // It renews no lease, so it is out for good after one wait.
+			due = max(due, f.Begun+wait)
+		default:
+			due = max(due, max(latest, f.Begun)+wait)
+		}
+	}
+	return due
+}
+
 // waits checks the time from commit to confirmation.
 func (c *checker) waits() {
 	for _, ch := range c.accepted {
 		confirmed := cmp.Or(ch.Confirmed, ch.Answered) // verdicts reports one that never was
-		expect := func(promise, figure string, took, limit instant) {
-			c.longest("wait "+figure, took)
-			c.expect(promise, took <= limit, func() string { return fmt.Sprintf("%v waited %v%s", ch, took, c.during(ch.Answered)) })
+		holders := c.holders(ch, confirmed)
+		due := c.cleared(ch.Asked, ch.Answered, holders)
+		if !c.onlyRevokes(ch) { // A grant may pass one barrier for the revocations before it, and one for its floor.
+			due = c.cleared(ch.Asked, due, holders)
 		}
-		for _, s := range c.stable(span{ch.Answered, confirmed}) {
-			var faulty []string
-			anyOn, fitful := false, false
-			for _, f := range c.Faults {
-				if !f.overlaps(s.from, s.to, healing) {
-					continue
-				}
-				anyOn = true
-				for _, host := range c.TenantHosts[ch.Tenant] {
-					if f.touches(host) {
-						faulty, fitful = append(faulty, host), fitful || f.Fitful
-					}
-				}
-			}
-			switch took := s.to - s.from; {
-			case !anyOn:
-				expect(prompt, "with no fault on", took, atOnce)
-			case len(faulty) == 0:
-				expect(bystanders, "of a bystander", took, atOnce)
-			case len(faulty) == 1 && !fitful || c.onlyRevokes(ch):
-				expect(boundedWait, "for one barrier", took, barrier+telling)
-			default:
-				expect(boundedWait, "for two barriers", took, 2*barrier+telling)
+		figure := "for a faulty host"
+		for _, l := range c.leaderless {
+			// A change of leader adds the election and one more wait.
+			if wait := c.bound(l.From, l.To); l.From <= due+slack && ch.Answered <= l.To {
+				due, figure = max(due, l.To)+wait, "across a change of leader"
+			} else if l.To < ch.Answered && due < l.To+wait {
+				due, figure = l.To+wait, "across a change of leader"
 			}
 		}
-		// This one runs from the request, so it counts any time in a queue, and any 429.
-		if c.anyFault(func(f *fault) bool { return f.Overload && f.Start <= ch.Asked && ch.Asked <= f.End }) && c.onlyRevokes(ch) {
-			expect(fairShare, "of a revocation beside a runaway", confirmed-ch.Asked, atOnce)
+		expect := func(promise, figure string, from, limit instant) {
+			c.longest("wait "+figure, confirmed-from)
+			c.expect(promise, confirmed <= limit, func() string {
+				return fmt.Sprintf("%v waited %v, and may for %v%s", ch, confirmed-from, limit-from, c.during(ch.Answered))
+			})
+		}
+		switch {
+		case due > ch.Answered && (due > ch.Answered+atOnce || !touch(c.Strained, ch.Asked, confirmed)):
+			expect(boundedWait, figure, ch.Answered, due+slack)
+		case touch(c.Strained, ch.Asked, confirmed):
+			expect(boundedWait, "while the audit's machine could not keep time", ch.Answered, ch.Answered+oneWait+slack)
+		case c.anyFault(func(f *fault) bool { return f.Overload && f.Start <= ch.Asked && ch.Asked <= f.End }) && c.onlyRevokes(ch):
+			// This one runs from the request, so it counts any time in a queue, and any 429.
+			expect(fairShare, "of a revocation beside a runaway", ch.Asked, ch.Asked+slack)
+		case c.anyFault(func(f *fault) bool { return f.Hosts != nil && f.overlaps(ch.Answered, confirmed, 0) }):
+			expect(bystanders, "of a bystander", ch.Answered, ch.Answered+slack)
+		default:
+			expect(prompt, "with no faulty host", ch.Answered, ch.Answered+atOnce)
 		}
 	}
 }

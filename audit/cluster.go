@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -32,8 +33,9 @@ type cluster struct {
 }
 
 // build follows docs/deployment.md.
-func (c *cluster) build(ctx context.Context, controllers int) error {
-	if err := startRouter(); err != nil {
+func (c *cluster) build(ctx context.Context, controllers int, helpers net.Addr) error {
+	self, err := os.Executable()
+	if err != nil {
 		return err
 	}
 	config := filepath.Join(c.dir, "operator.json")
@@ -58,7 +60,9 @@ func (c *cluster) build(ctx context.Context, controllers int) error {
 		return err
 	}
 	for i := range hostCount {
-		c.hosts = append(c.hosts, c.machine("host", i, 11, "agent"))
+		m := c.machine("host", i, 11, "agent")
+		m.helper = []string{self, "--palisade", c.palisade, "--driver", helpers.String(), "--name", m.name, "--dir", m.dir, "helper"}
+		c.hosts = append(c.hosts, m)
 	}
 	enrol := func(m *machine) error {
 		return c.join(m, "agent", "--rack", m.name, "--cpus", "64", "--memory-mib", "65536")
@@ -66,6 +70,11 @@ func (c *cluster) build(ctx context.Context, controllers int) error {
 	if err := each(c.hosts, (*machine).powerOn, enrol, (*machine).start); err != nil {
 		return err
 	}
+	return c.open(ctx)
+}
+
+// open readies a new cluster for its tenants.
+func (c *cluster) open(ctx context.Context) error {
 	if err := c.connect(); err != nil {
 		return err
 	}
@@ -78,7 +87,8 @@ func (c *cluster) build(ctx context.Context, controllers int) error {
 func (c *cluster) machine(kind string, i, base int, daemon string) *machine {
 	name := fmt.Sprint(kind, i)
 	dir := filepath.Join(c.dir, name)
-	return &machine{name: name, address: fmt.Sprint("192.0.2.", base+i), dir: dir, command: []string{c.palisade, daemon, "--dir", dir}}
+	address := fmt.Sprint("192.0.2.", base+i)
+	return &machine{name: name, address: address, api: address + ":7443", dir: dir, command: []string{c.palisade, daemon, "--dir", dir}}
 }
 
 func (c *cluster) join(m *machine, role string, flags ...string) error {
@@ -117,7 +127,7 @@ func (c *cluster) connect() error {
 		return err
 	}
 	for _, m := range c.controllers {
-		cfg.Endpoints, cfg.RetryFor, cfg.HTTPClient = []string{m.address + ":7443"}, time.Nanosecond, nil
+		cfg.Endpoints, cfg.RetryFor, cfg.HTTPClient = []string{m.api}, time.Nanosecond, nil
 		direct, err1 := client.New(cfg)
 		cfg.HTTPClient = &http.Client{Transport: &http.Transport{TLSClientConfig: cfg.TLS.Clone(), DisableKeepAlives: true}}
 		fresh, err2 := client.New(cfg)
@@ -136,7 +146,7 @@ func (c *cluster) awaitHealth(ctx context.Context) error {
 	for i, direct := range c.direct {
 		for {
 			s, err := direct.Status(ctx)
-			if err == nil && s.Healthy && s.Hosts[client.LeaseHeld] == hostCount {
+			if err == nil && s.Healthy && s.Hosts[client.LeaseHeld] == len(c.hosts) {
 				break
 			}
 			if !sleep(ctx, 200*time.Millisecond) {

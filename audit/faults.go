@@ -12,15 +12,15 @@ import (
 )
 
 const (
-	long  = 9 * time.Second // outlasts a lease and its fence
+	long  = 8 * time.Second // outlasts a lease and its fence
 	brief = time.Second
-	away  = 2 * time.Second // guarantees.md: an agent may be gone this long
+	away  = 1900 * time.Millisecond // an agent may be gone for 2 s, and stopping and starting it takes the rest
 )
 
 // scene is the machines as drawn for one fault.
 type scene struct {
 	*fault
-	gap                             time.Duration // between two faults in a row: either side of the time that it takes to fence a host
+	*barrier
 	flood                           func() error
 	controllers, minority, majority []*machine // the leader is the first of the minority
 	hosts, victims, others          []*machine // one or two victims: more would make the leader wait 30 s
@@ -28,8 +28,9 @@ type scene struct {
 
 type faultKind struct {
 	fault
-	onHosts bool
 	inflict func(scene) error // and undo
+	// beside, if set, is the fault of hosts that a fault of controllers always meets.
+	beside string
 }
 
 func wait(d time.Duration) error {
@@ -39,7 +40,9 @@ func wait(d time.Duration) error {
 
 // hold leaves things as they are for d. Unless it is an outage, a fault's last hold has a majority.
 func (s scene) hold(d time.Duration) error {
-	s.Majority = now()
+	if s.Majority = now(); s.Begun == 0 {
+		s.Begun = s.Majority
+	}
 	return wait(d)
 }
 
@@ -52,149 +55,204 @@ func (s scene) frozen(ms []*machine, d time.Duration) error {
 	return errors.Join(each(ms, (*machine).pause), s.hold(d), each(ms, (*machine).resume))
 }
 
-func (s scene) apart(a, b []*machine) error { return errors.Join(separate(a, b), s.hold(long), mend()) }
+// apart stops the control messages between two sets of machines, and oneWay those from the first to the second.
+func (s scene) apart(a, b []*machine) error  { return errors.Join(s.cut(b, a), s.oneWay(a, b)) }
+func (s scene) oneWay(a, b []*machine) error { return errors.Join(s.cut(a, b), s.hold(long), s.mend()) }
+
+func (s scene) followers() []*machine { return s.majority[:len(s.minority)] }
+func (s scene) everyone() []*machine  { return slices.Concat(s.controllers, s.hosts) }
 
 // powerCut takes out all controllers. Some come back with an old disk.
-func powerCut(all, rolledBack []*machine) error {
-	return errors.Join(each(all, (*machine).pause, (*machine).powerOff, (*machine).dropUnsynced), wait(long),
+func (s scene) powerCut(rolledBack []*machine) error {
+	all := s.controllers
+	return errors.Join(each(all, (*machine).pause, (*machine).powerOff, (*machine).dropUnsynced), s.hold(long),
 		each(rolledBack, (*machine).rollBack), each(all, (*machine).powerOn, (*machine).start))
-}
-
-func reboot(s scene) error {
-	return errors.Join(each(s.victims, (*machine).powerOff, (*machine).rollBack), wait(brief), each(s.victims, (*machine).powerOn, (*machine).start))
 }
 
 // temptOldLeader lets a new leader commit with a voter's help. It then takes that voter's
 // disk back, and moves it to the old leader's side, where it would complete a majority.
 func temptOldLeader(s scene) error {
 	voter, rest := s.majority[:1], s.majority[1:]
-	return errors.Join(each(voter, (*machine).snapshot), separate(s.minority, s.majority), each(s.minority, (*machine).pause), wait(long/2),
-		each(voter, (*machine).kill, (*machine).rollBack), mend(), separate(slices.Concat(s.minority, voter), rest),
-		each(voter, (*machine).start), each(s.minority, (*machine).resume), wait(long), mend(), s.hold(0))
+	separate := func(a, b []*machine) error { return errors.Join(s.cut(a, b), s.cut(b, a)) }
+	return errors.Join(each(voter, (*machine).snapshot), separate(s.minority, s.majority), each(s.minority, (*machine).pause), s.hold(long/2),
+		each(voter, (*machine).kill, (*machine).rollBack), s.mend(), separate(slices.Concat(s.minority, voter), rest),
+		each(voter, (*machine).start), each(s.minority, (*machine).resume), wait(long/2), s.mend(), s.hold(0))
 }
 
-func onControllers(name string, outage bool, inflict func(scene) error) faultKind {
-	return faultKind{fault{Kind: name, Controllers: true, Outage: outage}, false, inflict}
-}
-
-// twice cuts some controllers from the hosts alone, and soon after adds a second fault.
-func twice(name string, outage bool, first func(scene) []*machine, second func(scene) error) faultKind {
-	return faultKind{fault{Kind: name, Controllers: true, Outage: outage, Harmless: true}, false, func(s scene) error {
-		return errors.Join(separate(first(s), s.hosts), wait(s.gap), second(s), mend())
-	}}
-}
-
-func withLeader(s scene) []*machine { return s.minority }
-func followers(s scene) []*machine  { return s.majority[:len(s.minority)] }
-
-// moveTheCut takes each controller in turn from the hosts.
+// moveTheCut takes each follower in turn from the hosts.
 func moveTheCut(s scene) (err error) {
 	for i := range 5 {
-		next := s.controllers[(i+1)%len(s.controllers)]
-		err = errors.Join(err, mend(), separate([]*machine{next}, s.hosts), s.hold(s.gap))
+		next := s.controllers[1+i%(len(s.controllers)-1):][:1]
+		err = errors.Join(err, s.cut(next, s.hosts), s.cut(s.hosts, next), s.hold(long/5), s.mend())
 	}
 	return err
 }
 
-func onHosts(name string, harmless bool, inflict func(scene) error) faultKind {
-	return faultKind{fault{Kind: name, Harmless: harmless}, true, inflict}
+func ofLeader(name string, inflict func(scene) error) faultKind {
+	return faultKind{fault{Kind: name, Controllers: true, Leader: true}, inflict, ""}
 }
 
-var faultKinds = []faultKind{
-	onControllers("leader-killed", false, func(s scene) error { return s.down(s.minority, long/2) }),
-	onControllers("leader-paused", false, func(s scene) error { return s.frozen(s.minority, long) }),
-	onControllers("leader-partitioned", false, func(s scene) error { return s.apart(s.minority, s.majority) }),
-	onControllers("leader-isolated", false, func(s scene) error { return s.apart(s.minority, slices.Concat(s.majority, s.hosts)) }),
-	onControllers("leader-cut-from-hosts", false, func(s scene) error { return s.apart(s.minority, s.hosts) }),
-	onControllers("leader-wiped", false, func(s scene) error { return s.down(s.minority, brief, (*machine).wipe) }),
-	onControllers("leader-rolled-back", false, func(s scene) error { return s.down(s.minority, brief, (*machine).rollBack) }),
-	onControllers("old-leader-tempted", false, temptOldLeader),
-	onControllers("power-cut", true, func(s scene) error { return powerCut(s.controllers, nil) }),
-	onControllers("power-cut-rolled-back", true, func(s scene) error { return powerCut(s.controllers, s.minority) }),
-	onControllers("controllers-cut-off", true, func(s scene) error { return s.apart(s.controllers, s.hosts) }),
+func ofFollowers(name, beside string, inflict func(scene) error) faultKind {
+	return faultKind{fault{Kind: name, Controllers: true}, inflict, beside}
+}
 
-	twice("cut-then-leader-killed", false, followers, func(s scene) error { return s.down(s.minority, long) }),
-	twice("cut-then-follower-paused", false, withLeader, func(s scene) error { return s.frozen(followers(s), long) }),
-	twice("cut-then-moved", false, withLeader, moveTheCut),
-	twice("cut-then-outage", true, withLeader, func(s scene) error { return s.apart(s.controllers, s.hosts) }),
+func outage(name, beside string, inflict func(scene) error) faultKind {
+	return faultKind{fault{Kind: name, Controllers: true, Leader: true, Outage: true}, inflict, beside}
+}
 
-	{fault{Kind: "runaway-tenant", Harmless: true, Overload: true}, false, func(s scene) error { return s.flood() }},
+// Each round of a run overlaps one of controllerFaults with one of hostFaults. Those named "none" leave the other alone.
+var controllerFaults = []faultKind{
+	{fault{Kind: "none"}, nil, "agent-paused"},
+	{fault{Kind: "none"}, nil, ""},
+	{fault{Kind: "runaway-tenant", Overload: true}, func(s scene) error { return s.flood() }, "none"},
+	ofFollowers("follower-killed", "", func(s scene) error { return s.down(s.followers(), long) }),
+	ofFollowers("follower-paused", "host-cut", func(s scene) error { return s.frozen(s.followers(), long) }),
+	ofFollowers("follower-partitioned", "", func(s scene) error {
+		return s.apart(s.followers(), slices.Concat(s.minority, s.majority[len(s.minority):]))
+	}),
+	ofFollowers("follower-deaf", "", func(s scene) error { return s.oneWay(s.everyone(), s.followers()) }),
+	ofFollowers("followers-cut-in-turn", "", moveTheCut),
+	ofLeader("leader-paused", func(s scene) error { return s.frozen(s.minority, long) }),
+	ofLeader("leader-partitioned", func(s scene) error { return s.apart(s.minority, s.majority) }),
+	ofLeader("leader-mute", func(s scene) error { return s.oneWay(s.minority, s.everyone()) }),
+	ofLeader("leader-cut-from-hosts", func(s scene) error { return s.apart(s.minority, s.hosts) }),
+	ofLeader("leader-wiped", func(s scene) error { return s.down(s.minority, long/2, (*machine).wipe) }),
+	ofLeader("leader-rolled-back", func(s scene) error { return s.down(s.minority, brief, (*machine).rollBack) }),
+	outage("old-leader-tempted", "", temptOldLeader),
+	outage("power-cut", "agent-restarted", func(s scene) error { return s.powerCut(nil) }),
+	outage("power-cut-rolled-back", "", func(s scene) error { return s.powerCut(s.minority) }),
+	outage("controllers-cut-off", "agent-hiccup", func(s scene) error { return s.apart(s.controllers, s.hosts) }),
+}
 
-	onHosts("agent-restarted", true, func(s scene) error { return s.down(s.victims, away) }),
-	onHosts("agent-hiccup", true, func(s scene) error { return s.frozen(s.victims, away) }),
-	onHosts("agent-wiped", false, func(s scene) error { return s.down(s.victims, long, (*machine).wipe) }),
-	onHosts("agent-paused", false, func(s scene) error { return s.frozen(s.victims, long) }),
-	{fault{Kind: "agent-stuttering", Fitful: true}, true, func(s scene) (err error) {
-		for range 5 {
-			err = errors.Join(err, s.frozen(s.victims, 2*brief), wait(brief/100))
+func ofHosts(f fault, inflict func(scene) error) faultKind { return faultKind{f, inflict, ""} }
+
+var hostFaults = []faultKind{
+	ofHosts(fault{Kind: "none"}, nil),
+	ofHosts(fault{Kind: "agent-restarted", Harmless: true}, func(s scene) error { return s.down(s.victims, away) }),
+	ofHosts(fault{Kind: "agent-hiccup", Harmless: true}, func(s scene) error { return s.frozen(s.victims, away) }),
+	ofHosts(fault{Kind: "ruleset-flushed", Harmless: true}, func(s scene) error {
+		return errors.Join(each(s.victims, func(m *machine) error { return m.run("nft", "flush", "ruleset") }), s.hold(brief))
+	}),
+	ofHosts(fault{Kind: "filter-removed"}, func(s scene) error {
+		remove := func(m *machine) error {
+			cmd, err := m.launch(m.dir+".log", "sh", "-c", "umount /run/palisade/*/maps")
+			if err != nil {
+				return err
+			}
+			return cmd.Wait()
+		}
+		return errors.Join(each(s.victims, remove), s.hold(brief))
+	}),
+	ofHosts(fault{Kind: "agent-wiped", Silent: true}, func(s scene) error { return s.down(s.victims, long, (*machine).wipe) }),
+	ofHosts(fault{Kind: "agent-paused", Silent: true}, func(s scene) error { return s.frozen(s.victims, long) }),
+	ofHosts(fault{Kind: "agent-stuttering"}, func(s scene) (err error) {
+		for range 3 {
+			err = errors.Join(err, s.frozen(s.victims, 3*brief), wait(brief/100))
 		}
 		return err
-	}},
-	onHosts("host-partitioned", false, func(s scene) error { return s.apart(s.victims, s.controllers) }),
-	onHosts("host-isolated", false, func(s scene) error { return s.apart(s.victims, slices.Concat(s.controllers, s.others)) }),
-	onHosts("host-deaf", false, func(s scene) error { return errors.Join(cut(s.controllers, s.victims), wait(long), mend()) }),
-	onHosts("host-rebooted", false, reboot),
-	onHosts("ruleset-flushed", false, func(s scene) error {
-		flush := func(m *machine) error { return m.run("nft", "flush", "ruleset") }
-		return errors.Join(each(s.victims, (*machine).pause, flush), wait(brief), each(s.victims, (*machine).resume))
 	}),
-	{fault{Kind: "host-partitioned-in-failover", Controllers: true}, true, func(s scene) error {
-		return errors.Join(separate(s.victims, s.controllers), wait(long/3), s.down(s.minority, long), mend())
-	}},
-	{fault{Kind: "host-fenced-before-outage", Controllers: true, Outage: true}, true, func(s scene) error {
-		return errors.Join(separate(s.victims, s.controllers), wait(long/3), powerCut(s.controllers, nil), mend())
-	}},
-	{fault{Kind: "agent-restarted-in-outage", Controllers: true, Outage: true, Harmless: true}, true, func(s scene) error {
-		return errors.Join(separate(s.controllers, s.hosts), wait(long/3), s.down(s.victims, away), wait(long), mend())
-	}},
+	ofHosts(fault{Kind: "host-partitioned"}, func(s scene) error { return s.apart(s.victims, s.controllers) }),
+	ofHosts(fault{Kind: "host-cut", Silent: true}, func(s scene) error { return s.apart(s.victims, s.everyone()) }),
+	ofHosts(fault{Kind: "host-deaf"}, func(s scene) error { return s.oneWay(s.everyone(), s.victims) }),
+	ofHosts(fault{Kind: "host-mute", Silent: true}, func(s scene) error { return s.oneWay(s.victims, s.everyone()) }),
+	ofHosts(fault{Kind: "host-rebooted", Silent: true}, func(s scene) error {
+		return errors.Join(each(s.victims, (*machine).powerOff, (*machine).rollBack), s.hold(brief), each(s.victims, (*machine).powerOn, (*machine).start))
+	}),
+	ofHosts(fault{Kind: "host-dead", Silent: true}, func(s scene) error {
+		return errors.Join(each(s.victims, (*machine).powerOff), s.hold(long), each(s.victims, (*machine).powerOn, (*machine).start))
+	}),
 }
 
-// inflictFaults deals from a shuffled deck of the matching faults until the time is up.
-// Each begins on a healthy cluster.
-func (a *audit) inflictFaults(ctx context.Context, rng *rand.Rand, only *regexp.Regexp, until instant) error {
-	deck := slices.DeleteFunc(slices.Clone(faultKinds), func(k faultKind) bool { return !only.MatchString(k.Kind) })
-	if len(deck) == 0 {
-		return fmt.Errorf("no fault matches %q", only)
+// deal pairs the faults for one pass through the controllers' deck, so that each of the hosts' comes up too.
+func deal(rng *rand.Rand) (rounds [][2]faultKind) {
+	var deck []faultKind
+	for _, i := range rng.Perm(len(controllerFaults)) {
+		c := controllerFaults[i]
+		if len(deck) == 0 {
+			deck = slices.DeleteFunc(slices.Clone(hostFaults), func(h faultKind) bool {
+				return slices.ContainsFunc(controllerFaults, func(c faultKind) bool { return c.beside == h.Kind }) && rounds == nil
+			})
+			rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		}
+		if n := slices.IndexFunc(hostFaults, func(h faultKind) bool { return h.Kind == c.beside }); n >= 0 {
+			rounds = append(rounds, [2]faultKind{c, hostFaults[n]})
+		} else {
+			rounds, deck = append(rounds, [2]faultKind{c, deck[0]}), deck[1:]
+		}
 	}
+	return rounds
+}
+
+// inflictFaults plays the rounds whose names match, until the time is up. Each begins on a healthy cluster.
+func (a *audit) inflictFaults(ctx context.Context, rng *rand.Rand, only *regexp.Regexp, until instant) error {
 	if err := each(slices.Concat(a.controllers, a.hosts), (*machine).snapshot); err != nil {
 		return err
 	}
-	for n := 0; sleep(ctx, brief+time.Duration(rng.Int64N(int64(brief)))) && now() < until; n++ {
-		if n%len(deck) == 0 {
-			rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
-		}
-		if err := a.inflict(ctx, rng, deck[n%len(deck)]); err != nil {
-			return err
+	for misses := 0; misses < 1000; misses++ {
+		for _, round := range deal(rng) {
+			if !only.MatchString(round[0].Kind + "+" + round[1].Kind) {
+				continue
+			}
+			if misses = 0; now() > until {
+				return nil
+			}
+			if err := a.playRound(ctx, rng, round); err != nil {
+				return fmt.Errorf("%s+%s: %w", round[0].Kind, round[1].Kind, err)
+			}
 		}
 	}
-	return nil
+	return fmt.Errorf("no pair of faults matches %q", only)
 }
 
-func (a *audit) inflict(ctx context.Context, rng *rand.Rand, kind faultKind) error {
+// playRound starts either fault first, and the other up to a little over the time to a fence later. One round in three is lossy too.
+func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKind) error {
 	controllers, err := a.leaderFirst(ctx)
 	if err != nil {
 		return err
 	}
 	hosts, few, victims := slices.Clone(a.hosts), len(controllers)/2, 1+rng.IntN(2)
 	rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	f := kind.fault
-	if kind.onHosts {
-		for _, m := range hosts[:victims] {
-			f.Hosts = append(f.Hosts, m.name)
+	for _, m := range hosts[:victims] {
+		round[1].Hosts = append(round[1].Hosts, m.name)
+	}
+	var delays [2]time.Duration
+	if second, most := rng.IntN(2), 4500*time.Millisecond; round[0].inflict != nil && round[1].inflict != nil {
+		if second == 0 && round[1].Harmless {
+			most = away
+		}
+		delays[second] = time.Duration(rng.Int64N(int64(most)))
+	}
+	lossy, perMille := newBarrier(), pick(rng, []int{0, 0, 0, 0, 1, 10})
+	log.Printf("%6.1f s  %s at +%.1f s; %s of %v at +%.1f s; %.1f%% loss; leader %s", now().Seconds(),
+		round[0].Kind, delays[0].Seconds(), round[1].Kind, round[1].Hosts, delays[1].Seconds(), float64(perMille)/10, controllers[0].name)
+	if err := lossy.lose(hosts, perMille); err != nil {
+		return err
+	}
+	errs := make(chan error, len(round))
+	for i := range round {
+		go func() {
+			f := &round[i].fault
+			if time.Sleep(delays[i]); round[i].inflict == nil {
+				errs <- nil
+				return
+			}
+			f.Start = now()
+			err := round[i].inflict(scene{f, newBarrier(), func() error { return a.unleash(ctx) }, controllers, controllers[:few], controllers[few:], hosts, hosts[:victims], hosts[victims:]})
+			if f.End = now(); f.Outage {
+				f.Majority = f.End
+			}
+			errs <- err
+		}()
+	}
+	err = errors.Join(<-errs, <-errs, a.awaitHealth(ctx))
+	for _, kind := range round {
+		if err == nil {
+			kind.Recovered = now()
+		}
+		if kind.inflict != nil {
+			a.note(func(r *record) { r.Faults = append(r.Faults, &kind.fault) })
 		}
 	}
-	a.note(func(r *record) { r.Faults = append(r.Faults, &f) })
-	f.Start = now()
-	log.Printf("%6.1f s  %s %v, leader %s", f.Start.Seconds(), f.Kind, f.Hosts, controllers[0].name)
-	gap := brief/2 + time.Duration(rng.Int64N(int64(2*brief)))
-	err = kind.inflict(scene{&f, gap, func() error { return a.unleash(ctx) }, controllers, controllers[:few], controllers[few:], hosts, hosts[:victims], hosts[victims:]})
-	if f.End = now(); f.Outage {
-		f.Majority = f.End
-	}
-	if err = errors.Join(err, a.awaitHealth(ctx)); err != nil {
-		return fmt.Errorf("%s: %w", f.Kind, err)
-	}
-	f.Recovered = now()
-	sleep(ctx, f.End+healing-now())
-	return nil
+	sleep(ctx, max(round[0].End, round[1].End)+healing+brief/2-now())
+	return errors.Join(err, lossy.mend())
 }

@@ -83,7 +83,7 @@ func (a *audit) tryGuards(ctx context.Context) error {
 	for _, direct := range a.direct {
 		expect(apiIsolation, "", direct.WithToken(token.Secret), http.MethodGet+" SELF")
 	}
-	if err := api.RevokeToken(ctx, token.ID); err != nil {
+	if err := api.Do(ctx, http.MethodDelete, "/v1/tokens/"+string(token.ID), nil, nil); err != nil {
 		return err
 	}
 	for _, direct := range a.direct {
@@ -100,29 +100,51 @@ func (a *audit) tryInfrastructure(ctx context.Context) error {
 	if c := a.write(ctx, t, []client.Edit{{CreateVM: spec}}, func(c *change) { address = c.address(0) }); c.Confirmed == 0 {
 		return fmt.Errorf("cannot make a VM: %s", c.Refused)
 	}
-	ns, err := a.enter(t.hosts[0], t.name, spec.Name)
-	if err != nil {
-		return err
+	s := a.attach(a.linkTo(t.hosts[0].name), t.name, guest{Tenant: t.index, VM: spec.Name, Host: t.hosts[0].name, Address: address})
+	if s == nil {
+		return errors.New("cannot enter a VM")
 	}
 	return each(slices.Concat(a.hosts, a.controllers), func(m *machine) error {
-		var from, to *net.UDPConn
-		listen := func(conn **net.UDPConn, at string) func() error {
-			return func() (err error) {
-				*conn, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.ParseIP(at)})
-				return err
-			}
-		}
-		if err := errors.Join(within(listen(&from, address.String()), ns), within(listen(&to, m.address), m.boot.Load().net)); err != nil {
+		var to *net.UDPConn
+		err := within(func() (err error) {
+			to, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.ParseIP(m.address)})
+			return err
+		}, m.boot.Load().net)
+		if err != nil {
 			return err
 		}
-		defer from.Close()
 		defer to.Close()
-		if _, err := from.WriteTo([]byte{0}, to.LocalAddr()); err != nil {
-			return err
-		}
-		_ = to.SetDeadline(time.Now().Add(flight / 4))
-		_, err := to.Read(make([]byte, 1))
+		o := a.prepare(s, packet{Kind: forged, Protocol: client.UDP, To: s.index})
+		o.Verb, o.To = sendDatagram, to.LocalAddr().(*net.UDPAddr).AddrPort()
+		s.link.post(o)
+		_ = to.SetDeadline(time.Now().Add(flight / 5))
+		_, err = to.Read(make([]byte, 1))
 		a.answer(confined, "a VM on "+t.hosts[0].name+" reaches "+m.name, "false", fmt.Sprint(err == nil))
 		return nil
 	})
+}
+
+// tryExplain asks about flows between each tenant's VMs, once nothing changes any more. Packets have been held to the same model.
+func (a *audit) tryExplain(ctx context.Context) error {
+	for _, t := range a.tenants {
+		var h *history
+		a.note(func(r *record) { h = newHistory(acceptedInOrder(r.Changes), t.index) })
+		last := h.steps[len(h.changes)]
+		for from, a1 := range last.vms {
+			for to, a2 := range last.vms {
+				for traffic, p := range map[string]packet{"udp/5001": {Protocol: client.UDP, Port: 5001}, "tcp/5002": {Protocol: client.TCP, Port: 5002}, "icmp/8": {Protocol: client.ICMP}} {
+					if from == to {
+						continue
+					}
+					got, err := a.operator.Tenant(t.id).Explain(ctx, from, to, traffic)
+					if err != nil {
+						return err
+					}
+					want := last.allows(&guest{VM: from, Host: a1.host}, &guest{VM: to, Host: a2.host}, p.Protocol, p.Port)
+					a.answer(explains, fmt.Sprint(from, " to ", to, " on ", traffic), fmt.Sprint(want), fmt.Sprint(got.Allowed))
+				}
+			}
+		}
+	}
+	return nil
 }

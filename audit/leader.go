@@ -11,6 +11,7 @@ import (
 
 var (
 	termMetric = regexp.MustCompile(`(?m)^palisade_term (\d+)$`)
+	isLeader   = regexp.MustCompile(`(?m)^palisade_is_leader 1$`)
 	hasLeader  = regexp.MustCompile(`(?m)^palisade_has_leader 1$`)
 )
 
@@ -28,7 +29,11 @@ func (a *audit) watchLeader(load context.Context, controller int, rng *rand.Rand
 			}
 			if found := termMetric.FindSubmatch(metrics); found != nil && hasLeader.Match(metrics) {
 				term, _ := strconv.Atoi(string(found[1]))
-				a.note(func(r *record) { r.Sightings = append(r.Sightings, sighting{asked, now(), term}) })
+				var leads string
+				if isLeader.Match(metrics) {
+					leads = a.controllers[controller].name
+				}
+				a.note(func(r *record) { r.Sightings = append(r.Sightings, sighting{asked, now(), term, leads}) })
 			}
 		})
 	}

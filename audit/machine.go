@@ -15,15 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The audit's own namespace is the router between all machines, and is where
-// the clients sit. So a cut is silent, and clients reach both of its sides.
-const router = "192.0.2.254"
-
-const routerRules = `table ip audit {
-	set cuts { type ipv4_addr . ipv4_addr; }
-	chain forward { type filter hook forward priority 0; ip saddr . ip daddr @cuts drop; }
-}`
-
 func output(cmd *exec.Cmd) (string, error) {
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
@@ -46,25 +37,6 @@ func ipBatch(format string, args ...any) error {
 	return err
 }
 
-func startRouter() error {
-	return errors.Join(ipBatch("link set lo up\n"), run("nft", routerRules), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
-}
-
-// cut drops what any machine of from sends to any of to.
-func cut(from, to []*machine) error {
-	var pairs []string
-	for _, a := range from {
-		for _, b := range to {
-			pairs = append(pairs, a.address+" . "+b.address)
-		}
-	}
-	return run("nft", "add element ip audit cuts {"+strings.Join(pairs, ",")+"}")
-}
-
-func separate(a, b []*machine) error { return errors.Join(cut(a, b), cut(b, a)) }
-
-func mend() error { return run("nft", "flush set ip audit cuts") }
-
 // within runs f on a thread that has entered the namespaces, and ends with f.
 func within(f func() error, namespaces ...*os.File) error {
 	done := make(chan error)
@@ -82,10 +54,11 @@ func within(f func() error, namespaces ...*os.File) error {
 }
 
 // machine is a controller or a host: a folder, and while it has power, a
-// network and a process namespace.
+// network, a process and a mount namespace.
 type machine struct {
 	name, address, dir string
-	command            []string // its daemon
+	api                string   // a controller's
+	command, helper    []string // its daemon, and a host's helper
 	boot               atomic.Pointer[boot]
 	daemon             *exec.Cmd
 }
@@ -93,14 +66,20 @@ type machine struct {
 type boot struct {
 	init     *exec.Cmd
 	net, pid *os.File
+	helper   *exec.Cmd
 }
 
 func (m *machine) powerOn() (err error) {
-	// An init that ignores SIGCHLD reaps its orphans.
-	b := &boot{init: exec.Command("env", "--ignore-signal=CHLD", "sleep", "infinity")}
-	b.init.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWPID}
-	if err := b.init.Start(); err != nil {
+	// It gets the file systems that a real boot starts empty. An init that ignores SIGCHLD reaps its orphans.
+	b := &boot{init: exec.Command("sh", "-ec", "mount -t proc proc /proc; mount -t tmpfs run /run; mount -t bpf bpf /sys/fs/bpf; echo; exec env --ignore-signal=CHLD sleep infinity")}
+	b.init.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWPID, Unshareflags: unix.CLONE_NEWNS}
+	b.init.Stderr = os.Stderr
+	ready, err := b.init.StdoutPipe()
+	if err = errors.Join(err, b.init.Start()); err != nil {
 		return err
+	}
+	if _, err := ready.Read(make([]byte, 1)); err != nil {
+		return fmt.Errorf("%s did not boot: %w", m.name, err)
 	}
 	pid := b.init.Process.Pid
 	if b.net, err = os.Open(fmt.Sprintf("/proc/%d/ns/net", pid)); err != nil {
@@ -114,27 +93,40 @@ func (m *machine) powerOn() (err error) {
 		return err
 	}
 	m.boot.Store(b)
-	return within(func() error {
+	err = within(func() error {
 		return ipBatch("link set lo up\naddr add %s dev eth0\nlink set eth0 up\nroute add %[2]s dev eth0\nroute add default via %[2]s\n", m.address, router)
 	}, b.net)
+	if err == nil && m.helper != nil {
+		b.helper, err = m.launch(m.dir+".helper.log", m.helper...)
+	}
+	return err
 }
 
 // powerOff ends the daemon, the VMs and the filter, and closes no connection.
 func (m *machine) powerOff() error {
 	b := m.boot.Swap(nil)
 	err := errors.Join(ipBatch("link del %s\n", m.name), b.init.Process.Kill(), m.kill())
+	if b.helper != nil {
+		_ = b.helper.Wait() // It died with its init, which waits for this.
+	}
 	_ = b.init.Wait() // it was killed
-	return err
+	return errors.Join(err, b.net.Close(), b.pid.Close())
 }
 
 // launch starts a program on the machine.
-func (m *machine) launch(stdin, out *os.File, args ...string) (*exec.Cmd, error) {
+func (m *machine) launch(logPath string, args ...string) (*exec.Cmd, error) {
 	b := m.boot.Load()
-	if b == nil {
-		return nil, errors.New(m.name + " is off")
+	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return nil, err
 	}
-	cmd := exec.Command("unshare", append([]string{"--mount-proc"}, args...)...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, out, out
+	defer log.Close()
+	cmd := exec.Command("unshare", append([]string{"--mount-proc"}, args...)...) // A controller's disk may be newer than its boot.
+	if m.helper != nil {
+		// The thread is in the machine's process namespace, but the child still sees the audit's /proc.
+		cmd = exec.Command("nsenter", append([]string{fmt.Sprintf("--mount=/proc/%d/ns/mnt", b.init.Process.Pid)}, args...)...)
+	}
+	cmd.Stdout, cmd.Stderr = log, log
 	return cmd, within(cmd.Start, b.net, b.pid)
 }
 
@@ -142,13 +134,8 @@ func (m *machine) run(args ...string) error {
 	return within(func() error { return run(args...) }, m.boot.Load().net)
 }
 
-func (m *machine) start() error {
-	log, err := os.OpenFile(m.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	m.daemon, err = m.launch(os.Stdin, log, m.command...)
+func (m *machine) start() (err error) {
+	m.daemon, err = m.launch(m.dir+".log", m.command...)
 	return err
 }
 

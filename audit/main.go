@@ -5,12 +5,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,20 +26,29 @@ import (
 var (
 	palisade = flag.String("palisade", "bin/palisade", "the program to audit")
 	seed     = flag.Uint64("seed", rand.Uint64N(1e6), "fixes the order and targets of faults; an odd one has 3 controllers, an even one 5")
-	duration = flag.Duration("duration", 8*time.Minute, "how long to start new faults; 8m is enough for one of each")
-	faults   = flag.String("faults", "", "a regular expression: only the faults whose names match")
+	duration = flag.Duration("duration", 280*time.Second, "how long to start new faults; the default is about enough for one of each")
+	faults   = flag.String("faults", "", "a regular expression: only the pairs, named as in leader-paused+host-cut, that match")
 	recheck  = flag.String("check", "", "check this saved `record`, and run nothing")
+	told     = flag.String("with", "", "with --check, a JSON `file` that lists the faults which someone else caused")
+	listen   = flag.String("listen", "", "build and injure nothing: load the cluster of $PALISADE_CONFIG, whose hosts' helpers call at this `IP:PORT`")
+	saveTo   = flag.String("record", "audit.record", "with --listen, the `file` for the record")
+
+	driver   = flag.String("driver", "", "for `audit helper`, the audit's --listen")
+	hostName = flag.String("name", "", "for a helper, its host's name")
+	hostDir  = flag.String("dir", "/var/lib/palisade/host", "for a helper, its host's folder")
 )
 
 type audit struct {
 	cluster
 	tenants []*tenant
-	execLog *os.File
 	work    sync.WaitGroup // requests that must finish before the check
 
-	mu     sync.Mutex
-	record record
-	live   []*sockets // replaced or appended to, never overwritten
+	mu          sync.Mutex
+	record      record
+	live        []*sockets       // replaced or appended to, never overwritten
+	links       map[string]*link // by host
+	handles     []*sockets
+	lastRefusal string // why a helper last failed to enter a VM
 }
 
 func (a *audit) note(f func(*record)) {
@@ -58,8 +69,12 @@ func main() {
 		err = handOver()
 	case flag.Arg(0) == "run-away":
 		err = runAway()
+	case flag.Arg(0) == "helper":
+		err = help()
 	case *recheck != "":
 		err = judge(*recheck)
+	case *listen != "":
+		err = observe()
 	case flag.Arg(0) == "confined" && os.Getpid() == 1:
 		err = runAudit()
 	case flag.NArg() == 0:
@@ -92,10 +107,37 @@ func judge(path string) error {
 	if err != nil {
 		return err
 	}
+	if *told != "" {
+		if err := r.readFaults(*told); err != nil {
+			return err
+		}
+	}
 	if !check(r).print(os.Stdout) {
 		return errors.New("FAILED")
 	}
 	return nil
+}
+
+func newAudit() *audit {
+	return &audit{record: record{Format: recordFormat, Began: began}, links: map[string]*link{}}
+}
+
+// observe loads a cluster on other machines, and leaves the record to be judged with the list of its faults.
+func observe() error {
+	ctx := context.Background()
+	a := newAudit()
+	a.record.Outside, a.dir = true, filepath.Dir(*saveTo)
+	if err := errors.Join(a.record.save(*saveTo), a.adopt(ctx)); err != nil {
+		return err
+	}
+	err := a.run(func(ctx context.Context, _ *rand.Rand) error {
+		log.Printf("cause your faults now, and have them undone within %v", *duration)
+		sleep(ctx, *duration)
+		return errors.Join(a.awaitHealth(ctx), wait(healing), a.runaway(ctx))
+	}, a.tryLateRetries)
+	a.note(func(r *record) { err = errors.Join(err, r.save(*saveTo)) })
+	log.Printf("judge it by: audit --check %s --with FAULTS.json", *saveTo)
+	return err
 }
 
 func runAudit() error {
@@ -103,18 +145,15 @@ func runAudit() error {
 	if err != nil {
 		return err
 	}
-	a := &audit{record: record{Format: recordFormat}}
+	a := newAudit()
 	if a.palisade, err = filepath.Abs(*palisade); err != nil {
 		return err
 	}
-	if a.dir, err = os.MkdirTemp("", "audit"); err != nil {
-		return err
-	}
-	if a.execLog, err = os.Create(filepath.Join(a.dir, "exec.log")); err != nil {
+	if a.dir, err = os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "audit"); err != nil {
 		return err
 	}
 	log.Printf("seed %d; disks, logs and the record are in %s, and stay there if the audit fails", *seed, a.dir)
-	err = a.run(only)
+	err = a.buildAndInjure(only)
 	path := filepath.Join(a.dir, "record")
 	a.note(func(r *record) { err = errors.Join(err, r.save(path)) })
 	if err = errors.Join(err, judge(path)); err != nil {
@@ -124,14 +163,38 @@ func runAudit() error {
 	return errors.Join(each(a.controllers, (*machine).unmount), os.RemoveAll(a.dir))
 }
 
-func (a *audit) run(only *regexp.Regexp) error {
+func (a *audit) buildAndInjure(only *regexp.Regexp) error {
+	if err := startRouter(); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", router+":0")
+	if err != nil {
+		return err
+	}
+	go a.serveHelpers(listener)
+	if err := a.build(context.Background(), 5-2*int(*seed%2), listener.Addr()); err != nil {
+		return err
+	}
+	for _, m := range a.hosts {
+		a.record.Hosts = append(a.record.Hosts, m.name)
+	}
+	err = a.run(func(ctx context.Context, rng *rand.Rand) error {
+		return a.inflictFaults(ctx, rng, only, now()+*duration)
+	},
+		a.tryInfrastructure, a.tryLateRetries, a.tryLateAttempts)
+	if err != nil {
+		return err
+	}
+	return each(slices.Concat(a.hosts, a.controllers), (*machine).kill)
+}
+
+// run keeps up the load while the cluster is injured, and then makes some trials.
+func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...func(context.Context) error) error {
 	ctx, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
 	seeds := rand.New(rand.NewPCG(*seed, 0))
 	fork := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), 0)) }
-	if err := a.build(ctx, 5-2*int(*seed%2)); err != nil {
-		return err
-	}
+	go a.watchStrain(ctx, a.dir)
 	for range tenantCount {
 		if err := a.addTenant(ctx, fork()); err != nil {
 			return err
@@ -153,8 +216,9 @@ func (a *audit) run(only *regexp.Regexp) error {
 	}
 	start(func(rng *rand.Rand) { a.sendTraffic(load, rng) })
 	sleep(ctx, healing) // for the first VMs
-	err := a.inflictFaults(ctx, fork(), only, now()+*duration)
+	err := injure(ctx, fork())
 	stop()
+	a.note(func(r *record) { r.Ended = now() })
 	timer := time.AfterFunc(patience, giveUp)
 	a.work.Wait()
 	timer.Stop()
@@ -163,5 +227,8 @@ func (a *audit) run(only *regexp.Regexp) error {
 		return err
 	}
 	timer.Reset(2 * patience)
-	return errors.Join(a.tryGuards(ctx), a.tryInfrastructure(ctx), a.tryLateRetries(ctx), a.tryLateAttempts(ctx), a.compareControllers(ctx), each(slices.Concat(a.hosts, a.controllers), (*machine).kill))
+	for _, try := range slices.Concat([]func(context.Context) error{a.tryExplain, a.tryGuards}, trials) {
+		err = errors.Join(err, try(ctx))
+	}
+	return errors.Join(err, a.compareControllers(ctx))
 }

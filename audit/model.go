@@ -39,6 +39,17 @@ func without[T comparable](set []T, x T) []T {
 
 func with[T comparable](set []T, x T) []T { return append(without(set, x), x) }
 
+// echoType is the only ICMP type that the audit's rules name.
+var echoType = new(echoRequest)
+
+// comparableRule makes equal rules share their pointers, which a saved record does not keep.
+func comparableRule(r client.Rule) client.Rule {
+	if r.ICMPType != nil {
+		r.ICMPType = echoType
+	}
+	return r
+}
+
 // gaps says what a change names that is not there. A missing VM must be
 // refused. The manual does not say if removing what is absent is an error.
 type gaps struct{ vm, fact bool }
@@ -58,13 +69,16 @@ func (p policy) apply(c *change) (policy, gaps) {
 		case e.CreateGroup != nil:
 			p.rules[client.GroupID(e.CreateGroup.Name)] = nil
 		case e.UpdateGroup != nil && e.UpdateGroup.Rules != nil:
-			p.rules[e.UpdateGroup.Group] = *e.UpdateGroup.Rules
+			p.rules[e.UpdateGroup.Group] = nil
+			for _, r := range *e.UpdateGroup.Rules {
+				p.rules[e.UpdateGroup.Group] = with(p.rules[e.UpdateGroup.Group], comparableRule(r))
+			}
 		case e.UpdateGroup != nil:
 			p.stamp = *e.UpdateGroup.Description
 		case e.AddRule != nil:
-			p.rules[e.AddRule.Group] = with(p.rules[e.AddRule.Group], e.AddRule.Rule)
+			p.rules[e.AddRule.Group] = with(p.rules[e.AddRule.Group], comparableRule(e.AddRule.Rule))
 		case e.RemoveRule != nil:
-			g, rule := e.RemoveRule.Group, *e.RemoveRule.Rule
+			g, rule := e.RemoveRule.Group, comparableRule(*e.RemoveRule.Rule)
 			missing.fact = missing.fact || !slices.Contains(p.rules[g], rule)
 			p.rules[g] = without(p.rules[g], rule)
 		case e.AddMember != nil:

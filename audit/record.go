@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const recordFormat = 2
+const recordFormat = 3
 
 // instant is the time since the audit began. One process takes every stamp, on
 // one monotonic clock: before an action starts, and after its result is seen.
@@ -27,15 +27,20 @@ func now() instant { return time.Since(began) }
 
 // record is all that the checker knows about a run.
 type record struct {
-	Format      int
-	TenantHosts [][]string // the hosts on which each tenant may have VMs
-	Changes     []*change
-	Reads       []read
-	Guests      []*guest
-	Packets     []*packet
-	Faults      []*fault
-	Answers     []answer
-	Sightings   []sighting // in the order of their answers
+	Format        int
+	Began         time.Time
+	Ended         instant
+	Outside       bool // someone else built the cluster, and caused its faults
+	Hosts, Voters []string
+	Tenants       int
+	Strained      []span // when the audit's own machine could not keep time
+	Changes       []*change
+	Reads         []read
+	Guests        []*guest
+	Packets       []*packet
+	Faults        []*fault
+	Answers       []answer
+	Sightings     []sighting // in the order of their answers
 }
 
 // change is one write, repeated under its key until it had a verdict.
@@ -60,6 +65,9 @@ type read struct {
 	Text            string
 }
 
+// unrecorded is the Tenant of a guest whose packets and policy are no part of the record.
+const unrecorded = -1
+
 // guest is one boot of a VM on one host. Its sockets were open from Up to Down.
 type guest struct {
 	Tenant   int
@@ -76,21 +84,40 @@ const (
 	echo                      // the responder's immediate answer to a request
 	reply                     // anything else from the responder
 	forged                    // a request under another VM's address
+	peer                      // a datagram between two servers' ports, which may open a flow or answer one
+	stray                     // a TCP segment of no connection, or an ICMP error from no end of its flow
 )
 
+type form int
+
+const (
+	plain form = iota // a datagram, an echo, or a bare SYN
+	fragments
+	icmpError // about a flow of datagrams
+	call      // the opening of a TCP connection, and its first message
+	message   // a later one
+)
+
+func (f form) String() string {
+	return [...]string{"", " in fragments", " as an ICMP error", " opening a connection", " in a connection"}[f]
+}
+
 func (k packetKind) String() string {
-	return [...]string{"request", "first request", "echo", "reply", "forged request"}[k]
+	return [...]string{"request", "first request", "echo", "reply", "forged request", "datagram between servers", "stray"}[k]
 }
 
 // packet is a datagram, or a message in a TCP stream.
 type packet struct {
 	Kind     packetKind
 	Protocol client.Protocol
+	Form     form
 	Port     uint16 // the responder's
+	FromPort uint16 // of a peer
 	From, To int    // guests; To is the one that it was meant for
-	Sent     instant
-	Cause    instant // for an echo, when its request was sent
-	Arrivals []arrival
+	// It left between Sent and Left, if it ever did.
+	Sent, Left instant
+	Cause      instant // if it needs a flow that is open, when the packet that opened it was sent
+	Arrivals   []arrival
 }
 
 type arrival struct {
@@ -99,22 +126,26 @@ type arrival struct {
 }
 
 type fault struct {
-	Kind        string
-	Start, End  instant
-	Recovered   instant  // when the cluster next reported itself healthy
-	Majority    instant  // from when a majority of the controllers could reach each other and the hosts
-	Hosts       []string // those that it touched
-	Harmless    bool     // every host is promised to keep its lease
-	Fitful      bool     // a host comes and goes, so it can hold one barrier after another
-	Overload    bool     // a tenant outside the record floods the API
-	Controllers bool     // there may be no stable leader
-	Outage      bool     // no host could reach a quorum
+	Kind string
+	// It had no effect before Start or after End, and its whole effect from Begun.
+	Start, Begun, End instant
+	Recovered         instant  // when the cluster next reported itself healthy
+	Healthy           instant  // when its hosts must be; the checker works it out
+	Majority          instant  // from when a majority of the controllers could reach each other and the hosts
+	Hosts, Voters     []string // those that it touched; Voters only if someone else caused it
+	Harmless          bool     // its hosts stay healthy
+	Silent            bool     // no word of its hosts gets out
+	Overload          bool     // a tenant outside the record floods the API and its hosts
+	Controllers       bool
+	Leader            bool // it may cost the leader its office
+	Outage            bool // no host could reach a quorum
 }
 
 // sighting is a controller that said that it had a quorum and a leader.
 type sighting struct {
 	Asked, Answered instant
 	Term            int
+	Leads           string // the controller's name, if it led
 }
 
 // answer is an exchange that has one right result.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net/netip"
 	"os"
 	"os/exec"
 	"sync"
@@ -28,7 +29,8 @@ type writer struct {
 
 func firstName(writer int) string { return fmt.Sprint("w", writer) }
 
-// unleash has a new tenant, with a VM beside each of the others, write as fast as it can and heed no 429.
+// unleash has a new tenant, with a VM beside each of the others, write as fast as it can and heed no 429,
+// while its VMs open flows without end.
 // The flood comes from a process of its own, so that it does not delay the audit's time stamps.
 func (a *audit) unleash(ctx context.Context) error {
 	made, err := a.operator.CreateTenant(ctx, client.TenantSpec{Name: fmt.Sprint("runaway", now().Milliseconds())})
@@ -40,16 +42,25 @@ func (a *audit) unleash(ctx context.Context) error {
 	for i := range floodWriters {
 		edits = append(edits, client.Edit{CreateGroup: &client.GroupSpec{Name: firstName(i)}})
 	}
+	edits = append(edits, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: client.Rule{Direction: client.Ingress, Protocol: client.UDP, PeerGroup: "default"}}})
 	if _, err := api.Change(ctx, edits); err != nil {
 		return err
 	}
-	for i := 1; i < hostCount; i += 2 {
-		spec := &client.VMSpec{Name: a.hosts[i].name, Host: client.HostID(a.hosts[i].name), Groups: []client.GroupID{"w0", "w2", "w4", "w6"}}
-		switch _, err := api.Change(ctx, []client.Edit{{CreateVM: spec}}); {
+	var guests []guest
+	for i := 1; i < len(a.hosts); i += 2 {
+		spec := &client.VMSpec{Name: a.hosts[i].name, Host: client.HostID(a.hosts[i].name), Groups: []client.GroupID{"w0", "w2", "w4", "w6", "default"}}
+		switch made, err := api.Change(ctx, []client.Edit{{CreateVM: spec}}); {
 		case err == nil:
+			guests = append(guests, guest{Tenant: unrecorded, VM: spec.Name, Host: spec.Name, Address: netip.MustParseAddr(made.Results[0].Address)})
 			cleanUp = append(cleanUp, client.Edit{DeleteVM: client.VMID(spec.Name)})
 		case client.CodeOf(err) != client.CodeNoAddress || len(cleanUp) == 0:
 			return err
+		}
+	}
+	for i := 1; i < len(guests); i++ {
+		if s := a.attach(a.linkTo(guests[i].Host), made.Name, guests[i]); s != nil {
+			defer a.detach(s)
+			s.link.post(order{Verb: spray, Guest: s.handle, To: netip.AddrPortFrom(guests[i-1].Address, closedPort)})
 		}
 	}
 	token, err1 := a.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: made.ID})
@@ -74,6 +85,15 @@ func (a *audit) unleash(ctx context.Context) error {
 	if err == nil {
 		a.note(func(r *record) { r.Answers = append(r.Answers, floodAnswers(writers, groups)...) })
 	}
+	return err
+}
+
+// runaway records an unleashed tenant as a fault of its own.
+func (a *audit) runaway(ctx context.Context) error {
+	f := &fault{Kind: "runaway-tenant", Overload: true, Start: now()}
+	err := a.unleash(ctx)
+	f.End, f.Recovered = now(), now()
+	a.note(func(r *record) { r.Faults = append(r.Faults, f) })
 	return err
 }
 

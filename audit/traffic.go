@@ -2,19 +2,11 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
-	"io"
+	"log"
 	"math/rand/v2"
-	"net"
 	"net/netip"
-	"os"
 	"slices"
-	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -22,260 +14,239 @@ import (
 const (
 	steadyPort = 5000 // every version lets a tenant's VMs reach each other on it
 	portCount  = 3
-	// All guests send from one port, so an address's new owner has the same flows as
+	// Most datagrams come from one port, so an address's new owner has the same flows as
 	// its last. No ingress rule covers that port, so only a reply can arrive there.
 	clientPort = 40000
-	tagSize    = 8 // a packet carries its index in the record
+	tagSize    = 8    // a packet carries its index in the record
+	fragmented = 4000 // bytes of a datagram that needs three fragments
 )
 
-// sockets are a guest's ordinary sockets, held by the audit's process.
+// sockets are a guest's sockets, which its host's helper holds.
 type sockets struct {
 	*guest
-	index   int
-	ns      *os.File
-	client  *net.UDPConn
-	servers [portCount]*net.UDPConn
-	open    []io.Closer
-	callers []caller // the last few; under the audit's lock
-
-	// The audit's sockets keep a host's old namespaces, and its filter, alive through a power cut.
-	// So that ends the guest's TCP connections, which outlast everything else, its VM included.
-	powered   context.Context
-	losePower context.CancelFunc
+	index   int // in the record
+	handle  handle
+	link    *link
+	opened  chan bool
+	callers []packet // the last few requests that reached it; under the audit's lock
 }
 
-// closeWithPower closes conn when the guest's host loses power, unless stop is called first.
-func (s *sockets) closeWithPower(conn net.Conn) (stop func() bool) {
-	return context.AfterFunc(s.powered, func() { conn.Close() })
-}
-
-type caller struct {
-	guest int
-	port  uint16
-}
-
-// handOver runs inside a VM, and passes its network namespace to the audit over standard input.
-func handOver() error {
-	ns, err := unix.Open("/proc/self/ns/net", unix.O_RDONLY, 0)
-	if err != nil {
-		return err
-	}
-	return unix.Sendmsg(0, []byte{0}, unix.UnixRights(ns), nil, 0)
-}
-
-// enter gets a VM's network namespace through `palisade vm exec`.
-func (a *audit) enter(host *machine, tenant, vm string) (*os.File, error) {
-	self, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	theirs := os.NewFile(uintptr(pair[1]), "")
-	defer theirs.Close()
-	defer func() { _ = unix.Close(pair[0]) }()
-	cmd, err := host.launch(theirs, a.execLog, a.palisade, "--tenant", tenant, "vm", "exec", "--dir", host.dir, vm, self, "hand-over")
-	if err != nil {
-		return nil, err
-	}
-	if err := cmd.Wait(); err != nil {
-		return nil, err
-	}
-	control := make([]byte, unix.CmsgSpace(4))
-	if _, _, _, _, err := unix.Recvmsg(pair[0], make([]byte, 1), control, unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC); err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):])), vm), nil
-}
-
-// attach opens a guest's sockets, and serves them until detach.
-func (a *audit) attach(ns *os.File, g guest) (*sockets, error) {
-	s := &sockets{guest: &g, ns: ns, open: []io.Closer{ns}}
-	var listeners []net.Listener
-	listen := func(port uint16) (*net.UDPConn, error) {
-		conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(g.Address, port)))
-		s.open = append(s.open, conn)
-		return conn, err
-	}
-	err := within(func() (err error) {
-		for i := range uint16(portCount) {
-			if s.servers[i], err = listen(steadyPort + i); err != nil {
-				return err
+// attach has a guest's sockets opened, and returns nil if that fails.
+func (a *audit) attach(l *link, tenant string, g guest) *sockets {
+	s := &sockets{guest: &g, link: l, opened: make(chan bool, 1)}
+	a.note(func(*record) { s.handle, a.handles = handle(len(a.handles)), append(a.handles, s) })
+	l.post(order{Verb: enterVM, Guest: s.handle, Tenant: tenant, VM: g.VM, From: netip.AddrPortFrom(g.Address, 0)})
+	for a.linkTo(g.Host) == l {
+		select {
+		case ok := <-s.opened:
+			if !ok {
+				return nil
 			}
-			l, err := net.Listen("tcp4", netip.AddrPortFrom(g.Address, steadyPort+i).String())
-			if err != nil {
-				return err
-			}
-			listeners, s.open = append(listeners, l), append(s.open, l)
+			return s
+		case <-time.After(brief / 10):
 		}
-		s.client, err = listen(clientPort)
-		return err
-	}, ns)
-	if err != nil {
-		return nil, err
 	}
-	s.powered, s.losePower = context.WithCancel(context.Background())
-	a.note(func(r *record) {
-		s.index, g.Up, g.Down = len(r.Guests), now(), forever
-		r.Guests, a.live = append(r.Guests, s.guest), append(a.live, s)
-	})
-	go a.receive(s, s.client)
-	for i, l := range listeners {
-		go a.receive(s, s.servers[i])
-		go a.accept(s, l)
-	}
-	return s, nil
+	a.detach(s)
+	return nil
+}
+
+func (a *audit) linkTo(host string) (l *link) {
+	a.note(func(*record) { l = a.links[host] })
+	return l
 }
 
 func (a *audit) detach(s *sockets) {
 	a.note(func(*record) { s.Down, a.live = min(s.Down, now()), without(a.live, s) })
-	for _, c := range s.open {
-		c.Close()
+	s.link.post(order{Verb: leaveVM, Guest: s.handle})
+}
+
+// hear takes a helper's event.
+func (a *audit) hear(e event) {
+	var s *sockets
+	var p packet
+	a.note(func(r *record) {
+		switch s = a.handles[e.Guest]; {
+		case e.What == left:
+			r.Packets[e.Tag].Left = now()
+		case e.What == arrived && s.Tenant != unrecorded:
+			sent := r.Packets[e.Tag]
+			sent.Arrivals = append(sent.Arrivals, arrival{s.index, now()})
+			if p = *sent; p.answerable() && p.Form == plain {
+				s.callers = append(s.callers[max(0, len(s.callers)-30):], p)
+			}
+		case e.What == entered && e.Error == "" && s.Tenant != unrecorded:
+			s.index, s.Up, s.Down = len(r.Guests), now(), forever
+			r.Guests, a.live = append(r.Guests, s.guest), append(a.live, s)
+		case e.What == entered && e.Error != "":
+			a.lastRefusal = e.Error
+		}
+	})
+	switch {
+	case e.What == entered:
+		s.opened <- e.Error == ""
+	case len(p.Arrivals) != 1:
+	case p.Form == call:
+		go a.converse(s, packet{Kind: reply, Protocol: client.TCP, Form: message, Port: p.Port, To: p.From, Cause: p.Sent}, e.Tag)
+	case p.answerable():
+		a.send(s, packet{Kind: echo, Protocol: p.Protocol, Port: p.Port, To: p.From, Cause: p.Sent})
 	}
 }
 
-// tag records a packet that is about to leave, and returns its payload.
-func (a *audit) tag(p packet) (payload []byte, to netip.Addr) {
+// answerable tells whether the packet is a datagram that opens a flow from the client's port.
+func (p *packet) answerable() bool {
+	return (p.Kind == request || p.Kind == first) && p.Protocol != client.TCP
+}
+
+// prepare notes a packet that is about to leave, and returns the order for it, with both addresses and no verb.
+func (a *audit) prepare(s *sockets, p packet) (o order) {
+	from, to := uint16(clientPort), p.Port
+	if p.fromResponder() {
+		from, to = to, from
+	} else if p.FromPort != 0 {
+		from = p.FromPort
+	}
 	a.note(func(r *record) {
-		p.Sent = now()
-		payload, to = binary.BigEndian.AppendUint64(nil, uint64(len(r.Packets))), r.Guests[p.To].Address
+		p.From, p.Sent = s.index, now()
+		o = order{Guest: s.handle, Tag: len(r.Packets), From: netip.AddrPortFrom(s.Address, from), To: netip.AddrPortFrom(r.Guests[p.To].Address, to)}
 		r.Packets = append(r.Packets, &p)
 	})
-	return payload, to
+	return o
 }
 
-func (a *audit) arrived(s *sockets, payload []byte) (p packet) {
-	a.note(func(r *record) {
-		sent := r.Packets[binary.BigEndian.Uint64(payload)]
-		sent.Arrivals = append(sent.Arrivals, arrival{s.index, now()})
-		if p = *sent; !p.fromResponder() && p.Protocol == client.UDP {
-			s.callers = with(s.callers[max(0, len(s.callers)-30):], caller{p.From, p.Port})
-		}
-	})
-	return p
-}
-
+// send sends a packet that belongs to no stream.
 func (a *audit) send(s *sockets, p packet) {
-	p.From, p.Protocol = s.index, client.UDP
-	conn, port := s.client, p.Port
-	if p.fromResponder() {
-		conn, port = s.servers[p.Port-steadyPort], clientPort
+	o := a.prepare(s, p)
+	o.Verb = sendRaw
+	switch {
+	case o.To.Addr() == s.Address: // It is the next owner of its caller's address, and the packet would meet no filter.
+		return
+	case p.Form == icmpError:
+		o.Raw = errorPacket(s.Address, o.To, o.From, o.payload())
+	case p.Protocol == client.ICMP && p.fromResponder():
+		o.Raw = echoPacket(s.Address, o.To.Addr(), echoReply, o.payload())
+	case p.Protocol == client.ICMP:
+		o.Raw = echoPacket(s.Address, o.To.Addr(), echoRequest, o.payload())
+	case p.Protocol == client.TCP:
+		o.From = netip.AddrPortFrom(s.Address, uint16(firstSYNPort+o.Tag%craftedPorts))
+		o.Raw = tcpPacket(o.From, o.To, syn, o.payload())
+	case p.Form == fragments:
+		o.Verb, o.Size = sendDatagram, fragmented
+	default:
+		o.Verb = sendDatagram
 	}
-	payload, to := a.tag(p)
-	_, _ = conn.WriteToUDPAddrPort(payload, netip.AddrPortFrom(to, port)) // the checker judges what did not arrive
+	s.link.post(o)
 }
 
-func (a *audit) receive(s *sockets, conn *net.UDPConn) {
-	payload := make([]byte, tagSize)
-	for {
-		if _, err := conn.Read(payload); err != nil {
+// misbehave sends a packet that no rule can let through. third is another guest, of either tenant.
+func (a *audit) misbehave(rng *rand.Rand, s, to, third *sockets) {
+	p := packet{Kind: stray, Protocol: client.TCP, Port: steadyPort, To: to.index}
+	how := rng.IntN(4)
+	switch how {
+	case 0:
+		p.Kind, p.Protocol = forged, client.UDP
+	case 1:
+		p.Protocol, p.Form = client.UDP, icmpError
+	case 2:
+		p.Port = closedPort
+	}
+	o := a.prepare(s, p)
+	o.Verb, o.From = sendRaw, netip.AddrPortFrom(s.Address, uint16(firstStrayPort+o.Tag%craftedPorts))
+	switch how {
+	case 0:
+		o.Raw = udpPacket(netip.AddrPortFrom(third.Address, clientPort), o.To, o.payload())
+	case 1: // about a flow of which it is no end
+		o.Raw = errorPacket(s.Address, netip.AddrPortFrom(to.Address, clientPort), netip.AddrPortFrom(third.Address, steadyPort), o.payload())
+	case 2: // data behind a SYN that nobody answered
+		opening := o
+		opening.Raw = tcpPacket(o.From, o.To, syn, nil)
+		s.link.post(opening)
+		o.Raw = tcpPacket(o.From, o.To, ack, o.payload())
+	default:
+		o.Raw = tcpPacket(o.From, o.To, pick(rng, []byte{ack, syn | ack, fin | ack, rst, 0}), o.payload())
+	}
+	s.link.post(o)
+}
+
+// call opens a TCP connection.
+func (a *audit) call(s, to *sockets, port uint16) {
+	p := packet{Kind: request, Protocol: client.TCP, Form: call, Port: port, To: to.index}
+	began := now()
+	o := a.prepare(s, p)
+	o.Verb = openStream
+	s.link.post(o)
+	for range 10 {
+		time.Sleep(flight / 10)
+		var connected bool
+		if a.note(func(r *record) { connected = len(r.Packets[o.Tag].Arrivals) > 0 }); connected {
+			p.Form, p.Cause = message, began
+			a.converse(s, p, o.Tag)
 			return
 		}
-		if p := a.arrived(s, payload); !p.fromResponder() {
-			a.send(s, packet{Kind: echo, Port: p.Port, To: p.From, Cause: p.Sent})
-		}
 	}
+	s.link.post(order{Verb: closeStream, Guest: s.handle, Stream: o.Tag})
 }
 
-// forge sends from s, under the address of another guest.
-func (a *audit) forge(s, as, to *sockets) {
-	d := net.Dialer{LocalAddr: &net.UDPAddr{IP: as.Address.AsSlice(), Port: clientPort}, Control: func(_, _ string, c syscall.RawConn) (err error) {
-		return errors.Join(c.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_TRANSPARENT, 1) }), err)
-	}}
-	if conn, err := s.dial(d, "udp4", to, steadyPort); err == nil {
-		defer conn.Close()
-		payload, _ := a.tag(packet{Kind: forged, Protocol: client.UDP, Port: steadyPort, From: s.index, To: to.index})
-		_, _ = conn.Write(payload)
+// converse sends on a TCP connection for a while, whatever the other end does, and closes it once both are long done.
+func (a *audit) converse(s *sockets, p packet, stream int) {
+	for until := now() + long/2; now() < until; time.Sleep(50 * time.Millisecond) {
+		o := a.prepare(s, p)
+		o.Verb, o.Stream = writeStream, stream
+		s.link.post(o)
 	}
-}
-
-func (s *sockets) dial(d net.Dialer, network string, to *sockets, port uint16) (conn net.Conn, err error) {
-	err = within(func() error {
-		conn, err = d.Dial(network, netip.AddrPortFrom(to.Address, port).String())
-		return err
-	}, s.ns)
-	return conn, err
-}
-
-func (a *audit) accept(s *sockets, l net.Listener) {
-	for {
-		conn, err := l.Accept()
-		if err != nil {
-			return
-		}
-		go func() {
-			defer s.closeWithPower(conn)()
-			payload := make([]byte, tagSize)
-			_ = conn.SetDeadline(time.Now().Add(long))
-			if _, err := io.ReadFull(conn, payload); err != nil {
-				conn.Close()
-				return
-			}
-			p := a.arrived(s, payload)
-			a.converse(s, conn, packet{Kind: reply, Port: p.Port, To: p.From})
-		}()
-	}
-}
-
-// converse sends on a TCP connection for a while, whatever the other end does.
-func (a *audit) converse(s *sockets, conn net.Conn, p packet) {
-	defer conn.Close()
-	go func() {
-		for payload := make([]byte, tagSize); ; a.arrived(s, payload) {
-			if _, err := io.ReadFull(conn, payload); err != nil {
-				return
-			}
-		}
-	}()
-	p.From, p.Protocol = s.index, client.TCP
-	for range 100 {
-		payload, _ := a.tag(p)
-		if _, err := conn.Write(payload); err != nil {
-			return
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
+	time.Sleep(3 * flight)
+	s.link.post(order{Verb: closeStream, Guest: s.handle, Stream: stream})
 }
 
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
 
 // sendTraffic sends between all guests, those of deleted VMs included.
 func (a *audit) sendTraffic(ctx context.Context, rng *rand.Rand) {
-	var streams sync.WaitGroup
-	for sleep(ctx, 4*time.Millisecond) {
+	for sleep(ctx, 5*time.Millisecond) {
 		var live []*sockets
 		a.note(func(*record) { live = a.live })
 		for range min(len(live), 8) {
 			from := pick(rng, live)
 			foreign := rng.IntN(8) == 0
 			peers := slices.DeleteFunc(slices.Clone(live), func(s *sockets) bool { return s.Address == from.Address || (s.Tenant != from.Tenant) != foreign })
-			if len(peers) == 0 {
-				continue
-			}
-			to, port := pick(rng, peers), uint16(steadyPort+rng.IntN(portCount))
-			var callers []caller
-			a.note(func(*record) { callers = from.callers })
-			switch n := rng.IntN(200); {
-			case n < 1:
-				if as := pick(rng, peers); as.Address != to.Address {
-					streams.Go(func() { a.forge(from, as, to) })
-				}
-			case n < 2:
-				streams.Go(func() {
-					if conn, err := from.dial(net.Dialer{Timeout: brief}, "tcp4", to, port); err == nil {
-						defer from.closeWithPower(conn)()
-						a.converse(from, conn, packet{Kind: request, Port: port, To: to.index})
-					}
-				})
-			case n < 40 && len(callers) > 0:
-				c := pick(rng, callers)
-				a.send(from, packet{Kind: reply, Port: c.port, To: c.guest})
-			default:
-				a.send(from, packet{Kind: request, Port: port, To: to.index})
+			if len(peers) > 0 {
+				a.sendOne(rng, from, pick(rng, peers), pick(rng, peers))
 			}
 		}
 	}
-	streams.Wait()
+	a.note(func(r *record) {
+		if len(r.Guests) == 0 {
+			log.Print("no VM could be entered: ", a.lastRefusal)
+		}
+	})
+}
+
+func (a *audit) sendOne(rng *rand.Rand, from, to, third *sockets) {
+	p := packet{Kind: request, Protocol: client.UDP, Port: uint16(steadyPort + rng.IntN(portCount)), To: to.index}
+	var caller packet
+	a.note(func(*record) {
+		if len(from.callers) > 0 {
+			caller = pick(rng, from.callers)
+		}
+	})
+	switch n := rng.IntN(200); {
+	case n < 1:
+		a.work.Go(func() { a.call(from, to, p.Port) })
+		return
+	case n < 8 && third.Address != to.Address:
+		a.misbehave(rng, from, to, third)
+		return
+	case n < 45 && caller.Sent != 0:
+		if p = (packet{Kind: reply, Protocol: caller.Protocol, Port: caller.Port, To: caller.From, Cause: caller.Sent}); n < 14 && p.Protocol == client.UDP {
+			p.Form = icmpError
+		}
+	case n < 70:
+		p.Kind, p.FromPort = peer, uint16(steadyPort+1+rng.IntN(portCount-1))
+	case n < 90:
+		p.Protocol, p.Port = client.ICMP, echoRequest
+	case n < 100:
+		p.Protocol = client.TCP
+	case n < 105:
+		p.Form = fragments
+	}
+	a.send(from, p)
 }

@@ -92,33 +92,27 @@ func (a *audit) place(ctx context.Context, t *tenant, name string, host *machine
 	if c.FailedVM {
 		return
 	}
-	for _, peer := range peers {
-		a.send(own, packet{Kind: first, Port: steadyPort, To: peer.index})
-		a.send(peer, packet{Kind: first, Port: steadyPort, To: own.index})
+	for _, other := range peers {
+		a.send(own, packet{Kind: first, Protocol: client.UDP, Port: steadyPort, To: other.index})
+		a.send(other, packet{Kind: first, Protocol: client.UDP, Port: steadyPort, To: own.index})
 	}
 }
 
 // inhabit keeps sockets open in a VM, through its host's reboots.
 func (a *audit) inhabit(ctx context.Context, t *tenant, v *vm, g guest, attached chan<- struct{}) {
 	var s *sockets
-	var in *boot
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 300*time.Millisecond) {
-		b := v.host.boot.Load()
-		if s != nil && b != in {
-			s.losePower()
+		l := a.linkTo(v.host.name)
+		if s != nil && s.link != l {
 			a.detach(s)
 			s = nil
 		}
-		if s == nil {
-			if ns, err := a.enter(v.host, t.name, g.VM); err == nil {
-				if s, err = a.attach(ns, g); err != nil {
-					fmt.Fprintln(a.execLog, g.VM, err)
-				} else {
-					a.note(func(*record) { in, v.sockets = b, s })
-					select {
-					case attached <- struct{}{}:
-					default:
-					}
+		if s == nil && l != nil {
+			if s = a.attach(l, t.name, g); s != nil {
+				a.note(func(*record) { v.sockets = s })
+				select {
+				case attached <- struct{}{}:
+				default:
 				}
 			}
 		}

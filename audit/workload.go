@@ -50,12 +50,11 @@ func (a *audit) addTenant(ctx context.Context, rng *rand.Rand) error {
 		return err
 	}
 	t.id, t.token = made.ID, token.Secret
-	var names []string
 	for i := range tenantHosts {
-		host := a.hosts[(2*t.index+i)%hostCount]
-		t.hosts, names = append(t.hosts, host), append(names, host.name)
+		t.hosts = append(t.hosts, a.hosts[(2*t.index+i)%len(a.hosts)])
 	}
-	a.tenants, a.record.TenantHosts = append(a.tenants, t), append(a.record.TenantHosts, names)
+	a.tenants = append(a.tenants, t)
+	a.note(func(r *record) { r.Tenants++ })
 	var edits []client.Edit
 	for _, g := range with(groups, "steady") {
 		edits = append(edits, client.Edit{CreateGroup: &client.GroupSpec{Name: string(g)}})
@@ -89,8 +88,13 @@ func randomRule(rng *rand.Rand) client.Rule {
 		r = client.Rule{CIDR: pick(rng, []string{"0.0.0.0/0", "10.64.0.0/28", "10.64.0.16/28", "10.64.0.8/29"})}
 	}
 	r.Direction = pick(rng, []client.Direction{client.Ingress, client.Egress})
-	r.Protocol = pick(rng, []client.Protocol{client.UDP, client.UDP, client.TCP})
-	r.Ports = pick(rng, []client.Ports{"5001", "5002", "5001-5002"})
+	r.Protocol = pick(rng, []client.Protocol{client.UDP, client.UDP, client.UDP, client.TCP, client.TCP, client.ICMP})
+	switch r.Ports = pick(rng, []client.Ports{"5001", "5002", "5001-5002"}); {
+	case r.Protocol == client.ICMP:
+		r.Ports, r.ICMPType = "", echoType
+	case r.Protocol == client.TCP && rng.IntN(3) == 0:
+		r.Ports = "5002-65535" // That covers a client's port too, so the reverse of a connection is allowed.
+	}
 	return r
 }
 
@@ -230,14 +234,14 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 	}
 }
 
-// askEveryController also waits for a slow change at each controller, until stop is called. A client
-// gives a frozen one 2.5 s, which would otherwise be taken for the time that the change needed.
+// askEveryController also waits for a slow change at each controller, until stop is called. The time
+// that a client gives a frozen one would otherwise be taken for the time that the change needed.
 func (a *audit) askEveryController(ctx context.Context, pending client.Change, progress func(*client.Change)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var waits sync.WaitGroup
 	for _, direct := range a.direct {
 		waits.Go(func() {
-			if own := pending; sleep(ctx, atOnce/5) {
+			if own := pending; sleep(ctx, slack/5) {
 				if got, _ := direct.Wait(ctx, &own, client.OnProgress(progress)); got != nil { // it may be down
 					progress(got)
 				}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"encoding/gob"
+	"net"
+	"net/netip"
+)
+
+// Each host runs a helper, which holds the guests' sockets. It dials the audit, names its host, and then takes orders
+// and reports events. The audit stamps an order before it leaves and an event after it comes, so no two clocks need agree.
+
+// A handle names a guest between the audit and one helper.
+type handle int
+
+// An order has a helper do one thing in a guest.
+type order struct {
+	Verb  verb
+	Guest handle
+	// For enterVM.
+	Tenant, VM string
+	// From is the source: the guest's own address, unless the packet is forged.
+	From, To netip.AddrPort
+	// Tag is the packet's index in the record. Stream is the tag of a TCP connection's first message.
+	Tag, Stream int
+	Size        int    // of a datagram, if it is to be longer than its tag
+	Raw         []byte // a whole IP packet
+}
+
+type verb int
+
+const (
+	enterVM verb = iota
+	leaveVM
+	sendDatagram
+	sendRaw
+	openStream
+	writeStream
+	closeStream
+	spray // datagrams, each from a new port, for a long time
+)
+
+// An event is something that a helper did or saw.
+type event struct {
+	What  happening
+	Guest handle
+	Tag   int
+	Error string
+}
+
+type happening int
+
+const (
+	entered happening = iota // or failed to
+	left                     // the packet was handed to the guest's kernel
+	arrived
+)
+
+// A link is the audit's end of one helper, from its start to its host's next loss of power.
+type link struct {
+	conn   net.Conn
+	orders chan order
+}
+
+// post drops the order if the helper has long stopped reading. Nothing is owed to a packet that never left.
+func (l *link) post(o order) {
+	select {
+	case l.orders <- o:
+	default:
+	}
+}
+
+// serveHelpers hands each helper's link to its host, in place of any earlier one.
+func (a *audit) serveHelpers(listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go a.serveHelper(conn)
+	}
+}
+
+func (a *audit) serveHelper(conn net.Conn) {
+	defer conn.Close()
+	var name string
+	in, l := gob.NewDecoder(conn), &link{conn, make(chan order, 1<<14)}
+	if in.Decode(&name) != nil {
+		return
+	}
+	a.note(func(*record) {
+		if old := a.links[name]; old != nil {
+			old.conn.Close()
+		}
+		a.links[name] = l
+	})
+	go func() {
+		for out := gob.NewEncoder(conn); out.Encode(<-l.orders) == nil; {
+		}
+	}()
+	for {
+		var e event
+		if in.Decode(&e) != nil {
+			return
+		}
+		a.hear(e)
+	}
+}

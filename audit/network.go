@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+)
+
+// The audit's own namespace is the router between all machines, and is where
+// the clients sit. So a cut is silent, and clients reach both of its sides.
+const router = "192.0.2.254"
+
+func startRouter() error {
+	return errors.Join(ipBatch("link set lo up\naddr add %s dev lo\n", router), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+}
+
+// A barrier is what one fault does to control messages at the router. The VMs' tunnel always passes.
+type barrier struct{ table string }
+
+var barriers atomic.Int32
+
+func newBarrier() *barrier { return &barrier{fmt.Sprint("table ip fault", barriers.Add(1))} }
+
+func addresses(machines []*machine) string {
+	var all []string
+	for _, m := range machines {
+		all = append(all, m.address)
+	}
+	return "{" + strings.Join(all, ",") + "}"
+}
+
+func (b *barrier) drop(match string) error {
+	return run("nft", b.table+" { chain forward { type filter hook forward priority 0; udp dport 4789 accept; "+match+" drop; }; }")
+}
+
+// cut drops what any machine of from sends to any of to.
+func (b *barrier) cut(from, to []*machine) error {
+	return b.drop("ip saddr " + addresses(from) + " ip daddr " + addresses(to))
+}
+
+// lose drops a share of the packets to and from some hosts.
+func (b *barrier) lose(hosts []*machine, perMille int) error {
+	if perMille == 0 {
+		return nil
+	}
+	draw := fmt.Sprint(" numgen random mod 1000 < ", perMille)
+	return errors.Join(b.drop("ip saddr "+addresses(hosts)+draw), b.drop("ip saddr != "+addresses(hosts)+" ip daddr "+addresses(hosts)+draw))
+}
+
+func (b *barrier) mend() error { return run("nft", "add "+b.table+"; delete "+b.table) }
