@@ -103,7 +103,7 @@ type checker struct {
 
 func check(r *record) *verdict {
 	c := &checker{record: r, accepted: acceptedInOrder(r.Changes), succeeded: map[string]instant{}, greeted: map[greeting]instant{},
-		verdict: verdict{map[string]int{}, map[string][]string{}, map[string]int{}, nil}}
+		verdict: verdict{map[string]int{}, map[string][]string{}, map[string]int{}, []string{overloadRefused}}} // The cluster may keep up with a runaway.
 	if r.Outside {
 		c.optional = needFaults
 	}

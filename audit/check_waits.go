@@ -128,7 +128,13 @@ func (c *checker) cleared(earliest, latest instant, holders []*fault) instant {
 		switch wait := c.bound(earliest, latest+oneWait); {
 		case f.Start > latest+slack:
 		case f.Silent && latest+slack < f.End: // It renews no lease, so it is out for good after one wait.
-			due = max(due, f.Begun+wait)
+			out := f.Begun + wait
+			for _, l := range c.leaderless {
+				if l.From <= out && f.Start <= l.To && l.To < earliest {
+					out = max(out, l.To) + wait
+				}
+			}
+			due = max(due, out)
 		default:
 			due = max(due, max(latest, f.Begun)+wait)
 		}

@@ -149,8 +149,11 @@ func (c *cluster) awaitHealth(ctx context.Context) error {
 			if err == nil && s.Healthy && s.Hosts[client.LeaseHeld] == len(c.hosts) {
 				break
 			}
+			if err == nil {
+				err = fmt.Errorf("hosts %v; %q", s.Hosts, s.Problems)
+			}
 			if !sleep(ctx, 200*time.Millisecond) {
-				return fmt.Errorf("%s is not healthy: %+v (%w)", c.controllers[i].name, s, err)
+				return fmt.Errorf("%s is not healthy: %w", c.controllers[i].name, err)
 			}
 		}
 	}

@@ -60,8 +60,9 @@ func icmpPacket(from, to netip.Addr, kind, code byte, rest []byte) []byte {
 }
 
 // echoPacket has one identifier for all guests, as their datagrams have one source port.
+// Its sequence number is its type, which tells it from the answer of a kernel that no helper has silenced yet.
 func echoPacket(from, to netip.Addr, kind byte, payload []byte) []byte {
-	return icmpPacket(from, to, kind, 0, slices.Concat(be.AppendUint16(nil, clientPort), []byte{0, 1}, payload))
+	return icmpPacket(from, to, kind, 0, slices.Concat(be.AppendUint16(nil, clientPort), []byte{0, kind}, payload))
 }
 
 // prohibited is an ICMP code that no guest's kernel sends by itself.
@@ -74,7 +75,10 @@ func errorPacket(from netip.Addr, sender, receiver netip.AddrPort, payload []byt
 
 // icmpTag and segmentTag find the tag in what a raw socket read, if the audit sent it.
 func icmpTag(b []byte) []byte {
-	if len(b) < 8+tagSize || b[0] == unreachable && b[1] != prohibited || !slices.Contains([]byte{echoReply, unreachable, echoRequest}, b[0]) {
+	if len(b) < 8+tagSize {
+		return nil
+	}
+	if ours := b[0] == unreachable && b[1] == prohibited || (b[0] == echoRequest || b[0] == echoReply) && b[7] == b[0]; !ours {
 		return nil
 	}
 	return b[len(b)-tagSize:]

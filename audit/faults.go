@@ -185,9 +185,6 @@ func deal(rng *rand.Rand) (rounds [][2]faultKind) {
 
 // inflictFaults plays the rounds whose names match, until the time is up. Each begins on a healthy cluster.
 func (a *audit) inflictFaults(ctx context.Context, rng *rand.Rand, only *regexp.Regexp, until instant) error {
-	if err := each(slices.Concat(a.controllers, a.hosts), (*machine).snapshot); err != nil {
-		return err
-	}
 	for misses := 0; misses < 1000; misses++ {
 		for _, round := range deal(rng) {
 			if !only.MatchString(round[0].Kind + "+" + round[1].Kind) {

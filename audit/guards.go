@@ -64,9 +64,12 @@ func (a *audit) tryGuards(ctx context.Context) error {
 			a.answer(promise, request, string(want), string(code))
 		}
 	}
-	expect(apiIsolation, client.CodeForbidden, api, "GET /v1/tenants", "GET /v1/hosts", "GET /v1/pools", "GET /v1/controllers", "GET /v1/status",
+	expect(apiIsolation, client.CodeForbidden, api, "GET /v1/tenants", "GET /v1/hosts", `POST /v1/pools {"cidr":"10.65.0.0/30"}`, "GET /v1/controllers", "GET /v1/status",
 		"GET /v1/audit", "GET /v1/digest", "GET /v1/backup", "GET /v1/latency", "GET /metrics", "POST /v1/hosts/host0/cordon",
 		`PATCH SELF/quota {"vms":9}`, `POST /v1/tokens {"role":"operator"}`, `POST /v1/tokens {"role":"host-join"}`, `POST SELF/vms {"host":"host0"}`)
+	var pools []byte
+	err := api.Do(ctx, http.MethodGet, "/v1/pools", nil, &pools)
+	a.answer(apiIsolation, "whether a tenant sees the private pool", "false", fmt.Sprint(err == nil && strings.Contains(string(pools), pool)))
 	const addRule = `POST SELF/groups/red/rules {"direction":"ingress",`
 	expect(badInput, client.CodeInvalid, api, addRule+`"protocol":"tcp","cidr":"10.0.0.1/8"}`, addRule+`"protocol":"any","ports":8080,"cidr":"10.0.0.0/8"}`,
 		addRule+`"protocol":"tcp","ports":"9-1","cidr":"10.0.0.0/8"}`, addRule+`"protocol":"tcp","ports":65536,"cidr":"10.0.0.0/8"}`,

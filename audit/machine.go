@@ -142,7 +142,7 @@ func (m *machine) start() (err error) {
 // kill ends the daemon. It is an error if that had ended by itself.
 func (m *machine) kill() error {
 	_ = m.daemon.Process.Kill() // Wait says what became of it
-	if err := m.daemon.Wait(); m.daemon.ProcessState.ExitCode() != -1 {
+	if err := m.daemon.Wait(); m.daemon.ProcessState.Sys().(syscall.WaitStatus).Signal() != unix.SIGKILL {
 		return errors.Join(fmt.Errorf("%s ended by itself; see %s.log", m.name, m.dir), err)
 	}
 	return nil

@@ -175,6 +175,10 @@ func (a *audit) buildAndInjure(only *regexp.Regexp) error {
 	if err := a.build(context.Background(), 5-2*int(*seed%2), listener.Addr()); err != nil {
 		return err
 	}
+	// These are the disks that faults roll back to. Taking them pauses each machine, so it is done before any load.
+	if err := errors.Join(each(slices.Concat(a.controllers, a.hosts), (*machine).snapshot), a.awaitHealth(context.Background())); err != nil {
+		return err
+	}
 	for _, m := range a.hosts {
 		a.record.Hosts = append(a.record.Hosts, m.name)
 	}
@@ -182,10 +186,10 @@ func (a *audit) buildAndInjure(only *regexp.Regexp) error {
 		return a.inflictFaults(ctx, rng, only, now()+*duration)
 	},
 		a.tryInfrastructure, a.tryLateRetries, a.tryLateAttempts)
-	if err != nil {
-		return err
+	for _, m := range slices.Concat(a.hosts, a.controllers) {
+		err = errors.Join(err, m.kill())
 	}
-	return each(slices.Concat(a.hosts, a.controllers), (*machine).kill)
+	return err
 }
 
 // run keeps up the load while the cluster is injured, and then makes some trials.
@@ -216,6 +220,7 @@ func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...fu
 	}
 	start(func(rng *rand.Rand) { a.sendTraffic(load, rng) })
 	sleep(ctx, healing) // for the first VMs
+	a.note(func(r *record) { r.Loaded = now() })
 	err := injure(ctx, fork())
 	stop()
 	a.note(func(r *record) { r.Ended = now() })

@@ -51,6 +51,7 @@ func (a *audit) adopt(ctx context.Context) error {
 	for _, name := range a.record.Hosts {
 		a.hosts = append(a.hosts, &machine{name: name})
 	}
+	log.Print("adding a pool, and waiting until the cluster is healthy")
 	return a.open(ctx)
 }
 
@@ -111,8 +112,8 @@ func (r *record) addTold(told toldFault) error {
 	switch {
 	case !slices.Contains(toldKinds, told.Kind):
 		return fmt.Errorf("kind %q is not one of %s", told.Kind, strings.Join(toldKinds, ", "))
-	case f.Start < 0 || f.End < f.Start || f.Start > r.Ended:
-		return fmt.Errorf("from and to must be in order, and within the run: %d to %d", r.Began.Unix(), r.Began.Add(r.Ended).Unix())
+	case f.Start < r.Loaded || f.End < f.Start || f.Start > r.Ended:
+		return fmt.Errorf("from and to must be in order, and within the run: %d to %d", r.Began.Add(r.Loaded).Unix()+1, r.Began.Add(r.Ended).Unix())
 	case told.Kind == "loss": // Hosts stay healthy, and every promise holds.
 		return nil
 	}

@@ -29,8 +29,8 @@ func now() instant { return time.Since(began) }
 type record struct {
 	Format        int
 	Began         time.Time
-	Ended         instant
-	Outside       bool // someone else built the cluster, and caused its faults
+	Loaded, Ended instant // between which faults may come
+	Outside       bool    // someone else built the cluster, and caused its faults
 	Hosts, Voters []string
 	Tenants       int
 	Strained      []span // when the audit's own machine could not keep time

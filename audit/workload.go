@@ -78,6 +78,9 @@ func swapSteadyRules(rng *rand.Rand) client.Edit {
 			r.Direction, r.Protocol, r.Ports = way, protocol, pick(rng, []client.Ports{"5000", "4999-5000"})
 			rules = append(rules, r)
 		}
+		if rng.IntN(4) > 0 {
+			rules = append(rules, client.Rule{Direction: way, Protocol: client.ICMP, ICMPType: echoType, PeerGroup: "steady"})
+		}
 	}
 	return setRules("steady", rules)
 }
