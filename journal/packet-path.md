@@ -1,5 +1,7 @@
 # The packet path of the userspace filter
 
+[flows.md](flows.md) has since replaced the guessing and the table described here.
+
 Figures are from a shared 32-core AMD EPYC virtual machine with Go 1.26, under other load.
 
 ## The problem

@@ -254,8 +254,13 @@ func (q *question) barred(d policy.Direction, self end) policy.Verdict {
 	var fleet policy.Fleet
 	if self.vm == nil {
 		fleet.Network, _ = q.st.Ledger().Network()
+		portKnown := false
 		for h := range q.st.Ledger().Hosts() {
-			fleet.Route(policy.Route{Host: h.ID, Tunnel: h.Tunnel})
+			// One host that has the address, and one that has the port, tell as much as thousands.
+			if h.Tunnel.Addr == self.addr || h.Tunnel.Port == q.port && !portKnown {
+				fleet.Route(policy.Route{Host: h.ID, Tunnel: h.Tunnel})
+				portKnown = portKnown || h.Tunnel.Port == q.port
+			}
 		}
 	}
 	return fleet.Judge(f)

@@ -143,9 +143,9 @@ func (t *Table) tidy(name id.Group, g *group) {
 // Rules returns a group's rules over the window, in an order that depends on nothing else.
 func (t *Table) Rules(name id.Group) []RuleSpan {
 	g := t.groups.get(name)
-	rules := make([]RuleSpan, len(g.rules))
+	rules := make([]RuleSpan, 0, len(g.rules))
 	for i := range g.rules {
-		rules[i] = RuleSpan{g.rules[i].unpack(), Span{0, id.Forever}}
+		rules = append(rules, RuleSpan{g.rules[i].unpack(), Span{0, id.Forever}})
 	}
 	for c := range t.changes(&g) {
 		if life := c.life; life.To != 0 {

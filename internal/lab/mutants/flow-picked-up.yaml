@@ -7,6 +7,6 @@ tests:
 edits:
   - file: internal/core/flow/flow.go
     old: |
-      !(ok && rec.carries(&p.Packet))
+      (!ok || !rec.carries(&p.Packet))
     new: |
       ok && !rec.carries(&p.Packet)
