@@ -136,6 +136,9 @@ func (q *question) judge() (out client.Explanation) {
 	}
 	out.Egress, out.Ingress = q.side(policy.Egress, q.from, q.to), q.side(policy.Ingress, q.to, q.from)
 	out.Allowed = out.Egress.Allowed && out.Ingress.Allowed
+	if out.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 && !ruletext.HasPorts(q.proto) && q.proto != policy.ICMP {
+		out.Egress.Reason += fmt.Sprintf("; but %s shares its host's address, so this can fail while another VM there uses the same protocol with %s: a floating address avoids that", q.from, q.to)
+	}
 	return out
 }
 

@@ -67,6 +67,11 @@ func TestAFloatingAddressStandsForOneVM(t *testing.T) {
 	}
 	explains(acme, outsider, public, true, true, "a is in default")
 	explains(acme, public, outsider, true, true, "outside the pools")
+	for vm, warned := range map[string]bool{"a": false, "b": true} {
+		if reason := must(acme.Explain(ctx, vm, outsider, "ip/50")).Egress.Reason; strings.Contains(reason, "shares its host's address") != warned {
+			t.Errorf("of ESP from %s, explain says %q", vm, reason)
+		}
+	}
 	explains(acme, outsider, private, false, true, "attached to no VM")
 	explains(acme, "b", public, false, true, "for the outside")
 	explains(other, "b", public, false, true, "no rule reaches")
