@@ -54,18 +54,7 @@ func (c *controller) sendLoop(ctx context.Context, socket *ipv4.PacketConn) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
-		now := c.Now()
-		if again := c.replica.Send(now, &out); len(out.Datagrams) == 0 {
-			if !again.IsZero() {
-				timer.Reset(again.Sub(now))
-			}
-			select {
-			case <-c.sendWanted:
-			case <-timer.C:
-			case <-ctx.Done():
-			}
-			continue
-		}
+		again := c.replica.Send(c.Now(), &out)
 		for len(messages) < len(out.Datagrams) {
 			messages = append(messages, ipv4.Message{Buffers: make([][]byte, 1), Addr: &net.UDPAddr{IP: make(net.IP, net.IPv4len)}})
 		}
@@ -78,6 +67,16 @@ func (c *controller) sendLoop(ctx context.Context, socket *ipv4.PacketConn) {
 		for rest := messages[:len(out.Datagrams)]; len(rest) > 0; {
 			sent, _ := socket.WriteBatch(rest, 0)
 			rest = rest[max(sent, 1):]
+		}
+		if again == 0 {
+			continue
+		} else if again > 0 {
+			timer.Reset(again)
+		}
+		select {
+		case <-c.sendWanted:
+		case <-timer.C:
+		case <-ctx.Done():
 		}
 	}
 }

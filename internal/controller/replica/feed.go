@@ -75,10 +75,10 @@ func (h *history) forget(upTo id.Version) {
 
 // tenantFeed is what a tenant's hosts are sent.
 type tenantFeed struct {
-	touched id.Version // the last change or move of the floor
-	floor   id.Version
-	tenant  id.Tenant
-	gone    bool
+	index  int32 // in feed.touched
+	floor  id.Version
+	tenant id.Tenant
+	gone   bool
 	history
 
 	mu     sync.Mutex // for cached, which readers of the feed fill
@@ -104,10 +104,12 @@ func (f *tenantFeed) snapshot(l *rollout.Ledger) snapshot {
 // feed turns the ledger's events into bytes for hosts.
 type feed struct {
 	// tenants keeps one that has no facts left until its changes are forgotten, in case it comes back.
-	tenants   map[id.Tenant]*tenantFeed
+	tenants map[id.Tenant]*tenantFeed
+	// touched has each tenant's last change or move of the floor. It is flat, since an update looks at all of a host's tenants and needs few.
+	touched   []id.Version
+	byIndex   []*tenantFeed
+	free      []int32 // indexes
 	directory history
-	// profileAt is, by slot, the last version that changed a host's VMs or what the state shows of them.
-	profileAt []id.Version
 
 	trimmedAt  time.Time
 	nextTrimTo id.Version // the version at trimmedAt
@@ -119,21 +121,33 @@ func newFeed(now time.Time, l *rollout.Ledger) *feed {
 	v := l.Version()
 	f := &feed{tenants: map[id.Tenant]*tenantFeed{}, directory: history{base: v}, trimmedAt: now, trimTo: v, nextTrimTo: v}
 	for _, t := range l.Tenants() {
-		f.tenants[t] = &tenantFeed{tenant: t, touched: v, floor: l.Floor(t), history: history{base: v}}
+		feed := f.of(t)
+		f.touched[feed.index], feed.floor = v, l.Floor(t)
 	}
 	return f
+}
+
+// of returns a tenant's feed, which it may have to start.
+func (f *feed) of(tenant id.Tenant) *tenantFeed {
+	t := f.tenants[tenant]
+	if t != nil {
+		return t
+	}
+	t = &tenantFeed{tenant: tenant, index: int32(len(f.byIndex)), history: history{base: f.trimTo}}
+	if n := len(f.free); n > 0 {
+		t.index, f.free = f.free[n-1], f.free[:n-1]
+	}
+	f.touched, f.byIndex = rollout.Grown(f.touched, t.index), rollout.Grown(f.byIndex, t.index)
+	f.tenants[tenant], f.byIndex[t.index] = t, t
+	return t
 }
 
 // record takes in the ledger's latest command. It returns the tenants whose hosts, concerned or not, should now catch up.
 func (f *feed) record(l *rollout.Ledger, backlogs []id.Tenant) []id.Tenant {
 	v, events := l.Version(), l.Events()
 	for _, e := range events.Edits {
-		t := f.tenants[e.Tenant]
-		if t == nil {
-			t = &tenantFeed{tenant: e.Tenant, history: history{base: f.trimTo}}
-			f.tenants[e.Tenant] = t
-		}
-		if t.touched, t.floor, t.gone = v, e.Floor, e.Gone; e.Ops != nil && t.add(v, e.Ops) {
+		t := f.of(e.Tenant)
+		if f.touched[t.index], t.floor, t.gone = v, e.Floor, e.Gone; e.Ops != nil && t.add(v, e.Ops) {
 			backlogs = append(backlogs, e.Tenant)
 		}
 	}
@@ -150,15 +164,6 @@ func (f *feed) sentToAll(tenant id.Tenant) {
 	if t := f.tenants[tenant]; t != nil {
 		t.backlog = 0
 	}
-}
-
-func (f *feed) touchProfile(h *rollout.Host, v id.Version) {
-	f.profileAt = rollout.Grown(f.profileAt, h.Slot())
-	f.profileAt[h.Slot()] = v
-}
-
-func (f *feed) profileChanged(h *rollout.Host, since id.Version) bool {
-	return int(h.Slot()) < len(f.profileAt) && f.profileAt[h.Slot()] > since
 }
 
 // appendEntry describes a host, which is nil if it was removed.
@@ -185,7 +190,8 @@ func (f *feed) trim(now time.Time, current id.Version, age time.Duration) {
 	n := min(len(f.untrimmed), trimAtOnce)
 	for _, t := range f.untrimmed[:n] {
 		t.forget(f.trimTo)
-		if t.cached = (snapshot{}); t.gone && t.touched <= f.trimTo {
+		if t.cached = (snapshot{}); t.gone && f.touched[t.index] <= f.trimTo {
+			f.free = append(f.free, t.index)
 			delete(f.tenants, t.tenant)
 		}
 	}

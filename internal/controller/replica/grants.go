@@ -94,8 +94,12 @@ func (g *grants) confirm(a grantAnswer) {
 	}
 }
 
+func (g *grants) ready(applied id.Version) bool {
+	return len(g.strangers) > 0 || slices.ContainsFunc(g.batches, func(b batch) bool { return b.version != 0 && b.version <= applied })
+}
+
 // answer sends the answers that are ready.
-func (r *Replica) answer(now time.Time, out *Outbox) {
+func (r *Replica) answer(now time.Duration, out *Outbox) {
 	g := &r.grants
 	for _, addr := range g.strangers {
 		out.Datagrams = append(out.Datagrams, Datagram{addr, []byte{byte(wire.KindUnknown)}})
@@ -110,17 +114,17 @@ func (r *Replica) answer(now time.Time, out *Outbox) {
 	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return len(b.requests) == 0 })
 }
 
-func (r *Replica) answerRequest(now time.Time, q *request, out *Outbox) {
+func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 	ledger := r.state.Ledger()
 	h := ledger.Host(q.host)
-	if h == nil || r.channel(h) == nil {
+	if h == nil || r.channel(h.Slot()) == nil {
 		return
 	}
-	if v := r.tracker.Latest(h.Slot()); v != nil && v.Token == q.token {
-		q.head = max(q.head, v.Head)
+	if token, head := r.tracker.Head(h.Slot()); token == q.token {
+		q.head = max(q.head, head)
 	}
-	u := r.update(h, q.token, q.head)
-	u.Stamp, u.Answer = r.rounds.stamp(now), &wire.Answer{Request: q.ID}
+	u := r.update(h.Slot(), q.token, q.head)
+	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID}
 	if live := h.Live(); live != nil && live.ID == q.Session && live.Token == q.token {
 		u.Answer.Granted = live.ID
 	}
@@ -129,9 +133,9 @@ func (r *Replica) answerRequest(now time.Time, q *request, out *Outbox) {
 	}
 	out.updates++
 	if q.from.relay == 0 {
-		out.seal(q.from.addr, r.channel(h), u)
-	} else if relay := ledger.Host(q.from.relay); relay != nil && r.channel(relay) != nil {
-		b := r.bundleOf(q.Addr, r.channel(h), u)
+		out.seal(q.from.addr, r.channel(h.Slot()), u)
+	} else if relay, ok := ledger.SlotOf(q.from.relay); ok && r.channel(relay) != nil {
+		b := r.bundleOf(q.Addr, r.channel(h.Slot()), u)
 		b.Answers = !u.Omitted
 		out.seal(q.from.addr, r.channel(relay), b)
 	}

@@ -37,7 +37,8 @@ func (r *Replica) Pull(host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, 
 		out.Reset, out.Update = true, wire.Update{To: to}
 	}
 	out.Update.Token, out.Update.Profile = p.Token, r.profile(h, p.Token)
-	for _, t := range tenants {
+	for _, i := range tenants {
+		t := r.feed.byIndex[i]
 		if _, held := slices.BinarySearch(p.Held, t.tenant); out.Reset || p.Tenants && !held {
 			s := t.snapshot(ledger)
 			out.Snapshots = append(out.Snapshots, wire.Snapshot{Tenant: t.tenant, Floor: t.floor, Facts: s.bytes, Since: t.since(s.version)})

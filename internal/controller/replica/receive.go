@@ -27,10 +27,7 @@ func (r *Replica) Receive(now time.Time, datagrams []Datagram) {
 			})
 		}
 	}
-	r.cfg.WantStep()
-	if s := &r.rounds; len(s.prompt)+len(r.grants.strangers) > 0 || s.mayBegin() {
-		r.cfg.WantSend()
-	}
+	r.wantSend()
 }
 
 // route is the way that a datagram came, and so the way back.
@@ -40,14 +37,14 @@ type route struct {
 }
 
 func (r *Replica) receive(now time.Time, from route, datagram []byte) {
-	h, a := r.state.Ledger().Host(wire.HostOf(datagram)), &r.scratch.ack
+	ledger, host, a := r.state.Ledger(), wire.HostOf(datagram), &r.scratch.ack
 	var body []byte
-	opened := h != nil && r.channel(h) != nil
-	if opened {
-		body, opened = r.channel(h).Open(datagram)
+	slot, opened := ledger.SlotOf(host)
+	if opened = opened && r.channel(slot) != nil; opened {
+		body, opened = r.channel(slot).Open(datagram)
 	}
 	if !opened {
-		if from.relay == 0 && wire.HostOf(datagram) != 0 && len(r.grants.strangers) < updatesAtOnce {
+		if from.relay == 0 && host != 0 && len(r.grants.strangers) < updatesAtOnce {
 			r.grants.strangers = append(r.grants.strangers, from.addr)
 		}
 		return
@@ -55,11 +52,17 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	if a.Parse(body) != nil {
 		return
 	}
-	r.tracker.Hear(now, h, a)
-	r.rounds.acknowledged(now, h.Slot(), a, from.relay == 0 || from.relay == h.ID)
-	r.stepper.heard(h, a, r.tracker.Latest(h.Slot()))
+	// Waking a goroutine costs more than all the rest, so Step is left asleep for what can wait for the next Share.
+	pressing := r.tracker.Hear(now, slot, a) || a.Vouches != nil
+	r.rounds.acknowledged(r.rounds.clock(now), slot, a, from.relay == 0 || from.relay == host)
+	token, _ := r.tracker.Head(slot)
+	r.stepper.heard(host, slot, a, token == a.Token, pressing)
 	if a.Request != nil {
-		r.proposals.consider(now, r, h, a)
-		r.grants.ask(request{h.ID, from, a.Token, a.Head, a.Request}, r.state.Ledger().Slots())
+		r.proposals.consider(now, r, ledger.HostAt(slot), a)
+		r.grants.ask(request{host, from, a.Token, a.Head, a.Request}, ledger.Slots())
+		pressing = pressing || len(r.grants.asked) == 1
+	}
+	if pressing {
+		r.cfg.WantStep()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -56,6 +57,7 @@ type Replica struct {
 	scratch   scratch
 
 	inbox inbox
+	lag   atomic.Int64 // a copy of rounds.trip
 }
 
 // New returns a replica that has applied nothing.
@@ -96,10 +98,8 @@ func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 		if commands = append(commands, c); len(commands) == applyRun || i == len(encoded)-1 {
 			results = r.run(now, commands, results)
 			commands = commands[:0]
-			r.cfg.WantSend()
 		}
 	}
-	r.cfg.WantStep()
 	return results, nil
 }
 
@@ -120,6 +120,9 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 		r.announce(c, &result)
 	}
 	r.feed.trim(now, r.state.Ledger().Version(), r.cfg.History)
+	if r.wantSend(); r.stepper.office != nil {
+		r.cfg.WantStep()
+	}
 	return results
 }
 
@@ -177,7 +180,7 @@ func (r *Replica) hasFence(host id.Host) bool {
 
 func (r *Replica) touchProfile(host id.Host) {
 	if h := r.state.Ledger().Host(host); h != nil {
-		r.feed.touchProfile(h, r.state.Ledger().Version())
+		r.rounds.links[h.Slot()].profileAt = r.state.Ledger().Version()
 	}
 }
 
@@ -240,8 +243,4 @@ func (r *Replica) Overview(now time.Time) (o rollout.Overview) {
 }
 
 // Lag is how long the typical host takes over an update. It does not grow when a few hosts fail.
-func (r *Replica) Lag() time.Duration {
-	r.soft.Lock()
-	defer r.soft.Unlock()
-	return r.rounds.trip
-}
+func (r *Replica) Lag() time.Duration { return time.Duration(r.lag.Load()) }

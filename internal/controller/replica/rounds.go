@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -34,7 +35,7 @@ type rounds struct {
 
 	// unacked lists, the longest unchased first, the hosts that may not have acknowledged what they were sent.
 	unacked  []int32
-	chasedAt time.Time
+	chasedAt time.Duration
 	// trip is about the median time from an update to its acknowledgement.
 	trip time.Duration
 }
@@ -54,27 +55,28 @@ type rack struct {
 	listed bool // in gathered or going
 }
 
-// link is this replica's dealings with one host.
+// link is this replica's dealings with one host. It holds all that sending needs, in two lines of the cache.
 type link struct {
-	rack *rack
+	channel wire.Channel
+	tenants []int32 // indexes of feeds, as of listedAt
+	// profileAt is the last version that changed the host's VMs, or what the state shows of them.
+	listedAt, profileAt id.Version
+	rack                *rack
+
 	// sent is the newest version sent, at sentAt. waitingSince is zero once that is acknowledged.
 	sent                 id.Version
-	sentAt, waitingSince time.Time
-	listed               bool // in unacked
+	sentAt, waitingSince time.Duration
 	// omittedFrom, unless zero, is one more than the head from which the changes did not fit. A newer head may do.
 	omittedFrom id.Version
+	addr        policy.Endpoint // of the latest session
 	// failures counts the chases since the host last answered promptly. Until it does, it is sent to only alone, with a back-off.
-	failures int
+	failures uint8
 	// again says that the host was woken meanwhile.
 	again, inFlight bool
 	// unfit keeps the host from being a relay, from a chase until it has answered promptly and directly.
-	unfit  bool
-	called bool
-
-	tenants  []*tenantFeed
-	listedAt id.Version
-	keyed    bool
-	channel  wire.Channel
+	unfit         bool
+	listed        bool // in unacked
+	called, keyed bool
 }
 
 func newRounds(now time.Time, self Peer, t *rollout.Tracker) rounds {
@@ -100,6 +102,9 @@ func (s *rounds) follow(h *rollout.Host) {
 	}
 	l := &s.links[slot]
 	l.rack, l.keyed, l.failures = s.racks[name], false, 0
+	if n := len(h.Sessions); n > 0 {
+		l.addr = h.Sessions[n-1].Witness
+	}
 	s.assign(slot)
 }
 
@@ -164,7 +169,7 @@ func (s *rounds) stepIn(hosts []id.Host, turn uint64) {
 func (s *rounds) enqueue(slot int32, atOnce bool) {
 	l := &s.links[slot]
 	switch {
-	case l.failures > 0 && !l.waitingSince.IsZero():
+	case l.failures > 0 && l.waitingSince != 0:
 		l.again = true
 	case atOnce || l.failures > 0:
 		s.enqueuePrompt(slot)
@@ -202,12 +207,12 @@ func (s *rounds) nextRack() *rack {
 }
 
 // noteSent records that a host has been sent an update.
-func (s *rounds) noteSent(now time.Time, slot int32, u *wire.Update, inRound bool) {
+func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, inRound bool) {
 	l := &s.links[slot]
 	if l.sent, l.sentAt, l.again, l.called, l.omittedFrom = u.To, now, false, false, 0; u.Omitted {
 		l.omittedFrom = u.From + 1
 	}
-	if l.waitingSince.IsZero() {
+	if l.waitingSince == 0 {
 		l.waitingSince = now
 		if !l.listed {
 			l.listed, s.unacked = true, append(s.unacked, slot)
@@ -238,15 +243,16 @@ func (s *rounds) patience() time.Duration {
 	return min(max(tripsPerChase*s.trip, timing.MinChase), timing.MaxRetry)
 }
 
-func (s *rounds) stamp(now time.Time) wire.Stamp {
-	return wire.Stamp(now.Sub(s.began).Microseconds()) | 1
-}
+// clock turns a time into the form that links keep, which is never zero.
+func (s *rounds) clock(now time.Time) time.Duration { return now.Sub(s.began) + 1 }
+
+func stamp(now time.Duration) wire.Stamp { return wire.Stamp(now.Microseconds()) | 1 }
 
 // acknowledged follows the tracker's hearing of an acknowledgement that came to this replica.
-func (s *rounds) acknowledged(now time.Time, slot int32, a *wire.Ack, direct bool) {
-	l, v := &s.links[slot], s.tracker.Latest(slot)
+func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct bool) {
+	l := &s.links[slot]
 	if a.Stamp != 0 {
-		took := time.Duration(s.stamp(now)-a.Stamp) * time.Microsecond
+		took := time.Duration(stamp(now)-a.Stamp) * time.Microsecond
 		if took < s.patience() {
 			l.failures, l.unfit = 0, l.unfit && !direct
 		}
@@ -257,59 +263,60 @@ func (s *rounds) acknowledged(now time.Time, slot int32, a *wire.Ack, direct boo
 		}
 		s.trip = min(max(s.trip+step, timing.Step/10), timing.Lease)
 	}
-	switch {
-	case v == nil || v.Token != a.Token || l.waitingSince.IsZero():
-	case v.Head >= l.sent:
+	switch token, head := s.tracker.Head(slot); {
+	case token != a.Token || l.waitingSince == 0:
+	case head >= l.sent:
 		s.settle(slot)
-	case l.omittedFrom != 0 && v.Head >= l.omittedFrom:
+	case l.omittedFrom != 0 && head >= l.omittedFrom:
 		l.omittedFrom = 0
 		s.enqueuePrompt(slot)
-	case a.Stamp != 0 && l.failures == 0 && l.sentAt.After(l.waitingSince):
-		l.waitingSince = l.sentAt // this answers an earlier update
+	case a.Stamp != 0 && l.failures == 0:
+		l.waitingSince = max(l.waitingSince, l.sentAt) // this answers an earlier update
 	}
 }
 
 func (s *rounds) settle(slot int32) {
 	l := &s.links[slot]
 	s.land(l)
-	if l.waitingSince = (time.Time{}); l.again {
+	if l.waitingSince = 0; l.again {
+		l.again = false
 		s.enqueue(slot, false)
 	}
 }
 
 // chase sends again to the hosts whose acknowledgement is overdue. It returns when to call it next, or zero.
-func (s *rounds) chase(now time.Time) time.Time {
+func (s *rounds) chase(now time.Duration) time.Duration {
 	patience := s.patience()
-	if now.Sub(s.chasedAt) >= patience/4 {
+	if now-s.chasedAt >= patience/4 {
 		s.chasedAt = now
 		var chased []int32
 		s.unacked = slices.DeleteFunc(s.unacked, func(slot int32) bool {
 			l := &s.links[slot]
-			if v := s.tracker.Latest(slot); !l.waitingSince.IsZero() && (v == nil || v.Head >= l.sent) {
-				s.settle(slot) // another replica heard it
-			}
-			if l.waitingSince.IsZero() {
-				l.listed = false
-				return true
-			}
-			if now.Sub(l.waitingSince) < timing.Backoff(patience, l.failures, timing.MaxRetry) {
+			if l.waitingSince != 0 && now-l.waitingSince < timing.Backoff(patience, int(l.failures), timing.MaxRetry) {
 				return false
 			}
-			if s.land(l); len(chased) == chasesAtOnce {
-				return false
+			if token, head := s.tracker.Head(slot); token == 0 || head >= l.sent {
+				s.settle(slot) // another replica may have heard it
 			}
-			if s.marks[slot]&mine == 0 && !l.again {
-				l.waitingSince, l.listed = time.Time{}, false // it only stepped in, and will again if it is asked to
+			if s.land(l); l.waitingSince == 0 || s.marks[slot]&mine == 0 && !l.again {
+				l.waitingSince, l.listed = 0, false // one that only stepped in will again, if it is asked to
 				return true
 			}
-			l.failures, l.unfit, l.waitingSince, chased = l.failures+1, true, now, append(chased, slot)
+			if len(chased) == chasesAtOnce {
+				return false
+			}
+			// The count goes on alternating once the back-off is at its limit.
+			if l.failures++; l.failures == 0 {
+				l.failures = 128
+			}
+			l.unfit, l.waitingSince, chased = true, now, append(chased, slot)
 			s.enqueuePrompt(slot)
 			return true
 		})
 		s.unacked = append(s.unacked, chased...)
 	}
 	if len(s.unacked) == 0 {
-		return time.Time{}
+		return 0
 	}
-	return s.chasedAt.Add(patience / 4)
+	return s.chasedAt + patience/4
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -39,13 +38,14 @@ const (
 	sealingRoom = 128
 )
 
-// Send fills the outbox with some of what is due, in place of what it had. One goroutine calls it until that
-// comes back empty, and again at WantSend or at the time returned, unless that is zero.
-func (r *Replica) Send(now time.Time, out *Outbox) time.Time {
+// Send fills the outbox with some of what is due, in place of what it had. One goroutine calls it again
+// at WantSend, or after the time returned unless that is negative.
+func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	*out = Outbox{Datagrams: out.Datagrams[:0], bytes: out.bytes[:0]}
 	r.lock()
 	defer r.unlock()
 	s := &r.rounds
+	now := s.clock(at)
 	s.chase(now)
 	r.answer(now, out)
 	sent := 0
@@ -63,26 +63,35 @@ func (r *Replica) Send(now time.Time, out *Outbox) time.Time {
 		}
 		k.due = k.due[:0]
 	}
-	return s.chase(now)
+	r.lag.Store(int64(s.trip))
+	if next := s.chase(now); out.updates < updatesAtOnce {
+		return next - now
+	}
+	return 0
 }
 
-// recipient is a host that has a session.
+func (r *Replica) wantSend() {
+	if s := &r.rounds; len(s.prompt) > 0 || s.mayBegin() || r.grants.ready(r.state.Ledger().Version()) {
+		r.cfg.WantSend()
+	}
+}
+
+// recipient is where and how to send to a host.
 type recipient struct {
-	*rollout.Host
-	view    *rollout.View
+	addr    policy.Endpoint
 	channel *wire.Channel
 }
 
 func (r *Replica) recipient(slot int32) (to recipient, ok bool) {
-	if to.Host, to.view = r.state.Ledger().HostAt(slot), r.tracker.Latest(slot); to.Host == nil || to.view == nil {
+	if token, _ := r.tracker.Head(slot); token == 0 {
 		return to, false
 	}
-	to.channel = r.channel(to.Host)
-	return to, to.channel != nil && to.view.Witness != policy.Endpoint{}
+	to = recipient{r.rounds.links[slot].addr, r.channel(slot)}
+	return to, to.channel != nil && to.addr != policy.Endpoint{}
 }
 
 // nextUpdate runs from the last head that the host acknowledged, so it repairs the loss of any before. It is nil if there is no one to send to.
-func (r *Replica) nextUpdate(now time.Time, slot int32, inRound bool, out *Outbox) (recipient, *wire.Update) {
+func (r *Replica) nextUpdate(now time.Duration, slot int32, inRound bool, out *Outbox) (recipient, *wire.Update) {
 	s := &r.rounds
 	to, ok := r.recipient(slot)
 	if !ok {
@@ -90,31 +99,32 @@ func (r *Replica) nextUpdate(now time.Time, slot int32, inRound bool, out *Outbo
 		s.settle(slot)
 		return to, nil
 	}
-	u := r.update(to.Host, to.view.Token, to.view.Head)
-	u.Stamp, u.Called = s.stamp(now), s.links[slot].called
+	token, head := r.tracker.Head(slot)
+	u := r.update(slot, token, head)
+	u.Stamp, u.Called = stamp(now), s.links[slot].called
 	s.noteSent(now, slot, u, inRound)
 	out.updates++
 	return to, u
 }
 
 // sendAlone goes direct, but for every other chase: a host that has lost only the controllers stays current through a witness.
-func (r *Replica) sendAlone(now time.Time, slot int32, out *Outbox) {
+func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	s := &r.rounds
 	s.marks[slot] &^= prompt | gathered
 	to, u := r.nextUpdate(now, slot, false, out)
 	if u == nil {
 		return
 	}
-	failures, seats := s.links[slot].failures, r.state.Ledger().Panel().Seats
+	failures, seats := int(s.links[slot].failures), r.state.Ledger().Panel().Seats
 	if failures > 0 && failures%2 == 0 && len(seats) > 0 {
-		if witness := r.state.Ledger().Host(seats[(int(slot)+failures/2)%len(seats)].Host); witness != nil && witness != to.Host {
-			if relay, ok := r.recipient(witness.Slot()); ok {
-				out.seal(relay.view.Witness, relay.channel, r.bundleOf(to.view.Witness, to.channel, u))
+		if witness, ok := r.state.Ledger().SlotOf(seats[(int(slot)+failures/2)%len(seats)].Host); ok && witness != slot {
+			if relay, ok := r.recipient(witness); ok {
+				out.seal(relay.addr, relay.channel, r.bundleOf(to.addr, to.channel, u))
 				return
 			}
 		}
 	}
-	out.seal(to.view.Witness, to.channel, u)
+	out.seal(to.addr, to.channel, u)
 }
 
 func (r *Replica) seal(c *wire.Channel, u *wire.Update) []byte {
@@ -136,7 +146,7 @@ func (r *Replica) bundleOf(to policy.Endpoint, c *wire.Channel, u *wire.Update) 
 
 // sendRack sends a round's updates to some hosts of one rack, through one of them if they are enough.
 // A silent relay costs one chase, which goes direct.
-func (r *Replica) sendRack(now time.Time, slots []int32, out *Outbox) {
+func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 	s := &r.rounds
 	slots = slices.DeleteFunc(slots, func(slot int32) bool {
 		due := s.marks[slot]&gathered != 0 // or it has been sent to alone since
@@ -154,18 +164,18 @@ func (r *Replica) sendRack(now time.Time, slots []int32, out *Outbox) {
 		switch {
 		case u == nil:
 		case !relayed:
-			out.seal(to.view.Witness, to.channel, u)
+			out.seal(to.addr, to.channel, u)
 		default:
 			sealed := r.seal(to.channel, u)
 			if len(b.Parcels)+len(sealed) > wire.MaxDatagram-sealingRoom {
-				out.seal(relay.view.Witness, relay.channel, b)
+				out.seal(relay.addr, relay.channel, b)
 				b = r.newBundle()
 			}
-			b.Parcels = wire.AppendParcel(b.Parcels, to.view.Witness, sealed)
+			b.Parcels = wire.AppendParcel(b.Parcels, to.addr, sealed)
 		}
 	}
 	if len(b.Parcels) > 0 {
-		out.seal(relay.view.Witness, relay.channel, b)
+		out.seal(relay.addr, relay.channel, b)
 	}
 }
 

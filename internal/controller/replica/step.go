@@ -19,7 +19,7 @@ type stepper struct {
 
 	// forLeader has the acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
 	forLeader  []byte
-	unshared   []int32
+	unshared   []sharer
 	isUnshared []bool
 	sharedAt   time.Time
 }
@@ -34,14 +34,22 @@ type office struct {
 	beatAt, stuckAt time.Time
 }
 
-func (s *stepper) heard(h *rollout.Host, a *wire.Ack, latest *rollout.View) {
+// heard takes an acknowledgement that came to this replica. latest says that it is of the host's latest session.
+func (s *stepper) heard(host id.Host, slot int32, a *wire.Ack, latest, pressing bool) {
 	// The leader has heard its own hosts already, but for what they say as witnesses.
-	if s.office == nil || a.Vouches != nil {
-		s.forLeader = wire.AppendAck(s.forLeader, h.ID, &wire.Ack{Token: a.Token, Head: a.Head, Leased: a.Leased, Loading: a.Loading, Vouches: a.Vouches})
+	if pressing && s.office == nil || a.Vouches != nil {
+		passed := *a
+		passed.Stamp, passed.Request = 0, nil
+		s.forLeader = wire.AppendAck(s.forLeader, host, &passed)
 	}
-	if s.isUnshared = rollout.Grown(s.isUnshared, h.Slot()); latest != nil && latest.Token == a.Token && !s.isUnshared[h.Slot()] {
-		s.isUnshared[h.Slot()], s.unshared = true, append(s.unshared, h.Slot())
+	if s.isUnshared = rollout.Grown(s.isUnshared, slot); latest && !s.isUnshared[slot] {
+		s.isUnshared[slot], s.unshared = true, append(s.unshared, sharer{host, slot})
 	}
+}
+
+type sharer struct {
+	host id.Host
+	slot int32
 }
 
 // Effects is what a Step asks of its caller. Any of it may be lost.
@@ -109,6 +117,7 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) (out Ef
 	if next := r.grants.sentAt.Add(timing.Batch); len(r.grants.asked) > 0 && next.Before(out.Again) {
 		out.Again = next
 	}
+	r.wantSend()
 	return out
 }
 
@@ -116,15 +125,14 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	ledger, office := r.state.Ledger(), r.stepper.office
 	// Peers have proved who they are, so only another release could send a list that cannot be read.
 	_ = wire.EachAck(m.Acks, func(host id.Host, a *wire.Ack) {
-		if h := ledger.Host(host); h != nil {
-			if r.tracker.Hear(now, h, a); a.Vouches != nil && office != nil {
+		if slot, ok := ledger.SlotOf(host); ok {
+			if r.tracker.Hear(now, slot, a); a.Vouches != nil && office != nil {
 				office.leases.Hear(now, host, a.Head, a.Vouches)
 			}
 		}
 	})
 	for _, a := range m.Answers {
 		r.grants.confirm(a)
-		r.cfg.WantSend()
 	}
 	if m.Beat != nil && r.follow(m.Beat) {
 		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, ledger.Version()}
@@ -156,20 +164,15 @@ func (r *Replica) follow(b *beat) bool {
 		r.rounds.setLive(b.Live)
 	}
 	r.rounds.stepIn(b.Stuck, uint64(b.At/int64(timing.Retry/2)))
-	if len(r.rounds.prompt) > 0 || r.rounds.mayBegin() {
-		r.cfg.WantSend()
-	}
 	return true
 }
 
 // share lists what this replica has heard from hosts since it last did. That makes up for any that the leader missed.
 func (r *Replica) share() (acks []byte) {
 	s := &r.stepper
-	for _, slot := range s.unshared {
-		if h, v := r.state.Ledger().HostAt(slot), r.tracker.Latest(slot); h != nil && v != nil {
-			acks = wire.AppendAck(acks, h.ID, new(v.Ack()))
-		}
-		s.isUnshared[slot] = false
+	for _, h := range s.unshared {
+		a := r.tracker.Ack(h.slot)
+		acks, s.isUnshared[h.slot] = wire.AppendAck(acks, h.host, &a), false
 	}
 	s.unshared = s.unshared[:0]
 	return acks
@@ -180,9 +183,9 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *beat) {
 	var cmd rollout.Command
 	if now.Sub(office.beatAt) >= timing.Beat {
 		b = &beat{Term: office.term, At: now.UnixNano()}
-		stuck := office.leases.Review(now, max(timing.Retry, 2*r.rounds.patience()), &cmd)
+		office.leases.Review(now, &cmd)
 		if now.Sub(office.stuckAt) >= timing.Retry/2 {
-			b.Stuck, office.stuckAt = stuck, now
+			b.Stuck, office.stuckAt = office.leases.Stuck(now, max(timing.Retry, 2*r.rounds.patience())), now
 		}
 		if !office.beatAt.IsZero() {
 			b.Live = office.followers.live(now, r.cfg.Self, r.tracker)

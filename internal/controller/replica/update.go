@@ -19,43 +19,46 @@ type scratch struct {
 }
 
 // update makes the datagram's update that takes a host's filter from a version to the present one. It is valid until the next.
-func (r *Replica) update(h *rollout.Host, token id.Token, from id.Version) *wire.Update {
-	u, l := &r.scratch.update, &r.rounds.links[h.Slot()]
-	if _, at := h.Tenants(); l.listedAt != at {
-		l.tenants, l.listedAt = r.feedsOf(h), at
+func (r *Replica) update(slot int32, token id.Token, from id.Version) *wire.Update {
+	ledger, u, l := r.state.Ledger(), &r.scratch.update, &r.rounds.links[slot]
+	changedAt := ledger.ChangedAt(slot)
+	if l.listedAt != changedAt {
+		l.tenants, l.listedAt = r.feedsOf(ledger.HostAt(slot)), changedAt
 	}
-	*u = wire.Update{Token: token, From: min(from, r.state.Ledger().Version()), To: r.state.Ledger().Version(), Edits: u.Edits[:0]}
+	*u = wire.Update{Token: token, From: min(from, ledger.Version()), To: ledger.Version(), Edits: u.Edits[:0]}
+	_, networkAt := ledger.Network()
 	if !r.addChanges(u, l.tenants, r.cfg.MaxUpdate) {
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
-	} else if r.profileChanged(h, from) {
+	} else if max(changedAt, l.profileAt, networkAt, ledger.Panel().ID) > from || r.state.HostsAddrs(from) != nil {
 		// A few thousand tenants on one host, or as many pools, would not fit.
-		if u.Profile = r.profile(h, token); 8*(len(u.Profile.Tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
+		if u.Profile = r.profile(ledger.HostAt(slot), token); 8*(len(u.Profile.Tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
 			u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
 		}
 	}
 	return u
 }
 
-func (r *Replica) feedsOf(h *rollout.Host) []*tenantFeed {
-	tenants, _ := h.Tenants()
-	feeds := make([]*tenantFeed, len(tenants))
-	for i, t := range tenants {
-		feeds[i] = r.feed.tenants[t]
+// feedsOf lists the indexes of a host's tenants.
+func (r *Replica) feedsOf(h *rollout.Host) []int32 {
+	feeds := make([]int32, len(h.Tenants()))
+	for i, t := range h.Tenants() {
+		feeds[i] = r.feed.tenants[t].index
 	}
 	return feeds
 }
 
 // addChanges fills in the edits and entries since u.From, or returns false if they are over a limit or forgotten.
-func (r *Replica) addChanges(u *wire.Update, tenants []*tenantFeed, limit int) bool {
+func (r *Replica) addChanges(u *wire.Update, tenants []int32, limit int) bool {
 	if u.From < r.feed.directory.base {
 		return false
 	}
 	u.Directory = r.feed.directory.since(u.From)
 	limit -= len(u.Directory)
-	for _, t := range tenants {
-		if t.touched <= u.From {
+	for _, i := range tenants {
+		if r.feed.touched[i] <= u.From {
 			continue
 		}
+		t := r.feed.byIndex[i]
 		if u.From < t.base {
 			return false
 		}
@@ -66,13 +69,6 @@ func (r *Replica) addChanges(u *wire.Update, tenants []*tenantFeed, limit int) b
 		u.Edits = wire.AppendEdit(u.Edits, policy.Edit{Tenant: t.tenant, Floor: t.floor, Ops: ops})
 	}
 	return limit >= 0
-}
-
-func (r *Replica) profileChanged(h *rollout.Host, since id.Version) bool {
-	ledger := r.state.Ledger()
-	_, tenantsAt := h.Tenants()
-	_, networkAt := ledger.Network()
-	return max(h.ChangedAt(), tenantsAt, networkAt, ledger.Panel().ID) > since || r.feed.profileChanged(h, since) || r.state.HostsAddrs(since) != nil
 }
 
 func (r *Replica) profile(h *rollout.Host, token id.Token) *wire.Profile {
@@ -89,16 +85,19 @@ func (r *Replica) profile(h *rollout.Host, token id.Token) *wire.Profile {
 	for _, seat := range panel.Seats {
 		p.Panel.Seats = append(p.Panel.Seats, wire.Seat{Host: seat.Host, Addr: seat.Addr, Key: r.epochKey.ForWitness(seat.Host).ForAsker(h.ID)})
 	}
-	tenants, _ := h.Tenants()
-	p.Tenants = slices.Clone(tenants)
+	p.Tenants = slices.Clone(h.Tenants())
 	p.Network, _ = ledger.Network()
 	return p
 }
 
-// channel returns the one to a host, or nil if the host is revoked.
-func (r *Replica) channel(h *rollout.Host) *wire.Channel {
-	l := &r.rounds.links[h.Slot()]
+// channel returns the one to a host, or nil if the host is revoked or removed.
+func (r *Replica) channel(slot int32) *wire.Channel {
+	l := &r.rounds.links[slot]
 	if !l.keyed {
+		h := r.state.Ledger().HostAt(slot)
+		if h == nil {
+			return nil
+		}
 		record, _ := r.state.Host(h.ID)
 		if record.Revoked {
 			return nil

@@ -26,7 +26,8 @@ type Leader struct {
 	// witnesses has the latest word from each seat.
 	witnesses map[rollout.Seat]*testimony
 
-	reviewed, panelReviewed time.Time
+	reviewed, scanned time.Time
+	anyLate           bool // at the last scan
 	// deaf is when the leader last failed to hear enough witnesses, and massFault when many hosts were last late.
 	deaf, massFault time.Time
 	// rejoined is when the last host came back after a restore or an upgrade, or zero.
@@ -75,12 +76,12 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-// Review adds what is due to the leader's next command, and returns the hosts that have held a barrier for longer than slow.
+// Review adds what is due to the leader's next command.
 // It is called every timing.Beat, and adds the same again until that is applied.
-func (l *Leader) Review(now time.Time, slow time.Duration, cmd *rollout.Command) (stuck []id.Host) {
+func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	if !l.ledger.Serves() {
 		cmd.Upgrade = l.ledger.Epoch() != 0
-		return nil
+		return
 	}
 	// A leader that was itself held up heard no one. And a fence that the witnesses cannot hear of frees no barrier.
 	if now.Sub(l.reviewed) > timing.WitnessSilence || !l.tracker.WitnessesHeard(now.Add(-timing.WitnessSilence)) {
@@ -88,33 +89,52 @@ func (l *Leader) Review(now time.Time, slow time.Duration, cmd *rollout.Command)
 	}
 	l.reviewed = now
 
+	for _, slot := range l.tracker.Fenced() {
+		views := l.tracker.Sessions(slot)
+		for i := range views {
+			if v := &views[i]; v.FencedAt != 0 && l.waitOut(now, slot, v) {
+				cmd.Losses = append(cmd.Losses, rollout.SessionRef{Host: l.ledger.HostAt(slot).ID, Session: v.ID})
+			}
+		}
+	}
+	// Reading every host is dear, and one that is not yet late is seconds from its fence.
+	if l.anyLate || l.ledger.Held() || now.Sub(l.scanned) >= timing.WitnessRenew {
+		l.scanned, cmd.Fences = now, l.fences(now)
+		if l.ledger.Held() {
+			cmd.Resume = l.mayResume(now)
+		} else if !l.massFault.Equal(now) {
+			cmd.Panel = l.nextPanel(now)
+		}
+	}
+}
+
+// Stuck lists the hosts with a live session that have held a barrier for some time.
+func (l *Leader) Stuck(now time.Time, after time.Duration) (hosts []id.Host) {
+	upTo := l.tracker.VersionAt(now.Add(-after))
+	for slot := range int32(l.ledger.Slots()) {
+		if l.tracker.Owes(slot) <= upTo && l.tracker.Latest(slot).FencedAt == 0 {
+			hosts = append(hosts, l.ledger.HostAt(slot).ID)
+		}
+	}
+	return hosts
+}
+
+func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
 	type lateHost struct {
 		rollout.SessionRef
 		by time.Duration
 	}
 	var late []lateHost
-	live, stuckUpTo := 0, l.tracker.VersionAt(now.Add(-slow))
-	for h := range l.ledger.Hosts() {
-		views := l.tracker.Sessions(h.Slot())
-		for i := range views {
-			v, ref := &views[i], rollout.SessionRef{Host: h.ID, Session: views[i].ID}
-			if v.FencedAt != 0 {
-				if l.waitOut(now, h.Slot(), v) {
-					cmd.Losses = append(cmd.Losses, ref)
-				}
-				continue
-			}
+	live := 0
+	for slot := range int32(l.ledger.Slots()) {
+		if v := l.tracker.Latest(slot); v != nil && v.FencedAt == 0 {
 			live++
-			by := now.Sub(l.granted(v))
-			if owed := l.tracker.Owes(h.Slot()); owed <= stuckUpTo {
-				stuck, by = append(stuck, h.ID), max(by, l.tracker.Age(now, owed))
-			}
-			if by >= timing.Late {
-				late = append(late, lateHost{ref, by})
+			if by := max(now.Sub(l.granted(v)), l.tracker.Age(now, l.tracker.Owes(slot))); by >= timing.Late {
+				late = append(late, lateHost{rollout.SessionRef{Host: l.ledger.HostAt(slot).ID, Session: v.ID}, by})
 			}
 		}
 	}
-	if len(late) > max(2, live/20) {
+	if l.anyLate = len(late) > 0; len(late) > max(2, live/20) {
 		l.massFault = now
 	}
 	patience := timing.Fence
@@ -124,18 +144,10 @@ func (l *Leader) Review(now time.Time, slow time.Duration, cmd *rollout.Command)
 	}
 	for _, h := range late {
 		if h.by >= patience && now.Sub(l.deaf) >= patience {
-			cmd.Fences = append(cmd.Fences, h.SessionRef)
+			due = append(due, h.SessionRef)
 		}
 	}
-	for _, refs := range [][]rollout.SessionRef{cmd.Fences, cmd.Losses} {
-		slices.SortFunc(refs, func(a, b rollout.SessionRef) int { return cmp.Compare(a.Session, b.Session) })
-	}
-	if l.ledger.Held() {
-		cmd.Resume = l.mayResume(now)
-	} else if !l.massFault.Equal(now) && now.Sub(l.panelReviewed) >= timing.WitnessRenew {
-		cmd.Panel, l.panelReviewed = l.nextPanel(now), now
-	}
-	return stuck
+	return due
 }
 
 // granted is no earlier than the time from which any grant of the session runs.

@@ -92,13 +92,13 @@ func (w *world) run(d time.Duration) {
 		w.now = w.now.Add(step)
 		for h := range w.Hosts() {
 			if !w.silent[h.ID] && h.Live() != nil {
-				w.tracker.Hear(w.now, h, &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]})
+				w.tracker.Hear(w.now, h.Slot(), &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]})
 				w.leader.Hear(w.now, h.ID, w.Version(), &wire.Vouches{Addr: h.Live().Witness, Others: horizon})
 				w.leader.Note(w.now, h.ID, h.Latest, w.now.UnixNano())
 			}
 		}
 		var c rollout.Command
-		w.leader.Review(w.now, timing.Retry, &c)
+		w.leader.Review(w.now, &c)
 		c.Advances = w.planner.Advances(w.now, w.tracker)
 		if len(c.Advances)+len(c.Fences)+len(c.Losses) > 0 || c.Panel != nil || c.Resume || c.Upgrade {
 			w.apply(&c)

@@ -36,10 +36,8 @@ type Host struct {
 	// Awaited says that the host has not joined since a restore or an upgrade.
 	Awaited bool `cbor:"10,keyasint,omitempty"`
 
-	slot      slot
-	tenants   []id.Tenant // sorted
-	tenantsAt id.Version
-	changedAt id.Version
+	slot    slot
+	tenants []id.Tenant // sorted
 }
 
 // Session is one join of a host. It counts in the barriers logged after it, until its lease is lost.
@@ -63,23 +61,23 @@ func (h *Host) Live() *Session {
 // Slot is a small number that no other host of this Ledger value has, or has had.
 func (h *Host) Slot() int32 { return h.slot }
 
-// ChangedAt is the last version that changed the host's sessions or Cloned, or zero if none has since the ledger was loaded.
-func (h *Host) ChangedAt() id.Version { return h.changedAt }
+// ChangedAt is the last version that changed a host's sessions, its tenants or Cloned. It is no later than the ledger's loading if none has since.
+func (l *Ledger) ChangedAt(slot int32) id.Version { return l.changedAt[slot] }
 
 func (l *Ledger) changed(h *Host) {
-	h.changedAt = l.version
+	l.changedAt[h.slot] = l.version
 	l.events.Hosts = append(l.events.Hosts, h.ID)
 }
 
-// Tenants returns the tenants that the host must hold, and the version at which the list last changed.
-func (h *Host) Tenants() ([]id.Tenant, id.Version) { return h.tenants, h.tenantsAt }
+// Tenants returns the tenants that the host must hold, in order.
+func (h *Host) Tenants() []id.Tenant { return h.tenants }
 
-func (h *Host) setTenant(t id.Tenant, held bool, at id.Version) {
+func (l *Ledger) setTenant(h *Host, t id.Tenant, held bool) {
 	if t == id.Fleet {
 		return
 	}
 	i, _ := slices.BinarySearch(h.tenants, t)
-	if h.tenantsAt = at; held {
+	if l.changedAt[h.slot] = l.version; held {
 		h.tenants = slices.Insert(h.tenants, i, t)
 	} else {
 		h.tenants = slices.Delete(h.tenants, i, i+1)
@@ -88,6 +86,12 @@ func (h *Host) setTenant(t id.Tenant, held bool, at id.Version) {
 
 // Host returns a host, or nil.
 func (l *Ledger) Host(h id.Host) *Host { return l.hosts[h] }
+
+// SlotOf is a host's Slot, without the cost of reading the host.
+func (l *Ledger) SlotOf(h id.Host) (int32, bool) {
+	s, ok := l.slotOf[h]
+	return s, ok
+}
 
 // HostAt returns the host in a slot, or nil if it was removed.
 func (l *Ledger) HostAt(slot int32) *Host { return l.slots[slot] }
@@ -120,8 +124,8 @@ func (l *Ledger) AddHost(h id.Host, rack string) {
 
 func (l *Ledger) insert(h *Host) {
 	h.slot = slot(len(l.slots))
-	l.slots = append(l.slots, h)
-	l.hosts[h.ID] = h
+	l.slots, l.changedAt = append(l.slots, h), append(l.changedAt, l.version)
+	l.hosts[h.ID], l.slotOf[h.ID] = h, h.slot
 	l.hold(l.windows[id.Fleet], h, +1)
 }
 
@@ -147,7 +151,8 @@ func (l *Ledger) RemoveHost(host id.Host) error {
 	}
 	l.hold(l.windows[id.Fleet], h, -1)
 	delete(l.hosts, host)
-	l.slots[h.slot] = nil
+	delete(l.slotOf, host)
+	l.slots[h.slot], l.events.Removed = nil, append(l.events.Removed, h.slot)
 	l.changed(h)
 	return nil
 }

@@ -33,10 +33,12 @@ type Ledger struct {
 	windows map[id.Tenant]*window // id.Fleet's is always there
 
 	// Derived, and local to this replica.
-	slots   []*Host // nil where a host was removed
-	rolling map[id.Tenant]*window
-	events  Events
-	scoper  scoper
+	slots     []*Host // nil where a host was removed
+	slotOf    map[id.Host]slot
+	changedAt []id.Version // by slot
+	rolling   map[id.Tenant]*window
+	events    Events
+	scoper    scoper
 }
 
 // Events is what the latest command did that hosts must hear of. It is valid until the next command.
@@ -45,6 +47,8 @@ type Events struct {
 	Barriers []Barrier
 	// Hosts lists those whose sessions or tunnel changed, or that were added or removed.
 	Hosts []id.Host
+	// Removed has the Slot of each that was removed.
+	Removed []int32
 	// Fleet says that every host should hear of this version at once.
 	Fleet bool
 	// PanelRetired says that no host with a lease asks the previous panel any more.
@@ -71,6 +75,7 @@ func NewLedger() *Ledger {
 	return &Ledger{
 		hosts:   map[id.Host]*Host{},
 		windows: map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
+		slotOf:  map[id.Host]slot{},
 		rolling: map[id.Tenant]*window{},
 	}
 }

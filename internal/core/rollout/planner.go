@@ -108,7 +108,7 @@ func (t *Tracker) held(w *window, p *pending, version id.Version) bool {
 func (t *Tracker) loaders(now time.Time, w *window, version id.Version) (hosts []slot) {
 	for s := range t.loading {
 		held, member := w.holds[s]
-		if member && held.before < version && slices.ContainsFunc(t.hosts[s].sessions, func(v View) bool {
+		if member && held.before < version && slices.ContainsFunc(t.Sessions(s), func(v View) bool {
 			i := v.load(w.tenant)
 			return i >= 0 && (v.Leased || v.ID.Joined() < version) && now.Sub(v.loading[i].began) < timing.Lease
 		}) {

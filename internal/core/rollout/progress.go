@@ -94,7 +94,7 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 		loaders = t.loaders(now, w, needed)
 	}
 	for _, s := range members {
-		owes := t.reached[s] < t.debts[s].newest && t.holds(w, s, needed)
+		owes := t.reached[s] < t.contacts[s].newest && t.holds(w, s, needed)
 		if !owes && !slices.Contains(loaders, s) {
 			continue
 		}
@@ -108,7 +108,7 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 		}
 	}
 	for _, s := range furthest {
-		oldest := &t.hosts[s].sessions[0]
+		oldest := &t.Sessions(s)[0]
 		waiting := Waiting{Host: t.ledger.slots[s].ID, Fenced: oldest.FencedAt != 0}
 		if !oldest.LostAt.IsZero() {
 			waiting.LosesLeaseIn = max(oldest.LostAt.Sub(now), time.Millisecond)
@@ -143,15 +143,15 @@ func (t *Tracker) Overview(now time.Time) Overview {
 func (t *Tracker) WitnessesHeard(since time.Time) bool {
 	heard := func(seat Seat) bool {
 		h := t.ledger.hosts[seat.Host]
-		return h != nil && slices.ContainsFunc(t.hosts[h.slot].sessions, func(v View) bool { return v.Witness == seat.Addr && v.Heard.After(since) })
+		return h != nil && slices.ContainsFunc(t.Sessions(h.slot), func(v View) bool { return v.Witness == seat.Addr && v.Heard.After(since) })
 	}
 	return t.ledger.panel.Blocked(heard) && t.ledger.previous.Blocked(heard)
 }
 
 func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
 	status := HostStatus{Host: h.ID, State: HostDown, Witness: t.ledger.panel.Has(h.ID), Cloned: h.Cloned, Awaited: h.Awaited}
-	if heard := t.hosts[h.slot].heard; !heard.IsZero() {
-		status.HeardAgo = max(now.Sub(heard), time.Nanosecond)
+	if heard := t.contacts[h.slot].heard; heard != 0 {
+		status.HeardAgo = max(now.Sub(t.began)-heard, time.Nanosecond)
 	}
 	v := t.Latest(h.slot)
 	if v == nil {

@@ -43,9 +43,9 @@ func (t *Timeline) VersionAt(at time.Time) id.Version {
 
 // Age is how long ago this replica applied the version, or zero if it has not.
 func (t *Timeline) Age(now time.Time, v id.Version) time.Duration {
-	i := sort.Search(len(t.samples), func(i int) bool { return t.samples[i].version >= v })
-	if i == len(t.samples) {
+	if v > t.samples[len(t.samples)-1].version {
 		return 0
 	}
+	i := sort.Search(len(t.samples), func(i int) bool { return t.samples[i].version >= v })
 	return now.Sub(t.samples[i].last)
 }

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,24 +16,30 @@ type Tracker struct {
 	Timeline
 	ledger *Ledger
 
-	// These are indexed by slot. The last two are small and flat, so that a scan of a tenant's hosts stays in the cache.
-	hosts   []hostView
-	reached []id.Version // up to which no session of the host holds a barrier
-	debts   []debt
+	// These are indexed by slot. The last two are small and flat, so that nearly every acknowledgement,
+	// and a scan of a tenant's hosts, stays in the cache. Read views only through Sessions.
+	views    [][]View
+	contacts []contact
+	reached  []id.Version // up to which no session of the host holds a barrier
 
+	fenced  map[slot]struct{} // hosts with a fenced session
 	loading map[slot]struct{} // hosts that are loading a tenant
 	began   time.Time
 	// off is when this replica saw each host declared off.
 	off map[id.Host]time.Time
 }
 
-type hostView struct {
-	sessions []View    // in the order of Host.Sessions
-	heard    time.Time // zero if never
+// contact is what changes with each acknowledgement of a host's latest session.
+type contact struct {
+	token id.Token // zero if it has no session
+	head  id.Version
+	// The session owes barriers something while paid < newest.
+	paid, oldest, newest id.Version
+	// heard is from began until the host was last heard, or zero.
+	heard time.Duration
+	// plain says that the session is the only one, is leased and is loading nothing. ahead says that its View lacks head and heard.
+	plain, ahead bool
 }
-
-// debt is what barriers wait for from a host's latest session. It owes something while paid < newest.
-type debt struct{ paid, oldest, newest id.Version }
 
 // View is what a replica knows of a session.
 type View struct {
@@ -87,7 +94,7 @@ func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleare
 
 // NewTracker starts to follow a ledger. Call Applied after each of its commands.
 func NewTracker(now time.Time, l *Ledger) *Tracker {
-	t := &Tracker{ledger: l, Timeline: Timeline{[]sample{{l.version, now, now}}}, loading: map[slot]struct{}{}, began: now, off: map[id.Host]time.Time{}}
+	t := &Tracker{ledger: l, Timeline: Timeline{[]sample{{l.version, now, now}}}, loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}, began: now, off: map[id.Host]time.Time{}}
 	for h := range l.Hosts() {
 		t.follow(now, h)
 	}
@@ -108,6 +115,11 @@ func (t *Tracker) Applied(now time.Time) {
 			t.follow(now, h)
 		}
 	}
+	for _, s := range events.Removed {
+		t.views[s] = nil
+		delete(t.fenced, s)
+		t.summarise(s)
+	}
 	for _, b := range events.Barriers {
 		t.charge(b.Hosts)
 	}
@@ -119,7 +131,7 @@ func (t *Tracker) Applied(now time.Time) {
 
 func (t *Tracker) charge(hosts []slot) {
 	for _, s := range hosts {
-		d := &t.debts[s]
+		d := &t.contacts[s]
 		if d.newest <= d.paid {
 			d.oldest = t.ledger.version
 		}
@@ -128,9 +140,9 @@ func (t *Tracker) charge(hosts []slot) {
 }
 
 func (t *Tracker) retirePanel(now time.Time) {
-	for s := range t.hosts {
-		for i := range t.hosts[s].sessions {
-			v := &t.hosts[s].sessions[i]
+	for s := range t.views {
+		for i := range t.Sessions(slot(s)) {
+			v := &t.views[s][i]
 			if v.OldPanels = now; max(v.Head, v.ID.Joined()) >= t.ledger.panel.ID {
 				v.OldPanels = v.Heard
 			}
@@ -140,11 +152,11 @@ func (t *Tracker) retirePanel(now time.Time) {
 
 // follow brings the view of a host into line with its sessions in the ledger.
 func (t *Tracker) follow(now time.Time, h *Host) {
-	t.hosts, t.reached, t.debts = Grown(t.hosts, h.slot), Grown(t.reached, h.slot), Grown(t.debts, h.slot)
+	t.views, t.reached, t.contacts = Grown(t.views, h.slot), Grown(t.reached, h.slot), Grown(t.contacts, h.slot)
 	if h.Off && h.Latest == id.Session(t.ledger.version) {
 		t.off[h.ID] = now
 	}
-	old, next := t.hosts[h.slot].sessions, make([]View, len(h.Sessions))
+	old, next := t.Sessions(h.slot), make([]View, len(h.Sessions))
 	for i, s := range h.Sessions {
 		next[i] = View{Seen: now, Heard: now, OldPanels: now}
 		if j := slices.IndexFunc(old, func(v View) bool { return v.ID == s.ID }); j >= 0 {
@@ -152,18 +164,22 @@ func (t *Tracker) follow(now time.Time, h *Host) {
 		}
 		next[i].Session = s
 	}
-	t.hosts[h.slot].sessions = next
+	t.views[h.slot] = next
+	if delete(t.fenced, h.slot); len(next) > 0 && next[0].FencedAt != 0 {
+		t.fenced[h.slot] = struct{}{}
+	}
 	t.summarise(h.slot)
 }
 
 func (t *Tracker) summarise(s slot) {
-	reached, latest, loading := id.Forever, id.Forever, false
-	for i := range t.hosts[s].sessions {
-		v := &t.hosts[s].sessions[i]
-		latest = v.reached()
-		reached, loading = min(reached, latest), loading || len(v.loading) > 0
+	c, loading := &t.contacts[s], false
+	c.token, c.head, c.paid, c.plain, c.ahead, t.reached[s] = 0, 0, id.Forever, false, false, id.Forever
+	for i := range t.views[s] {
+		v := &t.views[s][i]
+		loading = loading || len(v.loading) > 0
+		c.token, c.head, c.paid, c.plain = v.Token, v.Head, v.reached(), i == 0 && v.Leased && !loading
+		t.reached[s] = min(t.reached[s], c.paid)
 	}
-	t.reached[s], t.debts[s].paid = reached, latest
 	if loading {
 		t.loading[s] = struct{}{}
 	} else if len(t.loading) > 0 {
@@ -172,11 +188,19 @@ func (t *Tracker) summarise(s slot) {
 }
 
 // Hear records an acknowledgement, however late. It stands for every session of the same filter.
-func (t *Tracker) Hear(now time.Time, h *Host, a *wire.Ack) {
-	host := &t.hosts[h.slot]
-	host.heard = now
-	for i := range host.sessions {
-		v := &host.sessions[i]
+// It reports whether a barrier may have been waiting for it.
+func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
+	c, heard := &t.contacts[s], now.Sub(t.began)+1
+	if c.plain && c.token == a.Token && len(a.Loading) == 0 {
+		awaited := c.paid < min(c.newest, a.Head)
+		c.head, c.paid, c.heard, c.ahead = max(c.head, a.Head), max(c.paid, a.Head), heard, true
+		t.reached[s] = c.paid
+		return awaited
+	}
+	views := t.Sessions(s)
+	c.heard = heard
+	for i := range views {
+		v := &views[i]
 		if v.Token != a.Token {
 			continue
 		}
@@ -186,32 +210,51 @@ func (t *Tracker) Hear(now time.Time, h *Host, a *wire.Ack) {
 		}
 		v.Head, v.Heard, v.Leased = max(v.Head, a.Head), now, v.Leased || a.Leased && a.Head >= v.ID.Joined()
 	}
-	t.summarise(h.slot)
+	t.summarise(s)
+	return len(views) > 0
 }
 
-// Sessions returns the views of a host's sessions, oldest first. They are valid until the next command.
-func (t *Tracker) Sessions(slot int32) []View { return t.hosts[slot].sessions }
+// Sessions returns the views of a host's sessions, oldest first. They are valid until the next command or acknowledgement.
+func (t *Tracker) Sessions(s int32) []View {
+	if c := &t.contacts[s]; c.ahead {
+		t.views[s][0].Head, t.views[s][0].Heard, c.ahead = c.head, t.began.Add(c.heard), false
+	}
+	return t.views[s]
+}
 
 // Latest returns the view of a host's latest session that is not lost, or nil.
-func (t *Tracker) Latest(slot int32) *View {
-	if views := t.hosts[slot].sessions; len(views) > 0 {
+func (t *Tracker) Latest(s int32) *View {
+	if views := t.Sessions(s); len(views) > 0 {
 		return &views[len(views)-1]
 	}
 	return nil
 }
 
+// Head is the Token and Head of Latest, or zeros, at a fraction of the cost.
+func (t *Tracker) Head(s int32) (id.Token, id.Version) {
+	return t.contacts[s].token, t.contacts[s].head
+}
+
+// Fenced lists, in order, the hosts that have a fenced session.
+func (t *Tracker) Fenced() []int32 { return slices.Sorted(maps.Keys(t.fenced)) }
+
 // Ack is all that has been heard of a host's latest session, for another replica.
-func (v *View) Ack() wire.Ack {
-	a := wire.Ack{Token: v.Token, Head: v.Head, Leased: v.Leased}
-	for _, l := range v.loading {
-		a.Loading = append(a.Loading, l.tenant)
+func (t *Tracker) Ack(s int32) wire.Ack {
+	c := &t.contacts[s]
+	a := wire.Ack{Token: c.token, Head: c.head, Leased: true}
+	if !c.plain && c.token != 0 {
+		v := t.Latest(s)
+		a.Leased = v.Leased
+		for _, l := range v.loading {
+			a.Loading = append(a.Loading, l.tenant)
+		}
 	}
 	return a
 }
 
 // Owes returns the oldest version that a barrier may wait for from a host's latest session, or id.Forever.
 func (t *Tracker) Owes(slot int32) id.Version {
-	if d := t.debts[slot]; d.paid < d.newest {
+	if d := &t.contacts[slot]; d.paid < d.newest {
 		return max(d.oldest, d.paid+1)
 	}
 	return id.Forever

@@ -81,7 +81,7 @@ func (l *Ledger) hold(w *window, h *Host, delta int) {
 	case !was:
 		held.index = len(w.members)
 		w.members = append(w.members, h.slot)
-		h.setTenant(w.tenant, true, l.version)
+		l.setTenant(h, w.tenant, true)
 	case held.forms == 0:
 		last := w.members[len(w.members)-1]
 		w.members[held.index] = last
@@ -90,7 +90,7 @@ func (l *Ledger) hold(w *window, h *Host, delta int) {
 		w.holds[last] = moved
 		w.members = w.members[:len(w.members)-1]
 		delete(w.holds, h.slot)
-		h.setTenant(w.tenant, false, l.version)
+		l.setTenant(h, w.tenant, false)
 		return
 	}
 	w.holds[h.slot] = held

@@ -5,11 +5,12 @@
 package wire
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -32,11 +33,7 @@ const (
 )
 
 // A sealed datagram is its kind, the host, the sender's salt and counter, the body, and the tag.
-const (
-	saltAt, nonceAt = 5, 9
-	headerSize      = 21
-	tagSize         = 16
-)
+const headerSize, tagSize = 21, chacha20poly1305.Overhead
 
 // MaxDatagram is the size that no datagram exceeds. The kernel splits the few that exceed the link's MTU.
 const MaxDatagram = 32 << 10
@@ -82,37 +79,33 @@ func (k Key) ForWitness(h id.Host) Key { return k.derive("witness", uint64(h), n
 // ForAsker derives, from a witness's key, the one that it shares with one host.
 func (k Key) ForAsker(h id.Host) Key { return k.derive("asker", uint64(h), nil) }
 
-func (k Key) aead(salt uint64) cipher.AEAD {
-	derived := k.derive("salt", salt, nil)
-	block, _ := aes.NewCipher(derived[:16]) // the length is valid
-	aead, _ := cipher.NewGCM(block)         // and so is AES's block size
-	return aead
-}
-
-// Sender is one start of a process. It seals under keys of its own and counts its datagrams, so no nonce repeats.
+// Sender is one start of a process. It has a salt of its own and counts its datagrams, so no nonce repeats.
 type Sender struct {
 	Salt    uint64 // random
 	counter uint64
+	nonce   [chacha20poly1305.NonceSizeX]byte
 }
 
-// Channel seals and opens datagrams under one key, which is one host's. It is not safe for concurrent use.
+// Channel seals and opens datagrams under one key, which is one host's. One Sender's channels are not safe for concurrent use.
+//
+// The cipher is XChaCha20-Poly1305, which derives a key from each nonce's kind, host and salt. So a channel
+// is 32 bytes whoever it hears from, and thousands of them stay in the cache.
 type Channel struct {
-	host   id.Host
+	aead   cipher.AEAD
 	sender *Sender
-	own    cipher.AEAD
-	// heard are the other senders' keys, the latest first.
-	heard [4]salted
-	key   Key
-}
-
-type salted struct {
-	salt uint64
-	aead cipher.AEAD
+	host   id.Host
 }
 
 // Channel returns the sender's end of a channel.
 func (s *Sender) Channel(host id.Host, key Key) Channel {
-	return Channel{host: host, sender: s, key: key}
+	aead, _ := chacha20poly1305.NewX(key[:]) // the length is valid
+	return Channel{aead, s, host}
+}
+
+// nonceOf is the whole header, which is thereby authenticated too.
+func (s *Sender) nonceOf(header []byte) []byte {
+	copy(s.nonce[len(s.nonce)-headerSize:], header)
+	return s.nonce[:]
 }
 
 // Body is a message that can be sealed.
@@ -123,15 +116,12 @@ type Body interface {
 
 // Seal appends a message to b as a sealed datagram.
 func (c *Channel) Seal(b []byte, m Body) []byte {
-	if c.own == nil {
-		c.own = c.key.aead(c.sender.Salt)
-	}
 	c.sender.counter++
 	start := len(b)
 	b = le.AppendUint32(append(b, byte(m.kind())), uint32(c.host))
 	b = m.appendTo(le.AppendUint64(le.AppendUint64(b, c.sender.Salt), c.sender.counter))
 	body := start + headerSize
-	return c.own.Seal(b[:body], b[start+nonceAt:body], b[body:], b[start:body])
+	return c.aead.Seal(b[:body], c.sender.nonceOf(b[start:]), b[body:], nil)
 }
 
 // Open returns the body of a datagram, which it overwrites, or false if that was not sealed under the channel's key.
@@ -139,22 +129,7 @@ func (c *Channel) Open(datagram []byte) ([]byte, bool) {
 	if c.host == 0 || HostOf(datagram) != c.host {
 		return nil, false
 	}
-	from, at := salted{salt: le.Uint64(datagram[saltAt:])}, len(c.heard)-1
-	for i, known := range &c.heard {
-		if known.salt == from.salt && known.aead != nil {
-			from, at = known, i
-			break
-		}
-	}
-	if from.aead == nil {
-		from.aead = c.key.aead(from.salt)
-	}
 	sealed := datagram[headerSize:]
-	body, err := from.aead.Open(sealed[:0], datagram[nonceAt:headerSize], sealed, datagram[:headerSize])
-	if err != nil {
-		return nil, false
-	}
-	copy(c.heard[1:at+1], c.heard[:at])
-	c.heard[0] = from
-	return body, true
+	body, err := c.aead.Open(sealed[:0], c.sender.nonceOf(datagram), sealed, nil)
+	return body, err == nil
 }

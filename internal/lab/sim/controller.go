@@ -163,13 +163,13 @@ func (c *controller) wantSend() {
 }
 
 func (c *controller) sendDue() {
-	again := c.replica.Send(c.clock(), &c.outbox)
+	wait := c.replica.Send(c.clock(), &c.outbox)
 	for _, d := range c.outbox.Datagrams {
 		c.w.sendDatagram(c.node, c.endpoint(), d.Addr, d.Data)
 	}
-	if len(c.outbox.Datagrams) > 0 {
+	if again := c.clock().Add(wait); wait == 0 {
 		c.wantSend()
-	} else if !again.IsZero() && (c.sendAt.IsZero() || again.Before(c.sendAt)) {
+	} else if wait > 0 && (c.sendAt.IsZero() || again.Before(c.sendAt)) {
 		c.sendAt = again
 		c.later(c.until(again), func() {
 			if c.sendAt.Equal(again) {

@@ -132,7 +132,7 @@ func (w *world) react(o *rollout.Outcome, newPanel bool) {
 			w.saw(CloneRefused)
 		}
 		if known != nil && known.Live() == nil && len(known.Sessions) > 0 && h.faults > 0 {
-			tenants, _ := known.Tenants()
+			tenants := known.Tenants()
 			if slices.ContainsFunc(o.Enforced, func(m rollout.Mark) bool { return slices.Contains(tenants, m.Tenant) }) {
 				w.saw(ConfirmedBeforeLoss)
 			}
