@@ -1,0 +1,73 @@
+package history
+
+import (
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkABusyDay writes a day in which one tenant makes 100 changes a second to 1,000 groups,
+// and 9,000 others as many again, each confirmed on its own. Then it asks about that tenant.
+func BenchmarkABusyDay(b *testing.B) {
+	const perSecond, changes = 200, 200 * 24 * 3600
+	s := must(Open(b.TempDir(), Retention{}, nil))
+	defer s.Close()
+	r, cpu := rand.New(rand.NewPCG(1, 1)), cpuTime()
+	at := func(i int) state.Time { return state.TimeOf(began) + state.Time(i*1000/perSecond) }
+	for i := range changes {
+		v, t := id.Version(2*i+1), id.Tenant(1+i%2*(1+r.IntN(9000)))
+		rule := []state.NamedRule{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: uint16(i), Hi: uint16(i), Peer: 1 << 30}, PeerName: "front-ends"}}
+		s.Add(v+1, []state.Record{
+			{
+				Version: v, At: at(i), Tenant: t, Actor: state.TokenID(1<<40 + r.IntN(5)), ActorName: "deploy", ActorRole: state.RoleTenant, Waits: true,
+				Groups: []state.GroupChange{{ID: id.Group(1<<30 + r.IntN(1000)), Name: "databases", Added: rule}},
+			},
+			{Version: v + 1, At: at(i) + 30, Tenant: t, Confirms: []id.Version{v}},
+		})
+		if i%2000 == 0 {
+			s.Flush()
+		}
+	}
+	s.Sync()
+	_, size := s.Status()
+	b.Logf("%d changes: %v of CPU and %d bytes each, in %d files", changes, (cpuTime()-cpu)/changes, size/changes, len(s.sealed)+1)
+
+	group, token := Group(1, 1<<30+7), Token(1<<40+3)
+	for name, q := range map[string]Query{
+		"the newest page":       {Keys: []Key{Tenant(1)}, NewestFirst: true},
+		"a page from noon":      {Keys: []Key{Tenant(1)}, Since: at(changes / 2)},
+		"a page of a group":     {Keys: []Key{group}},
+		"a group and a token":   {Keys: []Key{token, group}},
+		"a token and no match":  {Keys: []Key{token, Tenant(1 << 20)}},
+		"a quiet tenant's page": {Keys: []Key{Tenant(77)}},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for q.Through = id.Forever; b.Loop(); {
+				v, n := must(s.View(b.Context(), 0)), 0
+				must(0, v.Scan(b.Context(), q, func(r *state.Record) bool {
+					n++
+					return must(v.EnforcedAt(b.Context(), r)) != 0 && n < 1000
+				}))
+				v.Close()
+			}
+		})
+	}
+	b.Run("a group a day ago, with no whole list of its rules", func(b *testing.B) {
+		v := must(s.View(b.Context(), 0))
+		defer v.Close()
+		for b.Loop() {
+			must(0, v.Scan(b.Context(), Query{Keys: []Key{group}, Through: id.Forever}, func(*state.Record) bool { return true }))
+		}
+	})
+}
