@@ -261,6 +261,7 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 	if groupText+vmText == "" && (c.tenant != id.Fleet || len(f.keys) == 0) {
 		f.keys = append(f.keys, history.Tenant(c.tenant))
 	}
+	slices.Reverse(f.keys) // the rarest first
 	return f, nil
 }
 

@@ -32,7 +32,7 @@ type InPast struct {
 // lookBack runs work on the past at a moment. A time stands for the last version before it that has the key, and is passed on.
 func (s *Server) lookBack(ctx context.Context, moment string, key history.Key, work func(context.Context, *history.View, *history.Past, state.Time) error) error {
 	return s.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
-		past, at := &history.Past{Store: s.opts.History, Peek: s.backend.Peek}, state.Time(0)
+		past, at := &history.Past{Store: s.opts.History, Peek: s.backend.Peek, For: callerOf(ctx).tenant}, state.Time(0)
 		if n, notVersion := strconv.ParseUint(moment, 10, 64); notVersion == nil {
 			if past.Version = id.Version(n); past.Version > newest {
 				return fail(client.CodeInvalid, "at", "the newest version is %d: give an earlier one, or a time such as 2026-03-01T14:00:00Z", newest)

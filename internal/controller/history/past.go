@@ -18,7 +18,9 @@ type Past struct {
 	Store   *Store
 	Peek    func(func(*state.State))
 	Version id.Version
-	Err     error
+	// For, if set, is the tenant that asks. What is missing of other tenants cannot make an address seem to be its own, or hide that it was.
+	For id.Tenant
+	Err error
 }
 
 // MissingError says that the history does not reach back so far.
@@ -43,7 +45,11 @@ func (p *Past) since(ctx context.Context, key Key, present func(*state.State), v
 		return
 	}
 	defer v.Close()
-	if gaps := v.Gaps(q); len(gaps) > 0 {
+	whole := q
+	if p.For != id.Fleet {
+		whole.Keys = []Key{Tenant(p.For)}
+	}
+	if gaps := v.Gaps(whole); len(gaps) > 0 {
 		p.Err = &MissingError{gaps[len(gaps)-1]}
 	} else {
 		p.Err = v.Scan(ctx, q, visit)
@@ -53,7 +59,7 @@ func (p *Past) since(ctx context.Context, key Key, present func(*state.State), v
 // VersionAt returns a version at which the key's records were as at a time. The view must reach the present.
 func (v *View) VersionAt(ctx context.Context, key Key, at state.Time) (id.Version, error) {
 	q := Query{Keys: []Key{key}, Through: v.reached, Until: at, NewestFirst: true}
-	if gaps := gapsIn(v.spans, v.reached); len(gaps) > 0 {
+	if gaps := v.Gaps(Query{Keys: q.Keys, Through: v.reached}); len(gaps) > 0 {
 		last := gaps[len(gaps)-1]
 		if last.Until == 0 || at < last.Until {
 			return 0, &MissingError{last}
@@ -116,7 +122,7 @@ func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *state.VM)
 		}
 		return false
 	})
-	if holder == 0 {
+	if holder == 0 || p.For != id.Fleet && tenant != p.For {
 		return tenant, nil
 	}
 	return tenant, p.VM(ctx, tenant, state.VMRef{ID: holder})

@@ -80,9 +80,23 @@ func (v *View) Close() {
 	}
 }
 
-// Gaps returns those that could hide a record of the query.
+// Gaps returns, in order, those that could hide a record of the query.
 func (v *View) Gaps(q Query) []Gap {
-	return slices.DeleteFunc(gapsIn(v.spans, v.reached), func(g Gap) bool { return !q.overlaps(g.After, g.Through, g.Since, g.Until) })
+	gaps := gapsIn(v.spans, v.reached)
+	within := slices.IndexFunc(q.Keys, func(k Key) bool { return k.kind != addressKey && k.kind != tokenKey })
+	var thinned []Gap
+	for _, s := range v.spans {
+		switch n := len(thinned); {
+		case s.Without == 0 || within >= 0 && q.Keys[within].tenant != s.Without:
+		case n > 0 && thinned[n-1].Through == s.After:
+			thinned[n-1].Through, thinned[n-1].Until = s.Through, max(thinned[n-1].Until, s.Latest)
+		default:
+			thinned = append(thinned, Gap{After: s.After, Through: s.Through, Until: s.Latest})
+		}
+	}
+	gaps = append(gaps, thinned...)
+	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.Through, b.Through) })
+	return slices.DeleteFunc(gaps, func(g Gap) bool { return !q.overlaps(g.After, g.Through, g.Since, g.Until) })
 }
 
 // Scan visits the query's records in order, until visit returns false.
@@ -124,11 +138,12 @@ func (v *View) blame(s *span, err error) error {
 	}
 	v.store.mu.Lock()
 	defer v.store.mu.Unlock()
-	if v.store.open != nil && v.store.open.After == s.After {
+	if v.store.open != nil && s.same(v.store.open.span) {
 		v.store.sealOpen()
 	}
-	if i := slices.IndexFunc(v.store.sealed, func(other span) bool { return other.After == s.After }); i >= 0 {
+	if i := slices.IndexFunc(v.store.sealed, s.same); i >= 0 {
 		v.store.setAside(v.store.sealed[i].path(v.store.dir), err)
+		v.store.forget(s)
 	}
 	return fmt.Errorf("%w: %w", ErrChanged, err)
 }
@@ -240,6 +255,9 @@ func (v *View) EnforcedAt(ctx context.Context, r *state.Record) (at state.Time, 
 	q := Query{Keys: []Key{confirmation(r.Tenant, r.Version)}, After: r.Version, Through: v.reached}
 	first := sort.Search(len(v.spans), func(i int) bool { return v.spans[i].Through >= r.Version })
 	for i := first; i < len(v.spans) && at == 0 && (i == first || v.spans[i].After == v.spans[i-1].Through); i++ {
+		if without := v.spans[i].Without; without != 0 && without == r.Tenant {
+			break
+		}
 		// Two controllers' clocks may have given the two times.
 		if _, err := v.scanSegment(ctx, i, &q, func(c *state.Record) bool { at = max(c.At, r.At); return false }); err != nil {
 			return 0, err

@@ -20,9 +20,10 @@ import (
 // A segment is a file with all records of a range of versions. It is appended to while it is open. Sealing
 // adds its index, its blocks and its span, and it never changes again.
 const (
-	openName   = "%016x.open"
-	sealedName = "%016x-%016x.history"
-	format     = 1
+	openName    = "%016x.open"
+	sealedName  = "%016x-%016x.history"
+	thinnedName = "%016x-%016x-thinned.history"
+	format      = 1
 	// blockRecords is how many records share one entry in the table of versions and times.
 	blockRecords = 64
 )
@@ -34,6 +35,9 @@ type span struct {
 	Earliest, Latest state.Time
 	// Frames is in bytes. Each posting is a key's hash above a frame's offset, and they are sorted.
 	Frames, Postings, Blocks int64
+	// Heaviest is the tenant with most bytes in it. Thinning takes that one out, and names it in Without instead.
+	Heaviest, Without id.Tenant
+	HeaviestBytes     int64
 	// Old marks the trail of a release before 0.3.0, which may lack records and has no details.
 	Old    bool
 	Format uint8
@@ -47,9 +51,15 @@ type block struct {
 
 var spanSize, blockSize = int64(binary.Size(span{})), int64(binary.Size(block{}))
 
-func (s *span) size() int64 { return s.Frames + 8*s.Postings + blockSize*s.Blocks }
+func (s span) size() int64 { return s.Frames + 8*s.Postings + blockSize*s.Blocks }
 
-func (s *span) path(dir string) string {
+// same holds for a segment that has grown, but not for its thinned copy.
+func (s span) same(other span) bool { return s.After == other.After && s.Without == other.Without }
+
+func (s span) path(dir string) string {
+	if s.Without != 0 {
+		return filepath.Join(dir, fmt.Sprintf(thinnedName, s.After, s.Through))
+	}
 	return filepath.Join(dir, fmt.Sprintf(sealedName, s.After, s.Through))
 }
 
@@ -81,6 +91,7 @@ type writer struct {
 	earlier  []int32 // counts from 1
 	newest   map[uint32]int32
 	blocks   []block
+	weights  map[id.Tenant]int64
 	records  int
 	frames   bytes.Buffer
 	scratch  []byte
@@ -92,22 +103,22 @@ func openWriter(path string, after id.Version) (*writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{span: span{After: after, Through: after, Format: format}, file: file, newest: map[uint32]int32{}}
+	w := &writer{span: span{After: after, Through: after, Format: format}, file: file, newest: map[uint32]int32{}, weights: map[id.Tenant]int64{}}
 	var unmarked []*state.Record
-	var offsets []int64
+	offsets := []int64{0}
 	for in, offset := bufio.NewReader(file), int64(0); ; {
 		r, size, err := readFrame(in, &w.frames)
 		if err != nil {
 			break
 		}
 		if offset += size; !isMark(r) {
-			unmarked, offsets = append(unmarked, r), append(offsets, offset-size)
+			unmarked, offsets = append(unmarked, r), append(offsets, offset)
 			continue
 		}
 		for i, r := range unmarked {
-			w.index(r, offsets[i])
+			w.index(r, offsets[i], offsets[i+1])
 		}
-		w.Through, w.Frames, unmarked, offsets = r.Version, offset, nil, nil
+		w.Through, w.Frames, unmarked, offsets = r.Version, offset, nil, []int64{offset}
 	}
 	if err := file.Truncate(w.Frames); err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -118,10 +129,10 @@ func openWriter(path string, after id.Version) (*writer, error) {
 // append adds the records up to a version, all or none.
 func (w *writer) append(records []state.Record, through id.Version) error {
 	w.frames.Reset()
-	offsets := make([]int64, len(records))
+	offsets := append(make([]int64, 0, len(records)+1), w.Frames)
 	for i := range records {
-		offsets[i] = w.Frames + int64(w.frames.Len())
 		appendFrame(&w.frames, &records[i])
+		offsets = append(offsets, w.Frames+int64(w.frames.Len()))
 	}
 	appendFrame(&w.frames, &state.Record{Version: through})
 	if w.Frames+int64(w.frames.Len()) > math.MaxUint32 {
@@ -131,13 +142,13 @@ func (w *writer) append(records []state.Record, through id.Version) error {
 		return err
 	}
 	for i := range records {
-		w.index(&records[i], offsets[i])
+		w.index(&records[i], offsets[i], offsets[i+1])
 	}
 	w.Through, w.Frames = through, w.Frames+int64(w.frames.Len())
 	return nil
 }
 
-func (w *writer) index(r *state.Record, offset int64) {
+func (w *writer) index(r *state.Record, offset, end int64) {
 	if w.records%blockRecords == 0 {
 		w.blocks = append(w.blocks, block{uint32(offset), r.Version, r.At, r.At})
 	}
@@ -156,6 +167,10 @@ func (w *writer) index(r *state.Record, offset int64) {
 			w.newest[hash] = int32(len(w.postings))
 		}
 	})
+	weight := w.weights[r.Tenant] + end - offset + 8*(int64(len(w.postings))-w.Postings)
+	if w.weights[r.Tenant] = weight; weight > w.HeaviestBytes && r.Tenant != id.Fleet && w.Without == 0 {
+		w.Heaviest, w.HeaviestBytes = r.Tenant, weight
+	}
 	w.Postings, w.Blocks = int64(len(w.postings)), int64(len(w.blocks))
 }
 
@@ -169,7 +184,9 @@ func (w *writer) lookUp(hash uint32) (offsets []uint32) {
 
 // seal makes the segment durable under its final name.
 func (w *writer) seal(dir string) error {
-	tail, _ := binary.Append(nil, binary.LittleEndian, slices.Sorted(slices.Values(w.postings)))
+	sorted := slices.Clone(w.postings) // views still use the chains
+	slices.Sort(sorted)
+	tail, _ := binary.Append(nil, binary.LittleEndian, sorted)
 	tail, _ = binary.Append(tail, binary.LittleEndian, w.blocks)
 	tail, _ = binary.Append(tail, binary.LittleEndian, &w.span)
 	tail = binary.LittleEndian.AppendUint32(tail, crc32.Checksum(tail[int64(len(tail))-spanSize:], castagnoli))

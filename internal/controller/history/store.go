@@ -12,34 +12,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// Retention says what is kept: the oldest goes once it is past either bound. Zero fields take the defaults.
-type Retention struct {
-	Period time.Duration
-	Bytes  int64
-}
-
-// The default retention.
-const (
-	DefaultPeriod = 90 * 24 * time.Hour
-	DefaultBytes  = 16 << 30
-)
-
-const (
-	// A segment is sealed at this size, or a sixteenth of the retention's, or once it spans a day.
-	segmentBytes = 16 << 20
-	segmentTime  = 24 * time.Hour
-	// maxQueued records make whoever applies the log write them itself. That takes a disk that has stalled.
-	maxQueued = 1 << 18
-	// History shrinks, down to leastBytes, to leave spareBytes of its disk to the log.
-	leastBytes, spareBytes = 256 << 20, 2 << 30
-)
+// maxQueued records make whoever applies the log write them itself. That takes a disk that has stalled.
+const maxQueued = 1 << 18
 
 // Store is one replica's history. Add and Loaded are for the one goroutine that applies the log; the rest is for any.
 type Store struct {
@@ -76,7 +55,7 @@ func Open(dir string, keep Retention, log *slog.Logger) (*Store, error) {
 		case filepath.Ext(path) == ".part":
 			err = os.Remove(path)
 		case filepath.Ext(path) == ".history":
-			s.adopt(path)
+			err = s.adopt(path)
 		case notOpen == nil:
 			err = s.reopen(path, after)
 		}
@@ -87,16 +66,17 @@ func Open(dir string, keep Retention, log *slog.Logger) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) adopt(path string) {
-	found, err := readSpan(path)
-	if err != nil || path != found.path(s.dir) {
+func (s *Store) adopt(path string) error {
+	switch found, err := readSpan(path); {
+	case err != nil || path != found.path(s.dir):
 		s.setAside(path, cmp.Or(err, errDamaged))
-		return
-	}
-	if found.After >= s.reached { // or it was copied in from another controller, and overlaps
+	case found.After < s.reached: // a crash left it beside its thinned copy
+		return os.Remove(path)
+	default:
 		s.sealOpen()
 		s.sealed, s.reached = append(s.sealed, found), found.Through
 	}
+	return nil
 }
 
 func (s *Store) reopen(path string, after id.Version) (err error) {
@@ -116,7 +96,6 @@ func (s *Store) reopen(path string, after id.Version) (err error) {
 func (s *Store) setAside(path string, cause error) {
 	s.log.Error("a file of the history is damaged; it will be fetched again if another controller has it", "file", path, "error", cause)
 	_ = os.Rename(path, path+".damaged")
-	s.sealed = slices.DeleteFunc(slices.Clone(s.sealed), func(other span) bool { return other.path(s.dir) == path })
 }
 
 // Add takes the records of all commands since the last call, up to a version. It does no I/O.
@@ -166,7 +145,7 @@ func (s *Store) flush() {
 	if s.spare = records[:0]; cap(records) > maxQueued/4 {
 		s.spare = nil
 	}
-	if s.open != nil && s.open.size() >= min(segmentBytes, s.keep.Bytes/16) {
+	if s.open != nil && s.open.size() >= s.fullSegment() {
 		s.sealOpen()
 	}
 }
@@ -227,44 +206,13 @@ func (s *Store) Close() {
 	}
 }
 
-// Prune deletes what is past the retention.
-func (s *Store) Prune(now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.open != nil && s.open.records > 0 && now.Sub(s.open.Earliest.Time()) > min(segmentTime, s.keep.Period) {
-		s.sealOpen()
-	}
-	for room := s.room(); len(s.sealed) > 0 && (room < 0 || s.expired(&s.sealed[0], now)); s.sealed = s.sealed[1:] {
-		room += s.sealed[0].size()
-		if err := os.Remove(s.sealed[0].path(s.dir)); err != nil {
-			s.log.Error("cannot prune the history", "error", err)
-		}
-	}
+func (s *Store) insert(segment span) {
+	i, _ := slices.BinarySearchFunc(s.sealed, segment.After, func(other span, v id.Version) int { return cmp.Compare(other.After, v) })
+	s.sealed = slices.Insert(slices.Clone(s.sealed), i, segment)
 }
 
-// expired spares a segment with no record, which has no time and next to no size.
-func (s *Store) expired(segment *span, now time.Time) bool {
-	if segment.Latest == 0 {
-		return slices.ContainsFunc(s.sealed, func(later span) bool { return later.Latest != 0 && s.expired(&later, now) })
-	}
-	return now.Sub(segment.Latest.Time()) > s.keep.Period
-}
-
-// room is how many more bytes may be kept.
-func (s *Store) room() int64 {
-	used, most := s.bytes(), s.keep.Bytes
-	var disk syscall.Statfs_t
-	if syscall.Statfs(s.dir, &disk) == nil {
-		most = min(most, max(used+int64(disk.Bavail)*int64(disk.Bsize)-spareBytes, leastBytes)) //nolint:unconvert // its type varies
-	}
-	return most - used
-}
-
-func (s *Store) bytes() (n int64) {
-	for _, segment := range s.spans() {
-		n += segment.size()
-	}
-	return n
+func (s *Store) forget(segment *span) {
+	s.sealed = slices.DeleteFunc(slices.Clone(s.sealed), segment.same)
 }
 
 // spans describes all segments, the open one last.
@@ -283,7 +231,7 @@ type Gap struct {
 	Old bool
 }
 
-// Status returns the gaps in order, and the size on disk.
+// Status returns, in order, the gaps that concern all tenants, and the size on disk.
 func (s *Store) Status() (gaps []Gap, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -188,5 +189,30 @@ func TestAFailingDiskLeavesAGap(t *testing.T) {
 	apply(s, 100, 300)
 	if found, gaps, err := scan(s, Query{Keys: []Key{Tenant(1)}, Through: id.Forever}); err != nil || len(gaps) != 1 || gaps[0].Through != 150 || len(found) != 75 {
 		t.Errorf("got %d records, %v, and the gaps %+v", len(found), err, gaps)
+	}
+}
+
+func TestOneTenantsFloodPushesOutOnlyItsOwnHistory(t *testing.T) {
+	const size = 3 << 20
+	dir := t.TempDir()
+	s := open(t, dir, size)
+	apply(s, 0, 2000)
+	flood := state.Record{Tenant: 9, What: strings.Repeat("x", 1000)}
+	for flood.Version = 2001; flood.Version <= 7000; flood.Version++ {
+		flood.At = recordAt(flood.Version).At
+		if s.Add(flood.Version, []state.Record{flood, recordAt(flood.Version)}); flood.Version%50 == 0 {
+			s.Flush()
+			s.Prune(began)
+		}
+	}
+	s.Close()
+	s = open(t, dir, size)
+	wantWhole(t, s, 0, 7000)
+	found, gaps, err := scan(s, Query{Keys: []Key{Tenant(9)}, Through: id.Forever})
+	if _, used := s.Status(); err != nil || used > size || len(gaps) != 1 || found[0] != gaps[0].Through+1 || len(found) != int(7000-gaps[0].Through) {
+		t.Fatalf("%d bytes hold %d of the flood's records, with the gaps %+v: %v", used, len(found), gaps, err)
+	}
+	if _, across, _ := scan(s, Query{Keys: []Key{Token(1)}, Through: id.Forever}); len(across) != 1 {
+		t.Errorf("a query over all tenants lacks %+v", across)
 	}
 }

@@ -56,49 +56,54 @@ func (s *Store) Import(from io.Reader, gap Gap) (filled bool, _ error) {
 		} else if err != nil || theirs.Format != format {
 			return filled, cmp.Or(err, errDamaged)
 		}
-		kept, err := s.importSegment(in, &theirs, max(theirs.After, gap.After), min(theirs.Through, gap.Through))
-		if filled = filled || kept; err != nil {
+		if theirs.After, theirs.Through = max(theirs.After, gap.After), min(theirs.Through, gap.Through); theirs.After >= theirs.Through {
+			if _, err := in.Discard(int(theirs.Frames)); err != nil {
+				return filled, err
+			}
+			continue
+		}
+		ours, err := s.copySegment("incoming.part", in, &theirs)
+		if err != nil {
 			return filled, err
 		}
+		s.mu.Lock()
+		s.insert(ours)
+		s.mu.Unlock()
+		filled = true
 	}
 }
 
-func (s *Store) importSegment(in io.Reader, theirs *span, after, through id.Version) (kept bool, _ error) {
-	path := filepath.Join(s.dir, "incoming.part")
-	w, err := openWriter(path, after)
+// copySegment reads want.Frames bytes of frames, and seals those that belong in want.
+func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, error) {
+	path := filepath.Join(s.dir, temporary)
+	w, err := openWriter(path, want.After)
 	if err != nil {
-		return false, err
+		return span{}, err
 	}
 	defer os.Remove(path)
 	defer w.file.Close()
+	w.Through, w.Old, w.Without = want.Through, want.Old, want.Without
 	var records []state.Record
 	var frame bytes.Buffer
-	for left := theirs.Frames; left > 0; {
+	for left := want.Frames; left > 0; {
 		r, size, err := readFrame(in, &frame)
 		if err != nil {
-			return false, err
+			return span{}, err
 		}
-		if left -= size; !isMark(r) && r.Version > after && r.Version <= through {
+		if left -= size; !isMark(r) && r.Version > want.After && r.Version <= want.Through && (want.Without == 0 || r.Tenant != want.Without) {
 			records = append(records, *r)
 		}
 		if len(records) >= 1024 || left <= 0 {
-			if err := w.append(records, through); err != nil {
-				return false, err
+			if err := w.append(records, want.Through); err != nil {
+				return span{}, err
 			}
 			records = records[:0]
 		}
 	}
-	if w.Old = theirs.Old; after >= through {
-		return false, nil
+	if w.Without != 0 { // they date that tenant's gap
+		w.Earliest, w.Latest = want.Earliest, want.Latest
 	}
-	if err := w.seal(s.dir); err != nil {
-		return false, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	i, _ := slices.BinarySearchFunc(s.sealed, after, func(other span, v id.Version) int { return cmp.Compare(other.After, v) })
-	s.sealed = slices.Insert(slices.Clone(s.sealed), i, w.span)
-	return true, nil
+	return w.span, w.seal(s.dir)
 }
 
 // Fetch asks another replica to Export one segment.
@@ -110,7 +115,7 @@ func (s *Store) Fill(ctx context.Context, fetch Fetch, now time.Time) error {
 		s.mu.Lock()
 		gaps := slices.DeleteFunc(gapsIn(s.spans(), s.reached), func(g Gap) bool { return g.Old || g.Through > below })
 		// Pruning leaves less room than this, or what it deleted would be fetched again.
-		roomy := s.room() > min(4*segmentBytes, s.keep.Bytes/4)
+		roomy := s.room() > 4*s.fullSegment()
 		s.mu.Unlock()
 		if len(gaps) == 0 || gaps[len(gaps)-1].After == 0 && !roomy {
 			break
