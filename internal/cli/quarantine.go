@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -16,9 +17,13 @@ func vmQuarantineCommands() []*cobra.Command {
 }
 
 func tenantQuarantineCommands() []*cobra.Command {
-	return quarantineCommands("TENANT", "a tenant's VMs, new ones too,", func(s *Session, args []string) ([]client.QuarantineTarget, error) {
+	return quarantineCommands("TENANT", "a whole tenant, by name or address,", func(s *Session, args []string) ([]client.QuarantineTarget, error) {
 		s.Tenant = s.Client.Tenant(client.TenantID(args[0]))
-		return []client.QuarantineTarget{{WholeTenant: true}}, nil
+		_, err := s.Tenant.Get(s.Context()) // a tenant's name may look like an address
+		if client.CodeOf(err) == client.CodeNotFound {
+			err = s.useOwnerOf(args)
+		}
+		return []client.QuarantineTarget{{WholeTenant: true}}, err
 	})
 }
 
@@ -34,7 +39,7 @@ func quarantineCommands(use, what string, find func(*Session, []string) ([]clien
 		return edits, err
 	})
 	cut.Flags().StringVar(&reason, "reason", "", "why; the tenant sees it")
-	lift := writeCommand("unquarantine "+use, "Give "+what+" their network back", func(s *Session, args []string) error {
+	lift := writeCommand("unquarantine "+use, "Let "+what+" back on the network", func(s *Session, args []string) error {
 		targets, err := find(s, args)
 		if err != nil {
 			return err
@@ -61,18 +66,33 @@ func vmTargets(s *Session, args []string) ([]client.QuarantineTarget, error) {
 	for i, arg := range args {
 		targets[i].VM = client.VMID(arg)
 	}
-	if _, err := netip.ParseAddr(strings.TrimSpace(args[0])); err != nil || tenantFlag(s.Command) != "" {
-		return targets, nil //nolint:nilerr // it is a name
+	if tenantFlag(s.Command) != "" {
+		return targets, nil
 	}
-	owner, err := s.Client.AddressOwner(s.Context(), args[0])
-	switch {
-	case err == nil:
-		fmt.Fprintf(s.ErrOrStderr(), "%s is tenant %s's\n", owner.Address, owner.TenantName)
+	return targets, s.useOwnerOf(args)
+}
+
+// useOwnerOf turns the session to the tenant that has those arguments that are addresses, and says whose they are.
+func (s *Session) useOwnerOf(args []string) error {
+	var first *client.AddressOwner
+	for _, arg := range args {
+		if _, err := netip.ParseAddr(strings.TrimSpace(arg)); err != nil {
+			continue
+		}
+		owner, err := s.Client.AddressOwner(s.Context(), arg)
+		if client.CodeOf(err) == client.CodeForbidden {
+			return nil // a tenant's token looks only in its own tenant
+		} else if err != nil {
+			return err
+		}
+		if first = cmp.Or(first, owner); owner.Tenant != first.Tenant {
+			return fmt.Errorf("%s is tenant %s's and %s is tenant %s's: a change is to one tenant, so give each its own command",
+				first.Address, first.TenantName, owner.Address, owner.TenantName)
+		}
+		fmt.Fprintf(s.ErrOrStderr(), "%s is tenant %s's, on %s\n", owner.Address, owner.TenantName, cmp.Or(owner.VMName, "no VM"))
 		s.Tenant = s.Client.Tenant(owner.Tenant)
-	case client.CodeOf(err) != client.CodeForbidden: // a tenant's token looks only in its own tenant
-		return nil, err
 	}
-	return targets, nil
+	return nil
 }
 
 // noteQuarantinesLeft keeps a lift from passing for the end of every quarantine.

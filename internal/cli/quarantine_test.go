@@ -17,7 +17,7 @@ func TestQuarantineByAFloatingAddress(t *testing.T) {
 
 	operator.fails("vm quarantine 203.0.113.9", "no VM or tenant has the address")
 	operator.sees("vm quarantine 203.0.113.8 --reason spam", "enforced")
-	tenant.sees("vm list", `db +\S+ +running +.*web +\S+ +running,quarantined`)
+	tenant.sees("vm list", `db +\S+ +running +.*web +\S+ +running,quarantined .* 203.0.113.8 `)
 	tenant.sees("vm show web", `the operator's quarantine \(spam\).*floating +203.0.113.8`)
 	tenant.fails("vm unquarantine 203.0.113.8", "only the operator")
 	tenant.sees("tenant quarantine acme", "enforced")
@@ -30,4 +30,25 @@ func TestQuarantineByAFloatingAddress(t *testing.T) {
 	tenant.sees("floating detach 203.0.113.8", "enforced")
 	tenant.sees("floating release 203.0.113.8", "enforced")
 	operator.sees("pool list", `203.0.113.8/31 +2 +true +true +2`)
+}
+
+func TestQuarantineOfATenantByAnAddress(t *testing.T) {
+	_, operator, acme := setUp(t)
+	operator.sees("tenant create rival", "rival")
+	web, spy := strings.Fields(acme.sees("vm create web", "enforced"))[1], strings.Fields(operator.sees("vm create spy -t rival", "enforced"))[1]
+	operator.fails("vm quarantine "+web+" "+spy, "give each its own command")
+	operator.fails("tenant quarantine 192.0.2.1", "no VM or tenant has the address")
+	operator.fails("tenant quarantine nobody", "there is no tenant")
+	acme.fails("tenant quarantine "+spy, "there is no tenant")
+	operator.sees("vm list -t acme", " running ")
+
+	if _, notes, ok := operator.run("", "tenant", "quarantine", spy); !ok || notes != spy+" is tenant rival's, on spy\n" {
+		t.Errorf("the quarantine said %q", notes)
+	}
+	operator.sees("tenant list", `\nacme [^\n]* -\nrival [^\n]* quarantined\n`)
+	operator.sees("tenant unquarantine "+spy, "enforced")
+
+	operator.sees("tenant create "+web, web)
+	operator.sees("tenant quarantine "+web, "enforced")
+	operator.sees("tenant list", `\n`+web+` [^\n]* quarantined\nacme [^\n]* -\nrival [^\n]* -\n`)
 }

@@ -43,8 +43,12 @@ func tenantCommand() *cobra.Command {
 	show.Annotations[takesTenant] = "yes"
 	cmd := parent("tenant", "Create tenants and set their quotas", create, quota, show, tenantDelete(),
 		Command("list", "List tenants", func(s *Session, _ []string) error {
-			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED", func(t client.Tenant) []any {
-				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created}
+			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED NOTES", func(t client.Tenant) []any {
+				notes := ""
+				if len(t.Quarantines) > 0 {
+					notes = "quarantined"
+				}
+				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created, notes}
 			})
 		}),
 	)

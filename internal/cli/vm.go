@@ -158,14 +158,14 @@ func vmList() *cobra.Command {
 }
 
 func (s *Session) printVMs(vms iter.Seq2[client.VM, error]) error {
-	return PrintList(s, vms, "NAME ID STATE ADDRESS CPUS MIB GROUPS HOST LABELS", func(v client.VM) []any {
+	return PrintList(s, vms, "NAME ID STATE ADDRESS CPUS MIB GROUPS HOST FLOATING LABELS", func(v client.VM) []any {
 		if len(v.Quarantines) > 0 {
 			v.State += ",quarantined"
 		}
 		if v.AtFlowLimit {
 			v.State += ",at-flow-limit"
 		}
-		return []any{v.Name, v.ID, v.State, v.Address, v.CPUs, v.MemoryMiB, strings.Join(v.GroupNames, ","), v.HostName, labelText(v.Labels)}
+		return []any{v.Name, v.ID, v.State, v.Address, v.CPUs, v.MemoryMiB, strings.Join(v.GroupNames, ","), v.HostName, v.FloatingAddress, labelText(v.Labels)}
 	})
 }
 
