@@ -50,8 +50,10 @@ func TestOnARealCluster(t *testing.T) {
 	made := apitest.Must(acme.Change(ctx, []client.Edit{
 		{CreateGroup: &client.GroupSpec{Name: "web", Description: markup}},
 		{AddRule: &client.AddRule{Group: "web", Rule: client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "443", PeerGroup: "default"}}},
-		{CreateVM: &client.VMSpec{Name: "front", Groups: []client.GroupID{"web"}, Labels: map[string]string{"note": markup}}},
-		{CreateVM: &client.VMSpec{Name: "app-1"}}, {CreateVM: &client.VMSpec{Name: "app-2"}},
+		{CreateVM: &client.VMSpec{Name: "front", Host: "host-1", Groups: []client.GroupID{"web"}, Labels: map[string]string{"note": markup}}},
+		// An ingress rule concerns only the hosts of its group's members.
+		{CreateVM: &client.VMSpec{Name: "app-1", Host: "host-2", Groups: []client.GroupID{"default", "web"}}},
+		{CreateVM: &client.VMSpec{Name: "app-2", Host: "host-3", Groups: []client.GroupID{"default", "web"}}},
 	}))
 
 	b.do(chromedp.Navigate("https://" + cluster.Access.Endpoints[0]))
