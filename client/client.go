@@ -59,6 +59,7 @@ type pool struct {
 	http       *http.Client
 	endpoints  []*endpoint
 	turn       atomic.Uint64
+	scouts     chan struct{}
 	comparing  atomic.Bool
 	comparedAt atomic.Int64 // as a time.Duration since began
 	// version is the VersionHeader of a recent answer.
@@ -76,7 +77,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.RetryFor == 0 {
 		cfg.RetryFor = 15 * time.Second
 	}
-	p := &pool{began: time.Now(), http: cfg.HTTPClient}
+	p := &pool{began: time.Now(), http: cfg.HTTPClient, scouts: make(chan struct{}, maxScouts)}
 	p.version.Store(&[]string{"0"})
 	for _, text := range cfg.Endpoints {
 		base := strings.TrimRight(strings.TrimSpace(text), "/")

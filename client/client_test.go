@@ -266,6 +266,33 @@ func TestAnOutageEndsInDoubt(t *testing.T) {
 	})
 }
 
+func TestAnOutagesBacklogWaitsQuietly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, outage = 2000, 30 * time.Second
+		began := time.Now()
+		back := func(w http.ResponseWriter, r *http.Request) {
+			if time.Since(began) < outage {
+				noQuorum(w, r)
+			} else {
+				enforced(w, r)
+			}
+		}
+		tenant, played := connect(t, client.Config{RetryFor: time.Minute}, back, back, back)
+		var all sync.WaitGroup
+		for range calls {
+			all.Go(func() {
+				if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(outage / calls)
+		}
+		if all.Wait(); len(played.requests) > 5*calls || time.Since(began) > outage+time.Second/2 {
+			t.Errorf("%d requests, and the last answer after %v", len(played.requests), time.Since(began))
+		}
+	})
+}
+
 func TestOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()

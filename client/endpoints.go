@@ -69,6 +69,32 @@ func (c *Client) pick(failures []*endpoint) *endpoint {
 	return choices[(c.turn.Add(1)-1)%uint64(len(choices))]
 }
 
+// maxScouts is how many calls go on trying while every endpoint fails. If all did, an outage's backlog would fill the processors.
+const maxScouts = 8
+
+// scout waits until an endpoint is not known to fail, or the call may try one that is, or the time is up.
+// If it returns true, the caller must take from c.scouts once it has an answer or gives up.
+func (c *Client) scout(ctx context.Context, giveUp time.Time) bool {
+	anyWorks := func() bool {
+		return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.standing.Load() != failed })
+	}
+	if anyWorks() {
+		return false
+	}
+	ctx, cancel := context.WithDeadline(ctx, giveUp)
+	defer cancel()
+	select {
+	case c.scouts <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
+	if anyWorks() {
+		<-c.scouts // which lets the next call find that out
+		return false
+	}
+	return true
+}
+
 // compareEvery starts a comparison in the background, unless one ended within gap or is under way.
 func (c *Client) compareEvery(gap time.Duration) {
 	if len(c.endpoints) > 1 && time.Since(c.began)-time.Duration(c.comparedAt.Load()) >= gap && c.comparing.CompareAndSwap(false, true) {

@@ -67,7 +67,16 @@ func (c *Client) do(ctx context.Context, r call) error {
 	inDoubt, patient := false, !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
 	giveUp := now.Add(c.cfg.RetryFor)
+	scouting := false
+	defer func() {
+		if scouting {
+			<-c.scouts
+		}
+	}()
 	for attempt := 0; ; attempt++ {
+		if len(failures) >= len(c.endpoints) && !scouting {
+			scouting = c.scout(ctx, giveUp)
+		}
 		to := r.thread.at
 		if to == nil || attempt > 0 || to.standing.Load() != working {
 			to = c.pick(failures)
@@ -76,7 +85,10 @@ func (c *Client) do(ctx context.Context, r call) error {
 		err := c.attempt(ctx, to, &r, body, attempt == 0)
 		if err == nil || err.Code != CodeUnavailable {
 			to.standing.CompareAndSwap(failed, working)
-			failures = nil
+			if failures = nil; scouting {
+				scouting = false
+				<-c.scouts
+			}
 		}
 		if err == nil {
 			return nil
