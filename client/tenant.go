@@ -29,6 +29,7 @@ type Quota struct {
 	GroupsPerVM     *int `json:"groups_per_vm,omitempty"`
 	MembersPerGroup *int `json:"members_per_group,omitempty"`
 	Floating        *int `json:"floating_addresses,omitempty"`
+	TextMiB         *int `json:"text_mib,omitempty" doc:"The labels, SSH keys and user data of all its VMs."`
 }
 
 // Usage is what a tenant holds.
@@ -39,6 +40,7 @@ type Usage struct {
 	Groups    int `json:"groups"`
 	Rules     int `json:"rules"`
 	Floating  int `json:"floating_addresses"`
+	TextMiB   int `json:"text_mib"`
 }
 
 // TenantSpec describes a new tenant.

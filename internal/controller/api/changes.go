@@ -76,7 +76,7 @@ func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, ed
 		return nil, fail(client.CodeInvalid, "edits", "a change has from 1 to %d edits, and this one has %d", state.MaxEdits, len(edits))
 	}
 	c := callerOf(ctx)
-	change.Tenant = c.tenant
+	change.Tenant, change.BoundText = c.tenant, true
 	change.Edits = make([]state.Edit, 0, len(edits))
 	comp := compiler{host: func(ref client.HostID) (id.Host, error) { return s.hostForPlacement(ctx, ref) }}
 	origins := make([]origin, 0, len(edits))

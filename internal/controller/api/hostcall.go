@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// hostCallTimeout is under what the client allows for a call that reaches a host.
-	hostCallTimeout = 8 * time.Second
 	// callsPerHost is shared out on each controller, so one tenant has at most 16 calls there on one host.
 	callsPerHost = 32
 	// callCost covers the longest answer, a console's output, on its way here.
@@ -39,7 +37,7 @@ func (s *Server) callHost(ctx context.Context, v *state.VM, call vm.Call) (vm.An
 	// The host goes on with a call whose client has left, so its slot stays taken.
 	deadline, ok := ctx.Deadline()
 	if !ok {
-		deadline = time.Now().Add(hostCallTimeout)
+		deadline = time.Now().Add(vm.CallTimeout)
 	}
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 	defer cancel()

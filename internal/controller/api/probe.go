@@ -20,7 +20,7 @@ import (
 
 const (
 	defaultProbeIntervalMS = 10
-	// With probeWait, maxProbeMS stays under hostCallTimeout.
+	// With probeWait, maxProbeMS stays under vm.CallTimeout.
 	maxProbeMS = 5000
 	probeWait  = 500 * time.Millisecond
 	// traceTimeout is short, because the other host may be the one that is cut off.

@@ -254,3 +254,23 @@ func TestAWrongMethodIsToldTheRightOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuotaBoundsTheTextOfATenantsVMs(t *testing.T) {
+	c, acme := withWeb(t)
+	ctx := t.Context()
+	if limit := *must(acme.Get(ctx)).Quota.TextMiB; limit != 64 {
+		t.Errorf("the default is %d MiB", limit)
+	}
+	must(c.Operator.Tenant(acme.ID).SetQuota(ctx, client.Quota{TextMiB: new(1)}))
+	for i := range 32 {
+		must(acme.CreateVM(ctx, client.VMSpec{Name: fmt.Sprint("v", i), UserData: strings.Repeat("x", 32<<10)}))
+	}
+	label := []client.Edit{{UpdateVM: &client.UpdateVM{VM: "v0", VMPatch: client.VMPatch{SetLabels: map[string]string{"a": "b"}}}}}
+	refusal(t, errOf(acme.Change(ctx, label)), client.CodeQuota, "2 MiB of labels, SSH keys and user data")
+	refusal(t, errOf(acme.CreateVM(ctx, client.VMSpec{SSHKeys: []string{"ssh-ed25519 AAAA"}})), client.CodeQuota)
+	must(acme.CreateVM(ctx, client.VMSpec{}))
+	must(acme.DeleteVM(ctx, "v1"))
+	if must(acme.Change(ctx, label)); must(acme.Get(ctx)).Usage.TextMiB != 1 {
+		t.Errorf("the usage is %+v", must(acme.Get(ctx)).Usage)
+	}
+}

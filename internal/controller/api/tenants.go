@@ -88,7 +88,7 @@ func patched(q state.Quotas, patch client.Quota) state.Quotas {
 			*limit = *value
 		}
 	}
-	q.Floating = cmp.Or(patch.Floating, q.Floating)
+	q.Floating, q.TextMiB = cmp.Or(patch.Floating, q.Floating), cmp.Or(patch.TextMiB, q.TextMiB)
 	return q
 }
 
@@ -98,8 +98,9 @@ func describeTenant(t state.Tenant) client.Tenant {
 		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: t.Created.Time(), Quarantines: describeQuarantines(t.Quarantines, nil),
 		Quota: client.Quota{
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
-			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup, Floating: new(q.FloatingLimit()),
+			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
+			Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()),
 		},
-		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, Groups: u.Groups, Rules: u.Rules, Floating: u.Floating},
+		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, Groups: u.Groups, Rules: u.Rules, Floating: u.Floating, TextMiB: u.TextMiB()},
 	}
 }

@@ -20,6 +20,7 @@ type editor struct {
 	deleted    []deletedGroup
 	rulesRead  int
 	whole      bool       // see Change.WholePolicy
+	boundText  bool       // see Change.BoundText
 	ifVersion  id.Version // of the edit in hand
 	regrants   bool       // an edit added a rule or a member that was there
 	made       Made
@@ -84,7 +85,7 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	case c.IfPolicy != 0 && c.IfPolicy != t.PolicyVersion:
 		return nil, nil, mismatch("the tenant's policy", t.PolicyVersion, c.IfPolicy)
 	}
-	ed := &editor{draft: w.newDraft(), tenant: t, operator: w.actor.Role == RoleOperator, quarantines: t.Quarantines, whole: c.WholePolicy}
+	ed := &editor{draft: w.newDraft(), tenant: t, operator: w.actor.Role == RoleOperator, quarantines: t.Quarantines, whole: c.WholePolicy, boundText: c.BoundText}
 	for i := range c.Edits {
 		if err := ed.apply(&c.Edits[i]); err != nil {
 			err.Edit = i + 1

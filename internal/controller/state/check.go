@@ -106,10 +106,10 @@ func (ed *editor) checkQuotas() *Error {
 	}
 	for _, diff := range ed.vms.diffs {
 		if v := diff.Before; v != nil {
-			now.VMs, now.Size = now.VMs-1, now.minus(v.Size)
+			now.VMs, now.Size, now.TextBytes = now.VMs-1, now.minus(v.Size), now.TextBytes-v.textBytes()
 		}
 		if v := diff.After; v != nil {
-			now.VMs, now.Size = now.VMs+1, now.plus(v.Size)
+			now.VMs, now.Size, now.TextBytes = now.VMs+1, now.plus(v.Size), now.TextBytes+v.textBytes()
 			check(len(diff.Before.groups()), len(v.Groups), quotas.GroupsPerVM, "VM", v.Name, "groups")
 		}
 	}
@@ -124,6 +124,9 @@ func (ed *editor) checkQuotas() *Error {
 	check(was.MemoryMiB, now.MemoryMiB, quotas.MemoryMiB, "tenant", ed.tenant.Name, "MiB of memory")
 	check(was.Groups, now.Groups, quotas.Groups, "tenant", ed.tenant.Name, "groups")
 	check(was.Rules, now.Rules, quotas.Rules, "tenant", ed.tenant.Name, "rules")
+	if ed.boundText {
+		check(was.TextMiB(), now.TextMiB(), quotas.TextLimit(), "tenant", ed.tenant.Name, "MiB of labels, SSH keys and user data")
+	}
 	return refusal
 }
 

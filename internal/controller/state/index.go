@@ -93,6 +93,7 @@ func (s *State) storeVM(diff Diff[VM]) {
 	}
 	rename(&t.vmNames, v.ID, was.Name, now.Name)
 	s.countLimit(&was, &now)
+	t.Usage.TextBytes += now.textBytes() - was.textBytes()
 	s.readdress(v.ID, was.Addr, now.Addr)
 	s.readdress(v.ID, was.Floating, now.Floating)
 	walkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {

@@ -50,9 +50,15 @@ const DefaultFloating = 5
 // FloatingLimit is how many floating addresses the tenant may hold.
 func (q Quotas) FloatingLimit() int { return *cmp.Or(q.Floating, new(DefaultFloating)) }
 
+// defaultTextMiB gives each of 24,000 VMs over 2 KiB. The limits on one VM alone would let a tenant hold 10 GiB.
+const defaultTextMiB = 64
+
+// TextLimit is the most that the tenant's Usage.TextMiB may be.
+func (q Quotas) TextLimit() int { return *cmp.Or(q.TextMiB, new(defaultTextMiB)) }
+
 func (q Quotas) String() string {
-	return fmt.Sprintf("%d VMs, %d CPUs, %d MiB, %d groups, %d rules, %d rules a group, %d groups a VM, %d members a group and %d floating addresses",
-		q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit())
+	return fmt.Sprintf("%d VMs, %d CPUs, %d MiB, %d groups, %d rules, %d rules a group, %d groups a VM, %d members a group, %d floating addresses and %d MiB of text",
+		q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit())
 }
 
 // DefaultSize is that of a VM that is given no other.
@@ -60,7 +66,7 @@ func DefaultSize() Size { return Size{CPUs: 1, MemoryMiB: 512} }
 
 func (q Quotas) check() *Error {
 	switch {
-	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit()) < 0:
+	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit()) < 0:
 		return refuse(CodeInvalid, "quotas", "a quota cannot be negative")
 	case q.RulesPerGroup > MaxRulesPerGroup:
 		return refuse(CodeInvalid, "quotas.rules_per_group", "a group can have at most %d rules each way", MaxRulesPerGroup)

@@ -47,15 +47,21 @@ type Quotas struct {
 	RulesPerGroup   int `cbor:"6,keyasint"` // each way
 	GroupsPerVM     int `cbor:"7,keyasint"`
 	MembersPerGroup int `cbor:"8,keyasint"`
-	// Floating is nil for the default, which is how tenants of earlier releases get that.
+	// These are nil for the default, which is how tenants of earlier releases get that.
 	Floating *int `cbor:"9,keyasint,omitzero"`
+	TextMiB  *int `cbor:"10,keyasint,omitzero"`
 }
 
 // Usage is what a tenant holds.
 type Usage struct {
 	VMs, Groups, Rules, Floating int
 	Size
+	// TextBytes are those of its VMs' labels, SSH keys and user data, which every controller holds in memory.
+	TextBytes int
 }
+
+// TextMiB rounds up.
+func (u Usage) TextMiB() int { return (u.TextBytes + 1<<20 - 1) >> 20 }
 
 // Tenant owns VMs and groups.
 type Tenant struct {
@@ -112,6 +118,17 @@ type VM struct {
 
 	Floating    policy.Addr  `cbor:"21,keyasint,omitempty"`
 	Quarantines []Quarantine `cbor:"22,keyasint,omitempty"`
+}
+
+func (v *VM) textBytes() int {
+	n := len(v.UserData)
+	for _, key := range v.SSHKeys {
+		n += len(key)
+	}
+	for key, value := range v.Labels {
+		n += len(key) + len(value)
+	}
+	return n
 }
 
 // Status is how a VM is doing, as its owner sees it.

@@ -101,7 +101,7 @@ func (r *randomCommands) next() Command {
 		c = pick(r.Rand, []Command{
 			{CreateTenant: &CreateTenant{Name: r.name("t")}}, {CreateTenant: &CreateTenant{Name: r.name("t")}},
 			{DeleteTenant: &DeleteTenant{pick(r.Rand, []id.Tenant{t, 1})}},
-			{SetQuotas: &SetQuotas{t, Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2)}}},
+			{SetQuotas: &SetQuotas{t, Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2), nil}}},
 			{CreateToken: &CreateToken{Role: RoleTenant, Tenant: t, Hash: HashToken(r.name("s")), Expires: r.now + 50}},
 			{CordonHost: &CordonHost{h, false}}, {CordonHost: &CordonHost{h, false}},
 			{DrainHost: &DrainHost{h, r.IntN(2) == 0}}, {DeclareHostOff: &HostCommand{h}},
@@ -211,6 +211,7 @@ func checkIndexes(t *testing.T, s *State) {
 	for _, v := range s.vms.capture().byID() {
 		u := usage[v.Tenant]
 		u.VMs, u.Size = u.VMs+1, u.plus(v.Size)
+		u.TextBytes += v.textBytes()
 		usage[v.Tenant], used[v.Host] = u, used[v.Host].plus(v.Size)
 		equal(t, "VM by name", s.VM(v.Tenant, VMRef{Name: v.Name}), v)
 		equal(t, "VM on its host", slices.Contains(s.vmsOn(s.hosts[v.Host]), v), true)

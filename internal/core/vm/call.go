@@ -39,6 +39,8 @@ type Probe struct {
 const (
 	MaxProbes  = 10000
 	MaxConsole = 256 << 10
+	// CallTimeout ends a call at the controller and at the host. It is under what the client allows for one.
+	CallTimeout = 8 * time.Second
 )
 
 // Answer is the result of a Call.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
@@ -88,7 +89,9 @@ func (d *daemon) Called(replica policy.Endpoint) {
 		_ = d.post(replica, wire.CallsPath, timing.Lease, nil, &calls)
 		for _, call := range calls {
 			d.tasks.Go(func() {
-				answer, err := d.Driver.Call(d.ctx, call.Call)
+				ctx, cancel := context.WithTimeout(d.ctx, vm.CallTimeout)
+				defer cancel()
+				answer, err := d.Driver.Call(ctx, call.Call)
 				result := &wire.Result{ID: call.ID, Answer: answer}
 				if err != nil {
 					result.Error = err.Error()
