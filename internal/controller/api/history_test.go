@@ -157,6 +157,37 @@ func TestAHistoryThatHasLostItsStartSaysSo(t *testing.T) {
 	refusal(t, errOf(acme.ExplainAt(ctx, client.AtTime(time.Now().Add(time.Hour)), "a", "192.0.2.1", "tcp/1")), client.CodeInvalid, "future")
 }
 
+func TestAFloodDoesNotHideWhoHeldOtherTenantsAddresses(t *testing.T) {
+	t.Parallel()
+	c, ctx := apitest.Start(t), t.Context()
+	quiet, loud := c.NewTenant("quiet"), c.NewTenant("loud")
+	held := map[string]string{}
+	for name, tenant := range map[string]*apitest.Tenant{"kept": quiet, "deleted": quiet, "loud": loud} {
+		held[name] = must(tenant.CreateVM(ctx, client.VMSpec{Name: name})).Results[0].Address
+	}
+	moments := []client.Moment{client.AtVersion(must(c.Operator.Status(ctx)).Version), client.AtTime(tick())}
+	must(quiet.DeleteVM(ctx, "deleted"))
+	must(loud.DeleteVM(ctx, "loud"))
+	for i := range 20 {
+		rules := make([]client.Rule, 50)
+		for port := range rules {
+			rules[port] = rule(fmt.Sprintf("ingress tcp/%d from default", 50*i+port))
+			rules[port].Description = new(strings.Repeat("d", 255))
+		}
+		must(loud.Change(ctx, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "default", GroupPatch: client.GroupPatch{Rules: &rules}}}}))
+		c.History.Flush()
+		c.History.Prune(time.Now())
+	}
+	for _, at := range moments {
+		for _, name := range []string{"kept", "deleted"} {
+			if got := must(c.Operator.AddressOwnerAt(ctx, at, held[name])); got.VMName != name {
+				t.Errorf("at %s the address of %s was with %+v", at, name, got)
+			}
+		}
+		refusal(t, errOf(c.Operator.AddressOwnerAt(ctx, at, held["loud"])), client.CodeNoHistory)
+	}
+}
+
 func TestThePastSaysWhatWasStillRollingOut(t *testing.T) {
 	c, acme := withVM(t)
 	ctx := t.Context()

@@ -18,7 +18,7 @@ type Past struct {
 	Store   *Store
 	Peek    func(func(*state.State))
 	Version id.Version
-	// For, if set, is the tenant that asks. What is missing of other tenants cannot make an address seem to be its own, or hide that it was.
+	// For, if set, is the tenant that asks.
 	For id.Tenant
 	Err error
 }
@@ -32,6 +32,11 @@ func (e *MissingError) Error() string {
 
 // since looks at the present, and then visits the records between the two, oldest first.
 func (p *Past) since(ctx context.Context, key Key, present func(*state.State), visit func(*state.Record) bool) {
+	p.sinceResting(ctx, key, present, visit, func() Key { return key })
+}
+
+// sinceResting is since for an answer that is right if no record is missing of the key that restsOn then gives.
+func (p *Past) sinceResting(ctx context.Context, key Key, present func(*state.State), visit func(*state.Record) bool, restsOn func() Key) {
 	q := Query{Keys: []Key{key}, After: p.Version}
 	p.Peek(func(st *state.State) {
 		q.Through = st.Ledger().Version()
@@ -45,26 +50,24 @@ func (p *Past) since(ctx context.Context, key Key, present func(*state.State), v
 		return
 	}
 	defer v.Close()
-	whole := q
-	if p.For != id.Fleet {
-		whole.Keys = []Key{Tenant(p.For)}
-	}
-	if gaps := v.Gaps(whole); len(gaps) > 0 {
+	p.Err = v.Scan(ctx, q, visit)
+	q.Keys = []Key{restsOn()}
+	if gaps := v.Gaps(q); len(gaps) > 0 {
 		p.Err = &MissingError{gaps[len(gaps)-1]}
-	} else {
-		p.Err = v.Scan(ctx, q, visit)
 	}
 }
 
 // VersionAt returns a version at which the key's records were as at a time. The view must reach the present.
 func (v *View) VersionAt(ctx context.Context, key Key, at state.Time) (id.Version, error) {
 	q := Query{Keys: []Key{key}, Through: v.reached, Until: at, NewestFirst: true}
-	if gaps := v.Gaps(Query{Keys: q.Keys, Through: v.reached}); len(gaps) > 0 {
-		last := gaps[len(gaps)-1]
-		if last.Until == 0 || at < last.Until {
-			return 0, &MissingError{last}
+	for _, gap := range slices.Backward(v.Gaps(Query{Keys: q.Keys, Through: v.reached})) {
+		if gap.Until != 0 && at >= gap.Until {
+			q.After = gap.Through
+			break
 		}
-		q.After = last.Through
+		if !gap.thinned || key.kind != addressKey { // Holder judges whether another tenant's gap matters
+			return 0, &MissingError{gap}
+		}
 	}
 	version := q.After
 	err := v.Scan(ctx, q, func(r *state.Record) bool { version = r.Version; return false })
@@ -108,7 +111,7 @@ func vmThatWas(r *state.Record, so func(*state.VMFacts) bool) id.VM {
 func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *state.VM) {
 	var tenant id.Tenant
 	var holder id.VM
-	p.since(ctx, Address(a), func(st *state.State) {
+	p.sinceResting(ctx, Address(a), func(st *state.State) {
 		if v := st.Holder(a); v != nil {
 			tenant, holder = v.Tenant, v.ID
 		} else if f := st.FindFloating(a); f != nil {
@@ -121,6 +124,12 @@ func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *state.VM)
 			tenant = id.Fleet
 		}
 		return false
+	}, func() Key {
+		// What is missing of other tenants cannot make an address seem to be one tenant's, or hide that it was.
+		if about := cmp.Or(p.For, tenant); about != id.Fleet {
+			return Tenant(about)
+		}
+		return Address(a)
 	})
 	if holder == 0 || p.For != id.Fleet && tenant != p.For {
 		return tenant, nil

@@ -91,7 +91,7 @@ func (v *View) Gaps(q Query) []Gap {
 		case n > 0 && thinned[n-1].Through == s.After:
 			thinned[n-1].Through, thinned[n-1].Until = s.Through, max(thinned[n-1].Until, s.Latest)
 		default:
-			thinned = append(thinned, Gap{After: s.After, Through: s.Through, Until: s.Latest})
+			thinned = append(thinned, Gap{After: s.After, Through: s.Through, Until: s.Latest, thinned: true})
 		}
 	}
 	gaps = append(gaps, thinned...)

@@ -229,6 +229,8 @@ type Gap struct {
 	Since, Until   state.Time
 	// Old says that they are from a release before 0.3.0: some may be there, but with no details.
 	Old bool
+	// thinned says that only a tenant that was short of room lacks them.
+	thinned bool
 }
 
 // Status returns, in order, the gaps that concern all tenants, and the size on disk.
