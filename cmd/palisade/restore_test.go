@@ -47,6 +47,11 @@ func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
 	if r.answered("tcp/22") {
 		t.Error("a rule of the lost history is still in force")
 	}
+	for _, trail := range []string{r.run("audit"), r.run("-t", "acme", "audit")} {
+		if !strings.Contains(trail, "restore from a backup") || !strings.Contains(trail, "create") || strings.Contains(trail, "newer") {
+			t.Errorf("the trail should have the backup's history and then the restore:\n%s", trail)
+		}
+	}
 
 	rule := client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "5432", PeerGroup: "default"}
 	revoked, err := r.acme.Change(r.ctx, []client.Edit{{RemoveRule: &client.RemoveRule{Group: "default", Rule: &rule}}}, client.NoWait())

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -72,6 +73,49 @@ func TestOnARealCluster(t *testing.T) {
 			token := must(each[i%3].CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: "acme"})).Secret
 			must(each[(i+1)%3].WithToken(token).Tenant(client.Self).CreateGroup(ctx, group(name), client.NoWait()))
 			must(each[(i+2)%3].WithToken(token).Tenant(client.Self).Group(ctx, client.GroupID(name)))
+		}
+	})
+
+	t.Run("ranges that overlap are a union", func(t *testing.T) {
+		other := c.Client.Tenant(must(c.Client.CreateTenant(ctx, client.TenantSpec{Name: "other"})).ID)
+		must(other.CreateGroup(ctx, group("ranges", "ingress tcp/10-30 from ranges", "ingress tcp/20-40 from ranges", "ingress tcp/25 from ranges", "egress any to ranges")))
+		for _, name := range []string{"a", "b"} {
+			must(other.CreateVM(ctx, client.VMSpec{Name: name, Groups: []client.GroupID{"ranges"}}))
+		}
+		for port, want := range map[int]int{9: 0, 10: 1, 25: 1, 40: 1, 41: 0} {
+			if got := must(other.Probe(ctx, client.ProbeRequest{From: "a", To: "b", Traffic: fmt.Sprint("tcp/", port)})); got.Delivered != want {
+				t.Errorf("port %d: %s", port, got.Summary)
+			}
+		}
+	})
+
+	t.Run("a tenant that grows without end meets its quotas and troubles nobody", func(t *testing.T) {
+		loud := c.Client.Tenant(must(c.Client.CreateTenant(ctx, client.TenantSpec{Name: "loud", Quota: client.Quota{MembersPerGroup: new(20)}})).ID)
+		var growing sync.WaitGroup
+		for _, add := range []func(int) error{
+			func(int) error { return errOf(loud.CreateVM(ctx, client.VMSpec{}, client.NoWait())) },
+			func(i int) error {
+				return errOf(loud.AddRule(ctx, "default", rule(fmt.Sprintf("ingress tcp/%d from default", i)), client.NoWait()))
+			},
+		} {
+			growing.Go(func() {
+				for i, refused := 0, 0; refused < 200; i++ {
+					if err := add(i); client.CodeOf(err) == client.CodeQuota {
+						refused++
+					} else if err != nil || i > 200 {
+						t.Errorf("change %d got %v", i, err)
+						return
+					}
+				}
+			})
+		}
+		defer growing.Wait()
+		for range 20 {
+			must(acme.RemoveRule(ctx, "default", must(acme.AddRule(ctx, "default", rule("ingress udp/1 from default"))).Results[0].Rule))
+		}
+		growing.Wait()
+		if usage, hosts := must(loud.Get(ctx)).Usage, must(c.Client.Status(ctx)).Hosts; usage.VMs != 20 || usage.Rules != 201 || hosts[client.LeaseHeld] != len(c.Hosts) {
+			t.Errorf("the tenant has %+v, and the leases are %v", usage, hosts)
 		}
 	})
 

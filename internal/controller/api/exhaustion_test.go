@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -41,10 +42,14 @@ type careless struct {
 
 // repeat has n clients send a request again and again.
 func (c *careless) repeat(n int, request, body string) func(context.Context) {
+	return c.vary(n, request, func() string { return body })
+}
+
+func (c *careless) vary(n int, request string, body func() string) func(context.Context) {
 	method, path, _ := strings.Cut(request, " ")
 	return many(n, func(ctx context.Context) {
 		for ctx.Err() == nil {
-			r := must(http.NewRequestWithContext(ctx, method, "https://"+c.addr+"/v1/tenants/self"+path, strings.NewReader(body)))
+			r := must(http.NewRequestWithContext(ctx, method, "https://"+c.addr+"/v1/tenants/self"+path, strings.NewReader(body())))
 			r.Header.Set("Authorization", "Bearer "+c.token)
 			if answer, err := c.http.Do(r); err == nil {
 				_, _ = io.Copy(io.Discard, answer.Body)
@@ -135,6 +140,12 @@ func BenchmarkCarelessClient(b *testing.B) {
 		{"user data", func(c *careless) func(context.Context) {
 			return c.repeat(160, "POST /vms", `{"user_data":"`+strings.Repeat("x", 4_000_000)+`"}`)
 		}},
+		{"stored text", func(c *careless) func(context.Context) {
+			text := `"ssh_keys":` + listOf(`"`+strings.Repeat("k", 4096)+`"`, 16) + `,"user_data":"` + strings.Repeat("x", 32<<10) + `"`
+			return c.vary(160, "POST /changes?wait=committed", func() string {
+				return fmt.Sprintf(`{"edits":[{"create_vm":{"name":"%s",%s}},{"stop_vm":"%[1]s"}]}`, rand.Text(), text)
+			})
+		}},
 		{"dense file", func(c *careless) func(context.Context) {
 			return c.repeat(160, "PUT /policy", applying(listOf("a", policyfile.MaxMarks-1)))
 		}},
@@ -171,7 +182,7 @@ func BenchmarkCarelessClient(b *testing.B) {
 
 func beside(b *testing.B, binary, policy string, load func(*careless) func(context.Context)) {
 	ctx := b.Context()
-	c := must(local.Start(ctx, local.Config{Dir: b.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 2, Pool: "10.64.0.0/16"}))
+	c := must(local.Start(ctx, local.Config{Dir: b.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 12, Pool: "10.64.0.0/16"}))
 	defer c.Stop()
 	tokens := map[string]string{}
 	for _, name := range []string{"loud", "quiet"} {
@@ -182,6 +193,9 @@ func beside(b *testing.B, binary, policy string, load func(*careless) func(conte
 	must(c.Client.Tenant("loud").Apply(ctx, policy))
 
 	controller, roots := c.Controllers[0], x509.NewCertPool()
+	must(0, controller.Stop()) // so that the garbage of that apply does not count as idle
+	must(0, controller.Start())
+	must(c.Client.Tenant("quiet").AddRule(ctx, "default", rule("ingress tcp/2 from default")))
 	roots.AppendCertsFromPEM([]byte(c.Access.CA))
 	host, _, _ := net.SplitHostPort(controller.Listen.API)
 	loud := &careless{addr: controller.Listen.API, token: tokens["loud"], tls: &tls.Config{RootCAs: roots, ServerName: host}, answers: map[int]int{}}
