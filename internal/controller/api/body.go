@@ -77,7 +77,7 @@ func survey(body []byte) (cost int, _ error) {
 	for objects, tokens := 0, 0; ; tokens++ {
 		token, err := d.ReadToken()
 		if err != nil {
-			return objects*objectCost + tokens*tokenCost, nil
+			return objects*objectCost + tokens*tokenCost, nil //nolint:nilerr // the end, or a fault that the decoder words
 		}
 		if token.Kind() == '{' {
 			objects++

@@ -183,7 +183,7 @@ func BenchmarkCarelessClient(b *testing.B) {
 func beside(b *testing.B, binary, policy string, load func(*careless) func(context.Context)) {
 	ctx := b.Context()
 	c := must(local.Start(ctx, local.Config{Dir: b.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 12, Pool: "10.64.0.0/16"}))
-	defer c.Stop()
+	defer func() { _ = c.Stop() }()
 	tokens := map[string]string{}
 	for _, name := range []string{"loud", "quiet"} {
 		must(c.Client.CreateTenant(ctx, client.TenantSpec{Name: name}))

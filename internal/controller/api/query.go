@@ -36,7 +36,7 @@ func checkParameters(known []*huma.Param, r *http.Request) error {
 			return fail(client.CodeInvalid, fmt.Sprintf("%.80s", name), "unknown query parameter: /openapi.json lists this route's")
 		case err != nil || strings.Contains(pair, ";"):
 			return fail(client.CodeInvalid, name, "it is not escaped as a URL needs: write %% as %%25 and ; as %%3B")
-		case strings.TrimSpace(value) == "" && !(strings.HasSuffix(pair, "=") && (name == "cursor" || name == "pending_vms")):
+		case strings.TrimSpace(value) == "" && (!strings.HasSuffix(pair, "=") || name != "cursor" && name != "pending_vms"):
 			return fail(client.CodeInvalid, name, "it has no value: give it one, or leave it out")
 		case seen&(1<<i) != 0 && (known[i].Explode == nil || !*known[i].Explode):
 			return givenTwice(name)
