@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 )
 
 const espClient = "be-an-esp-client"
@@ -39,7 +40,7 @@ const routerConfig = `
 router id 198.18.0.1;
 protocol device {}
 protocol kernel { learn; scan time 1; ipv4 { import all; export where source = RTS_BGP; }; }
-protocol bgp { local 198.18.0.1 as 64512; neighbor range 198.18.1.0/24 as 64512; ipv4 { import all; export none; }; }
+protocol bgp { local 198.18.0.1 as 64512; neighbor range 198.18.1.0/24 as 64512; error wait time 1, 5; ipv4 { import all; export none; }; }
 `
 
 func (u user) startBIRD(in *namespace.Net, name, config string) {
@@ -67,8 +68,19 @@ func (u user) awaitRoute(address string, to *local.Host) {
 	}
 }
 
+// atTheHub gives the router a chain of its own, until the step ends.
+func (u user) atTheHub(hook, rules string, args ...any) {
+	u.Helper()
+	table := "table ip " + filepath.Base(u.Name())
+	nft := exec.Command("nft", "-f", "-")
+	nft.Stdin = strings.NewReader(fmt.Sprintf("%s { chain c { %s; %s; }; }", table, hook, fmt.Sprintf(rules, args...)))
+	u.ok(nft.Run())
+	u.Cleanup(func() { u.ok(exec.Command("nft", "delete "+table).Run()) })
+}
+
 // It is not parallel, since the hub has one place for each host.
 func TestFloatingAddresses(t *testing.T) {
+	namespacetest.Needs(t, "nsenter", "ping", "curl", "nft", "bird")
 	u := newUser(t)
 	cluster, err := local.Start(u.ctx, local.Config{Dir: u.dir, Binary: self, Voters: 1, Hosts: 3, Pool: "10.64.0.0/24", Kernel: true})
 	u.ok(err)
@@ -93,7 +105,7 @@ func TestFloatingAddresses(t *testing.T) {
 		u.run("-t %s rule add default ingress tcp/80 from 0.0.0.0/0", tenant)
 	}
 	own := map[string]string{}
-	for _, vm := range [][3]string{{"acme", "blue", "host-1"}, {"acme", "green", "host-2"}, {"rival", "spy", "host-1"}} {
+	for _, vm := range [][3]string{{"acme", "blue", "host-1"}, {"acme", "green", "host-2"}, {"acme", "red", "host-3"}, {"rival", "spy", "host-1"}} {
 		own[vm[1]] = u.create(vm[0], vm[1], vm[2])
 		u.start("-t %s vm exec %s %s %s", vm[0], vm[1], self, webServer).await("listening")
 	}
@@ -101,19 +113,45 @@ func TestFloatingAddresses(t *testing.T) {
 	u.run("floating take blue")
 	u.run("-t rival floating take spy")
 
-	// curlFinds checks which VM answers, and that it sees the caller's own address. With no VM, nothing may answer.
-	curlFinds := func(u user, address, vm string) {
-		u.Helper()
-		limit := map[bool]string{true: "0.5", false: "20"}[vm == ""]
+	// curl returns the VM that answers the outside, and sees the caller's own address.
+	curl := func(address, seconds string) (vm string) {
 		var out []byte
-		err := outside.Do(func() (err error) {
-			out, err = exec.Command("curl", "-sS", "--noproxy", "*", "-m", limit, "http://"+address).CombinedOutput()
+		_ = outside.Do(func() (err error) {
+			out, err = exec.Command("curl", "-s", "--noproxy", "*", "-m", seconds, "http://"+address).Output()
 			return err
 		})
-		right := strings.Contains(string(out), "hello "+outsideAddr.String()) && strings.Contains(string(out), "from "+own[vm]+":")
-		if vm == "" && err == nil || vm != "" && !right {
-			u.Errorf("curl %s got %q (%v), want an answer from %q", address, out, err, vm)
+		for name, addr := range own {
+			if strings.HasPrefix(string(out), "hello "+outsideAddr.String()+":") && strings.Contains(string(out), "from "+addr+":") {
+				return name
+			}
 		}
+		return string(out)
+	}
+	// With no VM, nothing may answer.
+	curlFinds := func(u user, address, vm string) {
+		u.Helper()
+		if got := curl(address, map[bool]string{true: "0.5", false: "20"}[vm == ""]); got != vm {
+			u.Errorf("curl %s is answered by %q, want %q", address, got, vm)
+		}
+	}
+	// hold opens a connection from the outside, and returns a way to learn whether it still works.
+	hold := func(u user, address string) (works func() bool) {
+		var conn net.Conn
+		u.ok(outside.Do(func() (err error) { conn, err = net.Dial("tcp", address+":80"); return err }))
+		u.Cleanup(func() { conn.Close() })
+		ask := func(patience time.Duration) bool {
+			_ = conn.SetDeadline(time.Now().Add(patience))
+			fmt.Fprint(conn, "HEAD / HTTP/1.1\r\nHost: site\r\n\r\n")
+			n, _ := conn.Read(make([]byte, 1500))
+			return n > 0
+		}
+		if !ask(20 * time.Second) {
+			u.Fatalf("%s does not answer", address)
+		}
+		return func() bool { return ask(500 * time.Millisecond) }
+	}
+	allLeased := func(u user) {
+		u.ok(cluster.Await(u.ctx, "a new lease", func(s *client.Status) bool { return s.Hosts[client.LeaseHeld] == 3 }))
 	}
 	step := func(name string, f func(u user)) {
 		if !t.Run(name, func(t *testing.T) { f(user{t, u.ctx, u.dir}) }) {
@@ -156,11 +194,7 @@ func TestFloatingAddresses(t *testing.T) {
 	step("TheWall", func(u user) {
 		// The router sends what is meant for two addresses of the outside on to the two tenants.
 		const door, spyDoor = "192.0.2.1", "192.0.2.2"
-		nft := exec.Command("nft", "-f", "-")
-		nft.Stdin = strings.NewReader(fmt.Sprintf(
-			"table ip doors { chain in { type nat hook prerouting priority -100; ip daddr %s dnat to %s; ip daddr %s dnat to %s; }; }", door, site, spyDoor, spySite))
-		u.ok(nft.Run())
-		defer func() { u.ok(exec.Command("nft", "delete table ip doors").Run()) }()
+		u.atTheHub("type nat hook prerouting priority -100", "ip daddr %s dnat to %s; ip daddr %s dnat to %s", door, site, spyDoor, spySite)
 		curlFinds(u, door, "blue")
 		curlFinds(u, spyDoor, "spy")
 		for _, call := range [][3]string{{"rival", "spy", site}, {"rival", "spy", door}, {"acme", "green", spySite}, {"acme", "green", spyDoor}} {
@@ -169,17 +203,42 @@ func TestFloatingAddresses(t *testing.T) {
 	})
 
 	step("Quarantine", func(u user) {
-		u.run("vm quarantine %s", site)
-		curlFinds(u, site, "")
-		u.fails(allLost, noEcho, "blue", outsideAddr)
-		u.run("vm unquarantine %s", site)
-		curlFinds(u, site, "blue")
+		for _, whole := range []string{"vm", "tenant"} {
+			works := hold(u, site)
+			u.run("%s quarantine %s", whole, site)
+			if works() {
+				u.Errorf("a connection outlives the %s's quarantine", whole)
+			}
+			curlFinds(u, site, "")
+			u.fails(allLost, noEcho, "blue", outsideAddr)
+			curlFinds(u, spySite, "spy")
+			u.run("%s unquarantine %s", whole, site)
+			curlFinds(u, site, "blue")
+		}
 	})
 
-	step("Move", func(u user) {
-		u.run("floating attach %s green", site)
+	step("MoveUnderCurl", func(u user) {
+		works := hold(u, site)
+		move := u.command("floating attach %s green", site)
+		u.ok(move.Start())
+		moved, began := make(chan error, 1), time.Now()
+		go func() { moved <- move.Wait() }()
+		for greens := 0; greens < 20 && u.ctx.Err() == nil; {
+			confirmed := len(moved) > 0
+			switch vm := curl(site, "0.1"); {
+			case vm == "green":
+				if greens++; greens == 1 {
+					u.Logf("green answers %v after the command began", time.Since(began).Round(time.Millisecond))
+				}
+			case vm != "" && (vm != "blue" || confirmed || greens > 0):
+				u.Fatalf("%q answers after %d of green's answers; the move is confirmed: %v", vm, greens, confirmed)
+			}
+		}
+		u.ok(<-moved)
 		u.awaitRoute(site, cluster.Hosts[1])
-		curlFinds(u, site, "green")
+		if works() {
+			u.Error("a connection to blue outlives the move")
+		}
 		if out := u.run("vm exec blue curl -sS --noproxy * http://%s", outsideAddr); !strings.Contains(out, "hello "+cluster.Hosts[0].Address.String()) {
 			u.Errorf("once it has lost the address, curl gets %q", out)
 		}
@@ -212,7 +271,45 @@ func TestFloatingAddresses(t *testing.T) {
 		u.awaitRoute(site, nil)
 
 		u.ok(cluster.Hosts[1].Signal(syscall.SIGCONT))
-		u.ok(cluster.Await(u.ctx, "a new lease", func(s *client.Status) bool { return s.Hosts[client.LeaseHeld] == 3 }))
+		allLeased(u)
 		u.awaitRoute(site, nil)
+	})
+
+	const beforeRouting = "type filter hook prerouting priority -300"
+	step("ReuseWhileItsHostReachesOnlyTheOutside", func(u user) {
+		u.run("-t rival floating attach %s spy", site)
+		u.awaitRoute(site, cluster.Hosts[0])
+		works, host := hold(u, site), cluster.Hosts[0].Address
+		u.atTheHub(beforeRouting, "tcp sport 179 accept; tcp dport 179 accept; ip saddr %s drop", host)
+		curlFinds(u, site, "spy")
+		u.run("-t rival floating detach %s", site)
+		u.run("-t rival floating release %s", site)
+		u.run("floating take green")
+		// A router that has yet to hear of it still sends to the host that is cut off.
+		u.ok(exec.Command("ip", "route", "add", site, "via", host.String()).Run())
+		if works() {
+			u.Error("the last tenant's connection still works")
+		}
+		curlFinds(u, site, "")
+		u.ok(exec.Command("ip", "route", "del", site, "via", host.String()).Run())
+		u.awaitRoute(site, cluster.Hosts[1])
+		curlFinds(u, site, "green")
+	})
+	allLeased(u)
+
+	// The dead host withdraws nothing, and the router prefers its route, for its lower address.
+	step("MoveFromADeadHost", func(u user) {
+		u.atTheHub(beforeRouting, "iifname %q drop", namespace.PortOf(cluster.Hosts[1].Address))
+		began := time.Now()
+		u.run("floating attach %s red", site)
+		u.awaitRoute(site, cluster.Hosts[2])
+		curlFinds(u, site, "red")
+		u.Logf("red answers %v after the cut", time.Since(began).Round(time.Millisecond))
+	})
+	step("MoveBack", func(u user) {
+		allLeased(u)
+		u.run("floating attach %s green", site)
+		u.awaitRoute(site, cluster.Hosts[1])
+		curlFinds(u, site, "green")
 	})
 }
