@@ -17,7 +17,9 @@ const (
 	// historyBytes bounds one tenant's history, however recent.
 	historyBytes = 8 << 20
 	// backlogBytes of one tenant's changes wake the hosts that they do not concern, so that an update stays within a datagram.
-	backlogBytes = wire.MaxUpdate / 4
+	backlogBytes = wire.MaxUpdate / 8
+	// A tenant is wide if one host in this many holds it. A rack is sent its edits once, and any host there may get them.
+	wideShare = 4
 )
 
 // history is recent changes, encoded once for all the hosts that need them.
@@ -75,10 +77,10 @@ func (h *history) forget(upTo id.Version) {
 
 // tenantFeed is what a tenant's hosts are sent.
 type tenantFeed struct {
-	index  int32 // in feed.touched
-	floor  id.Version
-	tenant id.Tenant
-	gone   bool
+	index      int32 // in feed.touched
+	floor      id.Version
+	tenant     id.Tenant
+	gone, wide bool
 	history
 
 	mu     sync.Mutex // for cached, which readers of the feed fill
@@ -106,10 +108,10 @@ type feed struct {
 	// tenants keeps one that has no facts left until its changes are forgotten, in case it comes back.
 	tenants map[id.Tenant]*tenantFeed
 	// touched has each tenant's last change or move of the floor. It is flat, since an update looks at all of a host's tenants and needs few.
-	touched   []id.Version
-	byIndex   []*tenantFeed
-	free      []int32 // indexes
-	directory history
+	touched    []id.Version
+	byIndex    []*tenantFeed
+	free, wide []int32 // indexes
+	directory  history
 
 	trimmedAt  time.Time
 	nextTrimTo id.Version // the version at trimmedAt
@@ -147,6 +149,11 @@ func (f *feed) record(l *rollout.Ledger, backlogs []id.Tenant) []id.Tenant {
 	v, events := l.Version(), l.Events()
 	for _, e := range events.Edits {
 		t := f.of(e.Tenant)
+		if wide := len(l.Members(e.Tenant))*wideShare >= max(l.Slots(), minBundle*wideShare); wide && !t.wide {
+			t.wide, f.wide = true, append(f.wide, t.index)
+		} else if t.wide && !wide {
+			t.wide, f.wide = false, slices.DeleteFunc(f.wide, func(i int32) bool { return i == t.index })
+		}
 		if f.touched[t.index], t.floor, t.gone = v, e.Floor, e.Gone; e.Ops != nil && t.add(v, e.Ops) {
 			backlogs = append(backlogs, e.Tenant)
 		}
@@ -157,6 +164,28 @@ func (f *feed) record(l *rollout.Ledger, backlogs []id.Tenant) []id.Tenant {
 		}
 	}
 	return backlogs
+}
+
+// appendEdits adds what some tenants have had since a version, or returns false if that is over a limit or forgotten.
+func (f *feed) appendEdits(b []byte, tenants []int32, from id.Version, limit int, skipWide bool) ([]byte, bool) {
+	for _, i := range tenants {
+		if f.touched[i] <= from {
+			continue
+		}
+		t := f.byIndex[i]
+		if skipWide && t.wide {
+			continue
+		}
+		if from < t.base {
+			return b, false
+		}
+		ops := t.since(from)
+		if len(b)+len(ops) > limit {
+			return b, false
+		}
+		b = wire.AppendEdit(b, policy.Edit{Tenant: t.tenant, Floor: t.floor, Ops: ops})
+	}
+	return b, limit >= 0
 }
 
 // sentToAll says that every host of a tenant is being sent its changes anyway.

@@ -107,7 +107,7 @@ func (r *Replica) answer(now time.Duration, out *Outbox) {
 	g.strangers = g.strangers[:0]
 	for i := range g.batches {
 		b := &g.batches[i]
-		for ; b.version != 0 && b.version <= r.state.Ledger().Version() && len(b.requests) > 0 && out.updates < updatesAtOnce; b.requests = b.requests[1:] {
+		for ; b.version != 0 && b.version <= r.state.Ledger().Version() && len(b.requests) > 0 && len(out.parcels) < updatesAtOnce; b.requests = b.requests[1:] {
 			r.answerRequest(now, &b.requests[0], out)
 		}
 	}
@@ -123,7 +123,17 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if token, head := r.tracker.Head(h.Slot()); token == q.token {
 		q.head = max(q.head, head)
 	}
-	u := r.update(h.Slot(), q.token, q.head)
+	to := recipient{q.from.addr, *r.channel(h.Slot())}
+	var relay recipient
+	if q.from.relay != 0 {
+		slot, ok := ledger.SlotOf(q.from.relay)
+		if !ok || r.channel(slot) == nil {
+			return
+		}
+		to.addr, relay = q.Addr, recipient{q.from.addr, *r.channel(slot)}
+	}
+	u := out.add(to)
+	r.update(u, h.Slot(), q.token, q.head, nil)
 	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID}
 	if live := h.Live(); live != nil && live.ID == q.Session && live.Token == q.token {
 		u.Answer.Granted = live.ID
@@ -131,12 +141,7 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if !slices.ContainsFunc(q.Reports, func(s vm.Status) bool { return r.state.ReportChanges(h.ID, s) }) {
 		u.Answer.Reported = len(q.Reports)
 	}
-	out.updates++
-	if q.from.relay == 0 {
-		out.seal(q.from.addr, r.channel(h.Slot()), u)
-	} else if relay, ok := ledger.SlotOf(q.from.relay); ok && r.channel(relay) != nil {
-		b := r.bundleOf(q.Addr, r.channel(h.Slot()), u)
-		b.Answers = !u.Omitted
-		out.seal(q.from.addr, r.channel(relay), b)
+	if q.from.relay != 0 {
+		out.through(relay, len(out.parcels)-1, r.rounds.relayWait(), nil).answers = !u.Omitted
 	}
 }

@@ -33,7 +33,7 @@ func (r *Replica) Pull(host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, 
 		Epoch: ledger.Epoch(), Keys: wire.Keys{Link: r.epochKey.ForHost(host, key), Witness: r.epochKey.ForWitness(host)},
 		Update: wire.Update{From: p.Head, To: to},
 	}
-	if p.Epoch != out.Epoch || p.Head > to || !r.addChanges(&out.Update, tenants, math.MaxInt) {
+	if p.Epoch != out.Epoch || p.Head > to || !r.addChanges(&out.Update, tenants, math.MaxInt, false) {
 		out.Reset, out.Update = true, wire.Update{To: to}
 	}
 	out.Update.Token, out.Update.Profile = p.Token, r.profile(h, p.Token)

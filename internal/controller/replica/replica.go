@@ -41,14 +41,14 @@ type Replica struct {
 	cfg Config
 
 	// mu guards the state, and all that must change together with it.
-	mu    stateLock
-	state *state.State
-	feed  *feed
+	mu                     stateLock
+	state                  *state.State
+	feed                   *feed
+	epochKey, sharedSecret wire.Key
 
 	// soft guards what is not replicated.
 	soft      sync.Mutex
 	sealer    wire.Sender
-	epochKey  wire.Key
 	tracker   *rollout.Tracker
 	rounds    rounds
 	grants    grants
@@ -72,6 +72,7 @@ func New(now time.Time, cfg Config) *Replica {
 func (r *Replica) adopt(now time.Time, s *state.State) {
 	ledger := s.Ledger()
 	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
+	r.sharedSecret = r.epochKey.ForShared()
 	r.tracker, r.stepper, r.grants = rollout.NewTracker(now, ledger), stepper{}, grants{count: r.grants.count}
 	r.rounds = newRounds(now, r.cfg.Self, r.tracker)
 }

@@ -4,30 +4,28 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // scratch is memory that is used again for each message.
 type scratch struct {
-	update   wire.Update
 	ack      wire.Ack
-	bundle   wire.Bundle
-	sealed   []byte
+	shared   []byte
 	backlogs []id.Tenant
 }
 
-// update makes the datagram's update that takes a host's filter from a version to the present one. It is valid until the next.
-func (r *Replica) update(slot int32, token id.Token, from id.Version) *wire.Update {
-	ledger, u, l := r.state.Ledger(), &r.scratch.update, &r.rounds.links[slot]
+// update fills in the datagram's update that takes a host's filter from a version to the present one.
+// It leaves out wide tenants if their edits are shared.
+func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Version, shared []byte) {
+	ledger, l := r.state.Ledger(), &r.rounds.links[slot]
 	changedAt := ledger.ChangedAt(slot)
 	if l.listedAt != changedAt {
 		l.tenants, l.listedAt = r.feedsOf(ledger.HostAt(slot)), changedAt
 	}
 	*u = wire.Update{Token: token, From: min(from, ledger.Version()), To: ledger.Version(), Edits: u.Edits[:0]}
 	_, networkAt := ledger.Network()
-	if !r.addChanges(u, l.tenants, r.cfg.MaxUpdate) {
+	if !r.addChanges(u, l.tenants, r.cfg.MaxUpdate-len(shared), len(shared) > 0) {
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
 	} else if max(changedAt, l.profileAt, networkAt, ledger.Panel().ID) > from || r.state.HostsAddrs(from) != nil {
 		// A few thousand tenants on one host, or as many pools, would not fit.
@@ -35,7 +33,22 @@ func (r *Replica) update(slot int32, token id.Token, from id.Version) *wire.Upda
 			u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
 		}
 	}
-	return u
+}
+
+// sharedEdits returns the wide tenants' edits that any of some hosts lacks, or nil if they are too many or forgotten.
+// They are valid until the next call.
+func (r *Replica) sharedEdits(slots []int32) []byte {
+	from := id.Forever
+	for _, slot := range slots {
+		if token, head := r.tracker.Head(slot); token != 0 {
+			from = min(from, head)
+		}
+	}
+	edits, ok := r.feed.appendEdits(r.scratch.shared[:0], r.feed.wide, from, r.cfg.MaxUpdate*3/4, false)
+	if r.scratch.shared = edits; !ok {
+		return nil
+	}
+	return edits
 }
 
 // feedsOf lists the indexes of a host's tenants.
@@ -48,27 +61,13 @@ func (r *Replica) feedsOf(h *rollout.Host) []int32 {
 }
 
 // addChanges fills in the edits and entries since u.From, or returns false if they are over a limit or forgotten.
-func (r *Replica) addChanges(u *wire.Update, tenants []int32, limit int) bool {
+func (r *Replica) addChanges(u *wire.Update, tenants []int32, limit int, skipWide bool) (ok bool) {
 	if u.From < r.feed.directory.base {
 		return false
 	}
 	u.Directory = r.feed.directory.since(u.From)
-	limit -= len(u.Directory)
-	for _, i := range tenants {
-		if r.feed.touched[i] <= u.From {
-			continue
-		}
-		t := r.feed.byIndex[i]
-		if u.From < t.base {
-			return false
-		}
-		ops := t.since(u.From)
-		if len(u.Edits)+len(ops) > limit {
-			return false
-		}
-		u.Edits = wire.AppendEdit(u.Edits, policy.Edit{Tenant: t.tenant, Floor: t.floor, Ops: ops})
-	}
-	return limit >= 0
+	u.Edits, ok = r.feed.appendEdits(u.Edits, tenants, u.From, limit-len(u.Directory), skipWide)
+	return ok
 }
 
 func (r *Replica) profile(h *rollout.Host, token id.Token) *wire.Profile {

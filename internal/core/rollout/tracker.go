@@ -22,8 +22,10 @@ type Tracker struct {
 	contacts []contact
 	reached  []id.Version // up to which no session of the host holds a barrier
 
-	fenced  map[slot]struct{} // hosts with a fenced session
-	loading map[slot]struct{} // hosts that are loading a tenant
+	fenced  map[slot]struct{}      // hosts with a fenced session
+	loading map[slot]struct{}      // hosts that are loading a tenant
+	changed map[id.Tenant]struct{} // tenants that a Planner has yet to look at
+	late    lateHosts
 	began   time.Time
 	// off is when this replica saw each host declared off.
 	off map[id.Host]time.Time
@@ -94,7 +96,7 @@ func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleare
 
 // NewTracker starts to follow a ledger. Call Applied after each of its commands.
 func NewTracker(now time.Time, l *Ledger) *Tracker {
-	t := &Tracker{ledger: l, Timeline: Timeline{[]sample{{l.version, now, now}}}, loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}, began: now, off: map[id.Host]time.Time{}}
+	t := &Tracker{ledger: l, Timeline: Timeline{[]sample{{l.version, now, now}}}, loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, off: map[id.Host]time.Time{}}
 	for h := range l.Hosts() {
 		t.follow(now, h)
 	}
@@ -122,6 +124,12 @@ func (t *Tracker) Applied(now time.Time) {
 	}
 	for _, b := range events.Barriers {
 		t.charge(b.Hosts)
+		t.changed[b.Tenant] = struct{}{}
+	}
+	for _, e := range events.Edits {
+		if t.changed[e.Tenant] = struct{}{}; e.Gone {
+			delete(t.changed, e.Tenant)
+		}
 	}
 	if events.PanelRetired {
 		t.retirePanel(now)

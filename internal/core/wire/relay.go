@@ -16,20 +16,21 @@ type Bundle struct {
 	Wait time.Duration
 	// Answers says that the updates settle requests which the relay passed on as a witness.
 	Answers bool
-	// Parcels is written by AppendParcel.
-	Parcels []byte
+	// Shared is written by SealShared, and Parcels by AppendParcel.
+	Shared, Parcels []byte
 }
 
 func (*Bundle) kind() Kind { return KindBundle }
 
 func (m *Bundle) appendTo(b []byte) []byte {
-	return append(binary.AppendUvarint(append(b, flag(m.Answers, 1)), uint64(m.Wait)), m.Parcels...)
+	return append(appendBytes(binary.AppendUvarint(append(b, flag(m.Answers, 1)), uint64(m.Wait)), m.Shared), m.Parcels...)
 }
 
-// Parse reads an opened datagram, which Parcels goes on pointing into.
+// Parse reads an opened datagram, which Shared and Parcels go on pointing into.
 func (m *Bundle) Parse(body []byte) error {
 	r := reader{rest: body}
 	m.Answers, m.Wait = r.fixed(1) != 0, time.Duration(r.varint())
+	m.Shared = r.bytes()
 	m.Parcels = r.rest
 	return r.err()
 }
@@ -54,17 +55,18 @@ type Via struct {
 	Bundle  uint16 // the relay's count
 }
 
-// Append begins a datagram, which a sealed one completes.
-func (v Via) Append(b []byte) []byte {
-	return le.AppendUint16(appendEndpoint(append(b, byte(KindVia)), v.Replica), v.Bundle)
+// Append begins a datagram, which a sealed one completes. shared is Bundle.Shared, or nil.
+func (v Via) Append(b, shared []byte) []byte {
+	return appendBytes(le.AppendUint16(appendEndpoint(append(b, byte(KindVia)), v.Replica), v.Bundle), shared)
 }
 
 // ParseVia splits a datagram of KindVia. What it carries is empty if it is cut short.
-func ParseVia(datagram []byte) (Via, []byte) {
+func ParseVia(datagram []byte) (v Via, shared, carried []byte) {
 	r := reader{rest: datagram}
 	r.take(1)
-	v := Via{r.endpoint(), uint16(r.fixed(2))}
-	return v, r.rest
+	v = Via{r.endpoint(), uint16(r.fixed(2))}
+	shared = r.bytes()
+	return v, shared, r.rest
 }
 
 // BeginGathered begins a relay's datagram to a replica, which AppendGathered adds sealed acknowledgements to.

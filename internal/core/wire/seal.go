@@ -32,11 +32,12 @@ const (
 	KindUnknown                     // replica to host: it could not open a datagram, so the host should pull its key
 )
 
-// A sealed datagram is its kind, the host, the sender's salt and counter, the body, and the tag.
-const headerSize, tagSize = 21, chacha20poly1305.Overhead
+// A sealed datagram is its kind, the host, three zeros, the sender's salt and counter, the body, and the tag.
+// That header is the nonce, and is thereby authenticated too.
+const headerSize, tagSize = chacha20poly1305.NonceSizeX, chacha20poly1305.Overhead
 
 // MaxDatagram is the size that no datagram exceeds. The kernel splits the few that exceed the link's MTU.
-const MaxDatagram = 32 << 10
+const MaxDatagram = 56 << 10
 
 // KindOf returns a datagram's kind, or zero.
 func KindOf(datagram []byte) Kind {
@@ -83,10 +84,9 @@ func (k Key) ForAsker(h id.Host) Key { return k.derive("asker", uint64(h), nil) 
 type Sender struct {
 	Salt    uint64 // random
 	counter uint64
-	nonce   [chacha20poly1305.NonceSizeX]byte
 }
 
-// Channel seals and opens datagrams under one key, which is one host's. One Sender's channels are not safe for concurrent use.
+// Channel seals and opens datagrams under one key, which is one host's. Only one of a Sender's channels may seal at a time.
 //
 // The cipher is XChaCha20-Poly1305, which derives a key from each nonce's kind, host and salt. So a channel
 // is 32 bytes whoever it hears from, and thousands of them stay in the cache.
@@ -102,12 +102,6 @@ func (s *Sender) Channel(host id.Host, key Key) Channel {
 	return Channel{aead, s, host}
 }
 
-// nonceOf is the whole header, which is thereby authenticated too.
-func (s *Sender) nonceOf(header []byte) []byte {
-	copy(s.nonce[len(s.nonce)-headerSize:], header)
-	return s.nonce[:]
-}
-
 // Body is a message that can be sealed.
 type Body interface {
 	kind() Kind
@@ -118,10 +112,10 @@ type Body interface {
 func (c *Channel) Seal(b []byte, m Body) []byte {
 	c.sender.counter++
 	start := len(b)
-	b = le.AppendUint32(append(b, byte(m.kind())), uint32(c.host))
+	b = append(le.AppendUint32(append(b, byte(m.kind())), uint32(c.host)), 0, 0, 0)
 	b = m.appendTo(le.AppendUint64(le.AppendUint64(b, c.sender.Salt), c.sender.counter))
 	body := start + headerSize
-	return c.aead.Seal(b[:body], c.sender.nonceOf(b[start:]), b[body:], nil)
+	return c.aead.Seal(b[:body], b[start:body], b[body:], nil)
 }
 
 // Open returns the body of a datagram, which it overwrites, or false if that was not sealed under the channel's key.
@@ -130,6 +124,6 @@ func (c *Channel) Open(datagram []byte) ([]byte, bool) {
 		return nil, false
 	}
 	sealed := datagram[headerSize:]
-	body, err := c.aead.Open(sealed[:0], c.sender.nonceOf(datagram), sealed, nil)
+	body, err := c.aead.Open(sealed[:0], datagram[:headerSize], sealed, nil)
 	return body, err == nil
 }

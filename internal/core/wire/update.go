@@ -25,6 +25,8 @@ type Update struct {
 	Called bool
 	// Edits is written by AppendEdit, and Directory by AppendEntry.
 	Edits, Directory []byte
+	// Shared, unless zero, is the key of further edits, which come with the update from a relay.
+	Shared Key
 	// Profile is nil unless it may have changed since From.
 	Profile *Profile
 	Answer  *Answer
@@ -75,13 +77,16 @@ type Answer struct {
 	Reported int `cbor:"3,keyasint,omitempty"`
 }
 
-const omittedBit, calledBit = 1, 2
+const omittedBit, calledBit, sharedBit = 1, 2, 4
 
 func (*Update) kind() Kind { return KindUpdate }
 
 func (u *Update) appendTo(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(u.Token)), uint32(u.Stamp))
-	b = append(b, flag(u.Omitted, omittedBit)|flag(u.Called, calledBit))
+	shared := u.Shared != Key{}
+	if b = append(b, flag(u.Omitted, omittedBit)|flag(u.Called, calledBit)|flag(shared, sharedBit)); shared {
+		b = append(b, u.Shared[:]...)
+	}
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(u.To)), uint64(u.To-u.From))
 	b = appendBytes(appendBytes(b, u.Edits), u.Directory)
 	return appendOptional(appendOptional(b, u.Profile), u.Answer)
@@ -93,6 +98,9 @@ func (u *Update) Parse(body []byte) error {
 	u.Token, u.Stamp = id.Token(r.fixed(8)), Stamp(r.fixed(4))
 	flags := r.fixed(1)
 	u.Omitted, u.Called = flags&omittedBit != 0, flags&calledBit != 0
+	if u.Shared = (Key{}); flags&sharedBit != 0 {
+		copy(u.Shared[:], r.take(uint64(len(u.Shared))))
+	}
 	u.To = id.Version(r.varint())
 	u.From = u.To - id.Version(r.varint())
 	u.Edits, u.Directory = r.bytes(), r.bytes()

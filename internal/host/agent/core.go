@@ -108,6 +108,7 @@ type Core struct {
 	update wire.Update
 	next   policy.Update
 	ack    wire.Ack
+	edits  []byte
 	out    []byte
 }
 
@@ -194,14 +195,14 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 	}
 	switch wire.KindOf(b) {
 	case wire.KindUpdate:
-		if ack := c.receive(now, from, b, c.out[:0]); ack != nil {
+		if ack := c.receive(now, from, b, nil, c.out[:0]); ack != nil {
 			c.send(from, ack)
 		}
 	case wire.KindVia:
-		via, inner := wire.ParseVia(b)
+		via, shared, inner := wire.ParseVia(b)
 		if wire.KindOf(inner) == wire.KindAck {
 			c.gather(now, via, inner)
-		} else if ack := c.receive(now, via.Replica, inner, via.Append(c.out[:0])); ack != nil {
+		} else if ack := c.receive(now, via.Replica, inner, shared, via.Append(c.out[:0], nil)); ack != nil {
 			c.send(from, ack)
 		}
 	case wire.KindBundle:

@@ -41,11 +41,11 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 		if g.missing++; host == c.Host {
 			own = update
 		} else {
-			c.send(to, append(g.via.Append(c.out[:0]), update...))
+			c.send(to, append(g.via.Append(c.out[:0], bundle.Shared), update...))
 		}
 	})
 	c.relay.open = append(c.relay.open, g)
-	if ack := c.receive(now, replica, own, c.out[:0]); ack != nil {
+	if ack := c.receive(now, replica, own, bundle.Shared, c.out[:0]); ack != nil {
 		c.gather(now, g.via, ack)
 	}
 }

@@ -33,13 +33,21 @@ func has(sorted []id.Tenant, t id.Tenant) bool {
 }
 
 // receive handles a replica's update, and appends its acknowledgement to b. It returns nil if there is none.
-func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, b []byte) []byte {
+func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, shared, b []byte) []byte {
 	u := &c.update
 	if wire.KindOf(datagram) != wire.KindUpdate {
 		return nil
 	}
 	if body, ok := c.link.Open(datagram); !ok || u.Parse(body) != nil || u.Token != c.token {
 		return nil
+	}
+	if u.Shared != (wire.Key{}) {
+		edits, ok := wire.OpenShared(u.Shared, shared)
+		if !ok {
+			return nil
+		}
+		c.edits = append(append(c.edits[:0], edits...), u.Edits...)
+		u.Edits = c.edits
 	}
 	if u.Called {
 		c.Env.Called(replica)
@@ -133,9 +141,7 @@ func (c *Core) sortEdits(u *wire.Update, p *policy.Update) error {
 	edits, err := wire.ParseEdits(p.Edits, u.Edits)
 	p.Edits = edits[:0]
 	for _, e := range edits {
-		if u.From < c.head {
-			e.Ops = policy.After(e.Ops, c.head)
-		}
+		e.Ops = policy.After(e.Ops, c.head)
 		if has(c.held, e.Tenant) {
 			p.Edits = append(p.Edits, e)
 		} else if l := c.findLoading(e.Tenant); l != nil {

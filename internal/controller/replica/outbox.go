@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// Datagram is one to or from a host.
+type Datagram struct {
+	Addr policy.Endpoint
+	Data []byte
+}
+
+// Outbox is datagrams to send. Its memory is used again.
+// Updates are chosen under the replica's lock, and sealed after it, since sealing is most of their cost.
+type Outbox struct {
+	Datagrams []Datagram
+
+	parcels []parcel
+	bundles []bundle
+	secret  wire.Key
+
+	bytes, sealed []byte
+	message       wire.Bundle
+}
+
+// recipient is where and how to send to a host.
+type recipient struct {
+	addr    policy.Endpoint
+	channel wire.Channel
+}
+
+// parcel is an update, which goes direct unless it is in a bundle.
+type parcel struct {
+	to recipient
+	wire.Update
+}
+
+// bundle is parcels[first:end], which go through a relay.
+type bundle struct {
+	relay      recipient
+	first, end int
+	wait       time.Duration
+	answers    bool
+	shared     []byte // edits that the parcels leave out
+}
+
+func (o *Outbox) reset(secret wire.Key) {
+	o.Datagrams, o.parcels, o.bundles, o.bytes, o.secret = o.Datagrams[:0], o.parcels[:0], o.bundles[:0], o.bytes[:0], secret
+}
+
+// extend returns one more element, which keeps any memory that it had before the slice was emptied.
+func extend[T any](s *[]T) *T {
+	if n := len(*s); n < cap(*s) {
+		*s = (*s)[:n+1]
+	} else {
+		*s = append(*s, *new(T))
+	}
+	return &(*s)[len(*s)-1]
+}
+
+// add returns an update to fill in.
+func (o *Outbox) add(to recipient) *wire.Update {
+	p := extend(&o.parcels)
+	p.to = to
+	return &p.Update
+}
+
+// through has the updates from first on go through a relay.
+func (o *Outbox) through(relay recipient, first int, wait time.Duration, shared []byte) *bundle {
+	b := extend(&o.bundles)
+	*b = bundle{relay: relay, first: first, end: len(o.parcels), wait: wait, shared: append(b.shared[:0], shared...)}
+	return b
+}
+
+func (o *Outbox) seal() {
+	next := 0
+	direct := func(end int) {
+		for ; next < end; next++ {
+			o.post(&o.parcels[next].to, &o.parcels[next].Update)
+		}
+	}
+	for i := range o.bundles {
+		b := &o.bundles[i]
+		direct(b.first)
+		o.sealBundle(b)
+		next = b.end
+	}
+	direct(len(o.parcels))
+}
+
+// sealingRoom is more than a bundle adds to its parcels and shared edits.
+const sealingRoom = 128
+
+func (o *Outbox) sealBundle(b *bundle) {
+	m := &o.message
+	*m = wire.Bundle{Wait: b.wait, Answers: b.answers, Shared: m.Shared[:0], Parcels: m.Parcels[:0]}
+	var key wire.Key
+	if len(b.shared) > 0 {
+		m.Shared, key = wire.SealShared(m.Shared, o.secret, b.shared)
+	}
+	for i := b.first; i < b.end; i++ {
+		p := &o.parcels[i]
+		p.Shared = key
+		o.sealed = p.to.channel.Seal(o.sealed[:0], &p.Update)
+		if len(m.Parcels) > 0 && len(m.Shared)+len(m.Parcels)+len(o.sealed) > wire.MaxDatagram-sealingRoom {
+			o.post(&b.relay, m)
+			m.Parcels = m.Parcels[:0]
+		}
+		m.Parcels = wire.AppendParcel(m.Parcels, p.to.addr, o.sealed)
+	}
+	if len(m.Parcels) > 0 {
+		o.post(&b.relay, m)
+	}
+}
+
+func (o *Outbox) post(to *recipient, m wire.Body) {
+	start := len(o.bytes)
+	o.bytes = to.channel.Seal(o.bytes, m)
+	o.Datagrams = append(o.Datagrams, Datagram{to.addr, o.bytes[start:]})
+}
