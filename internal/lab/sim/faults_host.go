@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -124,7 +125,7 @@ func (w *world) restartWitnesses(h *host) {
 		}
 	}
 	d := w.between(time.Second, 8*time.Second)
-	w.cutOff(record.Partition, d+2*w.timing.Lease, w.controllerNodes(nil), h)
+	w.cutOff(record.Partition, d+2*timing.Lease, w.controllerNodes(nil), h)
 	if seated == nil {
 		return
 	}
@@ -192,7 +193,7 @@ func (w *world) wildClock(h *host) {
 	}
 	d, usual := w.length(), h.rate
 	h.setRate(pick(w.schedule, 0.4, 0.8, 1.5, 4))
-	h.wildUntil = w.now.Add(d + 2*w.timing.Lease)
+	h.wildUntil = w.now.Add(d + 2*timing.Lease)
 	i := len(w.rec.Faults)
 	w.lasting(d, w.begin(record.Clock, true, h), func() { h.setRate(usual) })
 	w.rec.Faults[i].Rate = h.rate

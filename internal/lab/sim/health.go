@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
@@ -44,7 +45,7 @@ func (w *world) cured(h *host) bool {
 	if h.faults > 0 || h.rested < renewal || w.now <= h.wildUntil || h.filter == nil {
 		return false
 	}
-	return h.filter.LeaseLeft() > max(0, w.timing.Lease-h.rested*98/100)
+	return h.filter.LeaseLeft() > max(0, timing.Lease-h.rested*98/100)
 }
 
 func (w *world) excuse(h *host) {
@@ -146,10 +147,9 @@ func (w *world) vouchedFor(h *host) {
 	w.rec.Vouches = append(w.rec.Vouches, record.Vouch{Host: record.Host(h.id), At: w.now})
 }
 
-// recordTiming tells the checker how to judge waits, given the seed's time to suspect many hosts.
-func (w *world) recordTiming(massSuspect time.Duration) {
+// recordTiming tells the checker how to judge waits.
+func (w *world) recordTiming() {
 	t := record.Promised(len(w.hosts))
-	t.MassWait += massSuspect - 30*time.Second
 	t.RoundTrip, t.Unloaded = 2*w.net.latency, w.peerLoss == 0
 	if w.peerLoss > 0 { // Any commit may then wait for a message to be sent again, so only the bound itself is judged.
 		w.rec.Strained = []record.Span{{To: record.Forever}}
@@ -193,7 +193,7 @@ func (w *world) watch() bool {
 	}
 	if running > 0 {
 		w.lastRunning = w.now
-	} else if w.now.Sub(w.lastRunning) > w.timing.Lease && slices.ContainsFunc(w.hosts, func(h *host) bool { return h.excused == 0 }) {
+	} else if w.now.Sub(w.lastRunning) > timing.Lease && slices.ContainsFunc(w.hosts, func(h *host) bool { return h.excused == 0 }) {
 		w.saw(OutageOutlasted)
 	}
 	return true

@@ -49,6 +49,8 @@ type machine struct {
 	trap func() error
 	// relayTrap, if set, springs once the agent has taken its next bundle.
 	relayTrap func()
+	// tap, if set, sees each datagram that the agent sends.
+	tap func([]byte)
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
 	// starved, unless zero, is how long the agent takes to get round to each datagram.
@@ -199,6 +201,9 @@ func (p *process) Called(policy.Endpoint) {}
 func (p *process) Send(to policy.Endpoint, b []byte) {
 	if p.ended() {
 		return
+	}
+	if p.tap != nil {
+		p.tap(b)
 	}
 	// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
 	if wire.KindOf(b) == wire.KindVouch && (p.w.maxUpdate != 0 || p.w.history != 0) {

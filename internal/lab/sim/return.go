@@ -6,7 +6,8 @@ import (
 )
 
 // returnTime is how soon after the controllers serve again a host must be served.
-const returnTime = time.Second
+// One that the witnesses have just vouched for asks again only after a renewal.
+const returnTime = renewal + renewal/2
 
 // checkReturn runs when a fault of the controllers ends. If it was the last, then within returnTime of when each of
 // them can read, every host that had no fault of its own must have had a lease from one of them.
@@ -44,7 +45,7 @@ func (w *world) checkReturn() {
 func (w *world) expectServed(h *host, controlEvents int) {
 	since := w.now
 	w.after(returnTime, func() {
-		if controlEvents == w.controlEvents && !h.shaken() && w.witnessesWell() && h.renewedAt < since.Add(-renewal) {
+		if controlEvents == w.controlEvents && !h.shaken() && w.witnessesWell() && h.renewedAt < since {
 			w.fail(Reconnected, "%s is not served %v after the controllers' return", h.name, returnTime)
 		}
 	})

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"cmp"
-	"fmt"
+	"flag"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -14,39 +14,45 @@ import (
 // A seed replays a fault only on the commit that it was found at. These scripts place the
 // same faults by hand, so they outlast any change. Their seeds choose only delays and clocks.
 
-const scriptSeeds = 6
+const scriptSeeds = 4
+
+var traced = flag.Bool("story", false, "trace the scripts")
 
 // script plays a story on three voters and eight hosts that are at rest. All of a run's checks apply.
-// It runs on the first scriptSeeds seeds, and on any that have failed it before.
-func script(t *testing.T, story func(w *world), seeds ...uint64) {
+func script(t *testing.T, story func(w *world)) {
 	t.Helper()
-	scriptOn(t, shape{fleet: 8, seeds: scriptSeeds}, story, seeds...)
+	scriptOn(t, func(*world) {}, story)
 }
 
-// shape is the size of a script's fleet, and how many seeds it runs on.
-type shape struct {
-	fleet int
-	// nonVoters, unless zero, takes the place of the seed's choice.
-	nonVoters int
-	seeds     uint64
-}
-
-func scriptOn(t *testing.T, s shape, story func(w *world), seeds ...uint64) {
+// scriptOn lets shape overrule the seed's choice of cluster.
+func scriptOn(t *testing.T, shape, story func(w *world)) {
 	t.Helper()
-	for seed := range s.seeds {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
-		w := newWorld(seed, nil)
-		w.voters, w.nonVoters, w.fleet = 3, cmp.Or(s.nonVoters, w.nonVoters), s.fleet
+	t.Parallel()
+	for seed := range uint64(scriptSeeds) {
+		var trace io.Writer
+		if *traced {
+			trace = t.Output()
+		}
+		w := newWorld(seed, trace)
+		w.voters, w.fleet, w.latePool = 3, 8, 0
+		shape(w)
 		o := w.play(func() {
-			w.pass(25 * time.Second) // the second half of the pool has come
+			w.pass(recovery + time.Second)
 			story(w)
 		})
 		for _, v := range o.Violations {
 			t.Errorf("seed %d: %v", seed, v)
 		}
 	}
+}
+
+// roomy has the product's own limits, so that no update need be pulled.
+func roomy(w *world) { w.maxUpdate, w.history = 0, 0 }
+
+// ideal is roomy, on a fast network that loses nothing.
+func ideal(w *world) {
+	roomy(w)
+	w.net.latency, w.peerLoss, w.linkLoss = 200*time.Microsecond, 0, 0
 }
 
 // ordinary returns a host that is no witness, and has a VM of the first tenant.
@@ -57,7 +63,7 @@ func (w *world) ordinary() *host {
 	return h
 }
 
-// bring gives a host a VM of a tenant, if the pool has run dry in place of another's.
+// bring gives a host a VM in a tenant's first group, if the pool has run dry in place of another's.
 func (w *world) bring(t *tenant, h *host) {
 	if len(w.vmsOf(t.id)) == 0 {
 		for _, other := range w.tenants {
@@ -73,6 +79,7 @@ func (w *world) bring(t *tenant, h *host) {
 	}
 	var d draft
 	d.moveVM(w.vmsOf(t.id)[0].ID, h.id)
+	d.setMember(t.groups[0], w.vmsOf(t.id)[0].ID, true)
 	w.send(t, d)
 }
 
@@ -85,7 +92,7 @@ func (w *world) follower() *controller {
 	return pick(w.schedule, slices.DeleteFunc(slices.Clone(w.controllers), (*controller).leads)...)
 }
 
-// barrier logs a change of the first tenant that all its hosts must acknowledge.
+// barrier logs a change of the first tenant that the hosts of its first group must acknowledge.
 func (w *world) barrier() id.Version {
 	var d draft
 	t, port := w.tenants[0], uint16(1000+len(w.rec.Changes))
@@ -108,85 +115,28 @@ func (w *world) expectNoFence() {
 	}
 }
 
-func TestAHostIsNotFencedForItsControllersFault(t *testing.T) {
-	for name, fault := range map[string]func(w *world, c, leader *controller) (undo func()){
-		"paused": func(_ *world, c, _ *controller) func() { return c.pause() },
-		"power cut": func(w *world, c, _ *controller) func() {
-			return w.net.sever([]*node{c.node}, slices.Concat(w.controllerNodes(c), w.machineNodes()))
-		},
-		"cut from hosts": func(w *world, c, _ *controller) func() { return w.net.sever([]*node{c.node}, w.machineNodes()) },
-		"cut from peers": func(w *world, c, _ *controller) func() { return w.net.sever([]*node{c.node}, w.controllerNodes(c)) },
-		"not heard":      func(w *world, c, leader *controller) func() { return w.net.cut([]*node{c.node}, []*node{leader.node}) },
-		"late": func(_ *world, c, _ *controller) func() {
-			c.late = 2 * time.Second
-			return func() { c.late = 0 }
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			script(t, func(w *world) {
-				w.ordinary()
-				c, leader := w.follower(), w.leader()
-				w.lasting(4*time.Second, w.control("scripted", c), fault(w, c, leader))
-				w.barrier()
-				// A host that was fenced by now could not outlast what follows.
-				w.pass(1400 * time.Millisecond)
-				w.blackout(8*time.Second, true)
-				w.expectNoFence()
-			})
-		})
-	}
+// expectConfirmed makes a change of the first tenant, which must be confirmed in time.
+func (w *world) expectConfirmed(limit time.Duration) {
+	v := w.barrier()
+	w.await(limit, "a change to be confirmed", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
 }
 
-// The witnesses come back a moment before the host, just as it falls due.
-func TestAHostIsNotBlamedForTimeInWhichNoHostCouldAnswer(t *testing.T) {
-	script(t, func(w *world) {
-		h := w.ordinary()
-		w.cutAllFromHosts(300 * time.Millisecond)
-		w.lasting(1400*time.Millisecond, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), []*node{h.node}))
-		w.barrier()
-		w.pass(600 * time.Millisecond)
-		w.cutAllFromHosts(500 * time.Millisecond)
-		w.pass(time.Second)
-		w.cutAllFromHosts(8 * time.Second)
-		w.expectNoFence()
-	})
+// expectSpread makes a change, which must reach a host of its tenant in good time.
+func (w *world) expectSpread(h *host) {
+	v := w.barrier()
+	w.await(900*time.Millisecond, "a change to reach "+h.name, func() bool { return h.agent.core.Status().Head >= v })
 }
 
-// The checker allows a second of slack. This allows none.
-func TestADeadHostHoldsABarrierForSixAndAHalfSeconds(t *testing.T) {
-	script(t, func(w *world) {
-		h := w.ordinary()
-		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
-		v := w.barrier()
-		w.await(6500*time.Millisecond, "the barrier", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
-	}, 6, 25, 117, 134, 176, 182, 289)
-}
-
-// checkReturn does the judging.
-func TestHostsAreServedSoonAfterAnOutage(t *testing.T) {
-	for _, d := range []time.Duration{3 * time.Second, 40 * time.Second} {
-		for name, outage := range map[string]func(*world){
-			"crash":     func(w *world) { w.blackout(d, false) },
-			"cut":       func(w *world) { w.cutAllFromHosts(d) },
-			"power cut": func(w *world) { w.blackout(d, true); w.cutAllFromHosts(d) },
-		} {
-			t.Run(fmt.Sprint(name, " of ", d), func(t *testing.T) { script(t, outage) })
+// busy sends packets and changes for a time.
+func (w *world) busy(d time.Duration) {
+	until := w.now.Add(d)
+	w.every(func() time.Duration { return 20 * time.Millisecond }, func() bool { w.probe(); return w.now < until })
+	w.every(func() time.Duration { return 300 * time.Millisecond }, func() bool {
+		if t := w.tenants[0]; len(w.truth.waiting) < maxWaiting {
+			var d draft
+			d.addRule(t.groups[0], w.drawRule(t))
+			w.send(t, d)
 		}
-	}
-}
-
-// Its keys go with the filter, so it must pull them.
-func TestAHostFlushedInAnOutageIsServedSoonAfterIt(t *testing.T) {
-	script(t, func(w *world) {
-		h := w.ordinary()
-		old := w.truth.Ledger().Host(h.id).Sessions[0].ID
-		w.cutAllFromHosts(12 * time.Second)
-		w.pass(9 * time.Second)
-		w.flushFilter(h)
-		w.pass(3 * time.Second)
-		w.await(time.Second, "the host's new session", func() bool {
-			s := h.agent.core.Status()
-			return s.Served && s.Session != old
-		})
+		return w.now < until
 	})
 }

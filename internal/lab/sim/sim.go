@@ -5,7 +5,6 @@
 package sim
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -61,15 +60,15 @@ type world struct {
 	tenants     []*tenant
 
 	// The seed's choice of cluster.
-	members                []core.Member
-	voters, nonVoters      int
-	fleet, racks           int
-	timing                 record.Timing
-	maxUpdate, smallTenant int
-	history                time.Duration
-	pool                   policy.Prefix
-	snapshotEvery          int
-	peerLoss, linkLoss     float64
+	members                   []core.Member
+	voters, nonVoters         int
+	fleet, racks, tenantCount int
+	maxUpdate, smallTenant    int
+	history                   time.Duration
+	pool                      policy.Prefix
+	latePool                  time.Duration // when its upper half comes
+	snapshotEvery             int
+	peerLoss, linkLoss        float64
 
 	// The seed's choice of faults.
 	hostMenu     []func(*world, *host)
@@ -103,17 +102,19 @@ func Run(seed uint64, trace io.Writer) Outcome {
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	s := &schedule{now: 1, rng: rand.New(rand.NewPCG(seed, 0))}
-	return &world{
+	w := &world{
 		schedule: s, net: &network{schedule: s}, trace: trace, healing: true,
 		traffic: traffic{owners: map[policy.Addr][]id.VM{}},
 		truth:   truth{State: state.New(), waiting: map[uint64]func(state.Result){}},
 		outcome: Outcome{Seed: seed, Paths: map[Path]bool{}},
 	}
+	w.draw()
+	return w
 }
 
 // play founds the cluster, lets the storm rage, heals what it did and judges the record.
 func (w *world) play(storm func()) Outcome {
-	w.act(w.configure, w.found, storm, w.heal)
+	w.act(w.startControllers, w.found, storm, w.heal)
 	return w.judge()
 }
 
@@ -145,20 +146,24 @@ func (w *world) must(err error) {
 	}
 }
 
-func (w *world) configure() {
+// draw makes the seed's choice of cluster and of faults.
+func (w *world) draw() {
 	s := w.schedule
-	w.timing.Lease = timing.Lease
 	// The tenants are tiny and the runs short, so only tiny limits are ever reached.
 	w.maxUpdate, w.history = pick(s, 0, 200, 40), pick(s, 0, 2*time.Second)
-	w.smallTenant, w.racks = pick(s, 0, 1), cmp.Or(w.racks, pick(s, 1, 1+w.rng.IntN(8)))
+	w.smallTenant, w.racks = pick(s, 0, 1), pick(s, 1, 1+w.rng.IntN(8))
 	w.pool = policy.Prefix{Addr: 10 << 24, Bits: pick[uint8](s, 30, 29, 29, 28)}
+	w.tenantCount = 1 + w.rng.IntN(3)
+	w.latePool = pick(s, 0, w.between(0, 20*time.Second))
 	w.snapshotEvery, w.peerLoss = pick(s, 0, 40, 150), pick(s, 0, 0.002, 0.01)
 	w.net.latency = pick(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
 	w.linkLoss = pick(s, 0, 0.001, 0.01)
 	// A run with few kinds of fault piles them up in ways that an even mix never would.
 	w.hostMenu, w.controlMenu = some(s, 1+w.rng.IntN(8), hostFaults), some(s, 1+w.rng.IntN(5), controlFaults)
 	w.controlShare, w.ambushes = pick(s, 0, 0.2, 0.5, 0.9), pick(s, 0, 1, 3, 6)
+}
 
+func (w *world) startControllers() {
 	for i := range w.voters + w.nonVoters {
 		c := &controller{node: w.net.newNode(fmt.Sprint("controller-", i+1)), w: w, id: core.NodeID(i + 1), voter: i < w.voters}
 		w.controllers, w.members = append(w.controllers, c), append(w.members, core.Member{ID: c.id, Addr: c.name, Voter: c.voter})
@@ -193,7 +198,7 @@ func (w *world) found() {
 	half := policy.Prefix{Addr: w.pool.Addr, Bits: w.pool.Bits + 1}
 	w.administer(state.Command{AddPool: &state.AddPool{Prefix: half}})
 	half.Addr += 1 << (32 - half.Bits)
-	w.after(pick(w.schedule, 0, w.between(0, 20*time.Second)), func() {
+	w.after(w.latePool, func() {
 		w.submit(state.Command{AddPool: &state.AddPool{Prefix: half}}, func(state.Result) {})
 	})
 	w.submit(state.Command{AddPool: &state.AddPool{Prefix: floatingPool, Floating: true}}, func(state.Result) {})
@@ -208,7 +213,7 @@ func (w *world) found() {
 		w.hosts = append(w.hosts, h)
 	}
 	w.every(func() time.Duration { return watchEvery }, w.watch)
-	for i := range 1 + w.rng.IntN(3) {
+	for i := range w.tenantCount {
 		t := &tenant{id: w.administer(state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("tenant-", i)}}).Tenant}
 		t.groups = w.administer(state.Command{Change: &state.Change{Tenant: t.id, Edits: []state.Edit{
 			{CreateGroup: &state.CreateGroup{Name: "a"}}, {CreateGroup: &state.CreateGroup{Name: "b"}},
@@ -261,17 +266,17 @@ func (w *world) heal() {
 	}
 	w.pass(watchEvery + time.Second)
 	ledger := w.truth.Ledger()
-	w.await(2*w.timing.Lease, "every change to be confirmed", func() bool { return len(w.truth.waiting)+len(w.truth.unconfirmed) == 0 })
-	w.await(2*w.timing.Lease, "a full panel, and one session a host", func() bool {
+	w.await(2*timing.Lease, "every change to be confirmed", func() bool { return len(w.truth.waiting)+len(w.truth.unconfirmed) == 0 })
+	w.await(2*timing.Lease, "a full panel, and one session a host", func() bool {
 		return len(ledger.Panel().Seats) == min(len(w.hosts), rollout.PanelSize) && ledger.PreviousPanel().ID == 0 &&
 			!slices.ContainsFunc(w.hosts, func(h *host) bool { return len(ledger.Host(h.id).Sessions) != 1 || !ledger.Live(h.id) })
 	})
-	w.await(w.timing.Lease, "every VM to be reported running", func() bool {
+	w.await(timing.Lease, "every VM to be reported running", func() bool {
 		return !slices.ContainsFunc(w.tenants, func(t *tenant) bool {
 			return slices.ContainsFunc(w.vmsOf(t.id), func(v *state.VM) bool { return v.Host != 0 && v.Reported != vm.Running })
 		})
 	})
-	w.await(w.timing.Lease, "every replica to catch up", func() bool {
+	w.await(timing.Lease, "every replica to catch up", func() bool {
 		return len(w.truth.unconfirmed) == 0 && !slices.ContainsFunc(w.controllers, func(c *controller) (behind bool) {
 			c.replica.View(func(s *state.State) { behind = s.Ledger().Version() < ledger.Version() })
 			return behind
@@ -301,7 +306,7 @@ func (w *world) digest(name string, s *state.State) {
 func (w *world) judge() Outcome {
 	rec := &w.rec
 	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}, {Addr: record.Addr(floatingPool.Addr), Bits: floatingPool.Bits}}
-	w.recordTiming(timing.MassFence)
+	w.recordTiming()
 	w.recordSends()
 	for _, h := range w.hosts {
 		if h.excused != 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -195,7 +196,7 @@ func (m *machine) arrived(vm id.VM, b []byte) {
 	if !ok {
 		return
 	}
-	if m.now.Sub(p.At) > w.timing.Lease {
+	if m.now.Sub(p.At) > timing.Lease {
 		w.saw(HeldPacketDelivered)
 	}
 	alike := func(q probe) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -123,7 +124,7 @@ func (w *world) recordRescues(v id.Version) {
 // when the floor moved. One firewall needs only some choice of instants, and a fault can hide
 // for long among the many; the design says that this choice always works.
 func (w *world) checkFloors() (violations []check.Violation) {
-	pinned := record.Record{Pools: w.rec.Pools, Sends: w.rec.Sends, Fates: w.rec.Fates, Faults: w.rec.Faults, Timing: record.Timing{Lease: w.timing.Lease}}
+	pinned := record.Record{Pools: w.rec.Pools, Sends: w.rec.Sends, Fates: w.rec.Fates, Faults: w.rec.Faults, Timing: record.Timing{Lease: timing.Lease}}
 	// Hosts hear of a revocation before its step, so these times cannot show that a packet was owed, or was a reply.
 	pinned.Unhealthy = []record.Span{{To: record.Forever}}
 	for i, c := range w.rec.Changes {

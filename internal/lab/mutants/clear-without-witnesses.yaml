@@ -1,0 +1,8 @@
+about: A barrier is clear of a fenced host a lease after its commit, whatever the witnesses have vouched since.
+sim: One firewall
+edits:
+  - file: internal/core/lease/leader.go
+    old: |
+      if now.Sub(v.Vouched) >= wait {
+    new: |
+      if true {

@@ -1,0 +1,8 @@
+about: A fenced session is still granted its lease.
+sim: No lease outlives its session
+edits:
+  - file: internal/controller/replica/grants.go
+    old: |
+      if live := h.Live(); live != nil && live.ID == q.Session && live.Token == q.token { u.Answer.Granted = live.ID }
+    new: |
+      u.Answer.Granted = q.Session

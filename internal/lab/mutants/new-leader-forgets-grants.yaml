@@ -1,0 +1,8 @@
+about: A new leader does not take every host as granted at its election.
+sim: No lease outlives its session
+edits:
+  - file: internal/core/lease/leader.go
+    old: |
+      return later(later(v.Granted, v.Seen), l.elected)
+    new: |
+      return later(v.Granted, v.Seen)

@@ -1,0 +1,8 @@
+about: A witness forgets its vouches when its agent restarts.
+sim: No lease outlives its session
+edits:
+  - file: internal/host/agent/lease.go
+    old: |
+      m.Vouched = now.Add(timing.Retry).UnixNano()
+    new: |
+      

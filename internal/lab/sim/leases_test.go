@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+// bound is Bounded wait, with none of the checker's slack.
+const bound = 5500 * time.Millisecond
+
+func TestAFaultyHostHoldsABarrierForFiveAndAHalfSeconds(t *testing.T) {
+	const d = 10 * time.Second
+	for name, fault := range map[string]func(*world, *host){
+		"dead":   func(w *world, h *host) { w.lasting(d, w.begin("reboot", true, h), h.powerOff()) },
+		"paused": func(w *world, h *host) { w.lasting(d, w.begin("pause", true, h), h.pause()) },
+		"cut":    func(w *world, h *host) { w.cutFor(d, h) },
+		"slow": func(w *world, h *host) {
+			h.lag = 4 * time.Second
+			w.lasting(d, func() { h.lag = 0 })
+			w.lasting(d+h.lag, w.begin("slow", true, h))
+		},
+		"deaf": func(w *world, h *host) {
+			w.lasting(d, w.begin("one-way-cut", true, h), w.net.cut(append(w.controllerNodes(nil), w.machineNodes()...), []*node{h.node}))
+		},
+	} {
+		for _, follower := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", with a paused follower: ", follower), func(t *testing.T) {
+				scriptOn(t, roomy, func(w *world) {
+					fault(w, w.ordinary())
+					if c := w.follower(); follower {
+						w.after(900*time.Millisecond, func() { w.lasting(d, w.control("pause-controller", c), c.pause()) })
+					}
+					w.expectConfirmed(bound)
+				})
+			})
+		}
+	}
+}
+
+func TestADeadHostsWaitHardlyGrowsWhileReadsAreSlow(t *testing.T) {
+	scriptOn(t, roomy, func(w *world) {
+		h := w.ordinary()
+		for _, c := range w.controllers { // a leader that alone was slow would hand over
+			c.late = 50 * time.Millisecond
+			w.lasting(10*time.Second, w.control("scripted", c), func() { c.late = 0 })
+		}
+		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
+		w.expectConfirmed(bound)
+	})
+}
+
+// A revocation and then a grant wait for two barriers, and the second ends only with the lease.
+func TestAReplayedRequestAddsToNoWait(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		h := w.ordinary()
+		var requests [][]byte
+		h.tap = func(b []byte) { requests = append(requests, slices.Clone(b)) }
+		w.pass(timing.Renew)
+		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
+		w.after(3*time.Second, func() {
+			for _, b := range requests {
+				w.leader().receive(h.endpoint(), b)
+			}
+		})
+		w.await(bound, "the lease to be lost", func() bool { return len(w.truth.Ledger().Host(h.id).Sessions) == 0 })
+	})
+}
+
+// The run's own checks hold a healthy host to its lease and its packets, so the story need only see that it counted as one.
+func TestAnAgentRestartsWhileAnOutageBeginsAtAnyInstant(t *testing.T) {
+	for outage := -time.Second; outage <= 2600*time.Millisecond; outage += 400 * time.Millisecond {
+		t.Run(outage.String(), func(t *testing.T) {
+			script(t, func(w *world) {
+				h := w.ordinary()
+				w.busy(12 * time.Second)
+				w.pass(w.between(0, timing.Renew))
+				w.after(time.Second, func() { w.lasting(mild, w.begin("kill", false, h), pick(w.schedule, h.stopAgent, h.pause)()) })
+				w.after(time.Second+outage+w.between(0, 400*time.Millisecond), func() { w.blackout(8*time.Second, true) })
+				w.await(20*time.Second, "the outage to end", func() bool {
+					if h.excused != 0 || !h.leased() {
+						w.fail(Progress, "%s did not stay healthy", h.name)
+					}
+					return w.controlEvents > 0 && w.controlFaults == 0
+				})
+				w.expectNoFence()
+			})
+		})
+	}
+}
+
+func TestARestartedAgentResumesWithNoSnapshot(t *testing.T) {
+	scriptOn(t, roomy, func(w *world) {
+		h := w.ordinary()
+		session := h.agent.core.Status().Session
+		clear(w.outcome.Paths)
+		w.lasting(mild, w.begin("kill", false, h), h.stopAgent())
+		w.expectConfirmed(mild + time.Second)
+		w.pass(time.Second)
+		if s := h.agent.core.Status(); !s.Served || s.Session != session || w.outcome.Paths[ResetUnderLease] || w.outcome.Paths[Loading] {
+			w.fail(Progress, "the agent of session %d stands at %+v, after %v", session, s, w.outcome.Paths)
+		}
+	})
+}
+
+func TestRemovedHostsCountForNothing(t *testing.T) {
+	scriptOn(t, func(w *world) { roomy(w); w.fleet = 12 }, func(w *world) {
+		h := w.ordinary()
+		gone := slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return other == h || w.truth.Ledger().Panel().Has(other.id) })
+		for _, t := range w.tenants {
+			for _, vm := range w.vmsOf(t.id) {
+				var d draft
+				d.moveVM(vm.ID, h.id)
+				w.send(t, d)
+			}
+		}
+		w.pass(2 * time.Second)
+		for _, other := range gone {
+			other.powerOff()
+			w.hosts = slices.DeleteFunc(w.hosts, func(h *host) bool { return h == other })
+			w.administer(state.Command{RemoveHost: &state.HostCommand{Host: other.id}})
+		}
+		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
+		w.expectConfirmed(bound)
+	})
+}
+
+func TestManyDeadHostsHoldABarrierForThirtySixSeconds(t *testing.T) {
+	scriptOn(t, roomy, func(w *world) {
+		w.ordinary()
+		for _, h := range w.hosts {
+			if !w.truth.Ledger().Panel().Has(h.id) {
+				w.lasting(40*time.Second, w.begin("reboot", true, h), h.powerOff())
+			}
+		}
+		w.after(28*time.Second, w.expectNoFence)
+		w.expectConfirmed(36 * time.Second)
+	})
+}
+
+func TestAPartitionedHostStaysCurrentThroughTheWitnesses(t *testing.T) {
+	scriptOn(t, roomy, func(w *world) {
+		h := w.ordinary()
+		w.cutOff(record.Partition, 20*time.Second, w.controllerNodes(nil), h)
+		for range 10 {
+			w.expectConfirmed(time.Second)
+			w.pass(time.Second)
+		}
+		if w.expectNoFence(); !h.leased() || w.outcome.Paths[Vouched] {
+			w.fail(Progress, "leased: %v; vouched for: %v", h.leased(), w.outcome.Paths[Vouched])
+		}
+	})
+}
+
+// It still sends and hears, so only its fence can stop the witnesses.
+func TestARevokedHostLosesItsLease(t *testing.T) {
+	scriptOn(t, roomy, func(w *world) {
+		h := w.ordinary()
+		w.begin("revoke", true, h)
+		w.administer(state.Command{RevokeHost: &state.HostCommand{Host: h.id}})
+		w.await(bound, "its lease to be lost", func() bool { return len(w.truth.Ledger().Host(h.id).Sessions) == 0 })
+		if w.pass(2 * timing.Lease); h.leased() || w.truth.Ledger().Live(h.id) {
+			w.fail(Progress, "a revoked host has come back")
+		}
+		w.halted = true // it never heals
+	})
+}
+
+func TestAHostThatIsShortOfCPUKeepsItsLease(t *testing.T) {
+	script(t, func(w *world) {
+		h := w.ordinary()
+		h.starved = time.Second
+		w.lasting(12*time.Second, w.begin("starve", false, h), func() { h.starved = 0 })
+		w.busy(12 * time.Second)
+		w.pass(12 * time.Second)
+		w.expectNoFence()
+	})
+}
+
+func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
+	script(t, func(w *world) {
+		h, tenant := w.ordinary(), w.tenants[0]
+		for _, vm := range w.vmsOf(tenant.id) {
+			var d draft
+			d.moveVM(vm.ID, w.truth.Ledger().Panel().Seats[0].Host)
+			w.send(tenant, d)
+		}
+		w.pass(2 * time.Second)
+		h.loadTime = 20 * time.Second
+		w.lasting(25*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
+		w.bring(tenant, h)
+		if w.pass(4500 * time.Millisecond); len(w.truth.unconfirmed) == 0 {
+			w.fail(Progress, "a VM's move was confirmed in under 4.5 s, while its host was loading")
+		}
+		w.expectConfirmed(time.Second)
+		w.pass(10 * time.Second)
+		w.expectNoFence()
+	})
+}

@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+func TestAChangePassesAnyOneSilentController(t *testing.T) {
+	for name, fault := range map[string]func(w *world, c *controller) (undo func()){
+		"paused": func(_ *world, c *controller) func() { return c.pause() },
+		"power cut": func(w *world, c *controller) func() {
+			return w.net.sever([]*node{c.node}, slices.Concat(w.controllerNodes(c), w.machineNodes()))
+		},
+		"cut from hosts": func(w *world, c *controller) func() { return w.net.sever([]*node{c.node}, w.machineNodes()) },
+		"deaf to hosts":  func(w *world, c *controller) func() { return w.net.cut(w.machineNodes(), []*node{c.node}) },
+		"cut from peers": func(w *world, c *controller) func() { return w.net.sever([]*node{c.node}, w.controllerNodes(c)) },
+		"not heard":      func(w *world, c *controller) func() { return w.net.cut([]*node{c.node}, w.controllerNodes(c)) },
+		"late": func(_ *world, c *controller) func() {
+			c.late = 2 * time.Second
+			return func() { c.late = 0 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(w *world) {
+				h := w.ordinary()
+				for _, c := range w.controllers {
+					led := c.leads()
+					end, undo := w.control("scripted", c), fault(w, c)
+					if led && name != "cut from hosts" && name != "deaf to hosts" {
+						w.await(6*time.Second, "an election", func() bool {
+							return slices.ContainsFunc(w.controllers, func(other *controller) bool { return other != c && other.leads() })
+						})
+					}
+					w.expectSpread(h)
+					w.pass(timing.Lease)
+					undo()
+					end()
+					w.pass(regrouping)
+				}
+				w.expectNoFence()
+			})
+		})
+	}
+}
+
+func TestAChangePassesASilentControllerInClustersOfAnySize(t *testing.T) {
+	for _, size := range []struct{ fleet, nonVoters, down int }{{1, 0, 0}, {2, 0, 0}, {14, 13, 0}, {14, 13, 12}} {
+		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
+			scriptOn(t, func(w *world) { w.fleet, w.nonVoters = size.fleet, size.nonVoters }, func(w *world) {
+				h := w.hosts[size.fleet-1]
+				w.bring(w.tenants[0], h)
+				for _, c := range w.controllers[len(w.controllers)-size.down:] {
+					w.lasting(10*time.Second, w.control("scripted", c), c.stop())
+				}
+				w.pass(2 * time.Second)
+				for range 5 { // the cut follows the host
+					w.expectSpread(h)
+					c := w.controllerAt(h.agent.core.Status().Replica)
+					end, heal := w.control("scripted", c), w.net.sever([]*node{c.node}, w.machineNodes())
+					w.expectSpread(h)
+					heal()
+					end()
+				}
+			})
+		})
+	}
+}
+
+func TestAHostFindsTheOneControllerThatHearsIt(t *testing.T) {
+	script(t, func(w *world) {
+		h := w.ordinary()
+		w.lasting(6*time.Second, w.begin("one-way-cut", true, h), w.net.cut([]*node{h.node}, append(w.controllerNodes(w.follower()), w.machineNodes()...)))
+		w.expectConfirmed(3 * time.Second)
+		w.pass(6 * time.Second)
+		w.expectNoFence()
+	})
+}
+
+// Another replica steps in only after 100 ms, so a change that takes less did not go by the slow one.
+func TestASlowFollowerLosesItsRacks(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.racks = 8 }, func(w *world) {
+		w.ordinary()
+		for _, c := range slices.DeleteFunc(slices.Clone(w.controllers), (*controller).leads) {
+			c.late = 300 * time.Millisecond
+			end := w.control("scripted", c)
+			w.pass(time.Second)
+			for range 10 {
+				w.expectConfirmed(50 * time.Millisecond)
+			}
+			c.late = 0
+			w.pass(2 * time.Second)
+			end()
+		}
+	})
+}
+
+func TestADeadRelayCostsItsRackOneChase(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.racks, w.smallTenant, w.pool.Bits, w.tenantCount = 1, 1, 28, 1 }, func(w *world) {
+		tenant := w.tenants[0]
+		for i, vm := range w.vmsOf(tenant.id) {
+			var d draft
+			d.moveVM(vm.ID, w.hosts[i%len(w.hosts)].id)
+			d.setMember(tenant.groups[0], vm.ID, true)
+			w.send(tenant, d)
+		}
+		w.pass(2 * time.Second)
+		var relay *host
+		for _, h := range w.hosts {
+			h.relayTrap = func() {
+				if relay == nil {
+					relay = h
+					w.lasting(time.Second, w.begin("kill", false, h), h.stopAgent())
+				}
+			}
+		}
+		v := w.barrier()
+		w.await(50*time.Millisecond, "the rest of the rack", func() bool {
+			return relay != nil && w.leader().replica.Progress(w.leader().clock(), tenant.id, v).Done >= len(w.truth.Ledger().Members(tenant.id))-1
+		})
+		if w.truth.Enforced(tenant.id, v) {
+			w.fail(Progress, "the change was confirmed without the relay")
+		}
+	})
+}
+
+// The witnesses come back a moment before the host, just as it falls due.
+func TestAHostIsNotBlamedForTimeInWhichNoHostCouldAnswer(t *testing.T) {
+	script(t, func(w *world) {
+		h := w.ordinary()
+		w.cutAllFromHosts(3500 * time.Millisecond)
+		w.lasting(4500*time.Millisecond, w.begin("cut-from-hosts", true), w.net.sever(w.controllerNodes(nil), []*node{h.node}))
+		w.barrier()
+		w.pass(6 * time.Second)
+		w.expectNoFence()
+	})
+}
+
+// checkReturn judges the leases too. The changes that were made meanwhile may be more than a datagram holds.
+func TestHostsAreCurrentSoonAfterAnOutage(t *testing.T) {
+	for _, d := range []time.Duration{3 * time.Second, 30 * time.Second} {
+		for name, outage := range map[string]func(*world){
+			"crash":     func(w *world) { w.blackout(d, false) },
+			"cut":       func(w *world) { w.cutAllFromHosts(d) },
+			"power cut": func(w *world) { w.blackout(d, true); w.cutAllFromHosts(d) },
+		} {
+			t.Run(fmt.Sprint(name, " of ", d), func(t *testing.T) {
+				script(t, func(w *world) {
+					w.ordinary()
+					outage(w)
+					w.busy(d - time.Second)
+					w.pass(d + time.Millisecond)
+					w.await(regrouping, "a leader", func() bool { return slices.ContainsFunc(w.controllers, (*controller).leads) })
+					v := w.truth.Ledger().Version()
+					w.await(2*time.Second, "every host to be current", func() bool {
+						return !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.agent.core.Status().Head < v })
+					})
+					w.expectNoFence()
+				})
+			})
+		}
+	}
+}
+
+// Its keys go with the filter, so it must pull them, and TCP backs off.
+func TestAHostFlushedInAnOutageIsServedSoonAfterIt(t *testing.T) {
+	for _, before := range []time.Duration{3 * time.Second, 11 * time.Second, 22 * time.Second} {
+		t.Run(before.String(), func(t *testing.T) {
+			script(t, func(w *world) {
+				h := w.ordinary()
+				old := h.agent.core.Status().Session
+				w.cutAllFromHosts(25 * time.Second)
+				w.pass(25*time.Second - before + w.between(0, time.Second))
+				w.flushFilter(h)
+				w.await(before, "the outage to end", func() bool { return w.controlFaults == 0 })
+				w.await(1250*time.Millisecond, "the host's new session", func() bool {
+					s := h.agent.core.Status()
+					return s.Served && s.Session != old
+				})
+			})
+		})
+	}
+}
