@@ -22,6 +22,7 @@ type world struct {
 	tracker *rollout.Tracker
 	leader  *Leader
 	planner rollout.Planner
+	vouched map[id.Host]vouch
 	silent  map[id.Host]bool
 	loading map[id.Host][]id.Tenant
 	seen    rollout.Outcome // all commands' outcomes so far
@@ -30,6 +31,7 @@ type world struct {
 // newWorld has hosts 1 to n, two to a rack, joined and with a settled panel.
 func newWorld(t *testing.T, n id.Host) *world {
 	w := &world{Ledger: rollout.NewLedger(), t: t, now: time.Unix(1e9, 0), silent: map[id.Host]bool{}, loading: map[id.Host][]id.Tenant{}}
+	w.vouched = map[id.Host]vouch{}
 	w.Begin(1, [32]byte{})
 	w.lead()
 	w.run(step)
@@ -93,7 +95,7 @@ func (w *world) run(d time.Duration) {
 		for h := range w.Hosts() {
 			if !w.silent[h.ID] && h.Live() != nil {
 				w.tracker.Hear(w.now, h.Slot(), &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]})
-				w.leader.Hear(w.now, h.ID, w.Version(), &wire.Vouches{Addr: h.Live().Witness, Others: horizon})
+				w.leader.Hear(w.now, h.ID, w.Version(), w.testimony(h))
 				w.leader.Note(w.now, h.ID, h.Latest, w.now.UnixNano())
 			}
 		}

@@ -164,6 +164,7 @@ func (c *Core) finishLoads(now time.Time, pulled *Pulled, p *policy.Update) {
 		slices.Sort(c.held)
 		c.loading = slices.DeleteFunc(c.loading, func(l loading) bool { return has(c.held, l.tenant) })
 		c.reportAgain(now, true)
+		c.holder.Hurry() // grants wait to hear of this, and only a request is repeated if it is lost
 	}
 }
 

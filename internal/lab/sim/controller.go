@@ -48,8 +48,12 @@ func (c *controller) endpoint() policy.Endpoint {
 	return policy.Endpoint{Addr: firstController + policy.Addr(c.id), Port: hostsPort}
 }
 
+// controllerAt returns nil for an address that is no controller's.
 func (w *world) controllerAt(e policy.Endpoint) *controller {
-	return w.controllers[e.Addr-firstController-1]
+	if i := int(e.Addr - firstController - 1); e.Port == hostsPort && i < len(w.controllers) {
+		return w.controllers[i]
+	}
+	return nil
 }
 
 func (c *controller) start() {

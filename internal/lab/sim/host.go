@@ -49,7 +49,7 @@ type machine struct {
 	trap func() error
 	// relayTrap, if set, springs once the agent has taken its next bundle.
 	relayTrap func()
-	// tap, if set, sees each datagram that the agent sends.
+	// tap, if set, sees each datagram that the agent sends or receives.
 	tap func([]byte)
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
@@ -86,21 +86,24 @@ func (m *machine) newFilter() {
 	}
 }
 
-// observe takes a drop. A VM is owed no packet before its host has started it, though its place is confirmed.
-// Nor is it while a faulty host is still loading its tenant, unless the host has reported it running.
+// observe takes a drop. The record cannot show where a VM runs, only where it is placed, so
+// a packet that found no VM to go to or come from is recorded as lost on the way.
 func (m *machine) observe(d userspace.Drop) {
-	if probe, ok := packet.ParseProbe(d.Packet); ok {
+	if probe, ok := packet.ParseProbe(d.Packet); ok && (d.Reason == packet.NotRunning || d.Reason == packet.Unbound) {
 		sent := &m.w.sent[probe.Tag]
-		for _, end := range []record.VM{sent.From, sent.To} {
-			v := m.w.truth.FindVM(id.VM(end))
-			if v != nil && v.Host == m.host.id && v.Reported == 0 &&
-				(d.Reason == packet.NotRunning || d.Reason == packet.Unbound && m.host.shaken() && !m.holds(v.Tenant)) {
-				m.fate(d.Packet, d.VM, record.Fate{Verdict: record.Lost})
-				return
-			}
+		staleRoute := sent.From == 0 && !m.w.placed(sent.To, m)
+		if staleRoute || m.starting(sent.From, d.Reason) || m.starting(sent.To, d.Reason) {
+			m.fate(d.Packet, d.VM, record.Fate{Verdict: record.Lost})
+			return
 		}
 	}
 	m.dropped(d)
+}
+
+// starting reports whether a drop is because the host has yet to start a VM or, after a fault, to load its tenant.
+func (m *machine) starting(target record.VM, reason packet.Reason) bool {
+	v := m.w.truth.FindVM(id.VM(target))
+	return m.w.placed(target, m) && v.Reported == 0 && (reason == packet.NotRunning || m.host.shaken() && !m.holds(v.Tenant))
 }
 
 func (m *machine) holds(t id.Tenant) bool {
@@ -217,6 +220,9 @@ func (m *machine) receive(from policy.Endpoint, b []byte) {
 	if p == nil {
 		return
 	}
+	if m.tap != nil {
+		m.tap(b)
+	}
 	read := func() {
 		p.handle(func(now time.Time) {
 			p.handling = kind
@@ -240,20 +246,22 @@ func (p *process) Assign(_ id.Epoch, specs []vm.Spec) {
 	if p.ended() {
 		return
 	}
-	same := func(g *guest, s vm.Spec) bool { return g.ID == s.ID && g.Boot == s.Boot }
 	p.guests = slices.DeleteFunc(p.guests, func(g *guest) bool {
-		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return same(g, s) })
+		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return g.ID == s.ID })
 		if gone {
 			g.port.Close()
 		}
 		return gone
 	})
 	for _, s := range specs {
-		if !slices.ContainsFunc(p.guests, func(g *guest) bool { return same(g, s) }) {
-			g := &guest{Spec: s}
-			p.guests = append(p.guests, g)
-			p.plug(g)
+		// One that has been moved away and back keeps its port, since the record could not show when its flows ended.
+		if i := slices.IndexFunc(p.guests, func(g *guest) bool { return g.ID == s.ID }); i >= 0 {
+			p.guests[i].Spec = s
+			continue
 		}
+		g := &guest{Spec: s}
+		p.guests = append(p.guests, g)
+		p.plug(g)
 	}
 	p.after(p.spread(time.Millisecond, 2*time.Second), func() {
 		p.handle(func(now time.Time) {

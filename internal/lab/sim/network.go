@@ -76,6 +76,9 @@ func (w *world) sendDatagram(sender *node, from, to policy.Endpoint, b []byte) {
 		w.fail(NoCrash, "%s sends a datagram of %d bytes", sender.name, len(b))
 	}
 	receiver, receive := w.listener(to)
+	if receiver == nil {
+		return
+	}
 	loss, b := w.linkLoss, slices.Clone(b)
 	if sender.lossy+receiver.lossy > 0 {
 		loss = 1.0 / 3
@@ -91,12 +94,13 @@ func (w *world) sendDatagram(sender *node, from, to policy.Endpoint, b []byte) {
 }
 
 func (w *world) listener(at policy.Endpoint) (*node, func(from policy.Endpoint, b []byte)) {
-	if at.Port == hostsPort {
-		c := w.controllerAt(at)
+	if c := w.controllerAt(at); c != nil {
 		return c.node, c.receive
 	}
-	m := w.machines[at.Addr-firstMachine]
-	return m.node, m.receive
+	if i := int(at.Addr - firstMachine); at.Port == agentPort && i < len(w.machines) {
+		return w.machines[i].node, w.machines[i].receive
+	}
+	return nil, nil
 }
 
 // pipe is one direction of a connection. It keeps order. What meets a cut is sent again after

@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 var (
@@ -21,6 +22,7 @@ type pull struct {
 	agent    *process
 	server   *controller
 	up, down pipe
+	began    record.Time
 	// settled says that the agent has had an answer, or has given up.
 	settled bool
 }
@@ -31,7 +33,14 @@ func (p *process) Pull(request *agent.Pull) {
 		return
 	}
 	c := p.w.controllerAt(request.From)
-	l := &pull{Pull: request, agent: p, server: c, up: pipe{net: p.w.net, from: p.node, to: c.node}, down: pipe{net: p.w.net, from: c.node, to: p.node}}
+	if c == nil {
+		p.after(0, func() { p.handle(func(now time.Time) { p.core.Pulled(now, request, nil, errRefused) }) })
+		return
+	}
+	l := &pull{
+		Pull: request, agent: p, server: c, began: p.now,
+		up: pipe{net: p.w.net, from: p.node, to: c.node}, down: pipe{net: p.w.net, from: c.node, to: p.node},
+	}
 	p.after(p.until(p.clock().Add(request.Patience)), func() { l.settle(nil, errNoAnswer) })
 	p.after(p.until(p.clock().Add(timing.Connect)), func() {
 		if !l.down.used {
@@ -77,6 +86,10 @@ func (l *pull) settle(body []byte, err error) {
 	}
 	l.settled = true
 	p, takes := l.agent, time.Duration(0)
+	if w := p.w; errors.Is(err, errNoAnswer) && !w.controlWell() {
+		// Only a timeout shows that a controller is silent, so to this host it was a slow one.
+		w.rec.Faults = append(w.rec.Faults, record.Fault{Kind: "unanswered-pull", Control: true, From: l.began, To: w.now, Delay: timing.Retry})
+	}
 	var pulled *agent.Pulled
 	if err == nil {
 		answer := new(wire.Pulled)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 )
 
 // returnTime is how soon after the controllers serve again a host must be served.

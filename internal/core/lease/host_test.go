@@ -1,0 +1,137 @@
+package lease
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+var start = time.Unix(1e9, 0)
+
+func TestAHolderTriesOtherReplicasAndThenTheWitnesses(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	h, now := NewHolder(r), start
+	var last Attempt
+	for i := range 20 {
+		if last = h.Ask(now); last.Replica != i || last.Witnesses != (i >= 2) || h.Due.Sub(now) < timing.Retry || h.Due.Sub(now) > timing.MaxRetry {
+			t.Fatalf("attempt %d is %+v, and the next is due in %v", i, last, h.Due.Sub(now))
+		}
+		now = h.Due
+	}
+	if _, own := NewHolder(r).Asked(last.ID); own {
+		t.Error("another holder takes the request for its own")
+	}
+	asked, own := h.Asked(last.ID)
+	if until := h.Granted(asked); !own || !until.Equal(asked.Add(timing.Lease)) || h.Due.Sub(asked) > timing.Renew || h.Ask(h.Due).Replica != 0 {
+		t.Errorf("asked at %v, leased until %v", asked, until)
+	}
+}
+
+func TestALeaseRunsFromTheOldestRequestThatAMajorityVouchedFor(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for seats := 1; seats <= rollout.PanelSize; seats++ {
+		h := NewHolder(r)
+		vouched := make([]time.Time, seats)
+		var until, want time.Time
+		for i := range 500 {
+			if r.IntN(30) == 0 {
+				h.NewPanel()
+				clear(vouched)
+			}
+			seat, asked := r.IntN(seats), start.Add(time.Duration(i-r.IntN(10))*time.Second)
+			if end, ok := h.Vouched(seat, seats, asked); ok {
+				until = end
+			}
+			vouched[seat] = later(vouched[seat], asked)
+			for _, from := range vouched {
+				if behind := slices.DeleteFunc(slices.Clone(vouched), from.After); !from.IsZero() && 2*len(behind) > seats {
+					want = later(want, from.Add(timing.Lease))
+				}
+			}
+			if !until.Equal(want) {
+				t.Fatalf("with vouches for %v the lease ends at %v, want %v", vouched, until, want)
+			}
+		}
+	}
+}
+
+func entry(h id.Host, s id.Session) []wire.Entry {
+	return []wire.Entry{{Route: policy.Route{Host: h}, Session: s}}
+}
+
+func TestAWitnessVouchesOnlyAsTheLastResort(t *testing.T) {
+	w, now := NewWitness(10, start), start
+	expect := func(why string, session id.Session, unserved, relay, vouch bool) {
+		t.Helper()
+		if r, v := w.Asked(now, 1, session, unserved); r != relay || v != vouch {
+			t.Errorf("%s: relays %v, vouches %v", why, r, v)
+		}
+	}
+	expect("without the roster", 5, true, false, false)
+	w.Inform(entry(1, 5))
+	expect("at first", 5, false, true, false)
+	now = now.Add(timing.Relay)
+	expect("unanswered", 5, false, true, true)
+	w.Answered(1)
+	expect("answered", 5, false, true, false)
+	expect("itself unserved", 5, true, false, true)
+	expect("an earlier session", 4, true, false, false)
+	expect("a session newer than its head", 11, true, false, true)
+	w.Update(12, entry(1, 0))
+	expect("fenced", 11, true, false, false)
+}
+
+func TestARosterDoesNotUndoALaterFence(t *testing.T) {
+	w := NewWitness(10, start)
+	w.Update(11, entry(1, 0))
+	w.Inform(entry(1, 5))
+	if _, vouches := w.Asked(start, 1, 5, true); vouches {
+		t.Error("it vouches for a session whose fence it has acknowledged")
+	}
+}
+
+// More sessions end than an acknowledgement can list.
+func TestAWitnessNeverReportsAVouchAsOlderThanItIs(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	const hosts = 50
+	w, now, head := NewWitness(1, start), start, id.Version(1)
+	w.Inform(nil)
+	live, vouched := map[id.Host]id.Session{}, map[id.Session]time.Time{}
+	for i := range 5000 {
+		now = now.Add(time.Duration(r.IntN(4)) * time.Millisecond)
+		host := id.Host(1 + r.IntN(hosts))
+		if r.IntN(3) == 0 {
+			head++
+			live[host] = id.Session(head) * id.Session(r.IntN(2))
+			w.Update(head, entry(host, live[host]))
+		} else if _, ok := w.Asked(now, host, live[host], true); ok {
+			vouched[live[host]] = now
+		}
+		if i%100 != 0 {
+			continue
+		}
+		report := w.Vouches(now)
+		ago := map[id.Session]time.Duration{}
+		for session := range vouched {
+			ago[session] = report.Others
+		}
+		for _, v := range report.Recent {
+			ago[v.Session] = min(ago[v.Session], v.Ago)
+		}
+		for _, session := range live {
+			delete(ago, session)
+		}
+		for session, said := range ago {
+			if said > now.Sub(vouched[session]) || len(report.Recent) > mostListed {
+				t.Fatalf("it vouched for %d %v ago, and says %v in a list of %d", session, now.Sub(vouched[session]), said, len(report.Recent))
+			}
+		}
+	}
+}

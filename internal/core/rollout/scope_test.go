@@ -1,0 +1,158 @@
+package rollout
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+const (
+	tenant                 id.Tenant   = 1
+	hosts, addrs, groups               = 24, 16, 10
+	firstAddr, outsideAddr policy.Addr = 10 << 24, 203 << 24
+)
+
+// facts are one tenant's at the newest version, kept apart from the ledger.
+type facts struct {
+	*rand.Rand
+	vms   map[policy.Addr]policy.VM
+	rules []policy.Op
+}
+
+func (f *facts) group() id.Group   { return id.Group(1 + f.IntN(groups)) }
+func (f *facts) addr() policy.Addr { return firstAddr + policy.Addr(f.IntN(addrs)) }
+
+func (f *facts) rule() policy.Rule {
+	port := uint16(80 + f.IntN(2))
+	r := policy.Rule{Direction: policy.Ingress + policy.Direction(f.IntN(2)), Proto: policy.UDP, Lo: port, Hi: port}
+	switch f.IntN(8) {
+	case 0:
+		return everywhere
+	case 1:
+		r.CIDR = policy.Prefix{Addr: f.addr(), Bits: 32}
+	case 2:
+		r.CIDR = policy.Prefix{Addr: f.addr() &^ 3, Bits: 30}
+	case 3:
+		r.CIDR = policy.Prefix{Addr: outsideAddr, Bits: 8}
+	case 4: // every address
+	default:
+		r.Peer = f.group()
+	}
+	return r
+}
+
+// edit draws an op, and takes it in.
+func (f *facts) edit() policy.Op {
+	a := f.addr()
+	vm, exists := f.vms[a]
+	switch draw := f.IntN(40); {
+	case !exists:
+		vm = policy.VM{ID: id.VM(f.Uint64() | 1), Addr: a, Host: id.Host(1 + f.IntN(hosts)), Groups: []id.Group{f.group()}}
+	case draw == 0:
+		delete(f.vms, a)
+		return policy.Op{Kind: policy.DeleteVM, VM: vm}
+	case draw == 1:
+		vm.Host = id.Host(1 + f.IntN(hosts))
+	case draw < 4:
+		vm.Floating = policy.Addr(f.IntN(2)) * (outsideAddr + a)
+	case draw < 20:
+		vm.Groups = slices.Compact(slices.Sorted(slices.Values([]id.Group{f.group(), f.group()}[:f.IntN(3)])))
+	case f.IntN(40) < len(f.rules):
+		i := f.IntN(len(f.rules))
+		op := f.rules[i]
+		op.Kind, f.rules = policy.RemoveRule, slices.Delete(f.rules, i, i+1)
+		return op
+	default:
+		op := policy.Op{Kind: policy.AddRule, Group: f.group(), Rule: f.rule()}
+		if slices.ContainsFunc(f.rules, func(held policy.Op) bool { return held.Group == op.Group && held.Rule == op.Rule }) {
+			return f.edit()
+		}
+		f.rules = append(f.rules, op)
+		return op
+	}
+	f.vms[a] = vm
+	return policy.Op{Kind: policy.PutVM, VM: vm}
+}
+
+// judgement is something that one host holds true: that a flow is allowed, or that a VM has a floating address.
+type judgement struct {
+	host     id.Host
+	flow     policy.Flow
+	floating policy.Addr
+}
+
+// judgements asks policy, on a table that is built afresh.
+func (f *facts) judgements() map[judgement]bool {
+	table, all := policy.NewTable(), map[judgement]bool{}
+	ends := []policy.VM{{Addr: outsideAddr + 1}}
+	for _, vm := range f.vms {
+		table.Apply(1, &policy.Op{Kind: policy.PutVM, VM: vm})
+		ends = append(ends, vm)
+	}
+	for i := range f.rules {
+		table.Apply(1, &f.rules[i])
+	}
+	table.Advance(1, func(*policy.VM) {})
+	for _, from := range ends {
+		if floating := table.Floating(from.Addr); floating != 0 {
+			all[judgement{host: from.Host, floating: floating}] = true
+		}
+		for _, to := range ends {
+			for port := uint16(80); port <= 82; port++ {
+				j := judgement{host: to.Host, flow: policy.Flow{From: policy.End{Addr: from.Addr, VM: from.ID}, To: policy.End{Addr: to.Addr, VM: to.ID}, Proto: policy.UDP, Port: port}}
+				if to.ID == 0 {
+					j.host = from.Host
+				}
+				if table.Judge(j.flow) == policy.Allow {
+					all[j] = true
+				}
+			}
+		}
+	}
+	return all
+}
+
+func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
+	changes, narrow := 0, 0
+	for seed := range uint64(20) {
+		f, l := &facts{Rand: rand.New(rand.NewPCG(seed, 0)), vms: map[policy.Addr]policy.VM{}}, NewLedger()
+		l.Next()
+		l.SetPools([]policy.Prefix{{Addr: firstAddr, Bits: 24}})
+		for h := range id.Host(hosts) {
+			l.AddHost(h+1, fmt.Sprint("rack", h))
+		}
+		var before map[judgement]bool
+		for range 300 {
+			ops := make([]policy.Op, 1+f.IntN(2)*f.IntN(3))
+			for i := range ops {
+				ops[i] = f.edit()
+			}
+			l.Next()
+			l.Change(tenant, ops)
+			after, concerned := f.judgements(), l.Events().Barriers[0].Hosts
+			for _, j := range slices.Concat(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(after))) {
+				if before[j] != after[j] && !slices.Contains(concerned, l.Host(j.host).Slot()) {
+					t.Fatalf("seed %d: %+v alters %+v, and does not concern its host", seed, ops, j)
+				}
+			}
+			if before, changes = after, changes+1; len(concerned) < len(l.Members(tenant))/2 {
+				narrow++
+			}
+			switch f.IntN(20) {
+			case 0:
+				l = must(LoadLedger(l.Snapshot()()))
+			case 1, 2, 3:
+				v := l.Next()
+				l.Apply(&Command{Advances: []Advance{{Tenant: tenant, Cleared: v, Opened: v}}})
+			}
+		}
+	}
+	if narrow < changes/5 {
+		t.Errorf("only %d of %d changes concerned under half of the tenant's hosts", narrow, changes)
+	}
+}

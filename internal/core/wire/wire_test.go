@@ -1,0 +1,122 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+type message interface {
+	Body
+	Parse([]byte) error
+}
+
+var (
+	here     = policy.Endpoint{Addr: 1, Port: 2}
+	examples = []message{
+		&Ack{
+			Token: 1, Head: 2, Stamp: 3, Leased: true, Loading: []id.Tenant{4, 500},
+			Vouches: &Vouches{Addr: here, Recent: []Vouched{{Session: 5, Ago: time.Second}}, Others: time.Minute},
+			Request: &Request{ID: RequestID{Salt: 6, At: 7}, Session: 8, Addr: here, Release: "9", Join: &Join{After: 10, Tunnel: here}, Reports: []vm.Status{{ID: 11}}},
+		},
+		&Update{
+			Token: 1, Stamp: 2, From: 3, To: 400, Omitted: true, Called: true,
+			Edits: AppendEdit(nil, policy.Edit{Tenant: 5, Floor: 6, Ops: []byte{7}}), Directory: AppendEntry(nil, Entry{Session: 8}),
+			Profile: &Profile{Session: 9, Panel: Panel{ID: 10, Seats: []Seat{{Host: 11, Addr: here, Key: Key{12}}}}}, Answer: &Answer{Granted: 13},
+		},
+		&Bundle{Wait: time.Second, Answers: true, Parcels: AppendParcel(nil, here, []byte{1})},
+		&Ask{Vouch: Vouch{Request: RequestID{Salt: 1, At: 2}, Session: 3}, Relay: []byte{4}},
+	}
+)
+
+func blank(like message) message {
+	return reflect.New(reflect.TypeOf(like).Elem()).Interface().(message)
+}
+
+func TestADatagramOpensUnderItsOwnKeyAlone(t *testing.T) {
+	const host = 7
+	secret, enrolled := [32]byte{1}, [32]byte{2}
+	epoch := EpochKey(secret, 1)
+	key := epoch.ForHost(host, enrolled)
+	sender, receiver := (&Sender{Salt: 1}).Channel(host, key), (&Sender{Salt: 2}).Channel(host, key)
+	for _, m := range examples {
+		sealed := sender.Seal(nil, m)
+		// Every bit counts, the kind's too, so no datagram can be turned round.
+		for bit := range 8 * len(sealed) {
+			forged := bytes.Clone(sealed)
+			forged[bit/8] ^= 1 << (bit % 8)
+			_, flipped := receiver.Open(forged)
+			if _, short := receiver.Open(bytes.Clone(sealed[:bit/8])); flipped || short {
+				t.Fatalf("%T opens with bit %d flipped (%v), or cut short there (%v)", m, bit, flipped, short)
+			}
+		}
+		for name, other := range map[string]Key{
+			"another epoch":     EpochKey(secret, 2).ForHost(host, enrolled),
+			"another cluster":   EpochKey([32]byte{9}, 1).ForHost(host, enrolled),
+			"another host":      epoch.ForHost(host+1, enrolled),
+			"another enrolment": epoch.ForHost(host, [32]byte{9}),
+			"a witness":         epoch.ForWitness(host),
+			"an asker":          epoch.ForWitness(host).ForAsker(host),
+		} {
+			stranger := new(Sender).Channel(host, other)
+			if _, ok := stranger.Open(bytes.Clone(sealed)); ok {
+				t.Errorf("%T opens under the key of %s", m, name)
+			}
+		}
+		got := blank(m)
+		if body, ok := receiver.Open(sealed); !ok || got.Parse(body) != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("sealed %+v, and opened %+v", m, got)
+		}
+	}
+}
+
+func TestNoNonceRepeatsAndAnySenderIsHeard(t *testing.T) {
+	receiver, nonces := new(Sender).Channel(1, Key{}), map[string]bool{}
+	senders := make([]Sender, 8)
+	for round := range 3 {
+		for i := range senders {
+			senders[i].Salt = uint64(i)
+			channel := senders[i].Channel(1, Key{}) // a witness makes one for each request
+			sealed := channel.Seal(nil, &Vouch{})
+			nonce := string(sealed[:headerSize])
+			if _, ok := receiver.Open(sealed); !ok || nonces[nonce] {
+				t.Fatalf("sender %d in round %d: opened %v, repeated %v", i, round, ok, nonces[nonce])
+			}
+			nonces[nonce] = true
+		}
+	}
+}
+
+// No bytes make a decoder panic, and what it accepts means the same once it has been encoded again.
+func FuzzDecoders(f *testing.F) {
+	for _, m := range examples {
+		for b := m.appendTo(nil); len(b) > 0; b = b[:len(b)-1] {
+			f.Add(b)
+		}
+	}
+	f.Add(AppendAck(nil, 1, examples[0].(*Ack)))
+	f.Add(AppendGathered(BeginGathered(nil, 1), Via{here, 1}.Append(nil)))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		for _, like := range examples {
+			m, again := blank(like), blank(like)
+			if m.Parse(b) != nil {
+				continue
+			}
+			encoded := m.appendTo(nil)
+			if err := again.Parse(encoded); err != nil || !bytes.Equal(again.appendTo(nil), encoded) {
+				t.Errorf("%+v came back as %+v: %v", m, again, err)
+			}
+		}
+		_, _ = ParseEdits(nil, b)
+		_, _ = ParseEntries(b)
+		_ = EachAck(b, func(id.Host, *Ack) {})
+		ParseVia(b)
+		EachGathered(b, func(id.Host, []byte) {})
+		(&Bundle{Parcels: b}).EachParcel(func(policy.Endpoint, []byte) {})
+	})
+}
