@@ -120,13 +120,8 @@ func (p *pipe) send(deliver func()) {
 			p.flush(0)
 		}
 	}
-	if most := max(p.from.scramble, p.to.scramble); most > 0 {
-		for range pick(n.schedule, 0, 1, 1, 1, 1, 1, 1, 2, 2) {
-			n.after(n.spread(time.Millisecond, most), arrive)
-		}
-		return
-	}
-	p.last = max(p.last, time.Duration(n.now)+n.delay(p.from, p.to))
+	// TCP turns a scramble into delay.
+	p.last = max(p.last, time.Duration(n.now)+n.delay(p.from, p.to)+n.between(0, max(p.from.scramble, p.to.scramble)))
 	n.after(p.last-time.Duration(n.now), arrive)
 }
 
