@@ -23,11 +23,11 @@ type grants struct {
 }
 
 type request struct {
-	host  id.Host
-	from  route
-	token id.Token
-	head  id.Version
-	*wire.Request
+	host          id.Host
+	from          route
+	token         id.Token
+	head          id.Version
+	*wire.Request // nil for a ping
 }
 
 type batch struct {
@@ -61,10 +61,12 @@ type grantAnswer struct {
 	Version id.Version `cbor:"2,keyasint"`
 }
 
-// ask drops a request past any number that hosts could need, since they ask again.
-func (g *grants) ask(r request, hosts int) {
-	if len(g.asked) < 2*hosts+updatesAtOnce {
-		g.asked = append(g.asked, r)
+// ask drops a request if too many are waiting, since hosts ask again.
+func (r *Replica) ask(q request, room int) {
+	if g := &r.grants; len(g.asked) < room+updatesAtOnce {
+		if g.asked = append(g.asked, q); len(g.asked) == 1 {
+			r.cfg.WantStep()
+		}
 	}
 }
 
@@ -83,7 +85,9 @@ func (g *grants) next(now time.Time, salt uint64, leader Peer) *grantAsk {
 	g.batches = append(g.batches, b)
 	ask := &grantAsk{ID: b.id}
 	for _, r := range b.requests {
-		ask.Requests = append(ask.Requests, asker{Host: r.host, Session: r.Session, At: r.ID.At})
+		if r.Request != nil {
+			ask.Requests = append(ask.Requests, asker{Host: r.host, Session: r.Session, At: r.ID.At})
+		}
 	}
 	return ask
 }
@@ -115,6 +119,10 @@ func (r *Replica) answer(now time.Duration, out *Outbox) {
 }
 
 func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
+	if q.Request == nil {
+		out.Datagrams = append(out.Datagrams, Datagram{q.from.addr, []byte{byte(wire.KindPing)}})
+		return
+	}
 	ledger := r.state.Ledger()
 	h := ledger.Host(q.host)
 	if h == nil || r.channel(h.Slot()) == nil {

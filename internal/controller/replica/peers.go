@@ -38,6 +38,8 @@ type echo struct {
 	Term    uint64     `cbor:"1,keyasint"`
 	At      int64      `cbor:"2,keyasint"`
 	Version id.Version `cbor:"3,keyasint"`
+	// Unanswered is how long any host's answer to the replica has been overdue.
+	Unanswered time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // inbox is what other replicas have left for Step.
@@ -76,8 +78,9 @@ type followers map[Peer]*follower
 
 type follower struct {
 	// echoed is when the leader sent the latest beat that came back, with the follower's version.
-	echoed  time.Time
-	version id.Version
+	echoed     time.Time
+	version    id.Version
+	unanswered time.Duration
 	// fellBehind is when it last did.
 	fellBehind time.Time
 }
@@ -89,27 +92,28 @@ func (fs followers) hear(from Peer, e *echo) {
 		fs[from] = f
 	}
 	if at := time.Unix(0, e.At); at.After(f.echoed) {
-		f.echoed, f.version = at, e.Version
+		f.echoed, f.version, f.unanswered = at, e.Version, e.Unanswered
 	}
 }
 
 // live leaves out a follower that is well behind the best, or far behind at all, until it has kept up for a while.
-// When all are slow together, moving their work to the leader would only make it worse.
-func (fs followers) live(now time.Time, self Peer, t *rollout.Tracker) []Peer {
+// When all are slow together, moving their work to the leader would only make it worse. Of those that
+// keep up, and the leader, it leaves out any that hosts do not answer while they answer another.
+func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *rollout.Tracker) []Peer {
 	lag := func(f *follower) time.Duration { return max(now.Sub(f.echoed), t.Age(now, f.version+1)) }
 	maps.DeleteFunc(fs, func(_ Peer, f *follower) bool { return now.Sub(f.echoed) > timing.Lease })
 	allowed := timing.MaxRetry
 	for _, f := range fs {
 		allowed = min(allowed, 2*lag(f)+2*timing.Beat)
 	}
-	live := []Peer{self}
+	keepUp := map[Peer]time.Duration{self: unanswered}
 	for peer, f := range fs {
 		if lag(f) > allowed {
 			f.fellBehind = now
 		} else if now.Sub(f.fellBehind) >= timing.Renew {
-			live = append(live, peer)
+			keepUp[peer], unanswered = f.unanswered, min(unanswered, f.unanswered)
 		}
 	}
-	slices.Sort(live)
-	return live
+	maps.DeleteFunc(keepUp, func(_ Peer, d time.Duration) bool { return d > 2*unanswered+timing.Retry })
+	return slices.Sorted(maps.Keys(keepUp))
 }

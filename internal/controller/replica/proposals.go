@@ -37,8 +37,8 @@ func (p *proposals) consider(now time.Time, r *Replica, h *rollout.Host, a *wire
 	if live := h.Live(); live == nil || live.ID != q.Session {
 		return
 	}
-	if release := (&state.HostRelease{Host: h.ID, Release: q.Release}); r.state.ReleaseChanges(release) {
-		p.commands = append(p.commands, state.Command{Release: release})
+	if note := (&state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff}); r.state.NoteChanges(note) {
+		p.commands = append(p.commands, state.Command{Note: note})
 	}
 	for _, status := range q.Reports {
 		if r.state.ReportChanges(h.ID, status) {
@@ -59,10 +59,12 @@ func (p *proposals) admitsBoot(now time.Time, r *Replica, h *rollout.Host) bool 
 }
 
 func (p *proposals) take() []state.Command {
-	commands := p.commands
+	// Reports go first, so that no VM which runs is moved off a host that is cut off.
+	var commands []state.Command
 	for reports := range slices.Chunk(p.reports, reportsPerCommand) {
 		commands = append(commands, state.Command{Reports: reports})
 	}
+	commands = append(commands, p.commands...)
 	p.commands, p.reports = nil, nil
 	return commands
 }

@@ -19,6 +19,9 @@ func (r *Replica) Receive(now time.Time, datagrams []Datagram) {
 		switch wire.KindOf(d.Data) {
 		case wire.KindAck:
 			r.receive(now, route{addr: d.Addr}, d.Data)
+		case wire.KindPing:
+			// Pings may fill only half of the room for requests.
+			r.ask(request{from: route{addr: d.Addr}}, r.state.Ledger().Slots())
 		case wire.KindGathered:
 			wire.EachGathered(d.Data, func(relay id.Host, datagram []byte) {
 				if wire.KindOf(datagram) == wire.KindAck {
@@ -56,11 +59,10 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	pressing := r.tracker.Hear(now, slot, a) || a.Vouches != nil
 	r.rounds.acknowledged(r.rounds.clock(now), slot, a, from.relay == 0 || from.relay == host)
 	token, _ := r.tracker.Head(slot)
-	r.stepper.heard(host, slot, a, token == a.Token, pressing)
+	r.stepper.heard(now, host, slot, a, token == a.Token, pressing)
 	if a.Request != nil {
 		r.proposals.consider(now, r, ledger.HostAt(slot), a)
-		r.grants.ask(request{host, from, a.Token, a.Head, a.Request}, ledger.Slots())
-		pressing = pressing || len(r.grants.asked) == 1
+		r.ask(request{host, from, a.Token, a.Head, a.Request}, 2*ledger.Slots())
 	}
 	if pressing {
 		r.cfg.WantStep()

@@ -15,7 +15,8 @@ import (
 type stepper struct {
 	office *office // nil unless leading
 	// beat is the latest that this replica has followed.
-	beat beat
+	beat  beat
+	reach reach
 
 	// forLeader has the acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
 	forLeader  []byte
@@ -35,7 +36,10 @@ type office struct {
 }
 
 // heard takes an acknowledgement that came to this replica. latest says that it is of the host's latest session.
-func (s *stepper) heard(host id.Host, slot int32, a *wire.Ack, latest, pressing bool) {
+func (s *stepper) heard(now time.Time, host id.Host, slot int32, a *wire.Ack, latest, pressing bool) {
+	if a.Stamp != 0 {
+		s.reach.answered = now
+	}
 	// The leader has heard its own hosts already, but for what they say as witnesses.
 	if pressing && s.office == nil || a.Vouches != nil {
 		passed := *a
@@ -135,7 +139,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 		r.grants.confirm(a)
 	}
 	if m.Beat != nil && r.follow(m.Beat) {
-		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, ledger.Version()}
+		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, ledger.Version(), r.probe(now)}
 	}
 	if office == nil {
 		return
@@ -188,7 +192,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *beat) {
 			b.Stuck, office.stuckAt = office.leases.Stuck(now, max(timing.Retry, 2*r.rounds.patience())), now
 		}
 		if !office.beatAt.IsZero() {
-			b.Live = office.followers.live(now, r.cfg.Self, r.tracker)
+			b.Live = office.followers.live(now, r.cfg.Self, r.probe(now), r.tracker)
 		}
 		office.beatAt = now
 		r.follow(b)

@@ -44,8 +44,8 @@ func (w *write) run(c *Command) *Error {
 	case c.Reports != nil:
 		w.report(c.Reports)
 		return nil
-	case c.Release != nil:
-		w.noteRelease(c.Release)
+	case c.Note != nil:
+		w.note(c.Note)
 		return nil
 	}
 

@@ -52,7 +52,7 @@ type Command struct {
 	Restore *Restore         `cbor:"6,keyasint,omitempty"`
 	Rollout *rollout.Command `cbor:"7,keyasint,omitempty"`
 	Reports []VMReport       `cbor:"8,keyasint,omitempty"`
-	Release *HostRelease     `cbor:"40,keyasint,omitempty"`
+	Note    *HostNote        `cbor:"40,keyasint,omitempty"`
 
 	// Any token may issue this.
 	Settle *Settle `cbor:"29,keyasint,omitempty"`
@@ -111,10 +111,11 @@ type VMReport struct {
 	Status vm.Status `cbor:"2,keyasint"`
 }
 
-// HostRelease is the release of a host's agent.
-type HostRelease struct {
+// HostNote is what a host's agent says of itself.
+type HostNote struct {
 	Host    id.Host `cbor:"1,keyasint"`
 	Release string  `cbor:"2,keyasint"`
+	CutOff  bool    `cbor:"3,keyasint,omitempty"`
 }
 
 // CreateTenant makes a tenant and its default group.

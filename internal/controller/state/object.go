@@ -161,8 +161,10 @@ type Host struct {
 	Live bool `cbor:"10,keyasint,omitempty"`
 	// Release is that of its agent. Agents before 0.3.0 did not say.
 	Release string `cbor:"11,keyasint,omitempty"`
-	Used    Size   `cbor:"-"`
-	VMs     int    `cbor:"-"`
+	// CutOff says that it reaches the controllers only through witnesses, and so cannot start a new VM.
+	CutOff bool `cbor:"12,keyasint,omitempty"`
+	Used   Size `cbor:"-"`
+	VMs    int  `cbor:"-"`
 }
 
 // Role says what a token may do.

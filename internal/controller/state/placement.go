@@ -30,7 +30,7 @@ func (a slot) fits(size Size) bool { return a.used.plus(size).within(a.capacity)
 func (h *Host) slot() slot { return newSlot(h.ID, h.VMs, h.Used, h.Capacity) }
 
 // open reports whether placement may choose the host.
-func (h *Host) open() bool { return h.Live && !h.Cordoned && !h.Revoked }
+func (h *Host) open() bool { return h.Live && !h.CutOff && !h.Cordoned && !h.Revoked }
 
 // placer chooses hosts for one command, on a copy of the open hosts that shares their memory.
 type placer struct {

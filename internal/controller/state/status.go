@@ -48,6 +48,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusStopping, ""
 	case !s.Enforced(v.Tenant, v.Placed):
 		return StatusStarting, "its network is not yet enforced on every host"
+	case v.Reported != vm.Running && s.hosts[v.Host].CutOff:
+		return StatusStarting, "its host is cut off from the controllers"
 	case v.Reported != vm.Running:
 		return StatusStarting, "its host has not yet reported it running"
 	}

@@ -77,7 +77,7 @@ func TestAWitnessVouchesOnlyAsTheLastResort(t *testing.T) {
 	expect("without the roster", 5, true, false, false)
 	w.Inform(entry(1, 5))
 	expect("at first", 5, false, true, false)
-	now = now.Add(timing.Relay)
+	now = now.Add(timing.WitnessSilence)
 	expect("unanswered", 5, false, true, true)
 	w.Answered(1)
 	expect("answered", 5, false, true, false)

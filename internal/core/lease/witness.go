@@ -98,7 +98,7 @@ func (w *Witness) Asked(now time.Time, host id.Host, session id.Session, unserve
 		run.first = now
 	}
 	w.relayed[host] = relayed{run.first, now}
-	if !w.whole || session == 0 || w.fenced(host, session) || !unserved && now.Sub(run.first) < timing.Relay {
+	if !w.whole || session == 0 || w.fenced(host, session) || !unserved && now.Sub(run.first) < timing.WitnessSilence {
 		return !unserved, false
 	}
 	if last, ok := w.vouched[host]; ok && last.session != session {

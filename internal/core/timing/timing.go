@@ -11,15 +11,13 @@ const (
 	Renew = Lease / 5
 	// WitnessRenew is how often a witness asks, so that it and the leader soon notice each other's silence.
 	WitnessRenew = Renew / 4
-	// WitnessSilence is that silence.
+	// WitnessSilence is that silence, and how long a witness gives the replicas to answer a request before it vouches.
 	WitnessSilence = 3 * WitnessRenew
 
 	// Retry is how long a request, a proposal or a barrier goes unanswered before another way is tried.
 	Retry = Renew / 10
 	// MaxRetry ends every back-off between datagrams.
 	MaxRetry = 4 * Retry
-	// Relay is how long a witness gives the replicas to answer a request before it vouches.
-	Relay = 3 * Retry / 2
 	// Connect is how long a pull may take to connect. TCP would back off, and so miss the end of a cut by many seconds.
 	Connect = 2 * Renew
 

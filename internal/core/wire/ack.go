@@ -40,6 +40,8 @@ type Request struct {
 	Release string          `cbor:"4,keyasint,omitempty"`
 	Join    *Join           `cbor:"5,keyasint,omitempty"`
 	Reports []vm.Status     `cbor:"6,keyasint,omitempty"`
+	// CutOff says that only witnesses get the host's requests answered, so it cannot pull a new VM.
+	CutOff bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Join asks for a session, unless the host has had one since After.

@@ -20,7 +20,7 @@ var le = binary.LittleEndian
 // Kind is a datagram's first byte. It gives the direction too. A new format takes new kinds.
 type Kind byte
 
-// The kinds of datagram. The last three are not sealed: they carry sealed ones, or nothing.
+// The kinds of datagram. The last four are not sealed: they carry sealed ones, or nothing.
 const (
 	KindUpdate   Kind = 0x20 + iota // replica to host
 	KindAck                         // host to replica
@@ -30,6 +30,7 @@ const (
 	KindVia                         // between a relay and a host, either way
 	KindGathered                    // relay to replica
 	KindUnknown                     // replica to host: it could not open a datagram, so the host should pull its key
+	KindPing                        // host to replica, which sends it back after a read, and so shows that it can serve a pull
 )
 
 // A sealed datagram is its kind, the host, three zeros, the sender's salt and counter, the body, and the tag.

@@ -24,21 +24,18 @@ func newClient(cfg Config) *http.Client {
 			defer cancel()
 			return cfg.Dial(ctx, addr)
 		},
-		TLSClientConfig: cfg.TLS, TLSHandshakeTimeout: timing.MassFence, IdleConnTimeout: timing.Lease, DisableCompression: true,
+		TLSClientConfig: cfg.TLS, TLSHandshakeTimeout: 2 * timing.MassFence, IdleConnTimeout: timing.Lease, DisableCompression: true,
 	}}
 }
 
-var errNoAnswer = errors.New("it did not answer in time")
-
-// bodyPatience is how many times longer than its beginning a whole answer may take.
-const bodyPatience = 10
+// dial probes a waiting connection often, since a replica that has rebooted answers pings and knows nothing of it.
+func dial(ctx context.Context, addr string) (net.Conn, error) {
+	probes := net.KeepAliveConfig{Enable: true, Idle: timing.Renew, Interval: timing.Renew, Count: int(timing.MassFence / timing.Renew)}
+	return (&net.Dialer{KeepAliveConfig: probes}).DialContext(ctx, "tcp", addr)
+}
 
 // post sends a request to a replica, and decodes its answer into out unless that is nil.
-func (d *daemon) post(to policy.Endpoint, path string, patience time.Duration, in, out any) error {
-	ctx, cancel := context.WithCancelCause(d.ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(patience, func() { cancel(errNoAnswer) })
-	defer timer.Stop()
+func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, out any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.String()+path, bytes.NewReader(wire.Marshal(in)))
 	if err != nil {
 		return err
@@ -48,7 +45,6 @@ func (d *daemon) post(to policy.Endpoint, path string, patience time.Duration, i
 		return err
 	}
 	defer response.Body.Close()
-	timer.Reset(bodyPatience * patience)
 	body, err := io.ReadAll(response.Body)
 	switch {
 	case err != nil:
@@ -62,15 +58,20 @@ func (d *daemon) post(to policy.Endpoint, path string, patience time.Duration, i
 }
 
 func (d *daemon) Pull(p *Pull) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	d.pulls[p.lane] = cancel
 	d.tasks.Go(func() {
-		pulled, err := d.pull(p)
+		defer cancel()
+		pulled, err := d.pull(ctx, p)
 		d.do(func(now time.Time) { d.core.Pulled(now, p, pulled, err) })
 	})
 }
 
-func (d *daemon) pull(p *Pull) (*Pulled, error) {
+func (d *daemon) Abandon(p *Pull) { d.pulls[p.lane]() }
+
+func (d *daemon) pull(ctx context.Context, p *Pull) (*Pulled, error) {
 	answer := new(wire.Pulled)
-	if err := d.post(p.From, wire.PullPath, p.Patience, &p.Pull, answer); err != nil {
+	if err := d.post(ctx, p.From, wire.PullPath, &p.Pull, answer); err != nil {
 		return nil, err
 	}
 	pulled, err := Decode(answer)
@@ -84,9 +85,14 @@ func (d *daemon) pull(p *Pull) (*Pulled, error) {
 
 // Called fetches a replica's calls and answers each. If that fails, its client's request times out.
 func (d *daemon) Called(replica policy.Endpoint) {
+	post := func(path string, in, out any) error {
+		ctx, cancel := context.WithTimeout(d.ctx, timing.MassFence)
+		defer cancel()
+		return d.post(ctx, replica, path, in, out)
+	}
 	d.tasks.Go(func() {
 		var calls []wire.Call
-		_ = d.post(replica, wire.CallsPath, timing.Lease, nil, &calls)
+		_ = post(wire.CallsPath, nil, &calls)
 		for _, call := range calls {
 			d.tasks.Go(func() {
 				ctx, cancel := context.WithTimeout(d.ctx, vm.CallTimeout)
@@ -96,7 +102,7 @@ func (d *daemon) Called(replica policy.Endpoint) {
 				if err != nil {
 					result.Error = err.Error()
 				}
-				_ = d.post(replica, wire.ResultPath, timing.Lease, result, nil)
+				_ = post(wire.ResultPath, result, nil)
 			})
 		}
 	})

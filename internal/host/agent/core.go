@@ -24,6 +24,8 @@ type Env interface {
 	Send(to policy.Endpoint, datagram []byte)
 	// Pull starts a pull. Core.Pulled follows.
 	Pull(*Pull)
+	// Abandon ends a pull whose outcome no longer matters.
+	Abandon(*Pull)
 	// Called says that a replica has calls for the host's VMs.
 	Called(policy.Endpoint)
 	// Assign gives the whole list of VMs that the host should have.
@@ -99,6 +101,7 @@ type Core struct {
 	grants      []grant
 	leasedUntil time.Time
 	served      bool
+	route       route
 
 	pulls   [2]lane
 	relay   relay
@@ -190,6 +193,9 @@ func (c *Core) nthReplica(n int) policy.Endpoint {
 
 // Datagram handles one, which it overwrites and does not keep.
 func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
+	if wire.KindOf(b) == wire.KindPing {
+		c.pinged(now, from)
+	}
 	if c.memo.Epoch == 0 {
 		return // it has no keys
 	}
@@ -197,13 +203,16 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 	case wire.KindUpdate:
 		if ack := c.receive(now, from, b, nil, c.out[:0]); ack != nil {
 			c.send(from, ack)
+			c.route.answered(c.update.Answer, false)
 		}
 	case wire.KindVia:
 		via, shared, inner := wire.ParseVia(b)
 		if wire.KindOf(inner) == wire.KindAck {
 			c.gather(now, via, inner)
 		} else if ack := c.receive(now, via.Replica, inner, shared, via.Append(c.out[:0], nil)); ack != nil {
-			c.send(from, ack)
+			if c.send(from, ack); c.route.answered(c.update.Answer, true) {
+				c.holder.Hurry()
+			}
 		}
 	case wire.KindBundle:
 		c.handOn(now, from, b)
@@ -234,8 +243,8 @@ func (c *Core) Due() time.Time {
 		sooner(c.relay.open[i].due)
 	}
 	for i := range c.pulls {
-		if c.mustPull(i) {
-			sooner(c.pulls[i].retryAt)
+		if c.laneHasWork(i) {
+			sooner(c.pulls[i].due)
 		}
 	}
 	return due
@@ -248,8 +257,8 @@ func (c *Core) Tick(now time.Time) {
 		c.ask(now)
 	}
 	for i := range c.pulls {
-		if c.mustPull(i) && !c.pulls[i].retryAt.After(now) {
-			c.pull(now, i)
+		if c.laneHasWork(i) && !c.pulls[i].due.After(now) {
+			c.tickLane(now, i)
 		}
 	}
 }

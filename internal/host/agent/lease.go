@@ -21,6 +21,32 @@ type grant struct {
 // grantsKept is how many wait for their versions. The newest takes the last place.
 const grantsKept = 4
 
+// unansweredToWarn is about a lease's worth of requests.
+const unansweredToWarn = int(timing.Lease / timing.MaxRetry)
+
+// route is how answers reach the host.
+type route struct {
+	// relayed is the time of the first request that a witness got an answer to, since one last came direct.
+	relayed int64
+	// cutOff says that a later renewal went the same way. The host stays current, but it cannot pull.
+	cutOff bool
+}
+
+// answered reports whether an answer, which may be nil, has just shown that the host is cut off.
+func (r *route) answered(a *wire.Answer, relayed bool) bool {
+	switch {
+	case a == nil:
+	case !relayed:
+		*r = route{}
+	case r.relayed == 0:
+		r.relayed = a.Request.At
+	case !r.cutOff:
+		r.cutOff = time.Duration(a.Request.At-r.relayed) >= timing.WitnessSilence
+		return r.cutOff
+	}
+	return false
+}
+
 // ask sends a request for a lease or, with no session, to join.
 func (c *Core) ask(now time.Time) {
 	if now.Sub(c.checkedAt) >= timing.WitnessRenew {
@@ -33,17 +59,25 @@ func (c *Core) ask(now time.Time) {
 		return
 	}
 	attempt, a := c.holder.Ask(now), c.acknowledgement(now, 0)
-	a.Request = &wire.Request{ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number, Reports: c.unreported(now)}
+	a.Request = &wire.Request{
+		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
+		CutOff: c.route.cutOff, Reports: c.unreported(now),
+	}
 	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
 	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned {
 		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel}
 	}
 	c.send(c.nthReplica(attempt.Replica), c.link.Seal(c.out[:0], a))
+	if attempt.Replica == unansweredToWarn {
+		c.Log.Warn("no controller answers; they must be reachable by UDP as well as TCP", "controllers", c.controllers)
+	}
 	if !attempt.Witnesses {
 		return
 	}
-	// Thousands of hosts may be asking at once, so a witness is not given the reports to relay.
-	a.Request.Reports = nil
+	// In an outage thousands of hosts ask at once, so witnesses are given reports only once they have got an answer.
+	if c.route.relayed == 0 {
+		a.Request.Reports = nil
+	}
 	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Relay: c.link.Seal(nil, a)}
 	if c.memo.Leased {
 		ask.Session = c.memo.Session

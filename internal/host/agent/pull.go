@@ -8,30 +8,14 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
-
-// A host has up to two pulls open, so that a revocation too large for a datagram waits for no snapshot.
-const (
-	updateLane = iota
-	loadLane
-)
-
-type lane struct {
-	wanted, busy bool
-	failures     int
-	// retryAt counts from the start of the last pull, so that no pause follows one that timed out.
-	began, retryAt time.Time
-}
 
 // Pull is one request over TLS.
 type Pull struct {
 	wire.Pull
 	From policy.Endpoint
-	// Patience is how long the replica may take to begin its answer.
-	Patience time.Duration
-	lane     int
+	lane int
 }
 
 // Pulled is an answer, with its snapshots decoded.
@@ -58,7 +42,7 @@ func Decode(answer *wire.Pulled) (*Pulled, error) {
 
 func (c *Core) mustPull(i int) bool {
 	switch {
-	case c.pulls[i].busy || c.replica == policy.Endpoint{}:
+	case c.replica == policy.Endpoint{}:
 		return false
 	case i == updateLane:
 		return c.pulls[i].wanted && c.epoch != 0
@@ -66,17 +50,10 @@ func (c *Core) mustPull(i int) bool {
 	return c.epoch == 0 || c.profile == nil || len(c.loading) > 0 || c.profile.VMsAt > c.reports.vmsAt || !c.witness.Informed()
 }
 
-func (c *Core) pull(now time.Time, i int) {
+func (c *Core) pull(i int) {
 	l := &c.pulls[i]
-	l.busy, l.wanted, l.began = true, false, now
-	p := &Pull{
-		Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt},
-		From: c.nthReplica(l.failures), Patience: timing.MaxRetry, lane: i,
-	}
-	if c.epoch == 0 {
-		p.Patience = timing.Renew // hosts that start together queue for their handshakes
-	}
-	p.Patience = timing.Backoff(p.Patience, l.failures, 2*timing.Lease)
+	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt}, From: l.from, lane: i}
+	l.open, l.wanted = p, false
 	if i == loadLane {
 		p.Tenants, p.Held, p.Directory = true, slices.Clone(c.held), !c.witness.Informed()
 		for j := range c.loading {
@@ -89,21 +66,21 @@ func (c *Core) pull(now time.Time, i int) {
 // Pulled takes the outcome of a pull.
 func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 	l := &c.pulls[p.lane]
-	if l.busy = false; p.Token != c.token {
+	if l.open != p {
+		return
+	}
+	if p.Token != c.token {
+		*l = lane{}
 		return
 	}
 	if err == nil {
 		err = c.pulled(now, p, answer)
 	}
 	if err != nil {
-		if l.failures&(l.failures+1) == 0 { // ever more seldom
-			c.Log.Warn("cannot pull from a controller", "controller", p.From, "err", err)
-		}
-		pause := timing.Backoff(timing.Retry, l.failures/2, timing.Renew)
-		l.wanted, l.failures, l.retryAt = true, l.failures+1, l.began.Add(pause/2+time.Duration(c.Rand.Int64N(int64(pause/2))))
+		c.failed(l, err)
 		return
 	}
-	l.failures, c.replica = 0, p.From
+	*l, c.replica = lane{wanted: l.wanted}, p.From
 	c.useGrants(now)
 	// A barrier may be waiting for what has just come.
 	c.send(c.replica, c.link.Seal(c.out[:0], c.acknowledgement(now, 0)))

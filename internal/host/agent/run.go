@@ -62,6 +62,7 @@ type daemon struct {
 	status Status
 	timer  *time.Timer
 	due    time.Time
+	pulls  [2]context.CancelFunc // by lane
 }
 
 // Run is the agent. It returns when ctx ends, and leaves the filter and the VMs running.
@@ -88,9 +89,7 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 		cfg.Now = boottime.Now
 	}
 	if cfg.Dial == nil {
-		cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
+		cfg.Dial = dial
 	}
 	d := &daemon{Config: cfg, ctx: ctx, named: make(chan []string, 1), client: newClient(cfg)}
 	d.backlog.waiting = make(chan struct{}, 1)

@@ -62,7 +62,8 @@ func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) 
 	d.do(func(now time.Time) {
 		profile := &wire.Profile{Session: 1, Tunnel: d.core.Tunnel, Addr: d.core.Addr}
 		answer := &wire.Pulled{Epoch: 1, Keys: keys, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(1, vms...).specs}
-		d.core.Pulled(now, &Pull{Pull: wire.Pull{Token: 1}}, &Pulled{Pulled: answer}, nil)
+		d.core.pulls[updateLane].open = &Pull{Pull: wire.Pull{Token: 1}}
+		d.core.Pulled(now, d.core.pulls[updateLane].open, &Pulled{Pulled: answer}, nil)
 	})
 	synctest.Wait()
 	return c

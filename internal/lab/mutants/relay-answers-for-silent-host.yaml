@@ -3,11 +3,11 @@ sim: One firewall
 edits:
   - file: internal/controller/replica/receive.go
     old: |
-      r.tracker.Hear(now, h, a)
+      token, _ := r.tracker.Head(slot)
     new: |
-      r.tracker.Hear(now, h, a)
+      token, _ := r.tracker.Head(slot)
       for other := range r.state.Ledger().Hosts() {
-        if from.relay == h.ID && other.Rack == h.Rack {
-          r.tracker.Hear(now, other, &wire.Ack{Token: other.Token, Head: min(a.Head, r.rounds.links[other.Slot()].sent)})
+        if from.relay == host && other.Rack == ledger.HostAt(slot).Rack {
+          r.tracker.Hear(now, other.Slot(), &wire.Ack{Token: other.Token, Head: min(a.Head, r.rounds.links[other.Slot()].sent)})
         }
       }

@@ -120,7 +120,7 @@ func (m *machine) endpoint() policy.Endpoint { return policy.Endpoint{Addr: m.ad
 func (m *machine) leased() bool { return m.filter != nil && m.filter.LeaseLeft() > 0 }
 
 func (m *machine) startAgent() {
-	p := &process{machine: m}
+	p := &process{machine: m, pulls: map[*agent.Pull]*pull{}}
 	m.agent = p
 	cfg := agent.CoreConfig{
 		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
@@ -170,6 +170,7 @@ type process struct {
 	*machine
 	core    *agent.Core
 	timerAt time.Time
+	pulls   map[*agent.Pull]*pull
 	// handling is the kind of the datagram in hand, or zero.
 	handling wire.Kind
 }

@@ -157,6 +157,44 @@ func TestAPartitionedHostStaysCurrentThroughTheWitnesses(t *testing.T) {
 	})
 }
 
+// It cannot pull a VM, so one that is placed there before that is known must move on.
+func TestAPartitionedHostTakesNoNewVM(t *testing.T) {
+	scriptOn(t, func(w *world) { roomy(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.ordinary(), w.tenants[0]
+		for _, vm := range w.vmsOf(tenant.id) {
+			var d draft
+			d.deleteVM(vm.ID)
+			w.send(tenant, d)
+		}
+		others := slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return other == h })
+		cordon := func(on bool) {
+			for _, other := range others {
+				w.administer(state.Command{CordonHost: &state.CordonHost{Host: other.id, Cordoned: on}})
+			}
+		}
+		cordon(true)
+		w.pass(time.Second)
+		w.cutOff(record.Partition, 20*time.Second, w.controllerNodes(nil), h)
+		create := func() *state.VM {
+			before := len(w.vmsOf(tenant.id))
+			w.createVM(tenant)
+			w.await(time.Second, "a VM to be created", func() bool { return len(w.vmsOf(tenant.id)) > before })
+			return w.vmsOf(tenant.id)[0]
+		}
+		vm := create()
+		if cordon(false); vm.Host != h.id {
+			w.fail(Progress, "the VM was not placed on %s", h.name)
+		}
+		w.await(3*time.Second, "the VM to move", func() bool { return w.truth.FindVM(vm.ID).Host != h.id })
+		w.expectConfirmed(time.Second)
+		w.expectNoFence()
+		w.await(25*time.Second, "the host to take VMs again", func() bool {
+			known, _ := w.truth.Host(h.id)
+			return h.faults == 0 && !known.CutOff
+		})
+	})
+}
+
 // It still sends and hears, so only its fence can stop the witnesses.
 func TestARevokedHostLosesItsLease(t *testing.T) {
 	scriptOn(t, roomy, func(w *world) {

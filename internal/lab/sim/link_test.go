@@ -80,7 +80,7 @@ func TestAHostFindsTheOneControllerThatHearsIt(t *testing.T) {
 	})
 }
 
-// Another replica steps in only after 100 ms, so a change that takes less did not go by the slow one.
+// Another replica steps in only after 100 ms, so a change that takes less did not go by the faulty one.
 func TestASlowFollowerLosesItsRacks(t *testing.T) {
 	scriptOn(t, func(w *world) { ideal(w); w.racks = 8 }, func(w *world) {
 		w.ordinary()
@@ -95,6 +95,50 @@ func TestASlowFollowerLosesItsRacks(t *testing.T) {
 			w.pass(2 * time.Second)
 			end()
 		}
+	})
+}
+
+func TestAReplicaThatNoHostAnswersLosesItsRacks(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.racks = 8 }, func(w *world) {
+		w.ordinary()
+		for _, c := range w.controllers {
+			end, heal := w.control("scripted", c), w.net.sever([]*node{c.node}, w.machineNodes())
+			w.pass(300 * time.Millisecond)
+			for range 10 {
+				w.expectConfirmed(50 * time.Millisecond)
+			}
+			heal()
+			w.pass(time.Second)
+			end()
+		}
+	})
+}
+
+func TestASlowPullIsNotBegunAgain(t *testing.T) {
+	scriptOn(t, roomy, func(w *world) {
+		h := w.ordinary()
+		w.pullTime = 20 * time.Second
+		end := w.begin("slow-pulls", true, h)
+		w.flushFilter(h)
+		w.await(22*time.Second, "the pull to end", h.leased)
+		w.pullTime = 0
+		end()
+	})
+}
+
+func TestAPullLeavesAReplicaThatFallsSilent(t *testing.T) {
+	scriptOn(t, roomy, func(w *world) {
+		h := w.ordinary()
+		w.pullTime = time.Minute
+		w.flushFilter(h)
+		w.await(2*time.Second, "a pull", func() bool { return len(h.agent.pulls) > 0 })
+		w.pass(50 * time.Millisecond)
+		for _, l := range h.agent.pulls {
+			w.lasting(5*time.Second, w.control("scripted", l.server), w.net.sever([]*node{l.server.node}, w.machineNodes()))
+			break
+		}
+		w.pullTime = 0
+		w.await(time.Second, "a pull from another replica", h.leased)
 	})
 }
 

@@ -41,7 +41,7 @@ func (p *process) Pull(request *agent.Pull) {
 		Pull: request, agent: p, server: c, began: p.now,
 		up: pipe{net: p.w.net, from: p.node, to: c.node}, down: pipe{net: p.w.net, from: c.node, to: p.node},
 	}
-	p.after(p.until(p.clock().Add(request.Patience)), func() { l.settle(nil, errNoAnswer) })
+	p.pulls[request] = l
 	p.after(p.until(p.clock().Add(timing.Connect)), func() {
 		if !l.down.used {
 			l.settle(nil, errNoAnswer)
@@ -51,15 +51,36 @@ func (p *process) Pull(request *agent.Pull) {
 	l.toServer(func() { l.down.send(func() { l.toServer(l.serve) }) })
 }
 
+// Abandon implements agent.Env.
+func (p *process) Abandon(request *agent.Pull) {
+	if l := p.pulls[request]; l != nil {
+		l.settle(nil, errNoAnswer)
+	}
+}
+
 func (l *pull) toServer(receive func()) {
 	l.up.send(func() {
 		switch c := l.server; {
 		case l.settled:
 		case c.raft != nil:
+			l.keepAlive(c.life)
 			c.do(receive)
-		case !c.silent:
+		case c.silent:
+			l.keepAlive(-1)
+		default:
 			l.answer(nil, errRefused)
 		}
+	})
+}
+
+// keepAlive resets the connection once the server's machine is up, and the process that had it is gone.
+func (l *pull) keepAlive(life int) {
+	c := l.server
+	c.w.every(func() time.Duration { return timing.Renew }, func() bool {
+		if c.life != life && (c.raft != nil || !c.silent) && c.w.net.open(l.agent.node, c.node) {
+			l.answer(nil, errRefused)
+		}
+		return !l.settled && !l.agent.ended()
 	})
 }
 
@@ -74,7 +95,8 @@ func (l *pull) serve() {
 		} else if err == nil && !request.Tenants {
 			c.w.saw(UpdatePulled)
 		}
-		l.answer(wire.Marshal(answer), err)
+		body := wire.Marshal(answer)
+		c.later(c.w.pullTime, func() { l.answer(body, err) })
 	})
 }
 
@@ -85,6 +107,7 @@ func (l *pull) settle(body []byte, err error) {
 		return
 	}
 	l.settled = true
+	delete(l.agent.pulls, l.Pull)
 	p, takes := l.agent, time.Duration(0)
 	if w := p.w; errors.Is(err, errNoAnswer) && !w.controlWell() {
 		// Only a timeout shows that a controller is silent, so to this host it was a slow one.

@@ -69,6 +69,8 @@ type world struct {
 	latePool                  time.Duration // when its upper half comes
 	snapshotEvery             int
 	peerLoss, linkLoss        float64
+	// pullTime is how long a replica keeps a pull waiting.
+	pullTime time.Duration
 
 	// The seed's choice of faults.
 	hostMenu     []func(*world, *host)

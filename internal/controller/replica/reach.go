@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// reach is whether hosts answer this replica. One that is cut off from them hears the leader as well as any.
+type reach struct {
+	// answered is when a host last acknowledged an update of this replica's.
+	answered, probed time.Time
+	probes           int
+}
+
+// probe sends to the witnesses in turn while no host answers, and returns how long that has been overdue.
+func (r *Replica) probe(now time.Time) time.Duration {
+	p, ledger := &r.stepper.reach, r.state.Ledger()
+	seats, overdue := ledger.Panel().Seats, now.Sub(p.answered)-timing.Retry
+	if len(seats) == 0 || overdue < 0 {
+		return 0
+	}
+	if slot, ok := ledger.SlotOf(seats[p.probes%len(seats)].Host); now.Sub(p.probed) >= timing.Beat {
+		if p.probed, p.probes = now, p.probes+1; ok {
+			r.rounds.enqueuePrompt(slot)
+		}
+	}
+	return min(overdue, timing.Lease)
+}

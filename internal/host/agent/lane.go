@@ -1,0 +1,122 @@
+package agent
+
+import (
+	"errors"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// A host has up to two pulls open, so that a revocation too large for a datagram waits for no snapshot.
+const (
+	updateLane = iota
+	loadLane
+)
+
+// lane runs one pull at a time. A pull has no deadline, since to begin again would only add to the load that made
+// it slow. Pings tell a slow replica from a lost one: a replica answers them as it does requests, before any pull.
+type lane struct {
+	wanted bool
+	// failures and abandoned count since the last success.
+	failures, abandoned int
+	// due is when to ping or, between tries, when the next may begin.
+	due time.Time
+	try
+}
+
+// try is a lane's dealings with one replica. It is zero between tries.
+type try struct {
+	from policy.Endpoint
+	// open is nil while a try that follows a failure waits for an answer to its ping, which TCP's back-off would miss.
+	open *Pull
+	// heard is when the replica last answered a ping, or else began.
+	began, heard time.Time
+	// missed is when the first ping since then left, and rivalled when another replica first answered. Either may be zero.
+	missed, rivalled time.Time
+}
+
+func (l *lane) trying() bool { return !l.began.IsZero() }
+
+func (l *lane) begin(now time.Time, from policy.Endpoint) {
+	l.try, l.due = try{from: from, began: now, heard: now}, now.Add(timing.Retry)
+}
+
+func (c *Core) laneHasWork(i int) bool { return c.pulls[i].trying() || c.mustPull(i) }
+
+func (c *Core) tickLane(now time.Time, i int) {
+	l := &c.pulls[i]
+	if !l.trying() {
+		if l.begin(now, c.nthReplica(l.failures)); l.failures == 0 {
+			c.pull(i)
+			return
+		}
+	}
+	most := timing.Renew
+	if l.open == nil {
+		most = timing.MaxRetry
+	}
+	l.due = now.Add(min(max(now.Sub(l.began)/4, timing.Retry), most))
+	ping := []byte{byte(wire.KindPing)}
+	if c.Env.Send(l.from, ping); l.missed.IsZero() {
+		l.missed = now
+		return
+	}
+	for _, other := range c.controllers {
+		if other != l.from {
+			c.Env.Send(other, ping)
+		}
+	}
+}
+
+var errSilent = errors.New("it has stopped answering")
+
+// pinged takes a replica's answer to a ping, and moves to that replica each try that is getting nowhere.
+func (c *Core) pinged(now time.Time, from policy.Endpoint) {
+	for i := range c.pulls {
+		l := &c.pulls[i]
+		if !l.trying() || !l.movesTo(now, from) {
+			continue
+		}
+		if l.open != nil {
+			c.Env.Abandon(l.open)
+			c.failed(l, errSilent)
+			l.abandoned++
+		}
+		if l.try = (try{}); c.mustPull(i) {
+			l.begin(now, from)
+			c.pull(i)
+		}
+	}
+}
+
+func (l *lane) movesTo(now time.Time, answered policy.Endpoint) bool {
+	switch {
+	case l.missed.IsZero():
+	case answered == l.from:
+		// After so long a cut, TCP has backed off as long again.
+		if l.open == nil || now.Sub(l.missed) >= timing.Backoff(timing.Late, l.abandoned, timing.MassFence) {
+			return true
+		}
+		l.heard, l.missed, l.rivalled = now, time.Time{}, time.Time{}
+	case l.open == nil:
+		return true
+	case l.rivalled.IsZero():
+		l.rivalled = now
+	default:
+		// The more work a pull has had, the more there is to lose.
+		return now.Sub(l.rivalled) >= timing.Backoff(timing.Retry+l.heard.Sub(l.began), l.abandoned, timing.Fence)
+	}
+	return false
+}
+
+// failed ends the try. The pause counts from its start, so none follows one that took long.
+func (c *Core) failed(l *lane, err error) {
+	if l.failures&(l.failures+1) == 0 { // ever more seldom
+		c.Log.Warn("cannot pull from a controller", "controller", l.from, "err", err)
+	}
+	pause := timing.Backoff(timing.Retry, l.failures/2, timing.Renew)
+	l.due = l.began.Add(pause/2 + time.Duration(c.Rand.Int64N(int64(pause/2))))
+	l.try, l.wanted, l.failures = try{}, true, l.failures+1
+}
