@@ -29,7 +29,7 @@ var (
 			Edits: AppendEdit(nil, policy.Edit{Tenant: 5, Floor: 6, Ops: []byte{7}}), Directory: AppendEntry(nil, Entry{Session: 8}),
 			Profile: &Profile{Session: 9, Panel: Panel{ID: 10, Seats: []Seat{{Host: 11, Addr: here, Key: Key{12}}}}}, Answer: &Answer{Granted: 13},
 		},
-		&Bundle{Wait: time.Second, Answers: true, Parcels: AppendParcel(nil, here, []byte{1})},
+		&Bundle{Wait: time.Second, Answers: true, Shared: []byte{2}, Parcels: AppendParcel(nil, here, []byte{1})},
 		&Ask{Vouch: Vouch{Request: RequestID{Salt: 1, At: 2}, Session: 3}, Relay: []byte{4}},
 	}
 )
@@ -100,7 +100,7 @@ func FuzzDecoders(f *testing.F) {
 		}
 	}
 	f.Add(AppendAck(nil, 1, examples[0].(*Ack)))
-	f.Add(AppendGathered(BeginGathered(nil, 1), Via{here, 1}.Append(nil)))
+	f.Add(AppendGathered(BeginGathered(nil, 1), Via{here, 1}.Append(nil, []byte{1})))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		for _, like := range examples {
 			m, again := blank(like), blank(like)

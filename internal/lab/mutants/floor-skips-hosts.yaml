@@ -3,6 +3,6 @@ sim: No needless drop
 edits:
   - file: internal/core/rollout/planner.go
     old: |
-      t.held(w, p, p.FloorAt) ||
+      t.blocker(w, p, p.FloorAt);
     new: |
-      
+      t.blocker(w, p, 0);
