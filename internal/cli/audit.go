@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -39,35 +40,13 @@ func auditCommand() *cobra.Command {
 		if fleet && (query.Token != "" || query.Address != "") {
 			header = "VERSION TIME ENFORCED ACTOR TENANT CHANGE"
 		}
-		all := []client.AuditEntry{}
-		for e, err := range entries {
-			switch {
-			case query.Follow && s.Context().Err() != nil:
-				return nil // an interrupt is how following ends
-			case err != nil:
-			case !query.Follow:
-				all = append(all, e)
-			case s.wantsJSON():
-				err = s.printJSON(e, "")
-			default:
-				err = s.Print(e, func(t Table) { auditRows(t, e, header) })
-			}
-			if err != nil {
-				return err
-			}
-			if last > 0 && len(all) == last {
-				break
-			}
+		switch {
+		case query.Follow:
+			return s.followAudit(entries, header)
+		case last > 0:
+			entries = newest(entries, last)
 		}
-		if query.NewestFirst {
-			slices.Reverse(all)
-		}
-		return s.Print(all, func(t Table) {
-			t.header(header)
-			for _, e := range all {
-				auditRows(t, e, header)
-			}
-		})
+		return printLong(s, entries, header, func(t Table, e client.AuditEntry) { auditRows(t, e, header) })
 	})
 	cmd.Long = cmd.Short + ".\n\nFilters add up. An operator who names no tenant sees the writes to hosts, pools, tenants and tokens or,\nwith --token or --address, those to all tenants too."
 	cmd.Example = "  palisade audit --group db --since 7d\n  palisade audit --vm web-1 --last 10\n  palisade audit --since 2026-03-03 --until '2026-03-03 18:00'"
@@ -84,6 +63,46 @@ func auditCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("follow", "last")
 	cmd.MarkFlagsMutuallyExclusive("follow", "until")
 	return cmd
+}
+
+// followAudit prints each entry as it comes, until an interrupt.
+func (s *Session) followAudit(entries iter.Seq2[client.AuditEntry, error], header string) error {
+	for e, err := range entries {
+		switch {
+		case s.Context().Err() != nil:
+			return nil
+		case err != nil:
+		case s.wantsJSON():
+			err = s.printJSON(e, "")
+		default:
+			err = s.Print(e, func(t Table) { auditRows(t, e, header) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newest takes n entries of a trail that runs backwards, and gives them oldest first.
+func newest(backwards iter.Seq2[client.AuditEntry, error], n int) iter.Seq2[client.AuditEntry, error] {
+	return func(yield func(client.AuditEntry, error) bool) {
+		var taken []client.AuditEntry
+		for e, err := range backwards {
+			if err != nil {
+				yield(e, err)
+				return
+			}
+			if taken = append(taken, e); len(taken) == n {
+				break
+			}
+		}
+		for _, e := range slices.Backward(taken) {
+			if !yield(e, nil) {
+				return
+			}
+		}
+	}
 }
 
 func (s *Session) noteMissing(gap client.HistoryGap) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -96,15 +97,20 @@ func (s *Session) Print(v any, draw func(Table)) error {
 }
 
 func (s *Session) printJSON(v any, indent string) error {
+	text, err := jsonText(v, "", indent)
+	if err == nil {
+		_, err = fmt.Fprintln(s.OutOrStdout(), text)
+	}
+	return err
+}
+
+func jsonText(v any, prefix, indent string) (string, error) {
 	var b strings.Builder
 	e := json.NewEncoder(&b)
-	e.SetIndent("", indent)
+	e.SetIndent(prefix, indent)
 	e.SetEscapeHTML(false)
-	if err := e.Encode(v); err != nil {
-		return err
-	}
-	_, err := io.WriteString(s.OutOrStdout(), escape(b.String(), "\n", jsonEscape))
-	return err
+	err := e.Encode(v)
+	return escape(strings.TrimSuffix(b.String(), "\n"), "\n", jsonEscape), err
 }
 
 // PrintList writes a whole list under a header, given as words.
@@ -119,6 +125,40 @@ func PrintList[T any](s *Session, items iter.Seq2[T, error], header string, row 
 			t.Row(row(item)...)
 		}
 	})
+}
+
+// printLong is PrintList for a list that may not fit in memory. It aligns and writes a page at a time.
+func printLong[T any](s *Session, items iter.Seq2[T, error], header string, rows func(Table, T)) error {
+	out := bufio.NewWriter(s.OutOrStdout())
+	table, n := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), 0
+	if s.wantsJSON() {
+		fmt.Fprint(out, "[")
+	} else {
+		Table{table}.header(header)
+	}
+	for item, err := range items {
+		if err != nil {
+			return err
+		}
+		if n++; !s.wantsJSON() {
+			rows(Table{table}, item)
+		} else if text, err := jsonText(item, "  ", "  "); err != nil {
+			return err
+		} else if n == 1 {
+			fmt.Fprint(out, "\n  "+text)
+		} else {
+			fmt.Fprint(out, ",\n  "+text)
+		}
+		if n%client.MaxPage == 0 {
+			if err := errors.Join(table.Flush(), out.Flush()); err != nil {
+				return err
+			}
+		}
+	}
+	if s.wantsJSON() {
+		fmt.Fprint(out, "\n]\n")
+	}
+	return errors.Join(table.Flush(), out.Flush())
 }
 
 // printDone reports a write that has no answer but success.

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -74,18 +76,18 @@ func vmTargets(s *Session, args []string) ([]client.QuarantineTarget, error) {
 
 // useOwnerOf turns the session to the tenant that has those arguments that are addresses, and says whose they are.
 func (s *Session) useOwnerOf(args []string) error {
-	var first *client.AddressOwner
-	for _, arg := range args {
-		if _, err := netip.ParseAddr(strings.TrimSpace(arg)); err != nil {
-			continue
-		}
-		owner, err := s.Client.AddressOwner(s.Context(), arg)
-		if client.CodeOf(err) == client.CodeForbidden {
-			return nil // a tenant's token looks only in its own tenant
-		} else if err != nil {
-			return err
-		}
-		if first = cmp.Or(first, owner); owner.Tenant != first.Tenant {
+	addresses := slices.DeleteFunc(slices.Clone(args), func(arg string) bool {
+		_, err := netip.ParseAddr(strings.TrimSpace(arg))
+		return err != nil
+	})
+	owners, err := readEach(s.Context(), addresses, s.Client.AddressOwner)
+	if client.CodeOf(err) == client.CodeForbidden {
+		return nil // a tenant's token looks only in its own tenant
+	} else if err != nil {
+		return err
+	}
+	for _, owner := range owners {
+		if first := owners[0]; owner.Tenant != first.Tenant {
 			return fmt.Errorf("%s is tenant %s's and %s is tenant %s's: a change is to one tenant, so give each its own command",
 				first.Address, first.TenantName, owner.Address, owner.TenantName)
 		}
@@ -95,22 +97,44 @@ func (s *Session) useOwnerOf(args []string) error {
 	return nil
 }
 
+// readEach makes a read for each key, several at a time, and gives the answers in order.
+func readEach[K, V any](ctx context.Context, keys []K, read func(context.Context, K) (V, error)) ([]V, error) {
+	values := make([]V, len(keys))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(32)
+	for i, key := range keys {
+		reads.Go(func() (err error) { values[i], err = read(ctx, key); return err })
+	}
+	return values, reads.Wait()
+}
+
 // noteQuarantinesLeft keeps a lift from passing for the end of every quarantine.
 func (s *Session) noteQuarantinesLeft(lifts []client.EditResult) {
-	for _, r := range lifts {
-		var name string
-		var left []client.Quarantine
-		if r.VM == "" {
-			if t, err := s.Tenant.Get(s.Context()); err == nil {
-				name, left = t.Name, t.Quarantines
-			}
-		} else if v, err := s.Tenant.VM(s.Context(), r.VM); err == nil {
-			name, left = v.Name, v.Quarantines
-		}
-		if len(left) > 0 {
-			fmt.Fprintln(s.ErrOrStderr(), Harmless(name+" is still cut off by "+quarantineText(left)))
+	notes, err := readEach(s.Context(), lifts, s.quarantinesLeft)
+	if err != nil {
+		notes = append(notes, "cannot tell whether other quarantines remain: "+err.Error())
+	}
+	for _, note := range notes {
+		if note != "" {
+			fmt.Fprintln(s.ErrOrStderr(), Harmless(note))
 		}
 	}
+}
+
+func (s *Session) quarantinesLeft(ctx context.Context, lift client.EditResult) (string, error) {
+	const still = " is still cut off by "
+	if lift.VM == "" {
+		t, err := s.Tenant.Get(ctx)
+		if err != nil || len(t.Quarantines) == 0 {
+			return "", err
+		}
+		return t.Name + still + quarantineText(t.Quarantines), nil
+	}
+	v, err := s.Tenant.VM(ctx, lift.VM)
+	if err != nil || len(v.Quarantines) == 0 {
+		return "", err
+	}
+	return v.Name + still + quarantineText(v.Quarantines), nil
 }
 
 func quarantineText(list []client.Quarantine) string {

@@ -70,6 +70,7 @@ func limitsOf(q *client.Quota, u client.Usage) []limit {
 		{"groups", "groups", &q.Groups, u.Groups},
 		{"rules", "rules", &q.Rules, u.Rules},
 		{"floating", "floating addresses", &q.Floating, u.Floating},
+		{"text-mib", "MiB of VMs' labels, SSH keys and user data", &q.TextMiB, u.TextMiB},
 		{"rules-per-group", "rules a group, each way", &q.RulesPerGroup, ""},
 		{"groups-per-vm", "groups a VM", &q.GroupsPerVM, ""},
 		{"members-per-group", "members a group", &q.MembersPerGroup, ""},
