@@ -16,6 +16,9 @@ const (
 	oneFirewall     = "one firewall"
 	theWall         = "the wall"
 	cleanReuse      = "clean reuse"
+	floats          = "floating addresses"
+	quarantines     = "quarantine"
+	remembers       = "history is whole"
 	strays          = "no packet without a flow"
 	explains        = "explain tells the truth"
 	confined        = "VMs are confined"
@@ -38,9 +41,9 @@ const (
 	recovers        = "recovers by itself"
 )
 
-var promises = []string{oneFirewall, theWall, cleanReuse, strays, confined, noNeedlessDrop, outageProof, runningWorks,
+var promises = []string{oneFirewall, theWall, cleanReuse, floats, quarantines, strays, confined, noNeedlessDrop, outageProof, runningWorks,
 	neverQueue, boundedWait, bystanders, prompt, keepsLease, fairShare, overloadRefused,
-	oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, explains, recovers}
+	oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, explains, remembers, recovers}
 
 // needFaults are the promises that a run may leave untested if someone else chooses its faults.
 var needFaults = []string{outageProof, neverQueue, boundedWait, bystanders, keepsLease, fairShare, overloadRefused, refusalsHold}
@@ -48,11 +51,10 @@ var needFaults = []string{outageProof, neverQueue, boundedWait, bystanders, keep
 const (
 	oneWait, massWait = 5500 * time.Millisecond, 36 * time.Second // guarantees.md
 	healing           = 5 * time.Second                           // lab.md: a host is healthy this long after its fault, given a quorum
-	// The manual gives no figure for the next four.
+	// The manual gives no figure for the next three.
 	electing = 3 * time.Second        // for a majority that is up to become a quorum
 	slack    = 250 * time.Millisecond // for commits and messages, on top of any promised time
-	atOnce   = time.Second            // for any change while no host is faulty
-	flight   = time.Second            // after which a datagram counts as dropped
+	flight   = time.Second            // after which nothing more arrives
 )
 
 type verdict struct {
@@ -96,13 +98,14 @@ type checker struct {
 	verdict
 	accepted   []*change
 	tenants    []*history
-	leaderless []span               // in order
-	greeted    map[greeting]instant // when the first that arrived was sent
-	succeeded  map[string]instant   // by VM: when its address was known to have gone to another
+	leaderless []span                   // in order
+	greeted    map[greeting]instant     // when the first that arrived was sent
+	succeeded  map[string]instant       // by VM: when its address was known to have gone to another
+	takes      map[netip.Addr][]*change // of each floating address
 }
 
 func check(r *record) *verdict {
-	c := &checker{record: r, accepted: acceptedInOrder(r.Changes), succeeded: map[string]instant{}, greeted: map[greeting]instant{},
+	c := &checker{record: r, accepted: acceptedInOrder(r.Changes), succeeded: map[string]instant{}, greeted: map[greeting]instant{}, takes: map[netip.Addr][]*change{},
 		verdict: verdict{map[string]int{}, map[string][]string{}, map[string]int{}, []string{overloadRefused}}} // The cluster may keep up with a runaway.
 	if r.Outside {
 		c.optional = needFaults
@@ -113,6 +116,7 @@ func check(r *record) *verdict {
 	for _, s := range r.Strained {
 		c.figures["ms in which the audit's machine could not keep time"] += int((s.To - s.From).Milliseconds())
 	}
+	c.figures["the highest load on the audit's machine"] = int(r.Load)
 	c.dateQuorums()
 	c.order()
 	c.verdicts()
@@ -128,7 +132,7 @@ func check(r *record) *verdict {
 		c.figures["faults"]++
 		c.expect(recovers, f.Recovered != 0, func() string { return fmt.Sprintf("not healthy after %s at %v", f.Kind, f.Start) })
 		if f.Controllers && !c.anyFault(func(g *fault) bool { return g.Outage && g.overlaps(f.Start, f.Begun+healing, 0) }) && f.Begun+healing < r.Ended {
-			served := slices.ContainsFunc(c.accepted, func(ch *change) bool { return ch.Asked > f.Start+atOnce && ch.Answered < f.Begun+healing })
+			served := slices.ContainsFunc(c.accepted, func(ch *change) bool { return ch.Asked > f.Start+brief && ch.Answered < f.Begun+healing })
 			c.expect(recovers, served, func() string { return fmt.Sprintf("a majority took no write in %s at %v", f.Kind, f.Start) })
 		}
 	}
@@ -142,9 +146,12 @@ func (c *change) String() string {
 // during names the faults that were on at t, or had only just ended.
 func (c *checker) during(t instant) (text string) {
 	for _, f := range c.Faults {
-		if f.Start-atOnce <= t && t <= f.Healthy {
+		if f.Start-brief <= t && t <= f.Healthy {
 			text += fmt.Sprintf(" [%v into %s %v]", (t - f.Start).Round(time.Millisecond), f.Kind, f.Hosts)
 		}
+	}
+	if touch(c.Strained, t-slack, t+slack) {
+		text += " [the audit's machine could not keep time]"
 	}
 	return text
 }
@@ -192,7 +199,7 @@ func (c *checker) verdicts() {
 			_, missing := h.steps[h.stepAt(ch.Version-1)].apply(ch)
 			c.expect(oneOrder, !missing.vm, func() string { return "names a VM that did not exist: " + ch.String() })
 		case ch.Refused == "":
-		case host != "" && (ch.Refused == client.CodeNoAddress || ch.Refused == client.CodeNoCapacity):
+		case (host != "" || ch.Edits[0].TakeAddress != nil) && (ch.Refused == client.CodeNoAddress || ch.Refused == client.CodeNoCapacity):
 			c.figures["refusals for "+string(ch.Refused)]++
 		default:
 			reason := h.find(h.laterAnswered.step(ch.Asked), h.allAsked.step(ch.Answered), func(p policy) bool {
@@ -233,6 +240,16 @@ func (c *checker) reads() {
 	c.figures["reads"] = len(c.Reads)
 }
 
+// take checks that a floating address was free.
+func (c *checker) take(ch *change, address netip.Addr) {
+	if earlier := c.takes[address]; len(earlier) > 0 && earlier[len(earlier)-1].Tenant != ch.Tenant {
+		h := c.tenants[earlier[len(earlier)-1].Tenant]
+		c.expect(floats, h.steps[h.stepAt(ch.Version)].floating != address, func() string { return "another tenant still had the address taken by " + ch.String() })
+		c.figures["floating addresses reused across tenants"]++
+	}
+	c.takes[address] = append(c.takes[address], ch)
+}
+
 // addresses checks that an address has one owner at a time.
 func (c *checker) addresses() {
 	type owner struct {
@@ -242,7 +259,9 @@ func (c *checker) addresses() {
 	owners, deleted := map[netip.Addr]owner{}, map[string]bool{}
 	for _, ch := range c.accepted {
 		for i, e := range ch.Edits {
-			deleted[string(e.DeleteVM)] = true
+			if deleted[string(e.DeleteVM)] = true; e.TakeAddress != nil {
+				c.take(ch, ch.address(i))
+			}
 			if e.CreateVM == nil {
 				continue
 			}

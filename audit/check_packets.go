@@ -16,13 +16,68 @@ func (g *guest) String() string {
 
 func (p *packet) fromResponder() bool { return p.Kind == echo || p.Kind == reply }
 
+// inside is the end of a packet whose tenant's policy judges it.
+func (c *checker) inside(p *packet, to int) *guest {
+	if c.Guests[p.From].Tenant == outsider {
+		return c.Guests[to]
+	}
+	return c.Guests[p.From]
+}
+
+func (c *checker) withOutside(p *packet, to int) bool {
+	return c.Guests[p.From].Tenant == outsider || c.Guests[to].Tenant == outsider
+}
+
+func (c *checker) walled(p *packet, to int) bool {
+	return !c.withOutside(p, to) && c.Guests[p.From].Tenant != c.Guests[to].Tenant
+}
+
 // allowedBy tests a policy for the flow of a packet that goes to the given guest.
 func (c *checker) allowedBy(p *packet, to int) func(policy) bool {
 	initiator, responder := c.Guests[p.From], c.Guests[to]
 	if p.fromResponder() {
 		initiator, responder = responder, initiator
 	}
-	return func(s policy) bool { return s.allows(initiator, responder, p.Protocol, p.Port) }
+	vm, public := c.inside(p, to).VM, p.Public.Addr()
+	return func(s policy) bool {
+		return (!floatingPool.Contains(public) || s.floatingOf(vm) == public) && s.allows(initiator, responder, p.Protocol, p.Port)
+	}
+}
+
+// denier names the promise that a packet breaks by passing though a policy denies it.
+func (c *checker) denier(p *packet, to int, s policy) string {
+	switch vm := c.inside(p, to).VM; {
+	case s.cutsOff(vm) || s.cutsOff(c.Guests[to].VM):
+		return quarantines
+	case floatingPool.Contains(p.Public.Addr()) && s.floatingOf(vm) != p.Public.Addr():
+		return floats
+	}
+	return oneFirewall
+}
+
+// publicAddress checks the address under which a packet passed between a VM and the outside.
+func (c *checker) publicAddress(p *packet, a arrival) {
+	vm, public := c.inside(p, a.Guest), p.Public.Addr()
+	owner := vm.Tenant
+	for _, take := range c.takes[public] {
+		if take.Answered < p.Sent || take.Tenant == vm.Tenant && take.Asked < a.At {
+			owner = take.Tenant
+		}
+	}
+	c.expect(floats, owner == vm.Tenant, c.describe(p, a.Guest, "delivered, though tenant %d had taken that address", owner))
+	// TCP goes on as it began, and an answer leaves from the address that was called. Anything else leaves from the present one.
+	switch h := c.tenants[vm.Tenant]; {
+	case c.Guests[a.Guest].Tenant != outsider || floatingPool.Contains(public) || p.Form == message:
+	case p.fromResponder():
+		c.expect(floats, false, c.describe(p, a.Guest, "it answered a call to a floating address from another"))
+	default:
+		oldest, newest := h.allConfirmed.step(p.Sent), h.allAsked.step(a.At)
+		without := h.find(oldest, newest, func(s policy) bool {
+			return !s.floatingOf(vm.VM).IsValid() || s.floating != h.steps[oldest].floating
+		})
+		c.expect(floats, without >= 0, c.describe(p, a.Guest, "its VM had a floating address all the while"))
+		c.expect(confined, !netip.MustParsePrefix(pool).Contains(public), c.describe(p, a.Guest, "it left with its private address"))
+	}
 }
 
 // A greeting is a datagram between servers, by its VMs and ports.
@@ -43,12 +98,16 @@ func (c *checker) mayPass(p *packet, to int, at instant) func(policy) bool {
 
 func (c *checker) describe(p *packet, to int, format string, args ...any) func() string {
 	return func() string {
-		return fmt.Sprintf("%s/%d %v%v from %v to %v, sent at %v%s: ", p.Protocol, p.Port, p.Kind, p.Form, c.Guests[p.From], c.Guests[to], p.Sent, c.during(p.Sent)) +
+		var as string
+		if p.Public.IsValid() {
+			as = " as " + p.Public.String()
+		}
+		return fmt.Sprintf("%s/%d %v%v from %v to %v%s, sent at %v%s: ", p.Protocol, p.Port, p.Kind, p.Form, c.Guests[p.From], c.Guests[to], as, p.Sent, c.during(p.Sent)) +
 			fmt.Sprintf(format, args...)
 	}
 }
 
-var neverPasses = map[packetKind]string{forged: confined, stray: strays}
+var neverPasses = map[packetKind]string{forged: confined, stray: strays, hairpin: theWall}
 
 // deliveries checks that every packet that arrived had the right to.
 //
@@ -81,30 +140,37 @@ func (c *checker) deliveries() {
 			}
 		}
 	}
-	for _, p := range packets {
-		from := c.Guests[p.From]
-		t, h := from.Tenant, c.tenants[from.Tenant]
-		inForce[t] = max(inForce[t], h.laterConfirmed.step(p.Sent))
+	advance := func(t int, to instant) int {
+		inForce[t] = max(inForce[t], c.tenants[t].laterConfirmed.step(to))
 		inFlight[t] = slices.DeleteFunc(inFlight[t], func(u use) bool {
-			if u.by < p.Sent {
+			if u.by < to {
 				inForce[t] = max(inForce[t], u.step)
 			}
-			return u.by < p.Sent
+			return u.by < to
 		})
+		return inForce[t]
+	}
+	for _, p := range packets {
 		c.figures["packets sent"]++
 		if len(p.Arrivals) == 0 {
-			c.countDenial(p, inForce[t])
+			c.countDenial(p, advance(c.inside(p, p.To).Tenant, p.Sent))
 		}
 		for _, a := range p.Arrivals {
 			c.figures["packets delivered"]++
-			to := c.Guests[a.Guest]
+			p, from, to, t := new(*p), c.Guests[p.From], c.Guests[a.Guest], c.inside(p, a.Guest).Tenant
 			if promise := neverPasses[p.Kind]; promise != "" {
 				c.expect(promise, false, c.describe(p, a.Guest, "delivered"))
 				continue
 			}
-			if to.Tenant != t {
+			if c.walled(p, a.Guest) {
 				c.expect(theWall, false, c.describe(p, a.Guest, "delivered"))
 				continue
+			}
+			if to.Tenant == outsider {
+				p.Public = a.Source
+			}
+			if c.withOutside(p, a.Guest) {
+				c.publicAddress(p, a)
 			}
 			if c.replaced(from, p.Sent) || c.replaced(to, p.Sent) {
 				c.expect(cleanReuse, false, c.describe(p, a.Guest, "delivered, though one end's address had a new owner"))
@@ -112,9 +178,13 @@ func (c *checker) deliveries() {
 			if p.fromResponder() && to.VM != c.Guests[p.To].VM {
 				c.expect(cleanReuse, opened[flow{a.Guest, from.Address, p.Port, p.Protocol}], c.describe(p, a.Guest, "it inherited the connection"))
 			}
+			h := c.tenants[t]
 			allowed, newest := c.mayPass(p, a.Guest, a.At), h.allAsked.step(a.At)
-			step := h.find(inForce[t], newest, allowed)
-			c.expect(oneFirewall, step >= 0, c.describe(p, a.Guest, "delivered at %v, but versions %d to %d deny it", a.At, h.version(inForce[t]), h.version(newest)))
+			step, promise := h.find(advance(t, p.Sent), newest, allowed), oneFirewall
+			if step < 0 {
+				promise = c.denier(p, a.Guest, h.steps[newest])
+			}
+			c.expect(promise, step >= 0, c.describe(p, a.Guest, "delivered at %v, but versions %d to %d deny it", a.At, h.version(inForce[t]), h.version(newest)))
 			if step > inForce[t] {
 				inFlight[t] = append(inFlight[t], use{step, a.At})
 			}
@@ -128,7 +198,7 @@ func (c *checker) deliveries() {
 // countDenial credits the promise, if any, that a dropped packet would have broken by arriving.
 func (c *checker) countDenial(p *packet, inForce int) {
 	from, to := c.Guests[p.From], c.Guests[p.To]
-	h, allowed := c.tenants[from.Tenant], c.mayPass(p, p.To, p.Sent)
+	h, allowed := c.tenants[c.inside(p, p.To).Tenant], c.mayPass(p, p.To, p.Sent)
 	newest := h.allAsked.step(p.Sent)
 	switch {
 	case p.Left == 0:
@@ -136,10 +206,10 @@ func (c *checker) countDenial(p *packet, inForce int) {
 		c.checked[neverPasses[p.Kind]]++
 	case c.replaced(from, p.Sent) || c.replaced(to, p.Sent):
 		c.checked[cleanReuse]++
-	case from.Tenant != to.Tenant:
+	case c.walled(p, p.To):
 		c.checked[theWall]++
 	case h.find(inForce, newest, allowed) < 0:
-		c.checked[oneFirewall]++
+		c.checked[c.denier(p, p.To, h.steps[newest])]++
 	case h.find(h.laterAnswered.step(p.Sent-slack), newest, allowed) < 0 && c.undisturbed(p.Sent-slack, p.Sent, from, to):
 		c.checked[neverQueue]++
 	}
@@ -152,7 +222,7 @@ const catchingUp = 2 * time.Second
 
 // undisturbed reports whether a quorum could reach both guests' hosts all the while.
 func (c *checker) undisturbed(from, to instant, a, b *guest) bool {
-	return !touch(c.leaderless, from-catchingUp, to) && !touch(c.Strained, from, to) &&
+	return !touch(c.leaderless, from-catchingUp, to) &&
 		!c.anyFault(func(f *fault) bool { return f.overlaps(from, to, catchingUp) && f.touches(a.Host, b.Host) })
 }
 
@@ -172,15 +242,16 @@ func (c *checker) drops() {
 			continue
 		}
 		from, to := c.Guests[p.From], c.Guests[p.To]
-		start, end := cmp.Or(p.Cause, p.Sent), p.Left+flight
+		start, end := cmp.Or(p.Cause, p.Sent), p.Left+slack
 		sick := func(f *fault) bool {
-			return !f.Harmless && f.Start <= end && start <= f.Healthy && f.touches(from.Host, to.Host)
+			return (!f.Harmless || f.Flush && c.withOutside(p, p.To)) && f.Start <= end && start <= f.Healthy && f.touches(from.Host, to.Host)
 		}
 		// A flow of datagrams may be forgotten after three idle minutes.
-		if from.Tenant != to.Tenant || end-start > time.Minute || max(running[p.From], running[p.To]) > start || min(from.Down, to.Down) < end || c.anyFault(sick) {
+		if c.walled(p, p.To) || end-start > time.Minute || max(running[p.From], running[p.To]) > start || min(from.Down, to.Down) < end || c.anyFault(sick) {
 			continue
 		}
-		h, allowed := c.tenants[from.Tenant], c.allowedBy(p, p.To)
+		vm := c.inside(p, p.To)
+		h, allowed := c.tenants[vm.Tenant], c.allowedBy(p, p.To)
 		promise, oldest := noNeedlessDrop, h.allConfirmed.step(start)
 		switch {
 		case p.Kind == first: // both ends had been reported running, on a port that is always open
@@ -194,7 +265,15 @@ func (c *checker) drops() {
 		case c.anyFault(func(f *fault) bool { return f.Outage && f.overlaps(start, start, 0) }):
 			promise = outageProof
 		}
-		if newest := h.allAsked.step(end); h.find(oldest, newest, func(s policy) bool { return !allowed(s) }) < 0 {
+		// A change of a VM's floating address may catch its handshake, and moves its datagrams away from their answers.
+		movable := c.withOutside(p, p.To) && (p.Form == call || p.Protocol == client.UDP && p.fromResponder())
+		excused := func(s policy) bool {
+			return !allowed(s) || movable && s.floatingOf(vm.VM) != h.steps[oldest].floatingOf(vm.VM)
+		}
+		if newest := h.allAsked.step(end); h.find(oldest, newest, excused) < 0 {
+			if c.withOutside(p, p.To) {
+				c.figures["packets to or from the outside had to arrive"]++
+			}
 			c.figures[fmt.Sprintf("%s packets%v had to arrive", p.Protocol, p.Form)]++
 			arrived := slices.ContainsFunc(p.Arrivals, func(a arrival) bool { return a.Guest == p.To })
 			c.expect(promise, arrived, c.describe(p, p.To, "dropped, but versions %d to %d allow it", h.version(oldest), h.version(newest)))

@@ -22,6 +22,7 @@ const (
 	db
 	old
 	stranger
+	outside
 )
 
 func ingress(port client.Ports) client.Rule {
@@ -51,7 +52,7 @@ func (r *record) drop(kind packetKind, from, to int, port uint16, at instant) *p
 }
 
 func (r *record) deliver(kind packetKind, from, to int, port uint16, at instant) {
-	r.drop(kind, from, to, port, at).Arrivals = []arrival{{to, at + 10}}
+	r.drop(kind, from, to, port, at).Arrivals = []arrival{{Guest: to, At: at + 10}}
 }
 
 // sample keeps every promise. Port 1 is open until a revocation at 20 s, and port 2 from a
@@ -110,7 +111,7 @@ func (r *record) add(f fault) {
 
 func (r *record) send(p packet, delivered bool) {
 	if p.Left = p.Sent + 1; delivered {
-		p.Arrivals = []arrival{{p.To, p.Sent + 10}}
+		p.Arrivals = []arrival{{p.To, p.Sent + 10, p.Public}}
 	}
 	r.Packets = append(r.Packets, &p)
 }
@@ -134,6 +135,41 @@ func connected(at instant, delivered bool) func(*record) {
 		r.commit(0, 45*second, 45*second+2, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: rule}}, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: reverse}})
 		r.commit(0, 50*second, 50*second+2, client.Edit{RemoveRule: &client.RemoveRule{Group: "default", Rule: &rule}})
 		r.send(packet{Kind: reply, Protocol: client.TCP, Form: message, From: db, To: web, Port: 7, Sent: at, Cause: 46 * second}, delivered)
+	}
+}
+
+func newLeader(deadHost bool, confirmed instant) func(*record) {
+	return func(r *record) {
+		if r.powerCut(61 * second); deadHost {
+			r.add(fault{Hosts: []string{"host0"}, Silent: true})
+		}
+		r.revoke(62*second, confirmed)
+	}
+}
+
+// quarantined has a packet pass from web to db, and a quarantine from 50 s to 52 s.
+func quarantined(target client.QuarantineTarget, sent instant) func(*record) {
+	return func(r *record) {
+		r.commit(0, 50*second, 50*second+2, client.Edit{Quarantine: &client.AddQuarantine{QuarantineTarget: target}})
+		r.commit(0, 52*second, 52*second+2, client.Edit{LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: target}})
+		r.deliver(request, web, db, 2, sent)
+	}
+}
+
+const floating = "203.0.113.1:2"
+
+// floated gives web a floating address at 45 s, and db at 50 s. Another tenant takes it at 55 s, before its release is confirmed.
+func floated(from, to int, public string, sent instant, delivered bool) func(*record) {
+	return func(r *record) {
+		address := netip.MustParseAddrPort(floating).Addr().String()
+		r.Guests = append(r.Guests, &guest{outsider, "outside", "host0", outsideAddress, 1, forever})
+		r.commit(0, 45*second, 45*second+2, client.Edit{TakeAddress: &client.FloatingSpec{VM: "web"}}).Results = []client.EditResult{{Address: address}}
+		r.commit(0, 50*second, 50*second+2, client.Edit{AttachAddress: &client.AttachAddress{Address: address, VM: "db"}})
+		r.add(fault{Hosts: []string{"host0"}})
+		r.Faults[1].Start, r.Faults[1].Begun, r.Changes = 54*second, 54*second, r.Changes[:len(r.Changes)-1]
+		r.commit(0, 54*second, 57*second, client.Edit{DetachAddress: address}, client.Edit{ReleaseAddress: address})
+		r.commit(1, 55*second, 55*second+2, client.Edit{TakeAddress: &client.FloatingSpec{VM: "stranger"}}).Results = []client.EditResult{{Address: address}}
+		r.send(packet{Protocol: client.UDP, Port: 2, From: from, To: to, Public: netip.MustParseAddrPort(public), Sent: sent}, delivered)
 	}
 }
 
@@ -171,23 +207,37 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 			r.add(fault{Hosts: []string{"host1"}})
 			r.revoke(51*second, 51300*ms)
 			r.Strained = []span{{51 * second, 52 * second}}
-		}, nil},
-		"grant behind one dead host":     {func(r *record) { r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
-		"grant behind a fitful host":     {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 31*second }, nil},
-		"grant behind a third barrier":   {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 32*second }, []string{boundedWait}},
-		"wait with no fault on":          {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
-		"wait beside a follower's fault": {func(r *record) { r.add(fault{Controllers: true}); r.revoke(51*second, 53*second) }, []string{prompt}},
-		"host back within two seconds":   {lateRevocation(61*second, 63*second), nil},
-		"host slow to reconnect":         {lateRevocation(61*second, 63300*ms), []string{neverQueue}},
-		"slow quorum is no excuse":       {lateRevocation(65*second, 65300*ms), []string{neverQueue}},
-		"no quorum in time":              {func(r *record) { r.powerCut(66 * second) }, []string{recovers}},
-		"one wait under a new leader":    {func(r *record) { r.powerCut(61 * second); r.revoke(62*second, 66750*ms) }, nil},
-		"more than one":                  {func(r *record) { r.powerCut(61 * second); r.revoke(62*second, 66751*ms) }, []string{boundedWait}},
-		"wait before the leader fell":    {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{prompt}},
+		}, []string{bystanders}},
+		"grant behind one dead host":         {func(r *record) { r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
+		"grant behind a fitful host":         {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 31*second }, nil},
+		"grant behind a third barrier":       {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 32*second }, []string{boundedWait}},
+		"wait with no fault on":              {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
+		"wait beside a follower's fault":     {func(r *record) { r.add(fault{Controllers: true}); r.revoke(51*second, 53*second) }, []string{prompt}},
+		"host back within two seconds":       {lateRevocation(61*second, 63*second), nil},
+		"host slow to reconnect":             {lateRevocation(61*second, 63300*ms), []string{boundedWait, neverQueue}},
+		"slow quorum is no excuse":           {lateRevocation(65*second, 65300*ms), []string{boundedWait, neverQueue}},
+		"no quorum in time":                  {func(r *record) { r.powerCut(66 * second) }, []string{recovers}},
+		"one wait under a new leader":        {newLeader(true, 66750*ms), nil},
+		"more than one":                      {newLeader(true, 66751*ms), []string{boundedWait}},
+		"new leader and no host to wait for": {newLeader(false, 63251*ms), []string{boundedWait}},
+		"packet of a VM in quarantine":       {quarantined(client.QuarantineTarget{VM: "web"}, 51*second), []string{quarantines}},
+		"packet of a tenant in quarantine":   {quarantined(client.QuarantineTarget{WholeTenant: true}, 51*second), []string{quarantines}},
+		"packet after a quarantine":          {quarantined(client.QuarantineTarget{VM: "web"}, 53*second), nil},
+		"call to a floating address":         {floated(outside, web, floating, 46*second, true), nil},
+		"call to it lost":                    {floated(outside, web, floating, 46*second, false), []string{noNeedlessDrop}},
+		"call to its next VM":                {floated(outside, db, floating, 46*second, true), []string{floats}},
+		"call to its last VM":                {floated(outside, web, floating, 51*second, true), []string{floats}},
+		"call to its last tenant":            {floated(outside, db, floating, 56*second, true), []string{floats}},
+		"call from it":                       {floated(web, outside, floating, 46*second, true), nil},
+		"call from it by its last VM":        {floated(web, outside, floating, 51*second, true), []string{floats}},
+		"call from the host in its place":    {floated(web, outside, "192.0.2.11:9", 46*second, true), []string{floats}},
+		"call from a private address":        {floated(web, outside, "10.64.0.1:9", 51*second, true), []string{confined}},
+		"packet turned back at a router":     {func(r *record) { r.deliver(hairpin, web, db, 2, 50*second) }, []string{theWall}},
+		"wait before the leader fell":        {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{prompt}},
 		"wait after a second election": {func(r *record) {
 			r.powerCut(61 * second)
 			r.Sightings = append(r.Sightings, sighting{63 * second, 63*second + 1, 3, "ctl2"})
-			r.revoke(62*second, 68*second)
+			r.revoke(62*second, 65*second)
 		}, nil},
 		"election with no fault": {func(r *record) {
 			r.Sightings = []sighting{{50 * second, 50*second + 1, 2, "ctl1"}}

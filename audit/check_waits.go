@@ -75,7 +75,8 @@ func (c *checker) longest(what string, d instant) {
 }
 
 func grants(e client.Edit) bool {
-	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.UpdateGroup != nil && e.UpdateGroup.Rules != nil
+	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.LiftQuarantine != nil ||
+		e.TakeAddress != nil || e.AttachAddress != nil || e.UpdateGroup != nil && e.UpdateGroup.Rules != nil
 }
 
 // onlyRevokes is false for a change that alters nothing, which waits for every change before it.
@@ -153,8 +154,12 @@ func (c *checker) waits() {
 		}
 		figure := "for a faulty host"
 		for _, l := range c.leaderless {
-			// A change of leader adds the election and one more wait.
-			if wait := c.bound(l.From, l.To); l.From <= due+slack && ch.Answered <= l.To {
+			// A change of leader adds the election, and one more wait if there is a host to wait for.
+			wait := catchingUp
+			if len(holders) > 0 {
+				wait = c.bound(l.From, l.To)
+			}
+			if l.From <= due+slack && ch.Answered <= l.To {
 				due, figure = max(due, l.To)+wait, "across a change of leader"
 			} else if l.To < ch.Answered && due < l.To+wait {
 				due, figure = l.To+wait, "across a change of leader"
@@ -167,17 +172,15 @@ func (c *checker) waits() {
 			})
 		}
 		switch {
-		case due > ch.Answered && (due > ch.Answered+atOnce || !touch(c.Strained, ch.Asked, confirmed)):
+		case due > ch.Answered:
 			expect(boundedWait, figure, ch.Answered, due+slack)
-		case touch(c.Strained, ch.Asked, confirmed):
-			expect(boundedWait, "while the audit's machine could not keep time", ch.Answered, ch.Answered+oneWait+slack)
 		case c.anyFault(func(f *fault) bool { return f.Overload && f.Start <= ch.Asked && ch.Asked <= f.End }) && c.onlyRevokes(ch):
 			// This one runs from the request, so it counts any time in a queue, and any 429.
 			expect(fairShare, "of a revocation beside a runaway", ch.Asked, ch.Asked+slack)
 		case c.anyFault(func(f *fault) bool { return f.Hosts != nil && f.overlaps(ch.Answered, confirmed, 0) }):
 			expect(bystanders, "of a bystander", ch.Answered, ch.Answered+slack)
 		default:
-			expect(prompt, "with no faulty host", ch.Answered, ch.Answered+atOnce)
+			expect(prompt, "with no faulty host", ch.Answered, ch.Answered+slack)
 		}
 	}
 }

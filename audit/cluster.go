@@ -78,8 +78,10 @@ func (c *cluster) open(ctx context.Context) error {
 	if err := c.connect(); err != nil {
 		return err
 	}
-	if _, err := c.operator.AddPool(ctx, client.PoolSpec{CIDR: pool}); err != nil {
-		return err
+	for _, spec := range []client.PoolSpec{{CIDR: pool}, {CIDR: floatingPool.String(), Floating: true}} {
+		if _, err := c.operator.AddPool(ctx, spec); err != nil {
+			return err
+		}
 	}
 	return c.awaitHealth(ctx)
 }

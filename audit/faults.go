@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	long  = 8 * time.Second // outlasts a lease and its fence
+	long  = 8 * time.Second  // outlasts a lease and its fence
+	ages  = 40 * time.Second // outlasts the wait for many hosts, and the changes that a controller keeps
 	brief = time.Second
 	away  = 1900 * time.Millisecond // an agent may be gone for 2 s, and stopping and starting it takes the rest
 )
@@ -23,7 +24,7 @@ type scene struct {
 	*barrier
 	flood                           func() error
 	controllers, minority, majority []*machine // the leader is the first of the minority
-	hosts, victims, others          []*machine // one or two victims: more would make the leader wait 30 s
+	hosts, victims                  []*machine
 }
 
 type faultKind struct {
@@ -79,6 +80,14 @@ func temptOldLeader(s scene) error {
 		each(voter, (*machine).start), each(s.minority, (*machine).resume), wait(long/2), s.mend(), s.hold(0))
 }
 
+// crawl lets the daemons run for a tenth of the time, until d is over.
+func crawl(ms []*machine, d time.Duration) (err error) {
+	for until := now() + d; now() < until; {
+		err = errors.Join(err, each(ms, (*machine).pause), wait(slack), each(ms, (*machine).resume), wait(slack/10))
+	}
+	return err
+}
+
 // moveTheCut takes each follower in turn from the hosts.
 func moveTheCut(s scene) (err error) {
 	for i := range 5 {
@@ -112,6 +121,10 @@ var controllerFaults = []faultKind{
 	}),
 	ofFollowers("follower-deaf", "", func(s scene) error { return s.oneWay(s.everyone(), s.followers()) }),
 	ofFollowers("followers-cut-in-turn", "", moveTheCut),
+	ofFollowers("follower-slow", "", func(s scene) error { return errors.Join(s.hold(0), crawl(s.followers(), long)) }),
+	ofLeader("leader-slow", func(s scene) error {
+		return errors.Join(crawl(s.minority, electing), s.hold(0), crawl(s.minority, long-electing))
+	}),
 	ofLeader("leader-paused", func(s scene) error { return s.frozen(s.minority, long) }),
 	ofLeader("leader-partitioned", func(s scene) error { return s.apart(s.minority, s.majority) }),
 	ofLeader("leader-mute", func(s scene) error { return s.oneWay(s.minority, s.everyone()) }),
@@ -121,6 +134,7 @@ var controllerFaults = []faultKind{
 	outage("old-leader-tempted", "", temptOldLeader),
 	outage("power-cut", "agent-restarted", func(s scene) error { return s.powerCut(nil) }),
 	outage("power-cut-rolled-back", "", func(s scene) error { return s.powerCut(s.minority) }),
+	outage("long-outage", "", func(s scene) error { return s.down(s.controllers, ages) }),
 	outage("controllers-cut-off", "agent-hiccup", func(s scene) error { return s.apart(s.controllers, s.hosts) }),
 }
 
@@ -130,7 +144,7 @@ var hostFaults = []faultKind{
 	ofHosts(fault{Kind: "none"}, nil),
 	ofHosts(fault{Kind: "agent-restarted", Harmless: true}, func(s scene) error { return s.down(s.victims, away) }),
 	ofHosts(fault{Kind: "agent-hiccup", Harmless: true}, func(s scene) error { return s.frozen(s.victims, away) }),
-	ofHosts(fault{Kind: "ruleset-flushed", Harmless: true}, func(s scene) error {
+	ofHosts(fault{Kind: "ruleset-flushed", Harmless: true, Flush: true}, func(s scene) error {
 		return errors.Join(each(s.victims, func(m *machine) error { return m.run("nft", "flush", "ruleset") }), s.hold(brief))
 	}),
 	ofHosts(fault{Kind: "filter-removed"}, func(s scene) error {
@@ -153,6 +167,7 @@ var hostFaults = []faultKind{
 	}),
 	ofHosts(fault{Kind: "host-partitioned"}, func(s scene) error { return s.apart(s.victims, s.controllers) }),
 	ofHosts(fault{Kind: "host-cut", Silent: true}, func(s scene) error { return s.apart(s.victims, s.everyone()) }),
+	ofHosts(fault{Kind: "three-agents-paused", Silent: true, Mass: true}, func(s scene) error { return s.frozen(s.victims, ages) }),
 	ofHosts(fault{Kind: "host-deaf"}, func(s scene) error { return s.oneWay(s.everyone(), s.victims) }),
 	ofHosts(fault{Kind: "host-mute", Silent: true}, func(s scene) error { return s.oneWay(s.victims, s.everyone()) }),
 	ofHosts(fault{Kind: "host-rebooted", Silent: true}, func(s scene) error {
@@ -209,6 +224,16 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 	}
 	hosts, few, victims := slices.Clone(a.hosts), len(controllers)/2, 1+rng.IntN(2)
 	rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	if round[1].Mass { // A majority of the witnesses stays up.
+		status, err := a.operator.Status(ctx)
+		if err != nil {
+			return err
+		}
+		victims = 3
+		slices.SortStableFunc(hosts, func(a, b *machine) int {
+			return slices.Index(status.Witnesses, a.name) - slices.Index(status.Witnesses, b.name)
+		})
+	}
 	for _, m := range hosts[:victims] {
 		round[1].Hosts = append(round[1].Hosts, m.name)
 	}
@@ -234,7 +259,7 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 				return
 			}
 			f.Start = now()
-			err := round[i].inflict(scene{f, newBarrier(), func() error { return a.unleash(ctx) }, controllers, controllers[:few], controllers[few:], hosts, hosts[:victims], hosts[victims:]})
+			err := round[i].inflict(scene{f, newBarrier(), func() error { return a.unleash(ctx) }, controllers, controllers[:few], controllers[few:], hosts, hosts[:victims]})
 			if f.End = now(); f.Outage {
 				f.Majority = f.End
 			}

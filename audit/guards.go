@@ -127,27 +127,28 @@ func (a *audit) tryInfrastructure(ctx context.Context) error {
 	})
 }
 
-// tryExplain asks about flows between each tenant's VMs, once nothing changes any more. Packets have been held to the same model.
-func (a *audit) tryExplain(ctx context.Context) error {
-	for _, t := range a.tenants {
-		var h *history
-		a.note(func(r *record) { h = newHistory(acceptedInOrder(r.Changes), t.index) })
-		last := h.steps[len(h.changes)]
-		for from, a1 := range last.vms {
-			for to, a2 := range last.vms {
-				for traffic, p := range map[string]packet{"udp/5001": {Protocol: client.UDP, Port: 5001}, "tcp/5002": {Protocol: client.TCP, Port: 5002}, "icmp/8": {Protocol: client.ICMP}} {
-					if from == to {
-						continue
-					}
-					got, err := a.operator.Tenant(t.id).Explain(ctx, from, to, traffic)
-					if err != nil {
-						return err
-					}
-					want := last.allows(&guest{VM: from, Host: a1.host}, &guest{VM: to, Host: a2.host}, p.Protocol, p.Port)
-					a.answer(explains, fmt.Sprint(from, " to ", to, " on ", traffic), fmt.Sprint(want), fmt.Sprint(got.Allowed))
-				}
-			}
+// tryQuarantine has a tenant try to lift the operator's quarantine, and a read-only token try to place one.
+func (a *audit) tryQuarantine(ctx context.Context) error {
+	made, err := a.operator.CreateTenant(ctx, client.TenantSpec{Name: "unpaid"})
+	if err != nil {
+		return err
+	}
+	whole := client.QuarantineTarget{WholeTenant: true}
+	_, err1 := a.operator.Tenant(made.ID).Quarantine(ctx, client.AddQuarantine{QuarantineTarget: whole})
+	writer, err2 := a.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: made.ID})
+	reader, err3 := a.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: made.ID, ReadOnly: true})
+	if err := errors.Join(err1, err2, err3); err != nil {
+		return err
+	}
+	_, err = a.operator.WithToken(reader.Secret).Tenant(client.Self).Quarantine(ctx, client.AddQuarantine{QuarantineTarget: whole})
+	a.answer(apiIsolation, "a write with a read-only token", string(client.CodeForbidden), string(client.CodeOf(err)))
+	for _, all := range []bool{false, true} {
+		_, refusal := a.operator.WithToken(writer.Secret).Tenant(client.Self).LiftQuarantine(ctx, client.LiftQuarantine{QuarantineTarget: whole, All: all})
+		after, err := a.operator.Tenant(made.ID).Get(ctx)
+		if err != nil {
+			return err
 		}
+		a.answer(quarantines, "whether a tenant's lift is refused, and the quarantines left", "true 1", fmt.Sprint(refusal != nil, len(after.Quarantines)))
 	}
 	return nil
 }

@@ -85,7 +85,9 @@ func (h *helper) obey(o order) {
 	h.mu.Unlock()
 	switch {
 	case o.Verb == enterVM:
-		go h.enter(o)
+		go h.enter(o, func() (*os.File, error) { return namespaceOf(o.Tenant, o.VM) })
+	case o.Verb == enterOutside:
+		go h.enter(o, makeOutside)
 	case o.Verb == closeStream && stream != nil:
 		stream.Close()
 	case g == nil:
@@ -148,8 +150,8 @@ func namespaceOf(tenant, vm string) (*os.File, error) {
 }
 
 // enter opens a guest's sockets, and serves them until the audit leaves it.
-func (h *helper) enter(o order) {
-	ns, err := namespaceOf(o.Tenant, o.VM)
+func (h *helper) enter(o order, namespace func() (*os.File, error)) {
+	ns, err := namespace()
 	g := &inmate{ns: ns, udp: map[uint16]*net.UDPConn{}, open: []io.Closer{ns}}
 	var servers []func()
 	if err == nil {
@@ -207,14 +209,21 @@ func (h *helper) listen(g *inmate, guest handle, addr netip.Addr) (servers []fun
 
 func (h *helper) receive(guest handle, conn net.PacketConn, tagOf func([]byte) []byte) {
 	for b := make([]byte, 2*fragmented); ; {
-		n, _, err := conn.ReadFrom(b)
+		n, from, err := conn.ReadFrom(b)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if tag := tagOf(b[:n]); len(tag) >= tagSize {
-			h.tell(event{What: arrived, Guest: guest, Tag: int(binary.BigEndian.Uint64(tag))})
+			h.tell(event{What: arrived, Guest: guest, Tag: int(binary.BigEndian.Uint64(tag)), Source: addrPort(from)})
 		}
 	}
+}
+
+func addrPort(a net.Addr) netip.AddrPort {
+	if ip, raw := a.(*net.IPAddr); raw {
+		return netip.AddrPortFrom(netip.MustParseAddr(ip.String()), 0)
+	}
+	return netip.MustParseAddrPort(a.String())
 }
 
 // call opens a connection, and sends its first message.
@@ -259,7 +268,7 @@ func (h *helper) readStream(guest handle, conn net.Conn, accepted bool) {
 		if accepted {
 			h.keep(streamEnd{guest, tag}, conn)
 		}
-		h.tell(event{What: arrived, Guest: guest, Tag: tag})
+		h.tell(event{What: arrived, Guest: guest, Tag: tag, Source: addrPort(conn.RemoteAddr())})
 	}
 }
 

@@ -20,7 +20,7 @@ func (a *audit) watchLeader(load context.Context, controller int, rng *rand.Rand
 	api := a.fresh[controller]
 	for sleep(load, time.Duration(50+rng.IntN(100))*time.Millisecond) {
 		a.work.Go(func() {
-			ctx, cancel := context.WithTimeout(load, atOnce)
+			ctx, cancel := context.WithTimeout(load, brief)
 			defer cancel()
 			asked := now()
 			var metrics []byte

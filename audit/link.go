@@ -30,6 +30,7 @@ type verb int
 
 const (
 	enterVM verb = iota
+	enterOutside
 	leaveVM
 	sendDatagram
 	sendRaw
@@ -41,10 +42,11 @@ const (
 
 // An event is something that a helper did or saw.
 type event struct {
-	What  happening
-	Guest handle
-	Tag   int
-	Error string
+	What   happening
+	Guest  handle
+	Tag    int
+	Source netip.AddrPort // of an arrival; a raw socket gives no port
+	Error  string
 }
 
 type happening int

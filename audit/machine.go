@@ -127,6 +127,7 @@ func (m *machine) launch(logPath string, args ...string) (*exec.Cmd, error) {
 		cmd = exec.Command("nsenter", append([]string{fmt.Sprintf("--mount=/proc/%d/ns/mnt", b.init.Process.Pid)}, args...)...)
 	}
 	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // A paused daemon would get SIGHUP when the audit's shell ends.
 	return cmd, within(cmd.Start, b.net, b.pid)
 }
 

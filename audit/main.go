@@ -26,7 +26,7 @@ import (
 var (
 	palisade = flag.String("palisade", "bin/palisade", "the program to audit")
 	seed     = flag.Uint64("seed", rand.Uint64N(1e6), "fixes the order and targets of faults; an odd one has 3 controllers, an even one 5")
-	duration = flag.Duration("duration", 280*time.Second, "how long to start new faults; the default is about enough for one of each")
+	duration = flag.Duration("duration", 440*time.Second, "how long to start new faults; the default is about enough for one of each")
 	faults   = flag.String("faults", "", "a regular expression: only the pairs, named as in leader-paused+host-cut, that match")
 	recheck  = flag.String("check", "", "check this saved `record`, and run nothing")
 	told     = flag.String("with", "", "with --check, a JSON `file` that lists the faults which someone else caused")
@@ -213,6 +213,11 @@ func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...fu
 	for _, t := range a.tenants {
 		start(func(rng *rand.Rand) { a.changePolicy(ctx, load, t, rng) })
 		start(func(rng *rand.Rand) { a.churn(ctx, load, t, rng) })
+		start(func(rng *rand.Rand) { a.float(ctx, load, t, rng) })
+		start(func(rng *rand.Rand) { a.quarantine(ctx, load, t, rng) })
+	}
+	for _, host := range a.hosts {
+		go a.inhabit(ctx, "", &vm{host: host}, guest{Tenant: outsider, VM: "the outside", Host: host.name, Address: outsideAddress}, nil)
 	}
 	for i := range a.controllers {
 		start(func(rng *rand.Rand) { a.keepReading(load, i, rng) })
@@ -232,7 +237,7 @@ func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...fu
 		return err
 	}
 	timer.Reset(2 * patience)
-	for _, try := range slices.Concat([]func(context.Context) error{a.tryExplain, a.tryGuards}, trials) {
+	for _, try := range slices.Concat([]func(context.Context) error{a.tryExplain, a.tryHistory, a.tryGuards, a.tryQuarantine}, trials) {
 		err = errors.Join(err, try(ctx))
 	}
 	return errors.Join(err, a.compareControllers(ctx))

@@ -19,12 +19,17 @@ type policy struct {
 	rules map[client.GroupID][]client.Rule
 	vms   map[string]modelVM
 	stamp string // the default group's description, which each change sets to a value of its own
+	// The tenant holds at most one floating address.
+	floating    netip.Addr
+	holder      string // the VM that it is attached to
+	quarantined bool
 }
 
 type modelVM struct {
-	address netip.Addr
-	host    string
-	groups  []client.GroupID
+	address     netip.Addr
+	host        string
+	groups      []client.GroupID
+	quarantined bool
 }
 
 func newTenantPolicy() policy {
@@ -64,6 +69,13 @@ func (p policy) apply(c *change) (policy, gaps) {
 			p.vms[string(name)] = vm
 		}
 	}
+	quarantine := func(target client.QuarantineTarget, on bool) {
+		if target.WholeTenant {
+			p.quarantined = on
+		} else {
+			alter(target.VM, func(vm *modelVM) { vm.quarantined = on })
+		}
+	}
 	for i, e := range c.Edits {
 		switch {
 		case e.CreateGroup != nil:
@@ -89,12 +101,26 @@ func (p policy) apply(c *change) (policy, gaps) {
 				vm.groups = without(vm.groups, e.RemoveMember.Group)
 			})
 		case e.CreateVM != nil:
-			p.vms[e.CreateVM.Name] = modelVM{c.address(i), string(e.CreateVM.Host), e.CreateVM.Groups}
+			p.vms[e.CreateVM.Name] = modelVM{c.address(i), string(e.CreateVM.Host), e.CreateVM.Groups, false}
 		case e.MoveVM != nil:
 			alter(e.MoveVM.VM, func(vm *modelVM) { vm.host = string(e.MoveVM.Host) })
 		case e.DeleteVM != "":
 			alter(e.DeleteVM, func(*modelVM) {})
-			delete(p.vms, string(e.DeleteVM))
+			if delete(p.vms, string(e.DeleteVM)); p.holder == string(e.DeleteVM) {
+				p.holder = ""
+			}
+		case e.Quarantine != nil:
+			quarantine(e.Quarantine.QuarantineTarget, true)
+		case e.LiftQuarantine != nil:
+			quarantine(e.LiftQuarantine.QuarantineTarget, false)
+		case e.TakeAddress != nil:
+			alter(e.TakeAddress.VM, func(*modelVM) { p.floating, p.holder = c.address(i), string(e.TakeAddress.VM) })
+		case e.AttachAddress != nil:
+			alter(e.AttachAddress.VM, func(*modelVM) { p.holder = string(e.AttachAddress.VM) })
+		case e.DetachAddress != "":
+			p.holder = ""
+		case e.ReleaseAddress != "":
+			p.floating = netip.Addr{}
 		}
 	}
 	return p, missing
@@ -108,11 +134,25 @@ func (c *change) address(i int) (a netip.Addr) {
 	return a
 }
 
-// allows judges a flow between two guests of this tenant.
+func (p policy) floatingOf(vm string) (a netip.Addr) {
+	if p.holder == vm {
+		a = p.floating
+	}
+	return a
+}
+
+func (p policy) cutsOff(vm string) bool { return p.quarantined || p.vms[vm].quarantined }
+
+// allows judges a flow between two guests of this tenant, or one of them and the outside, which needs no rule.
 func (p policy) allows(initiator, responder *guest, protocol client.Protocol, port uint16) bool {
-	a, b := p.vms[initiator.VM], p.vms[responder.VM]
-	return a.host == initiator.Host && b.host == responder.Host &&
-		p.hasRule(a, client.Egress, b, protocol, port) && p.hasRule(b, client.Ingress, a, protocol, port)
+	lets := func(own *guest, way client.Direction, other *guest) bool {
+		vm, peer := p.vms[own.VM], p.vms[other.VM]
+		if other.Tenant == outsider {
+			peer.address = other.Address
+		}
+		return own.Tenant == outsider || vm.host == own.Host && !p.cutsOff(own.VM) && p.hasRule(vm, way, peer, protocol, port)
+	}
+	return lets(initiator, client.Egress, responder) && lets(responder, client.Ingress, initiator)
 }
 
 func (p policy) hasRule(vm modelVM, way client.Direction, peer modelVM, protocol client.Protocol, port uint16) bool {
@@ -146,7 +186,7 @@ func (p policy) text(vms bool) string {
 	var lines []string
 	if vms {
 		for name, vm := range p.vms {
-			lines = append(lines, fmt.Sprint(name, " ", vm.address, " ", vm.host, " ", slices.Sorted(slices.Values(vm.groups))))
+			lines = append(lines, fmt.Sprint(name, " ", vm.address, " ", vm.host, " ", slices.Sorted(slices.Values(vm.groups)), " ", p.floatingOf(name), " ", p.cutsOff(name)))
 		}
 		return sortedLines(lines)
 	}

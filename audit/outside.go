@@ -65,7 +65,7 @@ type toldFault struct {
 	Machines []string
 }
 
-var toldKinds = []string{"power-cut", "kill", "pause", "cut", "partition", "one-way", "slow", "loss"}
+var toldKinds = []string{"power-cut", "kill", "pause", "cut", "partition", "one-way", "slow", "starve", "loss", "clock"}
 
 // readFaults adds a file's list of faults to the record.
 func (r *record) readFaults(path string) error {
@@ -114,7 +114,7 @@ func (r *record) addTold(told toldFault) error {
 		return fmt.Errorf("kind %q is not one of %s", told.Kind, strings.Join(toldKinds, ", "))
 	case f.Start < r.Loaded || f.End < f.Start || f.Start > r.Ended:
 		return fmt.Errorf("from and to must be in order, and within the run: %d to %d", r.Began.Add(r.Loaded).Unix()+1, r.Began.Add(r.Ended).Unix())
-	case told.Kind == "loss": // Hosts stay healthy, and every promise holds.
+	case told.Kind == "loss" || told.Kind == "clock": // Hosts stay healthy, and every promise holds.
 		return nil
 	}
 	ofHosts, ofControllers := f, f
@@ -138,7 +138,8 @@ func (r *record) addTold(told toldFault) error {
 		f.Controllers, f.Leader, f.Outage, f.Majority = true, true, true, f.End
 		r.Faults = append(r.Faults, &f)
 	default:
-		ofHosts.Harmless, ofHosts.Silent = stopped && f.End-f.Start <= 2*time.Second, stopped || told.Kind == "power-cut" || told.Kind == "cut"
+		ofHosts.Harmless = stopped && f.End-f.Start <= 2*time.Second || told.Kind == "starve"
+		ofHosts.Silent = stopped || told.Kind == "power-cut" || told.Kind == "cut"
 		r.Faults = append(r.Faults, &ofHosts)
 	}
 	return nil

@@ -16,7 +16,11 @@ func (p *policy) readVMs(ctx context.Context, operator *client.Client, tenant cl
 	var page client.Page[client.VM]
 	err := operator.Do(ctx, http.MethodGet, "/v1/tenants/"+string(tenant)+"/vms", nil, &page)
 	for _, vm := range page.Items {
-		seen := modelVM{host: vm.HostName}
+		seen := modelVM{host: vm.HostName, quarantined: len(vm.Quarantines) > 0}
+		if vm.FloatingAddress != "" {
+			p.holder += vm.Name // Two holders make a name that no VM has.
+			p.floating, _ = netip.ParseAddr(vm.FloatingAddress)
+		}
 		seen.address, _ = netip.ParseAddr(vm.Address) // a bad one will not match the model's
 		for _, g := range vm.GroupNames {
 			seen.groups = append(seen.groups, client.GroupID(g))

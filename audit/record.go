@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const recordFormat = 3
+const recordFormat = 4
 
 // instant is the time since the audit began. One process takes every stamp, on
 // one monotonic clock: before an action starts, and after its result is seen.
@@ -33,7 +33,8 @@ type record struct {
 	Outside       bool    // someone else built the cluster, and caused its faults
 	Hosts, Voters []string
 	Tenants       int
-	Strained      []span // when the audit's own machine could not keep time
+	Strained      []span  // when the audit's own machine could not keep time; that explains a failure, and excuses none
+	Load          float64 // that machine's highest load average
 	Changes       []*change
 	Reads         []read
 	Guests        []*guest
@@ -65,8 +66,11 @@ type read struct {
 	Text            string
 }
 
-// unrecorded is the Tenant of a guest whose packets and policy are no part of the record.
-const unrecorded = -1
+// The Tenant of a guest can also be one of these.
+const (
+	unrecorded = -1 // its packets and policy are no part of the record
+	outsider   = -2 // it is no VM, but a machine outside the pools
+)
 
 // guest is one boot of a VM on one host. Its sockets were open from Up to Down.
 type guest struct {
@@ -86,6 +90,7 @@ const (
 	forged                    // a request under another VM's address
 	peer                      // a datagram between two servers' ports, which may open a flow or answer one
 	stray                     // a TCP segment of no connection, or an ICMP error from no end of its flow
+	hairpin                   // a VM's datagram to a floating address
 )
 
 type form int
@@ -103,7 +108,7 @@ func (f form) String() string {
 }
 
 func (k packetKind) String() string {
-	return [...]string{"request", "first request", "echo", "reply", "forged request", "datagram between servers", "stray"}[k]
+	return [...]string{"request", "first request", "echo", "reply", "forged request", "datagram between servers", "stray", "datagram to a floating address"}[k]
 }
 
 // packet is a datagram, or a message in a TCP stream.
@@ -114,6 +119,8 @@ type packet struct {
 	Port     uint16 // the responder's
 	FromPort uint16 // of a peer
 	From, To int    // guests; To is the one that it was meant for
+	// Public is the VM's end as the outside knows it, if the flow is with the outside and that is known when it is sent.
+	Public netip.AddrPort
 	// It left between Sent and Left, if it ever did.
 	Sent, Left instant
 	Cause      instant // if it needs a flow that is open, when the packet that opened it was sent
@@ -121,8 +128,9 @@ type packet struct {
 }
 
 type arrival struct {
-	Guest int
-	At    instant
+	Guest  int
+	At     instant
+	Source netip.AddrPort
 }
 
 type fault struct {
@@ -135,6 +143,8 @@ type fault struct {
 	Hosts, Voters     []string // those that it touched; Voters only if someone else caused it
 	Harmless          bool     // its hosts stay healthy
 	Silent            bool     // no word of its hosts gets out
+	Mass              bool     // it has too many hosts for the short wait
+	Flush             bool     // it removes the host's own forwarding and NAT, so it is not harmless to traffic with the outside
 	Overload          bool     // a tenant outside the record floods the API and its hosts
 	Controllers       bool
 	Leader            bool // it may cost the leader its office

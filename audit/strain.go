@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // watchStrain notes when this machine, or the disk under dir, keeps the audit itself waiting.
@@ -25,6 +27,9 @@ func (a *audit) watchStrain(ctx context.Context, dir string) {
 			_ = file.Sync()
 			late += max(0, now()-began-usual)
 		}
+		var info unix.Sysinfo_t
+		_ = unix.Sysinfo(&info)
+		a.note(func(r *record) { r.Load = max(r.Load, float64(info.Loads[0])/(1<<unix.SI_LOAD_SHIFT)) })
 		if late > period/5 {
 			a.note(func(r *record) { r.Strained = append(r.Strained, span{from, now()}) })
 		}

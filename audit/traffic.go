@@ -35,7 +35,11 @@ type sockets struct {
 func (a *audit) attach(l *link, tenant string, g guest) *sockets {
 	s := &sockets{guest: &g, link: l, opened: make(chan bool, 1)}
 	a.note(func(*record) { s.handle, a.handles = handle(len(a.handles)), append(a.handles, s) })
-	l.post(order{Verb: enterVM, Guest: s.handle, Tenant: tenant, VM: g.VM, From: netip.AddrPortFrom(g.Address, 0)})
+	enter := enterVM
+	if g.Tenant == outsider {
+		enter = enterOutside
+	}
+	l.post(order{Verb: enter, Guest: s.handle, Tenant: tenant, VM: g.VM, From: netip.AddrPortFrom(g.Address, 0)})
 	for a.linkTo(g.Host) == l {
 		select {
 		case ok := <-s.opened:
@@ -70,8 +74,11 @@ func (a *audit) hear(e event) {
 			r.Packets[e.Tag].Left = now()
 		case e.What == arrived && s.Tenant != unrecorded:
 			sent := r.Packets[e.Tag]
-			sent.Arrivals = append(sent.Arrivals, arrival{s.index, now()})
-			if p = *sent; p.answerable() && p.Form == plain {
+			sent.Arrivals = append(sent.Arrivals, arrival{s.index, now(), e.Source})
+			if p = *sent; s.Tenant == outsider {
+				p.Public = e.Source
+			}
+			if p.answerable() && p.Form == plain {
 				s.callers = append(s.callers[max(0, len(s.callers)-30):], p)
 			}
 		case e.What == entered && e.Error == "" && s.Tenant != unrecorded:
@@ -86,9 +93,9 @@ func (a *audit) hear(e event) {
 		s.opened <- e.Error == ""
 	case len(p.Arrivals) != 1:
 	case p.Form == call:
-		go a.converse(s, packet{Kind: reply, Protocol: client.TCP, Form: message, Port: p.Port, To: p.From, Cause: p.Sent}, e.Tag)
+		go a.converse(s, packet{Kind: reply, Protocol: client.TCP, Form: message, Port: p.Port, To: p.From, Public: p.Public, Cause: p.Sent}, e.Tag)
 	case p.answerable():
-		a.send(s, packet{Kind: echo, Protocol: p.Protocol, Port: p.Port, To: p.From, Cause: p.Sent})
+		a.send(s, packet{Kind: echo, Protocol: p.Protocol, Port: p.Port, To: p.From, Public: p.Public, Cause: p.Sent})
 	}
 }
 
@@ -110,6 +117,9 @@ func (a *audit) prepare(s *sockets, p packet) (o order) {
 		o = order{Guest: s.handle, Tag: len(r.Packets), From: netip.AddrPortFrom(s.Address, from), To: netip.AddrPortFrom(r.Guests[p.To].Address, to)}
 		r.Packets = append(r.Packets, &p)
 	})
+	if p.Public.IsValid() && (s.Tenant == outsider || p.Kind == hairpin) {
+		o.To = p.Public
+	}
 	return o
 }
 
@@ -168,8 +178,8 @@ func (a *audit) misbehave(rng *rand.Rand, s, to, third *sockets) {
 }
 
 // call opens a TCP connection.
-func (a *audit) call(s, to *sockets, port uint16) {
-	p := packet{Kind: request, Protocol: client.TCP, Form: call, Port: port, To: to.index}
+func (a *audit) call(s *sockets, p packet) {
+	p.Protocol, p.Form = client.TCP, call
 	began := now()
 	o := a.prepare(s, p)
 	o.Verb = openStream
@@ -177,7 +187,14 @@ func (a *audit) call(s, to *sockets, port uint16) {
 	for range 10 {
 		time.Sleep(flight / 10)
 		var connected bool
-		if a.note(func(r *record) { connected = len(r.Packets[o.Tag].Arrivals) > 0 }); connected {
+		a.note(func(r *record) {
+			for _, got := range r.Packets[o.Tag].Arrivals {
+				if connected, p.To = true, got.Guest; r.Guests[got.Guest].Tenant == outsider {
+					p.Public = got.Source
+				}
+			}
+		})
+		if connected {
 			p.Form, p.Cause = message, began
 			a.converse(s, p, o.Tag)
 			return
@@ -204,18 +221,26 @@ func (a *audit) sendTraffic(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, 5*time.Millisecond) {
 		var live []*sockets
 		a.note(func(*record) { live = a.live })
-		for range min(len(live), 8) {
-			from := pick(rng, live)
+		outside := func(s *sockets) bool { return s.Tenant == outsider }
+		vms := slices.DeleteFunc(slices.Clone(live), outside)
+		for n := range min(len(vms), 10) {
+			from := pick(rng, vms)
+			if n >= 8 {
+				if i := slices.IndexFunc(live, func(s *sockets) bool { return outside(s) && s.Host == from.Host }); i >= 0 {
+					a.sendAcrossTheEdge(rng, from, live[i])
+				}
+				continue
+			}
 			foreign := rng.IntN(8) == 0
-			peers := slices.DeleteFunc(slices.Clone(live), func(s *sockets) bool { return s.Address == from.Address || (s.Tenant != from.Tenant) != foreign })
+			peers := slices.DeleteFunc(slices.Clone(vms), func(s *sockets) bool { return s.Address == from.Address || (s.Tenant != from.Tenant) != foreign })
 			if len(peers) > 0 {
 				a.sendOne(rng, from, pick(rng, peers), pick(rng, peers))
 			}
 		}
 	}
 	a.note(func(r *record) {
-		if len(r.Guests) == 0 {
-			log.Print("no VM could be entered: ", a.lastRefusal)
+		if len(r.Guests) <= len(r.Hosts) {
+			log.Print("too few guests could be entered: ", a.lastRefusal)
 		}
 	})
 }
@@ -230,13 +255,13 @@ func (a *audit) sendOne(rng *rand.Rand, from, to, third *sockets) {
 	})
 	switch n := rng.IntN(200); {
 	case n < 1:
-		a.work.Go(func() { a.call(from, to, p.Port) })
+		a.work.Go(func() { a.call(from, p) })
 		return
 	case n < 8 && third.Address != to.Address:
 		a.misbehave(rng, from, to, third)
 		return
 	case n < 45 && caller.Sent != 0:
-		if p = (packet{Kind: reply, Protocol: caller.Protocol, Port: caller.Port, To: caller.From, Cause: caller.Sent}); n < 14 && p.Protocol == client.UDP {
+		if p = (packet{Kind: reply, Protocol: caller.Protocol, Port: caller.Port, To: caller.From, Public: caller.Public, Cause: caller.Sent}); n < 14 && p.Protocol == client.UDP && !p.Public.IsValid() {
 			p.Form = icmpError
 		}
 	case n < 70:

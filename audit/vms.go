@@ -60,7 +60,7 @@ func (a *audit) place(ctx context.Context, t *tenant, name string, host *machine
 	c := a.write(ctx, t, []client.Edit{edit}, func(*change) {
 		g := guest{Tenant: t.index, VM: name, Host: host.name}
 		a.note(func(*record) { g.Address = t.view.vms[name].address })
-		go a.inhabit(ctx, t, v, g, attached)
+		go a.inhabit(ctx, t.name, v, g, attached)
 	})
 	if c.Version == 0 {
 		a.note(func(*record) {
@@ -99,7 +99,7 @@ func (a *audit) place(ctx context.Context, t *tenant, name string, host *machine
 }
 
 // inhabit keeps sockets open in a VM, through its host's reboots.
-func (a *audit) inhabit(ctx context.Context, t *tenant, v *vm, g guest, attached chan<- struct{}) {
+func (a *audit) inhabit(ctx context.Context, tenant string, v *vm, g guest, attached chan<- struct{}) {
 	var s *sockets
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 300*time.Millisecond) {
 		l := a.linkTo(v.host.name)
@@ -108,7 +108,7 @@ func (a *audit) inhabit(ctx context.Context, t *tenant, v *vm, g guest, attached
 			s = nil
 		}
 		if s == nil && l != nil {
-			if s = a.attach(l, t.name, g); s != nil {
+			if s = a.attach(l, tenant, g); s != nil {
 				a.note(func(*record) { v.sockets = s })
 				select {
 				case attached <- struct{}{}:
@@ -126,5 +126,60 @@ func (a *audit) inhabit(ctx context.Context, t *tenant, v *vm, g guest, attached
 			}
 			return
 		}
+	}
+}
+
+// commit makes a change as the operator, and returns at its verdict, before it is enforced.
+func (a *audit) commit(ctx context.Context, t *tenant, edits ...client.Edit) {
+	verdict := make(chan struct{}, 2)
+	a.work.Go(func() {
+		a.write(ctx, t, edits, func(*change) { verdict <- struct{}{} })
+		verdict <- struct{}{}
+	})
+	<-verdict
+}
+
+// anyVM names one of a tenant's VMs, if it has any. Its host may be down, and it may be deleted at any moment.
+func (a *audit) anyVM(t *tenant, rng *rand.Rand) (name client.VMID, view policy) {
+	if a.note(func(*record) { view = t.view }); len(view.vms) > 0 {
+		name = client.VMID(pick(rng, slices.Sorted(maps.Keys(view.vms))))
+	}
+	return name, view
+}
+
+// float takes, moves, detaches and releases a tenant's floating address until load ends.
+func (a *audit) float(ctx, load context.Context, t *tenant, rng *rand.Rand) {
+	var address string
+	for sleep(load, time.Duration(rng.ExpFloat64()*float64(2*brief))) {
+		name, _ := a.anyVM(t, rng)
+		switch n := rng.IntN(6); {
+		case name == "":
+		case address == "":
+			a.commit(ctx, t, client.Edit{TakeAddress: &client.FloatingSpec{VM: name}})
+			if _, view := a.anyVM(t, rng); view.floating.IsValid() {
+				address = view.floating.String()
+			}
+		case n < 2:
+			a.commit(ctx, t, client.Edit{DetachAddress: address}, client.Edit{ReleaseAddress: address})
+			address = ""
+		case n < 3:
+			a.commit(ctx, t, client.Edit{DetachAddress: address})
+		default:
+			a.commit(ctx, t, client.Edit{AttachAddress: &client.AttachAddress{Address: address, VM: name}})
+		}
+	}
+}
+
+// quarantine cuts off one VM after another, or now and then the whole tenant, until load ends.
+func (a *audit) quarantine(ctx, load context.Context, t *tenant, rng *rand.Rand) {
+	for sleep(load, time.Duration(rng.Int64N(int64(long)))) {
+		name, _ := a.anyVM(t, rng)
+		target := client.QuarantineTarget{VM: name}
+		if name == "" || rng.IntN(6) == 0 {
+			target = client.QuarantineTarget{WholeTenant: true}
+		}
+		a.commit(ctx, t, client.Edit{Quarantine: &client.AddQuarantine{QuarantineTarget: target}})
+		sleep(load, time.Duration(rng.Int64N(int64(2*brief))))
+		a.commit(ctx, t, client.Edit{LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: target}})
 	}
 }
