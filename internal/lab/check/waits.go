@@ -11,6 +11,9 @@ import (
 // trips is the most round trips on the path of one change: its request, two barriers, and a commit before, between and after them.
 const trips = 6
 
+// catchUp is how long a new leader may take to make every live host current.
+const catchUp = 2 * time.Second
+
 // A hazard is a stretch in which one of a tenant's hosts may fail to acknowledge.
 type hazard struct {
 	record.Span
@@ -90,14 +93,14 @@ func (t *tenant) checkWaits() {
 			revoked = max(revoked, s.latest)
 		}
 		barriers := 1
-		switch {
-		// A VM whose host is lost before it has started is moved, which revokes one place and grants another.
-		case slices.ContainsFunc(s.change.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM }):
-			barriers = 3
 		// A grant passes one barrier for the revocations before it, and one for its floor.
 		// An edit that alters nothing waits for every change before it, grants included.
-		case (s.grants || s.repeats) && revoked > s.change.Sent:
-			barriers = 2
+		if (s.grants || s.repeats) && revoked > s.change.Sent {
+			barriers++
+		}
+		// A VM is moved if its host's lease ends before it has started. That lease may date from the end of the barrier.
+		if slices.ContainsFunc(s.change.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM && t.movedBy(e.VM, s.change.Confirmed) }) {
+			barriers++
 		}
 		judge(s.change, barriers)
 	}
@@ -106,6 +109,13 @@ func (t *tenant) checkWaits() {
 			judge(c, 2)
 		}
 	}
+}
+
+// movedBy reports whether a move of the VM had been asked for by a time.
+func (t *tenant) movedBy(vm record.VM, by record.Time) bool {
+	return slices.ContainsFunc(t.changes, func(c *record.Change) bool {
+		return c.Sent <= by && slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.MoveVM && e.VM == vm })
+	})
 }
 
 func revokes(e record.Edit) bool {
@@ -204,7 +214,7 @@ func (w *firewall) checkPromptness(f *flight, at step) {
 	requested = max(requested, w.steps[closed].earliest)
 	for _, o := range w.hosts.outages {
 		if !o.Witnesses && o.From <= f.end {
-			requested = max(requested, o.To.Add(timing.Election+timing.Wait))
+			requested = max(requested, o.To.Add(timing.Election+catchUp))
 		}
 	}
 	since := f.start.Add(-timing.Slack - trips*timing.RoundTrip - w.hosts.lag(requested, f.end))

@@ -93,6 +93,11 @@ func TestBoundedWait(t *testing.T) {
 		{"no quorum for a minute", 60*sec + 3*sec + wait, outage(t0, t0+60*sec)},
 		{"a VM create", wait, creation},
 		{"a VM create on a dead host", wait, under("kill", 4, t0, creation)},
+		{"a VM create on a partitioned host", wait, under(record.Partition, 4, t0, creation)},
+		{"one that is moved off it", 2 * wait, under(record.Partition, 4, t0, func(s *script, at int) {
+			creation(s, at)
+			s.change(t0+sec, t0+sec+1, record.Edit{Op: record.MoveVM, VM: fresh, Host: 1})
+		})},
 		{"a VM create beside another tenant's dead host", 0, under("kill", 3, t0, creation)},
 		{"a change that was never answered", wait, func(s *script, at int) { revocation(s, at); s.Changes[2].Outcome = record.Unknown }},
 		{"a machine that cannot keep time", wait, under("kill", 3, t0, func(s *script, at int) {
@@ -120,6 +125,9 @@ func TestRevocationsNeverQueue(t *testing.T) {
 		s.Faults = append(s.Faults, record.Fault{Kind: "kill", Control: true, To: ms(60 * sec)})
 	})))
 	timed(t, limit("with no witnesses", NeverQueue, sec+249, held(func(s *script) { s.Outages = []record.Outage{{To: ms(60 * sec), Witnesses: true}} })))
+	timed(t, limit("after an election", NeverQueue, 6*sec+249, func(s *script, at int) {
+		held(func(s *script) { s.Outages, s.Changes[3].Confirmed = []record.Outage{{From: ms(sec), To: ms(sec)}}, ms(9*sec) })(s, at)
+	}))
 	timed(t, limit("after a try at a faulty controller", NeverQueue, 2*sec+249, held(func(s *script) { s.Changes[3].Detour = time.Second })))
 	timed(t, []story{
 		{"at a faulty host", "", "", func(s *script) { held(func(s *script) { s.fault("pause", 2, sec, 4*sec) })(s, 3*sec) }},
