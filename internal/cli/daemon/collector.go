@@ -22,17 +22,28 @@ func gogcFor(liveBytes uint64) int {
 	return min(max(int(100*heapGoal/float64(liveBytes+1))-100, leastGOGC), mostGOGC)
 }
 
-// paceCollector follows the live heap until ctx ends. An operator's GOGC stands.
+// memoryLimitFor counts what GOGC does not: stacks, and the holes that large requests leave in the heap. It leaves
+// those a quarter, and gives no room for garbage to as much of what is live as clients' requests may hold.
+func memoryLimitFor(liveBytes uint64) int64 {
+	const requests = 400e6
+	return int64(1.25 * max(heapGoal, 2*float64(liveBytes)-requests))
+}
+
+// paceCollector follows the live heap until ctx ends. An operator's GOGC or GOMEMLIMIT stands.
 func paceCollector(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
+	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	live, set := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
+	live, set, limit := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}, 0, int64(0)
 	for {
 		metrics.Read(live)
 		if want := gogcFor(live[0].Value.Uint64()); want != set { // setting it stops the world
 			set = want
 			debug.SetGCPercent(want)
+		}
+		if want := memoryLimitFor(live[0].Value.Uint64()+live[1].Value.Uint64()) &^ (32<<20 - 1); want != limit { // so does this
+			limit = want
+			debug.SetMemoryLimit(want)
 		}
 		if pause.For(ctx, 250*time.Millisecond) != nil {
 			return

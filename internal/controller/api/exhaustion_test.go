@@ -126,7 +126,7 @@ func BenchmarkCarelessClient(b *testing.B) {
 	must(exec.CommandContext(b.Context(), "go", "build", "-o", binary, "github.com/palisade-cloud/palisade/cmd/palisade").Output())
 	const rule = `{"direction":"ingress","protocol":"tcp","ports":"1","cidr":"10.0.0.0/8"}`
 	policy := fullPolicy(strings.Repeat("d", 255))
-	for _, try := range []struct {
+	tries := []struct {
 		name string
 		load func(*careless) func(context.Context)
 	}{
@@ -175,19 +175,27 @@ func BenchmarkCarelessClient(b *testing.B) {
 			})
 		}},
 		{"unread small answers", func(c *careless) func(context.Context) { return c.hold(64, c.askWithNoWindow) }},
-	} {
-		b.Run(try.name, func(b *testing.B) { beside(b, binary, policy, try.load) })
 	}
+	var dearest []func(*careless) func(context.Context)
+	for _, try := range tries {
+		b.Run(try.name, func(b *testing.B) { beside(b, binary, policy, try.load) })
+		if slices.Contains([]string{"stored text", "long file", "plans", "history", "missing VM", "unread pages", "unread small answers"}, try.name) {
+			dearest = append(dearest, try.load)
+		}
+	}
+	b.Run("seven at once", func(b *testing.B) { beside(b, binary, policy, dearest...) })
 }
 
-func beside(b *testing.B, binary, policy string, load func(*careless) func(context.Context)) {
+// beside gives each load a token of its own, all of one tenant.
+func beside(b *testing.B, binary, policy string, loads ...func(*careless) func(context.Context)) {
 	ctx := b.Context()
 	c := must(local.Start(ctx, local.Config{Dir: b.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 12, Pool: "10.64.0.0/16"}))
 	defer func() { _ = c.Stop() }()
-	tokens := map[string]string{}
+	token := func(tenant client.TenantID) string {
+		return must(c.Client.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: tenant})).Secret
+	}
 	for _, name := range []string{"loud", "quiet"} {
 		must(c.Client.CreateTenant(ctx, client.TenantSpec{Name: name}))
-		tokens[name] = must(c.Client.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: client.TenantID(name)})).Secret
 		must(c.Client.Tenant(client.TenantID(name)).CreateVM(ctx, client.VMSpec{Name: "a", Host: "host-1"}))
 	}
 	must(c.Client.Tenant("loud").Apply(ctx, policy))
@@ -198,20 +206,30 @@ func beside(b *testing.B, binary, policy string, load func(*careless) func(conte
 	must(c.Client.Tenant("quiet").AddRule(ctx, "default", rule("ingress tcp/2 from default")))
 	roots.AppendCertsFromPEM([]byte(c.Access.CA))
 	host, _, _ := net.SplitHostPort(controller.Listen.API)
-	loud := &careless{addr: controller.Listen.API, token: tokens["loud"], tls: &tls.Config{RootCAs: roots, ServerName: host}, answers: map[int]int{}}
-	loud.http = &http.Client{Transport: &http.Transport{TLSClientConfig: loud.tls.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 64}}
-	quiet := must(client.New(client.Config{Endpoints: []string{loud.addr}, Token: tokens["quiet"], TLS: loud.tls, NoRetryOverloaded: true})).Tenant(client.Self)
+	secure := &tls.Config{RootCAs: roots, ServerName: host}
+	var runs []func(context.Context)
+	for _, load := range loads {
+		loud := &careless{addr: controller.Listen.API, token: token("loud"), tls: secure, answers: map[int]int{}}
+		loud.http = &http.Client{Transport: &http.Transport{TLSClientConfig: secure.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 64}}
+		runs = append(runs, load(loud))
+		defer b.Log("the careless client got", loud.answers)
+	}
+	quiet := must(client.New(client.Config{Endpoints: []string{controller.Listen.API}, Token: token("quiet"), TLS: secure, NoRetryOverloaded: true})).Tenant(client.Self)
 
 	process := must(procfs.NewProc(controller.PID()))
 	idle := must(process.NewStatus())
 	most := idle.VmData + 1<<30
+	if len(loads) > 1 {
+		most += 1 << 29 // this cap also counts the pages that are given back, and mixed sizes leave many
+	}
 	must(0, unix.Prlimit(process.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: most, Max: most}, nil))
-	run := load(loud)
 	during, stop := context.WithTimeout(ctx, 15*time.Second)
 	var all sync.WaitGroup
 	defer all.Wait()
 	defer stop()
-	all.Go(func() { run(during) })
+	for _, run := range runs {
+		all.Go(func() { run(during) })
+	}
 	var took []time.Duration
 	for during.Err() == nil {
 		added, err := quiet.AddRule(ctx, "default", rule("ingress tcp/1 from default"))
@@ -228,8 +246,10 @@ func beside(b *testing.B, binary, policy string, load func(*careless) func(conte
 	slices.Sort(took)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(idle.VmRSS>>20), "idle-MiB")
-	b.ReportMetric(float64((must(process.NewStatus()).VmHWM-idle.VmRSS)>>20), "more-MiB")
+	more := (must(process.NewStatus()).VmHWM - idle.VmRSS) >> 20
+	if b.ReportMetric(float64(more), "more-MiB"); more >= 1024 {
+		b.Errorf("the controller grew by %d MiB", more)
+	}
 	b.ReportMetric(float64(took[len(took)/2].Milliseconds()), "p50-ms")
 	b.ReportMetric(float64(took[len(took)-1].Milliseconds()), "max-ms")
-	b.Log("the careless client got", loud.answers)
 }
