@@ -131,6 +131,8 @@ type identity struct {
 	addr    policy.Addr
 	device  uint32
 	records uint32 // that the VM is promised
+	veth    uint32 // not zero if the device is one end of a pair
+	_       uint32
 }
 
 type roomHeader struct {

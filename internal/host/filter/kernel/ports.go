@@ -33,6 +33,9 @@ func identify(link netlink.Link) (i identity, isPort bool) {
 	number, err := strconv.ParseUint(strings.TrimPrefix(link.Attrs().Name, portPrefix), 16, id.VMBits)
 	_, aliasErr := fmt.Sscanf(link.Attrs().Alias, aliasText, &i.tenant, &i.addr, &i.records)
 	i.vm, i.device = id.VM(number), uint32(link.Attrs().Index)
+	if link.Type() == "veth" {
+		i.veth = 1
+	}
 	return i, err == nil && aliasErr == nil
 }
 
@@ -57,8 +60,9 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 		if err != nil {
 			return fmt.Errorf("finding the port %s: %w", portName(spec.ID), err)
 		}
-		port := identity{vm: spec.ID, tenant: spec.Tenant, addr: spec.Addr, device: uint32(link.Attrs().Index), records: uint32(flow.RoomFor(spec.MemoryMB))}
-		err = errors.Join(h.LinkSetMTU(link, packet.MTU), h.LinkSetHardwareAddr(link, driver.GatewayMAC), h.LinkSetAlias(link, port.alias()))
+		link.Attrs().Alias = identity{tenant: spec.Tenant, addr: spec.Addr, records: uint32(flow.RoomFor(spec.MemoryMB))}.alias()
+		port, _ := identify(link)
+		err = errors.Join(h.LinkSetMTU(link, packet.MTU), h.LinkSetHardwareAddr(link, driver.GatewayMAC), h.LinkSetAlias(link, link.Attrs().Alias))
 		if err != nil {
 			return fmt.Errorf("setting up the port %s: %w", portName(spec.ID), err)
 		}

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
@@ -93,6 +94,11 @@ func assemble(m *kernelMaps) asm.Instructions {
 		device := p.address()
 		p.If(eq(device, 0), func() { try(packet.NoRoute) })
 		p.If(ne(&p.ring, 0), func() { p.release(device) })
+		// This spares a namespace VM's packet one pass through the kernel's queue, in which any earlier pieces are.
+		p.If(all(eq(device, &p.port.device), ne(&p.port.veth, 0), eq(or(&p.ring, &p.broken), 0)), func() {
+			p.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
+			p.Return(p.Helper(asm.FnRedirectPeer, device, 0))
+		})
 		p.Return(p.send(device))
 	})
 }

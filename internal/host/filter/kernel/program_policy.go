@@ -123,21 +123,25 @@ func (p *program) search(store, tree any) {
 		at := p.find(store, params[1])
 		p.ReturnIf(eq(at, 0), 0)
 		last := p.Var(add(at, &cellOf[node](p, store, at).cells))
-		p.Loop(forever, func(*uint64) {
-			p.Set(&q.effort, add(&q.effort, 1))
-			p.If(either(ge(at, last), gt(&q.effort, maxEffort)), p.Break)
+		visit := func() {
 			n := cellOf[node](p, store, at)
-			skip := func(cells any) func() {
-				return func() {
-					p.Set(at, add(at, cells))
-					p.Continue()
-				}
+			within := all(le(&q.service, &n.services.last), le(&n.from, &q.reached), lt(&q.reached, &n.to),
+				either(all(le(&n.addrs.first, &q.addr), le(&q.addr, &n.addrs.last)), anyWithin(q.groups[:mostGroups], &n.groups)))
+			p.If(lt(&q.service, &n.services.first), func() { p.Set(at, add(at, &n.rest)) }, func() {
+				p.If(not(within), func() { p.Set(at, add(at, &n.cells)) }, func() {
+					p.SetIf(eq(&n.cells, 1), &q.reached, &n.to)
+					p.If(ge(&q.reached, &q.until), p.Break)
+					p.Set(at, add(at, 1))
+				})
+			})
+		}
+		p.Loop(forever, func(*uint64) {
+			const visits = 4 // A round costs about as much as a visit.
+			p.Set(&q.effort, add(&q.effort, visits))
+			p.If(gt(&q.effort, maxEffort), p.Break)
+			for range visits {
+				p.If(lt(at, last), visit, p.Break)
 			}
-			p.If(lt(&q.service, &n.services.first), skip(&n.rest))
-			p.If(either(gt(&q.service, &n.services.last), lt(&q.reached, &n.from), ge(&q.reached, &n.to)), skip(&n.cells))
-			p.If(not(either(all(le(&n.addrs.first, &q.addr), le(&q.addr, &n.addrs.last)), anyWithin(q.groups[:mostGroups], &n.groups))), skip(&n.cells))
-			p.SetIf(eq(&n.cells, 1), &q.reached, &n.to)
-			p.If(ge(&q.reached, &q.until), p.Break, skip(1))
 		})
 	}, store, tree)
 }
