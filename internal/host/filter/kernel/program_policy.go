@@ -120,7 +120,7 @@ const maxEffort = 1 << 16
 func (p *program) search(store, tree any) {
 	p.Call("search", func(params []*uint64) {
 		store, q := params[0], &p.query
-		at := p.find(store, params[1])
+		at := params[1]
 		p.ReturnIf(eq(at, 0), 0)
 		last := p.Var(add(at, &cellOf[node](p, store, at).cells))
 		visit := func() {
@@ -143,7 +143,7 @@ func (p *program) search(store, tree any) {
 				p.If(lt(at, last), visit, p.Break)
 			}
 		})
-	}, store, tree)
+	}, store, p.find(store, tree)) // Within search, find would be one function too deep for Linux 6.1.
 }
 
 func anyWithin(groups []id.Group, s *span) bpf.Cond {

@@ -198,6 +198,10 @@ func BenchmarkLoad(b *testing.B) {
 		sums["snapshot-ms"] += timed(b, func() error { return h.Filter.Apply(u) })
 		must(b, h.Close())
 		sums["reopen-ms"] += timed(b, func() error { h.open(); return nil })
+		info, err := h.life.program.Info()
+		must(b, err)
+		verified, _ := info.VerifiedInstructions()
+		b.ReportMetric(float64(verified), "verified")
 		second := c.load(b, 1)
 		sums["prepare-ms"] += timed(b, func() error { h.Prepare(second.Tenant, second.Table); return nil })
 		sums["load-ms"] += timed(b, func() error {

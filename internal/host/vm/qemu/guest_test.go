@@ -223,6 +223,7 @@ func TestAGuestThatEndsShowsWhy(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	for i, c := range []struct{ script, reason string }{
 		{"echo c >/proc/sysrq-trigger", "the guest's kernel panicked"},
+		{"echo mem >/sys/power/state", "the guest suspended itself"},
 		{"poweroff -f", "the guest powered itself off"},
 	} {
 		spec := specOf(0x21+id.VM(i), image, "sleep 1; "+c.script)
