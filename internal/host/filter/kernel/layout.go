@@ -39,6 +39,11 @@ func (r storeRef) slot() uint32 { return uint32(r) & (1<<slotBits - 1) }
 // A store is an array of cells: a storeHeader, the index, and then records.
 type cell [8]uint64
 
+// A sheet is as much of a store as one lookup finds.
+type sheet [1 << sheetBits]cell
+
+const sheetBits = 8
+
 type storeHeader struct{ used, keys uint32 }
 
 // A key is a kind of record above 32 bits that pick one. A word of the index has a key above the number of its newest record.
@@ -103,6 +108,8 @@ type node struct {
 	box
 	// rest counts its cells, and those after it in which no rule starts at an earlier service.
 	rest uint32
+	// restByAddr, unless it is zero, does the same for addresses.
+	restByAddr uint32
 }
 
 // box is the peers, the services and the versions of a rule. A service is a protocol above a port.

@@ -39,7 +39,7 @@ func arraySpec[T any](name string, flags uint32) *ebpf.MapSpec {
 }
 
 var (
-	storeSpec = arraySpec[cell]("store", unix.BPF_F_INNER_MAP|unix.BPF_F_MMAPABLE)
+	storeSpec = arraySpec[sheet]("store", unix.BPF_F_INNER_MAP|unix.BPF_F_MMAPABLE)
 	roomSpec  = arraySpec[page]("room", unix.BPF_F_INNER_MAP)
 )
 

@@ -138,8 +138,12 @@ func (p *program) giveUp() {
 	p.Return(0)
 }
 
+func (p *program) sheetOf(store, n any) *sheet {
+	return bpf.Lookup[sheet](p.Builder, p.maps.Stores, p.giveUp, and(store, 1<<slotBits-1), shr(n, sheetBits))
+}
+
 func cellOf[T any](p *program, store, n any) *T {
-	return bpf.Lookup[T](p.Builder, p.maps.Stores, p.giveUp, and(store, 1<<slotBits-1), n)
+	return as[T](bpf.Element(p.Builder, p.sheetOf(store, n)[:], n))
 }
 
 func pageOf[T any](p *program, room, n any) *T {

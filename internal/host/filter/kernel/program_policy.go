@@ -119,28 +119,30 @@ const maxEffort = 1 << 16
 // search raises the query's reached to the end of each rule of a tree that matches from there.
 func (p *program) search(store, tree any) {
 	p.Call("search", func(params []*uint64) {
-		store, q := params[0], &p.query
-		at := params[1]
+		store, at, last, q := params[0], params[1], p.Var(0), &p.query
 		p.ReturnIf(eq(at, 0), 0)
-		last := p.Var(add(at, &cellOf[node](p, store, at).cells))
-		visit := func() {
-			n := cellOf[node](p, store, at)
+		visit := func(n *node) {
+			p.SetIf(eq(last, 0), last, add(at, &n.cells)) // It is the root.
 			within := all(le(&q.service, &n.services.last), le(&n.from, &q.reached), lt(&q.reached, &n.to),
 				either(all(le(&n.addrs.first, &q.addr), le(&q.addr, &n.addrs.last)), anyWithin(q.groups[:mostGroups], &n.groups)))
-			p.If(lt(&q.service, &n.services.first), func() { p.Set(at, add(at, &n.rest)) }, func() {
-				p.If(not(within), func() { p.Set(at, add(at, &n.cells)) }, func() {
+			step := p.Var(&n.cells)
+			p.SetIf(all(lt(&q.addr, &n.addrs.first), ne(&n.restByAddr, 0)), step, &n.restByAddr)
+			p.If(lt(&q.service, &n.services.first), func() { p.Set(step, &n.rest) }, func() {
+				p.If(within, func() {
 					p.SetIf(eq(&n.cells, 1), &q.reached, &n.to)
-					p.If(ge(&q.reached, &q.until), p.Break)
-					p.Set(at, add(at, 1))
+					p.Set(step, 1)
 				})
 			})
+			p.Set(at, add(at, step))
+			p.Set(&q.effort, add(&q.effort, 1))
+			p.If(either(ge(at, last), ge(&q.reached, &q.until), gt(&q.effort, maxEffort)), p.Break)
 		}
+		// A round and a lookup each cost more than a visit.
 		p.Loop(forever, func(*uint64) {
-			const visits = 4 // A round costs about as much as a visit.
-			p.Set(&q.effort, add(&q.effort, visits))
-			p.If(gt(&q.effort, maxEffort), p.Break)
-			for range visits {
-				p.If(lt(at, last), visit, p.Break)
+			first, cells := p.Var(at), p.sheetOf(store, at)
+			for range 8 {
+				visit(as[node](bpf.Element(p.Builder, cells[:], at)))
+				p.If(ne(shr(xor(at, first), sheetBits), 0), p.Continue)
 			}
 		})
 	}, store, p.find(store, tree)) // Within search, find would be one function too deep for Linux 6.1.

@@ -39,7 +39,7 @@ func (s *store) allocate(keys, cells int) error {
 	const spare = 1024
 	indexBits := bits.Len(uint(2*keys + 64))
 	start := 1 + 1<<indexBits/len(cell{})
-	array, err := s.shelf.newArray(start + cells + cells/4 + spare)
+	array, err := s.shelf.newArray((start + cells + cells/4 + spare) >> sheetBits)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func openStore(shelf *shelf, ref storeRef, committed uint64) (_ *store, err erro
 
 // share maps an array of the kernel's into memory.
 func share[T any](array *ebpf.Map) ([]T, error) {
-	n := uintptr(array.MaxEntries())
+	n := uintptr(array.MaxEntries()) * uintptr(array.ValueSize()) / unsafe.Sizeof(*new(T))
 	start, err := unix.MmapPtr(array.FD(), 0, nil, n*unsafe.Sizeof(*new(T)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, err

@@ -94,12 +94,16 @@ func appendTree(cells []cell, boxes []box) []cell {
 			b := &as[node](&cells[child]).box
 			bounds = box{bounds.addrs.join(b.addrs), bounds.groups.join(b.groups), bounds.services.join(b.services), min(bounds.from, b.from), max(bounds.to, b.to)}
 		}
-		for child := root + 1; child < len(cells) && !crowded; child += int(as[node](&cells[child]).cells) {
-			as[node](&cells[child]).rest = uint32(len(cells) - child)
+		for child := root + 1; child < len(cells); child += int(as[node](&cells[child]).cells) {
+			if n := as[node](&cells[child]); !crowded {
+				n.rest = uint32(len(cells) - child)
+			} else if bounds.groups == noSpan {
+				n.restByAddr = uint32(len(cells) - child)
+			}
 		}
 	}
 	size := uint32(len(cells) - root)
-	*as[node](&cells[root]) = node{record{cells: size}, bounds, size}
+	*as[node](&cells[root]) = node{record{cells: size}, bounds, size, 0}
 	return cells
 }
 
