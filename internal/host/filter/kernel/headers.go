@@ -74,7 +74,9 @@ func as[T, U any](u *U) *T { return (*T)(unsafe.Pointer(u)) }
 // skBuff is struct __sk_buff.
 type skBuff struct {
 	len         uint32
-	_           [4]uint32
+	_           uint32
+	mark        uint32
+	_           [2]uint32
 	vlanPresent uint32
 	_           [2]uint32
 	priority    uint32

@@ -12,7 +12,13 @@ import (
 // maps of its own format with no drop, whatever their program, and replaces any others.
 const format = 1
 
-// hostState is the one value of the state map.
+// shared is the one value of the state map. The program reads only its start.
+type shared struct {
+	hostState
+	storeIDs [1 << slotBits]uint32
+	roomIDs  [maxRooms]uint32
+}
+
 type hostState struct {
 	format uint32
 	host   id.Host

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -45,7 +46,7 @@ var (
 
 func mapSpecs() *ebpf.CollectionSpec {
 	specs := map[string]*ebpf.MapSpec{
-		"state":  arraySpec[hostState]("", unix.BPF_F_MMAPABLE),
+		"state":  arraySpec[shared]("", unix.BPF_F_MMAPABLE),
 		"memo":   arraySpec[memo]("", 0),
 		"stores": {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: 1 << slotBits, InnerMap: storeSpec},
 		"rooms":  {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxRooms, InnerMap: roomSpec},
@@ -97,11 +98,11 @@ func (l *life) open(host id.Host) error {
 	for _, m := range []*ebpf.Map{l.State, l.Memo, l.Stores, l.Rooms, l.Ports, l.Scratch, l.GateScratch} {
 		l.closers = append(l.closers, func() { m.Close() })
 	}
-	state, err := share[hostState](l.State)
+	state, err := share[shared](l.State)
 	if err != nil {
 		return err
 	}
-	l.state, l.closers = &state[0], append(l.closers, func() { unshare(state) })
+	l.state, l.closers = &state[0].hostState, append(l.closers, func() { unshare(state) })
 	if fresh {
 		*l.state = hostState{format: format, host: host, token: id.Token(rand.Uint64() | 1)}
 	} else if l.state.format != format || l.state.host != host {
@@ -113,44 +114,39 @@ func (l *life) open(host id.Host) error {
 	}
 	l.memo = m.bytes[:min(m.length, filter.MaxMemo)]
 
-	stores, slots, err := openShelf(l.Stores, storeSpec)
-	if err != nil {
+	var slots []uint32
+	if l.tables.shelf, slots, err = l.openShelf(l.Stores, storeSpec, state[0].storeIDs[:]); err != nil {
 		return err
 	}
-	l.tables.state, l.tables.shelf, l.closers = l.state, stores, append(l.closers, stores.close, l.tables.close)
+	l.tables.state, l.rooms.ports, l.closers = l.state, l.Ports, append(l.closers, l.tables.close)
 	if err := l.tables.open(slots); err != nil {
 		return err
 	}
-	if l.rooms.shelf, slots, err = openShelf(l.Rooms, roomSpec); err != nil {
+	if l.rooms.shelf, slots, err = l.openShelf(l.Rooms, roomSpec, state[0].roomIDs[:]); err != nil {
 		return err
 	}
-	l.rooms.ports, l.closers = l.Ports, append(l.closers, l.rooms.shelf.close)
-	if err := l.rooms.open(slots); err != nil {
+	if l.program, err = l.load("palisade", ownLicence, assemble(&l.kernelMaps)); err != nil {
 		return err
 	}
-	return l.load()
+	// The kernel lets only a program under a licence like its own look up a route.
+	l.gate, err = l.load("palisade_gate", "Dual BSD/GPL", assembleGate(&l.kernelMaps))
+	return errors.Join(err, l.rooms.open(slots))
 }
 
-func (l *life) load() error {
-	for into, code := range map[**loaded]*ebpf.ProgramSpec{
-		&l.program: {Name: "palisade", License: "Apache-2.0", Instructions: assemble(&l.kernelMaps)},
-		// The kernel lets only a program under a licence like its own look up a route.
-		&l.gate: {Name: "palisade_gate", License: "Dual BSD/GPL", Instructions: assembleGate(&l.kernelMaps)},
-	} {
-		code.Type = ebpf.SchedCLS
-		program, err := ebpf.NewProgram(code)
-		if err != nil {
-			return fmt.Errorf("the kernel filter needs Linux 6.1 or later, with BTF: %w", err)
-		}
-		l.closers = append(l.closers, func() { program.Close() })
-		info, err := program.Info()
-		if err != nil {
-			return err
-		}
-		*into = &loaded{Program: program}
-		(*into).id, _ = info.ID()
+const ownLicence = "Apache-2.0"
+
+func (l *life) load(name, licence string, code asm.Instructions) (*loaded, error) {
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS, License: licence, Instructions: code})
+	if err != nil {
+		return nil, fmt.Errorf("the kernel filter needs Linux 6.1 or later, with BTF: %w", err)
 	}
-	return nil
+	l.closers = append(l.closers, func() { program.Close() })
+	info, err := program.Info()
+	if err != nil {
+		return nil, err
+	}
+	id, _ := info.ID()
+	return &loaded{program, id}, nil
 }
 
 // pinned reports whether the next agent would find all of the maps.

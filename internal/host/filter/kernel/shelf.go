@@ -1,22 +1,26 @@
 package kernel
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/cilium/ebpf"
+
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
 // A shelf is a map of arrays, which the program finds by their slots. Slot zero stands for none.
 //
-// The kernel ends every change to such a map by waiting for all running programs, which takes tens of
-// milliseconds. A shelf leaves that to goroutines of its own.
+// The kernel ends every change to such a map by waiting for all running programs, which takes tens of milliseconds.
+// A shelf leaves that to goroutines of its own. Linux 6.1 ends a lookup in the same way, so a shelf makes none.
 type shelf struct {
 	outer *ebpf.Map
 	spec  ebpf.MapSpec // of its arrays
+	ids   []uint32     // of the array that each slot was last given
+	probe *ebpf.Program
 
 	mu      sync.Mutex
 	taken   map[uint32]bool
@@ -25,20 +29,32 @@ type shelf struct {
 }
 
 // openShelf also lists the slots that an earlier agent filled.
-func openShelf(outer *ebpf.Map, spec *ebpf.MapSpec) (*shelf, []uint32, error) {
-	s := &shelf{outer: outer, spec: *spec, taken: map[uint32]bool{}}
-	slots, ids := make([]uint32, outer.MaxEntries()), make([]uint32, outer.MaxEntries())
-	n, err := outer.BatchLookup(new(ebpf.MapBatchCursor), slots, ids, nil)
-	if err != nil && !errors.Is(err, ebpf.ErrKeyNotExist) {
+func (l *life) openShelf(outer *ebpf.Map, spec *ebpf.MapSpec, ids []uint32) (_ *shelf, filled []uint32, _ error) {
+	probe, err := l.load("palisade_probe", ownLicence, bpf.Program(l.GateScratch, func(b *bpf.Builder) {
+		bpf.Lookup[byte](b, outer, func() { b.Return(0) }, &bpf.Context[skBuff](b).mark)
+		b.Return(1)
+	}))
+	if err != nil {
 		return nil, nil, err
 	}
-	for _, slot := range slots[:n] {
-		s.taken[slot] = true
+	s := &shelf{outer: outer, spec: *spec, ids: ids, probe: probe.Program, taken: map[uint32]bool{}}
+	l.closers = append(l.closers, s.close)
+	for slot := range uint32(len(ids)) {
+		if ids[slot] == 0 {
+			continue
+		}
+		if held, err := s.holds(slot); err != nil {
+			return nil, nil, err
+		} else if held {
+			s.taken[slot], filled = true, append(filled, slot)
+		}
 	}
-	if n > 0 && slots[0] == 0 {
-		return s, slots[1:n], nil
-	}
-	return s, slots[:n], nil
+	return s, filled, nil
+}
+
+func (s *shelf) holds(slot uint32) (bool, error) {
+	found, err := s.probe.Run(&ebpf.RunOptions{Data: make([]byte, ethLen+ipLen), Context: [...]uint32{unsafe.Offsetof(skBuff{}.mark) / 4: slot}})
+	return found == 1, err
 }
 
 func (s *shelf) newArray(entries int) (*ebpf.Map, error) {
@@ -47,34 +63,46 @@ func (s *shelf) newArray(entries int) (*ebpf.Map, error) {
 	return ebpf.NewMap(&spec)
 }
 
-func (s *shelf) get(slot uint32) (array *ebpf.Map, err error) {
-	err = s.outer.Lookup(slot, &array)
-	return array, err
+func (s *shelf) get(slot uint32) (*ebpf.Map, error) {
+	return ebpf.NewMapFromID(ebpf.MapID(atomic.LoadUint32(&s.ids[slot])))
 }
 
 // put returns as soon as the program can find the array.
 func (s *shelf) put(array *ebpf.Map) (uint32, error) {
+	info, err := array.Info()
+	if err != nil {
+		return 0, err
+	}
 	s.mu.Lock()
 	slot := uint32(1)
 	for s.taken[slot] {
 		slot++
 	}
+	if int(slot) == len(s.ids) {
+		s.mu.Unlock()
+		return 0, fmt.Errorf("the kernel filter already has %d maps of the kind %q", slot-1, s.spec.Name)
+	}
 	s.taken[slot] = true
 	s.mu.Unlock()
 
+	id, _ := info.ID()
+	atomic.StoreUint32(&s.ids[slot], uint32(id))
 	done, fd := make(chan error, 1), uint32(array.FD())
 	s.waiting.Go(func() { done <- s.outer.Put(slot, fd) })
-	for s.outer.Lookup(slot, new(uint32)) != nil {
+	for {
 		select {
 		case err := <-done:
 			if err != nil {
 				s.free(slot)
 				return 0, fmt.Errorf("giving the kernel a map: %w", err)
 			}
+			return slot, nil
 		case <-time.After(20 * time.Microsecond):
+			if held, _ := s.holds(slot); held { // If it cannot tell, done will.
+				return slot, nil
+			}
 		}
 	}
-	return slot, nil
 }
 
 // retire empties slots to which nothing leads any more, once no packet can still be using them.
