@@ -85,17 +85,21 @@ func newSite(t *testing.T) *site {
 }
 
 func (s *site) load(h *testHost) {
+	must(s, h.Apply(s.snapshot(s.h2.Tunnel())))
+	h.lease(time.Hour)
+}
+
+func (s *site) snapshot(second policy.Endpoint) *policy.Update {
 	ops := []policy.Op{addRule(1, allEgress), addRule(1, policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Hi: 65535})}
 	for _, v := range siteVMs {
 		ops = append(ops, policy.Op{Kind: policy.PutVM, VM: v})
 	}
 	table, err := policy.LoadTable(policy.AppendChange(nil, 1, ops...), 1)
 	must(s, err)
-	must(s, h.Apply(&policy.Update{
+	return &policy.Update{
 		Epoch: 1, To: 1, Reset: true, Network: &policy.Network{Pools: []policy.Prefix{filtertest.Pool}},
-		Routes: []policy.Route{{Host: 1, Tunnel: s.h1.Tunnel()}, {Host: 2, Tunnel: s.h2.Tunnel()}}, Loads: []policy.Load{{Tenant: 1, Table: table}},
-	}))
-	h.lease(time.Hour)
+		Routes: []policy.Route{{Host: 1, Tunnel: s.h1.Tunnel()}, {Host: 2, Tunnel: second}}, Loads: []policy.Load{{Tenant: 1, Table: table}},
+	}
 }
 
 func (s *site) udp(m machine) (c *net.UDPConn) {

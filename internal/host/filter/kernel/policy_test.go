@@ -25,9 +25,11 @@ type churn struct {
 	*rand.Rand
 	vms   []policy.VM
 	rules []policy.Op
+	// Its rules are spread over this many of each.
+	ports, addrs, peers int
 }
 
-const churnGroups, churnPorts = 24, 600
+const churnGroups = 24
 
 func (c *churn) ops() (ops []policy.Op) {
 	for range 1 + c.IntN(60) {
@@ -46,12 +48,12 @@ func (c *churn) ops() (ops []policy.Op) {
 			ops = append(ops, policy.Op{Kind: policy.RemoveRule, Group: c.rules[i].Group, Rule: c.rules[i].Rule})
 			c.rules = slices.Delete(c.rules, i, i+1)
 		default:
-			r := policy.Rule{Direction: policy.Direction(1 + c.IntN(2)), Proto: policy.UDP, Lo: uint16(c.IntN(churnPorts))}
+			r := policy.Rule{Direction: policy.Direction(1 + c.IntN(2)), Proto: policy.UDP, Lo: uint16(c.IntN(c.ports))}
 			if r.Hi = r.Lo + uint16(c.IntN(8)); c.IntN(2) == 0 {
-				r.Peer = id.Group(1 + c.IntN(churnGroups))
+				r.Peer = id.Group(1 + c.IntN(c.peers))
 			} else {
 				hostBits := c.IntN(5)
-				r.CIDR = policy.Prefix{Addr: (filtertest.Pool.Addr + policy.Addr(c.IntN(16))) >> hostBits << hostBits, Bits: uint8(32 - hostBits)}
+				r.CIDR = policy.Prefix{Addr: (filtertest.Pool.Addr + policy.Addr(c.IntN(c.addrs))) >> hostBits << hostBits, Bits: uint8(32 - hostBits)}
 			}
 			c.rules = append(c.rules, addRule(id.Group(1+c.IntN(churnGroups)), r))
 			ops = append(ops, c.rules[len(c.rules)-1])
@@ -63,12 +65,18 @@ func (c *churn) ops() (ops []policy.Op) {
 // The shared streams have few rules. This has trees of several levels, and stores that fill up and move again and again.
 func TestLargeWindowsGiveTheTablesVerdicts(t *testing.T) {
 	t.Parallel()
+	t.Run("ByService", (&churn{Rand: rand.New(rand.NewPCG(1, 1)), ports: 600, addrs: 16, peers: churnGroups}).test)
+	t.Run("ByPeer", (&churn{Rand: rand.New(rand.NewPCG(1, 1)), ports: 1, addrs: 1000, peers: 1000}).test)
+}
+
+func (c *churn) test(t *testing.T) {
+	t.Parallel()
 	const tenant = 7
-	h, c := newTestNetwork(t, nil).addHost(1), &churn{Rand: rand.New(rand.NewPCG(1, 1))}
+	h := newTestNetwork(t, nil).addHost(1)
 	var ports []filtertest.Port
 	var arrived int
 	for i := range 4 {
-		c.vms = append(c.vms, policy.VM{ID: id.VM(1 + i), Addr: filtertest.Pool.Addr + policy.Addr(3*i+1), Host: 1})
+		c.vms = append(c.vms, policy.VM{ID: id.VM(1 + i), Addr: filtertest.Pool.Addr + policy.Addr(3*i+1)*policy.Addr(c.addrs/16), Host: 1})
 		ports = append(ports, h.Plug(tenant, c.vms[i].ID, c.vms[i].Addr, func([]byte) { arrived++ }))
 	}
 	var want policy.Set
@@ -99,7 +107,7 @@ func TestLargeWindowsGiveTheTablesVerdicts(t *testing.T) {
 		}
 		moves[&h.life.tables.tenants[tenant].cells[0]] = true
 		for range 20 {
-			pair, port := c.Perm(len(c.vms)), uint16(c.IntN(churnPorts))
+			pair, port := c.Perm(len(c.vms)), uint16(c.IntN(c.ports))
 			from, to, before := c.vms[pair[0]], c.vms[pair[1]], arrived
 			ports[pair[0]].Send(packet.Header{Src: from.Addr, Dst: to.Addr, Proto: packet.UDP, SrcPort: 5000, DstPort: port}.Append(nil, nil))
 			h.Settle()
