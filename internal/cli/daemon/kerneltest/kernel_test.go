@@ -63,12 +63,12 @@ func serveWeb(addr string, ready func()) error {
 var self, _ = os.Executable()
 
 type user struct {
-	*testing.T
+	testing.TB
 	ctx context.Context
 	dir string
 }
 
-func newUser(t *testing.T) user {
+func newUser(t testing.TB) user {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	return user{t, ctx, t.TempDir()}
