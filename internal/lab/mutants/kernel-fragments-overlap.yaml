@@ -1,0 +1,16 @@
+about: The eBPF program passes fragments that overlap.
+tests:
+  - package: internal/host/filter/kernel
+    run: TestConformance/Fragments
+    says: wrongly allowed
+edits:
+  - file: internal/host/filter/kernel/program_fragments.go
+    old: |
+      lt(from, &q.to)), overlaps, 1)
+    new: |
+      lt(from, &q.to)), overlaps, 0)
+  - file: internal/host/filter/kernel/program_fragments.go
+    old: |
+      p.SetIf(eq(from, next), &p.ring, &p.room)
+    new: |
+      p.SetIf(le(from, next), &p.ring, &p.room)

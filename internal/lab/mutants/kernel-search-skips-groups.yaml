@@ -1,0 +1,11 @@
+about: The kernel's search of a long list skips by address past rules that name groups.
+tests:
+  - package: internal/host/filter/kernel
+    run: TestLargeWindowsGiveTheTablesVerdicts
+    says: the table says
+edits:
+  - file: internal/host/filter/kernel/tree.go
+    old: |
+      else if bounds.groups == noSpan {
+    new: |
+      else {

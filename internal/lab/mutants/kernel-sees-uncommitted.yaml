@@ -1,0 +1,11 @@
+about: The eBPF program reads the records of an update that is not committed.
+tests:
+  - package: internal/host/filter/kernel
+    run: TestAnUpdateThatFailsChangesNothing
+    says: cut a flow
+edits:
+  - file: internal/host/filter/kernel/program_policy.go
+    old: |
+      le(&r.update, &p.update)
+    new: |
+      ne(&r.cells, 0)

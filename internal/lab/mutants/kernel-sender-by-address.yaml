@@ -1,0 +1,11 @@
+about: The eBPF program does not check which VM the tunnel names as the sender.
+tests:
+  - package: internal/host/filter/kernel
+    run: TestConformance/StaleHostCannotReachTheNextOwner
+    says: wrongly allowed
+edits:
+  - file: internal/host/filter/kernel/program_arrive.go
+    old: |
+      , ne(&p.from.vm, vmOf(&p.eth.from)))
+    new: |
+      )

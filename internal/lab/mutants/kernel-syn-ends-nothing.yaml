@@ -1,0 +1,11 @@
+about: In the eBPF program, a server's own SYN leaves its record of the reverse connection.
+tests:
+  - package: internal/host/filter/kernel
+    run: TestSameVerdictsAsTheGoFilter/^0$
+    says: "want: "
+edits:
+  - file: internal/host/filter/kernel/program_flow.go
+    old: |
+      p.updateRecord(vacant) p.Return(0)
+    new: |
+      p.Return(0)
