@@ -92,11 +92,18 @@ linters:
           deny:
             - pkg: github.com/palisade-cloud/palisade/
               desc: the audit judges from outside, through the public client
+        vm-drivers:
+          list-mode: lax
+          files: ["**/internal/host/vm/**", "!$test"]
+          deny:
+            - {pkg: github.com/palisade-cloud/palisade/internal/host/filter/, desc: a VM driver knows no particular filter}
         no-io:
           list-mode: lax
           files: ["**/internal/core/**", "!$test"]
+          allow: [net/netip]
           deny:
             - {pkg: os, desc: &pure pure code is given its input and returns its effects}
+            - {pkg: net, desc: *pure }
             - {pkg: syscall, desc: *pure }
             - {pkg: golang.org/x/sys, desc: *pure }
             - {pkg: crypto/tls, desc: *pure }
