@@ -243,7 +243,9 @@ func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
 		return drops, errNoLife
 	}
 	room, err := f.life.rooms.find(vm)
-	if room == nil || err != nil {
+	if errors.Is(err, ebpf.ErrKeyNotExist) {
+		return drops, nil
+	} else if err != nil {
 		return drops, err
 	}
 	copy(drops.From[:], room.drops[:])

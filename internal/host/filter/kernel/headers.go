@@ -36,22 +36,22 @@ type transport struct {
 }
 
 type icmpHeader struct {
-	kind, code   uint8
-	sum, id, seq bpf.BE16
+	kind, code uint8
+	_, id, _   bpf.BE16
 }
 
 type icmpError struct {
-	icmpHeader
+	_     icmpHeader
 	ip    ipHeader
 	start icmpHeader // or eight bytes of any other transport header
 }
 
 type arpPacket struct {
-	hardware, protocol, sizes, op bpf.BE16
-	sender                        mac
-	senderAddr                    bpf.BE32
-	target                        mac
-	targetAddr                    bpf.BE32
+	_, _, _, op bpf.BE16
+	sender      mac
+	senderAddr  bpf.BE32
+	target      mac
+	targetAddr  bpf.BE32
 }
 
 // frame is a copy of as much of a packet as the program reads.

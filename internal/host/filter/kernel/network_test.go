@@ -299,7 +299,7 @@ func (h *testHost) Plug(tenant id.Tenant, v id.VM, addr policy.Addr, deliver fil
 	p, device := &testPort{host: h, vm: v}, fmt.Sprint("guest", guestDevices.Add(1))
 	must(h.t, driver.PlugVeth(h.Filter, vm.Spec{ID: v, Tenant: tenant, Addr: addr}, h.guests, device, func() error {
 		return h.guests.Do(func() (err error) {
-			p.tap, err = h.testNetwork.tap(device, deliver)
+			p.tap, err = h.tap(device, deliver)
 			return err
 		})
 	}))

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -60,8 +61,7 @@ func (f *Filter) openOutside() error {
 const routeProtocol = unix.RTPROT_STATIC
 
 func addrOf(ip []byte) policy.Addr {
-	ip = ip[len(ip)-4:]
-	return policy.Addr(ip[0])<<24 | policy.Addr(ip[1])<<16 | policy.Addr(ip[2])<<8 | policy.Addr(ip[3])
+	return policy.Addr(binary.BigEndian.Uint32(ip[len(ip)-4:]))
 }
 
 // forgetFlows frees what the host has masqueraded for a VM that is gone, which could otherwise last for days.

@@ -90,11 +90,11 @@ func (rs *rooms) release(vm id.VM) {
 	}
 }
 
-// find asks only the kernel, so it may run beside the other methods. It gives nil if the VM has no room.
+// find asks only the kernel, so it may run beside the other methods.
 func (rs *rooms) find(vm id.VM) (*roomHeader, error) {
 	var slot uint32
-	if rs.ports.Lookup(uint64(vm), &slot) != nil {
-		return nil, nil
+	if err := rs.ports.Lookup(uint64(vm), &slot); err != nil {
+		return nil, err
 	}
 	return rs.header(slot)
 }

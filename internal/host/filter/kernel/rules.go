@@ -55,9 +55,10 @@ func openHostRules(tunnel policy.Endpoint) (*hostRules, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the kernel filter needs nftables, for NAT: %w", err)
 	}
+	// The library would take the sets' ids from a counter that no lock guards.
 	r := &hostRules{conn: conn, lists: &nftables.Set{
-		Table: rulesTable, Name: "lists", Dynamic: true, Size: 1 << 22, KeyType: nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeMark),
-	}, refused: &nftables.Set{Table: rulesTable, Name: "refused", Dynamic: true, KeyType: nftables.TypeIPAddr}}
+		Table: rulesTable, ID: 1, Name: "lists", Dynamic: true, Size: 1 << 22, KeyType: nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeMark),
+	}, refused: &nftables.Set{Table: rulesTable, ID: 2, Name: "refused", Dynamic: true, KeyType: nftables.TypeIPAddr}}
 	r.chains = r.buildChains(tunnel)
 	if err := errors.Join(r.install(), r.readRefusals()); err != nil {
 		r.close()
