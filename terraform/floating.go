@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 )
 
 type floatingAddress struct {
@@ -19,6 +20,7 @@ type floatingAddress struct {
 }
 
 func (*floatingAddress) schema() schema.Schema {
+	const replaces = "Another pool means another address."
 	return schema.Schema{
 		Description: "A floating address. A change of VM moves it in one step.",
 		Attributes: map[string]schema.Attribute{
@@ -26,11 +28,21 @@ func (*floatingAddress) schema() schema.Schema {
 			"address": constant("The address."),
 			"pool": schema.StringAttribute{
 				Optional: true, Computed: true, Description: "A floating pool's CIDR. Needed if there are public and private ones.",
-				PlanModifiers: []planmodifier.String{stringplanmodifier.UseStateForUnknown(), stringplanmodifier.RequiresReplace()},
+				PlanModifiers: []planmodifier.String{stringplanmodifier.UseStateForUnknown(), stringplanmodifier.RequiresReplaceIf(
+					func(_ context.Context, in planmodifier.StringRequest, out *stringplanmodifier.RequiresReplaceIfFuncResponse) {
+						out.RequiresReplace = !samePool(in.PlanValue.ValueString(), in.StateValue.ValueString())
+					}, replaces, replaces)},
 			},
 			"vm": schema.StringAttribute{Optional: true, Description: "An id or a name. Default: it is detached."},
 		},
 	}
+}
+
+// samePool ignores spelling, which must not cost a tenant its address.
+func samePool(a, b string) bool {
+	first, errA := ruletext.ParseCIDR(a)
+	second, errB := ruletext.ParseCIDR(b)
+	return errA == nil && errB == nil && first == second
 }
 
 func (f *floatingAddress) create(ctx context.Context, t *client.TenantClient) (bool, error) {
@@ -50,7 +62,10 @@ func (f *floatingAddress) read(ctx context.Context, t *client.TenantClient) erro
 	if err != nil {
 		return err
 	}
-	f.ID, f.Address, f.Pool = types.StringValue(held.Address), types.StringValue(held.Address), text(f.Pool, held.Pool)
+	f.ID, f.Address = types.StringValue(held.Address), types.StringValue(held.Address)
+	if !samePool(f.Pool.ValueString(), held.Pool) {
+		f.Pool = types.StringValue(held.Pool)
+	}
 	if !names(f.VM.ValueString(), held.VM, held.VMName) {
 		f.VM = text(f.VM, string(held.VM))
 	}

@@ -204,6 +204,17 @@ func TestAVMIsAlteredInPlaceAndItsAddressMoves(t *testing.T) {
 	w.apply(vmWith("b", `user_data = "two"`), "1 added, 0 changed, 2 destroyed")
 }
 
+func TestAPoolsSpellingCostsNoAddress(t *testing.T) {
+	w := newWorkspace(t)
+	must(operator.AddPool(t.Context(), client.PoolSpec{CIDR: "203.0.113.200/32", Floating: true}))
+	from := func(pool string) string {
+		return fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, pool)
+	}
+	w.apply(from("203.0.113.200"))
+	w.apply(from("203.0.113.200/32"), "0 added, 1 changed, 0 destroyed")
+	w.apply(from(floatingPool), "1 added, 0 changed, 1 destroyed")
+}
+
 func TestAWriteWhoseAnswerIsLostIsAppliedOnce(t *testing.T) {
 	w := newWorkspace(t)
 	roots := x509.NewCertPool()
