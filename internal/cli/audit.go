@@ -46,7 +46,7 @@ func auditCommand() *cobra.Command {
 		case last > 0:
 			entries = newest(entries, last)
 		}
-		return printLong(s, entries, header, func(t Table, e client.AuditEntry) { auditRows(t, e, header) })
+		return printLong(s, entries, header, func(t Table, e client.AuditEntry) int { return auditRows(t, e, header) })
 	})
 	cmd.Long = cmd.Short + ".\n\nFilters add up. An operator who names no tenant sees the writes to hosts, pools, tenants and tokens or,\nwith --token or --address, those to all tenants too."
 	cmd.Example = "  palisade audit --group db --since 7d\n  palisade audit --vm web-1 --last 10\n  palisade audit --since 2026-03-03 --until '2026-03-03 18:00'"
@@ -117,7 +117,7 @@ func (s *Session) noteMissing(gap client.HistoryGap) {
 }
 
 // auditRows gives each detail a row. The role comes first in the actor, since a tenant can give a token any name.
-func auditRows(t Table, e client.AuditEntry, header string) {
+func auditRows(t Table, e client.AuditEntry, header string) (rows int) {
 	enforced := "unknown"
 	if e.Pending {
 		enforced = "not yet"
@@ -143,6 +143,7 @@ func auditRows(t Table, e client.AuditEntry, header string) {
 		t.Row(append(cells, line)...)
 		cells = slices.Repeat([]any{" "}, len(cells))
 	}
+	return len(lines)
 }
 
 func ownerCommand() *cobra.Command {

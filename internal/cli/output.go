@@ -63,7 +63,17 @@ func escape(text, keep string, spell func(rune) string) string {
 }
 
 // Table collects lines of cells, which are aligned and made harmless.
-type Table struct{ w io.Writer }
+type Table struct {
+	w   *tabwriter.Writer
+	out *bufio.Writer // w writes each cell and its padding apart
+}
+
+func newTable(w io.Writer) Table {
+	out := bufio.NewWriter(w)
+	return Table{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), out}
+}
+
+func (t Table) flush() error { return errors.Join(t.w.Flush(), t.out.Flush()) }
 
 // Row adds a line. An empty cell shows as a dash, so that columns can be split on spaces.
 func (t Table) Row(cells ...any) {
@@ -91,9 +101,9 @@ func (s *Session) Print(v any, draw func(Table)) error {
 	if s.wantsJSON() {
 		return s.printJSON(v, "  ")
 	}
-	w := tabwriter.NewWriter(s.OutOrStdout(), 0, 0, 2, ' ', 0)
-	draw(Table{w})
-	return w.Flush()
+	t := newTable(s.OutOrStdout())
+	draw(t)
+	return t.flush()
 }
 
 func (s *Session) printJSON(v any, indent string) error {
@@ -127,38 +137,43 @@ func PrintList[T any](s *Session, items iter.Seq2[T, error], header string, row 
 	})
 }
 
-// printLong is PrintList for a list that may not fit in memory. It aligns and writes a page at a time.
-func printLong[T any](s *Session, items iter.Seq2[T, error], header string, rows func(Table, T)) error {
-	out := bufio.NewWriter(s.OutOrStdout())
-	table, n := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), 0
+// printLong is PrintList for a list that may not fit in memory. draw says how many rows it added, and they are aligned a page at a time.
+func printLong[T any](s *Session, items iter.Seq2[T, error], header string, draw func(Table, T) (rows int)) error {
 	if s.wantsJSON() {
-		fmt.Fprint(out, "[")
-	} else {
-		Table{table}.header(header)
+		return printJSONList(s.OutOrStdout(), items)
 	}
+	t, rows := newTable(s.OutOrStdout()), 0
+	t.header(header)
 	for item, err := range items {
 		if err != nil {
 			return err
 		}
-		if n++; !s.wantsJSON() {
-			rows(Table{table}, item)
-		} else if text, err := jsonText(item, "  ", "  "); err != nil {
-			return err
-		} else if n == 1 {
-			fmt.Fprint(out, "\n  "+text)
-		} else {
-			fmt.Fprint(out, ",\n  "+text)
-		}
-		if n%client.MaxPage == 0 {
-			if err := errors.Join(table.Flush(), out.Flush()); err != nil {
+		if rows += draw(t, item); rows >= client.MaxPage {
+			if err := t.flush(); err != nil {
 				return err
 			}
+			rows = 0
 		}
 	}
-	if s.wantsJSON() {
-		fmt.Fprint(out, "\n]\n")
+	return t.flush()
+}
+
+func printJSONList[T any](w io.Writer, items iter.Seq2[T, error]) error {
+	out, comma := bufio.NewWriter(w), ""
+	fmt.Fprint(out, "[")
+	for item, err := range items {
+		if err != nil {
+			return err
+		}
+		text, err := jsonText(item, "  ", "  ")
+		if err != nil {
+			return err
+		}
+		fmt.Fprint(out, comma, "\n  ", text)
+		comma = ","
 	}
-	return errors.Join(table.Flush(), out.Flush())
+	fmt.Fprint(out, "\n]\n")
+	return out.Flush()
 }
 
 // printDone reports a write that has no answer but success.
