@@ -254,7 +254,8 @@ func (c *checker) drops() {
 		h, allowed := c.tenants[vm.Tenant], c.allowedBy(p, p.To)
 		promise, oldest := noNeedlessDrop, h.allConfirmed.step(start)
 		switch {
-		case p.Kind == first: // both ends had been reported running, on a port that is always open
+		case p.Kind == first && h.find(oldest, h.allAsked.step(end), func(s policy) bool { return s.cutsOff(from.VM) || s.cutsOff(to.VM) }) < 0:
+			// Both ends had been reported running, and only a quarantine closes this port.
 			promise, oldest = runningWorks, h.laterConfirmed.step(start)
 		case c.anyFault(func(f *fault) bool { return f.Overload && f.overlaps(start, end, 0) }):
 			promise = fairShare
