@@ -98,10 +98,6 @@ func (t *tenant) checkWaits() {
 		if (s.grants || s.repeats) && revoked > s.change.Sent {
 			barriers++
 		}
-		// A VM is moved if its host's lease ends before it has started. That lease may date from the end of the barrier.
-		if slices.ContainsFunc(s.change.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM && t.movedBy(e.VM, s.change.Confirmed) }) {
-			barriers++
-		}
 		judge(s.change, barriers)
 	}
 	for _, c := range t.changes {
@@ -109,13 +105,6 @@ func (t *tenant) checkWaits() {
 			judge(c, 2)
 		}
 	}
-}
-
-// movedBy reports whether a move of the VM had been asked for by a time.
-func (t *tenant) movedBy(vm record.VM, by record.Time) bool {
-	return slices.ContainsFunc(t.changes, func(c *record.Change) bool {
-		return c.Sent <= by && slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.MoveVM && e.VM == vm })
-	})
 }
 
 func revokes(e record.Edit) bool {
@@ -132,6 +121,10 @@ func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
 	for range barriers {
 		due = t.cleared(began, due, short, hazards)
 	}
+	// A create then waits for its own host to start the VM and say so, or else to lose its lease and the VM.
+	due = t.cleared(began, due, short, slices.DeleteFunc(slices.Clone(hazards), func(z hazard) bool {
+		return !slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM && (e.Host == z.Host || e.Host == 0) })
+	}))
 	due = t.afterOutages(began, due, short)
 	if ended <= max(due.Add(margin), began.Add(short)) {
 		return

@@ -93,11 +93,8 @@ func TestBoundedWait(t *testing.T) {
 		{"no quorum for a minute", 60*sec + 3*sec + wait, outage(t0, t0+60*sec)},
 		{"a VM create", wait, creation},
 		{"a VM create on a dead host", wait, under("kill", 4, t0, creation)},
-		{"a VM create on a partitioned host", wait, under(record.Partition, 4, t0, creation)},
-		{"one that is moved off it", 2 * wait, under(record.Partition, 4, t0, func(s *script, at int) {
-			creation(s, at)
-			s.change(t0+sec, t0+sec+1, record.Edit{Op: record.MoveVM, VM: fresh, Host: 1})
-		})},
+		{"a VM create on a partitioned host", 2 * wait, under(record.Partition, 4, t0, creation)},
+		{"a VM create beside its tenant's partitioned host", wait, under(record.Partition, 2, t0, creation)},
 		{"a VM create beside another tenant's dead host", 0, under("kill", 3, t0, creation)},
 		{"a change that was never answered", wait, func(s *script, at int) { revocation(s, at); s.Changes[2].Outcome = record.Unknown }},
 		{"a machine that cannot keep time", wait, under("kill", 3, t0, func(s *script, at int) {
