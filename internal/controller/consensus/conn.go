@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	// protocolVersion also changes when commands come to mean something else, so that such releases never share a log.
+	protocolVersion = 2
 	maxFrame        = 64 << 20
 	// The accepting end writes a byte every pulse, and the dialling end hangs up after patience without one.
 	// TCP alone would back off for a long time after a partition heals.
