@@ -38,7 +38,7 @@ type Host struct {
 	HeardAgoMS    *int64  `json:"heard_ago_ms,omitempty" doc:"Absent if unknown."`
 	Release       string  `json:"release,omitempty" doc:"Of its agent, when that last joined. Absent if unknown."`
 	Witness       bool    `json:"witness,omitempty"`
-	Awaited       bool    `json:"awaited,omitempty" doc:"It has not joined since a restore, so nothing can be confirmed."`
+	Awaited       bool    `json:"awaited,omitempty" doc:"It has not joined since a restore or an upgrade, so nothing can be confirmed."`
 	Cloned        bool    `json:"cloned,omitempty" doc:"Two machines have claimed to be this host."`
 }
 

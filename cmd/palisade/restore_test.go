@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
 func (r *rig) restore(file, name string, flags ...string) []string {
@@ -67,7 +68,7 @@ func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
 	if _, err := r.acme.CreateVM(r.ctx, client.VMSpec{}, client.NoWait()); client.CodeOf(err) != client.CodeNoAddress {
 		t.Errorf("with host-3 unaccounted for, a create ended with %v", err)
 	}
-	r.refused("since the restore (check their power, agents and network): host-3", "", "status")
+	r.refused("their agents run release "+release.Number+"): host-3", "", "status")
 
 	r.ok(silent.Signal(syscall.SIGCONT))
 	_, err = r.Client.Wait(r.ctx, revoked)

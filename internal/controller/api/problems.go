@@ -9,7 +9,9 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/release"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // The problems of a status say what a controller has seen. A controller cannot tell a machine that is off from one
@@ -52,15 +54,23 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 		}
 		return firstFew(names)
 	}
+	// An awaited host may still pass traffic, on a lease that the controllers know nothing of.
+	awaited := func(h rollout.HostStatus) bool { return h.Awaited }
+	if st.Ledger().Held() && !slices.ContainsFunc(fleet.Hosts, awaited) {
+		problems = append(problems, fmt.Sprintf("nothing is confirmed and no address is handed out for up to %v more, while leases from before the restore or upgrade run out", timing.Lease))
+	}
 	for _, kind := range []struct {
 		problem string
 		has     func(rollout.HostStatus) bool
 	}{
+		{
+			"nothing is confirmed and no address is handed out until these hosts have joined since the restore or upgrade (check their power, " +
+				"their network, and that their agents run release " + release.Number + ")", awaited,
+		},
 		{"quiet hosts", func(h rollout.HostStatus) bool { return h.State == rollout.HostQuiet }},
 		{"fenced hosts, whose leases are being waited out", func(h rollout.HostStatus) bool { return h.State == rollout.HostFenced }},
-		{"hosts with no lease, whose VMs pass no traffic", func(h rollout.HostStatus) bool { return h.State == rollout.HostDown }},
+		{"hosts with no lease, whose VMs pass no traffic", func(h rollout.HostStatus) bool { return h.State == rollout.HostDown && !h.Awaited }},
 		{"hosts that two machines claim to be (revoke them, and enrol each machine afresh)", func(h rollout.HostStatus) bool { return h.Cloned }},
-		{"hosts that have not joined since the restore (check their power, agents and network)", func(h rollout.HostStatus) bool { return h.Awaited }},
 	} {
 		if names := named(kind.has); names != "" {
 			problems = append(problems, kind.problem+": "+names)
@@ -99,10 +109,7 @@ func downVMProblems(st *state.State, fleet rollout.Overview) (problems []string)
 	return problems
 }
 
-func rolloutProblems(st *state.State, status *client.Status) (problems []string) {
-	if st.Ledger().Held() {
-		problems = append(problems, "after the restore, nothing is confirmed and no address is handed out until every host has joined or is known to be off")
-	}
+func rolloutProblems(status *client.Status) (problems []string) {
 	for _, r := range status.Rollouts[:min(len(status.Rollouts), namedInProblem)] {
 		if r.AgeMS >= slowRollout.Milliseconds() {
 			problems = append(problems, fmt.Sprintf("version %d of %s has waited %.1f s: %s", r.Version, r.Name, float64(r.AgeMS)/1000, &r.Progress))

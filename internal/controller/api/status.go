@@ -90,7 +90,7 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 			}
 		}
 		if out.Problems = controllerProblems(st, cluster, rollCalled, out.Quorum); out.Quorum {
-			out.Problems = slices.Concat(out.Problems, hostProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(st, &out))
+			out.Problems = slices.Concat(out.Problems, hostProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
 		}
 	})
 	slices.Sort(out.Witnesses)

@@ -50,7 +50,7 @@ func (s *State) poolKnown(p Pool) bool { return s.ledger.Enforced(id.Fleet, p.Ad
 func (s *State) poolOpen(p Pool) bool { return !p.Floating && s.poolKnown(p) }
 
 func heldAfterRestore() *Error {
-	return refuse(CodePoolDry, "", "after a restore no address is handed out until every host has rejoined or been declared off")
+	return refuse(CodePoolDry, "", "after a restore or an upgrade no address is handed out until every host has rejoined or been declared off")
 }
 
 func (ed *editor) addressVMs() *Error {

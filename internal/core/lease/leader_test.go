@@ -175,6 +175,9 @@ func TestAfterARestoreNothingIsConfirmedUntilEveryHostIsBack(t *testing.T) {
 	if w.stillPending(1, grant, time.Minute); w.Floor(1) >= grant || !w.Held() {
 		t.Fatalf("floor %d, held %v", w.Floor(1), w.Held())
 	}
+	if p := w.tracker.Progress(w.now, 1, grant); p.Hosts != 3 || p.Done != 2 || !slices.Equal(p.Waiting, []rollout.Waiting{{Host: 3}}) {
+		t.Errorf("progress: %+v", p)
+	}
 	w.do(func() { w.DeclareOff(3) })
 	w.enforcedAfter(1, grant, lease, boundedWait)
 }

@@ -85,6 +85,9 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	if w == nil || w.find(v) == nil {
 		return progress
 	}
+	if t.ledger.held {
+		return t.ledger.rejoining()
+	}
 	// A change waits for those before it too, and a host that holds any of them owes something.
 	// Every client that waits asks this each second, so it keeps no more hosts in order than it will name.
 	p := w.find(v)
@@ -143,6 +146,19 @@ func (t *Tracker) behind(now time.Time, v id.Version) []slot {
 		}
 	}
 	return late.slots
+}
+
+// rejoining is the progress of every change during the hold, which waits for all hosts, whatever their tenants.
+func (l *Ledger) rejoining() Progress {
+	progress := Progress{Hosts: len(l.hosts)}
+	for h := range l.Hosts() {
+		if !h.Awaited {
+			progress.Done++
+		} else if len(progress.Waiting) < MaxWaiting {
+			progress.Waiting = append(progress.Waiting, Waiting{Host: h.ID})
+		}
+	}
+	return progress
 }
 
 // Overview reports on every host, and on the oldest rollouts.
