@@ -114,7 +114,7 @@ func (l *lane) movesTo(now time.Time, answered policy.Endpoint) bool {
 // failed ends the try. The pause counts from its start, so none follows one that took long.
 func (c *Core) failed(l *lane, err error) {
 	if l.failures&(l.failures+1) == 0 { // ever more seldom
-		c.Log.Warn("cannot pull from a controller", "controller", l.from, "err", err)
+		c.Log.Warn("cannot pull from a controller", "controller", l.from.String(), "err", err)
 	}
 	pause := timing.Backoff(timing.Retry, l.failures/2, timing.Renew)
 	l.due = l.began.Add(pause/2 + time.Duration(c.Rand.Int64N(int64(pause/2))))

@@ -128,7 +128,7 @@ func (c *Core) useGrants(now time.Time) {
 	}
 	if !c.served {
 		c.served = true
-		c.Log.Info("leased", "controller", c.replica, "session", c.memo.Session, "version", c.head)
+		c.Log.Info("leased", "controller", c.replica.String(), "session", c.memo.Session, "version", c.head)
 		c.reportAgain(now, true)
 	}
 }

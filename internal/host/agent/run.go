@@ -94,6 +94,7 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 	d := &daemon{Config: cfg, ctx: ctx, named: make(chan []string, 1), client: newClient(cfg)}
 	d.backlog.waiting = make(chan struct{}, 1)
 	d.keeper = newKeeper(d.Driver, d.Dir, d.report, d.Log)
+	d.keeper.adopter, _ = d.Filter.(filter.Adopter)
 	return d
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
@@ -43,11 +44,12 @@ type assignment struct {
 
 // keeper makes the driver's VMs match the host's assignment. It touches none before it has been given one.
 type keeper struct {
-	driver driver.Driver
-	disks  DiskDriver // nil if VMs hold no data
-	dir    string
-	report func([]vm.Status)
-	log    *slog.Logger
+	driver  driver.Driver
+	disks   DiskDriver     // nil if VMs hold no data
+	adopter filter.Adopter // nil if there is nothing left to adopt
+	dir     string
+	report  func([]vm.Status)
+	log     *slog.Logger
 
 	assigned chan assignment // holds only the newest
 	finished chan outcome
@@ -161,6 +163,17 @@ func (k *keeper) recordEpoch(have map[id.VM]vm.Status) {
 	}
 }
 
+func (k *keeper) adopt() {
+	if k.adopter == nil {
+		return
+	}
+	if err := k.adopter.Adopt(k.want); err != nil {
+		k.log.Error("cannot take over a VM's port", "err", err)
+	} else {
+		k.adopter = nil
+	}
+}
+
 func (k *keeper) finish(o outcome) {
 	delete(k.busy, o.vm)
 	delete(k.failed, o.vm)
@@ -176,6 +189,7 @@ func (k *keeper) reconcile(ctx context.Context) {
 		have[s.ID] = s
 	}
 	k.recordEpoch(have)
+	k.adopt()
 	// A new VM may need an old one's memory, so it gives that one time to go. It can have
 	// the address at once: the filter has already cut the old one off.
 	clearing, waiting := k.destroyUnwanted(ctx, have), map[id.VM]time.Time{}

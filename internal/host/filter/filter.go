@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // Filter enforces a host's policy. It may outlive the agent that drives it, and
@@ -44,6 +45,12 @@ type Preparer interface {
 	// Prepare does most of the work of a later Load of the tenant, with no effect on packets.
 	// It runs beside the other methods, and reads the table only during the call.
 	Prepare(tenant id.Tenant, table *policy.Table)
+}
+
+// Adopter is a Filter that may have found ports whose VMs it cannot identify.
+type Adopter interface {
+	// Adopt plugs in those of the host's VMs that have such a port. It runs beside the other methods.
+	Adopt([]vm.Spec) error
 }
 
 // MaxMemo is the size that a memo never exceeds.

@@ -62,6 +62,7 @@ type Filter struct {
 var (
 	_ filter.Filter   = (*Filter)(nil)
 	_ filter.Preparer = (*Filter)(nil)
+	_ filter.Adopter  = (*Filter)(nil)
 	_ filter.Meter    = (*Filter)(nil)
 	_ driver.Network  = (*Filter)(nil)
 )

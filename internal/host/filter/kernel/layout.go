@@ -140,7 +140,7 @@ const (
 // identity is what a VM's port is.
 type identity struct {
 	vm      id.VM
-	tenant  id.Tenant // zero if the policy must tell
+	tenant  id.Tenant
 	addr    policy.Addr
 	device  uint32
 	records uint32 // that the VM is promised

@@ -81,14 +81,15 @@ func (p *plumbing) open() (err error) {
 	if p.inside, err = p.switchNet.Netlink(); err != nil {
 		return err
 	}
-	if p.rules, err = openHostRules(p.tunnel); err != nil {
-		return err
-	}
 	err = errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), p.switchNet.Do(func() error { return namespace.DisableIPv6("default") }))
 	if err != nil {
 		return err
 	}
-	return p.replaceRelease023()
+	// The rules name the gate, whose name the old tunnel has.
+	if err = p.replaceRelease023(); err == nil {
+		p.rules, err = openHostRules(p.tunnel)
+	}
+	return err
 }
 
 func (p *plumbing) close() {

@@ -102,7 +102,6 @@ func (p *program) enter(portKey any) *uint64 {
 		p.Set(&p.room, slot)
 		bpf.Copy(p.Builder, &p.port, &room.identity)
 		bpf.Copy(p.Builder, &p.seeds, &room.seeds)
-		p.If(eq(&p.port.tenant, 0), func() { p.Set(&p.port.tenant, p.fact(localKey, &p.port.addr)[0]) })
 	}, portKey)
 }
 

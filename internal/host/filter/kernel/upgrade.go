@@ -8,10 +8,10 @@ import (
 	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
 
-	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// replaceRelease023 takes over the ports that release 0.2.3 left on the host, and removes its tables, routing rules and tunnel.
+// replaceRelease023 moves the ports that release 0.2.3 left on the host to the switch, where they pass nothing until Adopt.
 // The ports go first, so the old tables judge them for as long as they are there. The tunnel goes last, since it is the sign of that release.
 func (p *plumbing) replaceRelease023() error {
 	const portRoutes, tunnelRoutes = 7701, 7702
@@ -19,14 +19,11 @@ func (p *plumbing) replaceRelease023() error {
 	if _, isOld := tunnel.(*netlink.Vxlan); !isOld {
 		return nil
 	}
-	links, err := p.host.LinkList()
-	for _, link := range links {
-		if strings.HasPrefix(link.Attrs().Name, portPrefix) {
-			err = errors.Join(err, p.takePort(link))
-		}
-	}
+	err := eachPort(p.host, func(port netlink.Link) error { return p.host.LinkSetNsFd(port, int(p.switchNet.FD())) })
 	if err == nil {
-		err = deleteTables(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade"}, &nftables.Table{Family: nftables.TableFamilyNetdev, Name: "palisade"})
+		// A guest's DHCP cannot be served on a device that is down.
+		err = errors.Join(eachPort(p.inside, p.inside.LinkSetUp),
+			deleteTables(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade"}, &nftables.Table{Family: nftables.TableFamilyNetdev, Name: "palisade"}))
 	}
 	rules, listErr := p.host.RuleList(netlink.FAMILY_V4)
 	for _, r := range rules {
@@ -40,16 +37,22 @@ func (p *plumbing) replaceRelease023() error {
 	return p.host.LinkDel(tunnel)
 }
 
-// takePort moves a port to the switch. Its one permanent neighbour is its VM, whose size it does not tell.
-func (p *plumbing) takePort(link netlink.Link) error {
-	neighbours, err := p.host.NeighList(link.Attrs().Index, netlink.FAMILY_V4)
-	for _, n := range neighbours {
-		if n.State == netlink.NUD_PERMANENT {
-			err = errors.Join(err, p.host.LinkSetAlias(link, identity{addr: addrOf(n.IP), records: flow.MinRoom}.alias()))
+func eachPort(h *netlink.Handle, do func(netlink.Link) error) error {
+	links, err := h.LinkList()
+	for _, link := range links {
+		if strings.HasPrefix(link.Attrs().Name, portPrefix) {
+			err = errors.Join(err, do(link))
 		}
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// Adopt implements filter.Adopter. A port of release 0.2.3 tells neither its VM's tenant nor its size.
+func (f *Filter) Adopt(specs []vm.Spec) (err error) {
+	for _, spec := range specs {
+		if link, missing := f.net.inside.LinkByName(portName(spec.ID)); missing == nil && link.Attrs().Alias == "" {
+			err = errors.Join(err, f.Plug(spec, func(string) error { return nil }))
+		}
 	}
-	return p.host.LinkSetNsFd(link, int(p.switchNet.FD()))
+	return err
 }
