@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-.PHONY: build test test-qemu test-terraform install-terraform check-api mutants lint dist test-dist clean
+.PHONY: build test test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -47,7 +47,17 @@ dist:
 
 # Needs root, for the namespaces that stand in for machines.
 test-dist: dist
-	packaging/test/run.sh
+	packaging/test/guides.sh
+
+# It also needs all that test-qemu does, and the repository's history.
+test-upgrade: dist bin/guest.qcow2 bin/palisade_0.2.3.deb
+	packaging/test/upgrade.sh
+
+bin/palisade_0.2.3.deb:
+	rm -rf bin/.0.2.3 && mkdir -p bin/.0.2.3
+	git archive 2efc5a8 | tar -x -C bin/.0.2.3
+	cd bin/.0.2.3 && sed -i 's/in amd64 arm64/in amd64/' packaging/dist.sh && packaging/dist.sh
+	mv bin/.0.2.3/dist/*.deb $@ && rm -r bin/.0.2.3
 
 clean:
 	rm -rf bin dist

@@ -35,12 +35,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Some hosts are silent or hold no lease, so their VMs pass no traffic."
+          summary: "Some hosts are silent or hold no lease. `palisade status` names them."
       - alert: PalisadeRepeatedFencing
         expr: max(increase(palisade_fences_total[15m])) > 10 + 0.05 * max(sum by (instance) (palisade_hosts))
         labels: {severity: warning}
         annotations:
-          summary: "Many hosts have been fenced. Unless agents are being restarted, suspect the controllers' network."
+          summary: "Many hosts have been fenced. Suspect the network, and firewalls that drop UDP or IP fragments."
       - alert: PalisadeWitnessesSilent
         expr: min(palisade_witnesses_answer) == 0
         for: 1m
@@ -64,6 +64,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Controllers are turning requests away. Their logs name the tenants."
+      - alert: PalisadeHistoryIncomplete
+        expr: palisade_history_gaps > 0
+        for: 1h
+        labels: {severity: info}
+        annotations:
+          summary: "Controller {{ $labels.instance }} lacks part of the audit trail, and has not got it from the others."
       - alert: PalisadeVMsAtFlowLimit
         expr: max(palisade_vms_at_flow_limit) > 0
         for: 10m

@@ -16,7 +16,7 @@ for ARCH in amd64 arm64; do
 	name=palisade_${VERSION}_linux_$ARCH
 	STAGE=dist/$name
 	CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH go build -trimpath -ldflags='-s -w' -o "$STAGE/" ./cmd/palisade
-	cp -r LICENSE CHANGELOG.md docs dist/completions packaging/*.service packaging/{alerts.yml,bird.conf} "$STAGE"
+	cp -r LICENSE CHANGELOG.md docs dist/completions packaging/*.service packaging/{alerts.yml,*.conf} "$STAGE"
 	tar -C dist --owner=0 --group=0 -czf "$STAGE.tar.gz" "$name"
 	go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0 package --config packaging/nfpm.yaml --packager deb --target dist
 	rm -r "$STAGE"

@@ -18,6 +18,7 @@ scripts:
 contents:
   - {src: "${STAGE}/palisade", dst: /usr/bin/palisade, expand: true}
   - {src: packaging/*.service, dst: /lib/systemd/system/}
+  - {src: packaging/50-palisade.conf, dst: /usr/lib/sysctl.d/50-palisade.conf}
   - {src: dist/completions/palisade.bash, dst: /usr/share/bash-completion/completions/palisade}
   - {src: dist/completions/palisade.zsh, dst: /usr/share/zsh/vendor-completions/_palisade}
   - {src: dist/completions/palisade.fish, dst: /usr/share/fish/vendor_completions.d/palisade.fish}

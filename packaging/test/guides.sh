@@ -1,68 +1,9 @@
 #!/bin/bash
 # Installs the .deb and follows docs/deployment.md and docs/operations.md as a new operator would, by running
-# the very commands in them. Each machine is a set of namespaces, and so is the whole: the install, the
-# network and every process vanish at the end. Needs root. Run it by `make test-dist`.
-set -euo pipefail
-repo=$(cd "$(dirname "$0")/../.." && pwd)
+# the very commands in them. Run it by `make test-dist`.
+source "$(dirname "$0")/machines.sh"
 
-if [ $$ != 1 ]; then
-	work=$(mktemp -d)
-	trap 'rm -rf "$work"' EXIT
-	GOBIN=$work/gobin go -C "$repo" install ./cmd/palisade
-	chmod -R a+rX "$work"
-	timeout 10m unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$work" </dev/null
-	exit
-fi
-
-work=$1
-export MACHINES=$work/machines HOME=$work/operator PATH=$repo/packaging/test/bin:/usr/sbin:/usr/bin
-unset PALISADE_CONFIG PALISADE_TOKEN PALISADE_TENANT PALISADE_ENDPOINT XDG_CONFIG_HOME
-mkdir "$HOME" "$work/overlay" && cd "$HOME"
-trap '[ $? = 0 ] || tail -n 15 "$MACHINES"/*/home/*.log' EXIT
-
-fail() { echo "FAILED: $*" >&2 && exit 1; }
-
-install_package() {
-	mount -t tmpfs tmpfs /run # so that the package's scripts do not find this machine's own systemd
-	mount -t tmpfs tmpfs "$work/overlay"
-	for dir in usr var; do
-		mkdir "$work/overlay/$dir"{,.work}
-		mount -t overlay overlay -o "lowerdir=/$dir,upperdir=$work/overlay/$dir,workdir=$work/overlay/$dir.work" /$dir
-	done
-	dpkg --install "$repo"/dist/palisade_*_"$(dpkg --print-architecture)".deb
-	systemd-analyze verify /lib/systemd/system/palisade-{controller,agent}.service
-	for setting in KillMode=process TasksMax=infinity OOMPolicy=continue; do
-		grep -qx $setting /lib/systemd/system/palisade-agent.service
-	done
-	palisade --version | grep -F "$(sed -n 's/^## //p' "$repo/CHANGELOG.md" | head -n 1)"
-}
-
-make_machine() {
-	local name=$1 address=$2 pid
-	mkdir -p "$MACHINES/$name"/{home,lib} /var/lib/palisade
-	unshare --net --mount --uts sleep infinity &
-	pid=$! && echo $pid >"$MACHINES/$name/pid"
-	until [ "$(cat /proc/$pid/comm)" = sleep ]; do sleep 0.01; done
-	ip link add "$name" up master lan type veth peer name eth0 netns $pid
-	ssh "$name" "set -e; hostname $name; mount -t tmpfs tmpfs /run; mount --bind $MACHINES/$name/lib /var/lib/palisade
-		ip link set lo up; ip link set eth0 up; ip address add $address/24 dev eth0"
-}
-
-# commands prints the shell blocks of a page, each line after the heading that it is under and a tab.
-commands() { awk '/^## /{h=substr($0,4)} /^```$/{on=0} on{print h "\t" $0} /^```sh$/{on=1}' "$repo/docs/$1.md"; }
-
-follow() {
-	local script
-	script=$(commands "$1" | sed -n "s/^$2\t//p")
-	[ -n "$script" ] || fail "docs/$1.md has no commands under \"$2\""
-	printf '\n=== %s\n' "$2"
-	echo "$2" >>"$work/followed"
-	bash -euo pipefail -c "$script"
-}
-
-acme() { palisade --config acme.json "$@"; }
 answered() { { acme vm probe web db "$@" -o json || true; } | jq -e .answered; }
-expect() { [ "$2" = "$3" ] || fail "$1: got \"$2\", want \"$3\""; }
 place() { palisade host vms "$2" | grep -q "$(acme vm show "$1" -o json | jq -r .id)" || palisade -t acme vm move "$1" "$2"; }
 voters() { palisade controller list -o json | jq -r '[.[] | select(.voter) | .name] | sort | join(" ")'; }
 
@@ -87,14 +28,16 @@ end_stream() {
 
 crash() { kill -KILL "$(ssh "$1" cat /run/palisade-controller.pid)"; }
 
-ip link set lo up
-install_package
+dpkg --install "$package"
+systemd-analyze verify /lib/systemd/system/palisade-{controller,agent}.service
+for setting in KillMode=process TasksMax=infinity OOMPolicy=continue; do
+	grep -qx $setting /lib/systemd/system/palisade-agent.service
+done
+palisade --version | grep -F "$(sed -n 's/^## //p' "$repo/CHANGELOG.md" | head -n 1)"
 for binary in /usr/bin/palisade "$work/gobin/palisade"; do
 	(cd / && setpriv --reuid 65534 --regid 65534 --clear-groups "$binary" demo)
 done
 
-ip link add lan up type bridge
-ip address add 192.0.2.100/24 dev lan
 for n in 1 2 3 4; do make_machine ctl-$n 192.0.2.$n; done
 for n in 1 2 3 4 5; do make_machine host-$n 192.0.2.1$n; done
 
@@ -112,7 +55,7 @@ place web host-2
 address=$(acme vm show db -o json | jq -r .address)
 acme rule add default ingress icmp from default
 begin_stream
-follow operations "Restart or upgrade"
+follow operations "Restart"
 end_stream "through a restart of every controller and agent"
 
 follow operations "Drain a host"
@@ -149,6 +92,6 @@ follow operations "Restore"
 expect "answers by the last rule before the loss" "$(answered tcp/80)" 1
 
 unfollowed=$({ commands deployment && commands operations; } | cut -f1 | grep -vxFf "$work/followed" || true)
-expect "sections whose commands were not run" "$unfollowed" ""
+expect "sections that are left to upgrade.sh" "$(uniq <<<"$unfollowed")" "Upgrade from 0.2.3"
 if grep -E 'pal_|palisade-join-|PRIVATE KEY' "$MACHINES"/*/home/*.log; then fail "a log holds a secret"; fi
 echo "The deployment and operations guides work as written."
