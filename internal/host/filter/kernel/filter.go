@@ -54,6 +54,10 @@ type Filter struct {
 	// wiring guards the plumbing and the rooms, and is taken after mu.
 	wiring sync.Mutex
 
+	// forwarding guards forwarded, the floating addresses that are routed to the gate. Updates wait for it, so no slow work is done under it.
+	forwarding sync.Mutex
+	forwarded  []policy.Addr
+
 	routes          *announce.Routes
 	announcement    atomic.Pointer[announcement]
 	announcementDue chan struct{}

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,8 +29,8 @@ func (t *tables) leadTo(owner id.Tenant, own policy.Addr) error {
 	return t.fleet.setFact(localKey|key(a), uint64(owner), uint64(own))
 }
 
-// floatingInForce lists the addresses that the program translates, and forgets those that have left.
-func (t *tables) floatingInForce() (addrs []policy.Addr) {
+// floatingHere lists the addresses of this host's VMs at the head, and those of them that the program translates. It forgets those that have left.
+func (t *tables) floatingHere() (all, inForce []policy.Addr) {
 	for a := range t.floating {
 		way := t.fleet.fact(localKey | key(a))
 		tenant, own := t.tenants[id.Tenant(way[0])], policy.Addr(way[1])
@@ -42,11 +43,11 @@ func (t *tables) floatingInForce() (addrs []policy.Addr) {
 		case b.ended != 0 || b.host != tenant.host || policy.Addr(f[0]) != a:
 			delete(t.floating, a)
 		case max(b.since, id.Version(f[1])) <= tenant.floor:
-			addrs = append(addrs, a)
+			inForce = append(inForce, a)
 		}
 	}
-	slices.Sort(addrs)
-	return addrs
+	slices.Sort(inForce)
+	return slices.Sorted(maps.Keys(t.floating)), inForce
 }
 
 // announcement is what the host's routes should say.
@@ -55,14 +56,16 @@ type announcement struct {
 	until time.Time
 }
 
-// announceSoon follows a change of the policy or the lease. It leaves the system calls to announce, so that no update waits for them.
+// announceSoon follows a change of the policy or the lease. It leaves the routing daemon's table to announce, so that no update waits for that.
 func (f *Filter) announceSoon() {
 	var addrs []policy.Addr
 	last := f.announcement.Load()
 	if f.life.tables.failed { // The stores hold more than is in force.
 		addrs = last.addrs
 	} else {
-		addrs = f.life.tables.floatingInForce()
+		var all []policy.Addr
+		all, addrs = f.life.tables.floatingHere()
+		f.forward(all)
 	}
 	until := time.Unix(0, int64(f.life.state.lease-f.life.state.skew))
 	if last != nil && slices.Equal(addrs, last.addrs) && (len(addrs) == 0 || until.Equal(last.until)) {
@@ -76,7 +79,6 @@ func (f *Filter) announceSoon() {
 }
 
 func (f *Filter) announce(ctx context.Context) {
-	var routed []policy.Addr
 	for {
 		select {
 		case <-ctx.Done():
@@ -84,10 +86,6 @@ func (f *Filter) announce(ctx context.Context) {
 		case <-f.announcementDue:
 		}
 		a := f.announcement.Load()
-		// The host must forward an address to its VM before a router sends it any packet.
-		if !slices.Equal(routed, a.addrs) && f.wire(f.openOutside) == nil {
-			routed = a.addrs
-		}
 		if err := f.routes.Publish(a.addrs, a.until.Sub(boottime.Now())); err != nil {
 			f.cfg.Log.Error("cannot publish the routes to floating addresses", "err", err)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/vishvananda/netlink"
@@ -29,9 +30,11 @@ func (f *Filter) openOutside() error {
 	for _, r := range f.life.rooms.byVM {
 		missing[r.addr], flows = true, flows+int(r.records)
 	}
-	for _, a := range f.announcement.Load().addrs {
+	f.forwarding.Lock()
+	for _, a := range f.forwarded {
 		missing[a] = true
 	}
+	f.forwarding.Unlock()
 	routes, err := h.RouteList(gate, netlink.FAMILY_V4)
 	if errors.Is(err, netlink.ErrDumpInterrupted) {
 		err = nil
@@ -40,13 +43,11 @@ func (f *Filter) openOutside() error {
 		if addr := addrOf(route.Dst.IP); missing[addr] {
 			delete(missing, addr)
 		} else if route.Protocol == routeProtocol {
-			err = errors.Join(err, f.forgetFlows(addr), f.net.rules.forget(addr), h.RouteDel(&route))
+			err = errors.Join(err, f.forgetFlows(addr), f.net.rules.forget(addr), f.closeRoute(&route))
 		}
 	}
 	for addr := range missing {
-		err = errors.Join(err, h.RouteReplace(&netlink.Route{
-			LinkIndex: gate.Attrs().Index, Dst: netlink.NewIPNet(addr.IP().AsSlice()), Scope: netlink.SCOPE_LINK, Protocol: routeProtocol,
-		}))
+		err = errors.Join(err, h.RouteReplace(routeTo(gate, addr)))
 	}
 	return errors.Join(err, f.net.hostNet.Do(func() error {
 		// The table's size is the machine's, and cannot be set from a namespace that only stands for a host.
@@ -56,6 +57,40 @@ func (f *Filter) openOutside() error {
 		}
 		return errors.Join(sizeErr, raiseSetting("ipv4/ip_forward", 1), raiseSetting("ipv4/conf/"+gateName+"/forwarding", 1))
 	}))
+}
+
+// forward routes the floating addresses that have just come, so that answers find them by the time that the update is acknowledged.
+// openOutside removes the routes of those that have left, and makes any that could not be made here.
+func (f *Filter) forward(addrs []policy.Addr) {
+	f.forwarding.Lock()
+	defer f.forwarding.Unlock()
+	for _, a := range addrs {
+		if slices.Contains(f.forwarded, a) {
+			continue
+		}
+		gate, err := f.net.host.LinkByName(gateName)
+		if err == nil {
+			err = f.net.host.RouteReplace(routeTo(gate, a))
+		}
+		if err != nil {
+			f.cfg.Log.Warn("a floating address has no route until the next repair", "address", a, "err", err)
+		}
+	}
+	f.forwarded = addrs
+}
+
+// closeRoute removes a route, unless its address has come back since the caller looked.
+func (f *Filter) closeRoute(route *netlink.Route) error {
+	f.forwarding.Lock()
+	defer f.forwarding.Unlock()
+	if slices.Contains(f.forwarded, addrOf(route.Dst.IP)) {
+		return nil
+	}
+	return f.net.host.RouteDel(route)
+}
+
+func routeTo(gate netlink.Link, addr policy.Addr) *netlink.Route {
+	return &netlink.Route{LinkIndex: gate.Attrs().Index, Dst: netlink.NewIPNet(addr.IP().AsSlice()), Scope: netlink.SCOPE_LINK, Protocol: routeProtocol}
 }
 
 const routeProtocol = unix.RTPROT_STATIC

@@ -1,0 +1,50 @@
+package kernel
+
+import (
+	"net"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+)
+
+func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
+	s := newSite(t)
+	address := filtertest.FloatingPool.Addr + 1
+	dst := netlink.NewIPNet(address.IP().AsSlice())
+	must(t, s.hub.Do(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: dst, Gw: s.h1.config.Tunnel.Addr().AsSlice()})
+	}))
+	u := &policy.Update{Epoch: 1, To: 1, Network: &policy.Network{Pools: []policy.Prefix{filtertest.Pool, filtertest.FloatingPool}}}
+	give := func(near, neighbour policy.Addr) {
+		a, b := siteVMs[0], siteVMs[1]
+		a.Floating, b.Floating = near, neighbour
+		u.From, u.To = u.To, u.To+1
+		u.Edits = []policy.Edit{{Tenant: 1, Floor: u.To, Ops: policy.AppendChange(nil, u.To, policy.Op{Kind: policy.PutVM, VM: a}, policy.Op{Kind: policy.PutVM, VM: b})}}
+		must(t, s.h1.Filter.Apply(u))
+	}
+	answered := func(m machine) {
+		t.Helper()
+		inside, outside := s.udp(m), s.udp(s.world)
+		from, _ := s.arrives(inside, outside, outside.LocalAddr(), 1, patience).(*net.UDPAddr)
+		if from == nil || !from.IP.Equal(dst.IP) || s.arrives(outside, inside, from, 1, patience) == nil {
+			t.Errorf("%s sent from %v, and got no answer at %s", m.addr, from, address)
+		}
+	}
+
+	// The plumbing is busy throughout, as it can be while a VM is plugged.
+	must(t, s.h1.wire(func() error {
+		give(address, 0)
+		answered(s.near)
+		give(0, address)
+		answered(s.neighbour)
+		give(0, 0)
+		return nil
+	}))
+	must(t, s.h1.wire(s.h1.look))
+	if left, err := s.h1.net.host.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Dst: dst}, netlink.RT_FILTER_DST); err != nil || len(left) > 0 {
+		t.Errorf("once the address has left, the host has %v: %v", left, err)
+	}
+}
