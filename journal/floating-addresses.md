@@ -41,6 +41,28 @@ so the agent rounds up: a route that stays a little long only draws packets that
 
 No promise rests on the routes. A stale one leads to a host that has dropped the address or has no lease.
 
+## A dead host withdraws nothing
+
+Every early test stopped the agent and left BIRD running, so the route always went with the lease. Cutting the whole host off showed the gap: the move was enforced in 5 s, and 30 s later the router
+still sent to the dead host. Its BGP session lasts for the hold time, 240 s by default, and of two equal routes it prefers the lower router id. That is the very case that a floating address is for.
+
+| way | verdict |
+| --- | --- |
+| A hold time of 6 s, in the shipped `bird.conf` | Chosen. A session takes the lower of its ends' times. It is just over the lease, so a host is not given up sooner by its router than by the cluster. |
+| BFD | Quicker, but the move waits for the lease anyway, and the router needs more set up. Not built. |
+| A route's preference from the version of its attachment | The newest holder would win at once, with no timer. It needs the operator's routing policy to honour it. Not built. |
+
+With that (b57764c), `curl` reaches the new VM 5.1 s after the cut, in four runs of four. A session that has timed out is then refused for 60 s by BIRD's default, at both ends, so the host
+that came back could announce nothing. The host's end is in the file, and the router's in the manual.
+
+## The host's own route
+
+A host also needs a route from the address to its filter. That was made in the background with the announcement, on the argument that no router sends anything before it hears.
+The audit found the flaw: in a move between two VMs of one host the router has nothing to learn, and an answer was lost 31 ms after the confirmation, while the route was being removed and made again.
+
+Routing whole floating pools to the filter would need no call at all, but hosts do not know which pools float, and a host could then reach no floating address itself. So the update makes the route (bdf823e): two
+netlink calls for each address that arrives, under a lock that no slow work holds. It follows the head and not the floor, so a move within a host never removes it.
+
 ## Figures
 
 One run each, of 02c2046 or just before it, on a shared 32-core VM with Linux 7.3 while other work ran. The routes are from `TestFloatingAddresses` with a loop added, and BIRD 2.0.12.

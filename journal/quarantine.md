@@ -43,4 +43,8 @@ From the CLI until enforced, five times each, on six userspace hosts and three c
 | a VM, by address | 14 to 16 ms | 16 to 26 ms |
 | a tenant with 19,800 rules | 26 to 60 ms | 61 to 100 ms |
 
+With 4,000 simulated hosts on one 32-core machine, at a load of 80 to 150 from other work, a tenant of 24,000 VMs and about 13,000 rules took 7.1, 3.7 and 4.1 s to cut off, and 2.4 to 3.4 s to restore (b57764c
+and 3df6f0e). One VM took 0.2 s. Other changes in flight slowed to seconds meanwhile. This is the price of the choice: every host of the tenant is sent every rule, and here all of them share a few cores. A flag would be one edit.
+It was not timed on separate machines.
+
 Since hosts know nothing of it, they count a quarantined VM's drops as "no rule matches". `explain` and `vm probe` add the real reason.

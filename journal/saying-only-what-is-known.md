@@ -46,3 +46,16 @@ An operator's search seeks in each tenant, and lets go of the lock after every 5
 
 A description lies beside the rules in the group's record, not in `policy.Rule`. So it cannot alter a rule's id, and no message to a host has room for it; a test compares the ledger's bytes with and without.
 In a request it is a pointer. A script that adds a rule again must not erase what a person wrote, and must be able to if it means to. A whole list, as in `apply`, replaces all.
+
+## Time at Kestrel's size
+
+Each command and view was timed on three kernel hosts, and on 4,000 simulated ones with 120,000 VMs under 200 changes a second. The 32-core machine was at a load of 30, and of 60 to 150, so the figures are high and noisy.
+On the small cluster each took 11 to 28 ms. On the large one, search, `explain`, `owner`, a filtered `audit` and a floating address's move took 20 to 320 ms, and no view of the console over 0.5 s.
+Apart from [a whole tenant's quarantine](quarantine.md), the worst were the CLI's own doing. Three runs each, in turn:
+
+| for a tenant of 24,000 VMs | b57764c | de9f540 | cause |
+| --- | --- | --- | --- |
+| `vm unquarantine` of 1,000 | 4.9, 5.1, 3.0 s | 1.8, 1.7, 3.4 s | It read each VM back in turn, to say what quarantine remains. Now 32 at a time. |
+| `audit`, 110,000 lines | 3.3, 3.5, 3.0 s; 116 MB | 1.7, 1.2, 1.5 s; 41 MB | It held the whole trail, which can now be 90 days long. |
+| its first line | 1.1, 1.8, 1.3 s | 0.09, 0.10, 0.13 s | The first mend wrote every 1,000 entries and gained nothing here: one entry can have thousands of lines. It counts rows. |
+| `vm list` | 1.3, 1.6, 1.2 s | 0.66, 1.0, 0.63 s | The table's writer made a system call for each cell. |
