@@ -211,6 +211,8 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"grant behind one dead host":         {func(r *record) { r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
 		"grant behind a fitful host":         {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 31*second }, nil},
 		"grant behind a third barrier":       {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 32*second }, []string{boundedWait}},
+		"load over a lossy link":             {func(r *record) { r.Lossy, r.Changes[7].Confirmed = []span{{0, forever}}, 42*second }, nil},
+		"revocation over it":                 {func(r *record) { r.Lossy = []span{{0, forever}}; r.revoke(51*second, 51300*ms) }, []string{prompt}},
 		"wait with no fault on":              {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
 		"wait beside a follower's fault":     {func(r *record) { r.add(fault{Controllers: true}); r.revoke(51*second, 53*second) }, []string{prompt}},
 		"host back within two seconds":       {lateRevocation(61*second, 63*second), nil},

@@ -91,19 +91,26 @@ func (c *checker) onlyRevokes(ch *change) bool {
 func (c *checker) holders(ch *change, confirmed instant) (faults []*fault) {
 	h := c.tenants[ch.Tenant]
 	for _, f := range c.Faults {
-		hosted := func(p policy) bool {
-			for _, vm := range p.vms {
-				if f.touches(vm.host) {
-					return true
-				}
-			}
-			return false
-		}
+		hosted := func(p policy) bool { return slices.ContainsFunc(f.Hosts, p.isOn) }
 		if f.Start <= confirmed && ch.Asked <= f.Healthy && h.find(h.allConfirmed.step(ch.Asked), h.allAsked.step(confirmed), hosted) >= 0 {
 			faults = append(faults, f)
 		}
 	}
 	return faults
+}
+
+// behindLoad reports whether a grant had to wait for a host to fetch its tenant, which it does by TCP, while packets were being lost.
+func (c *checker) behindLoad(ch *change) bool {
+	if !touch(c.Lossy, ch.Asked, ch.Confirmed) || c.onlyRevokes(ch) {
+		return false
+	}
+	h := c.tenants[ch.Tenant]
+	for k := h.allConfirmed.step(ch.Asked); k < h.stepAt(ch.Version); k++ {
+		if _, host := h.changes[k].placement(); host != "" && !h.steps[k].isOn(host) {
+			return true
+		}
+	}
+	return false
 }
 
 // bound is the longest wait for a host between two times.
@@ -174,6 +181,8 @@ func (c *checker) waits() {
 		switch {
 		case due > ch.Answered:
 			expect(boundedWait, figure, ch.Answered, due+slack)
+		case c.behindLoad(ch):
+			expect(boundedWait, "for a host that loads a tenant over a lossy link", ch.Answered, ch.Answered+oneWait+slack)
 		case c.anyFault(func(f *fault) bool { return f.Overload && f.Start <= ch.Asked && ch.Asked <= f.End }) && c.onlyRevokes(ch):
 			// This one runs from the request, so it counts any time in a queue, and any 429.
 			expect(fairShare, "of a revocation beside a runaway", ch.Asked, ch.Asked+slack)

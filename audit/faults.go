@@ -250,6 +250,9 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 	if err := lossy.lose(hosts, perMille); err != nil {
 		return err
 	}
+	if from := now(); perMille > 0 {
+		defer a.note(func(r *record) { r.Lossy = append(r.Lossy, span{from, now()}) })
+	}
 	errs := make(chan error, len(round))
 	for i := range round {
 		go func() {

@@ -141,6 +141,15 @@ func (p policy) floatingOf(vm string) (a netip.Addr) {
 	return a
 }
 
+func (p policy) isOn(host string) bool {
+	for _, vm := range p.vms {
+		if vm.host == host {
+			return true
+		}
+	}
+	return false
+}
+
 func (p policy) cutsOff(vm string) bool { return p.quarantined || p.vms[vm].quarantined }
 
 // allows judges a flow between two guests of this tenant, or one of them and the outside, which needs no rule.

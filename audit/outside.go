@@ -114,7 +114,10 @@ func (r *record) addTold(told toldFault) error {
 		return fmt.Errorf("kind %q is not one of %s", told.Kind, strings.Join(toldKinds, ", "))
 	case f.Start < r.Loaded || f.End < f.Start || f.Start > r.Ended:
 		return fmt.Errorf("from and to must be in order, and within the run: %d to %d", r.Began.Add(r.Loaded).Unix()+1, r.Began.Add(r.Ended).Unix())
-	case told.Kind == "loss" || told.Kind == "clock": // Hosts stay healthy, and every promise holds.
+	case told.Kind == "loss": // With this and the next, hosts stay healthy.
+		r.Lossy = append(r.Lossy, span{f.Start, f.End})
+		return nil
+	case told.Kind == "clock":
 		return nil
 	}
 	ofHosts, ofControllers := f, f

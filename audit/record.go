@@ -34,6 +34,7 @@ type record struct {
 	Hosts, Voters []string
 	Tenants       int
 	Strained      []span  // when the audit's own machine could not keep time; that explains a failure, and excuses none
+	Lossy         []span  // when control packets were being lost
 	Load          float64 // that machine's highest load average
 	Changes       []*change
 	Reads         []read
