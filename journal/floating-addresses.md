@@ -52,7 +52,7 @@ still sent to the dead host. Its BGP session lasts for the hold time, 240 s by d
 | BFD | Quicker, but the move waits for the lease anyway, and the router needs more set up. Not built. |
 | A route's preference from the version of its attachment | The newest holder would win at once, with no timer. It needs the operator's routing policy to honour it. Not built. |
 
-With that (b57764c), `curl` reaches the new VM 5.1 s after the cut, in four runs of four. A session that has timed out is then refused for 60 s by BIRD's default, at both ends, so the host
+With that (b57764c), `curl` reaches the new VM 5.1 s after the cut, in three runs of three. A session that has timed out is then refused for 60 s by BIRD's default, at both ends, so the host
 that came back could announce nothing. The host's end is in the file, and the router's in the manual.
 
 ## The host's own route

@@ -41,7 +41,7 @@ Rules are a resource apart from the group, or two groups that name each other wo
 ## Smaller decisions
 
 - **A refresh keeps the user's spelling.** Lines are compared by what they compile to, so `6/22-22` and `tcp/22` give no diff.
-- **So does a pool's.** `203.0.113.7` read back as `203.0.113.7/32`, which is a change of pool, and so gave the address up at every apply. Pools are compared as prefixes.
+- **So does a pool's.** `203.0.113.7` read back as `203.0.113.7/32`, which is a change of pool, so every apply would have given the address up. Pools are compared as prefixes.
 - **Creating `palisade_rules` refuses a group that has other rules.** A plan to create shows nothing being removed, so nothing may be.
 - **A failed create of rules records nothing.** Terraform would taint the resource, and revoke all the rules before the next try.
 - **The tenant is read when the provider starts.** A wrong tenant answers 404 for everything, which a refresh would take for deletion.
