@@ -97,7 +97,7 @@ func (x *hostIndex) addFault(f record.Fault) {
 	}
 	for _, h := range f.Hosts {
 		x.disturbed.add(h, f.From, recovered)
-		x.hazards[h] = append(x.hazards[h], hazard{record.Span{Host: h, From: f.From, To: f.To}, f.Kind.Silences()}, hazard{Span: record.Span{Host: h, From: f.To, To: recovered}})
+		x.hazards[h] = append(x.hazards[h], hazard{record.Span{Host: h, From: f.From, To: f.To}, f.Kind.Silences()}, hazard{Span: record.Span{Host: h, From: f.To, To: f.To.Add(x.timing.Wait)}})
 		switch {
 		case f.Kind == record.Cut || f.Kind == record.Isolate:
 			x.cut.add(h, f.From, f.To)

@@ -21,6 +21,11 @@ type hazard struct {
 	silent bool
 }
 
+// precedes reports whether the same host falls silent again after this hazard has ended, and by a time.
+func (z hazard) precedes(next hazard, by record.Time) bool {
+	return next.Host == z.Host && next.silent && next.From > z.From && next.From >= z.To && next.From <= by
+}
+
 // hazards lists what the faults did to hosts while those held the tenant.
 func (t *tenant) hazards() (all []hazard) {
 	held := map[record.Host][]record.Span{} // by faulty host, or by zero for a place that the client never learned
@@ -117,15 +122,22 @@ func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
 	// Without this margin a host that is merely overworked could not be told from one of another tenant.
 	short := margin + t.hosts.lag(began, ended)
 
-	due := began
-	for range barriers {
-		due = t.cleared(began, due, short, hazards)
-	}
 	// A create then waits for its own host to start the VM and say so, or else to lose its lease and the VM.
-	due = t.cleared(began, due, short, slices.DeleteFunc(slices.Clone(hazards), func(z hazard) bool {
+	own := slices.DeleteFunc(slices.Clone(hazards), func(z hazard) bool {
 		return !slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM && (e.Host == z.Host || e.Host == 0) })
-	}))
-	due = t.afterOutages(began, due, short)
+	})
+	stages := append(slices.Repeat([][]hazard{hazards}, barriers), own)
+	// Outages count once, but at whichever stage they cost most: a later one may then meet a new fault.
+	due := began
+	for struck := range stages {
+		at := began
+		for i, stage := range stages {
+			if at = t.cleared(began, at, short, stage); i == struck {
+				at = t.afterOutages(began, at, short)
+			}
+		}
+		due = max(due, at)
+	}
 	if ended <= max(due.Add(margin), began.Add(short)) {
 		return
 	}
@@ -156,7 +168,8 @@ func (c *checker) cleared(earliest, latest record.Time, margin time.Duration, ha
 			continue
 		}
 		since := max(latest, z.From)
-		if z.silent {
+		// One that comes back in time has a new lease, and may fail again.
+		if z.silent && !slices.ContainsFunc(hazards, func(next hazard) bool { return z.precedes(next, c.hosts.waitFrom(z.From)) }) {
 			since = z.From
 		}
 		out := c.hosts.waitFrom(since)

@@ -68,6 +68,8 @@ func TestBoundedWait(t *testing.T) {
 		{"a host that the tenant once had", 0, under("slow", 2, t0, func(s *script, at int) { s.change(1, 2, deleteB); revocation(s, at) })},
 		{"a host that the tenant will have", 0, under("slow", 4, t0, func(s *script, at int) { revocation(s, at); s.change(2*t0, 2*t0+1, create(fresh, fresh)) })},
 		{"a host that has just come back", wait, func(s *script, at int) { s.fault("reboot", 2, sec, t0-sec); revocation(s, at) }},
+		{"one whose old lease is not yet over", wait, func(s *script, at int) { s.fault("flush", 2, t0-wait, t0-wait); revocation(s, at) }},
+		{"one that comes back and dies again", wait, under("kill", 2, t0+2*sec, func(s *script, at int) { s.fault("kill", 2, t0-2*sec, t0+sec); revocation(s, at) })},
 		{"a grant behind a dead host's barrier", wait, under("kill", 2, t0, grantBehind)},
 		{"behind two hosts that die in turn", 3*sec + wait, under("kill", 2, t0, under("kill", 1, t0+3*sec, grantBehind))},
 		{"behind a slow host", 2 * wait, under("slow", 2, t0, grantBehind)},
@@ -89,6 +91,11 @@ func TestBoundedWait(t *testing.T) {
 		{"a try at that follower", 2*sec + wait, func(s *script, at int) { follower(s, at); s.Changes[2].Detour = 2 * time.Second }},
 		{"a client that stays there", 3 * wait, func(s *script, at int) { follower(s, at); s.Changes[2].Detour = time.Hour }},
 		{"a new leader", wait + 3*sec + wait, under("kill", 2, t0, outage(t0+sec, t0+sec))},
+		{"a host that dies while a grant waits for a new leader", 2*sec + wait, under("kill", 2, t0+2*sec, func(s *script, at int) {
+			s.Outages = []record.Outage{{From: ms(t0 - 5*sec), To: ms(t0 - 5*sec)}}
+			s.change(t0, t0+3*sec, revoke(80))
+			s.change(t0, at, allow(81))
+		})},
 		{"a new leader long before", wait, under("kill", 2, t0, outage(sec, sec))},
 		{"no quorum for a minute", 60*sec + 3*sec + wait, outage(t0, t0+60*sec)},
 		{"a VM create", wait, creation},
