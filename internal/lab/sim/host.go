@@ -87,9 +87,9 @@ func (m *machine) newFilter() {
 }
 
 // observe takes a drop. The record cannot show where a VM runs, only where it is placed, so
-// a packet that found no VM to go to or come from is recorded as lost on the way.
+// a packet that found no VM to go to or come from is recorded as lost on the way, unless its host may drop anything.
 func (m *machine) observe(d userspace.Drop) {
-	if probe, ok := packet.ParseProbe(d.Packet); ok && (d.Reason == packet.NotRunning || d.Reason == packet.Unbound) {
+	if probe, ok := packet.ParseProbe(d.Packet); ok && (d.Reason == packet.NotRunning || d.Reason == packet.Unbound) && m.host.excused == 0 {
 		sent := &m.w.sent[probe.Tag]
 		staleRoute := sent.From == 0 && !m.w.placed(sent.To, m)
 		if staleRoute || m.starting(sent.From, d.Reason) || m.starting(sent.To, d.Reason) {
