@@ -202,6 +202,16 @@ func TestAStarvedLogIsGivenLittleAtATime(t *testing.T) {
 	})
 }
 
+func TestStarvedHostsAreGivenLittleAtATime(t *testing.T) {
+	t.Parallel()
+	simulate(t, 100*peak, func(t *testing.T, p *plant) {
+		p.perHostEdit = 10 * time.Microsecond
+		flood := p.offer(peak, 20*time.Second, p.kestrel)
+		p.all.Wait()
+		want(t, "the flood", flood, len(flood.refused) > 0 && p99(flood.served) < timing.Lease)
+	})
+}
+
 func TestARunawayTenantSlowsOthersLittle(t *testing.T) {
 	t.Parallel()
 	for _, runaway := range []Request{{Edits: 1, Hosts: 4000}, {Edits: 1, Hosts: 1, Revokes: true}, {Edits: 1, Bytes: 64 << 10}} {

@@ -162,7 +162,7 @@ func (s *schedule) overdue(now time.Time, t *Ticket) error {
 
 // finish ends a request's time in the log. Unless it was applied, it must have timed out.
 func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag time.Duration) {
-	if now.Sub(t.started) > timing.SlowCommit {
+	if max(now.Sub(t.started), lag) > timing.SlowCommit {
 		s.window = max(min(s.window, s.all.load)-t.load/2, ownWindow)
 	} else {
 		s.window = min(s.window+t.load, maxWindow)
