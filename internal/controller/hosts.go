@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -28,8 +29,8 @@ const (
 
 // serveHosts serves what does not fit in datagrams, and renews certificates.
 func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
-	memory, mux := semaphore.NewWeighted(pullMemory), http.NewServeMux()
-	handleHost(mux, wire.PullPath, func(w http.ResponseWriter, r hostRequest, p *wire.Pull) error { return c.pull(w, r, p, memory) })
+	memory, loads, mux := semaphore.NewWeighted(pullMemory), newTurns(), http.NewServeMux()
+	handleHost(mux, wire.PullPath, func(w http.ResponseWriter, r hostRequest, p *wire.Pull) error { return c.pull(w, r, p, memory, loads) })
 	handleHost(mux, wire.CallsPath, func(w http.ResponseWriter, r hostRequest, _ *struct{}) error {
 		if !c.admits(r) {
 			return errNotAdmitted
@@ -46,9 +47,15 @@ func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 	})
 	server := &http.Server{
 		Handler: mux, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
-		ReadTimeout: timing.MassFence, WriteTimeout: 2 * timing.MassFence, IdleTimeout: 2 * timing.Lease,
+		ReadTimeout: 2 * timing.MassFence, IdleTimeout: 2 * timing.Lease,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateActive {
+				conn.(*tls.Conn).NetConn().(*turnConn).shaken()
+			}
+		},
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			pki.RenewalProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				conn.NetConn().(*turnConn).shaken()
 				if err := c.renewCertificate(ctx, conn); err != nil {
 					c.Log.Debug("cannot renew a host's certificate", "from", conn.RemoteAddr(), "err", err)
 				}
@@ -56,7 +63,7 @@ func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 		},
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(tls.NewListener(l, c.Node.HostsTLS())); ctx.Err() == nil {
+	if err := server.Serve(tls.NewListener(turnListener{l, newTurns()}, c.Node.HostsTLS())); ctx.Err() == nil {
 		return fmt.Errorf("serving hosts: %w", err)
 	}
 	return nil
@@ -100,11 +107,18 @@ func handleHost[T any](mux *http.ServeMux, path string, handle func(http.Respons
 	})
 }
 
-func (c *controller) pull(w http.ResponseWriter, r hostRequest, p *wire.Pull, memory *semaphore.Weighted) error {
+func (c *controller) pull(w http.ResponseWriter, r hostRequest, p *wire.Pull, memory *semaphore.Weighted, loads turns) error {
 	if err := c.log.Read(r); err != nil {
 		return err
 	}
+	// An update may hold a revocation, and so waits for no load.
+	if p.Tenants {
+		loads.take()
+	}
 	answer, err := c.replica.Pull(r.host, r.key, p)
+	if p.Tenants {
+		loads.give()
+	}
 	if err != nil {
 		return err
 	}
@@ -112,13 +126,14 @@ func (c *controller) pull(w http.ResponseWriter, r hostRequest, p *wire.Pull, me
 	for _, s := range answer.Snapshots {
 		size += len(s.Facts) + len(s.Since)
 	}
-	// From here on the host notices a failure by an answer that is cut short.
-	if weight := min(int64(size), pullMemory); size > smallPull {
-		if http.NewResponseController(w).Flush() != nil || memory.Acquire(r, weight) != nil {
-			return nil //nolint:nilerr // the host has gone
+	if weight := min(int64(size), pullMemory); size > smallPull && p.Tenants {
+		if err := memory.Acquire(r, weight); err != nil {
+			return err
 		}
 		defer memory.Release(weight)
 	}
+	// Only a host that has stopped reading takes so long. It sees an answer that is cut short.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * timing.MassFence))
 	_, _ = w.Write(wire.Marshal(answer))
 	return nil
 }
