@@ -98,6 +98,14 @@ func coreShare(part float64, processes int) int {
 	return max(2, int(part*float64(runtime.NumCPU()))/max(processes, 1))
 }
 
+// confine keeps a process and its children to some cores, unless their number is zero.
+func confine(p *local.Process, first, cores int) *local.Process {
+	if cores > 0 {
+		p.Binary, p.Args = "taskset", append([]string{"--cpu-list", fmt.Sprint(first, "-", first+cores-1), p.Binary}, p.Args...)
+	}
+	return p
+}
+
 // spawn starts all parts on this machine, and returns where they will call.
 func (r *run) spawn(keepers, workers int) (net.Listener, error) {
 	if !r.Address.IsValid() {
@@ -130,10 +138,12 @@ func (r *run) spawn(keepers, workers int) (net.Listener, error) {
 	err = r.spawnKernelHosts(describe, start)
 	for i := 0; i < keepers && err == nil; i++ {
 		address := netip.AddrPortFrom(r.Address, uint16(node.APIPort+10*i))
-		err = start(describe(fmt.Sprint("controller-", i+1), coreShare(0.6, keepers), "controller", "--address", address.String(), "--palisade", r.Palisade))
+		p := describe(fmt.Sprint("controller-", i+1), coreShare(0.6, keepers), "controller", "--address", address.String(), "--palisade", r.Palisade)
+		err = start(confine(p, r.spec.Fleet.HostCores, r.spec.Fleet.ControllerCores))
 	}
 	for i := 0; i < workers && err == nil; i++ {
-		err = start(describe(fmt.Sprint("worker-", i+1), coreShare(1, workers), "hosts", "--address", r.Address.String()))
+		p := describe(fmt.Sprint("worker-", i+1), coreShare(1, workers), "hosts", "--address", r.Address.String())
+		err = start(confine(p, 0, r.spec.Fleet.HostCores))
 	}
 	if err != nil {
 		listener.Close()

@@ -42,6 +42,9 @@ type Fleet struct {
 	RTTMs       float64 `json:"rtt_ms" required:"false" minimum:"0" maximum:"60000"`
 	LossPercent float64 `json:"loss_percent" required:"false" minimum:"0" exclusiveMaximum:"100"`
 	Controllers int     `json:"controllers" enum:"3,5"`
+	// These, unless zero, confine all controllers, or all packed hosts, to so many of this machine's cores.
+	ControllerCores int `json:"controller_cores" required:"false" minimum:"0"`
+	HostCores       int `json:"host_cores" required:"false" minimum:"0"`
 }
 
 // Tenants sizes the tenants.
