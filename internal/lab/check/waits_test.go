@@ -130,7 +130,9 @@ func TestRevocationsNeverQueue(t *testing.T) {
 	})))
 	timed(t, limit("with no witnesses", NeverQueue, sec+249, held(func(s *script) { s.Outages = []record.Outage{{To: ms(60 * sec), Witnesses: true}} })))
 	timed(t, limit("after an election", NeverQueue, 6*sec+249, func(s *script, at int) {
-		held(func(s *script) { s.Outages, s.Changes[3].Confirmed = []record.Outage{{From: ms(sec), To: ms(sec)}}, ms(9*sec) })(s, at)
+		held(func(s *script) {
+			s.Outages, s.Changes[3].Confirmed = []record.Outage{{From: ms(sec), To: ms(sec)}}, ms(9*sec)
+		})(s, at)
 	}))
 	timed(t, limit("after a try at a faulty controller", NeverQueue, 2*sec+249, held(func(s *script) { s.Changes[3].Detour = time.Second })))
 	timed(t, []story{
