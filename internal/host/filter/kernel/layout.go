@@ -154,6 +154,8 @@ type roomHeader struct {
 	pieces uint64 // ever put in the ring
 	// drops has those from the VM, and then those to it.
 	drops [2 * dropReasons]uint64
+	// paidAt is when the VM will have paid for its costly verdicts.
+	paidAt uint64
 }
 
 const dropReasons = 32

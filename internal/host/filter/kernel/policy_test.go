@@ -125,3 +125,53 @@ func (c *churn) test(t *testing.T) {
 		t.Errorf("only %d were allowed and %d denied, in %d arrays", allowed, denied, len(moves))
 	}
 }
+
+// hostile defeats the index: the rules that have the service lie among others that have the peer.
+func hostile(c *crowd, r *policy.Rule) {
+	port, hostBits := uint16(c.IntN(53)), 17+c.IntN(15)
+	*r = policy.Rule{Direction: r.Direction, Proto: policy.UDP, Lo: port, Hi: port, CIDR: policy.Prefix{Addr: crowdPool.Addr >> hostBits << hostBits, Bits: uint8(32 - hostBits)}}
+	if c.IntN(3) == 0 {
+		r.Hi, r.CIDR = uint16(100+c.IntN(60000)), policy.Prefix{Addr: 200 << 24, Bits: 8}
+	}
+}
+
+func TestCostlyVerdictsHaveOnlyTheirVMsShareOfACPU(t *testing.T) {
+	t.Parallel()
+	n, c := newTestNetwork(t, nil), newCrowd()
+	h, from, to := n.addHost(1), &c.vms[0][0], &c.vms[0][crowdHosts]
+	from.Groups, to.Groups = groupsFrom(large-15, 16), groupsFrom(large-15, 16)
+	c.rules[0] = []policy.Op{addRule(large, allEgress), addRule(large, ingress(large, policy.UDP, 53)), addRule(large, ingress(large, policy.TCP, 22))}
+	for i := range 20_000 {
+		r := c.rule(large-id.Group(i%16), policy.Direction(1+i/16%2))
+		hostile(c, &r.Rule)
+		c.rules[0] = append(c.rules[0], r)
+	}
+	must(t, h.Apply(c.snapshot(t, 1)))
+	h.lease(time.Hour)
+	arrived, port, now := 0, uint16(0), n.Now()
+	sender := h.Plug(1, from.ID, from.Addr, func([]byte) {})
+	h.Plug(1, to.ID, to.Addr, func([]byte) { arrived++ })
+	passes := func(flow packet.Header) bool {
+		n.Sleep(now.Sub(n.Now())) // The clock stands still, so it is a flood on any machine.
+		before := arrived
+		flow.Src, flow.Dst = from.Addr, to.Addr
+		sender.Send(flow.Append(nil, nil))
+		n.Settle()
+		return arrived > before
+	}
+	costly := func(port uint16) packet.Header { return packet.Header{Proto: packet.UDP, SrcPort: port, DstPort: 53} }
+	for passes(costly(port)) {
+		if port++; port == 1000 {
+			t.Fatal("no verdict is refused")
+		}
+	}
+	if drops, err := h.Drops(to.ID); err != nil || port < 50 || drops.To[packet.FlowLimit] != 1 {
+		t.Errorf("after %d verdicts the drops are %v: %v", port, drops, err)
+	}
+	if !passes(costly(0)) || !passes(packet.Header{Proto: packet.TCP, Flags: packet.SYN, DstPort: 22}) {
+		t.Error("an open flow or a cheap verdict is refused too")
+	}
+	if now = now.Add(time.Second); !passes(costly(port)) {
+		t.Error("the VM never gets its share again")
+	}
+}

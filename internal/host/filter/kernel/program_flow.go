@@ -68,7 +68,7 @@ func (p *program) denial() *uint64 {
 	f, reason := &p.flow, p.Var(0)
 	p.If(eq(&f.from.vm, 0), func() { p.Set(reason, p.bars(&f.from.addr, 0, 0)) })
 	p.If(eq(&f.to.vm, 0), func() { p.Set(reason, p.bars(&f.to.addr, &f.proto, &f.service)) })
-	p.If(all(eq(reason, 0), ne(shr(&f.control, stampShift), &p.stamp)), func() { p.Set(reason, p.judge()) })
+	p.If(all(eq(reason, 0), ne(shr(&f.control, stampShift), &p.stamp)), func() { p.Set(reason, p.judgeWithinShare()) })
 	return reason
 }
 

@@ -1,6 +1,10 @@
 package kernel
 
 import (
+	"time"
+
+	"github.com/cilium/ebpf/asm"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
@@ -95,6 +99,7 @@ func (p *program) inBlocks(tree key, addr any) bpf.Cond {
 		p.Set(field, 0)
 	}
 	p.Set(&q.until, 1)
+	p.Set(&q.limit, maxEffort)
 	p.search(&p.fleet, tree)
 	return ne(p.Var(&q.reached), 0)
 }
@@ -109,12 +114,18 @@ type query struct {
 	addr, service  uint32
 	groups         groups
 	reached, until id.Version
-	effort         uint64
+	effort, limit  uint64
 }
 
-// maxEffort is the most nodes that one verdict visits, about a millisecond's worth. A scan of all
-// the rules that two VMs can have takes fewer, so only a window that is built to hold a CPU gets there.
-const maxEffort = 1 << 16
+// A verdict's effort is the nodes that it visits, at about 7 ns each. Rules can be built to defeat their index, and a flood of
+// such verdicts would take the CPUs that carry other tenants' packets. So beyond freeEffort a VM gets about a tenth of one.
+const (
+	freeEffort = 1 << 12
+	// maxEffort is more than a scan of all the rules that two VMs can have.
+	maxEffort   = 1 << 16
+	effortPrice = 64 * time.Nanosecond
+	mostOwed    = 100 * time.Millisecond
+)
 
 // search raises the query's reached to the end of each rule of a tree that matches from there.
 func (p *program) search(store, tree any) {
@@ -135,7 +146,7 @@ func (p *program) search(store, tree any) {
 			})
 			p.Set(at, add(at, step))
 			p.Set(&q.effort, add(&q.effort, 1))
-			p.If(either(ge(at, last), ge(&q.reached, &q.until), gt(&q.effort, maxEffort)), p.Break)
+			p.If(either(ge(at, last), ge(&q.reached, &q.until), gt(&q.effort, &q.limit)), p.Break)
 		}
 		// A round and a lookup each cost more than a visit.
 		p.Loop(forever, func(*uint64) {
@@ -154,6 +165,20 @@ func anyWithin(groups []id.Group, s *span) bpf.Cond {
 		reaches = either(reaches, anyWithin(groups[1:], s))
 	}
 	return all(ne(g, 0), le(g, &s.last), reaches)
+}
+
+// judgeWithinShare charges the room's VM for the verdict.
+func (p *program) judgeWithinShare() *uint64 {
+	q, paidAt := &p.query, &pageOf[roomHeader](p, &p.room, 0).paidAt
+	p.Set(&q.limit, maxEffort)
+	p.SetIf(gt(paidAt, add(&p.now, mostOwed)), &q.limit, freeEffort)
+	verdict := p.judge()
+	p.If(all(gt(&q.effort, freeEffort), eq(&q.limit, maxEffort)), func() {
+		p.SetIf(lt(paidAt, &p.now), paidAt, &p.now)
+		p.Atomic(asm.AddAtomic, paidAt, mul(sub(&q.effort, freeEffort), effortPrice))
+	})
+	p.SetIf(all(ne(verdict, 0), gt(&q.effort, &q.limit)), verdict, packet.FlowLimit)
+	return verdict
 }
 
 // judge is policy.Table.Judge, for the flow.

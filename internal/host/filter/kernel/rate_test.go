@@ -194,16 +194,6 @@ var shapes = map[string]func(c *crowd, r *policy.Rule){
 	"WideRanges": func(c *crowd, r *policy.Rule) {
 		*r = policy.Rule{Direction: r.Direction, Proto: policy.UDP, Lo: uint16(c.IntN(50)), Hi: r.Hi + 100, Peer: id.Group(1 + c.IntN(crowdGroups-16))}
 	},
-	"Hostile": hostile,
-}
-
-// hostile defeats the index: the rules that have the service lie among others that have the peer.
-func hostile(c *crowd, r *policy.Rule) {
-	port, hostBits := uint16(c.IntN(53)), 17+c.IntN(15)
-	*r = policy.Rule{Direction: r.Direction, Proto: policy.UDP, Lo: port, Hi: port, CIDR: policy.Prefix{Addr: crowdPool.Addr >> hostBits << hostBits, Bits: uint8(32 - hostBits)}}
-	if c.IntN(3) == 0 {
-		r.Hi, r.CIDR = uint16(100+c.IntN(60000)), policy.Prefix{Addr: 200 << 24, Bits: 8}
-	}
 }
 
 // BenchmarkFirstPacket sends datagrams that each need a whole verdict and a new record.
