@@ -105,8 +105,9 @@ func (l *lane) movesTo(now time.Time, answered policy.Endpoint) bool {
 	case l.rivalled.IsZero():
 		l.rivalled = now
 	default:
-		// The more work a pull has had, the more there is to lose.
-		return now.Sub(l.rivalled) >= timing.Backoff(timing.Retry+l.heard.Sub(l.began), l.abandoned, timing.Fence)
+		// If the rival too was slow to answer, all may be busy. And the more work a pull has had, the more there is to lose.
+		patience := timing.Retry + 4*max(l.rivalled.Sub(l.missed)-timing.Retry, 0) + l.heard.Sub(l.began)
+		return now.Sub(l.rivalled) >= timing.Backoff(patience, l.abandoned, timing.Fence)
 	}
 	return false
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -45,10 +46,14 @@ func (c *Core) mustPull(i int) bool {
 	case c.replica == policy.Endpoint{}:
 		return false
 	case i == updateLane:
-		return c.pulls[i].wanted && c.epoch != 0
+		load := &c.pulls[loadLane]
+		// VMs come with a load, but do not wait to start or stop behind a long one.
+		return c.epoch != 0 && (c.pulls[i].wanted || c.lacksVMs() && load.heard.Sub(load.began) >= timing.Renew)
 	}
-	return c.epoch == 0 || c.profile == nil || len(c.loading) > 0 || c.profile.VMsAt > c.reports.vmsAt || !c.witness.Informed()
+	return c.epoch == 0 || c.profile == nil || len(c.loading) > 0 || c.lacksVMs() || !c.witness.Informed()
 }
+
+func (c *Core) lacksVMs() bool { return c.profile != nil && c.profile.VMsAt > c.reports.vmsAt }
 
 func (c *Core) pull(i int) {
 	l := &c.pulls[i]
