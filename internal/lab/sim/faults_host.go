@@ -142,7 +142,11 @@ func (w *world) restartWitnesses(h *host) {
 }
 
 func (w *world) isolate(h *host) {
-	w.cutOff(record.Isolate, w.length(), append(w.controllerNodes(nil), w.machineNodes()...), h)
+	var all []*node // with the clones that are yet to come
+	for i := range maxNodes {
+		all = append(all, &node{index: i})
+	}
+	w.cutOff(record.Isolate, w.length(), all, h)
 }
 
 func (w *world) cutOneWay(h *host) {

@@ -32,6 +32,8 @@ type health struct {
 	// excused is when the host stopped being healthy, or zero while it is.
 	excused record.Time
 	lapsed  bool
+	// movedAt is when it last joined from a new address. A healthy peer may take mild to hear of that.
+	movedAt record.Time
 }
 
 // shaken reports whether a fault, however mild, has touched the host lately.
@@ -42,7 +44,7 @@ func (w *world) cured(h *host) bool {
 	if !h.shaken() {
 		return true
 	}
-	if h.faults > 0 || h.rested < renewal || w.now <= h.wildUntil || h.filter == nil {
+	if h.faults > 0 || h.rested < renewal || w.now <= h.wildUntil || h.filter == nil || h.movedAt != 0 && w.now.Sub(h.movedAt) < mild+renewal {
 		return false
 	}
 	return h.filter.LeaseLeft() > max(0, timing.Lease-h.rested*98/100)

@@ -38,7 +38,7 @@ func (n *network) cut(from, to []*node) (heal func()) {
 	change := func(by int) {
 		for _, a := range from {
 			for _, b := range to {
-				if a != b {
+				if a.index != b.index {
 					n.cuts[a.index][b.index] += by
 				}
 			}

@@ -62,6 +62,9 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	w.must(err)
 	panel := t.Ledger().Panel().ID
 	result := t.Apply(c)
+	if r := c.Rollout; r != nil && r.Join != nil && t.Ledger().Events().Fleet {
+		w.hostByID(r.Join.Host).movedAt = w.now
+	}
 	w.traceCommand(c, &result)
 	if done := t.waiting[c.Request.Nonce]; done != nil {
 		delete(t.waiting, c.Request.Nonce)
