@@ -103,3 +103,42 @@ func TestAHoldEndsALeaseAfterTheLastHostHasJoined(t *testing.T) {
 		t.Error("the hold did not end")
 	}
 }
+
+func TestAGrantWaitsForALoadThatOutlastsItsSession(t *testing.T) {
+	w := newWorld(t, 12)
+	w.place(1, 1, 12)
+	w.loading[12] = []id.Tenant{1}
+	grant := w.rule(1, policy.AddRule)
+	w.run(time.Second)
+	w.join(12, 12)
+	w.stillPending(1, grant, 3*time.Second)
+	delete(w.loading, 12)
+	w.enforcedAfter(1, grant, 0, atOnce)
+}
+
+func TestADeadHostThatIsGivenAVMHoldsUpNoEarlierChange(t *testing.T) {
+	w := newWorld(t, 12)
+	w.place(1, 10)
+	w.silent[10] = true
+	v := w.rule(1, policy.RemoveRule)
+	w.run(4 * time.Second)
+	w.silent[12] = true
+	w.place(1, 12)
+	later := w.rule(1, policy.RemoveRule)
+	w.enforcedAfter(1, v, 0, boundedWait-4*time.Second)
+	w.enforcedAfter(1, later, 3*time.Second, boundedWait-time.Second)
+}
+
+func TestAHostThatComesAndGoesDoesNotProlongAMassWait(t *testing.T) {
+	w := newWorld(t, 40)
+	w.place(1, 38, 40)
+	w.silent[36], w.silent[38], w.silent[40] = true, true, true
+	v := w.rule(1, policy.RemoveRule)
+	for range 5 {
+		w.stillPending(1, v, 5*time.Second)
+		w.silent[36] = false
+		w.run(2 * step)
+		w.silent[36] = true
+	}
+	w.enforcedAfter(1, v, 0, 6*time.Second)
+}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/crypto/chacha20poly1305"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -22,10 +24,10 @@ var (
 		&Ack{
 			Token: 1, Head: 2, Stamp: 3, Leased: true, Loading: []id.Tenant{4, 500},
 			Vouches: &Vouches{Addr: here, Recent: []Vouched{{Session: 5, Ago: time.Second}}, Others: time.Minute},
-			Request: &Request{ID: RequestID{Salt: 6, At: 7}, Session: 8, Addr: here, Release: "9", Join: &Join{After: 10, Tunnel: here}, Reports: []vm.Status{{ID: 11}}},
+			Request: &Request{ID: RequestID{Salt: 6, At: 7}, Session: 8, Addr: here, Release: "9", Join: &Join{After: 10, Tunnel: here}, CutOff: true, Reports: []vm.Status{{ID: 11}}},
 		},
 		&Update{
-			Token: 1, Stamp: 2, From: 3, To: 400, Omitted: true, Called: true,
+			Token: 1, Stamp: 2, From: 3, To: 400, Shared: Key{14}, Omitted: true, Called: true,
 			Edits: AppendEdit(nil, policy.Edit{Tenant: 5, Floor: 6, Ops: []byte{7}}), Directory: AppendEntry(nil, Entry{Session: 8}),
 			Profile: &Profile{Session: 9, Panel: Panel{ID: 10, Seats: []Seat{{Host: 11, Addr: here, Key: Key{12}}}}}, Answer: &Answer{Granted: 13},
 		},
@@ -92,6 +94,18 @@ func TestNoNonceRepeatsAndAnySenderIsHeard(t *testing.T) {
 	}
 }
 
+// Every host of a rack has the key, so it must be the hash that keeps one from forging edits for another.
+func TestSharedEditsCannotBeForgedWithTheirKey(t *testing.T) {
+	sealed, key := SealShared(nil, Key{1}, []byte("true"))
+	if edits, ok := OpenShared(key, sealed); !ok || string(edits) != "true" {
+		t.Errorf("opened %q, %v", edits, ok)
+	}
+	aead, _ := chacha20poly1305.New(key[:])
+	if edits, ok := OpenShared(key, aead.Seal(nil, onlyNonce[:], append(make([]byte, len(key)), "false"...), nil)); ok {
+		t.Errorf("opened %q", edits)
+	}
+}
+
 // No bytes make a decoder panic, and what it accepts means the same once it has been encoded again.
 func FuzzDecoders(f *testing.F) {
 	for _, m := range examples {
@@ -116,6 +130,8 @@ func FuzzDecoders(f *testing.F) {
 		_, _ = ParseEntries(b)
 		_ = EachAck(b, func(id.Host, *Ack) {})
 		ParseVia(b)
+		OpenShared(Key{}, bytes.Clone(b))
+		_, _ = Unmarshal(b, new(Pull)), Unmarshal(b, new(Pulled))
 		EachGathered(b, func(id.Host, []byte) {})
 		(&Bundle{Parcels: b}).EachParcel(func(policy.Endpoint, []byte) {})
 	})

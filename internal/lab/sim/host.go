@@ -224,6 +224,9 @@ func (m *machine) receive(from policy.Endpoint, b []byte) {
 	if m.tap != nil {
 		m.tap(b)
 	}
+	if _, shared, _ := wire.ParseVia(b); kind == wire.KindVia && len(shared) > 0 {
+		m.w.saw(EditsShared)
+	}
 	read := func() {
 		p.handle(func(now time.Time) {
 			p.handling = kind

@@ -201,9 +201,11 @@ func TestARevokedHostLosesItsLease(t *testing.T) {
 		h := w.ordinary()
 		w.begin("revoke", true, h)
 		w.administer(state.Command{RevokeHost: &state.HostCommand{Host: h.id}})
+		revoked := w.truth.Ledger().Version()
+		w.barrier()
 		w.await(bound, "its lease to be lost", func() bool { return len(w.truth.Ledger().Host(h.id).Sessions) == 0 })
-		if w.pass(2 * timing.Lease); h.leased() || w.truth.Ledger().Live(h.id) {
-			w.fail(Progress, "a revoked host has come back")
+		if w.pass(2 * timing.Lease); h.leased() || w.truth.Ledger().Live(h.id) || h.agent.core.Status().Head > revoked {
+			w.fail(Progress, "a revoked host has come back, or been sent a change")
 		}
 		w.halted = true // it never heals
 	})
@@ -238,5 +240,39 @@ func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
 		w.expectConfirmed(time.Second)
 		w.pass(10 * time.Second)
 		w.expectNoFence()
+	})
+}
+
+func TestALongLoadHoldsUpNothingElse(t *testing.T) {
+	scriptOn(t, func(w *world) { w.tenantCount, w.pool.Bits = 2, 28 }, func(w *world) {
+		h, held, loaded := w.ordinary(), w.tenants[0], w.tenants[1]
+		for _, vm := range w.vmsOf(loaded.id) {
+			var d draft
+			d.moveVM(vm.ID, w.truth.Ledger().Panel().Seats[0].Host)
+			w.send(loaded, d)
+		}
+		w.pass(2 * time.Second)
+		h.loadTime = 20 * time.Second
+		w.lasting(25*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
+		w.bring(loaded, h)
+		w.pass(1500 * time.Millisecond)
+		w.expectConfirmed(time.Second)
+
+		mine := w.vmsOf(held.id)[0].ID
+		var deletion draft
+		deletion.deleteVM(mine)
+		w.send(held, deletion)
+		w.await(time.Second, "a deleted VM to stop", func() bool { return !slices.ContainsFunc(h.guests, func(g *guest) bool { return g.ID == mine }) })
+
+		var d draft
+		d.setMember(loaded.groups[0], w.vmsOf(loaded.id)[0].ID, false)
+		w.send(loaded, d)
+		w.pass(time.Second)
+		if last := w.rec.Changes[len(w.rec.Changes)-1]; last.Tenant != record.Tenant(loaded.id) || last.Outcome != record.Enforced {
+			w.fail(Progress, "a revocation waits for a host that is loading its tenant: %+v", last)
+		}
+		if w.pass(10 * time.Second); w.vmsOf(loaded.id)[0].Reported != 0 {
+			w.fail(Progress, "a VM is reported running while its host loads its tenant")
+		}
 	})
 }

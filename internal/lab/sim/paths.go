@@ -15,6 +15,7 @@ const (
 	FellBehind          Path = "a host fell behind the history"
 	UpdatePulled        Path = "a host pulled an update"
 	Relayed             Path = "a relay answered for a rack"
+	EditsShared         Path = "a relay handed on edits that its rack shares"
 	RelayDied           Path = "a relay failed with a bundle in hand"
 	GrantRelayed        Path = "a partitioned host had a grant through a witness"
 	ConfirmedBeforeLoss Path = "a change was confirmed while one of its tenant's hosts was fenced"
@@ -36,7 +37,7 @@ const HealthyFenced Path = "a healthy host was fenced"
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
 	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled,
-	Relayed, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
+	Relayed, EditsShared, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
 }
 

@@ -278,6 +278,12 @@ func (w *world) heal() {
 			return slices.ContainsFunc(w.vmsOf(t.id), func(v *state.VM) bool { return v.Host != 0 && v.Reported != vm.Running })
 		})
 	})
+	w.await(timing.Lease, "every host to hold its own tenants and no others", func() bool {
+		return !slices.ContainsFunc(w.hosts, func(h *host) bool {
+			s, err := h.filter.State()
+			return err != nil || !slices.Equal(slices.Sorted(slices.Values(s.Tenants)), ledger.Host(h.id).Tenants())
+		})
+	})
 	w.await(timing.Lease, "every replica to catch up", func() bool {
 		return len(w.truth.unconfirmed) == 0 && !slices.ContainsFunc(w.controllers, func(c *controller) (behind bool) {
 			c.replica.View(func(s *state.State) { behind = s.Ledger().Version() < ledger.Version() })

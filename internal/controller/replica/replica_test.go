@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// sole is a cluster of one replica, whose hosts of this release acknowledge everything at once.
+type sole struct {
+	*Replica
+	t   *testing.T
+	now time.Time
+	up  []id.Host
+}
+
+func (s *sole) apply(c *state.Command) {
+	s.t.Helper()
+	results, err := s.Apply(s.now, [][]byte{c.Encode()})
+	if err != nil || results[0].Err != nil {
+		s.t.Fatal(err, results)
+	}
+}
+
+func (s *sole) run(d time.Duration) {
+	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(timing.Beat) {
+		for _, host := range s.up {
+			h := s.state.Ledger().Host(host)
+			ack := &wire.Ack{Token: h.Token, Head: s.state.Ledger().Version(), Request: &wire.Request{ID: wire.RequestID{At: s.now.UnixNano()}, Session: h.Latest}}
+			s.Receive(s.now, []Datagram{{Data: s.channel(h.Slot()).Seal(nil, ack)}})
+		}
+		if out := s.Step(func() time.Time { return s.now }, 1, 1); out.Lead != nil {
+			s.apply(out.Lead)
+		}
+	}
+}
+
+// upgraded has the state that 0.2.3 wrote, with changes in flight.
+func upgraded(t *testing.T) *sole {
+	snapshot, err := os.Open("../state/testdata/format2/snapshot")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Close()
+	s := &sole{t: t, now: time.Unix(1e9, 0)}
+	s.Replica = New(s.now, Config{Self: 1, WantStep: func() {}, WantSend: func() {}})
+	if err := s.Restore(s.now, snapshot); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestAfterAnUpgradeNothingIsConfirmedUntilEveryHostHasJoinedOrIsOff(t *testing.T) {
+	s := upgraded(t)
+	pending := s.Overview(s.now).Pending
+	s.run(timing.Renew)
+	hosts := slices.Collect(s.state.Ledger().Hosts())
+	for i, h := range hosts {
+		if s.run(2 * timing.MassFence); pending == 0 || s.Overview(s.now).Pending < pending {
+			t.Fatalf("with %d of %d hosts back, %d of %d changes are unconfirmed", i, len(hosts), s.Overview(s.now).Pending, pending)
+		}
+		if s.channel(h.Slot()) == nil { // it is revoked, and cannot join
+			s.apply(&state.Command{Actor: s.operator(), DeclareHostOff: &state.HostCommand{Host: h.ID}})
+			continue
+		}
+		at := policy.Endpoint{Addr: policy.Addr(i + 1), Port: 1}
+		s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h.ID, Token: 77, After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+		s.up = append(s.up, h.ID)
+	}
+	if s.run(timing.Lease); s.Overview(s.now).Pending < pending {
+		t.Error("a change was confirmed while a lease of the old release could still run")
+	}
+	if s.run(timing.Renew); s.Overview(s.now).Pending > 0 {
+		t.Errorf("%d changes are still unconfirmed", s.Overview(s.now).Pending)
+	}
+}
+
+// A step can wait long for the state. Were its time older than a request that it notes, the wait for that lease would be short.
+func TestAStepKnowsNothingNewerThanItsTime(t *testing.T) {
+	s := upgraded(t)
+	s.run(timing.Renew)
+	ask := wire.Marshal(&message{Epoch: s.state.Ledger().Epoch(), Ask: &grantAsk{}})
+	out := s.Step(func() time.Time {
+		if s.mu.TryLock() {
+			s.mu.Unlock()
+			t.Error("a command could be applied after the step has read its clock")
+		}
+		if err := s.Hear(2, ask); err != nil {
+			t.Error(err)
+		}
+		return s.now
+	}, 1, 1)
+	if next := s.Step(func() time.Time { return s.now }, 1, 1); out.Read != nil || next.Read == nil {
+		t.Errorf("a request that came after the clock was read: noted by that step %v, by the next %v", out.Read != nil, next.Read != nil)
+	}
+}
+
+func (s *sole) operator() state.TokenID {
+	tokens := s.state.Tokens(id.Fleet, "", 100).Items
+	return tokens[slices.IndexFunc(tokens, func(t *state.Token) bool { return t.Role == state.RoleOperator })].ID
+}
