@@ -1,0 +1,60 @@
+# Keeping history
+
+In 0.2.3 each tenant's latest writes were lines of text in the state machine. They took its memory and its snapshots, said too little to
+answer for the past, and 24,000 calls that changed nothing pushed them all out. The aim was 90 days, exact effects, and answers within a second, off the hot path.
+
+## Where it lives
+
+These were weighed, and only the last was built (3aa3f04).
+
+| option | against it |
+| --- | --- |
+| A longer trail in the state | Gigabytes in every controller's memory and every snapshot. |
+| Keep the log, and replay it | A question about one VM replays the whole cluster, with the code of the release that logged it. |
+| An embedded B-tree or LSM store | Several random index writes for each change, or compaction, on the log's disk. Expiry is a delete for each key. |
+| **Files of records in version order, each sealed with its index** | The index is our own code, and a query opens each file in its range. |
+
+Applying a command yields a record of its net effect, which is put on a queue. Another goroutine writes the queue out each second, with no fsync:
+the log can replay it. It is synced before a snapshot lets the log drop those commands. Expiry deletes a file.
+
+Every replica makes the same records from the log, so they need no replication of their own. One that loads a snapshot knows which versions it skipped, and copies those from the others.
+Whatever is missing is a named gap, and no answer passes over one.
+
+## The past
+
+A record holds what was there before, so an object at version V is given by the first record about it after V, or else by the present. No copy of the state is kept.
+A group's records are differences, and undoing them from the present would cost as many as there have been. So at random, a record carries the whole
+earlier list; that adds a quarter of a rule to the average change.
+
+## One tenant's flood
+
+With only "oldest first", a tenant within its quotas could push out everyone's history in hours. Now one that has over half of the bytes is cut out of the oldest files first (fe79649).
+That left a fault: the operator could not ask who held any address before such a cut, since the flooder might have. But if the next record is another tenant's
+release of the address, or another holds it still, that tenant's own records prove the answer. Only an address that seems free is now in doubt (08bb344).
+
+Two tenants that flood equally, and each stay under half, still shorten everyone's history. A quota of bytes for each tenant would stop that, but would have to be far under what one busy tenant needs.
+
+## Figures
+
+All at 1dd9cf5, on a 32-core EPYC at a load of 40 to 94.
+
+`go test ./internal/controller/history -run xxx -bench BusyDay -benchtime 5x -v` writes a day of 17.3 million changes, half of them one tenant's, in 181 files. These are
+means of five from the store, with the files in the page cache, in two runs. A page has 1,000 entries, each with its time of enforcement.
+
+| query | ms |
+| --- | --- |
+| the newest page; one from noon; a group's; a quiet tenant's | 27, 27; 34, 32; 31, 27; 35, 33 |
+| a group and a token | 98, 100 |
+| a token, with no match all day | 95, 88 |
+| all of a group's day, as for its rules a day ago with no whole list | 37, 40 |
+
+`palisade-lab bench workloads/kestrel-peak.json --hosts 400 --rate 2000 --duration 40s --profile DIR` gives the cost at 2,000 changes a second, from 20 s of samples on each of three controllers:
+
+| | µs a change | of a controller's CPU |
+| --- | --- | --- |
+| on the apply path: making records, confirming and queueing them | 5 to 6 | 0.8 to 1.1% |
+| off it: encoding, indexing and writing | 4 | 0.6 to 0.8% |
+
+That leaves out collecting the records' garbage. No run with history switched off was made.
+
+That load takes 216 bytes a change. So 16 GiB holds 80 million changes: 90 days at an average of 10 a second, but **11 hours at the peak**. Records are not compressed, which is the next thing to try.
