@@ -79,11 +79,8 @@ func (t *Table) setRule(v id.Version, name id.Group, r packedRule, lives bool) {
 	defer t.tidy(name, g)
 	i, steady := slices.BinarySearchFunc(g.rules, r, packedRule.compare)
 	var starting *ruleChange
-	for c := range t.changes(g) {
-		if c.rule == r && c.life.To == id.Forever {
-			starting = c
-			break
-		}
+	if !steady {
+		starting = t.starting(name, g, r)
 	}
 	life := Span{v, id.Forever}
 	switch {
@@ -101,9 +98,46 @@ func (t *Table) setRule(v id.Version, name id.Group, r packedRule, lives bool) {
 			previous = g.newest
 		}
 		g.newest, g.changing = t.ruleChanges.push(ruleChange{v, life, name, previous, r}), true
+		if t.starts != nil && lives {
+			t.starts[groupRule{name, r}] = g.newest
+		}
 	case lives:
 		g.insert(i, r)
 	}
+}
+
+type groupRule struct {
+	group id.Group
+	rule  packedRule
+}
+
+// starting returns the change from which a rule lives, if it is among the table's changes.
+func (t *Table) starting(name id.Group, g *group, r packedRule) *ruleChange {
+	const longChain = 128
+	holds := func(c *ruleChange) bool { return c != nil && c.rule == r && c.life.To == id.Forever }
+	if t.starts == nil {
+		walked := 0
+		for c := range t.changes(g) {
+			if holds(c) {
+				return c
+			} else if walked++; walked == longChain {
+				break
+			}
+		}
+		if walked < longChain {
+			return nil
+		}
+		t.starts = map[groupRule]uint32{}
+		for i, c := range t.ruleChanges.items {
+			if c.life.To == id.Forever {
+				t.starts[groupRule{c.group, c.rule}] = t.ruleChanges.first + uint32(i)
+			}
+		}
+	}
+	if n, ok := t.starts[groupRule{name, r}]; ok && holds(t.ruleChanges.at(n)) {
+		return t.ruleChanges.at(n)
+	}
+	return nil
 }
 
 // insert grows the list by an eighth, where append would double it.
@@ -130,6 +164,9 @@ func (t *Table) advanceRules() {
 		t.tidy(c.group, g)
 		return true
 	})
+	if len(t.starts) > 2*len(t.ruleChanges.items) {
+		t.starts = nil
+	}
 }
 
 func (g *group) hasRules() bool { return len(g.rules) > 0 || g.changing }

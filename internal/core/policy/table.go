@@ -18,6 +18,8 @@ type Table struct {
 	groups      flat[id.Group, group]
 	vmChanges   queue[vmChange]
 	ruleChanges queue[ruleChange]
+	// starts is nil unless a group has many changes. It then has the number of each that starts a life, among some that no longer do.
+	starts map[groupRule]uint32
 
 	aliased pool[id.Group] // by alias, less one
 	sweepAt int            // how many aliases may be in use before sweepAliases

@@ -216,3 +216,33 @@ func TestEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestRulesKeepTheirLivesThroughManyChangesOfOneGroup(t *testing.T) {
+	r, table := rand.New(rand.NewPCG(1, 0)), NewTable()
+	since := map[groupRule]id.Version{} // of the rules that live
+	for v := id.Version(1); v < 20_000; v++ {
+		op := Op{Kind: AddRule + OpKind(r.IntN(2)), Group: id.Group(1 + r.IntN(2)), Rule: Rule{Direction: Ingress, Proto: TCP, Hi: uint16(r.IntN(200))}}
+		if k := (groupRule{op.Group, op.Rule}); op.Kind == RemoveRule {
+			delete(since, k)
+		} else if since[k] == 0 {
+			since[k] = v
+		}
+		if table.Apply(v, &op); r.IntN(500) > 0 {
+			continue
+		}
+		table.Advance(table.Floor()+id.Version(r.IntN(int(v-table.Floor())+1)), nil)
+		living := 0
+		for g := range table.Groups() {
+			for _, s := range table.Rules(g) {
+				if from := since[groupRule{g, s.Rule}]; s.To == id.Forever {
+					if living++; from == 0 || max(from, table.Floor()) != max(s.From, table.Floor()) {
+						t.Fatalf("at %d, %+v lives, and was added at %d", v, s, from)
+					}
+				}
+			}
+		}
+		if living != len(since) {
+			t.Fatalf("at %d, %d rules live, want %d", v, living, len(since))
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -68,14 +69,14 @@ type group struct {
 	hosts   []slot  // those with a member, in order
 	members []int32 // on each of those
 	egress  []policy.Rule
-	// admittedBy are the ingress rules, of any group, whose peer this is.
-	admittedBy []heldRule
+	// admittedBy are the ingress rules, whose peer this is, in the order of their groups.
+	admittedBy []heldRules
 	mark       uint64
 }
 
-type heldRule struct {
+type heldRules struct {
 	group id.Group
-	policy.Rule
+	rules []policy.Rule
 }
 
 // everywhere is the egress rule that makes all others redundant.
@@ -109,7 +110,16 @@ func (w *window) indexRule(owner id.Group, r policy.Rule, held bool) {
 	if r.Direction == policy.Egress {
 		w.editGroup(owner, func(g *group) { g.egress = setMember(g.egress, r, held) })
 	} else if r.Peer != 0 {
-		w.editGroup(r.Peer, func(g *group) { g.admittedBy = setMember(g.admittedBy, heldRule{owner, r}, held) })
+		w.editGroup(r.Peer, func(g *group) {
+			i, known := slices.BinarySearchFunc(g.admittedBy, owner, func(h heldRules, g id.Group) int { return cmp.Compare(h.group, g) })
+			if !known {
+				g.admittedBy = slices.Insert(g.admittedBy, i, heldRules{group: owner})
+			}
+			h := &g.admittedBy[i]
+			if h.rules = setMember(h.rules, r, held); len(h.rules) == 0 {
+				g.admittedBy = slices.Delete(g.admittedBy, i, i+1)
+			}
+		})
 	}
 }
 
