@@ -146,15 +146,22 @@ func TestOnARealCluster(t *testing.T) {
 
 	t.Run("a wait names the host that holds it up", func(t *testing.T) {
 		c.Hosts[0].Kill()
-		var holders []string
-		must(acme.Apply(ctx, "groups: {default: {}}", client.OnProgress(func(change *client.Change) {
-			if p := change.Progress; p != nil && len(p.Waiting) > 0 && p.Waiting[0].LosesLeaseInMS > 0 {
-				holders = append(holders, p.Waiting[0].Name)
-			}
-		})))
-		if want := filepath.Base(c.Hosts[0].Dir); !slices.Contains(holders, want) {
-			t.Errorf("the wait counted down for %q, want %s", holders, want)
+		change := must(acme.Apply(ctx, "groups: {default: {}}", client.NoWait()))
+		var waits sync.WaitGroup
+		for _, controller := range c.Controllers {
+			waits.Go(func() {
+				var holders []string
+				must(only(c, controller).Wait(ctx, change, client.OnProgress(func(change *client.Change) {
+					if p := change.Progress; p != nil && len(p.Waiting) > 0 && p.Waiting[0].LosesLeaseInMS > 0 {
+						holders = append(holders, p.Waiting[0].Name)
+					}
+				})))
+				if want := filepath.Base(c.Hosts[0].Dir); !slices.Contains(holders, want) {
+					t.Errorf("on %s the wait counted down for %q, want %s", controller.Name, holders, want)
+				}
+			})
 		}
+		waits.Wait()
 	})
 
 	t.Run("a minority refuses, and still gives its status", func(t *testing.T) {

@@ -30,7 +30,8 @@ type beat struct {
 	At   int64  `cbor:"2,keyasint"` // on the leader's clock
 	Live []Peer `cbor:"3,keyasint,omitempty"`
 	// Stuck hosts have held a barrier for long enough that another replica should try.
-	Stuck []id.Host `cbor:"4,keyasint,omitempty"`
+	Stuck      []id.Host           `cbor:"4,keyasint,omitempty"`
+	Countdowns []rollout.Countdown `cbor:"5,keyasint,omitempty"`
 }
 
 // echo answers a beat.

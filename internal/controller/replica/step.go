@@ -139,6 +139,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 		r.grants.confirm(a)
 	}
 	if m.Beat != nil && r.follow(m.Beat) {
+		r.tracker.HearCountdowns(now, m.Beat.Countdowns)
 		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, ledger.Version(), r.probe(now)}
 	}
 	if office == nil {
@@ -190,6 +191,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *beat) {
 		office.leases.Review(now, &cmd)
 		if now.Sub(office.stuckAt) >= timing.Retry/2 {
 			b.Stuck, office.stuckAt = office.leases.Stuck(now, max(timing.Retry, 2*r.rounds.patience())), now
+			b.Countdowns = r.tracker.Countdowns(now)
 		}
 		if !office.beatAt.IsZero() {
 			b.Live = office.followers.live(now, r.cfg.Self, r.probe(now), r.tracker)

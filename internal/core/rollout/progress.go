@@ -126,6 +126,34 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	return progress
 }
 
+// Countdown is how long a fenced session's lease has left. Only the leader can work that out, and the others only show it.
+type Countdown struct {
+	_       struct{} `cbor:",toarray"`
+	Session SessionRef
+	Left    time.Duration
+}
+
+// Countdowns lists those that have begun.
+func (t *Tracker) Countdowns(now time.Time) (all []Countdown) {
+	for _, s := range t.Fenced() {
+		if v := &t.Sessions(s)[0]; !v.LostAt.IsZero() {
+			all = append(all, Countdown{Session: SessionRef{t.ledger.slots[s].ID, v.ID}, Left: v.LostAt.Sub(now)})
+		}
+	}
+	return all
+}
+
+// HearCountdowns takes the leader's.
+func (t *Tracker) HearCountdowns(now time.Time, all []Countdown) {
+	for _, c := range all {
+		if s, ok := t.ledger.SlotOf(c.Session.Host); ok {
+			if views := t.Sessions(s); len(views) > 0 && views[0].ID == c.Session.Session {
+				views[0].LostAt = now.Add(c.Left)
+			}
+		}
+	}
+}
+
 // lateHosts has every host that holds a barrier up to a version. It spares thousands of waiting clients a search of the fleet each.
 type lateHosts struct {
 	upTo  id.Version
