@@ -16,9 +16,9 @@ import (
 // replays them, at about a second for this many, and answers no one meanwhile.
 const snapshotBytes = 8 << 20
 
-// A large machine waits for commands of this fraction of its last snapshot's size,
-// so that saving it takes a bounded share of the time.
-const savedBytesPerLogByte = 10
+// restPerSave is how many times as long as a snapshot took the next one waits, so that saving takes
+// a small share of the time. It waits no longer once the commands since are as large as a snapshot.
+const restPerSave = 8
 
 // No quorum waits for a replica without a vote to restart, so it saves this much more rarely.
 // Each capture holds up its hosts, and a large fleet has many such replicas.
@@ -33,12 +33,13 @@ type applier struct {
 	commands, bytes int     // since the last snapshot
 	lateness        float64 // of the next one, drawn so that replicas do not all save at once
 	snapshotting    atomic.Bool
-	savedBytes      atomic.Int64 // in the last snapshot
+	// These are of the last snapshot. Whoever set snapshotting may write them.
+	savedBytes int64
+	rested     time.Time
 }
 
 func (n *Node) runMachine() {
 	a := &applier{Node: n}
-	a.savedBytes.Store(n.snapshots.size(n.loaded))
 	a.startCount()
 	for tasks := range n.tasks.batches(n.ctx) {
 		for len(tasks) > 0 && n.Err() == nil {
@@ -91,8 +92,8 @@ func (a *applier) run(task core.Task) error {
 			a.bytes += len(command)
 		}
 		a.cfg.Machine.Apply(task.Commands)
-		enough := int(a.lateness * float64(max(snapshotBytes, a.savedBytes.Load()/savedBytesPerLogByte)))
-		if (a.commands >= a.cfg.SnapshotEvery || a.bytes >= enough) && a.snapshotting.CompareAndSwap(false, true) {
+		if !a.snapshotting.Load() && a.snapshotDue() {
+			a.snapshotting.Store(true)
 			a.startCount()
 			encode := a.cfg.Machine.Snapshot()
 			a.workers.Go(func() { a.save(task.Last, encode) })
@@ -101,16 +102,20 @@ func (a *applier) run(task core.Task) error {
 	return nil
 }
 
+func (a *applier) snapshotDue() bool {
+	bytes := int64(float64(a.bytes) / a.lateness)
+	return a.commands >= a.cfg.SnapshotEvery || bytes >= snapshotBytes && (bytes >= a.savedBytes || time.Now().After(a.rested))
+}
+
 func (a *applier) save(at core.Position, encode func(io.Writer) error) {
 	defer a.snapshotting.Store(false)
+	began := time.Now()
 	gently := func(w io.Writer) error { return encode(&gentleWriter{ctx: a.ctx, out: w, since: time.Now()}) }
 	if err := a.snapshots.save(at, gently); err != nil {
 		a.diskFailed(err)
 		return
 	}
-	if size := a.snapshots.size(at); size > 0 { // the leader's may have replaced it
-		a.savedBytes.Store(size)
-	}
+	a.savedBytes, a.rested = a.snapshots.size(at), time.Now().Add(restPerSave*time.Since(began))
 	a.post(func(time.Time) { a.core.Snapshotted(at) })
 }
 

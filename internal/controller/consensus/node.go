@@ -86,7 +86,6 @@ type Node struct {
 	cfg       Config
 	store     *store
 	snapshots snapshots
-	loaded    core.Position // the snapshot that it started from
 	transport *transport
 
 	ctx     context.Context // ends, with the reason, when the node stops
@@ -158,7 +157,7 @@ func (n *Node) load() error {
 	if n.snapshots, err = openSnapshots(cfg.Dir, saved.Snapshot); err != nil {
 		return err
 	}
-	if n.loaded = saved.Snapshot; n.loaded.Index > 0 {
+	if saved.Snapshot.Index > 0 {
 		if err := n.snapshots.restore(saved.Snapshot, cfg.Machine); err != nil {
 			return err
 		}
