@@ -131,8 +131,7 @@ const peerConnections, hostConnections = 512, 8192
 const apiDrain = 300 * time.Millisecond
 
 func (c *controller) serveAPI(ctx context.Context, l net.Listener) error {
-	server := api.NewServer(c.api)
-	server.TLSConfig = c.Node.APITLS()
+	server := api.NewServer(c.api, c.Node.APITLS())
 	server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
 	failed := make(chan error, 1)
 	go func() { failed <- server.ServeTLS(api.Listen(l), "", "") }()

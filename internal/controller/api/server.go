@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
@@ -146,10 +148,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.Serve
 // OpenAPI returns the API's description.
 func (s *Server) OpenAPI() *huma.OpenAPI { return s.api.OpenAPI() }
 
-// NewServer returns an HTTP server with the limits that the API needs. The caller adds TLS.
-func NewServer(handler http.Handler) *http.Server {
-	return &http.Server{
+// NewServer returns an HTTP server with the limits that the API needs.
+func NewServer(handler http.Handler, secure *tls.Config) *http.Server {
+	server := &http.Server{
 		Handler:           handler,
+		TLSConfig:         secure,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       bodyTime,
 		IdleTimeout:       2 * time.Minute,
@@ -163,8 +166,14 @@ func NewServer(handler http.Handler) *http.Server {
 			SendPingTimeout:      30 * time.Second,
 			WriteByteTimeout:     answerTime,
 			MaxReadFrameSize:     16 << 10, // each connection keeps a buffer of its largest frame
+			// Keys and versions never repeat, so tables of headers cost more than they save. Zero would mean the default.
+			MaxDecoderHeaderTableSize: 1,
+			MaxEncoderHeaderTableSize: 1,
 		},
 	}
+	// The default scheduler looks at every open stream for each frame. This fails only for cipher suites that HTTP/2 bars.
+	_ = http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}) //nolint:staticcheck // nothing replaces it
+	return server
 }
 
 func humaConfig() huma.Config {
