@@ -8,20 +8,22 @@ import (
 
 // pace measures how fast requests have been served since none last waited, to foretell a wait.
 type pace struct {
-	took time.Duration
+	// age is all of that time, and took is the part that has not faded.
+	age, took time.Duration
 	// served is the work of all tenants, and share is what each one that waited throughout was given of it.
 	served, share int
-	// stands says that the backlog has outlasted any that an election or a pause leaves.
-	stands bool
 }
+
+// smallBacklog is gone after a few quick commits, however slow the last ones were.
+const smallBacklog = 8 * maxWindow
 
 // tick adds time, and lets what is older fade. load stands in for a measurement at first.
 func (p *pace) tick(d time.Duration, load int) {
-	if p.took == 0 {
+	if p.age == 0 {
 		p.served += 2 * load
 	}
-	if p.took += d; p.took > timing.Turn {
-		*p = pace{p.took / 2, p.served / 2, p.share / 2, true}
+	if p.age, p.took = p.age+d, p.took+d; p.took > timing.Turn {
+		p.took, p.served, p.share = p.took/2, p.served/2, p.share/2
 	}
 }
 
@@ -29,9 +31,13 @@ func (p *pace) tick(d time.Duration, load int) {
 func (p *pace) tooSlow(token *flow, k kind, extra int) bool {
 	work := func(f *flow, each int) int { return min(each*max(len(f.turns), 1), f.queued[k]+extra) }
 	tenants := work(token.parent, token.queued[k]+extra)
-	if p.stands {
-		return float64(tenants)*p.took.Seconds() > float64(p.share)*timing.Turn.Seconds()
+	all := token.parent.parent
+	switch {
+	case p.age <= 2*timing.Turn && all.queued[grant]+all.queued[revocation] < smallBacklog:
+		return false // a slow leader may yet hand over
+	case p.age <= timing.Turn:
+		// Shares grow as a passing backlog drains, so only what waits now is counted.
+		return float64(work(all, tenants))*p.took.Seconds() > float64(p.served)*timing.Turn.Seconds()
 	}
-	// Shares grow as a passing backlog drains, so only what waits now is counted.
-	return float64(work(token.parent.parent, tenants))*p.took.Seconds() > float64(p.served)*timing.Turn.Seconds()
+	return float64(tenants)*p.took.Seconds() > float64(p.share)*timing.Turn.Seconds()
 }

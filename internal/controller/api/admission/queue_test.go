@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,8 +20,8 @@ import (
 // plant is one controller's share of a cluster, on a simulated clock: a log and hosts that each work off one line.
 type plant struct {
 	*Queue
-	commit, perCommand time.Duration
-	perHostEdit        time.Duration
+	commit                  atomic.Int64 // a time.Duration
+	perCommand, perHostEdit time.Duration
 
 	mu                 sync.Mutex
 	rand               *rand.Rand
@@ -35,9 +36,10 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		p := &plant{
-			Queue: New(), commit: 2 * time.Millisecond, perCommand: time.Second / time.Duration(logRate),
+			Queue: New(), perCommand: time.Second / time.Duration(logRate),
 			perHostEdit: 200 * time.Nanosecond, rand: rand.New(rand.NewPCG(1, 1)),
 		}
+		p.commit.Store(int64(2 * time.Millisecond))
 		p.write(Request{}, new(tally))
 		time.Sleep(timing.Lease)
 		play(t, p)
@@ -83,7 +85,7 @@ func (p *plant) write(r Request, c *tally) {
 	began := time.Now()
 	ticket, err := p.Enter(context.Background(), r)
 	if err == nil {
-		took := p.commit + p.line(&p.logFree, p.perCommand*time.Duration(1+r.Edits/8))
+		took := time.Duration(p.commit.Load()) + p.line(&p.logFree, p.perCommand*time.Duration(1+r.Edits/8))
 		if time.Sleep(min(took, 2*timing.Turn)); took > 2*timing.Turn {
 			err = ErrStalled
 			p.Leave(ticket, false, 0)
@@ -155,7 +157,7 @@ func TestABurstIsNotRefused(t *testing.T) {
 	t.Parallel()
 	for _, commit := range []time.Duration{2 * time.Millisecond, 50 * time.Millisecond} {
 		simulate(t, 5*peak, func(t *testing.T, p *plant) {
-			p.commit = commit
+			p.commit.Store(int64(commit))
 			burst := p.offer(4*peak, 4*time.Second, p.kestrel)
 			p.all.Wait()
 			want(t, "the burst", burst, len(burst.refused) == 0)
@@ -172,6 +174,20 @@ func TestAnElectionIsNoOverload(t *testing.T) {
 		p.all.Wait()
 		want(t, "all", all, len(all.refused)+all.stalled == 0)
 	})
+}
+
+func TestASlowLeaderIsNoOverloadBeforeItHandsOver(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond, 1500 * time.Millisecond} {
+		simulate(t, 10*peak, func(t *testing.T, p *plant) {
+			all := p.offer(peak, 4*time.Second, p.kestrel)
+			usual := p.commit.Swap(int64(commit))
+			time.Sleep(1500 * time.Millisecond)
+			p.commit.Store(usual)
+			p.all.Wait()
+			want(t, commit.String(), all, len(all.refused)+all.stalled == 0)
+		})
+	}
 }
 
 func TestOverloadIsRefusedAtOnceAndSparesTheLight(t *testing.T) {
@@ -198,7 +214,7 @@ func TestAStarvedLogIsGivenLittleAtATime(t *testing.T) {
 	simulate(t, peak/4, func(t *testing.T, p *plant) {
 		flood := p.offer(peak, 20*time.Second, p.kestrel)
 		p.all.Wait()
-		want(t, "the flood", flood, flood.stalled == 0 && p.longestLogLine < timing.Turn)
+		want(t, "the flood", flood, flood.stalled == 0 && p.longestLogLine < timing.Turn && p99(flood.served) < timing.Lease)
 	})
 }
 
@@ -264,10 +280,14 @@ func TestTenantsShareByCostWhateverTheirTokens(t *testing.T) {
 			tokens = append(tokens, p.loop(10, 20*time.Second, Request{Tenant: 1, Token: uint64(i)}))
 		}
 		p.all.Wait()
-		share := float64(len(small[0].served))
-		near := func(c *tally, part float64) bool { return math.Abs(float64(len(c.served))/share/part-1) < 0.25 }
-		want(t, "changes of four times the cost", large[0], near(large[0], 0.25))
-		want(t, "one of ten tokens", tokens[0], near(tokens[0], 0.1))
+		// Whoever the scheduler starts first finds the window empty, so the least served of each kind are compared.
+		least := func(of []*tally) *tally {
+			return slices.MinFunc(of, func(a, b *tally) int { return len(a.served) - len(b.served) })
+		}
+		share := float64(len(least(small).served))
+		near := func(c *tally, part float64) bool { return math.Abs(float64(len(c.served))/share/part-1) < 0.1 }
+		want(t, "changes of four times the cost", least(large), near(least(large), 0.25))
+		want(t, "one of ten tokens", least(tokens), near(least(tokens), 0.1))
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// Costs are in the unit of one edit on one host. journal/fair-queue.md has the measurements behind them.
+// Costs are in the unit of one edit on one host. journal/admission.md has the measurements behind them.
 const (
 	requestCost  = 512
 	editCost     = requestCost / 8
@@ -73,11 +73,11 @@ type schedule struct {
 }
 
 // arrive queues a request, or returns nil if it would wait too long for its turn.
-// A revocation is refused only if earlier ones of its own token wait.
+// A revocation pays afterwards, so it is refused only if earlier ones of its own token wait, or revocations alone fill the log.
 func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 	token := s.all.child(uint64(r.Tenant)).child(r.Token)
 	defer token.review()
-	refused := s.pace.tooSlow(token, revocation, 0)
+	refused := s.pace.tooSlow(token, revocation, 1)
 	if r.Revokes {
 		refused = refused && !s.recovering(now)
 	} else if token.next != nil || s.all.load >= s.window {
@@ -154,7 +154,7 @@ func (s *schedule) overdue(now time.Time, t *Ticket) error {
 	switch {
 	case now.Sub(s.workedAt) > 2*timing.Turn:
 		return ErrStalled
-	case now.Sub(t.arrived) < 3*timing.Turn, t.Revokes && (s.recovering(now) || t.element.Prev() == nil):
+	case now.Sub(t.arrived) < 3*timing.Turn, t.Revokes && s.recovering(now):
 		return nil
 	}
 	return ErrOverloaded
