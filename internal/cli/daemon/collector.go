@@ -15,7 +15,7 @@ import (
 // it collects at heapGoal, unless that would take a GOGC outside these bounds.
 const (
 	heapGoal            = 700e6
-	leastGOGC, mostGOGC = 100, 500
+	leastGOGC, mostGOGC = 200, 500
 )
 
 func gogcFor(liveBytes uint64) int {
@@ -23,10 +23,10 @@ func gogcFor(liveBytes uint64) int {
 }
 
 // memoryLimitFor counts what GOGC does not: stacks, and the holes that large requests leave in the heap. It leaves
-// those a quarter, and gives no room for garbage to as much of what is live as clients' requests may hold.
+// those a quarter. It grows only past what a flooded controller of 4,000 hosts holds, which so stays under 1 GB.
 func memoryLimitFor(liveBytes uint64) int64 {
-	const requests = 400e6
-	return int64(1.25 * max(heapGoal, 2*float64(liveBytes)-requests))
+	const flooded = 570e6
+	return int64(1.25 * (heapGoal + 2.5*max(float64(liveBytes)-flooded, 0)))
 }
 
 // paceCollector follows the live heap until ctx ends. An operator's GOGC or GOMEMLIMIT stands.
