@@ -97,7 +97,7 @@ func TestARunawayTokenShutsNoOtherOut(t *testing.T) {
 				t.Errorf("%s %s got %d after %v", method, path, status, time.Since(began))
 			}
 		}
-		for range 4 {
+		for range 8 {
 			time.Sleep(2 * time.Second)
 			served(other.Secret, http.MethodPatch, "/v1/tenants/acme/groups/default", `{"rules": []}`)
 			served(other.Secret, http.MethodPatch, "/v1/tenants/acme/groups/default", `{"description": "x"}`)

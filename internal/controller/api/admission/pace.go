@@ -30,14 +30,15 @@ func (p *pace) tick(d time.Duration, load int) {
 // tooSlow reports whether a token would wait longer than timing.Turn for its requests of one kind, and extra more work.
 func (p *pace) tooSlow(token *flow, k kind, extra int) bool {
 	work := func(f *flow, each int) int { return min(each*max(len(f.turns), 1), f.queued[k]+extra) }
-	tenants := work(token.parent, token.queued[k]+extra)
-	all := token.parent.parent
+	over := func(work, served int) bool {
+		return float64(work)*p.took.Seconds() > float64(served)*timing.Turn.Seconds()
+	}
+	tenants, all := work(token.parent, token.queued[k]+extra), token.parent.parent
 	switch {
 	case p.age <= 2*timing.Turn && all.queued[grant]+all.queued[revocation] < smallBacklog:
 		return false // a slow leader may yet hand over
 	case p.age <= timing.Turn:
-		// Shares grow as a passing backlog drains, so only what waits now is counted.
-		return float64(work(all, tenants))*p.took.Seconds() > float64(p.served)*timing.Turn.Seconds()
+		return over(work(all, tenants), p.served) // shares grow as a passing backlog drains, so only what waits now is counted
 	}
-	return float64(tenants)*p.took.Seconds() > float64(p.share)*timing.Turn.Seconds()
+	return over(tenants, p.share) || over(work(all, extra), p.served)
 }

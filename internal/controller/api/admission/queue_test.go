@@ -41,7 +41,7 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 		}
 		p.commit.Store(int64(2 * time.Millisecond))
 		p.write(Request{}, new(tally))
-		time.Sleep(timing.Lease)
+		time.Sleep(2 * timing.Lease)
 		play(t, p)
 		time.Sleep(timing.Turn)
 		p.Queue.mu.Lock()
@@ -239,6 +239,19 @@ func TestARunawayTenantSlowsOthersLittle(t *testing.T) {
 			want(t, "the runaway", its, len(its.served) > 0 && len(its.refused) > 0)
 		})
 	}
+}
+
+func TestTwoRunawaysCannotFloodTheHostsWhileCommitsAreSlow(t *testing.T) {
+	t.Parallel()
+	simulate(t, 100*peak, func(t *testing.T, p *plant) {
+		p.commit.Store(int64(50 * time.Millisecond))
+		p.offer(5000, 3*time.Second, always(Request{Tenant: 1, Edits: 1, Hosts: 4000}))
+		p.offer(5000, 3*time.Second, always(Request{Tenant: 2, Edits: 1, Hosts: 4000}))
+		time.Sleep(time.Second) // hosts' lag takes a while to show
+		others := p.offer(peak, 2*time.Second, always(Request{Tenant: 3, Edits: 1, Hosts: 1}))
+		p.all.Wait()
+		want(t, "the others", others, len(others.refused) == 0 && p99(others.served) < 200*time.Millisecond)
+	})
 }
 
 func TestARunawayTokenCostsItsTenantsOthersNoRefusal(t *testing.T) {

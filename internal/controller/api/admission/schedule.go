@@ -8,11 +8,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// Costs are in the unit of one edit on one host. journal/admission.md has the measurements behind them.
+// journal/admission.md has the measurements behind these costs.
 const (
 	requestCost  = 512
 	editCost     = requestCost / 8
 	bytesPerUnit = 8
+	// A change costs as much again for each hostsPerUnit that must apply it. Past widest, a fleet has more controllers and relays too.
+	hostsPerUnit, widest = 600, 4000
 
 	// maxWindow is the most cost that may be in flight. The window bounds the wait of the controllers' own
 	// commands and reads, which do not queue here.
@@ -33,7 +35,9 @@ type Request struct {
 func (r *Request) logCost() int { return requestCost + r.Edits*editCost + r.Bytes/bytesPerUnit }
 
 // hostCost is capped so that one change cannot close the window for as long as hosts take over it.
-func (r *Request) hostCost() int { return min(r.Edits*r.Hosts, maxWindow/4) }
+func (r *Request) hostCost() int {
+	return min((requestCost+r.Edits*editCost)*min(r.Hosts, widest)/hostsPerUnit, maxWindow/4)
+}
 
 func (r *Request) price() int { return min(r.logCost(), maxWindow) + r.hostCost() }
 
@@ -44,15 +48,14 @@ func (r *Request) kind() kind {
 	return grant
 }
 
-// Ticket is a request that waits or is in flight: to the log until it is applied, and then to hosts for their usual lag.
+// Ticket is a request that waits or is in flight. Its cost to the log counts until it is applied, and that to hosts
+// for their usual lag. Both count from its start, or a whole window could start before hosts counted at all.
 type Ticket struct {
 	Request
 	number           uint64
 	token            *flow
 	element          *list.Element // nil unless it waits
-	load             int
 	arrived, started time.Time
-	lands            time.Time
 	turn             chan struct{} // closed when it starts, if it had to wait
 }
 
@@ -61,12 +64,13 @@ type schedule struct {
 	all     flow
 	window  int
 	tickets uint64
-	landing []*Ticket // by lands
+	landing []*Ticket // by start
+	lag     time.Duration
 
 	waiting  int
 	pace     pace
-	workedAt time.Time // when the log or the hosts last finished anything
-	// down says that no write has been applied since the start, or since one took longer than timing.Turn.
+	workedAt time.Time // when the log last finished anything
+	// down says that no write has been applied since the start, or since one timed out in a log that stood still.
 	down bool
 	// recovered is when the backlog of the last outage should be gone.
 	recovered time.Time
@@ -77,14 +81,10 @@ type schedule struct {
 func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 	token := s.all.child(uint64(r.Tenant)).child(r.Token)
 	defer token.review()
-	refused := s.pace.tooSlow(token, revocation, 1)
-	if r.Revokes {
-		refused = refused && !s.recovering(now)
-	} else if token.next != nil || s.all.load >= s.window {
-		refused = refused || s.pace.tooSlow(token, grant, r.price())
-	}
-	if refused {
-		return nil
+	if (token.next != nil || s.all.load >= s.window) && (!r.Revokes || !s.recovering(now)) {
+		if s.pace.tooSlow(token, revocation, requestCost) || !r.Revokes && s.pace.tooSlow(token, grant, r.price()) {
+			return nil
+		}
 	}
 	if s.waiting+s.all.load == 0 {
 		s.workedAt = now
@@ -137,6 +137,10 @@ func (s *schedule) start(now time.Time) *Ticket {
 		f.used = max(f.used+t.price(), f.parent.clock)
 	}
 	t.carry(t.logCost())
+	if s.lag > 0 && t.hostCost() > 0 {
+		t.carry(t.hostCost())
+		s.landing = append(s.landing, t)
+	}
 	s.withdraw(t)
 	return t
 }
@@ -163,42 +167,39 @@ func (s *schedule) overdue(now time.Time, t *Ticket) error {
 // finish ends a request's time in the log. Unless it was applied, it must have timed out.
 func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag time.Duration) {
 	if max(now.Sub(t.started), lag) > timing.SlowCommit {
-		s.window = max(min(s.window, s.all.load)-t.load/2, ownWindow)
+		s.window = max(min(s.window, s.all.load)-t.logCost()/2, ownWindow)
 	} else {
-		s.window = min(s.window+t.load, maxWindow)
+		s.window = min(s.window+t.logCost(), maxWindow)
 	}
-	s.down = s.down || min(now.Sub(t.started), now.Sub(s.workedAt)) > timing.Turn
 	if applied {
 		if s.work(now); s.down {
-			s.down, s.recovered = false, now.Add(timing.Lease)
+			s.recovered = now.Add(2 * timing.Lease)
 		}
 	}
-	if !applied || lag <= 0 || t.hostCost() == 0 {
-		t.end()
-		return
-	}
-	t.carry(t.hostCost())
-	t.lands = now.Add(min(lag, timing.Turn/2))
-	s.landing = append(s.landing, t)
+	s.down = !applied && (s.down || now.Sub(s.workedAt) > timing.Turn)
+	s.lag = min(lag, timing.Turn/2)
+	t.carry(-t.logCost())
+	t.token.review()
 }
 
-// land ends the requests that hosts should have applied by now, and returns when to call it again, or zero.
+// land ends the hosts' part of requests, and returns when to call it again, or zero.
 func (s *schedule) land(now time.Time) time.Time {
 	for len(s.landing) > 0 {
 		t := s.landing[0]
-		if now.Before(t.lands) {
-			return t.lands
+		lands := t.started.Add(s.lag)
+		if now.Before(lands) {
+			return lands
 		}
 		s.landing[0], s.landing = nil, s.landing[1:]
-		s.work(t.lands)
-		t.end()
+		t.carry(-t.hostCost())
+		t.token.review()
 	}
 	return time.Time{}
 }
 
 // work advances the pace. Its clock nearly stands while the log does, so an election is not taken for overload.
 func (s *schedule) work(at time.Time) {
-	gap := min(at.Sub(s.workedAt), timing.SlowCommit/2)
+	gap := min(at.Sub(s.workedAt), timing.SlowCommit/2+s.lag)
 	if gap <= 0 {
 		return
 	}
@@ -210,12 +211,6 @@ func (s *schedule) work(at time.Time) {
 
 func (t *Ticket) carry(load int) {
 	for f := t.token; f != nil; f = f.parent {
-		f.load += load - t.load
+		f.load += load
 	}
-	t.load = load
-}
-
-func (t *Ticket) end() {
-	t.carry(0)
-	t.token.review()
 }
