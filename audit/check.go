@@ -117,6 +117,7 @@ func check(r *record) *verdict {
 		c.figures["ms in which the audit's machine could not keep time"] += int((s.To - s.From).Milliseconds())
 	}
 	c.figures["the highest load on the audit's machine"] = int(r.Load)
+	c.figures["429s to the quiet tenants"] = len(r.Throttled)
 	c.dateQuorums()
 	c.order()
 	c.verdicts()
@@ -129,7 +130,10 @@ func check(r *record) *verdict {
 		c.expect(a.Promise, a.Got == a.Want, func() string { return fmt.Sprintf("%s: got %q, want %q", a.What, a.Got, a.Want) })
 	}
 	for _, f := range r.Faults {
-		c.figures["faults"]++
+		if c.figures["faults"]++; f.Overload {
+			throttled := slices.ContainsFunc(r.Throttled, func(at instant) bool { return f.overlaps(at, at, healing) })
+			c.expect(fairShare, !throttled, func() string { return fmt.Sprintf("a quiet tenant got a 429 beside the runaway at %v", f.Start) })
+		}
 		c.expect(recovers, f.Recovered != 0, func() string { return fmt.Sprintf("not healthy after %s at %v", f.Kind, f.Start) })
 		if f.Controllers && !c.anyFault(func(g *fault) bool { return g.Outage && g.overlaps(f.Start, f.Begun+healing, 0) }) && f.Begun+healing < r.Ended {
 			served := slices.ContainsFunc(c.accepted, func(ch *change) bool { return ch.Asked > f.Start+brief && ch.Answered < f.Begun+healing })

@@ -259,6 +259,7 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"message by the reverse rule":  {connected(51*second, true), []string{oneFirewall}},
 		"stray segment":                {func(r *record) { r.deliver(stray, web, db, 2, 50*second) }, []string{strays}},
 		"revocation held at the door":  {func(r *record) { r.overload(); r.revoke(52*second, 54*second).Answered = 54*second - 1 }, []string{fairShare}},
+		"429 for a quiet tenant":       {func(r *record) { r.overload(); r.Throttled = []instant{55 * second} }, []string{fairShare}},
 		"clean 429":                    {flooded(writer{Name: "w0-1", Refused: 1}, "w0-1"), nil},
 		"last 429 took effect":         {flooded(writer{Name: "w0-1", Refused: 1}, "w0-2"), []string{overloadRefused}},
 		"earlier 429 took effect":      {flooded(writer{Name: "w0-1", Refused: 1, Failure: "no such group"}, "w0-1"), []string{overloadRefused}},

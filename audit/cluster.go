@@ -28,6 +28,7 @@ type cluster struct {
 	palisade, dir      string
 	controllers, hosts []*machine
 	operator           *client.Client
+	loader             *client.Client   // the operator, for the load: it hides no 429
 	direct             []*client.Client // the operator, at one controller each and with no retries
 	fresh              []*client.Client // the same, on a new connection each time, so that no dead one delays it
 }
@@ -126,6 +127,10 @@ func (c *cluster) connect() error {
 		return err
 	}
 	if c.operator, err = client.New(cfg); err != nil {
+		return err
+	}
+	cfg.NoRetryOverloaded = true
+	if c.loader, err = client.New(cfg); err != nil {
 		return err
 	}
 	for _, m := range c.controllers {

@@ -76,7 +76,7 @@ func (a *audit) tryGuards(ctx context.Context) error {
 		addRule+`"protocol":"tcp","port":80,"cidr":"10.0.0.0/8"}`,
 		`PATCH SELF/groups/steady {"rules":[{"direction":"egress","protocol":"any","cidr":"0.0.0.0/0"},{"direction":"egress","protocol":"any","cidr":"x"}]}`)
 
-	_, refused := submit(ctx, api.Tenant(client.Self), []client.Edit{{CreateGroup: &client.GroupSpec{Name: "x"}}}, "change-0", client.NoWait())
+	_, refused := a.submit(ctx, api.Tenant(client.Self), []client.Edit{{CreateGroup: &client.GroupSpec{Name: "x"}}}, "change-0", client.NoWait())
 	a.answer(idempotent, "an old key on another request", string(client.CodeKeyReused), string(refused))
 
 	token, err := api.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: mine.id})

@@ -33,9 +33,10 @@ type record struct {
 	Outside       bool    // someone else built the cluster, and caused its faults
 	Hosts, Voters []string
 	Tenants       int
-	Strained      []span  // when the audit's own machine could not keep time; that explains a failure, and excuses none
-	Lossy         []span  // when control packets were being lost
-	Load          float64 // that machine's highest load average
+	Strained      []span    // when the audit's own machine could not keep time; that explains a failure, and excuses none
+	Lossy         []span    // when control packets were being lost
+	Throttled     []instant // when a tenant of the record got a 429
+	Load          float64   // that machine's highest load average
 	Changes       []*change
 	Reads         []read
 	Guests        []*guest

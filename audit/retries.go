@@ -58,7 +58,7 @@ func (a *audit) tryLateAttempts(ctx context.Context) error {
 		writes.Go(func() {
 			rule := client.Rule{Direction: client.Ingress, Protocol: client.Any, PeerGroup: "later"}
 			spec := &client.GroupSpec{Name: fmt.Sprint("ghost-", i), Rules: []client.Rule{rule}}
-			_, refusals[i] = submit(ctx, api, []client.Edit{{CreateGroup: spec}}, spec.Name, client.NoWait())
+			_, refusals[i] = a.submit(ctx, api, []client.Edit{{CreateGroup: spec}}, spec.Name, client.NoWait())
 		})
 	}
 	writes.Wait()

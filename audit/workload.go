@@ -144,7 +144,7 @@ func (a *audit) changePolicy(ctx, load context.Context, t *tenant, rng *rand.Ran
 
 // submit repeats a write under its key until it has a verdict, or ctx ends.
 // The manual says that this settles a write that is in doubt.
-func submit(ctx context.Context, api *client.TenantClient, edits []client.Edit, key string, how client.WriteOption) (*client.Change, client.Code) {
+func (a *audit) submit(ctx context.Context, api *client.TenantClient, edits []client.Edit, key string, how client.WriteOption) (*client.Change, client.Code) {
 	for {
 		got, err := api.Change(ctx, edits, client.IdempotencyKey(key), how)
 		if got != nil {
@@ -152,6 +152,9 @@ func submit(ctx context.Context, api *client.TenantClient, edits []client.Edit, 
 		}
 		if e, ok := errors.AsType[*client.Error](err); ok && !e.InDoubt && !transient(e.Code) {
 			return nil, e.Code
+		}
+		if client.CodeOf(err) == client.CodeOverloaded {
+			a.note(func(r *record) { r.Throttled = append(r.Throttled, now()) })
 		}
 		if !sleep(ctx, 100*time.Millisecond) {
 			return nil, ""
@@ -165,7 +168,7 @@ func transient(code client.Code) bool {
 
 // write makes a change, calls committed if it is accepted, and waits until it is done.
 func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, committed func(*change)) *change {
-	caller := a.operator // only an operator may choose a VM's host
+	caller := a.loader // only an operator may choose a VM's host
 	if committed == nil {
 		caller = caller.WithToken(t.token)
 	}
@@ -200,7 +203,7 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 		how = client.OnProgress(follow)
 	}
 	c.Asked = now()
-	got, refused := submit(ctx, caller.Tenant(t.id), c.Edits, key, how)
+	got, refused := a.submit(ctx, caller.Tenant(t.id), c.Edits, key, how)
 	at := now()
 	a.note(func(*record) { c.Answered, c.Refused = cmp.Or(c.Answered, at), refused })
 	if got == nil {
@@ -214,7 +217,7 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 	if serial%8 == 0 {
 		a.work.Go(func() {
 			sleep(ctx, time.Duration(serial%11)*time.Second)
-			again, refused := submit(ctx, caller.Tenant(t.id), c.Edits, key, client.NoWait())
+			again, refused := a.submit(ctx, caller.Tenant(t.id), c.Edits, key, client.NoWait())
 			result := string(refused)
 			if again != nil {
 				result = fmt.Sprint(again.Version, again.Results)
