@@ -1,9 +1,66 @@
-# A review of the changes after 0.1.0
+# Reviews of changed tests
+
+A test that changes beside the code that it tests can hide a fault. So each such change is read by someone who wrote neither.
+
+## After 0.2.3
+
+The review read the diffs of tests and checkers since 2efc5a8, and listed every test whose name had gone. It asked whether each replacement is as strict, or follows from a new definition.
+
+| alteration | verdict |
+| --- | --- |
+| Twelve conformance cases about guessed or disputed directions, and eight stories of the checker, removed (4a8148d) | **Stricter.** Four of the stories excused a drop. One record leaves nothing to dispute. Each case's danger has a successor in `filtertest/records.go`, and `TestDoctoredFlows` turns the last packet of 18 stories round. |
+| The simulation's source ports begin above 4789 (4a8148d) | **Stands.** No rule reaches that port at an outside address, so an answer to it is dropped, as the manual and `explain` say. It is still a needless drop for an outside client that calls from that port. |
+| The floor check calls every host unhealthy (4a8148d) | **Stands.** That check only ever reported wrong deliveries. It no longer sees a segment after its server's own SYN, which the main check does on the same packets. |
+| `TestProbes` expects the drop at the receiver's host | **Follows:** the sender's host reads no rule. The reason and the count are as before. |
+| `TestUpKeepsItsData…` passes `-t` only where it applies | **Stricter.** A flag with no effect is now refused, and the test also checks the drops. |
+| A VM is owed no packet until it is reported running (9f56411) | **Stands.** The wider excuse needs a faulty host, a tenant that it has not loaded, and no report. A cut of all controllers is an outage by the promise's words. Vouches that were sent but not heard count only for seeds that force pulls, and the promise counts from the last vouch. |
+| Every run held to 5.5 s and 250 ms (46b4184) | **Much stricter,** from 6.6 s and 2.5 s, with one gap: seeds that lose the controllers' messages to each other are held only to the bound, and not to 250 ms. |
+| A VM create could wait for three barriers | **Too loose, and mended** in fcccd76. Any faulty host of the tenant earned it 16.5 s. See [below](#how-long-a-create-may-take). |
+| A revocation had 8.5 s to reach healthy hosts after a change of leader | **Too loose, and mended** in 96bd089: the election, and 2 s. |
+| The bench's quorum needs every voter once a majority has restarted (e2792fd) | **Follows** the restarted-voter rule. The old test had the wrong time. |
+| The simulation's check of the return takes a lease from the second before it (3ba288b) | **As strict** after an outage of over a second. It says nothing of a shorter one. |
+| The simulation's lease invariant is off while a restore holds the ledger (deb9b5f) | **Stands.** A restored log cannot know the sessions, and confirms nothing meanwhile. |
+| The leader's unit tests have new times (3ba288b) | **Follow** from counting at the last grant. The bound went from 6.5 to 5.2 s. |
+| `TestAddressReuse` and a story of the checker use `cut` for `partition` | **Needed,** since a partitioned host now stays current. |
+| Sixteen tests of admission became ten of the one queue (56a20cf) | **Stricter** for bystanders: a p99 of 35 ms beside a runaway, from 75. **Looser** for a flood's own writes: a p99 of 3 s, and 4 s as it begins, where a crowd had 0.5 s. The reference states that wait. |
+| The tests of `replica`, `wire` and `witness` were deleted with the old link (9079e7d) | **No replacement at first.** Seventeen, two fuzzers among them, were not about summonses. **Mended** in 29efb5e, f098a69 and the simulation's scripts: epochs, loads, revoked hosts, restarts, replays and both fuzzers have successors. They were matched by subject. |
+| Seven tests of the nftables filter had no successor (f60bfd7) | **Mended** for five, in `kernel/others_test.go`. The test of mixed filters is smaller than it was. Two tested what is gone: a tunnel that udev could see, and the probing of features. |
+| `nft flush ruleset` no longer stops traffic in `TestCluster` | **Follows:** no verdict rests on nftables. `TestWithNoProgramNothingPassesUntilTheRepair` removes what does. |
+| A revoked host's renewal is asked for by the test (65709ab); the console's group is pinned to the frozen hosts (41ff331); a client's count of requests (9d17316); two messages (aa7d9b9) | **As strict.** |
+| The simulation's pulls are late under a scramble, and no longer lost or doubled (8e6f625) | **Stands.** They go by TLS. Datagrams are still lost, doubled and reordered. |
+
+### What the checker used to let through
+
+Each now fails in a test that doctors a clean record.
+
+| hole | test |
+| --- | --- |
+| A packet after a revocation, with the reverse flow allowed; one on a grant that was never answered | `TestDoctoredFlows` |
+| An allowed packet that vanishes | `TestPacketsThatNeverArrive` |
+| A wait over the bound, beside a follower's fault, behind a host that died long before or was once held, or of a VM create | `TestBoundedWait`, each to the millisecond |
+| A restarted host that goes dark in an outage | `sim`: `TestARestartedHostThatGoesDarkInAnOutageIsCaught` |
+| Reads that were skipped; data on tmpfs | `TestARunThatProvesLittleIsInconclusive` |
+
+All seven workloads that partition a host also cut one. One leniency stays: in the bench, load may explain any wait up to the bound, and a machine that stalls turns a missed 250 ms into a count, `slow_under_strain`. The [outside audit](audit.md) has neither.
+
+### How long a create may take
+
+The promise bounds a barrier. A create passes one, or two behind a revocation, and then waits for its host to start the VM and say so. Nothing promises a time for that.
+
+| limit | result, with 900 creates a minute on 12 hosts, on two seeds |
+| --- | --- |
+| Three waits, for any faulty host of the tenant | Passes, and would pass 16.5 s. |
+| Its barriers, and one wait more if the VM was moved (96bd089) | **Wrong.** It failed creates of 5.8 to 6.0 s on a host whose messages each took 2 s, which held no barrier too long. |
+| Its barriers, and one wait more for its own host alone (fcccd76) | Passes. Chosen. |
+
+So a create of 7 s is rightly accepted on a partitioned host, and no longer beside one. In those runs the slowest under a partition took 1.5 s.
+
+## After 0.1.0
 
 The changes since 933fd0a were read against the promises by someone who wrote none of them. No fault of safety was found: no packet wrongly allowed,
 no revocation confirmed early, and no data lost. The poller, the pumps, snapshot format 2, the waiters and the throttle were only read.
 
-## Checks that were altered
+### Checks that were altered
 
 | alteration | verdict |
 | --- | --- |
@@ -20,7 +77,7 @@ no revocation confirmed early, and no data lost. The poller, the pumps, snapshot
 The review altered one check itself, in d6ff481. Seeds 5204262, 5222754 and 5234741 failed the check of the return, with or without the review's change to the witnesses' tries.
 It looked at one instant, in which a host was following a later summons. A host whose lease a replica has renewed since the return now gets one more second for that move.
 
-## Faults found
+### Faults found
 
 Each has a test in `replica` that failed first.
 
@@ -33,7 +90,7 @@ Each has a test in `replica` that failed first.
 
 With all of these, the 25,000 seeds from 5400000 passed, and no healthy host was fenced.
 
-## What stays
+### What stays
 
 Bounded wait was promised at 1.5 s of suspicion unless over 5% of the hosts are quiet. A leader whose reads take over 250 ms, or that does not hear the witnesses promptly, now waits 30 s as well.
 The guarantees call such a leader not stable. That narrows the promise, in return for never fencing a healthy host for its controller.
