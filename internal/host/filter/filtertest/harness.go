@@ -16,7 +16,7 @@ import (
 // The addresses that the suite uses.
 var (
 	// Pool holds the VMs' addresses.
-	Pool = policy.PrefixFrom(netip.MustParsePrefix("10.77.0.0/16"))
+	Pool = policy.PrefixFrom(netip.MustParsePrefix("10.64.0.0/16"))
 	// Outside holds the addresses beyond the fleet, and a controller's. Every host has a route to it.
 	Outside = policy.PrefixFrom(netip.MustParsePrefix("203.0.113.0/24"))
 )

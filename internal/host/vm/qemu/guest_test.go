@@ -122,7 +122,7 @@ func (h *host) awaitStatus(want vm.Status) {
 }
 
 func specOf(v id.VM, image vm.Image, userData string) vm.Spec {
-	return vm.Spec{ID: v, Addr: 0x0a4d0400 + policy.Addr(v), Boot: 1, CPUs: 1, MemoryMB: 192, Image: &image, UserData: userData}
+	return vm.Spec{ID: v, Addr: 0x0a400400 + policy.Addr(v), Boot: 1, CPUs: 1, MemoryMB: 192, Image: &image, UserData: userData}
 }
 
 func TestConformance(t *testing.T) {

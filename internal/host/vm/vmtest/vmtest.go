@@ -40,7 +40,7 @@ func Run(t *testing.T, h Harness) {
 	}
 	spec := func(n uint32, boot uint32) vm.Spec {
 		s := h.Template
-		s.ID, s.Addr, s.Boot = id.VM(n)<<32|0xfeed, policy.Addr(0x0a4d0200+n), boot
+		s.ID, s.Addr, s.Boot = id.VM(n)<<32|0xfeed, policy.Addr(0x0a400200+n), boot
 		return s
 	}
 	a, b := spec(1, 1), spec(2, 7)
