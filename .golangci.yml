@@ -99,8 +99,13 @@ linters:
             - {pkg: github.com/palisade-cloud/palisade/internal/host/filter/, desc: a VM driver knows no particular filter}
         no-io:
           list-mode: lax
-          files: ["**/internal/core/**", "!$test"]
-          allow: [net/netip]
+          files:
+            - "**/internal/core/**"
+            - "**/internal/controller/state/**"
+            - "**/internal/controller/replica/**"
+            - "**/internal/controller/consensus/core/**"
+            - "!$test"
+          allow: [net/netip, net/url]
           deny:
             - {pkg: os, desc: &pure pure code is given its input and returns its effects}
             - {pkg: net, desc: *pure }
@@ -109,11 +114,14 @@ linters:
             - {pkg: crypto/tls, desc: *pure }
             - {pkg: crypto/rand, desc: *pure }
             - {pkg: log$, desc: *pure }
+            - {pkg: github.com/palisade-cloud/palisade/internal/node, desc: *pure }
     forbidigo:
       analyze-types: true
       forbid:
         - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$
           msg: pure code is given the time
+        - pattern: ^rand\.(N|Int\w*|Uint\w*|Float\w*|Perm|Shuffle)$
+          msg: pure code is given its source of randomness
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -122,7 +130,7 @@ linters:
       - std-error-handling # unchecked Close, Flush and printing
     rules:
       - linters: [forbidigo]
-        path-except: internal/(core|controller/state|controller/consensus/core)/
+        path-except: internal/(core|controller/state|controller/replica|controller/consensus/core)/
       - linters: [forbidigo]
         path: _test\.go$
 

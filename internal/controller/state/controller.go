@@ -3,7 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
-	"net"
+	"net" //nolint:depguard // only to split an address
 	"net/netip"
 	"slices"
 

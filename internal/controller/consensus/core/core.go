@@ -17,7 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
+	"log" //nolint:depguard // only to silence raft
 	"log/slog"
 	"math/rand/v2"
 	"slices"
