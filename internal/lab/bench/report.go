@@ -13,17 +13,18 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
 
-// Report is the result of a run. docs/lab.md describes each key.
+// Report is the result of a run.
 type Report struct {
-	Workload string  `json:"workload"`
-	Seed     int64   `json:"seed"`
-	Hosts    int     `json:"hosts"`
-	VMs      int     `json:"vms"`
-	Filter   string  `json:"filter"`
-	LoadS    float64 `json:"load_s"`
+	Workload string `json:"workload"`
+	Seed     int64  `json:"seed"`
+	Hosts    int    `json:"hosts"`
+	VMs      int    `json:"vms"`
+	Filter   string `json:"filter"`
+	// LoadS is the time until every VM ran.
+	LoadS float64 `json:"load_s"`
 	// JoinS is the part of it from the start of all agents at once until each host held a lease.
 	JoinS float64 `json:"join_s"`
-	// ColdStartS is set only if it was asked for.
+	// ColdStartS, if it was asked for, is the time from a power cut of every node until every VM ran again.
 	ColdStartS float64 `json:"cold_start_s,omitempty"`
 	Load
 	// NotEnforced counts the changes that were not enforced, by cause.
@@ -54,7 +55,8 @@ type Report struct {
 
 // Load is what became of the changes that were due in some stretch of time.
 type Load struct {
-	Changes    Changes `json:"changes"`
+	Changes Changes `json:"changes"`
+	// EnforcedMs runs from when a change was due until its client had the confirmation. A 429 is not retried.
 	EnforcedMs Classes `json:"enforced_ms"`
 	// If any change was refused, AcceptedMs leaves those out, and RefusedMs is how long they took to be refused.
 	AcceptedMs *Classes `json:"accepted_ms,omitempty"`
@@ -63,24 +65,28 @@ type Load struct {
 
 // Changes counts changes. Lost is known only for the whole run.
 type Changes struct {
-	Due          int    `json:"due"`
-	Enforced     int    `json:"enforced"`
-	Refused      int    `json:"refused"`
-	Unanswered   int    `json:"unanswered"`
-	Lost         int    `json:"lost"`
+	Due      int `json:"due"`
+	Enforced int `json:"enforced"`
+	Refused  int `json:"refused"`
+	// Unanswered had no outcome 40 s after the end.
+	Unanswered int `json:"unanswered"`
+	Lost       int `json:"lost"`
+	// SendLagP99Ms is the driver's own lateness.
 	SendLagP99Ms Figure `json:"send_lag_p99_ms"`
 }
 
 // Classes are the times to enforced of kinds of change. A change that both ends
 // and starts facts is among the revocations and among the grants.
 type Classes struct {
-	All          Times `json:"all"`
-	Revocations  Times `json:"revocations"`
-	Grants       Times `json:"grants"`
-	LargeGroup   Times `json:"large_group"`
+	All         Times `json:"all"`
+	Revocations Times `json:"revocations"`
+	Grants      Times `json:"grants"`
+	LargeGroup  Times `json:"large_group"`
+	// SmallTenants have up to 100 VMs.
 	SmallTenants Times `json:"small_tenants"`
 	VMCreate     Times `json:"vm_create"`
-	Bystanders   Times `json:"bystanders"`
+	// Bystanders are changes during a fault of hosts whose tenant had no VM on those.
+	Bystanders Times `json:"bystanders"`
 	// OtherControllers are changes during a controller's fault whose client never turned to that controller.
 	OtherControllers Times `json:"other_controllers"`
 }
@@ -144,7 +150,8 @@ type FaultReport struct {
 	Targets string             `json:"targets"`
 	Load
 	// After3S leaves out the first seconds, in which work is still moving off the faulty node.
-	After3S    Load   `json:"after_3s"`
+	After3S Load `json:"after_3s"`
+	// RecoveredS runs from the fault's end until its hosts hold a lease that they asked a replica for since. Up to 1 s means no delay.
 	RecoveredS Figure `json:"recovered_s"`
 }
 

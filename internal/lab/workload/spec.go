@@ -19,27 +19,38 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 )
 
-// Spec is a workload file. docs/lab.md describes each key.
+// Spec is a workload file. A key is required unless its tag says otherwise, and is then zero if no default is given.
+// One that is unknown, out of range or at odds with another is refused by name.
 type Spec struct {
-	Name               string  `json:"name"`
-	About              string  `json:"about"`
-	Seed               int64   `json:"seed"`
-	Fleet              Fleet   `json:"fleet"`
-	Tenants            Tenants `json:"tenants"`
-	Groups             Groups  `json:"groups"`
-	SpareAddresses     int     `json:"spare_addresses" minimum:"0" maximum:"4000000"`
-	ProbesPerS         float64 `json:"probes_per_s" minimum:"0" maximum:"10000000"`
+	Name  string `json:"name"`
+	About string `json:"about"`
+	// Seed fixes the fleet, the first policy, the times of requests and the targets of faults.
+	Seed    int64   `json:"seed"`
+	Fleet   Fleet   `json:"fleet"`
+	Tenants Tenants `json:"tenants"`
+	Groups  Groups  `json:"groups"`
+	// SpareAddresses is how many the pools hold beyond Tenants.VMs.
+	SpareAddresses int `json:"spare_addresses" minimum:"0" maximum:"4000000"`
+	// ProbesPerS is tagged packets, over the whole fleet.
+	ProbesPerS float64 `json:"probes_per_s" minimum:"0" maximum:"10000000"`
+	// ProbeTargetedShare of them, by default 0.7, aim at recent changes, reused addresses and faulty hosts.
 	ProbeTargetedShare float64 `json:"probe_targeted_share" required:"false" minimum:"0" maximum:"1"`
-	LongFlowShare      float64 `json:"long_flow_share" required:"false" minimum:"0" maximum:"1"`
-	Phases             []Phase `json:"phases" minItems:"1" nullable:"false"`
-	Faults             []Fault `json:"faults" required:"false"`
+	// LongFlowShare of them, by default 0.2, are in lasting flows that send both ways.
+	LongFlowShare float64 `json:"long_flow_share" required:"false" minimum:"0" maximum:"1"`
+	// Phases start once the first policy is enforced.
+	Phases []Phase `json:"phases" minItems:"1" nullable:"false"`
+	Faults []Fault `json:"faults" required:"false"`
 }
 
 // Fleet sizes the machines.
 type Fleet struct {
-	Hosts       int     `json:"hosts" minimum:"1" maximum:"1000000"`
-	Racks       int     `json:"racks" minimum:"1"`
-	RTTMs       float64 `json:"rtt_ms" required:"false" minimum:"0" maximum:"60000"`
+	Hosts int `json:"hosts" minimum:"1" maximum:"1000000"`
+	// Hosts are dealt to Racks in turn.
+	Racks int `json:"racks" minimum:"1"`
+	// RTTMs is added to every round trip.
+	RTTMs float64 `json:"rtt_ms" required:"false" minimum:"0" maximum:"60000"`
+	// LossPercent of control packets to or from a host are lost, each way. Streams lose them
+	// below TCP, by a filter on each socket. A datagram is lost with any 1,472 bytes of it.
 	LossPercent float64 `json:"loss_percent" required:"false" minimum:"0" exclusiveMaximum:"100"`
 	Controllers int     `json:"controllers" enum:"3,5"`
 	// These, unless zero, confine all controllers, or all packed hosts, to so many of this machine's cores.
@@ -49,8 +60,10 @@ type Fleet struct {
 
 // Tenants sizes the tenants.
 type Tenants struct {
-	Count    int     `json:"count" minimum:"1" maximum:"4000000"`
-	VMs      int     `json:"vms" minimum:"1" maximum:"4000000"`
+	// Count and VMs are totals. VMs are spread evenly over the hosts.
+	Count int `json:"count" minimum:"1" maximum:"4000000"`
+	VMs   int `json:"vms" minimum:"1" maximum:"4000000"`
+	// Largest has the sizes of the biggest. The rest fall with rank by the exponent SizeZipf, from at most SizeMax.
 	Largest  []int   `json:"largest"`
 	SizeZipf float64 `json:"size_zipf" minimum:"0" maximum:"16"`
 	SizeMax  int     `json:"size_max" minimum:"1" maximum:"4000000"`
@@ -58,28 +71,41 @@ type Tenants struct {
 
 // Groups shapes the first policy.
 type Groups struct {
-	Large                 []int   `json:"large"`
-	VMsPerGroup           int     `json:"vms_per_group" minimum:"1"`
-	PerVM                 [2]int  `json:"per_vm" nullable:"false"`
-	Rules                 [2]int  `json:"rules" nullable:"false"`
-	PeerGroupShare        float64 `json:"peer_group_share" minimum:"0" maximum:"1"`
+	// Large has the size of one extra group in each of the first of Tenants.Largest. It always keeps a rule that names itself.
+	Large []int `json:"large"`
+	// There is one ordinary group for every VMsPerGroup, and at least two a tenant.
+	VMsPerGroup int `json:"vms_per_group" minimum:"1"`
+	// PerVM is the least and most groups of a VM, up to 10, and Rules the same for a group's ingress rules, up to 100.
+	PerVM [2]int `json:"per_vm" nullable:"false"`
+	Rules [2]int `json:"rules" nullable:"false"`
+	// PeerGroupShare of rules name a group rather than a CIDR.
+	PeerGroupShare float64 `json:"peer_group_share" minimum:"0" maximum:"1"`
+	// RestrictedEgressShare of groups have as many egress rules as ingress rules. The rest allow all egress.
 	RestrictedEgressShare float64 `json:"restricted_egress_share" minimum:"0" maximum:"1"`
 }
 
 // Phase is a stretch of steady load.
 type Phase struct {
-	Seconds         float64 `json:"seconds" exclusiveMinimum:"0" maximum:"1000000"`
-	ChangesPerS     float64 `json:"changes_per_s" minimum:"0" maximum:"10000000"`
-	VMChurnPerMin   float64 `json:"vm_churn_per_min" minimum:"0" maximum:"10000000"`
-	VMBatch         int     `json:"vm_batch" required:"false" minimum:"1"`
-	TenantZipf      float64 `json:"tenant_zipf" minimum:"0" maximum:"16"`
-	Busiest         string  `json:"busiest" enum:"largest,random"`
+	Seconds float64 `json:"seconds" exclusiveMinimum:"0" maximum:"1000000"`
+	// ChangesPerS have Poisson arrivals. Each alters the policy, since one in flight reserves the rules and VMs that
+	// it touches. If nothing at all is left unreserved, the change counts as refused.
+	ChangesPerS float64 `json:"changes_per_s" minimum:"0" maximum:"10000000"`
+	// VMChurnPerMin are created, and as many deleted, each in a tenant drawn by size. A create waits if no address is free.
+	VMChurnPerMin float64 `json:"vm_churn_per_min" minimum:"0" maximum:"10000000"`
+	// VMBatch, by default 1, is the VMs in each create or delete. Deletes go to tenants that have so many, if any has.
+	VMBatch int `json:"vm_batch" required:"false" minimum:"1"`
+	// A change picks its tenant by the exponent TenantZipf. Busiest ranks them by size, or at random for each phase.
+	TenantZipf float64 `json:"tenant_zipf" minimum:"0" maximum:"16"`
+	Busiest    string  `json:"busiest" enum:"largest,random"`
+	// LargeGroupShare of changes edit a large group rather than an ordinary one.
 	LargeGroupShare float64 `json:"large_group_share" minimum:"0" maximum:"1"`
 	Mix             Mix     `json:"mix"`
-	Bulk            int     `json:"bulk" required:"false" minimum:"1"`
+	// Bulk, by default 1, is the rules or members in each change, as far as there are that many and they fit in 1,000 edits.
+	Bulk int `json:"bulk" required:"false" minimum:"1"`
 }
 
-// Mix weighs the kinds of policy change.
+// Mix weighs the kinds of policy change. A rule is replaced by one that overlaps it.
+// An add or remove with nothing to work on becomes its opposite, and a replace or move is drawn again.
 type Mix struct {
 	RuleAdd      float64 `json:"rule_add" required:"false" minimum:"0"`
 	RuleRemove   float64 `json:"rule_remove" required:"false" minimum:"0"`
@@ -94,7 +120,7 @@ func (m Mix) weights() []float64 {
 	return []float64{m.RuleAdd, m.RuleRemove, m.RuleReplace, m.MemberAdd, m.MemberRemove, m.MemberMove}
 }
 
-// FaultKind says what a fault does.
+// FaultKind says what a fault does. docs/lab.md describes each.
 type FaultKind string
 
 // The kinds of fault.
@@ -133,14 +159,18 @@ func (t Target) IsController() bool { return t == Leader || t == Followers || t 
 // Fault is one entry of a workload's faults. After Parse, a fault with SameAs
 // also carries the Target and Count of the fault that it names.
 type Fault struct {
-	AtS     float64   `json:"at_s" minimum:"0" maximum:"1000000"`
-	ForS    float64   `json:"for_s" minimum:"0" maximum:"1000000"`
-	Kind    FaultKind `json:"kind" enum:"kill,reboot,wipe,rollback,pause,partition,cut,isolate,slow,scramble,clock,outside"`
-	Target  Target    `json:"target" required:"false" enum:"hosts,racks,witnesses,leader,followers,controllers"`
-	Count   int       `json:"count" required:"false" minimum:"1"`
-	SameAs  *int      `json:"same_as" required:"false" minimum:"0"`
-	DelayMs float64   `json:"delay_ms" required:"false" exclusiveMinimum:"0" maximum:"1000000"`
-	Rate    float64   `json:"rate" required:"false" exclusiveMinimum:"0" maximum:"1000"`
+	// AtS counts from the start of the first phase.
+	AtS  float64   `json:"at_s" minimum:"0" maximum:"1000000"`
+	ForS float64   `json:"for_s" minimum:"0" maximum:"1000000"`
+	Kind FaultKind `json:"kind" enum:"kill,reboot,wipe,rollback,pause,partition,cut,isolate,slow,scramble,clock,outside"`
+	// Nodes of the Target that are already under a fault are drawn last. Of Controllers, the leader is first.
+	Target Target `json:"target" required:"false" enum:"hosts,racks,witnesses,leader,followers,controllers"`
+	// Count is 1 by default.
+	Count int `json:"count" required:"false" minimum:"1"`
+	// SameAs, in place of both, hits the nodes of the fault with that index again.
+	SameAs  *int    `json:"same_as" required:"false" minimum:"0"`
+	DelayMs float64 `json:"delay_ms" required:"false" exclusiveMinimum:"0" maximum:"1000000"`
+	Rate    float64 `json:"rate" required:"false" exclusiveMinimum:"0" maximum:"1000"`
 }
 
 // Seconds converts one of the file's times.
