@@ -192,6 +192,29 @@ func TestRealStacksTalk(t *testing.T) {
 	}
 }
 
+// The host is the first router on the way out, so traceroute and the search for a path's MTU need its errors.
+func TestAVMHearsItsOwnHostsErrors(t *testing.T) {
+	s := newSite(t)
+	s.h1.do(func() error {
+		routes, err := netlink.RouteGet(s.world.addr.AsSlice())
+		must(t, err)
+		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(s.world.addr.AsSlice()), LinkIndex: routes[0].LinkIndex, MTU: 1000})
+	})
+	for want, sent := range map[error]struct{ ttl, size int }{syscall.EHOSTUNREACH: {1, 1}, syscall.EMSGSIZE: {64, 1200}} {
+		c := s.udp(s.near)
+		raw, err := c.SyscallConn()
+		must(t, err)
+		must(t, raw.Control(func(fd uintptr) {
+			must(t, errors.Join(unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_TTL, sent.ttl), unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_RECVERR, 1)))
+		}))
+		_, err = c.WriteToUDPAddrPort(make([]byte, sent.size), netip.AddrPortFrom(s.world.addr, 33434))
+		must(t, errors.Join(err, c.SetReadDeadline(time.Now().Add(patience))))
+		if _, err := c.Read(make([]byte, 1)); !errors.Is(err, want) {
+			t.Errorf("%+v gave %v, want %v", sent, err, want)
+		}
+	}
+}
+
 func TestRealStacksBelieveAReset(t *testing.T) {
 	s := newSite(t)
 	var clients []net.Conn
