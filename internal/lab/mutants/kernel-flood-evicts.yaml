@@ -2,7 +2,7 @@ about: The eBPF program evicts an established connection like any other record.
 tests:
   - package: internal/host/filter/kernel
     run: TestConformance/AFullVMRefusesAndSparesItsNeighbours
-    says: needless drop
+    says: 0 of 32768 connections were refused
 edits:
   - file: internal/host/filter/kernel/program_records.go
     old: |
