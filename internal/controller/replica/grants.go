@@ -141,7 +141,10 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		to.addr, relay = q.Addr, recipient{q.from.addr, *r.channel(slot)}
 	}
 	u := out.add(to)
-	r.update(u, h.Slot(), q.token, q.head, nil)
+	r.update(u, h.Slot(), q.token, q.head, false)
+	if u.Omitted && r.rounds.inRound(h.Slot()) {
+		u.From, u.Omitted = u.To, false // the grant waits for the round, and the host pulls nothing
+	}
 	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID}
 	if live := h.Live(); live != nil && live.ID == q.Session && live.Token == q.token {
 		u.Answer.Granted = live.ID

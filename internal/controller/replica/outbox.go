@@ -22,8 +22,8 @@ type Outbox struct {
 	bundles []bundle
 	secret  wire.Key
 
-	bytes, sealed []byte
-	message       wire.Bundle
+	bytes, sealed, shared []byte
+	message               wire.Bundle
 }
 
 // recipient is where and how to send to a host.
@@ -99,7 +99,16 @@ func (o *Outbox) sealBundle(b *bundle) {
 	*m = wire.Bundle{Wait: b.wait, Answers: b.answers, Shared: m.Shared[:0], Parcels: m.Parcels[:0]}
 	var key wire.Key
 	if len(b.shared) > 0 {
-		m.Shared, key = wire.SealShared(m.Shared, o.secret, b.shared)
+		o.shared, key = wire.SealShared(o.shared[:0], o.secret, b.shared)
+		for end := 0; ; m.Parcels = m.Parcels[:0] {
+			if m.Shared, end = wire.AppendPiece(m.Shared[:0], o.shared, end); end == len(o.shared) {
+				break
+			}
+			for i := b.first; i < b.end; i++ {
+				m.Parcels = wire.AppendParcel(m.Parcels, o.parcels[i].to.addr, nil)
+			}
+			o.post(&b.relay, m)
+		}
 	}
 	for i := b.first; i < b.end; i++ {
 		p := &o.parcels[i]

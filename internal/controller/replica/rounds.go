@@ -206,7 +206,13 @@ func (s *rounds) nextRack() *rack {
 	return k
 }
 
-// noteSent records that a host has been sent an update.
+// inRound reports whether a round will bring the host its changes, or may be doing so. A round can carry more than a datagram.
+func (s *rounds) inRound(slot int32) bool {
+	l := &s.links[slot]
+	return l.failures == 0 && l.omittedFrom == 0 && !l.called && (l.inFlight || s.marks[slot]&gathered != 0)
+}
+
+// noteSent records that a host has been sent an update, whose acknowledgement is awaited from now on.
 func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, inRound bool) {
 	l := &s.links[slot]
 	if l.sent, l.sentAt, l.again, l.called, l.omittedFrom = u.To, now, false, false, 0; u.Omitted {

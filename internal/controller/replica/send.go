@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 const (
@@ -63,31 +64,37 @@ func (r *Replica) recipient(slot int32) (to recipient, ok bool) {
 	return recipient{l.addr, l.channel}, l.addr != policy.Endpoint{}
 }
 
-// nextUpdate runs from the last head that the host acknowledged, so it repairs the loss of any before.
-// It leaves out wide tenants if their edits are shared, and reports whether there was anyone to send to.
-func (r *Replica) nextUpdate(now time.Duration, slot int32, inRound bool, shared []byte, out *Outbox) bool {
+// nextUpdate adds one from the last head that the host acknowledged, so it repairs the loss of any before.
+// It leaves out wide tenants if their edits are shared. It is nil if there is no one to send to.
+func (r *Replica) nextUpdate(now time.Duration, slot int32, shared bool, out *Outbox) *wire.Update {
 	s := &r.rounds
 	to, ok := r.recipient(slot)
 	if !ok {
 		s.links[slot].again = false
 		s.settle(slot)
-		return false
+		return nil
 	}
 	token, head := r.tracker.Head(slot)
 	u := out.add(to)
 	r.update(u, slot, token, head, shared)
 	u.Stamp, u.Called = stamp(now), s.links[slot].called
-	s.noteSent(now, slot, u, inRound)
-	return true
+	return u
 }
 
 // sendAlone goes direct, but for every other chase: a host that has lost only the controllers stays current through a witness.
 func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	s := &r.rounds
-	s.marks[slot] &^= prompt | gathered
-	if !r.nextUpdate(now, slot, false, nil, out) {
+	s.marks[slot] &^= prompt
+	u := r.nextUpdate(now, slot, false, out)
+	if u != nil && u.Omitted && s.inRound(slot) {
+		out.parcels = out.parcels[:len(out.parcels)-1]
+		s.enqueue(slot, false)
 		return
 	}
+	if s.marks[slot] &^= gathered; u == nil {
+		return
+	}
+	s.noteSent(now, slot, u, false)
 	failures, seats := int(s.links[slot].failures), r.state.Ledger().Panel().Seats
 	if failures > 0 && failures%2 == 0 && len(seats) > 0 {
 		if witness, ok := r.state.Ledger().SlotOf(seats[(int(slot)+failures/2)%len(seats)].Host); ok && witness != slot {
@@ -118,12 +125,15 @@ func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 	if relayed {
 		shared = r.sharedEdits(slots)
 	}
-	first := len(out.parcels)
+	// Many edits take a while to arrive and to apply, and a chase would have every host pull them.
+	first, allowed := len(out.parcels), min(timing.Retry*time.Duration(len(shared))/wire.MaxUpdate, timing.MaxRetry)
 	for _, slot := range slots {
-		r.nextUpdate(now, slot, true, shared, out)
+		if u := r.nextUpdate(now, slot, len(shared) > 0, out); u != nil {
+			s.noteSent(now+allowed, slot, u, true)
+		}
 	}
 	if relayed {
-		out.through(relay, first, s.relayWait(), shared)
+		out.through(relay, first, s.relayWait()+allowed/2, shared)
 	}
 }
 

@@ -17,7 +17,7 @@ type scratch struct {
 
 // update fills in the datagram's update that takes a host's filter from a version to the present one.
 // It leaves out wide tenants if their edits are shared.
-func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Version, shared []byte) {
+func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Version, shared bool) {
 	ledger, l := r.state.Ledger(), &r.rounds.links[slot]
 	changedAt := ledger.ChangedAt(slot)
 	if l.listedAt != changedAt {
@@ -25,7 +25,7 @@ func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Ver
 	}
 	*u = wire.Update{Token: token, From: min(from, ledger.Version()), To: ledger.Version(), Edits: u.Edits[:0]}
 	_, networkAt := ledger.Network()
-	if !r.addChanges(u, l.tenants, r.cfg.MaxUpdate-len(shared), len(shared) > 0) {
+	if !r.addChanges(u, l.tenants, r.cfg.MaxUpdate, shared) {
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
 	} else if max(changedAt, l.profileAt, networkAt, ledger.Panel().ID) > from || r.state.HostsAddrs(from) != nil {
 		// A few thousand tenants on one host, or as many pools, would not fit.
@@ -44,7 +44,7 @@ func (r *Replica) sharedEdits(slots []int32) []byte {
 			from = min(from, head)
 		}
 	}
-	edits, ok := r.feed.appendEdits(r.scratch.shared[:0], r.feed.wide, from, r.cfg.MaxUpdate*3/4, false)
+	edits, ok := r.feed.appendEdits(r.scratch.shared[:0], r.feed.wide, from, r.cfg.MaxUpdate*wire.MaxShared/wire.MaxUpdate, false)
 	if r.scratch.shared = edits; !ok {
 		return nil
 	}

@@ -27,7 +27,8 @@ type Leader struct {
 	witnesses map[rollout.Seat]*testimony
 
 	reviewed, scanned time.Time
-	anyLate           bool // at the last scan
+	stuckAt           int32 // the last slot that Stuck looked at
+	anyLate           bool  // at the last scan
 	// deaf is when the leader last failed to hear enough witnesses, and massFault when many hosts were last late.
 	deaf, massFault time.Time
 	// rejoined is when the last host came back after a restore or an upgrade, or zero.
@@ -108,12 +109,15 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	}
 }
 
-// Stuck lists the hosts with a live session that have held a barrier for some time.
+// maxStuck keeps other replicas from doubling a load that is merely slow.
+const maxStuck = 256
+
+// Stuck lists hosts with a live session that have held a barrier for some time. If there are many, calls go round them.
 func (l *Leader) Stuck(now time.Time, after time.Duration) (hosts []id.Host) {
-	upTo := l.tracker.VersionAt(now.Add(-after))
-	for slot := range int32(l.ledger.Slots()) {
-		if l.tracker.Owes(slot) <= upTo && l.tracker.Latest(slot).FencedAt == 0 {
-			hosts = append(hosts, l.ledger.HostAt(slot).ID)
+	upTo, slots := l.tracker.VersionAt(now.Add(-after)), int32(l.ledger.Slots())
+	for n := slots; n > 0 && len(hosts) < maxStuck; n-- {
+		if l.stuckAt = (l.stuckAt + 1) % slots; l.tracker.Owes(l.stuckAt) <= upTo && l.tracker.Latest(l.stuckAt).FencedAt == 0 {
+			hosts = append(hosts, l.ledger.HostAt(l.stuckAt).ID)
 		}
 	}
 	return hosts

@@ -16,7 +16,7 @@ type Bundle struct {
 	Wait time.Duration
 	// Answers says that the updates settle requests which the relay passed on as a witness.
 	Answers bool
-	// Shared is written by SealShared, and Parcels by AppendParcel.
+	// Shared is written by AppendPiece, and Parcels by AppendParcel.
 	Shared, Parcels []byte
 }
 

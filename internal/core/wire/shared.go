@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -32,3 +34,52 @@ func OpenShared(key Key, sealed []byte) ([]byte, bool) {
 
 // ForShared derives, from an epoch's key, the secret of SealShared.
 func (k Key) ForShared() Key { return k.derive("shared", 0, nil) }
+
+const (
+	// MaxShared is the most bytes of shared edits. It holds the largest change of VMs that the API takes.
+	MaxShared = 256 << 10
+	// lastPiece leaves room in a datagram for any update, and fullPiece for a rack's addresses.
+	lastPiece, fullPiece = MaxDatagram / 5, MaxDatagram * 7 / 8
+)
+
+// AppendPiece adds the piece of sealed edits that begins at an offset to Bundle.Shared, and returns where it ends.
+// The last piece goes with the updates, and any other with their addresses alone.
+func AppendPiece(b, sealed []byte, offset int) (_ []byte, end int) {
+	if end = len(sealed); end-offset > lastPiece {
+		end = min(offset+fullPiece, end-1)
+	}
+	b = binary.AppendUvarint(binary.AppendUvarint(append(b, sealed[:4]...), uint64(len(sealed))), uint64(offset))
+	return append(b, sealed[offset:end]...), end
+}
+
+// Assembly puts pieces together, in any order. It is as trusting as the network: OpenShared judges the result.
+type Assembly struct {
+	mark           uint64 // the first bytes of what is sealed
+	missing        int
+	sealed, update []byte
+}
+
+// Add takes a piece and an update, either of which may be empty. It returns an update once all its pieces have come.
+func (a *Assembly) Add(piece, update []byte) (sealed, _ []byte) {
+	if len(piece) == 0 {
+		return nil, update
+	}
+	r := reader{rest: piece}
+	mark, total, offset := r.fixed(4), r.varint(), r.varint()
+	switch size := uint64(len(r.rest)); {
+	case r.bad || total > 2*MaxShared || offset > total || size > total-offset:
+		return nil, nil
+	case size == total:
+		return r.rest, update
+	case mark != a.mark || total != uint64(len(a.sealed)):
+		*a = Assembly{mark: mark, missing: int(total), sealed: make([]byte, total)}
+	}
+	if a.missing -= copy(a.sealed[offset:], r.rest); len(update) > 0 {
+		a.update = bytes.Clone(update)
+	}
+	if a.missing > 0 || a.update == nil {
+		return nil, nil
+	}
+	sealed, update, *a = a.sealed, a.update, Assembly{}
+	return sealed, update
+}

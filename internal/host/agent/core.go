@@ -103,15 +103,15 @@ type Core struct {
 	served      bool
 	route       route
 
-	pulls   [2]lane
-	relay   relay
-	reports reports
+	pulls    [2]lane
+	relay    relay
+	assembly wire.Assembly
+	reports  reports
 
 	// These are used again for each datagram.
 	update wire.Update
 	next   policy.Update
 	ack    wire.Ack
-	edits  []byte
 	out    []byte
 }
 

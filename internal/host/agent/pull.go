@@ -104,7 +104,7 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 	if err := c.enter(answer.Epoch); err != nil {
 		return err
 	}
-	if err := c.apply(now, u, answer); err != nil {
+	if err := c.apply(now, u, nil, answer); err != nil {
 		return err
 	}
 	if answer.Keys != c.memo.Keys {

@@ -32,20 +32,25 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 	c.relay.count++
 	c.relay.last = replica
 	g := gathering{via: wire.Via{Replica: replica, Bundle: c.relay.count}, due: now.Add(min(bundle.Wait, timing.MaxRetry))}
-	var own []byte
+	var own, piece []byte
 	bundle.EachParcel(func(to policy.Endpoint, update []byte) {
 		host := wire.HostOf(update)
 		if bundle.Answers {
 			c.witness.Answered(host)
 		}
-		if g.missing++; host == c.Host {
-			own = update
+		if len(update) > 0 {
+			g.missing++
+		}
+		if to == c.Addr {
+			own, piece = update, bundle.Shared
 		} else {
 			c.send(to, append(g.via.Append(c.out[:0], bundle.Shared), update...))
 		}
 	})
-	c.relay.open = append(c.relay.open, g)
-	if ack := c.receive(now, replica, own, bundle.Shared, c.out[:0]); ack != nil {
+	if g.missing > 0 {
+		c.relay.open = append(c.relay.open, g)
+	}
+	if ack := c.receive(now, replica, own, piece, c.out[:0]); ack != nil {
 		c.gather(now, g.via, ack)
 	}
 }

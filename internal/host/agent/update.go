@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -33,8 +34,9 @@ func has(sorted []id.Tenant, t id.Tenant) bool {
 }
 
 // receive handles a replica's update, and appends its acknowledgement to b. It returns nil if there is none.
-func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, shared, b []byte) []byte {
+func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, b []byte) []byte {
 	u := &c.update
+	shared, datagram := c.assembly.Add(piece, datagram)
 	if wire.KindOf(datagram) != wire.KindUpdate {
 		return nil
 	}
@@ -46,8 +48,9 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, shared,
 		if !ok {
 			return nil
 		}
-		c.edits = append(append(c.edits[:0], edits...), u.Edits...)
-		u.Edits = c.edits
+		shared = edits
+	} else {
+		shared = nil
 	}
 	if u.Called {
 		c.Env.Called(replica)
@@ -63,7 +66,7 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, shared,
 		if u.To > c.head {
 			c.replica = replica
 		}
-		if err := c.apply(now, u, nil); err != nil {
+		if err := c.apply(now, u, shared, nil); err != nil {
 			c.Log.Error("cannot apply an update; loading the filter again", "err", err)
 		}
 	}
@@ -89,10 +92,11 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 
 // apply does all that an acknowledgement speaks for: the memo, the filter and the witness's knowledge. It skips
 // what the filter has. pulled is nil for a datagram. After an error only a reset can follow.
-func (c *Core) apply(now time.Time, u *wire.Update, pulled *Pulled) (err error) {
+func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulled) (err error) {
 	p := &c.next
 	*p = policy.Update{Epoch: c.epoch, From: c.head, To: max(u.To, c.head), Edits: p.Edits[:0]}
 	defer func() {
+		clear(p.Edits)
 		if *p = (policy.Update{Edits: p.Edits}); err != nil {
 			c.epoch = 0
 		}
@@ -115,7 +119,7 @@ func (c *Core) apply(now time.Time, u *wire.Update, pulled *Pulled) (err error) 
 		for _, e := range entries {
 			p.Routes = append(p.Routes, e.Route)
 		}
-		if err := c.sortEdits(u, p); err != nil {
+		if err := errors.Join(c.sortEdits(shared, p), c.sortEdits(u.Edits, p)); err != nil {
 			return err
 		}
 	}
@@ -137,10 +141,11 @@ func (c *Core) apply(now time.Time, u *wire.Update, pulled *Pulled) (err error) 
 }
 
 // sortEdits gives the filter the edits of held tenants, and keeps those of loading ones.
-func (c *Core) sortEdits(u *wire.Update, p *policy.Update) error {
-	edits, err := wire.ParseEdits(p.Edits, u.Edits)
-	p.Edits = edits[:0]
-	for _, e := range edits {
+func (c *Core) sortEdits(encoded []byte, p *policy.Update) error {
+	kept := len(p.Edits)
+	edits, err := wire.ParseEdits(p.Edits, encoded)
+	p.Edits = edits[:kept]
+	for _, e := range edits[kept:] {
 		e.Ops = policy.After(e.Ops, c.head)
 		if has(c.held, e.Tenant) {
 			p.Edits = append(p.Edits, e)
