@@ -128,8 +128,11 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if h == nil || r.channel(h.Slot()) == nil {
 		return
 	}
+	limit, elseInRound := r.cfg.MaxUpdate, false
 	if token, head := r.tracker.Head(h.Slot()); token == q.token {
-		q.head = max(q.head, head)
+		if q.head = max(q.head, head); q.from.relay == 0 {
+			limit, elseInRound = r.limitAlone(h.Slot())
+		}
 	}
 	to := recipient{q.from.addr, *r.channel(h.Slot())}
 	var relay recipient
@@ -141,9 +144,10 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		to.addr, relay = q.Addr, recipient{q.from.addr, *r.channel(slot)}
 	}
 	u := out.add(to)
-	r.update(u, h.Slot(), q.token, q.head, false)
-	if u.Omitted && r.rounds.inRound(h.Slot()) {
+	r.update(u, h.Slot(), q.token, q.head, limit, false)
+	if u.Omitted && elseInRound {
 		u.From, u.Omitted = u.To, false // the grant waits for the round, and the host pulls nothing
+		r.rounds.enqueue(h.Slot(), false)
 	}
 	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID}
 	if live := h.Live(); live != nil && live.ID == q.Session && live.Token == q.token {

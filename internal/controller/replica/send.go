@@ -66,7 +66,7 @@ func (r *Replica) recipient(slot int32) (to recipient, ok bool) {
 
 // nextUpdate adds one from the last head that the host acknowledged, so it repairs the loss of any before.
 // It leaves out wide tenants if their edits are shared. It is nil if there is no one to send to.
-func (r *Replica) nextUpdate(now time.Duration, slot int32, shared bool, out *Outbox) *wire.Update {
+func (r *Replica) nextUpdate(now time.Duration, slot int32, limit int, shared bool, out *Outbox) *wire.Update {
 	s := &r.rounds
 	to, ok := r.recipient(slot)
 	if !ok {
@@ -76,7 +76,7 @@ func (r *Replica) nextUpdate(now time.Duration, slot int32, shared bool, out *Ou
 	}
 	token, head := r.tracker.Head(slot)
 	u := out.add(to)
-	r.update(u, slot, token, head, shared)
+	r.update(u, slot, token, head, limit, shared)
 	u.Stamp, u.Called = stamp(now), s.links[slot].called
 	return u
 }
@@ -85,8 +85,9 @@ func (r *Replica) nextUpdate(now time.Duration, slot int32, shared bool, out *Ou
 func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	s := &r.rounds
 	s.marks[slot] &^= prompt
-	u := r.nextUpdate(now, slot, false, out)
-	if u != nil && u.Omitted && s.inRound(slot) {
+	limit, elseInRound := r.limitAlone(slot)
+	u := r.nextUpdate(now, slot, limit, false, out)
+	if u != nil && u.Omitted && elseInRound {
 		out.parcels = out.parcels[:len(out.parcels)-1]
 		s.enqueue(slot, false)
 		return
@@ -128,7 +129,7 @@ func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 	// Many edits take a while to arrive and to apply, and a chase would have every host pull them.
 	first, allowed := len(out.parcels), min(timing.Retry*time.Duration(len(shared))/wire.MaxUpdate, timing.MaxRetry)
 	for _, slot := range slots {
-		if u := r.nextUpdate(now, slot, len(shared) > 0, out); u != nil {
+		if u := r.nextUpdate(now, slot, r.cfg.MaxUpdate, len(shared) > 0, out); u != nil {
 			s.noteSent(now+allowed, slot, u, true)
 		}
 	}

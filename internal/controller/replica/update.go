@@ -16,8 +16,8 @@ type scratch struct {
 }
 
 // update fills in the datagram's update that takes a host's filter from a version to the present one.
-// It leaves out wide tenants if their edits are shared.
-func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Version, shared bool) {
+// It omits changes that are over a limit, and leaves out wide tenants if their edits are shared.
+func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Version, limit int, shared bool) {
 	ledger, l := r.state.Ledger(), &r.rounds.links[slot]
 	changedAt := ledger.ChangedAt(slot)
 	if l.listedAt != changedAt {
@@ -25,7 +25,7 @@ func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Ver
 	}
 	*u = wire.Update{Token: token, From: min(from, ledger.Version()), To: ledger.Version(), Edits: u.Edits[:0]}
 	_, networkAt := ledger.Network()
-	if !r.addChanges(u, l.tenants, r.cfg.MaxUpdate, shared) {
+	if !r.addChanges(u, l.tenants, limit, shared) {
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
 	} else if max(changedAt, l.profileAt, networkAt, ledger.Panel().ID) > from || r.state.HostsAddrs(from) != nil {
 		// A few thousand tenants on one host, or as many pools, would not fit.
@@ -34,6 +34,18 @@ func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Ver
 		}
 	}
 }
+
+// limitAlone is the most that a host is sent apart from its rack. An update holds all that its host lacks, so
+// on a busy fleet each would repeat the widest tenants' edits, which a round sends once for a rack.
+func (r *Replica) limitAlone(slot int32) (limit int, elseInRound bool) {
+	if r.rounds.inRound(slot) {
+		return r.cfg.MaxUpdate / packetsPerUpdate, true
+	}
+	return r.cfg.MaxUpdate, false
+}
+
+// packetsPerUpdate is about how many packets of an ordinary network the largest update takes.
+const packetsPerUpdate = 24
 
 // sharedEdits returns the wide tenants' edits that any of some hosts lacks, or nil if they are too many or forgotten.
 // They are valid until the next call.

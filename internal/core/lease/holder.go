@@ -20,8 +20,8 @@ type Holder struct {
 	// Due is when to ask next. tries counts the requests since the last answer.
 	Due   time.Time
 	tries int
-	// from and granted are when the host asked for its newest lease, and for its newest from a replica.
-	from, granted time.Time
+	// These are when the host asked for its newest lease, for its newest from a replica, and for its newest answer.
+	from, granted, answered time.Time
 	// vouched is, for each seat of the panel, when the host made the newest request that it vouched for.
 	vouched []time.Time
 }
@@ -86,14 +86,23 @@ func (h *Holder) NewPanel() { h.vouched = nil }
 
 func (h *Holder) extend(from time.Time) time.Time {
 	if from.After(h.from) {
-		period := timing.Renew
-		if h.Seated {
-			period = timing.WitnessRenew
-		}
-		// The jitter keeps hosts that started together from asking together for ever.
-		h.from, h.tries, h.Due = from, 0, from.Add(period-time.Duration(h.rand.Int64N(int64(period/10))))
+		h.from = from
+		h.Answered(from)
 	}
 	return from.Add(timing.Lease)
+}
+
+// Answered ends the repeats of a request that was made at a time.
+func (h *Holder) Answered(asked time.Time) {
+	if !asked.After(h.answered) {
+		return
+	}
+	period := timing.Renew
+	if h.Seated {
+		period = timing.WitnessRenew
+	}
+	// The jitter keeps hosts that started together from asking together for ever.
+	h.answered, h.tries, h.Due = asked, 0, asked.Add(period-time.Duration(h.rand.Int64N(int64(period/10))))
 }
 
 // Unserved reports whether a witness's own requests find no replica, so that it need not relay another host's.

@@ -28,7 +28,9 @@ type Leader struct {
 
 	reviewed, scanned time.Time
 	stuckAt           int32 // the last slot that Stuck looked at
-	anyLate           bool  // at the last scan
+	// late and live are the hosts that were late, and the number with a live session, at the last scan.
+	late []int32
+	live int
 	// deaf is when the leader last failed to hear enough witnesses, and massFault when many hosts were last late.
 	deaf, massFault time.Time
 	// rejoined is when the last host came back after a restore or an upgrade, or zero.
@@ -99,13 +101,14 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 		}
 	}
 	// Reading every host is dear, and one that is not yet late is seconds from its fence.
-	if l.anyLate || l.ledger.Held() || now.Sub(l.scanned) >= timing.WitnessRenew {
-		l.scanned, cmd.Fences = now, l.fences(now)
-		if l.ledger.Held() {
-			cmd.Resume = l.mayResume(now)
-		} else if !l.massFault.Equal(now) {
-			cmd.Panel = l.nextPanel(now)
-		}
+	scans := now.Sub(l.scanned) >= timing.WitnessRenew
+	if scans {
+		l.scan(now)
+	}
+	if cmd.Fences = l.fences(now); l.ledger.Held() {
+		cmd.Resume = l.mayResume(now)
+	} else if scans && !l.massFault.Equal(now) {
+		cmd.Panel = l.nextPanel(now)
 	}
 }
 
@@ -123,22 +126,37 @@ func (l *Leader) Stuck(now time.Time, after time.Duration) (hosts []id.Host) {
 	return hosts
 }
 
-func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
-	type lateHost struct {
-		rollout.SessionRef
-		by time.Duration
+// lateness is how long a host has gone without a grant, or held a barrier. It is zero unless the host has a live session.
+func (l *Leader) lateness(now time.Time, slot int32) time.Duration {
+	v := l.tracker.Latest(slot)
+	if v == nil || v.FencedAt != 0 {
+		return 0
 	}
-	var late []lateHost
-	live := 0
+	return max(now.Sub(l.granted(v)), l.tracker.Age(now, l.tracker.Owes(slot)))
+}
+
+func (l *Leader) scan(now time.Time) {
+	l.scanned, l.late, l.live = now, l.late[:0], 0
+	// One that will be late before the next scan is listed too.
+	since := now.Add(timing.WitnessRenew - timing.Late)
+	upTo := l.tracker.VersionAt(since)
 	for slot := range int32(l.ledger.Slots()) {
 		if v := l.tracker.Latest(slot); v != nil && v.FencedAt == 0 {
-			live++
-			if by := max(now.Sub(l.granted(v)), l.tracker.Age(now, l.tracker.Owes(slot))); by >= timing.Late {
-				late = append(late, lateHost{rollout.SessionRef{Host: l.ledger.HostAt(slot).ID, Session: v.ID}, by})
+			if l.live++; !l.granted(v).After(since) || l.tracker.Owes(slot) <= upTo {
+				l.late = append(l.late, slot)
 			}
 		}
 	}
-	if l.anyLate = len(late) > 0; len(late) > max(2, live/20) {
+}
+
+func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
+	late := 0
+	for _, slot := range l.late {
+		if l.lateness(now, slot) >= timing.Late {
+			late++
+		}
+	}
+	if late > max(2, l.live/20) {
 		l.massFault = now
 	}
 	patience := timing.Fence
@@ -146,9 +164,9 @@ func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
 	if !l.massFault.IsZero() && now.Sub(l.massFault) < timing.Fence {
 		patience = timing.MassFence
 	}
-	for _, h := range late {
-		if h.by >= patience && now.Sub(l.deaf) >= patience {
-			due = append(due, h.SessionRef)
+	for _, slot := range l.late {
+		if now.Sub(l.deaf) >= patience && l.lateness(now, slot) >= patience {
+			due = append(due, rollout.SessionRef{Host: l.ledger.HostAt(slot).ID, Session: l.tracker.Latest(slot).ID})
 		}
 	}
 	return due

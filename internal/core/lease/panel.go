@@ -17,25 +17,29 @@ func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 	if l.ledger.PanelChanging() {
 		return nil
 	}
-	var sitting, others []*rollout.Host
-	for h := range l.ledger.Hosts() {
+	// heard returns a host's session, if that could take a seat and has been heard within a time.
+	heard := func(h *rollout.Host, within time.Duration) *rollout.View {
 		v := l.tracker.Latest(h.Slot())
-		if v == nil || v.FencedAt != 0 || v.Witness == (policy.Endpoint{}) {
-			continue
+		if v == nil || v.FencedAt != 0 || v.Witness == (policy.Endpoint{}) || now.Sub(v.Heard) >= within {
+			return nil
 		}
-		silence := now.Sub(v.Heard)
-		if slices.Contains(panel.Seats, rollout.Seat{Host: h.ID, Addr: v.Witness}) {
-			// A witness keeps its seat through a restart of its agent.
-			if silence < timing.Lease {
-				sitting = append(sitting, h)
-			}
-		} else if silence < timing.Late && (v.Head != 0 || len(panel.Seats) == 0) {
-			// The first panel does not wait to hear from its hosts. A fleet that joins all at once could not change it until all are in.
-			others = append(others, h)
+		return v
+	}
+	var sitting, others []*rollout.Host
+	for _, seat := range panel.Seats {
+		// A witness keeps its seat through a restart of its agent.
+		if h := l.ledger.Host(seat.Host); h != nil && !seat.Off && heard(h, timing.Lease) != nil && h.Live().Witness == seat.Addr {
+			sitting = append(sitting, h)
 		}
 	}
 	if len(sitting) == rollout.PanelSize && racks(sitting) == rollout.PanelSize {
 		return nil
+	}
+	for h := range l.ledger.Hosts() {
+		// The first panel does not wait to hear from its hosts. A fleet that joins all at once could not change it until all are in.
+		if v := heard(h, timing.Late); v != nil && (v.Head != 0 || len(panel.Seats) == 0) && !slices.Contains(sitting, h) {
+			others = append(others, h)
+		}
 	}
 	// The longest-lived sessions are the likeliest to last.
 	bySeniority := func(a, b *rollout.Host) int { return cmp.Compare(a.Latest, b.Latest) }

@@ -136,7 +136,7 @@ func (t *Tracker) holds(w *window, s slot, version id.Version) bool {
 		return false
 	}
 	held, member := w.holds[s]
-	return member && held.before < version
+	return member && w.before[held.index] < version
 }
 
 // blocker finds a host that a change concerns, and that has yet to acknowledge a version.
@@ -159,7 +159,7 @@ func (t *Tracker) blocker(w *window, p *pending, version id.Version) blocker {
 func (t *Tracker) loaders(now time.Time, w *window, version id.Version) (hosts []slot) {
 	for s := range t.loading {
 		held, member := w.holds[s]
-		if member && held.before < version && slices.ContainsFunc(t.Sessions(s), func(v View) bool {
+		if member && w.before[held.index] < version && slices.ContainsFunc(t.Sessions(s), func(v View) bool {
 			i := v.load(w.tenant)
 			return i >= 0 && (v.Leased || v.ID.Joined() < version) && now.Sub(v.loading[i].began) < timing.Lease
 		}) {

@@ -96,16 +96,10 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	if p.Effect.Grants {
 		loaders = t.loaders(now, w, needed)
 	}
-	if len(members) > MaxWaiting {
-		members = t.behind(now, needed)
-	}
-	holders := loaders
-	for _, s := range members {
-		if t.reached[s] < t.contacts[s].newest && t.holds(w, s, needed) && !slices.Contains(loaders, s) {
-			holders = append(holders, s)
+	for m, s := range members {
+		if holds := t.reached[s] < needed && t.reached[s] < t.contacts[s].newest && w.before[m] < needed; !holds && !has(loaders, s) {
+			continue
 		}
-	}
-	for _, s := range holders {
 		progress.Done--
 		i := len(furthest)
 		for i > 0 && t.reached[s] < t.reached[furthest[i-1]] {
@@ -124,6 +118,11 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 		progress.Waiting = append(progress.Waiting, waiting)
 	}
 	return progress
+}
+
+func has(sorted []slot, s slot) bool {
+	_, ok := slices.BinarySearch(sorted, s)
+	return ok
 }
 
 // Countdown is how long a fenced session's lease has left. Only the leader can work that out, and the others only show it.
@@ -152,28 +151,6 @@ func (t *Tracker) HearCountdowns(now time.Time, all []Countdown) {
 			}
 		}
 	}
-}
-
-// lateHosts has every host that holds a barrier up to a version. It spares thousands of waiting clients a search of the fleet each.
-type lateHosts struct {
-	upTo  id.Version
-	slots []slot
-}
-
-// behind returns those that may hold a barrier at a version. They are valid until the next call.
-func (t *Tracker) behind(now time.Time, v id.Version) []slot {
-	late := &t.late
-	if v <= late.upTo {
-		late.slots = slices.DeleteFunc(late.slots, func(s slot) bool { return t.reached[s] >= late.upTo })
-		return late.slots
-	}
-	late.upTo, late.slots = max(v, t.VersionAt(now.Add(-timing.MaxRetry))), late.slots[:0]
-	for s, reached := range t.reached {
-		if reached < late.upTo {
-			late.slots = append(late.slots, slot(s))
-		}
-	}
-	return late.slots
 }
 
 // rejoining is the progress of every change during the hold, which waits for all hosts, whatever their tenants.

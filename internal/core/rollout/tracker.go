@@ -25,7 +25,6 @@ type Tracker struct {
 	fenced  map[slot]struct{}      // hosts with a fenced session
 	loading map[slot]struct{}      // hosts that are loading a tenant
 	changed map[id.Tenant]struct{} // tenants that a Planner has yet to look at
-	late    lateHosts
 	began   time.Time
 	// off is when this replica saw each host declared off.
 	off map[id.Host]time.Time

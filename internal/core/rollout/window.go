@@ -24,16 +24,16 @@ type window struct {
 
 	// members are the slots of the hosts that have a VM of the tenant at any version of the window.
 	members []slot
-	holds   map[slot]hold
-	groups  map[id.Group]*group
+	// before has, for each member, the version before it got the first of those VMs, or zero if the ledger was loaded since.
+	// It has none of them until it is past that version, so no barrier up to it waits for the host.
+	before []id.Version
+	holds  map[slot]hold
+	groups map[id.Group]*group
 }
 
 type hold struct {
 	index int // in members
 	forms int // forms of VMs in the window that are on this host
-	// before is the version before the host got the first of those VMs, or zero if the ledger was loaded since.
-	// It has none of them until it is past that version, so no barrier up to it waits for the host.
-	before id.Version
 }
 
 // pending is a change that is not yet confirmed.
@@ -80,15 +80,15 @@ func (l *Ledger) hold(w *window, h *Host, delta int) {
 	switch {
 	case !was:
 		held.index = len(w.members)
-		w.members = append(w.members, h.slot)
+		w.members, w.before = append(w.members, h.slot), append(w.before, 0)
 		l.setTenant(h, w.tenant, true)
 	case held.forms == 0:
 		last := w.members[len(w.members)-1]
-		w.members[held.index] = last
+		w.members[held.index], w.before[held.index] = last, w.before[len(w.before)-1]
 		moved := w.holds[last]
 		moved.index = held.index
 		w.holds[last] = moved
-		w.members = w.members[:len(w.members)-1]
+		w.members, w.before = w.members[:len(w.members)-1], w.before[:len(w.before)-1]
 		delete(w.holds, h.slot)
 		l.setTenant(h, w.tenant, false)
 		return
@@ -117,8 +117,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 			h := l.hosts[op.VM.Host]
 			l.hold(w, h, +1)
 			if held := w.holds[h.slot]; held.forms == 1 {
-				held.before = l.version - 1
-				w.holds[h.slot] = held
+				w.before[held.index] = l.version - 1
 			}
 		}
 	}

@@ -87,7 +87,8 @@ func (c *Core) ask(now time.Time) {
 	}
 }
 
-func (c *Core) answered(now time.Time, replica policy.Endpoint, a *wire.Answer, version id.Version) {
+func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) {
+	a := u.Answer
 	asked, own := c.holder.Asked(a.Request)
 	switch {
 	case !own:
@@ -97,9 +98,12 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, a *wire.Answer, 
 		c.holder.Rest(now, timing.MaxRetry)
 	case a.Granted == c.memo.Session:
 		c.reported(now, asked, a.Reported)
-		c.grants = append(c.grants[:min(len(c.grants), grantsKept-1)], grant{asked, version})
+		c.grants = append(c.grants[:min(len(c.grants), grantsKept-1)], grant{asked, u.To})
 		if asked.Add(timing.Lease).After(c.leasedUntil) {
 			c.replica = replica
+		}
+		if c.epoch != 0 && u.From > c.head {
+			c.holder.Answered(asked) // a round brings the version, and to ask others for it would only slow that
 		}
 	}
 }

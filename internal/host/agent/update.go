@@ -71,7 +71,7 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 		}
 	}
 	if u.Answer != nil {
-		c.answered(now, replica, u.Answer, u.To)
+		c.answered(now, replica, u)
 	}
 	c.useGrants(now)
 	return c.link.Seal(b, c.acknowledgement(now, u.Stamp))
