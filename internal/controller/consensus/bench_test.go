@@ -116,7 +116,7 @@ func BenchmarkFailover(b *testing.B) {
 			var took []time.Duration
 			for b.Loop() {
 				c.settle(1, 2, 3)
-				time.Sleep(2 * pulse) // until the leader has heard that all are sure
+				time.Sleep(2 * keepaliveGap) // until the leader has heard that all are sure
 				leader := c.settle(1, 2, 3)
 				survivor, _ := others(leader)
 				began := time.Now()

@@ -22,10 +22,10 @@ const (
 	// protocolVersion also changes when commands come to mean something else, so that such releases never share a log.
 	protocolVersion = 2
 	maxFrame        = 64 << 20
-	// The accepting end writes a byte every pulse, and the dialling end hangs up after patience without one.
+	// The accepting end writes a byte every keepaliveGap, and the dialling end hangs up after patience without one.
 	// TCP alone would back off for a long time after a partition heals.
-	pulse    = 250 * time.Millisecond
-	patience = 2 * time.Second
+	keepaliveGap = 250 * time.Millisecond
+	patience     = 2 * time.Second
 )
 
 // lane is the purpose of a connection. Each has its own, so that bulk never delays a heartbeat.
@@ -118,19 +118,19 @@ func (t *transport) dial(to NodeID, purpose lane) (*conn, error) {
 		c.close()
 		return nil, fmt.Errorf("%s is replica %d, not %d", addr, c.peer, to)
 	}
-	t.spawn(c.watchPulse)
+	t.spawn(c.watchKeepalive)
 	return c, nil
 }
 
-func (c *conn) sendPulse() {
-	for pause.For(c.ctx, pulse) == nil {
+func (c *conn) sendKeepalive() {
+	for pause.For(c.ctx, keepaliveGap) == nil {
 		if _, err := c.tls.Write([]byte{0}); err != nil {
 			return // the reader finds out too, after it has drained what arrived
 		}
 	}
 }
 
-func (c *conn) watchPulse() {
+func (c *conn) watchKeepalive() {
 	defer c.close()
 	for c.tls.SetReadDeadline(time.Now().Add(patience)) == nil {
 		if _, err := c.r.ReadByte(); err != nil {

@@ -110,7 +110,7 @@ func (a *applier) snapshotDue() bool {
 func (a *applier) save(at core.Position, encode func(io.Writer) error) {
 	defer a.snapshotting.Store(false)
 	began := time.Now()
-	gently := func(w io.Writer) error { return encode(&gentleWriter{ctx: a.ctx, out: w, since: time.Now()}) }
+	gently := func(w io.Writer) error { return encode(&throttledWriter{ctx: a.ctx, out: w, since: time.Now()}) }
 	if err := a.snapshots.save(at, gently); err != nil {
 		a.diskFailed(err)
 		return
@@ -126,14 +126,14 @@ const (
 	stintRest = 2 * time.Millisecond
 )
 
-// gentleWriter makes whoever writes to it rest.
-type gentleWriter struct {
+// throttledWriter makes whoever writes to it rest.
+type throttledWriter struct {
 	ctx   context.Context
 	out   io.Writer
 	since time.Time
 }
 
-func (w *gentleWriter) Write(p []byte) (int, error) {
+func (w *throttledWriter) Write(p []byte) (int, error) {
 	if time.Since(w.since) >= stint {
 		_ = pause.For(w.ctx, stintRest) // a replica that is stopping finishes at full speed
 		w.since = time.Now()

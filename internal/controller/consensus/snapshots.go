@@ -66,7 +66,7 @@ func (s snapshots) remove(unwanted func(name string) bool) error {
 func (s snapshots) save(at core.Position, encode func(io.Writer) error) error {
 	return replaceFile(s.path(at), func(file *os.File) error {
 		sum := crc32.New(castagnoli)
-		w := bufio.NewWriterSize(io.MultiWriter(&steadyWriter{file: file}, sum), 1<<20)
+		w := bufio.NewWriterSize(io.MultiWriter(&syncingWriter{file: file}, sum), 1<<20)
 		if err := errors.Join(encode(w), w.Flush()); err != nil {
 			return err
 		}
@@ -109,13 +109,13 @@ func (s snapshots) restore(at core.Position, machine Machine) error {
 	})
 }
 
-// steadyWriter syncs as it goes. One sync of a whole snapshot would hold up the log's on the same disk.
-type steadyWriter struct {
+// syncingWriter syncs as it goes. One sync of a whole snapshot would hold up the log's on the same disk.
+type syncingWriter struct {
 	file     *os.File
 	unsynced int
 }
 
-func (w *steadyWriter) Write(p []byte) (int, error) {
+func (w *syncingWriter) Write(p []byte) (int, error) {
 	const step = 1 << 20
 	written := 0
 	for part := range slices.Chunk(p, step) {

@@ -32,8 +32,8 @@ type transport struct {
 
 // peer holds what waits to go to one replica.
 type peer struct {
-	raft      line[core.Message]
-	side      line[[]byte]
+	raft      sendQueue[core.Message]
+	side      sendQueue[[]byte]
 	snapshots queue[core.Message]
 }
 
@@ -79,8 +79,8 @@ func (t *transport) peer(id NodeID) *peer {
 		return t.peers[id]
 	}
 	p := &peer{
-		raft: line[core.Message]{transport: t, to: id, purpose: raftLane, encode: func(b []byte, m core.Message) []byte { return m.Append(b) }},
-		side: line[[]byte]{transport: t, to: id, purpose: sideLane, encode: func(b, payload []byte) []byte { return append(b, payload...) }},
+		raft: sendQueue[core.Message]{transport: t, to: id, purpose: raftLane, encode: func(b []byte, m core.Message) []byte { return m.Append(b) }},
+		side: sendQueue[[]byte]{transport: t, to: id, purpose: sideLane, encode: func(b, payload []byte) []byte { return append(b, payload...) }},
 	}
 	t.peers[id] = p
 	t.spawn(func() { t.sendSnapshots(id, p) })
@@ -143,7 +143,7 @@ func (t *transport) sendSnapshots(to NodeID, p *peer) {
 			t.fail(err)
 		} else if err != nil && t.Err() == nil {
 			t.cfg.Log.Warn("cannot send a snapshot", "replica", to, "error", err)
-			_ = pause.For(t.ctx, pulse)
+			_ = pause.For(t.ctx, keepaliveGap)
 		}
 		t.post(func(time.Time) { t.core.SnapshotSent(to, err == nil) })
 	}
@@ -196,7 +196,7 @@ func (t *transport) serve(secure *tls.Conn) error {
 		return err
 	}
 	defer c.close()
-	t.spawn(c.sendPulse)
+	t.spawn(c.sendKeepalive)
 	t.peersMu.Lock()
 	if t.addrs[c.peer] == "" {
 		t.addrs[c.peer] = c.said.Addr

@@ -28,8 +28,8 @@ func (p *pace) tick(d time.Duration, load int) {
 }
 
 // tooSlow reports whether a token would wait longer than timing.Turn for its requests of one kind, and extra more work.
-func (p *pace) tooSlow(token *flow, k kind, extra int) bool {
-	work := func(f *flow, each int) int { return min(each*max(len(f.turns), 1), f.queued[k]+extra) }
+func (p *pace) tooSlow(token *class, k kind, extra int) bool {
+	work := func(c *class, each int) int { return min(each*max(len(c.turns), 1), c.queued[k]+extra) }
 	over := func(work, served int) bool {
 		return float64(work)*p.took.Seconds() > float64(served)*timing.Turn.Seconds()
 	}

@@ -53,7 +53,7 @@ func (r *Request) kind() kind {
 type Ticket struct {
 	Request
 	number           uint64
-	token            *flow
+	token            *class
 	element          *list.Element // nil unless it waits
 	arrived, started time.Time
 	turn             chan struct{} // closed when it starts, if it had to wait
@@ -61,7 +61,7 @@ type Ticket struct {
 
 // schedule makes a Queue's decisions. It is given the time, and starts nothing by itself.
 type schedule struct {
-	all     flow
+	all     class
 	window  int
 	tickets uint64
 	landing []*Ticket // by start
@@ -98,8 +98,8 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 
 func (s *schedule) count(t *Ticket, sign int) {
 	s.waiting += sign
-	for f := t.token; f != nil; f = f.parent {
-		f.queued[t.kind()] += sign * t.price()
+	for c := t.token; c != nil; c = c.parent {
+		c.queued[t.kind()] += sign * t.price()
 	}
 	if s.waiting == 0 {
 		s.pace = pace{}
@@ -132,9 +132,9 @@ func (s *schedule) start(now time.Time) *Ticket {
 	if t.token.passed++; !t.Revokes || t.token.queued[grant] == 0 {
 		t.token.passed = 0
 	}
-	for f := t.token; f.parent != nil; f = f.parent {
-		f.parent.clock = max(f.parent.clock, f.due)
-		f.used = max(f.used+t.price(), f.parent.clock)
+	for c := t.token; c.parent != nil; c = c.parent {
+		c.parent.clock = max(c.parent.clock, c.due)
+		c.used = max(c.used+t.price(), c.parent.clock)
 	}
 	t.carry(t.logCost())
 	if s.lag > 0 && t.hostCost() > 0 {
@@ -210,7 +210,7 @@ func (s *schedule) work(at time.Time) {
 }
 
 func (t *Ticket) carry(load int) {
-	for f := t.token; f != nil; f = f.parent {
-		f.load += load
+	for c := t.token; c != nil; c = c.parent {
+		c.load += load
 	}
 }

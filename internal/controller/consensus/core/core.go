@@ -115,12 +115,12 @@ type Core struct {
 	role   raft.StateType
 
 	election  election
-	office    office
+	lead      leaderState
 	forwards  forwards
 	reads     reads
 	disk      disk
 	speed     speed
-	settledAt uint64        // the tick until which an office that was handed to it is kept
+	settledAt uint64        // the tick until which a leadership that was handed to it is kept
 	hard      *pb.HardState // the newest, which the next write carries
 	handed    uint64        // the last index given to the machine
 	out       Effects
@@ -180,7 +180,7 @@ func (c *Core) Tick(now time.Time) {
 		c.probe()
 	}
 	if c.leads() {
-		c.tickOffice()
+		c.tickLeader()
 	} else {
 		c.tickElection()
 	}
@@ -323,7 +323,7 @@ func (c *Core) observe() {
 		c.resetElectionTimer()
 	}
 	c.term, c.leader = term, leader
-	c.office = office{}
+	c.lead = leaderState{}
 	c.reads.retryAt = 0
 	if leader != 0 {
 		c.cfg.Log.Info("leader known", "leader", leader, "term", term)
@@ -358,7 +358,7 @@ func (c *Core) Status() Status {
 	s := Status{ID: c.cfg.ID, Leader: c.leader, Term: c.term, Sure: c.sure, Commit: c.hard.GetCommit(), Membership: c.members}
 	for _, member := range c.members.Members {
 		if c.leads() && member.ID != c.cfg.ID {
-			f := c.office.followers[member.ID]
+			f := c.lead.followers[member.ID]
 			s.Peers = append(s.Peers, Peer{ID: member.ID, Reachable: c.reachable(f), Sure: f.sure, Behind: c.disk.last - min(f.match, c.disk.last)})
 		}
 	}

@@ -98,7 +98,7 @@ func (c *Core) Effects(now time.Time) Effects {
 		}
 	}
 	out := c.out
-	c.out, c.office.beat = Effects{}, false
+	c.out, c.lead.beat = Effects{}, false
 	return out
 }
 
@@ -110,10 +110,10 @@ func (c *Core) route(now time.Time, m *pb.Message, ready *raft.Ready) {
 	case kind == pb.MsgStorageApply:
 		c.hand(m)
 	case kind == pb.MsgPreVote || kind == pb.MsgVote:
-		c.canvass(now, m)
+		c.requestVotes(now, m)
 	case m.GetTo() == proxy:
 		c.asked(m)
-	case kind == pb.MsgHeartbeat && !c.office.beat && !c.members.isVoter(to):
+	case kind == pb.MsgHeartbeat && !c.lead.beat && !c.members.isVoter(to):
 		// A learner has no say in a read.
 	case kind == pb.MsgSnap:
 		c.send(to, Message{Raft: m, Members: new(c.members)})

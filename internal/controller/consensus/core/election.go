@@ -79,8 +79,8 @@ func (c *Core) mayVote(term uint64) bool {
 	return term > c.sureTerm && (term != c.term || c.vote == 0)
 }
 
-// canvass opens a ballot and sends the library's request, which it addressed to the proxy, to the voters.
-func (c *Core) canvass(now time.Time, request *pb.Message) {
+// requestVotes opens a ballot and sends the library's request, which it addressed to the proxy, to the voters.
+func (c *Core) requestVotes(now time.Time, request *pb.Message) {
 	b := &ballot{answer: pb.MsgVoteResp, term: request.GetTerm(), closes: now.Add(voteLifetime), votes: map[NodeID]bool{}}
 	if request.GetType() == pb.MsgPreVote {
 		b.answer = pb.MsgPreVoteResp

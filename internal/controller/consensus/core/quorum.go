@@ -11,7 +11,7 @@ import (
 
 // proxy is the Raft id that speaks for the quorum. The library can count only plain majorities, so it is told
 // that the voters are this replica and the proxy, and that every other member is a learner. It then needs the
-// proxy's word to win an election, commit an entry, confirm a read or stay in office, and the core gives that
+// proxy's word to win an election, commit an entry, confirm a read or stay leader, and the core gives that
 // word only when agreed says so.
 const proxy = raft.LocalApplyThread - 1
 

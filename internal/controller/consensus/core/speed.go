@@ -11,7 +11,7 @@ const (
 	probeTicks = 2 * heartbeatTicks
 	// slowTicks is how long a leader must have been slow, which is longer than a leader may be silent.
 	slowTicks = maxElectionTicks
-	// settleTicks keeps an office that was handed over from being passed on. If leading is what makes a
+	// settleTicks keeps a leadership that was handed over from being passed on. If leading is what makes a
 	// replica slow, each must still lead long enough to wait out a lease.
 	settleTicks = 20 * slowTicks
 )
@@ -89,7 +89,7 @@ func (c *Core) commitTime() time.Duration {
 
 // yieldIfSlow hands over once another voter would have committed in under half the time for a while.
 func (c *Core) yieldIfSlow() {
-	o, own := &c.office, c.commitTime()
+	lead, own := &c.lead, c.commitTime()
 	best, least := NodeID(0), (own-TickInterval)/2
 	for _, member := range c.members.Members {
 		if v, heard := c.speed.voters[member.ID]; heard && v.Commit < least && c.fitToLead(member.ID) {
@@ -97,10 +97,10 @@ func (c *Core) yieldIfSlow() {
 		}
 	}
 	if best == 0 {
-		o.slow = max(o.slow-1, 0)
-	} else if o.slow++; o.slow >= slowTicks && o.successor == 0 && (c.ticks >= c.settledAt || own > slowTicks*TickInterval) {
+		lead.slow = max(lead.slow-1, 0)
+	} else if lead.slow++; lead.slow >= slowTicks && lead.successor == 0 && (c.ticks >= c.settledAt || own > slowTicks*TickInterval) {
 		c.cfg.Log.Warn("handing over, since another controller would commit sooner", "to", best, "commit", own, "its_commit", least)
-		o.slow = 0
+		lead.slow = 0
 		c.handOver(best)
 	}
 }

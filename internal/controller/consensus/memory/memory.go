@@ -194,7 +194,7 @@ func (r *Replica) Change(next core.Membership) {
 	r.settle(r.now)
 }
 
-// HandTo asks once that the leader pass its office on.
+// HandTo asks once that the leader pass leadership on.
 func (r *Replica) HandTo(id core.NodeID) {
 	r.core.HandTo(id)
 	r.settle(r.now)

@@ -16,8 +16,8 @@ const (
 	maxWaitingBytes = 64 << 20
 )
 
-// office is the state of a leader. It is discarded when the term or the leader changes.
-type office struct {
+// leaderState is the state of a leader. It is discarded when the term or the leader changes.
+type leaderState struct {
 	followers    map[NodeID]follower
 	match, read  uint64   // what the proxy has acknowledged
 	asked        uint64   // the reads that the library has asked to have confirmed
@@ -88,7 +88,7 @@ func (c *Core) ProposeAsLeader(command []byte) error {
 	if !c.leads() {
 		return ErrNotLeader
 	}
-	c.office.urgent = true
+	c.lead.urgent = true
 	return c.Propose(command)
 }
 
@@ -96,7 +96,7 @@ func (c *Core) ProposeAsLeader(command []byte) error {
 // while a new voter has not caught up, or if the new list would have no quorum; the caller asks again.
 func (c *Core) Change(next Membership) { c.request(Message{Change: &next}) }
 
-// HandTo asks the leader to pass its office to a voter that is sure and reachable.
+// HandTo asks the leader to pass leadership to a voter that is sure and reachable.
 func (c *Core) HandTo(id NodeID) { c.request(Message{HandTo: id}) }
 
 // Resign starts to hand over to the best-placed voter, and reports false if this replica does not lead or no
@@ -104,7 +104,7 @@ func (c *Core) HandTo(id NodeID) { c.request(Message{HandTo: id}) }
 func (c *Core) Resign() bool {
 	var best NodeID
 	for _, member := range c.members.Members {
-		if c.fitToLead(member.ID) && c.office.followers[member.ID].match >= c.office.followers[best].match {
+		if c.fitToLead(member.ID) && c.lead.followers[member.ID].match >= c.lead.followers[best].match {
 			best = member.ID
 		}
 	}
@@ -125,7 +125,7 @@ func (c *Core) serve(m Message) {
 	for _, command := range m.Commands {
 		_ = c.enqueue(command) // the proposer retries
 	}
-	if m.Mark && c.office.successor == 0 {
+	if m.Mark && c.lead.successor == 0 {
 		c.append(record{Marker: m.Boot})
 	}
 	if m.Change != nil {
@@ -135,41 +135,41 @@ func (c *Core) serve(m Message) {
 }
 
 func (c *Core) enqueue(command []byte) error {
-	o := &c.office
-	if o.waitingBytes+len(command) > maxWaitingBytes {
+	lead := &c.lead
+	if lead.waitingBytes+len(command) > maxWaitingBytes {
 		return ErrBusy
 	}
-	o.waiting = append(o.waiting, command)
-	o.waitingBytes += len(command)
+	lead.waiting = append(lead.waiting, command)
+	lead.waitingBytes += len(command)
 	return nil
 }
 
 // logWaiting packs the waiting commands into entries. An entry costs every replica a sync and several messages
 // however much it holds, so commands wait for the pace, and for the write under way.
 func (c *Core) logWaiting(now time.Time) {
-	o := &c.office
-	if len(o.waiting) == 0 || o.successor != 0 || len(c.disk.pending) > 0 {
+	lead := &c.lead
+	if len(lead.waiting) == 0 || lead.successor != 0 || len(c.disk.pending) > 0 {
 		return
 	}
 	// Each entry costs the leader messages to and from every member, so a large cluster makes fewer.
 	paces := max(1, len(c.members.Members)/5)
-	if o.urgent {
+	if lead.urgent {
 		paces--
 	}
-	if due := o.lastEntry.Add(c.cfg.Pace * time.Duration(paces)); now.Before(due) {
+	if due := lead.lastEntry.Add(c.cfg.Pace * time.Duration(paces)); now.Before(due) {
 		c.out.Wake = due
 		return
 	}
-	o.lastEntry, o.urgent = now, false
-	for len(o.waiting) > 0 {
+	lead.lastEntry, lead.urgent = now, false
+	for len(lead.waiting) > 0 {
 		n, size := 0, 0
-		for n < min(len(o.waiting), maxBatchCount) && size < maxBatchBytes {
-			size += len(o.waiting[n])
+		for n < min(len(lead.waiting), maxBatchCount) && size < maxBatchBytes {
+			size += len(lead.waiting[n])
 			n++
 		}
-		c.append(record{Commands: o.waiting[:n]})
-		clear(o.waiting[:n])
-		o.waiting, o.waitingBytes = o.waiting[n:], o.waitingBytes-size
+		c.append(record{Commands: lead.waiting[:n]})
+		clear(lead.waiting[:n])
+		lead.waiting, lead.waitingBytes = lead.waiting[n:], lead.waitingBytes-size
 	}
 }
 
@@ -179,7 +179,7 @@ func (c *Core) append(r record) {
 
 // change logs a member list. The library drops it unless every earlier one in the log has been adopted.
 func (c *Core) change(next Membership) {
-	if next.Version != c.members.Version+1 || c.office.successor != 0 || !c.quorumReachable(next) {
+	if next.Version != c.members.Version+1 || c.lead.successor != 0 || !c.quorumReachable(next) {
 		return
 	}
 	if !next.isVoter(c.cfg.ID) {
@@ -187,7 +187,7 @@ func (c *Core) change(next Membership) {
 		return
 	}
 	for _, member := range next.Members {
-		f := c.office.followers[member.ID]
+		f := c.lead.followers[member.ID]
 		if member.Voter && !c.members.isVoter(member.ID) && (!f.sure || !c.reachable(f)) {
 			return
 		}
@@ -201,8 +201,8 @@ func (c *Core) acknowledged(m Message) {
 		c.step(m.Raft)
 		return
 	}
-	o := &c.office
-	f := o.followers[m.From]
+	lead := &c.lead
+	f := lead.followers[m.From]
 	if f.boot != m.Boot {
 		if f.boot != 0 { // it has restarted, and may have lost what the library believes it holds
 			c.track(m.From, false)
@@ -217,10 +217,10 @@ func (c *Core) acknowledged(m Message) {
 	if m.Raft.GetType() == pb.MsgAppResp && !m.Raft.GetReject() {
 		f.match = max(f.match, m.Raft.GetIndex())
 	}
-	if o.followers == nil {
-		o.followers = map[NodeID]follower{}
+	if lead.followers == nil {
+		lead.followers = map[NodeID]follower{}
 	}
-	o.followers[m.From] = f
+	lead.followers[m.From] = f
 	c.step(m.Raft)
 }
 
@@ -230,7 +230,7 @@ func (c *Core) agreedBy(m Membership, own uint64, measure func(follower) uint64)
 		if id == c.cfg.ID {
 			return own, c.sure
 		}
-		f := c.office.followers[id]
+		f := c.lead.followers[id]
 		if !f.sure && c.uptime-f.echo > voteLifetime {
 			return 0, false // or disks that went back one by one, each repaired in turn, could add up to every voter
 		}
@@ -240,13 +240,13 @@ func (c *Core) agreedBy(m Membership, own uint64, measure func(follower) uint64)
 
 // tally tells the library what a quorum holds and has confirmed. The library waits for our own disk itself.
 func (c *Core) tally() {
-	o := &c.office
-	if match := min(c.disk.last, c.agreedBy(c.members, all, func(f follower) uint64 { return f.match })); match > o.match {
-		o.match = match
+	lead := &c.lead
+	if match := min(c.disk.last, c.agreedBy(c.members, all, func(f follower) uint64 { return f.match })); match > lead.match {
+		lead.match = match
 		c.speak(pb.MsgAppResp, c.term, &pb.Message{Index: new(match)})
 	}
-	if read := min(o.asked, c.agreedBy(c.members, all, func(f follower) uint64 { return f.read })); read > o.read {
-		o.read = read
+	if read := min(lead.asked, c.agreedBy(c.members, all, func(f follower) uint64 { return f.read })); read > lead.read {
+		lead.read = read
 		c.speak(pb.MsgHeartbeatResp, c.term, &pb.Message{Context: binary.LittleEndian.AppendUint64(nil, read)})
 	}
 }
@@ -262,14 +262,14 @@ func (c *Core) quorumReachable(m Membership) bool {
 	})
 }
 
-func (c *Core) tickOffice() {
-	o := &c.office
-	o.beat = true
+func (c *Core) tickLeader() {
+	lead := &c.lead
+	lead.beat = true
 	if c.quorumReachable(c.members) {
 		c.speak(pb.MsgHeartbeatResp, c.term, &pb.Message{})
 	}
-	if c.ticks >= o.handOverEnds {
-		o.successor = 0
+	if c.ticks >= lead.handOverEnds {
+		lead.successor = 0
 	}
 	c.yieldIfSlow()
 	for _, id := range c.cfg.Gone {
@@ -285,23 +285,23 @@ func (c *Core) tickOffice() {
 }
 
 func (c *Core) fitToLead(id NodeID) bool {
-	f := c.office.followers[id]
+	f := c.lead.followers[id]
 	return c.members.isVoter(id) && f.sure && c.reachable(f)
 }
 
 // handOver replaces the library's leadership transfer, which refuses what it takes for a learner.
 func (c *Core) handOver(to NodeID) {
-	if o := &c.office; o.successor == 0 && c.fitToLead(to) {
-		o.successor, o.successorTold, o.handOverEnds = to, false, c.ticks+maxElectionTicks
+	if lead := &c.lead; lead.successor == 0 && c.fitToLead(to) {
+		lead.successor, lead.successorTold, lead.handOverEnds = to, false, c.ticks+maxElectionTicks
 	}
 }
 
 // tellSuccessor starts the successor's campaign once the whole log is on its way there. To wait for its
 // answer would cost a slow leader another round trip.
 func (c *Core) tellSuccessor() {
-	if o := &c.office; o.successor != 0 && !o.successorTold && c.sentAll(o.successor) {
-		o.successorTold = true
-		c.send(o.successor, Message{Raft: &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.cfg.ID)), Term: new(c.term)}})
+	if lead := &c.lead; lead.successor != 0 && !lead.successorTold && c.sentAll(lead.successor) {
+		lead.successorTold = true
+		c.send(lead.successor, Message{Raft: &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.cfg.ID)), Term: new(c.term)}})
 	}
 }
 
@@ -315,6 +315,6 @@ func (c *Core) sentAll(to NodeID) (sent bool) {
 // asked notes a heartbeat addressed to the proxy, which carries the count of reads that await a quorum.
 func (c *Core) asked(m *pb.Message) {
 	if read := m.GetContext(); len(read) == 8 && m.GetTerm() == c.term {
-		c.office.asked = binary.LittleEndian.Uint64(read)
+		c.lead.asked = binary.LittleEndian.Uint64(read)
 	}
 }

@@ -17,9 +17,9 @@ const (
 	inlineWeight = 64 << 10
 )
 
-// line sends items in order over one connection, which it dials as needed. It never waits for the peer,
+// sendQueue sends items in order over one connection, which it dials as needed. It never waits for the peer,
 // and drops what it cannot send.
-type line[T any] struct {
+type sendQueue[T any] struct {
 	*transport
 	to      NodeID
 	purpose lane
@@ -36,64 +36,64 @@ type line[T any] struct {
 }
 
 // add queues an item of so many bytes. The caller must then call flush, best without a lock.
-func (l *line[T]) add(item T, size int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if weight := l.weight + itemWeight + size; weight <= maxQueued {
-		l.items, l.weight = append(l.items, item), weight
+func (q *sendQueue[T]) add(item T, size int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if weight := q.weight + itemWeight + size; weight <= maxQueued {
+		q.items, q.weight = append(q.items, item), weight
 	}
 }
 
-func (l *line[T]) flush() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.sending || len(l.items) == 0 {
+func (q *sendQueue[T]) flush() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.sending || len(q.items) == 0 {
 		return
 	}
-	if l.sending = true; l.connected() && l.weight <= inlineWeight {
-		l.sendAll(true)
+	if q.sending = true; q.connected() && q.weight <= inlineWeight {
+		q.sendAll(true)
 	}
-	if l.sending = len(l.items) > 0; l.sending {
-		l.spawn(func() {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			for len(l.items) > 0 {
-				l.sendAll(l.connected())
+	if q.sending = len(q.items) > 0; q.sending {
+		q.spawn(func() {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			for len(q.items) > 0 {
+				q.sendAll(q.connected())
 			}
-			l.sending = false
+			q.sending = false
 		})
 	}
 }
 
-func (l *line[T]) connected() bool { return l.conn != nil && l.conn.ctx.Err() == nil }
+func (q *sendQueue[T]) connected() bool { return q.conn != nil && q.conn.ctx.Err() == nil }
 
 // sendAll gives up the lock while it works.
-func (l *line[T]) sendAll(connected bool) {
-	items := l.items
-	l.items, l.weight = nil, 0
-	l.mu.Unlock()
-	defer l.mu.Lock()
-	if !connected && !l.redial() {
+func (q *sendQueue[T]) sendAll(connected bool) {
+	items := q.items
+	q.items, q.weight = nil, 0
+	q.mu.Unlock()
+	defer q.mu.Lock()
+	if !connected && !q.redial() {
 		return
 	}
 	for _, item := range items {
-		l.buffer = l.encode(l.buffer[:0], item)
-		l.conn.write(l.buffer)
+		q.buffer = q.encode(q.buffer[:0], item)
+		q.conn.write(q.buffer)
 	}
-	if l.conn.w.Flush() != nil {
-		l.conn.close()
+	if q.conn.w.Flush() != nil {
+		q.conn.close()
 	}
 }
 
-func (l *line[T]) redial() bool {
+func (q *sendQueue[T]) redial() bool {
 	var err error
-	if l.conn, err = l.dial(l.to, l.purpose); err != nil {
-		if !l.complained && l.purpose == raftLane && l.Err() == nil {
-			l.cfg.Log.Warn("cannot reach a replica", "replica", l.to, "error", err)
+	if q.conn, err = q.dial(q.to, q.purpose); err != nil {
+		if !q.complained && q.purpose == raftLane && q.Err() == nil {
+			q.cfg.Log.Warn("cannot reach a replica", "replica", q.to, "error", err)
 		}
-		_ = pause.For(l.ctx, redialAfter)
+		_ = pause.For(q.ctx, redialAfter)
 	}
-	l.complained = err != nil
+	q.complained = err != nil
 	return err == nil
 }
 

@@ -15,12 +15,12 @@ const (
 	kinds
 )
 
-// flow is a node in the tree of those who share the log: everyone, a tenant, or one of its tokens.
+// class is a node in the tree of those who share the log: everyone, a tenant, or one of its tokens.
 // Siblings take turns by self-clocked fair queueing: the next is the one that will have used least.
-type flow struct {
-	parent   *flow
+type class struct {
+	parent   *class
 	name     uint64
-	children map[uint64]*flow
+	children map[uint64]*class
 	turns    turns // the children that have a request waiting
 	clock    int   // the due of the last child served
 
@@ -39,24 +39,24 @@ type flow struct {
 // mostPassed lets a grant that was accepted be served, however many revocations its own token goes on sending.
 const mostPassed = 3
 
-func (f *flow) child(name uint64) *flow {
-	c := f.children[name]
-	if c == nil {
-		if f.children == nil {
-			f.children = map[uint64]*flow{}
+func (c *class) child(name uint64) *class {
+	child := c.children[name]
+	if child == nil {
+		if c.children == nil {
+			c.children = map[uint64]*class{}
 		}
-		c = &flow{parent: f, name: name}
-		f.children[name] = c
+		child = &class{parent: c, name: name}
+		c.children[name] = child
 	}
-	return c
+	return child
 }
 
-func (f *flow) first() *Ticket {
-	if len(f.turns) > 0 {
-		return f.turns[0].next
+func (c *class) first() *Ticket {
+	if len(c.turns) > 0 {
+		return c.turns[0].next
 	}
-	first, second := f.lines[revocation].Front(), f.lines[grant].Front()
-	if f.passed >= mostPassed {
+	first, second := c.lines[revocation].Front(), c.lines[grant].Front()
+	if c.passed >= mostPassed {
 		first, second = second, first
 	}
 	if e := cmp.Or(first, second); e != nil {
@@ -65,32 +65,32 @@ func (f *flow) first() *Ticket {
 	return nil
 }
 
-// review brings the turns of a flow and of those above it up to date, and forgets the idle ones.
-func (f *flow) review() {
-	for ; f.parent != nil; f = f.parent {
-		turns, queued := &f.parent.turns, f.next != nil
-		if f.next = f.first(); f.next == nil {
+// review brings the turns of a class and of those above it up to date, and forgets the idle ones.
+func (c *class) review() {
+	for ; c.parent != nil; c = c.parent {
+		turns, queued := &c.parent.turns, c.next != nil
+		if c.next = c.first(); c.next == nil {
 			if queued {
-				heap.Remove(turns, f.place)
+				heap.Remove(turns, c.place)
 			}
-			if f.load == 0 {
-				delete(f.parent.children, f.name)
+			if c.load == 0 {
+				delete(c.parent.children, c.name)
 			}
 			continue
 		}
 		if !queued {
-			f.used = max(f.used, f.parent.clock)
-			heap.Push(turns, f)
+			c.used = max(c.used, c.parent.clock)
+			heap.Push(turns, c)
 		}
-		if f.due = f.used; !f.next.Revokes {
-			f.due += f.next.price()
+		if c.due = c.used; !c.next.Revokes {
+			c.due += c.next.price()
 		}
-		heap.Fix(turns, f.place)
+		heap.Fix(turns, c.place)
 	}
 }
 
-// turns is a heap of flows, by due and then by arrival.
-type turns []*flow
+// turns is a heap of classes, by due and then by arrival.
+type turns []*class
 
 func (h turns) Len() int { return len(h) }
 
@@ -103,9 +103,9 @@ func (h turns) Swap(i, j int) {
 	h[i].place, h[j].place = i, j
 }
 
-func (h *turns) Push(f any) {
-	f.(*flow).place = len(*h)
-	*h = append(*h, f.(*flow))
+func (h *turns) Push(c any) {
+	c.(*class).place = len(*h)
+	*h = append(*h, c.(*class))
 }
 
 func (h *turns) Pop() any {
