@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
 // snapshots is the folder of snapshot files. A file is the machine's bytes followed by their CRC-32C. Its
@@ -27,7 +28,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // openSnapshots also deletes all but the current snapshot: the rest were left by a crash.
 func openSnapshots(dataDir string, current core.Position) (snapshots, error) {
 	s := snapshots{filepath.Join(dataDir, "snapshots")}
-	if err := errors.Join(os.MkdirAll(s.dir, 0o700), syncDir(dataDir)); err != nil {
+	if err := errors.Join(os.MkdirAll(s.dir, 0o700), fsync.Dir(dataDir)); err != nil {
 		return s, err
 	}
 	return s, s.remove(func(name string) bool { return name != filepath.Base(s.path(current)) })
@@ -144,15 +145,7 @@ func replaceFile(path string, write func(*os.File) error) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return fsync.Dir(filepath.Dir(path))
 }
 
 var errCorrupt = errors.New("corrupt")

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
 const storeFormat = 1
@@ -99,7 +100,7 @@ func createLog(dir string, l label) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.Close(), syncDir(filepath.Dir(filepath.Dir(dir)))) // the data folder may be new too
+	return errors.Join(log.Close(), fsync.Dir(filepath.Dir(filepath.Dir(dir)))) // the data folder may be new too
 }
 
 func readLog(dir string) (log *wal.WAL, found label, saved core.Saved, err error) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
 // A segment is a file with all records of a range of versions. It is appended to while it is open. Sealing
@@ -199,13 +200,5 @@ func (w *writer) seal(dir string) error {
 	if err := os.Rename(w.file.Name(), w.path(dir)); err != nil {
 		return err
 	}
-	return errors.Join(w.file.Close(), syncDir(dir))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(w.file.Close(), fsync.Dir(dir))
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
 // maxQueued records make whoever applies the log write them itself. That takes a disk that has stalled.
@@ -155,7 +156,7 @@ func (s *Store) write(records []state.Record, through id.Version) {
 	var err error
 	if s.open == nil {
 		if s.open, err = openWriter(filepath.Join(s.dir, fmt.Sprintf(openName, s.reached)), s.reached); err == nil {
-			err = syncDir(s.dir)
+			err = fsync.Dir(s.dir)
 		}
 	}
 	if err == nil {

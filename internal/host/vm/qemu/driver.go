@@ -22,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
 const (
@@ -200,19 +201,11 @@ func (d *Driver) SetAside(ctx context.Context, vmID id.VM) error {
 		return err
 	}
 	// If a power cut undid the move, the guest would pass for a deleted one.
-	if err := errors.Join(syncDir(filepath.Dir(kept)), syncDir(d.cfg.Dir), syncDir(GuestsDir(d.cfg.Dir))); err != nil {
+	if err := errors.Join(fsync.Dir(filepath.Dir(kept)), fsync.Dir(d.cfg.Dir), fsync.Dir(GuestsDir(d.cfg.Dir))); err != nil {
 		return err
 	}
 	d.forget(vmID)
 	return nil
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (d *Driver) forget(vmID id.VM) {
