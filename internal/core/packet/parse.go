@@ -27,10 +27,9 @@ const (
 
 // ICMP types.
 const (
-	EchoReply    = 0
-	Unreachable  = 3
-	EchoRequest  = 8
-	TimeExceeded = 11
+	EchoReply   = 0
+	Unreachable = 3
+	EchoRequest = 8
 )
 
 // MaxLen is the length of the longest IPv4 datagram.
