@@ -34,11 +34,13 @@ func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
 		}
 	}
 
-	// The plumbing is busy throughout, as it can be while a VM is plugged.
+	// The plumbing is busy throughout, as it can be while a VM is plugged, so nothing repairs the flush.
 	must(t, s.h1.wire(func() error {
 		give(address, 0)
 		answered(s.near)
 		give(0, address)
+		answered(s.neighbour)
+		s.h1.do(flushRuleset)
 		answered(s.neighbour)
 		give(0, 0)
 		return nil

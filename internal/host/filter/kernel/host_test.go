@@ -248,6 +248,8 @@ func TestDownloadsOutliveAFlushAndARestart(t *testing.T) {
 		client, server := s.connect(s.near, to)
 		conns = append(conns, [2]net.Conn{client, server})
 	}
+	client, server := s.connect(s.world, s.near)
+	conns = append(conns, [2]net.Conn{client, server})
 	check := func(when string) {
 		for _, c := range conns {
 			if err := download(c[0], c[1]); err != nil {

@@ -157,13 +157,16 @@ func (r *hostRules) buildChains(tunnel policy.Endpoint) []chain {
 	}
 	gate, drop := []byte(gateName+"\x00"), &expr.Verdict{Kind: expr.VerdictDrop}
 	fromVM := is(&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: reg}, gate...)
-	untracked, masquerade := rule{&expr.Notrack{}, &expr.Verdict{Kind: expr.VerdictAccept}}, slices.Concat(fromVM, rule{&expr.Masq{}})
+	marked := func(mark byte) rule { return slices.Concat(fromVM, is(field(expr.PayloadBaseLLHeader, 6, 1), mark)) }
+	untracked := rule{&expr.Notrack{}, &expr.Verdict{Kind: expr.VerdictAccept}}
+	// After a flush the host tracks everything, so this asks for the mark itself.
+	masquerade := append(marked(markMasquerade), &expr.Masq{})
 	return []chain{
 		hook(rulesTable, "untrack", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, beforeReassembly,
 			slices.Concat(is(field(expr.PayloadBaseNetworkHeader, 16, 4), tunnel.Addr.IP().AsSlice()...),
 				bitsAre(field(expr.PayloadBaseNetworkHeader, 6, 4), []byte{0x3f, 0xff, 0, 0xff}, []byte{0, 0, 0, unix.IPPROTO_UDP}), // and whole
 				is(field(expr.PayloadBaseTransportHeader, 2, 2), be.AppendUint16(nil, tunnel.Port)...), untracked),
-			slices.Concat(fromVM, is(field(expr.PayloadBaseLLHeader, 6, 1), markDirect), untracked),
+			slices.Concat(marked(markDirect), untracked),
 			slices.Concat(is(&expr.Fib{Register: reg, FlagDADDR: true, ResultOIFNAME: true}, gate...), untracked)),
 		hook(rulesTable, "tunnel", nftables.ChainTypeFilter, nftables.ChainHookOutput, beforeReassembly,
 			slices.Concat(bitsAre(&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: reg}, native(0xffff0000), native(tunnelPriority)), rule{
