@@ -15,7 +15,7 @@ import (
 type Filter interface {
 	// State reports what the filter holds. It is called a few times a second, so
 	// is cheap. A filter that finds its tables gone or tampered with starts a
-	// new life here: a new token, no policy, no memo and no lease.
+	// new instance here: a new token, no policy, no memo and no lease.
 	State() (State, error)
 
 	// Apply takes the filter to u.To. No packet sees a part of the update, and when
@@ -29,8 +29,8 @@ type Filter interface {
 	Remember(memo []byte) error
 
 	// Extend lets packets pass until a deadline on the filter's clock, which is boottime.Now's.
-	// It never shortens the lease in force. A life begins only in State, so between the loss of
-	// the tables and that call, Apply, Remember and Extend give the next life nothing.
+	// It never shortens the lease in force. An instance begins only in State, so between the loss of
+	// the tables and that call, Apply, Remember and Extend give the next instance nothing.
 	Extend(until time.Time) error
 }
 
@@ -64,6 +64,6 @@ type State struct {
 	Memo  []byte
 	// Tenants are those that it holds, in no order.
 	Tenants []id.Tenant
-	// LeasedUntil is the latest deadline that Extend was given in this life, or else zero.
+	// LeasedUntil is the latest deadline that Extend was given in this instance, or else zero.
 	LeasedUntil time.Time
 }

@@ -166,8 +166,8 @@ func DeleteDevices(match func(name string) bool) error {
 	return nil
 }
 
-// Life names the calling thread's namespace, and differs from that of any other, even after a reboot.
-func Life() (string, error) {
+// Identity names the calling thread's namespace, and differs from that of any other, even after a reboot.
+func Identity() (string, error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return "", err

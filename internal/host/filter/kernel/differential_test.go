@@ -39,7 +39,7 @@ type restlessHost struct {
 func (h *restlessHost) Apply(u *policy.Update) error {
 	if h.updates++; h.updates%60 == 0 {
 		h.Settle()
-		t, doomed := &h.life.tables, &policy.Update{Epoch: u.Epoch, To: u.To + 1000, Network: &policy.Network{}}
+		t, doomed := &h.instance.tables, &policy.Update{Epoch: u.Epoch, To: u.To + 1000, Network: &policy.Network{}}
 		for tenant := range t.tenants {
 			var ops []policy.Op
 			for i := range policy.Addr(8) {

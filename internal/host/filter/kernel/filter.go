@@ -48,9 +48,9 @@ type Filter struct {
 	stop    context.CancelFunc
 	repairs sync.WaitGroup
 
-	// mu guards life. Only State and Close replace it, so the methods of filter.Filter read it freely.
-	mu   sync.RWMutex
-	life *life
+	// mu guards instance. Only State and Close replace it, so the methods of filter.Filter read it freely.
+	mu       sync.RWMutex
+	instance *instance
 	// wiring guards the plumbing and the rooms, and is taken after mu.
 	wiring sync.Mutex
 
@@ -123,25 +123,25 @@ func lockHost() (net.PacketConn, error) {
 	return nil, errors.New("another agent is driving this host's kernel filter")
 }
 
-// begin takes over the pinned life or starts a new one, and puts its program on every device.
+// begin takes over the pinned instance or starts a new one, and puts its program on every device.
 func (f *Filter) begin() error {
 	dir := filepath.Join(f.net.dir, mapsDir)
-	l, err := openLife(dir, f.cfg.Host)
+	in, err := openInstance(dir, f.cfg.Host)
 	if errors.Is(err, errForeign) || errors.Is(err, ebpf.ErrMapIncompatible) {
 		f.cfg.Log.Warn("replacing the maps that were left", "err", err)
 		if err = unpin(dir); err == nil {
-			l, err = openLife(dir, f.cfg.Host)
+			in, err = openInstance(dir, f.cfg.Host)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	f.life = l
+	f.instance = in
 	f.announceSoon()
-	// Until every device has the new program, the old life's may be passing packets.
+	// Until every device has the new program, the old instance's may be passing packets.
 	if err := f.repair(); err != nil {
-		f.life = nil
-		l.close()
+		f.instance = nil
+		in.close()
 		return err
 	}
 	return nil
@@ -167,9 +167,9 @@ func (f *Filter) Close() error {
 }
 
 func (f *Filter) end() {
-	if f.life != nil {
-		f.life.close()
-		f.life = nil
+	if f.instance != nil {
+		f.instance.close()
+		f.instance = nil
 	}
 }
 
@@ -177,7 +177,7 @@ var errNoLife = errors.New("the kernel filter is closed, or has lost its maps")
 
 // State implements filter.Filter.
 func (f *Filter) State() (filter.State, error) {
-	if f.life == nil || !f.life.pinned() {
+	if f.instance == nil || !f.instance.pinned() {
 		f.cfg.Log.Warn("another program has removed the filter's maps, so it starts again")
 		f.mu.Lock()
 		f.end()
@@ -186,20 +186,20 @@ func (f *Filter) State() (filter.State, error) {
 			return filter.State{}, err
 		}
 	}
-	l, held := f.life, &f.life.tables.held
-	s := filter.State{Token: l.state.token, Epoch: held.Epoch, Head: held.Head, Memo: bytes.Clone(l.memo), Tenants: held.Tenants()}
-	if l.state.lease != 0 {
-		s.LeasedUntil = time.Unix(0, int64(l.state.lease))
+	in, held := f.instance, &f.instance.tables.held
+	s := filter.State{Token: in.state.token, Epoch: held.Epoch, Head: held.Head, Memo: bytes.Clone(in.memo), Tenants: held.Tenants()}
+	if in.state.lease != 0 {
+		s.LeasedUntil = time.Unix(0, int64(in.state.lease))
 	}
 	return s, nil
 }
 
 // Apply implements filter.Filter. An agent that is killed within it leaves all of the update or none.
 func (f *Filter) Apply(u *policy.Update) error {
-	if f.life == nil {
+	if f.instance == nil {
 		return errNoLife
 	}
-	if err := f.life.tables.apply(u); err != nil {
+	if err := f.instance.tables.apply(u); err != nil {
 		return err
 	}
 	f.announceSoon()
@@ -210,8 +210,8 @@ func (f *Filter) Apply(u *policy.Update) error {
 func (f *Filter) Prepare(_ id.Tenant, table *policy.Table) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if f.life != nil {
-		f.life.tables.prepare(table)
+	if f.instance != nil {
+		f.instance.tables.prepare(table)
 	}
 }
 
@@ -221,19 +221,19 @@ func (f *Filter) Remember(b []byte) error {
 	if copy(m.bytes[:], b) < len(b) {
 		return fmt.Errorf("a memo of %d bytes is over the limit of %d", len(b), filter.MaxMemo)
 	}
-	if f.life == nil {
+	if f.instance == nil {
 		return errNoLife
 	}
-	f.life.memo = m.bytes[:len(b)]
-	return f.life.Memo.Put(uint32(0), unsafe.Pointer(&m))
+	f.instance.memo = m.bytes[:len(b)]
+	return f.instance.Memo.Put(uint32(0), unsafe.Pointer(&m))
 }
 
 // Extend implements filter.Filter.
 func (f *Filter) Extend(until time.Time) error {
-	if f.life == nil {
+	if f.instance == nil {
 		return errNoLife
 	}
-	if lease := &f.life.state.lease; until.After(time.Unix(0, int64(*lease))) {
+	if lease := &f.instance.state.lease; until.After(time.Unix(0, int64(*lease))) {
 		atomic.StoreUint64(lease, uint64(until.UnixNano()))
 		f.announceSoon()
 	}
@@ -244,10 +244,10 @@ func (f *Filter) Extend(until time.Time) error {
 func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if f.life == nil {
+	if f.instance == nil {
 		return drops, errNoLife
 	}
-	room, err := f.life.rooms.find(vm)
+	room, err := f.instance.rooms.find(vm)
 	if errors.Is(err, ebpf.ErrKeyNotExist) {
 		return drops, nil
 	} else if err != nil {
@@ -263,7 +263,7 @@ func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
 func (f *Filter) wire(work func() error) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if f.life == nil {
+	if f.instance == nil {
 		return errNoLife
 	}
 	f.wiring.Lock()
@@ -271,9 +271,9 @@ func (f *Filter) wire(work func() error) error {
 	return work()
 }
 
-// look is the work of every second. A life whose maps are gone is not mended: State replaces it.
+// look is the work of every second. An instance whose maps are gone is not mended: State replaces it.
 func (f *Filter) look() error {
-	if f.life.tables.forgetAbandoned(); !f.life.pinned() {
+	if f.instance.tables.forgetAbandoned(); !f.instance.pinned() {
 		return nil
 	}
 	return f.repair()

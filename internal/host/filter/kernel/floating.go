@@ -60,14 +60,14 @@ type announcement struct {
 func (f *Filter) announceSoon() {
 	var addrs []policy.Addr
 	last := f.announcement.Load()
-	if f.life.tables.failed { // The stores hold more than is in force.
+	if f.instance.tables.failed { // The stores hold more than is in force.
 		addrs = last.addrs
 	} else {
 		var all []policy.Addr
-		all, addrs = f.life.tables.floatingHere()
+		all, addrs = f.instance.tables.floatingHere()
 		f.forward(all)
 	}
-	until := time.Unix(0, int64(f.life.state.lease-f.life.state.skew))
+	until := time.Unix(0, int64(f.instance.state.lease-f.instance.state.skew))
 	if last != nil && slices.Equal(addrs, last.addrs) && (len(addrs) == 0 || until.Equal(last.until)) {
 		return
 	}

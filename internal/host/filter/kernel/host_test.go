@@ -359,7 +359,7 @@ func TestNewAgentsDropNothing(t *testing.T) {
 	if after, err := s.h1.State(); err != nil || after.Token != before.Token || !after.LeasedUntil.Equal(before.LeasedUntil) {
 		t.Errorf("the state went from %+v to %+v: %v", before, after, err)
 	}
-	stores := s.h1.life.tables.shelf
+	stores := s.h1.instance.tables.outerMap
 	if stores.waiting.Wait(); len(stores.taken) > 3 {
 		t.Errorf("the kernel still has the stores %v", stores.taken)
 	}
@@ -463,7 +463,7 @@ func TestPortsOfRelease023AreTakenOver(t *testing.T) {
 		t.Error("a packet passed before the port was adopted")
 	}
 	must(t, s.h1.Adopt([]vm.Spec{{ID: 1, Tenant: 1, Addr: siteVMs[0].Addr, MemoryMB: 2048}, {ID: 2}}))
-	if records := int(s.h1.life.rooms.byVM[1].records); records != flow.RoomFor(2048) {
+	if records := int(s.h1.instance.rooms.byVM[1].records); records != flow.RoomFor(2048) {
 		t.Errorf("the old port has room for %d records", records)
 	}
 	if client, server := s.connect(s.near, s.far); download(client, server) != nil || !s.reaches(s.far, s.near, patience) {

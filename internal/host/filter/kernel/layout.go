@@ -32,7 +32,7 @@ type hostState struct {
 	tunnelDevice, outsideDevice uint32
 }
 
-// A storeRef is a store's slot on its shelf, below the number of bits in a hash of its index.
+// A storeRef is a store's slot in its outer map, below the number of bits in a hash of its index.
 type storeRef uint32
 
 const (

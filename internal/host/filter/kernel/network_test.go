@@ -238,7 +238,7 @@ func (h *testHost) restart() {
 	h.open()
 }
 
-func (h *testHost) setClock() { h.life.state.skew = uint64(h.skew.Load()) }
+func (h *testHost) setClock() { h.instance.state.skew = uint64(h.skew.Load()) }
 
 func (h *testHost) State() (filter.State, error) {
 	h.Settle()

@@ -36,21 +36,21 @@ func TestOneAgentAtATime(t *testing.T) {
 
 func TestMapsOfAnotherFormatAllowNothing(t *testing.T) {
 	s := newSite(t)
-	before := s.h1.life.state.token
-	s.h1.life.state.format++
+	before := s.h1.instance.state.token
+	s.h1.instance.state.format++
 	s.h1.restart()
 	if state, err := s.h1.State(); err != nil || state.Token == before || state.Head != 0 || s.reaches(s.near, s.neighbour, brief) {
 		t.Errorf("the new agent has %+v, or a packet passed: %v", state, err)
 	}
 	if s.load(s.h1); !s.reaches(s.near, s.neighbour, patience) {
-		t.Error("the ports do not work in the new life")
+		t.Error("the ports do not work in the new instance")
 	}
 }
 
 func TestOperatorsTablesAreLeftAlone(t *testing.T) {
 	s := newSite(t)
 	client, server := s.connect(s.near, s.world)
-	token, own := s.h1.life.state.token, &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "own"}
+	token, own := s.h1.instance.state.token, &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "own"}
 	chain := &nftables.Chain{Table: own, Name: "forward", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookForward, Priority: nftables.ChainPriorityFilter}
 	var reloads sync.WaitGroup
 	var done atomic.Bool
@@ -78,8 +78,8 @@ func TestOperatorsTablesAreLeftAlone(t *testing.T) {
 	s.h1.restart()
 	s.h1.do(func() error {
 		rules, err := new(nftables.Conn).GetRules(own, chain)
-		if len(rules) != 1 || s.h1.life.state.token != token {
-			t.Errorf("the operator has %d rules left, or the filter began a new life", len(rules))
+		if len(rules) != 1 || s.h1.instance.state.token != token {
+			t.Errorf("the operator has %d rules left, or the filter began a new instance", len(rules))
 		}
 		return err
 	})
@@ -104,7 +104,7 @@ func TestARPFindsOnlyTheGateway(t *testing.T) {
 func TestTheProgramReadsOnlyTheBootClock(t *testing.T) {
 	t.Parallel()
 	var clocks []asm.BuiltinFunc
-	for _, i := range assemble(&newTestNetwork(t, nil).addHost(1).life.kernelMaps) {
+	for _, i := range assemble(&newTestNetwork(t, nil).addHost(1).instance.kernelMaps) {
 		if fn := asm.BuiltinFunc(i.Constant); i.IsBuiltinCall() && (strings.HasPrefix(fn.String(), "FnKtime") || fn == asm.FnJiffies64) {
 			clocks = append(clocks, fn)
 		}

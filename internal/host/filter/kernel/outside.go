@@ -27,7 +27,7 @@ func (f *Filter) openOutside() error {
 		return err
 	}
 	missing, flows := map[policy.Addr]bool{}, hostFlows
-	for _, r := range f.life.rooms.byVM {
+	for _, r := range f.instance.rooms.byVM {
 		missing[r.addr], flows = true, flows+int(r.records)
 	}
 	f.forwarding.Lock()

@@ -38,13 +38,13 @@ type plumbing struct {
 	tunnel             policy.Endpoint
 	hostNet, switchNet *namespace.Net
 	host, inside       *netlink.Handle
-	rules              *hostRules
+	rules              *natRules
 }
 
 // pinDir is the folder of the calling thread's network namespace.
 func pinDir() (string, error) {
-	life, err := namespace.Life()
-	return filepath.Join(namespace.Pins, path.Base(life)), err
+	identity, err := namespace.Identity()
+	return filepath.Join(namespace.Pins, path.Base(identity)), err
 }
 
 func openPlumbing(tunnel policy.Endpoint) (*plumbing, error) {
@@ -87,7 +87,7 @@ func (p *plumbing) open() (err error) {
 	}
 	// The rules name the gate, whose name the old tunnel has.
 	if err = p.replaceRelease023(); err == nil {
-		p.rules, err = openHostRules(p.tunnel)
+		p.rules, err = openNATRules(p.tunnel)
 	}
 	return err
 }
@@ -179,7 +179,7 @@ type loaded struct {
 
 // repair makes whatever is missing of the plumbing. No record and no policy is lost with it.
 func (f *Filter) repair() error {
-	p, l := f.net, f.life
+	p, in := f.net, f.instance
 	tunnel, err := p.tunnelDevice()
 	if err != nil {
 		return err
@@ -188,9 +188,9 @@ func (f *Filter) repair() error {
 	if err != nil {
 		return err
 	}
-	l.state.tunnelAddr, l.state.tunnelDevice, l.state.outsideDevice = p.tunnel.Addr, uint32(tunnel.Attrs().Index), uint32(outside.Attrs().Index)
+	in.state.tunnelAddr, in.state.tunnelDevice, in.state.outsideDevice = p.tunnel.Addr, uint32(tunnel.Attrs().Index), uint32(outside.Attrs().Index)
 	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), p.rules.repair(),
-		attach(p.inside, tunnel, l.program), attach(p.inside, outside, l.program), attach(p.host, gate, l.gate), f.repairPorts(), f.openOutside())
+		attach(p.inside, tunnel, in.program), attach(p.inside, outside, in.program), attach(p.host, gate, in.gate), f.repairPorts(), f.openOutside())
 }
 
 // Remove takes the filter and all its ports from the calling thread's network namespace, as a reboot would.

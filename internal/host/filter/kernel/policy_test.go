@@ -105,7 +105,7 @@ func (c *churn) test(t *testing.T) {
 		if v%250 == 0 {
 			h.restart()
 		}
-		moves[&h.life.tables.tenants[tenant].cells[0]] = true
+		moves[&h.instance.tables.tenants[tenant].cells[0]] = true
 		for range 20 {
 			pair, port := c.Perm(len(c.vms)), uint16(c.IntN(c.ports))
 			from, to, before := c.vms[pair[0]], c.vms[pair[1]], arrived

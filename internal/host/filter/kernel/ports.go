@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
-// A port's name has its VM's id, and its alias the rest of its identity, so a new life needs only the devices.
+// A port's name has its VM's id, and its alias the rest of its identity, so a new instance needs only the devices.
 const (
 	portPrefix = "pvm"
 	aliasText  = "tenant %x address %x records %d"
@@ -43,7 +43,7 @@ func identify(link netlink.Link) (i identity, isPort bool) {
 func (f *Filter) AtPort(v id.VM, do func(name string) error) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if f.life == nil {
+	if f.instance == nil {
 		return errNoLife
 	}
 	return f.net.switchNet.Do(func() error { return do(portName(v)) })
@@ -71,10 +71,10 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 }
 
 func (f *Filter) connect(link netlink.Link, port identity) error {
-	if err := f.life.rooms.provide(port); err != nil {
+	if err := f.instance.rooms.provide(port); err != nil {
 		return fmt.Errorf("making room for the flows of %s: %w", port.vm, err)
 	}
-	return attach(f.net.inside, link, f.life.program)
+	return attach(f.net.inside, link, f.instance.program)
 }
 
 // Unplug implements driver.Network.
@@ -83,7 +83,7 @@ func (f *Filter) Unplug(v id.VM) error {
 		return err
 	}
 	return f.wire(func() error {
-		f.life.rooms.release(v)
+		f.instance.rooms.release(v)
 		return f.openOutside()
 	})
 }
@@ -106,9 +106,9 @@ func (f *Filter) repairPorts() error {
 			}
 		}
 	}
-	for v := range f.life.rooms.byVM {
+	for v := range f.instance.rooms.byVM {
 		if !present[v] {
-			f.life.rooms.release(v)
+			f.instance.rooms.release(v)
 		}
 	}
 	return err

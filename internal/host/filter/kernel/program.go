@@ -21,13 +21,13 @@ var (
 
 type program struct {
 	*bpf.Builder
-	*journey
+	*packetState
 	maps *kernelMaps
 	skb  *skBuff
 }
 
-// journey is what the program knows of the packet. Flags are zero or one.
-type journey struct {
+// packetState is what the program knows of the packet. Flags are zero or one.
+type packetState struct {
 	frame
 	host hostState
 	now  uint64
@@ -74,7 +74,7 @@ type end struct {
 // assemble writes the one program, which takes all that comes from ports, from the tunnel and from the outside.
 func assemble(m *kernelMaps) asm.Instructions {
 	return bpf.Program(m.Scratch, func(b *bpf.Builder) {
-		p := &program{Builder: b, journey: bpf.New[journey](b), maps: m, skb: bpf.Context[skBuff](b)}
+		p := &program{Builder: b, packetState: bpf.New[packetState](b), maps: m, skb: bpf.Context[skBuff](b)}
 		try := func(reason any) { p.If(ne(reason, 0), func() { p.Return(p.drop(reason)) }) }
 
 		p.begin()

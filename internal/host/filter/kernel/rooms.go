@@ -12,9 +12,9 @@ import (
 
 // rooms gives each port an array of its own for its flows, its fragments and its counters.
 type rooms struct {
-	shelf *shelf
-	ports *ebpf.Map
-	byVM  map[id.VM]room
+	outerMap *outerMap
+	ports    *ebpf.Map
+	byVM     map[id.VM]room
 }
 
 type room struct {
@@ -36,14 +36,14 @@ func (rs *rooms) open(slots []uint32) error {
 		if rs.ports.Lookup(r.keys()[0], &found) == nil && found == slot {
 			rs.byVM[r.vm] = r
 		} else {
-			rs.shelf.retire(slot)
+			rs.outerMap.retire(slot)
 		}
 	}
 	return nil
 }
 
 func (rs *rooms) header(slot uint32) (*roomHeader, error) {
-	array, err := rs.shelf.get(slot)
+	array, err := rs.outerMap.get(slot)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (rs *rooms) provide(port identity) error {
 		return nil
 	}
 	rs.release(port.vm)
-	array, err := rs.shelf.newArray(firstBucketPage + 2*int(port.records)/(bucketsPerPage*ways))
+	array, err := rs.outerMap.newArray(firstBucketPage + 2*int(port.records)/(bucketsPerPage*ways))
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (rs *rooms) provide(port identity) error {
 		return err
 	}
 	r := room{identity: port}
-	if r.slot, err = rs.shelf.put(array); err != nil {
+	if r.slot, err = rs.outerMap.put(array); err != nil {
 		return err
 	}
 	rs.byVM[r.vm] = r
@@ -85,7 +85,7 @@ func (rs *rooms) release(vm id.VM) {
 		for _, k := range r.keys() {
 			_ = rs.ports.Delete(k) // fails only if it is not there
 		}
-		rs.shelf.retire(r.slot)
+		rs.outerMap.retire(r.slot)
 		delete(rs.byVM, vm)
 	}
 }

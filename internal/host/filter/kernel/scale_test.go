@@ -198,7 +198,7 @@ func BenchmarkLoad(b *testing.B) {
 		sums["snapshot-ms"] += timed(b, func() error { return h.Filter.Apply(u) })
 		must(b, h.Close())
 		sums["reopen-ms"] += timed(b, func() error { h.open(); return nil })
-		info, err := h.life.program.Info()
+		info, err := h.instance.program.Info()
 		must(b, err)
 		verified, _ := info.VerifiedInstructions()
 		b.ReportMetric(float64(verified), "verified")
@@ -207,7 +207,7 @@ func BenchmarkLoad(b *testing.B) {
 		sums["load-ms"] += timed(b, func() error {
 			return h.Filter.Apply(&policy.Update{Epoch: 1, From: 1, To: 2, Loads: []policy.Load{second}})
 		})
-		t := &h.life.tables
+		t := &h.instance.tables
 		b.ReportMetric(float64(64*(len(t.fleet.cells)+len(t.tenants[1].cells)+len(t.tenants[2].cells)))/1e6, "kernel-MB")
 	}
 	for unit, sum := range sums {

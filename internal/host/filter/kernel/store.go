@@ -17,20 +17,20 @@ import (
 // that are newer than the commit which it read. So an update needs no lock and no system call, and shows
 // all at once. A full store moves what is still of use to a new array, which the same commit puts in force.
 type store struct {
-	shelf *shelf
-	array *ebpf.Map
-	cells []cell
-	bits  int      // the index has 1<<bits words
-	ref   storeRef // zero until the array is on the shelf
-	// left has the slots of the arrays that it has moved out of since it was last shelved.
+	outerMap *outerMap
+	array    *ebpf.Map
+	cells    []cell
+	bits     int      // the index has 1<<bits words
+	ref      storeRef // zero until the array is in the outer map
+	// left has the slots of the arrays that it has moved out of since it was last published.
 	left []uint32
 
 	update uint64     // under which it adds records
 	floor  id.Version // below which no packet will look
 }
 
-func newStore(shelf *shelf, keys, cells int) (*store, error) {
-	s := &store{shelf: shelf}
+func newStore(outerMap *outerMap, keys, cells int) (*store, error) {
+	s := &store{outerMap: outerMap}
 	return s, s.allocate(keys, cells)
 }
 
@@ -39,7 +39,7 @@ func (s *store) allocate(keys, cells int) error {
 	const spare = 1024
 	indexBits := bits.Len(uint(2*keys + 64))
 	start := 1 + 1<<indexBits/len(cell{})
-	array, err := s.shelf.newArray((start + cells + cells/4 + spare) >> sheetBits)
+	array, err := s.outerMap.newArray((start + cells + cells/4 + spare) >> sheetBits)
 	if err != nil {
 		return err
 	}
@@ -54,9 +54,9 @@ func (s *store) allocate(keys, cells int) error {
 }
 
 // openStore takes over a store, without the records of any update that was not committed.
-func openStore(shelf *shelf, ref storeRef, committed uint64) (_ *store, err error) {
-	s := &store{shelf: shelf, bits: int(ref >> slotBits), ref: ref}
-	if s.array, err = shelf.get(ref.slot()); err != nil {
+func openStore(outerMap *outerMap, ref storeRef, committed uint64) (_ *store, err error) {
+	s := &store{outerMap: outerMap, bits: int(ref >> slotBits), ref: ref}
+	if s.array, err = outerMap.get(ref.slot()); err != nil {
 		return nil, err
 	}
 	if s.cells, err = share[cell](s.array); err != nil {
@@ -95,10 +95,10 @@ func (s *store) close() []uint32 {
 	return append(s.left, s.ref.slot())
 }
 
-// shelve lets the program find the store, and returns the slots that it has left.
-func (s *store) shelve() (left []uint32, err error) {
+// publish lets the program find the store, and returns the slots that it has left.
+func (s *store) publish() (left []uint32, err error) {
 	if s.ref == 0 {
-		slot, err := s.shelf.put(s.array)
+		slot, err := s.outerMap.put(s.array)
 		if err != nil {
 			return nil, err
 		}

@@ -15,10 +15,10 @@ import (
 
 // tables is the policy in the kernel: a store for each tenant, and one for the fleet that leads to them.
 type tables struct {
-	state   *hostState
-	shelf   *shelf
-	fleet   *store
-	tenants map[id.Tenant]*tenant
+	state    *hostState
+	outerMap *outerMap
+	fleet    *store
+	tenants  map[id.Tenant]*tenant
 	// held has the committed head, and an empty table for each tenant, for its Check.
 	held policy.Set
 	// floating has every floating address that leads to a VM on this host, or will once its floor has moved.
@@ -39,7 +39,7 @@ func (t *tables) open(slots []uint32) (err error) {
 	if t.state.commit == 0 {
 		return t.apply(&policy.Update{Reset: true})
 	}
-	if t.fleet, err = openStore(t.shelf, storeRef(t.state.commit&(1<<refBits-1)), t.committed()); err != nil {
+	if t.fleet, err = openStore(t.outerMap, storeRef(t.state.commit&(1<<refBits-1)), t.committed()); err != nil {
 		return err
 	}
 	inUse, head := map[uint32]bool{t.fleet.ref.slot(): true}, t.fleet.fact(headKey)
@@ -49,7 +49,7 @@ func (t *tables) open(slots []uint32) (err error) {
 			t.floating[policy.Addr(k)] = struct{}{}
 		}
 		if f := t.fleet.fact(k); k.kind() == tenantKey && f[0] != 0 {
-			s, err := openStore(t.shelf, storeRef(f[0]), t.committed())
+			s, err := openStore(t.outerMap, storeRef(f[0]), t.committed())
 			if err != nil {
 				return err
 			}
@@ -58,7 +58,7 @@ func (t *tables) open(slots []uint32) (err error) {
 			held.Loads = append(held.Loads, policy.Load{Tenant: id.Tenant(k)})
 		}
 	}
-	t.shelf.retire(slices.DeleteFunc(slots, func(slot uint32) bool { return inUse[slot] })...)
+	t.outerMap.retire(slices.DeleteFunc(slots, func(slot uint32) bool { return inUse[slot] })...)
 	return t.hold(held)
 }
 
@@ -106,24 +106,24 @@ func (t *tables) apply(u *policy.Update) error {
 	t.failed = true
 	if u.Reset {
 		t.letGo()
-		fleet, err := newStore(t.shelf, 2*len(u.Routes), 3*len(u.Routes))
+		fleet, err := newStore(t.outerMap, 2*len(u.Routes), 3*len(u.Routes))
 		if err != nil {
 			return err
 		}
 		t.fleet = fleet
 	}
 	t.fleet.update = t.committed() + 1
-	if err := errors.Join(t.editFleet(u), t.editTenants(u), t.shelve(t.fleet)); err != nil {
+	if err := errors.Join(t.editFleet(u), t.editTenants(u), t.publish(t.fleet)); err != nil {
 		return fmt.Errorf("changing the kernel's tables: %w", err)
 	}
 	atomic.StoreUint64(&t.state.commit, t.fleet.update<<refBits|uint64(t.fleet.ref))
-	t.shelf.retire(t.replaced...)
+	t.outerMap.retire(t.replaced...)
 	t.failed, t.replaced = false, nil
 	return t.hold(u)
 }
 
-func (t *tables) shelve(s *store) error {
-	left, err := s.shelve()
+func (t *tables) publish(s *store) error {
+	left, err := s.publish()
 	t.replaced = append(t.replaced, left...)
 	return err
 }
@@ -195,7 +195,7 @@ func (t *tables) editTenants(u *policy.Update) error {
 func (t *tables) editTenant(e policy.Edit) error {
 	tenant := t.tenants[e.Tenant]
 	tenant.update = t.fleet.update
-	err := errors.Join(tenant.edit(e.Ops, e.Floor), t.shelve(tenant.store),
+	err := errors.Join(tenant.edit(e.Ops, e.Floor), t.publish(tenant.store),
 		t.fleet.setFact(tenantKey|key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor)))
 	for _, a := range tenant.moved {
 		if b, _ := tenant.binding(a); b.ended == 0 && b.host == tenant.host {
@@ -208,7 +208,7 @@ func (t *tables) editTenant(e policy.Edit) error {
 
 // prepare builds a table's store ahead of its load. If it cannot, the load says why.
 func (t *tables) prepare(table *policy.Table) {
-	built, err := loadTenant(t.shelf, t.state.host, table)
+	built, err := loadTenant(t.outerMap, t.state.host, table)
 	if err != nil {
 		return
 	}
@@ -228,7 +228,7 @@ func (t *tables) load(table *policy.Table) (*tenant, error) {
 	if built != nil {
 		return built, nil
 	}
-	return loadTenant(t.shelf, t.state.host, table)
+	return loadTenant(t.outerMap, t.state.host, table)
 }
 
 // forgetAbandoned frees what was prepared for tables that are gone.

@@ -18,12 +18,12 @@ type tenant struct {
 	moved []policy.Addr
 }
 
-func loadTenant(shelf *shelf, host id.Host, table *policy.Table) (*tenant, error) {
+func loadTenant(outerMap *outerMap, host id.Host, table *policy.Table) (*tenant, error) {
 	keys, cells := table.Len(), table.Len()
 	for g := range table.Groups() {
 		keys, cells = keys+2, cells+treeSize(len(table.Rules(g)))
 	}
-	s, err := newStore(shelf, keys, cells)
+	s, err := newStore(outerMap, keys, cells)
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ import (
 // keep the bytes that they are given.
 type Config struct {
 	Host id.Host
-	// Token must be random and not zero. A Core has one life.
+	// Token must be random and not zero. A Core keeps it for good.
 	Token id.Token
 	// Now must count the time that the machine spends suspended, and never step.
 	Now func() time.Time

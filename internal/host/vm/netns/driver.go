@@ -69,7 +69,7 @@ func Open(cfg Config) (*Driver, error) {
 		return nil, err
 	}
 	d := &Driver{Config: cfg, vms: map[id.VM]saved{}}
-	if d.life, err = namespace.Life(); err != nil {
+	if d.life, err = namespace.Identity(); err != nil {
 		return nil, err
 	}
 	for _, folder := range folders {

@@ -33,8 +33,8 @@ var (
 	spareTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade_spare"}
 )
 
-// hostRules masquerades what VMs open to the outside, and keeps all their other traffic out of the host's table of tracked flows.
-type hostRules struct {
+// natRules masquerades what VMs open to the outside, and keeps all their other traffic out of the host's table of tracked flows.
+type natRules struct {
 	conn   *nftables.Conn
 	chains []chain
 	// lists has the flows that each VM has masqueraded, and refused counts those that it may not.
@@ -50,13 +50,13 @@ type chain struct {
 
 type rule = []expr.Any
 
-func openHostRules(tunnel policy.Endpoint) (*hostRules, error) {
+func openNATRules(tunnel policy.Endpoint) (*natRules, error) {
 	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(ownSpareTable))
 	if err != nil {
 		return nil, fmt.Errorf("the kernel filter needs nftables, for NAT: %w", err)
 	}
 	// The library would take the sets' ids from a counter that no lock guards.
-	r := &hostRules{conn: conn, lists: &nftables.Set{
+	r := &natRules{conn: conn, lists: &nftables.Set{
 		Table: rulesTable, ID: 1, Name: "lists", Dynamic: true, Size: 1 << 22, KeyType: nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeMark),
 	}, refused: &nftables.Set{Table: rulesTable, ID: 2, Name: "refused", Dynamic: true, KeyType: nftables.TypeIPAddr}}
 	r.chains = r.buildChains(tunnel)
@@ -67,7 +67,7 @@ func openHostRules(tunnel policy.Endpoint) (*hostRules, error) {
 	return r, nil
 }
 
-func (r *hostRules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
+func (r *natRules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
 
 // ownSpareTable sends the message itself, since the library sets no flag on a table.
 func ownSpareTable(c *netlink.Conn) error {
@@ -92,7 +92,7 @@ func ownSpareTable(c *netlink.Conn) error {
 	return err
 }
 
-func (r *hostRules) install() error {
+func (r *natRules) install() error {
 	r.conn.AddTable(rulesTable)
 	err := errors.Join(r.conn.AddSet(r.lists, nil), r.conn.AddSet(r.refused, nil))
 	for _, c := range r.chains {
@@ -107,7 +107,7 @@ func (r *hostRules) install() error {
 	return nil
 }
 
-func (r *hostRules) repair() error {
+func (r *natRules) repair() error {
 	for _, c := range r.chains {
 		if rules, err := r.conn.GetRules(c.Table, c.Chain); err == nil && len(rules) != len(c.rules) || errors.Is(err, unix.ENOENT) {
 			return r.install()
@@ -116,7 +116,7 @@ func (r *hostRules) repair() error {
 	return r.readRefusals()
 }
 
-func (r *hostRules) readRefusals() error {
+func (r *natRules) readRefusals() error {
 	elements, err := r.conn.GetSetElements(r.refused)
 	counts := map[policy.Addr]uint64{}
 	for _, e := range elements {
@@ -129,7 +129,7 @@ func (r *hostRules) readRefusals() error {
 }
 
 // forget keeps an address's refusals from its next owner.
-func (r *hostRules) forget(addr policy.Addr) error {
+func (r *natRules) forget(addr policy.Addr) error {
 	gone := []nftables.SetElement{{Key: addr.IP().AsSlice()}}
 	if err := errors.Join(r.conn.SetDeleteElements(r.refused, gone), r.conn.Flush()); !errors.Is(err, unix.ENOENT) {
 		return errors.Join(err, r.readRefusals())
@@ -137,7 +137,7 @@ func (r *hostRules) forget(addr policy.Addr) error {
 	return nil
 }
 
-func (r *hostRules) buildChains(tunnel policy.Endpoint) []chain {
+func (r *natRules) buildChains(tunnel policy.Endpoint) []chain {
 	const (
 		reg              = unix.NFT_REG32_00
 		beforeReassembly = -450

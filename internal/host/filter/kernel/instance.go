@@ -61,8 +61,8 @@ func mapSpecs() *ebpf.CollectionSpec {
 	return &ebpf.CollectionSpec{Maps: specs}
 }
 
-// A life is one set of pinned maps, and the programs that this agent has made for them.
-type life struct {
+// An instance is one set of pinned maps, and the programs that this agent has made for them.
+type instance struct {
 	kernelMaps
 	dir           string
 	state         *hostState
@@ -75,72 +75,72 @@ type life struct {
 
 var errForeign = errors.New("the maps are of another host or another format")
 
-// openLife takes over the maps in dir, or makes ones that pass nothing.
-func openLife(dir string, host id.Host) (*life, error) {
-	l := &life{dir: dir}
-	if err := l.open(host); err != nil {
-		l.close()
+// openInstance takes over the maps in dir, or makes ones that pass nothing.
+func openInstance(dir string, host id.Host) (*instance, error) {
+	in := &instance{dir: dir}
+	if err := in.open(host); err != nil {
+		in.close()
 		return nil, err
 	}
-	return l, nil
+	return in, nil
 }
 
-func (l *life) open(host id.Host) error {
-	fresh := !l.pinned()
+func (in *instance) open(host id.Host) error {
+	fresh := !in.pinned()
 	if fresh {
-		if err := unpin(l.dir); err != nil {
+		if err := unpin(in.dir); err != nil {
 			return err
 		}
 	}
-	if err := mapSpecs().LoadAndAssign(&l.kernelMaps, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: l.dir}}); err != nil {
+	if err := mapSpecs().LoadAndAssign(&in.kernelMaps, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: in.dir}}); err != nil {
 		return err
 	}
-	for _, m := range []*ebpf.Map{l.State, l.Memo, l.Stores, l.Rooms, l.Ports, l.Scratch, l.GateScratch} {
-		l.closers = append(l.closers, func() { m.Close() })
+	for _, m := range []*ebpf.Map{in.State, in.Memo, in.Stores, in.Rooms, in.Ports, in.Scratch, in.GateScratch} {
+		in.closers = append(in.closers, func() { m.Close() })
 	}
-	state, err := share[shared](l.State)
+	state, err := share[shared](in.State)
 	if err != nil {
 		return err
 	}
-	l.state, l.closers = &state[0].hostState, append(l.closers, func() { unshare(state) })
+	in.state, in.closers = &state[0].hostState, append(in.closers, func() { unshare(state) })
 	if fresh {
-		*l.state = hostState{format: format, host: host, token: id.Token(rand.Uint64() | 1)}
-	} else if l.state.format != format || l.state.host != host {
+		*in.state = hostState{format: format, host: host, token: id.Token(rand.Uint64() | 1)}
+	} else if in.state.format != format || in.state.host != host {
 		return errForeign
 	}
 	var m memo
-	if err := l.Memo.Lookup(uint32(0), unsafe.Pointer(&m)); err != nil {
+	if err := in.Memo.Lookup(uint32(0), unsafe.Pointer(&m)); err != nil {
 		return err
 	}
-	l.memo = m.bytes[:min(m.length, filter.MaxMemo)]
+	in.memo = m.bytes[:min(m.length, filter.MaxMemo)]
 
 	var slots []uint32
-	if l.tables.shelf, slots, err = l.openShelf(l.Stores, storeSpec, state[0].storeIDs[:]); err != nil {
+	if in.tables.outerMap, slots, err = in.openOuterMap(in.Stores, storeSpec, state[0].storeIDs[:]); err != nil {
 		return err
 	}
-	l.tables.state, l.rooms.ports, l.closers = l.state, l.Ports, append(l.closers, l.tables.close)
-	if err := l.tables.open(slots); err != nil {
+	in.tables.state, in.rooms.ports, in.closers = in.state, in.Ports, append(in.closers, in.tables.close)
+	if err := in.tables.open(slots); err != nil {
 		return err
 	}
-	if l.rooms.shelf, slots, err = l.openShelf(l.Rooms, roomSpec, state[0].roomIDs[:]); err != nil {
+	if in.rooms.outerMap, slots, err = in.openOuterMap(in.Rooms, roomSpec, state[0].roomIDs[:]); err != nil {
 		return err
 	}
-	if l.program, err = l.load("palisade", ownLicence, assemble(&l.kernelMaps)); err != nil {
+	if in.program, err = in.load("palisade", ownLicence, assemble(&in.kernelMaps)); err != nil {
 		return err
 	}
 	// The kernel lets only a program under a licence like its own look up a route.
-	l.gate, err = l.load("palisade_gate", "Dual BSD/GPL", assembleGate(&l.kernelMaps))
-	return errors.Join(err, l.rooms.open(slots))
+	in.gate, err = in.load("palisade_gate", "Dual BSD/GPL", assembleGate(&in.kernelMaps))
+	return errors.Join(err, in.rooms.open(slots))
 }
 
 const ownLicence = "Apache-2.0"
 
-func (l *life) load(name, licence string, code asm.Instructions) (*loaded, error) {
+func (in *instance) load(name, licence string, code asm.Instructions) (*loaded, error) {
 	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS, License: licence, Instructions: code})
 	if err != nil {
 		return nil, fmt.Errorf("the kernel filter needs Linux 6.1 or later, with BTF: %w", err)
 	}
-	l.closers = append(l.closers, func() { program.Close() })
+	in.closers = append(in.closers, func() { program.Close() })
 	info, err := program.Info()
 	if err != nil {
 		return nil, err
@@ -150,9 +150,9 @@ func (l *life) load(name, licence string, code asm.Instructions) (*loaded, error
 }
 
 // pinned reports whether the next agent would find all of the maps.
-func (l *life) pinned() bool {
+func (in *instance) pinned() bool {
 	for name, spec := range mapSpecs().Maps {
-		if spec.Pinning == ebpf.PinByName && unix.Access(filepath.Join(l.dir, name), unix.F_OK) != nil {
+		if spec.Pinning == ebpf.PinByName && unix.Access(filepath.Join(in.dir, name), unix.F_OK) != nil {
 			return false
 		}
 	}
@@ -168,8 +168,8 @@ func unpin(dir string) error {
 	return os.NewSyscallError("mounting a BPF file system", unix.Mount("bpf", dir, "bpf", 0, "mode=700"))
 }
 
-func (l *life) close() {
-	for i := len(l.closers) - 1; i >= 0; i-- {
-		l.closers[i]()
+func (in *instance) close() {
+	for i := len(in.closers) - 1; i >= 0; i-- {
+		in.closers[i]()
 	}
 }

@@ -1,0 +1,138 @@
+package kernel
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+)
+
+// An outerMap is a map of arrays, which the program finds by their slots. Slot zero stands for none.
+//
+// The kernel ends every change to such a map by waiting for all running programs, which takes tens of milliseconds.
+// An outerMap leaves that to goroutines of its own. Linux 6.1 ends a lookup in the same way, so an outerMap makes none.
+type outerMap struct {
+	outer *ebpf.Map
+	spec  ebpf.MapSpec // of its arrays
+	ids   []uint32     // of the array that each slot was last given
+	probe *ebpf.Program
+
+	mu      sync.Mutex
+	taken   map[uint32]bool
+	waiting sync.WaitGroup
+	closed  atomic.Bool
+}
+
+// openOuterMap also lists the slots that an earlier agent filled.
+func (in *instance) openOuterMap(outer *ebpf.Map, spec *ebpf.MapSpec, ids []uint32) (_ *outerMap, filled []uint32, _ error) {
+	probe, err := in.load("palisade_probe", ownLicence, bpf.Program(in.GateScratch, func(b *bpf.Builder) {
+		bpf.Lookup[byte](b, outer, func() { b.Return(0) }, &bpf.Context[skBuff](b).mark)
+		b.Return(1)
+	}))
+	if err != nil {
+		return nil, nil, err
+	}
+	o := &outerMap{outer: outer, spec: *spec, ids: ids, probe: probe.Program, taken: map[uint32]bool{}}
+	in.closers = append(in.closers, o.close)
+	for slot := range uint32(len(ids)) {
+		if ids[slot] == 0 {
+			continue
+		}
+		if held, err := o.holds(slot); err != nil {
+			return nil, nil, err
+		} else if held {
+			o.taken[slot], filled = true, append(filled, slot)
+		}
+	}
+	return o, filled, nil
+}
+
+func (o *outerMap) holds(slot uint32) (bool, error) {
+	found, err := o.probe.Run(&ebpf.RunOptions{Data: make([]byte, ethLen+ipLen), Context: [...]uint32{unsafe.Offsetof(skBuff{}.mark) / 4: slot}})
+	return found == 1, err
+}
+
+func (o *outerMap) newArray(entries int) (*ebpf.Map, error) {
+	spec := o.spec
+	spec.MaxEntries = uint32(entries)
+	return ebpf.NewMap(&spec)
+}
+
+func (o *outerMap) get(slot uint32) (*ebpf.Map, error) {
+	return ebpf.NewMapFromID(ebpf.MapID(atomic.LoadUint32(&o.ids[slot])))
+}
+
+// put returns as soon as the program can find the array.
+func (o *outerMap) put(array *ebpf.Map) (uint32, error) {
+	info, err := array.Info()
+	if err != nil {
+		return 0, err
+	}
+	o.mu.Lock()
+	slot := uint32(1)
+	for o.taken[slot] {
+		slot++
+	}
+	if int(slot) == len(o.ids) {
+		o.mu.Unlock()
+		return 0, fmt.Errorf("the kernel filter already has %d maps of the kind %q", slot-1, o.spec.Name)
+	}
+	o.taken[slot] = true
+	o.mu.Unlock()
+
+	id, _ := info.ID()
+	atomic.StoreUint32(&o.ids[slot], uint32(id))
+	done, fd := make(chan error, 1), uint32(array.FD())
+	o.waiting.Go(func() { done <- o.outer.Put(slot, fd) })
+	for {
+		select {
+		case err := <-done:
+			if err != nil {
+				o.free(slot)
+				return 0, fmt.Errorf("giving the kernel a map: %w", err)
+			}
+			return slot, nil
+		case <-time.After(20 * time.Microsecond):
+			if held, _ := o.holds(slot); held { // If it cannot tell, done will.
+				return slot, nil
+			}
+		}
+	}
+}
+
+// retire empties slots to which nothing leads any more, once no packet can still be using them.
+// What it has not done by close, or cannot do, is left to the next agent.
+func (o *outerMap) retire(slots ...uint32) {
+	if len(slots) == 0 {
+		return
+	}
+	o.waiting.Go(func() {
+		blank, err := o.newArray(1)
+		if err != nil {
+			return
+		}
+		defer blank.Close()
+		err = o.outer.Put(uint32(0), blank) // only for the wait
+		for _, slot := range slots {
+			if err == nil && !o.closed.Load() && o.outer.Delete(slot) == nil {
+				o.free(slot)
+			}
+		}
+	})
+}
+
+func (o *outerMap) free(slot uint32) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.taken, slot)
+}
+
+func (o *outerMap) close() {
+	o.closed.Store(true)
+	o.waiting.Wait()
+}
