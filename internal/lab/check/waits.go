@@ -118,6 +118,7 @@ func revokes(e record.Edit) bool {
 
 func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
 	timing, began, ended := t.rec.Timing, t.reached(c), max(c.Answered, c.Confirmed)
+	// Round trips count only where no wait is due. The bound on a wait includes them.
 	margin := timing.Slack + trips*timing.RoundTrip
 	// Without this margin a host that is merely overworked could not be told from one of another tenant.
 	short := margin + t.hosts.lag(began, ended)
@@ -138,11 +139,11 @@ func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
 		}
 		due = max(due, at)
 	}
-	if ended <= max(due.Add(margin), began.Add(short)) {
+	if ended <= max(due.Add(timing.Slack), began.Add(short)) {
 		return
 	}
 	// Load may slow any host, and so any change, up to the bound. It may not hide a wait for another tenant's host.
-	if loaded := t.hosts.waitFrom(began); ended <= t.afterOutages(began, loaded, margin).Add(margin) && !timing.Unloaded {
+	if loaded := t.hosts.waitFrom(began); ended <= t.afterOutages(began, loaded, margin).Add(timing.Slack) && !timing.Unloaded {
 		if !t.hosts.anyFaulty.touch(0, began, ended) {
 			return
 		}

@@ -59,6 +59,10 @@ func TestBoundedWait(t *testing.T) {
 		{"no fault", wait, revocation},
 		{"no fault and no load", 0, func(s *script, at int) { s.Timing.Unloaded = true; revocation(s, at) }},
 		{"a dead host", wait, under("kill", 2, t0, revocation)},
+		{"a dead host far away", wait, func(s *script, at int) {
+			s.Timing.RoundTrip = 100 * time.Millisecond
+			under("kill", 2, t0, revocation)(s, at)
+		}},
 		{"a cut host", wait, under(record.Cut, 2, t0, revocation)},
 		{"a slow host", wait, under("slow", 2, sec, revocation)},
 		{"a host that died a while ago", wait - 2*sec, under("kill", 2, t0-2*sec, revocation)},
