@@ -1,5 +1,5 @@
 about: An agent acknowledges an update before the filter holds it.
-sim: One firewall
+sim: No lease without what was confirmed
 edits:
   - file: internal/host/agent/update.go
     old: |

@@ -1,5 +1,8 @@
 about: A fenced session is still granted its lease.
-sim: No lease outlives its session
+tests:
+  - package: internal/lab/sim
+    run: TestAFencedSessionIsRefused
+    says: is granted after its fence
 edits:
   - file: internal/controller/replica/grants.go
     old: |

@@ -1,6 +1,5 @@
 about: A released floating address goes to another tenant at once.
 tests: [{package: internal/controller/api, run: TestAFloatingAddressReachesAnotherTenant, says: want "no_address"}]
-sim: One firewall
 edits:
   - file: internal/controller/state/floating.go
     old: |

@@ -1,5 +1,8 @@
 about: A host uses a grant before its filter holds the version that came with it.
-sim: No lease outlives its session
+tests:
+  - package: internal/lab/sim
+    run: TestAHostThatAsksButCannotApplyIsFenced
+    says: No lease without what was confirmed
 edits:
   - file: internal/host/agent/lease.go
     old: |

@@ -1,5 +1,8 @@
 about: A replica grants a lease from its own copy of the state.
-sim: No lease outlives its session
+tests:
+  - package: internal/lab/sim
+    run: TestAReplicaThatIsCutFromItsPeersGrantsNothing
+    says: No lease outlives its session
 edits:
   - file: internal/controller/replica/grants.go
     old: |

@@ -1,5 +1,5 @@
 about: A relay's answer counts for every host of its bundle.
-sim: One firewall
+sim: No lease without what was confirmed
 edits:
   - file: internal/controller/replica/receive.go
     old: |

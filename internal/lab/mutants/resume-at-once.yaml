@@ -1,5 +1,8 @@
 about: The hold after a restore ends as soon as the last host has joined.
-sim: No lease outlives its session
+tests:
+  - package: internal/core/lease
+    run: TestAHoldEndsALeaseAfterTheLastHostHasJoined
+    says: the hold ended
 edits:
   - file: internal/core/lease/leader.go
     old: |

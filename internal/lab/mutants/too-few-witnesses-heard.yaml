@@ -1,5 +1,8 @@
 about: A wait counts from one witness too few, so the rest are a majority.
-sim: No lease outlives its session
+tests:
+  - package: internal/core/lease
+    run: TestAWaitCountsFromTheLastVouchOfAMajority/two,_and_one_that_is_silent
+    says: enforced is true
 edits:
   - file: internal/core/lease/leader.go
     old: |

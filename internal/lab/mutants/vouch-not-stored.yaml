@@ -1,5 +1,8 @@
 about: A witness forgets its vouches when its agent restarts.
-sim: No lease outlives its session
+tests:
+  - package: internal/lab/sim
+    run: TestAVouchOutlastsItsWitnesses/restart
+    says: No lease outlives its session
 edits:
   - file: internal/host/agent/lease.go
     old: |

@@ -56,8 +56,13 @@ func small() (*world, wire.Channel) {
 	w.voters, w.nonVoters, w.fleet = 1, 0, 1
 	ideal(w)
 	w.act(w.startControllers, w.found)
-	ledger, h := w.truth.Ledger(), w.hosts[0]
-	return w, new(wire.Sender).Channel(h.id, wire.EpochKey(ledger.Secret(), ledger.Epoch()).ForHost(h.id, h.key))
+	return w, w.channel(w.hosts[0])
+}
+
+// channel opens and seals what passes between a host and the replicas.
+func (w *world) channel(h *host) wire.Channel {
+	ledger := w.truth.Ledger()
+	return new(wire.Sender).Channel(h.id, wire.EpochKey(ledger.Secret(), ledger.Epoch()).ForHost(h.id, h.key))
 }
 
 // Nothing crashes an agent or a replica, even if it is sealed under the right key.

@@ -27,6 +27,8 @@ type host struct {
 	id     id.Host
 	key    [32]byte
 	cloned bool
+	// owes is the newest confirmed change that concerned it.
+	owes id.Version
 }
 
 // machine is a server. Its filter and VMs stand for the kernel and its guests, and outlive the agent.
@@ -53,6 +55,8 @@ type machine struct {
 	tap func([]byte)
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
+	// pullTime is how long a replica keeps each of its pulls waiting.
+	pullTime time.Duration
 	// starved, unless zero, is how long the agent takes to get round to each datagram.
 	starved time.Duration
 	// renewedAt is when a replica's grant last extended the lease.

@@ -44,15 +44,21 @@ func TestAFaultyHostHoldsABarrierForFiveAndAHalfSeconds(t *testing.T) {
 }
 
 func TestADeadHostsWaitHardlyGrowsWhileReadsAreSlow(t *testing.T) {
-	scriptOn(t, roomy, func(w *world) {
-		h := w.ordinary()
-		for _, c := range w.controllers { // a leader that alone was slow would hand over
-			c.late = 50 * time.Millisecond
-			w.lasting(10*time.Second, w.control("scripted", c), func() { c.late = 0 })
-		}
-		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
-		w.expectConfirmed(bound)
-	})
+	for _, late := range []time.Duration{50 * time.Millisecond, 150 * time.Millisecond} {
+		t.Run(late.String(), func(t *testing.T) {
+			scriptOn(t, roomy, func(w *world) {
+				h := w.ordinary()
+				for _, c := range w.controllers { // a leader that alone was slow would hand over
+					c.late = late
+					w.lasting(10*time.Second, w.control("scripted", c), func() { c.late = 0 })
+				}
+				w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
+				if w.expectConfirmed(bound); w.outcome.Paths[HealthyFenced] {
+					w.fail(Progress, "%s", HealthyFenced)
+				}
+			})
+		})
+	}
 }
 
 // A revocation and then a grant wait for two barriers, and the second ends only with the lease.

@@ -117,11 +117,11 @@ func TestAReplicaThatNoHostAnswersLosesItsRacks(t *testing.T) {
 func TestASlowPullIsNotBegunAgain(t *testing.T) {
 	scriptOn(t, roomy, func(w *world) {
 		h := w.ordinary()
-		w.pullTime = 20 * time.Second
+		h.pullTime = 20 * time.Second
 		end := w.begin("slow-pulls", true, h)
 		w.flushFilter(h)
 		w.await(22*time.Second, "the pull to end", h.leased)
-		w.pullTime = 0
+		h.pullTime = 0
 		end()
 	})
 }
@@ -129,7 +129,7 @@ func TestASlowPullIsNotBegunAgain(t *testing.T) {
 func TestAPullLeavesAReplicaThatFallsSilent(t *testing.T) {
 	scriptOn(t, roomy, func(w *world) {
 		h := w.ordinary()
-		w.pullTime = time.Minute
+		h.pullTime = time.Minute
 		w.flushFilter(h)
 		w.await(2*time.Second, "a pull", func() bool { return len(h.agent.pulls) > 0 })
 		w.pass(50 * time.Millisecond)
@@ -137,7 +137,7 @@ func TestAPullLeavesAReplicaThatFallsSilent(t *testing.T) {
 			w.lasting(5*time.Second, w.control("scripted", l.server), w.net.sever([]*node{l.server.node}, w.machineNodes()))
 			break
 		}
-		w.pullTime = 0
+		h.pullTime = 0
 		w.await(time.Second, "a pull from another replica", h.leased)
 	})
 }

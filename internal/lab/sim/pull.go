@@ -96,7 +96,7 @@ func (l *pull) serve() {
 			c.w.saw(UpdatePulled)
 		}
 		body := wire.Marshal(answer)
-		c.later(c.w.pullTime, func() { l.answer(body, err) })
+		c.later(l.agent.pullTime, func() { l.answer(body, err) })
 	})
 }
 

@@ -27,6 +27,7 @@ import (
 // What the simulation checks by looking inside, beside the promises that its record shows.
 const (
 	LeaseOutlived check.Promise = "No lease outlives its session"
+	StaleLease    check.Promise = "No lease without what was confirmed"
 	FloorInForce  check.Promise = "The floor is the version in force"
 	Progress      check.Promise = "Progress once healed"
 	Reconnected   check.Promise = "Served soon after an outage"
@@ -69,8 +70,6 @@ type world struct {
 	latePool                  time.Duration // when its upper half comes
 	snapshotEvery             int
 	peerLoss, linkLoss        float64
-	// pullTime is how long a replica keeps a pull waiting.
-	pullTime time.Duration
 
 	// The seed's choice of faults.
 	hostMenu     []func(*world, *host)

@@ -26,12 +26,7 @@ func (w *world) checkSpread(tenant id.Tenant, v id.Version) {
 	if events == 0 || events != w.loneSilence {
 		return
 	}
-	var concerned []*host
-	for _, b := range w.truth.Ledger().Events().Barriers {
-		for _, slot := range b.Hosts {
-			concerned = append(concerned, w.hostByID(w.truth.Ledger().HostAt(slot).ID))
-		}
-	}
+	concerned := w.concerned(tenant)
 	w.after(spreadTime, func() {
 		if events != w.controlEvents || w.truth.Enforced(tenant, v) {
 			return

@@ -25,6 +25,8 @@ type truth struct {
 	unconfirmed []int
 	// floored is when the floor reached each of those changes.
 	floored []record.Time
+	// awaited has the hosts that each of those changes concerns, while they hold its tenant.
+	awaited [][]*host
 }
 
 // submit proposes a command through one controller after another, until it is logged.
@@ -85,7 +87,11 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 		if enforced {
 			change.Outcome, change.Confirmed = record.Enforced, w.now
 			w.burst(tenant)
+			for _, h := range t.awaited[i] {
+				h.owes = max(h.owes, v)
+			}
 		}
+		t.awaited[i] = slices.DeleteFunc(t.awaited[i], func(h *host) bool { return !slices.Contains(t.Ledger().Host(h.id).Tenants(), tenant) })
 		return enforced
 	})
 	for _, m := range w.machines {
@@ -100,11 +106,25 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 func (w *world) recordChange(tenant id.Tenant, sent record.Time, v id.Version, edits []record.Edit) {
 	w.tracef("v%d of tenant %d: %v", v, tenant, edits)
 	w.checkSpread(tenant, v)
+	w.truth.awaited = append(w.truth.awaited, w.concerned(tenant))
 	w.truth.unconfirmed = append(w.truth.unconfirmed, len(w.rec.Changes))
 	w.truth.floored = append(w.truth.floored, record.Forever)
 	w.rec.Changes = append(w.rec.Changes, record.Change{
 		Tenant: record.Tenant(tenant), Outcome: record.Committed, Version: record.Version(v), Due: sent, Sent: sent, Answered: w.now, Edits: edits,
 	})
+}
+
+// concerned lists the hosts that the latest command's barriers wait for, on a tenant's behalf.
+func (w *world) concerned(tenant id.Tenant) (hosts []*host) {
+	ledger := w.truth.Ledger()
+	for _, b := range ledger.Events().Barriers {
+		for _, slot := range b.Hosts {
+			if b.Tenant == tenant {
+				hosts = append(hosts, w.hostByID(ledger.HostAt(slot).ID))
+			}
+		}
+	}
+	return hosts
 }
 
 // recordRescues records the moves that the controllers make by themselves, of VMs that a lost host never ran.
@@ -143,13 +163,16 @@ func (w *world) checkFloors() (violations []check.Violation) {
 	return violations
 }
 
-// checkLease holds the invariant on which every barrier rests: a filter has no
-// lease once the log has no session for its token.
+// checkLease holds the invariants on which every barrier rests: a filter has no lease once the log has
+// no session for its token, or while it lacks a confirmed change that concerns it.
 func (w *world) checkLease(m *machine) {
 	if !m.leased() || w.now <= m.wildUntil || w.truth.Ledger().Held() {
 		return
 	}
 	if !slices.ContainsFunc(w.truth.Ledger().Host(m.host.id).Sessions, func(s rollout.Session) bool { return s.Token == m.token }) {
 		w.fail(LeaseOutlived, "%s has %v of lease left, and the log calls all its sessions lost", m.name, m.filter.LeaseLeft())
+	}
+	if s, err := m.filter.State(); err == nil && s.Head < m.host.owes {
+		w.fail(StaleLease, "%s has %v of lease left at version %d, and version %d is confirmed", m.name, m.filter.LeaseLeft(), s.Head, m.host.owes)
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/sim"
 )
 
-// seeds is several times what the hardest mutant needs on average.
-const seeds = 5000
+// seeds is ten times what the hardest mutant needs on average. A fault that seeds draw more seldom has a scripted test.
+const seeds = 2000
 
 func main() {
 	promise := flag.String("promise", "", "succeed, and print the seed, once this promise is broken")
@@ -29,7 +29,7 @@ func main() {
 	}
 	debug.SetGCPercent(800) // a run keeps little and allocates much
 	others := map[string]int{}
-	sim.Explore(context.Background(), 0, seeds, min(8, runtime.GOMAXPROCS(0)), func(o sim.Outcome) {
+	sim.Explore(context.Background(), 0, seeds, min(4, runtime.GOMAXPROCS(0)), func(o sim.Outcome) {
 		for _, v := range o.Violations {
 			if others[string(v.Promise)]++; string(v.Promise) == *promise {
 				fmt.Printf("%d: %v\n", o.Seed, v)

@@ -1,0 +1,11 @@
+about: A host repeats its request to the same replica.
+tests:
+  - package: internal/lab/sim
+    run: TestAHostFindsTheOneControllerThatHearsIt
+    says: Progress once healed
+edits:
+  - file: internal/core/lease/holder.go
+    old: |
+      Replica: h.tries,
+    new: |
+      Replica: 0,

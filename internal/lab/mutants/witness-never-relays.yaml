@@ -1,0 +1,11 @@
+about: A witness does not pass requests on to the replicas.
+tests:
+  - package: internal/lab/sim
+    run: TestAPartitionedHostStaysCurrent
+    says: Progress once healed
+edits:
+  - file: internal/host/agent/lease.go
+    old: |
+      if relay {
+    new: |
+      if relay && false {

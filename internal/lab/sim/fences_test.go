@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+// Seeds draw these stories once in hundreds, or never. In each, checkLease sees whether a lease outlives its wait.
+
+func (w *world) expectLost(h *host, limit time.Duration) {
+	w.await(limit, h.name+"'s lease to be lost", func() bool { return len(w.truth.Ledger().Host(h.id).Sessions) == 0 })
+}
+
+// The witnesses come back just after they have vouched, and the host does not.
+func TestAVouchOutlastsItsWitnesses(t *testing.T) {
+	for name, fault := range map[string]func(*world, *host){
+		"restart": func(_ *world, h *host) { h.stopAgent()() },
+		"reboot":  func(_ *world, h *host) { h.powerOff()() },
+		"declared off": func(w *world, h *host) {
+			w.lasting(15*time.Second, w.begin("declare-off", true, h), h.powerOff())
+			w.submit(state.Command{DeclareHostOff: &state.HostCommand{Host: h.id}}, func(state.Result) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, ideal, func(w *world) {
+				h, witnesses := w.ordinary(), w.witnesses()
+				end, heal := w.begin(record.Partition, true, w.hosts...), w.net.sever(w.controllerNodes(nil), w.machineNodes())
+				w.cutOff(record.Partition, 15*time.Second, w.controllerNodes(nil), h)
+				w.pass(3 * time.Second)
+				w.await(timing.Lease, "a fresh vouch", func() bool { return h.filter.LeaseLeft() > timing.Lease*95/100 })
+				w.cutFor(10*time.Second, h)
+				for _, witness := range witnesses[:3] {
+					fault(w, witness)
+				}
+				heal()
+				end()
+				w.expectLost(h, 2*timing.Lease)
+			})
+		})
+	}
+}
+
+func TestAReplicaThatIsCutFromItsPeersGrantsNothing(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		h, c := w.ordinary(), w.follower()
+		w.lasting(10*time.Second, w.control("depose", c), w.net.sever([]*node{c.node}, w.controllerNodes(c)))
+		w.lasting(10*time.Second, w.begin("one-way-cut", true, h), w.net.sever([]*node{h.node}, append(w.controllerNodes(c), w.machineNodes()...)))
+		w.expectLost(h, bound)
+	})
+}
+
+// The host learns of its fence from the answer itself, so only that datagram shows what it was granted.
+func TestAFencedSessionIsRefused(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		h := w.ordinary()
+		session, channel, refused := h.agent.core.Status().Session, w.channel(h), false
+		end, wake := w.begin("pause", true, h), h.pause()
+		h.muted++
+		w.await(bound, "a fence", func() bool { return !w.truth.Ledger().Live(h.id) })
+		h.tap = func(b []byte) {
+			var u wire.Update
+			if body, ok := channel.Open(bytes.Clone(b)); ok && wire.KindOf(b) == wire.KindUpdate && u.Parse(body) == nil && u.Answer != nil {
+				if refused = true; u.Answer.Granted == session {
+					w.fail(LeaseOutlived, "session %d is granted after its fence", session)
+				}
+			}
+		}
+		h.muted--
+		wake()
+		end()
+		w.await(time.Second, "an answer", func() bool { return refused })
+	})
+}
+
+// It is granted all along, but its updates fit no datagram and its pulls hang.
+func TestAHostThatAsksButCannotApplyIsFenced(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 1 }, func(w *world) {
+		h := w.ordinary()
+		h.pullTime = 15 * time.Second
+		w.lasting(time.Second, func() { h.pullTime = 0 })
+		w.lasting(time.Second+h.pullTime, w.begin("slow-pulls", true, h))
+		w.expectConfirmed(timing.Fence + bound)
+	})
+}
+
+func (w *world) witnesses() []*host {
+	return slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return !w.truth.Ledger().Panel().Has(h.id) })
+}
