@@ -18,9 +18,10 @@ type Datagram struct {
 type Outbox struct {
 	Datagrams []Datagram
 
-	parcels []parcel
-	bundles []bundle
-	secret  wire.Key
+	parcels   []parcel
+	bundles   []bundle
+	secret    wire.Key
+	maxUpdate int
 
 	bytes, sealed, shared []byte
 	message               wire.Bundle
@@ -47,8 +48,9 @@ type bundle struct {
 	shared     []byte // edits that the parcels leave out
 }
 
-func (o *Outbox) reset(secret wire.Key) {
-	o.Datagrams, o.parcels, o.bundles, o.bytes, o.secret = o.Datagrams[:0], o.parcels[:0], o.bundles[:0], o.bytes[:0], secret
+func (o *Outbox) reset(secret wire.Key, maxUpdate int) {
+	o.Datagrams, o.parcels, o.bundles, o.bytes = o.Datagrams[:0], o.parcels[:0], o.bundles[:0], o.bytes[:0]
+	o.secret, o.maxUpdate = secret, maxUpdate
 }
 
 // extend returns one more element, which keeps any memory that it had before the slice was emptied.
@@ -101,7 +103,7 @@ func (o *Outbox) sealBundle(b *bundle) {
 	if len(b.shared) > 0 {
 		o.shared, key = wire.SealShared(o.shared[:0], o.secret, b.shared)
 		for end := 0; ; m.Parcels = m.Parcels[:0] {
-			if m.Shared, end = wire.AppendPiece(m.Shared[:0], o.shared, end); end == len(o.shared) {
+			if m.Shared, end = wire.AppendPiece(m.Shared[:0], o.shared, end, o.maxUpdate); end == len(o.shared) {
 				break
 			}
 			for i := b.first; i < b.end; i++ {

@@ -23,7 +23,7 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	defer out.seal()
 	r.lock()
 	defer r.unlock()
-	out.reset(r.sharedSecret)
+	out.reset(r.sharedSecret, r.cfg.MaxUpdate)
 	s := &r.rounds
 	now := s.clock(at)
 	s.chase(now)

@@ -35,16 +35,14 @@ func OpenShared(key Key, sealed []byte) ([]byte, bool) {
 // ForShared derives, from an epoch's key, the secret of SealShared.
 func (k Key) ForShared() Key { return k.derive("shared", 0, nil) }
 
-const (
-	// MaxShared is the most bytes of shared edits. It holds the largest change of VMs that the API takes.
-	MaxShared = 256 << 10
-	// lastPiece leaves room in a datagram for any update, and fullPiece for a rack's addresses.
-	lastPiece, fullPiece = MaxDatagram / 5, MaxDatagram * 7 / 8
-)
+// MaxShared is the most bytes of shared edits. It holds the largest change of VMs that the API takes.
+const MaxShared = 256 << 10
 
 // AppendPiece adds the piece of sealed edits that begins at an offset to Bundle.Shared, and returns where it ends.
-// The last piece goes with the updates, and any other with their addresses alone.
-func AppendPiece(b, sealed []byte, offset int) (_ []byte, end int) {
+// The last piece goes with the updates, and any other with their addresses alone. maxUpdate is at most MaxUpdate.
+func AppendPiece(b, sealed []byte, offset, maxUpdate int) (_ []byte, end int) {
+	// lastPiece leaves room in a datagram for any update, and fullPiece for a rack's addresses.
+	lastPiece, fullPiece := max(maxUpdate*2/5, 1), maxUpdate*7/4
 	if end = len(sealed); end-offset > lastPiece {
 		end = min(offset+fullPiece, end-1)
 	}

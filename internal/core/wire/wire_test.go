@@ -106,6 +106,35 @@ func TestSharedEditsCannotBeForgedWithTheirKey(t *testing.T) {
 	}
 }
 
+// Pieces come in the order of the bytes given, so with gaps and repeats. That may lose the edits, and never alters them.
+func FuzzPieces(f *testing.F) {
+	f.Add([]byte("edits"), uint8(200), []byte{0})
+	f.Add(bytes.Repeat([]byte("edits"), 20), uint8(40), []byte{3, 1, 0, 2})
+	f.Add(bytes.Repeat([]byte("edits"), 20), uint8(40), []byte{0, 0, 1, 3, 2})
+	f.Fuzz(func(t *testing.T, edits []byte, limit uint8, order []byte) {
+		sealed, key := SealShared(nil, Key{1}, edits)
+		var pieces [][]byte
+		for end := 0; end < len(sealed); {
+			var piece []byte
+			piece, end = AppendPiece(nil, sealed, end, 1+int(limit))
+			pieces = append(pieces, piece)
+		}
+		var a Assembly
+		seen, repeated := map[int]bool{}, false
+		for _, n := range order {
+			i, update := int(n)%len(pieces), []byte(nil)
+			if repeated, seen[i] = repeated || seen[i], true; i == len(pieces)-1 {
+				update = []byte{1}
+			}
+			whole, update := a.Add(bytes.Clone(pieces[i]), update)
+			got, ok := OpenShared(key, whole)
+			if complete := len(seen) == len(pieces); ok && !bytes.Equal(got, edits) || !repeated && (ok != complete || (update != nil) != complete) {
+				t.Fatalf("%d of %d pieces gave %q, %v and the update %v", len(seen), len(pieces), got, ok, update)
+			}
+		}
+	})
+}
+
 // No bytes make a decoder panic, and what it accepts means the same once it has been encoded again.
 func FuzzDecoders(f *testing.F) {
 	for _, m := range examples {
@@ -131,6 +160,10 @@ func FuzzDecoders(f *testing.F) {
 		_ = EachAck(b, func(id.Host, *Ack) {})
 		ParseVia(b)
 		OpenShared(Key{}, bytes.Clone(b))
+		var a Assembly
+		for piece := range bytes.SplitSeq(b, []byte{0xff}) {
+			a.Add(piece, b[:len(piece)%2])
+		}
 		_, _ = Unmarshal(b, new(Pull)), Unmarshal(b, new(Pulled))
 		EachGathered(b, func(id.Host, []byte) {})
 		(&Bundle{Parcels: b}).EachParcel(func(policy.Endpoint, []byte) {})

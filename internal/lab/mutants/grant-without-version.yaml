@@ -6,6 +6,7 @@ tests:
 edits:
   - file: internal/host/agent/lease.go
     old: |
-      grant{asked, version}
+      var asked time.Time
     new: |
-      grant{asked, 0}
+      var asked time.Time
+      for i := range c.grants { c.grants[i].version = 0 }

@@ -76,6 +76,10 @@ func FuzzReceivers(f *testing.F) {
 	w.barrier()
 	w.pass(300 * time.Millisecond)
 	f.Add(wire.AppendParcel([]byte{1, 1}, policy.Endpoint{}, []byte{byte(wire.KindUpdate)}))
+	sealed, _ := wire.SealShared(nil, wire.Key{}, make([]byte, 100))
+	piece, _ := wire.AppendPiece(nil, sealed, 0, 40)
+	f.Add(append(wire.Via{}.Append(nil, piece), byte(wire.KindUpdate)))
+	f.Add([]byte{byte(wire.KindPing)})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		w, channel := small()
 		h, c, datagrams := w.hosts[0], w.controllers[0], [][]byte{b}

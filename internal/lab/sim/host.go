@@ -228,8 +228,10 @@ func (m *machine) receive(from policy.Endpoint, b []byte) {
 	if m.tap != nil {
 		m.tap(b)
 	}
-	if _, shared, _ := wire.ParseVia(b); kind == wire.KindVia && len(shared) > 0 {
-		m.w.saw(EditsShared)
+	if _, shared, update := wire.ParseVia(b); kind == wire.KindVia && len(shared) > 0 {
+		if m.w.saw(EditsShared); len(update) == 0 {
+			m.w.saw(EditsInPieces)
+		}
 	}
 	read := func() {
 		p.handle(func(now time.Time) {

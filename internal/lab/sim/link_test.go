@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -142,16 +143,44 @@ func TestAPullLeavesAReplicaThatFallsSilent(t *testing.T) {
 	})
 }
 
-func TestADeadRelayCostsItsRackOneChase(t *testing.T) {
-	scriptOn(t, func(w *world) { ideal(w); w.racks, w.smallTenant, w.pool.Bits, w.tenantCount = 1, 1, 28, 1 }, func(w *world) {
-		tenant := w.tenants[0]
-		for i, vm := range w.vmsOf(tenant.id) {
-			var d draft
-			d.moveVM(vm.ID, w.hosts[i%len(w.hosts)].id)
-			d.setMember(tenant.groups[0], vm.ID, true)
-			w.send(tenant, d)
+// oneRack is ideal, with one tenant whose changes go in rounds.
+func oneRack(w *world) {
+	ideal(w)
+	w.racks, w.smallTenant, w.pool.Bits, w.tenantCount = 1, 1, 28, 1
+}
+
+// fillRack spreads the first tenant's first group over all hosts.
+func (w *world) fillRack() *tenant {
+	tenant := w.tenants[0]
+	for i, vm := range w.vmsOf(tenant.id) {
+		var d draft
+		d.moveVM(vm.ID, w.hosts[i%len(w.hosts)].id)
+		d.setMember(tenant.groups[0], vm.ID, true)
+		w.send(tenant, d)
+	}
+	w.pass(2 * time.Second)
+	return tenant
+}
+
+func TestEditsThatFitNoDatagramReachARackWithNoPull(t *testing.T) {
+	scriptOn(t, func(w *world) { oneRack(w); w.maxUpdate = 200 }, func(w *world) {
+		tenant := w.fillRack()
+		clear(w.outcome.Paths)
+		var d draft
+		for port := range uint16(50) {
+			d.addRule(tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2000 + port, Hi: 2000 + port})
 		}
-		w.pass(2 * time.Second)
+		w.send(tenant, d)
+		w.pass(time.Second)
+		if paths := w.outcome.Paths; len(w.truth.waiting)+len(w.truth.unconfirmed) > 0 || !paths[EditsInPieces] || paths[UpdatePulled] {
+			w.fail(Progress, "%d changes are unconfirmed, after %v", len(w.truth.unconfirmed), paths)
+		}
+	})
+}
+
+func TestADeadRelayCostsItsRackOneChase(t *testing.T) {
+	scriptOn(t, oneRack, func(w *world) {
+		tenant := w.fillRack()
 		var relay *host
 		for _, h := range w.hosts {
 			h.relayTrap = func() {

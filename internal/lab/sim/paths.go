@@ -16,6 +16,8 @@ const (
 	UpdatePulled        Path = "a host pulled an update"
 	Relayed             Path = "a relay answered for a rack"
 	EditsShared         Path = "a relay handed on edits that its rack shares"
+	EditsInPieces       Path = "those edits came in pieces"
+	PullAbandoned       Path = "a host left a pull for another replica"
 	RelayDied           Path = "a relay failed with a bundle in hand"
 	GrantRelayed        Path = "a partitioned host had a grant through a witness"
 	ConfirmedBeforeLoss Path = "a change was confirmed while one of its tenant's hosts was fenced"
@@ -36,8 +38,8 @@ const HealthyFenced Path = "a healthy host was fenced"
 
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
-	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled,
-	Relayed, EditsShared, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
+	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, PullAbandoned,
+	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
 }
 

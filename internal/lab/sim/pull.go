@@ -54,6 +54,7 @@ func (p *process) Pull(request *agent.Pull) {
 // Abandon implements agent.Env.
 func (p *process) Abandon(request *agent.Pull) {
 	if l := p.pulls[request]; l != nil {
+		p.w.saw(PullAbandoned)
 		l.settle(nil, errNoAnswer)
 	}
 }

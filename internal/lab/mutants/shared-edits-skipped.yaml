@@ -1,0 +1,9 @@
+about: A host applies an update whose shared edits did not arrive whole.
+sim: One firewall
+edits:
+  - file: internal/host/agent/update.go
+    old: |
+      edits, ok := wire.OpenShared(u.Shared, shared)
+    new: |
+      edits, _ := wire.OpenShared(u.Shared, shared)
+      ok := true
