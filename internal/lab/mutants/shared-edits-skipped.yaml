@@ -7,3 +7,8 @@ edits:
     new: |
       edits, _ := wire.OpenShared(u.Shared, shared)
       ok := true
+  - file: internal/core/wire/shared.go
+    old: |
+      a.missing > 0 ||
+    new: |
+      false ||

@@ -59,8 +59,8 @@ type machine struct {
 	pullTime time.Duration
 	// starved, unless zero, is how long the agent takes to get round to each datagram.
 	starved time.Duration
-	// renewedAt is when a replica's grant last extended the lease.
-	renewedAt record.Time
+	// renewedAt is when a replica's grant last extended the lease, and vouchedAt when the machine last vouched for any host.
+	renewedAt, vouchedAt record.Time
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
 	wildUntil record.Time
 }
@@ -213,9 +213,14 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 	if p.tap != nil {
 		p.tap(b)
 	}
-	// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
-	if wire.KindOf(b) == wire.KindVouch && (p.w.maxUpdate != 0 || p.w.history != 0) {
-		p.w.vouchedFor(p.w.hostByID(wire.HostOf(b)))
+	if wire.KindOf(b) == wire.KindVouch {
+		if p.vouchedAt = p.now; p.rate > fastest {
+			p.setRate(fastest) // see wildClock
+		}
+		// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
+		if p.w.maxUpdate != 0 || p.w.history != 0 {
+			p.w.vouchedFor(p.w.hostByID(wire.HostOf(b)))
+		}
 	}
 	p.w.sendDatagram(p.node, p.endpoint(), to, b)
 }

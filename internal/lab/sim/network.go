@@ -11,6 +11,9 @@ import (
 // maxNodes bounds controllers, hosts and clones together.
 const maxNodes = 32
 
+// The rates of clocks that the promises assume.
+const slowest, fastest = 0.99, 1.01
+
 // Linux's first pauses before it repeats a segment, and a SYN.
 const resendAfter, reopenAfter = 200 * time.Millisecond, time.Second
 
@@ -26,7 +29,7 @@ type network struct {
 func (n *network) newNode(name string) *node {
 	n.nodes++
 	return &node{
-		schedule: n.schedule, name: name, index: n.nodes - 1, since: n.now, rate: pick(n.schedule, 0.99, 1, 1.01),
+		schedule: n.schedule, name: name, index: n.nodes - 1, since: n.now, rate: pick(n.schedule, slowest, 1, fastest),
 		reading: time.Unix(1_800_000_000+n.rng.Int64N(1_000_000), 0),
 	}
 }
