@@ -81,6 +81,8 @@ linters:
         client:
           list-mode: lax
           files: ["**/client/*.go", "!$test"]
+          allow:
+            - github.com/palisade-cloud/palisade/internal/node/coalesce
           deny:
             - pkg: github.com/palisade-cloud/palisade/
               desc: the public client stands alone

@@ -18,6 +18,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/node/coalesce"
 )
 
 // DefaultPort is that of an endpoint that names none.
@@ -107,7 +109,13 @@ func newTransport(cfg Config) *http.Transport {
 		dial = (&net.Dialer{Timeout: cfg.AttemptTimeout}).DialContext
 	}
 	return &http.Transport{
-		DialContext:         dial,
+		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := dial(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return &coalesce.Conn{Conn: conn}, nil
+		},
 		TLSClientConfig:     cfg.TLS.Clone(),
 		TLSHandshakeTimeout: 2 * cfg.AttemptTimeout,
 		DisableCompression:  true,

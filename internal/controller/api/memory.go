@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/coalesce"
 )
 
 // A request is charged for the memory that it holds, before it takes it. journal/exhaustion.md has the measurements.
@@ -34,13 +35,18 @@ const (
 )
 
 // Listen bounds the connections that the API's clients may hold.
-func Listen(l net.Listener) net.Listener { return share.Listen(l, maxConnections) }
+func Listen(l net.Listener) net.Listener {
+	return coalesce.Listener{Listener: share.Listen(l, maxConnections)}
+}
 
 type connKey struct{}
 
 // conn returns the TCP connection of the request, or nil in a test that has none.
 func (c *caller) conn() net.Conn {
 	if conn, ok := c.request.Context().Value(connKey{}).(*tls.Conn); ok {
+		if gathering, ok := conn.NetConn().(*coalesce.Conn); ok {
+			return gathering.Conn
+		}
 		return conn.NetConn()
 	}
 	return nil

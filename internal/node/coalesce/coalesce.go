@@ -1,0 +1,85 @@
+// Package coalesce joins a connection's small writes. net/http sends the header and the body of each HTTP/2
+// message apart, and each write costs both ends a system call and the wake-up of a thread.
+package coalesce
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// most is how many bytes may wait.
+	most = 4 << 10
+	// lastChance is how long Close gives them.
+	lastChance = 100 * time.Millisecond
+)
+
+// Conn holds a small write back only until the scheduler has a turn for it, so it gathers more when busier.
+// The failure of such a write is returned by the next.
+type Conn struct {
+	net.Conn
+	mu      sync.Mutex
+	waiting []byte
+	err     error
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.waiting)+len(p) > most {
+		c.flush()
+	}
+	switch {
+	case c.err != nil:
+		return 0, c.err
+	case len(p) > most:
+		return c.Conn.Write(p)
+	case len(c.waiting) == 0:
+		go c.flushLater()
+	}
+	c.waiting = append(c.waiting, p...)
+	return len(p), nil
+}
+
+func (c *Conn) flushLater() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// TLS lets the deadline pass just before it closes, and what waits must still go then.
+	if c.flush(); c.err != nil && !errors.Is(c.err, os.ErrDeadlineExceeded) {
+		_ = c.Conn.Close() // so that the reader hears of it
+	}
+}
+
+func (c *Conn) flush() {
+	if len(c.waiting) > 0 {
+		n, err := c.Conn.Write(c.waiting)
+		if c.waiting = append(c.waiting[:0], c.waiting[n:]...); err != nil {
+			c.err = err
+		}
+	}
+}
+
+// Close sends what waits, unless the peer has stopped reading.
+func (c *Conn) Close() error {
+	_ = c.SetWriteDeadline(time.Now().Add(lastChance))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flush()
+	c.err = net.ErrClosed
+	return c.Conn.Close()
+}
+
+// Listener accepts such connections.
+type Listener struct{ net.Listener }
+
+// Accept returns a *Conn.
+func (l Listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{Conn: conn}, nil
+}
