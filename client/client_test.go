@@ -232,6 +232,26 @@ func TestAControllerThatAnswersOthersIsGivenLonger(t *testing.T) {
 	}
 }
 
+func TestAWholePolicyIsGivenLongerUnlessItsControllerIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delay atomic.Int64
+		delay.Store(int64(20 * time.Second))
+		tenant, played := connect(t, client.Config{}, late(&delay))
+		_, exportErr := tenant.Export(t.Context())
+		_, planErr := tenant.Plan(t.Context(), "")
+		_, applyErr := tenant.Apply(t.Context(), "")
+		if err := errors.Join(exportErr, planErr, applyErr); err != nil || len(played.requests) != 3 {
+			t.Errorf("three calls made %d requests: %v", len(played.requests), err)
+		}
+
+		tenant, _ = connect(t, client.Config{}, paused, enforced)
+		began := time.Now()
+		if _, err := tenant.Apply(t.Context(), ""); err != nil || time.Since(began) > 2500*time.Millisecond {
+			t.Errorf("past a silent controller: %v, after %v", err, time.Since(began))
+		}
+	})
+}
+
 func TestEveryControllerIsTriedBeforeACallFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, _ := connect(t, client.Config{RetryFor: 5 * time.Second}, paused, paused, paused, paused, enforced)

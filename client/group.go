@@ -7,6 +7,7 @@ import (
 	"errors"
 	"iter"
 	"net/http"
+	"time"
 )
 
 // Direction says which way a flow's first packet goes, as the group's members see it.
@@ -169,17 +170,21 @@ type Access struct {
 	Rule    string `json:"rule" example:"ingress tcp/443 from 0.0.0.0/0"`
 }
 
+// policyTime is how long a whole policy may take to send and to work on. With less, a slow link or
+// controller would have every attempt end early, and be refused while the last one still runs.
+const policyTime = 30 * time.Second
+
 // Export returns the tenant's groups and rules as a file.
 func (t *TenantClient) Export(ctx context.Context) (*Policy, error) {
-	return get[Policy](ctx, t.c, t.path+"/policy")
+	return fetch[Policy](ctx, t.c, call{method: http.MethodGet, path: t.path + "/policy", slow: policyTime})
 }
 
 // Plan says what Apply would do, and changes nothing.
 func (t *TenantClient) Plan(ctx context.Context, file string) (*Plan, error) {
-	return post[Plan](ctx, t.c, t.path+"/policy/plan", ApplyRequest{File: file})
+	return fetch[Plan](ctx, t.c, call{method: http.MethodPost, path: t.path + "/policy/plan", in: ApplyRequest{File: file}, slow: policyTime})
 }
 
 // Apply makes the tenant's groups and rules match a file, as one change.
 func (t *TenantClient) Apply(ctx context.Context, file string, opts ...WriteOption) (*Change, error) {
-	return t.c.write(ctx, call{method: http.MethodPut, path: t.path + "/policy", in: ApplyRequest{File: file}}, opts)
+	return t.c.write(ctx, call{method: http.MethodPut, path: t.path + "/policy", in: ApplyRequest{File: file}, slow: policyTime}, opts)
 }
