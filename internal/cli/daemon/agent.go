@@ -67,7 +67,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 
 	var socket agent.Socket = agent.UDP{UDPConn: udp}
 	if cuttable {
-		socket = demo.Cuttable(socket)
+		socket = demo.Cuttable(socket, h.Path(demo.CutFile))
 	}
 
 	// The agent knows which controllers exist by now, so renewals follow whichever served it last.

@@ -4,9 +4,6 @@ import (
 	"context"
 	"net/netip"
 	"os"
-	"os/signal"
-	"sync/atomic"
-	"syscall"
 
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 )
@@ -14,34 +11,31 @@ import (
 // CutFlag is the agent's hidden flag that gives it a Cuttable socket. Without root, nothing else can cut a process off.
 const CutFlag = "cuttable"
 
-const cutSignal, healSignal = syscall.SIGUSR1, syscall.SIGUSR2
+// CutFile, in a host's folder, is looked for at each datagram, so a cut is in force as soon as it is made. A signal might be handled too late.
+const CutFile = "cut"
 
 type cuttable struct {
 	agent.Socket
-	cut atomic.Bool
+	file string
 }
 
-// Cuttable returns a socket that loses every datagram, both ways, from one signal until another.
-func Cuttable(s agent.Socket) agent.Socket {
-	c, signals := &cuttable{Socket: s}, make(chan os.Signal, 2)
-	signal.Notify(signals, cutSignal, healSignal)
-	go func() {
-		for s := range signals {
-			c.cut.Store(s == cutSignal)
-		}
-	}()
-	return c
+// Cuttable returns a socket that loses every datagram, both ways, while the file exists.
+func Cuttable(s agent.Socket, file string) agent.Socket { return cuttable{s, file} }
+
+func (c cuttable) connected() bool {
+	_, err := os.Stat(c.file)
+	return err != nil
 }
 
-func (c *cuttable) Send(to netip.AddrPort, datagram []byte) {
-	if !c.cut.Load() {
+func (c cuttable) Send(to netip.AddrPort, datagram []byte) {
+	if c.connected() {
 		c.Socket.Send(to, datagram)
 	}
 }
 
-func (c *cuttable) Serve(ctx context.Context, handle func(netip.AddrPort, []byte)) {
+func (c cuttable) Serve(ctx context.Context, handle func(netip.AddrPort, []byte)) {
 	c.Socket.Serve(ctx, func(from netip.AddrPort, datagram []byte) {
-		if !c.cut.Load() {
+		if c.connected() {
 			handle(from, datagram)
 		}
 	})

@@ -3,6 +3,8 @@ package demo
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -19,7 +21,8 @@ const cutHost = "host-3"
 // tenant. The address must not be given while that host still passes packets.
 func (d *demo) reuse(ctx context.Context) error {
 	i := slices.IndexFunc(d.cluster.Hosts, func(h *local.Host) bool { return h.Name == cutHost })
-	if err := d.cluster.Hosts[i].Signal(cutSignal); err != nil {
+	cut := filepath.Join(d.cluster.Hosts[i].Dir, CutFile)
+	if err := os.WriteFile(cut, nil, 0o600); err != nil {
 		return err
 	}
 	d.say("%s, which runs db, is silently cut off from the controllers and the witnesses; VM traffic still reaches it", cutHost)
@@ -52,7 +55,7 @@ func (d *demo) reuse(ctx context.Context) error {
 		return err
 	}
 
-	if err := d.cluster.Hosts[i].Signal(healSignal); err != nil {
+	if err := os.Remove(cut); err != nil {
 		return err
 	}
 	d.say("the cut is healed")
