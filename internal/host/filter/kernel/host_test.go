@@ -426,6 +426,10 @@ func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
 	if n := s.h1.trackedFrom(s.near.addr); n != 0 {
 		t.Errorf("the host tracks %d flows of a VM that is gone", n)
 	}
+	stackVM(t, s.h1.Filter, siteVMs[0])
+	if drops, err := s.h1.Drops(1); err != nil || drops.From[packet.FlowLimit] != 0 {
+		t.Errorf("the address's next owner has %d refusals: %v", drops.From[packet.FlowLimit], err)
+	}
 }
 
 // oldHost lays a host out as release 0.2.3 did, with a port for each VM.

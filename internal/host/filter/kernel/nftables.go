@@ -130,6 +130,10 @@ func (r *natRules) readRefusals() error {
 
 // forget keeps an address's refusals from its next owner.
 func (r *natRules) forget(addr policy.Addr) error {
+	// A transaction takes the kernel tens of milliseconds, and few VMs have had a refusal.
+	if r.readRefusals() == nil && (*r.refusals.Load())[addr] == 0 {
+		return nil
+	}
 	gone := []nftables.SetElement{{Key: addr.IP().AsSlice()}}
 	if err := errors.Join(r.conn.SetDeleteElements(r.refused, gone), r.conn.Flush()); !errors.Is(err, unix.ENOENT) {
 		return errors.Join(err, r.readRefusals())

@@ -87,19 +87,29 @@ func (o *outerMap) put(array *ebpf.Map) (uint32, error) {
 
 	id, _ := info.ID()
 	atomic.StoreUint32(&o.ids[slot], uint32(id))
-	done, fd := make(chan error, 1), uint32(array.FD())
-	o.waiting.Go(func() { done <- o.outer.Put(slot, fd) })
+	fd := uint32(array.FD())
+	err = untilSeen(&o.waiting, func() error { return o.outer.Put(slot, fd) }, func() bool {
+		held, _ := o.holds(slot) // If it cannot tell, the call will.
+		return held
+	})
+	if err != nil {
+		o.free(slot)
+		return 0, fmt.Errorf("giving the kernel a map: %w", err)
+	}
+	return slot, nil
+}
+
+// untilSeen makes a call that ends by waiting for the kernel's readers, and returns as soon as its effect is seen.
+func untilSeen(calls *sync.WaitGroup, call func() error, seen func() bool) error {
+	done := make(chan error, 1)
+	calls.Go(func() { done <- call() })
 	for {
 		select {
 		case err := <-done:
-			if err != nil {
-				o.free(slot)
-				return 0, fmt.Errorf("giving the kernel a map: %w", err)
-			}
-			return slot, nil
+			return err
 		case <-time.After(20 * time.Microsecond):
-			if held, _ := o.holds(slot); held { // If it cannot tell, done will.
-				return slot, nil
+			if seen() {
+				return nil
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -13,7 +14,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
@@ -79,13 +79,37 @@ func (f *Filter) connect(link netlink.Link, port identity) error {
 
 // Unplug implements driver.Network.
 func (f *Filter) Unplug(v id.VM) error {
-	if err := f.AtPort(v, namespace.DeleteDevice); err != nil {
+	if err := f.deletePort(v); err != nil {
 		return err
 	}
 	return f.wire(func() error {
 		f.instance.rooms.release(v)
 		return f.openOutside()
 	})
+}
+
+// deletePort returns once the device is gone. The kernel takes tens of milliseconds more, for which the host's next VM would wait.
+func (f *Filter) deletePort(v id.VM) error {
+	find := func() (link netlink.Link, err error) {
+		err = f.AtPort(v, func(name string) (err error) {
+			link, err = netlink.LinkByName(name)
+			return err
+		})
+		return link, err
+	}
+	gone := func(err error) bool {
+		return errors.As(err, new(netlink.LinkNotFoundError)) || errors.Is(err, unix.ENODEV)
+	}
+	link, err := find()
+	if err == nil {
+		// It goes by its index, since the VM's next port will have the same name.
+		remove := func() error { return f.AtPort(v, func(string) error { return netlink.LinkDel(link) }) }
+		err = untilSeen(new(sync.WaitGroup), remove, func() bool { _, err := find(); return gone(err) })
+	}
+	if gone(err) {
+		return nil
+	}
+	return err
 }
 
 // repairPorts gives every port its room and the program, and frees the rooms of ports that are gone.
