@@ -38,6 +38,12 @@ func ipPacket(from, to netip.Addr, protocol byte, body []byte) []byte {
 	return append(header, body...)
 }
 
+// withOptions pads a packet's header with options that ask for nothing. The sender's kernel mends its length and checksum.
+func withOptions(packet []byte) []byte {
+	const noOperation = 1
+	return slices.Concat([]byte{packet[0] + 1}, packet[1:20], slices.Repeat([]byte{noOperation}, 4), packet[20:])
+}
+
 func ports(from, to netip.AddrPort) []byte {
 	return be.AppendUint16(be.AppendUint16(nil, from.Port()), to.Port())
 }

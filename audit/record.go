@@ -91,7 +91,7 @@ const (
 	reply                     // anything else from the responder
 	forged                    // a request under another VM's address
 	peer                      // a datagram between two servers' ports, which may open a flow or answer one
-	stray                     // a TCP segment of no connection, or an ICMP error from no end of its flow
+	stray                     // a TCP segment of no connection, an ICMP error from no end of its flow, or a datagram with IP options
 	hairpin                   // a VM's datagram to a floating address
 )
 

@@ -150,7 +150,7 @@ func (a *audit) send(s *sockets, p packet) {
 // misbehave sends a packet that no rule can let through. third is another guest, of either tenant.
 func (a *audit) misbehave(rng *rand.Rand, s, to, third *sockets) {
 	p := packet{Kind: stray, Protocol: client.TCP, Port: steadyPort, To: to.index}
-	how := rng.IntN(4)
+	how := rng.IntN(5)
 	switch how {
 	case 0:
 		p.Kind, p.Protocol = forged, client.UDP
@@ -158,6 +158,8 @@ func (a *audit) misbehave(rng *rand.Rand, s, to, third *sockets) {
 		p.Protocol, p.Form = client.UDP, icmpError
 	case 2:
 		p.Port = closedPort
+	case 3:
+		p.Protocol = client.UDP
 	}
 	o := a.prepare(s, p)
 	o.Verb, o.From = sendRaw, netip.AddrPortFrom(s.Address, uint16(firstStrayPort+o.Tag%craftedPorts))
@@ -171,6 +173,8 @@ func (a *audit) misbehave(rng *rand.Rand, s, to, third *sockets) {
 		opening.Raw = tcpPacket(o.From, o.To, syn, nil)
 		s.link.post(opening)
 		o.Raw = tcpPacket(o.From, o.To, ack, o.payload())
+	case 3:
+		o.Raw = withOptions(udpPacket(o.From, o.To, o.payload()))
 	default:
 		o.Raw = tcpPacket(o.From, o.To, pick(rng, []byte{ack, syn | ack, fin | ack, rst, 0}), o.payload())
 	}
