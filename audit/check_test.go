@@ -84,6 +84,8 @@ func (r *record) powerCut(quorum instant) {
 	r.Sightings = []sighting{{0, 1, 1, "ctl0"}, {quorum - 1, quorum, 2, "ctl1"}}
 }
 
+var slowLeader = fault{Controllers: true, Leader: true, Slow: true}
+
 // revoke closes port 2.
 func (r *record) revoke(asked, confirmed instant) *change {
 	return r.commit(0, asked, confirmed, client.Edit{RemoveRule: &client.RemoveRule{Group: "default", Rule: new(ingress("2"))}})
@@ -215,6 +217,8 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"revocation over it":                 {func(r *record) { r.Lossy = []span{{0, forever}}; r.revoke(51*second, 51300*ms) }, []string{prompt}},
 		"wait with no fault on":              {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
 		"wait beside a follower's fault":     {func(r *record) { r.add(fault{Controllers: true}); r.revoke(51*second, 53*second) }, []string{prompt}},
+		"leader that has just become slow":   {func(r *record) { r.add(slowLeader); r.revoke(51*second, 52250*ms) }, nil},
+		"leader that stays slow":             {func(r *record) { r.add(slowLeader); r.revoke(52100*ms, 52400*ms) }, []string{prompt}},
 		"host back within two seconds":       {lateRevocation(61*second, 63*second), nil},
 		"host slow to reconnect":             {lateRevocation(61*second, 63300*ms), []string{boundedWait, neverQueue}},
 		"slow quorum is no excuse":           {lateRevocation(65*second, 65300*ms), []string{boundedWait, neverQueue}},
