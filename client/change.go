@@ -37,7 +37,7 @@ type Change struct {
 	Stage      Stage        `json:"stage" enum:"committed,enforced"`
 	Results    []EditResult `json:"results,omitempty" doc:"One for each edit, in order."`
 	PendingVMs []VMID       `json:"pending_vms,omitempty" doc:"VMs that have yet to start or stop as the change asks."`
-	Progress   *Progress    `json:"progress,omitempty" doc:"What a wait that timed out is waiting for. A swamped controller leaves it out."`
+	Progress   *Progress    `json:"progress,omitempty" doc:"What a wait that timed out is waiting for."`
 }
 
 // Done reports whether there is nothing left to wait for.

@@ -87,7 +87,6 @@ type Server struct {
 
 	writes     *admission.Queue
 	unattended *share.Budget
-	counting   *rate.Limiter
 }
 
 // New returns the API of a replica.
@@ -109,7 +108,6 @@ func New(backend Backend, opts Options) *Server {
 		files:      share.NewTurns(fileTurns),
 		writes:     admission.New(),
 		unattended: share.NewBudget(unattendedChanges),
-		counting:   rate.NewLimiter(countedHosts, countedHosts),
 	}
 	s.metrics = newMetrics(s)
 	s.api = huma.NewAPI(humaConfig(), adapter{s})

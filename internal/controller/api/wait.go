@@ -19,9 +19,6 @@ const (
 	namedHolders = 10
 	// unattendedChanges bounds the changes that are timed though no request waits for them.
 	unattendedChanges = 60_000
-	// countedHosts bounds the late hosts that are counted in a second for waits that timed out. Counting holds
-	// up commands and updates, so without a bound slow rollouts would make themselves slower.
-	countedHosts = 500_000
 )
 
 // Waiting is the input of every request that can wait for a rollout.
@@ -202,11 +199,7 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 		return out, nil
 	}
 	if change.Stage == client.Committed {
-		if s.counting.Tokens() > 0 {
-			p := s.backend.Progress(behind, awaited)
-			s.counting.ReserveN(time.Now(), p.Hosts-p.Done)
-			change.Progress = new(s.progress(p, c.isOperator()))
-		}
+		change.Progress = new(s.progress(s.backend.Progress(behind, awaited), c.isOperator()))
 		failure = nil
 	}
 	if failure == nil {
