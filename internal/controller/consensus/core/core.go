@@ -120,7 +120,7 @@ type Core struct {
 	reads     reads
 	disk      disk
 	speed     speed
-	settledAt uint64        // the tick until which a leadership that was handed to it is kept
+	settledAt time.Duration // the uptime until which a leadership that was handed to it is kept
 	hard      *pb.HardState // the newest, which the next write carries
 	handed    uint64        // the last index given to the machine
 	out       Effects
@@ -176,7 +176,7 @@ func (c *Core) Tick(now time.Time) {
 		return
 	}
 	c.ticks, c.uptime = c.ticks+1, now.Sub(c.started)
-	if c.ticks%probeTicks == 0 {
+	if c.speed.pauses.tick(c.uptime); c.ticks%probeTicks == 0 {
 		c.probe()
 	}
 	if c.leads() {
@@ -225,7 +225,7 @@ func (c *Core) receiveRaft(now time.Time, m Message) {
 		c.count(now, m)
 	case pb.MsgTimeoutNow:
 		if c.members.isVoter(c.cfg.ID) {
-			c.settledAt = c.ticks + settleTicks
+			c.settledAt = c.uptime + settleTime
 			c.step(m.Raft)
 		}
 	case pb.MsgReadIndex:

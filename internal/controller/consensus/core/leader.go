@@ -24,9 +24,9 @@ type leaderState struct {
 	waiting      [][]byte // commands for the next entry
 	waitingBytes int
 	lastEntry    time.Time
-	urgent       bool // a waiting command is the leader's own
-	beat         bool // the heartbeats now queued are the timer's, not a read's
-	slow         int  // ticks at which another voter would have been quicker, less the others
+	urgent       bool          // a waiting command is the leader's own
+	beat         bool          // the heartbeats now queued are the timer's, not a read's
+	slow         time.Duration // for which another voter would have been quicker, less the rest
 
 	successor     NodeID // no command is logged while it is set
 	successorTold bool

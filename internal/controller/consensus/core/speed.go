@@ -5,15 +5,15 @@ import (
 	"time"
 )
 
-// Voters time their disks and their round trips to each other, so each knows how long a commit would take if it led.
+// Voters time their disks, their own pauses and their round trips, so each knows how long a commit would take if it led.
 // A leader hands over when another would be much quicker. Safety rests on none of this.
 const (
 	probeTicks = 2 * heartbeatTicks
-	// slowTicks is how long a leader must have been slow, which is longer than a leader may be silent.
-	slowTicks = maxElectionTicks
-	// settleTicks keeps a leadership that was handed over from being passed on. If leading is what makes a
+	// slowTime is how long a leader must have been slow, which is longer than a leader may be silent.
+	slowTime = maxElectionTicks * TickInterval
+	// settleTime keeps a leadership that was handed over from being passed on. If leading is what makes a
 	// replica slow, each must still lead long enough to wait out a lease.
-	settleTicks = 20 * slowTicks
+	settleTime = 20 * slowTime
 )
 
 // Probe is what voters tell each other of their speed.
@@ -27,7 +27,25 @@ type Probe struct {
 // speed is what a replica has timed.
 type speed struct {
 	writes [2]time.Duration // the last two; the quicker counts, since one slow write says little
+	pauses pauses
 	voters map[NodeID]timed
+}
+
+// pauses finds from late ticks how long a message waits, on average, for this process to run.
+type pauses struct {
+	tickedAt, gap time.Duration    // the last tick, and the time from the one before
+	span          time.Duration    // since the last average
+	squares       float64          // of the pauses in that span, in seconds
+	waits         [2]time.Duration // the last two averages; the lesser counts, since one pause says little
+}
+
+func (p *pauses) tick(uptime time.Duration) {
+	p.tickedAt, p.gap = uptime, uptime-p.tickedAt
+	pause := max(p.gap-TickInterval, 0).Seconds()
+	if p.span, p.squares = p.span+p.gap, p.squares+pause*pause; p.span >= slowTime {
+		p.waits = [2]time.Duration{time.Duration(p.squares / 2 / p.span.Seconds() * float64(time.Second)), p.waits[0]}
+		p.span, p.squares = 0, 0
+	}
 }
 
 // timed is another voter's last probe.
@@ -84,7 +102,7 @@ func (c *Core) commitTime() time.Duration {
 		}
 	}
 	slices.Sort(times)
-	return max(c.diskTime(), times[len(times)/2])
+	return max(c.diskTime(), times[len(times)/2], min(c.speed.pauses.waits[0], c.speed.pauses.waits[1]))
 }
 
 // yieldIfSlow hands over once another voter would have committed in under half the time for a while.
@@ -96,9 +114,10 @@ func (c *Core) yieldIfSlow() {
 			best, least = member.ID, v.Commit
 		}
 	}
+	passed := min(c.speed.pauses.gap, slowTime/3)
 	if best == 0 {
-		lead.slow = max(lead.slow-1, 0)
-	} else if lead.slow++; lead.slow >= slowTicks && lead.successor == 0 && (c.ticks >= c.settledAt || own > slowTicks*TickInterval) {
+		lead.slow = max(lead.slow-passed, 0)
+	} else if lead.slow += passed; lead.slow >= slowTime && lead.successor == 0 && (c.uptime >= c.settledAt || own > slowTime) {
 		c.cfg.Log.Warn("handing over, since another controller would commit sooner", "to", best, "commit", own, "its_commit", least)
 		lead.slow = 0
 		c.handOver(best)

@@ -31,9 +31,13 @@ func eachSlowness(t *testing.T, play func(w *world, nodes []*node, slow func(*no
 	t.Helper()
 	for _, voters := range []int{3, 5} {
 		for delay := 100 * time.Millisecond; delay <= 500*time.Millisecond; delay += 50 * time.Millisecond {
-			for what, slow := range map[string]func(*node){"link": func(n *node) { n.slowLink = delay }, "disk": func(n *node) { n.slowDisk = delay }} {
+			for what, slow := range map[string]func(*node){
+				"link":    func(n *node) { n.slowLink = delay },
+				"disk":    func(n *node) { n.slowDisk = delay },
+				"process": func(n *node) { n.stutter = delay },
+			} {
 				w := newWorld(uint64(delay), voters)
-				w.ordered = true
+				w.ordered, w.timely = true, true
 				if promise := broken(func() {
 					nodes := w.settle(w.nodes...)
 					w.busy(nodes[1], time.Second)
@@ -76,5 +80,20 @@ func TestALeaderStaysIfNoneWouldBeQuicker(t *testing.T) {
 	w.busy(nodes[1], 20*time.Second)
 	if !nodes[0].leads() || nodes[0].Status().Term != term {
 		t.Errorf("the office moved, from term %d to %+v", term, nodes[0].Status())
+	}
+}
+
+func TestALeaderStaysAfterOnePause(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, 3)
+		nodes := w.settle(w.nodes...)
+		_, term := nodes[0].Leader()
+		w.busy(nodes[1], time.Duration(seed)*50*time.Millisecond)
+		nodes[0].paused = true
+		w.run(200 * time.Millisecond)
+		nodes[0].paused = false
+		if w.busy(nodes[1], 3*time.Second); nodes[0].Status().Term != term {
+			t.Errorf("seed %d: the term went from %d to %+v", seed, term, nodes[0].Status())
+		}
 	}
 }

@@ -25,6 +25,7 @@ type world struct {
 	cut      map[[2]core.NodeID]bool // from, to
 	loss     float64                 // the share of packets lost, and also of those doubled and of those held long
 	ordered  bool                    // as on TCP
+	timely   bool                    // no sync takes over four quanta by chance
 	history  []uint64                // every command that any machine has applied, in order
 	leaders  map[uint64]*memory.Replica
 	proposed uint64
@@ -47,6 +48,7 @@ type node struct {
 	nextTick           time.Time
 	paused, stuck      bool          // the process; its disk
 	slowLink, slowDisk time.Duration // added to each message to or from it, and to each sync
+	stutter            time.Duration // how long it is paused before each tick's worth of running
 	syncAt             time.Duration
 	damaged            bool // its disk was set back, and it has not been sure since
 }
@@ -123,6 +125,11 @@ func (w *world) run(d time.Duration) {
 
 func (w *world) step() {
 	w.now += quantum
+	for _, n := range w.nodes {
+		if n.stutter > 0 {
+			n.paused = w.now%(n.stutter+core.TickInterval) < n.stutter
+		}
+	}
 	w.flights = slices.DeleteFunc(w.flights, func(f flight) bool {
 		to := w.nodes[f.To-1]
 		if f.due > w.now || to.paused {
@@ -144,7 +151,7 @@ func (w *world) step() {
 		}
 		if !n.Dirty() {
 			n.syncAt = w.now + n.slowDisk
-		} else if !n.stuck && w.now >= n.syncAt && w.rand.IntN(2) == 0 {
+		} else if !n.stuck && w.now >= n.syncAt && (w.rand.IntN(2) == 0 || w.timely && w.now >= n.syncAt+3*quantum) {
 			n.syncAt = w.now + n.slowDisk
 			n.Sync(now)
 		}
