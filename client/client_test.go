@@ -97,6 +97,20 @@ func TestCallsBeginAtTheFirstEndpoint(t *testing.T) {
 	}
 }
 
+func TestANewClientGetsItsDateWithoutASecondConnection(t *testing.T) {
+	outdated := func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.VersionHeader, "6")
+		answering(http.StatusPreconditionRequired, client.Error{Code: client.CodeOutdated})(w, r)
+	}
+	tenant, played := connect(t, client.Config{}, inTurn(outdated, enforced), enforced)
+	if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 2 {
+		t.Fatalf("%v, after %d requests", err, len(played.requests))
+	}
+	if again := played.requests[1]; again.Host != played.requests[0].Host || again.Header.Get(client.VersionHeader) != "6" {
+		t.Errorf("it was sent again to %s with %v", again.Host, again.Header)
+	}
+}
+
 func TestAWriteFailsOverUnderOneKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, played := connect(t, client.Config{}, paused, noQuorum, enforced)

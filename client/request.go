@@ -63,7 +63,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		r.thread = new(thread)
 	}
 	var failures []*endpoint // since the last answer
-	refusals := 0
+	refusals, redated := 0, false
 	inDoubt, patient := false, !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
 	giveUp := now.Add(c.cfg.RetryFor)
@@ -106,6 +106,10 @@ func (c *Client) do(ctx context.Context, r call) error {
 			if rounds := (attempt + 1) / len(c.endpoints); rounds > 0 {
 				pause = jitter(20 * time.Millisecond << min(rounds, 4))
 			}
+		case err.Code == CodeOutdated && !redated:
+			// A new client has no date until it is told one. That is no failure, so it stays on the connection that it has.
+			redated = true
+			attempt--
 		case err.Code == CodeOutdated:
 			pause = min(time.Duration(attempt)*time.Millisecond, time.Second)
 		case err.Code == CodeOverloaded && (inDoubt || mayRetry):

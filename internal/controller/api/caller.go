@@ -65,7 +65,7 @@ func (c *caller) admit(who access, hasTenant bool) error {
 	c.hash = state.HashToken(secret)
 	var err *client.Error
 	identify := func(st *state.State) { err = c.identify(st, who, hasTenant) }
-	if c.server.backend.Peek(identify); err != nil && err.Code != client.CodeForbidden {
+	if c.server.backend.Peek(identify); err != nil && err.Code != client.CodeForbidden && err.Code != client.CodeOutdated {
 		// The token or the tenant may be too new for this replica.
 		if err := c.reserve(); err != nil {
 			return err
@@ -90,8 +90,8 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	if !who.admits(c.token.Role) {
 		return fail(client.CodeForbidden, "", "this route is not open to a token with the role %s", roles[c.token.Role])
 	}
-	if !hasTenant {
-		return nil
+	if err := c.date(st); err != nil || !hasTenant {
+		return err
 	}
 	ref := c.request.PathValue("tenant")
 	tenant, found := c.findTenant(st, ref)

@@ -50,6 +50,22 @@ func (c *caller) beginAttempt() error {
 	return nil
 }
 
+// date gives the answer its version, and spares the log an attempt that is outdated, as a new client's first one is.
+// An old state is enough: if it lacks the key's answer, its version is older than that answer too.
+func (c *caller) date(st *state.State) *client.Error {
+	c.setVersion(st.Ledger().Version())
+	if c.attempt != nil {
+		if err := st.Outdated(c.token, c.attempt.key, c.attempt.sentAfter); err != nil {
+			return fromState(err)
+		}
+	}
+	return nil
+}
+
+func (c *caller) setVersion(v id.Version) {
+	c.header[client.VersionHeader] = []string{strconv.FormatUint(uint64(v), 10)}
+}
+
 func (a *attempt) label(cmd *state.Command) {
 	cmd.IdempotencyKey, cmd.SentAfter, cmd.Digest = a.key, a.sentAfter, binary.BigEndian.Uint64(a.digest.Sum(nil))
 }

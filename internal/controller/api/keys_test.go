@@ -86,9 +86,16 @@ func TestAnOutdatedAttemptIsSentAgain(t *testing.T) {
 	for i := range 20 {
 		create(fmt.Sprint("g", i))
 	}
+	read := send(t, c, acme.Token.Secret, "GET /v1/whoami", "").header.Get(client.VersionHeader)
 	old := create("db", client.VersionHeader, "0")
+	if got := old.header.Get(client.VersionHeader); got != read {
+		t.Errorf("a read was dated %q and the refusal after it %q: it should not have reached the log", read, got)
+	}
 	if again := create("db", client.VersionHeader, old.header.Get(client.VersionHeader)); old.err.Code != client.CodeOutdated || again.err.Code != "" {
 		t.Errorf("got %s, then %s", old.body, again.body)
+	}
+	if replay := create("db", client.VersionHeader, "0"); replay.err.Code != "" {
+		t.Errorf("a key that is remembered got %s", replay.body)
 	}
 	fresh := must(client.New(client.Config{Endpoints: []string{c.HTTP.URL}, Token: acme.Token.Secret, HTTPClient: c.HTTP.Client()}))
 	must(fresh.Tenant(client.Self).CreateGroup(t.Context(), group("from-a-new-client")))

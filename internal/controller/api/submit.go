@@ -3,9 +3,7 @@ package api
 import (
 	"context"
 	"errors"
-	"strconv"
 
-	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
@@ -36,7 +34,7 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	}
 	if c.attempt != nil {
 		c.attempt.settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
-		c.header[client.VersionHeader] = []string{strconv.FormatUint(uint64(result.Version), 10)}
+		c.setVersion(result.Version)
 	}
 	if result.Err != nil {
 		return result, result.Err

@@ -80,8 +80,8 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 	if repeated != nil {
 		return repeated
 	}
-	if c.SentAfter != nil && !w.receipts.holdsAllAfter(owner, *c.SentAfter) {
-		return refuse(CodeOutdated, "", "the attempt is dated before the oldest idempotency key that is remembered; send it again with a newer date")
+	if err := w.Outdated(w.actor, c.IdempotencyKey, c.SentAfter); err != nil {
+		return err
 	}
 	err := w.dispatch(c)
 	fresh := receipt{Version: w.version, Key: key, Digest: c.Digest}
@@ -95,6 +95,14 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 	}
 	w.receipts.add(owner, &fresh)
 	return err
+}
+
+// Outdated returns the refusal of an attempt that may be older than the answer to its key, which is forgotten. Otherwise it returns nil.
+func (s *State) Outdated(actor *Token, key string, sentAfter *id.Version) *Error {
+	if sentAfter == nil || s.receipts.holdsAllAfter(actor.Tenant, *sentAfter) || s.receipts.byKey[scopedKey(actor, key)] != 0 {
+		return nil
+	}
+	return refuse(CodeOutdated, "", "the attempt is dated before the oldest idempotency key that is remembered; send it again with a newer date")
 }
 
 // LeavesKeyOpen reports whether the command, having met err (or none), is no answer to its idempotency key.
