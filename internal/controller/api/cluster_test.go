@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 )
@@ -50,6 +52,11 @@ func pause(t *testing.T, controllers ...*local.Controller) (wake func()) {
 		}
 	}
 	signal(syscall.SIGSTOP)
+	for _, c := range controllers { // on a busy machine its threads run on for milliseconds
+		if err := unix.Waitid(unix.P_PID, c.PID(), new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); err != nil {
+			t.Error(err)
+		}
+	}
 	wake = func() { signal(syscall.SIGCONT) }
 	t.Cleanup(wake)
 	return wake
