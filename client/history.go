@@ -38,7 +38,8 @@ type AuditDetail struct {
 // AuditPage is a page of entries.
 type AuditPage struct {
 	Page[AuditEntry]
-	Missing []HistoryGap `json:"missing,omitempty" doc:"The parts of the range asked for that this controller lacks, oldest first. Each page repeats them."`
+	Missing   []HistoryGap `json:"missing,omitempty" doc:"The parts of the range asked for that this controller lacks, oldest first. Each page repeats them."`
+	Namesakes []string     `json:"namesakes,omitempty" doc:"The ids of the latest other groups and VMs that once had a name in the filter. Their entries are left out."`
 }
 
 // HistoryGap is a range of versions that was pruned, lost, or has yet to be copied from another controller.
@@ -61,6 +62,8 @@ type AuditQuery struct {
 	Follow       bool // at the end, wait for more until ctx ends; not with NewestFirst
 	// OnMissing, if set, is told once of each gap in the range.
 	OnMissing func(HistoryGap)
+	// OnNamesakes, if set, is told once of other groups or VMs that had the name in Group or VM, whose entries are left out.
+	OnNamesakes func(ids []string)
 }
 
 // Audit lists the tenant's writes, oldest first.
@@ -82,7 +85,7 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 		if q.NewestFirst {
 			query.Set("order", "newest")
 		}
-		told := map[Version]bool{}
+		told, onNamesakes := map[Version]bool{}, q.OnNamesakes
 		for {
 			page, err := get[AuditPage](ctx, c, withQuery(path, query))
 			if err != nil {
@@ -94,6 +97,10 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 					told[gap.Through] = true
 					q.OnMissing(gap)
 				}
+			}
+			if onNamesakes != nil && len(page.Namesakes) > 0 {
+				onNamesakes(page.Namesakes)
+				onNamesakes = nil
 			}
 			for _, entry := range page.Items {
 				if !yield(entry, nil) {

@@ -32,6 +32,9 @@ func auditCommand() *cobra.Command {
 			return errors.New("groups and VMs belong to a tenant: name it with --tenant")
 		}
 		query.NewestFirst, query.OnMissing = last > 0, s.noteMissing
+		query.OnNamesakes = func(ids []string) {
+			fmt.Fprintf(s.ErrOrStderr(), "the name once stood for %s too: to see those changes, give an id\n", strings.Join(ids, ", "))
+		}
 		entries := s.Tenant.Audit(s.Context(), query)
 		if fleet {
 			entries = s.Client.Audit(s.Context(), query)

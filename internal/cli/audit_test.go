@@ -40,6 +40,22 @@ func TestWhoCouldReachWhatAndWhoAllowedIt(t *testing.T) {
 	operator.sees("owner "+address+" --at "+opened, "acme .* db-1")
 }
 
+func TestATrailByNameSaysWhatElseHadTheName(t *testing.T) {
+	_, _, acme := setUp(t)
+	for _, kind := range []string{"vm", "group"} {
+		first := strings.Fields(acme.sees(kind+" create x", "enforced"))[0]
+		acme.sees(kind+" delete x", "enforced")
+		if _, note, _ := acme.run("", "audit", "--"+kind, "x"); note != "" {
+			t.Errorf("with one %s of that name it says %q", kind, note)
+		}
+		acme.sees(kind+" create x", "enforced")
+		if out, note, _ := acme.run("", "audit", "--"+kind, "x"); strings.Contains(out, "delete") || !strings.Contains(note, first) {
+			t.Errorf("it printed\n%s%s\nand does not point to %s", out, note, first)
+		}
+		acme.sees("audit --"+kind+" "+first, "create .*delete ")
+	}
+}
+
 func TestATrailOfSeveralPagesIsPrintedWhole(t *testing.T) {
 	c, _, acme := setUp(t)
 	for n := range client.MaxPage + 1 {

@@ -104,7 +104,7 @@ func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*
 		if err != nil {
 			return err
 		}
-		q.Keys, q.Through = f.keys, newest
+		q.Keys, q.Through, out.Body.Namesakes = f.keys, newest, f.namesakes
 		out.Body.Items, out.Body.Version = []client.AuditEntry{}, client.Version(newest)
 		for _, gap := range v.Gaps(q) {
 			if gap.Until == 0 || gap.Until >= f.created {
@@ -203,9 +203,10 @@ func (s *Server) enforcedAt(ctx context.Context, records []*state.Record) ([]sta
 
 // filter is a query's keys, and what an entry's details must have to be shown.
 type filter struct {
-	keys    []history.Key
-	created state.Time // the tenant's, if known
-	want    client.AuditDetail
+	keys      []history.Key
+	created   state.Time // the tenant's, if known
+	want      client.AuditDetail
+	namesakes []string
 }
 
 func (f *filter) matches(d *client.AuditDetail) bool {
@@ -243,16 +244,18 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 		f.keys, f.want.Address = append(f.keys, history.Address(a)), a.String()
 	}
 	if groupText != "" {
-		if group.ID == 0 {
-			if group.ID, err = v.LastGroupNamed(ctx, c.tenant, group.Name); group.ID == 0 {
+		if group.Name != "" || group.ID == 0 {
+			former, err := v.GroupsNamed(ctx, c.tenant, group.Name)
+			if group.ID = choose(&f, group.ID, former); group.ID == 0 || err != nil {
 				return f, cmp.Or[error](err, missing("group", groupText))
 			}
 		}
 		f.keys, f.want.Group = append(f.keys, history.Group(c.tenant, group.ID)), client.GroupID(group.ID.String())
 	}
 	if vmText != "" {
-		if vm.ID == 0 {
-			if vm.ID, err = v.LastVMNamed(ctx, c.tenant, vm.Name); vm.ID == 0 {
+		if vm.Name != "" || vm.ID == 0 {
+			former, err := v.VMsNamed(ctx, c.tenant, vm.Name)
+			if vm.ID = choose(&f, vm.ID, former); vm.ID == 0 || err != nil {
 				return f, cmp.Or[error](err, missing("VM", vmText))
 			}
 		}
@@ -265,6 +268,20 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 	return f, nil
 }
 
+// choose returns what has a name now, or else had it last, and notes the others that had it.
+func choose[ID interface {
+	id.Group | id.VM
+	fmt.Stringer
+}](f *filter, now ID, former []ID) ID {
+	chosen := cmp.Or(now, cmp.Or(former...))
+	for _, other := range former {
+		if other != chosen {
+			f.namesakes = append(f.namesakes, other.String())
+		}
+	}
+	return chosen
+}
+
 // findToken takes an id on trust, since the token may be revoked. The empty text gives zero.
 func findToken(st *state.State, owner id.Tenant, ref string) (state.TokenID, error) {
 	if token, ok := state.ParseTokenID(ref); ok || ref == "" {
@@ -273,7 +290,7 @@ func findToken(st *state.State, owner id.Tenant, ref string) (state.TokenID, err
 	named := slices.DeleteFunc(st.Tokens(owner, "", math.MaxInt).Items, func(t *state.Token) bool { return fold.Text(t.Name) != fold.Text(ref) })
 	if len(named) != 1 {
 		// The text is not repeated, since it may be a secret.
-		return 0, fail(client.CodeNotFound, "token", "%d tokens have that name: give the token's id, as the trail and the list of tokens show it", len(named))
+		return 0, fail(client.CodeNotFound, "token", "%d tokens have that name now, not counting revoked ones: give the token's id, which the trail shows beside its name", len(named))
 	}
 	return named[0].ID, nil
 }

@@ -113,6 +113,10 @@ func TestHistorySaysWhoOpenedWhatAndWhen(t *testing.T) {
 	b.seeCount("tbody tr", 1)
 	b.see("tbody", "web-1", address, string(opened.Tenant))
 
+	apitest.Must(acme.Change(ctx, []client.Edit{{DeleteVM: "app"}, {CreateVM: &client.VMSpec{Name: "app"}}}, client.NoWait()))
+	b.visit("/tenants/acme/history?vm=app")
+	b.see(".problems", "The name once stood for vm-")
+
 	// This cluster's history is whole, so the page is given an answer with a gap.
 	evaluate[bool](b, `!!(window.fetch = async () => Response.json({items: [], missing: [{after: 0, through: 1200}]}))`)
 	b.see(".problems", "From version 1 to 1,200, this controller's history is missing")

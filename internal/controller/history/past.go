@@ -195,19 +195,34 @@ func (v *View) Last(ctx context.Context, key Key) (last *state.Record, err error
 	return last, err
 }
 
-// LastGroupNamed returns the group that last gave up a name, or zero.
-func (v *View) LastGroupNamed(ctx context.Context, t id.Tenant, name string) (id.Group, error) {
-	r, err := v.Last(ctx, nameKey(groupNameKey, t, name))
-	for _, c := range cmp.Or(r, &state.Record{}).Groups {
-		if fold.Text(c.OldName()) == fold.Text(name) {
-			return c.ID, nil
+// maxNamed is how many of the former holders of a name are looked for.
+const maxNamed = 10
+
+// GroupsNamed returns the groups that last gave up a name, newest first.
+func (v *View) GroupsNamed(ctx context.Context, t id.Tenant, name string) ([]id.Group, error) {
+	return named(ctx, v, nameKey(groupNameKey, t, name), func(r *state.Record) id.Group {
+		for _, c := range r.Groups {
+			if fold.Text(c.OldName()) == fold.Text(name) {
+				return c.ID
+			}
 		}
-	}
-	return 0, err
+		return 0
+	})
 }
 
-// LastVMNamed is LastGroupNamed for a VM.
-func (v *View) LastVMNamed(ctx context.Context, t id.Tenant, name string) (id.VM, error) {
-	r, err := v.Last(ctx, nameKey(vmNameKey, t, name))
-	return vmThatWas(cmp.Or(r, &state.Record{}), func(f *state.VMFacts) bool { return fold.Text(f.Name) == fold.Text(name) }), err
+// VMsNamed is GroupsNamed for VMs.
+func (v *View) VMsNamed(ctx context.Context, t id.Tenant, name string) ([]id.VM, error) {
+	return named(ctx, v, nameKey(vmNameKey, t, name), func(r *state.Record) id.VM {
+		return vmThatWas(r, func(f *state.VMFacts) bool { return fold.Text(f.Name) == fold.Text(name) })
+	})
+}
+
+func named[ID id.Group | id.VM](ctx context.Context, v *View, key Key, hadIt func(*state.Record) ID) (found []ID, _ error) {
+	err := v.Scan(ctx, Query{Keys: []Key{key}, Through: v.reached, NewestFirst: true}, func(r *state.Record) bool {
+		if one := hadIt(r); one != 0 && !slices.Contains(found, one) {
+			found = append(found, one)
+		}
+		return len(found) < maxNamed
+	})
+	return found, err
 }

@@ -31,11 +31,13 @@ function enforced({ at, pending, enforced_at }) {
   return pending ? badge("not yet", "warn") : duration(enforced_at && Math.max(0, Date.parse(enforced_at) - Date.parse(at)));
 }
 
-function gaps({ missing }) {
+function gaps({ missing = [], namesakes }) {
   const gap = ({ after, through, until, summaries_only }) => el("li", {},
     `From version ${number(after + 1)} to ${number(through)}${until ? `, no later than ${moment(until)}` : ""}, `,
     summaries_only ? "there are only the latest entries, with no details." : "this controller's history is missing.");
-  return missing && el("ul", { class: "problems" }, missing.map(gap));
+  const notes = missing.map(gap);
+  if (namesakes) notes.push(el("li", {}, `The name once stood for ${namesakes.join(", ")} too. To see those changes, give an id.`));
+  return notes.length > 0 ? el("ul", { class: "problems" }, notes) : undefined;
 }
 
 // historyTable lists the changes under the API's route of a tenant, or for "" those of the fleet.
