@@ -120,6 +120,11 @@ func (c *Client) AddPool(ctx context.Context, spec PoolSpec, opts ...WriteOption
 	return c.write(ctx, call{method: http.MethodPost, path: "/v1/pools", in: spec}, opts)
 }
 
+// RemovePool removes a pool of which no address is in use. Its addresses then count as the outside.
+func (c *Client) RemovePool(ctx context.Context, cidr string, opts ...WriteOption) (*Change, error) {
+	return c.write(ctx, call{method: http.MethodDelete, path: "/v1/pools" + segment(cidr)}, opts)
+}
+
 // Image is a disk image that hosts fetch and verify.
 type Image struct {
 	Name   ImageID `json:"name"`

@@ -91,7 +91,12 @@ func poolCommand() *cobra.Command {
 		})
 	})
 	add.Flags().BoolVar(&floating, "floating", false, "tenants take floating addresses from it, and new VMs get none")
-	return parent("pool", "Add addresses for VMs; tenants can list the floating pools", add,
+	remove := writeCommand("remove CIDR", "Remove a pool of which no address is in use; they then count as the outside", func(s *Session, args []string) error {
+		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+			return s.Client.RemovePool(ctx, args[0], opts...)
+		})
+	})
+	return parent("pool", "Add and remove addresses for VMs; tenants can list the floating pools", add, remove,
 		Command("list", "List pools", func(s *Session, _ []string) error {
 			return PrintList(s, s.Client.Pools(s.Context()), "CIDR SIZE READY FLOATING FREE", func(p client.Pool) []any {
 				row := []any{p.CIDR, p.Size, p.Ready, p.Floating, ""}

@@ -257,6 +257,7 @@ func (q *question) barred(d policy.Direction, self end) policy.Verdict {
 	var fleet policy.Fleet
 	if self.vm == nil {
 		fleet.Network, _ = q.st.Ledger().Network()
+		fleet.Pools = q.st.PoolPrefixes() // for a question about the past, those of its time
 		portKnown := false
 		for h := range q.st.Ledger().Hosts() {
 			// One host that has the address, and one that has the port, tell as much as thousands.

@@ -89,3 +89,41 @@ func TestAFloatingAddressStandsForOneVM(t *testing.T) {
 		t.Errorf("it is still attached: %+v", f)
 	}
 }
+
+func TestAPoolIsRemovedOnlyOnceHostsHaveDroppedItsAddresses(t *testing.T) {
+	t.Parallel()
+	const pool, address = "203.0.113.0/24", "203.0.113.0"
+	c, ctx := apitest.Start(t), t.Context()
+	acme, other := openTenant(t, c, "acme"), openTenant(t, c, "other")
+	before := must(c.Operator.Status(ctx)).Version
+	added := must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: pool, Floating: true})).Version
+	must(acme.TakeAddress(ctx, client.FloatingSpec{VM: "a"}))
+	refusal(t, errOf(c.Operator.RemovePool(ctx, "203.0.113.0/25")), client.CodeNotFound)
+	refusal(t, errOf(c.Operator.RemovePool(ctx, pool)), client.CodeInUse, address+" (tenant acme)")
+	refusal(t, errOf(c.Operator.RemovePool(ctx, apitest.Pool)), client.CodeInUse, "10.64.0.0 (tenant acme)", "(tenant other)")
+
+	c.Set(apitest.Faults{HostsSilent: true})
+	must(acme.Change(ctx, []client.Edit{{DetachAddress: address}, {ReleaseAddress: address}}, client.NoWait()))
+	must(c.Operator.Tenant(other.ID).Delete(ctx, client.NoWait()))
+	refusal(t, errOf(c.Operator.RemovePool(ctx, pool)), client.CodeInUse, "yet to clear 1")
+	c.Set(apitest.Faults{})
+	removed := must(c.Operator.RemovePool(ctx, pool)).Version
+	refusal(t, errOf(acme.TakeAddress(ctx, client.FloatingSpec{})), client.CodeNoAddress, "no floating pool")
+	for at, outside := range map[client.Version]bool{before: true, added: false, removed - 1: false, removed: true} {
+		if e := must(acme.ExplainAt(ctx, client.AtVersion(at), "a", "203.0.113.9", "tcp/80")); e.Allowed != outside {
+			t.Errorf("the pool lasted from version %d to %d, and at %d explain says %+v", added, removed, at, e)
+		}
+	}
+
+	c.Set(apitest.Faults{HostsSilent: true})
+	must(c.Operator.Tenant(acme.ID).Delete(ctx, client.NoWait()))
+	refusal(t, errOf(c.Operator.RemovePool(ctx, apitest.Pool)), client.CodeInUse, "yet to clear")
+	c.Set(apitest.Faults{})
+	must(c.Operator.RemovePool(ctx, apitest.Pool))
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "203.0.113.7"}))
+	next := c.NewTenant("next")
+	if got := must(next.CreateVM(ctx, client.VMSpec{})).Results[0].Address; got != "203.0.113.7" {
+		t.Errorf("a new VM got %s", got)
+	}
+	refusal(t, errOf(next.CreateVM(ctx, client.VMSpec{})), client.CodeNoAddress)
+}

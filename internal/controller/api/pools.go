@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 func (s *Server) poolRoutes() {
@@ -31,11 +32,26 @@ func (s *Server) poolRoutes() {
 			Waiting
 			Body client.PoolSpec
 		}) (*reply[client.Change], error) {
-			prefix, err := ruletext.ParseCIDR(in.Body.CIDR)
-			if err != nil {
-				return nil, fail(client.CodeInvalid, "cidr", "%s", err.Message)
-			}
-			return s.commit(ctx, in.Waiting, &state.Command{AddPool: &state.AddPool{Prefix: prefix, Floating: in.Body.Floating}},
-				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: id.Fleet}, nil })
+			return s.commitPool(ctx, in.Waiting, in.Body.CIDR, func(p policy.Prefix) *state.Command {
+				return &state.Command{AddPool: &state.AddPool{Prefix: p, Floating: in.Body.Floating}}
+			})
 		})
+	route(s, op("remove-pool", "DELETE /v1/pools/{cidr}", operators, "Remove a pool of which no address is in use, and wait until every host knows"),
+		func(ctx context.Context, in *struct {
+			Keyed
+			Waiting
+			CIDR string `path:"cidr" doc:"Write its slash as %2F."`
+		}) (*reply[client.Change], error) {
+			return s.commitPool(ctx, in.Waiting, in.CIDR, func(p policy.Prefix) *state.Command {
+				return &state.Command{RemovePool: &state.RemovePool{Prefix: p}}
+			})
+		})
+}
+
+func (s *Server) commitPool(ctx context.Context, w Waiting, cidr string, command func(policy.Prefix) *state.Command) (*reply[client.Change], error) {
+	prefix, err := ruletext.ParseCIDR(cidr)
+	if err != nil {
+		return nil, fail(client.CodeInvalid, "cidr", "%s", err.Message)
+	}
+	return s.commit(ctx, w, command(prefix), func(*state.Result) (goal, []client.EditResult) { return goal{tenant: id.Fleet}, nil })
 }

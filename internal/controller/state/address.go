@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -11,8 +13,9 @@ import (
 // addresses hands out the longest-free address first: those never used, and
 // then freed ones in the order in which the ledger freed them.
 type addresses struct {
-	pools []Pool
-	freed []policy.Addr // only appended to and cut from the front, so snapshots share it
+	pools  []Pool
+	freed  []policy.Addr // only appended to, cut from the front or replaced, so snapshots share it
+	former []formerPool  // only appended to
 }
 
 // Size is the number of addresses in the pool. VMs are routed one by one, so
@@ -107,19 +110,90 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 	if len(w.addresses.pools) >= MaxPools {
 		return refuse(CodeQuota, "", "there are %d pools already, which is the limit", MaxPools)
 	}
-	var prefixes []policy.Prefix
 	for _, old := range w.addresses.pools {
 		if old.Prefix.IP().Overlaps(p.IP()) {
 			return refuse(CodeConflict, "cidr", "%s overlaps the pool %s", p, old.Prefix)
 		}
-		prefixes = append(prefixes, old.Prefix)
 	}
 	w.addresses.pools = append(w.addresses.pools, Pool{Prefix: p, Added: w.version, Floating: floating})
-	w.ledger.SetPools(append(prefixes, p))
+	w.ledger.SetPools(w.PoolPrefixes())
 	what := "add pool "
 	if floating {
 		what = "add floating pool "
 	}
 	w.record(id.Fleet, what+p.String(), id.Fleet)
 	return nil
+}
+
+// removePool needs every address to be fit for another tenant. Rules may then allow it as the outside,
+// and a host that still had it for a VM would let that through the wall.
+func (w *write) removePool(prefix policy.Prefix) *Error {
+	a := &w.addresses
+	i := slices.IndexFunc(a.pools, func(p Pool) bool { return p.Prefix == prefix })
+	if i < 0 {
+		return refuse(CodeNotFound, "cidr", "there is no pool %s: list them to see their blocks", prefix)
+	}
+	p, freed := a.pools[i], slices.DeleteFunc(slices.Clone(a.freed), prefix.Contains)
+	cleared := len(a.freed) - len(freed)
+	for _, r := range p.Released {
+		if w.cleared(r) {
+			cleared++
+		}
+	}
+	if held, some := w.heldIn(prefix); held > 0 {
+		return refuse(CodeInUse, "cidr", "the pool %s has addresses in use: %s; release those, or delete their VMs", prefix, list(some, held))
+	}
+	if cleared < p.Issued {
+		return refuse(CodeInUse, "cidr", "hosts have yet to clear %d of the addresses of %s; try again shortly", p.Issued-cleared, prefix)
+	}
+	if w.ledger.Held() {
+		return refuse(CodeInUse, "cidr", "after a restore or an upgrade no pool is removed until every host has rejoined or been declared off")
+	}
+	a.pools, a.freed = slices.Delete(a.pools, i, i+1), freed
+	a.former = append(a.former, formerPool{Prefix: prefix, Added: p.Added, Removed: w.version})
+	w.ledger.SetPools(w.PoolPrefixes())
+	w.record(id.Fleet, "remove pool "+prefix.String(), id.Fleet)
+	return nil
+}
+
+// heldIn counts the addresses of a block that tenants have, and names the lowest with their tenants.
+func (s *State) heldIn(prefix policy.Prefix) (n int, lowest []string) {
+	owners := map[policy.Addr]id.Tenant{}
+	for _, v := range s.vms.list {
+		if prefix.Contains(v.record.Addr) {
+			owners[v.record.Addr] = v.record.Tenant
+		}
+	}
+	for _, f := range s.floating.list {
+		if prefix.Contains(f.record.Addr) {
+			owners[f.record.Addr] = f.record.Tenant
+		}
+	}
+	for _, a := range slices.Sorted(maps.Keys(owners))[:min(len(owners), listed)] {
+		lowest = append(lowest, fmt.Sprintf("%s (tenant %s)", a, s.tenants[owners[a]].Name))
+	}
+	return len(owners), lowest
+}
+
+// PoolPrefixes returns the pools' blocks, oldest first.
+func (s *State) PoolPrefixes() (prefixes []policy.Prefix) {
+	for _, p := range s.addresses.pools {
+		prefixes = append(prefixes, p.Prefix)
+	}
+	return prefixes
+}
+
+// poolsAt returns the pools that there were at a version, with only their blocks.
+func (a *addresses) poolsAt(v id.Version) (pools []Pool) {
+	for _, p := range a.former {
+		if p.Added <= v && v < p.Removed {
+			pools = append(pools, Pool{Prefix: p.Prefix})
+		}
+	}
+	for _, p := range a.pools {
+		if p.Added <= v {
+			pools = append(pools, Pool{Prefix: p.Prefix})
+		}
+	}
+	return pools
 }

@@ -97,6 +97,8 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.onHost(c.RemoveHost.Host, w.removeHost)
 	case c.AddPool != nil:
 		return w.addPool(c.AddPool.Prefix, c.AddPool.Floating)
+	case c.RemovePool != nil:
+		return w.removePool(c.RemovePool.Prefix)
 	case c.AddImage != nil:
 		return w.addImage(*c.AddImage)
 	case c.RemoveImage != nil:

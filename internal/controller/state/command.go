@@ -77,6 +77,7 @@ type Command struct {
 	DeclareHostOff   *HostCommand      `cbor:"21,keyasint,omitempty"`
 	RemoveHost       *HostCommand      `cbor:"22,keyasint,omitempty"`
 	AddPool          *AddPool          `cbor:"23,keyasint,omitempty"`
+	RemovePool       *RemovePool       `cbor:"41,keyasint,omitempty"`
 	AddImage         *Image            `cbor:"24,keyasint,omitempty"`
 	RemoveImage      *RemoveImage      `cbor:"25,keyasint,omitempty"`
 }
@@ -184,6 +185,11 @@ type DrainHost struct {
 // RemoveController forgets a controller's record.
 type RemoveController struct {
 	Node uint64 `cbor:"1,keyasint"`
+}
+
+// RemovePool gives a pool's addresses back to the outside.
+type RemovePool struct {
+	Prefix policy.Prefix `cbor:"1,keyasint"`
 }
 
 // AddPool adds every address of a prefix to those that VMs get, or that tenants can take.

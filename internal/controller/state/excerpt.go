@@ -20,7 +20,7 @@ type Excerpt struct {
 func (s *State) With(e *Excerpt) *State {
 	past := New()
 	past.ledger = s.ledger
-	past.addresses.pools = slices.DeleteFunc(s.Pools(), func(p Pool) bool { return p.Added > e.Version })
+	past.addresses.pools = s.addresses.poolsAt(e.Version)
 	past.storeTenant(e.Tenant)
 	for _, g := range e.Groups {
 		slices.SortFunc(g.Rules, compareRules)

@@ -27,6 +27,9 @@ type Release struct {
 	Version id.Version  `cbor:"3,keyasint"`
 }
 
+// cleared reports whether no host still knows a released address as its last tenant's.
+func (s *State) cleared(r Release) bool { return s.ledger.Oldest(r.Tenant) > r.Version }
+
 // Take gives the tenant a floating address, and attaches it if VM is set.
 type Take struct {
 	Pool *policy.Prefix `cbor:"1,keyasint,omitzero"` // nil for any
@@ -87,12 +90,15 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 			p.Issued++
 			return p.Prefix.Addr + policy.Addr(p.Issued-1), nil
 		}
-		if i := slices.IndexFunc(p.Released, func(r Release) bool { return ed.base.ledger.Oldest(r.Tenant) > r.Version }); i >= 0 {
+		if i := slices.IndexFunc(p.Released, ed.base.cleared); i >= 0 {
 			a := p.Released[i].Addr
 			p.Released = slices.Concat(p.Released[:i], p.Released[i+1:])
 			return a, nil
 		}
 		waiting += p.Free()
+	}
+	if waiting == 0 {
+		return 0, refuse(CodePoolDry, "", "no floating address is free; release one, or have the operator add a pool")
 	}
 	return 0, refuse(CodePoolDry, "", "no floating address is free, and %d are waiting for hosts; try again shortly, or have the operator add a pool", waiting)
 }

@@ -53,7 +53,7 @@ func (s *State) load(p *part, format2 bool) (err error) {
 		if s.ledger, err = rollout.LoadLedger(h.Ledger); err != nil {
 			return err
 		}
-		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed}
+		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		maps.Copy(s.followers, h.Followers)
 		maps.Copy(s.awaited, h.Awaited)

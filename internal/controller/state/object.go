@@ -223,6 +223,13 @@ type Pool struct {
 	Released []Release `cbor:"5,keyasint,omitempty"`
 }
 
+// formerPool is what questions about the past need of a pool that was removed.
+type formerPool struct {
+	_              struct{} `cbor:",toarray"`
+	Prefix         policy.Prefix
+	Added, Removed id.Version
+}
+
 // Image is a disk image that hosts fetch and verify.
 type Image struct {
 	Name   string   `cbor:"1,keyasint"`

@@ -109,6 +109,7 @@ func (r *randomCommands) next() Command {
 			{RemoveHost: &HostCommand{pick(r.Rand, r.hostNames.Values()[1:])}},
 			{AddPool: &AddPool{Prefix: prefix(r.name("10.1.0.") + "/32")}},
 			{AddPool: &AddPool{Prefix: prefix(r.name("203.0.113.") + "/32"), Floating: true}},
+			{RemovePool: &RemovePool{prefix(r.name("10.1.0.") + "/32")}}, {RemovePool: &RemovePool{prefix(r.name("203.0.113.") + "/32")}},
 			{AddImage: &Image{"disk", "https://images.example/disk", HashToken("disk")}}, {RemoveImage: &RemoveImage{"disk"}},
 			{PutController: &Controller{Node: 1, Name: "c", APIAddr: "c:1", HostsAddr: r.name("192.0.2.") + ":2", PeerAddr: "c:3"}},
 		})

@@ -58,6 +58,7 @@ type header struct {
 	ControllersChanged id.Version                 `cbor:"7,keyasint,omitempty"`
 	Followers          map[id.Tenant][]id.Version `cbor:"8,keyasint,omitempty"`
 	Awaited            map[id.Tenant][]awaited    `cbor:"20,keyasint,omitempty"`
+	FormerPools        []formerPool               `cbor:"21,keyasint,omitempty"`
 }
 
 // Snapshot captures the state without copying its VMs, groups or histories.
@@ -69,7 +70,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	s.copying.Unlock()
 	tokens, groups, vms, floating := s.tokens.capture(), s.groups.capture(), s.vms.capture(), s.floating.capture()
 	head := header{
-		Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, Images: s.images.Values(),
+		Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Images: s.images.Values(),
 		Controllers: s.controllers, ControllersChanged: s.controllersChanged, Followers: maps.Clone(s.followers),
 	}
 	hosts := make([]Host, 0, len(s.hosts))
