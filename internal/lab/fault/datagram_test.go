@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/netip"
@@ -106,7 +107,9 @@ func TestLossMakesAStreamRetransmitEachWay(t *testing.T) {
 	defer listener.Close()
 	b, addr := NewBoard(), listener.Addr().(*net.TCPAddr).AddrPort()
 	b.Post(Conditions{PacketLoss: 0.02, ControllerAddrs: []netip.AddrPort{addr}})
-	if err := LoseAtServer(t.Context(), os.Getpid(), addr.Port(), 0.02); err != nil {
+	if err := LoseAtServer(t.Context(), os.Getpid(), addr.Port(), 0.02); errors.Is(err, unix.EPERM) && os.Geteuid() != 0 {
+		t.Skip(err)
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	host := must(b.Dial(t.Context(), HostToController(1, 0), addr.String()))

@@ -22,7 +22,10 @@ func loseArrivals(fd int, share float64) error {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
 		{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32},
 	}
-	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	if err := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}); err != nil {
+		return fmt.Errorf("losing packets on a TCP socket, which recent kernels allow only to root: %w", err)
+	}
+	return nil
 }
 
 // PlainTCP belongs in the environment of a process that is given to LoseAtServer. Go listens by Multipath TCP

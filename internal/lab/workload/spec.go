@@ -50,7 +50,7 @@ type Fleet struct {
 	// RTTMs is added to every round trip.
 	RTTMs float64 `json:"rtt_ms" required:"false" minimum:"0" maximum:"60000"`
 	// LossPercent of control packets to or from a host are lost, each way. Streams lose them
-	// below TCP, by a filter on each socket. A datagram is lost with any 1,472 bytes of it.
+	// below TCP, by a filter on each socket, which needs root. A datagram is lost with any 1,472 bytes of it.
 	LossPercent float64 `json:"loss_percent" required:"false" minimum:"0" exclusiveMaximum:"100"`
 	Controllers int     `json:"controllers" enum:"3,5"`
 	// These, unless zero, confine all controllers, or all packed hosts, to so many of this machine's cores.
