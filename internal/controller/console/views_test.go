@@ -105,6 +105,10 @@ func TestHistorySaysWhoOpenedWhatAndWhen(t *testing.T) {
 		return strings.Contains(evaluate[string](b, "location.hash"), "vm=app&token=&address=&since=2999-01-01T00%3A00%3A00")
 	})
 
+	apitest.Must(acme.Change(ctx, []client.Edit{{DeleteVM: "app"}, {CreateVM: &client.VMSpec{Name: "app"}}}, client.NoWait()))
+	b.visit("/tenants/acme/history?vm=app")
+	b.see(".problems", "The name once stood for vm-")
+
 	b.visit(fmt.Sprintf("/tenants/acme/explain?from=192.0.2.1&to=app&traffic=tcp/22&at=%d", opened.Version))
 	b.see(".verdict", "Allowed", "in the past")
 	b.click("History")
@@ -112,10 +116,6 @@ func TestHistorySaysWhoOpenedWhatAndWhen(t *testing.T) {
 	b.enter("address", address+"\r")
 	b.seeCount("tbody tr", 1)
 	b.see("tbody", "web-1", address, string(opened.Tenant))
-
-	apitest.Must(acme.Change(ctx, []client.Edit{{DeleteVM: "app"}, {CreateVM: &client.VMSpec{Name: "app"}}}, client.NoWait()))
-	b.visit("/tenants/acme/history?vm=app")
-	b.see(".problems", "The name once stood for vm-")
 
 	// This cluster's history is whole, so the page is given an answer with a gap.
 	evaluate[bool](b, `!!(window.fetch = async () => Response.json({items: [], missing: [{after: 0, through: 1200}]}))`)
