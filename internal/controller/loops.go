@@ -80,7 +80,7 @@ func (c *controller) broadcast(payload []byte) {
 }
 
 func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
-	if err := c.replica.Hear(replica.Peer(from), payload); err != nil {
+	if err := c.replica.Hear(c.Now(), replica.Peer(from), payload); err != nil {
 		c.Log.Warn("cannot read another controller's message", "from", from, "err", err)
 	}
 }

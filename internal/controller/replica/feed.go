@@ -144,9 +144,8 @@ func (f *feed) of(tenant id.Tenant) *tenantFeed {
 	return t
 }
 
-// record takes in the ledger's latest command. It returns the tenants whose hosts, concerned or not, should now catch up.
-func (f *feed) record(l *rollout.Ledger, backlogs []id.Tenant) []id.Tenant {
-	v, events := l.Version(), l.Events()
+// record takes in the ledger's latest commands. It returns the tenants whose hosts, concerned or not, should now catch up.
+func (f *feed) record(l *rollout.Ledger, events *rollout.Events, backlogs []id.Tenant) []id.Tenant {
 	for _, e := range events.Edits {
 		t := f.of(e.Tenant)
 		if wide := len(l.Members(e.Tenant))*wideShare >= max(l.Slots(), minBundle*wideShare); wide && !t.wide {
@@ -154,12 +153,12 @@ func (f *feed) record(l *rollout.Ledger, backlogs []id.Tenant) []id.Tenant {
 		} else if t.wide && !wide {
 			t.wide, f.wide = false, slices.DeleteFunc(f.wide, func(i int32) bool { return i == t.index })
 		}
-		if f.touched[t.index], t.floor, t.gone = v, e.Floor, e.Gone; e.Ops != nil && t.add(v, e.Ops) {
+		if f.touched[t.index], t.floor, t.gone = e.Version, e.Floor, e.Gone; e.Ops != nil && t.add(e.Version, e.Ops) {
 			backlogs = append(backlogs, e.Tenant)
 		}
 	}
 	for _, h := range events.Hosts {
-		if f.directory.add(v, appendEntry(nil, h, l.Host(h))) {
+		if f.directory.add(l.Version(), appendEntry(nil, h, l.Host(h))) {
 			backlogs = append(backlogs, id.Fleet)
 		}
 	}

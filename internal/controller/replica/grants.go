@@ -70,23 +70,25 @@ func (r *Replica) ask(q request, room int) {
 	}
 }
 
-// next starts a batch if one is due. With no leader to ask, it drops the requests.
-func (g *grants) next(now time.Time, salt uint64, leader Peer) *grantAsk {
+// nextBatch starts a batch if one is due. With no leader to ask, it drops the requests.
+func (r *Replica) nextBatch(now time.Time, leader Peer) *grantAsk {
+	g := &r.grants
 	// Their hosts have asked again by now.
 	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return now.Sub(b.sentAt) > timing.Late })
 	if len(g.asked) == 0 || now.Sub(g.sentAt) < timing.Batch {
 		return nil
 	}
 	g.count++
-	b := batch{id: batchID{Salt: salt, Count: g.count}, sentAt: now, requests: g.asked}
+	b := batch{id: batchID{Salt: r.cfg.Salt, Count: g.count}, sentAt: now, requests: g.asked}
 	if g.asked, g.sentAt = make([]request, 0, len(b.requests)), now; leader == 0 {
 		return nil
 	}
 	g.batches = append(g.batches, b)
 	ask := &grantAsk{ID: b.id}
-	for _, r := range b.requests {
-		if r.Request != nil {
-			ask.Requests = append(ask.Requests, asker{Host: r.host, Session: r.Session, At: r.ID.At})
+	for i := range b.requests {
+		if q := &b.requests[i]; q.Request != nil {
+			r.proposals.consider(now, r, q)
+			ask.Requests = append(ask.Requests, asker{Host: q.host, Session: q.Session, At: q.ID.At})
 		}
 	}
 	return ask
@@ -124,30 +126,31 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		return
 	}
 	ledger := r.state.Ledger()
-	h := ledger.Host(q.host)
-	if h == nil || r.channel(h.Slot()) == nil {
+	channel, slot := r.channel(q.host)
+	if channel == nil {
 		return
 	}
+	h := ledger.HostAt(slot)
 	limit, elseInRound := r.cfg.MaxUpdate, false
-	if token, head := r.tracker.Head(h.Slot()); token == q.token {
+	if token, head := r.tracker.Head(slot); token == q.token {
 		if q.head = max(q.head, head); q.from.relay == 0 {
-			limit, elseInRound = r.limitAlone(h.Slot())
+			limit, elseInRound = r.limitAlone(slot)
 		}
 	}
-	to := recipient{q.from.addr, *r.channel(h.Slot())}
+	to := recipient{q.from.addr, *channel}
 	var relay recipient
 	if q.from.relay != 0 {
-		slot, ok := ledger.SlotOf(q.from.relay)
-		if !ok || r.channel(slot) == nil {
+		through, _ := r.channel(q.from.relay)
+		if through == nil {
 			return
 		}
-		to.addr, relay = q.Addr, recipient{q.from.addr, *r.channel(slot)}
+		to.addr, relay = q.Addr, recipient{q.from.addr, *through}
 	}
 	u := out.add(to)
-	r.update(u, h.Slot(), q.token, q.head, limit, false)
+	r.update(u, slot, q.token, q.head, limit, false)
 	if u.Omitted && elseInRound {
 		u.From, u.Omitted = u.To, false // the grant waits for the round, and the host pulls nothing
-		r.rounds.enqueue(h.Slot(), false)
+		r.rounds.wake([]int32{slot}, false)
 	}
 	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID}
 	if live := h.Live(); live != nil && live.ID == q.Session && live.Token == q.token {

@@ -15,6 +15,7 @@ import (
 // message is what one replica tells another, or itself. Any may be lost, late or repeated.
 type message struct {
 	from  Peer
+	came  time.Time
 	Epoch id.Epoch `cbor:"1,keyasint"`
 	// Acks is written by wire.AppendAck.
 	Acks    []byte        `cbor:"2,keyasint,omitempty"`
@@ -50,8 +51,8 @@ type inbox struct {
 }
 
 // Hear takes what another replica, or this one, gave in a Message. It is brief.
-func (r *Replica) Hear(from Peer, payload []byte) error {
-	m := &message{from: from}
+func (r *Replica) Hear(now time.Time, from Peer, payload []byte) error {
+	m := &message{from: from, came: now}
 	if err := wire.Unmarshal(payload, m); err != nil {
 		return err
 	}
@@ -97,6 +98,9 @@ func (fs followers) hear(from Peer, e *echo) {
 	}
 }
 
+// leaderSendsUpTo is the most replicas among which the leader takes racks. It also hears every acknowledgement, and plans.
+const leaderSendsUpTo = 3
+
 // live leaves out a follower that is well behind the best, or far behind at all, until it has kept up for a while.
 // When all are slow together, moving their work to the leader would only make it worse. Of those that
 // keep up, and the leader, it leaves out any that hosts do not answer while they answer another.
@@ -116,5 +120,8 @@ func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *
 		}
 	}
 	maps.DeleteFunc(keepUp, func(_ Peer, d time.Duration) bool { return d > 2*unanswered+timing.Retry })
+	if len(keepUp) > leaderSendsUpTo {
+		delete(keepUp, self)
+	}
 	return slices.Sorted(maps.Keys(keepUp))
 }

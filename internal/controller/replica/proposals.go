@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // proposals are what hosts have asked to have logged. A host asks again for whatever does not get there.
@@ -27,11 +26,14 @@ const (
 	reportsPerCommand = 2000
 )
 
-func (p *proposals) consider(now time.Time, r *Replica, h *rollout.Host, a *wire.Ack) {
-	q := a.Request
-	if q.Join != nil && q.Join.After == h.Latest && (a.Token == h.Token || p.admitsBoot(now, r, h)) {
+func (p *proposals) consider(now time.Time, r *Replica, q *request) {
+	h := r.state.Ledger().Host(q.host)
+	if channel, _ := r.channel(q.host); channel == nil {
+		return
+	}
+	if q.Join != nil && q.Join.After == h.Latest && (q.token == h.Token || p.admitsBoot(now, r, h)) {
 		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
-			Host: h.ID, Token: a.Token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, Witness: q.Addr,
+			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, Witness: q.Addr,
 		}}})
 	}
 	if live := h.Live(); live == nil || live.ID != q.Session {

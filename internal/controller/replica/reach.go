@@ -20,7 +20,7 @@ func (r *Replica) probe(now time.Time) time.Duration {
 	if len(seats) == 0 || overdue < 0 {
 		return 0
 	}
-	if slot, ok := ledger.SlotOf(seats[p.probes%len(seats)].Host); now.Sub(p.probed) >= timing.Beat {
+	if slot, ok := r.tracker.SlotOf(seats[p.probes%len(seats)].Host); now.Sub(p.probed) >= timing.Beat {
 		if p.probed, p.probes = now, p.probes+1; ok {
 			r.rounds.enqueuePrompt(slot)
 		}

@@ -10,9 +10,9 @@ import (
 
 // Receive handles datagrams from hosts, which it overwrites and does not keep.
 func (r *Replica) Receive(now time.Time, datagrams []Datagram) {
-	r.lock()
-	defer r.unlock()
-	if !r.state.Ledger().Serves() {
+	r.soft.Lock()
+	defer r.soft.Unlock()
+	if r.epoch == 0 {
 		return
 	}
 	for _, d := range datagrams {
@@ -21,7 +21,7 @@ func (r *Replica) Receive(now time.Time, datagrams []Datagram) {
 			r.receive(now, route{addr: d.Addr}, d.Data)
 		case wire.KindPing:
 			// Pings may fill only half of the room for requests.
-			r.ask(request{from: route{addr: d.Addr}}, r.state.Ledger().Slots())
+			r.ask(request{from: route{addr: d.Addr}}, len(r.rounds.links))
 		case wire.KindGathered:
 			wire.EachGathered(d.Data, func(relay id.Host, datagram []byte) {
 				if wire.KindOf(datagram) == wire.KindAck {
@@ -40,11 +40,12 @@ type route struct {
 }
 
 func (r *Replica) receive(now time.Time, from route, datagram []byte) {
-	ledger, host, a := r.state.Ledger(), wire.HostOf(datagram), &r.scratch.ack
+	host, a := wire.HostOf(datagram), &r.scratch.ack
 	var body []byte
-	slot, opened := ledger.SlotOf(host)
-	if opened = opened && r.channel(slot) != nil; opened {
-		body, opened = r.channel(slot).Open(datagram)
+	channel, slot := r.channel(host)
+	opened := channel != nil
+	if opened {
+		body, opened = channel.Open(datagram)
 	}
 	if !opened {
 		if from.relay == 0 && host != 0 && len(r.grants.strangers) < updatesAtOnce {
@@ -61,8 +62,7 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	token, _ := r.tracker.Head(slot)
 	r.stepper.heard(now, host, slot, a, token == a.Token, pressing)
 	if a.Request != nil {
-		r.proposals.consider(now, r, ledger.HostAt(slot), a)
-		r.ask(request{host, from, a.Token, a.Head, a.Request}, 2*ledger.Slots())
+		r.ask(request{host, from, a.Token, a.Head, a.Request}, 2*len(r.rounds.links))
 	}
 	if pressing {
 		r.cfg.WantStep()

@@ -9,7 +9,6 @@ package replica
 import (
 	"cmp"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,14 +36,23 @@ type Config struct {
 }
 
 // Replica is one controller's state, and its work for hosts. Locks are taken in the order mu, soft, inbox.
+//
+// Commands need only mu, and rounds and acknowledgements only soft, so the two run side by side.
+// After each run of commands, announce copies under both what the rounds need.
 type Replica struct {
 	cfg Config
 
 	// mu guards the state, and all that must change together with it.
-	mu                     stateLock
-	state                  *state.State
+	mu     stateLock
+	state  *state.State
+	events rollout.Events // since the last announce
+
+	// Either lock is enough to read these, and both are needed to write them.
 	feed                   *feed
+	epoch                  id.Epoch // zero until the ledger serves hosts
 	epochKey, sharedSecret wire.Key
+	// profilesAt is the last version that changed what is in every host's profile.
+	profilesAt id.Version
 
 	// soft guards what is not replicated.
 	soft      sync.Mutex
@@ -58,6 +66,8 @@ type Replica struct {
 
 	inbox inbox
 	lag   atomic.Int64 // a copy of rounds.trip
+	// sendNeedsState has the next Send take both locks.
+	sendNeedsState atomic.Bool
 }
 
 // New returns a replica that has applied nothing.
@@ -74,7 +84,13 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
 	r.sharedSecret = r.epochKey.ForShared()
 	r.tracker, r.stepper, r.grants = rollout.NewTracker(now, ledger), stepper{}, grants{count: r.grants.count}
-	r.rounds = newRounds(now, r.cfg.Self, r.tracker)
+	r.rounds, r.profilesAt, r.epoch = newRounds(now, r.cfg.Self, r.tracker), ledger.Version(), 0
+	for h := range ledger.Hosts() {
+		r.follow(h)
+	}
+	if r.events.Clear(); ledger.Serves() {
+		r.epoch = ledger.Epoch()
+	}
 }
 
 // Applied is a command's result.
@@ -107,82 +123,26 @@ func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 func (r *Replica) run(now time.Time, commands []*state.Command, results []Applied) []Applied {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	first := len(results)
+	for _, c := range commands {
+		ledger := r.state.Ledger()
+		epoch, served := ledger.Epoch(), ledger.Serves()
+		results = append(results, Applied{c.Request, r.state.Apply(c)})
+		if r.events.Add(ledger.Events()); ledger.Epoch() != epoch || ledger.Serves() != served {
+			r.soft.Lock()
+			r.adopt(now, r.state)
+			r.soft.Unlock()
+		}
+	}
 	r.soft.Lock()
 	defer r.soft.Unlock()
-	for _, c := range commands {
-		epoch := r.state.Ledger().Epoch()
-		result := r.state.Apply(c)
-		results = append(results, Applied{c.Request, result})
-		if r.state.Ledger().Epoch() != epoch {
-			r.adopt(now, r.state)
-			continue
-		}
-		r.tracker.Applied(now)
-		r.announce(c, &result)
-	}
+	r.announce(now, commands, results[first:])
+	r.events.Clear()
 	r.feed.trim(now, r.state.Ledger().Version(), r.cfg.History)
 	if r.wantSend(); r.stepper.office != nil {
 		r.cfg.WantStep()
 	}
 	return results
-}
-
-// smallTenant is the most hosts of a tenant whose changes never wait for a round.
-const smallTenant = 100
-
-// announce records what a command means for hosts, and wakes those that it concerns.
-func (r *Replica) announce(c *state.Command, result *state.Result) {
-	ledger := r.state.Ledger()
-	events := ledger.Events()
-	wake := func(host id.Host) {
-		if h := ledger.Host(host); h != nil {
-			r.rounds.wake([]int32{h.Slot()}, true)
-		}
-	}
-	for _, host := range events.Hosts {
-		if h := ledger.Host(host); h != nil {
-			r.rounds.follow(h)
-			wake(host)
-		}
-	}
-	r.scratch.backlogs = r.feed.record(ledger, r.scratch.backlogs[:0])
-	for _, tenant := range r.scratch.backlogs {
-		r.rounds.wake(ledger.Members(tenant), false)
-	}
-	for _, b := range events.Barriers {
-		members := len(ledger.Members(b.Tenant))
-		if r.rounds.wake(b.Hosts, members <= r.cfg.SmallTenant); len(b.Hosts) == members {
-			r.feed.sentToAll(b.Tenant)
-		}
-	}
-	if events.Fleet {
-		r.rounds.wake(ledger.Members(id.Fleet), false)
-	}
-	// The wait for a fenced lease cannot end before the witnesses have acknowledged the fence.
-	if slices.ContainsFunc(events.Hosts, r.hasFence) {
-		for _, seat := range slices.Concat(ledger.Panel().Seats, ledger.PreviousPanel().Seats) {
-			wake(seat.Host)
-		}
-	}
-	for _, host := range result.Reassigned {
-		r.touchProfile(host)
-		wake(host)
-	}
-	// The host then reports again, so a late copy of an old report cannot stay.
-	for i := range c.Reports {
-		r.touchProfile(c.Reports[i].Host)
-	}
-}
-
-func (r *Replica) hasFence(host id.Host) bool {
-	h := r.state.Ledger().Host(host)
-	return h != nil && len(h.Sessions) > 0 && h.Sessions[0].FencedAt != 0
-}
-
-func (r *Replica) touchProfile(host id.Host) {
-	if h := r.state.Ledger().Host(host); h != nil {
-		r.rounds.links[h.Slot()].profileAt = r.state.Ledger().Version()
-	}
 }
 
 // Snapshot captures the state. The function that it returns can run beside later commands.

@@ -35,7 +35,8 @@ func (s *sole) run(d time.Duration) {
 		for _, host := range s.up {
 			h := s.state.Ledger().Host(host)
 			ack := &wire.Ack{Token: h.Token, Head: s.state.Ledger().Version(), Request: &wire.Request{ID: wire.RequestID{At: s.now.UnixNano()}, Session: h.Latest}}
-			s.Receive(s.now, []Datagram{{Data: s.channel(h.Slot()).Seal(nil, ack)}})
+			channel, _ := s.channel(host)
+			s.Receive(s.now, []Datagram{{Data: channel.Seal(nil, ack)}})
 		}
 		if out := s.Step(func() time.Time { return s.now }, 1, 1); out.Lead != nil {
 			s.apply(out.Lead)
@@ -67,7 +68,7 @@ func TestAfterAnUpgradeNothingIsConfirmedUntilEveryHostHasJoinedOrIsOff(t *testi
 		if s.run(2 * timing.MassFence); pending == 0 || s.Overview(s.now).Pending < pending {
 			t.Fatalf("with %d of %d hosts back, %d of %d changes are unconfirmed", i, len(hosts), s.Overview(s.now).Pending, pending)
 		}
-		if s.channel(h.Slot()) == nil { // it is revoked, and cannot join
+		if channel, _ := s.channel(h.ID); channel == nil { // it is revoked, and cannot join
 			s.apply(&state.Command{Actor: s.operator(), DeclareHostOff: &state.HostCommand{Host: h.ID}})
 			continue
 		}
@@ -93,7 +94,7 @@ func TestAStepKnowsNothingNewerThanItsTime(t *testing.T) {
 			s.mu.Unlock()
 			t.Error("a command could be applied after the step has read its clock")
 		}
-		if err := s.Hear(2, ask); err != nil {
+		if err := s.Hear(s.now, 2, ask); err != nil {
 			t.Error(err)
 		}
 		return s.now

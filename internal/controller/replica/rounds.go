@@ -57,11 +57,11 @@ type rack struct {
 
 // link is this replica's dealings with one host. It holds all that sending needs, in two lines of the cache.
 type link struct {
-	channel wire.Channel
-	tenants []int32 // indexes of feeds, as of listedAt
-	// profileAt is the last version that changed the host's VMs, or what the state shows of them.
-	listedAt, profileAt id.Version
-	rack                *rack
+	channel wire.Channel // zero if the host is revoked
+	tenants []int32      // indexes of feeds, or nil if they must be listed again
+	// profileAt is no earlier than the last change of what is in this host's profile alone.
+	profileAt id.Version
+	rack      *rack
 
 	// sent is the newest version sent, at sentAt. waitingSince is zero once that is acknowledged.
 	sent                 id.Version
@@ -74,23 +74,23 @@ type link struct {
 	// again says that the host was woken meanwhile.
 	again, inFlight bool
 	// unfit keeps the host from being a relay, from a chase until it has answered promptly and directly.
-	unfit         bool
-	listed        bool // in unacked
-	called, keyed bool
+	unfit  bool
+	listed bool // in unacked
+	called bool
 }
 
 func newRounds(now time.Time, self Peer, t *rollout.Tracker) rounds {
-	s := rounds{self: self, tracker: t, began: now, racks: map[string]*rack{}, trip: timing.MinChase / tripsPerChase}
-	for h := range t.Ledger().Hosts() {
-		s.follow(h)
-	}
-	return s
+	return rounds{self: self, tracker: t, began: now, racks: map[string]*rack{}, trip: timing.MinChase / tripsPerChase}
 }
 
-// follow takes note of a host that is new, or whose rack or key may have changed.
-func (s *rounds) follow(h *rollout.Host) {
-	slot := h.Slot()
+func (s *rounds) grow(slot int32) {
 	s.marks, s.links = rollout.Grown(s.marks, slot), rollout.Grown(s.links, slot)
+}
+
+// follow takes note of a host that is new, or whose rack or address may have changed.
+func (s *rounds) follow(h *rollout.Host) *link {
+	slot := h.Slot()
+	s.grow(slot)
 	name := h.Rack
 	if name == "" {
 		name = "\x00" + h.ID.String()
@@ -101,11 +101,12 @@ func (s *rounds) follow(h *rollout.Host) {
 		s.racks[name] = &rack{hash: hash.Sum64()}
 	}
 	l := &s.links[slot]
-	l.rack, l.keyed, l.failures = s.racks[name], false, 0
+	l.rack, l.failures = s.racks[name], 0
 	if n := len(h.Sessions); n > 0 {
 		l.addr = h.Sessions[n-1].Witness
 	}
 	s.assign(slot)
+	return l
 }
 
 // sender picks a rack's replica by rendezvous hashing, so that one that comes or goes moves only its own racks.
@@ -193,7 +194,7 @@ func (s *rounds) mayBegin() bool {
 	return len(s.gathered) > 0 && s.inFlight <= max(s.mine/8, minBundle)
 }
 
-// nextRack returns the next rack of the round that is going out, which it may begin, or nil.
+// nextRack returns the next rack of the round that is going out, which it may begin, or nil. It stays next until sent.
 func (s *rounds) nextRack() *rack {
 	if len(s.going) == 0 {
 		if !s.mayBegin() {
@@ -201,15 +202,16 @@ func (s *rounds) nextRack() *rack {
 		}
 		s.going, s.gathered = s.gathered, nil
 	}
-	k := s.going[0]
-	s.going, k.listed = s.going[1:], false
-	return k
+	return s.going[0]
 }
 
-// inRound reports whether a round will bring the host its changes, or may be doing so. A round can carry more than a datagram.
+func (s *rounds) sent(k *rack) { s.going, k.due, k.listed = s.going[1:], k.due[:0], false }
+
+// inRound reports whether a round, of any replica, will bring the host its changes, or may be doing so. A round can carry more than a datagram.
 func (s *rounds) inRound(slot int32) bool {
 	l := &s.links[slot]
-	return l.failures == 0 && l.omittedFrom == 0 && !l.called && (l.inFlight || s.marks[slot]&gathered != 0)
+	others := s.marks[slot]&mine == 0 && s.tracker.Owes(slot) != id.Forever
+	return l.failures == 0 && l.omittedFrom == 0 && !l.called && (l.inFlight || s.marks[slot]&gathered != 0 || others)
 }
 
 // noteSent records that a host has been sent an update, whose acknowledgement is awaited from now on.

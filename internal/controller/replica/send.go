@@ -21,47 +21,61 @@ const (
 // at WantSend, or after the time returned unless that is negative.
 func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	defer out.seal()
-	r.lock()
-	defer r.unlock()
+	// Few updates need the state. At the first that does, Send ends, and the next waits for the state too.
+	hasState := r.sendNeedsState.Swap(false)
+	if hasState {
+		r.mu.RLockAhead()
+		defer r.mu.RUnlock()
+	}
+	r.soft.Lock()
+	defer r.soft.Unlock()
 	out.reset(r.sharedSecret, r.cfg.MaxUpdate)
 	s := &r.rounds
 	now := s.clock(at)
 	s.chase(now)
-	r.answer(now, out)
+	stopped := false
+	stops := func(slots ...int32) bool {
+		stopped = stopped || !hasState && slices.ContainsFunc(slots, r.needsState)
+		return stopped || len(out.parcels) >= updatesAtOnce
+	}
+	if hasState {
+		r.answer(now, out)
+	}
 	sent := 0
-	for ; sent < len(s.prompt) && len(out.parcels) < updatesAtOnce; sent++ {
+	for ; sent < len(s.prompt) && !stops(s.prompt[sent]); sent++ {
 		r.sendAlone(now, s.prompt[sent], out)
 	}
 	s.prompt = slices.Delete(s.prompt, 0, sent)
-	for len(out.parcels) < updatesAtOnce {
-		k := s.nextRack()
-		if k == nil {
-			break
-		}
+	for k := s.nextRack(); k != nil && !stops(k.due...); k = s.nextRack() {
 		for hosts := range slices.Chunk(k.due, maxBundle) {
 			r.sendRack(now, hosts, out)
 		}
-		k.due = k.due[:0]
+		s.sent(k)
 	}
 	r.lag.Store(int64(s.trip))
-	if next := s.chase(now); len(out.parcels) < updatesAtOnce {
+	next := s.chase(now)
+	if stopped || r.grants.ready(r.tracker.Version()) {
+		r.sendNeedsState.Store(true)
+	} else if len(out.parcels) < updatesAtOnce && len(s.prompt) == 0 {
 		return next - now
 	}
 	return 0
 }
 
 func (r *Replica) wantSend() {
-	if s := &r.rounds; len(s.prompt) > 0 || s.mayBegin() || r.grants.ready(r.state.Ledger().Version()) {
+	answers := r.grants.ready(r.tracker.Version())
+	if answers {
+		r.sendNeedsState.Store(true)
+	}
+	if answers || len(r.rounds.prompt) > 0 || r.rounds.mayBegin() {
 		r.cfg.WantSend()
 	}
 }
 
 func (r *Replica) recipient(slot int32) (to recipient, ok bool) {
-	if token, _ := r.tracker.Head(slot); token == 0 || r.channel(slot) == nil {
-		return to, false
-	}
 	l := &r.rounds.links[slot]
-	return recipient{l.addr, l.channel}, l.addr != policy.Endpoint{}
+	token, _ := r.tracker.Head(slot)
+	return recipient{l.addr, l.channel}, token != 0 && l.channel != wire.Channel{} && l.addr != policy.Endpoint{}
 }
 
 // nextUpdate adds one from the last head that the host acknowledged, so it repairs the loss of any before.
@@ -96,9 +110,12 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		return
 	}
 	s.noteSent(now, slot, u, false)
-	failures, seats := int(s.links[slot].failures), r.state.Ledger().Panel().Seats
-	if failures > 0 && failures%2 == 0 && len(seats) > 0 {
-		if witness, ok := r.state.Ledger().SlotOf(seats[(int(slot)+failures/2)%len(seats)].Host); ok && witness != slot {
+	failures := int(s.links[slot].failures)
+	if failures == 0 || failures%2 != 0 {
+		return
+	}
+	if seats := r.state.Ledger().Panel().Seats; len(seats) > 0 {
+		if witness, ok := r.tracker.SlotOf(seats[(int(slot)+failures/2)%len(seats)].Host); ok && witness != slot {
 			if relay, ok := r.recipient(witness); ok {
 				out.through(relay, len(out.parcels)-1, s.relayWait(), nil)
 			}

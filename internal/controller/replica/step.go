@@ -80,10 +80,14 @@ type Read struct {
 // Step passes acknowledgements and requests on and, on the leader, plans what to log. One goroutine calls it,
 // with the leader and its term as consensus has them. It takes a clock, not a time, because it may have to wait for the state.
 func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) (out Effects) {
+	messages := r.inbox.take()
+	r.soft.Lock()
+	r.hearAcks(messages...)
+	r.soft.Unlock()
+
 	r.lock()
 	defer r.unlock()
 	s, ledger := &r.stepper, r.state.Ledger()
-	messages := r.inbox.take()
 	// Waits for leases count from now, which must therefore come after all that this step knows.
 	now := clock()
 	if leader != r.cfg.Self {
@@ -92,9 +96,10 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) (out Ef
 		s.office = &office{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
 	}
 
-	toLeader := &message{from: r.cfg.Self, Epoch: ledger.Epoch(), Acks: s.forLeader, Ask: r.grants.next(now, r.cfg.Salt, leader)}
+	toLeader := &message{from: r.cfg.Self, came: now, Epoch: ledger.Epoch(), Acks: s.forLeader, Ask: r.nextBatch(now, leader)}
 	toOthers := &message{Epoch: ledger.Epoch()}
 	if s.office != nil {
+		r.hearAcks(toLeader)
 		messages = append(messages, toLeader)
 	}
 	for _, m := range messages {
@@ -125,20 +130,26 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) (out Ef
 	return out
 }
 
+// hearAcks needs no state. On a leader it is most of a step's work.
+func (r *Replica) hearAcks(messages ...*message) {
+	for _, m := range messages {
+		// Peers have proved who they are, so only another release could send a list that cannot be read.
+		_ = wire.EachAck(m.Acks, func(host id.Host, a *wire.Ack) {
+			if slot, ok := r.tracker.SlotOf(host); ok && m.Epoch == r.epoch {
+				if r.tracker.Hear(m.came, slot, a); a.Vouches != nil && r.stepper.office != nil {
+					r.stepper.office.leases.Hear(m.came, host, a.Head, a.Vouches)
+				}
+			}
+		})
+	}
+}
+
 func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	ledger, office := r.state.Ledger(), r.stepper.office
-	// Peers have proved who they are, so only another release could send a list that cannot be read.
-	_ = wire.EachAck(m.Acks, func(host id.Host, a *wire.Ack) {
-		if slot, ok := ledger.SlotOf(host); ok {
-			if r.tracker.Hear(now, slot, a); a.Vouches != nil && office != nil {
-				office.leases.Hear(now, host, a.Head, a.Vouches)
-			}
-		}
-	})
 	for _, a := range m.Answers {
 		r.grants.confirm(a)
 	}
-	if m.Beat != nil && r.follow(m.Beat) {
+	if m.Beat != nil && r.followBeat(m.Beat) {
 		r.tracker.HearCountdowns(now, m.Beat.Countdowns)
 		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, ledger.Version(), r.probe(now)}
 	}
@@ -159,8 +170,8 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	}
 }
 
-// follow acts on a beat, unless it is older than the last.
-func (r *Replica) follow(b *beat) bool {
+// followBeat acts on a beat, unless it is older than the last.
+func (r *Replica) followBeat(b *beat) bool {
 	last := &r.stepper.beat
 	if b.Term < last.Term || b.Term == last.Term && b.At <= last.At {
 		return false
@@ -197,7 +208,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *beat) {
 			b.Live = office.followers.live(now, r.cfg.Self, r.probe(now), r.tracker)
 		}
 		office.beatAt = now
-		r.follow(b)
+		r.followBeat(b)
 	}
 	if r.state.Ledger().Serves() {
 		cmd.Advances = office.planner.Advances(now, r.tracker)

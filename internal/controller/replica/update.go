@@ -18,21 +18,26 @@ type scratch struct {
 // update fills in the datagram's update that takes a host's filter from a version to the present one.
 // It omits changes that are over a limit, and leaves out wide tenants if their edits are shared.
 func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Version, limit int, shared bool) {
-	ledger, l := r.state.Ledger(), &r.rounds.links[slot]
-	changedAt := ledger.ChangedAt(slot)
-	if l.listedAt != changedAt {
-		l.tenants, l.listedAt = r.feedsOf(ledger.HostAt(slot)), changedAt
+	l, to := &r.rounds.links[slot], r.tracker.Version()
+	if l.tenants == nil {
+		l.tenants = r.feedsOf(r.state.Ledger().HostAt(slot))
 	}
-	*u = wire.Update{Token: token, From: min(from, ledger.Version()), To: ledger.Version(), Edits: u.Edits[:0]}
-	_, networkAt := ledger.Network()
+	*u = wire.Update{Token: token, From: min(from, to), To: to, Edits: u.Edits[:0]}
 	if !r.addChanges(u, l.tenants, limit, shared) {
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
-	} else if max(changedAt, l.profileAt, networkAt, ledger.Panel().ID) > from || r.state.HostsAddrs(from) != nil {
+	} else if max(l.profileAt, r.profilesAt) > from {
 		// A few thousand tenants on one host, or as many pools, would not fit.
-		if u.Profile = r.profile(ledger.HostAt(slot), token); 8*(len(u.Profile.Tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
+		if u.Profile = r.profile(r.state.Ledger().HostAt(slot), token); 8*(len(u.Profile.Tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
 			u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
 		}
 	}
+}
+
+// needsState reports whether the next update of a host, or the chase of it, reads the state.
+func (r *Replica) needsState(slot int32) bool {
+	l := &r.rounds.links[slot]
+	token, head := r.tracker.Head(slot)
+	return token != 0 && (l.tenants == nil || max(l.profileAt, r.profilesAt) > head || l.failures > 0)
 }
 
 // limitAlone is the most that a host is sent apart from its rack. An update holds all that its host lacks, so
@@ -101,19 +106,10 @@ func (r *Replica) profile(h *rollout.Host, token id.Token) *wire.Profile {
 	return p
 }
 
-// channel returns the one to a host, or nil if the host is revoked or removed.
-func (r *Replica) channel(slot int32) *wire.Channel {
-	l := &r.rounds.links[slot]
-	if !l.keyed {
-		h := r.state.Ledger().HostAt(slot)
-		if h == nil {
-			return nil
-		}
-		record, _ := r.state.Host(h.ID)
-		if record.Revoked {
-			return nil
-		}
-		l.channel, l.keyed = r.sealer.Channel(h.ID, r.epochKey.ForHost(h.ID, record.Key)), true
+// channel returns the one to a host, and its slot, or nil if the host is revoked or removed.
+func (r *Replica) channel(host id.Host) (*wire.Channel, int32) {
+	if slot, ok := r.tracker.SlotOf(host); ok && r.rounds.links[slot].channel != (wire.Channel{}) {
+		return &r.rounds.links[slot].channel, slot
 	}
-	return &l.channel
+	return nil, 0
 }

@@ -52,7 +52,7 @@ func (w *world) lead() {
 func (w *world) do(command func()) id.Version {
 	v := w.Next()
 	command()
-	w.tracker.Applied(w.now)
+	w.tracker.Applied(w.now, w.Events())
 	return v
 }
 

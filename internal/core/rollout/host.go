@@ -61,13 +61,7 @@ func (h *Host) Live() *Session {
 // Slot is a small number that no other host of this Ledger value has, or has had.
 func (h *Host) Slot() int32 { return h.slot }
 
-// ChangedAt is the last version that changed a host's sessions, its tenants or Cloned. It is no later than the ledger's loading if none has since.
-func (l *Ledger) ChangedAt(slot int32) id.Version { return l.changedAt[slot] }
-
-func (l *Ledger) changed(h *Host) {
-	l.changedAt[h.slot] = l.version
-	l.events.Hosts = append(l.events.Hosts, h.ID)
-}
+func (l *Ledger) changed(h *Host) { l.events.Hosts = append(l.events.Hosts, h.ID) }
 
 // Tenants returns the tenants that the host must hold, in order.
 func (h *Host) Tenants() []id.Tenant { return h.tenants }
@@ -77,7 +71,7 @@ func (l *Ledger) setTenant(h *Host, t id.Tenant, held bool) {
 		return
 	}
 	i, _ := slices.BinarySearch(h.tenants, t)
-	if l.changedAt[h.slot] = l.version; held {
+	if l.events.TenantsChanged = append(l.events.TenantsChanged, h.slot); held {
 		h.tenants = slices.Insert(h.tenants, i, t)
 	} else {
 		h.tenants = slices.Delete(h.tenants, i, i+1)
@@ -86,12 +80,6 @@ func (l *Ledger) setTenant(h *Host, t id.Tenant, held bool) {
 
 // Host returns a host, or nil.
 func (l *Ledger) Host(h id.Host) *Host { return l.hosts[h] }
-
-// SlotOf is a host's Slot, without the cost of reading the host.
-func (l *Ledger) SlotOf(h id.Host) (int32, bool) {
-	s, ok := l.slotOf[h]
-	return s, ok
-}
 
 // HostAt returns the host in a slot, or nil if it was removed.
 func (l *Ledger) HostAt(slot int32) *Host { return l.slots[slot] }
@@ -124,8 +112,7 @@ func (l *Ledger) AddHost(h id.Host, rack string) {
 
 func (l *Ledger) insert(h *Host) {
 	h.slot = slot(len(l.slots))
-	l.slots, l.changedAt = append(l.slots, h), append(l.changedAt, l.version)
-	l.hosts[h.ID], l.slotOf[h.ID] = h, h.slot
+	l.slots, l.hosts[h.ID] = append(l.slots, h), h
 	l.hold(l.windows[id.Fleet], h, +1)
 }
 
@@ -151,8 +138,7 @@ func (l *Ledger) RemoveHost(host id.Host) error {
 	}
 	l.hold(l.windows[id.Fleet], h, -1)
 	delete(l.hosts, host)
-	delete(l.slotOf, host)
-	l.slots[h.slot], l.events.Removed = nil, append(l.events.Removed, h.slot)
+	l.slots[h.slot] = nil
 	l.changed(h)
 	return nil
 }

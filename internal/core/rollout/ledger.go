@@ -33,41 +33,10 @@ type Ledger struct {
 	windows map[id.Tenant]*window // id.Fleet's is always there
 
 	// Derived, and local to this replica.
-	slots     []*Host // nil where a host was removed
-	slotOf    map[id.Host]slot
-	changedAt []id.Version // by slot
-	rolling   map[id.Tenant]*window
-	events    Events
-	scoper    scoper
-}
-
-// Events is what the latest command did that hosts must hear of. It is valid until the next command.
-type Events struct {
-	Edits    []Edit
-	Barriers []Barrier
-	// Hosts lists those whose sessions or tunnel changed, or that were added or removed.
-	Hosts []id.Host
-	// Removed has the Slot of each that was removed.
-	Removed []int32
-	// Fleet says that every host should hear of this version at once.
-	Fleet bool
-	// PanelRetired says that no host with a lease asks the previous panel any more.
-	PanelRetired bool
-}
-
-// Barrier is hosts, by their Slot, whose acknowledgement of the command's version a confirmation waits for.
-type Barrier struct {
-	Tenant id.Tenant
-	Hosts  []int32
-}
-
-// Edit is a change of one tenant, a move of its floor, or both.
-type Edit struct {
-	Tenant id.Tenant
-	Ops    []byte // as policy.AppendChange writes them
-	Floor  id.Version
-	// Gone says that the tenant has no facts left.
-	Gone bool
+	slots   []*Host // nil where a host was removed
+	rolling map[id.Tenant]*window
+	events  Events
+	scoper  scoper
 }
 
 // NewLedger returns the ledger of a cluster that has applied no command.
@@ -75,7 +44,6 @@ func NewLedger() *Ledger {
 	return &Ledger{
 		hosts:   map[id.Host]*Host{},
 		windows: map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
-		slotOf:  map[id.Host]slot{},
 		rolling: map[id.Tenant]*window{},
 	}
 }
@@ -114,7 +82,7 @@ func (l *Ledger) Serves() bool { return l.epoch != 0 && l.protocol == Protocol }
 // Next starts a command, and returns its version.
 func (l *Ledger) Next() id.Version {
 	l.version++
-	l.events = Events{Edits: l.events.Edits[:0], Barriers: l.events.Barriers[:0], Hosts: l.events.Hosts[:0]}
+	l.events.Clear()
 	return l.version
 }
 
@@ -130,7 +98,7 @@ func (l *Ledger) Secret() [32]byte { return l.secret }
 // Held reports whether a restore or an upgrade still keeps changes from being confirmed and addresses from being handed out.
 func (l *Ledger) Held() bool { return l.held }
 
-// Events returns what the latest command did.
+// Events returns what the latest command did. It is valid until the next.
 func (l *Ledger) Events() *Events { return &l.events }
 
 // Network returns the pools and the controllers' addresses, and the version that last changed them.

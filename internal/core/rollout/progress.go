@@ -145,7 +145,7 @@ func (t *Tracker) Countdowns(now time.Time) (all []Countdown) {
 // HearCountdowns takes the leader's.
 func (t *Tracker) HearCountdowns(now time.Time, all []Countdown) {
 	for _, c := range all {
-		if s, ok := t.ledger.SlotOf(c.Session.Host); ok {
+		if s, ok := t.SlotOf(c.Session.Host); ok {
 			if views := t.Sessions(s); len(views) > 0 && views[0].ID == c.Session.Session {
 				views[0].LostAt = now.Add(c.Left)
 			}

@@ -232,5 +232,5 @@ func (w *window) concerned(p *pending) []slot {
 
 // wake tells the replica that a confirmation waits for the change's hosts to acknowledge the present version.
 func (l *Ledger) wake(w *window, p *pending) {
-	l.events.Barriers = append(l.events.Barriers, Barrier{Tenant: w.tenant, Hosts: w.concerned(p)})
+	l.events.Barriers = append(l.events.Barriers, Barrier{w.tenant, l.version, p.scope})
 }

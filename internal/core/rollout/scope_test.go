@@ -134,7 +134,7 @@ func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 			}
 			l.Next()
 			l.Change(tenant, ops)
-			after, concerned := f.judgements(), l.Events().Barriers[0].Hosts
+			after, concerned := f.judgements(), l.Awaits(l.Events().Barriers[0])
 			for _, j := range slices.Concat(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(after))) {
 				if before[j] != after[j] && !slices.Contains(concerned, l.Host(j.host).Slot()) {
 					t.Fatalf("seed %d: %+v alters %+v, and does not concern its host", seed, ops, j)

@@ -32,6 +32,9 @@ func (t *Timeline) add(now time.Time, v id.Version) {
 	t.samples = append(t.samples, sample{v, now, now})
 }
 
+// Version is the newest.
+func (t *Timeline) Version() id.Version { return t.samples[len(t.samples)-1].version }
+
 // VersionAt is a version that this replica had applied at the time, and nearly the newest.
 func (t *Timeline) VersionAt(at time.Time) id.Version {
 	i := sort.Search(len(t.samples), func(i int) bool { return t.samples[i].last.After(at) })
@@ -43,7 +46,7 @@ func (t *Timeline) VersionAt(at time.Time) id.Version {
 
 // Age is how long ago this replica applied the version, or zero if it has not.
 func (t *Timeline) Age(now time.Time, v id.Version) time.Duration {
-	if v > t.samples[len(t.samples)-1].version {
+	if v > t.Version() {
 		return 0
 	}
 	i := sort.Search(len(t.samples), func(i int) bool { return t.samples[i].version >= v })

@@ -12,9 +12,12 @@ import (
 
 // Tracker is one replica's knowledge of how far hosts have got. All that it holds
 // stays true whoever leads, so every replica keeps one, and a new leader starts informed.
+//
+// SlotOf, Hear, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
 type Tracker struct {
 	Timeline
 	ledger *Ledger
+	slotOf map[id.Host]slot
 
 	// These are indexed by slot. The last two are small and flat, so that nearly every acknowledgement,
 	// and a scan of a tenant's hosts, stays in the cache. Read views only through Sessions.
@@ -71,14 +74,17 @@ type View struct {
 // A session has no lease before it is up to date, so those before its join do not wait for it.
 func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleared) }
 
-// NewTracker starts to follow a ledger. Call Applied after each of its commands.
+// NewTracker starts to follow a ledger. Call Applied after its commands, before anything else reads it.
 func NewTracker(now time.Time, l *Ledger) *Tracker {
-	t := &Tracker{ledger: l, Timeline: Timeline{[]sample{{l.version, now, now}}}, loads: newLoads(), fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, off: map[id.Host]time.Time{}}
+	t := &Tracker{
+		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: l, slotOf: map[id.Host]slot{}, loads: newLoads(),
+		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, off: map[id.Host]time.Time{},
+	}
 	for h := range l.Hosts() {
 		t.follow(now, h)
 	}
 	for _, w := range l.rolling {
-		t.charge(w.members)
+		t.charge(w.members, l.version)
 	}
 	return t
 }
@@ -86,21 +92,29 @@ func NewTracker(now time.Time, l *Ledger) *Tracker {
 // Ledger is the one that it follows.
 func (t *Tracker) Ledger() *Ledger { return t.ledger }
 
-// Applied takes note of the ledger's latest command, which was committed no later than now.
-func (t *Tracker) Applied(now time.Time) {
-	events := &t.ledger.events
+// SlotOf is a host's Slot.
+func (t *Tracker) SlotOf(h id.Host) (int32, bool) {
+	s, ok := t.slotOf[h]
+	return s, ok
+}
+
+// Applied takes the events of all commands since the last call, which were committed no later than now.
+func (t *Tracker) Applied(now time.Time, events *Events) {
 	for _, host := range events.Hosts {
-		if h := t.ledger.hosts[host]; h != nil {
+		h := t.ledger.hosts[host]
+		if s, known := t.slotOf[host]; known && t.ledger.slots[s] == nil {
+			t.views[s] = nil
+			delete(t.fenced, s)
+			delete(t.slotOf, host)
+			t.summarise(s)
+		}
+		if h != nil {
 			t.follow(now, h)
 		}
 	}
-	for _, s := range events.Removed {
-		t.views[s] = nil
-		delete(t.fenced, s)
-		t.summarise(s)
-	}
+	t.grow(slot(len(t.ledger.slots) - 1)) // a host may have come and gone
 	for _, b := range events.Barriers {
-		t.charge(b.Hosts)
+		t.charge(t.ledger.Awaits(b), b.Version)
 		t.changed[b.Tenant] = struct{}{}
 	}
 	for _, e := range events.Edits {
@@ -114,13 +128,13 @@ func (t *Tracker) Applied(now time.Time) {
 	t.add(now, t.ledger.version)
 }
 
-func (t *Tracker) charge(hosts []slot) {
+func (t *Tracker) charge(hosts []slot, v id.Version) {
 	for _, s := range hosts {
 		d := &t.contacts[s]
 		if d.newest <= d.paid {
-			d.oldest = t.ledger.version
+			d.oldest = v
 		}
-		d.newest = t.ledger.version
+		d.newest = v
 	}
 }
 
@@ -135,10 +149,14 @@ func (t *Tracker) retirePanel(now time.Time) {
 	}
 }
 
+func (t *Tracker) grow(s slot) {
+	t.views, t.reached, t.contacts = Grown(t.views, s), Grown(t.reached, s), Grown(t.contacts, s)
+}
+
 // follow brings the view of a host into line with its sessions in the ledger.
 func (t *Tracker) follow(now time.Time, h *Host) {
-	t.views, t.reached, t.contacts = Grown(t.views, h.slot), Grown(t.reached, h.slot), Grown(t.contacts, h.slot)
-	if h.Off && h.Latest == id.Session(t.ledger.version) {
+	t.grow(h.slot)
+	if t.slotOf[h.ID] = h.slot; h.Off && id.Version(h.Latest) > t.Version() {
 		t.off[h.ID] = now
 	}
 	old, next := t.Sessions(h.slot), make([]View, len(h.Sessions))
@@ -170,7 +188,8 @@ func (t *Tracker) summarise(s slot) {
 // Hear records an acknowledgement, however late. It stands for every session of the same filter.
 // It reports whether a barrier may have been waiting for it.
 func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
-	c, heard := &t.contacts[s], now.Sub(t.began)+1
+	c := &t.contacts[s]
+	heard := max(c.heard, now.Sub(t.began)+1) // calls may overtake each other
 	if c.plain && c.token == a.Token && len(a.Loading) == 0 {
 		awaited := c.paid < min(c.newest, a.Head)
 		c.head, c.paid, c.heard, c.ahead = max(c.head, a.Head), max(c.paid, a.Head), heard, true
@@ -188,7 +207,7 @@ func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
 		if a.Head > v.Head || a.Head == v.Head && len(a.Loading) < len(v.loading) {
 			v.setLoading(now, a.Loading)
 		}
-		v.Head, v.Heard, v.Leased = max(v.Head, a.Head), now, v.Leased || a.Leased && a.Head >= v.ID.Joined()
+		v.Head, v.Heard, v.Leased = max(v.Head, a.Head), t.began.Add(heard), v.Leased || a.Leased && a.Head >= v.ID.Joined()
 	}
 	t.summarise(s)
 	return len(views) > 0

@@ -127,7 +127,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 	// With no revocation in the way, the floor moves with a grant. That ends no binding.
 	l.raise(w, 0)
 	l.wake(w, &w.pending[len(w.pending)-1])
-	l.events.Edits = append(l.events.Edits, Edit{Tenant: t, Ops: policy.AppendChange(nil, l.version, ops...), Floor: w.table.Floor()})
+	l.events.Edits = append(l.events.Edits, Edit{Tenant: t, Ops: policy.AppendChange(nil, l.version, ops...), Version: l.version, Floor: w.table.Floor()})
 }
 
 // raise moves the floor over grants, and over revocations up to cleared.
@@ -188,7 +188,7 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 		delete(l.windows, a.Tenant)
 	}
 	if gone || w.table.Floor() > before {
-		l.events.Edits = append(l.events.Edits, Edit{Tenant: a.Tenant, Floor: w.table.Floor(), Gone: gone})
+		l.events.Edits = append(l.events.Edits, Edit{Tenant: a.Tenant, Version: l.version, Floor: w.table.Floor(), Gone: gone})
 	}
 }
 

@@ -199,7 +199,7 @@ func (c *controller) receive(from policy.Endpoint, b []byte) {
 
 func (c *controller) tell(peer *controller, payload []byte) {
 	if payload != nil {
-		c.send(peer, func() { c.w.must(peer.replica.Hear(replica.Peer(c.id), payload)) })
+		c.send(peer, func() { c.w.must(peer.replica.Hear(peer.clock(), replica.Peer(c.id), payload)) })
 	}
 }
 

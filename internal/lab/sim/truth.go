@@ -118,7 +118,7 @@ func (w *world) recordChange(tenant id.Tenant, sent record.Time, v id.Version, e
 func (w *world) concerned(tenant id.Tenant) (hosts []*host) {
 	ledger := w.truth.Ledger()
 	for _, b := range ledger.Events().Barriers {
-		for _, slot := range b.Hosts {
+		for _, slot := range ledger.Awaits(b) {
 			if b.Tenant == tenant {
 				hosts = append(hosts, w.hostByID(ledger.HostAt(slot).ID))
 			}
