@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -92,6 +93,10 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 	}
 	defer c.Close()
 	w.controllers = e.Controllers
+	if !strings.Contains(os.Getenv("PALISADE_TRIAL"), "small") {
+		wantHugePages(len(e.Hosts))
+	}
+	go paceCollections(w.ctx, len(e.Hosts))
 	for number, spec := range e.Hosts {
 		enrolled, err := node.Enrol(w.ctx, c, e.Invitation, spec)
 		if err != nil {
@@ -124,10 +129,8 @@ func (w *Worker) Impose(all fault.Conditions, _ *None) error {
 	})
 }
 
-// Settle collects the garbage of the first load, and makes the rest of a host's 15 MB its headroom.
-// A real agent collects its own few megabytes in a moment, but here one collection holds up hundreds of hosts.
+// Settle collects the garbage of the first load.
 func (w *Worker) Settle(None, *None) error {
-	debug.SetGCPercent(150)
 	runtime.GC()
 	return nil
 }
