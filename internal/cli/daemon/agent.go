@@ -65,7 +65,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	}
 	defer plane.close()
 
-	var socket agent.Socket = agent.UDP{UDPConn: udp}
+	var socket agent.Socket = agent.NewUDP(udp)
 	if cuttable {
 		socket = demo.Cuttable(socket, h.Path(demo.CutFile))
 	}

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // Socket carries an agent's datagrams, to and from replicas and other hosts.
@@ -21,32 +19,6 @@ type Socket interface {
 	Send(to netip.AddrPort, datagram []byte)
 	// Serve hands over each datagram until ctx ends. handle may be called from any goroutine.
 	Serve(ctx context.Context, handle func(from netip.AddrPort, datagram []byte))
-}
-
-// UDP is a Socket. Serve leaves it open.
-type UDP struct{ *net.UDPConn }
-
-// Addr implements Socket.
-func (u UDP) Addr() netip.AddrPort { return u.LocalAddr().(*net.UDPAddr).AddrPort() }
-
-// Send implements Socket. It ignores errors, as it must a loss on the way.
-func (u UDP) Send(to netip.AddrPort, datagram []byte) { _, _ = u.WriteToUDPAddrPort(datagram, to) }
-
-// Serve implements Socket.
-func (u UDP) Serve(ctx context.Context, handle func(netip.AddrPort, []byte)) {
-	// A witness needs room for a request from each of thousands of hosts. The kernel may give less, and they then ask again.
-	_ = u.SetReadBuffer(4 << 20)
-	_ = u.SetReadDeadline(time.Time{})
-	defer context.AfterFunc(ctx, func() { _ = u.SetReadDeadline(time.Unix(1, 0)) })()
-	b := make([]byte, wire.MaxDatagram)
-	for {
-		n, from, err := u.ReadFromUDPAddrPort(b)
-		if err == nil {
-			handle(from, b[:n])
-		} else if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
-			return
-		}
-	}
 }
 
 // resolve keeps the core's list of controllers. A name that cannot be looked up keeps its last addresses.

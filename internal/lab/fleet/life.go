@@ -53,7 +53,7 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 		}
 		a.err = agent.Run(a.ctx, agent.Config{
 			Host: h.ID, Dir: h.dir, Controllers: h.enrolled.Controllers, TLS: h.enrolled.TLS(),
-			Filter: driven, Driver: a, Tunnel: h.Tunnel, Socket: controlSocket{agent.UDP{UDPConn: witness.UDPConn}, a},
+			Filter: driven, Driver: a, Tunnel: h.Tunnel, Socket: controlSocket{agent.NewUDP(witness.UDPConn), a},
 			Dial: a.dial, Now: a.now, OnLease: a.vouched.Store,
 			Log: h.worker.log.With("name", fmt.Sprint("host-", h.number)),
 		})
@@ -164,7 +164,7 @@ func (a *agentLife) Destroy(ctx context.Context, v id.VM) error {
 
 // controlSocket is under the board's conditions. It belongs to the agent, not to the kernel, so it freezes with it.
 type controlSocket struct {
-	agent.UDP
+	*agent.UDP
 	agent *agentLife
 }
 
