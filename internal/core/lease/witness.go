@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -14,7 +15,7 @@ import (
 type Witness struct {
 	// live has the sessions that were not fenced at head. Until whole it has only what has changed since
 	// the agent started, zeros included, and an earlier agent may have acknowledged fences that it lacks.
-	live  map[id.Host]id.Session
+	live  flat.Map[id.Host, packedSession]
 	head  id.Version
 	whole bool
 
@@ -25,6 +26,11 @@ type Witness struct {
 	forgotten time.Time
 	relayed   map[id.Host]relayed
 }
+
+// packedSession needs no padding beside a host's id. Every host has one for every other.
+type packedSession [2]uint32
+
+func pack(s id.Session) packedSession { return packedSession{uint32(s), uint32(s >> 32)} }
 
 type vouch struct {
 	session id.Session
@@ -43,7 +49,7 @@ const (
 
 // NewWitness returns one that knows no session. Earlier agents on this machine vouched no later than forgotten.
 func NewWitness(head id.Version, forgotten time.Time) *Witness {
-	return &Witness{head: head, live: map[id.Host]id.Session{}, vouched: map[id.Host]vouch{}, relayed: map[id.Host]relayed{}, forgotten: forgotten}
+	return &Witness{head: head, vouched: map[id.Host]vouch{}, relayed: map[id.Host]relayed{}, forgotten: forgotten}
 }
 
 // Informed reports whether the witness knows of every fence up to its head.
@@ -53,22 +59,23 @@ func (w *Witness) Informed() bool { return w.whole }
 func (w *Witness) Update(head id.Version, entries []wire.Entry) {
 	w.head = head
 	for _, e := range entries {
-		w.live[e.Host] = e.Session
+		*w.live.At(e.Host) = pack(e.Session)
 		w.settle(e.Host)
 	}
 }
 
 // Reset takes the witness to a new head, with the entries of all hosts.
 func (w *Witness) Reset(head id.Version, entries []wire.Entry) {
-	w.head, w.live = head, make(map[id.Host]id.Session, len(entries))
+	w.head, w.live = head, flat.Map[id.Host, packedSession]{}
 	w.Inform(entries)
 }
 
 // Inform gives the entries of all hosts, from a read that began after the agent started, at a version no later than the head.
 func (w *Witness) Inform(entries []wire.Entry) {
+	w.live.Reserve(len(entries))
 	for _, e := range entries {
-		if _, changed := w.live[e.Host]; !changed {
-			w.live[e.Host] = e.Session
+		if w.live.Find(e.Host) == nil {
+			*w.live.At(e.Host) = pack(e.Session)
 		}
 	}
 	w.whole = true
@@ -79,7 +86,7 @@ func (w *Witness) Inform(entries []wire.Entry) {
 
 // fenced is false for a session newer than the head: the witness cannot have acknowledged its fence, which is newer still.
 func (w *Witness) fenced(host id.Host, session id.Session) bool {
-	return session != w.live[host] && session.Joined() <= w.head
+	return pack(session) != w.live.Get(host) && session.Joined() <= w.head
 }
 
 func (w *Witness) settle(host id.Host) {

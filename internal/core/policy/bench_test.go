@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -147,4 +148,34 @@ func coldUpdate(b *testing.B, edits int, lag id.Version) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*edits), "ns/edit")
+}
+
+// BenchmarkColdBulk builds a tenant on one host after another, by changes of 1,000 edits that come ahead of the floor.
+func BenchmarkColdBulk(b *testing.B) {
+	s := newSample(24_000)
+	ops := s.rules
+	for i, vm := range s.vms {
+		vm.Addr = Addr(10<<24 + i/1000*5000 + i%1000)
+		ops = append(ops, Op{Kind: PutVM, VM: vm})
+	}
+	const hosts = 200
+	b.ReportAllocs()
+	for b.Loop() {
+		sets := make([]Set, hosts)
+		for i := range sets {
+			_ = sets[i].Apply(&Update{Epoch: 1, Reset: true, Loads: []Load{{Tenant: 1, Table: NewTable()}}})
+		}
+		var v id.Version
+		for change := range slices.Chunk(ops, 1000) {
+			for _, e := range []Edit{{1, v, AppendChange(nil, v+1, change...)}, {1, v + 1, nil}} {
+				for i := range sets {
+					if err := sets[i].Apply(&Update{Epoch: 1, From: v, To: v + 1, Edits: []Edit{e}}); err != nil {
+						b.Fatal(err)
+					}
+				}
+				v++
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*hosts*len(ops)), "ns/edit")
 }

@@ -22,7 +22,7 @@ type binding struct {
 }
 
 func (t *Table) newest(a Addr) binding {
-	p := t.vms.get(a)
+	p := t.vms.Get(a)
 	if p.alias(0) != markChanging {
 		return binding{vm: p}
 	}
@@ -61,7 +61,7 @@ func (t *Table) rebind(v id.Version, a Addr, vm *VM) {
 	case was.vm.id() == 0 && was.change != nil && was.change.version == v:
 		was.change.after = next // no version lacks a VM
 	default:
-		slot, previous := t.vms.at(a), t.vmChanges.none()
+		slot, previous := t.vms.At(a), t.vmChanges.none()
 		if was.change != nil {
 			previous = uint32(slot.host)
 		}
@@ -72,9 +72,9 @@ func (t *Table) rebind(v id.Version, a Addr, vm *VM) {
 
 func (t *Table) settleVM(a Addr, vm packedVM) {
 	if vm.id() == 0 {
-		t.vms.remove(a)
+		t.vms.Remove(a)
 	} else {
-		*t.vms.at(a) = vm
+		*t.vms.At(a) = vm
 	}
 }
 
@@ -87,7 +87,7 @@ func (t *Table) advanceVMs(ended func(*VM)) {
 			ended(new(t.unpack(c.addr, &c.before, new([packedGroups]id.Group))))
 		}
 		t.release(&c.before)
-		if uint32(t.vms.find(c.addr).host) == n {
+		if uint32(t.vms.Find(c.addr).host) == n {
 			t.settleVM(c.addr, c.after)
 		}
 		return true
@@ -123,10 +123,10 @@ func (t *Table) Spans(a Addr) (spans []VMSpan) {
 }
 
 // Len is the number of addresses that are bound at some version of the window.
-func (t *Table) Len() int { return int(t.vms.count) }
+func (t *Table) Len() int { return t.vms.Len() }
 
 // Bound reports whether the address is bound at some version of the window.
-func (t *Table) Bound(a Addr) bool { return t.vms.find(a) != nil }
+func (t *Table) Bound(a Addr) bool { return t.vms.Find(a) != nil }
 
 // Addrs yields, in no order, every address that is bound at some version of the window.
-func (t *Table) Addrs() iter.Seq[Addr] { return t.vms.keys }
+func (t *Table) Addrs() iter.Seq[Addr] { return t.vms.Keys }

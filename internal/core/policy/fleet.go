@@ -3,6 +3,7 @@ package policy
 import (
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -21,14 +22,14 @@ type Route struct {
 // Fleet is what every host knows of the network, whatever its tenants.
 type Fleet struct {
 	Network
-	tunnels flat[id.Host, Endpoint]
+	tunnels flat.Map[id.Host, Endpoint]
 	// hostAddrs and hostPorts count the tunnels that have each address, and each port.
 	hostAddrs, hostPorts tally
 }
 
 // Tunnel returns where to send packets for a host's VMs.
 func (f *Fleet) Tunnel(h id.Host) (Endpoint, bool) {
-	e := f.tunnels.get(h)
+	e := f.tunnels.Get(h)
 	return e, e != Endpoint{}
 }
 
@@ -39,7 +40,7 @@ func (f *Fleet) InPool(a Addr) bool {
 
 // Reserved reports whether the address is a host's or a controller's, which no VM may reach.
 func (f *Fleet) Reserved(a Addr) bool {
-	return f.hostAddrs.get(uint32(a)) > 0 || slices.Contains(f.Controllers, a)
+	return f.hostAddrs.Get(uint32(a)) > 0 || slices.Contains(f.Controllers, a)
 }
 
 // NotUnicastBlocks are "this network", loopback, link-local, and everything from multicast to broadcast.
@@ -57,7 +58,7 @@ func (f *Fleet) Bars(a Addr, proto Proto, port uint16) Verdict {
 		return Reserved
 	case slices.ContainsFunc(NotUnicastBlocks[:], func(p Prefix) bool { return p.Contains(a) }):
 		return NotUnicast
-	case proto == UDP && f.hostPorts.get(uint32(port)) > 0:
+	case proto == UDP && f.hostPorts.Get(uint32(port)) > 0:
 		return TunnelPort
 	}
 	return Allow
@@ -83,20 +84,20 @@ func (f *Fleet) Route(r Route) {
 		f.hostPorts.add(uint32(e.Port), by)
 	}
 	if old, ok := f.Tunnel(r.Host); ok {
-		f.tunnels.remove(r.Host)
+		f.tunnels.Remove(r.Host)
 		count(old, -1)
 	}
 	if r.Tunnel != (Endpoint{}) {
-		*f.tunnels.at(r.Host) = r.Tunnel
+		*f.tunnels.At(r.Host) = r.Tunnel
 		count(r.Tunnel, 1)
 	}
 }
 
-type tally struct{ flat[uint32, int32] }
+type tally struct{ flat.Map[uint32, int32] }
 
 func (t *tally) add(key uint32, by int32) {
-	n := t.at(key)
+	n := t.At(key)
 	if *n += by; *n == 0 {
-		t.remove(key)
+		t.Remove(key)
 	}
 }

@@ -75,7 +75,7 @@ func (t *Table) changes(g *group) iter.Seq[*ruleChange] {
 
 // setRule makes a rule live from a version on, or not.
 func (t *Table) setRule(v id.Version, name id.Group, r packedRule, lives bool) {
-	g := t.groups.at(name)
+	g := t.groups.At(name)
 	defer t.tidy(name, g)
 	i, steady := slices.BinarySearchFunc(g.rules, r, packedRule.compare)
 	var starting *ruleChange
@@ -155,7 +155,7 @@ func (t *Table) advanceRules() {
 		if c.version > t.floor {
 			return false
 		}
-		g := t.groups.find(c.group)
+		g := t.groups.Find(c.group)
 		if c.life.To == id.Forever {
 			i, _ := slices.BinarySearchFunc(g.rules, c.rule, packedRule.compare)
 			g.insert(i, c.rule)
@@ -173,13 +173,13 @@ func (g *group) hasRules() bool { return len(g.rules) > 0 || g.changing }
 
 func (t *Table) tidy(name id.Group, g *group) {
 	if !g.hasRules() && g.alias == 0 {
-		t.groups.remove(name)
+		t.groups.Remove(name)
 	}
 }
 
 // Rules returns a group's rules over the window, in an order that depends on nothing else.
 func (t *Table) Rules(name id.Group) []RuleSpan {
-	g := t.groups.get(name)
+	g := t.groups.Get(name)
 	rules := make([]RuleSpan, 0, len(g.rules))
 	for i := range g.rules {
 		rules = append(rules, RuleSpan{g.rules[i].unpack(), Span{0, id.Forever}})
@@ -201,7 +201,7 @@ func (t *Table) Rules(name id.Group) []RuleSpan {
 // Groups yields, in no order, every group that has a rule at some version of the window.
 func (t *Table) Groups() iter.Seq[id.Group] {
 	return func(yield func(id.Group) bool) {
-		for name, g := range t.groups.all() {
+		for name, g := range t.groups.All() {
 			if g.hasRules() && !yield(name) {
 				return
 			}

@@ -85,7 +85,7 @@ func (t *Table) aliasOf(name id.Group, hint *packedVM) alias {
 			return hint.alias(i)
 		}
 	}
-	g := t.groups.at(name)
+	g := t.groups.At(name)
 	if g.alias == 0 {
 		g.alias = alias(1 + t.aliased.take())
 		t.aliased.items[g.alias-1] = name
@@ -124,7 +124,7 @@ func (t *Table) sweepAliases() {
 			used[p.alias(i)] = true
 		}
 	}
-	for _, p := range t.vms.all() {
+	for _, p := range t.vms.All() {
 		note(p)
 	}
 	for i := range t.vmChanges.items {
@@ -132,7 +132,7 @@ func (t *Table) sweepAliases() {
 		note(&t.vmChanges.items[i].after)
 	}
 	for i, name := range t.aliased.items {
-		if g := t.groups.find(name); !used[i+1] && g != nil && int(g.alias) == i+1 {
+		if g := t.groups.Find(name); !used[i+1] && g != nil && int(g.alias) == i+1 {
 			g.alias = 0
 			t.aliased.free(uint32(i))
 			t.tidy(name, g)

@@ -3,9 +3,9 @@ package policy
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -49,7 +49,7 @@ type Set struct {
 	Head  id.Version // never goes down within an epoch
 	Fleet Fleet
 
-	tables  flat[id.Tenant, *Table]
+	tables  flat.Map[id.Tenant, *Table]
 	decoder Decoder
 }
 
@@ -60,7 +60,7 @@ func (s *Set) Check(u *Update) error {
 		return fmt.Errorf("%w: from %d to %d at head %d", ErrOutOfOrder, u.From, u.To, s.Head)
 	}
 	for _, e := range u.Edits {
-		if u.Reset || s.tables.get(e.Tenant) == nil {
+		if u.Reset || s.tables.Get(e.Tenant) == nil {
 			return fmt.Errorf("%w: it edits %s, which is not held", ErrOutOfOrder, e.Tenant)
 		}
 		if _, err := countVMs(e.Ops); err != nil {
@@ -87,47 +87,40 @@ func (s *Set) Apply(u *Update) error {
 	if u.Network != nil {
 		s.Fleet.Network = *u.Network
 	}
-	s.Fleet.tunnels.reserve(len(u.Routes))
+	s.Fleet.tunnels.Reserve(len(u.Routes))
 	for _, r := range u.Routes {
 		s.Fleet.Route(r)
 	}
-	w, _ := warmers.Get().(*warmer)
+	w, _ := prefetchers.Get().(*prefetcher)
 	for _, e := range u.Edits {
-		w.note(s.tables.get(e.Tenant), e.Ops, e.Floor)
+		w.note(s.tables.Get(e.Tenant), e.Ops, e.Floor)
 	}
 	w.read()
-	warmers.Put(w)
+	prefetchers.Put(w)
 	for _, e := range u.Edits {
-		s.tables.get(e.Tenant).edit(&s.decoder, e.Ops, e.Floor)
+		s.tables.Get(e.Tenant).edit(&s.decoder, e.Ops, e.Floor)
 	}
 	for _, t := range u.Drops {
-		s.tables.remove(t)
+		s.tables.Remove(t)
 	}
 	for _, l := range u.Loads {
 		l.Table.edit(&s.decoder, l.Ops, l.Floor)
-		*s.tables.at(l.Tenant) = l.Table
+		*s.tables.At(l.Tenant) = l.Table
 	}
 	return nil
 }
 
 // Table returns a tenant's window, or nil if the host does not hold it.
-func (s *Set) Table(t id.Tenant) *Table { return s.tables.get(t) }
-
-// Tables yields every held tenant, in no order.
-func (s *Set) Tables() iter.Seq2[id.Tenant, *Table] {
-	return func(yield func(id.Tenant, *Table) bool) {
-		s.tables.all()(func(t id.Tenant, table **Table) bool { return yield(t, *table) })
-	}
-}
+func (s *Set) Table(t id.Tenant) *Table { return s.tables.Get(t) }
 
 // Tenants lists the held tenants, in no order.
 func (s *Set) Tenants() []id.Tenant {
-	return slices.AppendSeq(make([]id.Tenant, 0, s.tables.count), s.tables.keys)
+	return slices.AppendSeq(make([]id.Tenant, 0, s.tables.Len()), s.tables.Keys)
 }
 
 // Judge is the verdict on a flow of one tenant. A pool address is never taken for the outside.
 func (s *Set) Judge(tenant id.Tenant, f Flow) Verdict {
-	t := s.tables.get(tenant)
+	t := s.tables.Get(tenant)
 	if t == nil {
 		return UnknownTenant
 	}

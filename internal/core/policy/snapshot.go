@@ -20,7 +20,7 @@ func (t *Table) Encode() []byte {
 	slices.Sort(addrs)
 	slices.Sort(groups)
 	size := (putVMSize + 3*4) * len(addrs) // most VMs have at most three groups
-	for _, g := range t.groups.all() {
+	for _, g := range t.groups.All() {
 		size += ruleSize * len(g.rules)
 	}
 	b := make([]byte, 0, size)
@@ -63,7 +63,7 @@ func LoadTable(ops []byte, floor id.Version) (*Table, error) {
 		return nil, err
 	}
 	t := NewTable()
-	t.vms.reserve(vms)
+	t.vms.Reserve(vms)
 	t.reserveRules(ops)
 	t.edit(new(Decoder), ops, floor)
 	return t, nil
@@ -85,9 +85,9 @@ func (t *Table) reserveRules(ops []byte) {
 		}
 		runs[len(runs)-1].rules++
 	}
-	t.groups.reserve(len(runs))
+	t.groups.Reserve(len(runs))
 	for _, r := range runs {
-		t.groups.at(r.group).reserve(r.rules)
+		t.groups.At(r.group).reserve(r.rules)
 	}
 	t.sweepAt += len(runs) // or the load would look for unused aliases, and find none
 }

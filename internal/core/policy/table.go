@@ -3,6 +3,7 @@ package policy
 import (
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -14,8 +15,8 @@ import (
 // the few facts that start or end within the window have versions, and those wait in two queues.
 type Table struct {
 	floor       id.Version
-	vms         flat[Addr, packedVM]
-	groups      flat[id.Group, group]
+	vms         flat.Map[Addr, packedVM]
+	groups      flat.Map[id.Group, group]
 	vmChanges   queue[vmChange]
 	ruleChanges queue[ruleChange]
 	// starts is nil unless a group has many changes. It then has the number of each that starts a life, among some that no longer do.
@@ -67,10 +68,10 @@ func (t *Table) Advance(floor id.Version, ended func(*VM)) {
 // Clone returns a copy that later edits of either leave alone.
 func (t *Table) Clone() *Table {
 	c := &Table{
-		floor: t.floor, vms: t.vms.clone(), groups: t.groups.clone(), vmChanges: t.vmChanges.clone(), ruleChanges: t.ruleChanges.clone(),
+		floor: t.floor, vms: t.vms.Clone(), groups: t.groups.Clone(), vmChanges: t.vmChanges.clone(), ruleChanges: t.ruleChanges.clone(),
 		aliased: t.aliased.clone(), sweepAt: t.sweepAt, wide: t.wide.clone(),
 	}
-	for _, g := range c.groups.all() {
+	for _, g := range c.groups.All() {
 		g.rules = slices.Clone(g.rules)
 	}
 	for i := range c.wide.items {

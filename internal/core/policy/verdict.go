@@ -87,7 +87,7 @@ func (t *Table) covers(stretch Span, groups []id.Group, d Direction, f *Flow, pe
 	}
 	changing := false
 	for _, name := range groups {
-		g := t.groups.get(name)
+		g := t.groups.Get(name)
 		for i := 0; i < len(g.rules) && g.rules[i].lo <= f.Port; i++ {
 			if matches(&g.rules[i]) {
 				return true
@@ -100,7 +100,7 @@ func (t *Table) covers(stretch Span, groups []id.Group, d Direction, f *Flow, pe
 	for advanced := changing; advanced; {
 		advanced = false
 		for _, name := range groups {
-			g := t.groups.get(name)
+			g := t.groups.Get(name)
 			for c := range t.changes(&g) {
 				if c.life.Has(reached-1) && matches(&c.rule) {
 					reached, advanced = c.life.From, true

@@ -1,23 +1,24 @@
-package policy
+// Package flat has a hash table for the many small entries that every host keeps.
+package flat
 
 import (
 	"iter"
 	"slices"
 )
 
-// flat is a hash table in one array. An edit reaches a table that has long left the
+// Map is a hash table in one array. An edit reaches a table that has long left the
 // processor's caches, where a built-in map costs five misses a lookup and this costs one or two.
 // Its slots are in the order of their hashes, which keeps searches short with nine in ten of them used.
 // Tenants do not choose its keys. The zero value is empty.
-type flat[K ~uint32, V any] struct {
+type Map[K ~uint32, V any] struct {
 	// slots[0] is for the key zero, whose hash marks a free slot elsewhere.
 	// The next are the homes, and after them runs may spill over.
-	slots        []flatSlot[V]
+	slots        []slot[V]
 	homes, count int32
 	hasZero      bool
 }
 
-type flatSlot[V any] struct {
+type slot[V any] struct {
 	hash  uint32
 	value V
 }
@@ -25,10 +26,10 @@ type flatSlot[V any] struct {
 // A key times spread is its hash, and a hash times gather is its key.
 const spread, gather = 0x9e3779b1, 0x0e8b2f51
 
-func (f *flat[K, V]) home(hash uint32) int { return 1 + int(uint64(hash)*uint64(f.homes)>>32) }
+func (f *Map[K, V]) home(hash uint32) int { return 1 + int(uint64(hash)*uint64(f.homes)>>32) }
 
 // place returns the slot that has the key, or else the one that it should take.
-func (f *flat[K, V]) place(k K) (i int, found bool) {
+func (f *Map[K, V]) place(k K) (i int, found bool) {
 	hash := uint32(k) * spread
 	if hash == 0 {
 		return 0, f.hasZero
@@ -41,24 +42,27 @@ func (f *flat[K, V]) place(k K) (i int, found bool) {
 	return i, false
 }
 
-// find returns nil for a missing key. The pointer is good until a key is added or removed.
-func (f *flat[K, V]) find(k K) *V {
+// Len is the number of keys.
+func (f *Map[K, V]) Len() int { return int(f.count) }
+
+// Find returns nil for a missing key. The pointer is good until a key is added or removed.
+func (f *Map[K, V]) Find(k K) *V {
 	if i, ok := f.place(k); ok {
 		return &f.slots[i].value
 	}
 	return nil
 }
 
-// get returns the zero value for a missing key.
-func (f *flat[K, V]) get(k K) (value V) {
-	if v := f.find(k); v != nil {
+// Get returns the zero value for a missing key.
+func (f *Map[K, V]) Get(k K) (value V) {
+	if v := f.Find(k); v != nil {
 		return *v
 	}
 	return value
 }
 
-// at is find, but adds a missing key with the zero value.
-func (f *flat[K, V]) at(k K) *V {
+// At is Find, but adds a missing key with the zero value.
+func (f *Map[K, V]) At(k K) *V {
 	i, found := f.place(k)
 	if found {
 		return &f.slots[i].value
@@ -73,15 +77,16 @@ func (f *flat[K, V]) at(k K) *V {
 			free++
 		}
 		if free == len(f.slots) {
-			f.slots = append(f.slots, flatSlot[V]{})
+			f.slots = append(f.slots, slot[V]{})
 		}
 		copy(f.slots[i+1:], f.slots[i:free])
 	}
-	f.slots[i] = flatSlot[V]{hash: uint32(k) * spread}
+	f.slots[i] = slot[V]{hash: uint32(k) * spread}
 	return &f.slots[i].value
 }
 
-func (f *flat[K, V]) remove(k K) {
+// Remove ignores a missing key.
+func (f *Map[K, V]) Remove(k K) {
 	i, found := f.place(k)
 	if !found {
 		return
@@ -91,22 +96,22 @@ func (f *flat[K, V]) remove(k K) {
 		end++
 	}
 	copy(f.slots[i:], f.slots[i+1:end])
-	f.slots[end-1], f.hasZero = flatSlot[V]{}, f.hasZero && k != 0
+	f.slots[end-1], f.hasZero = slot[V]{}, f.hasZero && k != 0
 	if f.count--; f.homes > 64 && f.count < f.homes/4 {
 		f.resize(2*f.count + 1)
 	}
 }
 
-// reserve makes room for n keys in all.
-func (f *flat[K, V]) reserve(n int) {
+// Reserve makes room for n keys in all.
+func (f *Map[K, V]) Reserve(n int) {
 	if homes := int32(n + n/9); homes > f.homes {
 		f.resize(homes)
 	}
 }
 
-func (f *flat[K, V]) resize(homes int32) {
+func (f *Map[K, V]) resize(homes int32) {
 	old := f.slots
-	f.homes, f.slots = homes, make([]flatSlot[V], 1+homes+min(homes/8, 64))
+	f.homes, f.slots = homes, make([]slot[V], 1+homes+min(homes/8, 64))
 	if f.hasZero {
 		f.slots[0] = old[0]
 	}
@@ -122,7 +127,8 @@ func (f *flat[K, V]) resize(homes int32) {
 	}
 }
 
-func (f *flat[K, V]) all() iter.Seq2[K, *V] {
+// All yields the entries, in an order that depends only on their keys.
+func (f *Map[K, V]) All() iter.Seq2[K, *V] {
 	return func(yield func(K, *V) bool) {
 		for i := range f.slots {
 			if s := &f.slots[i]; (s.hash != 0 || i == 0 && f.hasZero) && !yield(K(s.hash*gather), &s.value) {
@@ -132,9 +138,20 @@ func (f *flat[K, V]) all() iter.Seq2[K, *V] {
 	}
 }
 
-func (f *flat[K, V]) keys(yield func(K) bool) { f.all()(func(k K, _ *V) bool { return yield(k) }) }
+// Keys yields the keys, as All does.
+func (f *Map[K, V]) Keys(yield func(K) bool) { f.All()(func(k K, _ *V) bool { return yield(k) }) }
 
-func (f flat[K, V]) clone() flat[K, V] {
+// Clone returns a shallow copy.
+func (f Map[K, V]) Clone() Map[K, V] {
 	f.slots = slices.Clone(f.slots)
 	return f
+}
+
+// Peek brings the place of a key into the cache. The result means nothing, but the caller must use it.
+func (f *Map[K, V]) Peek(k K) uint32 {
+	if len(f.slots) == 0 {
+		return 0
+	}
+	i, last := f.home(uint32(k)*spread), len(f.slots)-1
+	return f.slots[i].hash + f.slots[min(i+2, last)].hash + f.slots[min(i+4, last)].hash + f.slots[min(i+6, last)].hash
 }

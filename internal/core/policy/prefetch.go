@@ -1,0 +1,65 @@
+package policy
+
+import (
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// prefetcher reads the memory that an update will touch, ahead of it. Applying edits waits for one cache
+// miss after another. These reads depend neither on each other nor on a branch, so the processor overlaps them.
+type prefetcher struct {
+	groups []place[id.Group]
+	addrs  []place[Addr]
+	sum    uint32 // keeps the compiler from dropping the reads
+}
+
+var prefetchers = sync.Pool{New: func() any { return new(prefetcher) }}
+
+type place[K ~uint32] struct {
+	table *Table
+	key   K
+}
+
+// prefetchLimit is about as many places as the nearer caches hold.
+const prefetchLimit = 512
+
+func (p *prefetcher) full() bool { return len(p.groups)+len(p.addrs) >= prefetchLimit }
+
+// note lists the places of a table that a move of its floor, and well-formed ops, will touch.
+func (p *prefetcher) note(t *Table, ops []byte, floor id.Version) {
+	for ; len(ops) > 0 && !p.full(); ops = ops[opSize(ops):] {
+		switch key := le.Uint32(ops[1:]); OpKind(ops[0]) {
+		case AddRule, RemoveRule:
+			p.groups = append(p.groups, place[id.Group]{t, id.Group(key)})
+		case PutVM, DeleteVM:
+			p.addrs = append(p.addrs, place[Addr]{t, Addr(key)})
+		}
+	}
+	for c := t.ruleChanges.items; len(c) > 0 && c[0].version <= floor && !p.full(); c = c[1:] {
+		p.groups = append(p.groups, place[id.Group]{t, c[0].group})
+	}
+	for c := t.vmChanges.items; len(c) > 0 && c[0].version <= floor && !p.full(); c = c[1:] {
+		p.addrs = append(p.addrs, place[Addr]{t, c[0].addr})
+	}
+}
+
+func (p *prefetcher) read() {
+	var sum uint32
+	for _, at := range p.groups {
+		sum += at.table.groups.Peek(at.key)
+	}
+	for _, at := range p.addrs {
+		sum += at.table.vms.Peek(at.key)
+	}
+	for _, at := range p.groups {
+		const perLine = 5
+		rules := at.table.groups.Get(at.key).rules
+		for i := 0; i < len(rules) && i < 8*perLine; i += perLine {
+			sum += rules[i].peer
+		}
+	}
+	clear(p.groups)
+	clear(p.addrs)
+	p.groups, p.addrs, p.sum = p.groups[:0], p.addrs[:0], sum
+}
