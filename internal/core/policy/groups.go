@@ -143,7 +143,7 @@ func (t *Table) starting(name id.Group, g *group, r packedRule) *ruleChange {
 // insert grows the list by an eighth, where append would double it.
 func (g *group) insert(i int, r packedRule) {
 	if n := len(g.rules); n == cap(g.rules) {
-		g.reserve(n + n/8 + 1)
+		g.reserve(max(n+n/8+2, 4))
 	}
 	g.rules = slices.Insert(g.rules, i, r)
 }

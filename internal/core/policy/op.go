@@ -103,20 +103,20 @@ func opSize(b []byte) int {
 	return n
 }
 
-// countVMs checks encoded ops, and counts the PutVMs among them.
-func countVMs(b []byte) (int, error) {
-	vms := 0
+// opCounts counts encoded ops by kind.
+type opCounts [opFloating + 1]int
+
+// countOps checks them too.
+func countOps(b []byte) (counts opCounts, err error) {
 	for len(b) > 0 {
 		n := opSize(b)
 		if n == 0 {
-			return 0, ErrMalformed
+			return counts, ErrMalformed
 		}
-		if OpKind(b[0]) == PutVM {
-			vms++
-		}
+		counts[b[0]]++
 		b = b[n:]
 	}
-	return vms, nil
+	return counts, nil
 }
 
 // Decoder reads encoded ops one at a time, reusing its memory.

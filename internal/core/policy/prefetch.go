@@ -22,7 +22,7 @@ type place[K ~uint32] struct {
 }
 
 // prefetchLimit is about as many places as the nearer caches hold.
-const prefetchLimit = 512
+const prefetchLimit = 2048
 
 func (p *prefetcher) full() bool { return len(p.groups)+len(p.addrs) >= prefetchLimit }
 

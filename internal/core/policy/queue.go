@@ -10,7 +10,7 @@ type queue[T any] struct {
 }
 
 // keptChanges is the most memory, in changes, that an empty queue keeps.
-const keptChanges = 1024
+const keptChanges = 256
 
 // none is a number that no change has.
 func (q *queue[T]) none() uint32 { return q.first - 1 }
@@ -27,6 +27,8 @@ func (q *queue[T]) push(item T) uint32 {
 	q.items = append(q.items, item)
 	return q.first + uint32(len(q.items)-1)
 }
+
+func (q *queue[T]) grow(n int) { q.items = slices.Grow(q.items, n) }
 
 // popWhile removes changes for as long as settle takes them.
 func (q *queue[T]) popWhile(settle func(n uint32, item *T) bool) {

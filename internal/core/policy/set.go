@@ -63,12 +63,12 @@ func (s *Set) Check(u *Update) error {
 		if u.Reset || s.tables.Get(e.Tenant) == nil {
 			return fmt.Errorf("%w: it edits %s, which is not held", ErrOutOfOrder, e.Tenant)
 		}
-		if _, err := countVMs(e.Ops); err != nil {
+		if _, err := countOps(e.Ops); err != nil {
 			return err
 		}
 	}
 	for _, l := range u.Loads {
-		if _, err := countVMs(l.Ops); err != nil {
+		if _, err := countOps(l.Ops); err != nil {
 			return err
 		}
 	}

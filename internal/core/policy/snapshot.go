@@ -58,12 +58,12 @@ func (t *Table) Encode() []byte {
 
 // LoadTable rebuilds a table from what Encode wrote and the changes appended to it.
 func LoadTable(ops []byte, floor id.Version) (*Table, error) {
-	vms, err := countVMs(ops)
+	counts, err := countOps(ops)
 	if err != nil {
 		return nil, err
 	}
 	t := NewTable()
-	t.vms.Reserve(vms)
+	t.vms.Reserve(counts[PutVM])
 	t.reserveRules(ops)
 	t.edit(new(Decoder), ops, floor)
 	return t, nil
@@ -95,6 +95,11 @@ func (t *Table) reserveRules(ops []byte) {
 // edit moves the floor, and applies ops that are known to be well formed. In that order, those that the floor has passed never queue.
 func (t *Table) edit(d *Decoder, ops []byte, floor id.Version) {
 	t.Advance(floor, nil)
+	if len(ops) > keptChanges*ruleSize {
+		queued, _ := countOps(After(ops, t.floor))
+		t.vmChanges.grow(queued[PutVM] + queued[DeleteVM])
+		t.ruleChanges.grow(queued[AddRule] + queued[RemoveRule])
+	}
 	for d.Reset(ops); d.Next(); {
 		t.Apply(d.Version, &d.Op)
 	}
