@@ -119,6 +119,7 @@ func (k *keeper) run(ctx context.Context) {
 			k.accept(a)
 		case o := <-k.finished:
 			k.finish(o)
+			k.finishRest()
 		case <-poll.C:
 		case <-ctx.Done():
 			return
@@ -183,8 +184,20 @@ func (k *keeper) finish(o outcome) {
 	}
 }
 
+// finishRest takes the outcomes that are ready, so that many VMs that start together cost few passes over them all.
+func (k *keeper) finishRest() {
+	for {
+		select {
+		case o := <-k.finished:
+			k.finish(o)
+		default:
+			return
+		}
+	}
+}
+
 func (k *keeper) reconcile(ctx context.Context) {
-	have := map[id.VM]vm.Status{}
+	have := make(map[id.VM]vm.Status, len(k.want))
 	for _, s := range k.driver.List() {
 		have[s.ID] = s
 	}

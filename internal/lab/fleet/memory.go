@@ -9,23 +9,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// heapPerHost is the heap that a worker fills before it collects, unless its hosts need more. A real agent
-	// collects its own few megabytes in a moment, but here one collection holds up hundreds of hosts.
-	heapPerHost = 6 << 20
-	// The heap may outgrow what is live by at least and at most these percentages.
-	leastGrowth, mostGrowth = 10, 150
-)
+// memoryPerHost is what a worker fills before it collects, unless its hosts need more. A real agent
+// collects its own few megabytes in a moment, but here one collection holds up hundreds of hosts.
+const memoryPerHost = 6 << 20
 
-// paceCollections keeps the heap to heapPerHost as far as it can, until ctx ends.
-func paceCollections(ctx context.Context, hosts int) {
+// limitMemory keeps the process to memoryPerHost, or else to a little more than is live, until ctx ends.
+// Unlike a lower GC percent, a limit also has the runtime give back the holes that growing tables leave.
+func limitMemory(ctx context.Context, hosts int) {
+	const runtimeOwn = 48 << 20
+	debug.SetGCPercent(150)
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent := 0; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+	for limit := int64(0); ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 		metrics.Read(live)
-		room := 100*hosts*heapPerHost/int(1+live[0].Value.Uint64()) - 100
-		if next := min(max(room, leastGrowth), mostGrowth); next != percent {
-			percent = next
-			debug.SetGCPercent(percent)
+		if next := runtimeOwn + max(int64(hosts)*memoryPerHost, int64(live[0].Value.Uint64())*7/6); next != limit {
+			limit = next
+			debug.SetMemoryLimit(limit)
 		}
 	}
 }
@@ -35,6 +33,6 @@ func paceCollections(ctx context.Context, hosts int) {
 //
 // Go has no setting for this. The advice outlasts the slice, whose addresses the heap then grows into.
 func wantHugePages(hosts int) {
-	_ = unix.Madvise(make([]byte, 2*hosts*heapPerHost), unix.MADV_HUGEPAGE) // a kernel without them is only slower
+	_ = unix.Madvise(make([]byte, 2*hosts*memoryPerHost), unix.MADV_HUGEPAGE) // a kernel without them is only slower
 	debug.FreeOSMemory()
 }

@@ -96,7 +96,7 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 	if !strings.Contains(os.Getenv("PALISADE_TRIAL"), "small") {
 		wantHugePages(len(e.Hosts))
 	}
-	go paceCollections(w.ctx, len(e.Hosts))
+	go limitMemory(w.ctx, len(e.Hosts))
 	for number, spec := range e.Hosts {
 		enrolled, err := node.Enrol(w.ctx, c, e.Invitation, spec)
 		if err != nil {
