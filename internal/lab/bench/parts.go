@@ -145,6 +145,9 @@ func (r *run) spawn(keepers, workers int) (net.Listener, error) {
 	for i := 0; i < keepers && err == nil; i++ {
 		address := netip.AddrPortFrom(r.Address, uint16(node.APIPort+10*i))
 		p := describe(fmt.Sprint("controller-", i+1), coreShare(0.6, keepers), "controller", "--address", address.String(), "--palisade", r.Palisade)
+		if strings.Contains(os.Getenv("PALISADE_TRIAL"), "pin") {
+			confine(p, workers, runtime.NumCPU()-workers)
+		}
 		err = start(confine(p, r.spec.Fleet.HostCores, r.spec.Fleet.ControllerCores))
 	}
 	for i := 0; i < workers && err == nil; i++ {
@@ -152,8 +155,8 @@ func (r *run) spawn(keepers, workers int) (net.Listener, error) {
 		if strings.Contains(os.Getenv("PALISADE_TRIAL"), "one") {
 			p.Env = []string{"GOMAXPROCS=1"}
 		}
-		if strings.Contains(os.Getenv("PALISADE_TRIAL"), "nice") {
-			p.Binary, p.Args = "nice", append([]string{"-n", "10", p.Binary}, p.Args...)
+		if strings.Contains(os.Getenv("PALISADE_TRIAL"), "pin") {
+			confine(p, i, 1)
 		}
 		err = start(confine(p, 0, r.spec.Fleet.HostCores))
 	}
