@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -40,7 +39,7 @@ func (r *run) workerOf(h workload.HostIx) int {
 	if place < r.kernel {
 		return place
 	}
-	if r.spec.Fleet.Racks >= packed && !strings.Contains(os.Getenv("PALISADE_TRIAL"), "spread") {
+	if r.spec.Fleet.Racks >= packed {
 		place = r.spec.Rack(h)
 	}
 	return r.kernel + place%packed
@@ -145,19 +144,10 @@ func (r *run) spawn(keepers, workers int) (net.Listener, error) {
 	for i := 0; i < keepers && err == nil; i++ {
 		address := netip.AddrPortFrom(r.Address, uint16(node.APIPort+10*i))
 		p := describe(fmt.Sprint("controller-", i+1), coreShare(0.6, keepers), "controller", "--address", address.String(), "--palisade", r.Palisade)
-		if strings.Contains(os.Getenv("PALISADE_TRIAL"), "pin") {
-			confine(p, workers, runtime.NumCPU()-workers)
-		}
 		err = start(confine(p, r.spec.Fleet.HostCores, r.spec.Fleet.ControllerCores))
 	}
 	for i := 0; i < workers && err == nil; i++ {
 		p := describe(fmt.Sprint("worker-", i+1), coreShare(1, workers), "hosts", "--address", r.Address.String())
-		if strings.Contains(os.Getenv("PALISADE_TRIAL"), "one") {
-			p.Env = []string{"GOMAXPROCS=1"}
-		}
-		if strings.Contains(os.Getenv("PALISADE_TRIAL"), "pin") {
-			confine(p, i, 1)
-		}
 		err = start(confine(p, 0, r.spec.Fleet.HostCores))
 	}
 	if err != nil {

@@ -21,7 +21,7 @@ func limitMemory(ctx context.Context, hosts int) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for limit := int64(0); ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 		metrics.Read(live)
-		if next := runtimeOwn + max(int64(hosts)*memoryPerHost, int64(live[0].Value.Uint64())*7/6); next != limit {
+		if next := runtimeOwn + max(int64(hosts)*memoryPerHost, int64(live[0].Value.Uint64())*9/8); next != limit {
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
 	"runtime"
 	"runtime/pprof"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,9 +91,7 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 	}
 	defer c.Close()
 	w.controllers = e.Controllers
-	if !strings.Contains(os.Getenv("PALISADE_TRIAL"), "small") {
-		wantHugePages(len(e.Hosts))
-	}
+	wantHugePages(len(e.Hosts))
 	go limitMemory(w.ctx, len(e.Hosts))
 	for number, spec := range e.Hosts {
 		enrolled, err := node.Enrol(w.ctx, c, e.Invitation, spec)
