@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -11,8 +12,11 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// commandFormat is the first byte of every encoded command.
-const commandFormat = 1
+// The first byte of an encoded command says what follows.
+const (
+	cborCommand = 1 + iota
+	packedCommand
+)
 
 // RequestID names one submission. The submitter proposes the same bytes again
 // when it cannot tell whether they were logged, and only the first copy applies.
@@ -205,17 +209,29 @@ type RemoveImage struct {
 
 // Encode returns the command as it is logged.
 func (c *Command) Encode() []byte {
-	return append([]byte{commandFormat}, marshal(c)...)
+	if !c.packs() {
+		return append([]byte{cborCommand}, marshal(c)...)
+	}
+	p := packer{bytes: append(make([]byte, 0, 128), packedCommand)}
+	c.pack(&p)
+	return p.bytes
 }
 
 // Decode reads a logged command.
 func Decode(data []byte) (*Command, error) {
-	if len(data) == 0 || data[0] != commandFormat {
-		return nil, fmt.Errorf("state: command is not in format %d; a newer release may have written it", commandFormat)
-	}
 	c := new(Command)
-	if err := decoding.Unmarshal(data[1:], c); err != nil {
-		return nil, fmt.Errorf("state: decode command: %w", err)
+	switch {
+	case len(data) > 0 && data[0] == cborCommand:
+		if err := decoding.Unmarshal(data[1:], c); err != nil {
+			return nil, fmt.Errorf("state: decode command: %w", err)
+		}
+	case len(data) > 0 && data[0] == packedCommand:
+		p := unpacker(data[1:])
+		if c.pack(p); p.damaged || len(p.bytes) > 0 {
+			return nil, errors.New("state: a packed command is damaged")
+		}
+	default:
+		return nil, errors.New("state: a command is in an unknown format; a newer release may have written it")
 	}
 	return c, nil
 }

@@ -10,6 +10,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 var update = flag.Bool("update", false, "rewrite the newest golden snapshot; once a format is released it must not change")
@@ -28,7 +30,7 @@ func TestStoredFormats(t *testing.T) {
 	for line := range strings.FieldsSeq(string(must(os.ReadFile(goldenCommands)))) {
 		data := must(hex.DecodeString(line))
 		c := must(Decode(data))
-		equal(t, "the command encoded again", hex.EncodeToString(c.Encode()), line)
+		equal(t, "the command encoded again", hex.EncodeToString(append([]byte{cborCommand}, marshal(must(Decode(c.Encode())))...)), line)
 		s.Apply(c)
 	}
 	if *update {
@@ -50,6 +52,39 @@ func TestPackingKeepsEveryField(t *testing.T) {
 		testPacking(t, r, (*Group).pack, func(*Group) {})
 		testPacking(t, r, (*seenRequest).pack, func(*seenRequest) {})
 		testPacking(t, r, (*receipt).pack, func(r *receipt) { r.Version = 0 })
+		testPacking(t, r, (*Command).pack, keepPacked)
+	}
+}
+
+// keepPacked clears what sends a command to CBOR. It leaves both a change and advances, which pack takes.
+func keepPacked(c *Command) {
+	*c = Command{
+		Request: c.Request, At: c.At, Actor: c.Actor, IdempotencyKey: c.IdempotencyKey, Digest: c.Digest, SentAfter: c.SentAfter,
+		Change: c.Change, Rollout: &rollout.Command{Advances: c.Rollout.Advances},
+	}
+	for i, e := range c.Change.Edits {
+		c.Change.Edits[i] = Edit{IfVersion: e.IfVersion, AddRule: e.AddRule, RemoveRule: e.RemoveRule, AddMember: e.AddMember, RemoveMember: e.RemoveMember}
+	}
+}
+
+func TestOnlyWhatPackKeepsIsPacked(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	change := func() *Command { return &Command{Change: &Change{Edits: []Edit{addRule("g", allowAll)}}} }
+	advance := func() *Command { return &Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: 1}}}} }
+	for _, place := range []func() (*Command, any){
+		func() (*Command, any) { c := change(); return c, c },
+		func() (*Command, any) { c := change(); return c, &c.Change.Edits[0] },
+		func() (*Command, any) { c := advance(); return c, c.Rollout },
+	} {
+		plain, part := place()
+		equal(t, "format", plain.Encode()[0], packedCommand)
+		for i := range reflect.TypeOf(part).Elem().NumField() {
+			c, part := place()
+			fill(r, reflect.ValueOf(part).Elem().Field(i))
+			if got := must(Decode(c.Encode())); !reflect.DeepEqual(got, c) {
+				t.Errorf("field %d of %T is lost", i, part)
+			}
+		}
 	}
 }
 
@@ -84,6 +119,9 @@ func fill(r *rand.Rand, v reflect.Value) {
 		v.SetString(fmt.Sprint(r.Uint64()))
 	case kind == reflect.Map:
 		v.Set(reflect.ValueOf(map[string]string{"a": "", fmt.Sprint(r.Uint64()): "b"}))
+	case kind == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(r, v.Elem())
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
 			fill(r, v.Field(i))
@@ -115,7 +153,7 @@ func TestDamagedSnapshotsAreRefused(t *testing.T) {
 }
 
 func TestUnknownCommandsAreNotSkipped(t *testing.T) {
-	for _, data := range [][]byte{nil, {commandFormat + 1, 0xa0}, {commandFormat, 0xa1, 0x18, 99, 0xa0}} {
+	for _, data := range [][]byte{nil, {packedCommand + 1, 0xa0}, {packedCommand, 0xa0}, {cborCommand, 0xa1, 0x18, 99, 0xa0}} {
 		if _, err := Decode(data); err == nil {
 			t.Errorf("decoded %x", data)
 		}
