@@ -104,10 +104,15 @@ func (w *firewall) mayBelong(f *flight, to *flow) bool {
 
 // surelyEnded reports whether the responder's own SYN left between the call's delivery and the packet.
 func (w *firewall) surelyEnded(call, f *flight, responder end) bool {
+	if !call.delivered() {
+		return false
+	}
 	syn := f.latest(func(g *flight) bool {
-		return g.isSYN() && g.isFrom(responder) && g.fate != nil && !g.ended(record.DroppedAtSource)
+		// A VM that has moved may run on at its old host for a while, where it has no record to end.
+		atRecord := responder.vm == 0 || g.Host == call.fate.Host
+		return g.isSYN() && g.isFrom(responder) && atRecord && g.fate != nil && !g.ended(record.DroppedAtSource)
 	})
-	return syn != nil && call.delivered() && call.end < syn.start && w.keeps(call, f)
+	return syn != nil && call.end < syn.start && w.keeps(call, f)
 }
 
 // surelyBelongs reports whether the packet is one of this flow's, so long as the flow is allowed.

@@ -86,6 +86,12 @@ func TestDoctoredFlows(t *testing.T) {
 		"the server's SYN ends its connection": func(s *script) {
 			s.talk(record.TCP, 1, append(handshake, hop{b, record.Opens, pass}, hop{b, record.Replies, dropFar})...)
 		},
+		"but not one from a host that the server has left": func(s *script) {
+			s.talk(record.TCP, 1, append(handshake, hop{b, record.Opens, record.Lost})...)
+			s.Sends[3].Host, s.Fates[3].Host = 3, 3
+			s.talk(record.TCP, 30, hop{b, record.Replies, pass})
+			s.talk(record.TCP, 40, hop{b, record.Opens, pass}, hop{b, record.Replies, dropFar})
+		},
 		"the client's datagram after a revocation, though the server may call": func(s *script) {
 			s.talk(record.UDP, 1, query...)
 			cut(s)
