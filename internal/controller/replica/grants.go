@@ -160,6 +160,6 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		u.Answer.Reported = len(q.Reports)
 	}
 	if q.from.relay != 0 {
-		out.through(relay, len(out.parcels)-1, r.rounds.relayWait(), nil).answers = !u.Omitted
+		out.through(relay, len(out.parcels)-1, r.rounds.relayWait(), nil).answers = !u.Omitted || !q.Behind
 	}
 }

@@ -42,6 +42,8 @@ type Request struct {
 	Reports []vm.Status     `cbor:"6,keyasint,omitempty"`
 	// CutOff says that only witnesses get the host's requests answered, so it cannot pull a new VM.
 	CutOff bool `cbor:"7,keyasint,omitempty"`
+	// Behind says that the host has a grant and lacks its version. Only vouches can keep its lease while it pulls that.
+	Behind bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Join asks for a session, unless the host has had one since After.

@@ -61,7 +61,7 @@ func (c *Core) ask(now time.Time) {
 	attempt, a := c.holder.Ask(now), c.acknowledgement(now, 0)
 	a.Request = &wire.Request{
 		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
-		CutOff: c.route.cutOff, Reports: c.unreported(now),
+		CutOff: c.route.cutOff, Behind: len(c.grants) > 0, Reports: c.unreported(now),
 	}
 	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
 	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned {
@@ -183,6 +183,9 @@ func (c *Core) asked(now time.Time, from policy.Endpoint, datagram []byte) {
 		return
 	}
 	if m := c.memo; now.UnixNano() > m.Vouched {
+		if now.Sub(time.Unix(0, m.Vouched)) > timing.Lease {
+			c.Log.Warn("vouching for hosts that no controller serves", "first", host, "this_host_unserved", c.holder.Unserved(now))
+		}
 		// Writing ahead spares a write for each of thousands of vouches.
 		m.Vouched = now.Add(timing.Retry).UnixNano()
 		if err := c.remember(m); err != nil {

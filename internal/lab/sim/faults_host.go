@@ -158,6 +158,20 @@ func (w *world) cutOneWay(h *host) {
 	w.lasting(w.length(), w.begin("one-way-cut", true, h), w.net.cut(from, to))
 }
 
+func (w *world) deafen(h *host) { w.deafenFor(w.length(), h) }
+
+func (w *world) deafenFor(d time.Duration, h *host) {
+	w.lasting(d, w.begin("one-way-cut", true, h), w.net.cut(append(w.controllerNodes(nil), w.machineNodes()...), []*node{h.node}))
+}
+
+// stutterAgent lets an agent run only for a moment now and then. Its socket overflows meanwhile.
+func (w *world) stutterAgent(h *host) {
+	d := w.length()
+	h.lossy++
+	w.lasting(d, w.begin("stutter", true, h), func() { h.lossy-- })
+	h.stutter(d, w.spread(100*time.Millisecond, timing.Fence))
+}
+
 // slow and scramble last until the last message that they held has arrived.
 func (w *world) slow(h *host) {
 	d, lag := w.length(), w.spread(10*time.Millisecond, 3*time.Second)

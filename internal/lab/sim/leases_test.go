@@ -25,9 +25,7 @@ func TestAFaultyHostHoldsABarrierForFiveAndAHalfSeconds(t *testing.T) {
 			w.lasting(d, func() { h.lag = 0 })
 			w.lasting(d+h.lag, w.begin("slow", true, h))
 		},
-		"deaf": func(w *world, h *host) {
-			w.lasting(d, w.begin("one-way-cut", true, h), w.net.cut(append(w.controllerNodes(nil), w.machineNodes()...), []*node{h.node}))
-		},
+		"deaf": func(w *world, h *host) { w.deafenFor(d, h) },
 	} {
 		for _, follower := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", with a paused follower: ", follower), func(t *testing.T) {
@@ -41,6 +39,14 @@ func TestAFaultyHostHoldsABarrierForFiveAndAHalfSeconds(t *testing.T) {
 			})
 		}
 	}
+}
+
+// It goes on asking, and soon lacks more than a datagram holds. No vouch could help it.
+func TestADeafHostThatIsFarBehindHoldsABarrierNoLonger(t *testing.T) {
+	scriptOn(t, func(w *world) { roomy(w); w.maxUpdate = 1 }, func(w *world) {
+		w.deafenFor(10*time.Second, w.ordinary())
+		w.expectConfirmed(bound)
+	})
 }
 
 func TestADeadHostsWaitHardlyGrowsWhileReadsAreSlow(t *testing.T) {

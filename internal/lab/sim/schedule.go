@@ -157,3 +157,13 @@ func (n *node) pause() (wake func()) {
 		})
 	}
 }
+
+// stutter pauses the process again and again, with moments between, for a time.
+func (n *node) stutter(d, each time.Duration) {
+	each = min(each, d)
+	wake, awake := n.pause(), n.spread(100*time.Microsecond, 25*time.Millisecond)
+	n.after(each, wake)
+	if left := d - each - awake; left > 0 {
+		n.after(each+awake, func() { n.stutter(left, each) })
+	}
+}
