@@ -15,11 +15,12 @@ var (
 		(*world).killAgent, (*world).pauseAgent, (*world).trapAgent, (*world).trapAgent, (*world).reboot, (*world).flushFilter,
 		(*world).partition, (*world).partition, (*world).isolate, (*world).cutOneWay, (*world).slow, (*world).scramble,
 		(*world).wildClock, (*world).clone, (*world).declareOff, (*world).slowLoads, (*world).cut, (*world).cut, (*world).lose,
-		(*world).starve, (*world).killRelay, (*world).restartWitnesses,
+		(*world).starve, (*world).killRelay, (*world).restartWitnesses, (*world).deafen, (*world).stutterAgent,
 	}
 	controlFaults = []func(*world, *controller){
 		(*world).crash, (*world).damage, (*world).damage, (*world).pauseController, (*world).depose, (*world).cutPeer,
 		(*world).outage, (*world).cutFromHosts, (*world).slowDisk, (*world).handOver, (*world).lateReplica, (*world).restore,
+		(*world).stutterController,
 	}
 )
 

@@ -42,6 +42,13 @@ func (w *world) pauseController(c *controller) {
 	w.lasting(w.length(), w.control("pause-controller", c), c.pause())
 }
 
+func (w *world) stutterController(c *controller) {
+	d, delay := w.length(), w.spread(20*time.Millisecond, 400*time.Millisecond)
+	c.stutter(d, delay)
+	w.lasting(d, w.control("stutter-controller", c))
+	w.rec.Faults[len(w.rec.Faults)-1].Delay = delay
+}
+
 // depose cuts a controller from its peers, while hosts and clients still reach it.
 func (w *world) depose(c *controller) {
 	w.lasting(w.length(), w.control("depose", c), w.net.sever([]*node{c.node}, w.controllerNodes(c)))

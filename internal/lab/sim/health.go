@@ -83,7 +83,7 @@ func (w *world) hitController(kind record.FaultKind, c *controller) {
 		!slices.ContainsFunc(w.controllers, func(other *controller) bool { return other.voter && !other.raft.Status().Sure })
 	switch w.lone = nil; {
 	case !spare:
-	case !c.leads():
+	case !c.leads() && kind != "hand-over": // a follower passes that request on to the leader
 		w.lone = c
 	case slices.Contains([]record.FaultKind{"crash", "wipe", "rollback", "pause-controller", "depose", "hand-over"}, kind):
 		w.lone = c

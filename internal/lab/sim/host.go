@@ -55,6 +55,8 @@ type machine struct {
 	tap func([]byte)
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
+	// pulling is set from the start of a pull until the agent has had the answer to one.
+	pulling bool
 	// pullTime is how long a replica keeps each of its pulls waiting.
 	pullTime time.Duration
 	// starved, unless zero, is how long the agent takes to get round to each datagram.
@@ -218,8 +220,8 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 			p.setRate(fastest) // see wildClock
 		}
 		// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
-		if p.w.maxUpdate != 0 || p.w.history != 0 {
-			p.w.vouchedFor(p.w.hostByID(wire.HostOf(b)))
+		if h := p.w.hostByID(wire.HostOf(b)); h.pulling {
+			p.w.vouchedFor(h)
 		}
 	}
 	p.w.sendDatagram(p.node, p.endpoint(), to, b)

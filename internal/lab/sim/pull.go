@@ -32,6 +32,7 @@ func (p *process) Pull(request *agent.Pull) {
 	if p.ended() {
 		return
 	}
+	p.pulling = true
 	c := p.w.controllerAt(request.From)
 	if c == nil {
 		p.after(0, func() { p.handle(func(now time.Time) { p.core.Pulled(now, request, nil, errRefused) }) })
@@ -127,5 +128,10 @@ func (l *pull) settle(body []byte, err error) {
 			takes = cmp.Or(p.loadTime, p.spread(10*time.Microsecond, 30*time.Millisecond))
 		}
 	}
-	p.after(takes, func() { p.handle(func(now time.Time) { p.core.Pulled(now, l.Pull, pulled, err) }) })
+	p.after(takes, func() {
+		p.handle(func(now time.Time) {
+			p.pulling = err != nil || len(p.pulls) > 0
+			p.core.Pulled(now, l.Pull, pulled, err)
+		})
+	})
 }
