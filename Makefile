@@ -1,13 +1,18 @@
 # The product is one static binary. Only the race detector needs a C compiler.
-GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
 .PHONY: build test test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
+# Each seed of these runs on one goroutine, so the race detector would only make them six times dearer.
+# They take every core, so they do not run beside the tests of clusters, which keep real time.
+SIMULATIONS := ./internal/lab/sim ./internal/controller/consensus/core
+
 test:
-	go test -race ./...
+	go test -race $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS))")
+	go test $(SIMULATIONS)
 	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
@@ -39,8 +44,8 @@ check-api:
 
 lint:
 	go vet ./...
-	$(GOLANGCI_LINT) run
-	cd terraform && go vet ./... && $(GOLANGCI_LINT) run
+	$(GOLANGCI_LINT)
+	cd terraform && go vet ./... && $(GOLANGCI_LINT)
 
 dist:
 	packaging/dist.sh
