@@ -28,6 +28,27 @@ end_stream() {
 
 crash() { kill -KILL "$(ssh "$1" cat /run/palisade-controller.pid)"; }
 
+# firewall admits to a machine only what the guide's table of ports names for its kind. It tracks no flow, so an answer by UDP needs a row too.
+firewall() {
+	ssh "$1" nft -f - <<-END
+		table inet guide {
+			counter refused {}
+			chain input {
+				type filter hook input priority 0
+				iifname != eth0 accept
+				tcp flags & (syn | ack) != syn accept
+				$(awk -F ' *[|] *' -v kind="$2" '$3 == kind {
+					port = $2; sub(/.* /, "", port)
+					from = $4 ~ /API clients/ ? "192.0.2.0/24," : ($4 ~ /controllers/ ? "192.0.2.1-192.0.2.4," : "") ($4 ~ /hosts/ ? "192.0.2.11-192.0.2.15," : "")
+					if ($2 ~ /TCP/) print "ip saddr {" from "} tcp dport " port " accept"
+					if ($2 ~ /UDP/) print "ip saddr {" from "} udp dport " port " accept"
+				}' "$repo/docs/deployment.md")
+				meta l4proto { tcp, udp } counter name refused drop
+			}
+		}
+	END
+}
+
 dpkg --install "$package"
 systemd-analyze verify /lib/systemd/system/palisade-{controller,agent}.service
 for setting in KillMode=process TasksMax=infinity OOMPolicy=continue; do
@@ -38,8 +59,8 @@ for binary in /usr/bin/palisade "$work/gobin/palisade"; do
 	(cd / && setpriv --reuid 65534 --regid 65534 --clear-groups "$binary" demo)
 done
 
-for n in 1 2 3 4; do make_machine ctl-$n 192.0.2.$n; done
-for n in 1 2 3 4 5; do make_machine host-$n 192.0.2.1$n; done
+for n in 1 2 3 4; do make_machine ctl-$n 192.0.2.$n; firewall ctl-$n controllers; done
+for n in 1 2 3 4 5; do make_machine host-$n 192.0.2.1$n; firewall host-$n hosts; done
 
 follow deployment "Start the first controller"
 follow deployment "Add two more controllers"
@@ -87,10 +108,12 @@ expect voters "$(voters)" "ctl-1 ctl-2"
 acme rule add default ingress tcp/80 from default
 crash ctl-1
 follow operations "Most voters are lost"
-for c in ctl-1 ctl-2 ctl-3; do ssh $c rm -r /var/lib/palisade/controller.old; done
 follow operations "Restore"
 expect "answers by the last rule before the loss" "$(answered tcp/80)" 1
 
+for machine in ctl-{1..4} host-{1..5}; do
+	expect "packets to $machine that the table of ports lacks" "$(ssh $machine nft -j list counter inet guide refused | jq '.nftables[1].counter.packets')" 0
+done
 unfollowed=$({ commands deployment && commands operations; } | cut -f1 | grep -vxFf "$work/followed" || true)
 expect "sections that are left to upgrade.sh" "$(uniq <<<"$unfollowed")" "Upgrade from 0.2.3"
 if grep -E 'pal_|palisade-join-|PRIVATE KEY' "$MACHINES"/*/home/*.log; then fail "a log holds a secret"; fi

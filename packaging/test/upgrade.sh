@@ -101,7 +101,6 @@ create acme late host-6 --group doomed
 follow operations "Back up"
 follow operations Restore
 follow deployment "Add two more controllers"
-for n in 1 2 3; do ssh ctl-$n rm -r /var/lib/palisade/controller.old; done
 # The new controllers replay these commands, and must come to the same result: some they would now refuse, or carry further.
 for n in 3 6 7; do palisade host cordon host-$n; done
 acme vm create bulk --count 12 --label a=1 --label A=2
