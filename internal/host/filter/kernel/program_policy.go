@@ -13,12 +13,21 @@ import (
 // forever is the most rounds that the kernel allows a loop, for those that their data ends.
 const forever = 1 << 23
 
+// A finding is a result of find, which holds for as long as its update is the last. Each CPU keeps a few.
+type finding struct{ name, update, cell uint64 }
+
+const findingBits = 6
+
 // find gives the cell of a key's record as of the packet's update, or zero.
 func (p *program) find(store, k any) *uint64 {
 	return p.Call("find", func(params []*uint64) {
 		store, k := params[0], params[1]
+		hash, name := p.Var(mul(k, uint64(hashFactor))), p.Var(or(shl(store, 64-refBits), k))
+		last := bpf.Element(p.Builder, bpf.New[[1 << findingBits]finding](p.Builder)[:], add(shr(hash, 64-findingBits), store))
+		p.ReturnIf(all(eq(&last.name, name), eq(&last.update, &p.update)), &last.cell)
+
 		bits, found := p.Var(shr(store, slotBits)), p.Var(0)
-		home := p.Var(shr(mul(k, uint64(hashFactor)), sub(64, bits)))
+		home := p.Var(shr(hash, sub(64, bits)))
 		p.Loop(forever, func(i *uint64) {
 			p.If(eq(found, 0), func() {
 				at := p.Var(and(add(home, i), sub(shl(1, bits), 1)))
@@ -33,6 +42,9 @@ func (p *program) find(store, k any) *uint64 {
 			p.Set(found, &r.replaces)
 			p.If(eq(found, 0), p.Break)
 		})
+		p.Set(&last.name, name)
+		p.Set(&last.update, &p.update)
+		p.Set(&last.cell, found)
 		p.Return(found)
 	}, store, k)
 }
