@@ -190,9 +190,14 @@ type testHost struct {
 
 func (n *testNetwork) AddHost(host id.Host) filtertest.Host { return n.addHost(host) }
 
+// addHost gives each host another port, which takes the longer way through its rules.
 func (n *testNetwork) addHost(host id.Host) *testHost {
+	return n.addHostAt(host, 4789+uint16(len(n.hosts)))
+}
+
+func (n *testNetwork) addHostAt(host id.Host, port uint16) *testHost {
 	addr := namespace.MachineAddr(len(n.hosts))
-	h := &testHost{testNetwork: n, config: Config{Host: host, Tunnel: netip.AddrPortFrom(addr, 4789+uint16(len(n.hosts))), Log: slog.New(slog.DiscardHandler)}}
+	h := &testHost{testNetwork: n, config: Config{Host: host, Tunnel: netip.AddrPortFrom(addr, port), Log: slog.New(slog.DiscardHandler)}}
 	var err error
 	h.netns, err = n.hub.Add(addr)
 	must(n.t, err)

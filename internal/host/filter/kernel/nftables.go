@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
@@ -165,6 +166,8 @@ func (r *natRules) buildChains(tunnel policy.Endpoint) []chain {
 	untracked := rule{&expr.Notrack{}, &expr.Verdict{Kind: expr.VerdictAccept}}
 	// After a flush the host tracks everything, so this asks for the mark itself.
 	masquerade := append(marked(markMasquerade), &expr.Masq{})
+	priority := &expr.Meta{Key: expr.MetaKeyPRIORITY, Register: reg}
+	tunnelled := append(rule{&expr.Immediate{Register: reg, Data: native(0)}, &expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: reg}}, untracked...)
 	return []chain{
 		hook(rulesTable, "untrack", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, beforeReassembly,
 			slices.Concat(is(field(expr.PayloadBaseNetworkHeader, 16, 4), tunnel.Addr.IP().AsSlice()...),
@@ -173,11 +176,11 @@ func (r *natRules) buildChains(tunnel policy.Endpoint) []chain {
 			slices.Concat(marked(markDirect), untracked),
 			slices.Concat(is(&expr.Fib{Register: reg, FlagDADDR: true, ResultOIFNAME: true}, gate...), untracked)),
 		hook(rulesTable, "tunnel", nftables.ChainTypeFilter, nftables.ChainHookOutput, beforeReassembly,
-			slices.Concat(bitsAre(&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: reg}, native(0xffff0000), native(tunnelPriority)), rule{
-				&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: reg},
-				&expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
-				&expr.Immediate{Register: reg, Data: native(0)}, &expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: reg},
-			}, untracked)),
+			// Most fleets have one port, which the tunnel has already written.
+			slices.Concat(is(priority, native(tunnelPriority|uint32(bits.ReverseBytes16(tunnel.Port)))...), tunnelled),
+			slices.Concat(bitsAre(priority, native(0xffff0000), native(tunnelPriority)), rule{
+				priority, &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
+			}, tunnelled)),
 		hook(rulesTable, "limit", nftables.ChainTypeFilter, nftables.ChainHookForward, 0,
 			// This would leave with the VM's own address.
 			slices.Concat(fromVM, bitsAre(&expr.Ct{Key: expr.CtKeySTATE, Register: reg}, native(expr.CtStateBitINVALID), native(expr.CtStateBitINVALID)), rule{drop}),

@@ -110,9 +110,9 @@ func talkers(b *testing.B, plain bool, rules int, shape func(*crowd, *policy.Rul
 			networks[i] = plainNetwork{Net: host}
 			continue
 		}
-		h, u := n.addHost(id.Host(i+1)), c.snapshot(b, 2)
+		h, u := n.addHostAt(id.Host(i+1), 4789), c.snapshot(b, 2)
 		for j := range networks {
-			u.Routes[j].Tunnel = policy.Endpoint{Addr: policy.AddrFrom(namespace.MachineAddr(j)), Port: 4789 + uint16(j)}
+			u.Routes[j].Tunnel = policy.Endpoint{Addr: policy.AddrFrom(namespace.MachineAddr(j)), Port: 4789}
 		}
 		must(b, h.Apply(u))
 		h.lease(time.Hour)
