@@ -121,6 +121,7 @@ func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 }
 
 func (r *Replica) run(now time.Time, commands []*state.Command, results []Applied) []Applied {
+	r.state.Prefetch(commands) // only this goroutine writes, so it needs no lock to read
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := len(results)

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -28,6 +26,9 @@ type write struct {
 	at      Time
 	actor   *Token // nil if the controllers act by themselves
 	result  Result
+	// A change is worked out here, and not in new memory, which is never in the cache.
+	editor editor
+	draft  draft
 }
 
 func (w *write) run(c *Command) *Error {
@@ -39,6 +40,7 @@ func (w *write) run(c *Command) *Error {
 	case c.Restore != nil:
 		return w.restore(c.Restore)
 	case c.Rollout != nil:
+		w.result.Records, w.result.Touched = make([]Record, 0, len(c.Rollout.Advances)), make([]id.Tenant, 0, len(c.Rollout.Advances))
 		w.rollOut(c.Rollout)
 		return nil
 	case c.Reports != nil:
@@ -150,6 +152,11 @@ func (w *write) touch(t id.Tenant) {
 }
 
 // set counts the true values, for unions of which exactly one field must be set.
-func set(fields ...bool) int {
-	return len(slices.DeleteFunc(fields, func(isSet bool) bool { return !isSet }))
+func set(fields ...bool) (n int) {
+	for _, isSet := range fields {
+		if isSet {
+			n++
+		}
+	}
+	return n
 }

@@ -85,7 +85,9 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	case c.IfPolicy != 0 && c.IfPolicy != t.PolicyVersion:
 		return nil, nil, mismatch("the tenant's policy", t.PolicyVersion, c.IfPolicy)
 	}
-	ed := &editor{draft: w.newDraft(), tenant: t, operator: w.actor.Role == RoleOperator, quarantines: t.Quarantines, whole: c.WholePolicy, boundText: c.BoundText}
+	ed := &w.editor
+	w.draft = *w.newDraft()
+	*ed = editor{draft: &w.draft, tenant: t, operator: w.actor.Role == RoleOperator, quarantines: t.Quarantines, whole: c.WholePolicy, boundText: c.BoundText}
 	for i := range c.Edits {
 		if err := ed.apply(&c.Edits[i]); err != nil {
 			err.Edit = i + 1

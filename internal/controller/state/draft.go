@@ -20,6 +20,7 @@ type draft struct {
 	groups  overlay[id.Group, Group]
 	// claimed counts the addresses that new VMs have been given.
 	claimed int
+	outcome effect
 }
 
 func (w *write) newDraft() *draft {
@@ -85,9 +86,13 @@ func (o *overlay[ID, T]) remove(key ID, current *T) {
 
 // net returns the diffs that make a difference.
 func (o *overlay[ID, T]) net(same func(a, b *T) bool) []Diff[T] {
-	return slices.DeleteFunc(slices.Clone(o.diffs), func(d Diff[T]) bool {
+	idle := func(d Diff[T]) bool {
 		return d.either() == nil || (d.Before != nil && d.After != nil && same(d.Before, d.After))
-	})
+	}
+	if !slices.ContainsFunc(o.diffs, idle) {
+		return o.diffs
+	}
+	return slices.DeleteFunc(slices.Clone(o.diffs), idle)
 }
 
 func sameGroup(a, b *Group) bool {
@@ -143,7 +148,8 @@ func (e *effect) of(t id.Tenant) *[]policy.Op {
 }
 
 func (d *draft) effect() *effect {
-	e := &effect{groups: d.groups.net(sameGroup), vms: d.vms.net(sameVM)}
+	e := &d.outcome
+	*e = effect{groups: d.groups.net(sameGroup), vms: d.vms.net(sameVM)}
 	for _, diff := range e.groups {
 		g := diff.either()
 		ops := e.of(g.Tenant)

@@ -53,6 +53,7 @@ func (f *fixture) run(c Command) Result {
 	if err != nil {
 		f.t.Fatal(err)
 	}
+	f.Prefetch([]*Command{decoded})
 	return f.Apply(decoded)
 }
 

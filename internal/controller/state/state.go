@@ -41,7 +41,8 @@ type State struct {
 	awaited            map[id.Tenant][]awaited // in order
 	oldTrail           []Record
 
-	writing write // used again for each command
+	writing    write // used again for each command
+	prefetcher prefetcher
 
 	// The rest is indexes.
 	tenantNames btree.Map[string, id.Tenant]

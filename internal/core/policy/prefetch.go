@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"iter"
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -42,6 +43,30 @@ func (p *prefetcher) note(t *Table, ops []byte, floor id.Version) {
 	for c := t.vmChanges.items; len(c) > 0 && c[0].version <= floor && !p.full(); c = c[1:] {
 		p.addrs = append(p.addrs, place[Addr]{t, c[0].addr})
 	}
+}
+
+// Place is a VM's address or else a group, in a table. With neither, it is what the table's next Advance will touch.
+type Place struct {
+	Table *Table
+	Group id.Group
+	Addr  Addr
+}
+
+// Prefetch brings places into the processor's cache. It only reads.
+func Prefetch(places iter.Seq[Place]) {
+	p := prefetchers.Get().(*prefetcher)
+	defer prefetchers.Put(p)
+	for at := range places {
+		switch {
+		case at.Addr != 0:
+			p.addrs = append(p.addrs, place[Addr]{at.Table, at.Addr})
+		case at.Group != 0:
+			p.groups = append(p.groups, place[id.Group]{at.Table, at.Group})
+		default:
+			p.note(at.Table, nil, id.Forever)
+		}
+	}
+	p.read()
 }
 
 func (p *prefetcher) read() {

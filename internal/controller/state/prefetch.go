@@ -1,0 +1,149 @@
+package state
+
+import (
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+// Applying a change is mostly a wait for dozens of cache misses, each of which leads to the next.
+// The misses of different changes do not depend on each other, so a loop over many overlaps them.
+
+// prefetcher is used again for each call of Prefetch.
+type prefetcher struct {
+	changes []changeAhead
+	edits   []editAhead
+	places  []rollout.Place
+	sum     int // keeps the compiler from dropping the reads
+}
+
+type changeAhead struct {
+	*Command
+	actor    *Token
+	tenant   *tenant
+	receipts *queue
+	key      [16]byte
+}
+
+type editAhead struct {
+	tenant  id.Tenant
+	groupID id.Group
+	vmID    id.VM
+	used    id.Group // whose groupUse changes
+	group   *Group
+	vm      *VM
+	use     *groupUse
+}
+
+// prefetchedEdits is about as many as the nearer caches hold.
+const prefetchedEdits = 256
+
+// Prefetch brings what the commands will touch into the processor's cache. It changes nothing that
+// readers see, so it may run beside them, but only the goroutine that calls Apply may call it.
+func (s *State) Prefetch(commands []*Command) {
+	p := &s.prefetcher
+	p.changes, p.edits, p.places = p.changes[:0], p.edits[:0], p.places[:0]
+	for _, c := range commands {
+		p.list(c)
+	}
+	p.readChanges(s)
+	p.readEdits(s)
+	p.sum += s.ledger.Prefetch(p.places)
+}
+
+func (p *prefetcher) list(c *Command) {
+	if c.Rollout != nil {
+		for _, a := range c.Rollout.Advances[:min(len(c.Rollout.Advances), prefetchedEdits)] {
+			p.places = append(p.places, rollout.Place{Tenant: a.Tenant})
+		}
+	}
+	if c.Change == nil {
+		return
+	}
+	p.changes = append(p.changes, changeAhead{Command: c})
+	for i := range min(len(c.Change.Edits), prefetchedEdits-len(p.edits)) {
+		ahead := editAhead{tenant: c.Change.Tenant}
+		switch e := &c.Change.Edits[i]; {
+		case e.AddRule != nil:
+			ahead.groupID, ahead.used = e.AddRule.Group.ID, e.AddRule.Rule.Rule.Peer
+		case e.RemoveRule != nil:
+			if ahead.groupID = e.RemoveRule.Group.ID; e.RemoveRule.Rule != nil {
+				ahead.used = e.RemoveRule.Rule.Rule.Peer
+			}
+		case e.AddMember != nil:
+			ahead.groupID, ahead.vmID, ahead.used = e.AddMember.Group.ID, e.AddMember.VM.ID, e.AddMember.Group.ID
+		case e.RemoveMember != nil:
+			ahead.groupID, ahead.vmID, ahead.used = e.RemoveMember.Group.ID, e.RemoveMember.VM.ID, e.RemoveMember.Group.ID
+		}
+		p.edits = append(p.edits, ahead)
+	}
+}
+
+func (p *prefetcher) readChanges(s *State) {
+	for i := range p.changes {
+		p.changes[i].actor = s.tokens.get(p.changes[i].Actor)
+	}
+	for i := range p.changes {
+		c := &p.changes[i]
+		c.tenant, c.receipts = s.tenants[c.Change.Tenant], s.receipts.queues[c.Change.Tenant]
+	}
+	for _, c := range p.changes {
+		_, seen := s.requests.seen[c.Request.Nonce]
+		p.sum += set(seen)
+	}
+	for _, c := range p.changes {
+		if c.actor != nil && c.tenant != nil && c.receipts != nil {
+			p.sum += int(c.actor.Expires) + int(c.actor.ID) + int(c.tenant.ID) + c.tenant.Quotas.Rules + c.tenant.Usage.Rules + len(c.receipts.marks)
+		}
+	}
+	for i := range p.changes {
+		if c := &p.changes[i]; c.actor != nil {
+			c.key = scopedKey(c.actor, c.IdempotencyKey)
+		}
+	}
+	for _, c := range p.changes {
+		p.sum += int(s.receipts.byKey[c.key])
+	}
+	for _, c := range p.changes {
+		if q := c.receipts; q != nil {
+			p.sum += int(q.marks[0].start) + int(q.marks[len(q.marks)-1].start) + int(q.bytes[len(q.bytes)-1])
+		}
+	}
+}
+
+func (p *prefetcher) readEdits(s *State) {
+	for i := range p.edits {
+		p.edits[i].group = s.findGroup(p.edits[i].groupID)
+	}
+	for i := range p.edits {
+		e := &p.edits[i]
+		if e.vmID != 0 {
+			e.vm = s.FindVM(e.vmID)
+		}
+		if e.used != 0 {
+			e.use = s.groupUses[e.used]
+		}
+	}
+	for _, e := range p.edits {
+		place := rollout.Place{Tenant: e.tenant, Group: e.groupID}
+		if e.group != nil {
+			p.sum += len(e.group.Rules) + int(e.group.Tenant)
+		}
+		if e.vm != nil {
+			place.Addr, p.sum = e.vm.Addr, p.sum+int(e.vm.ID)+len(e.vm.Quarantines)+len(e.vm.UserData)
+		}
+		if e.use != nil {
+			p.sum += len(e.use.referrers)
+		}
+		p.places = append(p.places, place)
+	}
+	for _, e := range p.edits {
+		const perLine = 3
+		if e.vm != nil && len(e.vm.Groups) > 0 {
+			p.sum += int(e.vm.Groups[0])
+		} else if rules := e.group.rules(); e.vm == nil {
+			for i := 0; i < len(rules) && i < 8*perLine; i += perLine {
+				p.sum += int(rules[i].Lo)
+			}
+		}
+	}
+}
