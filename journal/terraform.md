@@ -45,6 +45,7 @@ Rules are a resource apart from the group, or two groups that name each other wo
 - **Creating `palisade_rules` refuses a group that has other rules.** A plan to create shows nothing being removed, so nothing may be.
 - **A failed create of rules records nothing.** Terraform would taint the resource, and revoke all the rules before the next try.
 - **The tenant is read when the provider starts.** A wrong tenant answers 404 for everything, which a refresh would take for deletion.
+- **Each resource remembers its tenant.** With another tenant's token a plan showed everything as deleted, so a `destroy` would have reported rules gone that were in force. Every cluster issues the same ids, so the tenant's time of creation is kept too.
 - **Deleting a group that is in use is refused.** OpenTofu destroys a dropped group before it updates what used it, so dropping both in one apply fails.
   The provider could remove the uses itself, in the same change. But it cannot tell those in the plan from those made elsewhere, and a VM that
   moves to another group would be cut off until its own update. `create_before_destroy` reverses the order, so the manual's example and the refusal both give it.

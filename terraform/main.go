@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"os"
 	"time"
@@ -63,7 +64,14 @@ func (palisade) Configure(ctx context.Context, in provider.ConfigureRequest, out
 	out.ResourceData = tenant
 }
 
-func (s settings) connect(ctx context.Context) (*client.TenantClient, error) {
+// connection is what the provider gives its resources.
+type connection struct {
+	tenant *client.TenantClient
+	// owner tells the tenant from any other. Its id would not: every cluster issues the same ones.
+	owner string
+}
+
+func (s settings) connect(ctx context.Context) (*connection, error) {
 	for _, value := range []types.String{s.Config, s.Tenant, s.Token} {
 		if !value.IsNull() && value.ValueString() == "" { // the default could be another cluster or tenant
 			return nil, errors.New("a setting of the provider is empty, or not known until the apply: give its value, or leave it out")
@@ -82,7 +90,8 @@ func (s settings) connect(ctx context.Context) (*client.TenantClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.WithRetryFor(retryFor).Tenant(tenant.ID), nil
+	owner := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
+	return &connection{c.WithRetryFor(retryFor).Tenant(tenant.ID), owner}, nil
 }
 
 func (palisade) DataSources(context.Context) []func() datasource.DataSource { return nil }

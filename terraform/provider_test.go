@@ -186,6 +186,18 @@ func TestChangesMadeElsewhereAreUndone(t *testing.T) {
 	w.fails("plan", config+"\nprovider \"palisade\" { tenant = \"nobody\" }", "Cannot use the cluster", "nobody")
 }
 
+func TestAnotherTenantsTokenCannotPassForADeletion(t *testing.T) {
+	w := newWorkspace(t)
+	config := groupWith("g", `"ingress tcp/80 from default" = ""`)
+	w.apply(config)
+	other := must(operator.CreateTenant(t.Context(), client.TenantSpec{Name: "mistaken"}))
+	token := must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: other.ID}))
+	for _, command := range []string{"apply", "destroy"} {
+		w.fails(command, config+fmt.Sprintf("\nprovider \"palisade\" { token = %q }", token.Secret), "another tenant's", "mistaken")
+	}
+	w.apply(config, "0 added, 0 changed, 0 destroyed")
+}
+
 func TestAVMIsAlteredInPlaceAndItsAddressMoves(t *testing.T) {
 	w, ctx := newWorkspace(t), t.Context()
 	floatingAt := func(vm string) string { return "\nresource \"palisade_floating_address\" \"f\" { vm = " + vm + " }" }

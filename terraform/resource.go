@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/diag"
@@ -31,8 +34,8 @@ type model[M any] interface {
 
 // managed makes a resource of a model.
 type managed[M any, P model[M]] struct {
-	name   string
-	tenant *client.TenantClient
+	name string
+	*connection
 }
 
 func newResource[M any, P model[M]](name string) func() resource.Resource {
@@ -48,7 +51,7 @@ func (r *managed[M, P]) Schema(_ context.Context, _ resource.SchemaRequest, out 
 }
 
 func (r *managed[M, P]) Configure(_ context.Context, in resource.ConfigureRequest, _ *resource.ConfigureResponse) {
-	r.tenant, _ = in.ProviderData.(*client.TenantClient) // nil during validation
+	r.connection, _ = in.ProviderData.(*connection) // nil during validation
 }
 
 func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, out *resource.CreateResponse) {
@@ -58,14 +61,14 @@ func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, o
 	}
 	exists, err := P(&m).create(ctx, r.tenant)
 	if exists {
-		out.Diagnostics = out.State.Set(ctx, &m)
+		out.Diagnostics = append(out.State.Set(ctx, &m), r.claim(ctx, out.Private)...)
 	}
 	report(&out.Diagnostics, "Cannot create palisade_"+r.name, err)
 }
 
 func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *resource.ReadResponse) {
 	var m M
-	if out.Diagnostics = in.State.Get(ctx, &m); out.Diagnostics.HasError() {
+	if out.Diagnostics = append(in.State.Get(ctx, &m), r.claim(ctx, out.Private)...); out.Diagnostics.HasError() {
 		return
 	}
 	if err := P(&m).read(ctx, r.tenant); isMissing(err) {
@@ -77,7 +80,7 @@ func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *
 
 func (r *managed[M, P]) Update(ctx context.Context, in resource.UpdateRequest, out *resource.UpdateResponse) {
 	var was, m M
-	if out.Diagnostics = append(in.State.Get(ctx, &was), in.Plan.Get(ctx, &m)...); out.Diagnostics.HasError() {
+	if out.Diagnostics = slices.Concat(in.State.Get(ctx, &was), in.Plan.Get(ctx, &m), r.claim(ctx, out.Private)); out.Diagnostics.HasError() {
 		return
 	}
 	err := P(&m).update(ctx, r.tenant, &was)
@@ -88,12 +91,32 @@ func (r *managed[M, P]) Update(ctx context.Context, in resource.UpdateRequest, o
 
 func (r *managed[M, P]) Delete(ctx context.Context, in resource.DeleteRequest, out *resource.DeleteResponse) {
 	var m M
-	if out.Diagnostics = in.State.Get(ctx, &m); out.Diagnostics.HasError() {
+	if out.Diagnostics = append(in.State.Get(ctx, &m), r.claim(ctx, out.Private)...); out.Diagnostics.HasError() {
 		return
 	}
 	if err := P(&m).delete(ctx, r.tenant); !isMissing(err) {
 		report(&out.Diagnostics, "Cannot delete palisade_"+r.name, err)
 	}
+}
+
+// ownerKey holds, in a resource's private state, the connection.owner that it was created or imported under.
+const ownerKey = "owner"
+
+type privateState interface {
+	GetKey(ctx context.Context, key string) ([]byte, diag.Diagnostics)
+	SetKey(ctx context.Context, key string, value []byte) diag.Diagnostics
+}
+
+// claim refuses a resource of another tenant or cluster. There it would seem deleted, or its id would be some other object's.
+func (r *managed[M, P]) claim(ctx context.Context, private privateState) diag.Diagnostics {
+	was, diagnostics := private.GetKey(ctx, ownerKey)
+	now, _ := json.Marshal(r.owner) // strings always encode
+	if was != nil && !slices.Equal(was, now) {
+		diagnostics.AddError("This state is another tenant's", fmt.Sprintf("The resource belongs to tenant %s, and the provider acts for %s. "+
+			"Check the config file and the token. If that tenant is gone, remove the resource from the state.", was, now))
+		return diagnostics
+	}
+	return append(diagnostics, private.SetKey(ctx, ownerKey, now)...)
 }
 
 // importedKey marks, in a resource's private state, that this provider did not create it.

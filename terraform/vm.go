@@ -74,10 +74,6 @@ func (*vm) schema() schema.Schema {
 	}
 }
 
-type privateState interface {
-	GetKey(context.Context, string) ([]byte, diag.Diagnostics)
-}
-
 // wasKnown is false for what the API never shows, on a VM that was imported. Writing that down must not cost the VM its disk.
 func wasKnown(ctx context.Context, was attr.Value, private privateState) (bool, diag.Diagnostics) {
 	imported, diagnostics := private.GetKey(ctx, importedKey)
