@@ -47,7 +47,7 @@ func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 	})
 	server := &http.Server{
 		Handler: mux, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
-		ReadTimeout: 2 * timing.MassFence, IdleTimeout: 2 * timing.Lease,
+		ReadTimeout: timing.Transfer, IdleTimeout: 2 * timing.Lease,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateActive {
 				conn.(*tls.Conn).NetConn().(*turnConn).shaken()
@@ -133,7 +133,7 @@ func (c *controller) pull(w http.ResponseWriter, r hostRequest, p *wire.Pull, me
 		defer memory.Release(weight)
 	}
 	// Only a host that has stopped reading takes so long. It sees an answer that is cut short.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * timing.MassFence))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timing.Transfer))
 	_, _ = w.Write(wire.Marshal(answer))
 	return nil
 }

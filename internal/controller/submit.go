@@ -12,10 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
-
-// proposeAgain is how long a proposal may go unanswered under one leader before it is taken for lost.
-const proposeAgain = 700 * time.Millisecond
 
 // submissions are the commands that this controller's clients wait for.
 type submissions struct {
@@ -92,7 +90,7 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 	command.Request.After = id.Version(c.submissions.version.Load())
 	data, sub := command.Encode(), c.submissions.add(command.Request)
 	defer c.submissions.remove(command.Request)
-	again := time.NewTimer(proposeAgain)
+	again := time.NewTimer(timing.Repropose)
 	defer again.Stop()
 	for {
 		if err := c.log.Propose(data); err != nil && !errors.Is(err, consensus.ErrNoLeader) && !errors.Is(err, consensus.ErrBusy) {
@@ -107,6 +105,6 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 		if result := c.submissions.result(sub); result != nil {
 			return *result, nil
 		}
-		again.Reset(proposeAgain)
+		again.Reset(timing.Repropose)
 	}
 }

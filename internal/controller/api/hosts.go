@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
-
-// offAfter is how long a host must have been silent before the operator may declare it off.
-const offAfter = 3 * time.Second
 
 // InHost is the input of the routes about one host.
 type InHost struct {
@@ -90,8 +87,8 @@ func (s *Server) hostRoutes() {
 // declareOff refuses a host that is plainly alive: barriers would stop waiting for a filter that still passes traffic.
 func (s *Server) declareOff(h id.Host) (*state.Command, error) {
 	status := statusOfHost(s.backend.Fleet(), h)
-	if status.State == rollout.HostLeased || status.State != rollout.HostOff && 0 < status.HeardAgo && status.HeardAgo < offAfter {
-		return nil, fail(client.CodeConflict, "host", "the host was heard from just now, so it is not off: power it off, wait %v, and try again", offAfter)
+	if status.State == rollout.HostLeased || status.State != rollout.HostOff && 0 < status.HeardAgo && status.HeardAgo < timing.Off {
+		return nil, fail(client.CodeConflict, "host", "the host was heard from just now, so it is not off: power it off, wait %v, and try again", timing.Off)
 	}
 	return &state.Command{DeclareHostOff: &state.HostCommand{Host: h}}, nil
 }

@@ -179,7 +179,7 @@ func (r *Replica) followBeat(b *beat) bool {
 	if *last = *b; b.Live != nil {
 		r.rounds.setLive(b.Live)
 	}
-	r.rounds.stepIn(b.Stuck, uint64(b.At/int64(timing.Retry/2)))
+	r.rounds.stepIn(b.Stuck, uint64(b.At/int64(timing.StepIn)))
 	return true
 }
 
@@ -200,7 +200,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *beat) {
 	if now.Sub(office.beatAt) >= timing.Beat {
 		b = &beat{Term: office.term, At: now.UnixNano()}
 		office.leases.Review(now, &cmd)
-		if now.Sub(office.stuckAt) >= timing.Retry/2 {
+		if now.Sub(office.stuckAt) >= timing.StepIn {
 			b.Stuck, office.stuckAt = office.leases.Stuck(now, max(timing.Retry, 2*r.rounds.patience())), now
 			b.Countdowns = r.tracker.Countdowns(now)
 		}

@@ -40,12 +40,8 @@ type vouch struct {
 // relayed is a run of requests that no replica has answered.
 type relayed struct{ first, last time.Time }
 
-const (
-	// horizon is an age past which a vouch no longer matters.
-	horizon = 2 * timing.Lease
-	// mostListed keeps an acknowledgement within a datagram.
-	mostListed = 256
-)
+// mostListed keeps an acknowledgement within a datagram.
+const mostListed = 256
 
 // NewWitness returns one that knows no session. Earlier agents on this machine vouched no later than forgotten.
 func NewWitness(head id.Version, forgotten time.Time) *Witness {
@@ -120,11 +116,11 @@ func (w *Witness) Answered(host id.Host) { delete(w.relayed, host) }
 
 // Vouches is the witness's acknowledgement of the fences up to its head.
 func (w *Witness) Vouches(now time.Time) *wire.Vouches {
-	w.ended = slices.DeleteFunc(w.ended, func(v vouch) bool { return now.Sub(v.at) > horizon })
+	w.ended = slices.DeleteFunc(w.ended, func(v vouch) bool { return now.Sub(v.at) > timing.Horizon })
 	for ; len(w.ended) > mostListed; w.ended = w.ended[1:] {
 		w.forgotten = later(w.forgotten, w.ended[0].at)
 	}
-	v := &wire.Vouches{Others: min(max(now.Sub(w.forgotten), 0), horizon)}
+	v := &wire.Vouches{Others: min(max(now.Sub(w.forgotten), 0), timing.Horizon)}
 	for _, e := range w.ended {
 		v.Recent = append(v.Recent, wire.Vouched{Session: e.session, Ago: now.Sub(e.at)})
 	}

@@ -1,4 +1,4 @@
-// Package timing holds every constant of time in leases and in the link to hosts.
+// Package timing holds every constant of time in leases, in the link to hosts and in the admission of writes.
 // Each derives from the lease, or bounds a round trip that is measured.
 package timing
 
@@ -13,6 +13,8 @@ const (
 	WitnessRenew = Renew / 4
 	// WitnessSilence is that silence, and how long a witness gives the replicas to answer a request before it vouches.
 	WitnessSilence = 3 * WitnessRenew
+	// Horizon is the age past which a vouch no longer matters to any wait.
+	Horizon = 2 * Lease
 
 	// Retry is how long a request, a proposal or a barrier goes unanswered before another way is tried.
 	Retry = Renew / 10
@@ -20,11 +22,15 @@ const (
 	MaxRetry = 4 * Retry
 	// Connect is how long a pull may take to connect. TCP would back off, and so miss the end of a cut by many seconds.
 	Connect = 2 * Renew
+	// Transfer is how long each step of a pull may take. Pings find a lost replica long before, so this only frees what it held.
+	Transfer = 2 * MassFence
 
 	// Fence is how long a session may go without a grant, or hold a barrier. It is under a lease, so it adds nothing to a wait.
 	Fence = Lease - Renew
 	// Late is when a host begins to count towards a mass fault: well before the first of them is due a fence.
 	Late = Fence / 2
+	// Off is how long a host must have been silent before the operator may declare it off: it would have asked three times.
+	Off = 3 * Renew
 	// MassFence takes the place of Fence while many hosts are late, since the fault is then likelier the controllers'.
 	MassFence = 6 * Lease
 	// History is the least time for which a replica keeps changes. A host that is further behind has been fenced.
@@ -34,6 +40,8 @@ const (
 	Beat = Retry / 4
 	// Share is how often every replica hears all acknowledgements, which readies the next leader.
 	Share = 2 * Retry
+	// StepIn is how often the leader names the hosts that hold barriers, for the next replica in turn to try.
+	StepIn = Retry / 2
 	// Batch is the least time between a replica's batches of requests, each of which costs the leader a read.
 	Batch = Retry / 10
 	// MinChase is the least wait for an acknowledgement, which is otherwise a few measured round trips.
@@ -45,6 +53,10 @@ const (
 	Turn = Lease / 5
 	// SlowCommit is more than any disk or distance explains, since an election begins after little more.
 	SlowCommit = 2 * Retry
+	// Repropose is how long a write may go unanswered under one leader before it is taken for lost. It outlasts an election.
+	Repropose = 7 * Retry
+	// Recovery is how long after an outage its backlog of revocations may wait for the log without a refusal.
+	Recovery = 2 * Lease
 )
 
 // Outlast is how long to wait, on a clock up to 1% fast, for a lease on a clock up to 1% slow.

@@ -25,7 +25,7 @@ func newClient(cfg Config) *http.Client {
 			defer cancel()
 			return cfg.Dial(ctx, addr)
 		},
-		TLSClientConfig: cfg.TLS, TLSHandshakeTimeout: 2 * timing.MassFence, IdleConnTimeout: timing.Lease, DisableCompression: true,
+		TLSClientConfig: cfg.TLS, TLSHandshakeTimeout: timing.Transfer, IdleConnTimeout: timing.Lease, DisableCompression: true,
 	}}
 }
 

@@ -173,7 +173,7 @@ func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag time.Durat
 	}
 	if applied {
 		if s.work(now); s.down {
-			s.recovered = now.Add(2 * timing.Lease)
+			s.recovered = now.Add(timing.Recovery)
 		}
 	}
 	s.down = !applied && (s.down || now.Sub(s.workedAt) > timing.Turn)
