@@ -107,12 +107,16 @@ func TestALargeChangeCostsAnotherTenantNoPacket(t *testing.T) {
 	besideLargestChanges(newUser(t), 3, 6400, func() bool { turns++; return turns <= 2 })
 }
 
-// Each change makes 50,000 edits of rules, which is the most that one may.
+// Replacing 25,000 rules makes 50,000 edits, which is the most that a change may.
 func BenchmarkRevocationBesideTheLargestChange(b *testing.B) {
-	waits := besideLargestChanges(newUser(b), 180, 25_000, b.Loop)
-	slices.Sort(waits)
-	b.ReportMetric(float64(len(waits)), "revocations")
-	for unit, percent := range map[string]int{"p50-ms": 50, "p99-ms": 99, "max-ms": 100} {
-		b.ReportMetric(waits[(len(waits)-1)*percent/100].Seconds()*1000, unit)
+	for _, rules := range []int{6400, 25_000} {
+		b.Run(fmt.Sprint(rules, "Rules"), func(b *testing.B) {
+			waits := besideLargestChanges(newUser(b), 180, rules, b.Loop)
+			slices.Sort(waits)
+			b.ReportMetric(float64(len(waits)), "revocations")
+			for unit, percent := range map[string]int{"p50-ms": 50, "p99-ms": 99, "max-ms": 100} {
+				b.ReportMetric(waits[(len(waits)-1)*percent/100].Seconds()*1000, unit)
+			}
+		})
 	}
 }
