@@ -1,7 +1,7 @@
 # The kernel filter in eBPF
 
 Figures are from 32-core AMD EPYC VMs with Linux 7.3. "Busy" means a load average of 20 to 190. Rates come from benchmarks whose two set-ups
-take short turns, so their ratios hold up under load and their times do not. Current figures are in docs/kernel-filter.md.
+take short turns. I expected their ratios to hold under load, but load flatters the filter by about 5 points between hosts. Current figures are in docs/kernel-filter.md.
 
 ## The problem
 
@@ -68,6 +68,18 @@ The roofline is the kernel's own path, which both set-ups pay. `perf` gives the 
 
 The second row saves one pass through the kernel's queue, and is kept. It needs a veth, so a QEMU guest's tap takes the first row's path. The rate through taps has not been measured.
 
+On a quiet machine that row missed both goals between hosts (519f761): 95, 94 and 96 for small packets, and 92 three times for throughput. The program was 14% of a packet's time, a third of it in
+seven searches of the stores. Netfilter was 9%, since NAT's hooks see the tunnel's packets too.
+
+| two hosts, in turns (busy) | small packets | throughput |
+| --- | --- | --- |
+| before | 100.3 | 101.4 |
+| each CPU keeps its last 64 findings until the next update (a274bda) | 102.6 | 104.1 |
+| the same, a minute later | 103.2 | 103.4 |
+| and no rewrite of a port that is already right (2712a7b) | 104.2 | 105.6 |
+
+The first helps only flows that send many packets between two updates. With the second, the benchmark's hosts share one tunnel port, as the plain ones always did.
+
 ## Linux 6.1
 
 Everything passed on 7.3 before it first ran on Debian 12's kernel, under emulation. That found two faults.
@@ -82,6 +94,24 @@ A change to such a map waits on every kernel, so a goroutine makes it, and the u
 
 The filter applies the largest change, 50,000 edits of rules, in about 35 ms, and I took the goal of 100 ms for met. A benchmark on a real cluster (52986ee) gave a p50 of 147 ms and a worst of 451, busy.
 Most of it was not on the host. Each edit walked all of its group's recent changes, which held every replica for about 250 ms (ce0219e).
+
+On a quiet machine the worst was then 299, 271 and 355 ms (519f761), so the goal is missed. The change is atomic and the log is applied in order, so a revocation just behind it waits for every stage:
+
+| CPU for 50,000 edits (busy) | ms |
+| --- | --- |
+| writing the log | 26 |
+| a replica: decoding, 17; checking, 22; the table, 24; finding the hosts, 25; the rest, 23 | 111 |
+| a host: pulling, 10; a new array, 24; the lists and trees, 39 | 73 |
+
+No stage has a quarter of it. Meeting the goal takes applying tenants apart, on replicas and on hosts, which is not built.
+
+## Faults that whole clusters found
+
+- The outside audit flushed a ruleset, and a floating address's packets left with the host's. The spare table masqueraded whatever was tracked, and the flush had taken the rules that say what is not.
+  It reset connections from the outside too. Both tables now ask for the program's mark (510b897).
+- `host-faults` (8eac163, seed 258204779, busy) broke bounded wait once: a create took 451 ms where 250 are allowed. The run kept no record, so the cause is inferred. A start waits for deletes on its host,
+  placement favours a host that has just lost a VM, and removing a port took 100 ms: 65 after the device had gone, and 21 to delete a counter that did not exist. It now takes 17 (519f761).
+- `ovn-match` (68c345e, seed 12), under `perf` at a load average of 250, had four packets pass 255 to 267 ms after their revocations were requested, and before they were confirmed. Nothing was changed for it.
 
 ## What the mutants showed
 
