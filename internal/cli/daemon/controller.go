@@ -42,6 +42,7 @@ func controllerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			useHugePages()
 			go paceCollector(ctx)
 			return untilStopped(ctx, controller.Run(ctx, controller.Config{Node: n, Log: log, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}}))
 		},
