@@ -97,7 +97,7 @@ func (c *controller) run(ctx context.Context) error {
 		return err
 	}
 	defer socket.Close()
-	logConfig := c.Node.Consensus(share.Listen(listeners[0], peerConnections))
+	logConfig := c.Node.Consensus(share.Listen(listeners[0], peerConnections, 8))
 	logConfig.Machine, logConfig.OnMessage, logConfig.OnLeader, logConfig.Log = machine{c}, c.onMessage, c.onLeader, c.Log
 	if c.log, err = consensus.Open(logConfig); err != nil {
 		return err
@@ -111,7 +111,7 @@ func (c *controller) run(ctx context.Context) error {
 	}
 	group.Go(func() error { c.sendLoop(ctx, socket); return nil })
 	group.Go(func() error { return c.receiveLoop(ctx, socket) })
-	group.Go(func() error { return c.serveHosts(ctx, share.Listen(listeners[1], hostConnections)) })
+	group.Go(func() error { return c.serveHosts(ctx, share.Listen(listeners[1], hostConnections, 2)) })
 	group.Go(func() error { return c.serveAPI(ctx, listeners[2]) })
 	group.Go(func() error {
 		select {
@@ -125,7 +125,7 @@ func (c *controller) run(ctx context.Context) error {
 }
 
 // Anyone who can reach a port can hold connections to it. Past these, the oldest of the address that has most is closed.
-const peerConnections, hostConnections = 512, 8192
+const peerConnections, hostConnections = 512, 16384
 
 // apiDrain is how long requests get to finish at a shutdown. Clients retry the rest elsewhere.
 const apiDrain = 300 * time.Millisecond

@@ -9,9 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -20,17 +17,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
-const (
-	// maxHostRequest holds a console's text, or the tenants of any host.
-	maxHostRequest = 4 << 20
-	// pullMemory bounds the large answers that are being written at once. A small one does not queue behind them.
-	pullMemory, smallPull = 128 << 20, 64 << 10
-)
+// maxHostRequest holds a console's text, or the tenants of any host.
+const maxHostRequest = 4 << 20
 
 // serveHosts serves what does not fit in datagrams, and renews certificates.
 func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
-	memory, loads, mux := semaphore.NewWeighted(pullMemory), newTurns(), http.NewServeMux()
-	handleHost(mux, wire.PullPath, func(w http.ResponseWriter, r hostRequest, p *wire.Pull) error { return c.pull(w, r, p, memory, loads) })
+	mux := http.NewServeMux()
+	handleHost(mux, wire.PullPath, newPuller(c).serve)
 	handleHost(mux, wire.CallsPath, func(w http.ResponseWriter, r hostRequest, _ *struct{}) error {
 		if !c.admits(r) {
 			return errNotAdmitted
@@ -105,37 +98,6 @@ func handleHost[T any](mux *http.ServeMux, path string, handle func(http.Respons
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	})
-}
-
-func (c *controller) pull(w http.ResponseWriter, r hostRequest, p *wire.Pull, memory *semaphore.Weighted, loads turns) error {
-	if err := c.log.Read(r); err != nil {
-		return err
-	}
-	// An update may hold a revocation, and so waits for no load.
-	if p.Tenants {
-		loads.take()
-	}
-	answer, err := c.replica.Pull(r.host, r.key, p)
-	if p.Tenants {
-		loads.give()
-	}
-	if err != nil {
-		return err
-	}
-	size := len(answer.Update.Edits) + len(answer.Directory)
-	for _, s := range answer.Snapshots {
-		size += len(s.Facts) + len(s.Since)
-	}
-	if weight := min(int64(size), pullMemory); size > smallPull && p.Tenants {
-		if err := memory.Acquire(r, weight); err != nil {
-			return err
-		}
-		defer memory.Release(weight)
-	}
-	// Only a host that has stopped reading takes so long. It sees an answer that is cut short.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timing.Transfer))
-	_, _ = w.Write(wire.Marshal(answer))
-	return nil
 }
 
 func (c *controller) renewCertificate(ctx context.Context, conn *tls.Conn) error {

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 )
 
-// turns keeps hosts' handshakes, or their pulls, to a part of the cores. Go has no priorities, so thousands
+// turns keeps hosts' handshakes to a part of the cores. Go has no priorities, so thousands
 // of them at once would stand in the scheduler's queue before every grant, and before Raft's heartbeats.
 type turns chan struct{}
 

@@ -36,7 +36,7 @@ const (
 
 // Listen bounds the connections that the API's clients may hold.
 func Listen(l net.Listener) net.Listener {
-	return coalesce.Listener{Listener: share.Listen(l, maxConnections)}
+	return coalesce.Listener{Listener: share.Listen(l, maxConnections, 4)}
 }
 
 type connKey struct{}

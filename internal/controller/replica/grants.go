@@ -104,8 +104,8 @@ func (g *grants) ready(applied id.Version) bool {
 	return len(g.strangers) > 0 || slices.ContainsFunc(g.batches, func(b batch) bool { return b.version != 0 && b.version <= applied })
 }
 
-// answer sends the answers that are ready.
-func (r *Replica) answer(now time.Duration, out *Outbox) {
+// answer sends some of the answers that are ready.
+func (r *Replica) answer(now time.Duration, most int, out *Outbox) {
 	g := &r.grants
 	for _, addr := range g.strangers {
 		out.Datagrams = append(out.Datagrams, Datagram{addr, []byte{byte(wire.KindUnknown)}})
@@ -113,7 +113,7 @@ func (r *Replica) answer(now time.Duration, out *Outbox) {
 	g.strangers = g.strangers[:0]
 	for i := range g.batches {
 		b := &g.batches[i]
-		for ; b.version != 0 && b.version <= r.state.Ledger().Version() && len(b.requests) > 0 && len(out.parcels) < updatesAtOnce; b.requests = b.requests[1:] {
+		for ; b.version != 0 && b.version <= r.state.Ledger().Version() && len(b.requests) > 0 && len(out.parcels) < most; b.requests = b.requests[1:] {
 			r.answerRequest(now, &b.requests[0], out)
 		}
 	}

@@ -30,6 +30,8 @@ type rounds struct {
 	// prompt are the hosts that wait for no round. The racks of the others that are due are in gathered or, once their round has begun, in going.
 	prompt          []int32
 	gathered, going []*rack
+	// cutShortAt is when the last Send began, if it left some of those, and else zero.
+	cutShortAt time.Duration
 	// inFlight counts the hosts whose update went in a round, and is neither acknowledged nor overdue.
 	inFlight int
 

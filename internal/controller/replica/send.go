@@ -13,6 +13,9 @@ import (
 const (
 	// updatesAtOnce bounds how long one Send holds up commands and acknowledgements.
 	updatesAtOnce = 128
+	// A Send that waits for the state comes seldom while commands are large. It then makes an update for each updateTime
+	// since the last, up to updatesAfterWait, or it would fall behind for good.
+	updateTime, updatesAfterWait = 8 * time.Microsecond, 2048
 	// minBundle is the fewest hosts of a rack that a relay is worth its hop for, and maxBundle the most that one serves.
 	minBundle, maxBundle = 4, 64
 )
@@ -33,19 +36,23 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	s := &r.rounds
 	now := s.clock(at)
 	s.chase(now)
-	stopped := false
+	// Answers, prompt updates and rounds each have their share, so that none can starve the next.
+	share, full, stopped := updatesAtOnce, 0, false
 	stops := func(slots ...int32) bool {
 		stopped = stopped || !hasState && slices.ContainsFunc(slots, r.needsState)
-		return stopped || len(out.parcels) >= updatesAtOnce
+		return stopped || len(out.parcels) >= full
+	}
+	if hasState && s.cutShortAt != 0 {
+		share = min(max(share, int((now-s.cutShortAt)/updateTime)), updatesAfterWait)
 	}
 	if hasState {
-		r.answer(now, out)
+		r.answer(now, share, out)
 	}
 	sent := 0
-	for ; sent < len(s.prompt) && !stops(s.prompt[sent]); sent++ {
+	for full = len(out.parcels) + share; sent < len(s.prompt) && !stops(s.prompt[sent]); sent++ {
 		r.sendAlone(now, s.prompt[sent], out)
 	}
-	s.prompt = slices.Delete(s.prompt, 0, sent)
+	s.prompt, full = slices.Delete(s.prompt, 0, sent), len(out.parcels)+share
 	for k := s.nextRack(); k != nil && !stops(k.due...); k = s.nextRack() {
 		for hosts := range slices.Chunk(k.due, maxBundle) {
 			r.sendRack(now, hosts, out)
@@ -56,9 +63,11 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	next := s.chase(now)
 	if stopped || r.grants.ready(r.tracker.Version()) {
 		r.sendNeedsState.Store(true)
-	} else if len(out.parcels) < updatesAtOnce && len(s.prompt) == 0 {
+	} else if len(s.going)+len(s.prompt) == 0 && !s.mayBegin() {
+		s.cutShortAt = 0
 		return next - now
 	}
+	s.cutShortAt = now
 	return 0
 }
 

@@ -40,6 +40,18 @@ type Pulled struct {
 	VMs       []vm.Spec  `cbor:"7,keyasint,omitempty"` // unless the host knows them
 }
 
+// Size is about how many bytes it takes. It is zero for nil.
+func (p *Pulled) Size() int {
+	if p == nil {
+		return 0
+	}
+	size := len(p.Update.Edits) + len(p.Directory)
+	for _, s := range p.Snapshots {
+		size += len(s.Facts) + len(s.Since)
+	}
+	return size
+}
+
 // Keys are a host's own.
 type Keys struct {
 	Link    Key `cbor:"1,keyasint"`

@@ -8,12 +8,12 @@ import (
 	"syscall"
 )
 
-// Listen bounds a listener's open connections to most, or to a quarter of the process's descriptors if that
+// Listen bounds a listener's open connections to most, or to one part in some of the process's descriptors if that
 // is less. Each further one closes the oldest of whichever tenant, or unknown address, has the most.
-func Listen(l net.Listener, most int) net.Listener {
+func Listen(l net.Listener, most int, parts uint64) net.Listener {
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		most = int(min(uint64(most), files.Cur/4))
+		most = int(min(uint64(most), files.Cur/parts))
 	}
 	return &listener{Listener: l, most: most, held: map[Holder]*list.List{}}
 }

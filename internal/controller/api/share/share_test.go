@@ -77,7 +77,7 @@ func TestIdleStrangersMakeRoomAndTenantsStay(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := Listen(inner, 8)
+	l := Listen(inner, 8, 1)
 	defer l.Close()
 	var accepted []*Conn
 	for i := range 40 {
