@@ -81,9 +81,9 @@ type Server struct {
 	// logBudget keeps a flood of refusals from becoming a flood of log lines.
 	logBudget *rate.Limiter
 
-	memory                  *share.Budget
-	reads, files, lookBacks *share.Turns
-	hostCalls               sync.Map // id.Host to *share.Budget
+	memory                        *share.Budget
+	reads, files, lookBacks, bulk *share.Turns
+	hostCalls                     sync.Map // id.Host to *share.Budget
 
 	writes     *admission.Queue
 	unattended *share.Budget
@@ -106,6 +106,7 @@ func New(backend Backend, opts Options) *Server {
 		reads:      share.NewTurns(readTurns),
 		lookBacks:  share.NewTurns(readTurns),
 		files:      share.NewTurns(fileTurns),
+		bulk:       share.NewTurns(bulkTurns),
 		writes:     admission.New(),
 		unattended: share.NewBudget(unattendedChanges),
 	}

@@ -61,12 +61,18 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 	if err != nil {
 		return nil, err
 	}
+	endTurn, err := s.bulkTurn(ctx, cmd)
+	if err != nil {
+		return nil, err
+	}
 	result, err := s.submit(ctx, cmd)
 	if err != nil {
+		endTurn(nil)
 		return nil, err
 	}
 	g, results := describe(&result)
 	g.version = result.Version
+	endTurn(&g)
 
 	c := callerOf(ctx)
 	if waits {

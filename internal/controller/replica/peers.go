@@ -108,6 +108,9 @@ func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *
 	lag := func(f *follower) time.Duration { return max(now.Sub(f.echoed), t.Age(now, f.version+1)) }
 	maps.DeleteFunc(fs, func(_ Peer, f *follower) bool { return now.Sub(f.echoed) > timing.Lease })
 	allowed := timing.MaxRetry
+	if len(fs) > 1 {
+		allowed = timing.Late
+	}
 	for _, f := range fs {
 		allowed = min(allowed, 2*lag(f)+2*timing.Beat)
 	}

@@ -33,7 +33,8 @@ type rounds struct {
 	// cutShortAt is when the last Send began, if it left some of those, and else zero.
 	cutShortAt time.Duration
 	// inFlight counts the hosts whose update went in a round, and is neither acknowledged nor overdue.
-	inFlight int
+	// bytesInFlight is about what they were sent.
+	inFlight, bytesInFlight int
 
 	// unacked lists, the longest unchased first, the hosts that may not have acknowledged what they were sent.
 	unacked  []int32
@@ -71,6 +72,7 @@ type link struct {
 	// omittedFrom, unless zero, is one more than the head from which the changes did not fit. A newer head may do.
 	omittedFrom id.Version
 	addr        policy.Endpoint // of the latest session
+	bytes       int32           // its part of bytesInFlight
 	// failures counts the chases since the host last answered promptly. Until it does, it is sent to only alone, with a back-off.
 	failures uint8
 	// again says that the host was woken meanwhile.
@@ -196,12 +198,19 @@ func (s *rounds) mayBegin() bool {
 	return len(s.gathered) > 0 && s.inFlight <= max(s.mine/8, minBundle)
 }
 
+// roundWindow is the most bytes in flight. A round of large updates would otherwise leave faster than any link takes it.
+const roundWindow = 4 << 20
+
+func (s *rounds) maySend() bool {
+	return (len(s.going) > 0 || s.mayBegin()) && s.bytesInFlight < roundWindow
+}
+
 // nextRack returns the next rack of the round that is going out, which it may begin, or nil. It stays next until sent.
 func (s *rounds) nextRack() *rack {
+	if !s.maySend() {
+		return nil
+	}
 	if len(s.going) == 0 {
-		if !s.mayBegin() {
-			return nil
-		}
 		s.going, s.gathered = s.gathered, nil
 	}
 	return s.going[0]
@@ -217,7 +226,7 @@ func (s *rounds) inRound(slot int32) bool {
 }
 
 // noteSent records that a host has been sent an update, whose acknowledgement is awaited from now on.
-func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, inRound bool) {
+func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update) {
 	l := &s.links[slot]
 	if l.sent, l.sentAt, l.again, l.called, l.omittedFrom = u.To, now, false, false, 0; u.Omitted {
 		l.omittedFrom = u.From + 1
@@ -228,16 +237,18 @@ func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, inRound
 			l.listed, s.unacked = true, append(s.unacked, slot)
 		}
 	}
-	if inRound && !l.inFlight {
-		l.inFlight = true
-		s.inFlight++
-	}
+}
+
+func (s *rounds) takeOff(l *link, bytes int) {
+	s.land(l)
+	l.inFlight, l.bytes = true, int32(bytes)
+	s.inFlight, s.bytesInFlight = s.inFlight+1, s.bytesInFlight+bytes
 }
 
 func (s *rounds) land(l *link) {
 	if l.inFlight {
 		l.inFlight = false
-		s.inFlight--
+		s.inFlight, s.bytesInFlight = s.inFlight-1, s.bytesInFlight-int(l.bytes)
 	}
 }
 

@@ -63,7 +63,7 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	next := s.chase(now)
 	if stopped || r.grants.ready(r.tracker.Version()) {
 		r.sendNeedsState.Store(true)
-	} else if len(s.going)+len(s.prompt) == 0 && !s.mayBegin() {
+	} else if len(s.prompt) == 0 && !s.maySend() {
 		s.cutShortAt = 0
 		return next - now
 	}
@@ -76,7 +76,7 @@ func (r *Replica) wantSend() {
 	if answers {
 		r.sendNeedsState.Store(true)
 	}
-	if answers || len(r.rounds.prompt) > 0 || r.rounds.mayBegin() {
+	if answers || len(r.rounds.prompt) > 0 || r.rounds.maySend() {
 		r.cfg.WantSend()
 	}
 }
@@ -118,7 +118,7 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	if s.marks[slot] &^= gathered; u == nil {
 		return
 	}
-	s.noteSent(now, slot, u, false)
+	s.noteSent(now, slot, u)
 	failures := int(s.links[slot].failures)
 	if failures == 0 || failures%2 != 0 {
 		return
@@ -156,7 +156,8 @@ func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 	first, allowed := len(out.parcels), min(timing.Retry*time.Duration(len(shared))/wire.MaxUpdate, timing.MaxRetry)
 	for _, slot := range slots {
 		if u := r.nextUpdate(now, slot, r.cfg.MaxUpdate, len(shared) > 0, out); u != nil {
-			s.noteSent(now+allowed, slot, u, true)
+			s.noteSent(now+allowed, slot, u)
+			s.takeOff(&s.links[slot], len(u.Edits)+len(u.Directory)+len(shared)/len(slots))
 		}
 	}
 	if relayed {

@@ -87,13 +87,20 @@ func (h *Holder) NewPanel() { h.vouched = nil }
 func (h *Holder) extend(from time.Time) time.Time {
 	if from.After(h.from) {
 		h.from = from
-		h.Answered(from)
+		h.settle(from)
 	}
 	return from.Add(timing.Lease)
 }
 
-// Answered ends the repeats of a request that was made at a time.
-func (h *Holder) Answered(asked time.Time) {
+// Promised takes a grant whose version a round will bring. While the lease has long to run, that is worth waiting for.
+func (h *Holder) Promised(asked time.Time) {
+	if asked.Sub(h.from) < timing.Late {
+		h.settle(asked)
+	}
+}
+
+// settle ends the repeats of a request that was made at a time.
+func (h *Holder) settle(asked time.Time) {
 	if !asked.After(h.answered) {
 		return
 	}

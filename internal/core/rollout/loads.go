@@ -19,7 +19,11 @@ func (v *View) load(tenant id.Tenant) int {
 	return slices.IndexFunc(v.loading, func(l load) bool { return l.tenant == tenant })
 }
 
-func (v *View) setLoading(now time.Time, tenants []id.Tenant) {
+// setLoading reports whether that changed anything.
+func (v *View) setLoading(now time.Time, tenants []id.Tenant) bool {
+	if slices.EqualFunc(v.loading, tenants, func(l load, t id.Tenant) bool { return l.tenant == t }) {
+		return false
+	}
 	var next []load
 	for _, tenant := range tenants {
 		l := load{tenant, now}
@@ -29,6 +33,7 @@ func (v *View) setLoading(now time.Time, tenants []id.Tenant) {
 		next = append(next, l)
 	}
 	v.loading = next
+	return true
 }
 
 // loads finds the hosts that are loading a tenant, among the thousands that may be loading others.

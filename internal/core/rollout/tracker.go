@@ -106,6 +106,7 @@ func (t *Tracker) Applied(now time.Time, events *Events) {
 			t.views[s] = nil
 			delete(t.fenced, s)
 			delete(t.slotOf, host)
+			t.loads.index(s, nil)
 			t.summarise(s)
 		}
 		if h != nil {
@@ -168,6 +169,7 @@ func (t *Tracker) follow(now time.Time, h *Host) {
 		next[i].Session = s
 	}
 	t.views[h.slot] = next
+	t.loads.index(h.slot, next)
 	if delete(t.fenced, h.slot); len(next) > 0 && next[0].FencedAt != 0 {
 		t.fenced[h.slot] = struct{}{}
 	}
@@ -182,7 +184,6 @@ func (t *Tracker) summarise(s slot) {
 		c.token, c.head, c.paid, c.plain = v.Token, v.Head, v.reached(), i == 0 && v.Leased && len(v.loading) == 0
 		t.reached[s] = min(t.reached[s], c.paid)
 	}
-	t.loads.index(s, t.views[s])
 }
 
 // Hear records an acknowledgement, however late. It stands for every session of the same filter.
@@ -196,21 +197,24 @@ func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
 		t.reached[s] = c.paid
 		return awaited
 	}
-	views := t.Sessions(s)
+	views, moved := t.Sessions(s), false
 	c.heard = heard
 	for i := range views {
 		v := &views[i]
 		if v.Token != a.Token {
 			continue
 		}
+		leased := v.Leased || a.Leased && a.Head >= v.ID.Joined()
+		moved = moved || a.Head > v.Head || leased != v.Leased
 		// At one head the list of loading tenants only shrinks.
-		if a.Head > v.Head || a.Head == v.Head && len(a.Loading) < len(v.loading) {
-			v.setLoading(now, a.Loading)
+		if (a.Head > v.Head || a.Head == v.Head && len(a.Loading) < len(v.loading)) && v.setLoading(now, a.Loading) {
+			moved = true
+			t.loads.index(s, views)
 		}
-		v.Head, v.Heard, v.Leased = max(v.Head, a.Head), t.began.Add(heard), v.Leased || a.Leased && a.Head >= v.ID.Joined()
+		v.Head, v.Heard, v.Leased = max(v.Head, a.Head), t.began.Add(heard), leased
 	}
 	t.summarise(s)
-	return len(views) > 0
+	return moved
 }
 
 // Sessions returns the views of a host's sessions, oldest first. They are valid until the next command or acknowledgement.

@@ -103,7 +103,7 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 			c.replica = replica
 		}
 		if c.epoch != 0 && u.From > c.head {
-			c.holder.Answered(asked) // a round brings the version, and to ask others for it would only slow that
+			c.holder.Promised(asked)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -129,6 +130,9 @@ func (r *run) loadEdits(ctx context.Context, api *client.TenantClient, edits []w
 		}
 	}
 	change, err := api.Change(ctx, request)
+	for refusedAsOverloaded(err) { // all tenants create their VMs at once, and must take turns
+		change, err = api.Change(ctx, request)
+	}
 	if err != nil {
 		return err
 	}
@@ -142,6 +146,11 @@ func (r *run) loadEdits(ctx context.Context, api *client.TenantClient, edits []w
 		}
 	}
 	return nil
+}
+
+func refusedAsOverloaded(err error) bool {
+	e, ok := errors.AsType[*client.Error](err)
+	return ok && e.Code == client.CodeOverloaded && !e.InDoubt && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled)
 }
 
 // firstLoad is the load as the record has it. It must precede every change.
