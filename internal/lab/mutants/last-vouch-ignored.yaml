@@ -1,5 +1,8 @@
 about: A wait needs the witnesses' acknowledgements, but ignores when they last vouched.
-sim: No lease outlives its session
+tests:
+  - package: internal/core/lease
+    run: TestAWaitCountsFromTheLastVouchOfAMajority/a_majority
+    says: enforced is true
 edits:
   - file: internal/core/lease/leader.go
     old: |

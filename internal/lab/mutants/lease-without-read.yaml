@@ -10,3 +10,8 @@ edits:
     new: |
       b.version = 1
       g.batches = append(g.batches, b)
+  - file: internal/controller/replica/grants.go
+    old: |
+      leader == 0
+    new: |
+      false

@@ -6,8 +6,9 @@ edits:
       token, _ := r.tracker.Head(slot)
     new: |
       token, _ := r.tracker.Head(slot)
-      for other := range r.state.Ledger().Hosts() {
-        if from.relay == host && other.Rack == ledger.HostAt(slot).Rack {
-          r.tracker.Hear(now, other.Slot(), &wire.Ack{Token: other.Token, Head: min(a.Head, r.rounds.links[other.Slot()].sent)})
+      for other, l := range r.rounds.links {
+        if from.relay == host && l.rack == r.rounds.links[slot].rack {
+          theirs, _ := r.tracker.Head(int32(other))
+          r.tracker.Hear(now, int32(other), &wire.Ack{Token: theirs, Head: min(a.Head, l.sent)})
         }
       }

@@ -98,8 +98,10 @@ func FuzzReceivers(f *testing.F) {
 			}
 			w.pass(time.Second)
 		})
-		if broken := w.outcome.Violations; len(broken) > 0 && broken[0].Promise == NoCrash {
-			t.Error(broken[0])
+		for _, v := range w.outcome.Violations {
+			if v.Promise == NoCrash {
+				t.Error(v)
+			}
 		}
 	})
 }

@@ -135,10 +135,13 @@ func (w *world) act(acts ...func()) {
 // fail ends the run at its first violation, since what follows one proves nothing.
 func (w *world) fail(p check.Promise, format string, args ...any) {
 	if !w.halted {
-		w.halted = true
-		w.outcome.Violations = append(w.outcome.Violations, check.Violation{Promise: p, At: time.Duration(w.now), Text: fmt.Sprintf(format, args...)})
-		w.rec.End = w.now
+		w.halted, w.rec.End = true, w.now
+		w.report(p, format, args...)
 	}
+}
+
+func (w *world) report(p check.Promise, format string, args ...any) {
+	w.outcome.Violations = append(w.outcome.Violations, check.Violation{Promise: p, At: time.Duration(w.now), Text: fmt.Sprintf(format, args...)})
 }
 
 func (w *world) must(err error) {
