@@ -29,6 +29,7 @@ type Tracker struct {
 	loads   loads
 	changed map[id.Tenant]struct{} // tenants that a Planner has yet to look at
 	began   time.Time
+	panel   id.Version // the ID of the newest
 	// off is when this replica saw each host declared off.
 	off map[id.Host]time.Time
 }
@@ -55,6 +56,9 @@ type View struct {
 	Leased      bool
 	// OldPanels is a time after which the session asked no panel that has been retired.
 	OldPanels time.Time
+	// knew is when the session was first heard to know the panel that knows names.
+	knows id.Version
+	knew  time.Time
 
 	// The leader keeps these: see package lease. Granted is the latest grant that this replica noted,
 	// and Asked its request's time on the host's clock.
@@ -78,7 +82,7 @@ func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleare
 func NewTracker(now time.Time, l *Ledger) *Tracker {
 	t := &Tracker{
 		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: l, slotOf: map[id.Host]slot{}, loads: newLoads(),
-		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, off: map[id.Host]time.Time{},
+		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, panel: l.panel.ID, off: map[id.Host]time.Time{},
 	}
 	for h := range l.Hosts() {
 		t.follow(now, h)
@@ -123,7 +127,7 @@ func (t *Tracker) Applied(now time.Time, events *Events) {
 			delete(t.changed, e.Tenant)
 		}
 	}
-	if events.PanelRetired {
+	if t.panel = t.ledger.panel.ID; events.PanelRetired {
 		t.retirePanel(now)
 	}
 	t.add(now, t.ledger.version)
@@ -142,9 +146,15 @@ func (t *Tracker) charge(hosts []slot, v id.Version) {
 func (t *Tracker) retirePanel(now time.Time) {
 	for s := range t.views {
 		for i := range t.Sessions(slot(s)) {
-			v := &t.views[s][i]
-			if v.OldPanels = now; max(v.Head, v.ID.Joined()) >= t.ledger.panel.ID {
+			// A host that is heard may yet be deaf, and its wait must not begin again now.
+			switch v := &t.views[s][i]; {
+			case v.ID.Joined() >= t.panel:
+			case v.knows == t.panel:
+				v.OldPanels = v.knew
+			case v.Head >= t.panel: // it acknowledged the panel before this replica had that
 				v.OldPanels = v.Heard
+			default:
+				v.OldPanels = now
 			}
 		}
 	}
@@ -191,7 +201,7 @@ func (t *Tracker) summarise(s slot) {
 func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
 	c := &t.contacts[s]
 	heard := max(c.heard, now.Sub(t.began)+1) // calls may overtake each other
-	if c.plain && c.token == a.Token && len(a.Loading) == 0 {
+	if newPanel := c.head < t.panel && a.Head >= t.panel; c.plain && c.token == a.Token && len(a.Loading) == 0 && !newPanel {
 		awaited := c.paid < min(c.newest, a.Head)
 		c.head, c.paid, c.heard, c.ahead = max(c.head, a.Head), max(c.paid, a.Head), heard, true
 		t.reached[s] = c.paid
@@ -212,6 +222,9 @@ func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
 			t.loads.index(s, views)
 		}
 		v.Head, v.Heard, v.Leased = max(v.Head, a.Head), t.began.Add(heard), leased
+		if v.knows < t.panel && v.Head >= t.panel {
+			v.knows, v.knew = t.panel, v.Heard
+		}
 	}
 	t.summarise(s)
 	return moved

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -92,4 +93,26 @@ func TestAHostThatAsksButCannotApplyIsFenced(t *testing.T) {
 
 func (w *world) witnesses() []*host {
 	return slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return !w.truth.Ledger().Panel().Has(h.id) })
+}
+
+// A deaf witness is replaced, and its panel is retired only 5 s later, while the other host is deaf and still heard.
+func TestAPanelThatIsRetiredMeanwhileAddsToNoWait(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, witness, panel := w.ordinary(), w.witnesses()[0], w.truth.Ledger().Panel().ID
+		for _, vm := range w.vmsOf(w.tenants[0].id) {
+			var d draft
+			d.moveVM(vm.ID, h.id)
+			w.send(w.tenants[0], d)
+		}
+		w.pass(2 * time.Second)
+		w.deafenFor(20*time.Second, witness)
+		w.administer(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 11 << 24, Bits: 30}}})
+		w.await(2*timing.Lease, "a new panel", func() bool { return w.truth.Ledger().Panel().ID != panel })
+		w.pass(1500 * time.Millisecond)
+		if w.truth.Ledger().PreviousPanel().ID == 0 {
+			w.fail(Progress, "the old panel is retired already")
+		}
+		w.deafenFor(12*time.Second, h)
+		w.expectConfirmed(bound)
+	})
 }

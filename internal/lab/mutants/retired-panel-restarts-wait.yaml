@@ -1,0 +1,11 @@
+about: A wait begins again when a panel is retired.
+tests:
+  - package: internal/lab/sim
+    run: TestAPanelThatIsRetiredMeanwhile
+    says: for a change to be confirmed
+edits:
+  - file: internal/core/rollout/tracker.go
+    old: |
+      v.OldPanels = v.knew
+    new: |
+      v.OldPanels = v.Heard
