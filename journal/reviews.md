@@ -28,6 +28,10 @@ The review read the diffs of tests and checkers since 2efc5a8, and listed every 
 | `nft flush ruleset` no longer stops traffic in `TestCluster` | **Follows:** no verdict rests on nftables. `TestWithNoProgramNothingPassesUntilTheRepair` removes what does. |
 | A revoked host's renewal is asked for by the test (65709ab); the console's group is pinned to the frozen hosts (41ff331); a client's count of requests (9d17316); two messages (aa7d9b9) | **As strict.** |
 | The simulation's pulls are late under a scramble, and no longer lost or doubled (8e6f625) | **Stands.** They go by TLS. Datagrams are still lost, doubled and reordered. |
+| No simulated witness's clock runs fast while its vouch matters (de412ac) | **Stands, and narrows what was true.** Seed 5101738 ran one at 1.5 times the true rate, outside the 1% that the promises assume. In 0.2.3 such a clock cost only its own host. It can now end the wait for another host's lease early. The wall is still checked under every clock. |
+| Three pairs of faults get more time (89f9ac1) | **Looser, and follows the promise.** A host that returns and dies again has had a new lease, an old session is waited out for 5.5 s and not 5, and an outage may delay either of a grant's barriers. Each has a case that fails a millisecond later. |
+| A drop on an excused host is recorded as a drop (5bd4ced) | **Stands.** That host is owed no packet either way. |
+| A wait's slack is 250 ms, with no round trips on top (6bf6834); a filter with a lease must hold every confirmed change (5676e6a); a flood's writes are served within a lease (192860a) | **Stricter.** |
 
 ### What the checker used to let through
 
