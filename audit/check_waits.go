@@ -83,8 +83,7 @@ func grants(e client.Edit) bool {
 func (c *checker) onlyRevokes(ch *change) bool {
 	h := c.tenants[ch.Tenant]
 	before, after := h.steps[h.stepAt(ch.Version)-1], h.steps[h.stepAt(ch.Version)]
-	before.stamp = after.stamp
-	return !slices.ContainsFunc(ch.Edits, grants) && before.text(true)+before.text(false) != after.text(true)+after.text(false)
+	return !slices.ContainsFunc(ch.Edits, grants) && before.effect() != after.effect()
 }
 
 // holders lists the faults of the hosts that had a VM of the change's tenant while it waited.

@@ -152,6 +152,21 @@ func (p policy) isOn(host string) bool {
 
 func (p policy) cutsOff(vm string) bool { return p.quarantined || p.vms[vm].quarantined }
 
+// effect prints the policy without the rules and memberships that a quarantine has already made void.
+func (p policy) effect() string {
+	p.vms, p.stamp = maps.Clone(p.vms), ""
+	for name, vm := range p.vms {
+		if p.cutsOff(name) {
+			vm.groups = nil
+			p.vms[name] = vm
+		}
+	}
+	if p.quarantined {
+		p.rules = nil
+	}
+	return p.text(true) + p.text(false)
+}
+
 // allows judges a flow between two guests of this tenant, or one of them and the outside, which needs no rule.
 func (p policy) allows(initiator, responder *guest, protocol client.Protocol, port uint16) bool {
 	lets := func(own *guest, way client.Direction, other *guest) bool {
