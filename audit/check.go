@@ -135,6 +135,9 @@ func check(r *record) *verdict {
 			throttled := slices.ContainsFunc(r.Throttled, func(at instant) bool { return f.overlaps(at, at, healing) })
 			c.expect(fairShare, !throttled, func() string { return fmt.Sprintf("a quiet tenant got a 429 beside the runaway at %v", f.Start) })
 		}
+		if r.Outside {
+			c.slowestDuring(f)
+		}
 		c.expect(recovers, f.Recovered != 0, func() string { return fmt.Sprintf("not healthy after %s at %v", f.Kind, f.Start) })
 		if f.Controllers && !c.anyFault(func(g *fault) bool { return g.Outage && g.overlaps(f.Start, f.Begun+healing, 0) }) && f.Begun+healing < r.Ended {
 			served := slices.ContainsFunc(c.accepted, func(ch *change) bool { return ch.Asked > f.Start+brief && ch.Answered < f.Begun+healing })

@@ -74,6 +74,15 @@ func (c *checker) longest(what string, d instant) {
 	c.figures[name] = max(c.figures[name], int(d.Milliseconds()))
 }
 
+// slowestDuring reports what a fault cost, from a change's request to its confirmation.
+func (c *checker) slowestDuring(f *fault) {
+	for _, ch := range c.accepted {
+		if f.overlaps(ch.Asked, ch.Confirmed, 0) {
+			c.longest(fmt.Sprintf("change in the fault at %3.0f s: %s %v", f.Start.Seconds(), f.Kind, slices.Concat(f.Voters, f.Hosts)), ch.Confirmed-ch.Asked)
+		}
+	}
+}
+
 func grants(e client.Edit) bool {
 	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.LiftQuarantine != nil ||
 		e.TakeAddress != nil || e.AttachAddress != nil || e.UpdateGroup != nil && e.UpdateGroup.Rules != nil

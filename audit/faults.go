@@ -97,6 +97,13 @@ func moveTheCut(s scene) (err error) {
 	return err
 }
 
+// floodThroughFailover kills the leader in the middle of a flood.
+func floodThroughFailover(s scene) error {
+	flooded := make(chan error)
+	go func() { flooded <- s.flood() }()
+	return errors.Join(wait(long/2), s.down(s.minority, long/2), <-flooded)
+}
+
 func ofLeader(name string, inflict func(scene) error) faultKind {
 	return faultKind{fault{Kind: name, Controllers: true, Leader: true}, inflict, ""}
 }
@@ -114,6 +121,7 @@ var controllerFaults = []faultKind{
 	{fault{Kind: "none"}, nil, "agent-paused"},
 	{fault{Kind: "none"}, nil, ""},
 	{fault{Kind: "runaway-tenant", Overload: true}, func(s scene) error { return s.flood() }, "none"},
+	{fault{Kind: "runaway-and-failover", Overload: true, Controllers: true, Leader: true}, floodThroughFailover, "agent-restarted"},
 	ofFollowers("follower-killed", "", func(s scene) error { return s.down(s.followers(), long) }),
 	ofFollowers("follower-paused", "host-cut", func(s scene) error { return s.frozen(s.followers(), long) }),
 	ofFollowers("follower-partitioned", "", func(s scene) error {

@@ -26,7 +26,7 @@ import (
 var (
 	palisade = flag.String("palisade", "bin/palisade", "the program to audit")
 	seed     = flag.Uint64("seed", rand.Uint64N(1e6), "fixes the order and targets of faults; an odd one has 3 controllers, an even one 5")
-	duration = flag.Duration("duration", 440*time.Second, "how long to start new faults; the default is about enough for one of each")
+	duration = flag.Duration("duration", 460*time.Second, "how long to start new faults; the default is about enough for one of each")
 	faults   = flag.String("faults", "", "a regular expression: only the pairs, named as in leader-paused+host-cut, that match")
 	recheck  = flag.String("check", "", "check this saved `record`, and run nothing")
 	told     = flag.String("with", "", "with --check, a JSON `file` that lists the faults which someone else caused")
