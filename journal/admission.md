@@ -162,7 +162,7 @@ A plain bound on changes that are accepted and not yet enforced was not built: a
 
 ## A hog on a small machine
 
-The [outside audit](audit.md) failed on 4 cores: beside 4,000 writers of one tenant, others waited up to 1.45 s. We logged the throttle's state in that scene.
+The [outside audit](audit-0.2.md) failed on 4 cores: beside 4,000 writers of one tenant, others waited up to 1.45 s. We logged the throttle's state in that scene.
 The writers wait for their answers, so they ask only as fast as they are served, and five controllers share them. Each saw 1,000 to 2,000 changes a second, or fewer on fewer cores,
 and a runaway begins at 2,040. So the window sat at the ordinary floor, which allows 3,000 a second at each, while the delay was 30 to 280 ms. Most of the flood was admitted, and it filled the processors.
 

@@ -1,6 +1,6 @@
 # Faults on separate machines
 
-[docs/faults.md](../docs/faults.md) has the method and the figures. The runs of release 0.1.0 are in [scale.md](scale.md#faults).
+These are the bench's runs at 4,000 hosts, up to release 0.2.3. [audit.md](audit.md#runs) has the runs behind [docs/faults.md](../docs/faults.md). The runs of release 0.1.0 are in [scale.md](scale.md#faults).
 
 ## Every run
 
@@ -187,3 +187,80 @@ At ac0121e, once each again:
 
 94554ae had none either, and the two commits after it had one and two, so a single trial does not show that such fences have ended.
 At 8fe41f9 [they had not](#what-we-saw-at-8fe41f9).
+
+## Method and results of release 0.2.3
+
+Two runs of `kestrel-peak` (4,000 hosts, 2,000 changes a second) met 25 faults of power, disks, networks and clocks.
+**The checker found every promise kept.** No acknowledged change and no lease was lost, and none of 18 million probes was wrongly allowed
+or denied. The machines' clocks could have hidden a violation of up to 11.3 ms.
+The checker does not count fences. The logs show that [11 healthy hosts were fenced](#fences), and joined again with their leases unbroken.
+
+### Machines and method
+
+Every figure here is of 8fe41f9.
+The machines are virtual (AMD EPYC, 2.6 GHz, 4 GB a core, Linux 7.3, transparent huge pages always on), on shared hardware. Their traffic goes through tunnels in user space,
+and the median idle round trip from a controller to another machine is 0.8 to 3.0 ms. Such machines vary in speed, and so do the times below.
+Three of 8 cores run the controllers, twelve of 4 cores run two workers each, and one of 8 cores runs the driver.
+
+Each run is `kestrel-peak.json` with a fresh seed, a phase of 7 or 9 minutes, and an `outside` fault around each row below.
+So every host must keep its lease and its packets throughout. The two promises about time are off during each window and for 10 s after it, which is about 80% of these runs.
+lab.md has the other parts' commands, and [the table above](#every-run) has each run, with a third whose faults ended too soon.
+
+```sh
+palisade-lab bench with-faults.json --listen 192.0.2.1:7000 --workers 24
+```
+
+### Results
+
+A fault lasts 10 s unless its row says otherwise. The time is that of the slowest change to be enforced, over all trials. Between faults it is about 0.3 s, and at worst 0.4 s.
+
+| fault | trials | slowest change |
+| --- | --- | --- |
+| Power cut of a follower, for 6 s | 1 | 1.7 s |
+| Power cut of the leader, for 6 s | 2 | 1.9 s |
+| Power cut of all three | 1 | 23.2 s, and 6,148 changes refused with a 429 |
+| The leader silent and its disk erased, then replaced by an empty controller 31 s later | 1 | 2.9 s |
+| The leader's disk full, until it stops | 1 | 1.1 s |
+| A follower's disk at 20 operations a second | 2 | 2.3 s |
+| The leader's disk at 20 | 1 | 2.5 s |
+| All three disks at 200 | 1 | 0.7 s |
+| A follower's or the leader's packets to its peers lost | 2, 1 | 3.5 s |
+| The peers' packets to a follower or the leader lost | 2, 1 | 3.2 s |
+| A follower or the leader cut off both ways from peers and hosts | 1, 2 | 3.1 s |
+| A sixth of the hosts' packets to the controllers lost | 1 | 11.7 s |
+| All hosts cut off both ways from the controllers | 1 | 12.7 s |
+| 2% loss and 10 to 20 ms of delay on all that the controllers send | 1 | 3.5 s |
+| 50 ms of delay on all that the controllers send | 1 | 3.0 s |
+| Clocks of controllers and hosts stepped a day, some forward and some back | 2 | 0.3 s |
+
+- No other change was refused, and none went unanswered.
+- A power cut kills the controller and drops its unsynced writes. Its machine then resets connections at once, so peers learn of it sooner than of a machine that stays silent, as the replaced one did.
+  For the cut of all three, the controllers were frozen within 0.3 s of each other, and then lost power in turn.
+- With its disk slow, the leader kept its office, and about 2,900 changes queued. The cost varies: [an earlier trial](#what-we-saw-at-421971d) had some refused with a 429.
+- With its disk full, the leader ran on for 24 s in space that its log had reserved. It stopped at its next snapshot, said why, and rejoined once it had room.
+- The empty controller ran on the old one's machine, at its address, and voted within 5 s of joining.
+
+#### Fences
+
+A fenced host keeps its lease while it joins again, but goes dark if the quorum is lost in between. Each of these had joined again within 0.9 s of learning of its fence.
+
+| fault | connections given up | healthy hosts fenced |
+| --- | --- | --- |
+| A follower's packets to its peers lost, in one trial of two | about 1,400 | 10, among the last to leave it. The cause is not traced. |
+| 2% loss | 1,495 | 1 |
+| 50 ms of delay | 513 | 0 |
+
+No other fault fenced a host.
+
+### The kernel filter between machines
+
+Three controllers and five nftables hosts, one a machine of 4 cores, were set up by the deployment guide, from the release's .deb, installed with `dpkg`.
+The machines have no systemd, so the units' commands were run directly; systemd was tested separately.
+Each host had one namespace VM, and the routes between hosts had an MTU of 1,500.
+
+| trial | result |
+| --- | --- |
+| TCP to a port with no rule | Timed out, and connected once a rule allowed it. The next port still timed out. |
+| 20 MiB of TCP to an allowed port | Arrived intact over VXLAN, and no datagram was fragmented. |
+| A revocation under a TCP stream of 880 stamped lines a second | Enforced in 20 ms. The last line to arrive had left 9 ms before the command returned. None of the 1,817 after it arrived. |
+| Two tenants that each allow everything from `0.0.0.0/0` | All 12 connections between them timed out, and all 8 within them worked. |

@@ -31,6 +31,10 @@ The review read the diffs of tests and checkers since 2efc5a8, and listed every 
 | No simulated witness's clock runs fast while its vouch matters (de412ac) | **Stands, and narrows what was true.** Seed 5101738 ran one at 1.5 times the true rate, outside the 1% that the promises assume. In 0.2.3 such a clock cost only its own host. It can now end the wait for another host's lease early. The wall is still checked under every clock. |
 | Three pairs of faults get more time (89f9ac1) | **Looser, and follows the promise.** A host that returns and dies again has had a new lease, an old session is waited out for 5.5 s and not 5, and an outage may delay either of a grant's barriers. Each has a case that fails a millisecond later. |
 | A drop on an excused host is recorded as a drop (5bd4ced) | **Stands.** That host is owed no packet either way. |
+| The consensus tests of speed cap a sync's chance delay at four quanta (f706e36) | **Stands, and is a little looser.** The old tail had no bound, and failed the unchanged 99 ms with a follower that was simply dead. The tests of safety keep it, and a stuttering process is added. |
+| Only a SYN from the record's own host ends a connection in the checker (3a6100d) | **Follows** the definition: a SYN ends its sender's record, and a VM's old host has none. A new story fails if the SYN from the right host does not. |
+| A hand-over that a follower passes on is a change of leader; vouches excuse only a host that pulls (0d09c6c) | The first **follows.** The second is **stricter.** |
+| The test of loss on a stream is skipped without root (e53f949) | **Stands.** It skips only on `EPERM`, and never for root. |
 | A wait's slack is 250 ms, with no round trips on top (6bf6834); a filter with a lease must hold every confirmed change (5676e6a); a flood's writes are served within a lease (192860a) | **Stricter.** |
 
 ### What the checker used to let through

@@ -66,7 +66,7 @@ which the bench's cuts do not do. Nor did the simulation's, and the old code pas
 
 ## A replica with no hosts
 
-At first a summons went only through the sender's hosts, which also proved that hosts reach it. The [audit](audit.md#findings) found the gap. With all hosts on the silent controller, no one
+At first a summons went only through the sender's hosts, which also proved that hosts reach it. The [audit](audit-0.2.md#findings) found the gap. With all hosts on the silent controller, no one
 could carry a summons, and they left on their own patience, after 1.4 to 2 s. That state is not rare in a small fleet, since it feeds itself: only a replica that has hosts summons, so all go there.
 The simulation had met it, but demanded only a lease, and the leader rightly fences no one while it hears no witness.
 
