@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -24,9 +25,11 @@ func gogcFor(liveBytes uint64) int {
 
 // memoryLimitFor counts what GOGC does not: stacks, and the holes that large requests leave in the heap. It leaves
 // those a quarter. It grows only past what a flooded controller of 4,000 hosts holds, which so stays under 1 GB.
-func memoryLimitFor(liveBytes uint64) int64 {
+//
+// Only what has stayed live earns ample room for garbage. A burst of requests is gone before that room would be filled.
+func memoryLimitFor(lastingBytes, liveBytes uint64) int64 {
 	const flooded = 570e6
-	return int64(1.25 * (heapGoal + 2.5*max(float64(liveBytes)-flooded, 0)))
+	return int64(max(1.25*(heapGoal+2.5*max(float64(lastingBytes)-flooded, 0)), 1.5*float64(liveBytes)))
 }
 
 // paceCollector follows the live heap until ctx ends. An operator's GOGC or GOMEMLIMIT stands.
@@ -35,13 +38,16 @@ func paceCollector(ctx context.Context) {
 		return
 	}
 	live, set, limit := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}, 0, int64(0)
+	var recent []uint64 // of heap and stacks, for 5 s
 	for {
 		metrics.Read(live)
+		held := live[0].Value.Uint64() + live[1].Value.Uint64()
+		recent = append(recent[max(0, len(recent)-19):], held)
 		if want := gogcFor(live[0].Value.Uint64()); want != set { // setting it stops the world
 			set = want
 			debug.SetGCPercent(want)
 		}
-		if want := memoryLimitFor(live[0].Value.Uint64()+live[1].Value.Uint64()) &^ (32<<20 - 1); want != limit { // so does this
+		if want := memoryLimitFor(slices.Min(recent), held) &^ (32<<20 - 1); want != limit { // so does this
 			limit = want
 			debug.SetMemoryLimit(want)
 		}

@@ -12,8 +12,14 @@ func TestTheHeapGoalIsSteadyBetweenItsBounds(t *testing.T) {
 
 func TestTheMemoryLimitAlwaysLeavesRoomForGarbage(t *testing.T) {
 	for liveMB, wantMB := range map[uint64]int64{20: 875, 550: 875, 700: 1281, 1500: 3781} {
-		if got := memoryLimitFor(liveMB*1e6) / 1e6; got != wantMB {
+		if got := memoryLimitFor(liveMB*1e6, liveMB*1e6) / 1e6; got != wantMB {
 			t.Errorf("with %d MB live the limit is %d MB, want %d", liveMB, got, wantMB)
 		}
+	}
+}
+
+func TestABurstGetsLittleRoomForGarbage(t *testing.T) {
+	if got := memoryLimitFor(300e6, 700e6) / 1e6; got != 1050 {
+		t.Errorf("with 700 MB live for a moment the limit is %d MB", got)
 	}
 }

@@ -79,7 +79,6 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 	a.serve(o.Method+" "+o.Path, func(c *caller) error {
 		r := c.request
 		if keyed {
-			growStack()
 			if err := c.beginAttempt(); err != nil {
 				return err
 			}
@@ -89,6 +88,9 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 				return c.settleUnread(err)
 			}
 			return err
+		}
+		if keyed {
+			growStack() // only now, since it has been charged for
 		}
 		if c.token != nil && c.token.ReadOnly && !reads(o) {
 			return fail(client.CodeForbidden, "", "this token is read-only, and can neither change anything, nor send packets, nor take a backup")
