@@ -172,6 +172,16 @@ func TestFloatingAddresses(t *testing.T) {
 		u.run("vm exec blue ping -n -c 1 -W 20 -s 5000 %s", outsideAddr)
 	})
 
+	step("ARemovedPoolIsTheOutsideAgain", func(u user) {
+		reaches := func() bool { return strings.Contains(u.run("vm probe green %s icmp", outsideAddr), "and answered") }
+		u.run("pool add %s --floating", outsideAddr)
+		during := reaches()
+		u.run("pool remove %s", outsideAddr)
+		if after := reaches(); during || !after {
+			u.Errorf("reached in a pool: %v; after its removal: %v", during, after)
+		}
+	})
+
 	step("TwoTenantsSendESPToOneGateway", func(u user) {
 		var gateway net.PacketConn
 		u.ok(outside.Do(func() (err error) { gateway, err = net.ListenPacket("ip4:50", ""); return err }))
