@@ -126,3 +126,24 @@ At 20,000 changes a second a controller spends about 160 µs on the average requ
 
 The last two, with a shorter loop in the throttle, took three controllers at 10,000 changes a second (100 hosts, 8 cores) from 3.40 and 3.30 cores to 3.32 and 3.25, in alternate runs: 2%.
 HTTP/2's write scheduler scans every open stream of a connection, which is 7% of a request's cost in overload. The only way to replace it is deprecated, so it stays.
+
+## The same change by each way of asking
+
+`go test ./internal/controller/api -run xxx -bench OneChange -benchtime 200x` revokes one rule at a time on three controllers and six hosts, until it is enforced. The ways take turns.
+Medians in ms, on a 32-core EPYC at a load of 41 to 87, so compare within a column.
+
+| | before f0999ec | with it | 002a340, two runs |
+| --- | --- | --- | --- |
+| HTTP, on an open connection | 5.0 | 6.0 | 7.0, 7.1 |
+| the Go client | 5.2 | 6.1 | 6.8, 7.0 |
+| HTTP, on a new connection | 7.5 | 8.7 | 10.5, 10.6 |
+| a new Go client | 12.2 | 10.1 | 11.8, 12.4 |
+| the CLI, from its start to its exit | 32.6 | 32.7 | 39.2, 42.3 |
+| `palisade --version` | 15.3 | 16.3 | 19.0, 19.7 |
+
+The Go client adds nothing. A new one, which every command is, added 4.7 ms to a new connection. It dates its first write 0, and that is outdated once its tenant has 16 keys.
+The refusal took a commit, and the second attempt went to the next controller, which took another handshake. Now any controller refuses from its own state, and the client stays there, which leaves 1.3 to 1.8 ms.
+
+Letting 0 pass until a key has really been forgotten would save that round trip in a quiet cluster. But a refusal in an old log would then replay as a success.
+
+Half of the CLI's time is the start of one 43 MB program: 1,500 page faults and 248 packages' initialisation, with no hot spot. A second, smaller program would be quicker; nobody at a terminal would notice, so it was not built.

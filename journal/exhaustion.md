@@ -59,6 +59,12 @@ At f8db1f2, in six runs at a load of 73 to 169, it grew by 693 to 926 MiB and th
 Stacks taken during slow ones show thousands of requests waiting for a core or a mutex, and no one long holder. Handshakes, parsing and refusals come before any share, so CPU is not divided fairly
 once they fill it. It was not measured on a quiet machine.
 
+The whole trial was run again at 6def24e, at a load of 33 to 63. Each excess alone stayed within 686 MiB and 244 ms, but seven at once **grew by 1,094 MiB**. Six traced runs then gave 672 to 937 MiB, and 0.3 to 2.0 s at a load of 88 to 116.
+In the largest, the collector's goal jumped by 260 MB for a second. Thousands of handlers wait uncharged, for the state's lock or to write their answers, and the limit followed such a peak at three times its height.
+
+Since 096ccbc only what has been live for 5 s earns that room, and a write's stack is grown after it is charged for. The two were not timed apart.
+Twelve runs at a load of 53 to 74 grew by 678 to 806 MiB, and their slowest revocations took 0.24 to 0.76 s. CPU is still not shared, so a busier machine can still give seconds.
+
 ## Not bounded
 
 A host's disk and bandwidth have no shares. The memory of many tenants' states adds up: quotas bound each, and the operator must size for the sum.

@@ -63,6 +63,11 @@ The audit found the flaw: in a move between two VMs of one host the router has n
 Routing whole floating pools to the filter would need no call at all, but hosts do not know which pools float, and a host could then reach no floating address itself. So the update makes the route (bdf823e): two
 netlink calls for each address that arrives, under a lock that no slow work holds. It follows the head and not the floor, so a move within a host never removes it.
 
+## Removing a pool
+
+A removed pool's addresses are the outside, which any tenant's rules may allow. A host that still had one for a VM would then let another tenant through. So a pool goes only when each address
+could be given to another tenant: the same test, and no new barrier (e4ed142). That serves VMs' pools too. The state keeps a removed pool's block and versions, for `explain --at`.
+
 ## Figures
 
 One run each, of 02c2046 or just before it, on a shared 32-core VM with Linux 7.3 while other work ran. The routes are from `TestFloatingAddresses` with a loop added, and BIRD 2.0.12.

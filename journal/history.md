@@ -55,6 +55,27 @@ means of five from the store, with the files in the page cache, in two runs. A p
 | on the apply path: making records, confirming and queueing them | 5 to 6 | 0.8 to 1.1% |
 | off it: encoding, indexing and writing | 4 | 0.6 to 0.8% |
 
-That leaves out collecting the records' garbage. No run with history switched off was made.
+That leaves out collecting the records' garbage.
 
 That load takes 216 bytes a change. So 16 GiB holds 80 million changes: 90 days at an average of 10 a second, but **11 hours at the peak**. Records are not compressed, which is the next thing to try.
+
+## On and off
+
+The aim was `kestrel-peak` within 10% of its p99 without history. "Off" is 0ab04dd with a `return` at the top of `recordChange` and of `recorder.applied`, so that no record is made or written.
+Runs of 15 s took turns, each on a fresh seed, on a 32-core EPYC VM that ran nothing else but whose host was busy. Every promise held.
+
+| pair | p99 off, on (ms) | controllers' cores off, on | the VM's wait for its host off, on (CPU s) |
+| --- | --- | --- | --- |
+| 1 | 106, 152 | 5.42, 5.28 | 76, 68 |
+| 2 | 125, 126 | 5.50, 5.38 | 155, 95 |
+| 3 | 104, 127 | 5.32, 5.21 | 38, 39 |
+| 4 | 87, 73 | 5.36, 5.42 | 9, 1 |
+
+**This does not show the aim met.** The medians are 105 and 127 ms, which is 21% apart, but pairs range from 17% better to 44% worse, and p99 follows the wait for the host.
+Controllers' CPU shows no cost, as the profile above would have it.
+
+## Two wrong answers, found by use
+
+- `explain --at` took the pools from the present. So it denied a flow with the outside that had been allowed until a pool took the address. The property test had added its pools first. Fixed in e4ed142.
+  The addresses of hosts and controllers are still the present ones.
+- `audit --vm web-1` showed only the VM that has the name now, and Terraform replaces VMs under one name. An index by name would instead lose a VM's entries from before a rename. So the answer names the others (c4973a0).

@@ -44,7 +44,12 @@ From the CLI until enforced, five times each, on six userspace hosts and three c
 | a tenant with 19,800 rules | 26 to 60 ms | 61 to 100 ms |
 
 With 4,000 simulated hosts on one 32-core machine, at a load of 80 to 150 from other work, a tenant of 24,000 VMs and about 13,000 rules took 7.1, 3.7 and 4.1 s to cut off, and 2.4 to 3.4 s to restore (b57764c
-and 3df6f0e). One VM took 0.2 s. Other changes in flight slowed to seconds meanwhile. This is the price of the choice: every host of the tenant is sent every rule, and here all of them share a few cores. A flag would be one edit.
-It was not timed on separate machines.
+and 3df6f0e). One VM took 0.2 s. Other changes in flight slowed to seconds meanwhile.
+
+That was put down to the design and the machine, but two faults were ours. Applying many rules was quadratic, and held every replica for 250 ms (ce0219e). And a change too large for one update was pulled by each host, not sent to its rack (d8845c4).
+At 6def24e, with 200 other changes a second and a load of 56 to 67, the same tenant took **0.68, 1.11 and 1.14 s** to cut off, and 0.96, 1.43 and 0.70 s to restore. The load differs, and the two fixes were not timed apart.
+
+What is left is the price of the choice: every host of the tenant is sent every rule, where a flag would be one edit. The hosts' processes spent 14 to 24 s of CPU on each command, of which about 6.5 s a second is their usual work.
+So it is about 3 ms for each host, and here 4,000 share the cores. Other changes waited up to 1.4 s meanwhile. It was not timed on separate machines.
 
 Since hosts know nothing of it, they count a quarantined VM's drops as "no rule matches". `explain` and `vm probe` add the real reason.
