@@ -16,11 +16,7 @@ const smallTenant = 100
 // announce records what a run of commands means for hosts, and wakes those that it concerns.
 func (r *Replica) announce(now time.Time, commands []*state.Command, results []Applied) {
 	ledger, events := r.state.Ledger(), &r.events
-	if _, networkAt := ledger.Network(); r.state.HostsAddrs(r.tracker.Version()) != nil {
-		r.profilesAt = ledger.Version()
-	} else {
-		r.profilesAt = max(r.profilesAt, networkAt, ledger.Panel().ID)
-	}
+	r.profiles.copyCommon(r.state)
 	r.tracker.Applied(now, events)
 	r.rounds.grow(int32(ledger.Slots() - 1))
 	wake := func(host id.Host) {
@@ -35,7 +31,7 @@ func (r *Replica) announce(now time.Time, commands []*state.Command, results []A
 		}
 	}
 	for _, slot := range events.TenantsChanged {
-		r.rounds.links[slot].tenants, r.rounds.links[slot].profileAt = nil, ledger.Version()
+		r.touchProfile(ledger.HostAt(slot))
 	}
 	r.scratch.backlogs = r.feed.record(ledger, events, r.scratch.backlogs[:0])
 	for _, tenant := range r.scratch.backlogs {
@@ -58,12 +54,12 @@ func (r *Replica) announce(now time.Time, commands []*state.Command, results []A
 	}
 	for i, c := range commands {
 		for _, host := range results[i].Reassigned {
-			r.touchProfile(host)
+			r.touchProfile(ledger.Host(host))
 			wake(host)
 		}
 		// The host then reports again, so a late copy of an old report cannot stay.
 		for i := range c.Reports {
-			r.touchProfile(c.Reports[i].Host)
+			r.touchProfile(ledger.Host(c.Reports[i].Host))
 		}
 	}
 }
@@ -72,7 +68,8 @@ func (r *Replica) announce(now time.Time, commands []*state.Command, results []A
 func (r *Replica) follow(h *rollout.Host) {
 	l := r.rounds.follow(h)
 	record, _ := r.state.Host(h.ID)
-	if l.channel, l.profileAt = (wire.Channel{}), r.state.Ledger().Version(); !record.Revoked {
+	r.touchProfile(h)
+	if l.channel = (wire.Channel{}); !record.Revoked {
 		l.channel = r.sealer.Channel(h.ID, r.epochKey.ForHost(h.ID, record.Key))
 	}
 }
@@ -80,10 +77,4 @@ func (r *Replica) follow(h *rollout.Host) {
 func (r *Replica) hasFence(host id.Host) bool {
 	h := r.state.Ledger().Host(host)
 	return h != nil && len(h.Sessions) > 0 && h.Sessions[0].FencedAt != 0
-}
-
-func (r *Replica) touchProfile(host id.Host) {
-	if slot, ok := r.tracker.SlotOf(host); ok {
-		r.rounds.links[slot].profileAt = r.state.Ledger().Version()
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -28,6 +27,8 @@ type request struct {
 	token         id.Token
 	head          id.Version
 	*wire.Request // nil for a ping
+	// reported says that the state showed all of its reports.
+	reported bool
 }
 
 type batch struct {
@@ -70,28 +71,26 @@ func (r *Replica) ask(q request, room int) {
 	}
 }
 
-// nextBatch starts a batch if one is due. With no leader to ask, it drops the requests.
-func (r *Replica) nextBatch(now time.Time, leader Peer) *grantAsk {
-	g := &r.grants
+// next starts a batch if one is due. With no leader to ask, it drops the requests.
+func (g *grants) next(now time.Time, salt uint64, leader Peer) (*grantAsk, []request) {
 	// Their hosts have asked again by now.
 	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return now.Sub(b.sentAt) > timing.Late })
 	if len(g.asked) == 0 || now.Sub(g.sentAt) < timing.Batch {
-		return nil
+		return nil, nil
 	}
 	g.count++
-	b := batch{id: batchID{Salt: r.cfg.Salt, Count: g.count}, sentAt: now, requests: g.asked}
+	b := batch{id: batchID{Salt: salt, Count: g.count}, sentAt: now, requests: g.asked}
 	if g.asked, g.sentAt = make([]request, 0, len(b.requests)), now; leader == 0 {
-		return nil
+		return nil, nil
 	}
 	g.batches = append(g.batches, b)
 	ask := &grantAsk{ID: b.id}
-	for i := range b.requests {
-		if q := &b.requests[i]; q.Request != nil {
-			r.proposals.consider(now, r, q)
-			ask.Requests = append(ask.Requests, asker{Host: q.host, Session: q.Session, At: q.ID.At})
+	for _, r := range b.requests {
+		if r.Request != nil {
+			ask.Requests = append(ask.Requests, asker{Host: r.host, Session: r.Session, At: r.ID.At})
 		}
 	}
-	return ask
+	return ask, b.requests
 }
 
 func (g *grants) confirm(a grantAnswer) {
@@ -105,7 +104,7 @@ func (g *grants) ready(applied id.Version) bool {
 }
 
 // answer sends some of the answers that are ready.
-func (r *Replica) answer(now time.Duration, most int, out *Outbox) {
+func (r *Replica) answer(now time.Duration, out *Outbox) {
 	g := &r.grants
 	for _, addr := range g.strangers {
 		out.Datagrams = append(out.Datagrams, Datagram{addr, []byte{byte(wire.KindUnknown)}})
@@ -113,7 +112,7 @@ func (r *Replica) answer(now time.Duration, most int, out *Outbox) {
 	g.strangers = g.strangers[:0]
 	for i := range g.batches {
 		b := &g.batches[i]
-		for ; b.version != 0 && b.version <= r.state.Ledger().Version() && len(b.requests) > 0 && len(out.parcels) < most; b.requests = b.requests[1:] {
+		for ; b.version != 0 && b.version <= r.tracker.Version() && len(b.requests) > 0 && len(out.parcels) < updatesAtOnce; b.requests = b.requests[1:] {
 			r.answerRequest(now, &b.requests[0], out)
 		}
 	}
@@ -125,12 +124,10 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		out.Datagrams = append(out.Datagrams, Datagram{q.from.addr, []byte{byte(wire.KindPing)}})
 		return
 	}
-	ledger := r.state.Ledger()
 	channel, slot := r.channel(q.host)
 	if channel == nil {
 		return
 	}
-	h := ledger.HostAt(slot)
 	limit, elseInRound := r.cfg.MaxUpdate, false
 	if token, head := r.tracker.Head(slot); token == q.token {
 		if q.head = max(q.head, head); q.from.relay == 0 {
@@ -153,10 +150,10 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		r.rounds.wake([]int32{slot}, false)
 	}
 	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID}
-	if live := h.Live(); live != nil && live.ID == q.Session && live.Token == q.token {
+	if live := r.profiles.hosts[slot].Live(); live != nil && live.ID == q.Session && live.Token == q.token {
 		u.Answer.Granted = live.ID
 	}
-	if !slices.ContainsFunc(q.Reports, func(s vm.Status) bool { return r.state.ReportChanges(h.ID, s) }) {
+	if q.reported {
 		u.Answer.Reported = len(q.Reports)
 	}
 	if q.from.relay != 0 {

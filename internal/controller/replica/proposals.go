@@ -26,12 +26,13 @@ const (
 	reportsPerCommand = 2000
 )
 
-func (p *proposals) consider(now time.Time, r *Replica, q *request) {
-	h := r.state.Ledger().Host(q.host)
-	if channel, _ := r.channel(q.host); channel == nil {
+// consider reads the state alone. boots is how many new filters this replica may take in a timing.Retry.
+func (p *proposals) consider(now time.Time, s *state.State, q *request, boots int) {
+	h := s.Ledger().Host(q.host)
+	if record, _ := s.Host(q.host); h == nil || record.Revoked {
 		return
 	}
-	if q.Join != nil && q.Join.After == h.Latest && (q.token == h.Token || p.admitsBoot(now, r, h)) {
+	if q.Join != nil && q.Join.After == h.Latest && (q.token == h.Token || p.admitsBoot(now, s.Ledger(), h, boots)) {
 		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
 			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, Witness: q.Addr,
 		}}})
@@ -39,25 +40,28 @@ func (p *proposals) consider(now time.Time, r *Replica, q *request) {
 	if live := h.Live(); live == nil || live.ID != q.Session {
 		return
 	}
-	if note := (&state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff}); r.state.NoteChanges(note) {
+	if note := (&state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff}); s.NoteChanges(note) {
 		p.commands = append(p.commands, state.Command{Note: note})
 	}
+	q.reported = true
 	for _, status := range q.Reports {
-		if r.state.ReportChanges(h.ID, status) {
-			p.reports = append(p.reports, state.VMReport{Host: h.ID, Status: status})
+		if s.ReportChanges(h.ID, status) {
+			p.reports, q.reported = append(p.reports, state.VMReport{Host: h.ID, Status: status}), false
 		}
 	}
 }
 
-func (p *proposals) admitsBoot(now time.Time, r *Replica, h *rollout.Host) bool {
+func (s *rounds) boots() int {
+	return int(bootsPerRetry*timing.Beat/max(s.trip, timing.Beat)) / max(1, len(s.live))
+}
+
+func (p *proposals) admitsBoot(now time.Time, ledger *rollout.Ledger, h *rollout.Host, boots int) bool {
 	if now.Sub(p.since) >= timing.Retry {
 		p.since, p.booted = now, 0
 	}
 	p.booted++
-	ledger := r.state.Ledger()
-	share := bootsPerRetry * timing.Beat / max(r.rounds.trip, timing.Beat) / time.Duration(max(1, len(r.rounds.live)))
 	// No fenced lease is lost without the witnesses.
-	return p.booted <= int(share) || ledger.Panel().Has(h.ID) || ledger.PreviousPanel().Has(h.ID)
+	return p.booted <= boots || ledger.Panel().Has(h.ID) || ledger.PreviousPanel().Has(h.ID)
 }
 
 func (p *proposals) take() []state.Command {

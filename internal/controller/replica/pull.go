@@ -36,7 +36,7 @@ func (r *Replica) Pull(host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, 
 	if p.Epoch != out.Epoch || p.Head > to || !r.addChanges(&out.Update, tenants, math.MaxInt, false) {
 		out.Reset, out.Update = true, wire.Update{To: to}
 	}
-	out.Update.Token, out.Update.Profile = p.Token, r.profile(h, p.Token)
+	out.Update.Token, out.Update.Profile = p.Token, r.profile(h.Slot(), p.Token)
 	for _, i := range tenants {
 		t := r.feed.byIndex[i]
 		if _, held := slices.BinarySearch(p.Held, t.tenant); out.Reset || p.Tenants && !held {

@@ -15,8 +15,8 @@ type reach struct {
 
 // probe sends to the witnesses in turn while no host answers, and returns how long that has been overdue.
 func (r *Replica) probe(now time.Time) time.Duration {
-	p, ledger := &r.stepper.reach, r.state.Ledger()
-	seats, overdue := ledger.Panel().Seats, now.Sub(p.answered)-timing.Retry
+	p := &r.stepper.reach
+	seats, overdue := r.profiles.panel.Seats, now.Sub(p.answered)-timing.Retry
 	if len(seats) == 0 || overdue < 0 {
 		return 0
 	}

@@ -62,7 +62,7 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	token, _ := r.tracker.Head(slot)
 	r.stepper.heard(now, host, slot, a, token == a.Token, pressing)
 	if a.Request != nil {
-		r.ask(request{host, from, a.Token, a.Head, a.Request}, 2*len(r.rounds.links))
+		r.ask(request{host: host, from: from, token: a.Token, head: a.Head, Request: a.Request}, 2*len(r.rounds.links))
 	}
 	if pressing {
 		r.cfg.WantStep()

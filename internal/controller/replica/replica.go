@@ -51,23 +51,20 @@ type Replica struct {
 	feed                   *feed
 	epoch                  id.Epoch // zero until the ledger serves hosts
 	epochKey, sharedSecret wire.Key
-	// profilesAt is the last version that changed what is in every host's profile.
-	profilesAt id.Version
+	profiles               profiles
 
 	// soft guards what is not replicated.
-	soft      sync.Mutex
-	sealer    wire.Sender
-	tracker   *rollout.Tracker
-	rounds    rounds
-	grants    grants
-	proposals proposals
-	stepper   stepper
-	scratch   scratch
+	soft    sync.Mutex
+	sealer  wire.Sender
+	tracker *rollout.Tracker
+	rounds  rounds
+	grants  grants
+	stepper stepper
+	scratch scratch
 
-	inbox inbox
-	lag   atomic.Int64 // a copy of rounds.trip
-	// sendNeedsState has the next Send take both locks.
-	sendNeedsState atomic.Bool
+	proposals proposals // only Step uses them
+	inbox     inbox
+	lag       atomic.Int64 // a copy of rounds.trip
 }
 
 // New returns a replica that has applied nothing.
@@ -84,7 +81,8 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
 	r.sharedSecret = r.epochKey.ForShared()
 	r.tracker, r.stepper, r.grants = rollout.NewTracker(now, ledger), stepper{}, grants{count: r.grants.count}
-	r.rounds, r.profilesAt, r.epoch = newRounds(now, r.cfg.Self, r.tracker), ledger.Version(), 0
+	r.rounds, r.profiles, r.epoch = newRounds(now, r.cfg.Self, r.tracker), profiles{at: ledger.Version()}, 0
+	r.profiles.copyCommon(s)
 	for h := range ledger.Hosts() {
 		r.follow(h)
 	}
@@ -100,7 +98,7 @@ type Applied struct {
 }
 
 // applyRun is how many commands are applied in one hold of the lock.
-const applyRun = 64
+const applyRun = 128
 
 // Apply runs committed commands in order. One goroutine calls it.
 // An error means that this release cannot follow the log, and must stop.

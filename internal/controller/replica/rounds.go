@@ -30,8 +30,6 @@ type rounds struct {
 	// prompt are the hosts that wait for no round. The racks of the others that are due are in gathered or, once their round has begun, in going.
 	prompt          []int32
 	gathered, going []*rack
-	// cutShortAt is when the last Send began, if it left some of those, and else zero.
-	cutShortAt time.Duration
 	// inFlight counts the hosts whose update went in a round, and is neither acknowledged nor overdue.
 	// bytesInFlight is about what they were sent.
 	inFlight, bytesInFlight int
@@ -143,8 +141,10 @@ func (s *rounds) setLive(live []Peer) {
 		return
 	}
 	s.live = live
-	for h := range s.tracker.Ledger().Hosts() {
-		s.assign(h.Slot())
+	for slot := range s.links {
+		if s.links[slot].rack != nil {
+			s.assign(int32(slot))
+		}
 	}
 }
 
@@ -164,9 +164,9 @@ func (s *rounds) wake(slots []int32, atOnce bool) {
 // stepIn sends to the hosts that the leader misses, if it is this replica's turn: their own sender may be at fault.
 func (s *rounds) stepIn(hosts []id.Host, turn uint64) {
 	for _, host := range hosts {
-		h := s.tracker.Ledger().Host(host)
-		if h != nil && len(s.live) > 0 && s.live[(s.links[h.Slot()].rack.hash+turn)%uint64(len(s.live))] == s.self {
-			s.enqueue(h.Slot(), false)
+		slot, ok := s.tracker.SlotOf(host)
+		if ok && len(s.live) > 0 && s.live[(s.links[slot].rack.hash+turn)%uint64(len(s.live))] == s.self {
+			s.enqueue(slot, false)
 		}
 	}
 }
@@ -205,18 +205,15 @@ func (s *rounds) maySend() bool {
 	return (len(s.going) > 0 || s.mayBegin()) && s.bytesInFlight < roundWindow
 }
 
-// nextRack returns the next rack of the round that is going out, which it may begin, or nil. It stays next until sent.
+// nextRack returns the next rack of the round that is going out, which it may begin. Call it only if maySend.
 func (s *rounds) nextRack() *rack {
-	if !s.maySend() {
-		return nil
-	}
 	if len(s.going) == 0 {
 		s.going, s.gathered = s.gathered, nil
 	}
-	return s.going[0]
+	k := s.going[0]
+	s.going, k.listed = s.going[1:], false
+	return k
 }
-
-func (s *rounds) sent(k *rack) { s.going, k.due, k.listed = s.going[1:], k.due[:0], false }
 
 // inRound reports whether a round, of any replica, will bring the host its changes, or may be doing so. A round can carry more than a datagram.
 func (s *rounds) inRound(slot int32) bool {

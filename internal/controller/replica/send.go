@@ -13,9 +13,6 @@ import (
 const (
 	// updatesAtOnce bounds how long one Send holds up commands and acknowledgements.
 	updatesAtOnce = 128
-	// A Send that waits for the state comes seldom while commands are large. It then makes an update for each updateTime
-	// since the last, up to updatesAfterWait, or it would fall behind for good.
-	updateTime, updatesAfterWait = 8 * time.Microsecond, 2048
 	// minBundle is the fewest hosts of a rack that a relay is worth its hop for, and maxBundle the most that one serves.
 	minBundle, maxBundle = 4, 64
 )
@@ -24,12 +21,6 @@ const (
 // at WantSend, or after the time returned unless that is negative.
 func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	defer out.seal()
-	// Few updates need the state. At the first that does, Send ends, and the next waits for the state too.
-	hasState := r.sendNeedsState.Swap(false)
-	if hasState {
-		r.mu.RLockAhead()
-		defer r.mu.RUnlock()
-	}
 	r.soft.Lock()
 	defer r.soft.Unlock()
 	out.reset(r.sharedSecret, r.cfg.MaxUpdate)
@@ -37,46 +28,32 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	now := s.clock(at)
 	s.chase(now)
 	// Answers, prompt updates and rounds each have their share, so that none can starve the next.
-	share, full, stopped := updatesAtOnce, 0, false
-	stops := func(slots ...int32) bool {
-		stopped = stopped || !hasState && slices.ContainsFunc(slots, r.needsState)
-		return stopped || len(out.parcels) >= full
-	}
-	if hasState && s.cutShortAt != 0 {
-		share = min(max(share, int((now-s.cutShortAt)/updateTime)), updatesAfterWait)
-	}
-	if hasState {
-		r.answer(now, share, out)
-	}
+	r.answer(now, out)
 	sent := 0
-	for full = len(out.parcels) + share; sent < len(s.prompt) && !stops(s.prompt[sent]); sent++ {
+	for full := len(out.parcels) + updatesAtOnce; sent < len(s.prompt) && len(out.parcels) < full; sent++ {
 		r.sendAlone(now, s.prompt[sent], out)
 	}
-	s.prompt, full = slices.Delete(s.prompt, 0, sent), len(out.parcels)+share
-	for k := s.nextRack(); k != nil && !stops(k.due...); k = s.nextRack() {
+	s.prompt = slices.Delete(s.prompt, 0, sent)
+	for full := len(out.parcels) + updatesAtOnce; len(out.parcels) < full && s.maySend(); {
+		k := s.nextRack()
 		for hosts := range slices.Chunk(k.due, maxBundle) {
 			r.sendRack(now, hosts, out)
 		}
-		s.sent(k)
+		k.due = k.due[:0]
 	}
 	r.lag.Store(int64(s.trip))
-	next := s.chase(now)
-	if stopped || r.grants.ready(r.tracker.Version()) {
-		r.sendNeedsState.Store(true)
-	} else if len(s.prompt) == 0 && !s.maySend() {
-		s.cutShortAt = 0
+	if next := s.chase(now); !r.hasDue() {
 		return next - now
 	}
-	s.cutShortAt = now
 	return 0
 }
 
+func (r *Replica) hasDue() bool {
+	return len(r.rounds.prompt) > 0 || r.rounds.maySend() || r.grants.ready(r.tracker.Version())
+}
+
 func (r *Replica) wantSend() {
-	answers := r.grants.ready(r.tracker.Version())
-	if answers {
-		r.sendNeedsState.Store(true)
-	}
-	if answers || len(r.rounds.prompt) > 0 || r.rounds.maySend() {
+	if r.hasDue() {
 		r.cfg.WantSend()
 	}
 }
@@ -119,11 +96,8 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		return
 	}
 	s.noteSent(now, slot, u)
-	failures := int(s.links[slot].failures)
-	if failures == 0 || failures%2 != 0 {
-		return
-	}
-	if seats := r.state.Ledger().Panel().Seats; len(seats) > 0 {
+	failures, seats := int(s.links[slot].failures), r.profiles.panel.Seats
+	if failures > 0 && failures%2 == 0 && len(seats) > 0 {
 		if witness, ok := r.tracker.SlotOf(seats[(int(slot)+failures/2)%len(seats)].Host); ok && witness != slot {
 			if relay, ok := r.recipient(witness); ok {
 				out.through(relay, len(out.parcels)-1, s.relayWait(), nil)

@@ -79,31 +79,56 @@ type Read struct {
 
 // Step passes acknowledgements and requests on and, on the leader, plans what to log. One goroutine calls it,
 // with the leader and its term as consensus has them. It takes a clock, not a time, because it may have to wait for the state.
-func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) (out Effects) {
+func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects {
 	messages := r.inbox.take()
+	// Only a leader needs both locks, and not for this part, which is most of its work.
 	r.soft.Lock()
 	r.hearAcks(messages...)
 	r.soft.Unlock()
 
-	r.lock()
-	defer r.unlock()
-	s, ledger := &r.stepper, r.state.Ledger()
+	unlock := r.soft.Unlock
+	if leader == r.cfg.Self {
+		r.lock()
+		unlock = r.unlock
+	} else {
+		r.soft.Lock()
+	}
 	// Waits for leases count from now, which must therefore come after all that this step knows.
 	now := clock()
+	ask, requests := r.grants.next(now, r.cfg.Salt, leader)
+	out, boots := r.step(now, leader, term, ask, messages), r.rounds.boots()
+	unlock()
+
+	// No answer to the batch can come before this returns.
+	if len(requests) > 0 {
+		r.mu.RLockAhead()
+		defer r.mu.RUnlock()
+	}
+	for i := range requests {
+		if requests[i].Request != nil {
+			r.proposals.consider(now, r.state, &requests[i], boots)
+		}
+	}
+	out.Propose = r.proposals.take()
+	return out
+}
+
+func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *grantAsk, messages []*message) (out Effects) {
+	s := &r.stepper
 	if leader != r.cfg.Self {
 		s.office = nil
 	} else if s.office == nil || s.office.term != term {
 		s.office = &office{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
 	}
 
-	toLeader := &message{from: r.cfg.Self, came: now, Epoch: ledger.Epoch(), Acks: s.forLeader, Ask: r.nextBatch(now, leader)}
-	toOthers := &message{Epoch: ledger.Epoch()}
+	toLeader := &message{from: r.cfg.Self, came: now, Epoch: r.epoch, Acks: s.forLeader, Ask: ask}
+	toOthers := &message{Epoch: r.epoch}
 	if s.office != nil {
 		r.hearAcks(toLeader)
 		messages = append(messages, toLeader)
 	}
 	for _, m := range messages {
-		if m.Epoch == ledger.Epoch() {
+		if m.Epoch == r.epoch {
 			r.hear(now, m, toLeader, &out)
 		}
 	}
@@ -112,7 +137,6 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) (out Ef
 	}
 	s.forLeader = s.forLeader[:0]
 
-	out.Propose = r.proposals.take()
 	if now.Sub(s.sharedAt) >= timing.Share {
 		s.sharedAt, toOthers.Acks = now, r.share()
 	}
@@ -130,7 +154,6 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) (out Ef
 	return out
 }
 
-// hearAcks needs no state. On a leader it is most of a step's work.
 func (r *Replica) hearAcks(messages ...*message) {
 	for _, m := range messages {
 		// Peers have proved who they are, so only another release could send a list that cannot be read.
@@ -145,13 +168,13 @@ func (r *Replica) hearAcks(messages ...*message) {
 }
 
 func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
-	ledger, office := r.state.Ledger(), r.stepper.office
+	office := r.stepper.office
 	for _, a := range m.Answers {
 		r.grants.confirm(a)
 	}
 	if m.Beat != nil && r.followBeat(m.Beat) {
 		r.tracker.HearCountdowns(now, m.Beat.Countdowns)
-		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, ledger.Version(), r.probe(now)}
+		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now)}
 	}
 	if office == nil {
 		return
@@ -224,7 +247,7 @@ func (r *Replica) Confirm(read *Read, term uint64) map[Peer][]byte {
 	r.mu.RLockAhead()
 	defer r.mu.RUnlock()
 	ledger, payloads := r.state.Ledger(), map[Peer][]byte{}
-	if term != read.term || ledger.Epoch() != read.epoch {
+	if term != read.term || r.epoch != read.epoch {
 		return nil
 	}
 	for peer, batches := range read.batches {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -20,24 +18,17 @@ type scratch struct {
 func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Version, limit int, shared bool) {
 	l, to := &r.rounds.links[slot], r.tracker.Version()
 	if l.tenants == nil {
-		l.tenants = r.feedsOf(r.state.Ledger().HostAt(slot))
+		l.tenants = r.feedsOf(r.profiles.hosts[slot].Host)
 	}
 	*u = wire.Update{Token: token, From: min(from, to), To: to, Edits: u.Edits[:0]}
 	if !r.addChanges(u, l.tenants, limit, shared) {
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
-	} else if max(l.profileAt, r.profilesAt) > from {
+	} else if max(l.profileAt, r.profiles.at) > from {
 		// A few thousand tenants on one host, or as many pools, would not fit.
-		if u.Profile = r.profile(r.state.Ledger().HostAt(slot), token); 8*(len(u.Profile.Tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
+		if u.Profile = r.profile(slot, token); 8*(len(u.Profile.Tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
 			u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
 		}
 	}
-}
-
-// needsState reports whether the next update of a host, or the chase of it, reads the state.
-func (r *Replica) needsState(slot int32) bool {
-	l := &r.rounds.links[slot]
-	token, head := r.tracker.Head(slot)
-	return token != 0 && (l.tenants == nil || max(l.profileAt, r.profilesAt) > head || l.failures > 0)
 }
 
 // limitAlone is the most that a host is sent apart from its rack. An update holds all that its host lacks, so
@@ -85,25 +76,6 @@ func (r *Replica) addChanges(u *wire.Update, tenants []int32, limit int, skipWid
 	u.Directory = r.feed.directory.since(u.From)
 	u.Edits, ok = r.feed.appendEdits(u.Edits, tenants, u.From, limit-len(u.Directory), skipWide)
 	return ok
-}
-
-func (r *Replica) profile(h *rollout.Host, token id.Token) *wire.Profile {
-	ledger := r.state.Ledger()
-	record, _ := r.state.Host(h.ID)
-	panel := ledger.Panel()
-	p := &wire.Profile{
-		Latest: h.Latest, Cloned: h.Cloned && slices.Contains(h.Superseded, token), VMsAt: record.Reassigned,
-		Panel: wire.Panel{ID: panel.ID}, Seated: panel.Has(h.ID) || ledger.PreviousPanel().Has(h.ID), Controllers: r.state.HostsAddrs(0),
-	}
-	if live := h.Live(); live != nil && live.Token == token {
-		p.Session, p.Tunnel, p.Addr = live.ID, h.Tunnel, live.Witness
-	}
-	for _, seat := range panel.Seats {
-		p.Panel.Seats = append(p.Panel.Seats, wire.Seat{Host: seat.Host, Addr: seat.Addr, Key: r.epochKey.ForWitness(seat.Host).ForAsker(h.ID)})
-	}
-	p.Tenants = slices.Clone(h.Tenants())
-	p.Network, _ = ledger.Network()
-	return p
 }
 
 // channel returns the one to a host, and its slot, or nil if the host is revoked or removed.

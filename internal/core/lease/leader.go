@@ -52,8 +52,8 @@ func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
 // Note must come before the read behind a session's grant, and that read must confirm this leader in this term.
 // asked is on the host's clock. A request no newer than one already noted gives no later lease, so a replay adds to no wait.
 func (l *Leader) Note(now time.Time, host id.Host, session id.Session, asked int64) {
-	if h := l.ledger.Host(host); h != nil && h.Live() != nil && h.Live().ID == session {
-		if v := l.tracker.Latest(h.Slot()); v.Granted.IsZero() || asked > v.Asked {
+	if slot, ok := l.tracker.SlotOf(host); ok {
+		if v := l.tracker.Latest(slot); v != nil && v.ID == session && v.FencedAt == 0 && (v.Granted.IsZero() || asked > v.Asked) {
 			v.Granted, v.Asked = now, asked
 		}
 	}

@@ -58,6 +58,13 @@ func (h *Host) Live() *Session {
 	return nil
 }
 
+// Clone returns a copy that later commands leave alone.
+func (h *Host) Clone() *Host {
+	c := *h
+	c.Sessions, c.Superseded, c.tenants = slices.Clone(h.Sessions), slices.Clone(h.Superseded), slices.Clone(h.tenants)
+	return &c
+}
+
 // Slot is a small number that no other host of this Ledger value has, or has had.
 func (h *Host) Slot() int32 { return h.slot }
 

@@ -13,7 +13,7 @@ import (
 // Tracker is one replica's knowledge of how far hosts have got. All that it holds
 // stays true whoever leads, so every replica keeps one, and a new leader starts informed.
 //
-// SlotOf, Hear, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
+// SlotOf, Hear, HearCountdowns, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
 type Tracker struct {
 	Timeline
 	ledger *Ledger

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/replica/grants.go
     old: |
-      if live := h.Live(); live != nil && live.ID == q.Session && live.Token == q.token { u.Answer.Granted = live.ID }
+      if live := r.profiles.hosts[slot].Live(); live != nil && live.ID == q.Session && live.Token == q.token { u.Answer.Granted = live.ID }
     new: |
       u.Answer.Granted = q.Session
