@@ -43,6 +43,11 @@ func (l *lane) begin(now time.Time, from policy.Endpoint) {
 	l.try, l.due = try{from: from, began: now, heard: now}, now.Add(timing.Retry)
 }
 
+// pingWithin waits the longer, the longer the try has taken.
+func (l *lane) pingWithin(now time.Time, most time.Duration) {
+	l.due = now.Add(min(max(now.Sub(l.began)/4, timing.Retry), most))
+}
+
 func (c *Core) laneHasWork(i int) bool { return c.pulls[i].trying() || c.mustPull(i) }
 
 func (c *Core) tickLane(now time.Time, i int) {
@@ -53,11 +58,7 @@ func (c *Core) tickLane(now time.Time, i int) {
 			return
 		}
 	}
-	most := timing.Renew
-	if l.open == nil {
-		most = timing.MaxRetry
-	}
-	l.due = now.Add(min(max(now.Sub(l.began)/4, timing.Retry), most))
+	l.pingWithin(now, timing.MaxRetry) // so that it takes many lost in a row to look like a cut
 	ping := []byte{byte(wire.KindPing)}
 	if c.Env.Send(l.from, ping); l.missed.IsZero() {
 		l.missed = now
@@ -100,6 +101,7 @@ func (l *lane) movesTo(now time.Time, answered policy.Endpoint) bool {
 			return true
 		}
 		l.heard, l.missed, l.rivalled = now, time.Time{}, time.Time{}
+		l.pingWithin(now, timing.Renew)
 	case l.open == nil:
 		return true
 	case l.rivalled.IsZero():
