@@ -179,3 +179,34 @@ func BenchmarkColdBulk(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*hosts*len(ops)), "ns/edit")
 }
+
+// BenchmarkColdRound is a wide round at Kestrel's peak: three edits in each of two tenants, and the floors of three more.
+func BenchmarkColdRound(b *testing.B) {
+	const hosts, tenants = 2000, 24
+	var samples []*sample
+	sets := make([]Set, hosts)
+	for t := range id.Tenant(tenants) {
+		samples = append(samples, newSample(4000/int(t+1)))
+		facts := samples[t].snapshot(true, true)
+		for i := range sets {
+			table, _ := LoadTable(facts, 0)
+			_ = sets[i].Apply(&Update{Epoch: 1, Reset: t == 0, Loads: []Load{{Tenant: t + 1, Table: table}}})
+		}
+	}
+	var u Update
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		if i%hosts == 0 {
+			u = Update{Epoch: 1, From: u.To, To: u.To + 1}
+			for n := range id.Version(5) {
+				t := (5*u.To + n*7) % tenants
+				if u.Edits = append(u.Edits, Edit{Tenant: id.Tenant(t + 1), Floor: u.From}); n < 2 {
+					u.Edits[n].Ops = samples[t].change(nil, u.To)
+				}
+			}
+		}
+		if err := sets[i%hosts].Apply(&u); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

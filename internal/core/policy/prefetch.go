@@ -10,6 +10,7 @@ import (
 // prefetcher reads the memory that an update will touch, ahead of it. Applying edits waits for one cache
 // miss after another. These reads depend neither on each other nor on a branch, so the processor overlaps them.
 type prefetcher struct {
+	tables []*Table
 	groups []place[id.Group]
 	addrs  []place[Addr]
 	sum    uint32 // keeps the compiler from dropping the reads
@@ -43,6 +44,32 @@ func (p *prefetcher) note(t *Table, ops []byte, floor id.Version) {
 	for c := t.vmChanges.items; len(c) > 0 && c[0].version <= floor && !p.full(); c = c[1:] {
 		p.addrs = append(p.addrs, place[Addr]{t, c[0].addr})
 	}
+}
+
+// prefetch takes edits that Check has passed. Each loop follows one more pointer, in all their tables at once.
+func (s *Set) prefetch(edits []Edit) {
+	p := prefetchers.Get().(*prefetcher)
+	defer prefetchers.Put(p)
+	for _, e := range edits {
+		p.tables = append(p.tables, s.tables.Get(e.Tenant))
+	}
+	for _, t := range p.tables {
+		p.sum += uint32(t.floor) + t.vmChanges.first + t.ruleChanges.first + uint32(t.sweepAt)
+	}
+	for _, t := range p.tables {
+		if c := t.ruleChanges.items; len(c) > 0 {
+			p.sum += c[0].previous
+		}
+		if c := t.vmChanges.items; len(c) > 0 {
+			p.sum += c[0].previous
+		}
+	}
+	for i, t := range p.tables {
+		p.note(t, edits[i].Ops, edits[i].Floor)
+	}
+	clear(p.tables)
+	p.tables = p.tables[:0]
+	p.read()
 }
 
 // Place is a VM's address or else a group, in a table. With neither, it is what the table's next Advance will touch.

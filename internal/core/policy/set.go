@@ -91,12 +91,7 @@ func (s *Set) Apply(u *Update) error {
 	for _, r := range u.Routes {
 		s.Fleet.Route(r)
 	}
-	w, _ := prefetchers.Get().(*prefetcher)
-	for _, e := range u.Edits {
-		w.note(s.tables.Get(e.Tenant), e.Ops, e.Floor)
-	}
-	w.read()
-	prefetchers.Put(w)
+	s.prefetch(u.Edits)
 	for _, e := range u.Edits {
 		s.tables.Get(e.Tenant).edit(&s.decoder, e.Ops, e.Floor)
 	}
