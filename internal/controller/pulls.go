@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -55,7 +56,9 @@ func (s *puller) serve(w http.ResponseWriter, r hostRequest, p *wire.Pull) error
 	}
 	// Only a host that has stopped reading takes so long. It sees an answer that is cut short.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timing.Transfer))
-	_, _ = w.Write(wire.Marshal(answer))
+	body := wire.Marshal(answer)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body))) // the host then reads it into one buffer
+	_, _ = w.Write(body)
 	return nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -46,16 +45,17 @@ func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, 
 		return err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	switch {
+	const trustedLength = 64 << 20
+	body := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, trustedLength)+bytes.MinRead))
+	switch _, err := body.ReadFrom(response.Body); {
 	case err != nil:
 		return err
 	case response.StatusCode != http.StatusOK:
-		return errors.New(string(bytes.TrimSpace(body)))
+		return errors.New(string(bytes.TrimSpace(body.Bytes())))
 	case out == nil:
 		return nil
 	}
-	return wire.Unmarshal(body, out)
+	return wire.Unmarshal(body.Bytes(), out)
 }
 
 func (d *daemon) Pull(p *Pull) {

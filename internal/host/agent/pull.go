@@ -32,7 +32,7 @@ func Decode(answer *wire.Pulled) (*Pulled, error) {
 		return nil, wire.ErrMalformed
 	}
 	for i, s := range answer.Snapshots {
-		table, err := policy.LoadTable(slices.Concat(s.Facts, s.Since), s.Floor)
+		table, err := policy.LoadTable(append(slices.Clip(s.Facts), s.Since...), s.Floor)
 		if err != nil {
 			return nil, err
 		}
