@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/hugepages"
 )
 
 func controllerCommand() *cobra.Command {
@@ -42,7 +43,7 @@ func controllerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			useHugePages()
+			hugepages.Use()
 			go paceCollector(ctx)
 			return untilStopped(ctx, controller.Run(ctx, controller.Config{Node: n, Log: log, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}}))
 		},

@@ -5,8 +5,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // memoryPerHost is what a worker fills before it collects, unless its hosts need more. A real agent
@@ -26,13 +24,4 @@ func limitMemory(ctx context.Context, hosts int) {
 			debug.SetMemoryLimit(limit)
 		}
 	}
-}
-
-// wantHugePages asks for them for the heap to come. One host's tables fit in a processor's TLB, and those of
-// hundreds do not, so with small pages every host would pay for being packed. See journal/host-apply.md.
-//
-// Go has no setting for this. The advice outlasts the slice, whose addresses the heap then grows into.
-func wantHugePages(hosts int) {
-	_ = unix.Madvise(make([]byte, 2*hosts*memoryPerHost), unix.MADV_HUGEPAGE) // a kernel without them is only slower
-	debug.FreeOSMemory()
 }

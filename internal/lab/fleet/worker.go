@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
+	"github.com/palisade-cloud/palisade/internal/node/hugepages"
 )
 
 // A host is one server of the fleet, however it is made. It notes its packets
@@ -91,7 +92,9 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 	}
 	defer c.Close()
 	w.controllers = e.Controllers
-	wantHugePages(len(e.Hosts))
+	if len(e.Hosts) > 1 {
+		hugepages.Use() // one host's tables fit in the TLB, and those of hundreds do not
+	}
 	go limitMemory(w.ctx, len(e.Hosts))
 	for number, spec := range e.Hosts {
 		enrolled, err := node.Enrol(w.ctx, c, e.Invitation, spec)

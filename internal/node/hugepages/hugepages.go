@@ -1,4 +1,5 @@
-package daemon
+// Package hugepages serves processes that reach a large heap at random: a miss in the TLB is dear, above all in a virtual machine.
+package hugepages
 
 import (
 	"runtime/debug"
@@ -6,10 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// useHugePages asks for huge pages in the heap to come. A controller reaches its state at random, and a
-// miss in the TLB is dear, above all in a virtual machine. Most kernels give them only on request, and Go makes none.
+// Use asks for huge pages in the heap to come. Most kernels give them only on request, and Go makes none.
 // So this has the runtime map a large part of its heap, untouched, marks that and frees it.
-func useHugePages() {
+func Use() {
 	for size := 4 << 30; size >= 256<<20; size /= 2 {
 		// The runtime would die if the kernel refused it so much.
 		probe, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
