@@ -49,7 +49,7 @@ func benchCommand() *cobra.Command {
 	flags.Float64Var(&f.Rate, "rate", 0, "changes a second in the first phase; the others keep their ratio to it")
 	flags.DurationVar(&f.duration, "duration", 0, "scale the phases, and the faults' starts, to this length")
 	flags.IntVar(&f.Replicas, "replicas", 0, "add this many controllers that serve but do not vote")
-	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 0, "pack this many hosts into a worker (default: a worker for every two cores)")
+	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 0, "pack this many hosts into a worker (default: by the number of cores)")
 	flags.BoolVar(&f.ColdStart, "cold-start", false, "end by cutting the power of every node, and time their return")
 	flags.StringVar(&f.record, "record", "", "save the record in this `FILE`, for the check command")
 	flags.StringVar(&f.ProfileDir, "profile", "", "write profiles of the controllers, a worker and the driver to this `FOLDER`")

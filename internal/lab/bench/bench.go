@@ -32,7 +32,7 @@ type Options struct {
 	Dir string
 	// Address is what the parts on this machine bind. Zero picks a loopback address.
 	Address netip.Addr
-	// HostsPerProcess is zero for one worker a core.
+	// HostsPerProcess is zero for the number that suits the machine.
 	HostsPerProcess int
 	// KernelHosts is how many hosts use the kernel filter. With any, the process must be namespace.Isolated.
 	KernelHosts int

@@ -35,7 +35,7 @@ func (r *run) filterName() string {
 }
 
 // spawnKernelHosts gives each kernel host a worker of its own, in a namespace of its own.
-func (r *run) spawnKernelHosts(describe func(name string, procs int, args ...string) *local.Process, start func(*local.Process) error) error {
+func (r *run) spawnKernelHosts(describe func(name string, args ...string) *local.Process, start func(*local.Process) error) error {
 	if r.KernelHosts == 0 {
 		return nil
 	}
@@ -46,7 +46,7 @@ func (r *run) spawnKernelHosts(describe func(name string, procs int, args ...str
 	defer hub.Close()
 	for i := range r.KernelHosts {
 		addr := namespace.MachineAddr(i)
-		p := describe(fmt.Sprint("kernel-", i+1), 2, "hosts", "--address", addr.String(), "--kernel")
+		p := share{procs: 2}.confine(describe(fmt.Sprint("kernel-", i+1), "hosts", "--address", addr.String(), "--kernel"))
 		if p.Net, err = hub.Add(addr); err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +28,7 @@ type parts struct {
 	kernel int
 	// spawned are those that this process started.
 	spawned []*local.Process
+	layout  layout
 	// clocks has an entry for each worker, unless all share this machine's clock.
 	clocks []*remoteClock
 }
@@ -51,15 +51,11 @@ func (r *run) gather(ctx context.Context) (err error) {
 	if listener != nil {
 		r.say("waiting at %s for %d controllers and %d workers", listener.Addr(), keepers, workers)
 	} else {
-		packed := r.spec.Fleet.Hosts - r.KernelHosts
-		workers = defaultWorkers(packed)
-		if r.HostsPerProcess > 0 {
-			workers = (packed + r.HostsPerProcess - 1) / r.HostsPerProcess
-		}
-		if listener, err = r.spawn(keepers, workers); err != nil {
+		r.layout = r.layOut(r.spec.Fleet.Hosts-r.KernelHosts, keepers)
+		if listener, err = r.spawn(keepers); err != nil {
 			return err
 		}
-		workers += r.KernelHosts
+		workers = r.layout.workers + r.KernelHosts
 		go r.watchSpawned(ctx)
 	}
 	defer listener.Close()
@@ -94,25 +90,8 @@ func (r *run) gather(ctx context.Context) (err error) {
 	return nil
 }
 
-// defaultWorkers does not split a small fleet further than helps.
-func defaultWorkers(hosts int) int { return min(max(2, runtime.NumCPU()/2), (hosts+9)/10) }
-
-// coreShare is the GOMAXPROCS of one of several processes that share a part of the machine.
-// If each took every core for its own, their idle threads would spin against each other's busy ones.
-func coreShare(part float64, processes int) int {
-	return max(2, int(part*float64(runtime.NumCPU()))/max(processes, 1))
-}
-
-// confine keeps a process and its children to some cores, unless their number is zero.
-func confine(p *local.Process, first, cores int) *local.Process {
-	if cores > 0 {
-		p.Binary, p.Args = "taskset", append([]string{"--cpu-list", fmt.Sprint(first, "-", first+cores-1), p.Binary}, p.Args...)
-	}
-	return p
-}
-
 // spawn starts all parts on this machine, and returns where they will call.
-func (r *run) spawn(keepers, workers int) (net.Listener, error) {
+func (r *run) spawn(keepers int) (net.Listener, error) {
 	if !r.Address.IsValid() {
 		// An address of its own keeps other programs from the ports of a node that is down.
 		r.Address = local.LoopbackBlock().Next()
@@ -125,12 +104,9 @@ func (r *run) spawn(keepers, workers int) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	describe := func(name string, procs int, args ...string) *local.Process {
+	describe := func(name string, args ...string) *local.Process {
 		dir := filepath.Join(r.Dir, name)
 		p := &local.Process{Name: name, Dir: dir, Binary: r.Lab, Args: append(args, "--driver", socket, "--dir", dir)}
-		if procs > 0 {
-			p.Env = []string{fmt.Sprint("GOMAXPROCS=", procs)}
-		}
 		r.spawned = append(r.spawned, p)
 		return p
 	}
@@ -143,12 +119,12 @@ func (r *run) spawn(keepers, workers int) (net.Listener, error) {
 	err = r.spawnKernelHosts(describe, start)
 	for i := 0; i < keepers && err == nil; i++ {
 		address := netip.AddrPortFrom(r.Address, uint16(node.APIPort+10*i))
-		p := describe(fmt.Sprint("controller-", i+1), coreShare(0.6, keepers), "controller", "--address", address.String(), "--palisade", r.Palisade)
-		err = start(confine(p, r.spec.Fleet.HostCores, r.spec.Fleet.ControllerCores))
+		p := describe(fmt.Sprint("controller-", i+1), "controller", "--address", address.String(), "--palisade", r.Palisade)
+		err = start(r.layout.controllers.confine(p))
 	}
-	for i := 0; i < workers && err == nil; i++ {
-		p := describe(fmt.Sprint("worker-", i+1), coreShare(1, workers), "hosts", "--address", r.Address.String())
-		err = start(confine(p, 0, r.spec.Fleet.HostCores))
+	for i := 0; i < r.layout.workers && err == nil; i++ {
+		p := describe(fmt.Sprint("worker-", i+1), "hosts", "--address", r.Address.String())
+		err = start(r.layout.hosts.confine(p))
 	}
 	if err != nil {
 		listener.Close()

@@ -33,6 +33,8 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 	r.say("loaded in %.1f s; running for %v", report.LoadS, r.spec.Length())
 	defer debug.SetGCPercent(debug.SetGCPercent(driverGCPercent))
 	runtime.GC()
+	left := r.layout.driver.enter()
+	defer left.enter()
 	before, err := r.usage(ctx)
 	if err != nil {
 		return err
