@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
@@ -55,8 +56,8 @@ type machine struct {
 	tap func([]byte)
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
-	// pulling is set from the start of a pull until the agent has had the answer to one.
-	pulling bool
+	// pulling is when a pull began, until the agent has had the answer to one, and else zero.
+	pulling record.Time
 	// pullTime is how long a replica keeps each of its pulls waiting.
 	pullTime time.Duration
 	// starved, unless zero, is how long the agent takes to get round to each datagram.
@@ -106,10 +107,12 @@ func (m *machine) observe(d userspace.Drop) {
 	m.dropped(d)
 }
 
-// starting reports whether a drop is because the host has yet to start a VM or, after a fault, to load its tenant.
+// starting reports whether a drop is because the host has yet to start a VM or to load its tenant.
+// Grants wait for a load, unless the host has had a fault or has been trying for as long as a wait may be.
 func (m *machine) starting(target record.VM, reason packet.Reason) bool {
 	v := m.w.truth.FindVM(id.VM(target))
-	return m.w.placed(target, m) && v.Reported == 0 && (reason == packet.NotRunning || m.host.shaken() && !m.holds(v.Tenant))
+	waitedOut := m.host.shaken() || m.pulling != 0 && m.now.Sub(m.pulling) >= timing.Lease*98/100
+	return m.w.placed(target, m) && v.Reported == 0 && (reason == packet.NotRunning || waitedOut && !m.holds(v.Tenant))
 }
 
 func (m *machine) holds(t id.Tenant) bool {
@@ -220,7 +223,7 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 			p.setRate(fastest) // see wildClock
 		}
 		// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
-		if h := p.w.hostByID(wire.HostOf(b)); h.pulling {
+		if h := p.w.hostByID(wire.HostOf(b)); h.pulling != 0 {
 			p.w.vouchedFor(h)
 		}
 	}

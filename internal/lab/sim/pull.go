@@ -32,7 +32,7 @@ func (p *process) Pull(request *agent.Pull) {
 	if p.ended() {
 		return
 	}
-	p.pulling = true
+	p.pulling = cmp.Or(p.pulling, p.now)
 	c := p.w.controllerAt(request.From)
 	if c == nil {
 		p.after(0, func() { p.handle(func(now time.Time) { p.core.Pulled(now, request, nil, errRefused) }) })
@@ -130,7 +130,9 @@ func (l *pull) settle(body []byte, err error) {
 	}
 	p.after(takes, func() {
 		p.handle(func(now time.Time) {
-			p.pulling = err != nil || len(p.pulls) > 0
+			if err == nil && len(p.pulls) == 0 {
+				p.pulling = 0
+			}
 			p.core.Pulled(now, l.Pull, pulled, err)
 		})
 	})
