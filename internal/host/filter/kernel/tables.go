@@ -136,7 +136,7 @@ func (t *tables) editFleet(u *policy.Update) error {
 		for _, p := range blocks {
 			boxes = append(boxes, blockBox(p))
 		}
-		err = errors.Join(err, s.setTree(k, boxes))
+		err = errors.Join(err, s.put(k, newTree(boxes, 0)))
 	}
 	if u.Reset || u.Network != nil {
 		var network policy.Network

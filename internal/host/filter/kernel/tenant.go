@@ -3,6 +3,7 @@ package kernel
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -57,23 +58,35 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 			k = egressKey | key(op.Group)
 		}
 		if lists[k] == nil {
-			lists[k] = newRuleList(t.boxes(k))
+			lists[k] = &ruleList{boxes: t.boxes(k)}
 		}
-		lists[k].edit(d.Version, op)
+		lists[k].note(d.Version, op)
 	}
-	cells := 0
+	return t.rebuild(lists)
+}
+
+// longList is the length from which a list is worth another core, since the host's other tenants wait for it.
+const longList = 256
+
+func (t *tenant) rebuild(lists map[key]*ruleList) error {
+	var building sync.WaitGroup
+	cells, floor := 0, t.floor
 	for _, l := range lists {
-		cells += treeSize(len(l.boxes))
-	}
-	if err := t.reserve(cells); err != nil { // so that the store moves once at most
-		return err
-	}
-	for k, l := range lists {
-		if err := t.setTree(k, l.boxes); err != nil {
-			return err
+		length := len(l.boxes) + l.adds
+		if cells += treeSize(length); length >= longList && len(lists) > 1 {
+			building.Go(func() { l.build(floor) })
+		} else {
+			l.build(floor)
 		}
 	}
-	return nil
+	err := t.reserve(cells) // so that the store moves once at most
+	building.Wait()
+	for k, l := range lists {
+		if err == nil {
+			err = t.put(k, l.tree)
+		}
+	}
+	return err
 }
 
 // binding returns the address's newest form and its cell, or else one that has ended.

@@ -59,13 +59,13 @@ func (s *store) boxes(k key) (boxes []box) {
 	return boxes
 }
 
-// setTree replaces a tree with those of the boxes that are within the window.
-func (s *store) setTree(k key, boxes []box) error {
-	boxes = slices.DeleteFunc(boxes, func(b box) bool { return b.to <= max(b.from, s.floor) })
+// newTree holds those of the boxes that are within the window.
+func newTree(boxes []box, floor id.Version) []cell {
+	boxes = slices.DeleteFunc(boxes, func(b box) bool { return b.to <= max(b.from, floor) })
 	if len(boxes) == 0 {
 		boxes = []box{{}} // which no version is within
 	}
-	return s.put(k, appendTree(make([]cell, 0, treeSize(len(boxes))+fanout), boxes))
+	return appendTree(make([]cell, 0, treeSize(len(boxes))+fanout), boxes)
 }
 
 // appendTree divides boxes by their services or, where many have the same one, by their peers.
@@ -107,31 +107,45 @@ func appendTree(cells []cell, boxes []box) []cell {
 	return cells
 }
 
-// ruleList is a tree's rules while an update edits them.
+// ruleList is a tree's rules, and what an update does to them.
 type ruleList struct {
 	boxes []box
-	live  map[box]int // the place of each rule that has not ended, by its ruleBox
+	edits []ruleEdit
+	adds  int
+	tree  []cell // the result
 }
 
-func newRuleList(boxes []box) *ruleList {
-	l := &ruleList{boxes, make(map[box]int, len(boxes))}
+type ruleEdit struct {
+	rule    box // a ruleBox
+	version id.Version
+	adds    bool
+}
+
+func (l *ruleList) note(v id.Version, op *policy.Op) {
+	l.edits = append(l.edits, ruleEdit{ruleBox(&op.Rule), v, op.Kind == policy.AddRule})
+	if op.Kind == policy.AddRule {
+		l.adds++
+	}
+}
+
+func (l *ruleList) build(floor id.Version) {
+	boxes := slices.Grow(l.boxes, l.adds)
+	live := make(map[box]int, len(boxes)+l.adds) // the place of each rule that has not ended, by its ruleBox
 	for i, b := range boxes {
 		if b.from = 0; b.to == id.Forever {
-			l.live[b] = i
+			live[b] = i
 		}
 	}
-	return l
-}
-
-func (l *ruleList) edit(v id.Version, op *policy.Op) {
-	rule := ruleBox(&op.Rule)
-	switch i, lives := l.live[rule]; {
-	case op.Kind == policy.AddRule && !lives:
-		l.live[rule] = len(l.boxes)
-		rule.from = v
-		l.boxes = append(l.boxes, rule)
-	case op.Kind == policy.RemoveRule && lives:
-		l.boxes[i].to = v
-		delete(l.live, rule)
+	for _, e := range l.edits {
+		switch i, lives := live[e.rule]; {
+		case e.adds && !lives:
+			live[e.rule] = len(boxes)
+			e.rule.from = e.version
+			boxes = append(boxes, e.rule)
+		case !e.adds && lives:
+			boxes[i].to = e.version
+			delete(live, e.rule)
+		}
 	}
+	l.tree = newTree(boxes, floor)
 }
