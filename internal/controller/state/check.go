@@ -131,6 +131,6 @@ func (ed *editor) checkQuotas() *Error {
 }
 
 func ingressRules(sorted []policy.Rule) int {
-	n, _ := slices.BinarySearchFunc(sorted, policy.Rule{Direction: policy.Egress}, compareRules)
+	n, _ := slices.BinarySearchFunc(sorted, policy.Rule{Direction: policy.Egress}, policy.Rule.Compare)
 	return n
 }

@@ -15,7 +15,7 @@ type RuleDescription struct {
 }
 
 func (g *Group) findDescription(r policy.Rule) (int, bool) {
-	return slices.BinarySearchFunc(g.RuleDescriptions, r, func(d RuleDescription, r policy.Rule) int { return compareRules(d.Rule, r) })
+	return slices.BinarySearchFunc(g.RuleDescriptions, r, func(d RuleDescription, r policy.Rule) int { return d.Rule.Compare(r) })
 }
 
 // RuleDescription returns a rule's description, or "".

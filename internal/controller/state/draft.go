@@ -156,7 +156,7 @@ func (d *draft) effect() *effect {
 		if diff.After != nil {
 			g.Version = d.version
 		}
-		walkChanges(diff.Before.rules(), diff.After.rules(), compareRules, func(r policy.Rule, by int) {
+		walkChanges(diff.Before.rules(), diff.After.rules(), policy.Rule.Compare, func(r policy.Rule, by int) {
 			op := policy.Op{Kind: policy.AddRule, Group: g.ID, Rule: r}
 			if by < 0 {
 				op.Kind = policy.RemoveRule

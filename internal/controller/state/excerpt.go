@@ -23,7 +23,7 @@ func (s *State) With(e *Excerpt) *State {
 	past.addresses.pools = s.addresses.poolsAt(e.Version)
 	past.storeTenant(e.Tenant)
 	for _, g := range e.Groups {
-		slices.SortFunc(g.Rules, compareRules)
+		slices.SortFunc(g.Rules, policy.Rule.Compare)
 		past.groups.set(g.ID, g)
 	}
 	for _, v := range e.VMs {

@@ -70,7 +70,7 @@ func (ed *editor) addRule(a *AddRule) *Error {
 	if err != nil {
 		return err.within("rule")
 	}
-	if i, found := slices.BinarySearchFunc(g.Rules, r, compareRules); found {
+	if i, found := slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare); found {
 		ed.regrants = true
 	} else {
 		g.Rules = slices.Insert(g.Rules, i, r)
@@ -149,7 +149,7 @@ func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
 	if err := g.describeRules(rules, specs); err != nil {
 		return err
 	}
-	slices.SortFunc(rules, compareRules)
+	slices.SortFunc(rules, policy.Rule.Compare)
 	g.Rules = slices.Compact(rules)
 	return nil
 }

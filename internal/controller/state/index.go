@@ -71,7 +71,7 @@ func (s *State) storeGroup(diff Diff[Group]) {
 	rename(&t.groupNames, g.ID, was.Name, now.Name)
 	t.Usage.Rules += len(now.Rules) - len(was.Rules)
 	s.ruleCount += len(now.Rules) - len(was.Rules)
-	walkChanges(was.Rules, now.Rules, compareRules, func(r policy.Rule, by int) {
+	walkChanges(was.Rules, now.Rules, policy.Rule.Compare, func(r policy.Rule, by int) {
 		if r.Peer != 0 {
 			s.updateUse(r.Peer, func(u *groupUse) { u.refer(g.ID, by) })
 		}

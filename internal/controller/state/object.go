@@ -84,7 +84,7 @@ type Group struct {
 	Description string     `cbor:"4,keyasint,omitempty"`
 	Created     Time       `cbor:"5,keyasint"`
 	Version     id.Version `cbor:"6,keyasint"` // of the last change to this record
-	// Rules are distinct, and in the order of compareRules.
+	// Rules are distinct, and in the order of policy.Rule.Compare.
 	Rules []policy.Rule `cbor:"7,keyasint,omitempty"`
 	// RuleDescriptions are of some of Rules, in the same order.
 	RuleDescriptions []RuleDescription `cbor:"-"`

@@ -196,7 +196,7 @@ func checkIndexes(t *testing.T, s *State) {
 				live = append(live, r.Rule)
 			}
 		}
-		slices.SortFunc(live, compareRules)
+		slices.SortFunc(live, policy.Rule.Compare)
 		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules) || len(s.tenants[g.Tenant].Quarantines) > 0, true)
 		equal(t, "a tenant in quarantine has no rule in force", len(live) == 0 || len(s.tenants[g.Tenant].Quarantines) == 0, true)
 		for _, r := range g.Rules {

@@ -215,7 +215,7 @@ func (r recorder) group(d Diff[Group]) GroupChange {
 	if was.Description != now.Description && d.After != nil {
 		c.Description = new(now.Description)
 	}
-	walkChanges(was.Rules, now.Rules, compareRules, func(rule policy.Rule, by int) {
+	walkChanges(was.Rules, now.Rules, policy.Rule.Compare, func(rule policy.Rule, by int) {
 		if by > 0 {
 			c.Added = append(c.Added, r.rule(now, rule))
 		} else {
@@ -224,7 +224,7 @@ func (r recorder) group(d Diff[Group]) GroupChange {
 	})
 	if !slices.Equal(was.RuleDescriptions, now.RuleDescriptions) {
 		for _, rule := range now.Rules {
-			if _, stays := slices.BinarySearchFunc(was.Rules, rule, compareRules); stays && was.RuleDescription(rule) != now.RuleDescription(rule) {
+			if _, stays := slices.BinarySearchFunc(was.Rules, rule, policy.Rule.Compare); stays && was.RuleDescription(rule) != now.RuleDescription(rule) {
 				c.Described = append(c.Described, r.rule(now, rule))
 			}
 		}

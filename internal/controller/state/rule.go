@@ -1,20 +1,12 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"strconv"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
-
-// compareRules puts ingress before egress, and then orders rules as a person would list them.
-func compareRules(a, b policy.Rule) int {
-	return cmp.Or(cmp.Compare(a.Direction, b.Direction), cmp.Compare(a.Proto, b.Proto),
-		cmp.Compare(a.Lo, b.Lo), cmp.Compare(a.Hi, b.Hi), cmp.Compare(a.Peer, b.Peer),
-		cmp.Compare(a.CIDR.Addr, b.CIDR.Addr), cmp.Compare(a.CIDR.Bits, b.CIDR.Bits))
-}
 
 // checkRule admits only the one spelling of each rule that every filter can install.
 func checkRule(r policy.Rule) *Error {

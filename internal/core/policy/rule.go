@@ -8,6 +8,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -49,6 +50,17 @@ type Rule struct {
 	// The other end is a member of Peer or, if that is zero, an address in CIDR.
 	Peer id.Group `cbor:"5,keyasint,omitempty"`
 	CIDR Prefix   `cbor:"6,keyasint,omitzero"`
+}
+
+// Compare puts ingress before egress, and then orders rules as a person would list them.
+func (r Rule) Compare(s Rule) int {
+	service := func(r Rule) uint64 {
+		return uint64(r.Direction)<<40 | uint64(r.Proto)<<32 | uint64(r.Lo)<<16 | uint64(r.Hi)
+	}
+	if c := cmp.Compare(service(r), service(s)); c != 0 {
+		return c
+	}
+	return cmp.Or(cmp.Compare(r.Peer, s.Peer), cmp.Compare(r.CIDR.Addr, s.CIDR.Addr), cmp.Compare(r.CIDR.Bits, s.CIDR.Bits))
 }
 
 // Matches reports whether the rule covers a flow whose other end has this address and these groups.

@@ -108,7 +108,7 @@ func (w *window) countMember(target id.Group, host slot, delta int32) {
 
 func (w *window) indexRule(owner id.Group, r policy.Rule, held bool) {
 	if r.Direction == policy.Egress {
-		w.editGroup(owner, func(g *group) { g.egress = setMember(g.egress, r, held) })
+		w.editGroup(owner, func(g *group) { g.egress = setRule(g.egress, r, held) })
 	} else if r.Peer != 0 {
 		w.editGroup(r.Peer, func(g *group) {
 			i, known := slices.BinarySearchFunc(g.admittedBy, owner, func(h heldRules, g id.Group) int { return cmp.Compare(h.group, g) })
@@ -116,22 +116,21 @@ func (w *window) indexRule(owner id.Group, r policy.Rule, held bool) {
 				g.admittedBy = slices.Insert(g.admittedBy, i, heldRules{group: owner})
 			}
 			h := &g.admittedBy[i]
-			if h.rules = setMember(h.rules, r, held); len(h.rules) == 0 {
+			if h.rules = setRule(h.rules, r, held); len(h.rules) == 0 {
 				g.admittedBy = slices.Delete(g.admittedBy, i, i+1)
 			}
 		})
 	}
 }
 
-func setMember[T comparable](set []T, item T, in bool) []T {
-	switch i := slices.Index(set, item); {
-	case in && i < 0:
-		return append(set, item)
-	case !in && i >= 0:
-		set[i] = set[len(set)-1]
-		return set[:len(set)-1]
+func setRule(sorted []policy.Rule, r policy.Rule, held bool) []policy.Rule {
+	switch i, found := slices.BinarySearchFunc(sorted, r, policy.Rule.Compare); {
+	case held && !found:
+		return slices.Insert(sorted, i, r)
+	case !held && found:
+		return slices.Delete(sorted, i, i+1)
 	}
-	return set
+	return sorted
 }
 
 // indexGroups builds the index of a window that has just been loaded.
