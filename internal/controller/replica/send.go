@@ -88,8 +88,10 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	limit, elseInRound := r.limitAlone(slot)
 	u := r.nextUpdate(now, slot, limit, false, out)
 	if u != nil && u.Omitted && elseInRound {
-		out.parcels = out.parcels[:len(out.parcels)-1]
-		s.enqueue(slot, false)
+		if u.From, u.Omitted = u.To, false; s.marks[slot]&mine != 0 { // another's host is being probed, and need only answer
+			out.parcels = out.parcels[:len(out.parcels)-1]
+			s.enqueue(slot, false)
+		}
 		return
 	}
 	if s.marks[slot] &^= gathered; u == nil {
