@@ -80,6 +80,24 @@ In namespaces, the guide's loops upgraded the binaries of 0.1.0 and of 0.2.2 wit
 Three of 20 probes on the emulated machines said "delivered, but no answer came back", for some or all of their packets. Two were a new VM's first, and one followed the agents' restart.
 We suspected the tunnel, as under udev. But each sender's port had counted as many packets in as out, so the answers had come, and we infer that they missed the probe's 500 ms. The nine shared 12 busy cores.
 
+## Release 0.3.0, at 81f66a2
+
+Nine emulated machines as before (1.5 GiB each) were set up with 0.2.3's package, and upgraded with `apt`. They then followed every `sh` block of the operations guide, and one host was erased and enrolled afresh.
+No command failed, and no daemon was killed or logged an error, so the controller's sandbox admits the datagram link. All 18 probes after the upgrade were answered. VMs were namespaces, not QEMU guests.
+
+One VM pinged another on a second host ten times a second:
+
+| while | pings lost |
+| --- | --- |
+| 0.2.3 ran alone, and `apt` installed the package | 257, in nine gaps of up to 20 s. Its agents took about a core each, and the machine that ran the emulators had a load of 100 on 32 cores. |
+| new controllers ran beside those agents | 3. The guide says that traffic flows here, and in namespaces none is lost. We suspect the same starved agents, and did not show it. |
+| the agents were upgraded | 51, in 5.7 s |
+| networkd, udev, systemd-sysctl and nftables were restarted on both hosts | one for each host, in the second when networkd configured its uplink again. We did not try that without Palisade. |
+| every controller and agent was restarted | 0 |
+| the cluster was restored twice, and lost its majority | 0 |
+
+The `.link` file is gone, and udev broke nothing: the ports and the tunnel are now in a namespace that it does not see.
+
 ## The console
 
 Its chart stayed empty under the CLI's changes. The chart is of one controller, and the client began at its second endpoint, so a program that makes one call never used the first.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Builds a cluster with the package of release 0.2.3, and upgrades it by the commands in docs/operations.md while allowed
-# and denied traffic flows. Two hosts are not on the operator's list: host-6 is upgraded late, and host-7 has lost its power.
-# Run it by `make test-upgrade`.
+# and denied traffic flows. Three hosts are not on the guide's list: host-6 is upgraded late, host-7 has lost its power,
+# and host-8 has 30 VMs. Run it by `make test-upgrade`.
 source "$(dirname "$0")/machines.sh"
 
 upgrade() { follow operations "Upgrade from 0.2.3" "$1"; }
@@ -62,14 +62,14 @@ stored() {
 
 dpkg --install "$repo/bin/palisade_0.2.3.deb"
 for n in 1 2 3; do make_machine ctl-$n 192.0.2.$n; done
-for n in 1 2 3 4 5 6 7; do make_machine host-$n 192.0.2.1$n; done
+for n in 1 2 3 4 5 6 7 8; do make_machine host-$n 192.0.2.1$n; done
 ssh host-1 "echo 'PALISADE_AGENT_FLAGS=\"--filter nftables\"' >/etc/default/palisade-agent"
 ssh host-3 "echo 'PALISADE_AGENT_FLAGS=\"--vms qemu\"' >/etc/default/palisade-agent"
 follow deployment "Start the first controller"
 follow deployment "Add two more controllers"
 follow deployment "Enrol the hosts"
-for n in 6 7; do
-	palisade join-token | ssh host-$n palisade agent join --address 192.0.2.1$n
+for n in 6 7 8; do
+	palisade join-token | ssh host-$n palisade agent join --address 192.0.2.1$n --cpus 32 --memory-mib 65536
 	ssh host-$n systemctl start palisade-agent
 done
 follow deployment "Add addresses and a tenant"
@@ -102,7 +102,7 @@ follow operations "Back up"
 follow operations Restore
 follow deployment "Add two more controllers"
 # The new controllers replay these commands, and must come to the same result: some they would now refuse, or carry further.
-for n in 3 6 7; do palisade host cordon host-$n; done
+for n in 3 6 7 8; do palisade host cordon host-$n; done
 acme vm create bulk --count 12 --label a=1 --label A=2
 acme vm delete bulk-1 bulk-2
 palisade host drain host-4
@@ -110,8 +110,11 @@ acme token create brief --ttl 1h --save brief.json
 acme token create parent --save parent.json
 palisade --config parent.json token create child --save child.json
 palisade --config brief.json token revoke "$(acme token list -o json | jq -r '.[] | select(.name == "parent") | .id')"
-for n in 3 6; do palisade host uncordon host-$n; done
-for vm in web near db vault stranger early late; do find_first_process $vm; done
+for n in 3 6 8; do palisade host uncordon host-$n; done
+create acme first host-8
+palisade -t acme vm create crowd --count 28 --host host-8
+create acme last host-8
+for vm in web near db vault stranger early late first; do find_first_process $vm; done
 await guest_says "DHCP answers"
 qemu=$(pgrep qemu-system)
 
@@ -120,6 +123,8 @@ for to in "${address[near]}" "${address[db]}" "${address[guest]}" 192.0.2.100; d
 	stream web "$to"
 	allowed+=("web-to-$to")
 done
+stream first "${address[last]}"
+allowed+=("first-to-${address[last]}")
 for from in web db early; do
 	for to in "${address[vault]}" "${address[stranger]}" 192.0.2.12; do stream $from "$to"; done
 done
@@ -154,7 +159,7 @@ ssh host-7 systemctl stop palisade-agent
 revocation=$!
 sleep 12 # over two leases
 palisade status || true
-waits_for "host-1, host-2, host-3, host-4, host-5, and 2 more" || fail "the status does not name the hosts of 0.2.3"
+waits_for "host-1, host-2, host-3, host-4, host-5, and 3 more" || fail "the status does not name the hosts of 0.2.3"
 is_pinged late || fail "host-6 should still pass what it has not heard is revoked"
 [ ! -e confirmed ] || fail "a revocation was confirmed while its host still passed the traffic"
 all_flow
@@ -162,6 +167,7 @@ for flow in "${allowed[@]}"; do expect "gaps in $flow before any agent has resta
 kill -0 $connection || fail "a connection ended before any agent had restarted: $(cat connection)"
 nothing_denied_arrived "with new controllers and old agents"
 
+ssh host-8 systemctl restart palisade-agent &
 upgrade 3 &
 procedure=$!
 await waits_for "host-6, host-7"
@@ -178,13 +184,13 @@ wait $revocation
 all_flow
 for flow in "${allowed[@]}"; do
 	expect "interruptions of $flow, at most" "$(gaps "$flow" | awk 'END { print (NR > 1 ? NR : 1) }')" 1
-	echo "Interrupted $flow for $(gaps "$flow" | xargs) s."
+	echo "Interrupted $flow for $(gaps "$flow" | xargs) s, from a host with $(palisade host show "${home[${flow%%-*}]}" -o json | jq .vms) VMs."
 done
 grep "reset by peer" connection || fail "a connection of 0.2.3 was left hanging"
 expect "the guest's answer on a new connection" "$(echoes)" hello
 await guest_says "DHCP answers" "$(times_said "DHCP answers")"
 expect "the guest's QEMU" "$(pgrep qemu-system)" "$qemu"
-for n in 1 2 3 4 5 6; do
+for n in 1 2 3 4 5 6 8; do
 	expect "what 0.2.3 has left on host-$n" "$(ssh host-$n 'nft list tables; ip rule; ip route show table all; ip link' | grep -E 'palisade$|770[12]|pvm' || true)" ""
 done
 expect "distinct states of the controllers" "$(for n in 1 2 3; do palisade --endpoint 192.0.2.$n:7443 api GET /v1/digest | jq -c .; done | uniq | wc -l)" 1
