@@ -1,0 +1,89 @@
+# What an update costs a packed host
+
+## The problem
+
+At 1abbe4f `kestrel-peak` on one machine had a p99 of 76 to 94 ms, against 33 with idle hosts on separate machines. The 4,000 packed hosts used 16.3 cores
+for 260,000 updates a second: 63 µs for each, with its acknowledgement and its share of the probes.
+
+Unless a line says otherwise, times are from a quiet VM with 32 cores (AMD EPYC, 2.6 GHz, Linux 7.3, huge pages on request), by
+`palisade-lab bench workloads/kestrel-peak.json --duration 12s --seed 7`. Each row is one run, and one build's p99 varies by about 4 ms. Shares of CPU are from `perf` on a busy machine of the same kind.
+
+## The roofline
+
+| for one update on one host | least | now |
+| --- | --- | --- |
+| Two datagrams, to and from the relay, and their sealing | 16.5 µs, from an early trial with no policy work | about 22 |
+| Apply: five pointers in a row (tenant, table, queue, slot, rules), at 150 ns a miss, and six edits at 150 ns | 1.7 µs | about 5 |
+| The agent and the bench's wrappers: about 35 lines of the cache, all cold | 1 µs, if they overlapped | about 5 |
+| Go's poller and scheduler | 0 | about 3 |
+| In all | 19 µs | about 35, and 7 more for probes and renewals |
+
+A host's state has left every cache by its next update, so the profile is flat: no function has over 4%. A worker's 200 hosts take 7 ms of a wide round, against 3.8 at the roofline.
+
+A wide round, timed at a controller with 1,300 hosts, has left after 4.1 ms, is half acknowledged after 6.9 and lets the next begin after 9.7. There are 50 a second, so a change
+often waits for one. A wide grant behind a revocation needs two, and p99 is about 3.3 rounds and 10 ms. **35 ms therefore needs a round of 7.5 ms.**
+
+With 400 hosts, where a round is short, p99 is 15.7 ms, and 13.9 for small tenants. So their target of 15 leaves 1 ms for all waiting behind wide rounds.
+
+## The bench's layout
+
+We expected the apply to matter most. Where processes ran mattered far more. The switches are in 6544ce1 and 49052bc, and 6def24e removes them.
+
+| each row adds to the last | p50/p99 | small tenants' p99 | workers' µs an update | load, s |
+| --- | --- | --- | --- | --- |
+| 16 workers of two threads, each rack spread over all | 19.7/73.5 | 38.9 | 63 | 49 |
+| A rack on one worker | 17.2/59.7 | 33.7 | 56 | 42 |
+| Huge pages for workers | 16.6/56.9 | 33.0 | 54 | 42 |
+| 20 workers of one thread | 14.4/52.4 | 28.7 | 50 | 41 |
+| The socket and the bulk edits below, on a machine that stole some time | 18.5/65.9 | 37.0 | 49 | 47 |
+| Each worker on its own core, and controllers on the other 12 | 13.1/48.7, 11.9/46.0 | 25.9, 23.7 | 45, 44 | 31, 28 |
+| The driver on those 12 too, with the controllers' locks split | 12.6/48.7 | 26.5 | 45 | 35 |
+| Four threads for a controller, in place of six | 11.1/41.8 | 22.7 | 42 | 21 |
+
+A relay's 39 datagrams to other processes each woke a thread, which is dear in a VM. Within a process they are one batch. They still pass through the kernel, to each host's own socket.
+
+**These gains are the bench's, not the product's.** They remove waits that only packing causes, and 0.2.3's bench has none of them, so they flatter the ratio to it.
+
+| tried, and not kept | p99 | beside |
+| --- | --- | --- |
+| 25 workers, on any core | 59.5 | 52.4 with 20 |
+| The same under `nice` | 67.6 | |
+| 50 workers | 93.0 | 65.9 with 20 |
+| 25 workers on their own cores, leaving 7 | 58.1 | 46.0, 48.7 |
+| 17 workers on their own cores; with four cores for each controller | 46.5; 45.1 | 48.7 |
+| 15 workers | 76.0 | 48.7 |
+
+More workers finish a round sooner, but a controller that waits for a core loses more. Letting the 20 workers share 20 cores gave 49.0 against 48.7 for a core each, and bears other programs better, so bfbafed does that.
+
+## The agent
+
+| change | its gain by itself |
+| --- | --- |
+| `recvmmsg` and `sendto` without the scheduler, into a buffer that is held only while it is read (64ace38) | Receiving fell from 12.5% to 9.3% of a worker, and sending from 34% to 32%. A waiting host holds 56 kB less. |
+| Reading ahead in all of an update's tables at once (c589de9) | `BenchmarkColdRound`, busy machine, median of five: 5.9 to 4.7 µs. |
+| Queues sized once for a bulk change, rule lists that grow by two, and reading ahead for all of it (68578b6) | `BenchmarkColdBulk`: 425 to 370 ns an edit, and 290 to 180 bytes allocated. |
+| Fewer copies of a pulled snapshot (3314c1b), and one pass over the VMs for many that start together (159658a) | Not timed apart. They were about 5% of the load. |
+
+Once its queues exist, an edit allocates only when a rule list or a table outgrows its room.
+
+**Tried, and not kept.** Reading ahead in the agent's own state saved about 1.5% of a worker, for a list of fields that would rot. Reading a VM's group aliases ahead gained nothing.
+
+**Not built.**
+
+- *Tenants in parallel.* A host's apply is 5 µs of 35, which is less than it costs to wake a second thread.
+- *One event loop for a worker's hosts.* The profile puts it at 8%, or 2 ms of p99. Packed hosts would no longer run the agent's own socket code, and one that blocks would stop the rest.
+- *Holding only the ingress rules of groups with a local VM.* All rules are 1.5 MB of the 6.3 below, and bindings, which every responder needs, are 3.9. It would cost each link its own filtered edits,
+  where a rack now shares one copy. [scoped-delivery.md](scoped-delivery.md) measured 14% of memory and no time.
+
+## Memory
+
+`kestrel-x5-huge-tenant` does not fit on one machine, so 320 hosts were given what one of its hosts holds: tenants of 100,000, 27,000, 24,000 and 22,000 VMs. They lack 0.7 MB of
+directory for 20,000 hosts, and have 0.3 MB of extra guests. 6.0 MB a host was live.
+
+| | peak resident MB a host |
+| --- | --- |
+| A GC percent that falls to 10 as the heap grows | 8.3 |
+| A memory limit of a sixth over what is live (159658a) | 7.6 |
+
+A table that grows leaves a hole too small for the next, and only a limit makes the runtime give holes back promptly. Below 6 MB a host a worker collects as seldom as before.
+A witness's sessions moved from a built-in map to the flat table (c3dbe83): 14 bytes for each other host in place of 33, or 0.3 MB a host at 20,000.
