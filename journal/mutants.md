@@ -20,3 +20,14 @@ A mutant that no longer compiles is not counted as caught.
 
 At 0b59a94, on six processors of a busy machine, `make mutants` took 61 s: 3 to 18 s for each of 13 mutants in the simulation, six at a time, then 32 s for four real clusters side by side.
 The simulation is linked into a small program of its own, and stops at the first seed that breaks the named promise. A mutant that a unit test catches is the cheapest kind.
+
+## Seeds or scripts
+
+With the new leases, `make mutants` took 10 minutes on a busy machine and failed (68c345e). Seven mutants needed 436 to 3,698 seeds, and two were not found in 5,000.
+One of those broke another promise than its file named. The other, a grant to a fenced session, does no harm alone, since the same datagram tells the host of its fence.
+
+A mutant that needs more than about 250 seeds now has a scripted story or a unit test instead. That shows less: it says that some test sees the fault, and not that random faults would.
+We did not store the seed that last caught each, since any change of the code draws other faults from it.
+
+The simulation also gained a check that a leased filter holds every confirmed change that concerns it. It took `ack-before-apply` from 1,243 seeds to 134.
+At first it ended the run, and so hid the packets that followed: `no-barrier` then needed 1,463 seeds to break One firewall, and now needs 2.

@@ -362,3 +362,25 @@ At 593c690 a full audit (seed 501510) passed, as did `host-faults` (91925652) an
 ### The runs of release 0.2.3
 
 None failed: 50,000 seeds from 277000000 at 9a5a93a, and 150,000 from 1830571000 at 8fe41f9. The latter were 1,420 simulated hours, 11.7 million changes and 301 million packets.
+
+## The runs for release 0.3.0
+
+[last-grant.md](last-grant.md#what-failed) has the faults of the system. A seed takes 0.1 to 0.16 s of a core on a busy machine.
+
+| commit | seeds | from | failed |
+| --- | --- | --- | --- |
+| 68c345e | 2,000 | 5000000 | 0 |
+| just before 9153f94 | 2,000 | 5100000 | 1 |
+| de412ac | 6,000 | 5200000 | 2 |
+| just before 0d09c6c | 3,000; 4,000 | 5300000; 5310000 | 0 |
+| just before fc524fd | 10,000 | 5400000 | 0 |
+| 058aab6 | 15,000 | 5500000 | 4 |
+
+All seven failures were mended in the simulation or the checker, and none in the product.
+
+| seed | what it showed | change |
+| --- | --- | --- |
+| 5101738 | A witness's clock ran at 1.5 times the true rate, so another host's lease outlived its wait by 0.7 s. | That is outside the assumptions, which now say so. A clock is not fast while its vouch matters (de412ac). |
+| 5204256 | A VM that had moved sent a SYN from its old host, and the checker took that to end its connection. | Only a SYN from the record's host does (3a6100d). |
+| 5205418 | A follower passed a hand-over on to the leader, and the record called that a follower's fault. | It is a change of leader (0d09c6c). |
+| 5500730, 5506276, 5507273, 5513098 | Faults of the controllers kept a host from loading a tenant for over 5 s. Its grants were confirmed, and packets of a VM that was still `starting` were dropped. | A [known gap](../docs/guarantees.md#known-gaps), which the simulation had allowed only after a fault of the host (30f1865). |
