@@ -45,7 +45,7 @@ func (s *puller) serve(w http.ResponseWriter, r hostRequest, p *wire.Pull) error
 	}
 	answer, err := s.replica.Pull(r.host, r.key, p)
 	size := answer.Size()
-	if sent(size, s.Lag()); err != nil {
+	if sent(size, s.replica.Lag()); err != nil {
 		return err
 	}
 	if weight := min(int64(size), pullMemory); size > smallPull && p.Tenants {

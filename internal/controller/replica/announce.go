@@ -16,6 +16,7 @@ const smallTenant = 100
 // announce records what a run of commands means for hosts, and wakes those that it concerns.
 func (r *Replica) announce(now time.Time, commands []*state.Command, results []Applied) {
 	ledger, events := r.state.Ledger(), &r.events
+	events.Compact()
 	r.profiles.copyCommon(r.state)
 	r.tracker.Applied(now, events)
 	r.rounds.grow(int32(ledger.Slots() - 1))

@@ -30,6 +30,8 @@ type beat struct {
 	Term uint64 `cbor:"1,keyasint"`
 	At   int64  `cbor:"2,keyasint"` // on the leader's clock
 	Live []Peer `cbor:"3,keyasint,omitempty"`
+	// Version is the leader's.
+	Version id.Version `cbor:"6,keyasint"`
 	// Stuck hosts have held a barrier for long enough that another replica should try.
 	Stuck      []id.Host           `cbor:"4,keyasint,omitempty"`
 	Countdowns []rollout.Countdown `cbor:"5,keyasint,omitempty"`

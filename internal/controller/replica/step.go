@@ -118,6 +118,7 @@ func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *grantAsk, m
 	if leader != r.cfg.Self {
 		s.office = nil
 	} else if s.office == nil || s.office.term != term {
+		r.leaderLag.Store(0)
 		s.office = &office{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
 	}
 
@@ -174,6 +175,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	}
 	if m.Beat != nil && r.followBeat(m.Beat) {
 		r.tracker.HearCountdowns(now, m.Beat.Countdowns)
+		r.leaderLag.Store(int64(r.tracker.Age(now, m.Beat.Version+1)))
 		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now)}
 	}
 	if office == nil {
@@ -221,7 +223,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *beat) {
 	office := r.stepper.office
 	var cmd rollout.Command
 	if now.Sub(office.beatAt) >= timing.Beat {
-		b = &beat{Term: office.term, At: now.UnixNano()}
+		b = &beat{Term: office.term, At: now.UnixNano(), Version: r.tracker.Version()}
 		office.leases.Review(now, &cmd)
 		if now.Sub(office.stuckAt) >= timing.StepIn {
 			b.Stuck, office.stuckAt = office.leases.Stuck(now, max(timing.Retry, 2*r.rounds.patience())), now

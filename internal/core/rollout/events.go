@@ -1,6 +1,10 @@
 package rollout
 
-import "github.com/palisade-cloud/palisade/internal/core/id"
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
 
 // Events is what some commands did that hosts must hear of.
 type Events struct {
@@ -46,6 +50,22 @@ func (e *Events) Add(later *Events) {
 		append(e.Edits, later.Edits...), append(e.Barriers, later.Barriers...), append(e.Hosts, later.Hosts...),
 		append(e.TenantsChanged, later.TenantsChanged...), e.Fleet || later.Fleet, e.PanelRetired || later.PanelRetired,
 	}
+}
+
+// Compact drops each barrier that a later one of the whole tenant covers. Each costs a visit to its hosts.
+func (e *Events) Compact() {
+	var whole map[id.Tenant]id.Version
+	for _, b := range e.Barriers {
+		if b.scope.all {
+			if whole == nil {
+				whole = map[id.Tenant]id.Version{}
+			}
+			whole[b.Tenant] = b.Version
+		}
+	}
+	e.Barriers = slices.DeleteFunc(e.Barriers, func(b Barrier) bool {
+		return b.Version < whole[b.Tenant] || b.Version == whole[b.Tenant] && !b.scope.all
+	})
 }
 
 // Clear keeps only the memory.

@@ -97,7 +97,7 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 		loaders = slices.Sorted(t.loaders(now, w, needed))
 	}
 	for m, s := range members {
-		if holds := t.reached[s] < needed && t.reached[s] < t.contacts[s].newest && w.before[m] < needed; !holds && !has(loaders, s) {
+		if holds := t.reached[s] < needed && t.reached[s] < t.newest[s] && w.before[m] < needed; !holds && !has(loaders, s) {
 			continue
 		}
 		progress.Done--

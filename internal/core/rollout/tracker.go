@@ -19,11 +19,13 @@ type Tracker struct {
 	ledger *Ledger
 	slotOf map[id.Host]slot
 
-	// These are indexed by slot. The last two are small and flat, so that nearly every acknowledgement,
+	// These are indexed by slot. All but the first are small and flat, so that nearly every acknowledgement,
 	// and a scan of a tenant's hosts, stays in the cache. Read views only through Sessions.
 	views    [][]View
 	contacts []contact
 	reached  []id.Version // up to which no session of the host holds a barrier
+	// The latest session owes barriers something while paid < newest. A wide change touches these for every host.
+	paid, oldest, newest []id.Version
 
 	fenced  map[slot]struct{} // hosts with a fenced session
 	loads   loads
@@ -38,8 +40,6 @@ type Tracker struct {
 type contact struct {
 	token id.Token // zero if it has no session
 	head  id.Version
-	// The session owes barriers something while paid < newest.
-	paid, oldest, newest id.Version
 	// heard is from began until the host was last heard, or zero.
 	heard time.Duration
 	// plain says that the session is the only one, is leased and is loading nothing. ahead says that its View lacks head and heard.
@@ -135,11 +135,10 @@ func (t *Tracker) Applied(now time.Time, events *Events) {
 
 func (t *Tracker) charge(hosts []slot, v id.Version) {
 	for _, s := range hosts {
-		d := &t.contacts[s]
-		if d.newest <= d.paid {
-			d.oldest = v
+		if t.newest[s] <= t.paid[s] {
+			t.oldest[s] = v
 		}
-		d.newest = v
+		t.newest[s] = v
 	}
 }
 
@@ -162,6 +161,7 @@ func (t *Tracker) retirePanel(now time.Time) {
 
 func (t *Tracker) grow(s slot) {
 	t.views, t.reached, t.contacts = Grown(t.views, s), Grown(t.reached, s), Grown(t.contacts, s)
+	t.paid, t.oldest, t.newest = Grown(t.paid, s), Grown(t.oldest, s), Grown(t.newest, s)
 }
 
 // follow brings the view of a host into line with its sessions in the ledger.
@@ -188,11 +188,11 @@ func (t *Tracker) follow(now time.Time, h *Host) {
 
 func (t *Tracker) summarise(s slot) {
 	c := &t.contacts[s]
-	c.token, c.head, c.paid, c.plain, c.ahead, t.reached[s] = 0, 0, id.Forever, false, false, id.Forever
+	c.token, c.head, t.paid[s], c.plain, c.ahead, t.reached[s] = 0, 0, id.Forever, false, false, id.Forever
 	for i := range t.views[s] {
 		v := &t.views[s][i]
-		c.token, c.head, c.paid, c.plain = v.Token, v.Head, v.reached(), i == 0 && v.Leased && len(v.loading) == 0
-		t.reached[s] = min(t.reached[s], c.paid)
+		c.token, c.head, t.paid[s], c.plain = v.Token, v.Head, v.reached(), i == 0 && v.Leased && len(v.loading) == 0
+		t.reached[s] = min(t.reached[s], t.paid[s])
 	}
 }
 
@@ -202,9 +202,9 @@ func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
 	c := &t.contacts[s]
 	heard := max(c.heard, now.Sub(t.began)+1) // calls may overtake each other
 	if newPanel := c.head < t.panel && a.Head >= t.panel; c.plain && c.token == a.Token && len(a.Loading) == 0 && !newPanel {
-		awaited := c.paid < min(c.newest, a.Head)
-		c.head, c.paid, c.heard, c.ahead = max(c.head, a.Head), max(c.paid, a.Head), heard, true
-		t.reached[s] = c.paid
+		awaited := t.paid[s] < min(t.newest[s], a.Head)
+		c.head, t.paid[s], c.heard, c.ahead = max(c.head, a.Head), max(t.paid[s], a.Head), heard, true
+		t.reached[s] = t.paid[s]
 		return awaited
 	}
 	views, moved := t.Sessions(s), false
@@ -270,8 +270,8 @@ func (t *Tracker) Ack(s int32) wire.Ack {
 
 // Owes returns the oldest version that a barrier may wait for from a host's latest session, or id.Forever.
 func (t *Tracker) Owes(slot int32) id.Version {
-	if d := &t.contacts[slot]; d.paid < d.newest {
-		return max(d.oldest, d.paid+1)
+	if t.paid[slot] < t.newest[slot] {
+		return max(t.oldest[slot], t.paid[slot]+1)
 	}
 	return id.Forever
 }
