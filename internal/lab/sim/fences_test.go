@@ -48,10 +48,12 @@ func TestAVouchOutlastsItsWitnesses(t *testing.T) {
 	}
 }
 
+// The replica and the host reach only each other.
 func TestAReplicaThatIsCutFromItsPeersGrantsNothing(t *testing.T) {
 	scriptOn(t, ideal, func(w *world) {
 		h, c := w.ordinary(), w.follower()
-		w.lasting(10*time.Second, w.control("depose", c), w.net.sever([]*node{c.node}, w.controllerNodes(c)))
+		others := slices.DeleteFunc(w.machineNodes(), func(n *node) bool { return n == h.node })
+		w.lasting(10*time.Second, w.control("depose", c), w.net.sever([]*node{c.node}, append(w.controllerNodes(c), others...)))
 		w.lasting(10*time.Second, w.begin("one-way-cut", true, h), w.net.sever([]*node{h.node}, append(w.controllerNodes(c), w.machineNodes()...)))
 		w.expectLost(h, bound)
 	})
