@@ -64,6 +64,7 @@ type pool struct {
 	scouts     chan struct{}
 	comparing  atomic.Bool
 	comparedAt atomic.Int64 // as a time.Duration since began
+	compareGap atomic.Int64 // the least time.Duration until the next
 	// version is the VersionHeader of a recent answer.
 	version atomic.Pointer[[]string]
 }

@@ -10,10 +10,12 @@ import (
 
 const (
 	// suspectAfter is how long a call takes before the client compares the controllers. It may only be
-	// waiting for hosts, so the call itself is no evidence. It is also the least gap between comparisons.
+	// waiting for hosts, so the call itself is no evidence.
 	suspectAfter = 100 * time.Millisecond
 	// leftBehind is how long a controller may say nothing after another was found ready, before it loses its calls.
 	leftBehind = 3 * suspectAfter
+	// spread is how many times as long as the quickest a controller may take when all are busy.
+	spread = 8
 	// recheckEvery is the gap between comparisons while a controller is left out.
 	recheckEvery = 2 * time.Second
 )
@@ -95,19 +97,27 @@ func (c *Client) scout(ctx context.Context, giveUp time.Time) bool {
 	return true
 }
 
-// compareEvery starts a comparison in the background, unless one ended within gap or is under way.
-func (c *Client) compareEvery(gap time.Duration) {
-	if len(c.endpoints) > 1 && time.Since(c.began)-time.Duration(c.comparedAt.Load()) >= gap && c.comparing.CompareAndSwap(false, true) {
-		go func() {
-			c.compare()
-			c.comparedAt.Store(int64(time.Since(c.began)))
-			c.comparing.Store(false)
-		}()
+// compareEvery starts a comparison in the background, unless one is under way or ended too lately. Comparisons that
+// find nothing, or that find all busy, grow rarer: behind a dead host or in an overload they would outnumber the calls.
+func (c *Client) compareEvery(least time.Duration) {
+	since, gap := time.Since(c.began)-time.Duration(c.comparedAt.Load()), time.Duration(c.compareGap.Load())
+	if len(c.endpoints) == 1 || since < max(least, gap) || !c.comparing.CompareAndSwap(false, true) {
+		return
 	}
+	go func() {
+		quickest, alike := c.compare()
+		if !alike || since > recheckEvery {
+			gap = 0
+		}
+		c.compareGap.Store(int64(min(max(2*gap, spread*quickest, suspectAfter), recheckEvery/2)))
+		c.comparedAt.Store(int64(time.Since(c.began)))
+		c.comparing.Store(false)
+	}()
 }
 
 // compare asks every controller whether it is ready, which takes it a linearizable read, and ranks them by the quickest.
-func (c *Client) compare() {
+// It returns that one's time, and whether all were ready and timely.
+func (c *Client) compare() (quickest time.Duration, alike bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.cfg.AttemptTimeout)
 	defer cancel()
 	type answer struct {
@@ -120,16 +130,18 @@ func (c *Client) compare() {
 		go func() { answers <- answer{e, c.ready(ctx, e)} }()
 	}
 	var timely time.Duration
+	alike = true
 	for enough := (<-chan time.Time)(nil); len(silent) > 0; {
 		select {
 		case a := <-answers:
 			delete(silent, a.from)
 			took := time.Since(began)
 			if a.ready && enough == nil {
-				timely = took + min(2*took, suspectAfter) + suspectAfter/2
-				enough = time.After(timely - took + leftBehind)
+				quickest, timely = took, took+min(2*took, suspectAfter)+suspectAfter/2
+				enough = time.After(timely - took + max(leftBehind, spread*took))
 			}
 			a.from.rank(a.ready, took > timely)
+			alike = alike && a.ready && took <= timely
 		case <-enough:
 			for e := range silent {
 				if e.rank(true, true); time.Duration(e.answeredAt.Load()) < began.Add(timely).Sub(c.began) {
@@ -137,9 +149,10 @@ func (c *Client) compare() {
 					e.dropCalls()
 				}
 			}
-			return
+			return quickest, false
 		}
 	}
+	return quickest, alike
 }
 
 func (e *endpoint) rank(ready, late bool) {
@@ -164,5 +177,9 @@ func (c *Client) ready(ctx context.Context, e *endpoint) bool {
 		return false
 	}
 	defer response.Body.Close()
-	return response.StatusCode < http.StatusMultipleChoices
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return false
+	}
+	e.answeredAt.Store(int64(time.Since(c.began)))
+	return true
 }
