@@ -23,6 +23,7 @@ type caller struct {
 	request *http.Request
 	header  http.Header // of the response
 	began   time.Time
+	queued  time.Duration // for the log
 
 	epoch  id.Epoch
 	hash   [32]byte

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -18,8 +19,9 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	if c.attempt != nil {
 		c.attempt.label(cmd)
 	}
+	arrived := time.Now()
 	ticket, err := s.writes.Enter(ctx, c.weigh(cmd))
-	if errors.Is(err, admission.ErrOverloaded) {
+	if c.queued += time.Since(arrived); errors.Is(err, admission.ErrOverloaded) {
 		return state.Result{}, overloaded()
 	} else if err != nil {
 		return state.Result{}, noQuorum()

@@ -24,7 +24,7 @@ const (
 // Waiting is the input of every request that can wait for a rollout.
 type Waiting struct {
 	Wait    string `query:"wait" enum:"enforced,committed" doc:"Absent or enforced: answer once every host enforces the change and its VMs have started or stopped. committed: answer at once, with the stage reached."`
-	Timeout string `query:"timeout" doc:"How long to wait, such as 500ms or 30s (the default); at most 60s. Then the answer is wait_timeout, and the change goes on."`
+	Timeout string `query:"timeout" doc:"How long to wait, such as 500ms or 30s (the default); at most 60s, besides any time in the queue of an overloaded controller. Then the answer is wait_timeout, and the change goes on."`
 }
 
 // hold returns how long the request may wait, and whether it waits at all.
@@ -76,7 +76,8 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 
 	c := callerOf(ctx)
 	if waits {
-		ctx, cancel := context.WithDeadline(ctx, c.began.Add(hold))
+		// If the queue used up the hold, every change of an overload would cost a second request.
+		ctx, cancel := context.WithDeadline(ctx, c.began.Add(c.queued+hold))
 		defer cancel()
 		if s.awaitEnforced(ctx, &g) {
 			if !result.Replayed {
