@@ -98,6 +98,12 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 		if len(r.Header.Get(keyHeader)) > state.MaxTextLength {
 			return fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", state.MaxTextLength)
 		}
+		if keyed {
+			if a.writes.Shut(c.account(), uint64(c.token.ID)) {
+				return overloaded()
+			}
+			growStack()
+		}
 		if err := checkParameters(o.Parameters, r); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -56,6 +57,18 @@ func (q *Queue) Enter(ctx context.Context, r Request) (*Ticket, error) {
 		return t, q.wait(ctx, t)
 	}
 	return t, nil
+}
+
+// Shut reports whether Enter would refuse any request of a token, so that the caller need not decode one.
+func (q *Queue) Shut(tenant id.Tenant, token uint64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.schedule.waiting == 0 {
+		return false
+	}
+	class := q.schedule.all.child(uint64(tenant)).child(token)
+	defer class.review()
+	return q.schedule.refuses(time.Now(), class, &Request{Revokes: true})
 }
 
 func (q *Queue) wait(ctx context.Context, t *Ticket) error {

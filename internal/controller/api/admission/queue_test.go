@@ -83,7 +83,10 @@ func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
 
 func (p *plant) write(r Request, c *tally) {
 	began := time.Now()
-	ticket, err := p.Enter(context.Background(), r)
+	ticket, err := (*Ticket)(nil), ErrOverloaded
+	if !p.Shut(r.Tenant, r.Token) {
+		ticket, err = p.Enter(context.Background(), r)
+	}
 	if err == nil {
 		took := time.Duration(p.commit.Load()) + p.line(&p.logFree, p.perCommand*time.Duration(1+r.Edits/8))
 		if time.Sleep(min(took, 2*timing.Turn)); took > 2*timing.Turn {

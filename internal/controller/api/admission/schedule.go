@@ -77,14 +77,11 @@ type schedule struct {
 }
 
 // arrive queues a request, or returns nil if it would wait too long for its turn.
-// A revocation pays afterwards, so it is refused only if earlier ones of its own token wait, or revocations alone fill the log.
 func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 	token := s.all.child(uint64(r.Tenant)).child(r.Token)
 	defer token.review()
-	if (token.next != nil || s.all.load >= s.window) && (!r.Revokes || !s.recovering(now)) {
-		if s.pace.tooSlow(token, revocation, requestCost) || !r.Revokes && s.pace.tooSlow(token, grant, r.price()) {
-			return nil
-		}
+	if s.refuses(now, token, &r) {
+		return nil
 	}
 	if s.waiting+s.all.load == 0 {
 		s.workedAt = now
@@ -94,6 +91,14 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 	t.element = token.lines[r.kind()].PushBack(t)
 	s.count(t, 1)
 	return t
+}
+
+// A revocation pays afterwards, so it is refused only if earlier ones of its own token wait, or revocations alone fill the log.
+func (s *schedule) refuses(now time.Time, token *class, r *Request) bool {
+	if token.next == nil && s.all.load < s.window || r.Revokes && s.recovering(now) {
+		return false
+	}
+	return s.pace.tooSlow(token, revocation, requestCost) || !r.Revokes && s.pace.tooSlow(token, grant, r.price())
 }
 
 func (s *schedule) count(t *Ticket, sign int) {
