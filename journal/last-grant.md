@@ -46,8 +46,11 @@ No healthy host was fenced. At 400 ms most seeds logged no change in 5 s, since 
 | A witness vouched before a paused follower had been passed. | It gives the replicas 750 ms (10ed4fe). |
 | A deaf host soon lacked more than a datagram holds, so witnesses vouched for it until its fence. | They do so only for a host that says it is behind (5b74fca). |
 | Retiring a panel restarted the wait of a host that was deaf but heard. | The old panel counts until the host first acknowledged the new one (058aab6). |
+| **A witness that had been declared off vouched once it had pulled the roster, before it joined.** No wait asks an off seat, so a host passed revoked packets for 2.6 s after a confirmation. | It vouches only once a replica has renewed it, as the model always had it. |
 
-We found the last two by reading, and a script of each then broke the bound. Thousands of seeds had passed with them. The simulation excused any vouch in runs with small datagrams, and seldom made a host wholly deaf. It now excuses one only for a host that is pulling.
+The last is the only breach of safety. One seed in about 50,000 drew it (5602406 at 30f1865), in a fleet of two hosts. The code had taken "has the roster" for "has been renewed", and nothing checks that code and model stay in step.
+
+We found the two before it by reading, and a script of each then broke the bound. Thousands of seeds had passed with them. The simulation excused any vouch in runs with small datagrams, and seldom made a host wholly deaf. It now excuses one only for a host that is pulling.
 
 Both came from a wrong guess. The outside audit saw revocations wait 6.2 to 7.4 s behind deaf or stuttering hosts, and we looked for a needless vouch. A new log line showed that in 15 rounds only the faulty hosts themselves had vouched.
 Every late revocation was under a quarantine, so it altered nothing on hosts, and waited for the grants before it.
@@ -100,7 +103,7 @@ Tests are in `lab/sim` unless a package is named. [guarantees.md](../docs/guaran
 | The leader notes a grant before its read. | `grant-not-noted`, `lease-without-read`, `new-leader-forgets-grants`, `fenced-session-granted`, `replay-noted` |
 | A grant needs its version, and a head never goes back. | `grant-without-version`, `grant-skips-round`, `head-goes-back`, `restart-needs-snapshot` |
 | A fence waits 4 s, or 30. | `fence-early`, `fence-ignores-barrier`, `fence-while-deaf`, `mass-fault-ignored` |
-| A witness acknowledges a fence with its last vouch. | `last-vouch-ignored`, `vouch-after-fence`, `vouch-not-stored`, `reboot-forgets-vouches`, `vouch-after-restart`, `fence-unacknowledged` |
+| A witness acknowledges a fence with its last vouch. | `last-vouch-ignored`, `vouch-after-fence`, `vouch-not-stored`, `reboot-forgets-vouches`, `vouch-after-restart`, `vouch-before-renewal`, `fence-unacknowledged` |
 | Whose vouches count. | `too-few-witnesses-heard`, `latest-witness-counts`, `fence-skips-*`, `retired-panel-*`, `off-seat-never-vouched` |
 | When a wait ends. | `no-drift-margin`, `clear-*`, `floor-waits-from-change`, `resume-at-once`, `suspend-not-counted` |
 | A witness relays first. | `witness-*`, `vouch-for-deaf-host` |

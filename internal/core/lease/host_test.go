@@ -74,6 +74,10 @@ func TestAWitnessVouchesOnlyAsTheLastResort(t *testing.T) {
 			t.Errorf("%s: relays %v, vouches %v", why, r, v)
 		}
 	}
+	w.Inform(entry(1, 5))
+	expect("before its own renewal", 5, true, false, false)
+	w = NewWitness(10, start)
+	w.Renewed()
 	expect("without the roster", 5, true, false, false)
 	w.Inform(entry(1, 5))
 	expect("at first", 5, false, true, false)
@@ -90,6 +94,7 @@ func TestAWitnessVouchesOnlyAsTheLastResort(t *testing.T) {
 
 func TestARosterDoesNotUndoALaterFence(t *testing.T) {
 	w := NewWitness(10, start)
+	w.Renewed()
 	w.Update(11, entry(1, 0))
 	w.Inform(entry(1, 5))
 	if _, vouches := w.Asked(start, 1, 5, true); vouches {
@@ -103,6 +108,7 @@ func TestAWitnessNeverReportsAVouchAsOlderThanItIs(t *testing.T) {
 	const hosts = 50
 	w, now, head := NewWitness(1, start), start, id.Version(1)
 	w.Inform(nil)
+	w.Renewed()
 	live, vouched := map[id.Host]id.Session{}, map[id.Session]time.Time{}
 	for i := range 5000 {
 		now = now.Add(time.Duration(r.IntN(4)) * time.Millisecond)

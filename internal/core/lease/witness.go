@@ -18,6 +18,8 @@ type Witness struct {
 	live  flat.Map[id.Host, packedSession]
 	head  id.Version
 	whole bool
+	// renewed says that the host has had a grant since the agent started. Until then the log may have its seat as off, and no wait asks an off seat.
+	renewed bool
 
 	// vouched has each host's latest vouch, and ended those for sessions that have since been fenced or followed.
 	vouched map[id.Host]vouch
@@ -50,6 +52,9 @@ func NewWitness(head id.Version, forgotten time.Time) *Witness {
 
 // Informed reports whether the witness knows of every fence up to its head.
 func (w *Witness) Informed() bool { return w.whole }
+
+// Renewed says that a replica has given the witness's own host a lease.
+func (w *Witness) Renewed() { w.renewed = true }
 
 // Update takes the witness to a new head. It must come before the host acknowledges that head.
 func (w *Witness) Update(head id.Version, entries []wire.Entry) {
@@ -101,7 +106,7 @@ func (w *Witness) Asked(now time.Time, host id.Host, session id.Session, unserve
 		run.first = now
 	}
 	w.relayed[host] = relayed{run.first, now}
-	if !w.whole || session == 0 || w.fenced(host, session) || !unserved && now.Sub(run.first) < timing.WitnessSilence {
+	if !w.renewed || !w.whole || session == 0 || w.fenced(host, session) || !unserved && now.Sub(run.first) < timing.WitnessSilence {
 		return !unserved, false
 	}
 	if last, ok := w.vouched[host]; ok && last.session != session {

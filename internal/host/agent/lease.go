@@ -132,6 +132,7 @@ func (c *Core) useGrants(now time.Time) {
 	}
 	if !c.served {
 		c.served = true
+		c.witness.Renewed()
 		c.Log.Info("leased", "controller", c.replica.String(), "session", c.memo.Session, "version", c.head)
 		c.reportAgain(now, true)
 	}

@@ -1,8 +1,11 @@
 about: A restarted witness vouches before it has the roster of sessions.
-sim: No lease outlives its session
+tests:
+  - package: internal/core/lease
+    run: TestAWitnessVouchesOnlyAsTheLastResort
+    says: without the roster
 edits:
   - file: internal/core/lease/witness.go
     old: |
-      if !w.whole || session == 0 || w.fenced(host, session) ||
+      !w.whole || session == 0 || w.fenced(host, session)
     new: |
-      if session == 0 || w.whole && w.fenced(host, session) ||
+      session == 0 || w.whole && w.fenced(host, session)

@@ -118,3 +118,30 @@ func TestAPanelThatIsRetiredMeanwhileAddsToNoWait(t *testing.T) {
 		w.expectConfirmed(bound)
 	})
 }
+
+// Their seats are off until they have joined, and no wait asks an off seat. They get as far as the pull of their keys and the roster.
+func TestAWitnessThatWasDeclaredOffVouchesOnlyOnceItIsBack(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		const d = 10 * time.Second
+		h, witnesses, beyond := w.ordinary(), w.witnesses()[:3], w.controllerNodes(nil)
+		for _, other := range w.hosts {
+			if other != h && !slices.Contains(witnesses, other) {
+				beyond = append(beyond, other.node)
+			}
+		}
+		w.cutOff("one-way-cut", d, beyond, h)
+		for _, witness := range witnesses {
+			boot := witness.powerOff()
+			w.lasting(d, w.begin("declare-off", true, witness))
+			w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: witness.id}})
+			witness.tap = func(b []byte) {
+				if wire.KindOf(b) == wire.KindAck {
+					witness.tap = nil
+					w.cutOff("one-way-cut", d, beyond, witness)
+				}
+			}
+			boot()
+		}
+		w.expectLost(h, bound)
+	})
+}
