@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -23,7 +24,7 @@ const (
 type puller struct {
 	*controller
 	memory *semaphore.Weighted
-	// An update may hold a revocation, and so waits for no load.
+	// An update may hold a revocation, so loads wait for updates, and never the reverse.
 	updates, loads pacer
 }
 
@@ -35,19 +36,25 @@ func (s *puller) serve(w http.ResponseWriter, r hostRequest, p *wire.Pull) error
 	if err := s.log.Read(r); err != nil {
 		return err
 	}
-	pace := s.updates
-	if p.Tenants {
-		pace = s.loads
+	var answer *wire.Pulled
+	var err error
+	pull := func() int {
+		answer, err = s.replica.Pull(r.host, r.key, p)
+		return answer.Size()
 	}
-	sent, err := pace.wait(r)
-	if err != nil {
-		return err
+	// A long round trip may be slow hosts rather than a queue, and must not keep an update back until its host is fenced.
+	if trip := s.replica.Lag(); !p.Tenants {
+		s.updates.do(r, min(trip, timing.Beat), pull)
+	} else {
+		s.loads.do(r, min(trip, timing.Retry), func() int {
+			s.updates.do(r, 0, func() int { return 0 })
+			return pull()
+		})
 	}
-	answer, err := s.replica.Pull(r.host, r.key, p)
+	if answer == nil {
+		return cmp.Or(err, r.Err())
+	}
 	size := answer.Size()
-	if sent(size, s.replica.Lag()); err != nil {
-		return err
-	}
 	if weight := min(int64(size), pullMemory); size > smallPull && p.Tenants {
 		if err := s.memory.Acquire(r, weight); err != nil {
 			return err
@@ -73,21 +80,16 @@ func newPacer() pacer {
 	return p
 }
 
-// wait returns when it is the caller's turn, which calling sent ends.
-func (p pacer) wait(ctx context.Context) (sent func(bytes int, trip time.Duration), err error) {
+// do calls send in its turn, unless ctx ends first. That returns how many bytes are about to leave.
+func (p pacer) do(ctx context.Context, trip time.Duration, send func() int) {
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
-	case clear := <-p:
-		if ahead := time.Until(clear); ahead > timing.Step {
+	case gone := <-p:
+		if ahead := time.Until(gone); ahead > timing.Step {
 			time.Sleep(ahead)
+		} else if ahead < 0 {
+			gone = time.Now()
 		}
-		return func(bytes int, trip time.Duration) {
-			if now := time.Now(); clear.Before(now) {
-				clear = now
-			}
-			// A longer trip is slow hosts rather than a queue.
-			p <- clear.Add(min(trip, timing.Retry) * time.Duration(bytes) / pullWindow)
-		}, nil
+		p <- gone.Add(trip * time.Duration(send()) / pullWindow)
 	}
 }

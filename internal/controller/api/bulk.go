@@ -37,7 +37,9 @@ func (s *Server) bulkTurn(ctx context.Context, cmd *state.Command) (func(*goal),
 			defer end()
 			ctx, cancel := context.WithTimeout(context.Background(), timing.Lease)
 			defer cancel()
-			s.awaitVMs(ctx, &g)
+			if s.awaitEnforced(ctx, &g) {
+				s.awaitVMs(ctx, &g)
+			}
 		}(*g)
 	}, nil
 }

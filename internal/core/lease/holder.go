@@ -22,6 +22,9 @@ type Holder struct {
 	tries int
 	// These are when the host asked for its newest lease, for its newest from a replica, and for its newest answer.
 	from, granted, answered time.Time
+	// took is how long the first answer from a replica took, to the newest request that has had one, made at timed.
+	took  time.Duration
+	timed time.Time
 	// vouched is, for each seat of the panel, when the host made the newest request that it vouched for.
 	vouched []time.Time
 }
@@ -41,7 +44,11 @@ type Attempt struct {
 // Ask arms a lease that runs from now. While no answer comes, attempts try other replicas, and then the witnesses too.
 func (h *Holder) Ask(now time.Time) Attempt {
 	a := Attempt{ID: wire.RequestID{Salt: h.salt, At: now.UnixNano()}, Replica: h.tries, Witnesses: h.tries >= 2}
-	h.Due = now.Add(timing.Backoff(timing.Retry, h.tries/2, timing.MaxRetry))
+	first := timing.Retry
+	if !h.Seated {
+		first = max(first, 2*h.took) // or thousands of hosts would multiply their requests just as replicas became slow
+	}
+	h.Due = now.Add(timing.Backoff(first, h.tries/2, timing.MaxRetry))
 	h.tries++
 	return a
 }
@@ -56,6 +63,13 @@ func (h *Holder) Hurry() {
 // Asked returns when a request was made, or false if it is not this holder's.
 func (h *Holder) Asked(request wire.RequestID) (time.Time, bool) {
 	return time.Unix(0, request.At), request.Salt == h.salt
+}
+
+// Time notes how long a replica has taken to answer.
+func (h *Holder) Time(now, asked time.Time) {
+	if asked.After(h.timed) {
+		h.timed, h.took = asked, now.Sub(asked)
+	}
 }
 
 // Rest takes an answer that is worth no lease, so that the host waits before it asks again.

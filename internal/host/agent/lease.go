@@ -97,6 +97,7 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 	case c.memo.Session == 0:
 		c.holder.Rest(now, timing.MaxRetry)
 	case a.Granted == c.memo.Session:
+		c.holder.Time(now, asked)
 		c.reported(now, asked, a.Reported)
 		c.grants = append(c.grants[:min(len(c.grants), grantsKept-1)], grant{asked, u.To})
 		if asked.Add(timing.Lease).After(c.leasedUntil) {
