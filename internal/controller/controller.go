@@ -134,7 +134,7 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener) error {
 	server := api.NewServer(c.api, c.Node.APITLS())
 	server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
 	failed := make(chan error, 1)
-	go func() { failed <- server.ServeTLS(api.Listen(l), "", "") }()
+	go func() { failed <- server.ServeTLS(c.api.Listen(l), "", "") }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("serving the API: %w", err)

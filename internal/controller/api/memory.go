@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/node/coalesce"
 )
 
 // A request is charged for the memory that it holds, before it takes it. journal/exhaustion.md has the measurements.
@@ -30,22 +29,15 @@ const (
 	slowestReader = 256 << 10
 	// One small answer in watchEvery is followed until it is sent. To follow all would cost a frame each.
 	watchEvery = 32
-
-	maxConnections = 2048
 )
-
-// Listen bounds the connections that the API's clients may hold.
-func Listen(l net.Listener) net.Listener {
-	return coalesce.Listener{Listener: share.Listen(l, maxConnections, 4)}
-}
 
 type connKey struct{}
 
 // conn returns the TCP connection of the request, or nil in a test that has none.
 func (c *caller) conn() net.Conn {
 	if conn, ok := c.request.Context().Value(connKey{}).(*tls.Conn); ok {
-		if gathering, ok := conn.NetConn().(*coalesce.Conn); ok {
-			return gathering.Conn
+		if accepted, ok := conn.NetConn().(*intakeConn); ok {
+			return accepted.Conn.Conn
 		}
 		return conn.NetConn()
 	}

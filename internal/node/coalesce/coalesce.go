@@ -71,15 +71,3 @@ func (c *Conn) Close() error {
 	c.err = net.ErrClosed
 	return c.Conn.Close()
 }
-
-// Listener accepts such connections.
-type Listener struct{ net.Listener }
-
-// Accept returns a *Conn.
-func (l Listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &Conn{Conn: conn}, nil
-}

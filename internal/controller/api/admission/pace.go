@@ -12,6 +12,8 @@ type pace struct {
 	age, took time.Duration
 	// served is the work of all tenants, and share is what each one that waited throughout was given of it.
 	served, share int
+	// crowded says that processors have been short, which no change of leader mends.
+	crowded bool
 }
 
 // smallBacklog is gone after a few quick commits, however slow the last ones were.
@@ -35,7 +37,7 @@ func (p *pace) tooSlow(token *class, k kind, extra int) bool {
 	}
 	tenants, all := work(token.parent, token.queued[k]+extra), token.parent.parent
 	switch {
-	case p.age <= 2*timing.Turn && all.queued[grant]+all.queued[revocation] < smallBacklog:
+	case !p.crowded && p.age <= 2*timing.Turn && all.queued[grant]+all.queued[revocation] < smallBacklog:
 		return false // a slow leader may yet hand over
 	case p.age <= timing.Turn:
 		return over(work(all, tenants), p.served) // shares grow as a passing backlog drains, so only what waits now is counted

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -25,11 +26,15 @@ type Queue struct {
 	mu       sync.Mutex
 	schedule schedule
 	timer    *time.Timer // for the next landing, while requests wait
+
+	busyUntil atomic.Int64 // as a time.Duration since began
+	scheduled atomic.Int64 // a time.Duration
+	began     time.Time
 }
 
 // New returns an empty queue.
 func New() *Queue {
-	q := &Queue{schedule: schedule{window: maxWindow, down: true}}
+	q := &Queue{schedule: schedule{window: maxWindow, down: true}, began: time.Now()}
 	q.timer = time.AfterFunc(math.MaxInt64, func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -48,6 +53,7 @@ func (q *Queue) Enter(ctx context.Context, r Request) (*Ticket, error) {
 	waits := t != nil && t.element != nil
 	if waits {
 		t.turn = make(chan struct{})
+		q.busyUntil.Store(int64(now.Sub(q.began) + timing.Turn))
 	}
 	q.mu.Unlock()
 	switch {
@@ -108,9 +114,20 @@ func (q *Queue) Leave(t *Ticket, applied bool, lag time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	q.schedule.finish(now, t, applied, lag)
+	var scheduled time.Duration
+	if q.Busy() {
+		scheduled = time.Duration(q.scheduled.Load())
+	}
+	q.schedule.finish(now, t, applied, lag, scheduled)
 	q.advance(now)
 }
+
+// Busy reports whether a request has lately had to wait.
+func (q *Queue) Busy() bool { return time.Since(q.began) < time.Duration(q.busyUntil.Load()) }
+
+// Scheduled reports, while the queue is Busy, how long some input waited for a processor.
+// Accepted writes must leave enough of those to refuse the rest, or that input would pile up unseen.
+func (q *Queue) Scheduled(after time.Duration) { q.scheduled.Store(int64(after)) }
 
 // Waiting returns the number of requests that wait for their turn.
 func (q *Queue) Waiting() int {

@@ -334,3 +334,16 @@ func TestACallerThatGivesUpLeavesItsPlace(t *testing.T) {
 		p.Leave(huge, true, 0)
 	})
 }
+
+func TestWhatIsAcceptedIsServedThoughRevocationsAloneFillTheLog(t *testing.T) {
+	t.Parallel()
+	for _, capacity := range []int{2 * peak, 4 * peak, 7 * peak} {
+		simulate(t, capacity, func(t *testing.T, p *plant) {
+			p.offer(15*peak, 3*time.Second, p.kestrel)
+			time.Sleep(3 * time.Second)
+			flood := p.offer(15*peak, 5*time.Second, p.kestrel)
+			p.all.Wait()
+			want(t, "the flood", flood, len(flood.served) > 4*capacity && p99(flood.refused) == 0 && p99(flood.served) < 5*timing.Turn/2)
+		})
+	}
+}

@@ -19,8 +19,10 @@ const (
 	// maxWindow is the most cost that may be in flight. The window bounds the wait of the controllers' own
 	// commands and reads, which do not queue here.
 	maxWindow = 512 * requestCost
-	// ownWindow is how much more one tenant may have in flight than all others together. It is also the least window.
+	// ownWindow is how much more one tenant may have in flight than all others together. Slow commits leave at least this window.
 	ownWindow = 32 * requestCost
+	// leastWindow is what a lack of processors leaves.
+	leastWindow = 4 * requestCost
 )
 
 // Request is a write that wants to go to the log.
@@ -68,6 +70,8 @@ type schedule struct {
 	lag     time.Duration
 
 	waiting  int
+	arrivals []*Ticket // those that wait, among some that no longer do
+	caughtUp bool      // the last to start had been passed over
 	pace     pace
 	workedAt time.Time // when the log last finished anything
 	// down says that no write has been applied since the start, or since one timed out in a log that stood still.
@@ -89,6 +93,7 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 	s.tickets++
 	t := &Ticket{Request: r, number: s.tickets, token: token, arrived: now}
 	t.element = token.lines[r.kind()].PushBack(t)
+	s.arrivals = append(s.arrivals, t)
 	s.count(t, 1)
 	return t
 }
@@ -107,7 +112,7 @@ func (s *schedule) count(t *Ticket, sign int) {
 		c.queued[t.kind()] += sign * t.price()
 	}
 	if s.waiting == 0 {
-		s.pace = pace{}
+		s.pace, s.arrivals = pace{}, nil
 	}
 }
 
@@ -115,31 +120,22 @@ func (s *schedule) recovering(now time.Time) bool { return s.down || now.Before(
 
 // start returns the next request that may go to the log, if any.
 func (s *schedule) start(now time.Time) *Ticket {
-	turns := s.all.turns
-	if len(turns) == 0 || s.all.load >= s.window {
+	if s.waiting == 0 || s.all.load >= s.window {
 		return nil
 	}
-	tenant := turns[0]
-	if others := s.all.load - tenant.load; tenant.load >= others+ownWindow { // true of one tenant at most
-		switch {
-		case len(turns) == 1:
+	t := s.passedOver(now)
+	if s.caughtUp = t != nil; t == nil {
+		if t = s.inTurn(); t == nil {
 			return nil
-		case len(turns) > 2 && turns.Less(2, 1):
-			tenant = turns[2]
-		default:
-			tenant = turns[1]
 		}
 	}
-	t := tenant.next
 	t.started = now
 	s.pace.served += t.price()
-	s.pace.share += max(tenant.due-s.all.clock, 0)
 	if t.token.passed++; !t.Revokes || t.token.queued[grant] == 0 {
 		t.token.passed = 0
 	}
-	for c := t.token; c.parent != nil; c = c.parent {
-		c.parent.clock = max(c.parent.clock, c.due)
-		c.used = max(c.used+t.price(), c.parent.clock)
+	for f := t.token; f.parent != nil; f = f.parent {
+		f.used = max(f.used+t.price(), f.parent.clock)
 	}
 	t.carry(t.logCost())
 	if s.lag > 0 && t.hostCost() > 0 {
@@ -148,6 +144,43 @@ func (s *schedule) start(now time.Time) *Ticket {
 	}
 	s.withdraw(t)
 	return t
+}
+
+// mayStart is false of one tenant at most.
+func (s *schedule) mayStart(tenant *class) bool {
+	return tenant.load < s.all.load-tenant.load+ownWindow
+}
+
+// passedOver returns the oldest request if later ones have kept it past its promised wait. Such
+// requests have every other turn, so what is accepted is served, and revocations still pass.
+func (s *schedule) passedOver(now time.Time) *Ticket {
+	for len(s.arrivals) > 0 && s.arrivals[0].element == nil {
+		s.arrivals[0], s.arrivals = nil, s.arrivals[1:]
+	}
+	if t := s.arrivals[0]; !s.caughtUp && now.Sub(t.arrived) > timing.Turn && s.mayStart(t.token.parent) {
+		return t
+	}
+	return nil
+}
+
+// inTurn returns the request whose turn it is, and moves the clocks to it.
+func (s *schedule) inTurn() *Ticket {
+	turns := s.all.turns
+	tenant := turns[0]
+	switch {
+	case s.mayStart(tenant):
+	case len(turns) == 1:
+		return nil
+	case len(turns) > 2 && turns.Less(2, 1):
+		tenant = turns[2]
+	default:
+		tenant = turns[1]
+	}
+	s.pace.share += max(tenant.due-s.all.clock, 0)
+	for f := tenant.next.token; f.parent != nil; f = f.parent {
+		f.parent.clock = max(f.parent.clock, f.due)
+	}
+	return tenant.next
 }
 
 // withdraw takes a request out of its line.
@@ -170,10 +203,14 @@ func (s *schedule) overdue(now time.Time, t *Ticket) error {
 }
 
 // finish ends a request's time in the log. Unless it was applied, it must have timed out.
-func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag time.Duration) {
-	if max(now.Sub(t.started), lag) > timing.SlowCommit {
-		s.window = max(min(s.window, s.all.load)-t.logCost()/2, ownWindow)
-	} else {
+func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag, scheduled time.Duration) {
+	narrower := min(s.window, s.all.load) - t.logCost()/2
+	switch {
+	case scheduled > timing.Crowded:
+		s.window, s.pace.crowded = max(narrower, leastWindow), s.waiting > 0
+	case max(now.Sub(t.started), lag) > timing.SlowCommit:
+		s.window = max(narrower, min(s.window, ownWindow))
+	case scheduled < timing.Crowded/2:
 		s.window = min(s.window+t.logCost(), maxWindow)
 	}
 	if applied {

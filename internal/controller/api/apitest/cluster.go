@@ -46,7 +46,7 @@ func Start(t testing.TB) *Cluster {
 	c.API = api.New(c.Backend, api.Options{History: h})
 	c.HTTP = httptest.NewUnstartedServer(nil)
 	c.HTTP.Config, c.HTTP.EnableHTTP2 = api.NewServer(c.API, nil), true
-	c.HTTP.Listener = api.Listen(c.HTTP.Listener)
+	c.HTTP.Listener = c.API.Listen(c.HTTP.Listener)
 	c.HTTP.StartTLS()
 	t.Cleanup(func() {
 		c.HTTP.CloseClientConnections()
