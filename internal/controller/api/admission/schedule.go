@@ -70,8 +70,6 @@ type schedule struct {
 	lag     time.Duration
 
 	waiting  int
-	arrivals []*Ticket // those that wait, among some that no longer do
-	caughtUp bool      // the last to start had been passed over
 	pace     pace
 	workedAt time.Time // when the log last finished anything
 	// down says that no write has been applied since the start, or since one timed out in a log that stood still.
@@ -93,7 +91,6 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 	s.tickets++
 	t := &Ticket{Request: r, number: s.tickets, token: token, arrived: now}
 	t.element = token.lines[r.kind()].PushBack(t)
-	s.arrivals = append(s.arrivals, t)
 	s.count(t, 1)
 	return t
 }
@@ -112,7 +109,7 @@ func (s *schedule) count(t *Ticket, sign int) {
 		c.queued[t.kind()] += sign * t.price()
 	}
 	if s.waiting == 0 {
-		s.pace, s.arrivals = pace{}, nil
+		s.pace = pace{}
 	}
 }
 
@@ -120,22 +117,31 @@ func (s *schedule) recovering(now time.Time) bool { return s.down || now.Before(
 
 // start returns the next request that may go to the log, if any.
 func (s *schedule) start(now time.Time) *Ticket {
-	if s.waiting == 0 || s.all.load >= s.window {
+	turns := s.all.turns
+	if len(turns) == 0 || s.all.load >= s.window {
 		return nil
 	}
-	t := s.passedOver(now)
-	if s.caughtUp = t != nil; t == nil {
-		if t = s.inTurn(); t == nil {
+	tenant := turns[0]
+	if others := s.all.load - tenant.load; tenant.load >= others+ownWindow { // true of one tenant at most
+		switch {
+		case len(turns) == 1:
 			return nil
+		case len(turns) > 2 && turns.Less(2, 1):
+			tenant = turns[2]
+		default:
+			tenant = turns[1]
 		}
 	}
+	t := tenant.next
 	t.started = now
 	s.pace.served += t.price()
+	s.pace.share += max(tenant.due-s.all.clock, 0)
 	if t.token.passed++; !t.Revokes || t.token.queued[grant] == 0 {
 		t.token.passed = 0
 	}
-	for f := t.token; f.parent != nil; f = f.parent {
-		f.used = max(f.used+t.price(), f.parent.clock)
+	for c := t.token; c.parent != nil; c = c.parent {
+		c.parent.clock = max(c.parent.clock, c.due)
+		c.used = max(c.used+t.price(), c.parent.clock)
 	}
 	t.carry(t.logCost())
 	if s.lag > 0 && t.hostCost() > 0 {
@@ -144,43 +150,6 @@ func (s *schedule) start(now time.Time) *Ticket {
 	}
 	s.withdraw(t)
 	return t
-}
-
-// mayStart is false of one tenant at most.
-func (s *schedule) mayStart(tenant *class) bool {
-	return tenant.load < s.all.load-tenant.load+ownWindow
-}
-
-// passedOver returns the oldest request if later ones have kept it past its promised wait. Such
-// requests have every other turn, so what is accepted is served, and revocations still pass.
-func (s *schedule) passedOver(now time.Time) *Ticket {
-	for len(s.arrivals) > 0 && s.arrivals[0].element == nil {
-		s.arrivals[0], s.arrivals = nil, s.arrivals[1:]
-	}
-	if t := s.arrivals[0]; !s.caughtUp && now.Sub(t.arrived) > timing.Turn && s.mayStart(t.token.parent) {
-		return t
-	}
-	return nil
-}
-
-// inTurn returns the request whose turn it is, and moves the clocks to it.
-func (s *schedule) inTurn() *Ticket {
-	turns := s.all.turns
-	tenant := turns[0]
-	switch {
-	case s.mayStart(tenant):
-	case len(turns) == 1:
-		return nil
-	case len(turns) > 2 && turns.Less(2, 1):
-		tenant = turns[2]
-	default:
-		tenant = turns[1]
-	}
-	s.pace.share += max(tenant.due-s.all.clock, 0)
-	for f := tenant.next.token; f.parent != nil; f = f.parent {
-		f.parent.clock = max(f.parent.clock, f.due)
-	}
-	return tenant.next
 }
 
 // withdraw takes a request out of its line.
