@@ -347,3 +347,13 @@ func TestWhatIsAcceptedIsServedThoughRevocationsAloneFillTheLog(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderThatLagsSlowsEvenTheSmallestTenants(t *testing.T) {
+	t.Parallel()
+	simulate(t, 100*peak, func(t *testing.T, p *plant) {
+		p.perHostEdit = time.Second / peak // with one host a change, that line stands for the leader
+		flood := p.offer(3*peak, 15*time.Second, func() Request { r := p.kestrel(); r.Hosts = 1; return r })
+		p.all.Wait()
+		want(t, "the flood", flood, len(flood.served) > 10*peak && p99(flood.served) < timing.Lease)
+	})
+}

@@ -41,6 +41,9 @@ func (r *Request) hostCost() int {
 	return min((requestCost+r.Edits*editCost)*min(r.Hosts, widest)/hostsPerUnit, maxWindow/4)
 }
 
+// landingCost counts while hosts, or the leader, lag. The leader has work for a change of however few hosts.
+func (r *Request) landingCost() int { return max(r.hostCost(), requestCost/2) }
+
 func (r *Request) price() int { return min(r.logCost(), maxWindow) + r.hostCost() }
 
 func (r *Request) kind() kind {
@@ -144,8 +147,8 @@ func (s *schedule) start(now time.Time) *Ticket {
 		c.used = max(c.used+t.price(), c.parent.clock)
 	}
 	t.carry(t.logCost())
-	if s.lag > 0 && t.hostCost() > 0 {
-		t.carry(t.hostCost())
+	if s.lag > 0 {
+		t.carry(t.landingCost())
 		s.landing = append(s.landing, t)
 	}
 	s.withdraw(t)
@@ -202,7 +205,7 @@ func (s *schedule) land(now time.Time) time.Time {
 			return lands
 		}
 		s.landing[0], s.landing = nil, s.landing[1:]
-		t.carry(-t.hostCost())
+		t.carry(-t.landingCost())
 		t.token.review()
 	}
 	return time.Time{}
