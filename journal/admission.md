@@ -1,5 +1,7 @@
 # Admission: what to refuse, and when
 
+This is release 0.2.3. [One fair queue](fair-queue.md) has since replaced both limits.
+
 ## The problem
 
 Past capacity, a controller should refuse quickly, share itself fairly between tenants and refuse revocations last.

@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// journal/admission.md has the measurements behind these costs.
+// journal/fair-queue.md explains these costs.
 const (
 	requestCost  = 512
 	editCost     = requestCost / 8
