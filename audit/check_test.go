@@ -158,6 +158,15 @@ func newLeader(deadHost bool, confirmed instant) func(*record) {
 	}
 }
 
+// grantAcrossAnOutage has its first barrier wait for a new leader, and its second for a host that fails after that.
+func grantAcrossAnOutage(confirmed instant) func(*record) {
+	return func(r *record) {
+		r.powerCut(61 * second)
+		r.Faults = append(r.Faults, &fault{Hosts: []string{"host0"}, Start: 65 * second, Begun: 65 * second, End: 80 * second, Recovered: 81 * second})
+		r.commit(0, 49900*ms, confirmed, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: ingress("3")}})
+	}
+}
+
 // quarantined has a packet pass from web to db, and a quarantine from 50 s to 52 s.
 func quarantined(target client.QuarantineTarget, sent instant) func(*record) {
 	return func(r *record) {
@@ -230,6 +239,8 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"leader that stays slow":                 {func(r *record) { r.add(slowLeader); r.revoke(52100*ms, 52400*ms) }, []string{prompt}},
 		"revocation that a quarantine made void": {revokedUnder(client.QuarantineTarget{WholeTenant: true}), nil},
 		"revocation beside a VM's quarantine":    {revokedUnder(client.QuarantineTarget{VM: "web"}), []string{boundedWait}},
+		"grant that meets a later fault":         {grantAcrossAnOutage(72250 * ms), nil},
+		"and waits longer still":                 {grantAcrossAnOutage(72251 * ms), []string{boundedWait}},
 		"host back within two seconds":           {lateRevocation(61*second, 63*second), nil},
 		"host slow to reconnect":                 {lateRevocation(61*second, 63300*ms), []string{boundedWait, neverQueue}},
 		"slow quorum is no excuse":               {lateRevocation(65*second, 65300*ms), []string{boundedWait, neverQueue}},

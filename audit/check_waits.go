@@ -158,27 +158,38 @@ func (c *checker) cleared(earliest, latest instant, holders []*fault) instant {
 	return due
 }
 
+// afterElections adds to a change's time each election that it met, and one more wait if there is a host to wait for.
+func (c *checker) afterElections(ch *change, due instant, holders []*fault) instant {
+	for _, l := range c.leaderless {
+		wait := catchingUp
+		if len(holders) > 0 {
+			wait = c.bound(l.From, l.To)
+		}
+		if l.From <= due+slack && ch.Answered <= l.To {
+			due = max(due, l.To) + wait
+		} else if l.To < ch.Answered {
+			due = max(due, l.To+wait)
+		}
+	}
+	return due
+}
+
 // waits checks the time from commit to confirmation.
 func (c *checker) waits() {
 	for _, ch := range c.accepted {
 		confirmed := cmp.Or(ch.Confirmed, ch.Answered) // verdicts reports one that never was
 		holders := c.holders(ch, confirmed)
-		due := c.cleared(ch.Asked, ch.Answered, holders)
+		first := c.cleared(ch.Asked, ch.Answered, holders)
+		calm, due := first, c.afterElections(ch, first, holders)
 		if !c.onlyRevokes(ch) { // A grant may pass one barrier for the revocations before it, and one for its floor.
-			due = c.cleared(ch.Asked, due, holders)
+			calm = c.cleared(ch.Asked, first, holders)
+			// An election counts once. If it delays the first barrier, the second may meet a host that has failed since.
+			since := slices.DeleteFunc(slices.Clone(holders), func(f *fault) bool { return f.Start <= first+slack })
+			due = max(c.afterElections(ch, calm, holders), c.cleared(ch.Asked, due, since))
 		}
 		figure := "for a faulty host"
-		for _, l := range c.leaderless {
-			// A change of leader adds the election, and one more wait if there is a host to wait for.
-			wait := catchingUp
-			if len(holders) > 0 {
-				wait = c.bound(l.From, l.To)
-			}
-			if l.From <= due+slack && ch.Answered <= l.To {
-				due, figure = max(due, l.To)+wait, "across a change of leader"
-			} else if l.To < ch.Answered && due < l.To+wait {
-				due, figure = l.To+wait, "across a change of leader"
-			}
+		if due > calm {
+			figure = "across a change of leader"
 		}
 		expect := func(promise, figure string, from, limit instant) {
 			c.longest("wait "+figure, confirmed-from)
