@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -62,29 +63,22 @@ func (c *controller) receiveLoop(ctx context.Context, socket *ipv4.PacketConn) e
 	}
 }
 
+// sendLoop posts one outbox at a time, in order. In a wide round it fills the next meanwhile, which takes about as long.
 func (c *controller) sendLoop(ctx context.Context, socket *ipv4.PacketConn) {
-	var out replica.Outbox
-	var messages []ipv4.Message
+	out, spare, poster := new(replica.Outbox), new(replica.Outbox), poster{socket: socket}
+	var posting sync.WaitGroup
+	defer posting.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
-		again := c.replica.Send(c.Now(), &out)
-		for len(messages) < len(out.Datagrams) {
-			messages = append(messages, ipv4.Message{Buffers: make([][]byte, 1), Addr: &net.UDPAddr{IP: make(net.IP, net.IPv4len)}})
-		}
-		for i, d := range out.Datagrams {
-			to, ip := messages[i].Addr.(*net.UDPAddr), d.Addr.Addr.IP().As4()
-			copy(to.IP, ip[:])
-			to.Port, messages[i].Buffers[0] = int(d.Addr.Port), d.Data
-		}
-		// The kernel stops at a datagram that it cannot send, such as to a host with no route. That one is lost.
-		for rest := messages[:len(out.Datagrams)]; len(rest) > 0; {
-			sent, _ := socket.WriteBatch(rest, 0)
-			rest = rest[max(sent, 1):]
-		}
-		if again == 0 {
+		again := c.replica.Send(c.Now(), out)
+		if posting.Wait(); again == 0 {
+			full := out
+			out, spare = spare, out
+			posting.Go(func() { poster.post(full.Seal()) })
 			continue
-		} else if again > 0 {
+		}
+		if poster.post(out.Seal()); again > 0 {
 			timer.Reset(again)
 		}
 		select {
@@ -92,5 +86,26 @@ func (c *controller) sendLoop(ctx context.Context, socket *ipv4.PacketConn) {
 		case <-timer.C:
 		case <-ctx.Done():
 		}
+	}
+}
+
+type poster struct {
+	socket   *ipv4.PacketConn
+	messages []ipv4.Message
+}
+
+func (p *poster) post(datagrams []replica.Datagram) {
+	for len(p.messages) < len(datagrams) {
+		p.messages = append(p.messages, ipv4.Message{Buffers: make([][]byte, 1), Addr: &net.UDPAddr{IP: make(net.IP, net.IPv4len)}})
+	}
+	for i, d := range datagrams {
+		to, ip := p.messages[i].Addr.(*net.UDPAddr), d.Addr.Addr.IP().As4()
+		copy(to.IP, ip[:])
+		to.Port, p.messages[i].Buffers[0] = int(d.Addr.Port), d.Data
+	}
+	// The kernel stops at a datagram that it cannot send, such as to a host with no route. That one is lost.
+	for rest := p.messages[:len(datagrams)]; len(rest) > 0; {
+		sent, _ := p.socket.WriteBatch(rest, 0)
+		rest = rest[max(sent, 1):]
 	}
 }

@@ -107,7 +107,7 @@ func (g *grants) ready(applied id.Version) bool {
 func (r *Replica) answer(now time.Duration, out *Outbox) {
 	g := &r.grants
 	for _, addr := range g.strangers {
-		out.Datagrams = append(out.Datagrams, Datagram{addr, []byte{byte(wire.KindUnknown)}})
+		out.datagrams = append(out.datagrams, Datagram{addr, []byte{byte(wire.KindUnknown)}})
 	}
 	g.strangers = g.strangers[:0]
 	for i := range g.batches {
@@ -121,7 +121,7 @@ func (r *Replica) answer(now time.Duration, out *Outbox) {
 
 func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if q.Request == nil {
-		out.Datagrams = append(out.Datagrams, Datagram{q.from.addr, []byte{byte(wire.KindPing)}})
+		out.datagrams = append(out.datagrams, Datagram{q.from.addr, []byte{byte(wire.KindPing)}})
 		return
 	}
 	channel, slot := r.channel(q.host)

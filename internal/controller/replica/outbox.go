@@ -14,9 +14,9 @@ type Datagram struct {
 }
 
 // Outbox is datagrams to send. Its memory is used again.
-// Updates are chosen under the replica's lock, and sealed after it, since sealing is most of their cost.
+// Updates are chosen under the replica's lock, and sealed after it, since sealing is much of their cost.
 type Outbox struct {
-	Datagrams []Datagram
+	datagrams []Datagram
 
 	parcels   []parcel
 	bundles   []bundle
@@ -49,7 +49,7 @@ type bundle struct {
 }
 
 func (o *Outbox) reset(secret wire.Key, maxUpdate int) {
-	o.Datagrams, o.parcels, o.bundles, o.bytes = o.Datagrams[:0], o.parcels[:0], o.bundles[:0], o.bytes[:0]
+	o.datagrams, o.parcels, o.bundles, o.bytes = o.datagrams[:0], o.parcels[:0], o.bundles[:0], o.bytes[:0]
 	o.secret, o.maxUpdate = secret, maxUpdate
 }
 
@@ -77,7 +77,8 @@ func (o *Outbox) through(relay recipient, first int, wait time.Duration, shared 
 	return b
 }
 
-func (o *Outbox) seal() {
+// Seal returns the datagrams, once after each Send. Two outboxes of one replica must not be sealed at the same time, or a nonce could repeat.
+func (o *Outbox) Seal() []Datagram {
 	next := 0
 	direct := func(end int) {
 		for ; next < end; next++ {
@@ -91,6 +92,7 @@ func (o *Outbox) seal() {
 		next = b.end
 	}
 	direct(len(o.parcels))
+	return o.datagrams
 }
 
 // sealingRoom is more than a bundle adds to its parcels and shared edits.
@@ -130,5 +132,5 @@ func (o *Outbox) sealBundle(b *bundle) {
 func (o *Outbox) post(to *recipient, m wire.Body) {
 	start := len(o.bytes)
 	o.bytes = to.channel.Seal(o.bytes, m)
-	o.Datagrams = append(o.Datagrams, Datagram{to.addr, o.bytes[start:]})
+	o.datagrams = append(o.datagrams, Datagram{to.addr, o.bytes[start:]})
 }

@@ -20,7 +20,6 @@ const (
 // Send fills the outbox with some of what is due, in place of what it had. One goroutine calls it again
 // at WantSend, or after the time returned unless that is negative.
 func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
-	defer out.seal()
 	r.soft.Lock()
 	defer r.soft.Unlock()
 	out.reset(r.sharedSecret, r.cfg.MaxUpdate)
@@ -126,6 +125,7 @@ func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 		return ok && !s.links[slot].unfit
 	})
 	if relayed {
+		r.prefetch(slots)
 		shared = r.sharedEdits(slots)
 	}
 	// Many edits take a while to arrive and to apply, and a chase would have every host pull them.
@@ -139,6 +139,22 @@ func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 	if relayed {
 		out.through(relay, first, s.relayWait()+allowed/2, shared)
 	}
+}
+
+// prefetch reads what some hosts' updates will. Each loop follows one more pointer, and its cache misses overlap.
+func (r *Replica) prefetch(slots []int32) {
+	var sum id.Version
+	for _, slot := range slots {
+		if tenants := r.rounds.links[slot].tenants; len(tenants) > 0 {
+			sum += id.Version(tenants[0] + tenants[len(tenants)-1])
+		}
+	}
+	for _, slot := range slots {
+		for _, i := range r.rounds.links[slot].tenants {
+			sum += r.feed.touched[i]
+		}
+	}
+	r.scratch.prefetched = sum
 }
 
 // Call tells a host that this replica has calls for it. The datagram may be lost.

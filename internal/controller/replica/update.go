@@ -8,9 +8,10 @@ import (
 
 // scratch is memory that is used again for each message.
 type scratch struct {
-	ack      wire.Ack
-	shared   []byte
-	backlogs []id.Tenant
+	ack        wire.Ack
+	prefetched id.Version // keeps the compiler from dropping those reads
+	shared     []byte
+	backlogs   []id.Tenant
 }
 
 // update fills in the datagram's update that takes a host's filter from a version to the present one.

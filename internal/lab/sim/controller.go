@@ -168,7 +168,7 @@ func (c *controller) wantSend() {
 
 func (c *controller) sendDue() {
 	wait := c.replica.Send(c.clock(), &c.outbox)
-	for _, d := range c.outbox.Datagrams {
+	for _, d := range c.outbox.Seal() {
 		c.w.sendDatagram(c.node, c.endpoint(), d.Addr, d.Data)
 	}
 	if again := c.clock().Add(wait); wait == 0 {
