@@ -94,6 +94,10 @@ Traffic is a sample. A rare fault that opens one flow for some milliseconds woul
 | aebaf4c | 118733 | separate | 32 | 28,518 | 33,168 | 1,171,589 | Nothing. |
 | aebaf4c | 284466 | shared, 124 | 44 | 21,199 | 44,519 | 897,999 | One wait of 266 ms with no fault on. Load is the suspected cause. |
 | 7c25d0d | 21, slow leaders and floods | shared, 75 | 19 | 9,446 | 11,776 | 339,779 | Nothing. |
+| 68b1cc5 | 377001 | shared, 137 | 47 | 24,290 | 30,567 | 1,021,834 | 9 waits of up to 454 ms, and 3 packets on revocations up to 0.4 s old that were not yet confirmed (5). |
+| 25e5f08 | 908452 | shared, 172 | 47 | 22,013 | 43,498 | 988,556 | 34 waits (c). A quorum 5.4 s after a power cut (6). |
+| 3ccc8b0 | 31, paused followers | quiet | 44 | 19,546 | 25,640 | 715,584 | Nothing. |
+| 3ccc8b0 | 33, leaders cut from the hosts, and power cuts | quiet | 39 | 16,600 | 18,528 | 708,204 | Nothing. |
 
 ## Findings
 
@@ -102,6 +106,10 @@ Traffic is a sample. A rare fault that opens one flow for some milliseconds woul
    floating addresses was in the one that does not. It lasted until the repair, 0.8 s in seed 731901, and also reset inbound connections. Fixed in 510b897.
 3. **A leader that kept pausing handed over late:** after 5.0 s, after 7.5 s, and once not within the fault's 8 s. Changes took 200 to 550 ms until then, and 5 ms afterwards. Fixed in f706e36.
 4. **Witnesses vouched for a deaf host that was far behind,** so it held a barrier for 9 s. The audit did not see this. The simulation found it in the search for the cause of (b). Fixed in 5b74fca.
+5. **Not explained:** on a busy machine, changes stalled for up to 0.45 s in the second after a paused follower woke, and once while the leader was cut from the hosts.
+   The audit's own clock did not stall then. On quiet machines 22 rounds of the first fault and 10 of the second showed no such wait.
+6. **Not explained:** on a busy machine, two of five controllers took 4 s to start after a power cut, and the others 0.2 s. Both began to serve within 20 ms of each other, which suggests the disk that they shared.
+   After ten power cuts on a quiet machine the quorum took at most 1.9 s.
 
 ## Where the audit was wrong
 
@@ -111,5 +119,7 @@ These checks were altered after they failed. [reviews.md](reviews.md) has the sa
   The simulation's author read the change, and agreed.
 - (b) It held the removal of a rule or a member under a quarantine to one barrier, and reported waits of up to 7.4 s. We first blamed vouches, wrongly. Such a removal alters nothing that a host enforces, so it waits
   like a grant, for every change before it. Only removals that a quarantine has made void get the second barrier.
+- (c) It counted an election only after both of a grant's barriers. In seed 908452 an outage delayed the first, and the next round's deaf host then held the second, each within the promise.
+  Only a host that fails after the first barrier was due earns that second wait.
 - It gave 250 ms to a grant behind a tenant's load over a lossy link. A load goes by TCP, where two lost packets cost 400 ms. That case is now held to Bounded wait (4b67973).
 - It expected a VM's first packet through a quarantine that was not yet confirmed (aebbf3d).

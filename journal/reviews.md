@@ -35,6 +35,7 @@ The review read the diffs of tests and checkers since 2efc5a8, and listed every 
 | Only a SYN from the record's own host ends a connection in the checker (3a6100d) | **Follows** the definition: a SYN ends its sender's record, and a VM's old host has none. A new story fails if the SYN from the right host does not. |
 | A hand-over that a follower passes on is a change of leader; vouches excuse only a host that pulls (0d09c6c) | The first **follows.** The second is **stricter.** |
 | The test of loss on a stream is skipped without root (e53f949) | **Stands.** It skips only on `EPERM`, and never for root. |
+| A VM that has not started is owed nothing once its host has pulled for a whole wait (30f1865) | **Looser, and stands.** It covers only a VM that was never reported running, whose host lacks its tenant. The guarantees list that gap. |
 | A wait's slack is 250 ms, with no round trips on top (6bf6834); a filter with a lease must hold every confirmed change (5676e6a); a flood's writes are served within a lease (192860a) | **Stricter.** |
 
 ### What the checker used to let through
