@@ -6,38 +6,24 @@ import (
 	"container/list"
 )
 
-// kind is one of a token's two lines.
-type kind int
-
-const (
-	revocation kind = iota
-	grant           // or any other write that takes no access away
-	kinds
-)
-
-// class is a node in the tree of those who share the log: everyone, a tenant, or one of its tokens.
+// class is a node in the tree of those who share a lane: everyone, a tenant, or one of its tokens.
 // Siblings take turns by self-clocked fair queueing: the next is the one that will have used least.
 type class struct {
 	parent   *class
 	name     uint64
 	children map[uint64]*class
-	turns    turns // the children that have a request waiting
-	clock    int   // the due of the last child served
-
-	lines  [kinds]list.List // of *Ticket; only a token has any
-	passed int              // how many revocations have passed its first grant
+	turns    turns     // the children that have a request waiting
+	clock    int       // the due of the last child served
+	line     list.List // of *Ticket; only a token has any
 
 	used  int     // by its parent's clock
-	due   int     // used, and the price of next unless that is a revocation, which pays afterwards
+	due   int     // used, and the price of next
 	next  *Ticket // nil if and only if it is not in its parent's turns
 	place int     // there
 
-	queued [kinds]int // the price of all that waits
-	load   int        // the cost of all in flight; not 0 while anything is
+	queued int // the price of all that waits
+	load   int // the cost of all in flight; not 0 while anything is
 }
-
-// mostPassed lets a grant that was accepted be served, however many revocations its own token goes on sending.
-const mostPassed = 3
 
 func (c *class) child(name uint64) *class {
 	child := c.children[name]
@@ -55,11 +41,7 @@ func (c *class) first() *Ticket {
 	if len(c.turns) > 0 {
 		return c.turns[0].next
 	}
-	first, second := c.lines[revocation].Front(), c.lines[grant].Front()
-	if c.passed >= mostPassed {
-		first, second = second, first
-	}
-	if e := cmp.Or(first, second); e != nil {
+	if e := c.line.Front(); e != nil {
 		return e.Value.(*Ticket)
 	}
 	return nil
@@ -82,9 +64,7 @@ func (c *class) review() {
 			c.used = max(c.used, c.parent.clock)
 			heap.Push(turns, c)
 		}
-		if c.due = c.used; !c.next.Revokes {
-			c.due += c.next.price()
-		}
+		c.due = c.used + c.next.price()
 		heap.Fix(turns, c.place)
 	}
 }

@@ -69,12 +69,8 @@ func (q *Queue) Enter(ctx context.Context, r Request) (*Ticket, error) {
 func (q *Queue) Shut(tenant id.Tenant, token uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.schedule.waiting == 0 {
-		return false
-	}
-	class := q.schedule.all.child(uint64(tenant)).child(token)
-	defer class.review()
-	return q.schedule.refuses(time.Now(), class, &Request{Revokes: true})
+	now := time.Now()
+	return q.schedule.refuses(now, &Request{Tenant: tenant, Token: token, Revokes: true}) && q.schedule.refuses(now, &Request{Tenant: tenant, Token: token})
 }
 
 func (q *Queue) wait(ctx context.Context, t *Ticket) error {

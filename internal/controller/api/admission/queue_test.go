@@ -47,15 +47,17 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 		p.Queue.mu.Lock()
 		defer p.Queue.mu.Unlock()
 		p.schedule.land(time.Now())
-		if all := &p.schedule.all; len(all.children)+len(all.turns)+all.queued[grant]+all.queued[revocation]+all.load != 0 {
-			t.Errorf("an idle queue still holds %+v", all)
+		for _, all := range []*class{&p.schedule.revocations.all, &p.schedule.grants.all} {
+			if len(all.children)+len(all.turns)+all.queued+all.load != 0 {
+				t.Errorf("an idle queue still holds %+v", all)
+			}
 		}
 	})
 }
 
 // tally is what became of some requests.
 type tally struct {
-	served, refused             []time.Duration
+	served, refused, revoked    []time.Duration
 	stalled, refusedRevocations int
 }
 
@@ -67,8 +69,8 @@ func p99(times []time.Duration) time.Duration {
 }
 
 func (c *tally) String() string {
-	return fmt.Sprintf("%d served (p99 %v), %d refused (%d late, %d revocations), %d stalled",
-		len(c.served), p99(c.served), len(c.refused), len(slices.DeleteFunc(slices.Clone(c.refused), func(d time.Duration) bool { return d == 0 })), c.refusedRevocations, c.stalled)
+	return fmt.Sprintf("%d served (p99 %v, of revocations %v), %d refused (%d late, %d revocations), %d stalled",
+		len(c.served), p99(c.served), p99(c.revoked), len(c.refused), len(slices.DeleteFunc(slices.Clone(c.refused), func(d time.Duration) bool { return d == 0 })), c.refusedRevocations, c.stalled)
 }
 
 func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
@@ -102,7 +104,9 @@ func (p *plant) write(r Request, c *tally) {
 	defer p.mu.Unlock()
 	switch {
 	case err == nil:
-		c.served = append(c.served, time.Since(began))
+		if c.served = append(c.served, time.Since(began)); r.Revokes {
+			c.revoked = append(c.revoked, time.Since(began))
+		}
 	case errors.Is(err, ErrStalled):
 		c.stalled++
 	default:
@@ -179,6 +183,19 @@ func TestAnElectionIsNoOverload(t *testing.T) {
 	})
 }
 
+func TestAHiccupIsNoOverload(t *testing.T) {
+	t.Parallel()
+	simulate(t, 10*peak, func(t *testing.T, p *plant) {
+		all := p.offer(4*peak, 12*time.Second, p.kestrel)
+		for stall := 20 * time.Millisecond; stall <= 240*time.Millisecond; stall += 20 * time.Millisecond {
+			p.line(&p.logFree, stall)
+			time.Sleep(time.Second)
+		}
+		p.all.Wait()
+		want(t, "all", all, len(all.refused)+all.stalled == 0)
+	})
+}
+
 func TestASlowLeaderIsNoOverloadBeforeItHandsOver(t *testing.T) {
 	t.Parallel()
 	for _, commit := range []time.Duration{250 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond, 1500 * time.Millisecond} {
@@ -204,6 +221,7 @@ func TestOverloadIsRefusedAtOnceAndSparesTheLight(t *testing.T) {
 		p.all.Wait()
 		want(t, "its start, which could be a burst", onset, onset.stalled == 0 && p99(onset.served) < 4*timing.Turn)
 		want(t, "the flood", flood, len(flood.served) > 9*peak*4 && p99(flood.refused) == 0 && p99(flood.served) < 3*timing.Turn)
+		want(t, "its revocations", flood, p99(flood.revoked) < 2*timing.Retry)
 		want(t, "a light tenant's grants", grants, len(grants.refused) == 0 && p99(grants.served) < timing.Turn)
 		want(t, "a light tenant's revocations", revocations, len(revocations.refused) == 0 && p99(revocations.served) < 2*p.longestLogLine)
 		if most := maxWindow / requestCost * p.perCommand; p.longestLogLine > most {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"time"
 
@@ -19,10 +20,17 @@ const (
 	// maxWindow is the most cost that may be in flight. The window bounds the wait of the controllers' own
 	// commands and reads, which do not queue here.
 	maxWindow = 512 * requestCost
-	// ownWindow is how much more one tenant may have in flight than all others together. Slow commits leave at least this window.
-	ownWindow = 32 * requestCost
+	// ownWindow is what one tenant may have in flight in a lane, besides half as much as all others have.
+	ownWindow = 16 * requestCost
+	// slowWindow is the least that slow commits or hosts leave.
+	slowWindow = 2 * ownWindow
 	// leastWindow is what a lack of processors leaves.
 	leastWindow = 4 * requestCost
+
+	// revocationsPerGrant is their lanes' shares while both are full.
+	revocationsPerGrant = 2
+	// smallBacklog is gone after a few quick commits, however slow the last ones were.
+	smallBacklog = 8 * maxWindow
 )
 
 // Request is a write that wants to go to the log.
@@ -46,13 +54,6 @@ func (r *Request) landingCost() int { return max(r.hostCost(), requestCost/2) }
 
 func (r *Request) price() int { return min(r.logCost(), maxWindow) + r.hostCost() }
 
-func (r *Request) kind() kind {
-	if r.Revokes {
-		return revocation
-	}
-	return grant
-}
-
 // Ticket is a request that waits or is in flight. Its cost to the log counts until it is applied, and that to hosts
 // for their usual lag. Both count from its start, or a whole window could start before hosts counted at all.
 type Ticket struct {
@@ -61,91 +62,106 @@ type Ticket struct {
 	token            *class
 	element          *list.Element // nil unless it waits
 	arrived, started time.Time
+	unhindered       bool          // little was in flight when it started
 	turn             chan struct{} // closed when it starts, if it had to wait
 }
 
 // schedule makes a Queue's decisions. It is given the time, and starts nothing by itself.
 type schedule struct {
-	all     class
+	revocations, grants lane // with the grants go all other writes that take no access away
+	passed              int  // the price of revocations that have passed waiting grants, less those grants' share
+
 	window  int
 	tickets uint64
 	landing []*Ticket // by start
 	lag     time.Duration
+	commit  time.Duration // what disks and distance explain; any more is spent behind other writes
 
 	waiting  int
-	pace     pace
 	workedAt time.Time // when the log last finished anything
+	// slowAt is when the log was last found slow, and crowdedAt when processors were last short.
+	slowAt, crowdedAt time.Time
 	// down says that no write has been applied since the start, or since one timed out in a log that stood still.
 	down bool
 	// recovered is when the backlog of the last outage should be gone.
 	recovered time.Time
 }
 
+func (s *schedule) lane(r *Request) *lane {
+	if r.Revokes {
+		return &s.revocations
+	}
+	return &s.grants
+}
+
+func (s *schedule) load() int { return s.revocations.all.load + s.grants.all.load }
+
 // arrive queues a request, or returns nil if it would wait too long for its turn.
 func (s *schedule) arrive(now time.Time, r Request) *Ticket {
-	token := s.all.child(uint64(r.Tenant)).child(r.Token)
-	defer token.review()
-	if s.refuses(now, token, &r) {
+	if s.refuses(now, &r) {
 		return nil
 	}
-	if s.waiting+s.all.load == 0 {
+	if s.waiting+s.load() == 0 {
 		s.workedAt = now
 	}
 	s.tickets++
-	t := &Ticket{Request: r, number: s.tickets, token: token, arrived: now}
-	t.element = token.lines[r.kind()].PushBack(t)
-	s.count(t, 1)
+	s.waiting++
+	t := &Ticket{Request: r, number: s.tickets, token: s.lane(&r).token(&r), arrived: now}
+	t.element = t.token.line.PushBack(t)
+	s.lane(&r).count(t, 1)
+	t.token.review()
 	return t
 }
 
-// A revocation pays afterwards, so it is refused only if earlier ones of its own token wait, or revocations alone fill the log.
-func (s *schedule) refuses(now time.Time, token *class, r *Request) bool {
-	if token.next == nil && s.all.load < s.window || r.Revokes && s.recovering(now) {
+// refuses lets a backlog stand only where it may pass. Revocations that alone are more
+// than a sound log can take would gain nothing by waiting, and must not be held up.
+func (s *schedule) refuses(now time.Time, r *Request) bool {
+	l := s.lane(r)
+	if l.all.queued == 0 || r.Revokes && s.recovering(now) {
 		return false
 	}
-	return s.pace.tooSlow(token, revocation, requestCost) || !r.Revokes && s.pace.tooSlow(token, grant, r.price())
-}
-
-func (s *schedule) count(t *Ticket, sign int) {
-	s.waiting += sign
-	for c := t.token; c != nil; c = c.parent {
-		c.queued[t.kind()] += sign * t.price()
+	token := l.token(r)
+	defer token.review()
+	slow := now.Sub(s.slowAt) < 2*timing.Turn || now.Sub(s.workedAt) > timing.SlowCommit/2
+	limit := timing.Turn
+	switch crowded := now.Sub(s.crowdedAt) < timing.Turn; {
+	case token.next == nil && s.load() < s.window, l.pace.age < timing.Retry:
+		return false
+	case r.Revokes && !slow:
+		limit = timing.Retry
+	case crowded:
+		limit = timing.Turn / 4
+	case max(s.revocations.pace.age, s.grants.pace.age) <= 2*timing.Turn && s.revocations.all.queued+s.grants.all.queued < smallBacklog:
+		return false // it may be a burst, or a slow leader that will hand over
 	}
-	if s.waiting == 0 {
-		s.pace = pace{}
-	}
+	return l.tooSlow(token, r.price(), limit)
 }
 
 func (s *schedule) recovering(now time.Time) bool { return s.down || now.Before(s.recovered) }
 
+func (s *schedule) mayStart(tenant *class) bool {
+	others := s.load() - s.revocations.load(tenant.name) - s.grants.load(tenant.name)
+	return tenant.load < ownWindow+others/2
+}
+
 // start returns the next request that may go to the log, if any.
 func (s *schedule) start(now time.Time) *Ticket {
-	turns := s.all.turns
-	if len(turns) == 0 || s.all.load >= s.window {
+	if s.waiting == 0 || s.load() >= s.window {
 		return nil
 	}
-	tenant := turns[0]
-	if others := s.all.load - tenant.load; tenant.load >= others+ownWindow { // true of one tenant at most
-		switch {
-		case len(turns) == 1:
-			return nil
-		case len(turns) > 2 && turns.Less(2, 1):
-			tenant = turns[2]
-		default:
-			tenant = turns[1]
-		}
+	t, grant := s.revocations.next(s.mayStart), s.grants.next(s.mayStart)
+	switch {
+	case t == nil && grant == nil:
+		return nil
+	case t == nil || grant == nil:
+		t, s.passed = cmp.Or(t, grant), 0
+	case s.passed >= revocationsPerGrant*grant.price():
+		t, s.passed = grant, s.passed-revocationsPerGrant*grant.price()
+	default:
+		s.passed += t.price()
 	}
-	t := tenant.next
-	t.started = now
-	s.pace.served += t.price()
-	s.pace.share += max(tenant.due-s.all.clock, 0)
-	if t.token.passed++; !t.Revokes || t.token.queued[grant] == 0 {
-		t.token.passed = 0
-	}
-	for c := t.token; c.parent != nil; c = c.parent {
-		c.parent.clock = max(c.parent.clock, c.due)
-		c.used = max(c.used+t.price(), c.parent.clock)
-	}
+	t.started, t.unhindered = now, s.load() < slowWindow
+	s.lane(&t.Request).charge(t)
 	t.carry(t.logCost())
 	if s.lag > 0 {
 		t.carry(t.landingCost())
@@ -157,9 +173,10 @@ func (s *schedule) start(now time.Time) *Ticket {
 
 // withdraw takes a request out of its line.
 func (s *schedule) withdraw(t *Ticket) {
-	t.token.lines[t.kind()].Remove(t.element)
+	t.token.line.Remove(t.element)
 	t.element = nil
-	s.count(t, -1)
+	s.waiting--
+	s.lane(&t.Request).count(t, -1)
 	t.token.review()
 }
 
@@ -176,12 +193,19 @@ func (s *schedule) overdue(now time.Time, t *Ticket) error {
 
 // finish ends a request's time in the log. Unless it was applied, it must have timed out.
 func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag, scheduled time.Duration) {
-	narrower := min(s.window, s.all.load) - t.logCost()/2
+	narrower := min(s.window, s.load()) - t.logCost()/2
+	took := now.Sub(t.started)
+	if took > timing.SlowCommit/2 {
+		s.slowAt = now
+	}
+	if t.unhindered || took < s.commit {
+		s.commit = took
+	}
 	switch {
 	case scheduled > timing.Crowded:
-		s.window, s.pace.crowded = max(narrower, leastWindow), s.waiting > 0
-	case max(now.Sub(t.started), lag) > timing.SlowCommit:
-		s.window = max(narrower, min(s.window, ownWindow))
+		s.window, s.crowdedAt = max(narrower, leastWindow), now
+	case max(took, lag) > timing.SlowCommit, took > s.commit+timing.Retry/2:
+		s.window = max(narrower, min(s.window, slowWindow))
 	case scheduled < timing.Crowded/2:
 		s.window = min(s.window+t.logCost(), maxWindow)
 	}
@@ -218,9 +242,8 @@ func (s *schedule) work(at time.Time) {
 		return
 	}
 	s.workedAt = at
-	if s.waiting > 0 {
-		s.pace.tick(gap, s.all.load)
-	}
+	s.revocations.tick(gap, s.load())
+	s.grants.tick(gap, s.load())
 }
 
 func (t *Ticket) carry(load int) {
