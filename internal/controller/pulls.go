@@ -43,7 +43,7 @@ func (s *puller) serve(w http.ResponseWriter, r hostRequest, p *wire.Pull) error
 		return answer.Size()
 	}
 	// A long round trip may be slow hosts rather than a queue, and must not keep an update back until its host is fenced.
-	if trip := s.replica.Lag(); !p.Tenants {
+	if trip := s.replica.Trip(); !p.Tenants {
 		s.updates.do(r, min(trip, timing.Beat), pull)
 	} else {
 		s.loads.do(r, min(trip, timing.Retry), func() int {

@@ -31,7 +31,7 @@ func (c *controller) Progress(t id.Tenant, v id.Version) rollout.Progress {
 func (c *controller) Fleet() rollout.Overview { return c.replica.Overview(c.Now()) }
 
 // Lag is how long the typical host of this controller takes over an update, or the leader to catch up, if that is longer.
-func (c *controller) Lag() time.Duration { return max(c.replica.Lag(), c.replica.LeaderLag()) }
+func (c *controller) Lag() time.Duration { return c.replica.Lag() }
 
 // Backup writes an archive that holds every command committed before the call.
 func (c *controller) Backup(ctx context.Context, w io.Writer) error {

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -64,8 +63,7 @@ type Replica struct {
 
 	proposals proposals // only Step uses them
 	inbox     inbox
-	lag       atomic.Int64 // a copy of rounds.trip
-	leaderLag atomic.Int64
+	gauges    gauges
 }
 
 // New returns a replica that has applied nothing.
@@ -202,9 +200,3 @@ func (r *Replica) Overview(now time.Time) (o rollout.Overview) {
 	r.track(func() { o = r.tracker.Overview(now) })
 	return o
 }
-
-// Lag is how long the typical host takes over an update. It does not grow when a few hosts fail.
-func (r *Replica) Lag() time.Duration { return time.Duration(r.lag.Load()) }
-
-// LeaderLag is how far the leader, which confirms changes, was behind this replica in applying them at its last heartbeat.
-func (r *Replica) LeaderLag() time.Duration { return time.Duration(r.leaderLag.Load()) }

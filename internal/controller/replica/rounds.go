@@ -271,7 +271,8 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct
 	l := &s.links[slot]
 	if a.Stamp != 0 {
 		took := time.Duration(stamp(now)-a.Stamp) * time.Microsecond
-		if took < s.patience() {
+		// An answer to an update that held nothing shows only that the host is there. It is pulling, and its chases back off.
+		if took < s.patience() && (l.omittedFrom == 0 || a.Head >= l.omittedFrom) {
 			l.failures, l.unfit = 0, l.unfit && !direct
 		}
 		// Equal steps up and down settle at the median, whatever a few slow hosts do.

@@ -40,7 +40,7 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 		}
 		k.due = k.due[:0]
 	}
-	r.lag.Store(int64(s.trip))
+	r.gauges.trip.Store(int64(s.trip))
 	if next := s.chase(now); !r.hasDue() {
 		return next - now
 	}

@@ -118,7 +118,7 @@ func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *grantAsk, m
 	if leader != r.cfg.Self {
 		s.office = nil
 	} else if s.office == nil || s.office.term != term {
-		r.leaderLag.Store(0)
+		r.gauges.leader.Store(0)
 		s.office = &office{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
 	}
 
@@ -173,9 +173,9 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	for _, a := range m.Answers {
 		r.grants.confirm(a)
 	}
-	if m.Beat != nil && r.followBeat(m.Beat) {
+	if m.Beat != nil && r.followBeat(now, m.Beat) {
 		r.tracker.HearCountdowns(now, m.Beat.Countdowns)
-		r.leaderLag.Store(int64(r.tracker.Age(now, m.Beat.Version+1)))
+		r.gauges.leader.Store(int64(r.tracker.Age(now, m.Beat.Version+1)))
 		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now)}
 	}
 	if office == nil {
@@ -196,7 +196,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 }
 
 // followBeat acts on a beat, unless it is older than the last.
-func (r *Replica) followBeat(b *beat) bool {
+func (r *Replica) followBeat(now time.Time, b *beat) bool {
 	last := &r.stepper.beat
 	if b.Term < last.Term || b.Term == last.Term && b.At <= last.At {
 		return false
@@ -204,6 +204,7 @@ func (r *Replica) followBeat(b *beat) bool {
 	if *last = *b; b.Live != nil {
 		r.rounds.setLive(b.Live)
 	}
+	r.gauges.hosts.Store(int64(r.rounds.hostLag(now)))
 	r.rounds.stepIn(b.Stuck, uint64(b.At/int64(timing.StepIn)))
 	return true
 }
@@ -233,7 +234,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *beat) {
 			b.Live = office.followers.live(now, r.cfg.Self, r.probe(now), r.tracker)
 		}
 		office.beatAt = now
-		r.followBeat(b)
+		r.followBeat(now, b)
 	}
 	if r.state.Ledger().Serves() {
 		cmd.Advances = office.planner.Advances(now, r.tracker)

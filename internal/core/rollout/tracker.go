@@ -13,7 +13,7 @@ import (
 // Tracker is one replica's knowledge of how far hosts have got. All that it holds
 // stays true whoever leads, so every replica keeps one, and a new leader starts informed.
 //
-// SlotOf, Hear, HearCountdowns, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
+// SlotOf, Hear, HearCountdowns, HeardSince, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
 type Tracker struct {
 	Timeline
 	ledger *Ledger
@@ -249,6 +249,11 @@ func (t *Tracker) Latest(s int32) *View {
 // Head is the Token and Head of Latest, or zeros, at a fraction of the cost.
 func (t *Tracker) Head(s int32) (id.Token, id.Version) {
 	return t.contacts[s].token, t.contacts[s].head
+}
+
+// HeardSince reports whether a host has been heard after a time.
+func (t *Tracker) HeardSince(s int32, since time.Time) bool {
+	return t.contacts[s].heard > max(since.Sub(t.began), 0)
 }
 
 // Fenced lists, in order, the hosts that have a fenced session.
