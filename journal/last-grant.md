@@ -48,11 +48,11 @@ No healthy host was fenced. At 400 ms most seeds logged no change in 5 s, since 
 | Retiring a panel restarted the wait of a host that was deaf but heard. | The old panel counts until the host first acknowledged the new one (058aab6). |
 | **A witness that had been declared off vouched once it had pulled the roster, before it joined.** No wait asks an off seat, so a host passed revoked packets for 2.6 s after a confirmation. | It vouches only once a replica has renewed it, as the model always had it. |
 
-The last is the only breach of safety. One seed in about 50,000 drew it (5602406 at 30f1865), in a fleet of two hosts. The code had taken "has the roster" for "has been renewed", and nothing checks that code and model stay in step.
+The last is the only breach of safety. One seed of 57,000 drew it (5602406 at 30f1865), in a fleet of two hosts. The code had taken "has the roster" for "has been renewed", and nothing checks that code and model stay in step.
 
 We found the two before it by reading, and a script of each then broke the bound. Thousands of seeds had passed with them. The simulation excused any vouch in runs with small datagrams, and seldom made a host wholly deaf. It now excuses one only for a host that is pulling.
 
-Both came from a wrong guess. The outside audit saw revocations wait 6.2 to 7.4 s behind deaf or stuttering hosts, and we looked for a needless vouch. A new log line showed that in 15 rounds only the faulty hosts themselves had vouched.
+We were looking for the wrong reason. The outside audit saw revocations wait 6.2 to 7.4 s behind deaf or stuttering hosts, and we looked for a needless vouch. A new log line showed that in 15 rounds only the faulty hosts themselves had vouched.
 Every late revocation was under a quarantine, so it altered nothing on hosts, and waited for the grants before it.
 
 ## Short of CPU

@@ -365,7 +365,7 @@ None failed: 50,000 seeds from 277000000 at 9a5a93a, and 150,000 from 1830571000
 
 ## The runs for release 0.3.0
 
-[last-grant.md](last-grant.md#what-failed) has the faults of the system. A seed takes 0.1 to 0.16 s of a core on a busy machine.
+[last-grant.md](last-grant.md#what-failed) has the faults of the system. A seed takes about 0.16 s of a core on a busy machine.
 
 | commit | seeds | from | failed |
 | --- | --- | --- | --- |
@@ -375,12 +375,20 @@ None failed: 50,000 seeds from 277000000 at 9a5a93a, and 150,000 from 1830571000
 | just before 0d09c6c | 3,000; 4,000 | 5300000; 5310000 | 0 |
 | just before fc524fd | 10,000 | 5400000 | 0 |
 | 058aab6 | 15,000 | 5500000 | 4 |
+| 30f1865 | 15,000 | 5600000 | 3 |
+| 8ff6de4 | 30,000 | 5700000 | 0 |
+| c94c04c | 30,000 | 5800000 | 3 |
 
-All seven failures were mended in the simulation or the checker, and none in the product.
+Three of the thirteen were faults of the product, and each is now a script. The rest were mended in the simulation or the checker.
 
 | seed | what it showed | change |
 | --- | --- | --- |
+| 5602406 | **A witness whose seat was off vouched**, and revoked packets passed after a confirmation. | It waits for its own renewal (a146fec). |
+| 5806238 | **A replica that had yet to hear of a VM said that the state showed its report.** The VM stayed `starting` for good. | Only a replica that has the host's head says so. |
+| 5829991 | **A slow host said after 3 s that it was loading**, and so held a grant for 8 s. | A load holds no barrier that is 5 s old. |
 | 5101738 | A witness's clock ran at 1.5 times the true rate, so another host's lease outlived its wait by 0.7 s. | That is outside the assumptions, which now say so. A clock is not fast while its vouch matters (de412ac). |
 | 5204256 | A VM that had moved sent a SYN from its old host, and the checker took that to end its connection. | Only a SYN from the record's host does (3a6100d). |
 | 5205418 | A follower passed a hand-over on to the leader, and the record called that a follower's fault. | It is a change of leader (0d09c6c). |
 | 5500730, 5506276, 5507273, 5513098 | Faults of the controllers kept a host from loading a tenant for over 5 s. Its grants were confirmed, and packets of a VM that was still `starting` were dropped. | A [known gap](../docs/guarantees.md#known-gaps), which the simulation had allowed only after a fault of the host (30f1865). |
+| 5611766, 5613796 | A snapshot took 4 s, under the simulation's 2 s of history. The host needed a second, and lost its lease. | The product keeps 30 s. A snapshot takes no longer than the history (8ff6de4). |
+| 5806881 | A VM moved away and back, and a late assignment restarted it, which ended a flow at a time that no record shows. | Such a VM keeps its port. |

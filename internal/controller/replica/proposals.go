@@ -43,7 +43,7 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	if note := (&state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff}); s.NoteChanges(note) {
 		p.commands = append(p.commands, state.Command{Note: note})
 	}
-	q.reported = true
+	q.reported = s.Ledger().Version() >= q.head // a replica that is behind may not know the VMs
 	for _, status := range q.Reports {
 		if s.ReportChanges(h.ID, status) {
 			p.reports, q.reported = append(p.reports, state.VMReport{Host: h.ID, Status: status}), false

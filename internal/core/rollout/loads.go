@@ -70,6 +70,9 @@ func (t *Tracker) loaders(now time.Time, w *window, version id.Version) iter.Seq
 		return i >= 0 && (v.Leased || v.ID.Joined() < version) && now.Sub(v.loading[i].began) < timing.Lease
 	}
 	return func(yield func(slot) bool) {
+		if t.Age(now, version) >= timing.Lease {
+			return // a slow host may have said only just now that it is loading
+		}
 		for s := range t.loads.hosts[w.tenant] {
 			held, member := w.holds[s]
 			if member && w.before[held.index] < version && slices.ContainsFunc(t.Sessions(s), holds) && !yield(s) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,6 +61,8 @@ type machine struct {
 	pulling record.Time
 	// pullTime is how long a replica keeps each of its pulls waiting.
 	pullTime time.Duration
+	// reportTime, unless zero, is how long after an assignment its VMs are reported.
+	reportTime time.Duration
 	// starved, unless zero, is how long the agent takes to get round to each datagram.
 	starved time.Duration
 	// renewedAt is when a replica's grant last extended the lease, and vouchedAt when the machine last vouched for any host.
@@ -108,11 +111,15 @@ func (m *machine) observe(d userspace.Drop) {
 }
 
 // starting reports whether a drop is because the host has yet to start a VM or to load its tenant.
-// Grants wait for a load, unless the host has had a fault or has been trying for as long as a wait may be.
+// Grants wait for a load, unless the host has had a fault or they have waited for as long as they may.
 func (m *machine) starting(target record.VM, reason packet.Reason) bool {
 	v := m.w.truth.FindVM(id.VM(target))
-	waitedOut := m.host.shaken() || m.pulling != 0 && m.now.Sub(m.pulling) >= timing.Lease*98/100
-	return m.w.placed(target, m) && v.Reported == 0 && (reason == packet.NotRunning || waitedOut && !m.holds(v.Tenant))
+	if !m.w.placed(target, m) || v.Reported != 0 {
+		return false
+	}
+	old := func(t record.Time) bool { return t != 0 && m.now.Sub(t) >= timing.Lease*98/100 }
+	placedLongAgo := slices.ContainsFunc(m.w.rec.Changes, func(c record.Change) bool { return id.Version(c.Version) == v.Placed && old(c.Answered) })
+	return reason == packet.NotRunning || (m.host.shaken() || old(m.pulling) || placedLongAgo) && !m.holds(v.Tenant)
 }
 
 func (m *machine) holds(t id.Tenant) bool {
@@ -267,7 +274,8 @@ func (p *process) Assign(_ id.Epoch, specs []vm.Spec) {
 		return
 	}
 	p.guests = slices.DeleteFunc(p.guests, func(g *guest) bool {
-		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return g.ID == s.ID })
+		// One that is back here already keeps its port, as below.
+		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return g.ID == s.ID }) && !p.w.placed(record.VM(g.ID), p.machine)
 		if gone {
 			g.port.Close()
 		}
@@ -283,7 +291,7 @@ func (p *process) Assign(_ id.Epoch, specs []vm.Spec) {
 		p.guests = append(p.guests, g)
 		p.plug(g)
 	}
-	p.after(p.spread(time.Millisecond, 2*time.Second), func() {
+	p.after(cmp.Or(p.reportTime, p.spread(time.Millisecond, 2*time.Second)), func() {
 		p.handle(func(now time.Time) {
 			var statuses []vm.Status
 			for _, g := range p.guests {

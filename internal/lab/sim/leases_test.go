@@ -288,3 +288,22 @@ func TestALongLoadHoldsUpNothingElse(t *testing.T) {
 		}
 	})
 }
+
+// It says only after 2 s that it is loading.
+func TestASlowHostThatLoadsHoldsABarrierNoLonger(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.ordinary(), w.tenants[0]
+		for _, vm := range w.vmsOf(tenant.id) {
+			var d draft
+			d.deleteVM(vm.ID)
+			w.send(tenant, d)
+		}
+		w.pass(2 * time.Second)
+		h.lag, h.loadTime = time.Second, 10*time.Second
+		w.lasting(8*time.Second, func() { h.lag, h.loadTime = 0, 0 })
+		w.lasting(20*time.Second, w.begin("slow", true, h))
+		w.send(tenant, draft{edits: []state.Edit{{CreateVM: &state.CreateVM{Host: h.id, NoGroups: true}}}})
+		w.await(time.Second, "the VM to be created", func() bool { return len(w.truth.waiting) == 0 })
+		w.expectConfirmed(bound)
+	})
+}

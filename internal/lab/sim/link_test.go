@@ -257,3 +257,25 @@ func TestAHostFlushedInAnOutageIsServedSoonAfterIt(t *testing.T) {
 		})
 	}
 }
+
+// The replica has yet to hear of the VM, and so finds nothing to log.
+func TestAReportToAReplicaThatIsBehindIsNotLost(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		tenant, h, c := w.tenants[0], w.ordinary(), w.follower()
+		moved := w.vmsOf(tenant.id)[0].ID
+		move := func(to *host) {
+			var d draft
+			d.moveVM(moved, to.id)
+			w.send(tenant, d)
+			w.await(time.Second, "a VM to start", func() bool { return slices.ContainsFunc(to.guests, func(g *guest) bool { return g.ID == moved }) })
+		}
+		move(w.witnesses()[0])
+		w.pass(3 * time.Second)
+		c.late = time.Second
+		w.lasting(4*time.Second, w.control("scripted", c), func() { c.late = 0 })
+		h.reportTime = 20 * time.Millisecond
+		move(h)
+		w.lasting(3*time.Second, w.begin("one-way-cut", true, h), w.net.sever([]*node{h.node}, append(w.controllerNodes(c), w.machineNodes()...)))
+		w.await(6*time.Second, "its report", func() bool { return w.truth.FindVM(moved).Reported != 0 })
+	})
+}
