@@ -334,13 +334,18 @@ func TestOverload(t *testing.T) {
 		if _, err := patient.DeleteVM(t.Context(), "a"); err != nil || time.Since(began) < 3*time.Second {
 			t.Errorf("%v after %v, with a Retry-After of 3 s", err, time.Since(began))
 		}
-		hasty, _ := connect(t, client.Config{NoRetryOverloaded: true}, inTurn(overloaded, noQuorum, overloaded, enforced))
+		hasty, played := connect(t, client.Config{NoRetryOverloaded: true}, inTurn(overloaded, noQuorum, overloaded, enforced))
 		if _, err := hasty.DeleteVM(t.Context(), "a"); client.CodeOf(err) != client.CodeOverloaded {
 			t.Errorf("got %v, want the 429", err)
 		}
 		// Here the first attempt may have committed, so a 429 would be a false "nothing happened".
 		if _, err := hasty.DeleteVM(t.Context(), "a"); err != nil {
 			t.Errorf("a write in doubt ended with %v", err)
+		}
+		for i, r := range played.requests {
+			if said := r.Header.Get(client.InDoubtHeader) == "true"; said != (i > 1) {
+				t.Errorf("request %d said that it was in doubt: %v", i, said)
+			}
 		}
 	})
 }

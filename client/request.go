@@ -22,6 +22,10 @@ import (
 // answer. An attempt that is held up until its key is forgotten then does nothing.
 const VersionHeader = "Palisade-Version"
 
+// InDoubtHeader marks an attempt at a write of which an earlier one got no answer. Its caller cannot
+// take a 429 for an answer, so an overloaded controller lets it wait for its turn.
+const InDoubtHeader = "Palisade-In-Doubt"
+
 // call is one logical request, which may take several attempts.
 type call struct {
 	method, path string // path includes the query
@@ -32,6 +36,7 @@ type call struct {
 	slow         time.Duration // how much longer than usual the answer may take
 	thread       *thread       // optional
 	noRetry      bool          // after a 429
+	inDoubt      bool          // an attempt under this key may have been applied
 }
 
 // thread keeps the calls for one change on the controller that last answered.
@@ -64,7 +69,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 	}
 	var failures []*endpoint // since the last answer
 	refusals, redated := 0, false
-	inDoubt, patient := false, !r.noRetry && !c.cfg.NoRetryOverloaded
+	patient := !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
 	giveUp := now.Add(c.cfg.RetryFor)
 	scouting := false
@@ -99,7 +104,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		mayRetry := patient && c.backingOff.Load() < maxBackingOff
 		switch {
 		case err.Code == CodeUnavailable:
-			inDoubt = inDoubt || write && !neverSent(err.cause)
+			r.inDoubt = r.inDoubt || write && !neverSent(err.cause)
 			if failures = append(failures, to); ctx.Err() == nil {
 				to.standing.Store(failed)
 			}
@@ -112,21 +117,21 @@ func (c *Client) do(ctx context.Context, r call) error {
 			attempt--
 		case err.Code == CodeOutdated:
 			pause = min(time.Duration(attempt)*time.Millisecond, time.Second)
-		case err.Code == CodeOverloaded && (inDoubt || mayRetry):
+		case err.Code == CodeOverloaded && (r.inDoubt || mayRetry):
 			pause, refusals = backOff(err, refusals), refusals+1
 		case err.Code == CodeWindowFull && !callersKey && mayRetry:
 			// That key is refused for good, with all its attempts.
-			r.key, inDoubt = rand.Text(), false
+			r.key, r.inDoubt = rand.Text(), false
 			pause, refusals = backOff(err, refusals), refusals+1
 		default:
 			verdict := err.Code.Settles() && !err.foreign
-			err.InDoubt = write && !verdict && (inDoubt || callersKey || err.Code == CodeInternal)
+			err.InDoubt = write && !verdict && (r.inDoubt || callersKey || err.Code == CodeInternal)
 			return err
 		}
 		// A few silent controllers must not use up the time before one that works is asked.
 		untried := err.Code == CodeUnavailable && attempt+1 < len(c.endpoints)
 		if now = now.Add(pause); now.After(giveUp) && !untried || !c.stayAway(ctx, pause, err) {
-			err.InDoubt = inDoubt || callersKey
+			err.InDoubt = r.inDoubt || callersKey
 			if ctx.Err() != nil {
 				err.cause = ctx.Err()
 			}
@@ -228,6 +233,9 @@ func (r *call) setHeaders(h http.Header, authorization []string) {
 	}
 	if r.key != "" {
 		h["Idempotency-Key"] = []string{r.key}
+	}
+	if r.inDoubt {
+		h[InDoubtHeader] = []string{"true"}
 	}
 	if r.ifMatch != "" {
 		h["If-Match"] = []string{r.ifMatch}

@@ -66,6 +66,11 @@ func (c *caller) setVersion(v id.Version) {
 	c.header[client.VersionHeader] = []string{strconv.FormatUint(uint64(v), 10)}
 }
 
+// inDoubt takes the client's word. One that lies only lengthens its own line.
+func (c *caller) inDoubt() bool {
+	return c.attempt != nil && c.request.Header.Get(client.InDoubtHeader) == "true"
+}
+
 func (a *attempt) label(cmd *state.Command) {
 	cmd.IdempotencyKey, cmd.SentAfter, cmd.Digest = a.key, a.sentAfter, binary.BigEndian.Uint64(a.digest.Sum(nil))
 }

@@ -99,7 +99,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 			return fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", state.MaxTextLength)
 		}
 		if keyed {
-			if a.writes.Shut(c.account(), uint64(c.token.ID)) {
+			if !c.inDoubt() && a.writes.Shut(c.account(), uint64(c.token.ID)) {
 				return overloaded()
 			}
 			growStack()
@@ -195,4 +195,5 @@ type InTenant struct {
 type Keyed struct {
 	IdempotencyKey string `header:"Idempotency-Key" doc:"A request repeated with the same key gets the first answer again, be it a refusal, and changes nothing."`
 	SentAfter      string `header:"Palisade-Version" doc:"This header of any earlier answer, or 0. It stops an attempt that is held up until its key is forgotten."`
+	InDoubt        string `header:"Palisade-In-Doubt" doc:"true if an earlier attempt with this key got no answer. An overloaded controller then lets this one wait for its turn."`
 }

@@ -46,7 +46,7 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 
 // weigh says what a command costs, and whether it may take access away.
 func (c *caller) weigh(cmd *state.Command) admission.Request {
-	r := admission.Request{Tenant: c.account(), Token: uint64(c.token.ID), Bytes: int(c.request.ContentLength)}
+	r := admission.Request{Tenant: c.account(), Token: uint64(c.token.ID), Bytes: int(c.request.ContentLength), Patient: c.inDoubt()}
 	if r.Bytes < 0 || r.Bytes > smallBody { // a whole policy file may come to one edit
 		r.Bytes = len(cmd.Encode())
 	}

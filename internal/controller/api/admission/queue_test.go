@@ -86,7 +86,7 @@ func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
 func (p *plant) write(r Request, c *tally) {
 	began := time.Now()
 	ticket, err := (*Ticket)(nil), ErrOverloaded
-	if !p.Shut(r.Tenant, r.Token) {
+	if r.Patient || !p.Shut(r.Tenant, r.Token) {
 		ticket, err = p.Enter(context.Background(), r)
 	}
 	if err == nil {
@@ -251,7 +251,7 @@ func TestStarvedHostsAreGivenLittleAtATime(t *testing.T) {
 
 func TestARunawayTenantSlowsOthersLittle(t *testing.T) {
 	t.Parallel()
-	for _, runaway := range []Request{{Edits: 1, Hosts: 4000}, {Edits: 1, Hosts: 1, Revokes: true}, {Edits: 1, Bytes: 64 << 10}} {
+	for _, runaway := range []Request{{Edits: 1, Hosts: 4000}, {Edits: 1, Hosts: 1, Revokes: true}, {Edits: 1, Bytes: 64 << 10}, {Edits: 1, Hosts: 4000, Revokes: true, Patient: true}} {
 		simulate(t, 15*peak, func(t *testing.T, p *plant) {
 			runaway.Tenant = 10_000
 			others, its := p.offer(peak, 2*time.Second, p.kestrel), p.offer(15_000, 2*time.Second, always(runaway))
@@ -360,7 +360,9 @@ func TestWhatIsAcceptedIsServedThoughRevocationsAloneFillTheLog(t *testing.T) {
 			p.offer(15*peak, 3*time.Second, p.kestrel)
 			time.Sleep(3 * time.Second)
 			flood := p.offer(15*peak, 5*time.Second, p.kestrel)
+			inDoubt := p.offer(20, 5*time.Second, func() Request { r := p.kestrel(); r.Patient = true; return r })
 			p.all.Wait()
+			want(t, "writes in doubt", inDoubt, len(inDoubt.served) > 4*len(inDoubt.refused))
 			want(t, "the flood", flood, len(flood.served) > 4*capacity && p99(flood.refused) == 0 && p99(flood.served) < 5*timing.Turn/2)
 		})
 	}

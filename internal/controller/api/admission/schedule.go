@@ -40,6 +40,8 @@ type Request struct {
 	// Edits and Bytes are what it adds to the log, and Hosts is how many must apply each edit.
 	Edits, Bytes, Hosts int
 	Revokes             bool
+	// Patient would rather wait than be refused on arrival.
+	Patient bool
 }
 
 func (r *Request) logCost() int { return requestCost + r.Edits*editCost + r.Bytes/bytesPerUnit }
@@ -117,7 +119,7 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 // than a sound log can take would gain nothing by waiting, and must not be held up.
 func (s *schedule) refuses(now time.Time, r *Request) bool {
 	l := s.lane(r)
-	if l.all.queued == 0 || r.Revokes && s.recovering(now) {
+	if l.all.queued == 0 || r.Patient || r.Revokes && s.recovering(now) {
 		return false
 	}
 	token := l.token(r)
