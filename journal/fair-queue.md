@@ -1,7 +1,7 @@
 # One fair queue, and what stands before it
 
 The queue replaced the gate and the throttle of [admission.md](admission.md). Those guessed what kind of overload they faced, by
-thresholds tied to Kestrel's peak. The queue knows no peak: a window of work may be in flight, tenants and then tokens take turns by cost, and a write that would wait over 1 s is refused on arrival.
+thresholds tied to Kestrel's peak. The queue knows no peak: a window of work may be in flight, tenants and then tokens take turns by cost, and a write that would wait too long is refused on arrival.
 
 ## Costs and the window
 
@@ -10,7 +10,7 @@ thresholds tied to Kestrel's peak. The queue knows no peak: a window of work may
   a whole window of wide changes started at once, and two busy tenants pushed every host into pulling (e73c242).
 - Every write counts at least half a request for that lag, which includes the leader's. Before, a small tenant's write left the window as soon as a follower had applied it.
   On the simulated clock, with a leader at a third of the offered rate, accepted changes' p99 went from 29.7 to 3.3 s.
-- The window shrinks while commits or hosts take over 200 ms, to 32 requests. It shrinks to 4 while input waits over 10 ms for a processor.
+- The window shrinks while commits or hosts take over 200 ms, or a commit takes 50 ms more than one that had little ahead of it, to 32 requests. It shrinks to 4 while input waits over 10 ms for a processor.
 
 `admission/queue_test.go` plays elections, slow leaders, runaways and outages on a simulated clock.
 
@@ -27,6 +27,35 @@ Each 503 puts a write in doubt, and such a write is sent again through every 429
 | Any call over 100 ms made its client ask all controllers whether they were ready, ten times a second. That also happens behind a dead host. | Comparisons that find nothing back off to one a second. |
 | A client took a controller that was 300 ms behind the quickest for silent, and dropped its calls, which were then in doubt. | It allows eight times the quickest's time. |
 | A write was decoded before it was refused. | Not if even a revocation would be refused (cb3430c). |
+
+One run each, on one 32-core machine with 4,000 hosts (800 for the starved controllers), and the same seed down a column. The machine was short of CPU in the two first runs of `overload`, by about 170 core-seconds each, and by 55 in the third.
+Each cell has the violations of Bounded wait, then the p99 of accepted changes and of refusals, in seconds.
+
+| code | `overload --duration 27s` | `starved-controllers --duration 20s` | `rate-30000 --duration 15s` |
+| --- | --- | --- | --- |
+| before | 121,152; 37.4; 13.5 | 495; 6.4; 3.6 | 105,391; 26.2; 11.5 |
+| the last four rows above (cb3430c) | 45,515; 21.0; 8.0 | 64; 4.9; 3.8 | 22,735; 13.4; 7.3 |
+| and the first two (3ccc8b0) | 442; 5.2; 5.6 | 0; 1.3; 0.11 | 80; 4.4; 4.3 |
+| and a limit of 250 ms, not 1 s, while CPU is short | 0; 2.7; 0.54 | 0; 1.3; 0.19 | 13; 3.4; 1.2 |
+
+The third row also has others' work on the link. No lease was lost in any run. The shorter limit has a price: more tenants are refused that a round of 1 s would have served.
+
+On separate machines a few accepted changes still took 14 to 23 s (2b6db89). They were sent as the flood began and got their versions as it ended, so we take them for writes in doubt that met 429 after 429.
+A retry now says that it is in doubt, and is not refused on arrival (0fc8211).
+
+## Two lanes
+
+Every run in that table but one broke Revocations never queue, which allows 250 ms from the request. Revocations went first only within a token. Between tenants they shared turns with grants, and could wait as long.
+They now have a lane of their own (736d9f7), with its own fair shares. A revocation that other revocations would hold for over 100 ms is refused, since a standing queue serves no more of them.
+Behind a slow log, an election or an outage they wait as before.
+
+| turns of revocations to grants | at 15 times the peak on the simulated clock, with room for 11 |
+| --- | --- |
+| 3 to 1 | a light tenant's grant was refused |
+| **2 to 1** | neither of these; accepted revocations' p99 was 150 ms |
+| 1 to 1 | a light tenant's revocations took 129 ms, and two thirds more were refused |
+
+The queue remembers no rates. So when the tenants that wait are more than the limit can serve once each, it refuses whoever comes, however light. That is the case at 15 times the peak.
 
 ## What failed
 
