@@ -16,8 +16,14 @@ import (
 // The goroutine that applies commands tests them, so each is woken only once. Take mu inside a View.
 type waiters struct {
 	mu       sync.Mutex
-	byTenant map[id.Tenant][]*waiter // in the order of from
-	touched  []id.Tenant             // reused by check
+	byTenant map[id.Tenant]*waitList
+	touched  []id.Tenant // reused by check
+}
+
+type waitList struct {
+	waiters []*waiter // in the order of from
+	// floor is the tenant's when they were last tested.
+	floor id.Version
 }
 
 type waiter struct {
@@ -67,38 +73,47 @@ func (ws *waiters) add(tenant id.Tenant, w *waiter) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if ws.byTenant == nil {
-		ws.byTenant = map[id.Tenant][]*waiter{}
+		ws.byTenant = map[id.Tenant]*waitList{}
 	}
-	list := ws.byTenant[tenant]
-	ws.byTenant[tenant] = slices.Insert(list, upTo(list, w.from), w)
+	l := cmp.Or(ws.byTenant[tenant], new(waitList))
+	l.waiters, ws.byTenant[tenant] = slices.Insert(l.waiters, upTo(l.waiters, w.from), w), l
 }
 
 func (ws *waiters) remove(tenant id.Tenant, w *waiter) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	ws.drop(tenant, w.from, func(other *waiter) bool { return other == w })
+	ws.drop(tenant, w.from, w.from, func(other *waiter) bool { return other == w })
 }
 
-// drop looks only at the waiters from a version or before.
-func (ws *waiters) drop(tenant id.Tenant, v id.Version, which func(*waiter) bool) {
-	list := ws.byTenant[tenant]
-	n := upTo(list, v)
-	if rest := slices.Delete(list, len(slices.DeleteFunc(list[:n], which)), n); len(rest) > 0 {
-		ws.byTenant[tenant] = rest
-	} else {
+// drop looks only at the waiters from the versions first to last.
+func (ws *waiters) drop(tenant id.Tenant, first, last id.Version, which func(*waiter) bool) {
+	l := ws.byTenant[tenant]
+	if l == nil || first > last {
+		return
+	}
+	begin, end := 0, upTo(l.waiters, last)
+	if first > 0 {
+		begin = upTo(l.waiters, first-1)
+	}
+	if l.waiters = slices.Delete(l.waiters, begin+len(slices.DeleteFunc(l.waiters[begin:end], which)), end); len(l.waiters) == 0 {
 		delete(ws.byTenant, tenant)
 	}
 }
 
+// release tests a change when the floor passes it, which confirms a revocation, and then once all before it
+// are confirmed. Thousands of grants may stand between, and to test them after every command would slow the log.
 func (ws *waiters) release(s *state.State, tenant id.Tenant) {
-	// A change is confirmed no sooner than the floor reaches it, and one that altered nothing once all before it are.
-	ws.drop(tenant, max(s.Ledger().Floor(tenant), s.Ledger().Oldest(tenant)), func(w *waiter) bool {
+	met := func(w *waiter) bool {
 		done := w.done(s)
 		if done {
 			close(w.met)
 		}
 		return done
-	})
+	}
+	l, was := ws.byTenant[tenant], ws.byTenant[tenant].floor
+	l.floor = s.Ledger().Floor(tenant)
+	ws.drop(tenant, was+1, l.floor, met)
+	ws.drop(tenant, 0, s.Ledger().Oldest(tenant), met)
 }
 
 func (ws *waiters) check(s *state.State, results []replica.Applied) {

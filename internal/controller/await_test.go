@@ -13,15 +13,30 @@ func TestWaitersBehindABarrierAreNotTested(t *testing.T) {
 		ws.add(1, &waiter{from: from})
 	}
 	var tested, left []id.Version
-	ws.drop(1, 7, func(w *waiter) bool {
+	ws.drop(1, 0, 7, func(w *waiter) bool {
 		tested = append(tested, w.from)
 		return w.from == 5
 	})
-	ws.remove(1, ws.byTenant[1][2])
-	for _, w := range ws.byTenant[1] {
+	ws.remove(1, ws.byTenant[1].waiters[2])
+	for _, w := range ws.byTenant[1].waiters {
 		left = append(left, w.from)
 	}
 	if !slices.Equal(tested, []id.Version{0, 5, 5, 7}) || !slices.Equal(left, []id.Version{0, 7, 9}) {
 		t.Errorf("tested %v, and left %v", tested, left)
+	}
+}
+
+func TestWaitersThatTheFloorPassedBeforeAreNotTested(t *testing.T) {
+	var ws waiters
+	for from := range id.Version(10) {
+		ws.add(1, &waiter{from: from})
+	}
+	var tested []id.Version
+	ws.drop(1, 4, 6, func(w *waiter) bool {
+		tested = append(tested, w.from)
+		return w.from == 5
+	})
+	if left := len(ws.byTenant[1].waiters); !slices.Equal(tested, []id.Version{4, 5, 6}) || left != 9 {
+		t.Errorf("tested %v, and left %d", tested, left)
 	}
 }

@@ -22,24 +22,27 @@ func (r *Replica) Lag() time.Duration {
 }
 
 // lagSample is about how many hosts hostLag reads.
-const lagSample = 128
+const lagSample = 256
 
-// hostLag is how long a quarter of the hosts that answer have held a barrier. A round trip does not show
+// hostLag is how long a tenth of the hosts have held a barrier, though they answer. A round trip does not show
 // that: a host that must pull acknowledges its datagram at once. A replica knows only its own racks promptly.
 func (s *rounds) hostLag(now time.Time) time.Duration {
 	hosts := s.mine
 	if hosts == 0 {
 		hosts = len(s.links)
 	}
-	owed := make([]id.Version, 0, 2*lagSample)
+	sampled, owed := 0, make([]id.Version, 0, 2*lagSample)
 	for slot := 0; slot < len(s.links); slot += hosts/lagSample | 1 {
-		if (s.mine == 0 || s.marks[slot]&mine != 0) && s.tracker.HeardSince(int32(slot), now.Add(-timing.Renew)) {
+		if s.mine > 0 && s.marks[slot]&mine == 0 {
+			continue
+		}
+		if sampled++; s.tracker.HeardSince(int32(slot), now.Add(-timing.MaxRetry)) {
 			owed = append(owed, s.tracker.Owes(int32(slot)))
 		}
 	}
-	if len(owed) < minBundle {
-		return 0
+	if few := max(sampled/10, minBundle); len(owed) > few {
+		slices.Sort(owed)
+		return s.tracker.Age(now, owed[few])
 	}
-	slices.Sort(owed)
-	return s.tracker.Age(now, owed[len(owed)/4])
+	return 0
 }

@@ -70,6 +70,9 @@ func (o *Outbox) add(to recipient) *wire.Update {
 	return &p.Update
 }
 
+// retract takes back the last update.
+func (o *Outbox) retract() { o.parcels = o.parcels[:len(o.parcels)-1] }
+
 // through has the updates from first on go through a relay.
 func (o *Outbox) through(relay recipient, first int, wait time.Duration, shared []byte) *bundle {
 	b := extend(&o.bundles)

@@ -178,7 +178,14 @@ func (s *rounds) enqueue(slot int32, atOnce bool) {
 		l.again = true
 	case atOnce || l.failures > 0:
 		s.enqueuePrompt(slot)
-	case s.marks[slot]&gathered == 0:
+	default:
+		s.gather(slot)
+	}
+}
+
+// gather puts a host in the next round.
+func (s *rounds) gather(slot int32) {
+	if l := &s.links[slot]; s.marks[slot]&gathered == 0 {
 		s.marks[slot] |= gathered
 		if l.rack.due = append(l.rack.due, slot); !l.rack.listed {
 			l.rack.listed, s.gathered = true, append(s.gathered, l.rack)
@@ -287,8 +294,9 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct
 	case head >= l.sent:
 		s.settle(slot)
 	case l.omittedFrom != 0 && head >= l.omittedFrom:
-		l.omittedFrom = 0
-		s.enqueuePrompt(slot)
+		// It has pulled. Sent alone, what has come since might again be too much, and it would never stop pulling.
+		l.omittedFrom, l.failures, l.waitingSince = 0, 0, now
+		s.enqueue(slot, false)
 	case a.Stamp != 0 && l.failures == 0:
 		l.waitingSince = max(l.waitingSince, l.sentAt) // this answers an earlier update
 	}

@@ -86,10 +86,11 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	s.marks[slot] &^= prompt
 	limit, elseInRound := r.limitAlone(slot)
 	u := r.nextUpdate(now, slot, limit, false, out)
-	if u != nil && u.Omitted && elseInRound {
+	// A round can carry more, so one lost datagram need cost no pull.
+	if firstChase := s.links[slot].failures == 1 && s.links[slot].omittedFrom == 0; u != nil && u.Omitted && (elseInRound || firstChase) {
 		if u.From, u.Omitted = u.To, false; s.marks[slot]&mine != 0 { // another's host is being probed, and need only answer
-			out.parcels = out.parcels[:len(out.parcels)-1]
-			s.enqueue(slot, false)
+			out.retract()
+			s.gather(slot)
 		}
 		return
 	}
@@ -119,15 +120,30 @@ func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 		return !due
 	})
 	var relay recipient
-	var shared []byte
-	relayed := len(slots) >= minBundle && slices.ContainsFunc(slots, func(slot int32) (ok bool) {
+	if len(slots) >= minBundle && slices.ContainsFunc(slots, func(slot int32) (ok bool) {
 		relay, ok = r.recipient(slot)
 		return ok && !s.links[slot].unfit
-	})
-	if relayed {
+	}) {
 		r.prefetch(slots)
-		shared = r.sharedEdits(slots)
+		r.sendThrough(now, relay, slots, out)
+		return
 	}
+	for i, slot := range slots {
+		switch u := r.nextUpdate(now, slot, r.cfg.MaxUpdate, false, out); {
+		case u == nil:
+		case u.Omitted: // as its own relay, it can be sent pieces
+			out.retract()
+			relay, _ = r.recipient(slot)
+			r.sendThrough(now, relay, slots[i:i+1], out)
+		default:
+			s.noteSent(now, slot, u)
+			s.takeOff(&s.links[slot], len(u.Edits)+len(u.Directory))
+		}
+	}
+}
+
+func (r *Replica) sendThrough(now time.Duration, relay recipient, slots []int32, out *Outbox) {
+	s, shared := &r.rounds, r.sharedEdits(slots)
 	// Many edits take a while to arrive and to apply, and a chase would have every host pull them.
 	first, allowed := len(out.parcels), min(timing.Retry*time.Duration(len(shared))/wire.MaxUpdate, timing.MaxRetry)
 	for _, slot := range slots {
@@ -136,9 +152,7 @@ func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 			s.takeOff(&s.links[slot], len(u.Edits)+len(u.Directory)+len(shared)/len(slots))
 		}
 	}
-	if relayed {
-		out.through(relay, first, s.relayWait()+allowed/2, shared)
-	}
+	out.through(relay, first, s.relayWait()+allowed/2, shared)
 }
 
 // prefetch reads what some hosts' updates will. Each loop follows one more pointer, and its cache misses overlap.
