@@ -16,6 +16,9 @@ import (
 // replays them, at about a second for this many, and answers no one meanwhile.
 const snapshotBytes = 8 << 20
 
+// commandWeight counts as bytes what replaying a command takes, however short it is.
+const commandWeight = 64
+
 // restPerSave is how many times as long as a snapshot took the next one waits, so that saving takes
 // a small share of the time. It waits no longer once the commands since are as large as a snapshot.
 const restPerSave = 8
@@ -89,7 +92,7 @@ func (a *applier) run(task core.Task) error {
 	case len(task.Commands) > 0:
 		a.commands += len(task.Commands)
 		for _, command := range task.Commands {
-			a.bytes += len(command)
+			a.bytes += commandWeight + len(command)
 		}
 		a.cfg.Machine.Apply(task.Commands)
 		if !a.snapshotting.Load() && a.snapshotDue() {

@@ -154,6 +154,8 @@ func (n *Node) load() error {
 	if n.store, saved, err = openStore(cfg.Dir, cfg.Cluster); err != nil {
 		return err
 	}
+	// No earlier run holds the folder now, so the silence after a start can pass while the snapshot loads.
+	began := boottime.Now()
 	if n.snapshots, err = openSnapshots(cfg.Dir, saved.Snapshot); err != nil {
 		return err
 	}
@@ -165,7 +167,7 @@ func (n *Node) load() error {
 	n.core, err = core.New(core.Config{
 		ID: cfg.ID, Members: members, Gone: cfg.Gone, Saved: saved, SaveMembers: file.save, Pace: pace,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, //nolint:gosec // must differ between runs, not be secret
-	}, boottime.Now())
+	}, began)
 	return err
 }
 
