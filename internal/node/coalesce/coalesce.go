@@ -68,6 +68,6 @@ func (c *Conn) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.flush()
-	c.err = net.ErrClosed
+	c.waiting, c.err = nil, net.ErrClosed
 	return c.Conn.Close()
 }
