@@ -9,9 +9,12 @@ build:
 # Each seed of these runs on one goroutine, so the race detector would only make them six times dearer.
 # They take every core, so they do not run beside the tests of clusters, which keep real time.
 SIMULATIONS := ./internal/lab/sim ./internal/controller/consensus/core
+# The bench's driver times every change, and under the race detector it would time mostly itself.
+BENCH := ./internal/lab/bench
 
 test:
-	go test -race $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS))")
+	go test -race $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
+	go test $(BENCH)
 	go test $(SIMULATIONS)
 	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 
