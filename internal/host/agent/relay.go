@@ -20,8 +20,10 @@ type relay struct {
 type gathering struct {
 	via     wire.Via
 	missing int
-	due     time.Time
-	answer  []byte // nil until the first
+	// Once only a few are missing, they get as long again as it has taken since began.
+	few        int
+	began, due time.Time
+	answer     []byte // nil until the first
 }
 
 func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
@@ -31,7 +33,7 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 	}
 	c.relay.count++
 	c.relay.last = replica
-	g := gathering{via: wire.Via{Replica: replica, Bundle: c.relay.count}, due: now.Add(min(bundle.Wait, timing.MaxRetry))}
+	g := gathering{via: wire.Via{Replica: replica, Bundle: c.relay.count}, began: now, due: now.Add(min(bundle.Wait, timing.MaxRetry))}
 	var own, piece []byte
 	bundle.EachParcel(func(to policy.Endpoint, update []byte) {
 		host := wire.HostOf(update)
@@ -47,7 +49,7 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 			c.send(to, append(g.via.Append(c.out[:0], bundle.Shared), update...))
 		}
 	})
-	if g.missing > 0 {
+	if g.few = g.missing / 4; g.missing > 0 {
 		c.relay.open = append(c.relay.open, g)
 	}
 	if ack := c.receive(now, replica, own, piece, c.out[:0]); ack != nil {
@@ -80,6 +82,9 @@ func (c *Core) gather(now time.Time, via wire.Via, ack []byte) {
 	if g.missing--; g.missing == 0 {
 		g.due = now
 		c.answerGathered(now)
+	} else if soon := now.Add(max(now.Sub(g.began), timing.Step)); g.missing == g.few && soon.Before(g.due) {
+		// Wait comes from the usual round trip. If most racks waited that long for a slow host, it would grow without end.
+		g.due = soon
 	}
 }
 
