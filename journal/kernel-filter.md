@@ -79,6 +79,7 @@ seven searches of the stores. Netfilter was 9%, since NAT's hooks see the tunnel
 | and no rewrite of a port that is already right (2712a7b) | 104.2 | 105.6 |
 
 The first helps only flows that send many packets between two updates. With the second, the benchmark's hosts share one tunnel port, as the plain ones always did.
+Quiet, 29a7edd then gave 97.8, 98.6 and 99.0 for small packets, which still misses, and 96.6, 98.2 and 95.2 for throughput. What is left is NAT's hooks, and the route lookup that a tunnel with no fixed peer makes for each packet.
 
 ## Linux 6.1
 
@@ -103,7 +104,29 @@ On a quiet machine the worst was then 299, 271 and 355 ms (519f761), so the goal
 | a replica: decoding, 17; checking, 22; the table, 24; finding the hosts, 25; the rest, 23 | 111 |
 | a host: pulling, 10; a new array, 24; the lists and trees, 39 | 73 |
 
-No stage has a quarter of it. Meeting the goal takes applying tenants apart, on replicas and on hosts, which is not built.
+| change | by itself (busy) |
+| --- | --- |
+| long lists are built on other cores while the store moves (630c6a2) | The filter's worst fell from 108 ms to 40. The cluster's, in five pairs, did not move: 354 and 364. |
+| the ledger finds a rule by binary search (2b0aaf2) | 27 ms of a replica became 10. |
+
+At 29a7edd, quiet, the worst was 310, 356 and 181 ms, of which the filter alone takes 28. With the 6,400 rules that had held a revocation for 14 s in 0.2.3, it was 67, 77 and 73.
+The spread seems to be first touches of memory, which are slow in these VMs: one change took 84 ms on one replica and 263 on another.
+Meeting the goal at every size takes applying tenants apart, on replicas and on hosts, which is not built.
+
+## Beside OVN
+
+`ovn-match.json --filter kernel` at 29a7edd and OVN 23.03.1 ran in turn on the same 8 cores of a quiet machine, both at nice -19. The goal was a p99 50 times lower, and it is missed.
+
+| ms until enforced, p50 / p99 | OVN | Palisade | seeds | ratio of p99 |
+| --- | --- | --- | --- | --- |
+| first pair | 935 / 1,213 | 19 / 45 | 28386; 28218 | 27 |
+| second | 636 / 958 | 14 / 32 | 12935; 16476 | 30 |
+| third | 723 / 1,216 | 20 / 47 | 9605; 8081 | 26 |
+
+519f761 had given 52, 32 and 34, with no OVN beside it. Every promise held in all six runs.
+
+Both systems fill 7 of the 8 cores. Palisade's controllers take 2.4, the driver 0.8, and the 50 hosts 3.7. Of a host's time (busy), 54% is Go's scheduler and its monitor thread going to sleep and waking,
+19% is updates, 14% the bench's probes, and 6% the filter's check each second. So a filter that cost nothing would free under one core.
 
 ## Faults that whole clusters found
 
@@ -111,12 +134,14 @@ No stage has a quarter of it. Meeting the goal takes applying tenants apart, on 
   It reset connections from the outside too. Both tables now ask for the program's mark (510b897).
 - `host-faults` (8eac163, seed 258204779, busy) broke bounded wait once: a create took 451 ms where 250 are allowed. The run kept no record, so the cause is inferred. A start waits for deletes on its host,
   placement favours a host that has just lost a VM, and removing a port took 100 ms: 65 after the device had gone, and 21 to delete a counter that did not exist. It now takes 17 (519f761).
+- `kestrel-peak` with 20 kernel hosts (2b0aaf2, seed 4201378) got 9.4 cores of a busy machine. It lost 381 leases and 220 packets, and broke both promises about time. It allowed nothing wrongly.
 - `ovn-match` (68c345e, seed 12), under `perf` at a load average of 250, had four packets pass 255 to 267 ms after their revocations were requested, and before they were confirmed. Nothing was changed for it.
 
 ## What the mutants showed
 
 Nine mutants break the program or its trees. Two survived at first. One skipped past rules that name groups: no test had a list that was crowded on one port, and now one does.
 The other let fragments overlap, but the order in which pieces are sent on already refuses those, so the mutant now breaks both checks.
+The one that evicts connections was always caught, but the symptom that it named came by luck (8eac163).
 
 ## Size
 
