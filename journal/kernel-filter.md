@@ -135,7 +135,7 @@ Both systems fill 7 of the 8 cores. Palisade's controllers take 2.4, the driver 
 - `host-faults` (8eac163, seed 258204779, busy) broke bounded wait once: a create took 451 ms where 250 are allowed. The run kept no record, so the cause is inferred. A start waits for deletes on its host,
   placement favours a host that has just lost a VM, and removing a port took 100 ms: 65 after the device had gone, and 21 to delete a counter that did not exist. It now takes 17 (519f761).
 - `kestrel-peak` with 20 kernel hosts (2b0aaf2, seed 4201378) got 9.4 cores of a busy machine. It lost 381 leases and 220 packets, and broke both promises about time. It allowed nothing wrongly.
-- `ovn-match` (68c345e, seed 12), under `perf` at a load average of 250, had four packets pass 255 to 267 ms after their revocations were requested, and before they were confirmed. Nothing was changed for it.
+- `ovn-match` (d60859d, seed 12), under `perf` at a load average of 250, had four packets pass 255 to 267 ms after their revocations were requested, and before they were confirmed. Nothing was changed for it.
 
 ## What the mutants showed
 
