@@ -136,8 +136,8 @@ func TestLaptopWithTheLeaderKilled(t *testing.T) {
 	}
 }
 
+// Its workers take over this process's heap, so no other test's driver runs beside it.
 func TestPartsStartedApart(t *testing.T) {
-	t.Parallel()
 	spec := load(t, "laptop.json")
 	spec.Faults = []workload.Fault{{AtS: 0.5, ForS: 1, Kind: workload.Pause, Target: workload.Hosts, Count: 2}}
 	if err := (workload.Override{Hosts: 10, Seconds: 4}).Apply(spec); err != nil {
