@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -45,13 +46,13 @@ func (p *packedRule) unpack() Rule {
 	return r
 }
 
+func (p *packedRule) major() uint64 { return uint64(p.lo)<<48 | uint64(p.hi)<<32 | uint64(p.peer) }
+func (p *packedRule) minor() uint32 {
+	return uint32(p.direction)<<16 | uint32(p.proto)<<8 | uint32(p.bits)
+}
+
 func (p packedRule) compare(q packedRule) int {
-	major := func(r packedRule) uint64 { return uint64(r.lo)<<48 | uint64(r.hi)<<32 | uint64(r.peer) }
-	minor := func(r packedRule) uint32 { return uint32(r.direction)<<16 | uint32(r.proto)<<8 | uint32(r.bits) }
-	if c := cmp.Compare(major(p), major(q)); c != 0 {
-		return c
-	}
-	return cmp.Compare(minor(p), minor(q))
+	return cmp.Or(cmp.Compare(p.major(), q.major()), cmp.Compare(p.minor(), q.minor()))
 }
 
 // ruleChange holds a rule whose life starts or ends at version. A later change that ends
@@ -77,7 +78,7 @@ func (t *Table) changes(g *group) iter.Seq[*ruleChange] {
 func (t *Table) setRule(v id.Version, name id.Group, r packedRule, lives bool) {
 	g := t.groups.At(name)
 	defer t.tidy(name, g)
-	i, steady := slices.BinarySearchFunc(g.rules, r, packedRule.compare)
+	i, steady := g.search(r)
 	var starting *ruleChange
 	if !steady {
 		starting = t.starting(name, g, r)
@@ -140,6 +141,21 @@ func (t *Table) starting(name id.Group, g *group, r packedRule) *ruleChange {
 	return nil
 }
 
+// search returns where a rule is, or belongs. The first loop has no branch to mispredict, and leaves little for the second.
+func (g *group) search(r packedRule) (int, bool) {
+	from, key := 0, r.major()
+	for n := len(g.rules); n > 1; n -= n / 2 {
+		_, less := bits.Sub64(g.rules[from+n/2].major(), key, 0)
+		from += n / 2 & -int(less)
+	}
+	for ; from < len(g.rules); from++ {
+		if p := &g.rules[from]; p.major() > key || p.major() == key && p.minor() >= r.minor() {
+			return from, *p == r
+		}
+	}
+	return from, false
+}
+
 // insert grows the list by an eighth, where append would double it.
 func (g *group) insert(i int, r packedRule) {
 	if n := len(g.rules); n == cap(g.rules) {
@@ -157,7 +173,7 @@ func (t *Table) advanceRules() {
 		}
 		g := t.groups.Find(c.group)
 		if c.life.To == id.Forever {
-			i, _ := slices.BinarySearchFunc(g.rules, c.rule, packedRule.compare)
+			i, _ := g.search(c.rule)
 			g.insert(i, c.rule)
 		}
 		g.changing = g.newest != n

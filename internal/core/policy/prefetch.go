@@ -13,6 +13,7 @@ type prefetcher struct {
 	tables []*Table
 	groups []place[id.Group]
 	addrs  []place[Addr]
+	rules  [][]packedRule
 	sum    uint32 // keeps the compiler from dropping the reads
 }
 
@@ -105,12 +106,16 @@ func (p *prefetcher) read() {
 		sum += at.table.vms.Peek(at.key)
 	}
 	for _, at := range p.groups {
-		const perLine = 5
-		rules := at.table.groups.Get(at.key).rules
-		for i := 0; i < len(rules) && i < 8*perLine; i += perLine {
-			sum += rules[i].peer
+		if g := at.table.groups.Find(at.key); g != nil && len(g.rules) > 0 {
+			p.rules = append(p.rules, g.rules)
 		}
 	}
+	for _, rules := range p.rules {
+		last := uint(len(rules) - 1)
+		sum += rules[0].peer + rules[last/3].peer + rules[2*last/3].peer + rules[last].peer
+	}
+	clear(p.rules)
+	p.rules = p.rules[:0]
 	clear(p.groups)
 	clear(p.addrs)
 	p.groups, p.addrs, p.sum = p.groups[:0], p.addrs[:0], sum
