@@ -66,6 +66,14 @@ func (r *run) layOut(packed, keepers int) (l layout) {
 	return l
 }
 
+// worker is one's share. It has a core to itself if there is one for each: a round takes as long as its slowest worker.
+func (l *layout) worker(i int) share {
+	if l.hosts.procs == 1 && l.workers <= len(l.hosts.cores) {
+		return share{l.hosts.cores[i : i+1], 1}
+	}
+	return l.hosts
+}
+
 func allowedCores() (cores []int) {
 	var set unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &set) // fails only past 1,024 cores

@@ -124,7 +124,7 @@ func (r *run) spawn(keepers int) (net.Listener, error) {
 	}
 	for i := 0; i < r.layout.workers && err == nil; i++ {
 		p := describe(fmt.Sprint("worker-", i+1), "hosts", "--address", r.Address.String())
-		err = start(r.layout.hosts.confine(p))
+		err = start(r.layout.worker(i).confine(p))
 	}
 	if err != nil {
 		listener.Close()
