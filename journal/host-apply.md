@@ -18,7 +18,7 @@ Unless a line says otherwise, times are from a quiet VM with 32 cores (AMD EPYC,
 | Go's poller and scheduler | 0 | about 3 |
 | In all | 19 µs | about 35, and 7 more for probes and renewals |
 
-A host's state has left every cache by its next update, so the profile is flat: no function has over 4%. A worker's 200 hosts take 7 ms of a wide round, against 3.8 at the roofline.
+The last column is the profile's shares, scaled to the quiet machine's total. A host's state has left every cache by its next update, so the profile is flat: no function has over 4%. A worker's 200 hosts take 7 ms of a wide round, against 3.8 at the roofline.
 
 A wide round, timed at a controller with 1,300 hosts, has left after 4.1 ms, is half acknowledged after 6.9 and lets the next begin after 9.7. There are 50 a second, so a change
 often waits for one. A wide grant behind a revocation needs two, and p99 is about 3.3 rounds and 10 ms. **35 ms therefore needs a round of 7.5 ms.**
@@ -52,8 +52,23 @@ A relay's 39 datagrams to other processes each woke a thread, which is dear in a
 | 25 workers on their own cores, leaving 7 | 58.1 | 46.0, 48.7 |
 | 17 workers on their own cores; with four cores for each controller | 46.5; 45.1 | 48.7 |
 | 15 workers | 76.0 | 48.7 |
+| 25 workers in the idle scheduling class, on 32 cores; on 28 (15 s) | 93.1; 68.8, 58.1 | 47.4, 45.4 |
 
 More workers finish a round sooner, but a controller that waits for a core loses more. Letting the 20 workers share 20 cores gave 49.0 against 48.7 for a core each, and bears other programs better, so bfbafed does that.
+
+The VM is on shared hardware, and p99 follows the time that its cores wait for real ones. One build gave 47 ms with 5 s of such waiting in a run, 64 with 35 s, and 110 with 151 s.
+
+## The controller's part of a round
+
+| runs of 15 s | a wide round has left, ms | is half acknowledged | p99 | small tenants' p99 |
+| --- | --- | --- | --- | --- |
+| One goroutine chooses, seals and writes | 3.8, 3.9, 3.5 | 7.4, 7.8, 7.0 | 63.5, 65.6, 47.4 | 34.6, 37.0, 25.2 |
+| Two, and a rack's links are read ahead | 2.8, 2.6 | 7.8, 7.4 | 71.3, 58.5 | 39.4, 32.3 |
+| One; changes to at most 100 hosts wait for no round | 4.4 | 7.6 | 52.0 | 29.0 |
+| Both | 2.9, 2.6 | 7.7, 7.1 | 57.0, 45.4 | 35.3, 26.1 |
+
+Only the last run of the first and of the last row had a quiet machine. We expected 1 ms less in sending to shorten the round, but the workers are already behind after the first few racks.
+6832f29 keeps the second goroutine for fleets whose hosts are not packed; that gain is not measured here. Narrow changes that skip the wait only queue in the workers instead, so they do not skip it.
 
 ## The agent
 
@@ -62,11 +77,12 @@ More workers finish a round sooner, but a controller that waits for a core loses
 | `recvmmsg` and `sendto` without the scheduler, into a buffer that is held only while it is read (64ace38) | Receiving fell from 12.5% to 9.3% of a worker, and sending from 34% to 32%. A waiting host holds 56 kB less. |
 | Reading ahead in all of an update's tables at once (c589de9) | `BenchmarkColdRound`, busy machine, median of five: 5.9 to 4.7 µs. |
 | Queues sized once for a bulk change, rule lists that grow by two, and reading ahead for all of it (68578b6) | `BenchmarkColdBulk`: 425 to 370 ns an edit, and 290 to 180 bytes allocated. |
+| Reading rule lists ahead in a loop of their own, and searching them without branches | `BenchmarkColdUpdate`, 120 edits, median of three: 529 to 482 ns an edit, and then 470. |
 | Fewer copies of a pulled snapshot (3314c1b), and one pass over the VMs for many that start together (159658a) | Not timed apart. They were about 5% of the load. |
 
 Once its queues exist, an edit allocates only when a rule list or a table outgrows its room.
 
-**Tried, and not kept.** Reading ahead in the agent's own state saved about 1.5% of a worker, for a list of fields that would rot. Reading a VM's group aliases ahead gained nothing.
+**Tried, and not kept.** Reading ahead in the agent's own state saved about 1.5% of a worker, for a list of fields that would rot. Reading a VM's group aliases ahead gained nothing, and reading its last group ahead cost a tenth.
 
 **Not built.**
 
@@ -84,6 +100,7 @@ directory for 20,000 hosts, and have 0.3 MB of extra guests. 6.0 MB a host was l
 | --- | --- |
 | A GC percent that falls to 10 as the heap grows | 8.3 |
 | A memory limit of a sixth over what is live (159658a) | 7.6 |
+| Of an eighth (bfbafed) | 7.5 |
 
 A table that grows leaves a hole too small for the next, and only a limit makes the runtime give holes back promptly. Below 6 MB a host a worker collects as seldom as before.
 A witness's sessions moved from a built-in map to the flat table (c3dbe83): 14 bytes for each other host in place of 33, or 0.3 MB a host at 20,000.
