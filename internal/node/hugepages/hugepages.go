@@ -3,6 +3,8 @@ package hugepages
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,9 +17,17 @@ func Use() {
 		probe, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 		if err == nil {
 			_ = unix.Munmap(probe)
-			_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // a kernel may have none
+			_ = unix.Madvise(untouched(size), unix.MADV_HUGEPAGE) // a kernel may have none
 			debug.FreeOSMemory()
 			return
 		}
 	}
+}
+
+// untouched allocates without clearing. make would clear all of it, and so make it resident, if any part had been used before.
+func untouched(size int) []byte {
+	var b strings.Builder
+	b.Grow(size)
+	b.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(b.String()), size)
 }
