@@ -40,7 +40,7 @@ type Request struct {
 	// Edits and Bytes are what it adds to the log, and Hosts is how many must apply each edit.
 	Edits, Bytes, Hosts int
 	Revokes             bool
-	// Patient would rather wait than be refused on arrival.
+	// Patient has waited for an earlier attempt. It is not refused on arrival, and goes first among its token's.
 	Patient bool
 }
 
@@ -109,7 +109,9 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 	s.tickets++
 	s.waiting++
 	t := &Ticket{Request: r, number: s.tickets, token: s.lane(&r).token(&r), arrived: now}
-	t.element = t.token.line.PushBack(t)
+	if t.element = t.token.line.PushBack(t); r.Patient {
+		t.token.line.MoveToFront(t.element)
+	}
 	s.lane(&r).count(t, 1)
 	t.token.review()
 	return t
