@@ -65,6 +65,8 @@ type pool struct {
 	comparing  atomic.Bool
 	comparedAt atomic.Int64 // as a time.Duration since began
 	compareGap atomic.Int64 // the least time.Duration until the next
+	// overloadedUntil is a time.Duration since began.
+	overloadedUntil atomic.Int64
 	// version is the VersionHeader of a recent answer.
 	version atomic.Pointer[[]string]
 }

@@ -246,6 +246,27 @@ func TestAControllerThatAnswersOthersIsGivenLonger(t *testing.T) {
 	}
 }
 
+func TestASilentControllerKeepsItsCallsInAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delay atomic.Int64
+		delay.Store(int64(time.Second))
+		ready := func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodGet {
+				overloaded(w, r)
+			}
+		}
+		tenant, _ := connect(t, client.Config{NoRetryOverloaded: true}, ready, late(&delay))
+		if _, err := tenant.DeleteVM(t.Context(), "a"); client.CodeOf(err) != client.CodeOverloaded {
+			t.Fatalf("got %v, want the 429", err)
+		}
+		began := time.Now()
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || time.Since(began) != time.Second {
+			t.Errorf("%v after %v", err, time.Since(began))
+		}
+		time.Sleep(3 * time.Second)
+	})
+}
+
 func TestAWholePolicyIsGivenLongerUnlessItsControllerIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var delay atomic.Int64

@@ -144,7 +144,7 @@ func (c *Client) compare() (quickest time.Duration, alike bool) {
 			alike = alike && a.ready && took <= timely
 		case <-enough:
 			for e := range silent {
-				if e.rank(true, true); time.Duration(e.answeredAt.Load()) < began.Add(timely).Sub(c.began) {
+				if e.rank(true, true); time.Duration(e.answeredAt.Load()) < began.Add(timely).Sub(c.began) && !c.overloaded() {
 					e.standing.Store(failed)
 					e.dropCalls()
 				}
@@ -153,6 +153,11 @@ func (c *Client) compare() (quickest time.Duration, alike bool) {
 		}
 	}
 	return quickest, alike
+}
+
+// overloaded reports a recent 429. A silent controller is then likelier busy than dead, and its calls would be refused elsewhere.
+func (c *Client) overloaded() bool {
+	return time.Since(c.began) < time.Duration(c.overloadedUntil.Load())
 }
 
 func (e *endpoint) rank(ready, late bool) {

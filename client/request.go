@@ -189,6 +189,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	}
 	defer func() { _ = resp.Body.Close() }()
 	to.answeredAt.Store(int64(time.Since(c.began)))
+	if resp.StatusCode == http.StatusTooManyRequests {
+		c.overloadedUntil.Store(int64(time.Since(c.began) + c.cfg.AttemptTimeout))
+	}
 	if version := resp.Header[VersionHeader]; version != nil {
 		c.version.Store(&version)
 	}
