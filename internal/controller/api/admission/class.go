@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"container/list"
+	"time"
 )
 
 // class is a node in the tree of those who share a lane: everyone, a tenant, or one of its tokens.
@@ -21,8 +22,9 @@ type class struct {
 	next  *Ticket // nil if and only if it is not in its parent's turns
 	place int     // there
 
-	queued int // the price of all that waits
-	load   int // the cost of all in flight; not 0 while anything is
+	since  time.Time // when a tenant last had nothing waiting
+	queued int       // the price of all that waits
+	load   int       // the cost of all in flight; not 0 while anything is
 }
 
 func (c *class) child(name uint64) *class {

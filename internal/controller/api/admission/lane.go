@@ -50,11 +50,11 @@ func (l *lane) tooSlow(token *class, price int, limit time.Duration) bool {
 	return over(tenants, p.share) || over(work(&l.all, price), p.served)
 }
 
-// next returns the request whose turn it is, among the tenants that may start one. Two at most may not.
+// next returns the request whose turn it is, among the tenants that may start one. Few can be past their part of the window, so it looks only at the top of the heap.
 func (l *lane) next(mayStart func(tenant *class) bool) *Ticket {
-	const topThreeLevels = 7
+	const top = 31
 	turns, best := l.all.turns, -1
-	for i := range min(len(turns), topThreeLevels) {
+	for i := range min(len(turns), top) {
 		if (best < 0 || turns.Less(i, best)) && mayStart(turns[i]) {
 			best = i
 		}

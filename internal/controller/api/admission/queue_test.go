@@ -275,6 +275,21 @@ func TestTwoRunawaysCannotFloodTheHostsWhileCommitsAreSlow(t *testing.T) {
 	})
 }
 
+func TestAFewRunawaysDoNotLetEachOtherFillTheWindow(t *testing.T) {
+	t.Parallel()
+	simulate(t, 100*peak, func(t *testing.T, p *plant) {
+		for tenant := range id.Tenant(3) {
+			for _, revokes := range []bool{false, true} {
+				p.offer(1000, 3*time.Second, always(Request{Tenant: 10_000 + tenant, Edits: 1, Hosts: 4000, Revokes: revokes}))
+			}
+		}
+		time.Sleep(time.Second)
+		others := p.offer(peak, 2*time.Second, p.kestrel)
+		p.all.Wait()
+		want(t, "the others", others, len(others.refused) == 0 && p99(others.served) < 45*time.Millisecond)
+	})
+}
+
 func TestARunawayTokenCostsItsTenantsOthersNoRefusal(t *testing.T) {
 	t.Parallel()
 	simulate(t, 2*peak, func(t *testing.T, p *plant) {

@@ -20,7 +20,7 @@ const (
 	// maxWindow is the most cost that may be in flight. The window bounds the wait of the controllers' own
 	// commands and reads, which do not queue here.
 	maxWindow = 512 * requestCost
-	// ownWindow is what one tenant may have in flight in a lane, besides half as much as all others have.
+	// ownWindow is what one tenant may have in flight in a lane, besides a part of what all others have.
 	ownWindow = 16 * requestCost
 	// slowWindow is the least that slow commits or hosts leave.
 	slowWindow = 2 * ownWindow
@@ -109,6 +109,9 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 	s.tickets++
 	s.waiting++
 	t := &Ticket{Request: r, number: s.tickets, token: s.lane(&r).token(&r), arrived: now}
+	if tenant := t.token.parent; tenant.queued == 0 {
+		tenant.since = now
+	}
 	if t.element = t.token.line.PushBack(t); r.Patient {
 		t.token.line.MoveToFront(t.element)
 	}
@@ -143,8 +146,13 @@ func (s *schedule) refuses(now time.Time, r *Request) bool {
 
 func (s *schedule) recovering(now time.Time) bool { return s.down || now.Before(s.recovered) }
 
-func (s *schedule) mayStart(tenant *class) bool {
+// mayStart keeps a tenant to a part of what is in flight. One whose line has stood for a while gets
+// less, or a few that ask without end would let each other fill the window, and keep hosts behind.
+func (s *schedule) mayStart(now time.Time, tenant *class) bool {
 	others := s.load() - s.revocations.load(tenant.name) - s.grants.load(tenant.name)
+	if now.Sub(tenant.since) > timing.SlowCommit+s.commit {
+		return tenant.load < ownWindow+others/16
+	}
 	return tenant.load < ownWindow+others/2
 }
 
@@ -153,7 +161,8 @@ func (s *schedule) start(now time.Time) *Ticket {
 	if s.waiting == 0 || s.load() >= s.window {
 		return nil
 	}
-	t, grant := s.revocations.next(s.mayStart), s.grants.next(s.mayStart)
+	mayStart := func(tenant *class) bool { return s.mayStart(now, tenant) }
+	t, grant := s.revocations.next(mayStart), s.grants.next(mayStart)
 	switch {
 	case t == nil && grant == nil:
 		return nil
