@@ -45,7 +45,7 @@ A retry now says that it is in doubt, and is not refused on arrival (0fc8211).
 
 ## Two lanes
 
-Every run in that table but one broke Revocations never queue, which allows 250 ms from the request. Revocations went first only within a token. Between tenants they shared turns with grants, and could wait as long.
+Every run in the last two rows but one broke Revocations never queue, which allows 250 ms from the request. Revocations went first only within a token. Between tenants they shared turns with grants, and could wait as long.
 They now have a lane of their own (736d9f7), with its own fair shares. A revocation that other revocations would hold for over 100 ms is refused, since a standing queue serves no more of them.
 Behind a slow log, an election or an outage they wait as before.
 
@@ -56,6 +56,30 @@ Behind a slow log, an election or an outage they wait as before.
 | 1 to 1 | a light tenant's revocations took 129 ms, and two thirds more were refused |
 
 The queue remembers no rates. So when the tenants that wait are more than the limit can serve once each, it refuses whoever comes, however light. That is the case at 15 times the peak.
+
+## Where it stood
+
+At f908339, one run each on the same machine. "Short" is how many core-seconds the virtual machine waited for its host.
+
+| workload | short | refused | accepted: p99, max, s | refusals' p99, s | broken |
+| --- | --- | --- | --- | --- | --- |
+| `overload --duration 27s` | 126 | 64% | 2.9, 3.7 | 0.89 | Revocations never queue, once |
+| `starved-controllers --duration 20s` | 0 | 36% | 1.9, 3.7 | 0.22 | Revocations never queue, 891 times |
+| `hot-tenant --duration 24s` | 27 | 35% | 10.4, 12.0 | 0.20 | Bounded wait, 10,758 times; **129 healthy leases lost** |
+| `outage-backlog` | 90 | 8% | | | Bounded wait, 24,916 times; Revocations never queue, 203 |
+| `idle-to-burst` | 178 | **0.6%** | 0.25, 0.46 | 0.04 | nothing |
+| `bulk-rules --duration 15s` | 99 | **1.3%** | 0.93, 2.2 | 0.03 | nothing |
+
+- **Overload.** A controller answered 429 within 70 to 90 ms of reading the request, at p99. The rest was spent before that: the driver sent 0.65 s late at p99.
+  On separate and slower machines Bounded wait still broke 3,693 times (0b2f91e), with accepted changes of up to 15 s. Since then a client drops no calls while it sees 429s (b3e0e46).
+- **Starved controllers** take 400 ms over the median change, so a revocation cannot keep 250 ms. The wait for a processor is timed only once writes queue, so that a noisy machine is not taken for a full one.
+- **The runaway** and the next largest tenants had about 4,600 changes a second admitted. Each counted the others' load as room, and the typical host's lag stayed at 48 ms while some hosts fell behind.
+  A tenant whose line has stood for 200 ms now gets a sixteenth of the others' load, not half (03543f5). With three runaways on the simulated clock, others' p99 was 76 ms at a half, 53 at an eighth and 36 at a sixteenth.
+  At 1,000 hosts it nearly trebled the refusals, and left small tenants' p99 at 185 ms against 181. **We did not run it at 4,000 hosts here.**
+- **After the outage** writes waited 20 to 30 ms in the queue at the median, and the driver was 2.2 s late, so the backlog probably stood in the driver. At 400 hosts every promise held: recovery took 2.4 s, and no revocation was refused.
+  A controller's start takes 1.3 s to load Kestrel's snapshot. Its second of silence now passes meanwhile (f908339).
+- **30,000 changes a second** were not reached. With five controllers, the hosts and the driver on one machine, 9,000 to 13,000 a second were accepted (3ccc8b0 and the shorter limit), and the rest refused.
+  The controllers then used 10 to 11 cores, of which HTTP had about two fifths, and the driver 6.
 
 ## What failed
 
