@@ -56,7 +56,7 @@ func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 		},
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(tls.NewListener(turnListener{l, newTurns()}, c.Node.HostsTLS())); ctx.Err() == nil {
+	if err := server.Serve(tls.NewListener(turnListener{l, newCPUSlots()}, c.Node.HostsTLS())); ctx.Err() == nil {
 		return fmt.Errorf("serving hosts: %w", err)
 	}
 	return nil

@@ -14,16 +14,16 @@ import (
 )
 
 const (
-	// historyBytes bounds one tenant's history, however recent.
-	historyBytes = 8 << 20
+	// changeLogBytes bounds one tenant's changeLog, however recent.
+	changeLogBytes = 8 << 20
 	// backlogBytes of one tenant's changes wake the hosts that they do not concern, so that an update stays within a datagram.
 	backlogBytes = wire.MaxUpdate / 8
 	// A tenant is wide if one host in this many holds it. A rack is sent its edits once, and any host there may get them.
 	wideShare = 4
 )
 
-// history is recent changes, encoded once for all the hosts that need them.
-type history struct {
+// changeLog is recent changes, encoded once for all the hosts that need them.
+type changeLog struct {
 	// Every change after base is here.
 	base     id.Version
 	versions []id.Version
@@ -33,8 +33,8 @@ type history struct {
 }
 
 // add reports whether that makes a backlog.
-func (h *history) add(v id.Version, b []byte) bool {
-	if len(h.bytes) > historyBytes {
+func (h *changeLog) add(v id.Version, b []byte) bool {
+	if len(h.bytes) > changeLogBytes {
 		h.forget(h.versions[len(h.versions)/2])
 	}
 	h.versions, h.starts, h.bytes = append(h.versions, v), append(h.starts, len(h.bytes)), append(h.bytes, b...)
@@ -45,7 +45,7 @@ func (h *history) add(v id.Version, b []byte) bool {
 	return true
 }
 
-func (h *history) after(v id.Version) int {
+func (h *changeLog) after(v id.Version) int {
 	// Nearly every host lacks only the last few, and the rest is not in the cache.
 	from := len(h.versions)
 	for reach := 4; from > 0 && h.versions[from-1] > v; reach *= 4 {
@@ -55,21 +55,21 @@ func (h *history) after(v id.Version) int {
 }
 
 // since returns the changes after v, which must be at least base. Nothing ever overwrites them.
-func (h *history) since(v id.Version) []byte {
+func (h *changeLog) since(v id.Version) []byte {
 	if n := len(h.versions); n == 0 || h.versions[n-1] <= v {
 		return nil
 	}
 	return slices.Clip(h.bytes[h.starts[h.after(v)]:])
 }
 
-func (h *history) forget(upTo id.Version) {
+func (h *changeLog) forget(upTo id.Version) {
 	n := h.after(upTo)
 	if n == 0 {
 		return
 	}
 	kept := h.since(upTo)
 	cut := len(h.bytes) - len(kept)
-	*h = history{h.versions[n-1], slices.Clone(h.versions[n:]), slices.Clone(h.starts[n:]), slices.Clone(kept), h.backlog}
+	*h = changeLog{h.versions[n-1], slices.Clone(h.versions[n:]), slices.Clone(h.starts[n:]), slices.Clone(kept), h.backlog}
 	for i := range h.starts {
 		h.starts[i] -= cut
 	}
@@ -81,7 +81,7 @@ type tenantFeed struct {
 	floor      id.Version
 	tenant     id.Tenant
 	gone, wide bool
-	history
+	changeLog
 
 	mu     sync.Mutex // for cached, which readers of the feed fill
 	cached snapshot
@@ -93,7 +93,7 @@ type snapshot struct {
 	bytes   []byte
 }
 
-// snapshot returns one that the history continues. Hosts share it until it has fallen well behind.
+// snapshot returns one that the changeLog continues. Hosts share it until it has fallen well behind.
 func (f *tenantFeed) snapshot(l *rollout.Ledger) snapshot {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -111,7 +111,7 @@ type feed struct {
 	touched    []id.Version
 	byIndex    []*tenantFeed
 	free, wide []int32 // indexes
-	directory  history
+	directory  changeLog
 
 	trimmedAt  time.Time
 	nextTrimTo id.Version // the version at trimmedAt
@@ -121,7 +121,7 @@ type feed struct {
 
 func newFeed(now time.Time, l *rollout.Ledger) *feed {
 	v := l.Version()
-	f := &feed{tenants: map[id.Tenant]*tenantFeed{}, directory: history{base: v}, trimmedAt: now, trimTo: v, nextTrimTo: v}
+	f := &feed{tenants: map[id.Tenant]*tenantFeed{}, directory: changeLog{base: v}, trimmedAt: now, trimTo: v, nextTrimTo: v}
 	for _, t := range l.Tenants() {
 		feed := f.of(t)
 		f.touched[feed.index], feed.floor = v, l.Floor(t)
@@ -135,7 +135,7 @@ func (f *feed) of(tenant id.Tenant) *tenantFeed {
 	if t != nil {
 		return t
 	}
-	t = &tenantFeed{tenant: tenant, index: int32(len(f.byIndex)), history: history{base: f.trimTo}}
+	t = &tenantFeed{tenant: tenant, index: int32(len(f.byIndex)), changeLog: changeLog{base: f.trimTo}}
 	if n := len(f.free); n > 0 {
 		t.index, f.free = f.free[n-1], f.free[:n-1]
 	}

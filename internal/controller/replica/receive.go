@@ -48,8 +48,8 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 		body, opened = channel.Open(datagram)
 	}
 	if !opened {
-		if from.relay == 0 && host != 0 && len(r.grants.strangers) < updatesAtOnce {
-			r.grants.strangers = append(r.grants.strangers, from.addr)
+		if from.relay == 0 && host != 0 && len(r.renewals.unopened) < updatesAtOnce {
+			r.renewals.unopened = append(r.renewals.unopened, from.addr)
 		}
 		return
 	}

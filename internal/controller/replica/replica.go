@@ -29,9 +29,9 @@ type Config struct {
 	Salt uint64
 	// WantStep and WantSend say that Step, or Send, has work.
 	WantStep, WantSend func()
-	// These are zero for wire.MaxUpdate, smallTenant and timing.History. A simulation's tenants would never reach those.
+	// These are zero for wire.MaxUpdate, smallTenant and timing.Retain. A simulation's tenants would never reach those.
 	MaxUpdate, SmallTenant int
-	History                time.Duration
+	Retain                 time.Duration
 }
 
 // Replica is one controller's state, and its work for hosts. Locks are taken in the order mu, soft, inbox.
@@ -53,13 +53,13 @@ type Replica struct {
 	profiles               profiles
 
 	// soft guards what is not replicated.
-	soft    sync.Mutex
-	sealer  wire.Sender
-	tracker *rollout.Tracker
-	rounds  rounds
-	grants  grants
-	stepper stepper
-	scratch scratch
+	soft     sync.Mutex
+	sealer   wire.Sender
+	tracker  *rollout.Tracker
+	rounds   rounds
+	renewals renewals
+	stepper  stepper
+	scratch  scratch
 
 	proposals proposals // only Step uses them
 	inbox     inbox
@@ -68,7 +68,7 @@ type Replica struct {
 
 // New returns a replica that has applied nothing.
 func New(now time.Time, cfg Config) *Replica {
-	cfg.MaxUpdate, cfg.History = cmp.Or(cfg.MaxUpdate, wire.MaxUpdate), cmp.Or(cfg.History, timing.History)
+	cfg.MaxUpdate, cfg.Retain = cmp.Or(cfg.MaxUpdate, wire.MaxUpdate), cmp.Or(cfg.Retain, timing.Retain)
 	cfg.SmallTenant = cmp.Or(cfg.SmallTenant, smallTenant)
 	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}}
 	r.adopt(now, state.New())
@@ -79,7 +79,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	ledger := s.Ledger()
 	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
 	r.sharedSecret = r.epochKey.ForShared()
-	r.tracker, r.stepper, r.grants = rollout.NewTracker(now, ledger), stepper{}, grants{count: r.grants.count}
+	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, ledger), stepper{}, renewals{count: r.renewals.count}
 	r.rounds, r.profiles, r.epoch = newRounds(now, r.cfg.Self, r.tracker), profiles{at: ledger.Version()}, 0
 	r.profiles.copyCommon(s)
 	for h := range ledger.Hosts() {
@@ -136,8 +136,8 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 	defer r.soft.Unlock()
 	r.announce(now, commands, results[first:])
 	r.events.Clear()
-	r.feed.trim(now, r.state.Ledger().Version(), r.cfg.History)
-	if r.wantSend(); r.stepper.office != nil {
+	r.feed.trim(now, r.state.Ledger().Version(), r.cfg.Retain)
+	if r.wantSend(); r.stepper.leading != nil {
 		r.cfg.WantStep()
 	}
 	return results

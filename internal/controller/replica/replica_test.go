@@ -88,7 +88,7 @@ func TestAfterAnUpgradeNothingIsConfirmedUntilEveryHostHasJoinedOrIsOff(t *testi
 func TestAStepKnowsNothingNewerThanItsTime(t *testing.T) {
 	s := upgraded(t)
 	s.run(timing.Renew)
-	ask := wire.Marshal(&message{Epoch: s.state.Ledger().Epoch(), Ask: &grantAsk{}})
+	ask := wire.Marshal(&message{Epoch: s.state.Ledger().Epoch(), Ask: &renewalBatch{}})
 	out := s.Step(func() time.Time {
 		if s.mu.TryLock() {
 			s.mu.Unlock()

@@ -244,12 +244,12 @@ func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update) {
 }
 
 func (s *rounds) takeOff(l *link, bytes int) {
-	s.land(l)
+	s.leaveFlight(l)
 	l.inFlight, l.bytes = true, int32(bytes)
 	s.inFlight, s.bytesInFlight = s.inFlight+1, s.bytesInFlight+bytes
 }
 
-func (s *rounds) land(l *link) {
+func (s *rounds) leaveFlight(l *link) {
 	if l.inFlight {
 		l.inFlight = false
 		s.inFlight, s.bytesInFlight = s.inFlight-1, s.bytesInFlight-int(l.bytes)
@@ -304,7 +304,7 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct
 
 func (s *rounds) settle(slot int32) {
 	l := &s.links[slot]
-	s.land(l)
+	s.leaveFlight(l)
 	if l.waitingSince = 0; l.again {
 		l.again = false
 		s.enqueue(slot, false)
@@ -325,7 +325,7 @@ func (s *rounds) chase(now time.Duration) time.Duration {
 			if token, head := s.tracker.Head(slot); token == 0 || head >= l.sent {
 				s.settle(slot) // another replica may have heard it
 			}
-			if s.land(l); l.waitingSince == 0 || s.marks[slot]&mine == 0 && !l.again {
+			if s.leaveFlight(l); l.waitingSince == 0 || s.marks[slot]&mine == 0 && !l.again {
 				l.waitingSince, l.listed = 0, false // one that only stepped in will again, if it is asked to
 				return true
 			}

@@ -13,9 +13,9 @@ import (
 
 // stepper is what Step keeps between calls.
 type stepper struct {
-	office *office // nil unless leading
+	leading *leaderState // nil unless leading
 	// beat is the latest that this replica has followed.
-	beat  beat
+	beat  heartbeat
 	reach reach
 
 	// forLeader has the acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
@@ -25,8 +25,8 @@ type stepper struct {
 	sharedAt   time.Time
 }
 
-// office is one term of leadership.
-type office struct {
+// leaderState is one term of leadership.
+type leaderState struct {
 	term      uint64
 	leases    *lease.Leader
 	planner   rollout.Planner
@@ -41,7 +41,7 @@ func (s *stepper) heard(now time.Time, host id.Host, slot int32, a *wire.Ack, la
 		s.reach.answered = now
 	}
 	// The leader has heard its own hosts already, but for what they say as witnesses.
-	if pressing && s.office == nil || a.Vouches != nil {
+	if pressing && s.leading == nil || a.Vouches != nil {
 		passed := *a
 		passed.Stamp, passed.Request = 0, nil
 		s.forLeader = wire.AppendAck(s.forLeader, host, &passed)
@@ -95,7 +95,7 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 	}
 	// Waits for leases count from now, which must therefore come after all that this step knows.
 	now := clock()
-	ask, requests := r.grants.next(now, r.cfg.Salt, leader)
+	ask, requests := r.renewals.next(now, r.cfg.Salt, leader)
 	out, boots := r.step(now, leader, term, ask, messages), r.rounds.boots()
 	unlock()
 
@@ -113,18 +113,18 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 	return out
 }
 
-func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *grantAsk, messages []*message) (out Effects) {
+func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *renewalBatch, messages []*message) (out Effects) {
 	s := &r.stepper
 	if leader != r.cfg.Self {
-		s.office = nil
-	} else if s.office == nil || s.office.term != term {
+		s.leading = nil
+	} else if s.leading == nil || s.leading.term != term {
 		r.gauges.leader.Store(0)
-		s.office = &office{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
+		s.leading = &leaderState{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
 	}
 
 	toLeader := &message{from: r.cfg.Self, came: now, Epoch: r.epoch, Acks: s.forLeader, Ask: ask}
 	toOthers := &message{Epoch: r.epoch}
-	if s.office != nil {
+	if s.leading != nil {
 		r.hearAcks(toLeader)
 		messages = append(messages, toLeader)
 	}
@@ -133,7 +133,7 @@ func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *grantAsk, m
 			r.hear(now, m, toLeader, &out)
 		}
 	}
-	if s.office == nil && leader != 0 && (len(toLeader.Acks) > 0 || toLeader.Ask != nil || toLeader.Echo != nil) {
+	if s.leading == nil && leader != 0 && (len(toLeader.Acks) > 0 || toLeader.Ask != nil || toLeader.Echo != nil) {
 		out.ToLeader = wire.Marshal(toLeader)
 	}
 	s.forLeader = s.forLeader[:0]
@@ -141,14 +141,14 @@ func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *grantAsk, m
 	if now.Sub(s.sharedAt) >= timing.Share {
 		s.sharedAt, toOthers.Acks = now, r.share()
 	}
-	if out.Again = now.Add(timing.Beat); s.office != nil {
+	if out.Again = now.Add(timing.Beat); s.leading != nil {
 		out.Lead, toOthers.Beat = r.lead(now)
-		out.Again = s.office.beatAt.Add(timing.Beat)
+		out.Again = s.leading.beatAt.Add(timing.Beat)
 	}
 	if len(toOthers.Acks) > 0 || toOthers.Beat != nil {
 		out.ToOthers = wire.Marshal(toOthers)
 	}
-	if next := r.grants.sentAt.Add(timing.Batch); len(r.grants.asked) > 0 && next.Before(out.Again) {
+	if next := r.renewals.sentAt.Add(timing.Batch); len(r.renewals.asked) > 0 && next.Before(out.Again) {
 		out.Again = next
 	}
 	r.wantSend()
@@ -160,8 +160,8 @@ func (r *Replica) hearAcks(messages ...*message) {
 		// Peers have proved who they are, so only another release could send a list that cannot be read.
 		_ = wire.EachAck(m.Acks, func(host id.Host, a *wire.Ack) {
 			if slot, ok := r.tracker.SlotOf(host); ok && m.Epoch == r.epoch {
-				if r.tracker.Hear(m.came, slot, a); a.Vouches != nil && r.stepper.office != nil {
-					r.stepper.office.leases.Hear(m.came, host, a.Head, a.Vouches)
+				if r.tracker.Hear(m.came, slot, a); a.Vouches != nil && r.stepper.leading != nil {
+					r.stepper.leading.leases.Hear(m.came, host, a.Head, a.Vouches)
 				}
 			}
 		})
@@ -169,34 +169,34 @@ func (r *Replica) hearAcks(messages ...*message) {
 }
 
 func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
-	office := r.stepper.office
+	leading := r.stepper.leading
 	for _, a := range m.Answers {
-		r.grants.confirm(a)
+		r.renewals.confirm(a)
 	}
 	if m.Beat != nil && r.followBeat(now, m.Beat) {
 		r.tracker.HearCountdowns(now, m.Beat.Countdowns)
 		r.gauges.leader.Store(int64(r.tracker.Age(now, m.Beat.Version+1)))
-		toLeader.Echo = &echo{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now)}
+		toLeader.Echo = &heartbeatReply{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now)}
 	}
-	if office == nil {
+	if leading == nil {
 		return
 	}
-	if m.Echo != nil && m.Echo.Term == office.term {
-		office.followers.hear(m.from, m.Echo)
+	if m.Echo != nil && m.Echo.Term == leading.term {
+		leading.followers.hear(m.from, m.Echo)
 	}
 	if m.Ask != nil {
 		for _, q := range m.Ask.Requests {
-			office.leases.Note(now, q.Host, q.Session, q.At)
+			leading.leases.Note(now, q.Host, q.Session, q.At)
 		}
 		if out.Read == nil {
-			out.Read = &Read{office.term, m.Epoch, map[Peer][]batchID{}}
+			out.Read = &Read{leading.term, m.Epoch, map[Peer][]batchID{}}
 		}
 		out.Read.batches[m.from] = append(out.Read.batches[m.from], m.Ask.ID)
 	}
 }
 
 // followBeat acts on a beat, unless it is older than the last.
-func (r *Replica) followBeat(now time.Time, b *beat) bool {
+func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 	last := &r.stepper.beat
 	if b.Term < last.Term || b.Term == last.Term && b.At <= last.At {
 		return false
@@ -220,24 +220,24 @@ func (r *Replica) share() (acks []byte) {
 	return acks
 }
 
-func (r *Replica) lead(now time.Time) (command *state.Command, b *beat) {
-	office := r.stepper.office
+func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
+	leading := r.stepper.leading
 	var cmd rollout.Command
-	if now.Sub(office.beatAt) >= timing.Beat {
-		b = &beat{Term: office.term, At: now.UnixNano(), Version: r.tracker.Version()}
-		office.leases.Review(now, &cmd)
-		if now.Sub(office.stuckAt) >= timing.StepIn {
-			b.Stuck, office.stuckAt = office.leases.Stuck(now, max(timing.Retry, 2*r.rounds.patience())), now
+	if now.Sub(leading.beatAt) >= timing.Beat {
+		b = &heartbeat{Term: leading.term, At: now.UnixNano(), Version: r.tracker.Version()}
+		leading.leases.Review(now, &cmd)
+		if now.Sub(leading.stuckAt) >= timing.StepIn {
+			b.Stuck, leading.stuckAt = leading.leases.Stuck(now, max(timing.Retry, 2*r.rounds.patience())), now
 			b.Countdowns = r.tracker.Countdowns(now)
 		}
-		if !office.beatAt.IsZero() {
-			b.Live = office.followers.live(now, r.cfg.Self, r.probe(now), r.tracker)
+		if !leading.beatAt.IsZero() {
+			b.Live = leading.followers.live(now, r.cfg.Self, r.probe(now), r.tracker)
 		}
-		office.beatAt = now
+		leading.beatAt = now
 		r.followBeat(now, b)
 	}
 	if r.state.Ledger().Serves() {
-		cmd.Advances = office.planner.Advances(now, r.tracker)
+		cmd.Advances = leading.planner.Advances(now, r.tracker)
 	}
 	if len(cmd.Advances)+len(cmd.Fences)+len(cmd.Losses) > 0 || cmd.Panel != nil || cmd.Resume || cmd.Upgrade {
 		command = &state.Command{Rollout: &cmd}
@@ -256,7 +256,7 @@ func (r *Replica) Confirm(read *Read, term uint64) map[Peer][]byte {
 	for peer, batches := range read.batches {
 		m := message{Epoch: read.epoch}
 		for _, batch := range batches {
-			m.Answers = append(m.Answers, grantAnswer{batch, ledger.Version()})
+			m.Answers = append(m.Answers, renewalReply{batch, ledger.Version()})
 		}
 		payloads[peer] = wire.Marshal(&m)
 	}

@@ -24,21 +24,21 @@ type Leader struct {
 	// elected is no earlier than any grant of an earlier leader.
 	elected time.Time
 	// witnesses has the latest word from each seat.
-	witnesses map[rollout.Seat]*testimony
+	witnesses map[rollout.Seat]*witnessReport
 
 	reviewed, scanned time.Time
 	stuckAt           int32 // the last slot that Stuck looked at
 	// late and live are the hosts that were late, and the number with a live session, at the last scan.
 	late []int32
 	live int
-	// deaf is when the leader last failed to hear enough witnesses, and massFault when many hosts were last late.
-	deaf, massFault time.Time
+	// witnessesMissed is when the leader last failed to hear enough witnesses, and massFault when many hosts were last late.
+	witnessesMissed, massFault time.Time
 	// rejoined is when the last host came back after a restore or an upgrade, or zero.
 	rejoined time.Time
 }
 
-// testimony is a witness's Vouches, on the leader's clock.
-type testimony struct {
+// witnessReport is a witness's Vouches, on the leader's clock.
+type witnessReport struct {
 	head   id.Version
 	recent map[id.Session]time.Time
 	others time.Time
@@ -46,7 +46,7 @@ type testimony struct {
 
 // NewLeader starts a term. It is called once the election is won.
 func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
-	return &Leader{tracker: t, ledger: t.Ledger(), elected: now, deaf: now, reviewed: now, witnesses: map[rollout.Seat]*testimony{}}
+	return &Leader{tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now, witnesses: map[rollout.Seat]*witnessReport{}}
 }
 
 // Note must come before the read behind a session's grant, and that read must confirm this leader in this term.
@@ -65,7 +65,7 @@ func (l *Leader) Hear(now time.Time, host id.Host, head id.Version, v *wire.Vouc
 	if last := l.witnesses[seat]; last != nil && last.head > head {
 		return
 	}
-	t := &testimony{head: head, others: now.Add(-v.Others), recent: make(map[id.Session]time.Time, len(v.Recent))}
+	t := &witnessReport{head: head, others: now.Add(-v.Others), recent: make(map[id.Session]time.Time, len(v.Recent))}
 	for _, r := range v.Recent {
 		t.recent[r.Session] = later(t.recent[r.Session], now.Add(-r.Ago))
 	}
@@ -88,7 +88,7 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	}
 	// A leader that was itself held up heard no one. And a fence that the witnesses cannot hear of frees no barrier.
 	if now.Sub(l.reviewed) > timing.WitnessSilence || !l.tracker.WitnessesHeard(now.Add(-timing.WitnessSilence)) {
-		l.deaf = now
+		l.witnessesMissed = now
 	}
 	l.reviewed = now
 
@@ -165,7 +165,7 @@ func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
 		patience = timing.MassFence
 	}
 	for _, slot := range l.late {
-		if now.Sub(l.deaf) >= patience && l.lateness(now, slot) >= patience {
+		if now.Sub(l.witnessesMissed) >= patience && l.lateness(now, slot) >= patience {
 			due = append(due, rollout.SessionRef{Host: l.ledger.HostAt(slot).ID, Session: l.tracker.Latest(slot).ID})
 		}
 	}

@@ -26,7 +26,7 @@ func (w *world) vouch(witnesses ...id.Host) {
 	}
 }
 
-func (w *world) testimony(h *rollout.Host) *wire.Vouches {
+func (w *world) witnessReport(h *rollout.Host) *wire.Vouches {
 	v := &wire.Vouches{Addr: h.Live().Witness, Others: timing.Horizon}
 	if last, ok := w.vouched[h.ID]; ok {
 		v.Recent = []wire.Vouched{{Session: last.session, Ago: w.now.Sub(last.at)}}

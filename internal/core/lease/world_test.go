@@ -95,7 +95,7 @@ func (w *world) run(d time.Duration) {
 		for h := range w.Hosts() {
 			if !w.silent[h.ID] && h.Live() != nil {
 				w.tracker.Hear(w.now, h.Slot(), &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]})
-				w.leader.Hear(w.now, h.ID, w.Version(), w.testimony(h))
+				w.leader.Hear(w.now, h.ID, w.Version(), w.witnessReport(h))
 				w.leader.Note(w.now, h.ID, h.Latest, w.now.UnixNano())
 			}
 		}

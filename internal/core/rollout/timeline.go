@@ -18,8 +18,8 @@ type sample struct {
 	first, last time.Time
 }
 
-// samplesKept cover History twice over. The oldest stands for all before it.
-const samplesKept = 2 * int(timing.History/timing.Batch)
+// samplesKept cover Retain twice over. The oldest stands for all before it.
+const samplesKept = 2 * int(timing.Retain/timing.Batch)
 
 func (t *Timeline) add(now time.Time, v id.Version) {
 	if s := &t.samples[len(t.samples)-1]; now.Sub(s.first) < timing.Batch {

@@ -33,8 +33,8 @@ const (
 	Off = 3 * Renew
 	// MassFence takes the place of Fence while many hosts are late, since the fault is then likelier the controllers'.
 	MassFence = 6 * Lease
-	// History is the least time for which a replica keeps changes. A host that is further behind has been fenced.
-	History = MassFence
+	// Retain is the least time for which a replica keeps changes. A host that is further behind has been fenced.
+	Retain = MassFence
 
 	// Beat is how often the leader hears from each replica, and reviews the leases.
 	Beat = Retry / 4

@@ -48,12 +48,12 @@ type Config struct {
 // daemon is a Core's Env in the real world.
 type daemon struct {
 	Config
-	ctx     context.Context // Env's methods start goroutines that end with the agent
-	tasks   sync.WaitGroup
-	keeper  *keeper
-	client  *http.Client
-	named   chan []string // the controllers that the cluster names; it holds only the newest
-	backlog backlog
+	ctx        context.Context // Env's methods start goroutines that end with the agent
+	tasks      sync.WaitGroup
+	reconciler *reconciler
+	client     *http.Client
+	named      chan []string // the controllers that the cluster names; it holds only the newest
+	backlog    backlog
 
 	// mu guards the core and all below. Whichever goroutine has an event runs the core.
 	mu     sync.Mutex
@@ -73,7 +73,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer d.timer.Stop()
 	defer d.client.CloseIdleConnections()
-	d.tasks.Go(func() { d.keeper.run(ctx) })
+	d.tasks.Go(func() { d.reconciler.run(ctx) })
 	d.tasks.Go(d.resolve)
 	d.tasks.Go(func() { d.Socket.Serve(ctx, d.receive) })
 	d.tasks.Go(d.catchUp)
@@ -93,8 +93,8 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 	}
 	d := &daemon{Config: cfg, ctx: ctx, named: make(chan []string, 1), client: newClient(cfg)}
 	d.backlog.waiting = make(chan struct{}, 1)
-	d.keeper = newKeeper(d.Driver, d.Dir, d.report, d.Log)
-	d.keeper.adopter, _ = d.Filter.(filter.Adopter)
+	d.reconciler = newReconciler(d.Driver, d.Dir, d.report, d.Log)
+	d.reconciler.adopter, _ = d.Filter.(filter.Adopter)
 	return d
 }
 
@@ -114,7 +114,7 @@ func (d *daemon) start() error {
 	if d.gate, err = newLeaseGate(d.Filter, d.Driver); err != nil {
 		return err
 	}
-	d.keeper.booting = d.gate.shut
+	d.reconciler.booting = d.gate.shut
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.core, err = NewCore(d.Now(), CoreConfig{
@@ -164,7 +164,7 @@ func (d *daemon) doLocked(event func(now time.Time)) {
 
 func (d *daemon) Send(to policy.Endpoint, b []byte) { d.Socket.Send(to.IP(), b) }
 
-func (d *daemon) Assign(epoch id.Epoch, specs []vm.Spec) { d.keeper.assign(epoch, specs) }
+func (d *daemon) Assign(epoch id.Epoch, specs []vm.Spec) { d.reconciler.assign(epoch, specs) }
 
 // report opens the gate first, since "running" must mean that packets pass.
 func (d *daemon) report(list []vm.Status) {

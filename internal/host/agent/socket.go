@@ -25,7 +25,7 @@ type Socket interface {
 func (d *daemon) resolve() {
 	var named []string
 	known := map[string][]policy.Endpoint{}
-	for again := timing.History; ; {
+	for again := timing.Retain; ; {
 		select {
 		case named = <-d.named:
 		case <-time.After(again):
@@ -36,7 +36,7 @@ func (d *daemon) resolve() {
 		if !d.Pinned {
 			addrs = slices.Concat(named, addrs)
 		}
-		again = timing.History
+		again = timing.Retain
 		var all []policy.Endpoint
 		for _, addr := range addrs {
 			if found := d.lookUp(addr); found != nil {

@@ -42,8 +42,8 @@ type assignment struct {
 	specs []vm.Spec
 }
 
-// keeper makes the driver's VMs match the host's assignment. It touches none before it has been given one.
-type keeper struct {
+// reconciler makes the driver's VMs match the host's assignment. It touches none before it has been given one.
+type reconciler struct {
 	driver  driver.Driver
 	disks   DiskDriver     // nil if VMs hold no data
 	adopter filter.Adopter // nil if there is nothing left to adopt
@@ -83,9 +83,9 @@ type outcome struct {
 	at   time.Time
 }
 
-func newKeeper(driver driver.Driver, dir string, report func([]vm.Status), log *slog.Logger) *keeper {
+func newReconciler(driver driver.Driver, dir string, report func([]vm.Status), log *slog.Logger) *reconciler {
 	disks, _ := driver.(DiskDriver)
-	return &keeper{
+	return &reconciler{
 		driver: driver, disks: disks, dir: dir, report: report, log: log,
 		assigned: make(chan assignment, 1), finished: make(chan outcome),
 		busy: map[id.VM]work{}, failed: map[id.VM]outcome{}, strays: map[id.VM]bool{},
@@ -93,33 +93,33 @@ func newKeeper(driver driver.Driver, dir string, report func([]vm.Status), log *
 }
 
 // assign never blocks. One goroutine calls it at a time.
-func (k *keeper) assign(epoch id.Epoch, specs []vm.Spec) {
+func (r *reconciler) assign(epoch id.Epoch, specs []vm.Spec) {
 	select {
-	case <-k.assigned:
+	case <-r.assigned:
 	default:
 	}
-	k.assigned <- assignment{epoch, specs}
+	r.assigned <- assignment{epoch, specs}
 }
 
-func (k *keeper) run(ctx context.Context) {
-	defer k.workers.Wait()
+func (r *reconciler) run(ctx context.Context) {
+	defer r.workers.Wait()
 	select {
-	case a := <-k.assigned:
-		k.accept(a)
+	case a := <-r.assigned:
+		r.accept(a)
 	case <-ctx.Done():
 		return
 	}
-	k.firstAssigned = time.Now()
+	r.firstAssigned = time.Now()
 	poll := time.NewTicker(vmPoll)
 	defer poll.Stop()
 	for {
-		k.reconcile(ctx)
+		r.reconcile(ctx)
 		select {
-		case a := <-k.assigned:
-			k.accept(a)
-		case o := <-k.finished:
-			k.finish(o)
-			k.finishRest()
+		case a := <-r.assigned:
+			r.accept(a)
+		case o := <-r.finished:
+			r.finish(o)
+			r.finishRest()
 		case <-poll.C:
 		case <-ctx.Done():
 			return
@@ -127,89 +127,89 @@ func (k *keeper) run(ctx context.Context) {
 	}
 }
 
-func (k *keeper) accept(a assignment) {
-	if k.disks != nil && a.epoch != k.epoch {
-		saved, _ := os.ReadFile(filepath.Join(k.dir, epochName))
-		if k.recorded = string(saved) == epochText(a.epoch); !k.recorded {
-			for _, s := range k.driver.List() {
-				k.strays[s.ID] = true
+func (r *reconciler) accept(a assignment) {
+	if r.disks != nil && a.epoch != r.epoch {
+		saved, _ := os.ReadFile(filepath.Join(r.dir, epochName))
+		if r.recorded = string(saved) == epochText(a.epoch); !r.recorded {
+			for _, s := range r.driver.List() {
+				r.strays[s.ID] = true
 			}
-			for v := range k.busy {
-				k.strays[v] = true
+			for v := range r.busy {
+				r.strays[v] = true
 			}
 		}
 	}
-	k.epoch, k.want = a.epoch, a.specs
-	for _, spec := range k.want {
-		delete(k.strays, spec.ID)
+	r.epoch, r.want = a.epoch, a.specs
+	for _, spec := range r.want {
+		delete(r.strays, spec.ID)
 	}
 }
 
 func epochText(e id.Epoch) string { return fmt.Sprintf("format 1 epoch %x\n", uint64(e)) }
 
 // recordEpoch waits for the last stray to be set aside, so that an agent that is restarted before then finds the rest again.
-func (k *keeper) recordEpoch(have map[id.VM]vm.Status) {
-	for v := range k.strays {
+func (r *reconciler) recordEpoch(have map[id.VM]vm.Status) {
+	for v := range r.strays {
 		_, exists := have[v]
-		if _, busy := k.busy[v]; !exists && !busy {
-			delete(k.strays, v)
+		if _, busy := r.busy[v]; !exists && !busy {
+			delete(r.strays, v)
 		}
 	}
-	if k.disks == nil || k.recorded || len(k.strays) > 0 {
+	if r.disks == nil || r.recorded || len(r.strays) > 0 {
 		return
 	}
-	err := renameio.WriteFile(filepath.Join(k.dir, epochName), []byte(epochText(k.epoch)), 0o600, renameio.WithTempDir(k.dir))
-	if k.recorded = err == nil; err != nil {
-		k.log.Warn("cannot record the VMs' epoch", "err", err)
+	err := renameio.WriteFile(filepath.Join(r.dir, epochName), []byte(epochText(r.epoch)), 0o600, renameio.WithTempDir(r.dir))
+	if r.recorded = err == nil; err != nil {
+		r.log.Warn("cannot record the VMs' epoch", "err", err)
 	}
 }
 
-func (k *keeper) adopt() {
-	if k.adopter == nil {
+func (r *reconciler) adopt() {
+	if r.adopter == nil {
 		return
 	}
-	if err := k.adopter.Adopt(k.want); err != nil {
-		k.log.Error("cannot take over a VM's port", "err", err)
+	if err := r.adopter.Adopt(r.want); err != nil {
+		r.log.Error("cannot take over a VM's port", "err", err)
 	} else {
-		k.adopter = nil
+		r.adopter = nil
 	}
 }
 
-func (k *keeper) finish(o outcome) {
-	delete(k.busy, o.vm)
-	delete(k.failed, o.vm)
+func (r *reconciler) finish(o outcome) {
+	delete(r.busy, o.vm)
+	delete(r.failed, o.vm)
 	if o.err != nil {
-		k.log.Error("cannot bring a VM to its state", "vm", o.vm, "err", o.err)
-		k.failed[o.vm] = o
+		r.log.Error("cannot bring a VM to its state", "vm", o.vm, "err", o.err)
+		r.failed[o.vm] = o
 	}
 }
 
 // finishRest takes the outcomes that are ready, so that many VMs that start together cost few passes over them all.
-func (k *keeper) finishRest() {
+func (r *reconciler) finishRest() {
 	for {
 		select {
-		case o := <-k.finished:
-			k.finish(o)
+		case o := <-r.finished:
+			r.finish(o)
 		default:
 			return
 		}
 	}
 }
 
-func (k *keeper) reconcile(ctx context.Context) {
-	have := make(map[id.VM]vm.Status, len(k.want))
-	for _, s := range k.driver.List() {
+func (r *reconciler) reconcile(ctx context.Context) {
+	have := make(map[id.VM]vm.Status, len(r.want))
+	for _, s := range r.driver.List() {
 		have[s.ID] = s
 	}
-	k.recordEpoch(have)
-	k.adopt()
+	r.recordEpoch(have)
+	r.adopt()
 	// A new VM may need an old one's memory, so it gives that one time to go. It can have
 	// the address at once: the filter has already cut the old one off.
-	clearing, waiting := k.destroyUnwanted(ctx, have), map[id.VM]time.Time{}
-	statuses := make([]vm.Status, 0, len(k.want))
-	for _, spec := range k.want {
+	clearing, waiting := r.destroyUnwanted(ctx, have), map[id.VM]time.Time{}
+	statuses := make([]vm.Status, 0, len(r.want))
+	for _, spec := range r.want {
 		s := have[spec.ID]
-		_, busy := k.busy[spec.ID]
+		_, busy := r.busy[spec.ID]
 		switch {
 		case busy:
 		case spec.Stopped && s.Phase != vm.Running:
@@ -219,59 +219,59 @@ func (k *keeper) reconcile(ctx context.Context) {
 			statuses = append(statuses, s)
 			continue
 		default:
-			if since := cmp.Or(k.waiting[spec.ID], time.Now()); clearing && time.Since(since) < clearPatience {
+			if since := cmp.Or(r.waiting[spec.ID], time.Now()); clearing && time.Since(since) < clearPatience {
 				waiting[spec.ID] = since
 				break
 			}
-			k.begin(ctx, spec.ID, spec.Boot, false, func(ctx context.Context) error { return k.boot(ctx, spec, s.Phase) })
+			r.begin(ctx, spec.ID, spec.Boot, false, func(ctx context.Context) error { return r.boot(ctx, spec, s.Phase) })
 		}
-		if o, ok := k.failed[spec.ID]; ok && o.boot == spec.Boot {
+		if o, ok := r.failed[spec.ID]; ok && o.boot == spec.Boot {
 			statuses = append(statuses, vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Failed, Reason: o.err.Error()})
 		}
 	}
-	k.waiting = waiting
-	if k.booting && len(statuses) < len(k.want) && time.Since(k.firstAssigned) < bootPatience {
+	r.waiting = waiting
+	if r.booting && len(statuses) < len(r.want) && time.Since(r.firstAssigned) < bootPatience {
 		return
 	}
-	if k.booting || !slices.Equal(statuses, k.reported) {
-		k.booting, k.reported = false, statuses
-		k.report(statuses)
+	if r.booting || !slices.Equal(statuses, r.reported) {
+		r.booting, r.reported = false, statuses
+		r.report(statuses)
 	}
 }
 
-func (k *keeper) boot(ctx context.Context, spec vm.Spec, phase vm.Phase) error {
+func (r *reconciler) boot(ctx context.Context, spec vm.Spec, phase vm.Phase) error {
 	if phase == vm.Running {
-		if err := k.driver.Stop(ctx, spec.ID); err != nil {
+		if err := r.driver.Stop(ctx, spec.ID); err != nil {
 			return err
 		}
 	}
 	if spec.Stopped {
 		return nil
 	}
-	return k.driver.Start(ctx, spec)
+	return r.driver.Start(ctx, spec)
 }
 
 // destroyUnwanted reports whether any VM is being destroyed or set aside, other than one that seems stuck.
-func (k *keeper) destroyUnwanted(ctx context.Context, have map[id.VM]vm.Status) (clearing bool) {
-	wanted := make(map[id.VM]bool, len(k.want))
-	for _, spec := range k.want {
+func (r *reconciler) destroyUnwanted(ctx context.Context, have map[id.VM]vm.Status) (clearing bool) {
+	wanted := make(map[id.VM]bool, len(r.want))
+	for _, spec := range r.want {
 		wanted[spec.ID] = true
 	}
 	for v := range have {
-		if _, busy := k.busy[v]; !wanted[v] && !busy {
-			remove := k.driver.Destroy
-			if k.strays[v] {
-				remove = k.disks.SetAside
+		if _, busy := r.busy[v]; !wanted[v] && !busy {
+			remove := r.driver.Destroy
+			if r.strays[v] {
+				remove = r.disks.SetAside
 			}
-			k.begin(ctx, v, 0, true, func(ctx context.Context) error { return remove(ctx, v) })
+			r.begin(ctx, v, 0, true, func(ctx context.Context) error { return remove(ctx, v) })
 		}
 	}
-	for v := range k.failed {
+	for v := range r.failed {
 		if _, exists := have[v]; !exists && !wanted[v] {
-			delete(k.failed, v)
+			delete(r.failed, v)
 		}
 	}
-	for v, w := range k.busy {
+	for v, w := range r.busy {
 		if !wanted[v] && !w.destroying {
 			w.cancel()
 		}
@@ -281,17 +281,17 @@ func (k *keeper) destroyUnwanted(ctx context.Context, have map[id.VM]vm.Status) 
 }
 
 // begin starts work on a VM, unless the same has only just failed.
-func (k *keeper) begin(ctx context.Context, v id.VM, boot uint32, destroying bool, do func(context.Context) error) {
-	if o, ok := k.failed[v]; ok && o.boot == boot && time.Since(o.at) < vmRetry {
+func (r *reconciler) begin(ctx context.Context, v id.VM, boot uint32, destroying bool, do func(context.Context) error) {
+	if o, ok := r.failed[v]; ok && o.boot == boot && time.Since(o.at) < vmRetry {
 		return
 	}
 	workCtx, cancel := context.WithCancel(ctx)
-	k.busy[v] = work{cancel, destroying, time.Now()}
-	k.workers.Go(func() {
+	r.busy[v] = work{cancel, destroying, time.Now()}
+	r.workers.Go(func() {
 		defer cancel()
 		err := do(workCtx)
 		select {
-		case k.finished <- outcome{v, boot, err, time.Now()}:
+		case r.finished <- outcome{v, boot, err, time.Now()}:
 		case <-ctx.Done():
 		}
 	})

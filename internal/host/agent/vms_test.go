@@ -75,7 +75,7 @@ func TestStartsWaitOnlySoLongForDestroys(t *testing.T) {
 			fates: fates{brief: running, hung: running, hungLater: running},
 			takes: map[id.VM]time.Duration{brief: time.Second / 2, hung: time.Hour, hungLater: time.Hour},
 		}
-		k := newKeeper(driver, t.TempDir(), func([]vm.Status) {}, slog.New(slog.DiscardHandler))
+		k := newReconciler(driver, t.TempDir(), func([]vm.Status) {}, slog.New(slog.DiscardHandler))
 		go k.run(t.Context())
 		assign := func(vms ...id.VM) { k.assign(1, of(1, vms...).specs) }
 		after := func(d time.Duration, v id.VM, want bool, when string) {
@@ -121,7 +121,7 @@ func TestOnlyADeleteRemovesADisk(t *testing.T) {
 			driver, dir := &fateDriver{fates: fates{}}, t.TempDir()
 			for i, assignments := range test.lives {
 				driver.stuck = i+1 == test.stuckLife
-				k := newKeeper(driver, dir, func([]vm.Status) {}, slog.New(slog.DiscardHandler))
+				k := newReconciler(driver, dir, func([]vm.Status) {}, slog.New(slog.DiscardHandler))
 				ctx, cancel := context.WithCancel(t.Context())
 				go k.run(ctx)
 				for _, a := range assignments {

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/lease/leader.go
     old: |
-      now.Sub(l.deaf) >= patience
+      now.Sub(l.witnessesMissed) >= patience
     new: |
       true

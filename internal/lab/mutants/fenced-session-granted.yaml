@@ -4,7 +4,7 @@ tests:
     run: TestAFencedSessionIsRefused
     says: is granted after its fence
 edits:
-  - file: internal/controller/replica/grants.go
+  - file: internal/controller/replica/renewals.go
     old: |
       if live := r.profiles.hosts[slot].Live(); live != nil && live.ID == q.Session && live.Token == q.token { u.Answer.Granted = live.ID }
     new: |

@@ -4,13 +4,13 @@ tests:
     run: TestAReplicaThatIsCutFromItsPeersGrantsNothing
     says: No lease outlives its session
 edits:
-  - file: internal/controller/replica/grants.go
+  - file: internal/controller/replica/renewals.go
     old: |
       g.batches = append(g.batches, b)
     new: |
       b.version = 1
       g.batches = append(g.batches, b)
-  - file: internal/controller/replica/grants.go
+  - file: internal/controller/replica/renewals.go
     old: |
       leader == 0
     new: |

@@ -61,7 +61,7 @@ func (c *controller) start() {
 	c.stepping, c.syncing, c.sending, c.sendAt = false, false, false, time.Time{}
 	c.replica = replica.New(c.clock(), replica.Config{
 		Self: replica.Peer(c.id), Salt: w.rng.Uint64(), WantStep: c.wantStep, WantSend: c.wantSend,
-		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, History: w.history,
+		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, Retain: w.history,
 	})
 	var err error
 	c.raft, err = memory.Start(memory.Config{

@@ -57,7 +57,7 @@ func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) 
 	if err := d.start(); err != nil {
 		t.Fatal(err)
 	}
-	go d.keeper.run(t.Context())
+	go d.reconciler.run(t.Context())
 	synctest.Wait()
 	d.do(func(now time.Time) {
 		profile := &wire.Profile{Session: 1, Tunnel: d.core.Tunnel, Addr: d.core.Addr}

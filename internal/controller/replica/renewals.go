@@ -10,15 +10,15 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// grants takes hosts' requests to the leader in batches. The leader notes each, confirms with a read that it
+// renewals takes hosts' requests to the leader in batches. The leader notes each, confirms with a read that it
 // still leads, and names its version. Once this replica has that version, it answers from its own state.
-type grants struct {
+type renewals struct {
 	asked   []request
 	batches []batch // oldest first
 	count   uint64  // of batches
 	sentAt  time.Time
-	// strangers sent what could not be opened.
-	strangers []policy.Endpoint
+	// unopened are the senders of what could not be opened.
+	unopened []policy.Endpoint
 }
 
 type request struct {
@@ -44,8 +44,8 @@ type batchID struct {
 	Salt, Count uint64
 }
 
-// grantAsk is a batch as the leader hears of it, and grantAnswer its reply.
-type grantAsk struct {
+// renewalBatch is a batch as the leader hears of it, and renewalReply its reply.
+type renewalBatch struct {
 	ID       batchID `cbor:"1,keyasint"`
 	Requests []asker `cbor:"2,keyasint"`
 }
@@ -57,14 +57,14 @@ type asker struct {
 	At      int64
 }
 
-type grantAnswer struct {
+type renewalReply struct {
 	ID      batchID    `cbor:"1,keyasint"`
 	Version id.Version `cbor:"2,keyasint"`
 }
 
 // ask drops a request if too many are waiting, since hosts ask again.
 func (r *Replica) ask(q request, room int) {
-	if g := &r.grants; len(g.asked) < room+updatesAtOnce {
+	if g := &r.renewals; len(g.asked) < room+updatesAtOnce {
 		if g.asked = append(g.asked, q); len(g.asked) == 1 {
 			r.cfg.WantStep()
 		}
@@ -72,7 +72,7 @@ func (r *Replica) ask(q request, room int) {
 }
 
 // next starts a batch if one is due. With no leader to ask, it drops the requests.
-func (g *grants) next(now time.Time, salt uint64, leader Peer) (*grantAsk, []request) {
+func (g *renewals) next(now time.Time, salt uint64, leader Peer) (*renewalBatch, []request) {
 	// Their hosts have asked again by now.
 	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return now.Sub(b.sentAt) > timing.Late })
 	if len(g.asked) == 0 || now.Sub(g.sentAt) < timing.Batch {
@@ -84,7 +84,7 @@ func (g *grants) next(now time.Time, salt uint64, leader Peer) (*grantAsk, []req
 		return nil, nil
 	}
 	g.batches = append(g.batches, b)
-	ask := &grantAsk{ID: b.id}
+	ask := &renewalBatch{ID: b.id}
 	for _, r := range b.requests {
 		if r.Request != nil {
 			ask.Requests = append(ask.Requests, asker{Host: r.host, Session: r.Session, At: r.ID.At})
@@ -93,23 +93,23 @@ func (g *grants) next(now time.Time, salt uint64, leader Peer) (*grantAsk, []req
 	return ask, b.requests
 }
 
-func (g *grants) confirm(a grantAnswer) {
+func (g *renewals) confirm(a renewalReply) {
 	if i := slices.IndexFunc(g.batches, func(b batch) bool { return b.id == a.ID }); i >= 0 {
 		g.batches[i].version = a.Version
 	}
 }
 
-func (g *grants) ready(applied id.Version) bool {
-	return len(g.strangers) > 0 || slices.ContainsFunc(g.batches, func(b batch) bool { return b.version != 0 && b.version <= applied })
+func (g *renewals) ready(applied id.Version) bool {
+	return len(g.unopened) > 0 || slices.ContainsFunc(g.batches, func(b batch) bool { return b.version != 0 && b.version <= applied })
 }
 
 // answer sends some of the answers that are ready.
 func (r *Replica) answer(now time.Duration, out *Outbox) {
-	g := &r.grants
-	for _, addr := range g.strangers {
+	g := &r.renewals
+	for _, addr := range g.unopened {
 		out.datagrams = append(out.datagrams, Datagram{addr, []byte{byte(wire.KindUnknown)}})
 	}
-	g.strangers = g.strangers[:0]
+	g.unopened = g.unopened[:0]
 	for i := range g.batches {
 		b := &g.batches[i]
 		for ; b.version != 0 && b.version <= r.tracker.Version() && len(b.requests) > 0 && len(out.parcels) < updatesAtOnce; b.requests = b.requests[1:] {

@@ -6,19 +6,19 @@ import (
 	"sync/atomic"
 )
 
-// turns keeps hosts' handshakes to a part of the cores. Go has no priorities, so thousands
+// cpuSlots keeps hosts' handshakes to a part of the cores. Go has no priorities, so thousands
 // of them at once would stand in the scheduler's queue before every grant, and before Raft's heartbeats.
-type turns chan struct{}
+type cpuSlots chan struct{}
 
-func newTurns() turns { return make(turns, max(1, runtime.GOMAXPROCS(0)/3)) }
+func newCPUSlots() cpuSlots { return make(cpuSlots, max(1, runtime.GOMAXPROCS(0)/3)) }
 
-func (t turns) take() { t <- struct{}{} }
-func (t turns) give() { <-t }
+func (t cpuSlots) take() { t <- struct{}{} }
+func (t cpuSlots) give() { <-t }
 
 // turnListener accepts connections whose handshakes take turns.
 type turnListener struct {
 	net.Listener
-	turns turns
+	turns cpuSlots
 }
 
 func (l turnListener) Accept() (net.Conn, error) {
@@ -32,7 +32,7 @@ func (l turnListener) Accept() (net.Conn, error) {
 // turnConn has a turn from each read of its handshake to its next call, so none is held while it waits for the peer.
 type turnConn struct {
 	net.Conn
-	turns      turns
+	turns      cpuSlots
 	has, shook atomic.Bool
 }
 

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// followers is how the leader finds the replicas that keep up. Only those are given racks.
+type followers map[Peer]*follower
+
+type follower struct {
+	// echoed is when the leader sent the latest beat that came back, with the follower's version.
+	echoed     time.Time
+	version    id.Version
+	unanswered time.Duration
+	// fellBehind is when it last did.
+	fellBehind time.Time
+}
+
+func (fs followers) hear(from Peer, e *heartbeatReply) {
+	f := fs[from]
+	if f == nil {
+		f = new(follower)
+		fs[from] = f
+	}
+	if at := time.Unix(0, e.At); at.After(f.echoed) {
+		f.echoed, f.version, f.unanswered = at, e.Version, e.Unanswered
+	}
+}
+
+// leaderSendsUpTo is the most replicas among which the leader takes racks. It also hears every acknowledgement, and plans.
+const leaderSendsUpTo = 3
+
+// live leaves out a follower that is well behind the best, or far behind at all, until it has kept up for a while.
+// When all are slow together, moving their work to the leader would only make it worse. Of those that
+// keep up, and the leader, it leaves out any that hosts do not answer while they answer another.
+func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *rollout.Tracker) []Peer {
+	lag := func(f *follower) time.Duration { return max(now.Sub(f.echoed), t.Age(now, f.version+1)) }
+	maps.DeleteFunc(fs, func(_ Peer, f *follower) bool { return now.Sub(f.echoed) > timing.Lease })
+	allowed := timing.MaxRetry
+	if len(fs) > 1 {
+		allowed = timing.Late
+	}
+	for _, f := range fs {
+		allowed = min(allowed, 2*lag(f)+2*timing.Beat)
+	}
+	keepUp := map[Peer]time.Duration{self: unanswered}
+	for peer, f := range fs {
+		if lag(f) > allowed {
+			f.fellBehind = now
+		} else if now.Sub(f.fellBehind) >= timing.Renew {
+			keepUp[peer], unanswered = f.unanswered, min(unanswered, f.unanswered)
+		}
+	}
+	maps.DeleteFunc(keepUp, func(_ Peer, d time.Duration) bool { return d > 2*unanswered+timing.Retry })
+	if len(keepUp) > leaderSendsUpTo {
+		delete(keepUp, self)
+	}
+	return slices.Sorted(maps.Keys(keepUp))
+}
