@@ -14,7 +14,7 @@ parts of their files. It looked at structure and names, not for faults of behavi
 | The state machine knows no driver or filter, and drivers no one filter | Holds, and is linted. | |
 | No switches for mutants in product code | Holds: neither the word nor a build tag occurs there. | |
 | Leases have one home | Mostly. `core/lease` decides when to ask, vouch, fence and write off, and `core/timing` has the times. | See below. |
-| No dead code | `deadcode -test ./...` finds none. A count of identifiers found a method and a constant that nothing used. Four functions of product packages serve only the lab or tests. | The two are deleted. |
+| No dead code | `deadcode -test ./...` finds none. A count of identifiers found a method and a constant that nothing used. Five functions of product packages serve only the lab or tests. | The two are deleted. |
 | Each piece of logic once | `duplicates` lists 137 pairs. The 40 largest are mostly imports, tables and tests. A search by name found three copies of syncing a folder, and two of `must`. | `node/fsync`. The five-line `must` stays, since sharing it needs a package. |
 | The field's own words | No. See the next table. | Renamed. |
 
@@ -28,11 +28,16 @@ Metaphors hid ordinary things, and some words had two meanings, which misleads m
 | admission | `flow`, as in fair queueing, but elsewhere one of packets | `class` |
 | kernel filter | `shelf`, `life`, `journey`; `rules.go`, which held no policy | `outerMap`, `instance`, `packetState`; `nftables.go` |
 | policy | `warmer` | `prefetcher` |
+| replica | `office`, `beat`, `echo`, `strangers`, `land`; `grants` and `history`, which mean other things elsewhere | `leaderState`, `heartbeat`, `heartbeatReply`, `unopened`, `leaveFlight`; `renewals`, `changeLog` |
+| leases, agent, controller | `testimony`, `deaf`, `keeper`, `turns` | `witnessReport`, `witnessesMissed`, `reconciler`, `cpuSlots` |
 
 *Witness*, *vouch*, *fence*, *floor* and *room* stay: each names something that the design has, and the manual defines it.
+`replica/peers.go` had two jobs, and is now the messages and `followers.go`.
 
 ## What stays
 
+- Package `lease`, `wire` and the older journal still call a lease's renewal a *grant*, as policy does an allowed fact.
+- Since the review, `client` has come to import one leaf, `node/coalesce`, while other parts of `node` import `client`. The linter allows it by name.
 - *Token* is both a credential and a filter's random number, and *window* is both a range of versions and admission's work in flight.
 - A lease's state on the leader (`Granted`, `Asked`, `Vouched`, `LostAt`) lies in `rollout.View`, and package `lease` writes it. The rule that a renewal waits for its version is in the agent.
   The witnesses' quorum is written twice, in `Panel.Blocked` and `Leader.lastVouch`.
@@ -41,24 +46,24 @@ Metaphors hid ordinary things, and some words had two meanings, which misleads m
 
 ## Are the replaced parts smaller?
 
-Each of the three was meant to be. Leases and admission are; flows and the link are not. These are lines of Go without tests and conformance suites, at 2efc5a8 and f65df39.
+Each of the three was meant to be. Leases and admission are; flows and the link are not. These are lines of Go without tests and conformance suites, at 2efc5a8 and a504927.
 In brackets, blank lines and comments are left out too.
 
 | part | 0.2.3 | 0.3.0 | what is counted |
 | --- | --- | --- | --- |
-| Kernel filter | 4,063 (3,244) | 4,134 (3,385) | `filter/nftables` and the allow lists in `policy`; `filter/kernel` |
+| Kernel filter | 4,063 (3,244) | 4,214 (3,450) | `filter/nftables` and the allow lists in `policy`; `filter/kernel` |
 | Go filter | 824 (634) | 1,019 (787) | `filter/userspace`; that, `core/flow` and `packet/drop.go` |
-| **Flows and filters** | **4,887** | **5,153**, +5% | without 436 lines for floating addresses and the upgrade |
-| **Leases** | **1,499** (1,172) | **1,100** (838), −27% | `witness`, and the files on suspicion, summonses, joins, renewals, panels and timing; `core/lease`, `core/timing`, the panel, the timeline and both sides' renewals |
-| Link | 5,303 (4,209) | 6,250 (4,957) | the rest of `wire`, `poller`, `replica`, `rollout`, the agent but for its VMs, and the controller's files that face hosts |
-| Admission | 752 (563) | 495 (396) | `api/admission` |
-| **Link and admission** | **6,055** | **6,745**, +11% | without 543 lines that bound memory and connections |
-| All of `internal` but the lab | 36,135 | 43,961, +22% | with history, floating addresses, quarantine and limited tokens |
+| **Flows and filters** | **4,887** | **5,233**, +7% | without 436 lines for floating addresses and the upgrade |
+| **Leases** | **1,499** (1,172) | **1,151** (869), −23% | `witness`, and the files on suspicion, summonses, joins, renewals, panels and timing; `core/lease`, `core/timing`, the panel, the timeline and both sides' renewals |
+| Link | 5,303 (4,209) | 6,865 (5,430) | the rest of `wire`, `poller`, `replica`, `rollout`, the agent but for its VMs, and the controller's files that face hosts |
+| Admission | 752 (563) | 603 (478) | `api/admission` |
+| **Link and admission** | **6,055** | **7,468**, +23% | without 541 lines that bound memory and connections |
+| All of `internal` but the lab | 36,135 | 45,656, +26% | with history, floating addresses, quarantine and limited tokens |
 
-The border between leases and the link is a judgement, since `coordinator.go` did both jobs. Together they went from 6,802 lines to 7,350.
-Lines with a literal time in those packages went from about 50 to three, and `core/timing` derives its 18 constants from the lease.
+The border between leases and the link is a judgement, since `coordinator.go` did both jobs. Together they went from 6,802 lines to 8,016. At f65df39, before the work on five times Kestrel and on overload, that was 7,350.
+Lines with a literal time in those packages went from about 50 to three, and `core/timing` derives its two dozen constants from the lease.
 
-The link lost its pump, poller, pacing and balancing. It gained what TCP and TLS had given for nothing, sealing (130 lines) and chasing, and then relays with shared edits (399) and scoping (236), which are there for speed.
+The link lost its pump, poller, pacing and balancing. It gained what TCP and TLS had given for nothing, sealing (130 lines) and chasing, and then relays with shared edits (409) and scoping (235), which are there for speed.
 The kernel filter lost the allow lists, but has to bring its own assembler (530), storage, flow table and fragments.
 
 What could go:
