@@ -378,14 +378,17 @@ None failed: 50,000 seeds from 277000000 at 9a5a93a, and 150,000 from 1830571000
 | 30f1865 | 15,000 | 5600000 | 3 |
 | 8ff6de4 | 30,000 | 5700000 | 0 |
 | c94c04c | 30,000 | 5800000 | 3 |
+| cbae1dc | 30,000 | 5900000 | 0 |
+| edfce77 | 25,000 | 6000000 | 1 |
 
-Three of the thirteen were faults of the product, and each is now a script. The rest were mended in the simulation or the checker.
+Four of the fourteen were faults of the product, and each is now a script. The rest were mended in the simulation or the checker.
 
 | seed | what it showed | change |
 | --- | --- | --- |
 | 5602406 | **A witness whose seat was off vouched**, and revoked packets passed after a confirmation. | It waits for its own renewal (a146fec). |
 | 5806238 | **A replica that had yet to hear of a VM said that the state showed its report.** The VM stayed `starting` for good. | Only a replica that has the host's head says so. |
 | 5829991 | **A slow host said after 3 s that it was loading**, and so held a grant for 8 s. | A load holds no barrier that is 5 s old. |
+| 6003579 | **Two slow hosts of six set the typical round trip**, so another tenant's lost datagram was repaired after 0.44 s. | While few hosts owe an answer, they are chased within 100 ms. |
 | 5101738 | A witness's clock ran at 1.5 times the true rate, so another host's lease outlived its wait by 0.7 s. | That is outside the assumptions, which now say so. A clock is not fast while its vouch matters (de412ac). |
 | 5204256 | A VM that had moved sent a SYN from its old host, and the checker took that to end its connection. | Only a SYN from the record's host does (3a6100d). |
 | 5205418 | A follower passed a hand-over on to the leader, and the record called that a follower's fault. | It is a change of leader (0d09c6c). |

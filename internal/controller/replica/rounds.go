@@ -261,6 +261,8 @@ const (
 	tripsPerChase = 4
 	// chasesAtOnce keeps a stall of many hosts, or of the network, from being answered with a flood.
 	chasesAtOnce = 64
+	// fewUnacked hosts are cheap to chase early, so that other hosts' slowness does not delay the repair of a loss.
+	fewUnacked = 16
 )
 
 // patience is how long an acknowledgement may take.
@@ -314,6 +316,9 @@ func (s *rounds) settle(slot int32) {
 // chase sends again to the hosts whose acknowledgement is overdue. It returns when to call it next, or zero.
 func (s *rounds) chase(now time.Duration) time.Duration {
 	patience := s.patience()
+	if len(s.unacked) <= fewUnacked {
+		patience = min(patience, timing.Retry)
+	}
 	if now-s.chasedAt >= patience/4 {
 		s.chasedAt = now
 		var chased []int32

@@ -279,3 +279,26 @@ func TestAReportToAReplicaThatIsBehindIsNotLost(t *testing.T) {
 		w.await(6*time.Second, "its report", func() bool { return w.truth.FindVM(moved).Reported != 0 })
 	})
 }
+
+// The slow hosts set the typical round trip, and are of no tenant's concern.
+func TestALostDatagramIsChasedSoonThoughMostHostsAreSlow(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.voters, w.tenantCount = 1, 1 }, func(w *world) {
+		h := w.ordinary()
+		for _, vm := range w.vmsOf(w.tenants[0].id) {
+			var d draft
+			d.moveVM(vm.ID, h.id)
+			w.send(w.tenants[0], d)
+		}
+		w.pass(2 * time.Second)
+		for _, other := range w.witnesses() {
+			other.starved = 200 * time.Millisecond
+			w.lasting(9*time.Second, w.begin("starve", false, other), func() { other.starved = 0 })
+		}
+		w.pass(5 * time.Second)
+		for range 5 {
+			w.cutFor(20*time.Millisecond, h)
+			w.expectConfirmed(200 * time.Millisecond)
+			w.pass(300 * time.Millisecond)
+		}
+	})
+}
