@@ -19,6 +19,7 @@ type vm struct {
 	host    *machine
 	moved   bool          // a VM moves only once, so that its host tells its placements apart
 	gone    chan struct{} // closed when the change that ends it is done
+	again   chan struct{} // has the guest entered anew
 	sockets *sockets      // under the audit's lock
 }
 
@@ -55,7 +56,7 @@ func (a *audit) churn(ctx, load context.Context, t *tenant, rng *rand.Rand) {
 // place creates a VM, or moves it from old. The guest sends from its first
 // instant. Once it is reported running, it tries a datagram each way with every other.
 func (a *audit) place(ctx context.Context, t *tenant, name string, host *machine, old *vm, edit client.Edit) {
-	v := &vm{host: host, moved: old != nil, gone: make(chan struct{})}
+	v := &vm{host: host, moved: old != nil, gone: make(chan struct{}), again: make(chan struct{}, 1)}
 	attached := make(chan struct{}, 1)
 	c := a.write(ctx, t, []client.Edit{edit}, func(*change) {
 		g := guest{Tenant: t.index, VM: name, Host: host.name}
@@ -75,11 +76,25 @@ func (a *audit) place(ctx context.Context, t *tenant, name string, host *machine
 	if old != nil {
 		close(old.gone)
 	}
-	select {
-	case <-attached:
-	case <-ctx.Done():
-		a.answer(runningWorks, "vm exec "+name, "success", "failure")
+	entered := func() bool {
+		select {
+		case <-attached:
+			return true
+		case <-ctx.Done():
+			a.answer(runningWorks, "vm exec "+name, "success", "failure")
+			return false
+		}
+	}
+	if !entered() {
 		return
+	}
+	// An agent that died while it started the VM has made another since, and the guest may be in the first.
+	if c.FailedVM {
+		go a.enterOnceRunning(ctx, t, name, v)
+	} else if c.Finished-c.Answered > brief {
+		if v.again <- struct{}{}; !entered() {
+			return
+		}
 	}
 	var own *sockets
 	var peers []*sockets
@@ -95,6 +110,21 @@ func (a *audit) place(ctx context.Context, t *tenant, name string, host *machine
 	for _, other := range peers {
 		a.send(own, packet{Kind: first, Protocol: client.UDP, Port: steadyPort, To: other.index})
 		a.send(other, packet{Kind: first, Protocol: client.UDP, Port: steadyPort, To: own.index})
+	}
+}
+
+// enterOnceRunning enters a failed VM anew when its host has started it after all.
+func (a *audit) enterOnceRunning(ctx context.Context, t *tenant, name string, v *vm) {
+	for sleep(ctx, slack) {
+		select {
+		case <-v.gone:
+			return
+		default:
+		}
+		if got, err := a.operator.Tenant(t.id).VM(ctx, client.VMID(name)); err == nil && got.State == client.VMRunning {
+			v.again <- struct{}{}
+			return
+		}
 	}
 }
 
@@ -118,6 +148,11 @@ func (a *audit) inhabit(ctx context.Context, tenant string, v *vm, g guest, atta
 		}
 		select {
 		case <-time.After(pause):
+		case <-v.again:
+			if s != nil {
+				a.detach(s)
+			}
+			s, pause = nil, 10*time.Millisecond
 		case <-ctx.Done():
 			return
 		case <-v.gone:
