@@ -64,3 +64,19 @@ This is arithmetic on those profiles, for 3 million VMs and 50,000 changes a sec
 | Memory | 2.2 GB a replica | 11 GB | The same split |
 | The directory of hosts on every host | 20,000 entries; all joining at once takes 12 s | 10¹⁰ entries sent, or five minutes | Send a host only its tenants' hosts, and the sessions only to witnesses |
 | Witnesses in an outage | 50,000 requests a second each | 250,000 | A panel for each group of racks |
+
+## Where it stood
+
+One run each of 30 s, on the same 22 machines: a driver, five controllers and 16 for hosts. Neighbours took 1 to 18% of each. Hosts used 49 of their 96 cores, and the busiest worker two thirds of its one.
+
+| | offered a second | refused | accepted: p50 / p99 / slowest, ms | controllers: cores; largest, MiB | load, s | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| edfce77, seed 7202 | 10,000 | 22% | 269 / 1,621 / 3,500 | 13.8; 2,092 | 229 | 874 packets passed on a revocation over 260 ms after its request, and before its confirmation |
+| edfce77, seed 7201 | 4,000 | 7% | 163 / 1,194 / 3,393 | 11.7; 2,078 | 234 | 283 such packets. One host lost its lease as the fleet joined. 425 probes vanished between machines. |
+| 0.2.3, seed 7202 | 10,000 | 51% | 7,733 / 28,951 / 36,933 | 17.5; 4,026 | 123 | 17,281 leases lost, and 110,804 changes over the bound |
+
+So it no longer collapses, and is far from 100 ms. The run at 4,000 a second is worse than c11e6a5's at 6,000, which refused nothing. Either the machines were busier,
+or the new [measure of lag](host-lag.md) throttles on one stalled machine, since two of the 16 are a tenth of the hosts. That was not settled.
+The turns for bulk creation have also nearly doubled the load's time against 0.2.3's.
+
+Not run at this size: a killed controller, and a tenant of 100,000 VMs.

@@ -79,3 +79,16 @@ Every run kept every promise. The same build moved from 78 to 58 ms within a qua
 - That the controller's cost for a host was the cipher's. It was cache misses: an AES key schedule for each host and each direction, and a host's record behind three pointers. See [link.md](link.md#the-cipher).
 - That the tail was the rounds'. Small tenants never wait for one, and their p99 is three quarters of everyone's. The tail is stalls that all changes share: the collector, and virtual cores that wait for real ones.
 - That huge pages would not matter. On the first cluster they alone took 46b4184 from 92 / 244 ms (p50 / p99) to 51 / 153, where 0.2.3 had 124 / 249 without them.
+
+## The last timings on separate machines
+
+cbae1dc and 0.2.3 in turn, 30 s each, on a driver, 3 controllers and 7 machines for hosts. Neighbours took up to 31% of a machine, more than in the trials above.
+
+| seed | cbae1dc: p50 / p99 / small tenants' p99 | with history off | with 0.1% loss | 0.2.3 |
+| --- | --- | --- | --- | --- |
+| 7101 | 38 / 133 / 104 | 41 / 116 / 99 | 42 / 127 / 86 | 111 / 236 / 218 |
+| 7102 | 33 / 219 / 168 | 28 / 106 / 78 | 34 / 111 / 66 | 87 / 252 / 216 |
+| 7103 | 39 / 109 / 83 | 51 / 162 / 134 | 33 / 105 / 63 (seed 7104) | 99 / 293 / 239 |
+
+The runs with loss beat those without, which shows what the noise is worth. A day earlier, on quieter machines with a round trip of 1 ms, 219d4b3 had 13 / 33 / 24 on 3.75 cores, beside 0.2.3's 41 / 105 / 63 (one run each).
+At 6,000 changes a second p99 was 179 ms with nothing refused. At 9,000, 1.2% were refused.
