@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
@@ -91,7 +92,7 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 				h.owes = max(h.owes, v)
 			}
 		}
-		t.awaited[i] = slices.DeleteFunc(t.awaited[i], func(h *host) bool { return !slices.Contains(t.Ledger().Host(h.id).Tenants(), tenant) })
+		t.awaited[i] = slices.DeleteFunc(t.awaited[i], func(h *host) bool { return !heldThrough(t.Ledger(), tenant, h.id) })
 		return enforced
 	})
 	for _, m := range w.machines {
@@ -161,6 +162,21 @@ func (w *world) checkFloors() (violations []check.Violation) {
 		}
 	}
 	return violations
+}
+
+// heldThrough reports whether a host has held a tenant all through the latest command. One command can end
+// its last VM there and give it another, which it has only with every change before.
+func heldThrough(l *rollout.Ledger, tenant id.Tenant, host id.Host) bool {
+	if h := l.Host(host); !slices.Contains(l.Events().TenantsChanged, h.Slot()) {
+		return slices.Contains(h.Tenants(), tenant)
+	}
+	table := l.Table(tenant)
+	for a := range table.Addrs() {
+		if slices.ContainsFunc(table.Spans(a), func(s policy.VMSpan) bool { return s.VM.Host == host && s.From < l.Version() }) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkLease holds the invariants on which every barrier rests: a filter has no lease once the log has
