@@ -89,6 +89,8 @@ Everything passed on 7.3 before it first ran on Debian 12's kernel, under emulat
 - Every lookup from user space in a map of maps ends by waiting for all running programs. Listing 8,192 slots had not ended after four minutes, and reading a VM's
   drops would have waited each time. The agent now notes each array's id in its state, and asks a program of a few instructions whether a slot is filled (561cc1d).
 
+The suite last passed there at 2b0aaf2.
+
 A change to such a map waits on every kernel, so a goroutine makes it, and the update goes on as soon as that program sees the array.
 
 ## Another tenant's revocation
@@ -128,12 +130,30 @@ Meeting the goal at every size takes applying tenants apart, on replicas and on 
 Both systems fill 7 of the 8 cores. Palisade's controllers take 2.4, the driver 0.8, and the 50 hosts 3.7. Of a host's time (busy), 54% is Go's scheduler and its monitor thread going to sleep and waking,
 19% is updates, 14% the bench's probes, and 6% the filter's check each second. So a filter that cost nothing would free under one core.
 
-## Faults that whole clusters found
+## The agent
+
+`scripts/measure-agent.sh kernel workloads/kestrel-peak.json`. The goals were 40 MB and 0.3 s.
+
+| commit | load average | peak, MB | of which anonymous | leased after a restart, ms |
+| --- | --- | --- | --- | --- |
+| 2712a7b | 70 to 120 | 47 | 11 | 482 |
+| b9c63ae | 15 to 36 | 44; 44 | 11; 11 | 258; 298 |
+
+Memory misses. 24 MB are clean pages of the program, which holds the controller and the CLI too, and 9 are the kernel's maps. Dropping those pages after the start would lower the figure and free nothing.
+
+## Whole clusters
+
+| on kernel hosts, at b9c63ae | seed | probes | |
+| --- | --- | --- | --- |
+| `laptop` | 1323823801 | 39,513 | every promise held |
+| `host-faults` | 35707323 | 160,458 | every promise held |
+
+Earlier runs found these.
 
 - The outside audit flushed a ruleset, and a floating address's packets left with the host's. The spare table masqueraded whatever was tracked, and the flush had taken the rules that say what is not.
   It reset connections from the outside too. Both tables now ask for the program's mark (510b897).
 - `host-faults` (8eac163, seed 258204779, busy) broke bounded wait once: a create took 451 ms where 250 are allowed. The run kept no record, so the cause is inferred. A start waits for deletes on its host,
-  placement favours a host that has just lost a VM, and removing a port took 100 ms: 65 after the device had gone, and 21 to delete a counter that did not exist. It now takes 17 (519f761).
+  placement favours a host that has just lost a VM, and removing a port took 100 ms: 65 after the device had gone, and 21 to delete a counter that did not exist. It now takes 17 (519f761), and that seed and a fresh one passed.
 - `kestrel-peak` with 20 kernel hosts (2b0aaf2, seed 4201378) got 9.4 cores of a busy machine. It lost 381 leases and 220 packets, and broke both promises about time. It allowed nothing wrongly.
 - `ovn-match` (d60859d, seed 12), under `perf` at a load average of 250, had four packets pass 255 to 267 ms after their revocations were requested, and before they were confirmed. Nothing was changed for it.
 
