@@ -98,6 +98,9 @@ Traffic is a sample. A rare fault that opens one flow for some milliseconds woul
 | 25e5f08 | 908452 | shared, 172 | 47 | 22,013 | 43,498 | 988,556 | 34 waits (c). A quorum 5.4 s after a power cut (6). |
 | 3ccc8b0 | 31, paused followers | quiet | 44 | 19,546 | 25,640 | 715,584 | Nothing. |
 | 3ccc8b0 | 33, leaders cut from the hosts, and power cuts | quiet | 39 | 16,600 | 18,528 | 708,204 | Nothing. |
+| f6ec4a8 | 461873 | shared, 53 | 46 | 22,010 | 28,874 | 968,122 | 42 drops, all of one VM (d). |
+| edfce77 | 195530 | shared, 91 | 46 | 23,009 | 48,612 | 982,979 | Nothing. |
+| ac6802f | 41, agents killed | shared, 8 | 15 | 7,060 | 7,840 | 265,038 | Nothing. |
 
 ## Findings
 
@@ -121,5 +124,7 @@ These checks were altered after they failed. [reviews.md](reviews.md) has the sa
   like a grant, for every change before it. Only removals that a quarantine has made void get the second barrier.
 - (c) It counted an election only after both of a grant's barriers. In seed 908452 an outage delayed the first, and the next round's deaf host then held the second, each within the promise.
   Only a host that fails after the first barrier was due earns that second wait.
+- (d) It entered a VM once for each boot of its host. In seed 461873 an agent was killed within 50 ms of a create, which ended in `vm_failed`. By the driver's code, the next agent destroys a half-started VM and starts
+  another, so the audit's sockets stayed in a namespace with no port. We inferred that, and did not reproduce it. The audit now enters such a VM again once it is reported running, and it must then work.
 - It gave 250 ms to a grant behind a tenant's load over a lossy link. A load goes by TCP, where two lost packets cost 400 ms. That case is now held to Bounded wait (4b67973).
 - It expected a VM's first packet through a quarantine that was not yet confirmed (aebbf3d).

@@ -36,6 +36,11 @@ The review read the diffs of tests and checkers since 2efc5a8, and listed every 
 | A hand-over that a follower passes on is a change of leader; vouches excuse only a host that pulls (0d09c6c) | The first **follows.** The second is **stricter.** |
 | The test of loss on a stream is skipped without root (e53f949) | **Stands.** It skips only on `EPERM`, and never for root. |
 | A VM that has not started is owed nothing once its host has pulled for a whole wait (30f1865) | **Looser, and stands.** It covers only a VM that was never reported running, whose host lacks its tenant. The guarantees list that gap. |
+| So is one that was placed a whole wait ago (9e10ab1) | **Looser, and stands,** on the same terms. |
+| A simulated snapshot takes no longer than the history that is kept (8ff6de4) | **Stands, and leaves a case untried:** a host that needs over 30 s for a snapshot. The guarantees already have it fenced after 4 s. |
+| A script cuts its replica from the witnesses too (e8b9a7a) | **As strict.** Otherwise witnesses may rightly keep the host's lease. The expectation is unchanged. |
+| Beside three runaways, others' p99 must be under 45 ms (03543f5) | **A new test, and it can fail:** 70 to 75 ms with the change taken out, and 36 with it. The limit was fitted to that result. It guards against a regression, and does not show the target of 1.5 times the clean figure. |
+| `make test` runs the bench's tests alone and without the race detector (b167a6f), and the two simulations without it (078e4fa) | **As strict on every promise:** no limit, workload or seed changed. **Looser on races.** The bench's driver and workers are no longer watched for them by `make test`. Controllers and agents still are, in their own tests of real clusters. |
 | A wait's slack is 250 ms, with no round trips on top (6bf6834); a filter with a lease must hold every confirmed change (5676e6a); a flood's writes are served within a lease (192860a) | **Stricter.** |
 
 ### What the checker used to let through
