@@ -240,5 +240,6 @@ func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...fu
 	for _, try := range slices.Concat([]func(context.Context) error{a.tryExplain, a.tryHistory, a.tryGuards, a.tryQuarantine}, trials) {
 		err = errors.Join(err, try(ctx))
 	}
+	a.work.Wait() // A trial's write may yet be repeated.
 	return errors.Join(err, a.compareControllers(ctx))
 }
