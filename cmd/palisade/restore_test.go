@@ -32,7 +32,7 @@ func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
 	}
 
 	silent := r.Hosts[2]
-	r.ok(silent.Signal(syscall.SIGSTOP))
+	r.ok(silent.Freeze())
 	r.Controllers[0].Kill()
 	whole, err := os.ReadFile(file)
 	r.ok(err)

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
@@ -134,6 +136,14 @@ func (p *Process) Signal(sig os.Signal) error {
 		return os.ErrProcessDone
 	}
 	return r.process.Signal(sig)
+}
+
+// Freeze stops the process until SIGCONT, and waits for that: on a busy machine its threads run on for milliseconds.
+func (p *Process) Freeze() error {
+	if err := p.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return unix.Waitid(unix.P_PID, p.PID(), new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 }
 
 // Kill ends the process at once, if it is running, and waits for that.

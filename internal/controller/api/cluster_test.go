@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 )
@@ -44,20 +42,18 @@ func only(c *local.Cluster, controller *local.Controller) *client.Client {
 
 // pause freezes controllers until the test ends or wake is called.
 func pause(t *testing.T, controllers ...*local.Controller) (wake func()) {
-	signal := func(sig syscall.Signal) {
+	for _, c := range controllers {
+		if err := c.Freeze(); err != nil {
+			t.Error(err)
+		}
+	}
+	wake = func() {
 		for _, c := range controllers {
-			if err := c.Signal(sig); err != nil {
+			if err := c.Signal(syscall.SIGCONT); err != nil {
 				t.Error(err)
 			}
 		}
 	}
-	signal(syscall.SIGSTOP)
-	for _, c := range controllers { // on a busy machine its threads run on for milliseconds
-		if err := unix.Waitid(unix.P_PID, c.PID(), new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); err != nil {
-			t.Error(err)
-		}
-	}
-	wake = func() { signal(syscall.SIGCONT) }
 	t.Cleanup(wake)
 	return wake
 }

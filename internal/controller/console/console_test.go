@@ -83,18 +83,17 @@ func TestOnARealCluster(t *testing.T) {
 	b.see("main", "Allowed", "web: tcp/443 from default")
 
 	// With most witnesses frozen, the revocation waits for as long as the test needs.
-	signal := func(s syscall.Signal) {
-		for _, h := range cluster.Hosts[1:] {
-			check(t, h.Signal(s))
-		}
+	for _, h := range cluster.Hosts[1:] {
+		check(t, h.Freeze())
 	}
-	signal(syscall.SIGSTOP)
 	apitest.Must(acme.RemoveRule(ctx, "web", made.Results[1].Rule, client.NoWait()))
 	b.see(".verdict", "Denied", "not yet in force")
 	b.click("Fleet")
 	b.see(".rollouts", "acme", "1 of 3 hosts", "host-2", "host-3")
 	b.see(".racks .cell:not(.held)", "host-2", "host-3")
-	signal(syscall.SIGCONT)
+	for _, h := range cluster.Hosts[1:] {
+		check(t, h.Signal(syscall.SIGCONT))
+	}
 	b.see("main", "Every change is enforced", "3 controllers on "+release.Number, "3 hosts on "+release.Number)
 
 	b.click("Sign out")

@@ -266,7 +266,7 @@ func TestFloatingAddresses(t *testing.T) {
 	})
 
 	step("ReuseWhileItsAgentIsFrozen", func(u user) {
-		u.ok(cluster.Hosts[1].Signal(syscall.SIGSTOP))
+		u.ok(cluster.Hosts[1].Freeze())
 		u.run("floating detach %s --no-wait", site)
 		u.run("floating release %s --no-wait", site)
 		u.run("-t rival floating detach %s", spySite)

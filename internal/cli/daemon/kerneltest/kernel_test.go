@@ -246,7 +246,7 @@ func TestCluster(t *testing.T) {
 	})
 
 	step("AnotherFirewallIsReloaded", func(u user) {
-		u.ok(cluster.Hosts[1].Signal(syscall.SIGSTOP))
+		u.ok(cluster.Hosts[1].Freeze())
 		u.ok(cluster.Hosts[1].Net.Do(exec.Command("nft", "flush", "ruleset").Run))
 		u.run(oneEcho, "web", db)
 		u.fails(allLost, noEcho, "db", cluster.Hosts[1].Address)
@@ -256,7 +256,7 @@ func TestCluster(t *testing.T) {
 	step("LeaseOutlivesNoAgent", func(u user) {
 		cache, queue := u.create("acme", "cache", "host-1"), u.create("acme", "queue", "host-2")
 		cluster.Hosts[0].Kill()
-		u.ok(cluster.Hosts[1].Signal(syscall.SIGSTOP))
+		u.ok(cluster.Hosts[1].Freeze())
 		deadline := time.Now().Add(timing.Lease)
 		u.run(oneEcho, "web", cache)
 		u.run(oneEcho, "db", queue)
