@@ -216,6 +216,7 @@ func TestDoubt(t *testing.T) {
 		{"late within the clocks' error", "", "", func(s *script) { skewed(s); s.packet(24, 22, 80, pass) }},
 		{"late beyond it", OneFirewall, "", func(s *script) { skewed(s); s.packet(26, 27, 80, pass) }},
 		{"clocks worse than stated", SoundRecord, "", func(s *script) { s.packet(5, 4, 80, pass) }},
+		{"that packet still opens its flow", SoundRecord, "", func(s *script) { s.packet(5, 4, 80, pass); s.reply(6, 7, pass) }},
 	})
 }
 

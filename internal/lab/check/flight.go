@@ -103,6 +103,9 @@ func (c *checker) assign(f flight) {
 		c.report(SoundRecord, 0, f.At, "packet %d belongs to VM %d, which no change created", f.Tag, vm)
 	case f.end < f.start:
 		c.report(SoundRecord, t.id, f.At, "%s: the clocks differ by more than the record says", c.describeFlight(&f))
+		// It is still judged. Were it a SYN and left out, all its connection would seem to have had none.
+		f.start, f.end = f.end, f.start
+		fallthrough
 	default:
 		t.flights = append(t.flights, f)
 	}
