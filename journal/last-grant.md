@@ -57,23 +57,37 @@ Every late revocation was under a quarantine, so it altered nothing on hosts, an
 
 ## Short of CPU
 
-`palisade-lab bench workloads/NAME.json --seed N`, on a shared 32-core AMD EPYC whose load average was 24 to 76. Other jobs could use the same cores, and controllers got 0.90 to 0.95 of their one.
+`palisade-lab bench workloads/NAME.json --seed N`, on a shared 32-core AMD EPYC whose load average was 12 to 89. Other jobs could use the same cores, and controllers got 0.90 to 0.95 of their one.
 There are 800 hosts and 2,000 changes a second. **No run lost a healthy lease or an allowed packet, or passed one wrongly.**
 
 | workload | commit, seed | refused | p99 to a refusal | p99 of the accepted (worst) | promises about time |
 | --- | --- | --- | --- | --- | --- |
 | `starved-hosts` | 0784d88, 7102 | 0 | | 3.2 s (4.1) | held |
 | | 058aab6, 7106 | 0 | | 1.6 s (2.4) | held |
+| | just before ac6802f, 7109 | 2% | 4 ms | 2.1 s (3.4) | held |
+| | b9c63ae, 7111 | 2% | 40 ms | 1.4 s (2.3) | held |
 | `starved-controllers` | 0784d88, 7101 | 51% | 4.4 s | 27.9 s (31.5) | **broken** |
 | | ce2fa2b, 7104, with profiling | 72% | 5.0 s | 33.4 s (36.1) | **broken** |
 | | 058aab6, 7105 | 45% | 3.8 s | 23.3 s (34.6) | **broken** |
+| | cbae1dc, 7108 | 66% | 310 ms | 3.1 s (6.0) | **broken**: Bounded wait 3 times, Revocations never queue 2,915 |
+| | b9c63ae, 7110 | 72% | 336 ms | 3.3 s (4.3) | Bounded wait held; **Revocations never queue broke** 3,168 times |
 
-The target was a refusal within 100 ms, and accepted changes within 5.5 s. About 60% of a starved controller's time went to HTTP. Thousands of calls stayed open, and the slowest were made in the first seconds and ended with the load.
+The target was a refusal within 100 ms, and accepted changes within 5.5 s. At first about 60% of a starved controller's time went to HTTP, and thousands of calls stayed open until the load ended.
+The last two runs have the queue's paced intake. Refusals still miss their target, and revocations the checker's 250 ms.
 
 ## A restart as an outage begins
 
-`restart-in-outage` kills a fortieth of the agents for 1.9 s five times, and all controllers for 8 s at another instant of each. No lease or packet was lost among 2.2 million probes a run:
-800 hosts at 0784d88 (seed 7103), and 1,600 at 058aab6 (7107). These hosts use the userspace filter, which the bench keeps alive across a kill.
+`restart-in-outage` kills a fortieth of the agents for 1.9 s five times, and all controllers for 8 s at another instant of each. A run has 2.2 million probes. The bench keeps a userspace filter alive across a kill.
+
+| commit, seed | hosts | the machine's load | driver late at p99 | leases lost | allowed packets lost | promises about time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0784d88, 7103 | 800 | 52 to 68 | 34 ms | 0 | 0 | held |
+| 058aab6, 7107 | 1,600 | 63 to 76 | 18 ms | 0 | 0 | held |
+| b9c63ae, 7112 | 4,000 | 89 to 109 | 1.7 s | 0 | **7** | **broken** |
+| b9c63ae, 7113 | 1,600 | 105 to 143 | 6.3 s | **10** | **40** | **broken** |
+
+The two that failed met a machine that could not keep time, which explains them and does not excuse them. In the first, seven packets between one pair of hosts vanished within 70 µs. We did not find where.
+In the second the bench's own steps took up to 2.4 s. The leader fenced some hosts during that stall, between two outages.
 
 ## The gaps of 0.2.3
 
@@ -81,7 +95,7 @@ Tests are in `lab/sim` unless a package is named. [guarantees.md](../docs/guaran
 
 | gap | closed by |
 | --- | --- |
-| Hosts or controllers short of CPU lose leases. | `TestAHostThatIsShortOfCPUKeepsItsLease`; the runs above. The promises about time still break on starved controllers. |
+| Hosts or controllers short of CPU lose leases. | `TestAHostThatIsShortOfCPUKeepsItsLease`; the runs above. Revocations are still late on starved controllers. |
 | A barrier held for 1.15 s gets a healthy host fenced, and an outage then darkens it. | `TestAnAgentRestartsWhileAnOutageBeginsAtAnyInstant`, `TestAHostKeepsItsLeaseThroughALongLoad` |
 | Hosts need 2 s to leave a silent controller, or one behind a firewall. | `TestAChangePassesAnyOneSilentController`, `TestAReplicaThatNoHostAnswersLosesItsRacks` |
 | Thousands of new hosts lose their first lease. | The workload `mass-enrolment` checks it; no Go test does. |
@@ -111,5 +125,5 @@ Tests are in `lab/sim` unless a package is named. [guarantees.md](../docs/guaran
 
 ## The constants
 
-Package `timing` has 24, and the margin for drift. All derive from the lease. Leases, the link and admission name no other duration, but about ten expressions there take a small multiple or part of one, such as twice `Turn`.
+Package `timing` has 25 durations, and the margin for drift. All derive from the lease. Leases, the link and admission name no other duration, but 14 lines there take a small multiple or part of one, such as twice `Turn`.
 Raft's ticks, the API's timeouts and the Go client's choice of controller have their own.

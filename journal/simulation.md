@@ -380,8 +380,10 @@ None failed: 50,000 seeds from 277000000 at 9a5a93a, and 150,000 from 1830571000
 | c94c04c | 30,000 | 5800000 | 3 |
 | cbae1dc | 30,000 | 5900000 | 0 |
 | edfce77 | 25,000 | 6000000 | 1 |
+| just before ac6802f | 5,000 | 6100000 | 0 |
+| ac6802f | 200,200 | 900000000 | 4 |
 
-Four of the fourteen were faults of the product, and each is now a script. The rest were mended in the simulation or the checker.
+Four of the eighteen were faults of the product, and each is now a script. One stays. The rest were mended in the simulation or the checker.
 
 | seed | what it showed | change |
 | --- | --- | --- |
@@ -395,3 +397,6 @@ Four of the fourteen were faults of the product, and each is now a script. The r
 | 5500730, 5506276, 5507273, 5513098 | Faults of the controllers kept a host from loading a tenant for over 5 s. Its grants were confirmed, and packets of a VM that was still `starting` were dropped. | A [known gap](../docs/guarantees.md#known-gaps), which the simulation had allowed only after a fault of the host (30f1865). |
 | 5611766, 5613796 | A snapshot took 4 s, under the simulation's 2 s of history. The host needed a second, and lost its lease. | The product keeps 30 s. A snapshot takes no longer than the history (8ff6de4). |
 | 5806881 | A VM moved away and back, and a late assignment restarted it, which ended a flow at a time that no record shows. | Such a VM keeps its port. |
+| 900004577, 900132612 | One command ended a host's last VM of a tenant and gave it another. The check of stale leases looked only between commands. No packet was wrong. | That check was mended. |
+| 900056024 | The only host, and so the only witness, was cloned and cut off before a restore. Its clone joined the new epoch and ended the hold, while it vouched for itself in the old one. | A backup cannot know of a clone, so this is now an assumption. No restore is drawn while clones could be a majority of a panel. |
+| 900033107 | With no fault, 1% loss and updates of 40 bytes, a change took 397 ms. The simulation allows 370. | None. No promise is that tight, and the limit stays. |
