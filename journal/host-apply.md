@@ -54,7 +54,7 @@ A relay's 39 datagrams to other processes each woke a thread, which is dear in a
 | 15 workers | 76.0 | 48.7 |
 | 25 workers in the idle scheduling class, on 32 cores; on 28 (15 s) | 93.1; 68.8, 58.1 | 47.4, 45.4 |
 
-More workers finish a round sooner, but a controller that waits for a core loses more. Letting the 20 workers share 20 cores gave 49.0 against 48.7 for a core each, and bears other programs better, so bfbafed does that.
+More workers finish a round sooner, but a controller that waits for a core loses more. Letting the 20 workers share 20 cores gave 49.0 against 48.7 for a core each. But its p99.9 was 62 to 64 ms in three runs, against 50 to 56 in four of five quiet ones, so a203aa8 gives each its own. The two were not timed in turn.
 
 The VM is on shared hardware, and p99 follows the time that its cores wait for real ones. One build gave 47 ms with 5 s of such waiting in a run, 64 with 35 s, and 110 with 151 s.
 
@@ -77,7 +77,7 @@ Only the last run of the first and of the last row had a quiet machine. We expec
 | `recvmmsg` and `sendto` without the scheduler, into a buffer that is held only while it is read (64ace38) | Receiving fell from 12.5% to 9.3% of a worker, and sending from 34% to 32%. A waiting host holds 56 kB less. |
 | Reading ahead in all of an update's tables at once (c589de9) | `BenchmarkColdRound`, busy machine, median of five: 5.9 to 4.7 µs. |
 | Queues sized once for a bulk change, rule lists that grow by two, and reading ahead for all of it (68578b6) | `BenchmarkColdBulk`: 425 to 370 ns an edit, and 290 to 180 bytes allocated. |
-| Reading rule lists ahead in a loop of their own, and searching them without branches | `BenchmarkColdUpdate`, 120 edits, median of three: 529 to 482 ns an edit, and then 470. |
+| Reading rule lists ahead in a loop of their own, and searching them without branches (e146f15) | `BenchmarkColdUpdate`, 120 edits, median of three: 529 to 482 ns an edit, and then 470. |
 | Fewer copies of a pulled snapshot (3314c1b), and one pass over the VMs for many that start together (159658a) | Not timed apart. They were about 5% of the load. |
 
 Once its queues exist, an edit allocates only when a rule list or a table outgrows its room.
@@ -104,3 +104,27 @@ directory for 20,000 hosts, and have 0.3 MB of extra guests. 6.0 MB a host was l
 
 A table that grows leaves a hole too small for the next, and only a limit makes the runtime give holes back promptly. Below 6 MB a host a worker collects as seldom as before.
 A witness's sessions moved from a built-in map to the flat table (c3dbe83): 14 bytes for each other host in place of 33, or 0.3 MB a host at 20,000.
+
+## Where it ended
+
+Runs of 20 s with fresh seeds, each pair of commits in turn on one VM. "Waited" is the time that the VM's cores waited for real ones over the whole run.
+
+| commit | seed | waited, s | p50/p99 | small tenants' p99 | promises |
+| --- | --- | --- | --- | --- | --- |
+| 2efc5a8 | 30892 | 209 | 85.6/214.6 | 185 | held |
+| ac6802f | 32180 | 67 | 17.2/61.6 | 35.6 | held |
+| 2efc5a8 | 14501 | 103 | 66.0/159.6 | 137 | held |
+| ac6802f | 28655 | 59 | 20.4/824.6, and 333 refused | 515 | **No needless drop, 2,413 times** |
+| 2efc5a8 | 25539 | 110 | 105.7/514.0 | 335 | held |
+| ac6802f | 11925 | 156 | 28.0/120.0 | 77.0 | **No needless drop, 7,378 times** |
+| deec976 | 7631 | 140 | 2,314/11,436 | 8,385 | **Bounded wait, 7,463 times** |
+| ac6802f | 23394 | 39 | 15.7/61.5 | 39.2 | held |
+| deec976 | 8096 | 27 | 133.5/400.6 | 315 | held |
+| ac6802f | 30852 | 5 | 11.5/42.7 | 22.8 | held |
+| deec976 | 3009 | 10 | 105.4/315.8 | 243 | held |
+| ac6802f | 31795 | 1 | 10.3/40.1 | 21.8 | held |
+
+On a quiet machine p99 is 40 to 43 ms and small tenants' 22 to 23, so **both targets are missed**. The first six runs were too disturbed to give a ratio to 0.2.3. Its earlier quiet runs, of 105 to 128 ms, would make it 2.5 to 3.2.
+
+**The two broken runs of ac6802f are not explained.** Only their counts were kept. The second took 206 s where 55 is usual, though no change took over 0.3 s, which suggests that the whole machine stalled
+before or after the phases. Seed 28655 on a machine at a load of 125, with all controllers stopped for 1.5 s and then for 7 s, lost no lease and no packet.
