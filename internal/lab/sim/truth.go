@@ -172,7 +172,7 @@ func heldThrough(l *rollout.Ledger, tenant id.Tenant, host id.Host) bool {
 	}
 	table := l.Table(tenant)
 	for a := range table.Addrs() {
-		if slices.ContainsFunc(table.Spans(a), func(s policy.VMSpan) bool { return s.VM.Host == host && s.From < l.Version() }) {
+		if slices.ContainsFunc(table.Spans(a), func(s policy.VMSpan) bool { return s.Host == host && s.From < l.Version() }) {
 			return true
 		}
 	}
