@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
@@ -114,7 +115,12 @@ func fullPolicy(description string) string {
 func TestWhatExportPrintsApplyTakes(t *testing.T) {
 	t.Parallel()
 	c, ctx := apitest.Start(t), t.Context()
-	from, to := c.NewTenant("from"), c.NewTenant("to")
+	// This is no test of speed, and under the race detector one apply may take a minute.
+	patient := must(client.New(client.Config{Endpoints: c.Access.Endpoints, HTTPClient: c.HTTP.Client(), AttemptTimeout: time.Hour, RetryFor: time.Hour}))
+	tenant := func(name string) *client.TenantClient {
+		return patient.WithToken(c.NewTenant(name).Token.Secret).Tenant(client.Self)
+	}
+	from, to := tenant("from"), tenant("to")
 	must(from.Apply(ctx, fullPolicy(strings.Repeat("<d", 40))))
 	file := must(from.Export(ctx))
 	if len(file.File) < 4<<20 || must(from.Export(ctx)).File != file.File {
