@@ -147,6 +147,7 @@ Memory misses. 24 MB are clean pages of the program, which holds the controller 
 | --- | --- | --- | --- |
 | `laptop` | 1323823801 | 39,513 | every promise held |
 | `host-faults` | 35707323 | 160,458 | every promise held |
+| `kestrel-peak --kernel-hosts 20`, on 32 cores of its own | 90184656 | 2,377,569 | every promise held; p99 57 ms |
 
 Earlier runs found these.
 
@@ -167,7 +168,7 @@ The one that evicts connections was always caught, but the symptom that it named
 
 | lines of product code (without comments and blanks) | 0.2.3 | now |
 | --- | --- | --- |
-| the kernel filter, with its assembler or its netlink encoder | 3,285 (2,600) | 4,352 (3,567) |
+| the kernel filter, with its assembler or its netlink encoder | 3,285 (2,600) | 4,435 (3,634) |
 | lists of rules for nftables, in package `policy` | 778 (644) | 0 |
 | the Go filter, with package `flow` and the interface | 882 (658) | 1,045 (783) |
 
