@@ -85,9 +85,11 @@ The last two runs have the queue's paced intake. Refusals still miss their targe
 | 058aab6, 7107 | 1,600 | 63 to 76 | 18 ms | 0 | 0 | held |
 | b9c63ae, 7112 | 4,000 | 89 to 109 | 1.7 s | 0 | **7** | **broken** |
 | b9c63ae, 7113 | 1,600 | 105 to 143 | 6.3 s | **10** | **40** | **broken** |
+| b9c63ae, 7114 | 1,600 | 39 to 49 | 80 ms | 0 | 0 | held |
 
 The two that failed met a machine that could not keep time, which explains them and does not excuse them. In the first, seven packets between one pair of hosts vanished within 70 µs. We did not find where.
 In the second the bench's own steps took up to 2.4 s. The leader fenced some hosts during that stall, between two outages.
+The first two runs refused no change. The last refused 3,020 of 56,359, and 0 of those revoked something.
 
 ## The gaps of 0.2.3
 

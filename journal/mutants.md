@@ -31,3 +31,5 @@ We did not store the seed that last caught each, since any change of the code dr
 
 The simulation also gained a check that a leased filter holds every confirmed change that concerns it. It took `ack-before-apply` from 1,243 seeds to 134.
 At first it ended the run, and so hid the packets that followed: `no-barrier` then needed 1,463 seeds to break One firewall, and now needs 2.
+
+At b9c63ae all 80 are caught in 122 s, or 26 core-minutes, on 32 shared cores. The hardest needs 177 seeds.
