@@ -89,7 +89,7 @@ The last two runs have the queue's paced intake. Refusals still miss their targe
 
 The two that failed met a machine that could not keep time, which explains them and does not excuse them. In the first, seven packets between one pair of hosts vanished within 70 µs. We did not find where.
 In the second the bench's own steps took up to 2.4 s. The leader fenced some hosts during that stall, between two outages.
-The first two runs refused no change. The last refused 3,020 of 56,359, and 0 of those revoked something.
+The first two runs refused no change. The last refused 3,020 of 56,359, none of them a revocation.
 
 ## The gaps of 0.2.3
 
