@@ -61,7 +61,7 @@ The model replays each tenant's accepted changes in the order of their versions.
 | `explain` and history tell the truth | `explain` agrees with the model, now and at past versions. Every controller's trail lists each change once, whatever became of its disk. |
 | It recovers by itself | Healthy after each round, with no operator. A majority is a quorum within 5 s. |
 
-`check_test.go` doctors a sound record in some seventy ways. Each must break the promise that it should and no other, or pass at the edge of a limit.
+`check_test.go` doctors a sound record in some eighty ways. Each must break the promise that it should and no other, or pass at the edge of a limit.
 
 ### What a pass does not show
 
@@ -72,7 +72,7 @@ The list was read against the design's nine promises, its definition of flows, a
 | Scale, a group of 20,000, relays over large racks, overload by many tenants, starved machines | The bench. |
 | Clocks that drift, reordered datagrams, clones, a majority of witnesses down, restores and epochs | The simulation. |
 | SYNs that cross, a server's own SYN, resets, overlapping fragments, other protocols, the eviction and expiry of records | The filters' conformance tests. |
-| A revocation behind its own tenant's large load | The simulation and the bench. |
+| A revocation behind its own tenant's large load; that none gets a 429 after an outage | The simulation and the bench. |
 | QEMU, the userspace filter, the upgrade, changes of voters | `make test-qemu`, `test-upgrade` and `test-dist`. |
 
 Traffic is a sample. A rare fault that opens one flow for some milliseconds would most likely be missed.
@@ -101,6 +101,14 @@ Traffic is a sample. A rare fault that opens one flow for some milliseconds woul
 | f6ec4a8 | 461873 | shared, 53 | 46 | 22,010 | 28,874 | 968,122 | 42 drops, all of one VM (d). |
 | edfce77 | 195530 | shared, 91 | 46 | 23,009 | 48,612 | 982,979 | Nothing. |
 | ac6802f | 41, agents killed | shared, 8 | 15 | 7,060 | 7,840 | 265,038 | Nothing. |
+| **ac6802f** | 507319 | separate | 32 | 28,318 | 33,082 | 1,161,345 | Nothing, but see (7). |
+| **ac6802f** | 823907 | shared, 106 | 47 | 21,702 | 25,627 | 982,050 | One retry with no answer (e). |
+| **ac6802f** | 266148 | shared, 169 | 52 | 23,516 | 46,661 | 924,151 | 40 waits of up to 625 ms, and 4 packets on revocations up to 0.4 s old that were not yet confirmed (5). One retry (e). |
+| **ac6802f** | 349021 | quiet | 51 | 23,428 | 27,931 | 983,555 | Nothing. |
+| **ac6802f** | 158493 | quiet | 46 | 22,089 | 28,533 | 954,077 | Nothing. |
+| **ac6802f** | 672854 | quiet | 44 | 21,487 | 42,022 | 946,337 | One datagram against One firewall (f). Its record passes the mended check. |
+
+The commit in bold is the frozen product. Its runs were built from that commit with later changes to the audit and the simulation alone.
 
 ## Findings
 
@@ -111,8 +119,10 @@ Traffic is a sample. A rare fault that opens one flow for some milliseconds woul
 4. **Witnesses vouched for a deaf host that was far behind,** so it held a barrier for 9 s. The audit did not see this. The simulation found it in the search for the cause of (b). Fixed in 5b74fca.
 5. **Not explained:** on a busy machine, changes stalled for up to 0.45 s in the second after a paused follower woke, and once while the leader was cut from the hosts.
    The audit's own clock did not stall then. On quiet machines 22 rounds of the first fault and 10 of the second showed no such wait.
+   Seed 266148 had the like on the frozen code, at a load of up to 169: 38 of its 40 late changes fell in three seconds, which began before that round's fault did. Load is the suspected cause, and was not shown to be.
 6. **Not explained:** on a busy machine, two of five controllers took 4 s to start after a power cut, and the others 0.2 s. Both began to serve within 20 ms of each other, which suggests the disk that they shared.
    After ten power cuts on a quiet machine the quorum took at most 1.9 s.
+7. In seed 507319, three of a backlog of about 640 writes got a 429 as a 10 s outage ended, and were accepted when repeated. The reference allows that for grants, and not for revocations. The record does not say which these were.
 
 ## Where the audit was wrong
 
@@ -126,5 +136,10 @@ These checks were altered after they failed. [reviews.md](reviews.md) has the sa
   Only a host that fails after the first barrier was due earns that second wait.
 - (d) It entered a VM once for each boot of its host. In seed 461873 an agent was killed within 50 ms of a create, which ended in `vm_failed`. By the driver's code, the next agent destroys a half-started VM and starts
   another, so the audit's sockets stayed in a namespace with no port. We inferred that, and did not reproduce it. The audit now enters such a VM again once it is reported running, and it must then work.
+- (e) It stopped while the late repeat of a trial's write was still due, and took its own cancellation for a wrong answer. It now waits for that repeat.
+- (f) It knew that a flow of datagrams was open only if it had seen the first one arrive. In seed 672854 one VM sent from port 5002 to port 5001 of a new VM's address at 34.338 s, which the policy allowed. That was 44 ms after
+  the create was committed, and 14 ms before the audit had sockets in the new VM. At 34.407 s the new VM sent back on just those ports, which no rule allowed, and that arrived: an answer, by the definition of flows.
+  The same datagram was dropped at 34.999 s, once the first direction had been revoked. That the first datagram reached the new VM is inferred from this, since nothing there could see it.
+  An allowed datagram now counts as opening its flow if it left within 250 ms before its receiver's sockets opened. That is the only change to the check of One firewall.
 - It gave 250 ms to a grant behind a tenant's load over a lossy link. A load goes by TCP, where two lost packets cost 400 ms. That case is now held to Bounded wait (4b67973).
 - It expected a VM's first packet through a quarantine that was not yet confirmed (aebbf3d).

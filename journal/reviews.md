@@ -41,6 +41,10 @@ The review read the diffs of tests and checkers since 2efc5a8, and listed every 
 | A script cuts its replica from the witnesses too (e8b9a7a) | **As strict.** Otherwise witnesses may rightly keep the host's lease. The expectation is unchanged. |
 | Beside three runaways, others' p99 must be under 45 ms (03543f5) | **A new test, and it can fail:** 70 to 75 ms with the change taken out, and 36 with it. The limit was fitted to that result. It guards against a regression, and does not show the target of 1.5 times the clean figure. |
 | `make test` runs the bench's tests alone and without the race detector (b167a6f), and the two simulations without it (078e4fa) | **As strict on every promise:** no limit, workload or seed changed. **Looser on races.** The bench's driver and workers are no longer watched for them by `make test`. Controllers and agents still are, in their own tests of real clusters. |
+| The simulation's lease invariant lets go of a host that loses a tenant and regains it in one command (cbe3ec0) | **As strict** as for a host that does so in two. It applies only if none of the tenant's VMs there is older than that command, so the host had acknowledged the end of the last. Its new VM comes only with every change before. |
+| The simulation restores no cluster in which most witnesses are cloned (23d8dfb) | **Looser: a failing case became an assumption.** Seed 900056024 showed a lease that outlived a restore. No backup can know of a clone, and the guarantees now say so. It counts every cloned host, witness or not, so it skips more restores than it must. |
+| A packet whose stamps contradict each other is judged with them swapped (326d22a) | **Stricter.** It was left out before. The run still fails as an unsound record. |
+| Tests wait until a frozen process has stopped (69a8d10); the test of the largest policy has no client's time limits (4c7f9ed) | The first is **as strict.** The second **stands:** it tests what an apply accepts. It no longer shows that the client's default limit suffices for that policy. |
 | A wait's slack is 250 ms, with no round trips on top (6bf6834); a filter with a lease must hold every confirmed change (5676e6a); a flood's writes are served within a lease (192860a) | **Stricter.** |
 
 ### What the checker used to let through
