@@ -123,8 +123,15 @@ Runs of 20 s with fresh seeds, each pair of commits in turn on one VM. "Waited" 
 | ac6802f | 30852 | 5 | 11.5/42.7 | 22.8 | held |
 | deec976 | 3009 | 10 | 105.4/315.8 | 243 | held |
 | ac6802f | 31795 | 1 | 10.3/40.1 | 21.8 | held |
+| 2efc5a8 | 24761 | 128 | 70.5/175.7 | 150 | held |
+| ac6802f | 31687 | 12 | 13.1/47.1 | 25.6 | held |
+| 2efc5a8 | 7193 | 6 | 46.7/110.1 | 91.4 | held |
+| ac6802f | 11528 | 1 | 10.9/40.6 | 22.3 | held |
+| 2efc5a8 | 16343 | 1 | 39.0/94.0 | 65.7 | held |
+| ac6802f | 27300 | 1 | 10.2/38.5 | 20.4 | held |
 
-On a quiet machine p99 is 40 to 43 ms and small tenants' 22 to 23, so **both targets are missed**. The first six runs were too disturbed to give a ratio to 0.2.3. Its earlier quiet runs, of 105 to 128 ms, would make it 2.5 to 3.2.
+The first six runs were too disturbed to give a ratio, so the last six repeat them. Their median p99 is 40.6 ms against 110.1, or 2.7 times lower; in the quietest pair it is 2.4 times.
+Small tenants' is 22.3 ms. **The targets of 35 and 15 ms are missed.**
 
 **The two broken runs of ac6802f are not explained.** Only their counts were kept. The second took 206 s where 55 is usual, though no change took over 0.3 s, which suggests that the whole machine stalled
 before or after the phases. Seed 28655 on a machine at a load of 125, with all controllers stopped for 1.5 s and then for 7 s, lost no lease and no packet.
