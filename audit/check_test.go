@@ -147,6 +147,13 @@ func unseen(up instant) func(*record) {
 	}
 }
 
+// unseenAndDenied is unseen, but the first datagram leaves before port 2 is open, so it opens no flow.
+func unseenAndDenied(r *record) {
+	r.Packets, r.Guests[db].Up = nil, 15*second+ms
+	r.send(packet{Kind: peer, Protocol: client.UDP, From: web, To: db, FromPort: 3, Port: 2, Sent: 15 * second}, false)
+	between(false, 46*second)(r)
+}
+
 // connected opens TCP port 7 at 45 s, for a connection from web to db, and every port for the other way. It closes port 7 at 50 s.
 func connected(at instant, delivered bool) func(*record) {
 	return func(r *record) {
@@ -252,6 +259,7 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"and waits longer still":                            {grantAcrossAnOutage(72251 * ms), []string{boundedWait}},
 		"answer to a datagram that came before the sockets": {unseen(45*second + slack), nil},
 		"to one that came long before":                      {unseen(45*second + slack + 1), []string{oneFirewall}},
+		"to one that was denied":                            {unseenAndDenied, []string{oneFirewall}},
 		"host back within two seconds":                      {lateRevocation(61*second, 63*second), nil},
 		"host slow to reconnect":                            {lateRevocation(61*second, 63300*ms), []string{boundedWait, neverQueue}},
 		"slow quorum is no excuse":                          {lateRevocation(65*second, 65300*ms), []string{boundedWait, neverQueue}},
