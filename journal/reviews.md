@@ -45,6 +45,7 @@ The review read the diffs of tests and checkers since 2efc5a8, and listed every 
 | The simulation restores no cluster in which most witnesses are cloned (23d8dfb) | **Looser: a failing case became an assumption.** Seed 900056024 showed a lease that outlived a restore. No backup can know of a clone, and the guarantees now say so. It counts every cloned host, witness or not, so it skips more restores than it must. |
 | A packet whose stamps contradict each other is judged with them swapped (326d22a) | **Stricter.** It was left out before. The run still fails as an unsound record. |
 | Tests wait until a frozen process has stopped (69a8d10); the test of the largest policy has no client's time limits (4c7f9ed) | The first is **as strict.** The second **stands:** it tests what an apply accepts. It no longer shows that the client's default limit suffices for that policy. |
+| A simulated VM that has been moved away and back keeps its port when the first move arrives late (9e10ab1) | **Stands, and leaves a case untried.** A real agent ends that VM and starts it again, and it is owed nothing until then. The simulation no longer tries that restart. A port that stays can only pass more packets, and each is still judged. |
 | A wait's slack is 250 ms, with no round trips on top (6bf6834); a filter with a lease must hold every confirmed change (5676e6a); a flood's writes are served within a lease (192860a) | **Stricter.** |
 | The audit lets an allowed datagram open a flow unseen, if it left within 250 ms before its receiver's sockets opened (0cd0826) | **Looser, and stands.** Seed 672854's record agrees: the create was answered at 34.295 s, the allowed datagram left at 34.338, the sockets opened at 34.352, and its reverse passed at 34.407 and was dropped after the revocation. The first arrival is inferred. The check can now miss a wrong allow only on the exact reverse of such a datagram that was in fact lost, whenever its direction is allowed. At most 446 of that run's 83,498 datagrams between servers qualify. A new case holds that a denied one opens nothing. |
 
