@@ -93,6 +93,23 @@ The suite last passed there at 2b0aaf2.
 
 A change to such a map waits on every kernel, so a goroutine makes it, and the update goes on as soon as that program sees the array.
 
+### QEMU guests
+
+`make test-qemu` has not run on 6.1. In an emulated machine (6.1.0-61-cloud-amd64, QEMU 7.2, 3 busy cores), its guest took about 340 s to reach DHCP, and the tests wait 3 minutes.
+
+A one-off test with a longer wait for the boot ran there instead, at 30d8898. It is not in the repository. It used that suite's cluster and BusyBox image, with one tenant and a guest on each of two hosts.
+
+| through a tap and the filter | seen |
+| --- | --- |
+| DHCP | the VM's /32, and an MTU of 1,450 |
+| ping and TCP between the hosts, under rules | 2 of 2 answered; echoed |
+| TCP to a listening port with no rule | timed out |
+| TCP to a server outside the pool | answered, and masqueraded as the host |
+| a revocation under two open connections | one cut, and the other went on for 20 more lines |
+
+The run ended in FAIL after 548 s, on one wrong expectation of the test's: it looked for the host in 198.18.0.0/24, and the host is 198.18.1.1.
+A second tenant, forged addresses, an agent's restart and a guest's reboot were not tried with guests on 6.1.
+
 ## Another tenant's revocation
 
 The filter applies the largest change, 50,000 edits of rules, in about 35 ms, and I took the goal of 100 ms for met. A benchmark on a real cluster (52986ee) gave a p50 of 147 ms and a worst of 451, busy.
