@@ -1,0 +1,51 @@
+# The fault workloads at 4,000 hosts, on separate machines
+
+The aim was that each keeps every promise. **Most did not keep the two about time.** No run lost a change, and none showed a packet wrongly allowed but for [the checker's fault below](#a-false-alarm).
+
+Each is one run of the workload as it stands, on a driver, 3 controllers and 7 machines for hosts, of 8 cores each. Neighbours took up to 31% of a machine, and the clean p99 on them was 110 to 220 ms.
+The checker allows a bystander, or a revocation on its way, 250 ms and six round trips. So these machines left it little room, and that explains the small counts. It does not explain the large ones.
+
+## At ac6802f
+
+| workload, seed | refused | slowest accepted, s | what broke |
+| --- | --- | --- | --- |
+| `agents-restarted`, 7405 | 0 | 2.2 | nothing |
+| `rack-dead`, 7408 | 0 | 5.2 | nothing |
+| `slow-controllers`, 7402 | 653 | 5.6 | nothing |
+| `host-each-fault`, 7302 | 0 | 9.1 | 2 bystanders waited 251 and 260 ms |
+| `leader-killed`, 7407 | 0 | 0.53 | 9 packets passed on a late revocation, at about 260 ms |
+| `follower-faults`, 7303 | 27 | 0.75 | 6 such packets |
+| `hot-tenant`, 7301 | 35% | 2.5 | 7 such packets, at up to 356 ms in those listed. Small tenants' p99 was 99 ms, against 106 before the flood. |
+| `fanout-storm`, 7409 | 106 | 22 | 1 wait. It was not traced. |
+| `restart-failover`, 7305 | 284 | 5.6 | 98 probes vanished between machines. Run again: 6 waits. |
+| `address-reuse`, 7306 | 5 | 5.1 | only the record of the clocks |
+| `host-and-follower`, 7403 | 50 | 8.8 | 163 waits, and 1 late revocation |
+| `overload`, 7401 | 63% | 4.6 | 454 late revocations. Refusals took 1.2 s at p99. |
+| `restart-in-outage`, 7404 | 370 | 14 | 398 late revocations. No packet was lost. |
+| `control-outage`, 7304 | 208 | 71 | 995 waits, and 1 late revocation |
+| `outage-two-witnesses`, 7406 | 1,640 | 50 | 301 waits and 44 late revocations. 683 packets were dropped, those listed at two rebooted hosts, which were served 6.7 s after the outage where 5 are allowed. |
+
+No healthy host lost its lease in any of them. `outage-cut-off` was not run, and `outage-backlog` last ran at f6ec4a8, where it broke both promises about time.
+
+The outages fail alike: these controllers take 5 to 6 s to start, and then clear 12,000 changes a second, while tens of thousands wait.
+
+## At e8b9a7a, before the queue had lanes
+
+These kept every promise, and refused nothing but 13 changes under `slow-controllers`.
+
+| workload | |
+| --- | --- |
+| `host-each-fault` | The slowest change took 4.3 s for a reboot, 4.4 for a pause, 5.0 for a cut, 0.16 for a partition, and 9.0 for a slow host, which can hold each of a grant's two barriers. Bystanders' p99 was 82 ms. |
+| `follower-faults` | Clients of the others waited at most 175 ms. |
+| `slow-controllers` | After 3 s, p99 was 67 to 124 ms, against 142 before any fault. |
+| `leader-killed` | 0.48 s |
+| `rack-dead` | 5.2 s |
+
+**The lanes are a trade.** A revocation that would wait over 100 ms behind its own token's is now refused. That brought `overload` and `hot-tenant` within the bound, but a controller's fault now causes some 429s, where it caused almost none.
+
+## A false alarm
+
+`restart-failover` and `address-reuse` also reported 87 and 45 packets wrongly allowed. Both had first reported packets stamped as delivered before they were sent, so the machines' clocks had moved by more than the bench allows for.
+The checker left such packets out. If one was a SYN, the rest of its connection seemed to have had none. The ten that were listed were all of one connection, from its SYN-ACK on.
+
+The records had not been kept, so that is an inference. A test now shows the false report, and 326d22a judges such packets too. The same seed of `restart-failover` then had 116 such stamps and no wrong allow.
