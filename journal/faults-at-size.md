@@ -18,7 +18,7 @@ The checker allows a bystander, or a revocation on its way, 250 ms and six round
 | `hot-tenant`, 7301 | 35% | 2.5 | 7 such packets, at up to 356 ms in those listed. Small tenants' p99 was 99 ms, against 106 before the flood. |
 | `fanout-storm`, 7409 | 106 | 22 | 1 wait. It was not traced. |
 | `restart-failover`, 7305 | 284 | 5.6 | 98 probes vanished between machines. Run again: 6 waits. |
-| `address-reuse`, 7306 | 5 | 5.1 | only the record of the clocks |
+| `address-reuse`, 7306 | 5 | 5.1 | Only the record of the clocks. Run again, on clocks that were worse still: 841 needless drops, whose kind was not read. |
 | `host-and-follower`, 7403 | 50 | 8.8 | 163 waits, and 1 late revocation |
 | `overload`, 7401 | 63% | 4.6 | 454 late revocations. Refusals took 1.2 s at p99. |
 | `restart-in-outage`, 7404 | 370 | 14 | 398 late revocations. No packet was lost. |
