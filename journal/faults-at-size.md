@@ -18,14 +18,14 @@ The checker allows a bystander, or a revocation on its way, 250 ms and six round
 | `hot-tenant`, 7301 | 35% | 2.5 | 7 such packets, at up to 356 ms in those listed. Small tenants' p99 was 99 ms, against 106 before the flood. |
 | `fanout-storm`, 7409 | 106 | 22 | 1 wait. It was not traced. |
 | `restart-failover`, 7305 | 284 | 5.6 | 98 probes vanished between machines. Run again: 6 waits. |
-| `address-reuse`, 7306 | 5 | 5.1 | Only the record of the clocks. Run again, on clocks that were worse still: 841 needless drops, whose kind was not read. |
+| `address-reuse`, 7306 | 5 | 5.1 | Only the record of the clocks. Run again, on clocks that were worse still: 841 probes vanished between machines. |
 | `host-and-follower`, 7403 | 50 | 8.8 | 163 waits, and 1 late revocation |
 | `overload`, 7401 | 63% | 4.6 | 454 late revocations. Refusals took 1.2 s at p99. |
 | `restart-in-outage`, 7404 | 370 | 14 | 398 late revocations. No packet was lost. |
 | `control-outage`, 7304 | 208 | 71 | 995 waits, and 1 late revocation |
 | `outage-two-witnesses`, 7406 | 1,640 | 50 | 301 waits and 44 late revocations. 683 packets were dropped, those listed at two rebooted hosts, which were served 6.7 s after the outage where 5 are allowed. |
 
-No healthy host lost its lease in any of them. `outage-cut-off` was not run, and `outage-backlog` last ran at f6ec4a8, where it broke both promises about time.
+No healthy host lost its lease in any of them. `burst` (69a8d10, seed 7308) refused 0.5%. `outage-cut-off` and `moving-load` were not run to their end, and `outage-backlog` last ran at f6ec4a8, where it broke both promises about time.
 
 The outages fail alike: these controllers take 5 to 6 s to start, and then clear 12,000 changes a second, while tens of thousands wait.
 

@@ -400,3 +400,5 @@ Four of the eighteen were faults of the product, and each is now a script. One s
 | 900004577, 900132612 | One command ended a host's last VM of a tenant and gave it another. The check of stale leases looked only between commands. No packet was wrong. | That check was mended. |
 | 900056024 | The only host, and so the only witness, was cloned and cut off before a restore. Its clone joined the new epoch and ended the hold, while it vouched for itself in the old one. | A backup cannot know of a clone, so this is now an assumption. No restore is drawn while clones could be a majority of a panel. |
 | 900033107 | With no fault, 1% loss and updates of 40 bytes, a change took 397 ms. The simulation allows 370. | None. No promise is that tight, and the limit stays. |
+
+After those, 100,100 new seeds from 910000000 all passed at 23d8dfb.
