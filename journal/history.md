@@ -76,7 +76,7 @@ Controllers' CPU shows no cost, as the profile above would have it.
 
 Later, on separate machines at cbae1dc, the noise again hid the answer ([rounds.md](rounds.md#the-last-timings-on-separate-machines)), as it did in two pairs on a busy machine (on 105 and 95 ms, off 141 and 149).
 
-**A quiet machine settled it.** At 6ed9fd9, four pairs of 20 s, with waits of 2 to 16 s, gave a p99 of 46.5, 41.2, 44.5 and 46.1 ms off, and 42.6, 45.5, 44.0 and 46.4 on. The medians are 45.3 and 44.8. Every promise held.
+**A quiet machine settled it.** At 30d8898, four pairs of 20 s, with waits of 2 to 16 s, gave a p99 of 46.5, 41.2, 44.5 and 46.1 ms off, and 42.6, 45.5, 44.0 and 46.4 on. The medians are 45.3 and 44.8. Every promise held.
 That compares history alone, since no build has today's link without the other new features.
 
 ## Two wrong answers, found by use

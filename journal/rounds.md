@@ -30,7 +30,7 @@ With a round of 5 ms for a sender and two waits, the floor there is about 35 ms 
 
 ## The options
 
-Commit 8106be2 has all of them, behind `PALISADE_TRIAL`. Each ran by itself against the chosen design, on three groups of separate machines at once
+Commit 8106be2 has all of them, behind `PALISADE_TRIAL`; it is merged without its changes. Each ran by itself against the chosen design, on three groups of separate machines at once
 (a driver, 3 controllers and 8 machines for hosts, of 8 cores each, on shared hardware; round trip 2 ms). `kestrel-peak`, 15 s, seeds 300, 312 and 324. Hosts used 20 of their 64 cores.
 
 | | p99, ms: each group | median | p50, median | updates a second | controllers' cores |
