@@ -2,8 +2,11 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/ipv4"
@@ -14,8 +17,10 @@ import (
 )
 
 const (
-	// datagramsPerRead is how many one system call, and one hold of the replica's lock, take in.
 	datagramsPerRead = 32
+	// bytesPerTurn is how much one hold of the replica's lock takes in: a few milliseconds' work. The lock goes
+	// round by turns, so with less than all that has come, a controller that is busy applying would hardly hear.
+	bytesPerTurn = 256 << 10
 	// socketBuffer holds an acknowledgement from each of thousands of hosts. The kernel may give less, and chases make up for that.
 	socketBuffer = 8 << 20
 )
@@ -32,19 +37,28 @@ func listenForDatagrams(ctx context.Context, addr string) (*ipv4.PacketConn, err
 
 func (c *controller) receiveLoop(ctx context.Context, socket *ipv4.PacketConn) error {
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	messages, datagrams := make([]ipv4.Message, datagramsPerRead), make([]replica.Datagram, datagramsPerRead)
+	messages := make([]ipv4.Message, datagramsPerRead)
 	for i := range messages {
 		messages[i].Buffers = [][]byte{make([]byte, wire.MaxDatagram)}
 	}
+	var datagrams []replica.Datagram
+	var bytes []byte
 	for {
-		n, err := socket.ReadBatch(messages, 0)
-		if err != nil {
-			return fmt.Errorf("receiving from hosts: %w", err)
+		datagrams, bytes = datagrams[:0], bytes[:0]
+		for n, flags := len(messages), 0; n == len(messages) && len(bytes) < bytesPerTurn; flags = syscall.MSG_DONTWAIT {
+			var err error
+			if n, err = socket.ReadBatch(messages, flags); errors.Is(err, syscall.EAGAIN) {
+				break
+			} else if err != nil {
+				return fmt.Errorf("receiving from hosts: %w", err)
+			}
+			for _, m := range messages[:n] {
+				bytes = append(bytes, m.Buffers[0][:m.N]...)
+				from := policy.EndpointFrom(m.Addr.(*net.UDPAddr).AddrPort())
+				datagrams = append(datagrams, replica.Datagram{Addr: from, Data: slices.Clip(bytes[len(bytes)-m.N:])})
+			}
 		}
-		for i, m := range messages[:n] {
-			datagrams[i] = replica.Datagram{Addr: policy.EndpointFrom(m.Addr.(*net.UDPAddr).AddrPort()), Data: m.Buffers[0][:m.N]}
-		}
-		c.replica.Receive(c.Now(), datagrams[:n])
+		c.replica.Receive(c.Now(), datagrams)
 	}
 }
 

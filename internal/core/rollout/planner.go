@@ -119,7 +119,7 @@ func (t *Tracker) opened(now time.Time, w *window, known id.Version) (id.Version
 		if b := t.blocker(w, p, p.FloorAt); b != noBlocker {
 			return known, b
 		}
-		if len(t.loaders(now, w, p.FloorAt)) > 0 {
+		for range t.loaders(now, w, p.FloorAt) {
 			return known, blocker{}
 		}
 		// One command's floor can pass several grants.
@@ -152,20 +152,4 @@ func (t *Tracker) blocker(w *window, p *pending, version id.Version) blocker {
 		}
 	}
 	return noBlocker
-}
-
-// loaders lists the hosts that hold a grant's barrier because they are loading the tenant. None does for longer than
-// a dead host could. After that it goes on denying the tenant, which harms only its own new VMs, and keeps its lease.
-func (t *Tracker) loaders(now time.Time, w *window, version id.Version) (hosts []slot) {
-	for s := range t.loading {
-		held, member := w.holds[s]
-		if member && w.before[held.index] < version && slices.ContainsFunc(t.Sessions(s), func(v View) bool {
-			i := v.load(w.tenant)
-			return i >= 0 && (v.Leased || v.ID.Joined() < version) && now.Sub(v.loading[i].began) < timing.Lease
-		}) {
-			hosts = append(hosts, s)
-		}
-	}
-	slices.Sort(hosts)
-	return hosts
 }

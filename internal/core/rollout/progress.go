@@ -94,7 +94,7 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	needed, furthest := max(v, p.FloorAt), make([]slot, 0, MaxWaiting+1)
 	var loaders []slot
 	if p.Effect.Grants {
-		loaders = t.loaders(now, w, needed)
+		loaders = slices.Sorted(t.loaders(now, w, needed))
 	}
 	for m, s := range members {
 		if holds := t.reached[s] < needed && t.reached[s] < t.contacts[s].newest && w.before[m] < needed; !holds && !has(loaders, s) {

@@ -22,8 +22,8 @@ type Tracker struct {
 	contacts []contact
 	reached  []id.Version // up to which no session of the host holds a barrier
 
-	fenced  map[slot]struct{}      // hosts with a fenced session
-	loading map[slot]struct{}      // hosts that are loading a tenant
+	fenced  map[slot]struct{} // hosts with a fenced session
+	loads   loads
 	changed map[id.Tenant]struct{} // tenants that a Planner has yet to look at
 	began   time.Time
 	// off is when this replica saw each host declared off.
@@ -67,35 +67,13 @@ type View struct {
 	loading []load
 }
 
-// load is a tenant that a host is loading. Each is timed by itself: a busy host may never be without one.
-type load struct {
-	tenant id.Tenant
-	began  time.Time
-}
-
-func (v *View) load(tenant id.Tenant) int {
-	return slices.IndexFunc(v.loading, func(l load) bool { return l.tenant == tenant })
-}
-
-func (v *View) setLoading(now time.Time, tenants []id.Tenant) {
-	var next []load
-	for _, tenant := range tenants {
-		l := load{tenant, now}
-		if i := v.load(tenant); i >= 0 {
-			l = v.loading[i]
-		}
-		next = append(next, l)
-	}
-	v.loading = next
-}
-
 // reached is the newest version whose barriers the session does not hold.
 // A session has no lease before it is up to date, so those before its join do not wait for it.
 func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleared) }
 
 // NewTracker starts to follow a ledger. Call Applied after each of its commands.
 func NewTracker(now time.Time, l *Ledger) *Tracker {
-	t := &Tracker{ledger: l, Timeline: Timeline{[]sample{{l.version, now, now}}}, loading: map[slot]struct{}{}, fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, off: map[id.Host]time.Time{}}
+	t := &Tracker{ledger: l, Timeline: Timeline{[]sample{{l.version, now, now}}}, loads: newLoads(), fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, off: map[id.Host]time.Time{}}
 	for h := range l.Hosts() {
 		t.follow(now, h)
 	}
@@ -179,19 +157,14 @@ func (t *Tracker) follow(now time.Time, h *Host) {
 }
 
 func (t *Tracker) summarise(s slot) {
-	c, loading := &t.contacts[s], false
+	c := &t.contacts[s]
 	c.token, c.head, c.paid, c.plain, c.ahead, t.reached[s] = 0, 0, id.Forever, false, false, id.Forever
 	for i := range t.views[s] {
 		v := &t.views[s][i]
-		loading = loading || len(v.loading) > 0
-		c.token, c.head, c.paid, c.plain = v.Token, v.Head, v.reached(), i == 0 && v.Leased && !loading
+		c.token, c.head, c.paid, c.plain = v.Token, v.Head, v.reached(), i == 0 && v.Leased && len(v.loading) == 0
 		t.reached[s] = min(t.reached[s], c.paid)
 	}
-	if loading {
-		t.loading[s] = struct{}{}
-	} else if len(t.loading) > 0 {
-		delete(t.loading, s)
-	}
+	t.loads.index(s, t.views[s])
 }
 
 // Hear records an acknowledgement, however late. It stands for every session of the same filter.

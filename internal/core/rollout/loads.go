@@ -1,0 +1,75 @@
+package rollout
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// load is a tenant that a host is loading. Each is timed by itself: a busy host may never be without one.
+type load struct {
+	tenant id.Tenant
+	began  time.Time
+}
+
+func (v *View) load(tenant id.Tenant) int {
+	return slices.IndexFunc(v.loading, func(l load) bool { return l.tenant == tenant })
+}
+
+func (v *View) setLoading(now time.Time, tenants []id.Tenant) {
+	var next []load
+	for _, tenant := range tenants {
+		l := load{tenant, now}
+		if i := v.load(tenant); i >= 0 {
+			l = v.loading[i]
+		}
+		next = append(next, l)
+	}
+	v.loading = next
+}
+
+// loads finds the hosts that are loading a tenant, among the thousands that may be loading others.
+type loads struct {
+	hosts   map[id.Tenant]map[slot]struct{}
+	tenants map[slot][]id.Tenant
+}
+
+func newLoads() loads { return loads{map[id.Tenant]map[slot]struct{}{}, map[slot][]id.Tenant{}} }
+
+// index replaces what is known of a host.
+func (ls loads) index(s slot, views []View) {
+	for _, tenant := range ls.tenants[s] {
+		if delete(ls.hosts[tenant], s); len(ls.hosts[tenant]) == 0 {
+			delete(ls.hosts, tenant)
+		}
+	}
+	delete(ls.tenants, s)
+	for i := range views {
+		for _, l := range views[i].loading {
+			if ls.hosts[l.tenant] == nil {
+				ls.hosts[l.tenant] = map[slot]struct{}{}
+			}
+			ls.hosts[l.tenant][s], ls.tenants[s] = struct{}{}, append(ls.tenants[s], l.tenant)
+		}
+	}
+}
+
+// loaders yields the hosts that hold a grant's barrier because they are loading the tenant. None does for longer than
+// a dead host could. After that it goes on denying the tenant, which harms only its own new VMs, and keeps its lease.
+func (t *Tracker) loaders(now time.Time, w *window, version id.Version) iter.Seq[slot] {
+	holds := func(v View) bool {
+		i := v.load(w.tenant)
+		return i >= 0 && (v.Leased || v.ID.Joined() < version) && now.Sub(v.loading[i].began) < timing.Lease
+	}
+	return func(yield func(slot) bool) {
+		for s := range t.loads.hosts[w.tenant] {
+			held, member := w.holds[s]
+			if member && w.before[held.index] < version && slices.ContainsFunc(t.Sessions(s), holds) && !yield(s) {
+				return
+			}
+		}
+	}
+}
