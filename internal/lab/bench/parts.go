@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,11 +34,16 @@ type parts struct {
 	clocks []*remoteClock
 }
 
-func (p *parts) workerOf(h workload.HostIx) int {
-	if int(h) < p.kernel {
-		return int(h)
+// workerOf keeps a rack on one worker, if there are racks enough: its hosts are nearer to each other than to any others.
+func (r *run) workerOf(h workload.HostIx) int {
+	place, packed := int(h), len(r.workers)-r.kernel
+	if place < r.kernel {
+		return place
 	}
-	return p.kernel + int(h)%(len(p.workers)-p.kernel)
+	if r.spec.Fleet.Racks >= packed && !strings.Contains(os.Getenv("PALISADE_TRIAL"), "spread") {
+		place = r.spec.Rack(h)
+	}
+	return r.kernel + place%packed
 }
 
 // gather waits for all parts to call, having started them unless someone else does.
