@@ -92,7 +92,7 @@ func (ws *waiters) drop(tenant id.Tenant, v id.Version, which func(*waiter) bool
 
 func (ws *waiters) release(s *state.State, tenant id.Tenant) {
 	// A change is confirmed no sooner than the floor reaches it, and one that altered nothing once all before it are.
-	ws.drop(tenant, max(s.Ledger().Floor(tenant), s.Ledger().Oldest(tenant)), func(w *waiter) bool {
+	ws.drop(tenant, max(s.Ledger().AheadOf(tenant).Cleared, s.Ledger().Floor(tenant), s.Ledger().Oldest(tenant)), func(w *waiter) bool {
 		done := w.done(s)
 		if done {
 			close(w.met)

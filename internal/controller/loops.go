@@ -44,6 +44,11 @@ func (c *controller) stepLoop(ctx context.Context) {
 		if out.ToOthers != nil {
 			c.broadcast(out.ToOthers)
 		}
+		if len(out.Confirmed) > 0 {
+			c.replica.View(func(s *state.State) {
+				c.waiters.check(s, []replica.Applied{{Result: state.Result{Touched: out.Confirmed}}})
+			})
+		}
 		if out.Read != nil {
 			reads.Go(func() { c.confirm(ctx, out.Read) })
 		}

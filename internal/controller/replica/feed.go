@@ -154,7 +154,7 @@ func (f *feed) record(l *rollout.Ledger, backlogs []id.Tenant) []id.Tenant {
 		} else if t.wide && !wide {
 			t.wide, f.wide = false, slices.DeleteFunc(f.wide, func(i int32) bool { return i == t.index })
 		}
-		if f.touched[t.index], t.floor, t.gone = v, e.Floor, e.Gone; e.Ops != nil && t.add(v, e.Ops) {
+		if f.touched[t.index], t.floor, t.gone = v, max(t.floor, e.Floor), e.Gone; e.Ops != nil && t.add(v, e.Ops) {
 			backlogs = append(backlogs, e.Tenant)
 		}
 	}

@@ -144,6 +144,7 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		to.addr, relay = q.Addr, recipient{q.from.addr, *r.channel(slot)}
 	}
 	u := out.add(to)
+	counts.answers++
 	r.update(u, h.Slot(), q.token, q.head, limit, false)
 	if u.Omitted && elseInRound {
 		u.From, u.Omitted = u.To, false // the grant waits for the round, and the host pulls nothing

@@ -128,5 +128,7 @@ func (o *Outbox) sealBundle(b *bundle) {
 func (o *Outbox) post(to *recipient, m wire.Body) {
 	start := len(o.bytes)
 	o.bytes = to.channel.Seal(o.bytes, m)
+	counts.bytes += len(o.bytes) - start
+	counts.datagrams++
 	o.Datagrams = append(o.Datagrams, Datagram{to.addr, o.bytes[start:]})
 }

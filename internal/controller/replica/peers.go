@@ -17,11 +17,12 @@ type message struct {
 	from  Peer
 	Epoch id.Epoch `cbor:"1,keyasint"`
 	// Acks is written by wire.AppendAck.
-	Acks    []byte        `cbor:"2,keyasint,omitempty"`
-	Ask     *grantAsk     `cbor:"3,keyasint,omitempty"`
-	Answers []grantAnswer `cbor:"4,keyasint,omitempty"`
-	Beat    *beat         `cbor:"5,keyasint,omitempty"`
-	Echo    *echo         `cbor:"6,keyasint,omitempty"`
+	Acks    []byte            `cbor:"2,keyasint,omitempty"`
+	Ask     *grantAsk         `cbor:"3,keyasint,omitempty"`
+	Answers []grantAnswer     `cbor:"4,keyasint,omitempty"`
+	Beat    *beat             `cbor:"5,keyasint,omitempty"`
+	Echo    *echo             `cbor:"6,keyasint,omitempty"`
+	Early   []rollout.Advance `cbor:"7,keyasint,omitempty"`
 }
 
 // beat is the leader's word on who sends to whom.

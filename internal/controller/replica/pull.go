@@ -29,6 +29,7 @@ func (r *Replica) Pull(host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, 
 	}
 	h, to := ledger.Host(host), ledger.Version()
 	tenants := r.feedsOf(h)
+	counts.pulls++
 	out := &wire.Pulled{
 		Epoch: ledger.Epoch(), Keys: wire.Keys{Link: r.epochKey.ForHost(host, key), Witness: r.epochKey.ForWitness(host)},
 		Update: wire.Update{From: p.Head, To: to},

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/trial"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -151,7 +152,7 @@ func (r *Replica) announce(c *state.Command, result *state.Result) {
 	}
 	for _, b := range events.Barriers {
 		members := len(ledger.Members(b.Tenant))
-		if r.rounds.wake(b.Hosts, members <= r.cfg.SmallTenant); len(b.Hosts) == members {
+		if r.rounds.wake(b.Hosts, members <= r.cfg.SmallTenant || trial.Narrow && len(b.Hosts) <= r.cfg.SmallTenant); len(b.Hosts) == members {
 			r.feed.sentToAll(b.Tenant)
 		}
 	}

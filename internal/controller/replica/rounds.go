@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/trial"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -38,6 +39,8 @@ type rounds struct {
 	chasedAt time.Duration
 	// trip is about the median time from an update to its acknowledgement.
 	trip time.Duration
+
+	now, begunAt time.Duration
 }
 
 type mark uint8
@@ -190,7 +193,19 @@ func (s *rounds) enqueuePrompt(slot int32) {
 
 // mayBegin lets no stragglers, such as the racks that have lost a datagram, hold up the next round.
 func (s *rounds) mayBegin() bool {
+	if gap() > 0 {
+		return len(s.gathered) > 0 && s.now-s.begunAt >= gap()
+	}
 	return len(s.gathered) > 0 && s.inFlight <= max(s.mine/8, minBundle)
+}
+
+func gap() time.Duration {
+	if trial.Gap10 {
+		return 10 * time.Millisecond
+	} else if trial.Gap32 {
+		return 32 * time.Millisecond
+	}
+	return 0
 }
 
 // nextRack returns the next rack of the round that is going out, which it may begin, or nil.
@@ -199,7 +214,8 @@ func (s *rounds) nextRack() *rack {
 		if !s.mayBegin() {
 			return nil
 		}
-		s.going, s.gathered = s.gathered, nil
+		s.going, s.gathered, s.begunAt = s.gathered, nil, s.now
+		counts.rounds++
 	}
 	k := s.going[0]
 	s.going, k.listed = s.going[1:], false
@@ -217,6 +233,7 @@ func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, inRound
 	l := &s.links[slot]
 	if l.sent, l.sentAt, l.again, l.called, l.omittedFrom = u.To, now, false, false, 0; u.Omitted {
 		l.omittedFrom = u.From + 1
+		counts.omitted++
 	}
 	if l.waitingSince == 0 {
 		l.waitingSince = now
@@ -320,6 +337,7 @@ func (s *rounds) chase(now time.Duration) time.Duration {
 			return true
 		})
 		s.unacked = append(s.unacked, chased...)
+		counts.chased += len(chased)
 	}
 	if len(s.unacked) == 0 {
 		return 0

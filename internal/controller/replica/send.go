@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/trial"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -26,6 +27,8 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	out.reset(r.sharedSecret)
 	s := &r.rounds
 	now := s.clock(at)
+	r.logCounts(now)
+	s.now = now
 	s.chase(now)
 	r.answer(now, out)
 	sent := 0
@@ -45,13 +48,16 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	}
 	r.lag.Store(int64(s.trip))
 	if next := s.chase(now); len(out.parcels) < updatesAtOnce {
+		if wait := s.begunAt + gap() - now; gap() > 0 && len(s.gathered) > 0 && (next == 0 || wait < next-now) {
+			return max(wait, 1)
+		}
 		return next - now
 	}
 	return 0
 }
 
 func (r *Replica) wantSend() {
-	if s := &r.rounds; len(s.prompt) > 0 || s.mayBegin() || r.grants.ready(r.state.Ledger().Version()) {
+	if s := &r.rounds; len(s.prompt) > 0 || gap() > 0 && s.now-s.begunAt >= gap()/2 || s.mayBegin() || r.grants.ready(r.state.Ledger().Version()) {
 		r.cfg.WantSend()
 	}
 }
@@ -89,6 +95,7 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	u := r.nextUpdate(now, slot, limit, false, out)
 	if u != nil && u.Omitted && elseInRound {
 		out.parcels = out.parcels[:len(out.parcels)-1]
+		counts.deferred++
 		s.enqueue(slot, false)
 		return
 	}
@@ -96,6 +103,7 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		return
 	}
 	s.noteSent(now, slot, u, false)
+	counts.alone++
 	failures, seats := int(s.links[slot].failures), r.state.Ledger().Panel().Seats
 	if failures > 0 && failures%2 == 0 && len(seats) > 0 {
 		if witness, ok := r.state.Ledger().SlotOf(seats[(int(slot)+failures/2)%len(seats)].Host); ok && witness != slot {
@@ -119,12 +127,14 @@ func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 	})
 	var relay recipient
 	var shared []byte
-	relayed := len(slots) >= minBundle && slices.ContainsFunc(slots, func(slot int32) (ok bool) {
+	relayed := !trial.Direct && len(slots) >= minBundle && slices.ContainsFunc(slots, func(slot int32) (ok bool) {
 		relay, ok = r.recipient(slot)
 		return ok && !s.links[slot].unfit
 	})
-	if relayed {
+	if counts.relayed += len(slots); relayed && !trial.Unshared {
 		shared = r.sharedEdits(slots)
+		counts.racks++
+		counts.shared += len(shared)
 	}
 	// Many edits take a while to arrive and to apply, and a chase would have every host pull them.
 	first, allowed := len(out.parcels), min(timing.Retry*time.Duration(len(shared))/wire.MaxUpdate, timing.MaxRetry)

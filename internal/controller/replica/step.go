@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/trial"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -68,6 +69,8 @@ type Effects struct {
 	Read *Read
 	// Again is when Step must next be called, if WantStep does not come first.
 	Again time.Time
+	// Confirmed are tenants that may have changes confirmed ahead of the log.
+	Confirmed []id.Tenant
 }
 
 // Read is the batches of requests that the leader has noted.
@@ -114,8 +117,15 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) (out Ef
 	if out.Again = now.Add(timing.Beat); s.office != nil {
 		out.Lead, toOthers.Beat = r.lead(now)
 		out.Again = s.office.beatAt.Add(timing.Beat)
+		if out.Lead != nil && (trial.Soft || trial.Early) {
+			toOthers.Early = out.Lead.Rollout.Advances
+			if trial.Early {
+				out.Lead.Rollout.SentFrom = ledger.Version() + 1
+			}
+			r.hearEarly(toOthers.Early, &out)
+		}
 	}
-	if len(toOthers.Acks) > 0 || toOthers.Beat != nil {
+	if len(toOthers.Early) > 0 || len(toOthers.Acks) > 0 || toOthers.Beat != nil {
 		out.ToOthers = wire.Marshal(toOthers)
 	}
 	if next := r.grants.sentAt.Add(timing.Batch); len(r.grants.asked) > 0 && next.Before(out.Again) {
@@ -135,6 +145,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 			}
 		}
 	})
+	r.hearEarly(m.Early, out)
 	for _, a := range m.Answers {
 		r.grants.confirm(a)
 	}
@@ -156,6 +167,21 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 			out.Read = &Read{office.term, m.Epoch, map[Peer][]batchID{}}
 		}
 		out.Read.batches[m.from] = append(out.Read.batches[m.from], m.Ask.ID)
+	}
+}
+
+// hearEarly acts on advances that are still being logged.
+func (r *Replica) hearEarly(list []rollout.Advance, out *Effects) {
+	ledger := r.state.Ledger()
+	for _, a := range list {
+		if trial.Soft {
+			ledger.Ahead.Store(a.Tenant, a)
+			out.Confirmed = append(out.Confirmed, a.Tenant)
+		}
+		if t := r.feed.tenants[a.Tenant]; trial.Early && t != nil {
+			t.floor = max(t.floor, ledger.NextFloor(a, func(hosts []int32) { r.rounds.wake(hosts, false) }))
+			r.feed.touched[t.index] = ledger.Version() + 1
+		}
 	}
 }
 

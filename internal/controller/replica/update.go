@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/trial"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -38,7 +39,9 @@ func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Ver
 // limitAlone is the most that a host is sent apart from its rack. An update holds all that its host lacks, so
 // on a busy fleet each would repeat the widest tenants' edits, which a round sends once for a rack.
 func (r *Replica) limitAlone(slot int32) (limit int, elseInRound bool) {
-	if r.rounds.inRound(slot) {
+	if r.rounds.inRound(slot) && trial.Undeferred {
+		return r.cfg.MaxUpdate, true
+	} else if r.rounds.inRound(slot) {
 		return r.cfg.MaxUpdate / packetsPerUpdate, true
 	}
 	return r.cfg.MaxUpdate, false

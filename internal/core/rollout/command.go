@@ -22,6 +22,8 @@ type Command struct {
 	Resume bool `cbor:"6,keyasint,omitempty"`
 	// Upgrade is a leader's first command on a ledger that is not yet at Protocol.
 	Upgrade bool `cbor:"7,keyasint,omitempty"`
+	// SentFrom is the first version whose updates hold the floors of Advances.
+	SentFrom id.Version `cbor:"8,keyasint,omitempty"`
 }
 
 // Join asks for a new session, which fences the host's older ones.
@@ -95,7 +97,7 @@ func (l *Ledger) Apply(c *Command) Outcome {
 		l.held = false
 	}
 	for _, a := range c.Advances {
-		l.advance(a, &out)
+		l.advance(a, c.SentFrom, &out)
 	}
 	if c.Panel != nil {
 		l.changePanel(c.Panel)

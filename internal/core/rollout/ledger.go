@@ -9,6 +9,7 @@ package rollout
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -16,6 +17,7 @@ import (
 
 // Ledger is the replicated part of rollout. Its behaviour depends only on the calls made to it.
 type Ledger struct {
+	Ahead   *sync.Map
 	epoch   id.Epoch
 	secret  [32]byte
 	version id.Version
@@ -72,7 +74,7 @@ type Edit struct {
 
 // NewLedger returns the ledger of a cluster that has applied no command.
 func NewLedger() *Ledger {
-	return &Ledger{
+	return &Ledger{Ahead: new(sync.Map),
 		hosts:   map[id.Host]*Host{},
 		windows: map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
 		slotOf:  map[id.Host]slot{},

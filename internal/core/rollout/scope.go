@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/trial"
 )
 
 // A change concerns the hosts whose verdicts it can alter. Only they are woken for it, and only they hold its barrier.
@@ -36,7 +37,7 @@ func (s *scoper) begin(slots, limit int) {
 }
 
 func (s *scoper) end() *scope {
-	if s.all {
+	if s.all || trial.Whole {
 		return &scope{all: true}
 	}
 	return &scope{hosts: slices.Clone(s.hosts)}

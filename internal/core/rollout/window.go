@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/trial"
 )
 
 // WindowCap is how many edits a tenant may have unconfirmed before its grants are refused.
@@ -151,7 +152,7 @@ func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr) {
 }
 
 // advance applies one tenant's part of a Command.
-func (l *Ledger) advance(a Advance, out *Outcome) {
+func (l *Ledger) advance(a Advance, sentFrom id.Version, out *Outcome) {
 	w := l.rolling[a.Tenant]
 	if w == nil || l.held {
 		return
@@ -165,6 +166,13 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 				break
 			}
 		}
+	}
+	for i, last := 0, id.Version(0); i < w.reached() && sentFrom != 0; i++ {
+		p := &w.pending[i]
+		if p.FloorAt == l.version {
+			p.FloorAt = max(sentFrom, p.Version, last)
+		}
+		last = p.FloorAt
 	}
 	w.pending = slices.DeleteFunc(w.pending, func(p pending) bool {
 		done := p.FloorAt != 0 && (!p.Effect.Grants || p.FloorAt <= a.Opened)
@@ -218,7 +226,37 @@ func (l *Ledger) Full(t id.Tenant) bool {
 // A revocation can be confirmed before a grant that came ahead of it.
 func (l *Ledger) Enforced(t id.Tenant, v id.Version) bool {
 	w := l.rolling[t]
+	if trial.Soft && w != nil {
+		if p, a := w.find(v), l.AheadOf(t); p != nil {
+			return !p.Effect.Grants && v <= a.Cleared || p.FloorAt != 0 && p.FloorAt <= a.Opened
+		}
+	}
 	return v <= l.version && (w == nil || w.find(v) == nil)
+}
+
+// AheadOf is the tenant's latest advance, logged or not.
+func (l *Ledger) AheadOf(t id.Tenant) Advance {
+	stored, _ := l.Ahead.Load(t)
+	a, _ := stored.(Advance)
+	return a
+}
+
+// NextFloor is where an advance will move the floor. It names the hosts of the grants on the way.
+func (l *Ledger) NextFloor(a Advance, wake func([]int32)) (floor id.Version) {
+	w := l.rolling[a.Tenant]
+	if w == nil {
+		return 0
+	}
+	for i := w.reached(); i < len(w.pending); i++ {
+		p := &w.pending[i]
+		if p.Effect.Revokes && p.Version > a.Cleared {
+			break
+		}
+		if floor = p.Version; p.Effect.Grants {
+			wake(w.concerned(p))
+		}
+	}
+	return floor
 }
 
 // Oldest returns the tenant's oldest unconfirmed change, or id.Forever if it has none.
