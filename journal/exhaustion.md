@@ -68,3 +68,7 @@ Twelve runs at a load of 53 to 74 grew by 678 to 806 MiB, and their slowest revo
 ## Not bounded
 
 A host's disk and bandwidth have no shares. The memory of many tenants' states adds up: quotas bound each, and the operator must size for the sum.
+
+## After the queue's last changes
+
+At 37325e2, on the same machine at a load of about 11, one run passed all 18 cases. The most growth was 685 MiB, and the slowest revocation took 412 ms. Seven at once took 673 MiB and 412 ms.
