@@ -208,7 +208,7 @@ func TestFloatingAddresses(t *testing.T) {
 		curlFinds(u, door, "blue")
 		curlFinds(u, spyDoor, "spy")
 		for _, call := range [][3]string{{"rival", "spy", site}, {"rival", "spy", door}, {"acme", "green", spySite}, {"acme", "green", spyDoor}} {
-			u.fails("imed out", "-t %s vm exec %s curl -sS --noproxy * -m 0.3 http://%s", call[0], call[1], call[2])
+			u.fails(curlTimeout, "-t %s vm exec %s curl -sS --noproxy * -m 0.3 http://%s", call[0], call[1], call[2])
 		}
 	})
 

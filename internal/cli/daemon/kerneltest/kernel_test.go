@@ -147,6 +147,8 @@ const (
 	oneEcho = "vm exec %s ping -n -c 1 -W 20 %s"
 	noEcho  = "vm exec %s ping -n -c 2 -i 0.05 -W 0.3 %s"
 	allLost = "100% packet loss"
+	// curl has several wordings for this code.
+	curlTimeout = "curl: (28)"
 )
 
 func TestCluster(t *testing.T) {
@@ -168,7 +170,7 @@ func TestCluster(t *testing.T) {
 	step("DenyThenAllow", func(u user) {
 		u.start("vm exec db %s %s", self, webServer).await("listening")
 		u.fails(allLost, noEcho, "web", db)
-		u.fails("imed out", "vm exec web curl -sS --noproxy * -m 0.5 http://%s", db)
+		u.fails(curlTimeout, "vm exec web curl -sS --noproxy * -m 0.5 http://%s", db)
 		u.run("rule add default ingress icmp from default")
 		u.run("rule add default ingress tcp/80 from default")
 		u.run(oneEcho, "web", db)
@@ -197,7 +199,7 @@ func TestCluster(t *testing.T) {
 		}
 		u.fails(allLost, noEcho, "web", spy)
 		u.fails(allLost, "-t rival "+noEcho, "spy", db)
-		u.fails("imed out", "-t rival vm exec spy curl -sS --noproxy * -m 0.5 http://%s", db)
+		u.fails(curlTimeout, "-t rival vm exec spy curl -sS --noproxy * -m 0.5 http://%s", db)
 		u.run("rule remove default ingress any from 0.0.0.0/0")
 	})
 
