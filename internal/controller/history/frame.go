@@ -6,10 +6,12 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/parallel"
 )
 
 // A frame is a record's length and CRC-32C, and then the record in CBOR.
@@ -51,9 +53,38 @@ func readFrame(from io.Reader, buf *bytes.Buffer) (r *state.Record, size int64, 
 	if _, err := buf.ReadFrom(io.LimitReader(from, min(size, maxFrame))); err != nil {
 		return nil, 0, err
 	}
-	r = new(state.Record)
-	if crc32.Checksum(buf.Bytes(), castagnoli) != binary.LittleEndian.Uint32(head[4:]) || decoding.Unmarshal(buf.Bytes(), r) != nil {
+	if r = decodeFrame(head[:], buf.Bytes()); r == nil {
 		return nil, 0, errDamaged
 	}
 	return r, frameHead + size, nil
+}
+
+// decodeFrame returns nil for a damaged one.
+func decodeFrame(head, body []byte) *state.Record {
+	r := new(state.Record)
+	if crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(head[4:]) || decoding.Unmarshal(body, r) != nil {
+		return nil
+	}
+	return r
+}
+
+// decodeFrames returns the records before the first damage, with the offset of each and of their end.
+func decodeFrames(data []byte) (records []*state.Record, offsets []int64) {
+	offsets = []int64{0}
+	for at := int64(0); at+frameHead < int64(len(data)); {
+		size := int64(binary.LittleEndian.Uint32(data[at:]))
+		if at += frameHead + size; size == 0 || at > int64(len(data)) {
+			break
+		}
+		offsets = append(offsets, at)
+	}
+	records = make([]*state.Record, len(offsets)-1)
+	parallel.For(len(records), func(i int) {
+		frame := data[offsets[i]:offsets[i+1]]
+		records[i] = decodeFrame(frame, frame[frameHead:])
+	})
+	if i := slices.Index(records, nil); i >= 0 {
+		return records[:i], offsets[:i+1]
+	}
+	return records, offsets
 }

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -105,21 +104,20 @@ func openWriter(path string, after id.Version) (*writer, error) {
 		return nil, err
 	}
 	w := &writer{span: span{After: after, Through: after, Format: format}, file: file, newest: map[uint32]int32{}, weights: map[id.Tenant]int64{}}
-	var unmarked []*state.Record
-	offsets := []int64{0}
-	for in, offset := bufio.NewReader(file), int64(0); ; {
-		r, size, err := readFrame(in, &w.frames)
-		if err != nil {
-			break
-		}
-		if offset += size; !isMark(r) {
-			unmarked, offsets = append(unmarked, r), append(offsets, offset)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	records, offsets := decodeFrames(data)
+	unmarked := 0
+	for i, r := range records {
+		if !isMark(r) {
 			continue
 		}
-		for i, r := range unmarked {
-			w.index(r, offsets[i], offsets[i+1])
+		for ; unmarked < i; unmarked++ {
+			w.index(records[unmarked], offsets[unmarked], offsets[unmarked+1])
 		}
-		w.Through, w.Frames, unmarked, offsets = r.Version, offset, nil, []int64{offset}
+		w.Through, w.Frames, unmarked = r.Version, offsets[i+1], i+1
 	}
 	if err := file.Truncate(w.Frames); err != nil {
 		return nil, errors.Join(err, file.Close())

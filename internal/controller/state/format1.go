@@ -18,17 +18,19 @@ type format1Queue[T any] struct {
 	Entries []T       `cbor:"2,keyasint"`
 }
 
-func (s *State) loadFormat1(p *format1Part) error {
+func (l *loader) loadFormat1(p *format1Part) error {
+	s := l.State
 	for _, g := range p.Groups1 {
 		if err := s.loadGroup(g); err != nil {
 			return err
 		}
 	}
 	for _, v := range p.VMs1 {
-		if err := s.loadVM(v); err != nil {
+		if err := s.checkVM(v); err != nil {
 			return err
 		}
 	}
+	l.loadedVMs = append(l.loadedVMs, p.VMs1...)
 	for _, r := range p.Requests1 {
 		s.requests.add(r)
 	}

@@ -28,6 +28,10 @@ func (s *State) storeHost(record Host) {
 
 // updateHost keeps the host's place among the open hosts in step with an edit.
 func (s *State) updateHost(h *host, edit func()) {
+	if s.openHosts == nil { // Load places each host once, at its end
+		edit()
+		return
+	}
 	s.openHosts.Delete(h.slot())
 	edit()
 	if h.open() {
@@ -79,30 +83,45 @@ func (s *State) storeGroup(diff Diff[Group]) {
 }
 
 func (s *State) storeVM(diff Diff[VM]) {
-	v := diff.either()
-	t := s.tenants[v.Tenant]
-	var was, now VM
-	if diff.Before != nil {
-		was = *diff.Before
+	for _, store := range vmIndexes {
+		store(s, diff.either(), cmp.Or(diff.Before, &noVM), cmp.Or(diff.After, &noVM))
 	}
-	if diff.After != nil {
-		now = *diff.After
-		s.vms.set(v.ID, v)
-	} else {
-		s.vms.remove(v.ID)
-	}
-	rename(&t.vmNames, v.ID, was.Name, now.Name)
-	s.countLimit(&was, &now)
-	t.Usage.TextBytes += now.textBytes() - was.textBytes()
-	s.readdress(v.ID, was.Addr, now.Addr)
-	s.readdress(v.ID, was.Floating, now.Floating)
-	walkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {
-		s.updateUse(g, func(u *groupUse) { include(&u.members, v.ID, by > 0) })
-	})
-	if was.Host != now.Host || was.Size != now.Size {
-		s.countVM(t, diff.Before, -1)
-		s.countVM(t, diff.After, +1)
-	}
+}
+
+// noVM stands for a VM that does not exist.
+var noVM VM
+
+// vmIndexes each write a part of the state that no other does, so Load runs them side by side. v is now, or else was.
+var vmIndexes = [...]func(s *State, v, was, now *VM){
+	func(s *State, v, was, now *VM) {
+		if was.Host != now.Host || was.Size != now.Size {
+			s.countOnHost(was, -1)
+			s.countOnHost(now, +1)
+		}
+	},
+	func(s *State, v, was, now *VM) {
+		t := s.tenants[v.Tenant]
+		rename(&t.vmNames, v.ID, was.Name, now.Name)
+		t.Usage.TextBytes += now.textBytes() - was.textBytes()
+		t.Usage.VMs += set(now != &noVM) - set(was != &noVM)
+		t.Usage.Size = t.Usage.plus(now.Size).plus(was.Size.times(-1))
+	},
+	func(s *State, v, was, now *VM) {
+		walkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {
+			s.updateUse(g, func(u *groupUse) { include(&u.members, v.ID, by > 0) })
+		})
+	},
+	func(s *State, v, was, now *VM) {
+		s.readdress(v.ID, was.Addr, now.Addr)
+		s.readdress(v.ID, was.Floating, now.Floating)
+	},
+	func(s *State, v, was, now *VM) {
+		if s.countLimit(was, now); now == &noVM {
+			s.vms.remove(v.ID)
+		} else {
+			s.vms.set(v.ID, v)
+		}
+	},
 }
 
 // readdress is rename for one of a VM's addresses.
@@ -118,16 +137,15 @@ func (s *State) readdress(v id.VM, was, now policy.Addr) {
 	}
 }
 
-// countVM adds a VM to the totals of its tenant, host and image, or takes it away.
-func (s *State) countVM(t *tenant, v *VM, by int) {
-	if v == nil {
+func (a Size) times(n int) Size { return Size{n * a.CPUs, n * a.MemoryMiB} }
+
+// countOnHost adds a VM to the totals of its host and image, or takes it away.
+func (s *State) countOnHost(v *VM, by int) {
+	if v == &noVM {
 		return
 	}
-	size := Size{by * v.Size.CPUs, by * v.Size.MemoryMiB}
-	t.Usage.VMs += by
-	t.Usage.Size = t.Usage.plus(size)
 	h := s.hosts[v.Host]
-	s.updateHost(h, func() { h.Used, h.VMs = h.Used.plus(size), h.VMs+by })
+	s.updateHost(h, func() { h.Used, h.VMs = h.Used.plus(v.Size.times(by)), h.VMs+by })
 	include(&h.vms, v.ID, by > 0)
 	if v.Image != "" {
 		count(s.imageUses, v.Image, by)

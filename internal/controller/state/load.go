@@ -1,14 +1,20 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/parallel"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -21,38 +27,63 @@ func Load(in io.Reader) (*State, error) {
 	if string(magic) != snapshotMagic && string(magic) != format2Magic && string(magic) != format1Magic {
 		return nil, fmt.Errorf("state: not a snapshot that this release can read: it starts with %q, not %q", magic, snapshotMagic)
 	}
-	s, frames := New(), decoding.NewDecoder(in)
+	l := loader{State: New(), format2: string(magic) == format2Magic}
+	openHosts := l.openHosts
+	l.openHosts = nil
+	err := l.read(in)
+	if err == nil {
+		err = l.index()
+	}
+	if err = errors.Join(err, l.background.Wait()); err != nil {
+		return nil, fmt.Errorf("state: the snapshot is damaged or cut short: %w", err)
+	}
+	l.openHosts = openHosts
+	for _, h := range l.hosts {
+		l.updateHost(h, func() {})
+	}
+	return l.State, nil
+}
+
+// loader builds the large parts of a state side by side.
+type loader struct {
+	*State
+	format2    bool
+	background errgroup.Group
+	// These wait, in order, for the end of the snapshot.
+	packed    []*part
+	loadedVMs []*VM
+}
+
+func (l *loader) read(in io.Reader) error {
 	var ledger []byte
-	for {
+	for frames := decoding.NewDecoder(in); ; {
 		var f frame
-		var p part
-		err := frames.Decode(&f)
-		if err == nil && crc32.ChecksumIEEE(f.Part) != f.CRC {
-			err = errors.New("a checksum does not match")
+		p := new(part)
+		if err := frames.Decode(&f); err != nil {
+			return err
 		}
-		if err == nil {
-			err = decoding.Unmarshal(f.Part, &p)
+		if crc32.ChecksumIEEE(f.Part) != f.CRC {
+			return errors.New("a checksum does not match")
 		}
-		if err == nil {
-			if ledger = append(ledger, p.Ledger...); p.Header != nil {
-				p.Header.Ledger, ledger = append(ledger, p.Header.Ledger...), nil
-			}
-			err = s.load(&p, string(magic) == format2Magic)
+		if err := decoding.Unmarshal(f.Part, p); err != nil {
+			return err
 		}
-		if err != nil {
-			return nil, fmt.Errorf("state: the snapshot is damaged or cut short: %w", err)
+		if ledger = append(ledger, p.Ledger...); p.Header != nil {
+			p.Header.Ledger, ledger = append(ledger, p.Header.Ledger...), nil
 		}
-		if p.End {
-			return s, nil
+		if err := l.load(p); err != nil || p.End {
+			return err
 		}
 	}
 }
 
-func (s *State) load(p *part, format2 bool) (err error) {
+func (l *loader) load(p *part) error {
+	s := l.State
 	if h := p.Header; h != nil {
-		if s.ledger, err = rollout.LoadLedger(h.Ledger); err != nil {
+		l.background.Go(func() (err error) {
+			s.ledger, err = rollout.LoadLedger(h.Ledger)
 			return err
-		}
+		})
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		maps.Copy(s.followers, h.Followers)
@@ -76,29 +107,67 @@ func (s *State) load(p *part, format2 bool) (err error) {
 		}
 		s.storeFloating(f)
 	}
+	if len(p.VMs)+len(p.Requests)+len(p.Receipts) > 0 {
+		l.packed = append(l.packed, p)
+	}
 	return errors.Join(
 		unpackAll(p.Groups, func(p *packer) error {
 			g := new(Group)
-			p.format2 = format2
+			p.format2 = l.format2
 			g.pack(p)
 			return s.loadGroup(g)
 		}),
-		unpackAll(p.VMs, func(p *packer) error {
-			v := new(VM)
-			p.format2 = format2
-			v.pack(p)
-			return s.loadVM(v)
-		}),
-		unpackAll(p.Requests, func(p *packer) error {
-			var r seenRequest
-			r.pack(p)
-			s.requests.add(r)
-			return nil
-		}),
-		unpackRuns(p.Receipts, s.receipts.addPacked),
 		unpackRuns(p.Audit, s.loadPackedEntry),
-		s.loadFormat1(&p.format1Part),
+		l.loadFormat1(&p.format1Part),
 	)
+}
+
+// index takes in the parts that have waited.
+func (l *loader) index() error {
+	l.background.Go(func() error {
+		return l.eachPart(func(p *part) error { return unpackRuns(p.Receipts, l.receipts.addPacked) })
+	})
+	l.background.Go(func() error {
+		return l.eachPart(func(p *part) error {
+			return unpackAll(p.Requests, func(p *packer) error {
+				var r seenRequest
+				r.pack(p)
+				l.requests.add(r)
+				return nil
+			})
+		})
+	})
+	vms, errs := make([][]*VM, len(l.packed)), make([]error, len(l.packed))
+	parallel.For(len(l.packed), func(i int) {
+		errs[i] = unpackAll(l.packed[i].VMs, func(p *packer) error {
+			v := new(VM)
+			p.format2 = l.format2
+			v.pack(p)
+			vms[i] = append(vms[i], v)
+			return l.checkVM(v)
+		})
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	all := append(l.loadedVMs, slices.Concat(vms...)...)
+	l.vms.reserve(len(all))
+	l.holders = make(map[policy.Addr]id.VM, len(all))
+	parallel.For(len(vmIndexes), func(i int) {
+		for _, v := range all {
+			vmIndexes[i](l.State, v, &noVM, v)
+		}
+	})
+	return nil
+}
+
+func (l *loader) eachPart(load func(*part) error) error {
+	for _, p := range l.packed {
+		if err := load(p); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *State) loadGroup(g *Group) error {
@@ -109,11 +178,10 @@ func (s *State) loadGroup(g *Group) error {
 	return nil
 }
 
-func (s *State) loadVM(v *VM) error {
+func (s *State) checkVM(v *VM) error {
 	if s.tenants[v.Tenant] == nil || s.hosts[v.Host] == nil {
 		return fmt.Errorf("%s has no tenant or no host", v.ID)
 	}
-	s.storeVM(Diff[VM]{After: v})
 	return nil
 }
 

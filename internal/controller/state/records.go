@@ -39,6 +39,11 @@ func (r *records[ID, T]) set(key ID, record *T) {
 	r.list = append(r.list, keyed[ID, T]{key, record})
 }
 
+// reserve makes room in records that are still empty.
+func (r *records[ID, T]) reserve(n int) {
+	r.list, r.place = make(recordList[ID, T], 0, n), make(map[ID]int32, n)
+}
+
 func (r *records[ID, T]) remove(key ID) {
 	i, ok := r.place[key]
 	if !ok {

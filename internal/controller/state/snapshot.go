@@ -15,7 +15,7 @@ import (
 )
 
 // A snapshot is snapshotMagic, then frames. Each frame holds one part and its
-// checksum, so neither writing nor loading holds all the records' bytes at once.
+// checksum, so writing never holds all the records' bytes at once.
 const (
 	snapshotMagic  = "palisade state, format 3\n"
 	format2Magic   = "palisade state, format 2\n" // of releases 0.2.x, and only read

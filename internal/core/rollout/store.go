@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/parallel"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -95,28 +96,42 @@ func LoadLedger(data []byte) (*Ledger, error) {
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])
 	}
-	for _, w := range s.Windows {
-		if err := l.loadWindow(w); err != nil {
-			return nil, fmt.Errorf("reading the window of %s: %w", w.Tenant, err)
+	loaded := make([]loadedWindow, len(s.Windows))
+	parallel.For(len(loaded), func(i int) { loaded[i] = l.loadWindow(&s.Windows[i]) })
+	for i, w := range loaded {
+		if w.err != nil {
+			return nil, fmt.Errorf("reading the window of %s: %w", s.Windows[i].Tenant, w.err)
+		}
+		l.windows[w.tenant] = w.window
+		if len(w.pending) > 0 {
+			l.rolling[w.tenant] = w.window
+		}
+		for _, h := range w.forms {
+			l.hold(w.window, h, +1)
 		}
 	}
 	return l, nil
 }
 
-func (l *Ledger) loadWindow(s storedWindow) error {
+// loadedWindow is a window that the ledger and its hosts have yet to take in.
+type loadedWindow struct {
+	*window
+	forms []*Host // the host of each form of a VM
+	err   error
+}
+
+func (l *Ledger) loadWindow(s *storedWindow) loadedWindow {
 	table, err := policy.LoadTable(s.Facts, s.Floor)
 	if err != nil {
-		return err
+		return loadedWindow{err: err}
 	}
-	w := l.windows[s.Tenant]
-	if w == nil {
-		w = newWindow(s.Tenant, nil)
-		l.windows[s.Tenant] = w
+	w := loadedWindow{window: l.windows[s.Tenant], forms: make([]*Host, 0, table.Len())}
+	if w.window == nil {
+		w.window = newWindow(s.Tenant, nil)
 	}
 	w.table, w.pending = table, s.Pending
 	for i, p := range w.pending {
 		w.edits, w.pending[i].scope = w.edits+p.Edits, &scope{all: true}
-		l.rolling[s.Tenant] = w
 	}
 	// Encode writes one PutVM for each form of a VM in the window.
 	var d policy.Decoder
@@ -126,10 +141,10 @@ func (l *Ledger) loadWindow(s storedWindow) error {
 		}
 		h := l.hosts[d.Op.VM.Host]
 		if h == nil {
-			return fmt.Errorf("%s is on %s, which is unknown", d.Op.VM.ID, d.Op.VM.Host)
+			return loadedWindow{err: fmt.Errorf("%s is on %s, which is unknown", d.Op.VM.ID, d.Op.VM.Host)}
 		}
-		l.hold(w, h, +1)
+		w.forms = append(w.forms, h)
 	}
-	l.indexGroups(w)
-	return nil
+	l.indexGroups(w.window)
+	return w
 }
