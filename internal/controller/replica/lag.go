@@ -33,7 +33,7 @@ func (s *rounds) hostLag(now time.Time) time.Duration {
 	}
 	sampled, owed := 0, make([]id.Version, 0, 2*lagSample)
 	for slot := 0; slot < len(s.links); slot += hosts/lagSample | 1 {
-		if s.mine > 0 && s.marks[slot]&mine == 0 {
+		if s.mine > 0 && !s.sendsTo(int32(slot)) {
 			continue
 		}
 		if sampled++; s.tracker.HeardSince(int32(slot), now.Add(-timing.MaxRetry)) {

@@ -57,14 +57,13 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 		return
 	}
 	// Waking a goroutine costs more than all the rest, so Step is left asleep for what can wait for the next Share.
-	pressing := r.tracker.Hear(now, slot, a) || a.Vouches != nil
+	awaited := r.tracker.Hear(now, slot, a)
 	r.rounds.acknowledged(r.rounds.clock(now), slot, a, from.relay == 0 || from.relay == host)
-	token, _ := r.tracker.Head(slot)
-	r.stepper.heard(now, host, slot, a, token == a.Token, pressing)
+	r.heard(now, sharer{host, slot}, a, awaited)
 	if a.Request != nil {
 		r.ask(request{host: host, from: from, token: a.Token, head: a.Head, Request: a.Request}, 2*len(r.rounds.links))
 	}
-	if pressing {
+	if awaited || a.Vouches != nil {
 		r.cfg.WantStep()
 	}
 }

@@ -124,8 +124,10 @@ func (k *rack) sender(live []Peer) (best Peer) {
 	return best
 }
 
+func (s *rounds) sendsTo(slot int32) bool { return s.marks[slot]&mine != 0 }
+
 func (s *rounds) assign(slot int32) {
-	if is := s.links[slot].rack.sender(s.live) == s.self; is == (s.marks[slot]&mine != 0) {
+	if is := s.links[slot].rack.sender(s.live) == s.self; is == s.sendsTo(slot) {
 		return
 	} else if s.marks[slot] ^= mine; !is {
 		s.mine--
@@ -225,7 +227,7 @@ func (s *rounds) nextRack() *rack {
 // inRound reports whether a round, of any replica, will bring the host its changes, or may be doing so. A round can carry more than a datagram.
 func (s *rounds) inRound(slot int32) bool {
 	l := &s.links[slot]
-	others := s.marks[slot]&mine == 0 && s.tracker.Owes(slot) != id.Forever
+	others := !s.sendsTo(slot) && s.tracker.Owes(slot) != id.Forever
 	return l.failures == 0 && l.omittedFrom == 0 && !l.called && (l.inFlight || s.marks[slot]&gathered != 0 || others)
 }
 
@@ -275,7 +277,7 @@ func (s *rounds) clock(now time.Time) time.Duration { return now.Sub(s.began) + 
 
 func stamp(now time.Duration) wire.Stamp { return wire.Stamp(now.Microseconds()) | 1 }
 
-// acknowledged follows the tracker's hearing of an acknowledgement that came to this replica.
+// acknowledged follows the tracker's hearing of an acknowledgement. One that another replica passed on has no stamp.
 func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct bool) {
 	l := &s.links[slot]
 	if a.Stamp != 0 {
@@ -330,7 +332,7 @@ func (s *rounds) chase(now time.Duration) time.Duration {
 			if token, head := s.tracker.Head(slot); token == 0 || head >= l.sent {
 				s.settle(slot) // another replica may have heard it
 			}
-			if s.leaveFlight(l); l.waitingSince == 0 || s.marks[slot]&mine == 0 && !l.again {
+			if s.leaveFlight(l); l.waitingSince == 0 || !s.sendsTo(slot) && !l.again {
 				l.waitingSince, l.listed = 0, false // one that only stepped in will again, if it is asked to
 				return true
 			}

@@ -88,7 +88,7 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	u := r.nextUpdate(now, slot, limit, false, out)
 	// A round can carry more, so one lost datagram need cost no pull.
 	if firstChase := s.links[slot].failures == 1 && s.links[slot].omittedFrom == 0; u != nil && u.Omitted && (elseInRound || firstChase) {
-		if u.From, u.Omitted = u.To, false; s.marks[slot]&mine != 0 { // another's host is being probed, and need only answer
+		if u.From, u.Omitted = u.To, false; s.sendsTo(slot) { // another's host is being probed, and need only answer
 			out.retract()
 			s.gather(slot)
 		}

@@ -18,11 +18,11 @@ type stepper struct {
 	beat  heartbeat
 	reach reach
 
-	// forLeader has the acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
-	forLeader  []byte
-	unshared   []sharer
-	isUnshared []bool
-	sharedAt   time.Time
+	// forLeader and forOthers have acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
+	forLeader, forOthers []byte
+	unshared             []sharer
+	isUnshared           []bool
+	sharedAt             time.Time
 }
 
 // leaderState is one term of leadership.
@@ -35,19 +35,25 @@ type leaderState struct {
 	beatAt, stuckAt time.Time
 }
 
-// heard takes an acknowledgement that came to this replica. latest says that it is of the host's latest session.
-func (s *stepper) heard(now time.Time, host id.Host, slot int32, a *wire.Ack, latest, pressing bool) {
+// heard takes an acknowledgement that came to this replica. awaited says that a barrier may have been waiting for it.
+func (r *Replica) heard(now time.Time, h sharer, a *wire.Ack, awaited bool) {
+	s := &r.stepper
 	if a.Stamp != 0 {
 		s.reach.answered = now
 	}
 	// The leader has heard its own hosts already, but for what they say as witnesses.
-	if pressing && s.leading == nil || a.Vouches != nil {
+	if awaited && s.leading == nil || a.Vouches != nil {
 		passed := *a
 		passed.Stamp, passed.Request = 0, nil
-		s.forLeader = wire.AppendAck(s.forLeader, host, &passed)
+		s.forLeader = wire.AppendAck(s.forLeader, h.host, &passed)
 	}
-	if s.isUnshared = rollout.Grown(s.isUnshared, slot); latest && !s.isUnshared[slot] {
-		s.isUnshared[slot], s.unshared = true, append(s.unshared, sharer{host, slot})
+	s.isUnshared = rollout.Grown(s.isUnshared, h.slot)
+	switch token, _ := r.tracker.Head(h.slot); {
+	case token != a.Token:
+	case awaited && !r.rounds.sendsTo(h.slot):
+		r.share(h) // until the host's own sender hears this, it holds back the host's next update, and perhaps a round
+	case !s.isUnshared[h.slot]:
+		s.isUnshared[h.slot], s.unshared = true, append(s.unshared, h)
 	}
 }
 
@@ -138,9 +144,15 @@ func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *renewalBatc
 	}
 	s.forLeader = s.forLeader[:0]
 
+	// This also makes up for any that the leader missed.
 	if now.Sub(s.sharedAt) >= timing.Share {
-		s.sharedAt, toOthers.Acks = now, r.share()
+		for _, h := range s.unshared {
+			r.share(h)
+			s.isUnshared[h.slot] = false
+		}
+		s.sharedAt, s.unshared = now, s.unshared[:0]
 	}
+	toOthers.Acks, s.forOthers = s.forOthers, s.forOthers[:0]
 	if out.Again = now.Add(timing.Beat); s.leading != nil {
 		out.Lead, toOthers.Beat = r.lead(now)
 		out.Again = s.leading.beatAt.Add(timing.Beat)
@@ -162,6 +174,9 @@ func (r *Replica) hearAcks(messages ...*message) {
 			if slot, ok := r.tracker.SlotOf(host); ok && m.Epoch == r.epoch {
 				if r.tracker.Hear(m.came, slot, a); a.Vouches != nil && r.stepper.leading != nil {
 					r.stepper.leading.leases.Hear(m.came, host, a.Head, a.Vouches)
+				}
+				if r.rounds.sendsTo(slot) {
+					r.rounds.acknowledged(r.rounds.clock(m.came), slot, a, false)
 				}
 			}
 		})
@@ -209,15 +224,10 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 	return true
 }
 
-// share lists what this replica has heard from hosts since it last did. That makes up for any that the leader missed.
-func (r *Replica) share() (acks []byte) {
-	s := &r.stepper
-	for _, h := range s.unshared {
-		a := r.tracker.Ack(h.slot)
-		acks, s.isUnshared[h.slot] = wire.AppendAck(acks, h.host, &a), false
-	}
-	s.unshared = s.unshared[:0]
-	return acks
+// share has the next step tell the other replicas all that is known of a host.
+func (r *Replica) share(h sharer) {
+	a := r.tracker.Ack(h.slot)
+	r.stepper.forOthers = wire.AppendAck(r.stepper.forOthers, h.host, &a)
 }
 
 func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {

@@ -3,9 +3,9 @@ sim: No lease without what was confirmed
 edits:
   - file: internal/controller/replica/receive.go
     old: |
-      token, _ := r.tracker.Head(slot)
+      awaited := r.tracker.Hear(now, slot, a)
     new: |
-      token, _ := r.tracker.Head(slot)
+      awaited := r.tracker.Hear(now, slot, a)
       for other, l := range r.rounds.links {
         if from.relay == host && l.rack == r.rounds.links[slot].rack {
           theirs, _ := r.tracker.Head(int32(other))

@@ -302,3 +302,16 @@ func TestALostDatagramIsChasedSoonThoughMostHostsAreSlow(t *testing.T) {
 		}
 	})
 }
+
+// The host's own sender has backed off, and another replica has stepped in and been answered.
+func TestABackOffEndsOnceAnyReplicaHasHeardTheHost(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		h := w.ordinary()
+		for range 5 {
+			w.cutFor(350*time.Millisecond, h)
+			w.expectConfirmed(time.Second)
+			w.expectConfirmed(50 * time.Millisecond)
+			w.pass(time.Second)
+		}
+	})
+}
