@@ -52,7 +52,7 @@ func (f *facts) edit() policy.Op {
 	vm, exists := f.vms[a]
 	switch draw := f.IntN(40); {
 	case !exists:
-		vm = policy.VM{ID: id.VM(f.Uint64() | 1), Addr: a, Host: id.Host(1 + f.IntN(hosts)), Groups: []id.Group{f.group()}}
+		vm = policy.VM{ID: id.VM(f.Uint32() | 1), Addr: a, Host: id.Host(1 + f.IntN(hosts)), Groups: []id.Group{f.group()}}
 	case draw == 0:
 		delete(f.vms, a)
 		return policy.Op{Kind: policy.DeleteVM, VM: vm}
@@ -118,7 +118,7 @@ func (f *facts) judgements() map[judgement]bool {
 }
 
 func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
-	changes, narrow := 0, 0
+	changes, narrow, altered := 0, 0, 0
 	for seed := range uint64(20) {
 		f, l := &facts{Rand: rand.New(rand.NewPCG(seed, 0)), vms: map[policy.Addr]policy.VM{}}, NewLedger()
 		l.Next()
@@ -136,6 +136,9 @@ func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 			l.Change(tenant, ops)
 			after, concerned := f.judgements(), l.Awaits(l.Events().Barriers[0])
 			for _, j := range slices.Concat(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(after))) {
+				if before[j] != after[j] && j.floating == 0 {
+					altered++
+				}
 				if before[j] != after[j] && !slices.Contains(concerned, l.Host(j.host).Slot()) {
 					t.Fatalf("seed %d: %+v alters %+v, and does not concern its host", seed, ops, j)
 				}
@@ -151,6 +154,9 @@ func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 				l.Apply(&Command{Advances: []Advance{{Tenant: tenant, Cleared: v, Opened: v}}})
 			}
 		}
+	}
+	if altered < changes {
+		t.Errorf("%d changes altered only %d verdicts on flows", changes, altered)
 	}
 	if narrow < changes/5 {
 		t.Errorf("only %d of %d changes concerned under half of the tenant's hosts", narrow, changes)
