@@ -7,6 +7,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 )
 
@@ -71,6 +72,12 @@ func (r *Report) WriteSummary(w io.Writer) {
 		r.Controllers.Cores, r.Controllers.MaxRSSMB, r.Workers.Cores, r.Workers.MaxRSSMB, r.Driver.Cores, r.Driver.MaxRSSMB)
 	fmt.Fprintf(w, "each host: %.2f millicores and %.2f MB; the busiest worker: %.2f cores; all hosts joined in %.1f s\n",
 		r.PerHost.Millicores, r.PerHost.RSSMB, r.Workers.BusiestCores, r.JoinS)
+	if r.LongestStallS >= 1 {
+		fmt.Fprintf(w, "a worker could not run for %.1f s; its hosts lose their leases from %v on\n", r.LongestStallS, timing.Lease-timing.Renew)
+	}
+	if r.TunnelOverflows > 0 {
+		fmt.Fprintf(w, "%d packets found a host's socket full; net.core.rmem_max should be at least 4 MiB\n", r.TunnelOverflows)
+	}
 	WriteJudgement(w, r.Check)
 }
 

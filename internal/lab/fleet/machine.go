@@ -2,16 +2,20 @@ package fleet
 
 import (
 	"context"
+	"net"
 	"os"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // Lateness adds up how long a machine has kept a process waiting, for a core or for its disk.
 // It measures the machine with work of its own, so it owes nothing to how the product fares.
-type Lateness struct{ total atomic.Int64 }
+type Lateness struct {
+	total, longest atomic.Int64
+}
 
 // WatchLateness times a short sleep over and over, until ctx ends.
 func WatchLateness(ctx context.Context) *Lateness {
@@ -45,11 +49,30 @@ func (l *Lateness) watchDisk(ctx context.Context, dir string) {
 func (l *Lateness) time(usual time.Duration, work func()) {
 	began := time.Now()
 	work()
-	l.total.Add(int64(max(0, time.Since(began)-usual)))
+	late := int64(max(0, time.Since(began)-usual))
+	l.total.Add(late)
+	for was := l.longest.Load(); late > was && !l.longest.CompareAndSwap(was, late); {
+		was = l.longest.Load()
+	}
 }
 
 // Total is the lateness so far.
 func (l *Lateness) Total() time.Duration { return time.Duration(l.total.Load()) }
+
+// Longest is the longest single wait so far.
+func (l *Lateness) Longest() time.Duration { return time.Duration(l.longest.Load()) }
+
+// overflows counts the datagrams that the kernel has dropped at a socket, or is zero if it will not say.
+func overflows(conn *net.UDPConn) int {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			size := uint32(unsafe.Sizeof(info))
+			_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		})
+	}
+	return int(info[unix.SK_MEMINFO_DROPS])
+}
 
 // inMemory reports whether a folder is on a file system that has no disk.
 func inMemory(dir string) bool {

@@ -124,6 +124,9 @@ func (h *packedHost) status(s *Status) error {
 		if s.VMs += b.running(); b.path.leaseLeft() > 0 {
 			s.Leased++
 		}
+		if u, ok := b.path.(userspacePath); ok {
+			s.Overflows += overflows(u.tunnel.UDPConn)
+		}
 	}
 	if h.agent != nil && h.agent.ended() {
 		return errors.Join(fmt.Errorf("the agent of host-%d ended by itself", h.number), h.agent.err)

@@ -32,14 +32,17 @@ type port interface {
 	Close()
 }
 
-type userspacePath struct{ *userspace.Filter }
+type userspacePath struct {
+	*userspace.Filter
+	tunnel *fault.Socket
+}
 
 func newUserspacePath(h *packedHost, b *boot) (userspacePath, error) {
 	tunnel, err := h.bind(&h.Tunnel)
 	if err != nil {
 		return userspacePath{}, err
 	}
-	return userspacePath{userspace.Serve(tunnel, userspace.Config{Host: h.enrolled.ID, Now: h.clock.Now, Observe: b.dropped})}, nil
+	return userspacePath{userspace.Serve(tunnel, userspace.Config{Host: h.enrolled.ID, Now: h.clock.Now, Observe: b.dropped}), tunnel}, nil
 }
 
 func (u userspacePath) open() (leasedFilter, func(), error) { return u.Filter, func() {}, nil }

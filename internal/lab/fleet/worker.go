@@ -162,13 +162,16 @@ type Status struct {
 	Updates int64
 	// Late is the part's Lateness so far.
 	Late time.Duration
+	// Stall is a worker's longest single wait, and Overflows the packets that its hosts' tunnels had no room for since they booted.
+	Stall     time.Duration
+	Overflows int
 }
 
 // Status fails if an agent has ended by itself.
 func (w *Worker) Status(_ None, s *Status) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s.Usage, s.Updates, s.Late = OwnUsage(), w.updates.Load(), w.lateness.Total()
+	s.Usage, s.Updates, s.Late, s.Stall = OwnUsage(), w.updates.Load(), w.lateness.Total(), w.lateness.Longest()
 	for _, h := range w.hosts {
 		if err := h.status(s); err != nil {
 			return err

@@ -15,8 +15,12 @@ import (
 type Conn interface {
 	ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error)
 	WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error)
+	SetReadBuffer(bytes int) error
 	Close() error
 }
+
+// receiveBuffer holds about 10,000 small packets while the filter is kept from its core. The kernel's default holds 256.
+const receiveBuffer = 4 << 20
 
 // Filter is a Core on a socket. Idle, it costs one parked goroutine.
 type Filter struct {
@@ -37,6 +41,7 @@ func Serve(conn Conn, cfg Config) *Filter {
 	cfg.Send = func(to netip.AddrPort, datagram []byte) {
 		_, _ = conn.WriteToUDPAddrPort(datagram, to) // a failed send is a packet lost on the way
 	}
+	_ = conn.SetReadBuffer(receiveBuffer) // net.core.rmem_max may allow less
 	f := &Filter{Core: NewCore(cfg), conn: conn, done: make(chan struct{})}
 	go f.read()
 	return f
