@@ -29,15 +29,11 @@ type hostCopy struct {
 func (ps *profiles) copyCommon(s *state.State) {
 	ledger := s.Ledger()
 	network, networkAt := ledger.Network()
-	if ps.network = network; ps.controllers == nil || s.HostsAddrs(ps.at) != nil {
-		if addrs := s.HostsAddrs(0); addrs != nil {
-			ps.controllers, ps.at = addrs, ledger.Version()
-		}
+	if addrs := s.HostsAddrs(ps.at); addrs != nil {
+		ps.controllers, ps.at = addrs, ledger.Version()
 	}
-	if ps.at = max(ps.at, networkAt, ledger.Panel().ID); ps.panel.ID != ledger.Panel().ID || ps.previous.ID != ledger.PreviousPanel().ID {
-		ps.panel, ps.previous = ledger.Panel(), ledger.PreviousPanel()
-		ps.panel.Seats, ps.previous.Seats = slices.Clone(ps.panel.Seats), slices.Clone(ps.previous.Seats)
-	}
+	ps.network, ps.panel, ps.previous = network, ledger.Panel(), ledger.PreviousPanel()
+	ps.at = max(ps.at, networkAt, ps.panel.ID)
 }
 
 // touchProfile copies a host anew, and has its profile sent until it acknowledges the present version.

@@ -59,7 +59,7 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	// Waking a goroutine costs more than all the rest, so Step is left asleep for what can wait for the next Share.
 	awaited := r.tracker.Hear(now, slot, a)
 	r.rounds.acknowledged(r.rounds.clock(now), slot, a, from.relay == 0 || from.relay == host)
-	r.heard(now, sharer{host, slot}, a, awaited)
+	r.heard(now, host, slot, a, awaited)
 	if a.Request != nil {
 		r.ask(request{host: host, from: from, token: a.Token, head: a.Head, Request: a.Request}, 2*len(r.rounds.links))
 	}

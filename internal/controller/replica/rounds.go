@@ -47,6 +47,7 @@ const (
 	mine mark = 1 << iota
 	gathered
 	prompt
+	unshared // in stepper.unshared
 )
 
 // rack is hosts that one replica sends to, and that relay for each other. A host that names no rack is one by itself.

@@ -20,8 +20,7 @@ type stepper struct {
 
 	// forLeader and forOthers have acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
 	forLeader, forOthers []byte
-	unshared             []sharer
-	isUnshared           []bool
+	unshared             []int32
 	sharedAt             time.Time
 }
 
@@ -36,7 +35,7 @@ type leaderState struct {
 }
 
 // heard takes an acknowledgement that came to this replica. awaited says that a barrier may have been waiting for it.
-func (r *Replica) heard(now time.Time, h sharer, a *wire.Ack, awaited bool) {
+func (r *Replica) heard(now time.Time, host id.Host, slot int32, a *wire.Ack, awaited bool) {
 	s := &r.stepper
 	if a.Stamp != 0 {
 		s.reach.answered = now
@@ -45,21 +44,16 @@ func (r *Replica) heard(now time.Time, h sharer, a *wire.Ack, awaited bool) {
 	if awaited && s.leading == nil || a.Vouches != nil {
 		passed := *a
 		passed.Stamp, passed.Request = 0, nil
-		s.forLeader = wire.AppendAck(s.forLeader, h.host, &passed)
+		s.forLeader = wire.AppendAck(s.forLeader, host, &passed)
 	}
-	s.isUnshared = rollout.Grown(s.isUnshared, h.slot)
-	switch token, _ := r.tracker.Head(h.slot); {
+	switch token, _ := r.tracker.Head(slot); {
 	case token != a.Token:
-	case awaited && !r.rounds.sendsTo(h.slot):
-		r.share(h) // until the host's own sender hears this, it holds back the host's next update, and perhaps a round
-	case !s.isUnshared[h.slot]:
-		s.isUnshared[h.slot], s.unshared = true, append(s.unshared, h)
+	case awaited && !r.rounds.sendsTo(slot):
+		r.share(slot) // until the host's own sender hears this, it holds back the host's next update, and perhaps a round
+	case r.rounds.marks[slot]&unshared == 0:
+		r.rounds.marks[slot] |= unshared
+		s.unshared = append(s.unshared, slot)
 	}
-}
-
-type sharer struct {
-	host id.Host
-	slot int32
 }
 
 // Effects is what a Step asks of its caller. Any of it may be lost.
@@ -146,9 +140,9 @@ func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *renewalBatc
 
 	// This also makes up for any that the leader missed.
 	if now.Sub(s.sharedAt) >= timing.Share {
-		for _, h := range s.unshared {
-			r.share(h)
-			s.isUnshared[h.slot] = false
+		for _, slot := range s.unshared {
+			r.share(slot)
+			r.rounds.marks[slot] &^= unshared
 		}
 		s.sharedAt, s.unshared = now, s.unshared[:0]
 	}
@@ -225,9 +219,9 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 }
 
 // share has the next step tell the other replicas all that is known of a host.
-func (r *Replica) share(h sharer) {
-	a := r.tracker.Ack(h.slot)
-	r.stepper.forOthers = wire.AppendAck(r.stepper.forOthers, h.host, &a)
+func (r *Replica) share(slot int32) {
+	a := r.tracker.Ack(slot)
+	r.stepper.forOthers = wire.AppendAck(r.stepper.forOthers, r.profiles.hosts[slot].ID, &a)
 }
 
 func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {

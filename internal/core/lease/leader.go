@@ -210,8 +210,7 @@ func (l *Leader) lastVouch(v *rollout.View) (last time.Time, known bool) {
 				times = append(times, later(t.recent[v.ID], t.others))
 			}
 		}
-		// Every majority has one of any this many, so the earliest of them will do.
-		enough := len(panel.Seats) - rollout.Majority(len(panel.Seats)) + 1
+		enough := rollout.Blocking(len(panel.Seats)) // any so many will do, and so the earliest
 		if len(times) < enough {
 			return last, false
 		}

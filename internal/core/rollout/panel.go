@@ -29,15 +29,18 @@ type Seat struct {
 // Majority is how many of n witnesses must vouch for a lease.
 func Majority(n int) int { return n/2 + 1 }
 
+// Blocking is how many of n witnesses leave the rest no majority. Every majority has one of any so many.
+func Blocking(n int) int { return n - Majority(n) + 1 }
+
 // Blocked reports whether so many seats are off or refuse that the rest are no majority.
 func (p Panel) Blocked(refuses func(Seat) bool) bool {
-	rest := 0
+	n := 0
 	for _, s := range p.Seats {
-		if !s.Off && !refuses(s) {
-			rest++
+		if s.Off || refuses(s) {
+			n++
 		}
 	}
-	return rest < Majority(len(p.Seats))
+	return n >= Blocking(len(p.Seats))
 }
 
 // Has reports whether the host has a seat.

@@ -6,7 +6,6 @@ tests:
 edits:
   - file: internal/core/lease/leader.go
     old: |
-      rollout.Majority(len(panel.Seats)) + 1
+      rollout.Blocking(len(panel.Seats))
     new: |
-      rollout.Majority(len(panel.Seats))
-      enough = max(enough, 1)
+      max(rollout.Blocking(len(panel.Seats))-1, 1)

@@ -162,19 +162,31 @@ func (w *world) fillRack() *tenant {
 	return tenant
 }
 
+// expectNoPull sends a rack edits that fit no datagram. logged, unless nil, runs just before their round leaves.
+func (w *world) expectNoPull(logged func()) {
+	tenant, d := w.fillRack(), draft{then: logged}
+	clear(w.outcome.Paths)
+	for port := range uint16(50) {
+		d.addRule(tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2000 + port, Hi: 2000 + port})
+	}
+	w.send(tenant, d)
+	w.pass(time.Second)
+	if paths := w.outcome.Paths; len(w.truth.waiting)+len(w.truth.unconfirmed) > 0 || paths[UpdatePulled] {
+		w.fail(Progress, "%d changes are unconfirmed, after %v", len(w.truth.unconfirmed), paths)
+	}
+}
+
 func TestEditsThatFitNoDatagramReachARackWithNoPull(t *testing.T) {
 	scriptOn(t, func(w *world) { oneRack(w); w.maxUpdate = 200 }, func(w *world) {
-		tenant := w.fillRack()
-		clear(w.outcome.Paths)
-		var d draft
-		for port := range uint16(50) {
-			d.addRule(tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2000 + port, Hi: 2000 + port})
+		if w.expectNoPull(nil); !w.outcome.Paths[EditsInPieces] {
+			w.fail(Progress, "the edits fitted one datagram")
 		}
-		w.send(tenant, d)
-		w.pass(time.Second)
-		if paths := w.outcome.Paths; len(w.truth.waiting)+len(w.truth.unconfirmed) > 0 || !paths[EditsInPieces] || paths[UpdatePulled] {
-			w.fail(Progress, "%d changes are unconfirmed, after %v", len(w.truth.unconfirmed), paths)
-		}
+	})
+}
+
+func TestARoundThatIsLostIsRepeatedWithNoPull(t *testing.T) {
+	scriptOn(t, func(w *world) { oneRack(w); w.maxUpdate, w.voters, w.nonVoters = 200, 1, 0 }, func(w *world) {
+		w.expectNoPull(func() { w.after(2*time.Millisecond, w.net.cut(w.controllerNodes(nil), w.machineNodes())) })
 	})
 }
 

@@ -1,0 +1,11 @@
+about: A host that has lost one round of large edits must pull them.
+tests:
+  - package: internal/lab/sim
+    run: TestARoundThatIsLostIsRepeatedWithNoPull
+    says: a host pulled an update
+edits:
+  - file: internal/controller/replica/send.go
+    old: |
+      (elseInRound || firstChase)
+    new: |
+      elseInRound && !firstChase
