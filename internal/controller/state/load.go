@@ -150,7 +150,7 @@ func (l *loader) index() error {
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	all := append(l.loadedVMs, slices.Concat(vms...)...)
+	all := slices.Concat(l.loadedVMs, slices.Concat(vms...))
 	l.vms.reserve(len(all))
 	l.holders = make(map[policy.Addr]id.VM, len(all))
 	parallel.For(len(vmIndexes), func(i int) {
