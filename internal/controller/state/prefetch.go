@@ -43,7 +43,9 @@ func (s *State) Prefetch(commands []*Command) {
 	p := &s.prefetcher
 	p.changes, p.edits, p.places = p.changes[:0], p.edits[:0], p.places[:0]
 	for _, c := range commands {
-		p.list(c)
+		if p.list(c); c.Change != nil && len(commands) < leastStaged {
+			p.listEdits(c)
+		}
 	}
 	p.readChanges(s)
 	p.readEdits(s)
@@ -56,10 +58,12 @@ func (p *prefetcher) list(c *Command) {
 			p.places = append(p.places, rollout.Place{Tenant: a.Tenant})
 		}
 	}
-	if c.Change == nil {
-		return
+	if c.Change != nil {
+		p.changes = append(p.changes, changeAhead{Command: c})
 	}
-	p.changes = append(p.changes, changeAhead{Command: c})
+}
+
+func (p *prefetcher) listEdits(c *Command) {
 	for i := range min(len(c.Change.Edits), prefetchedEdits-len(p.edits)) {
 		ahead := editAhead{tenant: c.Change.Tenant}
 		switch e := &c.Change.Edits[i]; {

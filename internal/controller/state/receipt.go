@@ -91,7 +91,10 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 	case err != nil:
 		fresh.Answer = cbor.ByteString(marshal(err))
 	default:
-		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(marshal(&w.result.Made))
+		if w.answer == nil {
+			w.answer = marshal(&w.result.Made)
+		}
+		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(w.answer)
 	}
 	w.receipts.add(owner, &fresh)
 	return err

@@ -9,6 +9,7 @@ package rollout
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -36,7 +37,8 @@ type Ledger struct {
 	slots   []*Host // nil where a host was removed
 	rolling map[id.Tenant]*window
 	events  Events
-	scoper  scoper
+	stager  Stager
+	marks   atomic.Uint64 // the last that a scoper drew
 }
 
 // NewLedger returns the ledger of a cluster that has applied no command.
