@@ -3,7 +3,7 @@
 //
 // No host is attached to a replica. Any can answer any host, from the head that the host names.
 //
-// It does no I/O, has no clock of its own and leaves no goroutine running. Its methods are safe for concurrent use.
+// It does no I/O, has no clock of its own and starts no goroutine. Its methods are safe for concurrent use.
 package replica
 
 import (
@@ -122,17 +122,16 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := len(results)
-	ledger := r.state.Ledger()
-	epoch, served := ledger.Epoch(), ledger.Serves()
-	r.state.ApplyAll(commands, func(c *state.Command, result state.Result) {
-		results = append(results, Applied{c.Request, result})
+	for _, c := range commands {
+		ledger := r.state.Ledger()
+		epoch, served := ledger.Epoch(), ledger.Serves()
+		results = append(results, Applied{c.Request, r.state.Apply(c)})
 		if r.events.Add(ledger.Events()); ledger.Epoch() != epoch || ledger.Serves() != served {
-			epoch, served = ledger.Epoch(), ledger.Serves()
 			r.soft.Lock()
 			r.adopt(now, r.state)
 			r.soft.Unlock()
 		}
-	})
+	}
 	r.soft.Lock()
 	defer r.soft.Unlock()
 	r.announce(now, commands, results[first:])

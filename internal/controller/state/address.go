@@ -159,12 +159,12 @@ func (w *write) removePool(prefix policy.Prefix) *Error {
 // heldIn counts the addresses of a block that tenants have, and names the lowest with their tenants.
 func (s *State) heldIn(prefix policy.Prefix) (n int, lowest []string) {
 	owners := map[policy.Addr]id.Tenant{}
-	for _, v := range s.vms.capture() {
+	for _, v := range s.vms.list {
 		if prefix.Contains(v.record.Addr) {
 			owners[v.record.Addr] = v.record.Tenant
 		}
 	}
-	for _, f := range s.floating.capture() {
+	for _, f := range s.floating.list {
 		if prefix.Contains(f.record.Addr) {
 			owners[f.record.Addr] = f.record.Tenant
 		}

@@ -6,17 +6,11 @@ import (
 
 // Apply runs the next command of the log. A refused command uses up its version,
 // its request id and its idempotency key, and changes nothing else.
-func (s *State) Apply(c *Command) Result { return s.apply(c, nil) }
-
-func (s *State) apply(c *Command, st *staged) Result {
+func (s *State) Apply(c *Command) Result {
 	w := &s.writing
-	*w = write{State: s, at: c.At, version: s.ledger.Next(), staged: st}
+	*w = write{State: s, at: c.At, version: s.ledger.Next()}
 	w.result.Version = w.version
-	err := w.run(c)
-	if w.staged != nil {
-		panic("state: a change was staged, and then not run") // to go on would be to part from the other replicas
-	}
-	if err != nil {
+	if err := w.run(c); err != nil {
 		return Result{Version: w.version, Err: err, Replayed: w.result.Replayed}
 	}
 	w.result.Touched = sortedSet(w.result.Touched)
@@ -32,8 +26,6 @@ type write struct {
 	at      Time
 	actor   *Token // nil if the controllers act by themselves
 	result  Result
-	staged  *staged
-	answer  []byte // result.Made, if it is encoded already
 	// A change is worked out here, and not in new memory, which is never in the cache.
 	editor editor
 	draft  draft

@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // editor turns a change into a draft.
@@ -50,54 +49,29 @@ func (s *State) DryRun(c *Command) (Preview, *Error) {
 	return Preview{Ops: *e.of(c.Change.Tenant), Groups: e.groups, VMs: e.vms}, nil
 }
 
-// change makes a change, or completes it if the tenant's part was staged.
 func (w *write) change(c *Change) *Error {
-	var rest unpublished
-	if st := w.staged; st != nil {
-		rest, w.result, w.answer, w.staged = st.unpublished, st.result, st.answer, nil
-	} else {
-		rest = w.changeTenant(c, &w.stage.stager)
-	}
-	if rest.err != nil {
-		return rest.err
-	}
-	if w.ledger.Publish(rest.edits); rest.follows {
-		w.follow(c.Tenant)
-	}
-	for i := range w.result.Records {
-		w.await(&w.result.Records[i], nil)
-	}
-	return nil
-}
-
-// unpublished is what a change has yet to tell the tables that all tenants share.
-type unpublished struct {
-	err     *Error
-	edits   rollout.Staged
-	follows bool
-}
-
-func (w *write) changeTenant(c *Change, stager *rollout.Stager) unpublished {
 	ed, e, err := w.prepare(c)
 	if err != nil {
-		return unpublished{err: err}
+		return err
 	}
 	ops := *e.of(c.Tenant)
 	if (w.ledger.Full(c.Tenant) && w.ledger.Grants(c.Tenant, ops)) || (len(ops) == 0 && w.followersFull(c.Tenant)) {
-		return unpublished{err: refuse(CodeWindowFull, "",
-			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")}
+		return refuse(CodeWindowFull, "",
+			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
 	}
 	w.storeTaken(ed)
 	w.store(ed.draft, e)
 	quarantines := ed.tenant.Quarantines
 	ed.tenant.Quarantines = ed.quarantines
-	w.touch(c.Tenant)
+	if len(ops) == 0 || ed.regrants {
+		w.follow(c.Tenant)
+	}
 	w.result.Made = ed.made
 	for _, made := range ed.made.VMs {
 		w.result.Addrs = append(w.result.Addrs, cmp.Or(w.FindVM(made), &VM{}).Addr)
 	}
 	w.recordChange(ed, e, quarantines)
-	return unpublished{edits: stager.Stage(w.ledger, w.version, c.Tenant, ops), follows: len(ops) == 0 || ed.regrants}
+	return nil
 }
 
 // prepare makes every check of a change that does not depend on the hosts' progress, and stores nothing.

@@ -20,7 +20,7 @@ type seenRequest struct {
 	Nonce   uint64
 }
 
-func (r *requests) refusal(request RequestID, now id.Version) *Error {
+func (r *requests) admit(request RequestID, now id.Version) *Error {
 	if request.Nonce == 0 {
 		return nil
 	}
@@ -29,13 +29,6 @@ func (r *requests) refusal(request RequestID, now id.Version) *Error {
 	}
 	if _, seen := r.seen[request.Nonce]; seen {
 		return refuse(CodeDuplicate, "", "the request was handled before and its answer is lost; send it again with the same idempotency key")
-	}
-	return nil
-}
-
-func (r *requests) admit(request RequestID, now id.Version) *Error {
-	if err := r.refusal(request, now); err != nil || request.Nonce == 0 {
-		return err
 	}
 	for len(r.recent) > 0 && now-r.recent[0].Version > requestWindow {
 		delete(r.seen, r.recent[0].Nonce)

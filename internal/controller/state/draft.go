@@ -196,18 +196,12 @@ func (v *VM) groups() []id.Group {
 func (w *write) commit(d *draft) *effect {
 	e := d.effect()
 	w.store(d, e)
-	for _, o := range e.ops {
-		w.ledger.Change(o.tenant, o.ops)
-		w.touch(o.tenant)
-	}
 	return e
 }
 
 func (w *write) store(d *draft, e *effect) {
-	if w.issued != d.issued {
-		w.issued = d.issued
-		w.addresses.take(d.claimed, w.poolOpen)
-	}
+	w.issued = d.issued
+	w.addresses.take(d.claimed, w.poolOpen)
 	for _, diff := range e.groups {
 		w.storeGroup(diff)
 		w.tenants[diff.either().Tenant].PolicyVersion = w.version
@@ -229,5 +223,9 @@ func (w *write) store(d *draft, e *effect) {
 				w.result.Reassigned = append(w.result.Reassigned, v.Host)
 			}
 		}
+	}
+	for _, o := range e.ops {
+		w.ledger.Change(o.tenant, o.ops)
+		w.touch(o.tenant)
 	}
 }

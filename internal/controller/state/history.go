@@ -31,7 +31,6 @@ type history struct {
 	queues  map[id.Tenant]*queue
 	dropped func(packedEntry)
 
-	heavy  id.Version // of the newest entry that weighs over lightEntry
 	spare  int
 	oldest *btree.BTreeG[queueHead] // the queues that have spare entries
 }
@@ -124,9 +123,6 @@ func (h *history) push(t id.Tenant, e packedEntry) {
 	} else {
 		m.start = q.marks[0].start + uint32(len(q.bytes))
 	}
-	if e.weight > lightEntry {
-		h.heavy = max(h.heavy, e.version)
-	}
 	q.marks, q.bytes = appendTight(q.marks, m), appendTight(q.bytes, e.bytes...)
 	if i := len(q.marks) - 1 - h.keptFor(t); i >= 0 {
 		if i == 0 {
@@ -178,24 +174,6 @@ func (h *history) forget(t id.Tenant) {
 func (h *history) holdsAllAfter(t id.Tenant, v id.Version) bool {
 	q := h.queues[t]
 	return q == nil || len(q.marks) < h.keptFor(t) || q.marks[0].version <= v
-}
-
-const lightEntry = 1 << 10
-
-// willHoldAllAfter reports whether holdsAllAfter will surely hold at a later version, before
-// which only light entries are pushed, and at most so many for the tenant.
-func (h *history) willHoldAllAfter(t id.Tenant, v, later id.Version, pushes int) bool {
-	q := h.queues[t]
-	if q == nil || len(q.marks)+pushes < h.keptFor(t) {
-		return pushes < h.keptFor(t)
-	}
-	// The last entry up to v must stay. It does while it is among those kept, or all from it on are too light to fill a share.
-	n := q.search(min(v, later) + 1)
-	if n == 0 {
-		return false
-	}
-	last := q.marks[n-1].version
-	return len(q.marks)-n+pushes < h.keptFor(t) || last > h.heavy && later-last <= id.Version(min(h.share, h.budget)/lightEntry)
 }
 
 // run is some of a tenant's entries.

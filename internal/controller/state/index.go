@@ -74,10 +74,7 @@ func (s *State) storeGroup(diff Diff[Group]) {
 	}
 	rename(&t.groupNames, g.ID, was.Name, now.Name)
 	t.Usage.Rules += len(now.Rules) - len(was.Rules)
-	s.ruleCount.Add(int64(len(now.Rules) - len(was.Rules)))
-	if diff.Before == nil || diff.After == nil {
-		s.updateUse(g.ID, func(*groupUse) {})
-	}
+	s.ruleCount += len(now.Rules) - len(was.Rules)
 	walkChanges(was.Rules, now.Rules, policy.Rule.Compare, func(r policy.Rule, by int) {
 		if r.Peer != 0 {
 			s.updateUse(r.Peer, func(u *groupUse) { u.refer(g.ID, by) })
@@ -161,7 +158,7 @@ func (s *State) updateUse(g id.Group, edit func(*groupUse)) {
 		u = new(groupUse)
 		s.groupUses[g] = u
 	}
-	if edit(u); u.members.Len() == 0 && len(u.referrers) == 0 && s.findGroup(g) == nil {
+	if edit(u); u.members.Len() == 0 && len(u.referrers) == 0 {
 		delete(s.groupUses, g)
 	}
 }

@@ -43,9 +43,7 @@ func (s *State) Prefetch(commands []*Command) {
 	p := &s.prefetcher
 	p.changes, p.edits, p.places = p.changes[:0], p.edits[:0], p.places[:0]
 	for _, c := range commands {
-		if p.list(c); c.Change != nil && len(commands) < leastStaged {
-			p.listEdits(c)
-		}
+		p.list(c)
 	}
 	p.readChanges(s)
 	p.readEdits(s)
@@ -58,12 +56,10 @@ func (p *prefetcher) list(c *Command) {
 			p.places = append(p.places, rollout.Place{Tenant: a.Tenant})
 		}
 	}
-	if c.Change != nil {
-		p.changes = append(p.changes, changeAhead{Command: c})
+	if c.Change == nil {
+		return
 	}
-}
-
-func (p *prefetcher) listEdits(c *Command) {
+	p.changes = append(p.changes, changeAhead{Command: c})
 	for i := range min(len(c.Change.Edits), prefetchedEdits-len(p.edits)) {
 		ahead := editAhead{tenant: c.Change.Tenant}
 		switch e := &c.Change.Edits[i]; {

@@ -165,7 +165,7 @@ func (s *State) Images(cursor string, limit int) Page[*Image] {
 // Counts sizes up the state, at a cost that does not grow with it.
 func (s *State) Counts() Counts {
 	c := Counts{
-		Tenants: len(s.tenants), VMs: s.vms.len(), Groups: s.groups.len(), Rules: int(s.ruleCount.Load()), Hosts: len(s.hosts),
+		Tenants: len(s.tenants), VMs: s.vms.len(), Groups: s.groups.len(), Rules: s.ruleCount, Hosts: len(s.hosts),
 		AddressesFree: len(s.addresses.freed), VMsAtFlowLimit: s.atFlowLimit,
 	}
 	for _, p := range s.addresses.pools {

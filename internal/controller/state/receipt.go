@@ -91,10 +91,7 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 	case err != nil:
 		fresh.Answer = cbor.ByteString(marshal(err))
 	default:
-		if w.answer == nil {
-			w.answer = marshal(&w.result.Made)
-		}
-		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(w.answer)
+		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(marshal(&w.result.Made))
 	}
 	w.receipts.add(owner, &fresh)
 	return err

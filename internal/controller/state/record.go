@@ -117,26 +117,17 @@ func (s *State) Awaits(t id.Tenant, v id.Version) bool {
 // record notes that the command did something, at most once for each tenant, after it is stored.
 // The result is valid until the next call.
 func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) *Record {
-	r := w.newRecord(t, what)
-	w.await(r, awaits)
-	return r
-}
-
-func (w *write) newRecord(t id.Tenant, what string) *Record {
 	r := Record{Version: w.version, At: w.at, Tenant: t, What: what}
 	if w.actor != nil {
 		r.Actor, r.ActorName, r.ActorRole = w.actor.ID, w.actor.Name, w.actor.Role
 	}
+	a := awaited{Version: w.version, Tenants: awaits}
+	if r.Waits = !w.enforced(t, a); r.Waits {
+		w.awaited[t] = append(w.awaited[t], a)
+	}
 	w.touch(t)
 	w.result.Records = append(w.result.Records, r)
 	return &w.result.Records[len(w.result.Records)-1]
-}
-
-func (w *write) await(r *Record, tenants []id.Tenant) {
-	a := awaited{Version: w.version, Tenants: tenants}
-	if r.Waits = !w.enforced(r.Tenant, a); r.Waits {
-		w.awaited[r.Tenant] = append(w.awaited[r.Tenant], a)
-	}
 }
 
 // confirmRecords notes which of a tenant's records have come to be enforced.
@@ -164,7 +155,7 @@ func (w *write) recordChange(ed *editor, e *effect, quarantines []Quarantine) {
 	if len(e.groups)+len(e.vms)+len(floating) == 0 && !cut {
 		return
 	}
-	r := w.newRecord(ed.tenant.ID, "")
+	r := w.record(ed.tenant.ID, "")
 	w.recordDiffs(r, e.groups, e.vms)
 	for _, d := range floating {
 		if d.After != nil {

@@ -3,20 +3,13 @@ package state
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 )
 
 // records holds immutable records by id. They lie in one array, in no order, so that a snapshot
 // captures them with one copy and later edits owe it nothing. The zero value is empty.
 type records[ID cmp.Ordered, T any] struct {
-	list  []stored[ID, T]
+	list  recordList[ID, T]
 	place map[ID]int32
-}
-
-// A stored record may be replaced while another tenant's change, which names it by mistake, looks it up.
-type stored[ID cmp.Ordered, T any] struct {
-	key    ID
-	record atomic.Pointer[T]
 }
 
 type recordList[ID cmp.Ordered, T any] []keyed[ID, T]
@@ -29,27 +22,26 @@ type keyed[ID cmp.Ordered, T any] struct {
 // get returns nil if there is none.
 func (r *records[ID, T]) get(key ID) *T {
 	if i, ok := r.place[key]; ok {
-		return r.list[i].record.Load()
+		return r.list[i].record
 	}
 	return nil
 }
 
 func (r *records[ID, T]) set(key ID, record *T) {
 	if i, ok := r.place[key]; ok {
-		r.list[i].record.Store(record)
+		r.list[i].record = record
 		return
 	}
 	if r.place == nil {
 		r.place = map[ID]int32{}
 	}
 	r.place[key] = int32(len(r.list))
-	r.list = append(r.list, stored[ID, T]{key: key})
-	r.list[len(r.list)-1].record.Store(record)
+	r.list = append(r.list, keyed[ID, T]{key, record})
 }
 
 // reserve makes room in records that are still empty.
 func (r *records[ID, T]) reserve(n int) {
-	r.list, r.place = make([]stored[ID, T], 0, n), make(map[ID]int32, n)
+	r.list, r.place = make(recordList[ID, T], 0, n), make(map[ID]int32, n)
 }
 
 func (r *records[ID, T]) remove(key ID) {
@@ -58,21 +50,14 @@ func (r *records[ID, T]) remove(key ID) {
 		return
 	}
 	last := len(r.list) - 1
-	r.list[i].key, r.place[r.list[last].key] = r.list[last].key, i
-	r.list[i].record.Store(r.list[last].record.Load())
+	r.list[i], r.place[r.list[last].key] = r.list[last], i
 	r.list = slices.Delete(r.list, last, last+1)
 	delete(r.place, key)
 }
 
 func (r *records[ID, T]) len() int { return len(r.list) }
 
-func (r *records[ID, T]) capture() recordList[ID, T] {
-	list := make(recordList[ID, T], len(r.list))
-	for i := range list {
-		list[i] = keyed[ID, T]{r.list[i].key, r.list[i].record.Load()}
-	}
-	return list
-}
+func (r *records[ID, T]) capture() recordList[ID, T] { return slices.Clone(r.list) }
 
 // byID sorts a capture and returns its records.
 func (l recordList[ID, T]) byID() []*T {

@@ -9,7 +9,6 @@ package state
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -44,7 +43,6 @@ type State struct {
 
 	writing    write // used again for each command
 	prefetcher prefetcher
-	stage      stage
 
 	// The rest is indexes.
 	tenantNames btree.Map[string, id.Tenant]
@@ -55,7 +53,7 @@ type State struct {
 	holders     map[policy.Addr]id.VM // of own and floating addresses
 	imageUses   map[string]int
 	openHosts   *btree.BTreeG[slot]
-	ruleCount   atomic.Int64
+	ruleCount   int
 	atFlowLimit int // VMs
 }
 
@@ -71,7 +69,7 @@ type host struct {
 	vms btree.Map[id.VM, struct{}]
 }
 
-// groupUse is what stands in the way of deleting a group. Every group has one.
+// groupUse is what stands in the way of deleting a group.
 type groupUse struct {
 	members   btree.Map[id.VM, struct{}]
 	referrers map[id.Group]int // how many rules of each group have it as their peer

@@ -58,9 +58,6 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 
 // countLimit keeps the number of VMs that are at their limit of flows.
 func (s *State) countLimit(was, now *VM) {
-	if was.Reason == now.Reason {
-		return
-	}
 	if was.Reason == vm.AtFlowLimit {
 		s.atFlowLimit--
 	}

@@ -9,7 +9,6 @@ package rollout
 import (
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -37,8 +36,7 @@ type Ledger struct {
 	slots   []*Host // nil where a host was removed
 	rolling map[id.Tenant]*window
 	events  Events
-	stager  Stager
-	marks   atomic.Uint64 // the last that a scoper drew
+	scoper  scoper
 }
 
 // NewLedger returns the ledger of a cluster that has applied no command.

@@ -30,8 +30,8 @@ type scoper struct {
 	marks []uint64
 }
 
-func (s *scoper) begin(mark uint64, slots, limit int) {
-	s.mark = mark
+func (s *scoper) begin(slots, limit int) {
+	s.mark++
 	s.scope, s.limit, s.marks = scope{hosts: s.hosts[:0]}, limit, Grown(s.marks, slot(slots))
 }
 
@@ -159,7 +159,7 @@ func newest(t *policy.Table, a policy.Addr) policy.VM {
 }
 
 // concern adds the hosts of an edit to the scope, and takes the edit into the index. It comes before the table's edit.
-func (l *Stager) concern(w *window, op *policy.Op) {
+func (l *Ledger) concern(w *window, op *policy.Op) {
 	if op.Kind == policy.AddRule || op.Kind == policy.RemoveRule {
 		g := w.groups[op.Group]
 		l.scoper.addGroup(g)
@@ -186,7 +186,7 @@ func (l *Stager) concern(w *window, op *policy.Op) {
 	}
 }
 
-func (l *Stager) concernMemberships(w *window, host slot, was, is []id.Group) {
+func (l *Ledger) concernMemberships(w *window, host slot, was, is []id.Group) {
 	l.scoper.add(host)
 	sendsEverywhere := func(groups []id.Group) bool {
 		return slices.ContainsFunc(groups, func(g id.Group) bool { return w.groups[g] != nil && slices.Contains(w.groups[g].egress, everywhere) })
@@ -207,7 +207,7 @@ func (l *Stager) concernMemberships(w *window, host slot, was, is []id.Group) {
 }
 
 // concernResponders adds the hosts of the VMs that an egress rule names.
-func (l *Stager) concernResponders(w *window, r *policy.Rule) {
+func (l *Ledger) concernResponders(w *window, r *policy.Rule) {
 	overlaps := func(pool policy.Prefix) bool { return pool.Contains(r.CIDR.Addr) || r.CIDR.Contains(pool.Addr) }
 	switch {
 	case r.Peer != 0:

@@ -98,30 +98,9 @@ func (l *Ledger) hold(w *window, h *Host, delta int) {
 
 // Change makes a tenant's edits at the present version. Every host that they name must exist.
 func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
-	l.Publish(l.stager.Stage(l, l.version, t, ops))
-}
-
-// Stager makes the part of a change that is in its tenant's window. The zero value is ready, and serves one ledger.
-type Stager struct {
-	*Ledger
-	version id.Version
-	scoper  scoper
-}
-
-// Staged is a change that the rest of the ledger has yet to learn of.
-type Staged struct {
-	window *window
-	scope  *scope
-	edit   Edit
-}
-
-// Stage makes a tenant's edits at a version that may be yet to come. If the tenant HasFacts and no edit binds
-// an address anew, it writes only to that window, so Stagers of other tenants may run beside it.
-func (l *Stager) Stage(ledger *Ledger, version id.Version, t id.Tenant, ops []policy.Op) Staged {
 	if len(ops) == 0 {
-		return Staged{}
+		return
 	}
-	l.Ledger, l.version = ledger, version
 	w := l.windows[t]
 	if w == nil {
 		w = newWindow(t, policy.NewTable())
@@ -129,7 +108,7 @@ func (l *Stager) Stage(ledger *Ledger, version id.Version, t id.Tenant, ops []po
 	}
 	w.own()
 	effect := w.table.Effect(ops)
-	l.scoper.begin(l.marks.Add(1), len(l.slots), len(w.members)*3/4)
+	l.scoper.begin(len(l.slots), len(w.members)*3/4)
 	for i := range ops {
 		op := &ops[i]
 		l.concern(w, op)
@@ -142,41 +121,25 @@ func (l *Stager) Stage(ledger *Ledger, version id.Version, t id.Tenant, ops []po
 			}
 		}
 	}
-	concerned := l.scoper.end()
-	w.pending = append(w.pending, pending{Version: l.version, Effect: effect, Edits: len(ops), scope: concerned})
+	w.pending = append(w.pending, pending{Version: l.version, Effect: effect, Edits: len(ops), scope: l.scoper.end()})
 	w.edits += len(ops)
+	l.rolling[t] = w
 	// With no revocation in the way, the floor moves with a grant. That ends no binding.
-	l.raiseAt(version, w, 0)
-	return Staged{w, concerned, Edit{Tenant: t, Ops: policy.AppendChange(nil, version, ops...), Version: version, Floor: w.table.Floor()}}
+	l.raise(w, 0)
+	l.wake(w, &w.pending[len(w.pending)-1])
+	l.events.Edits = append(l.events.Edits, Edit{Tenant: t, Ops: policy.AppendChange(nil, l.version, ops...), Version: l.version, Floor: w.table.Floor()})
 }
-
-// Publish completes a change that was staged for the present version.
-func (l *Ledger) Publish(s Staged) {
-	if s.window == nil {
-		return
-	}
-	l.rolling[s.edit.Tenant] = s.window
-	l.events.Barriers = append(l.events.Barriers, Barrier{s.edit.Tenant, l.version, s.scope})
-	l.events.Edits = append(l.events.Edits, s.edit)
-}
-
-// HasFacts reports whether the tenant has a window.
-func (l *Ledger) HasFacts(t id.Tenant) bool { return l.windows[t] != nil }
 
 // raise moves the floor over grants, and over revocations up to cleared.
 // It returns the addresses that this frees.
-func (l *Ledger) raise(w *window, cleared id.Version) []policy.Addr {
-	return l.raiseAt(l.version, w, cleared)
-}
-
-func (l *Ledger) raiseAt(now id.Version, w *window, cleared id.Version) (freed []policy.Addr) {
+func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr) {
 	floor := w.table.Floor()
 	for i := w.reached(); i < len(w.pending) && !l.held; i++ {
 		p := &w.pending[i]
 		if p.Effect.Revokes && p.Version > cleared {
 			break
 		}
-		p.FloorAt, floor = now, p.Version
+		p.FloorAt, floor = l.version, p.Version
 	}
 	w.table.Advance(floor, func(vm *policy.VM) {
 		l.hold(w, l.hosts[vm.Host], -1)
