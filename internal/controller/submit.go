@@ -62,7 +62,7 @@ func (s *submissions) resolve(results []replica.Applied) {
 	defer s.mu.Unlock()
 	for i := range results {
 		if sub := s.open[results[i].Request]; sub != nil && sub.result == nil {
-			sub.result = &results[i].Result
+			sub.result = new(results[i].Result)
 			sub.wake.raise()
 		}
 	}

@@ -9,6 +9,7 @@ package replica
 import (
 	"cmp"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,6 +62,10 @@ type Replica struct {
 	stepper  stepper
 	scratch  scratch
 
+	// Apply uses these again, since new memory is never in the cache.
+	commands [applyRun]*state.Command
+	results  []Applied
+
 	proposals proposals // only Step uses them
 	inbox     inbox
 	gauges    gauges
@@ -99,22 +104,26 @@ type Applied struct {
 // applyRun is how many commands are applied in one hold of the lock.
 const applyRun = 128
 
-// Apply runs committed commands in order. One goroutine calls it.
+// Apply runs committed commands in order. One goroutine calls it, and the results are valid until its next call.
 // An error means that this release cannot follow the log, and must stop.
 func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
-	results := make([]Applied, 0, len(encoded))
-	commands := make([]*state.Command, 0, min(len(encoded), applyRun))
-	for i, data := range encoded {
-		c, err := state.Decode(data)
-		if err != nil {
-			return nil, err
+	clear(r.results)
+	r.results = r.results[:0]
+	for run := range slices.Chunk(encoded, applyRun) {
+		for i, data := range run {
+			if r.commands[i] == nil {
+				r.commands[i] = new(state.Command)
+			}
+			if err := r.commands[i].Decode(data); err != nil {
+				return nil, err
+			}
 		}
-		if commands = append(commands, c); len(commands) == applyRun || i == len(encoded)-1 {
-			results = r.run(now, commands, results)
-			commands = commands[:0]
+		r.results = r.run(now, r.commands[:len(run)], r.results)
+		for _, c := range r.commands[:len(run)] {
+			*c = state.Command{} // it may hold megabytes
 		}
 	}
-	return results, nil
+	return r.results, nil
 }
 
 func (r *Replica) run(now time.Time, commands []*state.Command, results []Applied) []Applied {

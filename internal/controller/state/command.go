@@ -220,20 +220,26 @@ func (c *Command) Encode() []byte {
 // Decode reads a logged command.
 func Decode(data []byte) (*Command, error) {
 	c := new(Command)
+	return c, c.Decode(data)
+}
+
+// Decode replaces the command with one that Encode wrote. The state keeps no Command, so one may serve again.
+func (c *Command) Decode(data []byte) error {
+	*c = Command{}
 	switch {
 	case len(data) > 0 && data[0] == cborCommand:
 		if err := decoding.Unmarshal(data[1:], c); err != nil {
-			return nil, fmt.Errorf("state: decode command: %w", err)
+			return fmt.Errorf("state: decode command: %w", err)
 		}
 	case len(data) > 0 && data[0] == packedCommand:
 		p := unpacker(data[1:])
 		if c.pack(p); p.damaged || len(p.bytes) > 0 {
-			return nil, errors.New("state: a packed command is damaged")
+			return errors.New("state: a packed command is damaged")
 		}
 	default:
-		return nil, errors.New("state: a command is in an unknown format; a newer release may have written it")
+		return errors.New("state: a command is in an unknown format; a newer release may have written it")
 	}
-	return c, nil
+	return nil
 }
 
 var (
