@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // Apply runs the next command of the log. A refused command uses up its version,
@@ -29,6 +30,15 @@ type write struct {
 	// A change is worked out here, and not in new memory, which is never in the cache.
 	editor editor
 	draft  draft
+	room   room
+}
+
+// room holds the lists of a small change. It lives no longer than its draft.
+type room struct {
+	groups  [2]Diff[Group]
+	vms     [2]Diff[VM]
+	tenants [1]tenantOps
+	ops     [4]policy.Op
 }
 
 func (w *write) run(c *Command) *Error {

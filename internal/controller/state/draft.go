@@ -149,7 +149,7 @@ func (e *effect) of(t id.Tenant) *[]policy.Op {
 
 func (d *draft) effect() *effect {
 	e := &d.outcome
-	*e = effect{groups: d.groups.net(sameGroup), vms: d.vms.net(sameVM)}
+	e.groups, e.vms = d.groups.net(sameGroup), d.vms.net(sameVM)
 	for _, diff := range e.groups {
 		g := diff.either()
 		ops := e.of(g.Tenant)
