@@ -172,8 +172,8 @@ func TestRollingRestartOfControllersDropsNothing(t *testing.T) {
 		t.Errorf("%d groups after %d changes, %d of %d packets answered, %v", len(groups), made, answered, sent, err)
 	}
 	for _, h := range r.Hosts {
-		if log, _ := os.ReadFile(h.LogPath()); strings.Contains(string(log), "fenced") {
-			t.Errorf("%s was fenced", h.Name)
+		if log, _ := os.ReadFile(h.LogPath()); strings.Count(string(log), `"msg":"leased"`) != 1 || strings.Contains(string(log), "joining again") {
+			t.Errorf("%s has not kept its first session", h.Name)
 		}
 	}
 }

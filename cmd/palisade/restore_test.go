@@ -86,6 +86,7 @@ func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
 
 func TestSalvageKeepsWhatNoBackupHas(t *testing.T) {
 	r := newRig(t, 3, 3)
+	r.run("--endpoint", r.Controllers[1].Listen.API, "tenant", "list") // a commit needs only the other two, and a read waits for this one
 	for _, c := range r.Controllers {
 		r.ok(c.Stop())
 	}
