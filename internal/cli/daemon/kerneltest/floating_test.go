@@ -256,13 +256,11 @@ func TestFloatingAddresses(t *testing.T) {
 
 	step("AgentRestart", func(u user) {
 		// The count outlasts a lease, so the new agent must have renewed the route.
-		ping := u.start("vm exec green ping -n -c 350 -i 0.02 -W 20 %s", outsideAddr)
-		ping.await("icmp_seq=1 ")
+		ping := u.start("vm exec green ping -n -i 0.02 %s", outsideAddr)
+		ping.await("icmp_seq=1 ttl=")
 		cluster.Hosts[1].Kill()
 		u.ok(cluster.Hosts[1].Start())
-		if summary := ping.await("packets transmitted"); !strings.Contains(summary, "350 received") {
-			u.Error(summary)
-		}
+		ping.answeredUpTo(350)
 	})
 
 	step("ReuseWhileItsAgentIsFrozen", func(u user) {

@@ -115,11 +115,17 @@ func (u user) start(line string, args ...any) running {
 	cmd := u.command(line, args...)
 	out, w, err := os.Pipe()
 	u.ok(err)
-	cmd.Stdout, cmd.Stderr = w, w
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = w, w, &syscall.SysProcAttr{Setpgid: true}
+	// A program in a VM is the command's child. Left running, it would keep this test's mounts, and so every VM.
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	u.ok(cmd.Start())
 	w.Close()
 	context.AfterFunc(u.ctx, func() { out.Close() })
-	u.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	u.Cleanup(func() {
+		if cmd.ProcessState == nil {
+			_, _ = cmd.Cancel(), cmd.Wait()
+		}
+	})
 	return running{u, cmd, bufio.NewScanner(out)}
 }
 
@@ -134,6 +140,27 @@ func (r running) await(text string) string {
 	}
 	r.Fatalf("%q ended without %q: %q", r.Args[1:], text, all)
 	return ""
+}
+
+// answeredUpTo ends a ping whose first answer has been read, and which must lose none of so many echoes.
+// Answers may overtake each other. Ping's own count is of no use, since it waits only one interval for the last.
+func (r running) answeredUpTo(last int) {
+	r.Helper()
+	const patience = 1000 // later echoes
+	answered := map[int]bool{}
+	for next := 2; next <= last; {
+		_, rest, _ := strings.Cut(r.await("bytes from"), "icmp_seq=")
+		var seq int
+		_, err := fmt.Sscan(rest, &seq)
+		r.ok(err)
+		for answered[seq] = true; answered[next]; {
+			next++
+		}
+		if seq > next+patience {
+			r.Fatalf("echo %d was lost", next)
+		}
+	}
+	r.ok(r.Cancel())
 }
 
 func (u user) create(tenant, name, host string) (address string) {
@@ -226,15 +253,13 @@ func TestCluster(t *testing.T) {
 
 	step("AgentRestart", func(u user) {
 		// The count outlasts a lease, so the new agents must have renewed it.
-		ping := u.start("vm exec web ping -n -c 600 -i 0.01 -W 20 %s", db)
-		ping.await("icmp_seq=1 ")
+		ping := u.start("vm exec web ping -n -i 0.01 %s", db)
+		ping.await("icmp_seq=1 ttl=")
 		cluster.Hosts[0].Kill()
 		u.ok(cluster.Hosts[0].Start())
 		u.ok(cluster.Hosts[1].Stop())
 		u.ok(cluster.Hosts[1].Start())
-		if summary := ping.await("packets transmitted"); !strings.Contains(summary, "600 received") {
-			u.Error(summary)
-		}
+		ping.answeredUpTo(600)
 	})
 
 	step("AnotherKindOfVM", func(u user) {

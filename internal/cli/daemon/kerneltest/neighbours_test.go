@@ -66,7 +66,7 @@ func besideLargestChanges(u user, vms, rules int, again func() bool) (waits []ti
 		}
 		granted, file := done(acme.Change(u.ctx, edits)).Results, crowdedPolicy(rules, turn)
 		ping := u.start("vm exec web ping -n -i 0.005 %s", db)
-		ping.await("icmp_seq=1 ")
+		ping.await("icmp_seq=1 ttl=")
 		began := time.Now()
 
 		var mu sync.Mutex
@@ -91,12 +91,7 @@ func besideLargestChanges(u user, vms, rules int, again func() bool) (waits []ti
 		}
 		calls.Wait()
 		// Ping has sent no more than these by now.
-		for n := range int(time.Since(began)/(5*time.Millisecond)) + 1 {
-			if line := ping.await("icmp_seq="); !strings.Contains(line, fmt.Sprintf("icmp_seq=%d ", n+2)) {
-				u.Fatalf("echo %d was lost: %s", n+2, line)
-			}
-		}
-		u.ok(ping.Process.Kill())
+		ping.answeredUpTo(int(time.Since(began)/(5*time.Millisecond)) + 2)
 	}
 	return waits
 }
