@@ -100,15 +100,15 @@ func (d *demo) watchCutHost(ctx context.Context) (lastPassed time.Time, err erro
 	return lastPassed, nil
 }
 
-// askForAddress creates a VM for globex as soon as there is an address. given is a time at which the
-// address was not yet the new VM's: the moment before the request that got it.
+// askForAddress creates a VM for globex as soon as there is an address. given is when the commit was answered.
+// The request's start would not do: a slow one may begin before the lease ends, and rightly succeed after.
 func (d *demo) askForAddress(ctx context.Context) (address string, given time.Time, err error) {
 	for refused := false; ; refused = true {
-		given = time.Now()
-		made, err := d.globex.Change(ctx, []client.Edit{createVM("heir", "host-1")})
-		if err == nil {
+		made, err := d.globex.Change(ctx, []client.Edit{createVM("heir", "host-1")}, client.NoWait())
+		if given = time.Now(); err == nil {
 			d.say("globex's new VM, heir, gets %s", made.Results[0].Address)
-			return made.Results[0].Address, given, nil
+			_, err = d.cluster.Client.Wait(ctx, made)
+			return made.Results[0].Address, given, err
 		} else if client.CodeOf(err) != client.CodeNoAddress {
 			return "", given, err
 		}
