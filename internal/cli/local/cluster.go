@@ -15,6 +15,7 @@ import (
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
@@ -285,6 +286,14 @@ func (c *Cluster) Stop() error {
 
 // LoopbackBlock returns the first address of a random block of 256 on the loopback interface. Nodes
 // that each have an address can use fixed ports, with no race for free ones and none to remember.
+// While this process runs, no other call returns the same block.
 func LoopbackBlock() netip.Addr {
-	return netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(rand.N(256)), 0})
+	// The claim is the name of a socket that is never closed. With no socket, the draw alone must do.
+	claim, _ := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	for {
+		block := netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(rand.N(256)), 0})
+		if err := unix.Bind(claim, &unix.SockaddrUnix{Name: "@palisade/" + block.String()}); !errors.Is(err, unix.EADDRINUSE) {
+			return block
+		}
+	}
 }
