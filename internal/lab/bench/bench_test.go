@@ -2,6 +2,7 @@ package bench_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -159,16 +160,15 @@ func TestPartsStartedApart(t *testing.T) {
 			}
 		})
 	}
-	dir := t.TempDir()
 	for i := range spec.Fleet.Controllers + o.Replicas {
-		keeper, err := fleet.NewKeeper(o.Palisade, folder(t, dir), fmt.Sprintf("%v:%d", address, 7000+10*i))
+		keeper, err := fleet.NewKeeper(o.Palisade, folder(t), fmt.Sprintf("%v:%d", address, 7000+10*i))
 		if err != nil {
 			t.Fatal(err)
 		}
 		serve(keeper)
 	}
 	for range o.Workers {
-		serve(fleet.NewWorker(folder(t, dir), address, false, slog.New(slog.DiscardHandler)))
+		serve(fleet.NewWorker(folder(t), address, false, slog.New(slog.DiscardHandler)))
 	}
 
 	report, rec := mustPass(t, spec, o)
@@ -179,11 +179,13 @@ func TestPartsStartedApart(t *testing.T) {
 	}
 }
 
-func folder(t *testing.T, in string) string {
-	dir, err := os.MkdirTemp(in, "")
+// folder is on a disk, or the run would be inconclusive. /tmp is often in memory.
+func folder(t *testing.T) string {
+	dir, err := os.MkdirTemp(cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"), "palisade-part-")
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
 	return dir
 }
 
