@@ -5,6 +5,8 @@ import (
 	"container/heap"
 	"container/list"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // class is a node in the tree of those who share a lane: everyone, a tenant, or one of its tokens.
@@ -22,9 +24,10 @@ type class struct {
 	next  *Ticket // nil if and only if it is not in its parent's turns
 	place int     // there
 
-	since  time.Time // when a tenant last had nothing waiting
-	queued int       // the price of all that waits
-	load   int       // the cost of all in flight; not 0 while anything is
+	refusedAt time.Time // when its line was last too long
+	since     time.Time // when a tenant last had nothing waiting
+	queued    int       // the price of all that waits
+	load      int       // the cost of all in flight; not 0 while anything is
 }
 
 func (c *class) child(name uint64) *class {
@@ -37,6 +40,11 @@ func (c *class) child(name uint64) *class {
 		c.children[name] = child
 	}
 	return child
+}
+
+// refusing reports whether its line, or one above it, has lately been too long.
+func (c *class) refusing(now time.Time) bool {
+	return c != nil && (now.Sub(c.refusedAt) < timing.Turn || c.parent.refusing(now))
 }
 
 func (c *class) first() *Ticket {

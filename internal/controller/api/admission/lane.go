@@ -36,18 +36,22 @@ func (l *lane) tick(d time.Duration, load int) {
 	}
 }
 
-// tooSlow reports whether a token's further request of some price would wait longer than a limit.
-func (l *lane) tooSlow(token *class, price int, limit time.Duration) bool {
+// overfull returns the lane's class or the token's, if its line would hold a further request of some price for longer than a limit.
+func (l *lane) overfull(token *class, price int, limit time.Duration) *class {
 	p := &l.pace
 	work := func(c *class, each int) int { return min(each*max(len(c.turns), 1), c.queued+price) }
 	over := func(work, served int) bool {
 		return float64(work)*p.took.Seconds() > float64(served)*limit.Seconds()
 	}
 	tenants := work(token.parent, token.queued+price)
-	if p.age <= limit {
-		return over(work(&l.all, tenants), p.served) // shares grow as a passing backlog drains, so only what waits now is counted
+	switch {
+	case over(work(&l.all, price), p.served):
+		return &l.all
+	// Shares grow as a passing backlog drains, so at first only what waits now is counted.
+	case p.age <= limit && over(work(&l.all, tenants), p.served), p.age > limit && over(tenants, p.share):
+		return token
 	}
-	return over(tenants, p.share) || over(work(&l.all, price), p.served)
+	return nil
 }
 
 // next returns the request whose turn it is, among the tenants that may start one. Few can be past their part of the window, so it looks only at the top of the heap.
@@ -76,11 +80,12 @@ func (l *lane) charge(t *Ticket) {
 }
 
 // count adds a request to what waits, or takes it away.
-func (l *lane) count(t *Ticket, sign int) {
+func (l *lane) count(now time.Time, t *Ticket, sign int) {
 	for c := t.token; c != nil; c = c.parent {
 		c.queued += sign * t.price()
 	}
-	if l.all.queued == 0 {
+	// A flood empties the line now and then, and is no new burst each time.
+	if l.all.queued == 0 && !l.all.refusing(now) {
 		l.pace = pace{}
 	}
 }

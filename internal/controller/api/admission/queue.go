@@ -74,13 +74,14 @@ func (q *Queue) Shut(tenant id.Tenant, token uint64) bool {
 }
 
 func (q *Queue) wait(ctx context.Context, t *Ticket) error {
-	overdue := time.NewTicker(timing.Turn)
+	overdue := time.NewTimer(timing.Retry)
 	defer overdue.Stop()
 	for {
 		select {
 		case <-t.turn:
 			return nil
 		case <-overdue.C:
+			overdue.Reset(timing.Turn)
 		case <-ctx.Done():
 		}
 		if err := q.giveUp(t, ctx.Err()); err != nil {
@@ -100,7 +101,7 @@ func (q *Queue) giveUp(t *Ticket, reason error) error {
 		reason = q.schedule.overdue(time.Now(), t)
 	}
 	if reason != nil {
-		q.schedule.withdraw(t)
+		q.schedule.withdraw(time.Now(), t)
 	}
 	return reason
 }

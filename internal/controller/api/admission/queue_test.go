@@ -392,3 +392,33 @@ func TestALeaderThatLagsSlowsEvenTheSmallestTenants(t *testing.T) {
 		want(t, "the flood", flood, len(flood.served) > 10*peak && p99(flood.served) < timing.Lease)
 	})
 }
+
+func TestARevocationInAFloodIsPromptOrRefusedThoughTheLogSlows(t *testing.T) {
+	t.Parallel()
+	simulate(t, 5*peak, func(t *testing.T, p *plant) {
+		p.offer(15*peak, time.Second, p.kestrel)
+		time.Sleep(time.Second)
+		flood := p.offer(15*peak, 2*time.Second, p.kestrel)
+		time.Sleep(time.Second)
+		for range 50 { // as a collection does
+			p.line(&p.logFree, 8*time.Millisecond)
+			time.Sleep(10 * time.Millisecond)
+		}
+		p.all.Wait()
+		want(t, "the flood", flood, len(flood.revoked) > peak && slices.Max(flood.revoked) < 250*time.Millisecond)
+	})
+}
+
+func TestOneTenantsBacklogAfterAnOutageMayUseTheWholeWindow(t *testing.T) {
+	t.Parallel()
+	simulate(t, 10*peak, func(t *testing.T, p *plant) {
+		p.line(&p.logFree, time.Hour)
+		p.offer(peak, 3*time.Second, p.kestrel)
+		p.all.Wait()
+		p.logFree = time.Now()
+		p.commit.Store(int64(15 * time.Millisecond))
+		backlog := p.offer(20_000, 100*time.Millisecond, always(Request{Tenant: 1, Edits: 1, Hosts: 4000, Revokes: true}))
+		p.all.Wait()
+		want(t, "the backlog", backlog, len(backlog.served) == 2000 && slices.Max(backlog.served) < 2*time.Second)
+	})
+}

@@ -29,8 +29,6 @@ const (
 
 	// revocationsPerGrant is their lanes' shares while both are full.
 	revocationsPerGrant = 2
-	// smallBacklog is gone after a few quick commits, however slow the last ones were.
-	smallBacklog = 8 * maxWindow
 )
 
 // Request is a write that wants to go to the log.
@@ -81,8 +79,8 @@ type schedule struct {
 
 	waiting  int
 	workedAt time.Time // when the log last finished anything
-	// slowAt is when the log was last found slow, and crowdedAt when processors were last short.
-	slowAt, crowdedAt time.Time
+	// slowAt is when the log was last slow with little to do, crowdedAt when processors were last short, and narrowedAt when the window last shrank.
+	slowAt, crowdedAt, narrowedAt time.Time
 	// down says that no write has been applied since the start, or since one timed out in a log that stood still.
 	down bool
 	// recovered is when the backlog of the last outage should be gone.
@@ -115,42 +113,19 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 	if t.element = t.token.line.PushBack(t); r.Patient {
 		t.token.line.MoveToFront(t.element)
 	}
-	s.lane(&r).count(t, 1)
+	s.lane(&r).count(now, t, 1)
 	t.token.review()
 	return t
 }
-
-// refuses lets a backlog stand only where it may pass. Revocations that alone are more
-// than a sound log can take would gain nothing by waiting, and must not be held up.
-func (s *schedule) refuses(now time.Time, r *Request) bool {
-	l := s.lane(r)
-	if l.all.queued == 0 || r.Patient || r.Revokes && s.recovering(now) {
-		return false
-	}
-	token := l.token(r)
-	defer token.review()
-	slow := now.Sub(s.slowAt) < 2*timing.Turn || now.Sub(s.workedAt) > timing.SlowCommit/2
-	limit := timing.Turn
-	switch crowded := now.Sub(s.crowdedAt) < timing.Turn; {
-	case token.next == nil && s.load() < s.window, l.pace.age < timing.Retry:
-		return false
-	case r.Revokes && !slow:
-		limit = timing.Retry
-	case crowded:
-		limit = timing.Turn / 4
-	case max(s.revocations.pace.age, s.grants.pace.age) <= 2*timing.Turn && s.revocations.all.queued+s.grants.all.queued < smallBacklog:
-		return false // it may be a burst, or a slow leader that will hand over
-	}
-	return l.tooSlow(token, r.price(), limit)
-}
-
-func (s *schedule) recovering(now time.Time) bool { return s.down || now.Before(s.recovered) }
 
 // mayStart keeps a tenant to a part of what is in flight. One whose line has stood for a while gets
 // less, or a few that ask without end would let each other fill the window, and keep hosts behind.
 func (s *schedule) mayStart(now time.Time, tenant *class) bool {
 	others := s.load() - s.revocations.load(tenant.name) - s.grants.load(tenant.name)
-	if now.Sub(tenant.since) > timing.SlowCommit+s.commit {
+	switch {
+	case s.recovering(now):
+		return true
+	case now.Sub(tenant.since) > timing.SlowCommit+s.commit:
 		return tenant.load < ownWindow+others/16
 	}
 	return tenant.load < ownWindow+others/2
@@ -180,47 +155,39 @@ func (s *schedule) start(now time.Time) *Ticket {
 		t.carry(t.landingCost())
 		s.landing = append(s.landing, t)
 	}
-	s.withdraw(t)
+	s.withdraw(now, t)
 	return t
 }
 
 // withdraw takes a request out of its line.
-func (s *schedule) withdraw(t *Ticket) {
+func (s *schedule) withdraw(now time.Time, t *Ticket) {
 	t.token.line.Remove(t.element)
 	t.element = nil
 	s.waiting--
-	s.lane(&t.Request).count(t, -1)
+	s.lane(&t.Request).count(now, t, -1)
 	t.token.review()
-}
-
-// overdue returns why a request must wait no longer, or nil. Only a wrong guess of its wait leads to ErrOverloaded.
-func (s *schedule) overdue(now time.Time, t *Ticket) error {
-	switch {
-	case now.Sub(s.workedAt) > 2*timing.Turn:
-		return ErrStalled
-	case now.Sub(t.arrived) < 3*timing.Turn, t.Revokes && s.recovering(now):
-		return nil
-	}
-	return ErrOverloaded
 }
 
 // finish ends a request's time in the log. Unless it was applied, it must have timed out.
 func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag, scheduled time.Duration) {
 	narrower := min(s.window, s.load()) - t.logCost()/2
 	took := now.Sub(t.started)
-	if took > timing.SlowCommit/2 {
+	if t.unhindered && took > timing.SlowCommit/2 {
 		s.slowAt = now
 	}
 	if t.unhindered || took < s.commit {
 		s.commit = took
 	}
 	switch {
-	case scheduled > timing.Crowded:
-		s.window, s.crowdedAt = max(narrower, leastWindow), now
+	case scheduled > timing.Crowded && !s.recovering(now):
+		s.window, s.narrowedAt, s.crowdedAt = max(narrower, leastWindow), now, now
 	case max(took, lag) > timing.SlowCommit, took > s.commit+timing.Retry/2:
-		s.window = max(narrower, min(s.window, slowWindow))
-	case scheduled < timing.Crowded/2:
+		s.window, s.narrowedAt = max(narrower, min(s.window, slowWindow)), now
+	case s.recovering(now), scheduled < timing.Crowded/2 && now.Sub(s.narrowedAt) >= timing.Turn:
 		s.window = min(s.window+t.logCost(), maxWindow)
+	case scheduled < timing.Crowded/2:
+		// Signs of overload come several commits late, and a window that doubled with each would swing between its ends.
+		s.window = min(s.window+t.logCost()*leastWindow/s.window, maxWindow)
 	}
 	if applied {
 		if s.work(now); s.down {
