@@ -74,15 +74,13 @@ func (c *Client) pick(failures []*endpoint) *endpoint {
 // maxScouts is how many calls go on trying while every endpoint fails. If all did, an outage's backlog would fill the processors.
 const maxScouts = 8
 
+func (c *Client) anyWorks() bool {
+	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.standing.Load() != failed })
+}
+
 // scout waits until an endpoint is not known to fail, or the call may try one that is, or the time is up.
 // If it returns true, the caller must take from c.scouts once it has an answer or gives up.
 func (c *Client) scout(ctx context.Context, giveUp time.Time) bool {
-	anyWorks := func() bool {
-		return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.standing.Load() != failed })
-	}
-	if anyWorks() {
-		return false
-	}
 	ctx, cancel := context.WithDeadline(ctx, giveUp)
 	defer cancel()
 	select {
@@ -90,7 +88,7 @@ func (c *Client) scout(ctx context.Context, giveUp time.Time) bool {
 	case <-ctx.Done():
 		return false
 	}
-	if anyWorks() {
+	if c.anyWorks() {
 		<-c.scouts // which lets the next call find that out
 		return false
 	}

@@ -79,8 +79,11 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 	}()
 	for attempt := 0; ; attempt++ {
-		if len(failures) >= len(c.endpoints) && !scouting {
-			scouting = c.scout(ctx, giveUp)
+		if !scouting && !c.anyWorks() {
+			// An endpoint that works by then has a connection. To any other, each call would open its own.
+			if scouting = c.scout(ctx, giveUp); !scouting {
+				failures = nil
+			}
 		}
 		to := r.thread.at
 		if to == nil || attempt > 0 || to.standing.Load() != working {
