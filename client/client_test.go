@@ -348,6 +348,38 @@ func TestAnOutagesBacklogWaitsQuietly(t *testing.T) {
 	})
 }
 
+func TestAnOutagesBacklogGoesOnlyToTheControllerThatIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 2000
+		began := time.Now()
+		var futile atomic.Int32
+		down := func(w http.ResponseWriter, r *http.Request) {
+			futile.Add(1)
+			noQuorum(w, r)
+		}
+		back := func(w http.ResponseWriter, r *http.Request) {
+			if time.Since(began) < 3*time.Second {
+				down(w, r)
+			} else {
+				enforced(w, r)
+			}
+		}
+		tenant, _ := connect(t, client.Config{}, down, back, down)
+		var all sync.WaitGroup
+		for range calls {
+			all.Go(func() {
+				if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if all.Wait(); futile.Load() > calls/10 {
+			t.Errorf("%d requests went to controllers that were down", futile.Load())
+		}
+	})
+}
+
 func TestOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
