@@ -85,7 +85,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
 	r.sharedSecret = r.epochKey.ForShared()
 	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, ledger), stepper{}, renewals{count: r.renewals.count}
-	r.rounds, r.profiles, r.epoch = newRounds(now, r.cfg.Self, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
+	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
 	r.profiles.copyCommon(s)
 	for h := range ledger.Hosts() {
 		r.follow(h)

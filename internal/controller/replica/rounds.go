@@ -18,6 +18,7 @@ type rounds struct {
 	self    Peer
 	tracker *rollout.Tracker
 	began   time.Time
+	heavy   int // the bytes that make an update so
 	// live are the replicas that share the racks, as the leader last said.
 	live  []Peer
 	racks map[string]*rack
@@ -77,13 +78,16 @@ type link struct {
 	// again says that the host was woken meanwhile.
 	again, inFlight bool
 	// unfit keeps the host from being a relay, from a chase until it has answered promptly and directly.
-	unfit  bool
+	unfit bool
+	// heavy says that the last update was large. The next would repeat all of it, so a host that is short of time
+	// would get ever more to read. While this is unacknowledged, a chase only asks whether it came.
+	heavy  bool
 	listed bool // in unacked
 	called bool
 }
 
-func newRounds(now time.Time, self Peer, t *rollout.Tracker) rounds {
-	return rounds{self: self, tracker: t, began: now, racks: map[string]*rack{}, trip: timing.MinChase / tripsPerChase}
+func newRounds(now time.Time, cfg *Config, t *rollout.Tracker) rounds {
+	return rounds{self: cfg.Self, heavy: cfg.MaxUpdate / 4, tracker: t, began: now, racks: map[string]*rack{}, trip: timing.MinChase / tripsPerChase}
 }
 
 func (s *rounds) grow(slot int32) {
@@ -177,7 +181,7 @@ func (s *rounds) stepIn(hosts []id.Host, turn uint64) {
 func (s *rounds) enqueue(slot int32, atOnce bool) {
 	l := &s.links[slot]
 	switch {
-	case l.failures > 0 && l.waitingSince != 0:
+	case (l.failures > 0 || l.heavy) && l.waitingSince != 0:
 		l.again = true
 	case atOnce || l.failures > 0:
 		s.enqueuePrompt(slot)
@@ -229,12 +233,14 @@ func (s *rounds) nextRack() *rack {
 func (s *rounds) inRound(slot int32) bool {
 	l := &s.links[slot]
 	others := !s.sendsTo(slot) && s.tracker.Owes(slot) != id.Forever
-	return l.failures == 0 && l.omittedFrom == 0 && !l.called && (l.inFlight || s.marks[slot]&gathered != 0 || others)
+	usual := l.failures == 0 && (l.inFlight || others)
+	return l.omittedFrom == 0 && !l.called && (usual || l.heavy && l.waitingSince != 0 || s.marks[slot]&gathered != 0)
 }
 
 // noteSent records that a host has been sent an update, whose acknowledgement is awaited from now on.
-func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update) {
+func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, shared int) {
 	l := &s.links[slot]
+	l.heavy = !u.Omitted && len(u.Edits)+len(u.Directory)+shared > s.heavy
 	if l.sent, l.sentAt, l.again, l.called, l.omittedFrom = u.To, now, false, false, 0; u.Omitted {
 		l.omittedFrom = u.From + 1
 	}
@@ -244,6 +250,11 @@ func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update) {
 			l.listed, s.unacked = true, append(s.unacked, slot)
 		}
 	}
+}
+
+// absorbing reports that a heavy update may still be on its way, or being applied.
+func (l *link) absorbing(now time.Duration) bool {
+	return l.heavy && l.waitingSince != 0 && now-l.sentAt < timing.Renew
 }
 
 func (s *rounds) takeOff(l *link, bytes int) {
@@ -281,6 +292,7 @@ func stamp(now time.Duration) wire.Stamp { return wire.Stamp(now.Microseconds())
 // acknowledged follows the tracker's hearing of an acknowledgement. One that another replica passed on has no stamp.
 func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct bool) {
 	l := &s.links[slot]
+	chased := l.failures > 0
 	if a.Stamp != 0 {
 		took := time.Duration(stamp(now)-a.Stamp) * time.Microsecond
 		// An answer to an update that held nothing shows only that the host is there. It is pulling, and its chases back off.
@@ -302,6 +314,9 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct
 		// It has pulled. Sent alone, what has come since might again be too much, and it would never stop pulling.
 		l.omittedFrom, l.failures, l.waitingSince = 0, 0, now
 		s.enqueue(slot, false)
+	case l.heavy && chased && a.Stamp != 0 && int32(a.Stamp-stamp(l.sentAt)) > 0:
+		l.heavy, l.waitingSince = false, now // it has answered something later, so that update was lost
+		s.enqueuePrompt(slot)
 	case a.Stamp != 0 && l.failures == 0:
 		l.waitingSince = max(l.waitingSince, l.sentAt) // this answers an earlier update
 	}
@@ -333,7 +348,7 @@ func (s *rounds) chase(now time.Duration) time.Duration {
 			if token, head := s.tracker.Head(slot); token == 0 || head >= l.sent {
 				s.settle(slot) // another replica may have heard it
 			}
-			if s.leaveFlight(l); l.waitingSince == 0 || !s.sendsTo(slot) && !l.again {
+			if s.leaveFlight(l); l.waitingSince == 0 || !s.sendsTo(slot) && !l.again && !l.absorbing(now) {
 				l.waitingSince, l.listed = 0, false // one that only stepped in will again, if it is asked to
 				return true
 			}

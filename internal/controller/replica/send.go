@@ -84,20 +84,29 @@ func (r *Replica) nextUpdate(now time.Duration, slot int32, limit int, shared bo
 func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	s := &r.rounds
 	s.marks[slot] &^= prompt
+	l := &s.links[slot]
 	limit, elseInRound := r.limitAlone(slot)
-	u := r.nextUpdate(now, slot, limit, false, out)
-	// A round can carry more, so one lost datagram need cost no pull.
-	if firstChase := s.links[slot].failures == 1 && s.links[slot].omittedFrom == 0; u != nil && u.Omitted && (elseInRound || firstChase) {
-		if u.From, u.Omitted = u.To, false; s.sendsTo(slot) { // another's host is being probed, and need only answer
-			out.retract()
-			s.gather(slot)
-		}
-		return
+	asking := l.absorbing(now)
+	if asking {
+		limit = -1
 	}
-	if s.marks[slot] &^= gathered; u == nil {
+	switch u := r.nextUpdate(now, slot, limit, false, out); {
+	case u == nil:
+		s.marks[slot] &^= gathered
 		return
+	case asking:
+		u.From, u.Omitted, l.called = u.To, false, false
+	case u.Omitted && elseInRound && !s.sendsTo(slot): // another's host is being probed, and need only answer
+		u.From, u.Omitted = u.To, false
+		return
+	case u.Omitted && l.omittedFrom == 0: // a round can carry more, so neither a lost datagram nor a slow host need cost a pull
+		out.retract()
+		s.gather(slot)
+		return
+	default:
+		s.marks[slot] &^= gathered
+		s.noteSent(now, slot, u, 0)
 	}
-	s.noteSent(now, slot, u)
 	failures, seats := int(s.links[slot].failures), r.profiles.panel.Seats
 	if failures > 0 && failures%2 == 0 && len(seats) > 0 {
 		if witness, ok := r.tracker.SlotOf(seats[(int(slot)+failures/2)%len(seats)].Host); ok && witness != slot {
@@ -136,7 +145,7 @@ func (r *Replica) sendRack(now time.Duration, slots []int32, out *Outbox) {
 			relay, _ = r.recipient(slot)
 			r.sendThrough(now, relay, slots[i:i+1], out)
 		default:
-			s.noteSent(now, slot, u)
+			s.noteSent(now, slot, u, 0)
 			s.takeOff(&s.links[slot], len(u.Edits)+len(u.Directory))
 		}
 	}
@@ -148,7 +157,7 @@ func (r *Replica) sendThrough(now time.Duration, relay recipient, slots []int32,
 	first, allowed := len(out.parcels), min(timing.Retry*time.Duration(len(shared))/wire.MaxUpdate, timing.MaxRetry)
 	for _, slot := range slots {
 		if u := r.nextUpdate(now, slot, r.cfg.MaxUpdate, len(shared) > 0, out); u != nil {
-			s.noteSent(now+allowed, slot, u)
+			s.noteSent(now+allowed, slot, u, len(shared))
 			s.takeOff(&s.links[slot], len(u.Edits)+len(u.Directory)+len(shared)/len(slots))
 		}
 	}

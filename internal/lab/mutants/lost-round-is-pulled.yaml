@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/replica/send.go
     old: |
-      (elseInRound || firstChase)
+      case u.Omitted && l.omittedFrom == 0:
     new: |
-      elseInRound && !firstChase
+      case u.Omitted && elseInRound:
