@@ -12,8 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// backlog is the datagrams that came while the core was busy. They are handled newest first: that update
-// holds all the older ones, so a host that is slow to apply them falls no further behind.
+// backlog is the datagrams that came while the core was busy.
 type backlog struct {
 	// slow is set from a datagram that took long until the backlog is empty. The socket is then drained into it.
 	slow    atomic.Bool
@@ -41,12 +40,16 @@ func (d *daemon) receive(from netip.AddrPort, data []byte) {
 		}
 		return
 	}
+	b.add(datagram{policy.EndpointFrom(from), bytes.Clone(data)})
+}
+
+func (b *backlog) add(d datagram) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.datagrams) == backlogSize {
 		b.datagrams = slices.Delete(b.datagrams, 0, backlogSize/2)
 	}
-	b.datagrams = append(b.datagrams, datagram{policy.EndpointFrom(from), bytes.Clone(data)})
+	b.datagrams = append(b.datagrams, d)
 	select {
 	case b.waiting <- struct{}{}:
 	default:
@@ -60,24 +63,27 @@ func (d *daemon) catchUp() {
 		case <-d.ctx.Done():
 			return
 		}
-		for more := true; more && d.ctx.Err() == nil; {
-			d.mu.Lock()
-			var next datagram
-			next, more = d.backlog.pop()
-			d.doLocked(func(now time.Time) { d.core.Datagram(now, next.from, next.data) })
+		d.backlog.drain(func(next datagram) {
+			d.do(func(now time.Time) { d.core.Datagram(now, next.from, next.data) })
+		})
+	}
+}
+
+// drain handles the newest first: that update holds all the older ones, so a host that is slow to apply them
+// falls no further behind. The rest then cost little, and go before any that come meanwhile, since a grant may be among them.
+func (b *backlog) drain(handle func(datagram)) {
+	for batch := b.take(); len(batch) > 0; batch = b.take() {
+		for _, d := range slices.Backward(batch) {
+			handle(d)
 		}
 	}
 }
 
-func (b *backlog) pop() (newest datagram, ok bool) {
+func (b *backlog) take() (all []datagram) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	n := len(b.datagrams)
-	if n == 0 {
-		b.datagrams = nil
+	if all, b.datagrams = b.datagrams, nil; len(all) == 0 {
 		b.slow.Store(false)
-		return datagram{}, false
 	}
-	newest, b.datagrams = b.datagrams[n-1], b.datagrams[:n-1]
-	return newest, true
+	return all
 }

@@ -1,0 +1,20 @@
+package agent
+
+import "testing"
+
+func TestNewDatagramsDoNotKeepOlderOnesWaiting(t *testing.T) {
+	var b backlog
+	for _, data := range []string{"a", "b", "c"} {
+		b.add(datagram{data: []byte(data)})
+	}
+	order, later := "", []string{"d", "e"}
+	b.drain(func(d datagram) {
+		if order += string(d.data); len(later) > 0 {
+			b.add(datagram{data: []byte(later[0])})
+			later = later[1:]
+		}
+	})
+	if order != "cbaed" {
+		t.Errorf("handled in the order %s", order)
+	}
+}
