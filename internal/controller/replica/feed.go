@@ -16,6 +16,8 @@ import (
 const (
 	// changeLogBytes bounds one tenant's changeLog, however recent.
 	changeLogBytes = 8 << 20
+	// localBytes does the same for what only some hosts are sent. A change of 1,000 VMs may have half a megabyte.
+	localBytes = 4 * changeLogBytes
 	// backlogBytes of one tenant's changes wake the hosts that they do not concern, so that an update stays within a datagram.
 	backlogBytes = wire.MaxUpdate / 8
 	// A tenant is wide if one host in this many holds it. A rack is sent its edits once, and any host there may get them.
@@ -82,9 +84,45 @@ type tenantFeed struct {
 	tenant     id.Tenant
 	gone, wide bool
 	changeLog
+	// locals has those of the changeLog's changes that have local ops, and localSize their bytes.
+	locals    []localChange
+	localSize int
 
 	mu     sync.Mutex // for cached, which readers of the feed fill
 	cached snapshot
+}
+
+type localChange struct {
+	version id.Version
+	rollout.Local
+}
+
+func (f *tenantFeed) addLocal(v id.Version, l rollout.Local) {
+	f.locals, f.localSize = append(f.locals, localChange{v, l}), f.localSize+l.Size()
+	if f.localSize > localBytes && len(f.locals) > 1 {
+		f.forget(f.locals[(len(f.locals)-1)/2].version)
+	}
+	f.forgetLocals()
+}
+
+// forgetLocals follows the changeLog.
+func (f *tenantFeed) forgetLocals() {
+	for ; len(f.locals) > 0 && f.locals[0].version <= f.base; f.locals = f.locals[1:] {
+		f.localSize -= f.locals[0].Size()
+		f.locals[0] = localChange{}
+	}
+}
+
+// appendLocal adds a host's own ops after v, which must be at least base.
+func (f *tenantFeed) appendLocal(b []byte, slot int32, v id.Version) []byte {
+	i := len(f.locals)
+	for i > 0 && f.locals[i-1].version > v {
+		i--
+	}
+	for ; i < len(f.locals); i++ {
+		b = f.locals[i].Append(b, slot)
+	}
+	return b
 }
 
 // snapshot is a tenant's window as of a version.
@@ -112,6 +150,8 @@ type feed struct {
 	byIndex    []*tenantFeed
 	free, wide []int32 // indexes
 	directory  changeLog
+	// localAt has, by slot, the last version with local ops for the host. Most updates need not look for any.
+	localAt []id.Version
 
 	trimmedAt  time.Time
 	nextTrimTo id.Version // the version at trimmedAt
@@ -156,6 +196,13 @@ func (f *feed) record(l *rollout.Ledger, events *rollout.Events, backlogs []id.T
 		if f.touched[t.index], t.floor, t.gone = e.Version, e.Floor, e.Gone; e.Ops != nil && t.add(e.Version, e.Ops) {
 			backlogs = append(backlogs, e.Tenant)
 		}
+		if e.Local.Size() > 0 {
+			t.addLocal(e.Version, e.Local)
+			f.localAt = rollout.Grown(f.localAt, int32(l.Slots()-1))
+			for slot := range e.Local.Hosts {
+				f.localAt[slot] = e.Version
+			}
+		}
 	}
 	for _, h := range events.Hosts {
 		if f.directory.add(l.Version(), appendEntry(nil, h, l.Host(h))) {
@@ -185,6 +232,28 @@ func (f *feed) appendEdits(b []byte, tenants []int32, from id.Version, limit int
 		b = wire.AppendEdit(b, policy.Edit{Tenant: t.tenant, Floor: t.floor, Ops: ops})
 	}
 	return b, limit >= 0
+}
+
+// appendLocal adds a second edit for each tenant that has had ops for this host alone, or returns false as appendEdits does.
+func (f *feed) appendLocal(b []byte, slot int32, tenants []int32, from id.Version, limit int) ([]byte, bool) {
+	if int(slot) >= len(f.localAt) || f.localAt[slot] <= from {
+		return b, true
+	}
+	var buf [1024]byte
+	for _, i := range tenants {
+		if f.touched[i] <= from {
+			continue
+		}
+		t := f.byIndex[i]
+		ops := t.appendLocal(buf[:0], slot, from)
+		if from < t.base || len(b)+len(ops) > limit {
+			return b, false
+		}
+		if len(ops) > 0 {
+			b = wire.AppendEdit(b, policy.Edit{Tenant: t.tenant, Floor: t.floor, Ops: ops})
+		}
+	}
+	return b, true
 }
 
 // sentToAll says that every host of a tenant is being sent its changes anyway.
@@ -218,6 +287,7 @@ func (f *feed) trim(now time.Time, current id.Version, age time.Duration) {
 	n := min(len(f.untrimmed), trimAtOnce)
 	for _, t := range f.untrimmed[:n] {
 		t.forget(f.trimTo)
+		t.forgetLocals()
 		if t.cached = (snapshot{}); t.gone && f.touched[t.index] <= f.trimTo {
 			f.free = append(f.free, t.index)
 			delete(f.tenants, t.tenant)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -33,7 +34,7 @@ func (r *Replica) Pull(host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, 
 		Epoch: ledger.Epoch(), Keys: wire.Keys{Link: r.epochKey.ForHost(host, key), Witness: r.epochKey.ForWitness(host)},
 		Update: wire.Update{From: p.Head, To: to},
 	}
-	if p.Epoch != out.Epoch || p.Head > to || !r.addChanges(&out.Update, tenants, math.MaxInt, false) {
+	if p.Epoch != out.Epoch || p.Head > to || !r.addChanges(&out.Update, h.Slot(), tenants, math.MaxInt, false) {
 		out.Reset, out.Update = true, wire.Update{To: to}
 	}
 	out.Update.Token, out.Update.Profile = p.Token, r.profile(h.Slot(), p.Token)
@@ -41,7 +42,11 @@ func (r *Replica) Pull(host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, 
 		t := r.feed.byIndex[i]
 		if _, held := slices.BinarySearch(p.Held, t.tenant); out.Reset || p.Tenants && !held {
 			s := t.snapshot(ledger)
-			out.Snapshots = append(out.Snapshots, wire.Snapshot{Tenant: t.tenant, Floor: t.floor, Facts: s.bytes, Since: t.since(s.version)})
+			since := t.since(s.version)
+			if local := t.appendLocal(nil, h.Slot(), s.version); local != nil {
+				since = policy.Merge(nil, since, local)
+			}
+			out.Snapshots = append(out.Snapshots, wire.Snapshot{Tenant: t.tenant, Floor: t.floor, Facts: s.bytes, Since: since})
 		}
 	}
 	if out.Reset || p.Directory {

@@ -22,7 +22,7 @@ func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Ver
 		l.tenants = r.feedsOf(r.profiles.hosts[slot].Host)
 	}
 	*u = wire.Update{Token: token, From: min(from, to), To: to, Edits: u.Edits[:0]}
-	if !r.addChanges(u, l.tenants, limit, shared) {
+	if !r.addChanges(u, slot, l.tenants, limit, shared) {
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
 	} else if max(l.profileAt, r.profiles.at) > from {
 		// A few thousand tenants on one host, or as many pools, would not fit.
@@ -70,12 +70,15 @@ func (r *Replica) feedsOf(h *rollout.Host) []int32 {
 }
 
 // addChanges fills in the edits and entries since u.From, or returns false if they are over a limit or forgotten.
-func (r *Replica) addChanges(u *wire.Update, tenants []int32, limit int, skipWide bool) (ok bool) {
+func (r *Replica) addChanges(u *wire.Update, slot int32, tenants []int32, limit int, skipWide bool) (ok bool) {
 	if u.From < r.feed.directory.base {
 		return false
 	}
 	u.Directory = r.feed.directory.since(u.From)
-	u.Edits, ok = r.feed.appendEdits(u.Edits, tenants, u.From, limit-len(u.Directory), skipWide)
+	limit -= len(u.Directory)
+	if u.Edits, ok = r.feed.appendEdits(u.Edits, tenants, u.From, limit, skipWide); ok {
+		u.Edits, ok = r.feed.appendLocal(u.Edits, slot, tenants, u.From, limit)
+	}
 	return ok
 }
 

@@ -18,13 +18,15 @@ const (
 	AddRule    OpKind = 4
 	RemoveRule OpKind = 5
 	opFloating OpKind = 6 // sets VM.Floating for the PutVM that follows
+	// ClearIngress removes all of Group's ingress rules from one host's copy. No change is made of it.
+	ClearIngress OpKind = 7
 )
 
 // Op is one edit of a tenant's facts.
 type Op struct {
 	Kind  OpKind
 	VM    VM       // for PutVM; DeleteVM reads only VM.Addr
-	Group id.Group // for AddRule and RemoveRule
+	Group id.Group // for AddRule, RemoveRule and ClearIngress
 	Rule  Rule
 }
 
@@ -38,7 +40,11 @@ const (
 	deleteVMSize = 5
 	floatingSize = 5
 	ruleSize     = 16
+	clearSize    = 5
 )
+
+// Where some fields begin, from the op's kind.
+const putVMHostAt, ruleDirectionAt = 13, 5
 
 // groupPeer stands in a rule's prefix length when its peer is a group.
 const groupPeer = 255
@@ -49,12 +55,13 @@ var le = binary.LittleEndian
 func AppendChange(b []byte, v id.Version, ops ...Op) []byte {
 	b = le.AppendUint64(append(b, byte(opVersion)), uint64(v))
 	for i := range ops {
-		b = appendOp(b, &ops[i])
+		b = AppendOp(b, &ops[i])
 	}
 	return b
 }
 
-func appendOp(b []byte, op *Op) []byte {
+// AppendOp adds an op to the change that b ends with.
+func AppendOp(b []byte, op *Op) []byte {
 	if op.Kind == PutVM && op.VM.Floating != 0 {
 		b = le.AppendUint32(append(b, byte(opFloating)), uint32(op.VM.Floating))
 	}
@@ -70,6 +77,8 @@ func appendOp(b []byte, op *Op) []byte {
 		}
 	case DeleteVM:
 		b = le.AppendUint32(b, uint32(op.VM.Addr))
+	case ClearIngress:
+		b = le.AppendUint32(b, uint32(op.Group))
 	default:
 		r := packRule(&op.Rule)
 		b = le.AppendUint32(b, uint32(op.Group))
@@ -96,6 +105,8 @@ func opSize(b []byte) int {
 		n = floatingSize
 	case AddRule, RemoveRule:
 		n = ruleSize
+	case ClearIngress:
+		n = clearSize
 	}
 	if n > len(b) {
 		return 0
@@ -104,7 +115,7 @@ func opSize(b []byte) int {
 }
 
 // opCounts counts encoded ops by kind.
-type opCounts [opFloating + 1]int
+type opCounts [ClearIngress + 1]int
 
 // countOps checks them too.
 func countOps(b []byte) (counts opCounts, err error) {
@@ -164,6 +175,8 @@ func (op *Op) decode(b []byte) {
 		}
 	case DeleteVM:
 		op.VM = VM{Addr: Addr(le.Uint32(b)), Groups: op.VM.Groups[:0]}
+	case ClearIngress:
+		op.Group, op.Rule = id.Group(le.Uint32(b)), Rule{}
 	default:
 		op.Group = id.Group(le.Uint32(b))
 		r := packedRule{direction: Direction(b[4]), proto: Proto(b[5]), bits: b[6], lo: le.Uint16(b[7:]), hi: le.Uint16(b[9:]), peer: le.Uint32(b[11:])}

@@ -33,7 +33,7 @@ func (p *prefetcher) full() bool { return len(p.groups)+len(p.addrs) >= prefetch
 func (p *prefetcher) note(t *Table, ops []byte, floor id.Version) {
 	for ; len(ops) > 0 && !p.full(); ops = ops[opSize(ops):] {
 		switch key := le.Uint32(ops[1:]); OpKind(ops[0]) {
-		case AddRule, RemoveRule:
+		case AddRule, RemoveRule, ClearIngress:
 			p.groups = append(p.groups, place[id.Group]{t, id.Group(key)})
 		case PutVM, DeleteVM:
 			p.addrs = append(p.addrs, place[Addr]{t, Addr(key)})

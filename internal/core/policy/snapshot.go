@@ -26,7 +26,7 @@ func (t *Table) Encode() []byte {
 	b := make([]byte, 0, size)
 	add := func(life Span, start, end Op) {
 		if life.From <= t.floor {
-			b = appendOp(b, &start)
+			b = AppendOp(b, &start)
 		} else {
 			later = append(later, edit{life.From, start})
 		}
@@ -37,7 +37,7 @@ func (t *Table) Encode() []byte {
 	var buf [packedGroups]id.Group
 	for _, a := range addrs {
 		if newest := t.newest(a); newest.change == nil {
-			b = appendOp(b, &Op{Kind: PutVM, VM: t.unpack(a, &newest.vm, &buf)})
+			b = AppendOp(b, &Op{Kind: PutVM, VM: t.unpack(a, &newest.vm, &buf)})
 			continue
 		}
 		for _, s := range t.Spans(a) {

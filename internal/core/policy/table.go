@@ -11,7 +11,7 @@ import (
 // It needs no head, since a fact that has not ended counts as living for ever.
 // An edit, and a move of the floor, cost what they change, and seldom allocate.
 //
-// Every host of a tenant holds all of it, so it is packed: about 22 bytes a VM and 12 a rule. Only
+// Every host of a tenant holds all its VMs, so it is packed: about 22 bytes a VM and 12 a rule. Only
 // the few facts that start or end within the window have versions, and those wait in two queues.
 type Table struct {
 	floor       id.Version
@@ -54,6 +54,8 @@ func (t *Table) Apply(v id.Version, op *Op) {
 		t.rebind(v, op.VM.Addr, nil)
 	case AddRule, RemoveRule:
 		t.setRule(v, op.Group, packRule(&op.Rule), op.Kind == AddRule)
+	case ClearIngress:
+		t.clearIngress(v, op.Group)
 	}
 }
 

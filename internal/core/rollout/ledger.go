@@ -33,10 +33,11 @@ type Ledger struct {
 	windows map[id.Tenant]*window // id.Fleet's is always there
 
 	// Derived, and local to this replica.
-	slots   []*Host // nil where a host was removed
-	rolling map[id.Tenant]*window
-	events  Events
-	scoper  scoper
+	slots     []*Host // nil where a host was removed
+	rolling   map[id.Tenant]*window
+	events    Events
+	scoper    scoper
+	crossings []crossing
 }
 
 // NewLedger returns the ledger of a cluster that has applied no command.

@@ -94,7 +94,8 @@ func (w *window) editGroup(target id.Group, edit func(*group)) {
 	}
 }
 
-func (w *window) countMember(target id.Group, host slot, delta int32) {
+// countMember reports whether that was the host's first member, or its last.
+func (w *window) countMember(target id.Group, host slot, delta int32) (crossed bool) {
 	w.editGroup(target, func(g *group) {
 		i, known := slices.BinarySearch(g.hosts, host)
 		if !known {
@@ -102,8 +103,11 @@ func (w *window) countMember(target id.Group, host slot, delta int32) {
 		}
 		if g.members[i] += delta; g.members[i] == 0 {
 			g.hosts, g.members = slices.Delete(g.hosts, i, i+1), slices.Delete(g.members, i, i+1)
+			crossed = true
 		}
+		crossed = crossed || !known
 	})
+	return crossed
 }
 
 func (w *window) indexRule(owner id.Group, r policy.Rule, held bool) {
@@ -179,10 +183,14 @@ func (l *Ledger) concern(w *window, op *policy.Op) {
 		l.scoper.all = true // every host checks bindings
 	}
 	for _, g := range is.Groups {
-		w.countMember(g, l.hosts[is.Host].slot, +1)
+		if host := l.hosts[is.Host].slot; w.countMember(g, host, +1) {
+			l.crossings = append(l.crossings, crossing{g, host, false})
+		}
 	}
 	for _, g := range was.Groups {
-		w.countMember(g, l.hosts[was.Host].slot, -1)
+		if host := l.hosts[was.Host].slot; w.countMember(g, host, -1) {
+			l.crossings = append(l.crossings, crossing{g, host, len(w.hostsOf(g)) == l.narrowGroup()})
+		}
 	}
 }
 

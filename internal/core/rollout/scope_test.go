@@ -20,6 +20,7 @@ const (
 // facts are one tenant's at the newest version, kept apart from the ledger.
 type facts struct {
 	*rand.Rand
+	hosts int
 	vms   map[policy.Addr]policy.VM
 	rules []policy.Op
 }
@@ -52,12 +53,12 @@ func (f *facts) edit() policy.Op {
 	vm, exists := f.vms[a]
 	switch draw := f.IntN(40); {
 	case !exists:
-		vm = policy.VM{ID: id.VM(f.Uint32() | 1), Addr: a, Host: id.Host(1 + f.IntN(hosts)), Groups: []id.Group{f.group()}}
+		vm = policy.VM{ID: id.VM(f.Uint32() | 1), Addr: a, Host: id.Host(1 + f.IntN(f.hosts)), Groups: []id.Group{f.group()}}
 	case draw == 0:
 		delete(f.vms, a)
 		return policy.Op{Kind: policy.DeleteVM, VM: vm}
 	case draw == 1:
-		vm.Host = id.Host(1 + f.IntN(hosts))
+		vm.Host = id.Host(1 + f.IntN(f.hosts))
 	case draw < 4:
 		vm.Floating = policy.Addr(f.IntN(2)) * (outsideAddr + a)
 	case draw < 20:
@@ -120,7 +121,7 @@ func (f *facts) judgements() map[judgement]bool {
 func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 	changes, narrow, altered := 0, 0, 0
 	for seed := range uint64(20) {
-		f, l := &facts{Rand: rand.New(rand.NewPCG(seed, 0)), vms: map[policy.Addr]policy.VM{}}, NewLedger()
+		f, l := &facts{Rand: rand.New(rand.NewPCG(seed, 0)), hosts: hosts, vms: map[policy.Addr]policy.VM{}}, NewLedger()
 		l.Next()
 		l.SetPools([]policy.Prefix{{Addr: firstAddr, Bits: 24}})
 		for h := range id.Host(hosts) {

@@ -127,7 +127,8 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 	// With no revocation in the way, the floor moves with a grant. That ends no binding.
 	l.raise(w, 0)
 	l.wake(w, &w.pending[len(w.pending)-1])
-	l.events.Edits = append(l.events.Edits, Edit{Tenant: t, Ops: policy.AppendChange(make([]byte, 0, 64), l.version, ops...), Version: l.version, Floor: w.table.Floor()})
+	common, local := l.split(w, ops)
+	l.events.Edits = append(l.events.Edits, Edit{Tenant: t, Ops: common, Local: local, Version: l.version, Floor: w.table.Floor()})
 }
 
 // raise moves the floor over grants, and over revocations up to cleared.

@@ -23,7 +23,7 @@ type Update struct {
 	Omitted bool
 	// Called says that the sender has calls for the host's VMs.
 	Called bool
-	// Edits is written by AppendEdit, and Directory by AppendEntry.
+	// Edits is written by AppendEdit, and Directory by AppendEntry. A tenant's second edit, which may follow a shared one, has the ops for this host alone.
 	Edits, Directory []byte
 	// Shared, unless zero, is the key of further edits, which come with the update from a relay.
 	Shared Key

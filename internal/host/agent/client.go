@@ -75,7 +75,7 @@ func (d *daemon) pull(ctx context.Context, p *Pull) (*Pulled, error) {
 	if err := d.post(ctx, p.From, wire.PullPath, &p.Pull, answer); err != nil {
 		return nil, err
 	}
-	pulled, err := decodeInTurn(answer)
+	pulled, err := d.decodeInTurn(answer)
 	if slow, ok := d.Filter.(filter.Preparer); ok && err == nil {
 		for _, load := range pulled.Loads {
 			slow.Prepare(load.Tenant, load.Table)
@@ -87,12 +87,12 @@ func (d *daemon) pull(ctx context.Context, p *Pull) (*Pulled, error) {
 // decoding keeps snapshots to a part of the process's cores, so that renewals never queue behind them.
 var decoding = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
-func decodeInTurn(answer *wire.Pulled) (*Pulled, error) {
+func (d *daemon) decodeInTurn(answer *wire.Pulled) (*Pulled, error) {
 	if len(answer.Snapshots) > 0 {
 		decoding <- struct{}{}
 		defer func() { <-decoding }()
 	}
-	return Decode(answer)
+	return Decode(answer, d.Host)
 }
 
 // Called fetches a replica's calls and answers each. If that fails, its client's request times out.

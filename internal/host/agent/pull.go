@@ -26,13 +26,17 @@ type Pulled struct {
 }
 
 // Decode does the work on an answer that need not hold up the Core.
-func Decode(answer *wire.Pulled) (*Pulled, error) {
+func Decode(answer *wire.Pulled, host id.Host) (*Pulled, error) {
 	p := &Pulled{Pulled: answer}
 	if answer.Update.Profile == nil {
 		return nil, wire.ErrMalformed
 	}
 	for i, s := range answer.Snapshots {
-		table, err := policy.LoadTable(append(slices.Clip(s.Facts), s.Since...), s.Floor)
+		facts, err := policy.AppendForHost(make([]byte, 0, len(s.Facts)+len(s.Since)), s.Facts, host)
+		if err != nil {
+			return nil, err
+		}
+		table, err := policy.LoadTable(append(facts, s.Since...), s.Floor)
 		if err != nil {
 			return nil, err
 		}

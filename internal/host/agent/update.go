@@ -119,7 +119,7 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 		for _, e := range entries {
 			p.Routes = append(p.Routes, e.Route)
 		}
-		if err := errors.Join(c.sortEdits(shared, p), c.sortEdits(u.Edits, p)); err != nil {
+		if err := c.sortEdits(shared, u.Edits, p); err != nil {
 			return err
 		}
 	}
@@ -141,19 +141,26 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 }
 
 // sortEdits gives the filter the edits of held tenants, and keeps those of loading ones.
-func (c *Core) sortEdits(encoded []byte, p *policy.Update) error {
-	kept := len(p.Edits)
-	edits, err := wire.ParseEdits(p.Edits, encoded)
-	p.Edits = edits[:kept]
-	for _, e := range edits[kept:] {
-		e.Ops = policy.After(e.Ops, c.head)
+func (c *Core) sortEdits(shared, own []byte, p *policy.Update) error {
+	edits, sharedErr := wire.ParseEdits(p.Edits, shared)
+	edits, ownErr := wire.ParseEdits(edits, own)
+	defer func() { clear(edits[len(p.Edits):]) }()
+	slices.SortStableFunc(edits, func(a, b policy.Edit) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	p.Edits = edits[:0]
+	for i := 0; i < len(edits); i++ {
+		e := edits[i]
+		if e.Ops = policy.After(e.Ops, c.head); i+1 < len(edits) && edits[i+1].Tenant == e.Tenant {
+			i++
+			local := policy.After(edits[i].Ops, c.head)
+			e.Ops = policy.Merge(make([]byte, 0, len(e.Ops)+len(local)), e.Ops, local)
+		}
 		if has(c.held, e.Tenant) {
 			p.Edits = append(p.Edits, e)
 		} else if l := c.findLoading(e.Tenant); l != nil {
 			l.ops, l.floor = append(l.ops, policy.After(e.Ops, l.since)...), max(l.floor, e.Floor)
 		}
 	}
-	return err
+	return errors.Join(sharedErr, ownErr)
 }
 
 // finishLoads adds the snapshots that the kept edits continue.

@@ -119,7 +119,7 @@ func (l *pull) settle(body []byte, err error) {
 	if err == nil {
 		answer := new(wire.Pulled)
 		p.w.must(wire.Unmarshal(body, answer))
-		pulled, err = agent.Decode(answer)
+		pulled, err = agent.Decode(answer, p.host.id)
 		p.w.must(err)
 		if len(pulled.Loads) > 0 && !pulled.Reset {
 			p.w.saw(Loading)

@@ -120,6 +120,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ALoadCarriesLaterChanges", aLoadCarriesLaterChanges},
 		{"MoveWaitsForTheFloor", moveWaitsForTheFloor},
 		{"SwapsUnderTraffic", swapsUnderTraffic},
+		{"ClearingEndsIngressAlone", clearingEndsIngressAlone},
 		{"NeighbourChurnDropsNothing", neighbourChurnDropsNothing},
 		{"RandomWindows", randomWindows},
 

@@ -107,6 +107,22 @@ func swapsUnderTraffic(w *world) {
 	}
 }
 
+func clearingEndsIngressAlone(w *world) {
+	a, b := w.pair(w.h2)
+	clearAll := policy.Op{Kind: policy.ClearIngress, Group: servers}
+	w.enforce(red, add(servers, allIngress), add(clients, allIngress))
+	// A rule that is sent again at once has no gap.
+	w.change(red, clearAll, add(servers, allIngress))
+	w.push(w.hosts()...)
+	w.open(a, b, https)
+	w.change(red, clearAll)
+	w.push(w.hosts()...)
+	w.refused(a, b, dns)
+	w.open(b, a, dns)
+	w.enforce(red, add(servers, allIngress))
+	w.open(a, b, https)
+}
+
 func neighbourChurnDropsNothing(w *world) {
 	a, b := w.pair(w.h2)
 	w.allowServices()

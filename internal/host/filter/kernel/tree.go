@@ -118,11 +118,11 @@ type ruleList struct {
 type ruleEdit struct {
 	rule    box // a ruleBox
 	version id.Version
-	adds    bool
+	kind    policy.OpKind
 }
 
 func (l *ruleList) note(v id.Version, op *policy.Op) {
-	l.edits = append(l.edits, ruleEdit{ruleBox(&op.Rule), v, op.Kind == policy.AddRule})
+	l.edits = append(l.edits, ruleEdit{ruleBox(&op.Rule), v, op.Kind})
 	if op.Kind == policy.AddRule {
 		l.adds++
 	}
@@ -138,11 +138,16 @@ func (l *ruleList) build(floor id.Version) {
 	}
 	for _, e := range l.edits {
 		switch i, lives := live[e.rule]; {
-		case e.adds && !lives:
+		case e.kind == policy.ClearIngress:
+			for _, i := range live {
+				boxes[i].to = e.version
+			}
+			clear(live)
+		case e.kind == policy.AddRule && !lives:
 			live[e.rule] = len(boxes)
 			e.rule.from = e.version
 			boxes = append(boxes, e.rule)
-		case !e.adds && lives:
+		case e.kind == policy.RemoveRule && lives:
 			boxes[i].to = e.version
 			delete(live, e.rule)
 		}

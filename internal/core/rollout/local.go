@@ -1,0 +1,133 @@
+package rollout
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// An edit of a group's ingress rules goes only to the hosts that have a member. A host that gets its first member
+// is sent all those rules at that version, and one that loses its last is told to forget them.
+
+// narrowGroup is the most hosts of such a group. A wider one's edits go to all the tenant's hosts, so that a rack shares a copy.
+// A group that the fleet's growth makes narrow may leave some hosts with rules that they never read.
+func (l *Ledger) narrowGroup() int { return min(256, len(l.hosts)/2) }
+
+// Local is the ops of one change that only some hosts are sent. They follow those that all are. Nothing overwrites it.
+type Local struct {
+	ops   []byte
+	parts []part // by host, and then in order
+}
+
+type part struct {
+	host     slot
+	from, to int32 // in ops
+}
+
+// Size is the bytes that it holds.
+func (l *Local) Size() int { return len(l.ops) + 12*len(l.parts) }
+
+// Hosts yields the Slot of each host that has ops, perhaps more than once.
+func (l *Local) Hosts(yield func(int32) bool) {
+	for i := 0; i < len(l.parts) && yield(l.parts[i].host); i++ {
+	}
+}
+
+// Append adds a host's ops, as policy.AppendChange writes them.
+func (l *Local) Append(b []byte, host int32) []byte {
+	first := sort.Search(len(l.parts), func(i int) bool { return l.parts[i].host >= host })
+	for i := first; i < len(l.parts) && l.parts[i].host == host; i++ {
+		b = append(b, l.ops[l.parts[i].from:l.parts[i].to]...)
+	}
+	return b
+}
+
+func (l *Local) add(v id.Version, hosts []slot, ops ...policy.Op) {
+	if len(hosts) == 0 {
+		return
+	}
+	from := len(l.ops)
+	l.ops, l.parts = policy.AppendChange(l.ops, v, ops...), slices.Grow(l.parts, len(hosts))
+	for _, host := range hosts {
+		l.parts = append(l.parts, part{host, int32(from), int32(len(l.ops))})
+	}
+}
+
+// crossing is a host that has got its first member of a group, or lost its last.
+type crossing struct {
+	group id.Group
+	host  slot
+	// narrowed says that the group ceased to be wide.
+	narrowed bool
+}
+
+func (w *window) hostsOf(target id.Group) []slot {
+	if g := w.groups[target]; g != nil {
+		return g.hosts
+	}
+	return nil
+}
+
+// split encodes a change that the window has just taken in, and uses up its crossings.
+func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, local Local) {
+	isIngress := func(op *policy.Op) bool {
+		return (op.Kind == policy.AddRule || op.Kind == policy.RemoveRule) && op.Rule.Direction == policy.Ingress
+	}
+	common = policy.AppendChange(make([]byte, 0, 64), l.version)
+	for len(ops) > 0 {
+		if !isIngress(&ops[0]) || len(w.hostsOf(ops[0].Group)) > l.narrowGroup() {
+			common, ops = policy.AppendOp(common, &ops[0]), ops[1:]
+			continue
+		}
+		n := 1
+		for n < len(ops) && isIngress(&ops[n]) && ops[n].Group == ops[0].Group {
+			n++
+		}
+		local.add(l.version, w.hostsOf(ops[0].Group), ops[:n]...)
+		ops = ops[n:]
+	}
+	slices.SortFunc(l.crossings, func(a, b crossing) int { return cmp.Compare(a.group, b.group) })
+	for rest := l.crossings; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].group == rest[0].group {
+			n++
+		}
+		common, rest = l.resend(w, rest[:n], common, &local), rest[n:]
+	}
+	l.crossings = l.crossings[:0]
+	slices.SortFunc(local.parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.from, b.from)) })
+	return common, local
+}
+
+// resend puts right the hosts that crossed one group's edge.
+func (l *Ledger) resend(w *window, crossed []crossing, common []byte, local *Local) []byte {
+	target := crossed[0].group
+	ops, holders := []policy.Op{{Kind: policy.ClearIngress, Group: target}}, w.hostsOf(target)
+	var gained, lost []slot
+	if slices.ContainsFunc(crossed, func(c crossing) bool { return c.narrowed }) {
+		// Hosts with no member have rules from when it was wide, and would never hear of their removal.
+		common, gained, crossed = policy.AppendOp(common, &ops[0]), holders, nil
+	}
+	for _, c := range crossed {
+		if _, holds := slices.BinarySearch(holders, c.host); holds {
+			gained = append(gained, c.host)
+		} else {
+			lost = append(lost, c.host)
+		}
+	}
+	if local.add(l.version, lost, ops...); len(gained) == 0 {
+		return common
+	}
+	rules := w.table.Rules(target)
+	ops = slices.Grow(ops, len(rules))
+	for _, r := range rules {
+		if r.Direction == policy.Ingress && r.To == id.Forever {
+			ops = append(ops, policy.Op{Kind: policy.AddRule, Group: target, Rule: r.Rule})
+		}
+	}
+	local.add(l.version, gained, ops...)
+	return common
+}
