@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build test test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade clean
+.PHONY: build test test-race test-alone test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -12,11 +12,16 @@ SIMULATIONS := ./internal/lab/sim ./internal/controller/consensus/core
 # The bench's driver times every change, and under the race detector it would time mostly itself.
 BENCH := ./internal/lab/bench
 
-test:
+test: test-race test-alone
+
+test-race:
 	go test -race $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
+	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
+
+# The bench allows a bystander's change 250 ms, which other tests' work can use up.
+test-alone:
 	go test $(BENCH)
 	go test $(SIMULATIONS)
-	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.
