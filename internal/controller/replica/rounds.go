@@ -292,7 +292,7 @@ func stamp(now time.Duration) wire.Stamp { return wire.Stamp(now.Microseconds())
 // acknowledged follows the tracker's hearing of an acknowledgement. One that another replica passed on has no stamp.
 func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct bool) {
 	l := &s.links[slot]
-	chased := l.failures > 0
+	chases := l.failures
 	if a.Stamp != 0 {
 		took := time.Duration(stamp(now)-a.Stamp) * time.Microsecond
 		// An answer to an update that held nothing shows only that the host is there. It is pulling, and its chases back off.
@@ -314,8 +314,11 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct
 		// It has pulled. Sent alone, what has come since might again be too much, and it would never stop pulling.
 		l.omittedFrom, l.failures, l.waitingSince = 0, 0, now
 		s.enqueue(slot, false)
-	case l.heavy && chased && a.Stamp != 0 && int32(a.Stamp-stamp(l.sentAt)) > 0:
+	case l.heavy && chases > 0 && a.Stamp != 0 && int32(a.Stamp-stamp(l.sentAt)) > 0:
 		l.heavy, l.waitingSince = false, now // it has answered something later, so that update was lost
+		if !direct {
+			l.failures = chases // which sends it the way that the chase went, since no other may reach the host
+		}
 		s.enqueuePrompt(slot)
 	case a.Stamp != 0 && l.failures == 0:
 		l.waitingSince = max(l.waitingSince, l.sentAt) // this answers an earlier update

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 func TestAChangePassesAnyOneSilentController(t *testing.T) {
@@ -164,11 +165,10 @@ func (w *world) fillRack() *tenant {
 
 // expectNoPull sends a rack edits that fit no datagram. logged, unless nil, runs just before their round leaves.
 func (w *world) expectNoPull(logged func()) {
-	tenant, d := w.fillRack(), draft{then: logged}
+	tenant := w.fillRack()
 	clear(w.outcome.Paths)
-	for port := range uint16(50) {
-		d.addRule(tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2000 + port, Hi: 2000 + port})
-	}
+	d := bulk(tenant, 50, true)
+	d.then = logged
 	w.send(tenant, d)
 	w.pass(time.Second)
 	if paths := w.outcome.Paths; len(w.truth.waiting)+len(w.truth.unconfirmed) > 0 || paths[UpdatePulled] {
@@ -324,6 +324,61 @@ func TestABackOffEndsOnceAnyReplicaHasHeardTheHost(t *testing.T) {
 			w.expectConfirmed(time.Second)
 			w.expectConfirmed(50 * time.Millisecond)
 			w.pass(time.Second)
+		}
+	})
+}
+
+// bulk adds so many rules to the first group, or removes them.
+func bulk(t *tenant, rules uint16, add bool) (d draft) {
+	for port := range rules {
+		if r := (policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2000 + port, Hi: 2000 + port}); add {
+			d.addRule(t.groups[0], r)
+		} else {
+			d.removeRule(t.groups[0], r)
+		}
+	}
+	return d
+}
+
+// On a slower network its answers come just in time, and no back-off keeps a round from it.
+func TestASlowHostIsSentNoLargeUpdateOnTopOfAnother(t *testing.T) {
+	for name, lag := range map[string]time.Duration{"chased": 0, "never chased": 20 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, func(w *world) { oneRack(w); w.maxUpdate, w.voters, w.nonVoters = 2000, 1, 0 }, func(w *world) {
+				w.controllers[0].lag = lag / 2
+				w.lasting(12*time.Second, w.control("scripted", w.controllers[0]), func() { w.controllers[0].lag = 0 })
+				tenant, h, got, edits := w.fillRack(), w.ordinary(), 0, 0
+				clear(w.outcome.Paths)
+				h.starved, h.tap = 50*time.Millisecond, func(b []byte) {
+					if h.agent.handling == 0 { // or it is sending, as a relay may
+						got += len(b)
+					}
+				}
+				w.lasting(2*time.Second, w.begin("starve", false, h), func() { h.starved = 0 })
+				for i := range 60 {
+					d := bulk(tenant, 40, i%2 == 0)
+					d.then = func() { edits += len(w.truth.Ledger().Events().Edits[0].Ops) }
+					w.send(tenant, d)
+					w.pass(20 * time.Millisecond)
+				}
+				w.pass(time.Second)
+				if got > 2*edits || len(w.truth.unconfirmed) > 0 || w.outcome.Paths[UpdatePulled] {
+					w.fail(Progress, "it was sent %d bytes for %d of edits, and %d changes are unconfirmed, after %v", got, edits, len(w.truth.unconfirmed), w.outcome.Paths)
+				}
+			})
+		})
+	}
+}
+
+// Only every other chase reaches it, so the chase that finds an update lost must not start the count again.
+func TestALargeUpdateReachesAHostThroughAWitness(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate, w.voters, w.nonVoters = 2000, 1, 0 }, func(w *world) {
+		tenant, h := w.tenants[0], w.ordinary()
+		w.cutOff(record.Partition, 4*time.Second, w.controllerNodes(nil), h)
+		for i := range 6 {
+			w.send(tenant, bulk(tenant, 60, i%2 == 0))
+			w.await(200*time.Millisecond, "a change to be confirmed", func() bool { return len(w.truth.waiting)+len(w.truth.unconfirmed) == 0 })
+			w.pass(300 * time.Millisecond)
 		}
 	})
 }
