@@ -59,12 +59,6 @@ func small() (*world, wire.Channel) {
 	return w, w.channel(w.hosts[0])
 }
 
-// channel opens and seals what passes between a host and the replicas.
-func (w *world) channel(h *host) wire.Channel {
-	ledger := w.truth.Ledger()
-	return new(wire.Sender).Channel(h.id, wire.EpochKey(ledger.Secret(), ledger.Epoch()).ForHost(h.id, h.key))
-}
-
 // Nothing crashes an agent or a replica, even if it is sealed under the right key.
 func FuzzReceivers(f *testing.F) {
 	w, channel := small()

@@ -234,7 +234,32 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 			p.w.vouchedFor(h)
 		}
 	}
+	if wire.KindOf(b) == wire.KindAck && len(p.guests) > 0 && !p.flushed {
+		p.checkReports(b)
+	}
 	p.w.sendDatagram(p.node, p.endpoint(), to, b)
+}
+
+// channel opens and seals what passes between a host and the replicas.
+func (w *world) channel(h *host) wire.Channel {
+	ledger := w.truth.Ledger()
+	return new(wire.Sender).Channel(h.id, wire.EpochKey(ledger.Secret(), ledger.Epoch()).ForHost(h.id, h.key))
+}
+
+// checkReports holds an agent to saying that a VM runs only if the filter has the VM's tenant.
+func (p *process) checkReports(datagram []byte) {
+	if !slices.ContainsFunc(p.guests, func(g *guest) bool { return !p.holds(g.Tenant) }) {
+		return
+	}
+	channel, a := p.w.channel(p.host), wire.Ack{}
+	if body, ok := channel.Open(slices.Clone(datagram)); !ok || a.Parse(body) != nil || a.Request == nil {
+		return
+	}
+	for _, s := range a.Request.Reports {
+		if v := p.w.truth.FindVM(s.ID); p.w.placed(record.VM(s.ID), p.machine) && p.w.truth.ReportChanges(p.host.id, s) && !p.holds(v.Tenant) {
+			p.w.fail(RunningIsLoaded, "%s reports VM %d without its tenant", p.name, s.ID)
+		}
+	}
 }
 
 func (m *machine) receive(from policy.Endpoint, b []byte) {

@@ -264,6 +264,7 @@ func TestALongLoadHoldsUpNothingElse(t *testing.T) {
 			w.send(loaded, d)
 		}
 		w.pass(2 * time.Second)
+		w.await(timing.Lease, "the host to drop the tenant, or it would have nothing to load", func() bool { return !h.holds(loaded.id) })
 		h.loadTime = 20 * time.Second
 		w.lasting(25*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
 		w.bring(loaded, h)

@@ -26,13 +26,14 @@ import (
 
 // What the simulation checks by looking inside, beside the promises that its record shows.
 const (
-	LeaseOutlived check.Promise = "No lease outlives its session"
-	StaleLease    check.Promise = "No lease without what was confirmed"
-	FloorInForce  check.Promise = "The floor is the version in force"
-	Progress      check.Promise = "Progress once healed"
-	Reconnected   check.Promise = "Served soon after an outage"
-	Spread        check.Promise = "A change passes a silent controller"
-	NoCrash       check.Promise = "No crash"
+	LeaseOutlived   check.Promise = "No lease outlives its session"
+	StaleLease      check.Promise = "No lease without what was confirmed"
+	FloorInForce    check.Promise = "The floor is the version in force"
+	RunningIsLoaded check.Promise = "No VM is reported before its tenant is loaded"
+	Progress        check.Promise = "Progress once healed"
+	Reconnected     check.Promise = "Served soon after an outage"
+	Spread          check.Promise = "A change passes a silent controller"
+	NoCrash         check.Promise = "No crash"
 )
 
 // Outcome is what one seed did.
