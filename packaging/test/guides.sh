@@ -4,7 +4,7 @@
 source "$(dirname "$0")/machines.sh"
 
 answered() { { acme vm probe web db "$@" -o json || true; } | jq -e .answered; }
-place() { palisade host vms "$2" | grep -q "$(acme vm show "$1" -o json | jq -r .id)" || palisade -t acme vm move "$1" "$2"; }
+place() { palisade host vms "$2" | grep "$(acme vm show "$1" -o json | jq -r .id)" >/dev/null || palisade -t acme vm move "$1" "$2"; }
 voters() { palisade controller list -o json | jq -r '[.[] | select(.voter) | .name] | sort | join(" ")'; }
 
 # begin_stream has web, on host-2, ping db 200 times a second. end_stream fails if a ping went unanswered.

@@ -49,6 +49,7 @@ guest_says() { [ "$(times_said "$1")" -gt "${2:-0}" ]; }
 echoes() { inside web timeout 5 bash -c "exec 3<>/dev/tcp/${address[guest]}/5000; echo hello >&3; head -n 1 <&3"; }
 problems() { { palisade status -o json 2>/dev/null || true; } | jq -r '.problems[]'; }
 waits_for() { problems | grep -E "^nothing is confirmed.*: $1\$"; }
+states_agree() { [ "$(for n in 1 2 3; do palisade --endpoint 192.0.2.$n:7443 api GET /v1/digest | jq -c .; done | uniq -c | awk '{ print $1 }')" = 3 ]; }
 
 # stored prints each field of all that the API lists, but for those that say how a host is at this instant.
 # Of the audit trail's summaries it keeps the verb, since they now say more.
@@ -133,7 +134,7 @@ ping -nq -i 0.01 "${address[vault]}" >/dev/null &
 stream early "${address[late]}"
 inside web bash -c "exec 3<>/dev/tcp/${address[guest]}/5001; while echo >&3 && read -r <&3; do sleep 0.05; done" 2>connection &
 connection=$!
-is_pinged vault || fail "no ping reaches the vault while a rule allows it"
+await is_pinged vault
 acme rule remove sealed ingress icmp from 0.0.0.0/0
 sealed_at=$(pinged inside vault)
 nothing_denied_arrived() {
@@ -160,7 +161,7 @@ revocation=$!
 sleep 12 # over two leases
 palisade status || true
 waits_for "host-1, host-2, host-3, host-4, host-5, and 3 more" || fail "the status does not name the hosts of 0.2.3"
-is_pinged late || fail "host-6 should still pass what it has not heard is revoked"
+await is_pinged late # host-6 still passes what it has not heard is revoked
 [ ! -e confirmed ] || fail "a revocation was confirmed while its host still passed the traffic"
 all_flow
 for flow in "${allowed[@]}"; do expect "gaps in $flow before any agent has restarted" "$(gaps "$flow")" ""; done
@@ -193,7 +194,7 @@ expect "the guest's QEMU" "$(pgrep qemu-system)" "$qemu"
 for n in 1 2 3 4 5 6 8; do
 	expect "what 0.2.3 has left on host-$n" "$(ssh host-$n 'nft list tables; ip rule; ip route show table all; ip link' | grep -E 'palisade$|770[12]|pvm' || true)" ""
 done
-expect "distinct states of the controllers" "$(for n in 1 2 3; do palisade --endpoint 192.0.2.$n:7443 api GET /v1/digest | jq -c .; done | uniq | wc -l)" 1
+await states_agree # a command may be logged between two of its calls
 
 expect "VMs' states" "$(palisade --config child.json vm list -o json | jq -r '.[].state' | uniq)" running
 if palisade --config parent.json vm list; then fail "a token that 0.2.3 revoked works again"; fi
