@@ -1,5 +1,8 @@
 about: A shared snapshot is brought up to date without the edits that are for this host alone.
-sim: No needless drop
+tests:
+  - package: internal/lab/sim
+    run: TestASharedSnapshotComesWithTheHostsOwnEdits
+    says: "and after: true"
 edits:
   - file: internal/controller/replica/pull.go
     old: |
