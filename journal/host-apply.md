@@ -88,8 +88,8 @@ Once its queues exist, an edit allocates only when a rule list or a table outgro
 
 - *Tenants in parallel.* A host's apply is 5 µs of 35, which is less than it costs to wake a second thread.
 - *One event loop for a worker's hosts.* The profile puts it at 8%, or 2 ms of p99. Packed hosts would no longer run the agent's own socket code, and one that blocks would stop the rest.
-- *Holding only the ingress rules of groups with a local VM.* All rules are 1.5 MB of the 6.3 below, and bindings, which every responder needs, are 3.9. It would cost each link its own filtered edits,
-  where a rack now shares one copy. [scoped-delivery.md](scoped-delivery.md) measured 14% of memory and no time.
+
+Holding only the ingress rules of groups with a local VM came later than the figures here: see [scoped-delivery.md](scoped-delivery.md#the-second-trial-holding-less).
 
 ## Memory
 
@@ -133,5 +133,36 @@ Runs of 20 s with fresh seeds, each pair of commits in turn on one VM. "Waited" 
 The first six runs were too disturbed to give a ratio, so the last six repeat them. Their median p99 is 40.6 ms against 110.1, or 2.7 times lower; in the quietest pair it is 2.4 times.
 Small tenants' is 22.3 ms. **The targets of 35 and 15 ms are missed.**
 
-**The two broken runs of ac6802f are not explained.** Only their counts were kept. The second took 206 s where 55 is usual, though no change took over 0.3 s, which suggests that the whole machine stalled
-before or after the phases. Seed 28655 on a machine at a load of 125, with all controllers stopped for 1.5 s and then for 7 s, lost no lease and no packet.
+## The two broken runs
+
+Only the counts of ac6802f's two broken runs were kept. The second took 206 s where 55 is usual, though no change took over 0.3 s. Stopping all controllers, for 1.5 s and then for 7, had lost no lease and no packet.
+
+So we stopped other processes, with SIGSTOP. The runs are at 194064c: a tenth of `kestrel-peak`, with 400 hosts in two workers, for 12 s, one run each. "Dropped" is the kernel's count for the run's UDP sockets.
+
+| stopped | for, s | leases lost | probes denied | vanished | dropped | what broke |
+| --- | --- | --- | --- | --- | --- | --- |
+| Everything, twice; one worker, twice, across the end | 0.3 to 3 | 0 | 0 | 0 | 0 | nothing |
+| The driver, three times | 3 to 8 | 0 | 0 | 0 | 0 | once, across the end: Bounded wait, 18 times |
+| One worker | 4.4 | 120 | 963 | 0 | 0 | No needless drop |
+| One worker | 8 | 200 | 1,343 | 0 | 0 | No needless drop, Bounded wait |
+| Everything | 7 | 400 | 3,408 | 0 | 0 | No needless drop, Bounded wait |
+| **One worker, during the load** | 7 | 200 | 0 | 0 | 0 | **No needless drop alone, 200 times** |
+| **Everything, during the load** | 7 | 400 | 0 | 0 | 0 | **No needless drop alone, 400 times** |
+| With the full size's 20,000 probes a second, in four workers: each of the three, nine runs | 1 to 3.5 | 0 | 0 | 0 | 0 | nothing |
+| **The same, aimed at three hosts under a fault**, with parts that call over TCP: one worker | 1 | 0 | 0 | **1,662** | **1,715**, at two sockets | No needless drop alone |
+
+There are two ways to break that promise alone.
+
+**A tunnel's socket overflowed, which was the product's fault.** The userspace filter left its socket at the kernel's default, which holds 256 packets. Spread evenly, a host gets five probes a second, but a workload with faults aims thousands at a few hosts.
+At full size `outage-two-witnesses` (194064c, seed 2733) lost 1,207 so, after its driver had stalled for a second.
+82a39a4 asks for 4 MiB, or about 10,000 packets. The last row then lost none, with a stop of 1 s and of 3 s. With the old size put back it lost 413, and the kernel dropped 432.
+Where `net.core.rmem_max` is lower, the socket still gets less. The package raises it.
+
+**A host that cannot run for 4 s loses its lease, as it must.** The checker takes every host for healthy unless the bench gave it a fault, and counts lapses from the first lease on.
+So a stall in the load counts once for each host, and leaves the timed changes clean. The checker is unchanged. The report now has `longest_stall_s` and `tunnel_overflows`, so such a run says why.
+
+**What remains an inference.**
+
+- The second run was most likely stalls in its load: 7,378 is under two lapses for each host, and its extra 150 s were outside the phases. We did not show what stalled it.
+- The first is less sure. A stall of 4 s within its 20 s would have made p99 seconds, not 0.8. That leaves a stall in its load, or an overflow after one of about a second. No run without faults overflowed here, so the load is likelier.
+- The probes that [vanished between machines](faults-at-size.md) were most likely overflows, since both workloads aim at faulty hosts. Loss on that network is not ruled out.

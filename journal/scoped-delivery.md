@@ -1,5 +1,7 @@
 # A whole tenant, or only what a host needs
 
+The first trial kept whole tenants. [The second](#the-second-trial-holding-less), after flows and rounds had changed, reversed that.
+
 ## The problem
 
 Every host of a tenant gets all of that tenant's changes. About two thirds of the edits at peak are ingress rules, and a host needs a group's ingress rules only
@@ -48,7 +50,65 @@ The fix was for a host that guesses to judge the reverse flow too, and to call i
 the flow is then revoked, the flow carries on the other way round where the rules allow that. With whole tenants it ends. The conformance suite gained the case
 `RefusedFlowHasNoReplies`, which the first build fails.
 
-## The choice
+## The first choice
 
 Whole tenants. The bytes are 12 kB a second for each host, and nothing is short of them. Scoping adds state for every tenant on every link, a snapshot filtered for each host, and a subtler
 packet path. It would be worth another look for hosts behind thin links, or for tenants whose rules outweigh their VMs.
+
+## The second trial: holding less
+
+Since then only the responder's host judges a flow, which removes the subtler packet path, and [rounds](rounds.md) wake only the hosts that a change concerns.
+But a host still applied every edit at its next update. At `bulk-rules` that is 20,000 a second at 0.4 µs, or 1.6 cores for a worker of 200 hosts, which has one.
+A group of 25 VMs is on 0.6% of the hosts, so nearly all of the ingress edits were wasted.
+
+### The design (e5b7ede)
+
+A host's copy of a group's ingress rules need be right only at the versions at which it has a member. So a host that gets its first member needs no history: it is sent the rules as they are, to live from that version.
+
+- The ledger already knew each group's hosts. It splits a change into ops for all the tenant's hosts, which a rack still shares, and ops for some. The agent merges the two by version.
+- One new op, `ClearIngress`, comes before a group's rules, and goes alone to a host that has lost its last member. Both filters have it.
+- A group on over 256 hosts, or half the fleet, stays shared. When it narrows, all hosts clear it and its own get it again. Otherwise the rest would keep its rules for ever.
+- Snapshots stay shared, and the host drops what it does not need as it loads one. No link and no agent keeps a list of groups, so any replica can send, and an agent can restart.
+
+Filtering at the host was not built. Each host would still hash and open every edit, and would need its groups across restarts of its agent, in both filters.
+Bindings, memberships and egress rules stay whole, since any VM may call.
+
+### Figures
+
+4,000 hosts on one machine of 32 cores, with the checker on: 82a39a4, and the same with this change. **Each is one pair of runs**, beside other work at idle priority, so the peak's p99 is far above a quiet machine's and says little.
+
+| | whole tenants | only what is needed |
+| --- | --- | --- |
+| `kestrel-peak`, 12 s, seed 5101: p50 / p99, ms | 22.8 / 205 | 16.5 / 113 |
+| workers' µs an update; updates a second | 41.7; 284,000 | 39.0; 305,000 |
+| peak resident MB a host | 4.67 | 3.82 |
+| controllers' cores; MB of the largest | 5.6; 830 | 6.0; 831 |
+| `bulk-rules`, 15 s, seed 5102: refused | 7.2% | none |
+| p50 / p99 of accepted changes, ms | 416 / 2,960 | 80 / 378 |
+| workers' µs an update; updates a second | 366; 35,000 | 58; 191,000 |
+| peak resident MB a host | 5.07 | 3.77 |
+| controllers' cores; MB of the largest | 5.4; 856 | 6.5; 859 |
+| `bulk-members`, 10 s, seed 5103, profiled: refused | 39% | 33% |
+| p99 of accepted changes, s | 8.9 | 5.4 |
+| workers' µs an update | 592 | 596 |
+| live heap, MB a host; its lists of rules | 1.99; 0.31 | 1.62; 0.07 |
+| promises broken | Bounded wait 70 times, and 2 leases | Bounded wait 3 times |
+
+The first two workloads kept every promise. `bulk-members` overloads the hosts either way, since all need every membership.
+
+With a tenant of 100,000 VMs on 400 hosts, the live heap fell from 3.48 to 2.94 MB a host, and its lists of rules from 0.64 to 0.19. Such a host has 250 of the tenant's VMs, so it keeps far more groups than one of 20,000 would.
+Resident memory stayed at 6.4 MB, since a worker fills 6 before it collects. The times of those runs, and of `bulk-rules` at 400 hosts, followed the machine's other load and are of no use. All kept every promise.
+
+### The choice
+
+Kept, for about 310 lines. It gains 18% of a host's memory at the peak and little time, as the first trial did, but hosts now keep up with bulk edits of rules. `bulk-rules` still misses the 150 ms that any shape should keep to.
+
+What it costs:
+
+- A new member carries its group's rules, and admission does not charge for them. The default quotas bound that at 200 rules a group, and 20,000 a change.
+- Ops for one host are not sent in pieces. It pulls if it lacks more than about 1,700 edits of its own groups at once.
+- A host may keep rules that it never reads: of a group whose last local member left just before a snapshot, or that was wide in a smaller fleet. They are replaced if it gets a member.
+
+4,000 seeds of the simulation passed. Two new mutants are caught by seeds. A third, a shared snapshot without the host's own edits, was caught by 10 seeds of 2,000 and, after other changes, by none. It has a scripted test.
+
+The new property test first allowed no flow at all. Its VMs had ids of 64 bits, and a table keeps 40. The older test of concerned hosts shared that generator, and so had never compared a flow. It passes now that it does (e0966eb).
