@@ -29,3 +29,18 @@ The failed `test` stages of the third and fourth runs stopped before the bench a
 | A bystander's change took 289 ms, where 250 are allowed. | Four drivers shared one process under the race detector. | Above. No limit, workload or seed changed. |
 | Three mutants were not caught as their files said. | The files had fallen behind the code. | They were fitted again. |
 | At a load of 250, `TestPartsStartedApart` lost six healthy leases and `TestAddressReuse` waited 8.7 s. | **Not traced.** Its hosts ran under the race detector, and controllers had lost their majority for a while in the second. | None. The bench's tests can still fail on a machine that is so far overloaded. |
+
+## A search for other flaky tests
+
+After curl's two wordings of a timeout (194064c), we read most tests that keep real time. Those of the API's real clusters and of consensus also ran five and four times, with the test's process stopped for up to 0.4 s about once a second. None failed so.
+
+| weakness | seen? | change |
+| --- | --- | --- |
+| The kernel tests left programs in their VMs, and so every VM. One `iperf3` was still running after five minutes. | in both runs that we checked | They end each program's group. |
+| `TestPartsStartedApart`: a bystander's create took 292 ms, and the bench saw no strain. | 1 run of 13, at idle priority and a load of 30 | The limit stays. CI runs the bench's tests and the simulations after its other stages, which we expect to add 40 s. |
+| The rolling restart looked for a word that agents no longer log, and so could not see a fence. | by reading | It counts each agent's sessions. |
+| Ping waits only briefly for its last answer, and one test took an overtaken answer for a lost one. | by reading | Tests count sequence numbers. A restart of 5.2 s fails them. |
+| The demo dated an address's reuse by the start of the request, so a slow one looked too early. | by reading | It takes the commit's answer, which is later by one request. |
+| Two of some 25 local clusters draw the same loopback block in about one run of 200. | by calculation | A process claims its blocks. |
+| A salvage read a follower that may have been behind. The upgrade compared three digests of different instants, and gave a ping 0.3 s. | by reading | They wait for the condition. |
+| A bench test kept its controllers in `/tmp`, and is inconclusive where that is in memory. | with `TMPDIR` in memory | It uses `/var/tmp`, as the bench does. |

@@ -46,3 +46,37 @@ Each answers a fault that the simulation or the audit found and that the others 
 
 - That one head for each host was simply the cheapest bookkeeping. It means that every update carries all that its host lacks, so a renewal or a small tenant's change repeats the largest tenants' edits. At 20,000 hosts that was most of the bytes.
 - That datagrams are small, and so need no window. A round of bulk edits was 100 MB.
+
+## A back-off that outlived its cause
+
+In seed 900033107 a round lost a piece, and so did its repeat. Two other replicas stepped in and were answered, but told only the leader.
+The rack's own sender backed off for 90 ms more, and the floor waited with it. Now a replica that hears an awaited answer from another's host tells every replica, and the sender acts on that (13c29e9).
+
+Any change draws other losses from a seed, so its passing shows little. We timed about 11,000 changes in its shape of cluster for each variant of 194064c:
+six replicas, one rack of 14, up to 10 ms each way, 1% loss, no fault, seeds 0 to 39. Times are from commit to confirmation, in ms.
+
+| variant | updates of 40 bytes: p99 | p99.9 | over 250 | the product's size: p99 | over 250 |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 353 | 453 | 723 | 208 | 27 |
+| The sender acts on what is shared anyway | 329 | 460 | 648 | 205 | 19 |
+| **Chosen:** that, and it is told at once | 312 | 403 | 512 | 205 | 19 |
+| Also, chased hosts hold up no round | 319 | 397 | 450 | 205 | 19 |
+| Also, a new version passes the first back-off | 322 | 425 | 598 | 206 | 19 |
+| Also, the first back-off is not doubled | 309 | 396 | 537 | 203 | 17 |
+| Also, a host that lost a large round pulls | 293 | 342 | 396 | 205 | 19 |
+
+The last is the fastest here, but has a whole rack pull for one lost datagram, which a large fleet cannot afford. A script now forbids it.
+Enough losses in a row still pass 370 ms with updates of 40 bytes, so a rare seed will fail in this way again. With the product's size the slowest change took 292 ms.
+
+## A review of heavy updates (1ed1a17)
+
+A host that takes 50 ms over each datagram is now sent 1.1 to 1.5 times the edits' bytes in the simulation. With no update counted as heavy, it gets up to 3.8 times.
+
+| finding | outcome |
+| --- | --- |
+| An answer through a witness showed the update lost, and also reset the count of failures. So the repeat went direct, and a host that had lost only the controllers got large updates with its renewals alone. | Fixed, with a script that passed before 1ed1a17 and failed at it. |
+| By reading: an agent takes its backlog newest first, so it may answer a chase before the update, and be sent that again. | Stays. The simulation has no backlog. |
+| By reading: a revocation behind a heavy update that is lost waits for the chase, up to 400 ms more, unless another replica steps in. Before, the next round carried it. | Stays. |
+| A draft once failed a script with a VM that was reported while its tenant loaded. | Not repeated in 80 seeds with a like draft. Every simulation now checks each report against the filter, and 5,000 seeds found none. The script did not make sure that the host had dropped the tenant first, and now does. |
+
+A search for needless code in the link and admission found seven lines (14424c6). No field or function there is unused, and `duplicates` lists only imports and declarations.
