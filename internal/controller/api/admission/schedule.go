@@ -138,10 +138,6 @@ func (s *schedule) start(now time.Time) *Ticket {
 	}
 	mayStart := func(tenant *class) bool { return s.mayStart(now, tenant) }
 	t, grant := s.revocations.next(mayStart), s.grants.next(mayStart)
-	// An outage's revocations may still be unread, and the processors are better spent on reaching them.
-	if s.recovering(now) && now.Sub(s.crowdedAt) < timing.Retry && s.grants.all.load >= ownWindow {
-		grant = nil
-	}
 	switch {
 	case t == nil && grant == nil:
 		return nil
@@ -182,12 +178,9 @@ func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag, scheduled
 	if t.unhindered || took < s.commit {
 		s.commit = took
 	}
-	if scheduled > timing.Crowded {
-		s.crowdedAt = now
-	}
 	switch {
 	case scheduled > timing.Crowded && !s.recovering(now):
-		s.window, s.narrowedAt = max(narrower, leastWindow), now
+		s.window, s.narrowedAt, s.crowdedAt = max(narrower, leastWindow), now, now
 	case max(took, lag) > timing.SlowCommit, took > s.commit+timing.Retry/2:
 		s.window, s.narrowedAt = max(narrower, min(s.window, slowWindow)), now
 	case s.recovering(now), scheduled < timing.Crowded/2 && now.Sub(s.narrowedAt) >= timing.Turn:
