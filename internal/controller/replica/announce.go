@@ -10,8 +10,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// smallTenant is the most hosts of a tenant whose changes need not wait for a round.
-const smallTenant = 100
+const (
+	// smallTenant is the most hosts of a tenant whose changes need not wait for a round.
+	smallTenant = 100
+	// fewPrompt is the most such changes in a run of commands. More show that the log is behind,
+	// and a round then tells their hosts for a tenth of the system calls.
+	fewPrompt = 24
+)
 
 // announce records what a run of commands means for hosts, and wakes those that it concerns.
 func (r *Replica) announce(now time.Time, commands []*state.Command, results []Applied) {
@@ -38,9 +43,15 @@ func (r *Replica) announce(now time.Time, commands []*state.Command, results []A
 	for _, tenant := range r.scratch.backlogs {
 		r.rounds.wake(ledger.Members(tenant), false)
 	}
+	small := 0
+	for _, b := range events.Barriers {
+		if len(ledger.Members(b.Tenant)) <= r.cfg.SmallTenant {
+			small++
+		}
+	}
 	for _, b := range events.Barriers {
 		hosts, members := ledger.Awaits(b), len(ledger.Members(b.Tenant))
-		if r.rounds.wake(hosts, members <= r.cfg.SmallTenant); len(hosts) == members {
+		if r.rounds.wake(hosts, members <= r.cfg.SmallTenant && small <= fewPrompt); len(hosts) == members {
 			r.feed.sentToAll(b.Tenant)
 		}
 	}
