@@ -57,6 +57,8 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 	}
 	switch {
 	case c.epoch == 0 || u.From > c.head || u.To < c.head:
+	case u.To < c.profileAt:
+		// The last agent died between the memo and the filter. This update's profile is too old to take, and its edits are whole only with it.
 	case u.Omitted:
 		// From any later head, the sender tries again.
 		if u.From == c.head {
