@@ -10,7 +10,8 @@ import (
 )
 
 // An edit of a group's ingress rules goes only to the hosts that have a member. A host that gets its first member
-// is sent all those rules at that version, and one that loses its last is told to forget them.
+// is sent all those rules at that version, and one that loses its last is told to forget them once the floor has passed that.
+// So it has acknowledged one copy before it is sent another, however fast a tenant's VMs come and go.
 
 // narrowGroup is the most hosts of such a group. A wider one's edits go to all the tenant's hosts, so that a rack shares a copy.
 // A group that the fleet's growth makes narrow may leave some hosts with rules that they never read.
@@ -56,12 +57,23 @@ func (l *Local) add(v id.Version, hosts []slot, ops ...policy.Op) {
 	}
 }
 
-// crossing is a host that has got its first member of a group, or lost its last.
+// crossing is a host that has got its first member of a group, or whose last has left the window.
 type crossing struct {
 	group id.Group
 	host  slot
 	// narrowed says that the group ceased to be wide.
 	narrowed bool
+}
+
+// countForm takes note of a form of a VM that enters the window, or leaves it.
+func (l *Ledger) countForm(w *window, vm *policy.VM, delta int) {
+	h := l.hosts[vm.Host]
+	l.hold(w, h, delta)
+	for _, g := range vm.Groups {
+		if w.countMember(g, h.slot, int32(delta)) {
+			l.crossings = append(l.crossings, crossing{g, h.slot, delta < 0 && len(w.hostsOf(g)) == l.narrowGroup()})
+		}
+	}
 }
 
 func (w *window) hostsOf(target id.Group) []slot {
@@ -71,7 +83,7 @@ func (w *window) hostsOf(target id.Group) []slot {
 	return nil
 }
 
-// split encodes a change that the window has just taken in, and uses up its crossings.
+// split encodes the ops, if any, that the window has just taken in, and uses up its crossings.
 func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, local Local) {
 	isIngress := func(op *policy.Op) bool {
 		return (op.Kind == policy.AddRule || op.Kind == policy.RemoveRule) && op.Rule.Direction == policy.Ingress

@@ -38,7 +38,6 @@ func TestAHostJudgesAsTheWholeWindowDoesAndHoldsNoMoreThanItNeeds(t *testing.T) 
 	for seed := range uint64(20) {
 		hosts := 2 + int(seed%5)
 		f, l := &facts{Rand: rand.New(rand.NewPCG(seed, 1)), hosts: hosts, vms: map[policy.Addr]policy.VM{}}, NewLedger()
-		// A snapshot also has the groups of VMs that have just left, so only seeds with none bound what is held.
 		reloads := seed%2 == 0
 		l.Next()
 		copies := make([]hostsCopy, hosts)
@@ -46,20 +45,27 @@ func TestAHostJudgesAsTheWholeWindowDoesAndHoldsNoMoreThanItNeeds(t *testing.T) 
 			l.AddHost(h+1, fmt.Sprint("rack", h))
 			copies[h].load(l, h+1)
 		}
-		for range 300 {
+		for step := range 300 {
+			if step%50 == 0 {
+				l = must(LoadLedger(l.Snapshot()()))
+			}
 			ops := make([]policy.Op, 1+f.IntN(2)*f.IntN(6))
 			for i := range ops {
 				ops[i] = f.edit()
 			}
 			l.Next()
 			l.Change(tenant, ops)
-			e := l.Events().Edits[0]
+			edits := slices.Clone(l.Events().Edits)
 			if v := l.Next(); f.IntN(3) == 0 {
 				l.Apply(&Command{Advances: []Advance{{Tenant: tenant, Cleared: v - id.Version(f.IntN(2)*f.IntN(int(min(v, 8))))}}})
+				edits = append(edits, l.Events().Edits...)
 			}
 			for h := range id.Host(hosts) {
 				c, slot := &copies[h], l.Host(h+1).Slot()
-				if c.common, c.local = append(c.common, e.Ops...), e.Local.Append(c.local, slot); reloads && f.IntN(30) == 0 {
+				for _, e := range edits {
+					c.common, c.local = append(c.common, e.Ops...), e.Local.Append(c.local, slot)
+				}
+				if reloads && f.IntN(30) == 0 {
 					c.load(l, h+1)
 				}
 				if f.IntN(2) == 0 {
@@ -73,7 +79,7 @@ func TestAHostJudgesAsTheWholeWindowDoesAndHoldsNoMoreThanItNeeds(t *testing.T) 
 						allowed++
 					}
 				}
-				for g := id.Group(1); g <= groups && !reloads; g++ {
+				for g := id.Group(1); g <= groups; g++ {
 					if holders := l.windows[tenant].hostsOf(g); len(holders) <= l.narrowGroup() && !slices.Contains(holders, slot) {
 						if leftOut += countIngress(whole, g); countIngress(held, g) > 0 {
 							t.Fatalf("seed %d, version %d: host %d holds rules of group %d, and no member", seed, l.Version(), h+1, g)
@@ -101,4 +107,26 @@ func (f *facts) flowsTo(host id.Host) (flows []policy.Flow) {
 		}
 	}
 	return flows
+}
+
+// Neither admission nor the window's cap counts the rules that a new member brings, so a tenant must not be able to pile them up on a host.
+func TestAMemberThatComesAndGoesWithinTheWindowBringsNoRules(t *testing.T) {
+	l := NewLedger()
+	l.Next()
+	for h := range id.Host(4) {
+		l.AddHost(h+1, "rack")
+	}
+	put := func(groups ...id.Group) policy.Op {
+		return policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: 1, Addr: firstAddr, Host: 1, Groups: groups}}
+	}
+	l.Next()
+	l.Change(tenant, []policy.Op{put(1), {Kind: policy.AddRule, Group: 1, Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.UDP, Lo: 80, Hi: 80}}})
+	for i, op := range []policy.Op{put(), put(1), put(), put(1)} {
+		l = must(LoadLedger(l.Snapshot()()))
+		l.Next()
+		l.Change(tenant, []policy.Op{op})
+		if size := l.Events().Edits[0].Local.Size(); size > 0 {
+			t.Errorf("change %d came with %d bytes for the host", i, size)
+		}
+	}
 }

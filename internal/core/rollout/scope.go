@@ -64,10 +64,10 @@ func Grown[T any](s []T, slot int32) []T {
 	return append(s, make([]T, max(0, int(slot)+1-len(s)))...)
 }
 
-// group is where a security group reaches, at the newest version.
+// group is where a security group reaches. Its rules are those of the newest version.
 type group struct {
-	hosts   []slot  // those with a member, in order
-	members []int32 // on each of those
+	hosts   []slot  // those with a member at any version of the window, in order
+	members []int32 // their forms on each of those
 	egress  []policy.Rule
 	// admittedBy are the ingress rules, whose peer this is, in the order of their groups.
 	admittedBy []heldRules
@@ -137,14 +137,8 @@ func setRule(sorted []policy.Rule, r policy.Rule, held bool) []policy.Rule {
 	return sorted
 }
 
-// indexGroups builds the index of a window that has just been loaded.
-func (l *Ledger) indexGroups(w *window) {
-	for a := range w.table.Addrs() {
-		vm := newest(w.table, a)
-		for _, g := range vm.Groups {
-			w.countMember(g, l.hosts[vm.Host].slot, +1)
-		}
-	}
+// indexRules takes in those of a window that has just been loaded.
+func (w *window) indexRules() {
 	for g := range w.table.Groups() {
 		for _, r := range w.table.Rules(g) {
 			if r.To == id.Forever {
@@ -162,7 +156,7 @@ func newest(t *policy.Table, a policy.Addr) policy.VM {
 	return policy.VM{}
 }
 
-// concern adds the hosts of an edit to the scope, and takes the edit into the index. It comes before the table's edit.
+// concern adds the hosts of an edit to the scope, and takes an edit of rules into the index. It comes before the table's edit.
 func (l *Ledger) concern(w *window, op *policy.Op) {
 	if op.Kind == policy.AddRule || op.Kind == policy.RemoveRule {
 		g := w.groups[op.Group]
@@ -181,16 +175,6 @@ func (l *Ledger) concern(w *window, op *policy.Op) {
 		l.concernMemberships(w, l.hosts[is.Host].slot, was.Groups, is.Groups)
 	} else {
 		l.scoper.all = true // every host checks bindings
-	}
-	for _, g := range is.Groups {
-		if host := l.hosts[is.Host].slot; w.countMember(g, host, +1) {
-			l.crossings = append(l.crossings, crossing{g, host, false})
-		}
-	}
-	for _, g := range was.Groups {
-		if host := l.hosts[was.Host].slot; w.countMember(g, host, -1) {
-			l.crossings = append(l.crossings, crossing{g, host, len(w.hostsOf(g)) == l.narrowGroup()})
-		}
 	}
 }
 

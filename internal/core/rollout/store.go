@@ -144,7 +144,10 @@ func (l *Ledger) loadWindow(s *storedWindow) loadedWindow {
 			return loadedWindow{err: fmt.Errorf("%s is on %s, which is unknown", d.Op.VM.ID, d.Op.VM.Host)}
 		}
 		w.forms = append(w.forms, h)
+		for _, g := range d.Op.VM.Groups {
+			w.countMember(g, h.slot, +1)
+		}
 	}
-	l.indexGroups(w.window)
+	w.indexRules()
 	return w
 }

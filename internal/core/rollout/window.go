@@ -114,9 +114,8 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 		l.concern(w, op)
 		w.table.Apply(l.version, op)
 		if op.Kind == policy.PutVM {
-			h := l.hosts[op.VM.Host]
-			l.hold(w, h, +1)
-			if held := w.holds[h.slot]; held.forms == 1 {
+			l.countForm(w, &op.VM, +1)
+			if held := w.holds[l.hosts[op.VM.Host].slot]; held.forms == 1 {
 				w.before[held.index] = l.version - 1
 			}
 		}
@@ -143,7 +142,7 @@ func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr) {
 		p.FloorAt, floor = l.version, p.Version
 	}
 	w.table.Advance(floor, func(vm *policy.VM) {
-		l.hold(w, l.hosts[vm.Host], -1)
+		l.countForm(w, vm, -1)
 		freed = append(freed, vm.Addr)
 	})
 	freed = slices.DeleteFunc(freed, w.table.Bound)
@@ -189,7 +188,11 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 		delete(l.windows, a.Tenant)
 	}
 	if gone || w.table.Floor() > before {
-		l.events.Edits = append(l.events.Edits, Edit{Tenant: a.Tenant, Version: l.version, Floor: w.table.Floor(), Gone: gone})
+		e := Edit{Tenant: a.Tenant, Version: l.version, Floor: w.table.Floor(), Gone: gone}
+		if len(l.crossings) > 0 {
+			e.Ops, e.Local = l.split(w, nil)
+		}
+		l.events.Edits = append(l.events.Edits, e)
 	}
 }
 
