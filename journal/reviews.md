@@ -2,6 +2,36 @@
 
 A test that changes beside the code that it tests can hide a fault. So each such change is read by someone who wrote neither.
 
+## Scoped rules, and the last changes of 0.3.0
+
+Reading e5b7ede found no wrong verdict in it. It found these, each with a test that failed first.
+
+| fault | fix |
+| --- | --- |
+| An agent that died between its memo and the filter then took an older update's edits without its profile. A tenant that the host had lost and regained kept a revoked rule. This is older than e5b7ede. | 2864ab7 |
+| A VM that left and rejoined groups was sent their rules each time, and a held floor kept every copy. At 2864ab7, 500 changes of one edit on 16 full groups had not been applied after 100 s. | 8f07e14: 3 ms. A host keeps a group until its last member has left the window. |
+
+Two costs stay, by reading: a group that swings about 256 hosts is resent to all of them at each narrowing, and admission charges for no resent rule.
+With 8f07e14 the property test bounds a host's rules by the window's members, where it took the newest version's. It now does so on every seed, and reloads the ledger.
+
+| alteration | verdict |
+| --- | --- |
+| The rolling restart counts sessions; the salvage reads from its source first (f960cca) | **Stricter,** since the old check could not fail. The second is **as strict.** |
+| Echoes are counted by their numbers (4614509) | **As strict on loss,** over the same echoes. Answers may now overtake each other, which no promise forbids. |
+| The demo dates a reuse by the commit's answer (76d81c0) | **Looser, and stands.** The old time could blame a right run. A late answer can now hide an early reuse, and adds to the margin that is printed. |
+| Loopback blocks are claimed (144b557); the bench test's folders are on a disk (78a1c38); CI's order (004c1b3) | **No check changed,** and every test still runs. |
+| The upgrade's test waits for a ping and for equal digests (a5f23cc) | The digests are **as strict.** The ping is **a little looser, and stands:** host-6 may pause that flow unseen, but must still pass it after two leases. |
+| Every simulation checks reports against loads (323b613); the test of concerned hosts judges flows (e0966eb) | **Stricter.** |
+
+Three changes of the product were read too. These faults were reported, and were open at 8f07e14.
+
+| change | finding |
+| --- | --- |
+| Admission (f89a65b) | **One tenant can cost others a 429.** In the tests' simulated controller it offers 300 revocations a second, of 5,000 edits each. With commits of 2, 15 and 50 ms, others at the peak had 252, 368 and 784 of 3,500 writes refused. Before it they had 0, 0 and 1. |
+| The same | For 10 s after a start or an outage, a tenant may fill the window, with grants too. Others' p99 beside a runaway is then 72 ms, from 6. |
+| The client (45830dd) | A new call waits behind eight scouts even if the controller is back and merely holds them. Behind calls of 2 s it took 1.8 s, from 5 ms. |
+| The agent's backlog (83541f4) | None. |
+
 ## After 0.2.3
 
 The review read the diffs of tests and checkers since 2efc5a8, and listed every test whose name had gone. It asked whether each replacement is as strict, or follows from a new definition.

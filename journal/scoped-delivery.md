@@ -105,9 +105,9 @@ Kept, for about 310 lines. It gains 18% of a host's memory at the peak and littl
 
 What it costs:
 
-- A new member carries its group's rules, and admission does not charge for them. The default quotas bound that at 200 rules a group, and 20,000 a change.
+- A new member carries its group's rules, and admission does not charge for them. The default quotas bound that at 200 rules a group, and 20,000 a change. Since 8f07e14 a host has [at most one such copy outstanding](reviews.md#scoped-rules-and-the-last-changes-of-030).
 - Ops for one host are not sent in pieces. It pulls if it lacks more than about 1,700 edits of its own groups at once.
-- A host may keep rules that it never reads: of a group whose last local member left just before a snapshot, or that was wide in a smaller fleet. They are replaced if it gets a member.
+- A host may keep rules that it never reads: of a group that was wide in a smaller fleet. They are replaced if it gets a member.
 
 4,000 seeds of the simulation passed. Two new mutants are caught by seeds. A third, a shared snapshot without the host's own edits, was caught by 10 seeds of 2,000 and, after other changes, by none. It has a scripted test.
 
