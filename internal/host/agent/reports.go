@@ -43,11 +43,11 @@ func (c *Core) Report(now time.Time, statuses []vm.Status) {
 	c.reportAgain(now, true)
 }
 
-// reportAgain holds back a VM whose tenant is loading, since "running" must mean that packets pass.
+// reportAgain holds back a VM whose tenant the filter lacks, since "running" must mean that packets pass.
 func (c *Core) reportAgain(now time.Time, atOnce bool) {
 	r := &c.reports
 	r.changedAt, r.unconfirmed = now, slices.DeleteFunc(slices.Clone(r.statuses), func(s vm.Status) bool {
-		return s.Phase == vm.Running && c.findLoading(r.tenantOf[s.ID]) != nil
+		return s.Phase == vm.Running && !has(c.held, r.tenantOf[s.ID])
 	})
 	if atOnce && c.served && len(r.unconfirmed) > 0 {
 		c.holder.Hurry()

@@ -106,7 +106,7 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	directory := u.Directory
 	if pulled != nil && pulled.Reset {
 		p.Reset, p.Epoch, p.To, directory = true, pulled.Epoch, u.To, pulled.Directory
-		c.held, c.loading, c.profile, c.profileAt = nil, nil, nil, 0
+		c.profile, c.profileAt = nil, 0
 	}
 	if u.Profile != nil && (u.To > c.profileAt || u.To == c.profileAt && c.profile == nil) {
 		if err := c.adopt(now, u, p, pulled); err != nil {
@@ -126,7 +126,7 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 		}
 	}
 	if pulled != nil {
-		c.finishLoads(now, pulled, p)
+		c.addLoads(pulled, p)
 	}
 	if p.To == c.head && p.Network == nil && len(p.Loads) == 0 {
 		return nil
@@ -134,6 +134,7 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	if err := c.Filter.Apply(p); err != nil {
 		return err
 	}
+	c.finishLoads(now, p.Loads)
 	if c.epoch, c.head = p.Epoch, p.To; p.Reset {
 		c.witness.Reset(p.To, entries)
 	} else {
@@ -165,16 +166,23 @@ func (c *Core) sortEdits(shared, own []byte, p *policy.Update) error {
 	return errors.Join(sharedErr, ownErr)
 }
 
-// finishLoads adds the snapshots that the kept edits continue.
-func (c *Core) finishLoads(now time.Time, pulled *Pulled, p *policy.Update) {
+// addLoads adds the snapshots that the kept edits continue.
+func (c *Core) addLoads(pulled *Pulled, p *policy.Update) {
 	at := pulled.Update.To
 	for _, load := range pulled.Loads {
 		if l := c.findLoading(load.Tenant); l != nil && l.since <= at {
 			load.Ops, load.Floor = policy.After(l.ops, at), l.floor
-			p.Loads, c.held = append(p.Loads, load), append(c.held, load.Tenant)
+			p.Loads = append(p.Loads, load)
 		}
 	}
-	if len(p.Loads) > 0 {
+}
+
+// finishLoads must wait until the filter has taken them, since reports, acknowledgements and a dark host's return all rest on it.
+func (c *Core) finishLoads(now time.Time, loads []policy.Load) {
+	for _, load := range loads {
+		c.held = append(c.held, load.Tenant)
+	}
+	if len(loads) > 0 {
 		slices.Sort(c.held)
 		c.loading = slices.DeleteFunc(c.loading, func(l loading) bool { return has(c.held, l.tenant) })
 		c.reportAgain(now, true)
@@ -214,6 +222,9 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	}
 	c.profile, c.profileAt, p.Network = profile, u.To, &profile.Network
 
+	if p.Reset {
+		c.held, c.loading = nil, nil
+	}
 	c.held = slices.DeleteFunc(c.held, func(t id.Tenant) bool {
 		if !has(profile.Tenants, t) {
 			p.Drops = append(p.Drops, t)

@@ -58,6 +58,9 @@ func (p *process) State() (s filter.State, err error) {
 
 // Apply implements filter.Filter.
 func (p *process) Apply(u *policy.Update) error {
+	if p.refusesLoads && len(u.Loads) > 0 {
+		return errInjected
+	}
 	return p.write(func() error {
 		if u.Reset && p.leased() {
 			p.w.saw(ResetUnderLease)

@@ -57,6 +57,8 @@ type machine struct {
 	tap func([]byte)
 	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
 	loadTime time.Duration
+	// refusesLoads makes the filter fail each update that loads a tenant.
+	refusesLoads bool
 	// pulling is when a pull began, until the agent has had the answer to one, and else zero.
 	pulling record.Time
 	// pullTime is how long a replica keeps each of its pulls waiting.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
@@ -255,16 +256,50 @@ func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
 	})
 }
 
+// The run's own checks hold the host to reporting no VM of the tenant.
+func TestALoadThatTheFilterRefusesIsNotCalledDone(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount, w.pool.Bits = 2, 28 }, func(w *world) {
+		h, loaded := w.ordinary(), w.tenants[1]
+		w.evict(loaded, h)
+		h.loadTime, h.reportTime, h.refusesLoads = 3*time.Second, time.Millisecond, true
+		end := w.begin("filter-error", true, h)
+		w.bring(loaded, h)
+		w.await(2*time.Second, "the VM to start", func() bool {
+			return slices.ContainsFunc(h.guests, func(g *guest) bool { return g.Tenant == loaded.id })
+		})
+		channel, acks := w.channel(h), 0
+		h.tap = func(b []byte) {
+			var a wire.Ack
+			if body, ok := channel.Open(slices.Clone(b)); ok && wire.KindOf(b) == wire.KindAck && a.Parse(body) == nil {
+				if acks++; !slices.Contains(a.Loading, loaded.id) {
+					w.fail(RunningIsLoaded, "%s acknowledges a load that failed", h.name)
+				}
+			}
+		}
+		if w.pass(8 * time.Second); acks == 0 {
+			w.fail(Progress, "%s was silent", h.name)
+		}
+		h.tap, h.loadTime, h.refusesLoads = nil, 0, false
+		end()
+		w.await(10*time.Second, "its report", func() bool { return w.vmsOf(loaded.id)[0].Reported != 0 })
+	})
+}
+
+// evict moves a tenant's VMs to a witness, so that the host would have to load it.
+func (w *world) evict(t *tenant, h *host) {
+	for _, vm := range w.vmsOf(t.id) {
+		var d draft
+		d.moveVM(vm.ID, w.truth.Ledger().Panel().Seats[0].Host)
+		w.send(t, d)
+	}
+	w.pass(2 * time.Second)
+	w.await(timing.Lease, "the host to drop the tenant", func() bool { return !h.holds(t.id) })
+}
+
 func TestALongLoadHoldsUpNothingElse(t *testing.T) {
 	scriptOn(t, func(w *world) { w.tenantCount, w.pool.Bits = 2, 28 }, func(w *world) {
 		h, held, loaded := w.ordinary(), w.tenants[0], w.tenants[1]
-		for _, vm := range w.vmsOf(loaded.id) {
-			var d draft
-			d.moveVM(vm.ID, w.truth.Ledger().Panel().Seats[0].Host)
-			w.send(loaded, d)
-		}
-		w.pass(2 * time.Second)
-		w.await(timing.Lease, "the host to drop the tenant, or it would have nothing to load", func() bool { return !h.holds(loaded.id) })
+		w.evict(loaded, h)
 		h.loadTime = 20 * time.Second
 		w.lasting(25*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
 		w.bring(loaded, h)
