@@ -60,10 +60,14 @@ func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) 
 	go d.reconciler.run(t.Context())
 	synctest.Wait()
 	d.do(func(now time.Time) {
-		profile := &wire.Profile{Session: 1, Tunnel: d.core.Tunnel, Addr: d.core.Addr}
+		const tenant = 1
+		profile := &wire.Profile{Session: 1, Tunnel: d.core.Tunnel, Addr: d.core.Addr, Tenants: []id.Tenant{tenant}}
 		answer := &wire.Pulled{Epoch: 1, Keys: keys, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(1, vms...).specs}
+		for i := range answer.VMs {
+			answer.VMs[i].Tenant = tenant
+		}
 		d.core.pulls[updateLane].open = &Pull{Pull: wire.Pull{Token: 1}}
-		d.core.Pulled(now, d.core.pulls[updateLane].open, &Pulled{Pulled: answer}, nil)
+		d.core.Pulled(now, d.core.pulls[updateLane].open, &Pulled{Pulled: answer, Loads: []policy.Load{{Tenant: tenant, Table: policy.NewTable()}}}, nil)
 	})
 	synctest.Wait()
 	return c
