@@ -33,6 +33,19 @@ func countIngress(t *policy.Table, g id.Group) int {
 	return len(slices.DeleteFunc(t.Rules(g), func(r policy.RuleSpan) bool { return r.Direction != policy.Ingress || r.To != id.Forever }))
 }
 
+// hostsWithMember reads the facts, so that a fault in the window's index cannot excuse itself.
+func hostsWithMember(t *policy.Table, g id.Group) map[id.Host]bool {
+	hosts := map[id.Host]bool{}
+	for a := range t.Addrs() {
+		for _, s := range t.Spans(a) {
+			if slices.Contains(s.Groups, g) {
+				hosts[s.Host] = true
+			}
+		}
+	}
+	return hosts
+}
+
 func TestAHostJudgesAsTheWholeWindowDoesAndHoldsNoMoreThanItNeeds(t *testing.T) {
 	allowed, leftOut := 0, 0
 	for seed := range uint64(20) {
@@ -80,7 +93,7 @@ func TestAHostJudgesAsTheWholeWindowDoesAndHoldsNoMoreThanItNeeds(t *testing.T) 
 					}
 				}
 				for g := id.Group(1); g <= groups; g++ {
-					if holders := l.windows[tenant].hostsOf(g); len(holders) <= l.narrowGroup() && !slices.Contains(holders, slot) {
+					if holders := hostsWithMember(whole, g); len(holders) <= l.narrowGroup() && !holders[h+1] {
 						if leftOut += countIngress(whole, g); countIngress(held, g) > 0 {
 							t.Fatalf("seed %d, version %d: host %d holds rules of group %d, and no member", seed, l.Version(), h+1, g)
 						}
