@@ -384,8 +384,10 @@ None failed: 50,000 seeds from 277000000 at 9a5a93a, and 150,000 from 1830571000
 | ac6802f | 200,200 | 900000000 | 4 |
 | 78a1c38 | 5,000 | 920000000 | 0 |
 | a5f23cc | 5,000 | 920005000 | 0 |
+| b9e4d15 | 20,000 | 940000000 | 1 |
+| with the mend for 940012788 | 1,500 | 950000000 | 0 |
 
-Five of the eighteen were faults of the product, and each is now a script. The rest were mended in the simulation or the checker.
+Six of the nineteen were faults of the product, and each is now a script. The rest were mended in the simulation or the checker.
 
 | seed | what it showed | change |
 | --- | --- | --- |
@@ -402,5 +404,6 @@ Five of the eighteen were faults of the product, and each is now a script. The r
 | 900004577, 900132612 | One command ended a host's last VM of a tenant and gave it another. The check of stale leases looked only between commands. No packet was wrong. | That check was mended. |
 | 900056024 | The only host, and so the only witness, was cloned and cut off before a restore. Its clone joined the new epoch and ended the hold, while it vouched for itself in the old one. | A backup cannot know of a clone, so this is now an assumption. No restore is drawn while clones could be a majority of a panel. |
 | 900033107 | **A sender went on backing off from hosts that had answered another replica.** With no fault, 1% loss and updates of 40 bytes, a change took 397 ms, where 370 are allowed. | [The sender is told at once](link.md#a-back-off-that-outlived-its-cause) (13c29e9). |
+| 940012788 | **An agent counted a tenant as loaded before the filter had taken it.** That call failed, and it reported a VM as running whose packets were all denied. The script showed that it also acknowledged the load, which grants wait for. | A tenant is loading until the call has succeeded, and a report needs the tenant to be held. The test of the first lease had assigned VMs with no tenant, and now loads one. |
 
-After those, 100,100 new seeds from 910000000 all passed at 23d8dfb.
+After the mend for 900033107, 100,100 new seeds from 910000000 all passed at 23d8dfb.
