@@ -354,7 +354,9 @@ func TestAnOutagesBacklogGoesOnlyToTheControllerThatIsBack(t *testing.T) {
 		began := time.Now()
 		var futile atomic.Int32
 		down := func(w http.ResponseWriter, r *http.Request) {
-			futile.Add(1)
+			if time.Since(began) > 200*time.Millisecond { // the backlog stands by then
+				futile.Add(1)
+			}
 			noQuorum(w, r)
 		}
 		back := func(w http.ResponseWriter, r *http.Request) {
@@ -376,6 +378,35 @@ func TestAnOutagesBacklogGoesOnlyToTheControllerThatIsBack(t *testing.T) {
 		}
 		if all.Wait(); futile.Load() > calls/10 {
 			t.Errorf("%d requests went to controllers that were down", futile.Load())
+		}
+	})
+}
+
+func TestACallAfterAnOutageWaitsForNoSlowOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var down atomic.Bool
+		tenant, _ := connect(t, client.Config{RetryFor: time.Millisecond}, func(w http.ResponseWriter, r *http.Request) {
+			if down.Load() {
+				noQuorum(w, r)
+				return
+			}
+			if strings.HasSuffix(r.URL.Path, "/slow") {
+				time.Sleep(time.Second)
+			}
+			enforced(w, r)
+		})
+		down.Store(true)
+		_, _ = tenant.DeleteVM(t.Context(), "a")
+		down.Store(false)
+		var all sync.WaitGroup
+		defer all.Wait()
+		for range 8 {
+			all.Go(func() { _, _ = tenant.DeleteVM(t.Context(), "slow") })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || time.Since(began) > 0 {
+			t.Errorf("%v, after %v", err, time.Since(began))
 		}
 	})
 }

@@ -81,6 +81,8 @@ func (c *Client) anyWorks() bool {
 // scout waits until an endpoint is not known to fail, or the call may try one that is, or the time is up.
 // If it returns true, the caller must take from c.scouts once it has an answer or gives up.
 func (c *Client) scout(ctx context.Context, giveUp time.Time) bool {
+	c.parked.Add(1)
+	defer c.parked.Add(-1)
 	ctx, cancel := context.WithDeadline(ctx, giveUp)
 	defer cancel()
 	select {

@@ -79,7 +79,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 	}()
 	for attempt := 0; ; attempt++ {
-		if !scouting && !c.anyWorks() {
+		if !scouting && (len(failures) >= len(c.endpoints) || c.parked.Load() >= maxScouts) && !c.anyWorks() {
 			// An endpoint that works by then has a connection. To any other, each call would open its own.
 			if scouting = c.scout(ctx, giveUp); !scouting {
 				failures = nil
