@@ -46,6 +46,9 @@ func (l *lane) overfull(token *class, price int, limit time.Duration) *class {
 	tenants := work(token.parent, token.queued+price)
 	switch {
 	case over(work(&l.all, price), p.served):
+		if price > ownWindow { // that says nothing of an ordinary request's wait
+			return token
+		}
 		return &l.all
 	// Shares grow as a passing backlog drains, so at first only what waits now is counted.
 	case p.age <= limit && over(work(&l.all, tenants), p.served), p.age > limit && over(tenants, p.share):

@@ -422,3 +422,15 @@ func TestOneTenantsBacklogAfterAnOutageMayUseTheWholeWindow(t *testing.T) {
 		want(t, "the backlog", backlog, len(backlog.served) == 2000 && slices.Max(backlog.served) < 2*time.Second)
 	})
 }
+
+func TestOneTenantsHugeRevocationsCostOthersNoRefusal(t *testing.T) {
+	t.Parallel()
+	for _, edits := range []int{200, 1000, 5000} {
+		simulate(t, 5*peak, func(t *testing.T, p *plant) {
+			its := p.offer(300, 5*time.Second, always(Request{Tenant: 10_000, Edits: edits, Bytes: 50 * edits, Hosts: 50, Revokes: true}))
+			others := p.offer(peak, 5*time.Second, p.kestrel)
+			p.all.Wait()
+			want(t, "the others", others, len(others.refused) == 0 && len(its.refused) > 0)
+		})
+	}
+}

@@ -28,7 +28,7 @@ func (s *schedule) refuses(now time.Time, r *Request) bool {
 		limit = timing.Retry
 	case s.crowded(now):
 		limit = timing.Turn / 4
-	case s.young() && s.revocations.all.queued+s.grants.all.queued < smallBacklog:
+	case max(s.revocations.pace.age, s.grants.pace.age) <= 2*timing.Turn && s.revocations.all.queued+s.grants.all.queued < smallBacklog:
 		return false // it may be a burst, or a slow leader that will hand over
 	}
 	full := l.overfull(token, r.price(), limit)
@@ -58,15 +58,10 @@ func (s *schedule) sheds(now time.Time, r *Request, token *class) bool {
 	return r.Revokes && !r.Patient && token.refusing(now) && !s.hindered(now)
 }
 
-// hindered reports that the log is slow for a reason that should soon end, such as an election.
+// hindered reports that the log is slow for a reason that refusals would not cure, such as an election or a huge change.
 func (s *schedule) hindered(now time.Time) bool {
 	stopped := now.Sub(s.workedAt) > timing.SlowCommit/2
-	return stopped || now.Sub(s.slowAt) < 2*timing.Turn && s.young() && !s.crowded(now)
-}
-
-// young reports that no line has stood for long.
-func (s *schedule) young() bool {
-	return max(s.revocations.pace.age, s.grants.pace.age) <= 2*timing.Turn
+	return stopped || now.Sub(s.slowAt) < 2*timing.Turn && !s.crowded(now)
 }
 
 func (s *schedule) crowded(now time.Time) bool { return now.Sub(s.crowdedAt) < timing.Turn }

@@ -79,7 +79,7 @@ type schedule struct {
 
 	waiting  int
 	workedAt time.Time // when the log last finished anything
-	// slowAt is when the log was last slow with little to do, crowdedAt when processors were last short, and narrowedAt when the window last shrank.
+	// slowAt is when the log was last slow but for no queue, crowdedAt when processors were last short, and narrowedAt when the window last shrank.
 	slowAt, crowdedAt, narrowedAt time.Time
 	// down says that no write has been applied since the start, or since one timed out in a log that stood still.
 	down bool
@@ -172,7 +172,7 @@ func (s *schedule) withdraw(now time.Time, t *Ticket) {
 func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag, scheduled time.Duration) {
 	narrower := min(s.window, s.load()) - t.logCost()/2
 	took := now.Sub(t.started)
-	if t.unhindered && took > timing.SlowCommit/2 {
+	if (t.unhindered || t.logCost() > slowWindow) && took > timing.SlowCommit/2 {
 		s.slowAt = now
 	}
 	if t.unhindered || took < s.commit {
