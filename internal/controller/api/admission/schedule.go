@@ -187,7 +187,7 @@ func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag, scheduled
 		s.window = min(s.window+t.logCost(), maxWindow)
 	case scheduled < timing.Crowded/2:
 		// Signs of overload come several commits late, and a window that doubled with each would swing between its ends.
-		s.window = min(s.window+t.logCost()*leastWindow/s.window, maxWindow)
+		s.window = min(s.window+t.logCost()/4, maxWindow)
 	}
 	if applied {
 		if s.work(now); s.down {
