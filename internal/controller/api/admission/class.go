@@ -47,6 +47,12 @@ func (c *class) refusing(now time.Time) bool {
 	return c != nil && (now.Sub(c.refusedAt) < timing.Turn || c.parent.refusing(now))
 }
 
+func (c *class) carry(load int) {
+	for ; c != nil; c = c.parent {
+		c.load += load
+	}
+}
+
 func (c *class) first() *Ticket {
 	if len(c.turns) > 0 {
 		return c.turns[0].next

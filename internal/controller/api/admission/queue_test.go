@@ -409,7 +409,7 @@ func TestARevocationInAFloodIsPromptOrRefusedThoughTheLogSlows(t *testing.T) {
 	})
 }
 
-func TestOneTenantsBacklogAfterAnOutageMayUseTheWholeWindow(t *testing.T) {
+func TestAWideTenantsBacklogAfterAnOutageDrainsQuickly(t *testing.T) {
 	t.Parallel()
 	simulate(t, 10*peak, func(t *testing.T, p *plant) {
 		p.line(&p.logFree, time.Hour)

@@ -60,6 +60,7 @@ type Ticket struct {
 	Request
 	number           uint64
 	token            *class
+	landsOn          *class        // which bears its cost to hosts
 	element          *list.Element // nil unless it waits
 	arrived, started time.Time
 	unhindered       bool          // little was in flight when it started
@@ -122,10 +123,7 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 // less, or a few that ask without end would let each other fill the window, and keep hosts behind.
 func (s *schedule) mayStart(now time.Time, tenant *class) bool {
 	others := s.load() - s.revocations.load(tenant.name) - s.grants.load(tenant.name)
-	switch {
-	case s.recovering(now):
-		return true
-	case now.Sub(tenant.since) > timing.SlowCommit+s.commit:
+	if now.Sub(tenant.since) > timing.SlowCommit+s.commit {
 		return tenant.load < ownWindow+others/16
 	}
 	return tenant.load < ownWindow+others/2
@@ -150,9 +148,13 @@ func (s *schedule) start(now time.Time) *Ticket {
 	}
 	t.started, t.unhindered = now, s.load() < slowWindow
 	s.lane(&t.Request).charge(t)
-	t.carry(t.logCost())
+	t.token.carry(t.logCost())
 	if s.lag > 0 {
-		t.carry(t.landingCost())
+		// A wide tenant's backlog would pass only two changes at a time, and outlast all others.
+		if t.landsOn = t.token; s.recovering(now) {
+			t.landsOn = &s.lane(&t.Request).all
+		}
+		t.landsOn.carry(t.landingCost())
 		s.landing = append(s.landing, t)
 	}
 	s.withdraw(now, t)
@@ -196,7 +198,7 @@ func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag, scheduled
 	}
 	s.down = !applied && (s.down || now.Sub(s.workedAt) > timing.Turn)
 	s.lag = min(lag, timing.Turn/2)
-	t.carry(-t.logCost())
+	t.token.carry(-t.logCost())
 	t.token.review()
 }
 
@@ -209,8 +211,8 @@ func (s *schedule) land(now time.Time) time.Time {
 			return lands
 		}
 		s.landing[0], s.landing = nil, s.landing[1:]
-		t.carry(-t.landingCost())
-		t.token.review()
+		t.landsOn.carry(-t.landingCost())
+		t.landsOn.review()
 	}
 	return time.Time{}
 }
@@ -224,10 +226,4 @@ func (s *schedule) work(at time.Time) {
 	s.workedAt = at
 	s.revocations.tick(gap, s.load())
 	s.grants.tick(gap, s.load())
-}
-
-func (t *Ticket) carry(load int) {
-	for c := t.token; c != nil; c = c.parent {
-		c.load += load
-	}
 }
