@@ -44,3 +44,9 @@ After curl's two wordings of a timeout (194064c), we read most tests that keep r
 | Two of some 25 local clusters draw the same loopback block in about one run of 200. | by calculation | A process claims its blocks. |
 | A salvage read a follower that may have been behind. The upgrade compared three digests of different instants, and gave a ping 0.3 s. | by reading | They wait for the condition. |
 | A bench test kept its controllers in `/tmp`, and is inconclusive where that is in memory. | with `TMPDIR` in memory | It uses `/var/tmp`, as the bench does. |
+
+## Two failures that were not the product's
+
+- curl words a timeout in two ways, and a test looked for one. It now looks for the code, 28.
+- The client's tests once died in the race detector. Go 1.26 runs an expired timer of a `synctest` bubble on whichever thread reads it, all under one context of the detector, and the client makes pauses of zero.
+  We read that from the runtime's source and take it for golang/go#78156; it was not reproduced. Those tests now run on one processor.

@@ -88,6 +88,28 @@ At f908339, one run each on the same machine. "Short" is how many core-seconds t
 - **A budget for counting the hosts of waits that time out** (392902e). That count was 8% of a starved controller. It then became a scan of flat arrays, and the budget was removed.
 - **"Late refusals come from revocations that pass grants."** With a steady log under 1% of refusals are late. They come when the log slows after a write was accepted, and at a flood's start.
 
+## The window swung, and predictions with it
+
+A log of the queue's state, four times a second, showed why accepted revocations were still late in `overload`. The window doubled with each commit until input waited for a processor, which shows several commits later,
+and then fell to its floor: from 512 to 4 and back, every second. Each time that the line emptied, the next 100 ms of the flood passed for a burst. Those then waited up to 3 s behind a window of 4.
+
+f89a65b made three changes together. For a second after it narrowed, the window grows slowly. A line that has lately refused keeps its measure of pace. And in such a line a revocation is refused on arrival at a forecast of 33 ms, or when it has waited 100.
+
+| 12 s of 15 times the peak, one run each | accepted: p50 / p99, ms | refusals: p50 / p99 | a revocation's longest wait in the queue | late packets that strain excused |
+| --- | --- | --- | --- | --- |
+| 194064c | 462 / 2,536 | 192 / 686 | 2,927 | 1,017 |
+| A draft of f89a65b | 154 / 1,153 | 11 / 264 | 194 | none |
+| 1b84dd7, on a noisier machine | 216 / 1,779 | 58 / 430 | not logged | 3 |
+
+About a fifth fewer changes are accepted in the flood. The rest of a refusal's time passes in the driver, which sends up to 340 ms late.
+
+**How slowly to grow is a trade.** Four requests in each round trip was best here, but at [five times Kestrel](five-times-kestrel.md#where-the-window-is-the-limit) it refused half of all changes, and a quarter in each commit refused 38%. 1b84dd7 has the quarter.
+
+- A first rule took any commit of over 100 ms for an election, and let revocations wait. The window's own overshoot makes such commits. Only one that had little ahead of it now counts, or that of a huge change.
+- We first left huge changes out of that. A review found that one tenant's revocations of 5,000 edits then got 7 to 22% of others' writes refused (mended in 6e4ae77).
+  With commits of 50 ms as well, 18 of 3,500 still were, against 1 before.
+- `starved-controllers` still has late revocations. With three controllers on one core a commit takes 100 ms even at 100 changes a second, since refusals and leases fill the core.
+
 ## A leader that keeps pausing
 
 The outside audit paused a leader for 250 ms in every 275. It handed over after 5.0 s, 7.5 s or not at all, and put its commits at 43 ms. It counted its slowness in ticks, of which it had two in each round,

@@ -80,3 +80,28 @@ or the new [measure of lag](host-lag.md) throttles on one stalled machine, since
 The turns for bulk creation have also nearly doubled the load's time against 0.2.3's.
 
 Not run at this size: a killed controller, and a tenant of 100,000 VMs.
+
+## Where the window is the limit
+
+Those two were run later, once each, on 18 machines of 8 cores: a driver, five controllers and 12 for hosts. The round trip was 3 ms, and neighbours took up to 31% and 41% of a machine.
+
+| | refused | accepted: p50 / p99 / slowest, ms | controllers: cores; largest, MiB | MB a host | load, s | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| A follower killed for half of 40 s (b9e4d15, seed 8101) | 49% | 197 / 1,179 / 8,728 | 11.5; 2,239 | 6.3 | 268 | 24 waits, and 171 packets on late revocations. No lease was lost. |
+| A tenant of 100,000 VMs (b9e4d15 with the trials below, seed 8102) | 33% | 273 / 2,033 / 4,201 | 13.6; 2,437 | 6.3 | 351 | 691 such packets. Ten hosts lost their leases as the fleet joined, and a worker once stood still for 2.1 s. |
+
+The kill hardly showed: 46% were refused before it and 51% after, and hosts had recovered a second after its end. The ten waits that were listed all began in the run's first 0.1 s, when the clients' connections had closed from idleness.
+
+**The goroutine that applies the log was not the limit here.** It was 22 to 36% busy, at 42 to 70 µs a change, and no controller used over 2.7 cores. [Applying in parallel](parallel-apply.md) lost in any case. The queue refused because its window was narrow.
+So the second run changed the queue's rule every 10 s, and logged its signals. Each row adds to the last, and is two readings of 5 s that straddle the changes by about a second.
+
+| | refused | p50, ms |
+| --- | --- | --- |
+| The window regrows by four requests a round trip | 49% | 200 |
+| By a quarter in each commit (kept) | 38% | 210 |
+| The wait for the state's lock is no sign of short CPU | 25% | 320 |
+| A window four times as large | 25% | 350 |
+| No limit on one tenant's part of it | 26% | 300 |
+
+Input waited under 1 ms for a processor, but 5 to 25 ms on average for the state's lock on the busiest controller, where 10 narrows the window. Without that signal the hosts' lag takes over: it stood at 50 to 160 ms, and passed the limit of 200 every few seconds.
+So the third row trades time for refusals, and was not kept, since nothing shows that it is safe in a flood. To serve 10,000 a second on these machines, rounds must get shorter and the state's lock must be held less. No rule of admission will do it.

@@ -37,6 +37,31 @@ What is left: hosts that are under a tenth of the fleet, and have too little CPU
 One worker of the bench on a slower core is 3% of the fleet, and `bulk-rules` lost 76 leases that way with its busiest worker at 0.83 cores on average. To slow everyone for them would break the promise that a slow host holds up only its own tenants.
 Charging only the tenants that those hosts hold would keep both, and was not built.
 
+## Why a few slow hosts collapsed
+
+`hot-tenant` on one machine lost 364 leases, all on one worker of twenty that shared its core. A busy loop that took three tenths of one worker's core reproduced that at will.
+The profile showed that the edits were not the load. The worker opened and hashed about 650 KB a second for each host, where the edits were about 100.
+
+Rounds are clocked by the quickest seven eighths, and each carries all that a host has not acknowledged. So the further a host was behind, the more each round cost it. Past 28 KB it was told to pull, which added handshakes.
+
+Now a host gets no update on top of one of over 7 KB that it has not acknowledged (1ed1a17, d401217). A chase then only asks for its head, and the update is repeated if the answer shows it lost, or after a second.
+What does not fit a datagram goes in a round, however often the host was chased. Small updates still overlap, so a loss at the peak is repaired as before.
+
+| one run each | before | after |
+| --- | --- | --- |
+| 10 s of `hot-tenant`'s flood, beside the busy loop: p50 / p99 of accepted changes, ms | 1,849 / 10,532 | 133 / 3,060 |
+| its promises | 9,910 waits, and 496 drops or lost leases | held |
+| `bulk-rules`: p99, ms; refused | 6,296; 22% | 1,921; 4% |
+| its promises | 510 waits, and 16 drops or lost leases | held |
+
+The price is that a lost large update costs one more round trip, and a revocation behind it waits for that. [Holding fewer rules](scoped-delivery.md) then took `bulk-rules` further.
+
+**A slow host could also go dark with its grants unread.** The agent took waiting datagrams newest first, one at a time. When each apply took longer than the gap between updates, it never reached the older ones, and a grant was among them.
+The leader saw renewals and did not fence it, and a dark host reports no VM. That is our reading of the one wait of 22 to 28 s in `fanout-storm`, which we did not reproduce at a small size.
+The agent now finishes one batch before the next (83541f4). With 8 slow hosts of 200, packets denied at them fell from 31 to none, and `fanout-storm` has not shown that wait since.
+
 ## Wrong guess
 
 That the simulation covered this. It has overload as delay, but applying an edit costs its hosts no time, so none falls behind for good.
+
+That only admission could save a slow minority. Most of their load was the link's own repeats.
