@@ -26,6 +26,7 @@ const (
 	outageProof     = "outage-proof traffic"
 	runningWorks    = "running works"
 	neverQueue      = "revocations never queue"
+	backlogTaken    = "no 429 after an outage"
 	boundedWait     = "bounded wait"
 	bystanders      = "bystanders do not wait"
 	prompt          = "no fault, no wait"
@@ -42,15 +43,16 @@ const (
 )
 
 var promises = []string{oneFirewall, theWall, cleanReuse, floats, quarantines, strays, confined, noNeedlessDrop, outageProof, runningWorks,
-	neverQueue, boundedWait, bystanders, prompt, keepsLease, fairShare, overloadRefused,
+	neverQueue, backlogTaken, boundedWait, bystanders, prompt, keepsLease, fairShare, overloadRefused,
 	oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, explains, remembers, recovers}
 
 // needFaults are the promises that a run may leave untested if someone else chooses its faults.
-var needFaults = []string{outageProof, neverQueue, boundedWait, bystanders, keepsLease, fairShare, overloadRefused, refusalsHold}
+var needFaults = []string{outageProof, neverQueue, backlogTaken, boundedWait, bystanders, keepsLease, fairShare, overloadRefused, refusalsHold}
 
 const (
 	oneWait, massWait = 5500 * time.Millisecond, 36 * time.Second // guarantees.md
 	healing           = 5 * time.Second                           // lab.md: a host is healthy this long after its fault, given a quorum
+	afterOutage       = 10 * time.Second                          // reference.md: no revocation gets a 429
 	// The manual gives no figure for the next four.
 	handingOver = 3 * time.Second        // for a leader that has become slow
 	electing    = 3 * time.Second        // for a majority that is up to become a quorum
@@ -125,6 +127,8 @@ func check(r *record) *verdict {
 	c.reads()
 	c.addresses()
 	c.waits()
+	c.backlogs()
+	c.firstMembers()
 	c.deliveries()
 	c.drops()
 	for _, a := range r.Answers {
@@ -132,7 +136,7 @@ func check(r *record) *verdict {
 	}
 	for _, f := range r.Faults {
 		if c.figures["faults"]++; f.Overload {
-			throttled := slices.ContainsFunc(r.Throttled, func(at instant) bool { return f.overlaps(at, at, healing) })
+			throttled := slices.ContainsFunc(r.Throttled, func(t throttle) bool { return f.overlaps(t.At, t.At, healing) })
 			c.expect(fairShare, !throttled, func() string { return fmt.Sprintf("a quiet tenant got a 429 beside the runaway at %v", f.Start) })
 		}
 		if r.Outside {
@@ -217,6 +221,34 @@ func (c *checker) verdicts() {
 			c.expect(oneOrder, ch.Refused == client.CodeNotFound && reason >= 0, func() string {
 				return fmt.Sprintf("refused as %s for no reason: %v%s", ch.Refused, ch, c.during(ch.Asked))
 			})
+		}
+	}
+}
+
+// backlogs checks that no revocation got a 429 in an outage, or soon after it.
+func (c *checker) backlogs() {
+	covered := func(from, to instant) bool {
+		return c.anyFault(func(f *fault) bool { return f.Outage && f.overlaps(from, to, afterOutage) })
+	}
+	for _, ch := range c.accepted {
+		if covered(ch.Asked, ch.Answered) && c.onlyRevokes(ch) {
+			refused := slices.ContainsFunc(c.Throttled, func(t throttle) bool { return t.Key == ch.Key && t.At <= ch.Answered && covered(t.At, t.At) })
+			c.expect(backlogTaken, !refused, func() string { return "a revocation got one: " + ch.String() + c.during(ch.Answered) })
+		}
+	}
+}
+
+// firstMembers counts how often a host that had a tenant needed the rules of one more group, which are then sent apart.
+func (c *checker) firstMembers() {
+	for _, h := range c.tenants {
+		for k, after := range h.steps[1:] {
+			before := h.steps[k]
+			had := before.groupsOnHosts()
+			for on := range after.groupsOnHosts() {
+				if !had[on] && before.isOn(on.host) {
+					c.figures["times that a host got its first member of a group"]++
+				}
+			}
 		}
 	}
 }

@@ -109,6 +109,18 @@ func lateRevocation(quorum, sent instant) func(*record) {
 	}
 }
 
+// throttledAfterOutage has a write get a 429 after a power cut, and be taken when it is repeated.
+func throttledAfterOutage(at instant, revokes bool) func(*record) {
+	return func(r *record) {
+		r.powerCut(61 * second)
+		c := r.revoke(69*second, 71*second+1)
+		if c.Key, c.Answered = "held", 71*second; !revokes {
+			c.Edits = []client.Edit{{AddRule: &client.AddRule{Group: "default", Rule: ingress("3")}}}
+		}
+		r.Throttled = []throttle{{at, c.Key}}
+	}
+}
+
 func (r *record) overload() {
 	r.Faults = append(r.Faults, &fault{Start: 50 * second, End: 60 * second, Recovered: 61 * second, Overload: true})
 }
@@ -295,22 +307,25 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 			r.add(fault{Hosts: []string{"host0"}, Harmless: true})
 			r.drop(request, web, db, 2, 55*second)
 		}, []string{keepsLease}},
-		"packet lost beside a runaway": {func(r *record) { r.overload(); r.drop(request, web, db, 2, 55*second) }, []string{fairShare}},
-		"answer to an open flow":       {between(true, 46*second), nil},
-		"answer to no flow":            {between(false, 46*second), []string{oneFirewall}},
-		"answer to a revoked flow":     {between(true, 51*second), []string{oneFirewall}},
-		"message in a connection":      {connected(47*second, true), nil},
-		"message lost":                 {connected(47*second, false), []string{noNeedlessDrop}},
-		"message by the reverse rule":  {connected(51*second, true), []string{oneFirewall}},
-		"stray segment":                {func(r *record) { r.deliver(stray, web, db, 2, 50*second) }, []string{strays}},
-		"revocation held at the door":  {func(r *record) { r.overload(); r.revoke(52*second, 54*second).Answered = 54*second - 1 }, []string{fairShare}},
-		"429 for a quiet tenant":       {func(r *record) { r.overload(); r.Throttled = []instant{55 * second} }, []string{fairShare}},
-		"clean 429":                    {flooded(writer{Name: "w0-1", Refused: 1}, "w0-1"), nil},
-		"last 429 took effect":         {flooded(writer{Name: "w0-1", Refused: 1}, "w0-2"), []string{overloadRefused}},
-		"earlier 429 took effect":      {flooded(writer{Name: "w0-1", Refused: 1, Failure: "no such group"}, "w0-1"), []string{overloadRefused}},
-		"429 without Retry-After":      {flooded(writer{Name: "w0-1", Refused: 1, NoRetryAfter: 1}, "w0-1"), []string{overloadRefused}},
-		"version given twice":          {func(r *record) { r.Changes[7].Version = 70 }, []string{oneOrder}},
-		"version from before":          {func(r *record) { r.commit(1, 50*second, 50*second+2).Version = 75 }, []string{oneOrder}},
+		"packet lost beside a runaway":   {func(r *record) { r.overload(); r.drop(request, web, db, 2, 55*second) }, []string{fairShare}},
+		"answer to an open flow":         {between(true, 46*second), nil},
+		"answer to no flow":              {between(false, 46*second), []string{oneFirewall}},
+		"answer to a revoked flow":       {between(true, 51*second), []string{oneFirewall}},
+		"message in a connection":        {connected(47*second, true), nil},
+		"message lost":                   {connected(47*second, false), []string{noNeedlessDrop}},
+		"message by the reverse rule":    {connected(51*second, true), []string{oneFirewall}},
+		"stray segment":                  {func(r *record) { r.deliver(stray, web, db, 2, 50*second) }, []string{strays}},
+		"revocation held at the door":    {func(r *record) { r.overload(); r.revoke(52*second, 54*second).Answered = 54*second - 1 }, []string{fairShare}},
+		"429 for a quiet tenant":         {func(r *record) { r.overload(); r.Throttled = []throttle{{At: 55 * second}} }, []string{fairShare}},
+		"429 for a backlog's revocation": {throttledAfterOutage(70*second, true), []string{backlogTaken}},
+		"429 for a later revocation":     {throttledAfterOutage(70*second+1, true), nil},
+		"429 for a backlog's grant":      {throttledAfterOutage(70*second, false), nil},
+		"clean 429":                      {flooded(writer{Name: "w0-1", Refused: 1}, "w0-1"), nil},
+		"last 429 took effect":           {flooded(writer{Name: "w0-1", Refused: 1}, "w0-2"), []string{overloadRefused}},
+		"earlier 429 took effect":        {flooded(writer{Name: "w0-1", Refused: 1, Failure: "no such group"}, "w0-1"), []string{overloadRefused}},
+		"429 without Retry-After":        {flooded(writer{Name: "w0-1", Refused: 1, NoRetryAfter: 1}, "w0-1"), []string{overloadRefused}},
+		"version given twice":            {func(r *record) { r.Changes[7].Version = 70 }, []string{oneOrder}},
+		"version from before":            {func(r *record) { r.commit(1, 50*second, 50*second+2).Version = 75 }, []string{oneOrder}},
 		"refusal without cause": {func(r *record) {
 			c := r.commit(0, 50*second, 0, client.Edit{DeleteVM: "web"})
 			c.Version, c.Refused = 0, client.CodeNotFound

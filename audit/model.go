@@ -141,6 +141,21 @@ func (p policy) floatingOf(vm string) (a netip.Addr) {
 	return a
 }
 
+type groupOnHost struct {
+	group client.GroupID
+	host  string
+}
+
+func (p policy) groupsOnHosts() map[groupOnHost]bool {
+	set := map[groupOnHost]bool{}
+	for _, vm := range p.vms {
+		for _, g := range vm.groups {
+			set[groupOnHost{g, vm.host}] = true
+		}
+	}
+	return set
+}
+
 func (p policy) isOn(host string) bool {
 	for _, vm := range p.vms {
 		if vm.host == host {

@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const recordFormat = 4
+const recordFormat = 5
 
 // instant is the time since the audit began. One process takes every stamp, on
 // one monotonic clock: before an action starts, and after its result is seen.
@@ -33,10 +33,10 @@ type record struct {
 	Outside       bool    // someone else built the cluster, and caused its faults
 	Hosts, Voters []string
 	Tenants       int
-	Strained      []span    // when the audit's own machine could not keep time; that explains a failure, and excuses none
-	Lossy         []span    // when control packets were being lost
-	Throttled     []instant // when a tenant of the record got a 429
-	Load          float64   // that machine's highest load average
+	Strained      []span // when the audit's own machine could not keep time; that explains a failure, and excuses none
+	Lossy         []span // when control packets were being lost
+	Throttled     []throttle
+	Load          float64 // that machine's highest load average
 	Changes       []*change
 	Reads         []read
 	Guests        []*guest
@@ -49,6 +49,7 @@ type record struct {
 // change is one write, repeated under its key until it had a verdict.
 type change struct {
 	Tenant                     int
+	Key                        string
 	Edits                      []client.Edit
 	Asked, Answered, Confirmed instant
 	Finished                   instant        // when the wait ended: its VMs were running, or had failed
@@ -56,6 +57,12 @@ type change struct {
 	Results                    []client.EditResult
 	FailedVM                   bool // the wait ended with vm_failed
 	Refused                    client.Code
+}
+
+// throttle is a 429 to a tenant of the record.
+type throttle struct {
+	At  instant
+	Key string
 }
 
 // read is one list of a tenant's groups or VMs, in the form that the model prints.

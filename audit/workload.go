@@ -154,7 +154,7 @@ func (a *audit) submit(ctx context.Context, api *client.TenantClient, edits []cl
 			return nil, e.Code
 		}
 		if client.CodeOf(err) == client.CodeOverloaded {
-			a.note(func(r *record) { r.Throttled = append(r.Throttled, now()) })
+			a.note(func(r *record) { r.Throttled = append(r.Throttled, throttle{now(), key}) })
 		}
 		if !sleep(ctx, 100*time.Millisecond) {
 			return nil, ""
@@ -177,7 +177,7 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 	a.note(func(r *record) { serial, r.Changes, t.open = len(r.Changes), append(r.Changes, c), t.open+1 })
 	defer a.note(func(*record) { t.open-- })
 	key := fmt.Sprint("change-", serial)
-	c.Edits = slices.Concat(edits, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "default", GroupPatch: client.GroupPatch{Description: &key}}}})
+	c.Key, c.Edits = key, slices.Concat(edits, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "default", GroupPatch: client.GroupPatch{Description: &key}}}})
 	progress := func(got *client.Change) {
 		at := now()
 		a.note(func(*record) {
