@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -350,12 +351,14 @@ func TestAnOutagesBacklogWaitsQuietly(t *testing.T) {
 
 func TestAnOutagesBacklogGoesOnlyToTheControllerThatIsBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const calls = 2000
+		const calls, onset = 2000, 200 * time.Millisecond // until a backlog stands, new calls try for themselves
 		began := time.Now()
-		var futile atomic.Int32
+		var early, late atomic.Int32
 		down := func(w http.ResponseWriter, r *http.Request) {
-			if time.Since(began) > 200*time.Millisecond { // the backlog stands by then
-				futile.Add(1)
+			if time.Since(began) > onset {
+				late.Add(1)
+			} else {
+				early.Add(1)
 			}
 			noQuorum(w, r)
 		}
@@ -376,8 +379,8 @@ func TestAnOutagesBacklogGoesOnlyToTheControllerThatIsBack(t *testing.T) {
 			})
 			time.Sleep(time.Millisecond)
 		}
-		if all.Wait(); futile.Load() > calls/10 {
-			t.Errorf("%d requests went to controllers that were down", futile.Load())
+		if all.Wait(); early.Load() > 200 || late.Load() > 140 {
+			t.Errorf("%d requests went to controllers that were down in the first %v, and %d later", early.Load(), onset, late.Load())
 		}
 	})
 }
@@ -385,12 +388,14 @@ func TestAnOutagesBacklogGoesOnlyToTheControllerThatIsBack(t *testing.T) {
 func TestACallAfterAnOutageWaitsForNoSlowOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var down atomic.Bool
+		var held atomic.Int32
 		tenant, _ := connect(t, client.Config{RetryFor: time.Millisecond}, func(w http.ResponseWriter, r *http.Request) {
 			if down.Load() {
 				noQuorum(w, r)
 				return
 			}
-			if strings.HasSuffix(r.URL.Path, "/slow") {
+			if body, _ := io.ReadAll(r.Body); strings.Contains(string(body), "slow") {
+				held.Add(1)
 				time.Sleep(time.Second)
 			}
 			enforced(w, r)
@@ -403,7 +408,9 @@ func TestACallAfterAnOutageWaitsForNoSlowOnes(t *testing.T) {
 		for range 8 {
 			all.Go(func() { _, _ = tenant.DeleteVM(t.Context(), "slow") })
 		}
-		synctest.Wait()
+		if synctest.Wait(); held.Load() != 8 {
+			t.Fatalf("the controller holds %d calls", held.Load())
+		}
 		began := time.Now()
 		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || time.Since(began) > 0 {
 			t.Errorf("%v, after %v", err, time.Since(began))
