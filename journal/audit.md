@@ -52,6 +52,7 @@ The model replays each tenant's accepted changes in the order of their versions.
 | Outage-proof traffic | The same, in outages of up to 40 s. |
 | Running works | A VM's first datagram each way with every other arrives. A VM fails only on a faulty host. |
 | Revocations never queue | No host passes what was revoked 250 ms ago, from 2 s after a quorum is back or its own fault has ended. |
+| No 429 after an outage | No revocation gets one in an outage, or in the 10 s after it. The client repeats a write that is in doubt by itself, so its 429s go unseen. |
 | Bounded wait | 5.5 s for a barrier, or 36 s behind three hosts. A silent host holds only one. A change of leader adds the election and one wait. A follower's fault adds nothing, and no vouch is taken as an excuse. |
 | …and only for the host's tenants | Any other change is confirmed within the slack. A leader that becomes slow has 3 s to hand over. |
 | Good neighbours | Beside the runaway, no other tenant loses a packet or gets a 429, and its revocations take 250 ms from the request. |
@@ -65,15 +66,19 @@ The model replays each tenant's accepted changes in the order of their versions.
 
 ### What a pass does not show
 
-The list was read against the design's nine promises, its definition of flows, and `guarantees.md`. Each promise has a check. These parts have none here:
+The list was read against the brief, the design's nine promises, its definition of flows, `guarantees.md` and the reference on overload, last at 1b84dd7. Each promise has a check. These parts have none here:
 
 | left out | covered by |
 | --- | --- |
 | Scale, a group of 20,000, relays over large racks, overload by many tenants, starved machines | The bench. |
 | Clocks that drift, reordered datagrams, clones, a majority of witnesses down, restores and epochs | The simulation. |
 | SYNs that cross, a server's own SYN, resets, overlapping fragments, other protocols, the eviction and expiry of records | The filters' conformance tests. |
-| A revocation behind its own tenant's large load; that none gets a 429 after an outage | The simulation and the bench. |
+| A revocation behind its own tenant's large load | The simulation and the bench. |
+| A runaway whose changes have thousands of edits; a backlog of more than 800 writes | Admission's tests, and the bench. |
+| A wide group, whose ingress rules go to all of its tenant's hosts. Every group here is narrow. | The rollout's property test. |
 | QEMU, the userspace filter, the upgrade, changes of voters | `make test-qemu`, `test-upgrade` and `test-dist`. |
+
+On separate machines the audit freezes no follower, so it does not try the attempts that are left in one.
 
 Traffic is a sample. A rare fault that opens one flow for some milliseconds would most likely be missed.
 
@@ -107,8 +112,44 @@ Traffic is a sample. A rare fault that opens one flow for some milliseconds woul
 | **ac6802f** | 349021 | quiet | 51 | 23,428 | 27,931 | 983,555 | Nothing. |
 | **ac6802f** | 158493 | quiet | 46 | 22,089 | 28,533 | 954,077 | Nothing. |
 | **ac6802f** | 672854 | quiet | 44 | 21,487 | 42,022 | 946,337 | One datagram against One firewall (f). Its record passes the mended check. |
+| **1b84dd7** | 930417 | separate | 32 | 27,366 | 32,317 | 1,124,118 | **Two datagrams against One firewall** ([below](#the-two-datagrams)). |
 
-The commit in bold is the frozen product. Its runs were built from that commit with later changes to the audit and the simulation alone.
+The runs of ac6802f were built from that commit with later changes to the audit and the simulation alone.
+
+The commit in bold is the last that was audited, in that one run. Hosts there hold only their own groups' ingress rules, and one got its first member of a group 2,892 times.
+Addresses went to another tenant 695 times. None of the 1,397 revocations in or just after an outage got a 429, nor did any other write of the four tenants.
+Four of its hosts had one core, the other machines two, and the audit's three. Admission has changed since, in aeb4807.
+
+### The two datagrams
+
+The run failed, and its record still fails: the check was not altered, and the run was not repeated. We put the fault in the audit, on this evidence.
+
+| s | event |
+| --- | --- |
+| 251.5 | One controller stops hearing, for 10 s. By a mistake in the set-up, the helpers' `PALISADE_CONFIG` names only that one, so their `vm exec` waits. |
+| 252.597 | vm2-333 is reported running, on a healthy host. The audit has no sockets in it. |
+| 253.565 to 255.325 | vm2-322 may open port 5002 of vm2-333. |
+| 254.395 | It sends there from port 5001, aiming at the address's last owner. Both VMs are on one host. Nothing can see the datagram arrive. |
+| 262.411 | The audit's sockets open in vm2-333. |
+| 271.602 | vm2-322 has moved. The flow's record belongs to the responder's host, and stays. |
+| 271.841 to 272.530 | That direction is allowed again. |
+| 272.082, 272.347 | vm2-333 sends from port 5002 to port 5001, which no rule allows. Both arrive. |
+
+A datagram may answer a flow that its receiver opened and still may, so both were right to pass if the one at 254.395 s arrived. No needless drop says that it did, but that is inferred.
+The address's last owner was never sent a datagram on those ports, so no record was inherited. A denied one was sent on them at 262.455 s, and could in principle have left a record.
+To test that, we took every datagram of the run whose own direction was denied while the reverse was allowed:
+
+| the reverse datagram, earlier | sent | arrived |
+| --- | --- | --- |
+| Was never sent, or reached another VM | 468 | 0 |
+| Was denied | 148 | 0 |
+| Left while its verdict was changing, and was not seen | 19 | 0 |
+| Was allowed, and not seen | 8 | These 2. The other 6 had an end on a faulty host. |
+| Was seen to arrive | 119 | 112 |
+
+This is the blind spot of (f), 9.8 s long where that allows for 250 ms. In this run 43 of 1,223 VMs were entered over 250 ms after they were reported running, most of them during faults of that controller.
+The earlier runs on separate machines had the same set-up. Helpers that know every controller would shorten the gap, but an outage can still open one.
+To close it without excusing anything, the audit should send no datagram between servers to an address whose owner it has not entered. That is not built.
 
 ## Findings
 
@@ -122,7 +163,7 @@ The commit in bold is the frozen product. Its runs were built from that commit w
    Seed 266148 had the like on the frozen code, at a load of up to 169: 38 of its 40 late changes fell in three seconds, which began before that round's fault did. Load is the suspected cause, and was not shown to be.
 6. **Not explained:** on a busy machine, two of five controllers took 4 s to start after a power cut, and the others 0.2 s. Both began to serve within 20 ms of each other, which suggests the disk that they shared.
    After ten power cuts on a quiet machine the quorum took at most 1.9 s.
-7. In seed 507319, three of a backlog of about 640 writes got a 429 as a 10 s outage ended, and were accepted when repeated. The reference allows that for grants, and not for revocations. The record does not say which these were.
+7. In seed 507319, three of a backlog of about 640 writes got a 429 as a 10 s outage ended, and were accepted when repeated. The reference allows that for grants, and not for revocations. The record does not say which these were. It now does, and a revocation among them fails the run.
 
 ## Where the audit was wrong
 

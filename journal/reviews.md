@@ -21,6 +21,9 @@ With 8f07e14 the property test bounds a host's rules by the window's members, wh
 | The demo dates a reuse by the commit's answer (76d81c0) | **Looser, and stands.** The old time could blame a right run. A late answer can now hide an early reuse, and adds to the margin that is printed. |
 | Loopback blocks are claimed (144b557); the bench test's folders are on a disk (78a1c38); CI's order (004c1b3) | **No check changed,** and every test still runs. |
 | The upgrade's test waits for a ping and for equal digests (a5f23cc) | The digests are **as strict.** The ping is **a little looser, and stands:** host-6 may pause that flow unseen, but must still pass it after two leases. |
+| The first lease's test gives its VMs a loaded tenant (68cec11) | **As strict,** and needed since 4d40fc5. No assertion changed. It fails if the gate is never shut, or ignores either of its two conditions. |
+| The test of an outage's backlog stops counting its first 200 ms, after it failed with 293 requests against 200 (f9833b9) | **It still caught its fault, but was looser, and is replaced.** See [below](#the-clients-backlog). |
+| A new test that a call waits for no slow ones (f9833b9) | **It could not fail, and is mended.** It looked for the VM's name in the path, and that is in the body, so no call was slow. It now checks that eight are held, and fails on the code before f9833b9. |
 | Every simulation checks reports against loads (323b613); the test of concerned hosts judges flows (e0966eb) | **Stricter.** |
 
 Three changes of the product were read too. These faults were reported, and were open at 8f07e14.
@@ -31,6 +34,21 @@ Three changes of the product were read too. These faults were reported, and were
 | The same | For 10 s after a start or an outage, a tenant may fill the window, with grants too. Others' p99 beside a runaway is then 72 ms, from 6. |
 | The client (45830dd) | A new call waits behind eight scouts even if the controller is back and merely holds them. Behind calls of 2 s it took 1.8 s, from 5 ms. |
 | The agent's backlog (83541f4) | None. |
+
+### The client's backlog
+
+The table has the requests that went to controllers that were down, in ten runs or more of each. The altered test left the first 200 ms unbounded, and gave their share of the limit to the rest.
+Its replacement allows 200 early, which is one for each call, and 140 later, which is the old limit less the 60 that were early then. The workload is unchanged.
+
+| client | first 200 ms | later | altered test | replacement |
+| --- | --- | --- | --- | --- |
+| 45830dd | 59 to 63 | 123 to 129 | passes | passes |
+| f9833b9 | 156 to 185 | 116 to 130 | passes | passes, 1,000 times |
+| Without 45830dd's logic | 636 to 639 | 7,462 to 7,771 | fails | fails |
+| A call that has waited still avoids the controllers that failed it | 155 to 188 | 157 to 185 | **passes** | fails |
+| New calls try until 64 wait, and not 8 | 334 to 346 | 121 to 130 | **passes** | fails |
+
+The total may now be 340, where the first test allowed 200. That is the price of f9833b9: about 110 more requests as an outage begins, so that a new call need not wait behind slow ones.
 
 ## After 0.2.3
 
