@@ -86,24 +86,6 @@ type greeting struct {
 	fromPort, toPort uint16
 }
 
-// reached names the VMs that a datagram arrived at, and any that it may have reached in the moment before its sockets were open.
-func (c *checker) reached(p *packet) (vms []string) {
-	for _, a := range p.Arrivals {
-		vms = append(vms, c.Guests[a.Guest].VM)
-	}
-	from, address := c.Guests[p.From], c.Guests[p.To].Address
-	for _, g := range c.Guests {
-		if vms != nil || g.Address != address || g.Tenant != from.Tenant || p.Sent > g.Up || p.Sent < g.Up-slack {
-			continue
-		}
-		h := c.tenants[g.Tenant]
-		if h.find(h.laterConfirmed.step(p.Sent), h.allAsked.step(p.Left), func(s policy) bool { return s.allows(from, g, p.Protocol, p.Port) }) >= 0 {
-			vms = append(vms, g.VM)
-		}
-	}
-	return vms
-}
-
 // mayPass is allowedBy for a packet that arrived at a time. A TCP connection goes by its SYN's direction alone. A datagram
 // passes when its sender may open that flow, or when it answers a flow that its receiver opened and still may.
 func (c *checker) mayPass(p *packet, to int, at instant) func(policy) bool {
@@ -155,8 +137,8 @@ func (c *checker) deliveries() {
 		if p.Kind != peer {
 			continue
 		}
-		for _, vm := range c.reached(p) {
-			g := greeting{c.Guests[p.From].VM, vm, p.FromPort, p.Port}
+		for _, a := range p.Arrivals {
+			g := greeting{c.Guests[p.From].VM, c.Guests[a.Guest].VM, p.FromPort, p.Port}
 			c.greeted[g] = cmp.Or(c.greeted[g], p.Sent)
 		}
 	}

@@ -150,19 +150,10 @@ func between(greeted bool, back instant) func(*record) {
 	}
 }
 
-// unseen is between, but nobody sees the first datagram arrive. The sockets of db open at the given time.
-func unseen(up instant) func(*record) {
-	return func(r *record) {
-		r.Packets, r.Guests[db].Up = nil, up
-		r.send(packet{Kind: peer, Protocol: client.UDP, From: web, To: db, FromPort: 3, Port: 2, Sent: 45 * second}, false)
-		between(false, 46*second)(r)
-	}
-}
-
-// unseenAndDenied is unseen, but the first datagram leaves before port 2 is open, so it opens no flow.
-func unseenAndDenied(r *record) {
-	r.Packets, r.Guests[db].Up = nil, 15*second+ms
-	r.send(packet{Kind: peer, Protocol: client.UDP, From: web, To: db, FromPort: 3, Port: 2, Sent: 15 * second}, false)
+// unseen is between, but the first datagram leaves just before the sockets of db open, and nobody sees it arrive.
+func unseen(r *record) {
+	r.Packets, r.Guests[db].Up = nil, 45*second+ms
+	r.send(packet{Kind: peer, Protocol: client.UDP, From: web, To: db, FromPort: 3, Port: 2, Sent: 45 * second}, false)
 	between(false, 46*second)(r)
 }
 
@@ -256,43 +247,41 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 			r.revoke(51*second, 51300*ms)
 			r.Strained = []span{{51 * second, 52 * second}}
 		}, []string{bystanders}},
-		"grant behind one dead host":                        {func(r *record) { r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
-		"grant behind a fitful host":                        {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 31*second }, nil},
-		"grant behind a third barrier":                      {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 32*second }, []string{boundedWait}},
-		"load over a lossy link":                            {func(r *record) { r.Lossy, r.Changes[7].Confirmed = []span{{0, forever}}, 42*second }, nil},
-		"revocation over it":                                {func(r *record) { r.Lossy = []span{{0, forever}}; r.revoke(51*second, 51300*ms) }, []string{prompt}},
-		"wait with no fault on":                             {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
-		"wait beside a follower's fault":                    {func(r *record) { r.add(fault{Controllers: true}); r.revoke(51*second, 53*second) }, []string{prompt}},
-		"leader that has just become slow":                  {func(r *record) { r.add(slowLeader); r.revoke(51*second, 52250*ms) }, nil},
-		"leader that stays slow":                            {func(r *record) { r.add(slowLeader); r.revoke(52100*ms, 52400*ms) }, []string{prompt}},
-		"revocation that a quarantine made void":            {revokedUnder(client.QuarantineTarget{WholeTenant: true}), nil},
-		"revocation beside a VM's quarantine":               {revokedUnder(client.QuarantineTarget{VM: "web"}), []string{boundedWait}},
-		"grant that meets a later fault":                    {grantAcrossAnOutage(72250 * ms), nil},
-		"and waits longer still":                            {grantAcrossAnOutage(72251 * ms), []string{boundedWait}},
-		"answer to a datagram that came before the sockets": {unseen(45*second + slack), nil},
-		"to one that came long before":                      {unseen(45*second + slack + 1), []string{oneFirewall}},
-		"to one that was denied":                            {unseenAndDenied, []string{oneFirewall}},
-		"host back within two seconds":                      {lateRevocation(61*second, 63*second), nil},
-		"host slow to reconnect":                            {lateRevocation(61*second, 63300*ms), []string{boundedWait, neverQueue}},
-		"slow quorum is no excuse":                          {lateRevocation(65*second, 65300*ms), []string{boundedWait, neverQueue}},
-		"no quorum in time":                                 {func(r *record) { r.powerCut(66 * second) }, []string{recovers}},
-		"one wait under a new leader":                       {newLeader(true, 66750*ms), nil},
-		"more than one":                                     {newLeader(true, 66751*ms), []string{boundedWait}},
-		"new leader and no host to wait for":                {newLeader(false, 63251*ms), []string{boundedWait}},
-		"packet of a VM in quarantine":                      {quarantined(client.QuarantineTarget{VM: "web"}, 51*second), []string{quarantines}},
-		"packet of a tenant in quarantine":                  {quarantined(client.QuarantineTarget{WholeTenant: true}, 51*second), []string{quarantines}},
-		"packet after a quarantine":                         {quarantined(client.QuarantineTarget{VM: "web"}, 53*second), nil},
-		"call to a floating address":                        {floated(outside, web, floating, 46*second, true), nil},
-		"call to it lost":                                   {floated(outside, web, floating, 46*second, false), []string{noNeedlessDrop}},
-		"call to its next VM":                               {floated(outside, db, floating, 46*second, true), []string{floats}},
-		"call to its last VM":                               {floated(outside, web, floating, 51*second, true), []string{floats}},
-		"call to its last tenant":                           {floated(outside, db, floating, 56*second, true), []string{floats}},
-		"call from it":                                      {floated(web, outside, floating, 46*second, true), nil},
-		"call from it by its last VM":                       {floated(web, outside, floating, 51*second, true), []string{floats}},
-		"call from the host in its place":                   {floated(web, outside, "192.0.2.11:9", 46*second, true), []string{floats}},
-		"call from a private address":                       {floated(web, outside, "10.64.0.1:9", 51*second, true), []string{confined}},
-		"packet turned back at a router":                    {func(r *record) { r.deliver(hairpin, web, db, 2, 50*second) }, []string{theWall}},
-		"wait before the leader fell":                       {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{prompt}},
+		"grant behind one dead host":             {func(r *record) { r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
+		"grant behind a fitful host":             {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 31*second }, nil},
+		"grant behind a third barrier":           {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 32*second }, []string{boundedWait}},
+		"load over a lossy link":                 {func(r *record) { r.Lossy, r.Changes[7].Confirmed = []span{{0, forever}}, 42*second }, nil},
+		"revocation over it":                     {func(r *record) { r.Lossy = []span{{0, forever}}; r.revoke(51*second, 51300*ms) }, []string{prompt}},
+		"wait with no fault on":                  {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
+		"wait beside a follower's fault":         {func(r *record) { r.add(fault{Controllers: true}); r.revoke(51*second, 53*second) }, []string{prompt}},
+		"leader that has just become slow":       {func(r *record) { r.add(slowLeader); r.revoke(51*second, 52250*ms) }, nil},
+		"leader that stays slow":                 {func(r *record) { r.add(slowLeader); r.revoke(52100*ms, 52400*ms) }, []string{prompt}},
+		"revocation that a quarantine made void": {revokedUnder(client.QuarantineTarget{WholeTenant: true}), nil},
+		"revocation beside a VM's quarantine":    {revokedUnder(client.QuarantineTarget{VM: "web"}), []string{boundedWait}},
+		"grant that meets a later fault":         {grantAcrossAnOutage(72250 * ms), nil},
+		"and waits longer still":                 {grantAcrossAnOutage(72251 * ms), []string{boundedWait}},
+		"answer to a datagram that nobody saw":   {unseen, []string{oneFirewall}},
+		"host back within two seconds":           {lateRevocation(61*second, 63*second), nil},
+		"host slow to reconnect":                 {lateRevocation(61*second, 63300*ms), []string{boundedWait, neverQueue}},
+		"slow quorum is no excuse":               {lateRevocation(65*second, 65300*ms), []string{boundedWait, neverQueue}},
+		"no quorum in time":                      {func(r *record) { r.powerCut(66 * second) }, []string{recovers}},
+		"one wait under a new leader":            {newLeader(true, 66750*ms), nil},
+		"more than one":                          {newLeader(true, 66751*ms), []string{boundedWait}},
+		"new leader and no host to wait for":     {newLeader(false, 63251*ms), []string{boundedWait}},
+		"packet of a VM in quarantine":           {quarantined(client.QuarantineTarget{VM: "web"}, 51*second), []string{quarantines}},
+		"packet of a tenant in quarantine":       {quarantined(client.QuarantineTarget{WholeTenant: true}, 51*second), []string{quarantines}},
+		"packet after a quarantine":              {quarantined(client.QuarantineTarget{VM: "web"}, 53*second), nil},
+		"call to a floating address":             {floated(outside, web, floating, 46*second, true), nil},
+		"call to it lost":                        {floated(outside, web, floating, 46*second, false), []string{noNeedlessDrop}},
+		"call to its next VM":                    {floated(outside, db, floating, 46*second, true), []string{floats}},
+		"call to its last VM":                    {floated(outside, web, floating, 51*second, true), []string{floats}},
+		"call to its last tenant":                {floated(outside, db, floating, 56*second, true), []string{floats}},
+		"call from it":                           {floated(web, outside, floating, 46*second, true), nil},
+		"call from it by its last VM":            {floated(web, outside, floating, 51*second, true), []string{floats}},
+		"call from the host in its place":        {floated(web, outside, "192.0.2.11:9", 46*second, true), []string{floats}},
+		"call from a private address":            {floated(web, outside, "10.64.0.1:9", 51*second, true), []string{confined}},
+		"packet turned back at a router":         {func(r *record) { r.deliver(hairpin, web, db, 2, 50*second) }, []string{theWall}},
+		"wait before the leader fell":            {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{prompt}},
 		"wait after a second election": {func(r *record) {
 			r.powerCut(61 * second)
 			r.Sightings = append(r.Sightings, sighting{63 * second, 63*second + 1, 3, "ctl2"})

@@ -29,6 +29,7 @@ type sockets struct {
 	link    *link
 	opened  chan bool
 	callers []packet // the last few requests that reached it; under the audit's lock
+	stale   bool     // its VM failed, and may have been made anew without them; under the audit's lock
 }
 
 // attach has a guest's sockets opened, and returns nil if that fails.
@@ -249,11 +250,19 @@ func (a *audit) sendTraffic(ctx context.Context, rng *rand.Rand) {
 	})
 }
 
+// watches tells whether whatever reaches the guest's address will be seen. If its VM is starting, moving or deleted, or its host has
+// rebooted, a VM that the audit has not entered may have that address, and the answer that says so may be late. It needs the audit's lock.
+func (a *audit) watches(s *sockets) bool {
+	v := a.tenants[s.Tenant].running[s.VM]
+	return v != nil && v.sockets == s && s.Down == forever && !s.stale && s.link == a.links[s.Host]
+}
+
 func (a *audit) sendOne(rng *rand.Rand, from, to, third *sockets) {
 	p := packet{Kind: request, Protocol: client.UDP, Port: uint16(steadyPort + rng.IntN(portCount)), To: to.index}
 	var caller packet
+	var watched bool
 	a.note(func(*record) {
-		if len(from.callers) > 0 {
+		if watched = a.watches(to); len(from.callers) > 0 {
 			caller = pick(rng, from.callers)
 		}
 	})
@@ -269,7 +278,9 @@ func (a *audit) sendOne(rng *rand.Rand, from, to, third *sockets) {
 			p.Form = icmpError
 		}
 	case n < 70:
-		p.Kind, p.FromPort = peer, uint16(steadyPort+1+rng.IntN(portCount-1))
+		if watched { // The checker knows a flow between servers only by seeing it open. Any other guest gets a request.
+			p.Kind, p.FromPort = peer, uint16(steadyPort+1+rng.IntN(portCount-1))
+		}
 	case n < 90:
 		p.Protocol, p.Port = client.ICMP, echoRequest
 	case n < 100:

@@ -103,6 +103,7 @@ func (a *audit) place(ctx context.Context, t *tenant, name string, host *machine
 			peers = append(peers, other.sockets)
 		}
 		own, t.running[name] = v.sockets, v
+		own.stale = c.FailedVM
 	})
 	if c.FailedVM {
 		return

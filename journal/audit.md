@@ -19,6 +19,8 @@ It routes between them, so a cut is silent and clients reach both sides. Each co
 Four tenants, on three hosts each, share 32 private and 4 floating addresses. Together they make about 50 changes a second: rules, members, VMs that come, move and go,
 floating addresses and quarantines. Every controller is read all the while. VMs send about 2,000 packets a second to each other and to the outside: UDP, TCP, echoes, ICMP errors,
 fragments and crafted packets. A VM sends from before it is reported running until 10 s after it is deleted.
+A datagram between two servers' ports may open a flow or answer one, and the model knows which only by what it saw arrive. So these go only to a VM that the audit has entered, and that no change is creating, moving or deleting.
+Any other VM gets a request from the client's port in their place. Every VM sends them, and every other kind of packet goes to any VM.
 A helper on each host holds the VMs' sockets. One process takes every stamp, before an order leaves and after its result comes, so no two clocks need agree.
 
 Each round overlaps a fault of controllers with one of hosts, up to 4.5 s apart. One round in three also loses 0.1% or 1% of the hosts' control packets.
@@ -80,6 +82,8 @@ The list was read against the brief, the design's nine promises, its definition 
 
 On separate machines the audit freezes no follower, so it does not try the attempts that are left in one.
 
+No datagram between servers is aimed at a VM that is starting, moving or deleted. Requests, and replies on flows that it opened, test those.
+
 Traffic is a sample. A rare fault that opens one flow for some milliseconds would most likely be missed.
 
 ## Runs
@@ -111,7 +115,7 @@ Traffic is a sample. A rare fault that opens one flow for some milliseconds woul
 | **ac6802f** | 266148 | shared, 169 | 52 | 23,516 | 46,661 | 924,151 | 40 waits of up to 625 ms, and 4 packets on revocations up to 0.4 s old that were not yet confirmed (5). One retry (e). |
 | **ac6802f** | 349021 | quiet | 51 | 23,428 | 27,931 | 983,555 | Nothing. |
 | **ac6802f** | 158493 | quiet | 46 | 22,089 | 28,533 | 954,077 | Nothing. |
-| **ac6802f** | 672854 | quiet | 44 | 21,487 | 42,022 | 946,337 | One datagram against One firewall (f). Its record passes the mended check. |
+| **ac6802f** | 672854 | quiet | 44 | 21,487 | 42,022 | 946,337 | One datagram against One firewall (f). Its record passed with the allowance of (f), which has since been removed. |
 | **1b84dd7** | 930417 | separate | 32 | 27,366 | 32,317 | 1,124,118 | **Two datagrams against One firewall** ([below](#the-two-datagrams)). |
 
 The runs of ac6802f were built from that commit with later changes to the audit and the simulation alone.
@@ -147,9 +151,11 @@ To test that, we took every datagram of the run whose own direction was denied w
 | Was allowed, and not seen | 8 | These 2. The other 6 had an end on a faulty host. |
 | Was seen to arrive | 119 | 112 |
 
-This is the blind spot of (f), 9.8 s long where that allows for 250 ms. In this run 43 of 1,223 VMs were entered over 250 ms after they were reported running, most of them during faults of that controller.
+This is the blind spot of (f), 9.8 s long where that allowed for 250 ms. In this run 43 of 1,223 VMs were entered over 250 ms after they were reported running, most of them during faults of that controller.
 The earlier runs on separate machines had the same set-up. Helpers that know every controller would shorten the gap, but an outage can still open one.
-To close it without excusing anything, the audit should send no datagram between servers to an address whose owner it has not entered. That is not built.
+The audit now sends no datagram between servers to an address whose owner it may not have entered, which excuses nothing. It does not go by the last owner that it has heard of, since a create's answer can come late.
+It would have sent neither the datagram at 254.395 s nor that of (f): both were aimed at a deleted VM. One gap stays. A datagram that waits in its helper while its receiver is moved, or deleted and replaced, can still arrive unseen.
+That could fail a sound run, and cannot pass a faulty one.
 
 ## Findings
 
@@ -181,6 +187,6 @@ These checks were altered after they failed. [reviews.md](reviews.md) has the sa
 - (f) It knew that a flow of datagrams was open only if it had seen the first one arrive. In seed 672854 one VM sent from port 5002 to port 5001 of a new VM's address at 34.338 s, which the policy allowed. That was 44 ms after
   the create was committed, and 14 ms before the audit had sockets in the new VM. At 34.407 s the new VM sent back on just those ports, which no rule allowed, and that arrived: an answer, by the definition of flows.
   The same datagram was dropped at 34.999 s, once the first direction had been revoked. That the first datagram reached the new VM is inferred from this, since nothing there could see it.
-  An allowed datagram now counts as opening its flow if it left within 250 ms before its receiver's sockets opened. That is the only change to the check of One firewall.
+  For a time, an allowed datagram counted as opening its flow if it left within 250 ms before its receiver's sockets opened. The audit [no longer sends such a datagram](#the-two-datagrams), so that allowance is gone, and the check of One firewall is as it first was.
 - It gave 250 ms to a grant behind a tenant's load over a lossy link. A load goes by TCP, where two lost packets cost 400 ms. That case is now held to Bounded wait (4b67973).
 - It expected a VM's first packet through a quarantine that was not yet confirmed (aebbf3d).
