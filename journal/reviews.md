@@ -24,6 +24,8 @@ With 8f07e14 the property test bounds a host's rules by the window's members, wh
 | The first lease's test gives its VMs a loaded tenant (68cec11) | **As strict,** and needed since 4d40fc5. No assertion changed. It fails if the gate is never shut, or ignores either of its two conditions. |
 | The test of an outage's backlog stops counting its first 200 ms, after it failed with 293 requests against 200 (f9833b9) | **It still caught its fault, but was looser, and is replaced.** See [below](#the-clients-backlog). |
 | A new test that a call waits for no slow ones (f9833b9) | **It could not fail, and is mended.** It looked for the VM's name in the path, and that is in the body, so no call was slow. It now checks that eight are held, and fails on the code before f9833b9. |
+| The replacement of the backlog's test, and the mended test of slow calls (16f6220) | Read by a second reader, who did not write them. |
+| The mutant `fence-skips-old-panel` names a scripted test, after 2,000 seeds did not break its promise (a741a4e) | **As strict on the rule, and looser on the simulation.** See [below](#the-old-panels-mutant). |
 | Every simulation checks reports against loads (323b613); the test of concerned hosts judges flows (e0966eb) | **Stricter.** |
 
 Three changes of the product were read too. These faults were reported, and were open at 8f07e14.
@@ -49,6 +51,14 @@ Its replacement allows 200 early, which is one for each call, and 140 later, whi
 | New calls try until 64 wait, and not 8 | 334 to 346 | 121 to 130 | **passes** | fails |
 
 The total may now be 340, where the first test allowed 200. That is the price of f9833b9: about 110 more requests as an outage begins, so that a new call need not wait behind slow ones.
+
+### The old panel's mutant
+
+This is by reading, and from the failed run's output. In the scripted test a majority vouches 3 s into a wait, and the whole panel is then replaced. The change must take a full lease more, to within 30 ms.
+The mutant counts only the new panel, and so confirms early on every run. `make mutants` also requires that the test passes without it. No test or invariant was altered, and eight other mutants must still break No lease outlives its session.
+
+What a741a4e gives up is the proof that random seeds reach this fault, and they still do. With the mutant, 10 of the 2,000 broke No lease without what was confirmed, and One firewall was broken 38 times.
+So the fault now shows as an early confirmation, most likely because a barrier is cleared before the lease is called lost. Naming that promise beside the test would keep the proof.
 
 ## After 0.2.3
 
