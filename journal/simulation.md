@@ -407,3 +407,6 @@ Six of the nineteen were faults of the product, and each is now a script. The re
 | 940012788 | **An agent counted a tenant as loaded before the filter had taken it.** That call failed, and it reported a VM as running whose packets were all denied. The script showed that it also acknowledged the load, which grants wait for. | A tenant is loading until the call has succeeded, and a report needs the tenant to be held. The test of the first lease had assigned VMs with no tenant, and now loads one. |
 
 After the mend for 900033107, 100,100 new seeds from 910000000 all passed at 23d8dfb.
+
+Of 80,000 new seeds from 960000000 at 2eb2a66, one failed. In 960074494 a pull began just before a cut of 1.48 s. TCP tries again after 1.4 s and then after 3, and the agent began a pull anew only after 2 s of silence.
+So the host was not served within 1.5 s of the return. It now begins anew after 1 s. `TestAPullThatACutInterruptsEndsSoonAfterIt` fails without that, at a cut of 1.45 s.

@@ -97,7 +97,7 @@ func (l *lane) movesTo(now time.Time, answered policy.Endpoint) bool {
 	case l.missed.IsZero():
 	case answered == l.from:
 		// After so long a cut, TCP has backed off as long again.
-		if l.open == nil || now.Sub(l.missed) >= timing.Backoff(timing.Late, l.abandoned, timing.MassFence) {
+		if l.open == nil || now.Sub(l.missed) >= timing.Backoff(timing.Renew, l.abandoned, timing.MassFence) {
 			return true
 		}
 		l.heard, l.missed, l.rivalled = now, time.Time{}, time.Time{}

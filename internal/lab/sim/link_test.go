@@ -128,6 +128,26 @@ func TestASlowPullIsNotBegunAgain(t *testing.T) {
 	})
 }
 
+// TCP tries again after 0.2, 0.6, 1.4 and 3 s, so a cut that just outlasts one try would cost as long again.
+func TestAPullThatACutInterruptsEndsSoonAfterIt(t *testing.T) {
+	for _, d := range []time.Duration{700, 1450, 1700, 3100} {
+		t.Run((d * time.Millisecond).String(), func(t *testing.T) {
+			scriptOn(t, roomy, func(w *world) {
+				h := w.ordinary()
+				end := w.begin("scripted", true, h)
+				h.pullTime = 30 * time.Millisecond
+				w.flushFilter(h)
+				w.await(2*time.Second, "a pull", func() bool { return len(h.agent.pulls) > 0 })
+				w.cutAllFromHosts(d * time.Millisecond)
+				w.pass(d * time.Millisecond)
+				w.await(returnTime, "the pull to end", h.leased)
+				h.pullTime = 0
+				end()
+			})
+		})
+	}
+}
+
 func TestAPullLeavesAReplicaThatFallsSilent(t *testing.T) {
 	scriptOn(t, roomy, func(w *world) {
 		h := w.ordinary()
