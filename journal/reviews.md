@@ -58,7 +58,7 @@ This is by reading, and from the failed run's output. In the scripted test a maj
 The mutant counts only the new panel, and so confirms early on every run. `make mutants` also requires that the test passes without it. No test or invariant was altered, and eight other mutants must still break No lease outlives its session.
 
 What a741a4e gives up is the proof that random seeds reach this fault, and they still do. With the mutant, 10 of the 2,000 broke No lease without what was confirmed, and One firewall was broken 38 times.
-So the fault now shows as an early confirmation, most likely because a barrier is cleared before the lease is called lost. Naming that promise beside the test would keep the proof.
+So the fault now shows as an early confirmation, most likely because a barrier is cleared before the lease is called lost. Naming that promise beside the test keeps the proof, and the mutant now does.
 
 ## After 0.2.3
 

@@ -1,4 +1,5 @@
 about: A fenced lease's wait ignores the panel that is being replaced.
+sim: No lease without what was confirmed
 tests:
   - package: internal/core/lease
     run: TestAWaitCountsFromTheLastVouchOfAMajority/a_panel_that_is_being_replaced
