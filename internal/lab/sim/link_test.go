@@ -130,16 +130,17 @@ func TestASlowPullIsNotBegunAgain(t *testing.T) {
 
 // TCP tries again after 0.2, 0.6, 1.4 and 3 s, so a cut that just outlasts one try would cost as long again.
 func TestAPullThatACutInterruptsEndsSoonAfterIt(t *testing.T) {
-	for _, d := range []time.Duration{700, 1450, 1700, 3100} {
-		t.Run((d * time.Millisecond).String(), func(t *testing.T) {
+	const ms = time.Millisecond
+	for _, d := range []time.Duration{700 * ms, 1450 * ms, 1700 * ms, 3100 * ms} {
+		t.Run(d.String(), func(t *testing.T) {
 			scriptOn(t, roomy, func(w *world) {
 				h := w.ordinary()
 				end := w.begin("scripted", true, h)
 				h.pullTime = 30 * time.Millisecond
 				w.flushFilter(h)
 				w.await(2*time.Second, "a pull", func() bool { return len(h.agent.pulls) > 0 })
-				w.cutAllFromHosts(d * time.Millisecond)
-				w.pass(d * time.Millisecond)
+				w.cutAllFromHosts(d)
+				w.pass(d)
 				w.await(returnTime, "the pull to end", h.leased)
 				h.pullTime = 0
 				end()
