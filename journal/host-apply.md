@@ -166,3 +166,16 @@ So a stall in the load counts once for each host, and leaves the timed changes c
 - The second run was most likely stalls in its load: 7,378 is under two lapses for each host, and its extra 150 s were outside the phases. We did not show what stalled it.
 - The first is less sure. A stall of 4 s within its 20 s would have made p99 seconds, not 0.8. That leaves a stall in its load, or an overflow after one of about a second. No run without faults overflowed here, so the load is likelier.
 - The probes that [vanished between machines](faults-at-size.md) were most likely overflows, since both workloads aim at faulty hosts. Loss on that network is not ruled out.
+
+## The last timings
+
+Runs of 20 s with fresh seeds, each pair in turn. All kept every promise.
+
+| commit | waited, s | p50/p99 | small tenants' p99 | controllers' cores | MB a host |
+| --- | --- | --- | --- | --- | --- |
+| 83541f4 | 45, 6, 3 | 13.9/50.4, 10.9/44.9, 10.8/41.7 | 28.9, 24.2, 21.9 | 5.6 to 5.8 | 4.5 |
+| b9e4d15, where hosts hold fewer rules | 59, 2, 1 | 15.8/53.3, 10.4/39.0, 10.0/37.5 | 32.4, 22.1, 20.3 | 5.6 to 5.8 | 3.7 |
+| 2efc5a8 | 99, 39, 6 | 59.3/156.6, 54.7/142.4, 46.4/108.1 | 130, 121, 90 | 7.5 to 7.8 | |
+| 2eb2a66 | 11, 3, 2 | 12.3/44.5, 10.8/39.9, 10.7/39.6 | 24.5, 22.9, 22.1 | 5.9 to 6.0 | 3.7 |
+
+So holding fewer rules gained 4 to 6 ms in the quiet pairs, and cost the controllers nothing that shows. A run of 30 minutes was cut short by our own timeout, and left no figure for memory.
