@@ -1,6 +1,6 @@
-# The fault workloads at 4,000 hosts, on separate machines
+# The fault workloads at 4,000 hosts
 
-The aim was that each keeps every promise. **Most did not keep the two about time.** No run lost a change, and none showed a packet wrongly allowed but for [the checker's fault below](#a-false-alarm).
+The aim was that each keeps every promise. [On one machine](#on-one-machine), after later fixes, all but one did. On separate machines, before them, **most did not keep the two about time.** No run lost a change, and none showed a packet wrongly allowed but for [the checker's fault below](#a-false-alarm).
 
 Each is one run of the workload as it stands, on a driver, 3 controllers and 7 machines for hosts, of 8 cores each. Neighbours took up to 31% of a machine, and the clean p99 on them was 110 to 220 ms.
 The checker allows a bystander, or a revocation on its way, 250 ms and six round trips. So these machines left it little room, and that explains the small counts. It does not explain the large ones.
@@ -49,3 +49,30 @@ These kept every promise, and refused nothing but 13 changes under `slow-control
 The checker left such packets out. If one was a SYN, the rest of its connection seemed to have had none. The ten that were listed were all of one connection, from its SYN-ACK on.
 
 The records had not been kept, so that is an inference. A test now shows the false report, and 326d22a judges such packets too. The same seed of `restart-failover` then had 116 such stamps and no wrong allow.
+
+## On one machine
+
+Each is one run of the workload as it stands, on a fresh seed, on 32 cores that also waited 30 to 200 core-seconds a run for their host. They follow the fixes in [outage-backlog.md](outage-backlog.md), [fair-queue.md](fair-queue.md) and [host-lag.md](host-lag.md).
+They were not repeated on separate machines, so the difference from the table above is partly the machines'. The product has since had one more change, to when a pull begins again (4ce21f9).
+
+| workload, seed | commit | refused | promises |
+| --- | --- | --- | --- |
+| `control-outage`, 26402 | 35bdce1 | 55 | held |
+| `restart-failover`, 25646 | 35bdce1 | 0 | held |
+| `address-reuse`, 17607 | 35bdce1 | 0 | held |
+| `overload`, 26417 | 35bdce1 | 70% | held; 2 were late while a process could not keep time |
+| `hot-tenant`, 27406 | 35bdce1 | 39% | held |
+| `slow-controllers`, 15436 | 35bdce1 | 544 | held |
+| `host-each-fault`, 7189 | 35bdce1 | 0 | held. Bystanders' p99 was 41 ms, against 39 before any fault. |
+| `leader-killed`, 13035 | 35bdce1 | 0 | held. The slowest change took 1.4 s, and was not traced. |
+| `rack-dead`, 15149 | 35bdce1 | 0 | held; 42 were late while a process could not keep time |
+| `agents-restarted`, 32469 | 35bdce1 | 0 | held |
+| `host-and-follower`, 2980 | 35bdce1 | 19 | held |
+| `fanout-storm`, 1745 | 35bdce1 | 20 | held |
+| `outage-backlog`, 31514 | 35bdce1 | 11,842, all grants | **1,338 waits, and 392 packets on late revocations** |
+| `outage-two-witnesses`, 30555 | 83541f4 | 0 | held |
+| `restart-in-outage`, 3029 | 83541f4 | 282 | held |
+| `outage-cut-off`, 12279 | 83541f4 | 100 | held |
+| `follower-faults`, 10927 | 83541f4 | 25 | held |
+
+`mass-enrolment`, `starved-hosts`, `host-dead` and `moving-load` were not run. `starved-controllers` broke Revocations never queue 127 times in 12 s, on a draft of f89a65b.
