@@ -116,11 +116,12 @@ Traffic is a sample. A rare fault that opens one flow for some milliseconds woul
 | **ac6802f** | 349021 | quiet | 51 | 23,428 | 27,931 | 983,555 | Nothing. |
 | **ac6802f** | 158493 | quiet | 46 | 22,089 | 28,533 | 954,077 | Nothing. |
 | **ac6802f** | 672854 | quiet | 44 | 21,487 | 42,022 | 946,337 | One datagram against One firewall (f). Its record passed with the allowance of (f), which has since been removed. |
-| **1b84dd7** | 930417 | separate | 32 | 27,366 | 32,317 | 1,124,118 | **Two datagrams against One firewall** ([below](#the-two-datagrams)). |
+| 1b84dd7 | 930417 | separate | 32 | 27,366 | 32,317 | 1,124,118 | **Two datagrams against One firewall** ([below](#the-two-datagrams)). |
+| **5f7ebd9** | 889344 | shared, 21 | 48 | 22,958 | 48,337 | 1,022,408 | Nothing. |
 
 The runs of ac6802f were built from that commit with later changes to the audit and the simulation alone.
 
-The commit in bold is the last that was audited, in that one run. Hosts there hold only their own groups' ingress rules, and one got its first member of a group 2,892 times.
+The commit in bold is the last that was audited, in that one run, which had the mend for the two datagrams. From 1b84dd7 on, hosts hold only their own groups' ingress rules, and one got its first member of a group over 2,500 times in each run.
 Addresses went to another tenant 695 times. None of the 1,397 revocations in or just after an outage got a 429, nor did any other write of the four tenants.
 Four of its hosts had one core, the other machines two, and the audit's three. Admission has changed since, in aeb4807.
 

@@ -70,7 +70,7 @@ They were not repeated on separate machines, so the difference from the table ab
 | `host-and-follower`, 2980 | 35bdce1 | 19 | held |
 | `fanout-storm`, 1745 | 35bdce1 | 20 | held |
 | `outage-backlog`, 31514 | 35bdce1 | 11,842, all grants | **1,338 waits, and 392 packets on late revocations** |
-| `outage-two-witnesses`, 30555 | 83541f4 | 0 | held |
+| `outage-two-witnesses`, 1751 | 35bdce1 | 2,047 | held |
 | `restart-in-outage`, 3029 | 83541f4 | 282 | held |
 | `outage-cut-off`, 12279 | 83541f4 | 100 | held |
 | `follower-faults`, 10927 | 83541f4 | 25 | held |
