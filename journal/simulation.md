@@ -410,3 +410,6 @@ After the mend for 900033107, 100,100 new seeds from 910000000 all passed at 23d
 
 Of 80,000 new seeds from 960000000 at 2eb2a66, one failed. In 960074494 a pull began just before a cut of 1.48 s. TCP tries again after 1.4 s and then after 3, and the agent began a pull anew only after 2 s of silence.
 So the host was not served within 1.5 s of the return. It now begins anew after 1 s. `TestAPullThatACutInterruptsEndsSoonAfterIt` fails without that, at a cut of 1.45 s.
+
+Of 12,000 more from 970000000 at 946756f, **970005058 fails, and is not traced.** With no fault begun, a packet passed 513 ms after the request that revoked it. The seed fails at 2eb2a66 too.
+The suspects are losses among tiny updates, as in 900033107, and the round trip that a lost large update now costs.
