@@ -106,7 +106,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.takeSeat, c.pruneLoop, c.history.Write, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.takeSeat, c.pruneLoop, c.reviseLoop, c.history.Write, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.sendLoop(ctx, socket); return nil })

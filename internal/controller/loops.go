@@ -17,7 +17,6 @@ type leadership struct {
 	term   uint64
 }
 
-// Errors of Propose are ignored here: the replica, or the agent, asks again for whatever does not reach the log.
 func (c *controller) stepLoop(ctx context.Context) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
@@ -33,10 +32,10 @@ func (c *controller) stepLoop(ctx context.Context) {
 		is := c.leadership.Load()
 		out := c.replica.Step(c.Now, replica.Peer(is.leader), is.term)
 		if out.Lead != nil {
-			_ = c.log.ProposeAsLeader(dated(out.Lead))
+			c.propose(c.log.ProposeAsLeader, out.Lead)
 		}
 		for i := range out.Propose {
-			_ = c.log.Propose(dated(&out.Propose[i]))
+			c.propose(c.log.Propose, &out.Propose[i])
 		}
 		if out.ToLeader != nil {
 			c.log.Send(is.leader, out.ToLeader)
@@ -54,9 +53,12 @@ func (c *controller) stepLoop(ctx context.Context) {
 	}
 }
 
-func dated(c *state.Command) []byte {
-	c.At = state.TimeOf(time.Now())
-	return c.Encode()
+// propose ignores errors: the replica, or the agent, asks again for whatever does not reach the log.
+func (c *controller) propose(to func([]byte) error, command *state.Command) {
+	command.At = state.TimeOf(time.Now())
+	if data, refusal := c.encode(command); refusal == nil {
+		_ = to(data)
+	}
 }
 
 // confirm answers the requests for leases that this replica has noted, if it still leads.

@@ -23,9 +23,13 @@ type submissions struct {
 	current atomic.Bool
 	// version is the replica's, kept here so that a submission need not wait for the state's lock.
 	version atomic.Uint64
+	revised atomic.Bool
 }
 
-func (s *submissions) date(st *state.State) { s.version.Store(uint64(st.Ledger().Version())) }
+func (s *submissions) date(st *state.State) {
+	s.version.Store(uint64(st.Ledger().Version()))
+	s.revised.Store(st.Revised())
+}
 
 type submission struct {
 	// wake is raised when result is set, or else to have the command proposed again.
@@ -88,7 +92,11 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 	}
 	command.At, command.Request.Nonce = state.TimeOf(time.Now()), rand.Uint64()|1
 	command.Request.After = id.Version(c.submissions.version.Load())
-	data, sub := command.Encode(), c.submissions.add(command.Request)
+	data, refusal := c.encode(command)
+	if refusal != nil {
+		return state.Result{Err: refusal}, nil
+	}
+	sub := c.submissions.add(command.Request)
 	defer c.submissions.remove(command.Request)
 	again := time.NewTimer(timing.Repropose)
 	defer again.Stop()

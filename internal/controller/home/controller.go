@@ -122,7 +122,7 @@ func identify(conn tls.ConnectionState) (consensus.NodeID, error) {
 // later. The epoch is drawn afresh and never stored, so a cluster that has lost every disk cannot give
 // the old epoch's versions a second meaning.
 func (c *Controller) Genesis() *state.Command {
-	g := &state.Genesis{Epoch: id.Epoch(random())}
+	g := &state.Genesis{Epoch: id.Epoch(random()), Revised: true}
 	hash, err := hex.DecodeString(c.FirstToken)
 	if err != nil || copy(g.OperatorToken[:], hash) != len(g.OperatorToken) {
 		return nil

@@ -59,6 +59,9 @@ func (w *write) run(c *Command) *Error {
 	case c.Note != nil:
 		w.note(c.Note)
 		return nil
+	case c.Revise:
+		w.finishUpgrade()
+		return nil
 	}
 
 	repeated := w.requests.admit(c.Request, w.version)
@@ -126,7 +129,9 @@ func (w *write) genesis(g *Genesis) *Error {
 	if g.Epoch == 0 {
 		return refuse(CodeInvalid, "epoch", "the epoch cannot be zero")
 	}
-	w.ledger.Begin(g.Epoch, g.Secret)
+	if w.ledger.Begin(g.Epoch, g.Secret); g.Revised {
+		w.revise()
+	}
 	w.mintToken(Token{Name: "first-operator", Role: RoleOperator, Hash: g.OperatorToken})
 	w.record(id.Fleet, "start the cluster")
 	return nil
@@ -138,6 +143,9 @@ func (w *write) restore(r *Restore) *Error {
 	}
 	if r.Epoch == w.ledger.Epoch() {
 		return nil
+	}
+	if r.Revised && !w.Revised() {
+		w.revise()
 	}
 	w.ledger.Restore(r.Epoch, r.AtLeast)
 	w.version = w.ledger.Version()

@@ -57,6 +57,7 @@ type Command struct {
 	Rollout *rollout.Command `cbor:"7,keyasint,omitempty"`
 	Reports []VMReport       `cbor:"8,keyasint,omitempty"`
 	Note    *HostNote        `cbor:"40,keyasint,omitempty"`
+	Revise  bool             `cbor:"42,keyasint,omitempty"` // see State.Revised
 
 	// Any token may issue this.
 	Settle *Settle `cbor:"29,keyasint,omitempty"`
@@ -90,7 +91,8 @@ type Command struct {
 type Genesis struct {
 	Epoch         id.Epoch `cbor:"1,keyasint"`
 	Secret        [32]byte `cbor:"2,keyasint"`
-	OperatorToken [32]byte `cbor:"3,keyasint"` // from HashToken
+	OperatorToken [32]byte `cbor:"3,keyasint"`           // from HashToken
+	Revised       bool     `cbor:"4,keyasint,omitempty"` // see State.Revised
 }
 
 // Restore starts a new epoch on a state that was loaded from a backup, and
@@ -100,6 +102,7 @@ type Restore struct {
 	AtLeast id.Version `cbor:"2,keyasint,omitempty"`
 	// OperatorToken, unless zero, is added: whoever restores may hold no token that is in the backup.
 	OperatorToken [32]byte `cbor:"3,keyasint,omitzero"`
+	Revised       bool     `cbor:"4,keyasint,omitempty"` // see State.Revised
 }
 
 // Settle gives an idempotency key an answer that was reached outside the log,

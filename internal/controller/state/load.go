@@ -24,10 +24,10 @@ func Load(in io.Reader) (*State, error) {
 	if _, err := io.ReadFull(in, magic); err != nil {
 		return nil, fmt.Errorf("state: read the start of the snapshot: %w", err)
 	}
-	if string(magic) != snapshotMagic && string(magic) != format2Magic && string(magic) != format1Magic {
+	if !slices.Contains([]string{snapshotMagic, format3Magic, format2Magic, format1Magic}, string(magic)) {
 		return nil, fmt.Errorf("state: not a snapshot that this release can read: it starts with %q, not %q", magic, snapshotMagic)
 	}
-	l := loader{State: New(), format2: string(magic) == format2Magic}
+	l := loader{State: New(), format2: string(magic) == format2Magic, revised: string(magic) == snapshotMagic}
 	openHosts := l.openHosts
 	l.openHosts = nil
 	err := l.read(in)
@@ -37,7 +37,9 @@ func Load(in io.Reader) (*State, error) {
 	if err = errors.Join(err, l.background.Wait()); err != nil {
 		return nil, fmt.Errorf("state: the snapshot is damaged or cut short: %w", err)
 	}
-	l.openHosts = openHosts
+	if l.openHosts = openHosts; l.revised {
+		l.ledger.Revise()
+	}
 	for _, h := range l.hosts {
 		l.updateHost(h, func() {})
 	}
@@ -48,6 +50,7 @@ func Load(in io.Reader) (*State, error) {
 type loader struct {
 	*State
 	format2    bool
+	revised    bool
 	background errgroup.Group
 	// These wait, in order, for the end of the snapshot.
 	packed    []*part

@@ -17,7 +17,8 @@ import (
 // A snapshot is snapshotMagic, then frames. Each frame holds one part and its
 // checksum, so writing never holds all the records' bytes at once.
 const (
-	snapshotMagic  = "palisade state, format 3\n"
+	snapshotMagic  = "palisade state, format 4\n"
+	format3Magic   = "palisade state, format 3\n" // of release 0.3.0, and written until the state is Revised
 	format2Magic   = "palisade state, format 2\n" // of releases 0.2.x, and only read
 	recordsPerPart = 1024
 	packedPerPart  = 128 << 10 // bytes, after which no further record starts
@@ -81,6 +82,10 @@ func (s *State) Snapshot() func(io.Writer) error {
 	for _, t := range s.tenants {
 		tenants = append(tenants, t.Tenant)
 	}
+	magic := format3Magic
+	if s.Revised() {
+		magic = snapshotMagic
+	}
 	requests, receipts := s.requests.recent, s.receipts.capture()
 	head.Awaited = make(map[id.Tenant][]awaited, len(s.awaited))
 	for t, list := range s.awaited {
@@ -91,7 +96,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		slices.SortFunc(hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(tenants, func(a, b Tenant) int { return cmp.Compare(a.ID, b.ID) })
 		w := partWriter{out: encoding.NewEncoder(out)}
-		_, w.err = io.WriteString(out, snapshotMagic)
+		_, w.err = io.WriteString(out, magic)
 		for piece := range slices.Chunk(ledger(), packedPerPart) {
 			w.write(part{Ledger: piece})
 		}

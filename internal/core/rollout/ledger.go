@@ -23,6 +23,8 @@ type Ledger struct {
 	held bool
 	// protocol is the one that every session joined by. It is zero in data of releases before 0.3.0.
 	protocol int
+	// revised says that the rules of release 0.3.1 hold. The format of the state's snapshot tells it.
+	revised bool
 
 	network   policy.Network
 	networkAt id.Version
@@ -76,6 +78,12 @@ func (l *Ledger) upgrade() {
 		}
 	}
 }
+
+// Revise brings in the rules of release 0.3.1. It is called again on a ledger that is loaded under them.
+func (l *Ledger) Revise() { l.revised = true }
+
+// Revised reports whether Revise has been called. Until then the ledger behaves as in release 0.3.0.
+func (l *Ledger) Revised() bool { return l.revised }
 
 // Serves reports whether the cluster has begun, and is ready for hosts of this release.
 func (l *Ledger) Serves() bool { return l.epoch != 0 && l.protocol == Protocol }

@@ -52,7 +52,7 @@ type Backend struct {
 
 func newBackend(operatorSecret string, log *consensus.Node, h *history.Store) *Backend {
 	b := &Backend{History: h, log: log, state: state.New(), changed: make(chan struct{})}
-	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret)}}).Token
+	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret), Revised: true}}).Token
 	return b
 }
 
