@@ -167,8 +167,8 @@ func NewServer(handler http.Handler, secure *tls.Config) *http.Server {
 			SendPingTimeout:      30 * time.Second,
 			WriteByteTimeout:     answerTime,
 			MaxReadFrameSize:     16 << 10, // each connection keeps a buffer of its largest frame
-			// Keys and versions never repeat, so tables of headers cost more than they save. Zero would mean the default.
-			MaxDecoderHeaderTableSize: 1,
+			// Versions never repeat, so a table of headers costs more than it saves. Zero would mean the default.
+			// The decoder's table must keep its default, which clients use until they have seen the server's settings.
 			MaxEncoderHeaderTableSize: 1,
 		},
 	}
