@@ -101,7 +101,8 @@ type WriteOption func(*writeOptions)
 
 type writeOptions struct {
 	noWait, noRetry bool
-	key, ifMatch    string
+	key             string
+	ifMatch         *string
 	onProgress      func(*Change)
 }
 
@@ -116,7 +117,8 @@ func NoRetryOverloaded() WriteOption { return func(o *writeOptions) { o.noRetry 
 func IdempotencyKey(key string) WriteOption { return func(o *writeOptions) { o.key = key } }
 
 // IfMatch refuses the write unless the tenant's groups and rules are still as they were when etag was read.
-func IfMatch(etag string) WriteOption { return func(o *writeOptions) { o.ifMatch = etag } }
+// An empty etag is an error.
+func IfMatch(etag string) WriteOption { return func(o *writeOptions) { o.ifMatch = &etag } }
 
 // OnProgress calls f, on the caller's goroutine, a few times a second while a committed change is waited for.
 func OnProgress(f func(*Change)) WriteOption { return func(o *writeOptions) { o.onProgress = f } }

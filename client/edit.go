@@ -1,5 +1,7 @@
 package client
 
+import "slices"
+
 // ChangeRequest is several edits that take effect together, in order, or not at all.
 type ChangeRequest struct {
 	Edits []Edit `json:"edits"`
@@ -29,6 +31,32 @@ type Edit struct {
 	AttachAddress  *AttachAddress  `json:"attach_address,omitempty"`
 	DetachAddress  string          `json:"detach_address,omitempty"`
 	ReleaseAddress string          `json:"release_address,omitempty"`
+}
+
+// spelledOut returns the edits with each replacement by a nil slice or map made an empty one, which JSON would write as null.
+func spelledOut(edits []Edit) []Edit {
+	edits = slices.Clone(edits)
+	for i := range edits {
+		if u := edits[i].UpdateGroup; u != nil {
+			u = new(*u)
+			edits[i].UpdateGroup, u.Rules = u, orEmpty(u.Rules)
+		}
+		if u := edits[i].UpdateVM; u != nil {
+			u = new(*u)
+			edits[i].UpdateVM, u.Groups = u, orEmpty(u.Groups)
+			if u.Labels != nil && *u.Labels == nil {
+				u.Labels = &map[string]string{}
+			}
+		}
+	}
+	return edits
+}
+
+func orEmpty[T any](list *[]T) *[]T {
+	if list != nil && *list == nil {
+		return &[]T{}
+	}
+	return list
 }
 
 // UpdateGroup renames or describes a group.

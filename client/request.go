@@ -32,7 +32,8 @@ type call struct {
 	in           any    // encoded as JSON, unless it is a []byte
 	contentType  string
 	out          any // decoded from JSON, unless it is a *[]byte or an io.Writer
-	key, ifMatch string
+	key          string
+	ifMatch      *string
 	slow         time.Duration // how much longer than usual the answer may take
 	thread       *thread       // optional
 	noRetry      bool          // after a 429
@@ -243,8 +244,8 @@ func (r *call) setHeaders(h http.Header, authorization []string) {
 	if r.inDoubt {
 		h[InDoubtHeader] = []string{"true"}
 	}
-	if r.ifMatch != "" {
-		h["If-Match"] = []string{r.ifMatch}
+	if r.ifMatch != nil {
+		h["If-Match"] = []string{*r.ifMatch}
 	}
 }
 

@@ -89,5 +89,5 @@ func (t *TenantClient) Delete(ctx context.Context, opts ...WriteOption) (*Change
 // and the VMs that it starts are running. If the change was committed but the
 // wait failed, both results are set.
 func (t *TenantClient) Change(ctx context.Context, edits []Edit, opts ...WriteOption) (*Change, error) {
-	return t.c.write(ctx, call{method: http.MethodPost, path: t.path + "/changes", in: ChangeRequest{Edits: edits}}, opts)
+	return t.c.write(ctx, call{method: http.MethodPost, path: t.path + "/changes", in: ChangeRequest{Edits: spelledOut(edits)}}, opts)
 }

@@ -81,7 +81,15 @@ type VMFilter struct {
 
 // VMs lists the tenant's VMs.
 func (t *TenantClient) VMs(ctx context.Context, f VMFilter) iter.Seq2[VM, error] {
-	labels := slices.DeleteFunc(append([]string{f.Label}, f.Labels...), func(label string) bool { return label == "" })
+	if slices.Contains(f.Labels, "") { // left out, it would match every VM
+		return func(yield func(VM, error) bool) {
+			yield(VM{}, &Error{Code: CodeInvalid, Field: "label", Message: "a label to filter by is empty"})
+		}
+	}
+	labels := f.Labels
+	if f.Label != "" {
+		labels = append([]string{f.Label}, labels...)
+	}
 	return list[VM](ctx, t.c, t.path+"/vms", url.Values{"label": labels, "state": {string(f.State)}})
 }
 

@@ -4,6 +4,9 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -47,6 +50,8 @@ func guardFlags(cmd *cobra.Command) {
 	}
 }
 
+var wholeNumber = regexp.MustCompile(`^u?int\d*$`)
+
 type guarded struct {
 	pflag.Value
 	repeats, emptyOK bool
@@ -55,12 +60,19 @@ type guarded struct {
 
 func (g *guarded) Set(text string) error {
 	switch {
-	case strings.TrimSpace(text) == "" && !g.emptyOK:
+	case blank(text) && !g.emptyOK:
 		return errors.New("it is empty: give a value, or leave the flag out")
 	case g.given != nil && *g.given != text && !g.repeats:
 		return fmt.Errorf("it takes one value, and was already given %q", *g.given)
 	}
 	g.given = &text
+	if wholeNumber.MatchString(g.Type()) { // pflag would read 010 as octal
+		n, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
+		if err != nil {
+			return errors.New("give a whole number")
+		}
+		return g.Value.Set(strconv.FormatInt(n, 10))
+	}
 	return g.Value.Set(text)
 }
 
@@ -95,13 +107,21 @@ func (l *labels) String() string { return strings.Join(*l, ",") }
 // Set takes several labels with commas between them. The value of a label on its own may hold commas.
 func (l *labels) Set(text string) error {
 	if key, value, _ := strings.Cut(text, "="); !strings.Contains(key, ",") && !strings.Contains(value, "=") {
-		*l = append(*l, strings.Trim(text, `"`))
+		if len(text) > 2 && text[0] == '"' && text[len(text)-1] == '"' { // quoted whole, as in a list
+			text = text[1 : len(text)-1]
+		}
+		*l = append(*l, text)
 		return nil
 	}
 	list, err := csv.NewReader(strings.NewReader(text)).Read()
+	if slices.ContainsFunc(list, blank) {
+		return errors.New("one of the labels is empty")
+	}
 	*l = append(*l, list...)
 	return err
 }
+
+func blank(text string) bool { return strings.TrimSpace(text) == "" }
 
 // values returns the labels for a VM, each of which needs a value and a key of its own.
 func (l labels) values() (map[string]string, error) {

@@ -32,7 +32,10 @@ func applyCommand() *cobra.Command {
 			err = s.plan(file, ifMatch)
 		} else {
 			err = s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
-				return s.Tenant.Apply(ctx, file, append(opts, client.IfMatch(ifMatch))...)
+				if ifMatch != "" {
+					opts = append(opts, client.IfMatch(ifMatch))
+				}
+				return s.Tenant.Apply(ctx, file, opts...)
 			})
 		}
 		if e, ok := errors.AsType[*client.Error](err); ok && e.Line != 0 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -122,6 +123,9 @@ func argsOf(use string) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) < required || len(args) > len(words) && !strings.Contains(use, "...") {
 			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		if i := slices.IndexFunc(args, blank); i >= 0 {
+			return fmt.Errorf("argument %d is empty; usage: %s", i+1, cmd.UseLine())
 		}
 		return nil
 	}

@@ -23,6 +23,9 @@ func joinTokenCommand() *cobra.Command {
 		if ttl < time.Second {
 			return fmt.Errorf("--ttl must be at least 1s, not %v", ttl)
 		}
+		if s.Flags().Changed("uses") && spec.Uses < 1 {
+			return fmt.Errorf("--uses must be at least 1, not %d; leave it out for the default", spec.Uses)
+		}
 		spec.TTLSeconds = int(ttl / time.Second)
 		if controller {
 			spec.Role = client.RoleControllerJoin

@@ -25,10 +25,11 @@ var strict = json.JoinOptions(
 var byteOrderMark = []byte("\ufeff")
 
 func unmarshal(data []byte, v any) error {
-	if err := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), v, strict); err != nil {
+	data = bytes.TrimPrefix(data, byteOrderMark)
+	if err := json.Unmarshal(data, v, strict); err != nil {
 		return explainJSON(err)
 	}
-	return nil
+	return checkBlanks(data)
 }
 
 // fieldMark parts a field from its problem, since huma passes on only the text of a decoding error.

@@ -22,6 +22,9 @@ func checkParameters(known []*huma.Param, r *http.Request) error {
 		if len(r.Header[name]) > 1 {
 			return givenTwice(name)
 		}
+		if slices.Contains(r.Header[name], "") {
+			return noValue(name)
+		}
 	}
 	if condition := r.Header["If-Match"]; condition != nil && condition[0] != "*" && r.Method != http.MethodGet && find("header", "If-Match") < 0 {
 		return fail(client.CodeInvalid, "If-Match", "this route cannot be made conditional: leave the header out")
@@ -37,7 +40,7 @@ func checkParameters(known []*huma.Param, r *http.Request) error {
 		case err != nil || strings.Contains(pair, ";"):
 			return fail(client.CodeInvalid, name, "it is not escaped as a URL needs: write %% as %%25 and ; as %%3B")
 		case strings.TrimSpace(value) == "" && (!strings.HasSuffix(pair, "=") || name != "cursor" && name != "pending_vms"):
-			return fail(client.CodeInvalid, name, "it has no value: give it one, or leave it out")
+			return noValue(name)
 		case seen&(1<<i) != 0 && (known[i].Explode == nil || !*known[i].Explode):
 			return givenTwice(name)
 		default:
@@ -49,4 +52,8 @@ func checkParameters(known []*huma.Param, r *http.Request) error {
 
 func givenTwice(name string) *client.Error {
 	return fail(client.CodeInvalid, name, "it is given twice: give it once, so that what you mean is clear")
+}
+
+func noValue(name string) *client.Error {
+	return fail(client.CodeInvalid, name, "it has no value: give it one, or leave it out")
 }
