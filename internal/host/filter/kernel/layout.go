@@ -191,6 +191,9 @@ const (
 	stateMask  = 0xf
 	stampShift = 24
 	tickShift  = 24 // a tick is 17 ms
+	// stampMark is set in every stamp. Release 0.3.0 did not set it, and could stamp a flow that it had not judged.
+	// So neither program trusts the other's stamps, even while each has some of the devices.
+	stampMark = 1 << (63 - stampShift)
 )
 
 // The states of a flowRecord. Those of a flow mean what they do in package flow.

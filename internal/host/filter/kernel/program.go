@@ -11,6 +11,9 @@ import (
 
 // The files named program_* write the eBPF program. They follow package flow step by step,
 // and TestSameVerdictsAsTheGoFilter holds the two together.
+//
+// Zero means "no reason to drop", "not found" and "no reply", so a step that cannot finish must give no result at all.
+// A missing page, a helper that fails and a loop that runs out all Abort. A spent budget is a reason, which drops the packet where it arises.
 
 var (
 	add, sub, mul, shl, shr = bpf.Add, bpf.Sub, bpf.Mul, bpf.Shl, bpf.Shr
@@ -31,8 +34,6 @@ type packetState struct {
 	frame
 	host hostState
 	now  uint64
-	// broken says that a map lacked what it must have, so that no other finding can be trusted.
-	broken uint64
 
 	// Of the IP payload: the packet's place in its datagram's, and its size.
 	offset, size, more uint64
@@ -87,7 +88,7 @@ func assemble(m *kernelMaps) asm.Instructions {
 		// The outside has no host, so this one plays the part of the sender's, and of the receiver's, for it.
 		p.If(not(p.fromTunnel()), func() {
 			p.If(eq(&p.to.vm, 0), func() { try(p.bars(&p.to.addr, &p.ip.proto, &p.dstPort)) })
-			p.Set(&p.reply, p.answers())
+			try(p.answers())
 			p.If(all(eq(&p.inbound, 0), p.isLocal(&p.to)), func() { try(p.reachNeighbour()) })
 		})
 		p.If(all(eq(&p.reply, 0), either(eq(&p.to.vm, 0), p.isLocal(&p.to))), func() { try(p.admit()) })
@@ -95,7 +96,7 @@ func assemble(m *kernelMaps) asm.Instructions {
 		p.If(eq(device, 0), func() { try(packet.NoRoute) })
 		p.If(ne(&p.ring, 0), func() { p.release(device) })
 		// This spares a namespace VM's packet one pass through the kernel's queue, in which any earlier pieces are.
-		p.If(all(eq(device, &p.port.device), ne(&p.port.veth, 0), eq(or(&p.ring, &p.broken), 0)), func() {
+		p.If(all(eq(device, &p.port.device), ne(&p.port.veth, 0), eq(&p.ring, 0)), func() {
 			p.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
 			p.Return(p.Helper(asm.FnRedirectPeer, device, 0))
 		})
@@ -105,10 +106,10 @@ func assemble(m *kernelMaps) asm.Instructions {
 
 // begin reads the lease before the policy, since a lease is of use only with the update that came with it.
 func (p *program) begin() {
-	for _, v := range []*uint64{&p.broken, &p.reply, &p.floating, &p.room, &p.inbound, &p.ring} {
+	for _, v := range []*uint64{&p.reply, &p.floating, &p.room, &p.inbound, &p.ring} {
 		p.Set(v, 0)
 	}
-	state := bpf.Lookup[hostState](p.Builder, p.maps.State, func() { p.Return(bpf.Drop) }, 0)
+	state := bpf.Lookup[hostState](p.Builder, p.maps.State, p.Abort, 0)
 	p.Set(&p.now, add(p.Helper(asm.FnKtimeGetBootNs), &state.skew))
 	p.Set(&p.host.lease, &state.lease)
 	commit := p.Var(&state.commit)
@@ -118,7 +119,7 @@ func (p *program) begin() {
 	p.Set(&p.host.tunnelAddr, &state.tunnelAddr)
 	p.Set(&p.host.tunnelDevice, &state.tunnelDevice)
 	p.Set(&p.host.outsideDevice, &state.outsideDevice)
-	p.Helper(asm.FnSkbLoadBytes, bpf.Packet, 0, bpf.Address(&p.frame), bpf.Clamp(&p.skb.len, 1, ethLen+ipLen+8+ipLen+8))
+	p.do(asm.FnSkbLoadBytes, bpf.Packet, 0, bpf.Address(&p.frame), bpf.Clamp(&p.skb.len, 1, ethLen+ipLen+8+ipLen+8))
 }
 
 func (p *program) fromTunnel() bpf.Cond    { return eq(&p.skb.device, &p.host.tunnelDevice) }
@@ -133,13 +134,13 @@ func (p *program) function(name string, body func()) *uint64 {
 // must returns any reason that a function gave.
 func (p *program) must(reason *uint64) { p.ReturnIf(ne(reason, 0), reason) }
 
-func (p *program) giveUp() {
-	p.Set(&p.broken, 1)
-	p.Return(0)
+// do calls a helper that gives zero unless it fails.
+func (p *program) do(helper asm.BuiltinFunc, args ...any) {
+	p.If(ne(p.Helper(helper, args...), 0), p.Abort)
 }
 
 func (p *program) sheetOf(store, n any) *sheet {
-	return bpf.Lookup[sheet](p.Builder, p.maps.Stores, p.giveUp, and(store, 1<<slotBits-1), shr(n, sheetBits))
+	return bpf.Lookup[sheet](p.Builder, p.maps.Stores, p.Abort, and(store, 1<<slotBits-1), shr(n, sheetBits))
 }
 
 func cellOf[T any](p *program, store, n any) *T {
@@ -147,7 +148,7 @@ func cellOf[T any](p *program, store, n any) *T {
 }
 
 func pageOf[T any](p *program, room, n any) *T {
-	return bpf.Lookup[T](p.Builder, p.maps.Rooms, p.giveUp, room, n)
+	return bpf.Lookup[T](p.Builder, p.maps.Rooms, p.Abort, room, n)
 }
 
 func vmOf(m *mac) bpf.Expr { return or(shl(&m.high, 32), &m.low) }

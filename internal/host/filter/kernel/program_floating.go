@@ -51,13 +51,13 @@ func (p *program) translate(outer, quoted *bpf.BE32, to any) {
 	now := bpf.New[bpf.BE32](p.Builder)
 	p.Set(now, to)
 	change := func(helper asm.BuiltinFunc, sumAt, flags any) {
-		p.SetIf(ne(p.Helper(helper, bpf.Packet, sumAt, as[uint32](outer), as[uint32](now), flags), 0), &p.broken, 1)
+		p.do(helper, bpf.Packet, sumAt, as[uint32](outer), as[uint32](now), flags)
 	}
 	offsetOf := func(field unsafe.Pointer) uintptr { return uintptr(field) - uintptr(unsafe.Pointer(&p.frame)) }
 	// An address and its header's checksum change by opposite amounts, so no sum that covers both does.
 	rewrite := func(addr *bpf.BE32, ip *ipHeader) {
 		change(asm.FnL3CsumReplace, offsetOf(unsafe.Pointer(&ip.sum)), word)
-		p.SetIf(ne(p.Helper(asm.FnSkbStoreBytes, bpf.Packet, offsetOf(unsafe.Pointer(addr)), bpf.Address(now), word, 0), 0), &p.broken, 1)
+		p.do(asm.FnSkbStoreBytes, bpf.Packet, offsetOf(unsafe.Pointer(addr)), bpf.Address(now), word, 0)
 	}
 	rewrite(outer, &p.ip)
 	p.If(all(eq(&p.offset, 0), ge(&p.size, portsLen)), func() {

@@ -72,13 +72,21 @@ func (p *program) denial() *uint64 {
 	return reason
 }
 
-// answers plays the sender's host: it gives one if the packet is a reply.
+// judgeReply returns unless the flow is allowed. Only a verdict makes the packet an initiator's: without one it is dropped.
+func (p *program) judgeReply() {
+	reason := p.denial()
+	p.ReturnIf(eq(reason, packet.FlowLimit), reason)
+	p.ReturnIf(ne(reason, 0), 0)
+	p.Set(&p.reply, 1)
+}
+
+// answers plays the sender's host: it sets reply if the packet is one.
 func (p *program) answers() *uint64 {
 	return p.function("answers", func() {
 		p.If(p.isICMPError(), func() {
 			p.findQuoted(responder, 0)
-			p.ReturnIf(ne(p.denial(), 0), 0)
-			p.Return(1)
+			p.judgeReply()
+			p.Return(0)
 		})
 		p.setEnds(responder)
 		p.describe(&p.ip, &p.transport, responder)
@@ -89,7 +97,7 @@ func (p *program) answers() *uint64 {
 		})
 		p.ReturnIf(not(p.sharesAddress(1, 0)), 0)
 		p.ReturnIf(all(not(p.carries()), not(p.isSYNACK())), 0)
-		p.ReturnIf(ne(p.denial(), 0), 0)
+		p.judgeReply()
 
 		state := p.Var(p.state())
 		p.If(all(p.isSYNACK(), either(eq(state, opening), eq(state, answered))), func() {
@@ -97,7 +105,6 @@ func (p *program) answers() *uint64 {
 			p.Set(&p.record(&p.flow.place).ack, add(&p.seq, 1, &p.tcpPayload))
 		}, func() { p.noteEnd(state) })
 		p.updateRecord(state)
-		p.Return(1)
 	})
 }
 
@@ -106,8 +113,9 @@ func (p *program) admit() *uint64 {
 	return p.function("admit", func() {
 		p.If(p.isICMPError(), func() {
 			p.findQuoted(initiator, packet.NoFlow)
-			p.ReturnIf(ne(p.denial(), 0), packet.NoFlow)
-			p.Return(0)
+			reason := p.denial()
+			p.ReturnIf(all(ne(reason, 0), ne(reason, packet.FlowLimit)), packet.NoFlow)
+			p.Return(reason)
 		})
 		p.setEnds(initiator)
 		p.describe(&p.ip, &p.transport, initiator)

@@ -66,7 +66,7 @@ func (p *program) sequence() *uint64 {
 		})
 		q, k := p.piece(&p.room, p.Atomic(asm.FetchAdd, &pageOf[roomHeader](p, &p.room, 0).pieces, 1)), p.datagramKey()
 		p.Atomic(asm.Xchg, &q.datagram[1], 0)
-		p.Helper(asm.FnSkbLoadBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(&p.ip.length, 1, maxPiece))
+		p.do(asm.FnSkbLoadBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(&p.ip.length, 1, maxPiece))
 		p.Set(&q.time, &p.now)
 		p.Set(&q.from, from)
 		p.Set(&q.to, to)
@@ -96,7 +96,7 @@ func (p *program) release(device any) {
 				p.SetIf(eq(&q.from, 0), &q.next, next)
 				p.SetIf(eq(&q.from, next), waiting, add(n, ringSize))
 			})
-			p.If(either(eq(waiting, 0), ne(&p.broken, 0)), p.Break)
+			p.If(eq(waiting, 0), p.Break)
 			q := p.piece(&p.ring, waiting)
 			p.Set(&p.offset, next)
 			p.Set(&p.size, &q.size)
@@ -104,8 +104,8 @@ func (p *program) release(device any) {
 			p.If(ne(device, 0), func() {
 				p.Helper(asm.FnCloneRedirect, bpf.Packet, device, 0)
 				p.resize(add(&p.size, ethLen+ipLen))
-				p.Helper(asm.FnSkbStoreBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(add(&p.size, ipLen), 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
-				p.If(not(p.isOfDatagram(q)), p.giveUp) // The ring came round meanwhile.
+				p.do(asm.FnSkbStoreBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(add(&p.size, ipLen), 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
+				p.If(not(p.isOfDatagram(q)), p.Abort) // The ring came round meanwhile.
 				p.translateOut()
 			})
 		})

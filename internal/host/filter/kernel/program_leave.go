@@ -69,17 +69,15 @@ func (p *program) write(offset int, from, size any) {
 	if offset >= ethLen {
 		flags = unix.BPF_F_RECOMPUTE_CSUM
 	}
-	p.SetIf(ne(p.Helper(asm.FnSkbStoreBytes, bpf.Packet, offset, bpf.Address(from), size, flags), 0), &p.broken, 1)
+	p.do(asm.FnSkbStoreBytes, bpf.Packet, offset, bpf.Address(from), size, flags)
 }
 
-func (p *program) resize(size any) {
-	p.SetIf(ne(p.Helper(asm.FnSkbChangeTail, bpf.Packet, size, 0), 0), &p.broken, 1)
-}
+func (p *program) resize(size any) { p.do(asm.FnSkbChangeTail, bpf.Packet, size, 0) }
 
 // send gives the program's verdict.
 func (p *program) send(device any) *uint64 {
 	verdict := p.Var(bpf.Drop)
-	p.If(all(eq(&p.broken, 0), ne(device, 0)), func() { p.Set(verdict, p.Helper(asm.FnRedirect, device, 0)) })
+	p.If(ne(device, 0), func() { p.Set(verdict, p.Helper(asm.FnRedirect, device, 0)) })
 	return verdict
 }
 

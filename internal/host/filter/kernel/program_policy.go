@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math"
 	"time"
 
 	"github.com/cilium/ebpf/asm"
@@ -28,7 +29,7 @@ func (p *program) find(store, k any) *uint64 {
 
 		bits, found := p.Var(shr(store, slotBits)), p.Var(0)
 		home := p.Var(shr(hash, sub(64, bits)))
-		p.Loop(forever, func(i *uint64) {
+		p.Repeat(forever, func(i *uint64) {
 			p.If(eq(found, 0), func() {
 				at := p.Var(and(add(home, i), sub(shl(1, bits), 1)))
 				word := p.Var(bpf.Element(p.Builder, cellOf[cell](p, store, add(1, shr(at, 3)))[:], at))
@@ -69,7 +70,7 @@ func (p *program) openTenant() *uint64 {
 		p.ReturnIf(eq(window[0], 0), packet.Unbound)
 		p.Set(&p.store, window[0])
 		p.Set(&p.floor, window[1])
-		p.Set(&p.stamp, window[2])
+		p.Set(&p.stamp, or(window[2], uint64(stampMark)))
 	})
 }
 
@@ -111,8 +112,10 @@ func (p *program) inBlocks(tree key, addr any) bpf.Cond {
 		p.Set(field, 0)
 	}
 	p.Set(&q.until, 1)
-	p.Set(&q.limit, maxEffort)
-	p.search(&p.fleet, tree)
+	p.Set(&q.limit, uint64(math.MaxUint64)) // A search that stopped early would say that nothing bars the address.
+	root := p.find(&p.fleet, tree)
+	p.If(eq(root, 0), p.Abort)
+	p.search(&p.fleet, root)
 	return ne(p.Var(&q.reached), 0)
 }
 
@@ -140,7 +143,7 @@ const (
 )
 
 // search raises the query's reached to the end of each rule of a tree that matches from there.
-func (p *program) search(store, tree any) {
+func (p *program) search(store, root any) {
 	p.Call("search", func(params []*uint64) {
 		store, at, last, q := params[0], params[1], p.Var(0), &p.query
 		p.ReturnIf(eq(at, 0), 0)
@@ -161,14 +164,14 @@ func (p *program) search(store, tree any) {
 			p.If(either(ge(at, last), ge(&q.reached, &q.until), gt(&q.effort, &q.limit)), p.Break)
 		}
 		// A round and a lookup each cost more than a visit.
-		p.Loop(forever, func(*uint64) {
+		p.Repeat(forever, func(*uint64) {
 			first, cells := p.Var(at), p.sheetOf(store, at)
 			for range 8 {
 				visit(as[node](bpf.Element(p.Builder, cells[:], at)))
 				p.If(ne(shr(xor(at, first), sheetBits), 0), p.Continue)
 			}
 		})
-	}, store, p.find(store, tree)) // Within search, find would be one function too deep for Linux 6.1.
+	}, store, root)
 }
 
 func anyWithin(groups []id.Group, s *span) bpf.Cond {
@@ -222,13 +225,15 @@ func (p *program) groupsAt(version any, e *end, into *groups) {
 	q, form := &p.query, p.Var(&e.binding)
 	p.Set(&into[0], 0)
 	p.If(ne(form, 0), func() {
-		p.Loop(forever, func(*uint64) {
+		p.Repeat(forever, func(*uint64) {
 			p.Set(&q.effort, add(&q.effort, 1))
 			b := cellOf[binding](p, &p.store, form)
 			p.If(gt(&b.from, version), func() {
 				p.SetIf(lt(&b.from, &q.until), &q.until, &b.from)
 				p.Set(form, &b.older)
-				p.If(gt(&q.effort, maxEffort), p.giveUp, p.Continue)
+				p.If(eq(form, 0), p.Abort)
+				p.ReturnIf(gt(&q.effort, &q.limit), packet.FlowLimit)
+				p.Continue()
 			})
 			bpf.Copy(p.Builder, as[[len(b.groups)]id.Group](into), &b.groups)
 			rest := &into[len(b.groups)]
@@ -246,12 +251,12 @@ func (p *program) lacksRule(start any, rules key, own *groups, peer *end, peerGr
 	p.Set(&q.addr, &peer.addr)
 	bpf.Copy(p.Builder, &q.groups, peerGroups)
 	p.Set(&q.reached, start)
-	p.Loop(forever, func(*uint64) {
+	p.Repeat(forever, func(*uint64) {
 		before := p.Var(&q.reached)
 		p.Loop(len(own), func(i *uint64) {
 			group := p.Var(bpf.Element(p.Builder, own[:], i))
 			p.If(either(eq(group, 0), ge(&q.reached, &q.until)), p.Break)
-			p.search(&p.store, or(rules, group))
+			p.search(&p.store, p.find(&p.store, or(rules, group))) // Within search, find would be one function too deep for Linux 6.1.
 		})
 		p.If(either(ge(&q.reached, &q.until), eq(&q.reached, before)), p.Break)
 	})

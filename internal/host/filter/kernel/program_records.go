@@ -99,7 +99,7 @@ func (p *program) updateRecord(state any) {
 		// Most packets write nothing, so CPUs can share the record in their caches.
 		p.SetIf(ne(p.age(r), lag), &r.seen, shr(&p.now, tickShift))
 		p.ReturnIf(eq(next, &f.control), 0)
-		p.Loop(attempts, func(*uint64) {
+		p.Repeat(attempts, func(*uint64) {
 			old := p.Atomic(asm.CmpXchg, &p.record(&f.place).control, next, &f.control)
 			p.If(either(eq(old, &f.control), ne(and(xor(old, &f.control), 1<<stampShift-1), 0)), p.Break)
 			p.Set(&f.control, old)

@@ -39,6 +39,7 @@ type Builder struct {
 	functions []*function
 	views     []view
 	allocated uintptr // of the scratch area
+	aborted   *uint64
 }
 
 type function struct {
@@ -63,6 +64,7 @@ func Program(scratch *ebpf.Map, body func(*Builder)) asm.Instructions {
 		b.emit(asm.Mov.Reg(skbReg, asm.R1), asm.LoadMapPtr(asm.R1, scratch.FD()))
 		b.lookup(0, func() { b.Return(Drop) })
 		b.emit(asm.Mov.Reg(scratchReg, asm.R0))
+		b.aborted = b.Var(0)
 		body(b)
 	})
 	var code asm.Instructions
@@ -161,6 +163,12 @@ func (b *Builder) Return(result any) {
 // ReturnIf is Return on a condition.
 func (b *Builder) ReturnIf(c Cond, result any) { b.If(c, func() { b.Return(result) }) }
 
+// Abort ends the program and drops the packet, from within any function or loop. No caller sees a result, or runs on.
+func (b *Builder) Abort() {
+	b.Set(b.aborted, 1)
+	b.Return(Drop)
+}
+
 // Break ends the loop.
 func (b *Builder) Break() { b.exit(1) }
 
@@ -169,7 +177,15 @@ func (b *Builder) Continue() { b.exit(0) }
 
 // Loop runs body up to limit times. The body is a function of the kernel's, which allows eight
 // nested ones, and it cannot use the views that Lookup or Element have made outside it.
-func (b *Builder) Loop(limit any, body func(i *uint64)) {
+func (b *Builder) Loop(limit any, body func(i *uint64)) { b.loop(limit, body) }
+
+// Repeat is a Loop that its body must end in fewer than limit rounds, or else the program aborts.
+func (b *Builder) Repeat(limit int, body func(i *uint64)) {
+	b.If(Ge(b.loop(limit, body), limit), b.Abort)
+}
+
+// loop gives the number of rounds that began.
+func (b *Builder) loop(limit any, body func(i *uint64)) *uint64 {
 	f := &function{name: fmt.Sprintf("%s_%d", b.fn.name, len(b.functions)), callback: true}
 	f.returned, f.result = b.Var(0), New[uint64](b)
 	b.define(f, func() {
@@ -178,8 +194,9 @@ func (b *Builder) Loop(limit any, body func(i *uint64)) {
 	})
 	b.emit(asm.StoreMem(asm.RFP, savedSKB, skbReg, asm.DWord), asm.StoreMem(asm.RFP, savedScratch, scratchReg, asm.DWord))
 	callback := asm.Instruction{OpCode: asm.LoadImmOp(asm.DWord), Src: asm.PseudoFunc, Dst: asm.R2, Constant: -1}.WithReference(f.name)
-	b.helper(asm.FnLoop, limit, Expr(func(b *Builder, _ []asm.Register) { b.emit(callback) }), frame(savedSKB), 0)
+	rounds := b.Helper(asm.FnLoop, limit, Expr(func(b *Builder, _ []asm.Register) { b.emit(callback) }), frame(savedSKB), 0)
 	b.ReturnIf(Ne(f.returned, 0), f.result)
+	return rounds
 }
 
 // Call calls a function, which its first call defines. Its result is zero unless it returns another.
@@ -200,7 +217,9 @@ func (b *Builder) Call(name string, body func(params []*uint64), args ...any) *u
 		b.Set(param, args[j])
 	}
 	b.emit(asm.Mov.Reg(asm.R1, skbReg), asm.Mov.Reg(asm.R2, scratchReg), asm.Call.Label(name))
-	return b.keep(asm.R0)
+	result := b.keep(asm.R0)
+	b.ReturnIf(Ne(b.aborted, 0), Drop)
+	return result
 }
 
 // Helper calls one of the kernel's functions.
