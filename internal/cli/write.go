@@ -116,7 +116,7 @@ func newProgressLine(s *Session) *progressLine {
 const eraseLine = "\r\x1b[K"
 
 func (p *progressLine) show(change *client.Change) {
-	if change.Epoch == "" {
+	if p.s.Name() == "wait" && change.Progress == nil {
 		return // a version that the user typed, which no controller has yet confirmed to exist
 	}
 	text := Harmless(fmt.Sprintf("version %d: %s", change.Version, change.Summary()))
@@ -143,12 +143,13 @@ func waitCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%q is not a version: give the number that the write printed", args[0])
 		}
-		change := &client.Change{Version: client.Version(version), Stage: client.Committed}
+		epoch, _ := s.Flags().GetString("epoch")
+		change := &client.Change{Epoch: client.Epoch(epoch), Version: client.Version(version), Stage: client.Committed}
 		me, err := s.Client.WhoAmI(s.Context())
 		if err != nil {
 			return err
 		}
-		change.Tenant = cmp.Or(tenantFlag(s.Command), me.Tenant) // with none, the wait is for whichever tenants the version changed
+		change.Tenant = cmp.Or(tenantFlag(s.Command), me.Tenant) // either way, the wait is for whichever tenants the version changed
 		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			done, err := s.Client.Wait(ctx, change, opts...)
 			if err != nil && client.CodeOf(err) != client.CodeWaitTimeout {
@@ -157,6 +158,7 @@ func waitCommand() *cobra.Command {
 			return done, err
 		})
 	})
+	cmd.Flags().String("epoch", "", "fail if the cluster has been restored since this epoch, which a write's JSON names")
 	timeoutFlag(cmd)
 	return cmd
 }

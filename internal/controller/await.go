@@ -117,6 +117,10 @@ func (ws *waiters) release(s *state.State, tenant id.Tenant) {
 }
 
 func (ws *waiters) check(s *state.State, results []replica.Applied) {
+	if slices.ContainsFunc(results, func(r replica.Applied) bool { return r.Outcome.Resumed }) {
+		ws.checkAll(s)
+		return
+	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	ws.touched = ws.touched[:0]

@@ -39,7 +39,7 @@ func (s *puller) serve(w http.ResponseWriter, r hostRequest, p *wire.Pull) error
 	var answer *wire.Pulled
 	var err error
 	pull := func() int {
-		answer, err = s.replica.Pull(r.host, r.key, p)
+		answer, err = s.replica.Pull(s.Now(), r.host, r.key, p)
 		return answer.Size()
 	}
 	// A long round trip may be slow hosts rather than a queue, and must not keep an update back until its host is fenced.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -26,7 +25,7 @@ type Editing struct {
 type Resuming struct {
 	Waiting
 	Version    uint64   `path:"version"`
-	Epoch      string   `query:"epoch" doc:"If given, a restore from backup since the change is noticed."`
+	Epoch      string   `query:"epoch" doc:"If given, any restore from backup since the change is refused, and not only one that undid it."`
 	PendingVMs []string `query:"pending_vms" maxItems:"5000"`
 }
 
@@ -145,7 +144,7 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 		read = s.readInTurn // it looks at every tenant
 	}
 	err := read(ctx, func(st *state.State) error {
-		if in.Epoch != "" && client.Epoch(fold.Text(in.Epoch)) != epochOf(st) {
+		if in.Epoch != "" && client.Epoch(fold.Text(in.Epoch)) != epochOf(st) || st.Ledger().Undone(g.version) {
 			return fail(client.CodeConflict, "epoch", "the cluster has been restored from a backup since that change: read the tenant, and make the change again if it is missing")
 		}
 		if g.version == 0 || g.version > st.Ledger().Version() {
@@ -160,8 +159,8 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 				g.vms = append(g.vms, v)
 			}
 		}
-		if c.tenant == id.Fleet {
-			g.affected = slices.DeleteFunc(st.Ledger().Tenants(), func(t id.Tenant) bool { return st.Enforced(t, g.version) })
+		if c.tenant == id.Fleet || st.Ledger().Enforced(c.tenant, g.version) { // the version may be another tenant's
+			g.affected = st.RollingOut(g.version)
 		}
 		return nil
 	})

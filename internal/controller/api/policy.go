@@ -33,7 +33,7 @@ func (s *Server) policyRoutes() {
 type tenantPolicy struct {
 	tenant  state.Tenant
 	version id.Version
-	settled bool // every change up to version is enforced
+	settled bool // all of the tenant's changes are enforced
 	groups  []*state.Group
 	names   map[id.Group]string
 	members map[id.Group]int
@@ -46,7 +46,7 @@ func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 			return nil, err
 		}
 		p := &tenantPolicy{tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
-		p.settled = st.Ledger().Oldest(t.ID) > p.version
+		p.settled = st.Settled(t.ID)
 		p.names, p.members = make(map[id.Group]string, len(p.groups)), make(map[id.Group]int, len(p.groups))
 		for _, g := range p.groups {
 			p.names[g.ID], p.members[g.ID] = g.Name, st.MemberCount(g.ID)

@@ -59,6 +59,9 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 	if st.Ledger().Held() && !slices.ContainsFunc(fleet.Hosts, awaited) {
 		problems = append(problems, fmt.Sprintf("nothing is confirmed and no address is handed out for up to %v more, while leases from before the restore or upgrade run out", timing.Lease))
 	}
+	if st.Ledger().Restoring() {
+		problems = append(problems, "until the wait after the restore ends, a host passes no VM traffic if an address has left it since the backup, or it had no lease at the restore")
+	}
 	for _, kind := range []struct {
 		problem string
 		has     func(rollout.HostStatus) bool

@@ -206,7 +206,9 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 		return out, nil
 	}
 	if change.Stage == client.Committed {
-		change.Progress = new(s.progress(s.backend.Progress(behind, awaited), c.isOperator()))
+		if behind == g.tenant || c.isOperator() {
+			change.Progress = new(s.progress(s.backend.Progress(behind, awaited), c.isOperator()))
+		}
 		failure = nil
 	}
 	if failure == nil {

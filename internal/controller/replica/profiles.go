@@ -17,13 +17,14 @@ type profiles struct {
 	panel, previous rollout.Panel
 	network         policy.Network
 	controllers     []string
+	restoring       bool
 
 	hosts []hostCopy // by slot
 }
 
 type hostCopy struct {
 	*rollout.Host
-	vmsAt id.Version
+	vmsAt, unboundAt id.Version
 }
 
 func (ps *profiles) copyCommon(s *state.State) {
@@ -31,6 +32,9 @@ func (ps *profiles) copyCommon(s *state.State) {
 	network, networkAt := ledger.Network()
 	if addrs := s.HostsAddrs(ps.at); addrs != nil {
 		ps.controllers, ps.at = addrs, ledger.Version()
+	}
+	if ps.restoring != ledger.Restoring() {
+		ps.restoring, ps.at = ledger.Restoring(), ledger.Version()
 	}
 	ps.network, ps.panel, ps.previous = network, ledger.Panel(), ledger.PreviousPanel()
 	ps.at = max(ps.at, networkAt, ps.panel.ID)
@@ -44,7 +48,7 @@ func (r *Replica) touchProfile(h *rollout.Host) {
 	if l, v := &r.rounds.links[h.Slot()], r.state.Ledger().Version(); l.profileAt != v {
 		record, _ := r.state.Host(h.ID)
 		r.profiles.hosts = rollout.Grown(r.profiles.hosts, h.Slot())
-		r.profiles.hosts[h.Slot()], l.profileAt, l.tenants = hostCopy{h.Clone(), record.Reassigned}, v, nil
+		r.profiles.hosts[h.Slot()], l.profileAt, l.tenants = hostCopy{h.Clone(), record.Reassigned, record.UnboundAt}, v, nil
 	}
 }
 
@@ -52,8 +56,11 @@ func (r *Replica) profile(slot int32, token id.Token) *wire.Profile {
 	ps := &r.profiles
 	h := ps.hosts[slot]
 	p := &wire.Profile{
-		Latest: h.Latest, Cloned: h.Cloned && slices.Contains(h.Superseded, token), Tenants: h.Tenants(), VMsAt: h.vmsAt,
+		Latest: h.Latest, Cloned: h.Cloned && slices.Contains(h.Superseded, token), Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
 		Panel: wire.Panel{ID: ps.panel.ID}, Seated: ps.panel.Has(h.ID) || ps.previous.Has(h.ID), Network: ps.network, Controllers: ps.controllers,
+	}
+	if ps.restoring {
+		p.Tenants, p.Restoring = nil, &wire.Restoring{Tenants: h.Tenants()}
 	}
 	if live := h.Live(); live != nil && live.Token == token {
 		p.Session, p.Tunnel, p.Addr = live.ID, h.Tunnel, live.Witness

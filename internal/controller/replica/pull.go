@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -18,7 +19,7 @@ var (
 
 // Pull answers a host that has proved that it holds the key. A linearizable read must come first.
 // Nothing ever overwrites the bytes of the answer.
-func (r *Replica) Pull(host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, error) {
+func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	ledger := r.state.Ledger()
@@ -38,6 +39,11 @@ func (r *Replica) Pull(host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, 
 		out.Reset, out.Update = true, wire.Update{To: to}
 	}
 	out.Update.Token, out.Update.Profile = p.Token, r.profile(h.Slot(), p.Token)
+	if ledger.Restoring() {
+		r.soft.Lock()
+		out.RestoredAgo = r.tracker.Age(now, ledger.RestoredAt())
+		r.soft.Unlock()
+	}
 	for _, i := range tenants {
 		t := r.feed.byIndex[i]
 		if _, held := slices.BinarySearch(p.Held, t.tenant); out.Reset || p.Tenants && !held {

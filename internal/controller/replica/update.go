@@ -26,7 +26,7 @@ func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Ver
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
 	} else if max(l.profileAt, r.profiles.at) > from {
 		// A few thousand tenants on one host, or as many pools, would not fit.
-		if u.Profile = r.profile(slot, token); 8*(len(u.Profile.Tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
+		if u.Profile = r.profile(slot, token); 8*(len(l.tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
 			u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
 		}
 	}

@@ -12,8 +12,30 @@ import (
 // in force until that earlier change is. Such a follower is therefore confirmed
 // only once all of its tenant's earlier changes are.
 
-// Enforced reports whether a write to the tenant is in force on every host.
+// Enforced reports whether all that a write asked of the tenant is in force on every host. It is the one answer that clients get.
+// During a hold nothing is, since hosts enforce what the state knows nothing of. What came before a restore is in force again with it.
 func (s *State) Enforced(t id.Tenant, v id.Version) bool {
+	restored := s.ledger.RestoredAt()
+	return !s.ledger.Held() && s.rolledOut(t, v) && (v > restored || s.rolledOut(t, restored))
+}
+
+// Settled reports whether all of a tenant's writes are Enforced.
+func (s *State) Settled(t id.Tenant) bool {
+	return !s.ledger.Held() && s.ledger.Oldest(t) == id.Forever
+}
+
+// RollingOut lists the tenants in which a version is not yet confirmed.
+func (s *State) RollingOut(v id.Version) (tenants []id.Tenant) {
+	for t := range s.ledger.Rolling() {
+		if !s.Enforced(t, v) {
+			tenants = append(tenants, t)
+		}
+	}
+	return sortedSet(tenants)
+}
+
+// rolledOut is Enforced but for holds and restores.
+func (s *State) rolledOut(t id.Tenant, v id.Version) bool {
 	_, follows := slices.BinarySearch(s.followers[t], v)
 	return !follows && s.ledger.Enforced(t, v)
 }

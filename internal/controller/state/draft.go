@@ -209,6 +209,9 @@ func (w *write) store(d *draft, e *effect) {
 	for _, diff := range e.vms {
 		w.storeVM(diff)
 		was, now := diff.Before, diff.After
+		if was != nil && (now == nil || now.Host != was.Host || was.Floating != 0 && now.Floating != was.Floating) {
+			w.unbind(w.hosts[was.Host])
+		}
 		if was != nil && now != nil {
 			if !slices.Equal(was.Groups, now.Groups) {
 				w.tenants[now.Tenant].PolicyVersion = w.version

@@ -82,9 +82,17 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 		w.updateHost(h, func() { h.Key, h.Rack, h.Capacity, h.Enrolled, h.Revoked = e.Key, rack, e.Capacity, w.at, false })
 	}
 	w.ledger.AddHost(known, rack)
+	w.unbind(w.hosts[known])
 	w.result.Host = known
 	w.record(id.Fleet, fmt.Sprintf("enrol host %s (%s)", name, known))
 	return nil
+}
+
+// unbind notes that addresses may leave the host, which is told so in the same update.
+func (w *write) unbind(h *host) {
+	if w.Revised() {
+		h.UnboundAt, w.result.Reassigned = w.version, append(w.result.Reassigned, h.ID)
+	}
 }
 
 func (w *write) cordonHost(h *host, cordoned bool) *Error {

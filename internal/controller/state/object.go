@@ -163,8 +163,11 @@ type Host struct {
 	Release string `cbor:"11,keyasint,omitempty"`
 	// CutOff says that it reaches the controllers only through witnesses, and so cannot start a new VM.
 	CutOff bool `cbor:"12,keyasint,omitempty"`
-	Used   Size `cbor:"-"`
-	VMs    int  `cbor:"-"`
+	// UnboundAt is a version since which no address has left its VMs. It is zero until the state is Revised.
+	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
+
+	Used Size `cbor:"-"`
+	VMs  int  `cbor:"-"`
 }
 
 // Role says what a token may do.

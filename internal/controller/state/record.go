@@ -105,7 +105,13 @@ type awaited struct {
 }
 
 func (s *State) enforced(t id.Tenant, a awaited) bool {
-	return (t == id.Fleet || s.Enforced(t, a.Version)) && !slices.ContainsFunc(a.Tenants, func(t id.Tenant) bool { return !s.Enforced(t, a.Version) })
+	waits := func(t id.Tenant) bool {
+		if !s.Revised() {
+			return !s.rolledOut(t, a.Version)
+		}
+		return !s.Enforced(t, a.Version)
+	}
+	return (t == id.Fleet || !waits(t)) && !slices.ContainsFunc(a.Tenants, waits)
 }
 
 // Awaits reports whether a record that Waits has yet to be confirmed.

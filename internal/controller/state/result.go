@@ -20,7 +20,7 @@ type Result struct {
 	Made
 
 	Touched    []id.Tenant // whose waiters to wake; id.Fleet for hosts, pools and the like
-	Reassigned []id.Host   // whose Assignments changed
+	Reassigned []id.Host   // whose Assignments or UnboundAt changed
 	Records    []Record    // for the history
 	Outcome    rollout.Outcome
 }

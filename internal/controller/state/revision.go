@@ -12,6 +12,9 @@ func (s *State) Revised() bool { return s.ledger.Revised() }
 // revise brings in the rules of 0.3.1, and adapts the stored records to them.
 func (w *write) revise() {
 	w.ledger.Revise()
+	for _, h := range w.hosts {
+		w.unbind(h)
+	}
 }
 
 // finishUpgrade revises a cluster that an earlier release began.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/hex"
+	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -46,7 +47,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusUnreachable, "its host holds no lease"
 	case v.Stopped:
 		return StatusStopping, ""
-	case !s.Enforced(v.Tenant, v.Placed):
+	case !s.rolledOut(v.Tenant, v.Placed):
 		return StatusStarting, "its network is not yet enforced on every host"
 	case v.Reported != vm.Running && s.hosts[v.Host].CutOff:
 		return StatusStarting, "its host is cut off from the controllers"
@@ -103,6 +104,11 @@ func (w *write) rollOut(c *rollout.Command) {
 	for i, mark := range outcome.Enforced {
 		if i == 0 || mark.Tenant != outcome.Enforced[i-1].Tenant {
 			w.confirm(mark.Tenant)
+		}
+	}
+	if outcome.Resumed {
+		for _, t := range slices.Sorted(maps.Keys(w.awaited)) {
+			w.confirmRecords(t)
 		}
 	}
 	w.confirmRecords(id.Fleet)

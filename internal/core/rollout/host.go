@@ -187,7 +187,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 		h.Cloned = true
 		return
 	}
-	if h.Token != j.Token {
+	if h.Token != j.Token || l.Restoring() && !j.Serves {
 		out.Rebooted = append(out.Rebooted, h.ID)
 	}
 	if h.Token != 0 && h.Token != j.Token {

@@ -21,6 +21,8 @@ type Ledger struct {
 	version id.Version
 	// held is set from a restore or an upgrade until no host can still enforce what came before it.
 	held bool
+	// restorations is only appended to.
+	restorations []restoration
 	// protocol is the one that every session joined by. It is zero in data of releases before 0.3.0.
 	protocol int
 	// revised says that the rules of release 0.3.1 hold. The format of the state's snapshot tells it.
@@ -53,16 +55,6 @@ func NewLedger() *Ledger {
 
 // Begin starts the first epoch. Hosts' keys derive from the secret.
 func (l *Ledger) Begin(epoch id.Epoch, secret [32]byte) { l.epoch, l.secret = epoch, secret }
-
-// Restore starts a new epoch on a ledger read from a backup. Hosts may be ahead of
-// it, so no floor moves until each has joined again or is declared off, and a lease has passed.
-func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
-	l.epoch, l.version, l.held = epoch, max(l.version, atLeast), true
-	l.panel, l.previous = Panel{}, Panel{}
-	for _, h := range l.hosts {
-		h.Sessions, h.Superseded, h.Cloned, h.Awaited = nil, nil, false, true
-	}
-}
 
 // Protocol is the version of the host protocol, of the lease's rules and of the tunnel.
 const Protocol = 2

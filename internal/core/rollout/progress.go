@@ -81,12 +81,12 @@ type Overview struct {
 func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progress {
 	members := t.ledger.Members(tenant)
 	progress := Progress{Hosts: len(members), Done: len(members)}
+	if t.ledger.held {
+		return t.ledger.rejoining()
+	}
 	w := t.ledger.rolling[tenant]
 	if w == nil || w.find(v) == nil {
 		return progress
-	}
-	if t.ledger.held {
-		return t.ledger.rejoining()
 	}
 	// A change waits for those before it too, and a host that holds any of them owes something.
 	// Every client that waits asks this each second, so it keeps no more hosts in order than it will name.

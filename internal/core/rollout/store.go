@@ -30,6 +30,8 @@ type storedLedger struct {
 	Hosts     []Host         `cbor:"10,keyasint"`
 	Windows   []storedWindow `cbor:"11,keyasint"`
 	Protocol  int            `cbor:"12,keyasint,omitempty"`
+
+	Restorations []restoration `cbor:"60,keyasint,omitempty"`
 }
 
 type storedWindow struct {
@@ -55,7 +57,7 @@ func must[T any](v T, err error) T {
 func (l *Ledger) Snapshot() func() []byte {
 	s := storedLedger{
 		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, Protocol: l.protocol,
-		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous,
+		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations,
 		Hosts: make([]Host, 0, len(l.hosts)), Windows: make([]storedWindow, 0, len(l.windows)),
 	}
 	for h := range l.Hosts() {
@@ -92,7 +94,7 @@ func LoadLedger(data []byte) (*Ledger, error) {
 	}
 	l := NewLedger()
 	l.epoch, l.secret, l.version, l.held, l.protocol = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol
-	l.network, l.networkAt, l.panel, l.previous = s.Network, s.NetworkAt, s.Panel, s.Previous
+	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])
 	}

@@ -2,6 +2,8 @@ package rollout
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -218,8 +220,8 @@ func (l *Ledger) Full(t id.Tenant) bool {
 	return w != nil && w.edits >= WindowCap
 }
 
-// Enforced reports whether a version has been applied and, if it changed the tenant, is confirmed.
-// A revocation can be confirmed before a grant that came ahead of it.
+// Enforced reports whether a version has been applied and, if it changed the tenant, has passed its barriers.
+// A revocation can do so before a grant that came ahead of it. What a client is told is state.State.Enforced.
 func (l *Ledger) Enforced(t id.Tenant, v id.Version) bool {
 	w := l.rolling[t]
 	return v <= l.version && (w == nil || w.find(v) == nil)
@@ -232,6 +234,9 @@ func (l *Ledger) Oldest(t id.Tenant) id.Version {
 	}
 	return id.Forever
 }
+
+// Rolling yields the tenants that have unconfirmed changes, in no order.
+func (l *Ledger) Rolling() iter.Seq[id.Tenant] { return maps.Keys(l.rolling) }
 
 // Members returns the Slot of each host that holds the tenant. It is valid until the next command.
 func (l *Ledger) Members(t id.Tenant) []int32 {

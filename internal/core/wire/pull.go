@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -38,6 +40,8 @@ type Pulled struct {
 	Snapshots []Snapshot `cbor:"5,keyasint,omitempty"`
 	Directory []byte     `cbor:"6,keyasint,omitempty"`
 	VMs       []vm.Spec  `cbor:"7,keyasint,omitempty"` // unless the host knows them
+	// RestoredAgo goes with Profile.Restoring. At least so long has passed since the restore.
+	RestoredAgo time.Duration `cbor:"60,keyasint,omitempty"`
 }
 
 // Size is about how many bytes it takes. It is zero for nil.

@@ -53,6 +53,16 @@ type Profile struct {
 	VMsAt       id.Version     `cbor:"9,keyasint,omitempty"`
 	Network     policy.Network `cbor:"10,keyasint"`
 	Controllers []string       `cbor:"11,keyasint,omitempty"`
+
+	// UnboundAt is zero, or a version since which no address has left the host's VMs.
+	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
+	// Restoring is set, and Tenants is empty, while other hosts may still serve the epoch before a restore.
+	Restoring *Restoring `cbor:"61,keyasint,omitzero"`
+}
+
+// Restoring has the tenants that a host may hold only if it knows that their addresses there are still its own.
+type Restoring struct {
+	Tenants []id.Tenant `cbor:"1,keyasint,omitempty"` // sorted
 }
 
 // Panel is the witnesses as one host asks them.

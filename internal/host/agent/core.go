@@ -69,6 +69,9 @@ type memo struct {
 	Seated bool       `cbor:"7,keyasint,omitempty"`
 	// Vouched is no earlier than this machine's last vouch, in nanoseconds.
 	Vouched int64 `cbor:"8,keyasint"`
+	// UnboundAt is the profile's. Withholds says that the host serves no VM until a restore's hold ends.
+	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
+	Withholds bool       `cbor:"61,keyasint,omitempty"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.

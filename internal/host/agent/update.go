@@ -194,8 +194,10 @@ func (c *Core) finishLoads(now time.Time, loads []policy.Load) {
 func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pulled) error {
 	profile, m := u.Profile, c.memo
 	if m.Epoch != p.Epoch {
-		m = memo{Epoch: p.Epoch, Vouched: m.Vouched}
+		m = memo{Epoch: p.Epoch, Vouched: m.Vouched, Withholds: !c.keptAddresses(now, pulled)}
 	}
+	m.UnboundAt, m.Withholds = profile.UnboundAt, m.Withholds && profile.Restoring != nil
+	tenants := m.tenants(profile)
 	if pulled != nil {
 		m.Keys = pulled.Keys
 	}
@@ -226,13 +228,13 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 		c.held, c.loading = nil, nil
 	}
 	c.held = slices.DeleteFunc(c.held, func(t id.Tenant) bool {
-		if !has(profile.Tenants, t) {
+		if !has(tenants, t) {
 			p.Drops = append(p.Drops, t)
 		}
-		return !has(profile.Tenants, t)
+		return !has(tenants, t)
 	})
 	var next []loading
-	for _, t := range profile.Tenants {
+	for _, t := range tenants {
 		if has(c.held, t) {
 			continue
 		}

@@ -91,7 +91,7 @@ func (l *pull) serve() {
 	request := new(wire.Pull)
 	c.w.must(wire.Unmarshal(wire.Marshal(&l.Pull.Pull), request))
 	c.read(func() {
-		answer, err := c.replica.Pull(h.id, h.key, request)
+		answer, err := c.replica.Pull(c.clock(), h.id, h.key, request)
 		if err == nil && answer.Reset && request.Epoch == answer.Epoch {
 			c.w.saw(FellBehind)
 		} else if err == nil && !request.Tenants {

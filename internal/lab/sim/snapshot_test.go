@@ -31,7 +31,7 @@ func TestASharedSnapshotComesWithTheHostsOwnEdits(t *testing.T) {
 		pullAfter := func(d draft) (facts []byte, holds bool) {
 			w.send(tenant, d)
 			w.pass(time.Second)
-			answer, err := w.leader().replica.Pull(h.id, h.key, &wire.Pull{})
+			answer, err := w.leader().replica.Pull(w.leader().clock(), h.id, h.key, &wire.Pull{})
 			w.must(err)
 			i := slices.IndexFunc(answer.Snapshots, func(s wire.Snapshot) bool { return s.Tenant == tenant.id })
 			facts = answer.Snapshots[i].Facts

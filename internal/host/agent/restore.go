@@ -1,0 +1,28 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// After a restore, hosts that have yet to rejoin go on serving what came after the backup, where one of its
+// addresses may be another VM's. So until their leases are over, a host that has rejoined serves its VMs
+// only if it knows that none of their addresses can have been passed on.
+
+// keptAddresses reports whether the host, as it enters an epoch, knows that. An address leaves a host only once that
+// has heard so or lost its lease, and the old controllers were off before the restore.
+func (c *Core) keptAddresses(now time.Time, pulled *Pulled) bool {
+	m, ago := &c.memo, pulled.RestoredAgo
+	return !m.Withholds && m.UnboundAt != 0 && m.UnboundAt == pulled.Update.Profile.UnboundAt &&
+		c.leasedUntil.After(now.Add(ago/49-ago)) // two clocks may each be 1% off
+}
+
+// tenants returns those that the filter should hold.
+func (m *memo) tenants(p *wire.Profile) []id.Tenant {
+	if p.Restoring != nil && !m.Withholds {
+		return p.Restoring.Tenants
+	}
+	return p.Tenants
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// restoreStory has two tenants, each with a VM on a host of its own that is no witness. The first has a floating address.
+// The backup is taken before since runs. Only the first host then finds the restored controller, until the story ends.
+// The record cannot show a history that goes back, so it is not judged.
+func restoreStory(t *testing.T, since, story func(w *world, first, second *host)) {
+	t.Helper()
+	t.Parallel()
+	w := newWorld(1, nil)
+	ideal(w)
+	w.voters, w.nonVoters, w.fleet, w.latePool, w.tenantCount, w.pool.Bits, w.snapshotEvery = 1, 0, 8, 0, 2, 28, 0
+	w.act(w.startControllers, w.found, func() {
+		w.pass(recovery + time.Second)
+		hosts := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return w.truth.Ledger().Panel().Has(h.id) })
+		for i, tenant := range w.tenants {
+			w.evict(tenant, hosts[i])
+			w.bring(tenant, hosts[i])
+			w.pass(time.Second)
+		}
+		w.changeNow(w.tenants[0], state.Edit{Take: &state.Take{VM: &state.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}}})
+		var backup bytes.Buffer
+		w.must(w.truth.Snapshot()(&backup))
+		since(w, hosts[0], hosts[1])
+
+		c := w.controllers[0]
+		w.begin("restore", true, w.hosts...)
+		rest := w.net.sever([]*node{c.node}, slices.DeleteFunc(w.machineNodes(), func(n *node) bool { return n == hosts[0].node }))
+		first := w.net.sever([]*node{c.node}, []*node{hosts[0].node})
+		w.pass(time.Second)
+		restored, err := state.Load(bytes.NewReader(backup.Bytes()))
+		w.must(err)
+		w.must(c.Restore(&backup))
+		w.truth.State, w.truth.log = restored, w.truth.log[:restored.Ledger().Version()]
+		w.administer(state.Command{Restore: &state.Restore{Epoch: restored.Ledger().Epoch() + 2, Revised: true}})
+		for _, h := range w.hosts {
+			h.owes = 0
+		}
+		first()
+		story(w, hosts[0], hosts[1])
+
+		rest()
+		w.await(4*timing.Lease, "the restore to be enforced", func() bool { return w.truth.Settled(w.tenants[0].id) })
+		if !hosts[0].serves(w.tenants[0]) {
+			w.fail(Progress, "the restore is enforced, and %s does not serve its tenant", hosts[0].name)
+		}
+	})
+	for _, v := range w.outcome.Violations {
+		t.Error(v)
+	}
+}
+
+func (w *world) changeNow(t *tenant, edits ...state.Edit) {
+	w.administer(state.Command{Change: &state.Change{Tenant: t.id, Edits: edits}})
+	w.await(timing.Lease, "a change to be enforced", func() bool { return w.truth.Settled(t.id) })
+}
+
+func (h *host) serves(t *tenant) bool { return h.leased() && h.holds(t.id) }
+
+// expectServing holds a host to one answer from its join, for over a lease.
+func (w *world) expectServing(h *host, t *tenant, want bool) {
+	w.await(2*timing.Lease, "a host to enter the epoch", func() bool {
+		s, err := h.filter.State()
+		return err == nil && s.Epoch == w.truth.Ledger().Epoch()
+	})
+	for range 800 {
+		if h.serves(t) != want {
+			w.fail(Progress, "%s serves its tenant: %t", h.name, !want)
+		}
+		w.pass(10 * time.Millisecond)
+	}
+	if status, _ := w.truth.Status(w.vmsOf(t.id)[0]); status == state.StatusRunning != want {
+		w.fail(Progress, "the VM on %s is shown as %s", h.name, status)
+	}
+}
+
+func withholds(w *world, first, _ *host) { w.expectServing(first, w.tenants[0], false) }
+
+func TestAFloatingAddressThatLeftAfterTheBackupIsNotServedInTheHold(t *testing.T) {
+	restoreStory(t, func(w *world, _, _ *host) {
+		w.changeNow(w.tenants[0], state.Edit{Detach: new(w.vmsOf(w.tenants[0].id)[0].Floating)})
+	}, withholds)
+}
+
+func TestAVMThatWasDeletedAfterTheBackupIsNotServedInTheHold(t *testing.T) {
+	restoreStory(t, func(w *world, _, _ *host) {
+		w.changeNow(w.tenants[0], state.Edit{DeleteVM: &state.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}})
+	}, withholds)
+}
+
+// It never heard that its addresses were passed on.
+func TestAHostThatHadNoLeaseAtTheRestoreServesNothingInTheHold(t *testing.T) {
+	var heal func()
+	restoreStory(t, func(w *world, first, _ *host) {
+		heal = w.net.sever([]*node{first.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
+		w.pass(2 * timing.Lease)
+		w.changeNow(w.tenants[0], state.Edit{DeleteVM: &state.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}})
+	}, func(w *world, first, second *host) {
+		heal()
+		withholds(w, first, second)
+	})
+}
+
+func TestAHostThatKeptItsAddressesServesThroughARestore(t *testing.T) {
+	restoreStory(t, func(w *world, _, _ *host) {
+		w.changeNow(w.tenants[1], state.Edit{DeleteVM: &state.VMRef{ID: w.vmsOf(w.tenants[1].id)[0].ID}})
+	}, func(w *world, first, _ *host) { w.expectServing(first, w.tenants[0], true) })
+}
