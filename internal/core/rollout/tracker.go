@@ -84,6 +84,7 @@ func NewTracker(now time.Time, l *Ledger) *Tracker {
 		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: l, slotOf: map[id.Host]slot{}, loads: newLoads(),
 		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, panel: l.panel.ID, off: map[id.Host]time.Time{},
 	}
+	t.grow()
 	for h := range l.Hosts() {
 		t.follow(now, h)
 	}
@@ -104,6 +105,7 @@ func (t *Tracker) SlotOf(h id.Host) (int32, bool) {
 
 // Applied takes the events of all commands since the last call, which were committed no later than now.
 func (t *Tracker) Applied(now time.Time, events *Events) {
+	t.grow()
 	for _, host := range events.Hosts {
 		h := t.ledger.hosts[host]
 		if s, known := t.slotOf[host]; known && t.ledger.slots[s] == nil {
@@ -117,7 +119,6 @@ func (t *Tracker) Applied(now time.Time, events *Events) {
 			t.follow(now, h)
 		}
 	}
-	t.grow(slot(len(t.ledger.slots) - 1)) // a host may have come and gone
 	for _, b := range events.Barriers {
 		t.charge(t.ledger.Awaits(b), b.Version)
 		t.changed[b.Tenant] = struct{}{}
@@ -159,14 +160,17 @@ func (t *Tracker) retirePanel(now time.Time) {
 	}
 }
 
-func (t *Tracker) grow(s slot) {
-	t.views, t.reached, t.contacts = Grown(t.views, s), Grown(t.reached, s), Grown(t.contacts, s)
-	t.paid, t.oldest, t.newest = Grown(t.paid, s), Grown(t.oldest, s), Grown(t.newest, s)
+// grow gives each of the ledger's slots a place, as one that owes nothing: its host may have come and gone unseen.
+func (t *Tracker) grow() {
+	for s := slot(len(t.views)); int(s) < len(t.ledger.slots); s++ {
+		t.views, t.reached, t.contacts = Grown(t.views, s), Grown(t.reached, s), Grown(t.contacts, s)
+		t.paid, t.oldest, t.newest = Grown(t.paid, s), Grown(t.oldest, s), Grown(t.newest, s)
+		t.summarise(s)
+	}
 }
 
 // follow brings the view of a host into line with its sessions in the ledger.
 func (t *Tracker) follow(now time.Time, h *Host) {
-	t.grow(h.slot)
 	if t.slotOf[h.ID] = h.slot; h.Off && id.Version(h.Latest) > t.Version() {
 		t.off[h.ID] = now
 	}

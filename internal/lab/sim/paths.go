@@ -30,6 +30,7 @@ const (
 	TenantForgotten     Path = "a tenant was left with no facts"
 	AddressReused       Path = "an address went to another tenant"
 	FloatingReused      Path = "a floating address went to another tenant"
+	HostRemoved         Path = "a host was enrolled and removed"
 	HeldPacketDelivered Path = "a packet was delivered after over a lease in flight"
 )
 
@@ -41,6 +42,7 @@ var RarePaths = []Path{
 	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, PullAbandoned,
 	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
+	HostRemoved,
 }
 
 func (w *world) saw(p Path) { w.outcome.Paths[p] = true }

@@ -305,6 +305,7 @@ func (w *world) heal() {
 			w.rec.Final = append(w.rec.Final, final(s, t))
 		}
 	})
+	w.replay()
 	w.rec.End = w.now
 }
 

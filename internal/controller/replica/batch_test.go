@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// churn writes a log in which hosts come, hold VMs and go. Many of its commands are refused.
+func churn(seed uint64) (log [][]byte) {
+	r, s := rand.New(rand.NewPCG(seed, 0)), state.New()
+	var operator state.TokenID
+	run := func(c state.Command) state.Result {
+		c.Actor = operator
+		log = append(log, c.Encode())
+		return s.Apply(&c)
+	}
+	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revised: seed%2 == 0}}).Token
+	run(state.Command{Rollout: &rollout.Command{Upgrade: true}})
+	run(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	tenant, hosts := run(state.Command{CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant, []id.Host{0}
+	change := func(e state.Edit) { run(state.Command{Change: &state.Change{Tenant: tenant, Edits: []state.Edit{e}}}) }
+	web := state.GroupRef{Name: "web"}
+	change(state.Edit{CreateGroup: &state.CreateGroup{Name: web.Name}})
+	for i := range 300 {
+		// The first hosts stay, so that a change of web concerns only some of the tenant's.
+		target, version := hosts[len(hosts)-1], s.Ledger().Version()
+		vm, stays := fmt.Sprint("vm-", target), len(hosts) < 4
+		h, host := s.Ledger().Host(target), &state.HostCommand{Host: target}
+		switch kind := r.IntN(14); {
+		case h == nil || stays && len(h.Tenants()) > 0:
+			name := fmt.Sprint("host-", i)
+			hosts = append(hosts, run(state.Command{EnrolHost: &state.EnrolHost{Name: name, Key: state.HashToken(name), Capacity: state.Size{CPUs: 8, MemoryMiB: 8192}}}).Host)
+		case kind < 2:
+			at := policy.Endpoint{Addr: 11<<24 + policy.Addr(i), Port: 1}
+			run(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: target, Token: id.Token(i + 1), After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+		case kind < 4:
+			run(state.Command{Rollout: &rollout.Command{Resume: true, Advances: []rollout.Advance{
+				{Tenant: id.Fleet, Cleared: version, Opened: version}, {Tenant: tenant, Cleared: version, Opened: version},
+			}}})
+		case stays:
+			change(state.Edit{CreateVM: &state.CreateVM{Name: vm, Host: target}})
+		case kind == 4:
+			change(state.Edit{CreateVM: &state.CreateVM{Name: vm, Host: target, Groups: []state.GroupRef{web}}})
+		case kind == 5:
+			change(state.Edit{DeleteVM: &state.VMRef{Name: vm}})
+		case kind == 6 && i%4 == 0:
+			run(state.Command{DrainHost: &state.DrainHost{Host: target}})
+		case kind == 7 && i%2 == 0:
+			run(state.Command{DeclareHostOff: host})
+		case kind == 8 && i%4 == 0:
+			run(state.Command{RevokeHost: host})
+		case kind == 9 && i%8 == 0:
+			run(state.Command{Restore: &state.Restore{Epoch: id.Epoch(i + 2)}})
+		case kind > 11:
+			rule := policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: uint16(i), Hi: uint16(i)}
+			change(state.Edit{AddRule: &state.AddRule{Group: web, Rule: state.RuleSpec{Rule: rule}}})
+		default:
+			run(state.Command{RemoveHost: host})
+		}
+	}
+	return log
+}
+
+// leadAfter returns the state that a log gives, and what a replica that has applied it then proposes as leader.
+func leadAfter(t *testing.T, log [][]byte, batchSize int, throughSnapshots bool) (stored []byte, proposed []*state.Command) {
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	now := time.Unix(1e9, 0)
+	r := New(now, Config{Self: 1, WantStep: func() {}, WantSend: func() {}})
+	for batch := range slices.Chunk(log, batchSize) {
+		if throughSnapshots {
+			var saved bytes.Buffer
+			must(r.Snapshot()(&saved))
+			must(r.Restore(now, &saved))
+		}
+		_, err := r.Apply(now, batch)
+		must(err)
+	}
+	var saved bytes.Buffer
+	must(r.Snapshot()(&saved))
+	for end := now.Add(timing.Renew); now.Before(end); now = now.Add(timing.Retry) {
+		proposed = append(proposed, r.Step(func() time.Time { return now }, 1, 1).Lead)
+		r.Send(now, new(Outbox))
+	}
+	r.Overview(now)
+	return saved.Bytes(), proposed
+}
+
+func TestApplyingIsIndependentOfBatching(t *testing.T) {
+	for seed := range uint64(60) {
+		log := churn(seed)
+		want, wantProposed := leadAfter(t, log, 1, false)
+		for _, size := range []int{2, 7, 40, len(log)} {
+			if got, proposed := leadAfter(t, log, size, false); !bytes.Equal(got, want) || !reflect.DeepEqual(proposed, wantProposed) {
+				t.Fatalf("seed %d: batches of %d give another state, or another leader", seed, size)
+			}
+		}
+		if got, _ := leadAfter(t, log, 23, true); !bytes.Equal(got, want) {
+			t.Fatalf("seed %d: snapshots give another state", seed)
+		}
+	}
+}

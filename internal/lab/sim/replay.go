@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// passThrough enrols a host that never starts, and removes it again.
+func (w *world) passThrough(*host) {
+	name := fmt.Sprint("visitor-", w.rng.Uint32())
+	enrol := &state.EnrolHost{Name: name, Key: state.HashToken(name), Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}
+	w.submit(state.Command{EnrolHost: enrol}, func(r state.Result) { w.dismiss(&state.HostCommand{Host: r.Host}) })
+}
+
+// dismiss tries until the host is gone. A restore between its two commands has the second refused.
+func (w *world) dismiss(visitor *state.HostCommand) {
+	w.submit(state.Command{DeclareHostOff: visitor}, func(state.Result) {
+		w.submit(state.Command{RemoveHost: visitor}, func(state.Result) {
+			if w.saw(HostRemoved); w.truth.Ledger().Host(visitor.Host) != nil {
+				w.dismiss(visitor)
+			}
+		})
+	})
+}
+
+// replay has a new replica apply the whole log in batches of some size, perhaps through a snapshot, and then lead.
+func (w *world) replay() {
+	now, size := time.Unix(1e9, 0), pick(w.schedule, 2, 16, len(w.truth.log))
+	r := replica.New(now, replica.Config{Self: 1, WantStep: func() {}, WantSend: func() {}})
+	for batch := range slices.Chunk(w.truth.log, size) {
+		_, err := r.Apply(now, batch)
+		if w.must(err); w.chance(0.02) {
+			var saved bytes.Buffer
+			w.must(r.Snapshot()(&saved))
+			w.must(r.Restore(now, &saved))
+		}
+	}
+	for end := now.Add(timing.Renew); now.Before(end); now = now.Add(timing.Retry) {
+		r.Step(func() time.Time { return now }, 1, 1)
+		r.Send(now, new(replica.Outbox))
+	}
+	r.Overview(now)
+	r.View(func(s *state.State) { w.digest(fmt.Sprint("a replay in batches of ", size), s) })
+}
