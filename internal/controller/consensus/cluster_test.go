@@ -152,7 +152,7 @@ func (c *cluster) prepare(id NodeID, voter bool) Member {
 	secure := ok(c.authority.Credentials(pki.Controller{Cluster: 1, ID: uint64(id)}, nil))(c.t).PeerTLS()
 	r := &replica{port: port, cfg: Config{
 		ID: id, Cluster: "test", Dir: filepath.Join(dir, "data"), MembersFile: filepath.Join(dir, "members.json"),
-		Members: c.members, ServerTLS: secure, ClientTLS: secure, SnapshotEvery: 20,
+		AppliedFile: filepath.Join(dir, "applied"), Members: c.members, ServerTLS: secure, ClientTLS: secure, SnapshotEvery: 20,
 		Identify: func(state tls.ConnectionState) (NodeID, error) {
 			peer, err := pki.PeerController(state)
 			return NodeID(peer.ID), err

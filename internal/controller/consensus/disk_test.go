@@ -52,7 +52,8 @@ func TestTornTailIsRepaired(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := stoppedSingle(t, 10)
 			c.damage(1, logFiles, c.written[9], tear)
-			c.written = c.written[:9] // a write that tore was never acknowledged
+			c.written = c.written[:9] // a write that tore was never acknowledged, or applied
+			check(t, os.Remove(c.replicas[1].cfg.AppliedFile))
 			c.start(1).verify(1)
 			c.write(1, 2)
 			c.crash(1)
@@ -187,6 +188,9 @@ func TestStoreReadsBackWhatCounts(t *testing.T) {
 			dir := t.TempDir()
 			log, _, err := openStore(dir, "test")
 			check(t, err)
+			for _, w := range test.then {
+				saveSnapshot(t, dir, w.Snapshot)
+			}
 			check(t, errors.Join(log.write(append([]core.Write{first}, test.then...)), log.close()))
 			log, saved, err := openStore(dir, "test")
 			check(t, err)
@@ -213,6 +217,7 @@ func TestSegmentsBeforeTheSnapshotAreDeleted(t *testing.T) {
 		hard = &pb.HardState{Term: new(uint64(1)), Commit: new(index)}
 		check(t, log.write([]core.Write{{Hard: hard, Entries: entries(1, index, index, 1<<20)}}))
 	}
+	saveSnapshot(t, dir, core.Position{Index: last - 1, Term: 1})
 	check(t, log.write([]core.Write{{Hard: hard, Snapshot: core.Position{Index: last - 1, Term: 1}}}))
 	check(t, log.close())
 	for range 2 { // the first start deletes; the second reads what is left

@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -76,6 +78,9 @@ func (a *applier) startCount() {
 }
 
 func (a *applier) run(task core.Task) error {
+	if err := a.applied.reach(cmp.Or(task.Last, task.Restore)); err != nil {
+		return fmt.Errorf("cannot note how far the log has been applied: %w", err)
+	}
 	switch {
 	case task.Reads > 0:
 		a.completeReads(task.Reads)

@@ -56,6 +56,8 @@ type Config struct {
 	Dir string
 	// MembersFile keeps the member list once it has changed. It must not roll back with Dir.
 	MembersFile string
+	// AppliedFile tells an old copy of Dir from a current one, so it must not roll back with Dir either.
+	AppliedFile string
 	// Members is the list to use until then. Founders all have the same one. A replica that joins later has
 	// the present members, and itself as a non-voter.
 	Members []Member
@@ -86,6 +88,7 @@ type Node struct {
 	cfg       Config
 	store     *store
 	snapshots snapshots
+	applied   *appliedFile // only the applier writes it
 	transport *transport
 
 	ctx     context.Context // ends, with the reason, when the node stops
@@ -132,6 +135,9 @@ func Open(cfg Config) (*Node, error) {
 		if n.store != nil {
 			_ = n.store.close()
 		}
+		if n.applied != nil {
+			_ = n.applied.Close()
+		}
 		return nil, err
 	}
 	n.transport = newTransport(n)
@@ -156,19 +162,22 @@ func (n *Node) load() error {
 	}
 	// No earlier run holds the folder now, so the silence after a start can pass while the snapshot loads.
 	began := boottime.Now()
-	if n.snapshots, err = openSnapshots(cfg.Dir, saved.Snapshot); err != nil {
-		return err
-	}
-	if saved.Snapshot.Index > 0 {
+	if n.snapshots = snapshotsOf(cfg.Dir); saved.Snapshot.Index > 0 {
 		if err := n.snapshots.restore(saved.Snapshot, cfg.Machine); err != nil {
 			return err
 		}
 	}
+	if n.applied, err = openApplied(cfg.AppliedFile, cfg.Cluster); err != nil {
+		return err
+	}
 	n.core, err = core.New(core.Config{
-		ID: cfg.ID, Members: members, Gone: cfg.Gone, Saved: saved, SaveMembers: file.save, Pace: pace,
+		ID: cfg.ID, Members: members, Gone: cfg.Gone, Saved: saved, Applied: n.applied.last, SaveMembers: file.save, Pace: pace,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, //nolint:gosec // must differ between runs, not be secret
 	}, began)
-	return err
+	if err != nil {
+		return err
+	}
+	return n.snapshots.tidy(saved.Snapshot)
 }
 
 // do runs f on the core, sends its messages and passes its other effects to the workers' queues. It returns why the node has stopped,
@@ -384,5 +393,5 @@ func (n *Node) shutDown() error {
 	n.stop(ErrClosed)
 	n.transport.seal()
 	n.workers.Wait()
-	return n.store.close()
+	return errors.Join(n.store.close(), n.applied.Close())
 }

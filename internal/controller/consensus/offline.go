@@ -22,8 +22,8 @@ func Seed(dir, cluster string, snapshot func(io.Writer) error) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.close()) }()
-	files, err := openSnapshots(dir, saved.Snapshot)
-	if err != nil {
+	files := snapshotsOf(dir)
+	if err := files.tidy(saved.Snapshot); err != nil {
 		return err
 	}
 	at := core.Position{Index: 1, Term: 1}
@@ -44,12 +44,10 @@ func Salvage(dir, cluster string, machine Machine) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.close()) }()
-	files, err := openSnapshots(dir, saved.Snapshot)
-	if err == nil && saved.Snapshot.Index > 0 {
-		err = files.restore(saved.Snapshot, machine)
-	}
-	if err != nil {
-		return err
+	if saved.Snapshot.Index > 0 {
+		if err := snapshotsOf(dir).restore(saved.Snapshot, machine); err != nil {
+			return err
+		}
 	}
 	for _, entry := range saved.Entries {
 		commands, err := core.Commands(entry)

@@ -25,13 +25,14 @@ const snapshotName = "%016x-%016x.snapshot" // index, term
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// openSnapshots also deletes all but the current snapshot: the rest were left by a crash.
-func openSnapshots(dataDir string, current core.Position) (snapshots, error) {
-	s := snapshots{filepath.Join(dataDir, "snapshots")}
-	if err := errors.Join(os.MkdirAll(s.dir, 0o700), fsync.Dir(dataDir)); err != nil {
-		return s, err
+func snapshotsOf(dataDir string) snapshots { return snapshots{filepath.Join(dataDir, "snapshots")} }
+
+// tidy makes the folder, or deletes what a crash has left in it. The current snapshot must have been seen to open.
+func (s snapshots) tidy(current core.Position) error {
+	if err := errors.Join(os.MkdirAll(s.dir, 0o700), fsync.Dir(filepath.Dir(s.dir))); err != nil {
+		return err
 	}
-	return s, s.remove(func(name string) bool { return name != filepath.Base(s.path(current)) })
+	return s.remove(func(name string) bool { return name != filepath.Base(s.path(current)) })
 }
 
 func (s snapshots) path(at core.Position) string {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -57,9 +58,9 @@ func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
 			return nil, core.Saved{}, fmt.Errorf("cannot write to %s: %w", dataDir, err)
 		}
 	}
-	log, found, saved, err := readLog(dir)
+	log, found, saved, err := readLog(dir, snapshotsOf(dataDir))
 	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), dir) { // a write was cut short
-		log, found, saved, err = readLog(dir)
+		log, found, saved, err = readLog(dir, snapshotsOf(dataDir))
 	}
 	_, ofSystem := errors.AsType[*fs.PathError](err)
 	switch {
@@ -103,7 +104,7 @@ func createLog(dir string, l label) error {
 	return errors.Join(log.Close(), fsync.Dir(filepath.Dir(filepath.Dir(dir)))) // the data folder may be new too
 }
 
-func readLog(dir string) (log *wal.WAL, found label, saved core.Saved, err error) {
+func readLog(dir string, files snapshots) (log *wal.WAL, found label, saved core.Saved, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // the library panics on a record that it cannot decode
 			err = fmt.Errorf("%v", cause)
@@ -119,10 +120,10 @@ func readLog(dir string) (log *wal.WAL, found label, saved core.Saved, err error
 	if err != nil {
 		return nil, found, saved, err
 	}
-	if len(starts) == 0 {
-		return nil, found, saved, errors.New("its first segments are missing")
+	start, err := newestStart(starts, files)
+	if err != nil {
+		return nil, found, saved, err
 	}
-	start := starts[len(starts)-1]
 	if log, err = wal.Open(zap.NewNop(), dir, start); err != nil {
 		return nil, found, saved, err
 	}
@@ -136,8 +137,28 @@ func readLog(dir string) (log *wal.WAL, found label, saved core.Saved, err error
 	if n := len(entries); n > 0 && entries[n-1].GetTerm() > hard.GetTerm() { // torn between entries and term
 		hard.Term, hard.Vote = entries[n-1].Term, nil
 	}
-	saved = core.Saved{Hard: hard, Snapshot: core.Position{Index: start.GetIndex(), Term: start.GetTerm()}, Entries: entries}
+	if last := start.GetIndex() + uint64(len(entries)); hard.GetCommit() > last {
+		return log, found, saved, fmt.Errorf("it has committed entry %d, and neither it nor a snapshot goes past %d", hard.GetCommit(), last)
+	}
+	saved = core.Saved{Hard: hard, Snapshot: positionOf(start), Entries: entries}
 	return log, found, saved, cbor.Unmarshal(encoded, &found)
+}
+
+// newestStart passes over a record whose snapshot is gone. A crash can leave one that no commit index covers:
+// the next start deletes its file, and later commits then make it count.
+func newestStart(starts []*walpb.Snapshot, files snapshots) (*walpb.Snapshot, error) {
+	for _, start := range slices.Backward(starts) {
+		if _, err := os.Stat(files.path(positionOf(start))); err == nil || start.GetIndex() == 0 {
+			return start, nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return nil, errors.New("its first segments, or the snapshot that they follow, are missing")
+}
+
+func positionOf(start *walpb.Snapshot) core.Position {
+	return core.Position{Index: start.GetIndex(), Term: start.GetTerm()}
 }
 
 // write makes the writes durable, with one sync unless there is a snapshot among them.

@@ -90,7 +90,7 @@ func openLog(t testing.TB) *consensus.Node {
 	listener := Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	dir := t.TempDir()
 	log := Must(consensus.Open(consensus.Config{
-		ID: 1, Cluster: "test", Dir: dir + "/log", MembersFile: dir + "/members", Listener: listener, Machine: noMachine{},
+		ID: 1, Cluster: "test", Dir: dir + "/log", MembersFile: dir + "/members", AppliedFile: dir + "/applied", Listener: listener, Machine: noMachine{},
 		Members: []consensus.Member{{ID: 1, Addr: listener.Addr().String(), Voter: true}}, ServerTLS: &tls.Config{}, ClientTLS: &tls.Config{},
 	}))
 	t.Cleanup(func() { _ = log.Close() })

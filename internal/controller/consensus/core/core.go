@@ -6,7 +6,8 @@
 //   - A quorum is a majority of all voters counting only sure ones, or else every voter.
 //   - A replica becomes sure when it sees committed a marker that it proposed after starting. Its log then
 //     holds everything committed before. It casts no further vote in that term, and never repeats a vote.
-//   - The member list is kept apart from the log, where it does not roll back.
+//   - The member list is kept apart from the log, where it does not roll back. So is the last entry applied, and no
+//     vote goes to a log without it. If most disks are old there is then no leader, and no version gets a second meaning.
 //
 // The driver calls Tick every TickInterval and the other methods as things happen, and after any of them
 // carries out what Effects returns. A Core is not safe for concurrent use. It panics if the log contradicts
@@ -53,7 +54,10 @@ var (
 	ErrBusy      = errors.New("too many changes are waiting for the log")
 	ErrTooLarge  = fmt.Errorf("a command is limited to %d MiB", MaxCommand>>20)
 	ErrRemoved   = errors.New("this replica was removed from the cluster")
+	ErrOldDisk   = errors.New("the data folder is an old copy, or has lost its end")
 )
+
+const oldDiskRemedy = "put the newest data folder back, or else begin a new epoch with `palisade restore`, from a backup or from `palisade controller salvage`"
 
 // Machine is the replicated state machine.
 type Machine interface {
@@ -67,6 +71,11 @@ type Machine interface {
 
 // Position names a log entry.
 type Position struct{ Index, Term uint64 }
+
+// covers reports whether a log that ends here may hold a committed entry. That of every rightful leader does.
+func (p Position) covers(committed Position) bool {
+	return p.Term > committed.Term || p.Term == committed.Term && p.Index >= committed.Index
+}
 
 // Saved is what a replica finds on its data disk. The driver restores the machine from Snapshot, if its index
 // is not 0; the core then hands out the entries that follow.
@@ -84,6 +93,8 @@ type Config struct {
 	// and the leader removes them.
 	Gone  []NodeID
 	Saved Saved
+	// Applied is an entry that an earlier run has applied, if one is known.
+	Applied Position
 	// SaveMembers stores a member list durably, apart from the data disk, before it is used.
 	SaveMembers func(Membership) error
 	// Pace, for each five members, is the least time between two entries of commands. Unless it is 0, the driver must heed Effects.Wake.
@@ -138,6 +149,14 @@ func New(cfg Config, now time.Time) (*Core, error) {
 	if err := c.load(cfg.Saved); err != nil {
 		return nil, err
 	}
+	alone := c.members.voters() == 1 && c.members.isVoter(cfg.ID)
+	if last := c.last(); !last.covers(cfg.Applied) {
+		old := fmt.Errorf("%w: its log ends at entry %d, and entry %d has been applied", ErrOldDisk, last.Index, cfg.Applied.Index)
+		if alone {
+			return nil, fmt.Errorf("%w; %s", old, oldDiskRemedy)
+		}
+		cfg.Log.Warn("waiting for a leader with a newer log; if no voter has one, "+oldDiskRemedy, "why", old)
+	}
 	c.cfg.Saved = Saved{} // so that compaction frees the entries
 	var err error
 	c.raft, err = raft.NewRawNode(&raft.Config{
@@ -162,7 +181,7 @@ func New(cfg Config, now time.Time) (*Core, error) {
 	c.observe()
 	c.resetElectionTimer()
 	c.election.quiet = loyalTicks
-	if c.members.voters() == 1 && c.members.isVoter(cfg.ID) {
+	if alone {
 		c.campaign() // nobody else holds a vote of ours
 	} else {
 		c.silentUntil = now.Add(Silence)
@@ -217,7 +236,7 @@ func (c *Core) receiveRaft(now time.Time, m Message) {
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		c.acknowledged(m)
 	case pb.MsgVote:
-		if c.mayVote(m.Raft.GetTerm()) {
+		if c.mayVote(m.Raft.GetTerm()) && c.hasAllApplied(m.Raft) {
 			c.step(m.Raft)
 		}
 	case pb.MsgPreVoteResp, pb.MsgVoteResp:
@@ -232,7 +251,11 @@ func (c *Core) receiveRaft(now time.Time, m Message) {
 		if c.leads() {
 			c.step(m.Raft)
 		}
-	case pb.MsgPreVote, pb.MsgReadIndexResp:
+	case pb.MsgPreVote:
+		if c.hasAllApplied(m.Raft) {
+			c.step(m.Raft)
+		}
+	case pb.MsgReadIndexResp:
 		c.step(m.Raft)
 	default:
 	}

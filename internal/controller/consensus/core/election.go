@@ -79,8 +79,23 @@ func (c *Core) mayVote(term uint64) bool {
 	return term > c.sureTerm && (term != c.term || c.vote == 0)
 }
 
+// hasAllApplied reports whether the candidate of a request for votes has all that this replica ever applied.
+func (c *Core) hasAllApplied(request *pb.Message) bool {
+	return Position{request.GetIndex(), request.GetLogTerm()}.covers(c.cfg.Applied)
+}
+
+// last is where the durable log ends.
+func (c *Core) last() Position {
+	index, _ := c.log.LastIndex() // memory cannot fail
+	term, _ := c.log.Term(index)
+	return Position{index, term}
+}
+
 // requestVotes opens a ballot and sends the library's request, which it addressed to the proxy, to the voters.
 func (c *Core) requestVotes(now time.Time, request *pb.Message) {
+	if !c.hasAllApplied(request) {
+		return
+	}
 	b := &ballot{answer: pb.MsgVoteResp, term: request.GetTerm(), closes: now.Add(voteLifetime), votes: map[NodeID]bool{}}
 	if request.GetType() == pb.MsgPreVote {
 		b.answer = pb.MsgPreVoteResp
