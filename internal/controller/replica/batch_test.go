@@ -114,3 +114,19 @@ func TestApplyingIsIndependentOfBatching(t *testing.T) {
 		}
 	}
 }
+
+// A witness that is off may have vouched until then, so waits count from that time.
+func TestAHostThatIsDeclaredOffAndRemovedInOneBatchIsDated(t *testing.T) {
+	s := upgraded(t)
+	s.run(timing.Renew)
+	s.apply(&state.Command{Actor: s.operator(), EnrolHost: &state.EnrolHost{Name: "spare", Key: [32]byte{9}, Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}})
+	host := &state.HostCommand{Host: s.results[0].Host}
+	s.now = s.now.Add(time.Minute)
+	off, remove := state.Command{Actor: s.operator(), DeclareHostOff: host}, state.Command{Actor: s.operator(), RemoveHost: host}
+	if _, err := s.Apply(s.now, [][]byte{off.Encode(), remove.Encode()}); err != nil || s.state.Ledger().Host(host.Host) != nil {
+		t.Fatal("the host was not removed:", err)
+	}
+	if at := s.tracker.DeclaredOff(host.Host); !at.Equal(s.now) {
+		t.Errorf("it counts as off since %v before it was", s.now.Sub(at))
+	}
+}

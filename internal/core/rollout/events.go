@@ -12,6 +12,8 @@ type Events struct {
 	Barriers []Barrier
 	// Hosts lists those whose sessions or tunnel changed, or that were added or removed.
 	Hosts []id.Host
+	// Off lists those that were declared off, whatever has become of them since.
+	Off []id.Host
 	// TenantsChanged has the Slot of each host that has gained or lost a tenant.
 	TenantsChanged []int32
 	// Fleet says that every host should hear of this at once.
@@ -48,7 +50,7 @@ type Edit struct {
 // Add appends the events of later commands.
 func (e *Events) Add(later *Events) {
 	*e = Events{
-		append(e.Edits, later.Edits...), append(e.Barriers, later.Barriers...), append(e.Hosts, later.Hosts...),
+		append(e.Edits, later.Edits...), append(e.Barriers, later.Barriers...), append(e.Hosts, later.Hosts...), append(e.Off, later.Off...),
 		append(e.TenantsChanged, later.TenantsChanged...), e.Fleet || later.Fleet, e.PanelRetired || later.PanelRetired,
 	}
 }

@@ -161,6 +161,7 @@ func (l *Ledger) DeclareOff(host id.Host) {
 	// A join that the host asked for before it was stopped must not bring it back.
 	h.Latest = id.Session(l.version)
 	l.markSeats(host, func(s *Seat) { s.Off = true })
+	l.events.Off = append(l.events.Off, host)
 	l.changed(h)
 }
 

@@ -119,6 +119,9 @@ func (t *Tracker) Applied(now time.Time, events *Events) {
 			t.follow(now, h)
 		}
 	}
+	for _, host := range events.Off {
+		t.off[host] = now
+	}
 	for _, b := range events.Barriers {
 		t.charge(t.ledger.Awaits(b), b.Version)
 		t.changed[b.Tenant] = struct{}{}
@@ -171,9 +174,7 @@ func (t *Tracker) grow() {
 
 // follow brings the view of a host into line with its sessions in the ledger.
 func (t *Tracker) follow(now time.Time, h *Host) {
-	if t.slotOf[h.ID] = h.slot; h.Off && id.Version(h.Latest) > t.Version() {
-		t.off[h.ID] = now
-	}
+	t.slotOf[h.ID] = h.slot
 	old, next := t.Sessions(h.slot), make([]View, len(h.Sessions))
 	for i, s := range h.Sessions {
 		next[i] = View{Seen: now, Heard: now, OldPanels: now}
