@@ -31,6 +31,7 @@ func (r *Replica) announce(now time.Time, commands []*state.Command, results []A
 		}
 	}
 	for _, host := range events.Hosts {
+		delete(r.revoked, host)
 		if h := ledger.Host(host); h != nil {
 			r.follow(h)
 			wake(host)
@@ -81,8 +82,8 @@ func (r *Replica) follow(h *rollout.Host) {
 	l := r.rounds.follow(h)
 	record, _ := r.state.Host(h.ID)
 	r.touchProfile(h)
-	if l.channel = (wire.Channel{}); !record.Revoked {
-		l.channel = r.sealer.Channel(h.ID, r.epochKey.ForHost(h.ID, record.Key))
+	if l.channel = r.sealer.Channel(h.ID, r.epochKey.ForHost(h.ID, record.Key)); record.Revoked {
+		r.revoked[h.ID], l.channel = l.channel, wire.Channel{}
 	}
 }
 

@@ -48,6 +48,9 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 		body, opened = channel.Open(datagram)
 	}
 	if !opened {
+		if channel == nil {
+			r.receiveRevoked(now, from, datagram)
+		}
 		if from.relay == 0 && host != 0 && len(r.renewals.unopened) < updatesAtOnce {
 			r.renewals.unopened = append(r.renewals.unopened, from.addr)
 		}

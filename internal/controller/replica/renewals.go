@@ -19,6 +19,7 @@ type renewals struct {
 	sentAt  time.Time
 	// unopened are the senders of what could not be opened.
 	unopened []policy.Endpoint
+	shut     []shutOut
 }
 
 type request struct {
@@ -100,7 +101,7 @@ func (g *renewals) confirm(a renewalReply) {
 }
 
 func (g *renewals) ready(applied id.Version) bool {
-	return len(g.unopened) > 0 || slices.ContainsFunc(g.batches, func(b batch) bool { return b.version != 0 && b.version <= applied })
+	return len(g.unopened)+len(g.shut) > 0 || slices.ContainsFunc(g.batches, func(b batch) bool { return b.version != 0 && b.version <= applied })
 }
 
 // answer sends some of the answers that are ready.
@@ -110,6 +111,7 @@ func (r *Replica) answer(now time.Duration, out *Outbox) {
 		out.datagrams = append(out.datagrams, Datagram{addr, []byte{byte(wire.KindUnknown)}})
 	}
 	g.unopened = g.unopened[:0]
+	r.tellRevoked(out)
 	for i := range g.batches {
 		b := &g.batches[i]
 		for ; b.version != 0 && b.version <= r.tracker.Version() && len(b.requests) > 0 && len(out.parcels) < updatesAtOnce; b.requests = b.requests[1:] {

@@ -61,6 +61,7 @@ type Replica struct {
 	renewals renewals
 	stepper  stepper
 	scratch  scratch
+	revoked  map[id.Host]wire.Channel
 
 	// Apply uses these again, since new memory is never in the cache.
 	commands [applyRun]*state.Command
@@ -86,6 +87,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.sharedSecret = r.epochKey.ForShared()
 	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, ledger), stepper{}, renewals{count: r.renewals.count}
 	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
+	r.revoked = map[id.Host]wire.Channel{}
 	r.profiles.copyCommon(s)
 	for h := range ledger.Hosts() {
 		r.follow(h)

@@ -167,7 +167,7 @@ func (r *Replica) hearAcks(messages ...*message) {
 		_ = wire.EachAck(m.Acks, func(host id.Host, a *wire.Ack) {
 			if slot, ok := r.tracker.SlotOf(host); ok && m.Epoch == r.epoch {
 				if r.tracker.Hear(m.came, slot, a); a.Vouches != nil && r.stepper.leading != nil {
-					r.stepper.leading.leases.Hear(m.came, host, a.Head, a.Vouches)
+					r.stepper.leading.leases.Hear(m.came, host, max(a.Head, a.Vouches.RevokedAt), a.Vouches)
 				}
 				if r.rounds.sendsTo(slot) {
 					r.rounds.acknowledged(r.rounds.clock(m.came), slot, a, false)

@@ -56,6 +56,15 @@ func (w *Witness) Informed() bool { return w.whole }
 // Renewed says that a replica has given the witness's own host a lease.
 func (w *Witness) Renewed() { w.renewed = true }
 
+// Retire says that the witness's own host has been revoked. It hears of no more fences, so it vouches for no one until it is Renewed.
+func (w *Witness) Retire() {
+	for _, v := range w.vouched {
+		w.forgotten = later(w.forgotten, v.at)
+	}
+	w.renewed = false
+	clear(w.vouched)
+}
+
 // Update takes the witness to a new head. It must come before the host acknowledges that head.
 func (w *Witness) Update(head id.Version, entries []wire.Entry) {
 	w.head = head

@@ -191,6 +191,9 @@ func (t *Tracker) Overview(now time.Time) Overview {
 func (t *Tracker) WitnessesHeard(since time.Time) bool {
 	heard := func(seat Seat) bool {
 		h := t.ledger.hosts[seat.Host]
+		if h != nil && len(h.Sessions) == 0 { // a revoked one answers for its seat, and cannot join again
+			return t.HeardSince(h.slot, since)
+		}
 		return h != nil && slices.ContainsFunc(t.Sessions(h.slot), func(v View) bool { return v.Witness == seat.Addr && v.Heard.After(since) })
 	}
 	return t.ledger.panel.Blocked(heard) && t.ledger.previous.Blocked(heard)

@@ -61,6 +61,8 @@ type Vouches struct {
 	Recent []Vouched       `cbor:"2,keyasint,omitempty"`
 	// Others is the least time since it vouched for any fenced session that is not in Recent.
 	Others time.Duration `cbor:"3,keyasint,omitempty"`
+	// RevokedAt stands in for the Head of a witness that has been revoked. It vouches for no one unless it is enrolled again, which comes later.
+	RevokedAt id.Version `cbor:"4,keyasint,omitempty"`
 }
 
 // Vouched is the time since a vouch for a session.

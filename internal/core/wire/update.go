@@ -23,6 +23,8 @@ type Update struct {
 	Omitted bool
 	// Called says that the sender has calls for the host's VMs.
 	Called bool
+	// Revoked says that the host is shut out as of To. The update has nothing else.
+	Revoked bool
 	// Edits is written by AppendEdit, and Directory by AppendEntry. A tenant's second edit, which may follow a shared one, has the ops for this host alone.
 	Edits, Directory []byte
 	// Shared, unless zero, is the key of further edits, which come with the update from a relay.
@@ -87,14 +89,14 @@ type Answer struct {
 	Reported int `cbor:"3,keyasint,omitempty"`
 }
 
-const omittedBit, calledBit, sharedBit = 1, 2, 4
+const omittedBit, calledBit, sharedBit, revokedBit = 1, 2, 4, 8
 
 func (*Update) kind() Kind { return KindUpdate }
 
 func (u *Update) appendTo(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(u.Token)), uint32(u.Stamp))
 	shared := u.Shared != Key{}
-	if b = append(b, flag(u.Omitted, omittedBit)|flag(u.Called, calledBit)|flag(shared, sharedBit)); shared {
+	if b = append(b, flag(u.Omitted, omittedBit)|flag(u.Called, calledBit)|flag(shared, sharedBit)|flag(u.Revoked, revokedBit)); shared {
 		b = append(b, u.Shared[:]...)
 	}
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(u.To)), uint64(u.To-u.From))
@@ -107,7 +109,7 @@ func (u *Update) Parse(body []byte) error {
 	r := reader{rest: body}
 	u.Token, u.Stamp = id.Token(r.fixed(8)), Stamp(r.fixed(4))
 	flags := r.fixed(1)
-	u.Omitted, u.Called = flags&omittedBit != 0, flags&calledBit != 0
+	u.Omitted, u.Called, u.Revoked = flags&omittedBit != 0, flags&calledBit != 0, flags&revokedBit != 0
 	if u.Shared = (Key{}); flags&sharedBit != 0 {
 		copy(u.Shared[:], r.take(uint64(len(u.Shared))))
 	}

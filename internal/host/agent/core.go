@@ -100,6 +100,8 @@ type Core struct {
 
 	holder  *lease.Holder
 	witness *lease.Witness
+	// revokedAt is zero, or the newest version at which the host is known to be revoked.
+	revokedAt id.Version
 	// grants wait for the filter to hold their versions.
 	grants      []grant
 	leasedUntil time.Time
@@ -161,10 +163,10 @@ func (c *Core) setMemo(m memo) {
 	was := c.memo
 	c.memo = m
 	if m.Keys != was.Keys {
-		c.link = c.sealer.Channel(c.Host, m.Keys.Link)
+		c.link, c.revokedAt = c.sealer.Channel(c.Host, m.Keys.Link), 0
 	}
 	if c.holder == nil || m.Session != was.Session || m.Keys != was.Keys {
-		c.holder, c.grants, c.served = lease.NewHolder(c.Rand), nil, false
+		c.newHolder()
 	}
 	if m.Seated && !was.Seated {
 		c.holder.Hurry()
@@ -177,6 +179,12 @@ func (c *Core) setMemo(m memo) {
 			c.seats = append(c.seats, c.sealer.Channel(c.Host, seat.Key))
 		}
 	}
+}
+
+// newHolder makes the answers to all earlier requests worthless.
+func (c *Core) newHolder() {
+	c.holder, c.grants, c.served = lease.NewHolder(c.Rand), nil, false
+	c.holder.Seated = c.memo.Seated
 }
 
 // SetControllers gives the addresses at which replicas may be.

@@ -109,6 +109,15 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 	}
 }
 
+// revoked takes a replica's word that the host is shut out. No grant from before that may renew its witness.
+func (c *Core) revoked(at id.Version) {
+	if c.revokedAt == 0 {
+		c.newHolder()
+		c.witness.Retire()
+	}
+	c.revokedAt = max(c.revokedAt, at)
+}
+
 func (c *Core) useGrants(now time.Time) {
 	// A host that is dark comes back only with the tenants whose grants did not wait for it.
 	// One whose lease still runs keeps it: it denies what it is loading, and its other tenants must not suffer.

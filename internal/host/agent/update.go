@@ -56,6 +56,8 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 		c.Env.Called(replica)
 	}
 	switch {
+	case u.Revoked:
+		c.revoked(u.To)
 	case c.epoch == 0 || u.From > c.head || u.To < c.head:
 	case u.To < c.profileAt:
 		// The last agent died between the memo and the filter. This update's profile is too old to take, and its edits are whole only with it.
@@ -85,9 +87,9 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	for i := range c.loading {
 		a.Loading = append(a.Loading, c.loading[i].tenant)
 	}
-	if c.memo.Seated {
+	if c.memo.Seated || c.revokedAt != 0 { // it may have been revoked before it heard of its seat
 		a.Vouches = c.witness.Vouches(now)
-		a.Vouches.Addr = c.Addr
+		a.Vouches.Addr, a.Vouches.RevokedAt = c.Addr, c.revokedAt
 	}
 	return a
 }

@@ -248,3 +248,27 @@ func (w *world) declareOff(h *host) {
 		w.submit(state.Command{DeclareHostOff: &state.HostCommand{Host: h.id}}, func(state.Result) { w.lasting(w.length(), end, boot) })
 	})
 }
+
+// shutOut revokes a host and often some others.
+func (w *world) shutOut(h *host) {
+	for _, h := range append(some(w.schedule, pick(w.schedule, 0, 2, 3), w.hosts), h) {
+		if h.faults == 0 {
+			w.shutOutFor(h, w.length())
+		}
+	}
+}
+
+// shutOutFor revokes a host for a time, and then enrols it again under a new key.
+func (w *world) shutOutFor(h *host, d time.Duration) {
+	end := w.begin("revoke", true, h)
+	enrol := func() {
+		record, _ := w.truth.Host(h.id)
+		restart := h.stopAgent()
+		h.key[0]++
+		w.submit(state.Command{EnrolHost: &state.EnrolHost{Name: record.Name, Rack: record.Rack, Key: h.key, Capacity: record.Capacity}}, func(state.Result) {
+			restart()
+			end()
+		})
+	}
+	w.submit(state.Command{RevokeHost: &state.HostCommand{Host: h.id}}, func(state.Result) { w.after(d, enrol) })
+}

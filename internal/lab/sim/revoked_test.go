@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+func TestRevokedWitnessesVouchForNoOne(t *testing.T) {
+	for name, fleet := range map[string]int{"with others to take their seats": 8, "with none": 5} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, func(w *world) { ideal(w); w.fleet = fleet }, func(w *world) {
+				revoked := w.witnesses()[:3]
+				for _, h := range revoked {
+					w.shutOutFor(h, 4*timing.Lease)
+				}
+				for _, h := range revoked {
+					w.expectLost(h, timing.Lease+2*timing.Renew)
+				}
+				w.expectConfirmed(bound)
+			})
+		})
+	}
+}
+
+// The old panel cannot be retired before the dead host is fenced, and by then the revoked have no session.
+func TestRevokedWitnessesAcknowledgeLaterFences(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		h := w.ordinary()
+		for _, witness := range w.witnesses()[:3] {
+			w.shutOutFor(witness, 12*timing.Lease)
+		}
+		w.cutFor(12*timing.Lease, h)
+		w.expectLost(h, timing.MassFence+2*timing.Lease)
+	})
+}
