@@ -35,7 +35,7 @@ type Config struct {
 	TLS *tls.Config
 	// Dial, if set, makes the TCP connections.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
-	// HTTPClient, if set, is used as it is, and TLS and Dial are not.
+	// HTTPClient, if set, is used in place of TLS and Dial. No redirect is followed.
 	HTTPClient *http.Client
 	// AttemptTimeout is how long a silent controller is given before the next is tried, if
 	// none is known to be better. The default, 2.5 s, is just over the longest that a working one is silent.
@@ -68,8 +68,8 @@ type pool struct {
 	compareGap atomic.Int64 // the least time.Duration until the next
 	// overloadedUntil is a time.Duration since began.
 	overloadedUntil atomic.Int64
-	// version is the VersionHeader of a recent answer.
-	version atomic.Pointer[[]string]
+	// dated holds the VersionHeader of a recent answer.
+	dated atomic.Pointer[dating]
 }
 
 // New returns a client. It makes no connection yet.
@@ -83,8 +83,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.RetryFor == 0 {
 		cfg.RetryFor = 15 * time.Second
 	}
-	p := &pool{began: time.Now(), http: cfg.HTTPClient, scouts: make(chan struct{}, maxScouts)}
-	p.version.Store(&[]string{"0"})
+	p := &pool{began: time.Now(), scouts: make(chan struct{}, maxScouts)}
 	for _, text := range cfg.Endpoints {
 		base := strings.TrimRight(strings.TrimSpace(text), "/")
 		if !strings.Contains(base, "://") {
@@ -101,9 +100,13 @@ func New(cfg Config) (*Client, error) {
 		e.dropCalls()
 		p.endpoints = append(p.endpoints, e)
 	}
-	if p.http == nil {
+	if cfg.HTTPClient != nil {
+		p.http = new(*cfg.HTTPClient)
+	} else {
 		p.http = &http.Client{Transport: newTransport(cfg)}
 	}
+	// To follow one would turn a write into a GET, whose answer could pass for the write's.
+	p.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return (&Client{cfg: cfg, pool: p}).WithToken(cfg.Token), nil
 }
 

@@ -66,6 +66,7 @@ type Error struct {
 
 	cause   error
 	foreign bool // it came from a proxy
+	unsent  bool // no byte of the request left
 }
 
 func (e *Error) Error() string {

@@ -10,8 +10,7 @@ import (
 // CodeUntrusted is the client's own: the controller's certificate did not verify.
 const CodeUntrusted Code = "untrusted"
 
-// neverSent reports a failure that came before any byte of the request left.
-func neverSent(err error) bool {
+func failedDial(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
 	return ok && op.Op == "dial"
 }

@@ -12,15 +12,35 @@ import (
 	"maps"
 	mathrand "math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
 // VersionHeader dates an attempt at a write, with the value from an earlier
-// answer. An attempt that is held up until its key is forgotten then does nothing.
+// answer. An attempt that is held up until its key is forgotten then does nothing. Nor does one dated 0.
 const VersionHeader = "Palisade-Version"
+
+// dateLife is how long a version serves to date a new write. An older one could leave no time for retries.
+const dateLife = 10 * time.Second
+
+var noDate = []string{"0"}
+
+func (c *Client) date() []string {
+	if d := c.dated.Load(); d != nil && time.Since(d.at) < dateLife {
+		return d.version
+	}
+	return noDate
+}
+
+type dating struct {
+	version []string
+	at      time.Time
+}
 
 // InDoubtHeader marks an attempt at a write of which an earlier one got no answer. Its caller cannot
 // take a 429 for an answer, so an overloaded controller lets it wait for its turn.
@@ -38,6 +58,9 @@ type call struct {
 	thread       *thread       // optional
 	noRetry      bool          // after a 429
 	inDoubt      bool          // an attempt under this key may have been applied
+	date         []string      // of the last attempt
+	// keepsDate holds retries to the date of the first attempt that may have been applied, so that none runs if its answer may be forgotten.
+	keepsDate bool
 }
 
 // thread keeps the calls for one change on the controller that last answered.
@@ -108,13 +131,18 @@ func (c *Client) do(ctx context.Context, r call) error {
 		mayRetry := patient && c.backingOff.Load() < maxBackingOff
 		switch {
 		case err.Code == CodeUnavailable:
-			r.inDoubt = r.inDoubt || write && !neverSent(err.cause)
+			if write && !err.unsent {
+				r.inDoubt, r.keepsDate = true, !slices.Equal(r.date, noDate)
+			}
 			if failures = append(failures, to); ctx.Err() == nil {
 				to.standing.Store(failed)
 			}
 			if rounds := (attempt + 1) / len(c.endpoints); rounds > 0 {
 				pause = jitter(20 * time.Millisecond << min(rounds, 4))
 			}
+		case err.Code == CodeOutdated && r.keepsDate:
+			err.Message, err.InDoubt = "an earlier attempt got no answer, and its idempotency key may have been forgotten since: look at whether it took effect", true
+			return err
 		case err.Code == CodeOutdated && !redated:
 			// A new client has no date until it is told one. That is no failure, so it stays on the connection that it has.
 			redated = true
@@ -125,7 +153,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 			pause, refusals = backOff(err, refusals), refusals+1
 		case err.Code == CodeWindowFull && !callersKey && mayRetry:
 			// That key is refused for good, with all its attempts.
-			r.key, r.inDoubt = rand.Text(), false
+			r.key, r.inDoubt, r.keepsDate = rand.Text(), false, false
 			pause, refusals = backOff(err, refusals), refusals+1
 		default:
 			verdict := err.Code.Settles() && !err.foreign
@@ -166,6 +194,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	defer cancel()
 	began, watchdog := time.Now(), c.watch(to, c.cfg.AttemptTimeout+r.slow, first, cancel)
 	defer watchdog.stop()
+	// A transport may itself send a request again, and reports only its last try.
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	unreachable := func(err error) *Error {
 		if u, ok := errors.AsType[*url.Error](err); ok {
 			err = u.Err
@@ -173,7 +204,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		if watchdog.stop() {
 			err = fmt.Errorf("no answer in %v", time.Since(began).Round(suspectAfter))
 		}
-		return &Error{Code: CodeUnavailable, Message: fmt.Sprintf("cannot reach %s: %v", to.base, err), cause: err}
+		return &Error{Code: CodeUnavailable, Message: fmt.Sprintf("cannot reach %s: %v", to.base, err), cause: err, unsent: failedDial(err) && !connected.Load()}
 	}
 
 	req, err := http.NewRequestWithContext(ctx, r.method, to.base+r.path, bytes.NewReader(body))
@@ -182,11 +213,14 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	}
 	r.setHeaders(req.Header, c.authorization)
 	if r.key != "" {
-		req.Header[VersionHeader] = *c.version.Load()
+		if !r.keepsDate {
+			r.date = c.date()
+		}
+		req.Header[VersionHeader] = r.date
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
-		if e := untrusted(to, err); e != nil {
+		if e := untrusted(to, err); e != nil && !connected.Load() {
 			return e
 		}
 		return unreachable(err)
@@ -197,7 +231,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		c.overloadedUntil.Store(int64(time.Since(c.began) + c.cfg.AttemptTimeout))
 	}
 	if version := resp.Header[VersionHeader]; version != nil {
-		c.version.Store(&version)
+		c.dated.Store(&dating{version, time.Now()})
 	}
 
 	if w, ok := r.out.(io.Writer); ok && resp.StatusCode == http.StatusOK {

@@ -25,11 +25,12 @@ type caller struct {
 	began   time.Time
 	queued  time.Duration // for the log
 
-	epoch  id.Epoch
-	hash   [32]byte
-	token  *state.Token // nil on a public route
-	tenant id.Tenant    // the one in the path; id.Fleet if there is none
-	hosts  int          // that hold that tenant
+	epoch   id.Epoch
+	version id.Version // that dates the answer
+	hash    [32]byte
+	token   *state.Token // nil on a public route
+	tenant  id.Tenant    // the one in the path; id.Fleet if there is none
+	hosts   int          // that hold that tenant
 
 	answer  answer
 	payer   share.Holder

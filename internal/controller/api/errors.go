@@ -65,7 +65,15 @@ var stateCodes = map[state.Code]client.Code{
 }
 
 func fail(code client.Code, field, format string, args ...any) *client.Error {
-	return &client.Error{Status: statuses[code], Code: code, Field: field, Message: fmt.Sprintf(format, args...)}
+	return &client.Error{Status: statuses[code], Code: code, Field: clip(field, state.MaxTextLength), Message: clip(fmt.Sprintf(format, args...), state.MaxMessage)}
+}
+
+// clip bounds text that may quote the request, since a refusal can be logged as its key's answer.
+func clip(text string, limit int) string {
+	if len(text) <= limit {
+		return text
+	}
+	return strings.ToValidUTF8(text[:limit], "") + "..."
 }
 
 // missing is the one answer for an object that does not exist and for another tenant's.
@@ -108,6 +116,9 @@ func (c *caller) refused(err error) *client.Error {
 	} else if !ok {
 		e = fail(client.CodeInternal, "", "the controller met an error of its own: give the operator the request id")
 		level = slog.LevelError
+	}
+	if c.attempt != nil && c.attempt.cutShort { // an earlier attempt may have been applied, so this is no verdict
+		e = fail(client.CodeUnavailable, "", "the request's body is cut short, or took over %v to arrive: send it again with the same %s", bodyTime, keyHeader)
 	}
 	e.RequestID = rand.Text()[:16]
 	switch e.Status {

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"maps"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -24,6 +26,30 @@ type attempt struct {
 	sentAfter *id.Version
 	digest    hash.Hash // complete once the body has been read
 	settled   bool      // the log has had its say
+	cutShort  bool      // its body did not arrive whole, so it cannot be told what was asked
+}
+
+// digestedBody is an attempt's body.
+type digestedBody struct {
+	io.ReadCloser
+	attempt *attempt
+}
+
+func (b digestedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.attempt.digest.Write(p[:n])
+	b.attempt.cutShort = b.attempt.cutShort || err != nil && !errors.Is(err, io.EOF)
+	return n, err
+}
+
+// meaning is the part of a query that says what to do, and not how long to wait for it.
+func meaning(u *url.URL) string {
+	if u.RawQuery == "" {
+		return ""
+	}
+	query := u.Query()
+	maps.DeleteFunc(query, func(name string, _ []string) bool { return name == "wait" || name == "timeout" })
+	return query.Encode()
 }
 
 // beginAttempt must be called before the body is read.
@@ -41,12 +67,8 @@ func (c *caller) beginAttempt() error {
 		}
 		a.sentAfter = new(id.Version(v))
 	}
-	_, _ = io.WriteString(a.digest, r.Method+" "+r.URL.EscapedPath()+"\n"+r.Header.Get("If-Match")+"\n")
-	r.Body = struct {
-		io.Reader
-		io.Closer
-	}{io.TeeReader(r.Body, a.digest), r.Body}
-	c.attempt = a
+	_, _ = io.WriteString(a.digest, r.Method+" "+r.URL.EscapedPath()+"\n"+r.Header.Get("If-Match")+"\n"+meaning(r.URL))
+	r.Body, c.attempt = digestedBody{r.Body, a}, a
 	return nil
 }
 
@@ -54,16 +76,25 @@ func (c *caller) beginAttempt() error {
 // An old state is enough: if it lacks the key's answer, its version is older than that answer too.
 func (c *caller) date(st *state.State) *client.Error {
 	c.setVersion(st.Ledger().Version())
-	if c.attempt != nil {
-		if err := st.Outdated(c.token, c.attempt.key, c.attempt.sentAfter); err != nil {
-			return fromState(err)
-		}
+	if c.token.ReadOnly {
+		c.attempt = nil // keys are shared with the tokens that write. It can only revoke itself, which cannot happen twice.
+	}
+	a := c.attempt
+	if a == nil || a.sentAfter == nil {
+		return nil
+	}
+	if *a.sentAfter == 0 && !st.Answered(c.token, a.key) { // so a client that has no date knows that such an attempt did nothing
+		return fail(client.CodeOutdated, "", "the attempt has no date: send it again with this answer's %s", client.VersionHeader)
+	}
+	if err := st.Outdated(c.token, a.key, a.sentAfter); err != nil {
+		return fromState(err)
 	}
 	return nil
 }
 
 func (c *caller) setVersion(v id.Version) {
-	c.header[client.VersionHeader] = []string{strconv.FormatUint(uint64(v), 10)}
+	c.version = max(c.version, v)
+	c.header[client.VersionHeader] = []string{strconv.FormatUint(uint64(c.version), 10)}
 }
 
 // inDoubt takes the client's word. One that lies only lengthens its own line.
@@ -106,7 +137,7 @@ func (c *caller) settleUnread(err error) error {
 }
 
 func (c *caller) alreadyApplied(version id.Version) *client.Error {
-	e := fail(client.CodeAlreadyApplied, "", "an earlier attempt with this idempotency key was applied at version %d, and what it names has changed since: do not send it again", version)
+	e := fail(client.CodeAlreadyApplied, "", "an earlier attempt with this idempotency key was applied at version %d, and its answer cannot be given again: do not send it again", version)
 	e.Change = &client.Change{Version: client.Version(version), Epoch: formatEpoch(c.epoch), Stage: client.Committed}
 	if c.tenant != id.Fleet {
 		e.Change.Tenant = client.TenantID(c.tenant.String())

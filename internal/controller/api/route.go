@@ -194,6 +194,6 @@ type InTenant struct {
 // Keyed is the input of every write.
 type Keyed struct {
 	IdempotencyKey string `header:"Idempotency-Key" doc:"A request repeated with the same key gets the first answer again, be it a refusal, and changes nothing."`
-	SentAfter      string `header:"Palisade-Version" doc:"This header of any earlier answer, or 0. It stops an attempt that is held up until its key is forgotten."`
+	SentAfter      string `header:"Palisade-Version" doc:"This header of a recent answer, or 0 to be told one. It stops an attempt whose key may have been forgotten."`
 	InDoubt        string `header:"Palisade-In-Doubt" doc:"true if an earlier attempt with this key got no answer. An overloaded controller then lets this one wait for its turn."`
 }

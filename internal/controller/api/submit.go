@@ -38,10 +38,13 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		c.attempt.settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
 		c.setVersion(result.Version)
 	}
-	if result.Err != nil {
-		return result, result.Err
+	switch {
+	case result.Err == nil:
+		return result, nil
+	case result.Err.Code == state.CodeAlreadyApplied:
+		return result, c.alreadyApplied(result.Version)
 	}
-	return result, nil
+	return result, result.Err
 }
 
 // weigh says what a command costs, and whether it may take access away.

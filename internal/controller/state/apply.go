@@ -12,7 +12,7 @@ func (s *State) Apply(c *Command) Result {
 	*w = write{State: s, at: c.At, version: s.ledger.Next()}
 	w.result.Version = w.version
 	if err := w.run(c); err != nil {
-		return Result{Version: w.version, Err: err, Replayed: w.result.Replayed}
+		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
 	}
 	w.result.Touched = sortedSet(w.result.Touched)
 	w.result.Reassigned = sortedSet(w.result.Reassigned)

@@ -70,7 +70,7 @@ func (f *fixture) must(c Command) Result {
 func (f *fixture) refused(c Command, code Code, words ...string) Error {
 	f.t.Helper()
 	untouched := reload(f.t, f.State)
-	untouched.receipts.retention = f.receipts.retention
+	untouched.receipts.retention, untouched.receipts.recent.retention = f.receipts.retention, f.receipts.recent.retention
 	r := f.run(c)
 	if r.Err == nil || r.Err.Code != code {
 		f.t.Fatalf("got %+v, want a refusal with %s", r.Err, code)

@@ -10,8 +10,8 @@ import (
 )
 
 // retention bounds a history. Each tenant keeps its newest entries whatever
-// the others do. Older entries are spare: they share one budget, from which the
-// oldest go first, and of which no tenant can take more than its share.
+// the others do. Older entries are spare: they share one budget, of which no tenant can take
+// more than its share. The oldest go first, unless the history is fair.
 type retention struct {
 	kept, keptForFleet int
 	share, budget      int // in weight, which is part of the stored format
@@ -31,8 +31,10 @@ type history struct {
 	queues  map[id.Tenant]*queue
 	dropped func(packedEntry)
 
-	spare  int
-	oldest *btree.BTreeG[queueHead] // the queues that have spare entries
+	spare int
+	// fair makes room at the cost of the tenant that has most.
+	fair  bool
+	turns *btree.BTreeG[turn] // of the queues that have spare entries
 }
 
 type queue struct {
@@ -53,9 +55,10 @@ type mark struct {
 	weight  uint32
 }
 
-type queueHead struct {
-	version id.Version
-	tenant  id.Tenant
+// turn is a queue's place in the order of losing an entry.
+type turn struct {
+	rank   uint64
+	tenant id.Tenant
 }
 
 // offset is where in bytes an entry starts, or the last one ends.
@@ -105,12 +108,42 @@ func appendTight[T any](to []T, items ...T) []T {
 }
 
 func newHistory(r retention, dropped func(packedEntry)) *history {
-	before := func(a, b queueHead) bool {
-		return a.version < b.version || (a.version == b.version && a.tenant < b.tenant)
-	}
+	before := func(a, b turn) bool { return a.rank < b.rank || (a.rank == b.rank && a.tenant < b.tenant) }
 	return &history{
 		retention: r, queues: map[id.Tenant]*queue{}, dropped: dropped,
-		oldest: btree.NewBTreeGOptions(before, btree.Options{NoLocks: true}),
+		turns: btree.NewBTreeGOptions(before, btree.Options{NoLocks: true}),
+	}
+}
+
+func (h *history) turnOf(t id.Tenant, q *queue) turn {
+	if h.fair {
+		return turn{^uint64(q.spare), t}
+	}
+	return turn{uint64(q.marks[0].version), t}
+}
+
+func (h *history) beFair() {
+	if h.fair {
+		return
+	}
+	h.fair = true
+	h.turns.Clear()
+	for t, q := range h.queues {
+		if q.spare > 0 {
+			h.turns.Set(h.turnOf(t, q))
+		}
+	}
+}
+
+// alter runs an edit of a queue, which returns the change in its spare weight.
+func (h *history) alter(t id.Tenant, q *queue, edit func() int) {
+	if q.spare > 0 {
+		h.turns.Delete(h.turnOf(t, q))
+	}
+	by := edit()
+	q.spare += by
+	if h.spare += by; q.spare > 0 {
+		h.turns.Set(h.turnOf(t, q))
 	}
 }
 
@@ -123,38 +156,44 @@ func (h *history) push(t id.Tenant, e packedEntry) {
 	} else {
 		m.start = q.marks[0].start + uint32(len(q.bytes))
 	}
-	q.marks, q.bytes = appendTight(q.marks, m), appendTight(q.bytes, e.bytes...)
-	if i := len(q.marks) - 1 - h.keptFor(t); i >= 0 {
-		if i == 0 {
-			h.oldest.Set(queueHead{q.marks[0].version, t})
+	h.alter(t, q, func() int {
+		q.marks, q.bytes = appendTight(q.marks, m), appendTight(q.bytes, e.bytes...)
+		if i := len(q.marks) - 1 - h.keptFor(t); i >= 0 {
+			return int(q.marks[i].weight)
 		}
-		q.spare += int(q.marks[i].weight)
-		h.spare += int(q.marks[i].weight)
-	}
+		return 0
+	})
 	for q.spare > h.share {
-		h.oldest.Delete(queueHead{q.marks[0].version, t})
-		h.pop(t)
+		h.dropped(h.pop(t))
 	}
 	for h.spare > h.budget {
-		head, _ := h.oldest.PopMin()
-		h.pop(head.tenant)
+		first, _ := h.turns.Min()
+		h.dropped(h.pop(first.tenant))
 	}
 }
 
-// pop drops the oldest entry, which is spare, of a queue that has been taken out of oldest.
-func (h *history) pop(t id.Tenant) {
+// pop takes out a tenant's oldest entry.
+func (h *history) pop(t id.Tenant) packedEntry {
 	q := h.queues[t]
 	e := q.at(0)
-	h.dropped(e)
-	q.spare -= int(e.weight)
-	h.spare -= int(e.weight)
-	_, q.entries = q.split(1)
-	if q.spare > 0 {
-		h.oldest.Set(queueHead{q.marks[0].version, t})
-	}
-	if q.cut++; q.cut > len(q.marks) {
+	h.alter(t, q, func() int {
+		_, q.entries = q.split(1)
+		return -min(int(e.weight), q.spare)
+	})
+	if q.cut++; len(q.marks) == 0 {
+		delete(h.queues, t)
+	} else if q.cut > len(q.marks) {
 		q.entries, q.cut = q.clone(), 0
 	}
+	return e
+}
+
+// find returns the bytes of a tenant's entry at a version, or nil.
+func (h *history) find(t id.Tenant, v id.Version) []byte {
+	if q := h.queues[t]; q != nil {
+		return q.find(v)
+	}
+	return nil
 }
 
 func (h *history) forget(t id.Tenant) {
@@ -165,8 +204,7 @@ func (h *history) forget(t id.Tenant) {
 	for i := range q.marks {
 		h.dropped(q.at(i))
 	}
-	h.oldest.Delete(queueHead{q.marks[0].version, t})
-	h.spare -= q.spare
+	h.alter(t, q, func() int { return -q.spare })
 	delete(h.queues, t)
 }
 

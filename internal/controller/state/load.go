@@ -110,7 +110,7 @@ func (l *loader) load(p *part) error {
 		}
 		s.storeFloating(f)
 	}
-	if len(p.VMs)+len(p.Requests)+len(p.Receipts) > 0 {
+	if len(p.VMs)+len(p.Requests)+len(p.Receipts)+len(p.RecentReceipts)+len(p.LongAnswers) > 0 {
 		l.packed = append(l.packed, p)
 	}
 	return errors.Join(
@@ -128,7 +128,7 @@ func (l *loader) load(p *part) error {
 // index takes in the parts that have waited.
 func (l *loader) index() error {
 	l.background.Go(func() error {
-		return l.eachPart(func(p *part) error { return unpackRuns(p.Receipts, l.receipts.addPacked) })
+		return l.eachPart(l.receipts.load)
 	})
 	l.background.Go(func() error {
 		return l.eachPart(func(p *part) error {

@@ -9,6 +9,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
+// MaxMessage bounds the message of a refusal, in bytes.
+const MaxMessage = 2048
+
+// CodeAlreadyApplied is the replay of a success whose answer is lost. Result.Version is the original's.
+const CodeAlreadyApplied Code = "already_applied"
+
 // receipt is the one answer that an idempotency key gets. A refusal is kept
 // like a success, since another attempt may still be on its way to the log.
 type receipt struct {
@@ -17,52 +23,7 @@ type receipt struct {
 	Key     [16]byte        // a hash of the key and its scope
 	Digest  uint64          // of what was asked
 	Applied id.Version      // 0 for a refusal
-	Answer  cbor.ByteString // a Made or an Error, encoded, which is a fraction of the size
-}
-
-// receipts holds about 400,000 spare keys: three minutes' worth at 2,000 changes a second, and 20 s at 20,000.
-type receipts struct {
-	*history
-	// byKey needs no tenant: a key's scope decides whose queue it is in.
-	byKey   map[[16]byte]id.Version
-	scratch []byte
-}
-
-func newReceipts() receipts {
-	byKey := map[[16]byte]id.Version{}
-	limits := retention{kept: 16, keptForFleet: 10_000, share: 14 << 20, budget: 28 << 20}
-	return receipts{byKey: byKey, history: newHistory(limits, func(e packedEntry) {
-		if key := keyOf(e); byKey[key] == e.version {
-			delete(byKey, key)
-		}
-	})}
-}
-
-func keyOf(packedReceipt packedEntry) (key [16]byte) {
-	copy(key[:], packedReceipt.bytes)
-	return key
-}
-
-func (rs *receipts) add(t id.Tenant, r *receipt) {
-	p := packer{bytes: rs.scratch[:0]}
-	r.pack(&p)
-	rs.scratch = p.bytes
-	rs.addPacked(t, packedEntry{r.Version, uint32(56 + len(r.Answer)), p.bytes})
-}
-
-func (rs *receipts) addPacked(t id.Tenant, e packedEntry) {
-	rs.byKey[keyOf(e)] = e.version
-	rs.push(t, e)
-}
-
-func (rs *receipts) lookUp(t id.Tenant, key [16]byte) *receipt {
-	v, ok := rs.byKey[key]
-	if !ok {
-		return nil
-	}
-	r := &receipt{Version: v}
-	r.pack(unpacker(rs.queues[t].find(v)))
-	return r
+	Answer  cbor.ByteString // a Made or an Error, encoded, which is a fraction of the size; empty for a Made that is lost
 }
 
 // once runs a command unless its key has had an answer. repeated is set if this copy of the command must not run.
@@ -74,7 +35,7 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 	if old := w.receipts.lookUp(owner, key); old != nil {
 		// Moved to the back, so that it is newer than the date of every attempt sent before this answer.
 		old.Version = w.version
-		w.receipts.add(owner, old)
+		w.keep(owner, old)
 		return old.replay(c.Digest, &w.result)
 	}
 	if repeated != nil {
@@ -93,16 +54,36 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 	default:
 		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(marshal(&w.result.Made))
 	}
-	w.receipts.add(owner, &fresh)
+	w.keep(owner, &fresh)
 	return err
+}
+
+func (w *write) keep(owner id.Tenant, r *receipt) {
+	if !w.Revised() {
+		w.receipts.add(owner, r)
+		return
+	}
+	if r.Applied == 0 && len(r.Answer) > 2*MaxMessage { // release 0.3.0 kept any
+		refusal := new(Error)
+		r.decode(refusal)
+		refusal.Field, refusal.Message = cut(refusal.Field, MaxTextLength), cut(refusal.Message, MaxMessage)
+		r.Answer = cbor.ByteString(marshal(refusal))
+	}
+	w.receipts.addRecent(owner, *r)
 }
 
 // Outdated returns the refusal of an attempt that may be older than the answer to its key, which is forgotten. Otherwise it returns nil.
 func (s *State) Outdated(actor *Token, key string, sentAfter *id.Version) *Error {
-	if sentAfter == nil || s.receipts.holdsAllAfter(actor.Tenant, *sentAfter) || s.receipts.byKey[scopedKey(actor, key)] != 0 {
+	if sentAfter == nil || s.receipts.holdsAllAfter(actor.Tenant, *sentAfter) || s.Answered(actor, key) {
 		return nil
 	}
-	return refuse(CodeOutdated, "", "the attempt is dated before the oldest idempotency key that is remembered; send it again with a newer date")
+	return refuse(CodeOutdated, "", "the attempt is dated before the oldest idempotency key that is remembered; "+
+		"send it again with a newer date, unless an earlier attempt with this date may have been applied")
+}
+
+// Answered reports whether an idempotency key has an answer.
+func (s *State) Answered(actor *Token, key string) bool {
+	return s.receipts.byKey[scopedKey(actor, key)] != 0
 }
 
 // LeavesKeyOpen reports whether the command, having met err (or none), is no answer to its idempotency key.
@@ -141,7 +122,9 @@ func (r receipt) replay(digest uint64, result *Result) *Error {
 		refusal.Message += " (this is the answer that the idempotency key got before; use a new key to try afresh)"
 		return refusal
 	}
-	result.Version = r.Applied
+	if result.Version = r.Applied; r.Answer == "" {
+		return refuse(CodeAlreadyApplied, "", "an earlier attempt was applied, and what it made is no longer known")
+	}
 	r.decode(&result.Made)
 	return nil
 }

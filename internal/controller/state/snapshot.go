@@ -46,6 +46,9 @@ type part struct {
 	// Ledger is the next piece of the ledger. All come before the header.
 	Ledger   []byte      `cbor:"16,keyasint,omitempty"`
 	Floating []*Floating `cbor:"17,keyasint,omitempty"`
+	// These are packed as Receipts are. See receipts.
+	RecentReceipts []byte `cbor:"80,keyasint,omitempty"`
+	LongAnswers    []byte `cbor:"81,keyasint,omitempty"`
 	format1Part
 }
 
@@ -87,6 +90,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		magic = snapshotMagic
 	}
 	requests, receipts := s.requests.recent, s.receipts.capture()
+	recent, long := s.receipts.recent.capture(), s.receipts.long.capture()
 	head.Awaited = make(map[id.Tenant][]awaited, len(s.awaited))
 	for t, list := range s.awaited {
 		head.Awaited[t] = slices.Clone(list)
@@ -109,6 +113,8 @@ func (s *State) Snapshot() func(io.Writer) error {
 		writePacked(&w, vms.byID(), func(v **VM, p *packer) { (*v).pack(p) }, func(b []byte) part { return part{VMs: b} })
 		writePacked(&w, requests, (*seenRequest).pack, func(b []byte) part { return part{Requests: b} })
 		writeRuns(&w, receipts, func(b []byte) part { return part{Receipts: b} })
+		writeRuns(&w, recent, func(b []byte) part { return part{RecentReceipts: b} })
+		writeRuns(&w, long, func(b []byte) part { return part{LongAnswers: b} })
 		w.write(part{End: true})
 		return w.err
 	}

@@ -37,7 +37,7 @@ type State struct {
 	addresses          addresses
 	followers          map[id.Tenant][]id.Version // see Enforced; only appended to and cut from the front
 	requests           requests
-	receipts           receipts
+	receipts           *receipts
 	awaited            map[id.Tenant][]awaited // in order
 	oldTrail           []Record
 
@@ -77,13 +77,12 @@ type groupUse struct {
 
 // New returns the state before Genesis.
 func New() *State {
-	return &State{
+	s := &State{
 		ledger:      rollout.NewLedger(),
 		tenants:     map[id.Tenant]*tenant{},
 		hosts:       map[id.Host]*host{},
 		followers:   map[id.Tenant][]id.Version{},
 		requests:    requests{seen: map[uint64]struct{}{}},
-		receipts:    newReceipts(),
 		awaited:     map[id.Tenant][]awaited{},
 		groupUses:   map[id.Group]*groupUse{},
 		tokenHashes: map[[32]byte]*Token{},
@@ -92,6 +91,8 @@ func New() *State {
 		imageUses:   map[string]int{},
 		openHosts:   btree.NewBTreeGOptions(slot.before, btree.Options{Degree: 6}), // each placer copies the nodes that it touches
 	}
+	s.receipts = newReceipts(func(t id.Tenant) bool { return t == id.Fleet || s.tenants[t] != nil })
+	return s
 }
 
 // Ledger returns the windows, sessions and floors. Callers only read it.

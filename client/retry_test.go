@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func dated(version string, h http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.VersionHeader, version)
+		h(w, r)
+	}
+}
+
+func TestAWriteInDoubtIsNotGivenANewerDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outdated := answering(http.StatusPreconditionRequired, client.Error{Code: client.CodeOutdated})
+		tenant, played := connect(t, client.Config{}, inTurn(
+			noQuorum, dated("5", outdated), dated("6", noQuorum), dated("900", outdated), // a call whose key is forgotten
+			dated("901", outdated), enforced))
+		_, err := tenant.DeleteVM(t.Context(), "a")
+		if e, _ := errors.AsType[*client.Error](err); e == nil || !e.InDoubt {
+			t.Errorf("got %v", err)
+		}
+		time.Sleep(time.Hour)
+		_, err = tenant.DeleteVM(t.Context(), "b")
+		var dates []string
+		for _, r := range played.requests {
+			dates = append(dates, r.Header.Get(client.VersionHeader))
+		}
+		if err != nil || !slices.Equal(dates, []string{"0", "0", "5", "5", "0", "901"}) {
+			t.Errorf("%v, with the dates %q", err, dates)
+		}
+	})
+}
+
+func TestARedirectIsNotFollowed(t *testing.T) {
+	tenant, played := connect(t, client.Config{}, inTurn(http.RedirectHandler("/elsewhere", http.StatusFound).ServeHTTP, enforced))
+	if _, err := tenant.DeleteVM(t.Context(), "a"); err == nil || len(played.requests) != 1 {
+		t.Errorf("%v, after %d requests", err, len(played.requests))
+	}
+}
+
+func TestAWriteThatTheTransportRepeatedIsInDoubt(t *testing.T) {
+	var server *httptest.Server
+	server = httptest.NewTLSServer(inTurn(enforced, func(http.ResponseWriter, *http.Request) {
+		_ = server.Listener.Close()
+		panic(http.ErrAbortHandler)
+	}))
+	defer server.Close()
+	c, err := client.New(client.Config{Endpoints: []string{server.URL}, HTTPClient: server.Client(), RetryFor: time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Tenant(client.Self).DeleteVM(t.Context(), "a"); err != nil {
+		t.Fatal(err)
+	}
+	_, err = c.Tenant(client.Self).DeleteVM(t.Context(), "b")
+	if e, _ := errors.AsType[*client.Error](err); e == nil || !e.InDoubt {
+		t.Errorf("got %+v", e)
+	}
+}

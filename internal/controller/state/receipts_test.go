@@ -1,0 +1,85 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// flood sends keyed refusals as a token, without the fixture's checks.
+func (f *fixture) flood(actor TokenID, n int, message string) {
+	for range n {
+		f.Apply(&Command{Actor: actor, IdempotencyKey: fmt.Sprint(f.ledger.Version()), Settle: &Settle{Refusal: refuse(CodeInvalid, "", "%s", message)}})
+	}
+}
+
+func (f *fixture) keyed(actor TokenID, key string, edits ...Edit) *Command {
+	c := f.edits(edits...)
+	c.Actor, c.IdempotencyKey = actor, key
+	return &c
+}
+
+func TestAKeyOutlastsItsOwnSendersLoad(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	short, long := f.keyed(f.operator, "short", createVM("")), f.keyed(f.operator, "long", createVMs("", 30))
+	refused := f.keyed(f.operator, "refused", addRule("missing-"+strings.Repeat("x", 50), allowAll))
+	first, second := f.Apply(short), f.Apply(long)
+	f.Apply(refused)
+	f.flood(f.operator, 20_000, strings.Repeat("x", MaxMessage))
+	f.flood(f.operator, 340_000, "no")
+	f.State = reload(t, f.State)
+	again := f.Apply(short)
+	equal(t, "a short answer", fmt.Sprint(again.Version, again.VMs), fmt.Sprint(first.Version, first.VMs))
+	again = f.Apply(long)
+	equal(t, "a long one", fmt.Sprint(again.Version, again.Err.Code), fmt.Sprint(second.Version, CodeAlreadyApplied))
+	again = f.Apply(refused)
+	equal(t, "a refusal", fmt.Sprint(again.Err.Code, again.Replayed), fmt.Sprint(CodeNotFound, true))
+	equal(t, "VMs", f.Counts().VMs, 31)
+}
+
+func TestKeysMakeRoomAtTheCostOfWhoeverFloods(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	quiet := f.tenantToken(f.tenant)
+	var tenants []id.Tenant
+	var loud []TokenID
+	for i := range 4 {
+		tenants = append(tenants, f.newTenant(fmt.Sprint("loud", i)))
+		loud = append(loud, f.tenantToken(tenants[i]))
+	}
+	shrink := func() {
+		rs := f.receipts
+		rs.recent.share, rs.long.budget, rs.share, rs.budget = 300, 20_000, 50_000, 100_000
+	}
+	shrink()
+	create := f.keyed(quiet, "create", createVMs("", 30))
+	first := f.Apply(create)
+	for range 6 {
+		f.flood(quiet, 20, strings.Repeat("q", 100))
+		for _, token := range loud {
+			f.flood(token, 50, strings.Repeat("x", 1000))
+		}
+		f.State = reload(t, f.State)
+		shrink()
+	}
+	again := f.Apply(create)
+	equal(t, "the answer", fmt.Sprint(again.Version, again.VMs), fmt.Sprint(first.Version, first.VMs))
+
+	for _, tenant := range tenants {
+		f.Apply(&Command{Actor: f.operator, DeleteTenant: &DeleteTenant{Tenant: tenant}})
+	}
+	f.flood(quiet, 300, "no")
+	equal(t, "tenants with keys or answers", len(f.receipts.queues)+len(f.receipts.long.queues), 1)
+	equal(t, "keys", len(f.receipts.byKey), 1+120+300)
+}
+
+func TestAHugeRefusalOfAnEarlierReleaseIsNotCopiedAgain(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	key := scopedKey(f.Token(f.operator), "key")
+	f.receipts.add(id.Fleet, &receipt{Version: f.ledger.Next(), Key: key, Answer: cbor.ByteString(marshal(refuse(CodeInvalid, "", "%s", strings.Repeat("x", 1<<20))))})
+	equal(t, "the code", f.Apply(f.keyed(f.operator, "key", createVM(""))).Err.Code, CodeInvalid)
+	equal(t, "cut", len(f.receipts.lookUp(id.Fleet, key).Answer) < 2*MaxMessage, true)
+}
