@@ -11,6 +11,7 @@ type Quarantine struct {
 	WholeTenant bool      `json:"whole_tenant,omitempty" doc:"It covers all the tenant's VMs, new ones too."`
 	Since       time.Time `json:"since"`
 	Reason      string    `json:"reason,omitempty"`
+	Pending     bool      `json:"pending,omitempty" doc:"It is not yet enforced on every host, so packets may still pass."`
 }
 
 // QuarantineTarget is a VM or the whole tenant. Exactly one field is set.
@@ -49,6 +50,9 @@ func (q Quarantine) String() string {
 	}
 	if q.Reason != "" {
 		text += " (" + q.Reason + ")"
+	}
+	if q.Pending {
+		text += ", which is not yet enforced on every host"
 	}
 	return text
 }

@@ -137,6 +137,14 @@ func (s *Session) quarantinesLeft(ctx context.Context, lift client.EditResult) (
 	return v.Name + still + quarantineText(v.Quarantines), nil
 }
 
+// quarantineMark is the word for a list, which is not empty, in a table.
+func quarantineMark(list []client.Quarantine) string {
+	if list[0].Pending {
+		return "quarantine-pending"
+	}
+	return "quarantined"
+}
+
 func quarantineText(list []client.Quarantine) string {
 	texts := make([]string, len(list))
 	for i, q := range list {

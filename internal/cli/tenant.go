@@ -46,7 +46,7 @@ func tenantCommand() *cobra.Command {
 			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED NOTES", func(t client.Tenant) []any {
 				notes := ""
 				if len(t.Quarantines) > 0 {
-					notes = "quarantined"
+					notes = quarantineMark(t.Quarantines)
 				}
 				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created, notes}
 			})

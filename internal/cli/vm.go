@@ -160,7 +160,7 @@ func vmList() *cobra.Command {
 func (s *Session) printVMs(vms iter.Seq2[client.VM, error]) error {
 	return PrintList(s, vms, "NAME ID STATE ADDRESS CPUS MIB GROUPS HOST FLOATING LABELS", func(v client.VM) []any {
 		if len(v.Quarantines) > 0 {
-			v.State += ",quarantined"
+			v.State += client.VMState("," + quarantineMark(v.Quarantines))
 		}
 		if v.AtFlowLimit {
 			v.State += ",at-flow-limit"

@@ -73,3 +73,123 @@ func TestAWaitIsNotFooledByAVersionThatARestoreUndid(t *testing.T) {
 	must(acme.Client.Wait(t.Context(), &client.Change{Tenant: kept.Tenant, Version: kept.Version}))
 	refusal(t, errOf(acme.Client.Wait(t.Context(), &client.Change{Tenant: kept.Tenant, Version: kept.Version + 100})), client.CodeConflict, "restored")
 }
+
+func TestARevocationWaitsForTheGrantsThatItRestatesAndNoOthers(t *testing.T) {
+	const file = "groups:\n  default: {rules: [ingress tcp/1 from web%s]}\n  web: {rules: [ingress tcp/2 from web%s]}\n  db: {}\n"
+	change := func(edits ...client.Edit) func(*apitest.Tenant) *client.Change {
+		return func(acme *apitest.Tenant) *client.Change {
+			return must(acme.Change(t.Context(), edits, client.NoWait()))
+		}
+	}
+	keep := func(g client.GroupID, line string) client.Edit {
+		return client.Edit{UpdateGroup: &client.UpdateGroup{Group: g, GroupPatch: client.GroupPatch{Rules: &[]client.Rule{rule(line)}}}}
+	}
+	leave := client.Edit{RemoveMember: &client.Member{Group: "web", VM: "a"}}
+	for name, try := range map[string]struct {
+		revoke func(*apitest.Tenant) *client.Change
+		want   client.Stage
+	}{
+		"a file": {func(acme *apitest.Tenant) *client.Change {
+			return must(acme.Apply(t.Context(), fmt.Sprintf(file, "", ", ingress tcp/9 from web"), client.NoWait()))
+		}, client.Committed},
+		"a list of rules":         {change(keep("web", "ingress tcp/9 from web")), client.Committed},
+		"a list of groups":        {change(client.Edit{UpdateVM: &client.UpdateVM{VM: "a", VMPatch: client.VMPatch{Groups: &[]client.GroupID{"db"}}}}), client.Committed},
+		"another group's list":    {change(keep("default", "ingress tcp/1 from web")), client.Enforced},
+		"the removal of a member": {change(leave), client.Enforced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, acme := withVM(t)
+			must(acme.Apply(t.Context(), fmt.Sprintf(file, ", ingress tcp/3 from web", "")))
+			c.Set(apitest.Faults{HostsSilent: true})
+			must(acme.AddRule(t.Context(), "web", rule("ingress tcp/9 from web"), client.NoWait()))
+			must(acme.AddMember(t.Context(), "db", "a", client.NoWait()))
+			revocation := try.revoke(acme)
+			c.ClearRevocations()
+			if got := stageOf(t, c, acme.Token.Secret, revocation); got != try.want {
+				t.Errorf("%s is %s, want %s", name, got, try.want)
+			}
+			if c.Set(apitest.Faults{}); stageOf(t, c, acme.Token.Secret, revocation) != client.Enforced {
+				t.Errorf("%s is never enforced", name)
+			}
+		})
+	}
+}
+
+func TestADrainWaitsForWhatLeftTheHostBefore(t *testing.T) {
+	for _, byDrain := range []bool{true, false} {
+		t.Run(fmt.Sprint("by a drain: ", byDrain), func(t *testing.T) {
+			c, acme := withVM(t)
+			ctx, operator := t.Context(), c.Operator.Tenant(acme.ID)
+			a := must(operator.VM(ctx, "a"))
+			drain := func() *client.Change {
+				return must(c.Operator.DrainHost(ctx, a.Host, client.DrainRequest{}, client.NoWait()))
+			}
+			if c.Set(apitest.Faults{HostsSilent: true}); byDrain {
+				drain()
+			} else {
+				must(acme.DeleteVM(ctx, "a", client.NoWait()))
+			}
+			again := drain()
+			if again.Stage != client.Committed || stageOf(t, c, c.Access.Token, again) != client.Committed || byDrain && len(again.PendingVMs) != 1 {
+				t.Errorf("while the old copy runs, the drain is %+v", again)
+			}
+			if c.Set(apitest.Faults{}); !must(c.Operator.Wait(ctx, again)).Done() || len(drain().Results) != 0 {
+				t.Errorf("the drain does not end")
+			}
+		})
+	}
+}
+
+func TestExplainSaysInForceOnlyOfWhatIsConfirmed(t *testing.T) {
+	c, ctx := apitest.Start(t), t.Context()
+	acme := openTenant(t, c, "acme")
+	must(acme.CreateGroup(ctx, group("shut")))
+	must(acme.CreateVM(ctx, client.VMSpec{Name: "d", Groups: []client.GroupID{"shut"}}))
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "203.0.113.0/24", Floating: true}))
+	floating := must(acme.TakeAddress(ctx, client.FloatingSpec{VM: "a"})).Results[0].Address
+	tenant := client.QuarantineTarget{WholeTenant: true}
+	inForce := func(from, to string) bool { return must(acme.Explain(ctx, from, to, "tcp/80")).InForce }
+	for _, step := range []struct {
+		edit      client.Edit
+		from, to  string
+		bystander bool
+	}{
+		{client.Edit{AttachAddress: &client.AttachAddress{Address: floating, VM: "d"}}, outsider, floating, true},
+		{client.Edit{AddRule: &client.AddRule{Group: "shut", Rule: rule("ingress tcp/80 from default")}}, "b", "d", true},
+		{client.Edit{AddMember: &client.Member{Group: "default", VM: "d"}}, "d", "b", true},
+		{client.Edit{Quarantine: &client.AddQuarantine{QuarantineTarget: tenant}}, "a", "b", false},
+		{client.Edit{LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: tenant}}, "a", "b", false},
+	} {
+		c.Set(apitest.Faults{HostsSilent: true})
+		must(acme.Change(ctx, []client.Edit{step.edit}, client.NoWait()))
+		if inForce(step.from, step.to) || inForce(outsider, "b") != step.bystander {
+			t.Errorf("while %+v is pending, its flow is in force, or another is misjudged", step.edit)
+		}
+		if c.Set(apitest.Faults{}); !inForce(step.from, step.to) {
+			t.Errorf("%+v never comes into force", step.edit)
+		}
+	}
+	if c.Restore(); inForce("b", "192.0.2.1") || must(acme.Explain(ctx, "a", "224.0.0.1", "tcp/80")).InForce {
+		t.Error("a verdict is in force during a restore's hold")
+	}
+}
+
+func TestAQuarantineIsPendingUntilItIsEnforced(t *testing.T) {
+	for _, target := range []client.QuarantineTarget{{VM: "a"}, {WholeTenant: true}} {
+		t.Run(fmt.Sprint(target), func(t *testing.T) {
+			c, acme := withVM(t)
+			ctx := t.Context()
+			c.Set(apitest.Faults{HostsSilent: true})
+			must(acme.Quarantine(ctx, client.AddQuarantine{QuarantineTarget: target}, client.NoWait()))
+			for _, want := range []bool{true, false} {
+				for _, q := range append(must(acme.VM(ctx, "a")).Quarantines, must(acme.Get(ctx)).Quarantines...) {
+					if q.Pending != want {
+						t.Errorf("%s: want pending to be %t", q, want)
+					}
+				}
+				must(acme.CreateVM(ctx, client.VMSpec{}, client.NoWait()))
+				c.ClearRevocations()
+			}
+		})
+	}
+}

@@ -49,7 +49,7 @@ func (s *Server) explain(ctx context.Context, in *struct {
 			return out, fail(client.CodeInvalid, "from", "neither end is one of the tenant's VMs: name at least one")
 		}
 		out, holdUp = q.answer()
-		oldest = st.Ledger().Oldest(c.tenant)
+		oldest = min(st.Ledger().Oldest(c.tenant), st.Ledger().Version())
 		return out, nil
 	})
 	if err == nil && holdUp != "" {
@@ -149,13 +149,22 @@ func (q *question) answer() (out client.Explanation, holdUp string) {
 	}
 	table := q.st.Ledger().Table(q.tenant)
 	switch {
-	case q.st.Ledger().Oldest(q.tenant) == id.Forever:
+	case !q.st.Enforced(q.tenant, 0):
+		holdUp = "since a restore or an upgrade, hosts may still enforce other rules"
+	case q.st.Settled(q.tenant):
 	case out.Allowed && table.Judge(policy.Flow{From: q.from.policyEnd(), To: q.to.policyEnd(), Proto: q.proto, Port: q.port}) != policy.Allow:
 		holdUp = "the grant stays shut until every host has applied the tenant's earlier revocations"
 	case out.Allowed && q.via != 0 && table.Floating(q.to.addr) != q.via:
 		holdUp = "the floating address opens once every host has applied the tenant's earlier revocations"
+	case q.via != 0 && table.Floating(q.to.addr) != q.via:
+		holdUp = "the floating address may still reach the VM that had it before"
+	case out.Allowed && (q.opening(q.from, out.Egress) || q.opening(q.to, out.Ingress)):
+		holdUp = "a grant to these VMs or their groups is not yet enforced on every host, so the flow may still be dropped"
 	case !out.Allowed && q.lately(table, policy.Egress, q.from, q.to) && q.lately(table, policy.Ingress, q.to, q.from):
 		holdUp = "the revocation is not yet enforced on every host, so the flow may still pass"
+	}
+	if _, at := q.st.Ledger().Network(); (q.from.vm == nil || q.to.vm == nil) && q.st.Ledger().Oldest(id.Fleet) <= at {
+		out.Obstacles = append(out.Obstacles, "a change of the pools is not yet enforced on every host")
 	}
 	if out.Allowed {
 		for _, e := range []end{q.from, q.to} {
@@ -171,6 +180,14 @@ func (q *question) answer() (out client.Explanation, holdUp string) {
 	}
 	out.InForce = holdUp == "" && len(out.Obstacles) == 0
 	return out, holdUp
+}
+
+// opening reports whether an end's leave may rest on a grant that is not yet confirmed.
+func (q *question) opening(e end, side client.Side) bool {
+	confirmed := func(m client.Match) bool {
+		return !q.st.Opening(q.tenant, q.st.Group(q.tenant, groupRef(m.Group)).Version)
+	}
+	return e.vm != nil && (q.st.Opening(q.tenant, e.vm.Version) || !slices.ContainsFunc(side.Matches, confirmed))
 }
 
 // side judges the flow by the rules of one end.

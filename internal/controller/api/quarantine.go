@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func (s *Server) quarantineRoutes() {
@@ -48,9 +49,23 @@ func describeQuarantines(ofTenant, ofVM []state.Quarantine) (out []client.Quaran
 	return out
 }
 
+// presentQuarantines lists those of a VM, or with nil of the tenant, and says whether they are enforced.
+func presentQuarantines(st *state.State, t id.Tenant, v *state.VM) []client.Quarantine {
+	tenant, _ := st.Tenant(t)
+	var own []state.Quarantine
+	if v != nil {
+		own = v.Quarantines
+	}
+	all := describeQuarantines(tenant.Quarantines, own)
+	for i := range all {
+		all[i].Pending = !st.CutOff(t, v)
+	}
+	return all
+}
+
 // cutOff says which quarantine a VM is in, if any.
 func cutOff(st *state.State, v *state.VM) string {
-	if all := describeQuarantines(st.Quarantines(v)); len(all) > 0 {
+	if all := presentQuarantines(st, v.Tenant, v); len(all) > 0 {
 		return v.Name + " is cut off by " + all[0].String()
 	}
 	return ""

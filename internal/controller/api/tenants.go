@@ -14,14 +14,14 @@ func (s *Server) tenantRoutes() {
 	route(s, op("list-tenants", "GET /v1/tenants", operators, "List tenants"),
 		func(ctx context.Context, in *Paged) (*reply[client.Page[client.Tenant]], error) {
 			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Tenant], error) {
-				return page(c, st, st.Tenants(in.last, in.Limit), describeTenant), nil
+				return page(c, st, st.Tenants(in.last, in.Limit), func(t state.Tenant) client.Tenant { return describeTenant(st, t) }), nil
 			})
 		})
 	route(s, op("get-tenant", "GET "+tenantPath, members, "Read a tenant, with its quota and usage"),
 		func(ctx context.Context, _ *InTenant) (*reply[client.Tenant], error) {
 			return view(ctx, s, func(st *state.State, c *caller) (client.Tenant, error) {
 				t, _ := st.Tenant(c.tenant)
-				return describeTenant(t), nil
+				return describeTenant(st, t), nil
 			})
 		})
 	route(s, op("create-tenant", "POST /v1/tenants", operators, "Create a tenant, closed to ingress and open to egress"), s.createTenant)
@@ -71,12 +71,16 @@ func (s *Server) setQuota(ctx context.Context, in *struct {
 }
 
 func (s *Server) tenantAfterWrite(tenant id.Tenant) (*reply[client.Tenant], error) {
-	var t state.Tenant
-	var ok bool
-	if s.backend.Peek(func(st *state.State) { t, ok = st.Tenant(tenant) }); !ok {
+	var out *reply[client.Tenant]
+	s.backend.Peek(func(st *state.State) {
+		if t, ok := st.Tenant(tenant); ok {
+			out = &reply[client.Tenant]{Body: describeTenant(st, t)}
+		}
+	})
+	if out == nil {
 		return nil, missing("tenant", tenant.String())
 	}
-	return &reply[client.Tenant]{Body: describeTenant(t)}, nil
+	return out, nil
 }
 
 func patched(q state.Quotas, patch client.Quota) state.Quotas {
@@ -92,10 +96,10 @@ func patched(q state.Quotas, patch client.Quota) state.Quotas {
 	return q
 }
 
-func describeTenant(t state.Tenant) client.Tenant {
+func describeTenant(st *state.State, t state.Tenant) client.Tenant {
 	q, u := &t.Quotas, t.Usage
 	return client.Tenant{
-		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: t.Created.Time(), Quarantines: describeQuarantines(t.Quarantines, nil),
+		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: t.Created.Time(), Quarantines: presentQuarantines(st, t.ID, nil),
 		Quota: client.Quota{
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
 			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,

@@ -22,7 +22,7 @@ type editor struct {
 	whole      bool       // see Change.WholePolicy
 	boundText  bool       // see Change.BoundText
 	ifVersion  id.Version // of the edit in hand
-	regrants   bool       // an edit added a rule or a member that was there
+	regrants   bool       // an edit granted what was there; read only until the state is Revised
 	made       Made
 
 	quarantines []Quarantine // the tenant's, as the edits have left them
@@ -59,11 +59,15 @@ func (w *write) change(c *Change) *Error {
 		return refuse(CodeWindowFull, "",
 			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
 	}
+	follows := len(ops) == 0 || w.restatesPending(c, ed, ops)
 	w.storeTaken(ed)
 	w.store(ed.draft, e)
 	quarantines := ed.tenant.Quarantines
 	ed.tenant.Quarantines = ed.quarantines
-	if len(ops) == 0 || ed.regrants {
+	if len(quarantines) > 0 && len(ed.quarantines) == 0 && w.Revised() {
+		ed.tenant.Lifted = w.version
+	}
+	if follows {
 		w.follow(c.Tenant)
 	}
 	w.result.Made = ed.made

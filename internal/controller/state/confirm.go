@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // A change can ask for something that an earlier one has done, such as removing
-// a member twice. Hosts have nothing to learn from it, yet what it asks for is not
+// a member twice, or keeping a rule in a list. Hosts have nothing to learn from it, yet what it asks for is not
 // in force until that earlier change is. Such a follower is therefore confirmed
 // only once all of its tenant's earlier changes are.
 
@@ -34,10 +35,52 @@ func (s *State) RollingOut(v id.Version) (tenants []id.Tenant) {
 	return sortedSet(tenants)
 }
 
+// CutOff reports whether it is confirmed that no packet passes to or from a VM that is in quarantine, or with nil any of a tenant that is.
+func (s *State) CutOff(t id.Tenant, v *VM) bool {
+	if held := s.ledger.Held(); held || s.Settled(t) {
+		return !held
+	}
+	table := s.ledger.Table(t)
+	for range table.Groups() {
+		return v != nil && len(v.Quarantines) > 0 &&
+			(v.Version <= table.Floor() || !slices.ContainsFunc(table.Spans(v.Addr), func(s policy.VMSpan) bool { return len(s.Groups) > 0 }))
+	}
+	return true
+}
+
 // rolledOut is Enforced but for holds and restores.
 func (s *State) rolledOut(t id.Tenant, v id.Version) bool {
 	_, follows := slices.BinarySearch(s.followers[t], v)
 	return !follows && s.ledger.Enforced(t, v)
+}
+
+// restatesPending reports whether a change may ask for a grant that is still rolling out, and that the ledger would not wait for.
+// It confirms grants in order, and a revocation after earlier revocations alone.
+func (w *write) restatesPending(c *Change, ed *editor, ops []policy.Op) bool {
+	if !w.Revised() {
+		return ed.regrants
+	}
+	oldest := w.ledger.Oldest(c.Tenant)
+	if oldest == id.Forever || !c.WholePolicy && !slices.ContainsFunc(c.Edits, Edit.asksAccess) {
+		return false
+	}
+	pending := max(ed.tenant.Lifted, w.ledger.RestoredAt()) >= oldest || c.WholePolicy && ed.tenant.PolicyVersion >= oldest ||
+		slices.ContainsFunc(ed.groups.diffs, func(d Diff[Group]) bool { return d.Before != nil && d.Before.Version >= oldest }) ||
+		slices.ContainsFunc(ed.vms.diffs, func(d Diff[VM]) bool { return d.Before != nil && d.Before.Version >= oldest })
+	return pending && !w.ledger.Grants(c.Tenant, ops)
+}
+
+// asksAccess reports whether the edit names anything that is to be allowed.
+func (e Edit) asksAccess() bool {
+	return e.AddRule != nil || e.AddMember != nil || e.Lift != nil || e.Attach != nil || e.MoveVM != nil ||
+		e.SetRules != nil && len(e.SetRules.Rules) > 0 || e.UpdateVM != nil && e.UpdateVM.Groups != nil && len(*e.UpdateVM.Groups) > 0
+}
+
+// Opening reports whether the facts of one of the tenant's records, last changed at a version, may include a grant that the
+// floor has passed and that some host still keeps shut. The tenant's window no longer shows those.
+func (s *State) Opening(t id.Tenant, changed id.Version) bool {
+	oldest := s.ledger.Oldest(t)
+	return oldest <= s.ledger.Floor(t) && (max(changed, s.tenants[t].Lifted) >= oldest || !s.Revised())
 }
 
 func (w *write) follow(t id.Tenant) {

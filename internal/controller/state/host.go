@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -99,7 +100,7 @@ func (w *write) cordonHost(h *host, cordoned bool) *Error {
 	if h.Cordoned == cordoned {
 		return nil
 	}
-	w.updateHost(h, func() { h.Cordoned = cordoned })
+	w.updateHost(h, func() { h.Cordoned, h.Drained = cordoned, nil })
 	if cordoned {
 		w.record(id.Fleet, "cordon host "+h.Name)
 	} else {
@@ -111,6 +112,7 @@ func (w *write) cordonHost(h *host, cordoned bool) *Error {
 func (w *write) drainHost(h *host, loseDisks bool) *Error {
 	vms := w.vmsOn(h)
 	if h.Cordoned && len(vms) == 0 {
+		w.awaitDrain(h)
 		return nil
 	}
 	var withDisks []string
@@ -133,8 +135,27 @@ func (w *write) drainHost(h *host, loseDisks bool) *Error {
 	}
 	w.updateHost(h, func() { h.Cordoned = true })
 	w.result.Affected = w.commitMoves(d, "the operator drained the host")
+	w.awaitDrain(h)
 	w.record(id.Fleet, fmt.Sprintf("drain host %s, moving %d VMs", h.Name, len(vms)), w.result.Affected...)
 	return nil
+}
+
+// awaitDrain makes a drain wait for all that has left the host, by whichever command: until no old copy can
+// pass traffic, and the VMs of earlier drains have started.
+func (w *write) awaitDrain(h *host) {
+	if !w.Revised() {
+		return
+	}
+	tenants := slices.Concat(w.ledger.Host(h.ID).Tenants())
+	for _, moved := range h.Drained {
+		if v := w.FindVM(moved); v != nil && v.Placed != w.version && (!v.HasRun && !v.Stopped || !w.Enforced(v.Tenant, v.Placed)) {
+			w.result.VMs, tenants = append(w.result.VMs, v.ID), append(tenants, v.Tenant)
+		}
+	}
+	h.Drained, w.result.Affected = slices.Clone(w.result.VMs), sortedSet(tenants)
+	for _, t := range w.result.Affected {
+		w.follow(t)
+	}
 }
 
 // commitMoves stores a draft that only moves VMs, and tells their tenants why.

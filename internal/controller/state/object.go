@@ -73,7 +73,9 @@ type Tenant struct {
 	// PolicyVersion is that of the last change to a group, a rule, or the groups of an existing VM.
 	PolicyVersion id.Version   `cbor:"6,keyasint"`
 	Quarantines   []Quarantine `cbor:"7,keyasint,omitempty"`
-	Usage         Usage        `cbor:"-"`
+	// Lifted is the version that last ended its quarantines, and so gave hosts its rules back.
+	Lifted id.Version `cbor:"60,keyasint,omitempty"`
+	Usage  Usage      `cbor:"-"`
 }
 
 // Group is a security group. Membership is recorded on the VMs.
@@ -165,6 +167,8 @@ type Host struct {
 	CutOff bool `cbor:"12,keyasint,omitempty"`
 	// UnboundAt is a version since which no address has left its VMs. It is zero until the state is Revised.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
+	// Drained are the VMs that its latest drain waits for. It is replaced whole.
+	Drained []id.VM `cbor:"61,keyasint,omitempty"`
 
 	Used Size `cbor:"-"`
 	VMs  int  `cbor:"-"`

@@ -40,7 +40,11 @@ type stepInfo struct {
 }
 
 // effect says whether a change started any fact, and whether any of its edits altered nothing.
-type effect struct{ grants, repeats bool }
+type effect struct {
+	grants, repeats bool
+	// restates is zero, or the last earlier step that started a fact which this one asks for again.
+	restates step
+}
 
 type vmState struct {
 	created, deleted bool
@@ -89,6 +93,27 @@ func (l *timeline[T]) edit(k step, apply func(T) T) {
 	}
 	last := &l.states[len(l.states)-1]
 	*last = apply(*last)
+}
+
+// since returns the step from which the state has been so, up to the one before k, or zero if it is not so there.
+func (l *timeline[T]) since(k step, so func(T) bool) (first step) {
+	for i, _ := slices.BinarySearch(l.from, k); i > 0 && so(l.states[i-1]); i-- {
+		first = l.from[i-1]
+	}
+	return first
+}
+
+// granted returns the earlier step that did what an edit asks for, or zero.
+func (h *history) granted(k step, e *record.Edit) step {
+	switch e.Op {
+	case record.AddRule:
+		return timelineOf(h.groups, e.Group).since(k, func(rules []*record.Rule) bool { return len(editRules(rules, e)) == len(rules) })
+	case record.AddMember:
+		return timelineOf(h.vms, e.VM).since(k, func(v vmState) bool { return slices.Contains(v.groups, e.Group) })
+	case record.MoveVM:
+		return timelineOf(h.vms, e.VM).since(k, func(v vmState) bool { return v.host == e.Host })
+	}
+	return 0
 }
 
 func timelineOf[K comparable, T any](m map[K]*timeline[T], key K) *timeline[T] {
@@ -180,6 +205,7 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 		if e.Op == record.Float {
 			did.repeats = h.takeFloating(k, e) == e.VM || did.repeats
 		}
+		did.restates = max(did.restates, h.granted(k, e))
 		switch unknown := c.Outcome == record.Unknown; {
 		case unknown && editsRules(e):
 			l := timelineOf(h.groups, e.Group)
@@ -191,7 +217,7 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 		case editsRules(e):
 			timelineOf(h.groups, e.Group).edit(k, func(old []*record.Rule) []*record.Rule {
 				rules := editRules(old, e)
-				did = effect{did.grants || len(rules) > len(old), did.repeats || len(rules) == len(old) || h.tenantCutOff(k)}
+				did.grants, did.repeats = did.grants || len(rules) > len(old), did.repeats || len(rules) == len(old) || h.tenantCutOff(k)
 				return rules
 			})
 		default:
@@ -234,14 +260,16 @@ func (h *history) tenantCutOff(k step) bool {
 func (h *history) bound() {
 	// A grant is confirmed only once every host has its floor, which settles the
 	// steps before it too, even those whose own confirmation never came.
+	// To confirm a change that asks for a grant again is to confirm that grant.
+	restated := slices.Repeat([]record.Time{record.Forever}, len(h.steps))
 	opened, latest := record.Forever, record.Forever
 	for k := h.last(); k > 0; k-- {
 		s, confirmed := &h.steps[k], record.Forever
 		if s.change.Outcome == record.Enforced {
 			confirmed = s.change.Confirmed
 		}
-		if s.grants {
-			opened = min(opened, confirmed)
+		if restated[s.restates] = min(restated[s.restates], confirmed); s.grants {
+			opened = min(opened, confirmed, restated[k])
 		}
 		latest = min(latest, confirmed)
 		s.latest, s.settled = latest, min(opened, confirmed)

@@ -29,6 +29,9 @@ type draft struct {
 	edits  []state.Edit
 	record []record.Edit
 	then   func() // if set, runs once it is logged
+	// These are as in state.Change.
+	ifPolicy    id.Version
+	wholePolicy bool
 }
 
 func (w *world) vmsOf(t id.Tenant) []*state.VM { return w.truth.VMs(t, "", everything, nil).Items }
@@ -90,7 +93,7 @@ func (w *world) drawRule(t *tenant) policy.Rule {
 
 func (w *world) send(t *tenant, d draft) {
 	sent := w.now
-	w.submit(state.Command{Change: &state.Change{Tenant: t.id, Edits: d.edits}}, func(r state.Result) {
+	w.submit(state.Command{Change: &state.Change{Tenant: t.id, Edits: d.edits, IfPolicy: d.ifPolicy, WholePolicy: d.wholePolicy}}, func(r state.Result) {
 		if r.Err != nil {
 			return
 		}
@@ -127,9 +130,15 @@ func (w *world) change(t *tenant) {
 	g := pick(s, t.groups...)
 	rules := w.truth.Group(t.id, state.GroupRef{ID: g}).Rules
 	var d draft
-	switch draw := w.rng.IntN(114); {
+	switch draw := w.rng.IntN(128); {
 	case len(vms) == 0 || draw < 14:
 		w.createVM(t)
+		return
+	case draw >= 126:
+		w.drainTwice(pick(s, w.hosts...))
+		return
+	case draw >= 114:
+		w.grantAndRestate(t, g, pick(s, vms...).ID, w.drawRule(t))
 		return
 	case draw >= 111:
 		w.quarantine(t, pick(s, vms...))

@@ -28,6 +28,8 @@ type truth struct {
 	floored []record.Time
 	// awaited has the hosts that each of those changes concerns, while they hold its tenant.
 	awaited [][]*host
+	// draining says that a drain has yet to uncordon its host.
+	draining bool
 }
 
 // submit proposes a command through one controller after another, until it is logged.

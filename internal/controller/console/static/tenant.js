@@ -1,14 +1,14 @@
 import { get, path } from "./api.js";
-import { badge, card, code, el, empty, figure, link, memory, moment, muted, number, plural } from "./dom.js";
+import { card, code, el, empty, figure, link, memory, moment, muted, number, plural } from "./dom.js";
 import { explainView } from "./explain.js";
 import { historyTable, historyView } from "./history.js";
 import { live, numeric, pagedTable, table } from "./live.js";
 import { peer, towards, traffic } from "./rules.js";
-import { quarantines, vmColumns, vmsView, vmView } from "./vms.js";
+import { quarantineBadge, quarantines, vmColumns, vmsView, vmView } from "./vms.js";
 
 export function tenantsPage() {
   const columns = [
-    { title: "Name", cell: (tenant) => [el("strong", {}, link(path`/tenants/${tenant.name}`, tenant.name)), tenant.quarantines && [" ", badge("quarantined", "bad")]] },
+    { title: "Name", cell: (tenant) => [el("strong", {}, link(path`/tenants/${tenant.name}`, tenant.name)), quarantineBadge(tenant.quarantines)] },
     { title: "Id", cell: (tenant) => muted(tenant.id) },
     numeric("VMs", (tenant) => tenant.usage.vms),
     numeric("Groups", (tenant) => tenant.usage.groups),

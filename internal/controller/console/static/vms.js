@@ -9,7 +9,7 @@ export function vmColumns(withHost) {
   const group = (vm) => (id, i) => link(path`/tenants/${vm.tenant}/groups/${id}`, vm.group_names?.[i] ?? id);
   return [
     { title: "Name", cell: (vm) => el("strong", {}, link(path`/tenants/${vm.tenant}/vms/${vm.id}`, vm.name)) },
-    { title: "State", cell: (vm) => [badge(vm.state, vm.at_flow_limit ? "warn" : tones[vm.state]), vm.quarantines && [" ", badge("quarantined", "bad")], vm.reason && muted(" ", vm.reason)] },
+    { title: "State", cell: (vm) => [badge(vm.state, vm.at_flow_limit ? "warn" : tones[vm.state]), quarantineBadge(vm.quarantines), vm.reason && muted(" ", vm.reason)] },
     { title: "Address", cell: (vm) => chips(code(vm.address), vm.floating_address && el("span", {}, code(vm.floating_address), muted(" floating"))) },
     { title: "Groups", cell: (vm) => chips(vm.groups.map(group(vm))) },
     { title: "Size", cell: (vm) => `${plural(vm.cpus, "CPU")}, ${memory(vm.memory_mib)}` },
@@ -32,8 +32,10 @@ export function vmsView(route, query, operator) {
   return card("VMs", filter, pagedTable(`${route}/vms`, query, vmColumns(operator), none));
 }
 
-export const quarantines = (list) => list && el("ul", { class: "problems" }, list.map(({ by, whole_tenant, since, reason }) =>
-  el("li", {}, `The ${by} has quarantined ${whole_tenant ? "the whole tenant" : "this VM"} since ${moment(since)}, so no packet passes${reason ? `: ${reason}` : "."}`)));
+export const quarantineBadge = (list) => list && [" ", list[0].pending ? badge("quarantine pending", "warn") : badge("quarantined", "bad")];
+
+export const quarantines = (list) => list && el("ul", { class: "problems" }, list.map(({ by, whole_tenant, since, reason, pending }) =>
+  el("li", {}, `The ${by} has quarantined ${whole_tenant ? "the whole tenant" : "this VM"} since ${moment(since)}, ${pending ? "but that is not yet enforced on every host, so packets may still pass" : "so no packet passes"}${reason ? `: ${reason}` : "."}`)));
 
 export function vmView(tenant, name, operator) {
   const draw = (vm) => card(`VM ${vm.name}`, muted(vm.id),

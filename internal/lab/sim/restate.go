@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+// These requests ask again for what an earlier one did, while that may still be rolling out. The record has all that each asks for.
+
+// soon runs a request at once, or within the time that a faulty host holds a barrier.
+func (w *world) soon(request func()) func() {
+	return func() { w.after(w.spread(time.Microsecond, 2*time.Second), request) }
+}
+
+// keepRules is a policy file: it keeps one group as it is, and drops a rule of the other.
+func (w *world) keepRules(t *tenant, kept id.Group) {
+	tenant, _ := w.truth.Tenant(t.id)
+	d := draft{ifPolicy: tenant.PolicyVersion, wholePolicy: true}
+	for _, g := range t.groups {
+		set := &state.SetRules{Group: state.GroupRef{ID: g}}
+		for i, r := range w.truth.Group(t.id, set.Group).Rules {
+			op := record.RemoveRule
+			if g == kept || i > 0 {
+				op, set.Rules = record.AddRule, append(set.Rules, state.RuleSpec{Rule: r})
+			}
+			d.record = append(d.record, record.Edit{Op: op, Group: record.Group(g), Rule: recordRule(r)})
+		}
+		if g != kept {
+			d.edits = append(d.edits, state.Edit{SetRules: set})
+		}
+	}
+	w.send(t, d)
+}
+
+// keepGroup replaces a VM's list of groups with one of them.
+func (w *world) keepGroup(t *tenant, vm id.VM, kept id.Group) {
+	d := draft{edits: []state.Edit{{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: vm}, Groups: &[]state.GroupRef{{ID: kept}}}}}}
+	for _, g := range t.groups {
+		op := record.RemoveMember
+		if g == kept {
+			op = record.AddMember
+		}
+		d.record = append(d.record, record.Edit{Op: op, Group: record.Group(g), VM: record.VM(vm)})
+	}
+	w.send(t, d)
+}
+
+// grantAndRestate adds a rule or a member, and then replaces a list with one that has it.
+func (w *world) grantAndRestate(t *tenant, g id.Group, vm id.VM, r policy.Rule) {
+	var d draft
+	if w.chance(0.5) {
+		d.addRule(g, r)
+		d.then = w.soon(func() { w.keepRules(t, g) })
+	} else {
+		d.setMember(g, vm, true)
+		d.then = w.soon(func() { w.keepGroup(t, vm, g) })
+	}
+	w.send(t, d)
+}
+
+// drainTwice drains a host, runs that again, and uncordons it.
+func (w *world) drainTwice(h *host) {
+	if w.truth.draining {
+		return
+	}
+	w.truth.draining = true
+	var moved []id.VM
+	drain := func(then func()) {
+		sent := w.now
+		w.submit(state.Command{DrainHost: &state.DrainHost{Host: h.id}}, func(r state.Result) {
+			if r.Err == nil {
+				moved = append(moved, r.VMs...)
+				w.recordDrain(sent, r.Version, moved)
+			}
+			then()
+		})
+	}
+	drain(w.soon(func() {
+		drain(func() {
+			w.after(0, func() {
+				w.submit(state.Command{CordonHost: &state.CordonHost{Host: h.id}}, func(state.Result) { w.truth.draining = false })
+			})
+		})
+	}))
+}
+
+// recordDrain records a request that some VMs be where they now are.
+func (w *world) recordDrain(sent record.Time, v id.Version, moved []id.VM) {
+	for _, t := range w.tenants {
+		var moves []record.Edit
+		for _, vm := range w.vmsOf(t.id) {
+			if slices.Contains(moved, vm.ID) {
+				moves = append(moves, record.Edit{Op: record.MoveVM, VM: record.VM(vm.ID), Host: record.Host(vm.Host)})
+			}
+		}
+		if moves != nil {
+			w.recordChange(t.id, sent, v, moves)
+		}
+	}
+}
