@@ -17,6 +17,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
+	"github.com/palisade-cloud/palisade/internal/controller/clock"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
@@ -30,7 +31,9 @@ type Config struct {
 	Node *home.Controller
 	Log  *slog.Logger
 	// Now is the clock that leases are waited out by.
-	Now       func() time.Time
+	Now func() time.Time
+	// Wall is this machine's time of day.
+	Wall      func() time.Time
 	Retention history.Retention
 }
 
@@ -40,6 +43,7 @@ type controller struct {
 	api        *api.Server
 	history    recorder
 	log        *consensus.Node
+	agreed     clock.Agreed
 	leadership atomic.Pointer[leadership]
 
 	stepWanted, sendWanted signal
@@ -66,6 +70,9 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	if cfg.Now == nil {
 		cfg.Now = boottime.Now
+	}
+	if cfg.Wall == nil {
+		cfg.Wall = time.Now
 	}
 	c := &controller{Config: cfg, stepWanted: newSignal(), sendWanted: newSignal()}
 	c.leadership.Store(new(leadership))
@@ -106,7 +113,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.takeSeat, c.pruneLoop, c.reviseLoop, c.history.Write, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.takeSeat, c.pruneLoop, c.reviseLoop, c.clockLoop, c.expireLoop, c.history.Write, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.sendLoop(ctx, socket); return nil })

@@ -55,7 +55,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 
 // propose ignores errors: the replica, or the agent, asks again for whatever does not reach the log.
 func (c *controller) propose(to func([]byte) error, command *state.Command) {
-	command.At = state.TimeOf(time.Now())
+	command.At = state.TimeOf(c.Time())
 	if data, refusal := c.encode(command); refusal == nil {
 		_ = to(data)
 	}
@@ -82,6 +82,9 @@ func (c *controller) broadcast(payload []byte) {
 }
 
 func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
+	if c.hearClock(from, payload) {
+		return
+	}
 	if err := c.replica.Hear(c.Now(), replica.Peer(from), payload); err != nil {
 		c.Log.Warn("cannot read another controller's message", "from", from, "err", err)
 	}

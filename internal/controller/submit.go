@@ -90,7 +90,7 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 		}
 		c.submissions.current.Store(true)
 	}
-	command.At, command.Request.Nonce = state.TimeOf(time.Now()), rand.Uint64()|1
+	command.At, command.Request.Nonce = state.TimeOf(c.Time()), rand.Uint64()|1
 	command.Request.After = id.Version(c.submissions.version.Load())
 	data, refusal := c.encode(command)
 	if refusal != nil {

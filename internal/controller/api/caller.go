@@ -86,7 +86,7 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	if c.epoch = st.Ledger().Epoch(); c.epoch == 0 {
 		return starting()
 	}
-	if c.token = st.Authenticate(c.hash, state.TimeOf(c.began)); c.token == nil {
+	if c.token = st.Authenticate(c.hash, c.server.now()); c.token == nil {
 		return unknownToken()
 	}
 	if !who.admits(c.token.Role) {
@@ -103,6 +103,9 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	c.tenant, c.hosts = tenant, len(st.Ledger().Members(tenant))
 	return nil
 }
+
+// now is the time by which tokens expire.
+func (s *Server) now() state.Time { return state.TimeOf(s.backend.Time()) }
 
 func (a access) admits(role state.Role) bool {
 	switch role {

@@ -119,7 +119,7 @@ func (s *Server) planPolicy(ctx context.Context, in *struct {
 		p.change.IfPolicy = 0
 		err := s.readInTurn(ctx, func(st *state.State) error {
 			c := callerOf(ctx)
-			if _, refusal := st.DryRun(&state.Command{At: state.TimeOf(c.began), Actor: c.token.ID, Change: &p.change}); refusal != nil {
+			if _, refusal := st.DryRun(&state.Command{At: s.now(), Actor: c.token.ID, Change: &p.change}); refusal != nil {
 				return p.locate(refusal)
 			}
 			return nil

@@ -52,7 +52,7 @@ func (s *Server) read(ctx context.Context, f func(*state.State) error) (outcome 
 	c := callerOf(ctx)
 	c.endTurn()
 	err := s.readFresh(ctx, func(st *state.State) {
-		if st.Authenticate(c.hash, state.TimeOf(c.began)) == nil {
+		if st.Authenticate(c.hash, s.now()) == nil {
 			outcome = unknownToken()
 		} else {
 			outcome = f(st)

@@ -36,6 +36,8 @@ type Backend interface {
 	// Submit fills in Request and At, and returns once the command has been applied here.
 	// After an error the command may still commit.
 	Submit(context.Context, *state.Command) (state.Result, error)
+	// Time is the time of day that the controllers agree on. It may be called under the lock.
+	Time() time.Time
 	// Read shows a state that holds everything committed before the call.
 	Read(context.Context, func(*state.State)) error
 	// Peek shows this replica's state, however old.

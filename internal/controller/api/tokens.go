@@ -126,7 +126,7 @@ func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*sta
 		return nil, fail(client.CodeInvalid, "role", "the role %.40q is unknown: use operator, tenant, host-join or controller-join", spec.Role)
 	}
 	if life != 0 {
-		create.Expires = state.TimeOf(c.began.Add(life))
+		create.Expires = state.TimeOf(s.backend.Time().Add(life))
 	}
 	// Otherwise a token lent for an hour could be traded for one that never ends.
 	if own := c.token.Expires; own != 0 && (create.Expires == 0 || create.Expires > own) {

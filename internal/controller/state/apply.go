@@ -59,6 +59,9 @@ func (w *write) run(c *Command) *Error {
 	case c.Note != nil:
 		w.note(c.Note)
 		return nil
+	case c.Expired != nil:
+		w.expireTokens(c.Expired)
+		return nil
 	case c.Revise:
 		w.finishUpgrade()
 		return nil

@@ -125,29 +125,25 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 		adopted.Parent = t.Parent
 		w.storeToken(&adopted)
 	}
-	names := map[id.Tenant][]string{}
 	for _, t := range gone {
 		w.dropToken(t)
-		names[t.Tenant] = append(names[t.Tenant], t.String())
 		if c.Children != 0 {
 			w.result.Revoked = append(w.result.Revoked, Revoked{ID: t.ID, Name: t.Name})
 		}
 	}
-	for _, t := range gone {
-		if some := names[t.Tenant]; some != nil {
-			w.record(t.Tenant, "revoke "+list(some, len(some)))
-			delete(names, t.Tenant)
-		}
-	}
+	w.recordTokens("revoke ", gone)
 	return nil
 }
 
 // childrenIn lists, by their maker, all tokens that could descend from t.
 func (s *State) childrenIn(t *Token) map[TokenID][]*Token {
-	tokens := s.tokensOwnedBy(t.Tenant)
 	if t.Role == RoleOperator {
-		tokens = s.tokens.capture().byID()
+		return byParent(s.tokens.capture().byID())
 	}
+	return byParent(s.tokensOwnedBy(t.Tenant))
+}
+
+func byParent(tokens []*Token) map[TokenID][]*Token {
 	children := map[TokenID][]*Token{}
 	for _, child := range tokens {
 		children[child.Parent] = append(children[child.Parent], child)

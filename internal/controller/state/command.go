@@ -34,7 +34,7 @@ type RequestID struct {
 // Genesis on is set.
 type Command struct {
 	Request RequestID `cbor:"1,keyasint,omitzero"`
-	// At is the proposer's wall clock. It dates records and expires tokens.
+	// At is the controllers' agreed time when it was proposed. It dates records and expires tokens.
 	At Time `cbor:"2,keyasint,omitempty"`
 	// Actor is checked when the command applies, so that a token revoked while
 	// the command was on its way does nothing.
@@ -58,6 +58,7 @@ type Command struct {
 	Reports []VMReport       `cbor:"8,keyasint,omitempty"`
 	Note    *HostNote        `cbor:"40,keyasint,omitempty"`
 	Revise  bool             `cbor:"42,keyasint,omitempty"` // see State.Revised
+	Expired []TokenID        `cbor:"80,keyasint,omitempty"`
 
 	// Any token may issue this.
 	Settle *Settle `cbor:"29,keyasint,omitempty"`

@@ -41,6 +41,9 @@ func (s *State) updateHost(h *host, edit func()) {
 
 func (s *State) storeToken(t *Token) {
 	s.tokens.set(t.ID, t)
+	if t.Expires != 0 {
+		s.expiring.set(t.ID, t)
+	}
 	s.tokenHashes[t.Hash] = t
 	if s.tokensOf[t.Tenant] == nil {
 		s.tokensOf[t.Tenant] = new(btree.Map[TokenID, *Token])
@@ -50,6 +53,7 @@ func (s *State) storeToken(t *Token) {
 
 func (s *State) dropToken(t *Token) {
 	s.tokens.remove(t.ID)
+	s.expiring.remove(t.ID)
 	delete(s.tokenHashes, t.Hash)
 	if s.tokensOf[t.Tenant].Delete(t.ID); s.tokensOf[t.Tenant].Len() == 0 {
 		delete(s.tokensOf, t.Tenant)

@@ -50,6 +50,7 @@ type State struct {
 	groupUses   map[id.Group]*groupUse
 	tokenHashes map[[32]byte]*Token
 	tokensOf    map[id.Tenant]*btree.Map[TokenID, *Token]
+	expiring    records[TokenID, Token]
 	holders     map[policy.Addr]id.VM // of own and floating addresses
 	imageUses   map[string]int
 	openHosts   *btree.BTreeG[slot]

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -91,12 +92,53 @@ func (w *write) createToken(c *CreateToken) *Error {
 	if len(held)-len(expired) >= limit {
 		return refuse(CodeQuota, "", "there are %d tokens already, which is the limit; revoke one first", limit)
 	}
-	for _, t := range expired {
-		w.dropToken(t)
+	if !w.Revised() { // since then, one command's time deletes nothing: see expireTokens
+		for _, t := range expired {
+			w.dropToken(t)
+		}
 	}
 	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: c.Expires, Uses: c.Uses, Parent: c.Parent, Scope: c.Scope})
 	w.record(t.Tenant, "create "+t.String())
 	return nil
+}
+
+// ExpiringTokens lists the tokens that have an end, in no order.
+func (s *State) ExpiringTokens() []*Token {
+	tokens := make([]*Token, s.expiring.len())
+	for i, t := range s.expiring.list {
+		tokens[i] = t.record
+	}
+	return tokens
+}
+
+// expireTokens deletes tokens whose time the leader has seen run out, and their descendants, which cannot outlive them.
+func (w *write) expireTokens(ended []TokenID) {
+	children := byParent(w.expiring.capture().byID())
+	var gone []*Token
+	for queue := slices.Clone(ended); len(queue) > 0; queue = queue[1:] {
+		if t := w.expiring.get(queue[0]); t != nil {
+			w.dropToken(t)
+			gone = append(gone, t)
+			for _, child := range children[t.ID] {
+				queue = append(queue, child.ID)
+			}
+		}
+	}
+	w.recordTokens("delete the expired ", gone)
+}
+
+// recordTokens names each token in its owner's trail.
+func (w *write) recordTokens(what string, tokens []*Token) {
+	names := map[id.Tenant][]string{}
+	for _, t := range tokens {
+		names[t.Tenant] = append(names[t.Tenant], t.String())
+	}
+	for _, t := range tokens {
+		if some := names[t.Tenant]; some != nil {
+			w.record(t.Tenant, what+strings.Join(some, ", "))
+			delete(names, t.Tenant)
+		}
+	}
 }
 
 func (w *write) mintToken(t Token) *Token {

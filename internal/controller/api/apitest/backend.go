@@ -237,6 +237,9 @@ func (b *Backend) Fleet() rollout.Overview {
 	return o
 }
 
+// Time is this machine's.
+func (b *Backend) Time() time.Time { return time.Now() }
+
 // Lag is zero, since the played hosts take no time.
 func (b *Backend) Lag() time.Duration { return 0 }
 

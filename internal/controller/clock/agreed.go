@@ -1,0 +1,81 @@
+// Package clock tells the time of day so that one wrong clock has no authority. It reads no clock itself:
+// it is given the wall clock's readings, and those of a steady clock, which never steps.
+package clock
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// tolerance is how far a controller's own clock may be from the agreed time, and still be used.
+	tolerance = time.Second
+	// settle is how long a peer's readings must stay behind its earlier ones to count. Until then they may only be late.
+	settle = 2 * time.Second
+)
+
+// Agreed is the median of the controllers' wall clocks or, of an even number, the later of the middle two. A peer's
+// last reading runs on by the steady clock, so it counts while the peer is away. The zero value knows no peer.
+type Agreed struct {
+	mu    sync.Mutex
+	peers map[uint64]reading
+	// ahead holds each peer's reading, in order.
+	ahead atomic.Pointer[[]time.Duration]
+}
+
+type reading struct {
+	ahead       time.Duration // of the steady clock
+	behindSince time.Time
+}
+
+// Hear notes a peer's wall clock.
+func (a *Agreed) Hear(peer uint64, wall, steady time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.peers == nil {
+		a.peers = map[uint64]reading{}
+	}
+	r, known := a.peers[peer]
+	switch ahead := wall.Sub(steady); {
+	case !known || ahead >= r.ahead || !r.behindSince.IsZero() && steady.Sub(r.behindSince) > settle:
+		r = reading{ahead: ahead}
+	case r.behindSince.IsZero():
+		r.behindSince = steady
+	}
+	a.peers[peer] = r
+	a.publish()
+}
+
+// Keep forgets all other peers.
+func (a *Agreed) Keep(peers []uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.peers, func(peer uint64, _ reading) bool { return !slices.Contains(peers, peer) })
+	a.publish()
+}
+
+func (a *Agreed) publish() {
+	var ahead []time.Duration
+	for _, r := range a.peers {
+		ahead = append(ahead, r.ahead)
+	}
+	slices.Sort(ahead)
+	a.ahead.Store(&ahead)
+}
+
+// Now returns the agreed time, given this controller's clocks.
+func (a *Agreed) Now(wall, steady time.Time) time.Time {
+	peers := a.ahead.Load()
+	if peers == nil {
+		return wall
+	}
+	all := append(append(make([]time.Duration, 0, 8), *peers...), wall.Sub(steady))
+	slices.Sort(all)
+	if median := steady.Add(all[len(all)/2]); median.Sub(wall).Abs() > tolerance {
+		return median
+	}
+	return wall
+}

@@ -1,0 +1,70 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+const day = 24 * time.Hour
+
+var noon, boot = time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC), time.Unix(100, 0)
+
+func TestOneWrongClockIsOutvoted(t *testing.T) {
+	for _, wrong := range []time.Duration{-time.Hour, 2 * day} {
+		for odd := range 3 {
+			clocks := [3]time.Time{noon, noon, noon}
+			clocks[odd] = noon.Add(wrong)
+			var a Agreed
+			a.Hear(1, clocks[1], boot)
+			a.Hear(2, clocks[2], boot)
+			if got := a.Now(clocks[0].Add(time.Hour), boot.Add(time.Hour)); !got.Equal(noon.Add(time.Hour)) {
+				t.Errorf("with clock %d off by %v, and an hour's silence, it is %v", odd, wrong, got)
+			}
+		}
+	}
+}
+
+func TestLateReadingsDoNotTurnTheTimeBack(t *testing.T) {
+	var a Agreed
+	hear := func(wall, steady time.Duration) time.Duration {
+		a.Hear(1, noon.Add(wall), boot.Add(steady))
+		a.Hear(2, noon.Add(wall), boot.Add(steady))
+		return a.Now(noon.Add(steady), boot.Add(steady)).Sub(noon)
+	}
+	hear(0, 0)
+	for sent := time.Second; sent <= time.Minute; sent += time.Second { // after a pause
+		if got := hear(sent, time.Minute); got != time.Minute {
+			t.Fatalf("got %v", got)
+		}
+	}
+	hear(0, 2*time.Minute)
+	if got := hear(3*time.Second, 2*time.Minute+3*time.Second); got != 3*time.Second {
+		t.Errorf("both peers have stepped back, and it is %v", got)
+	}
+	if a.Keep(nil); !a.Now(noon, boot).Equal(noon) {
+		t.Error("removed peers still count")
+	}
+}
+
+func TestOnlyElapsedTimeDeletesAToken(t *testing.T) {
+	for _, test := range []struct {
+		name               string
+		atFirst, wall, ran time.Duration // since its making; the same; since it was first seen
+		want               bool
+	}{
+		{"it has ended", 0, day + time.Second, day + time.Second, true},
+		{"it has ended since a restart", day - time.Hour, day + time.Second, time.Hour + time.Second, true},
+		{"the clock steps ahead", 0, 2 * day, time.Hour, false},
+		{"the clock is ahead from the start", 2 * day, 2*day + time.Hour, time.Hour, false},
+		{"the clock was ahead at the start", day - time.Minute, time.Hour, time.Hour, false},
+		{"the clock steps back", 0, -time.Hour, day + time.Hour, true},
+	} {
+		var e Expiry
+		tokens := []*state.Token{{ID: 1, Created: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(day))}}
+		if e.Sweep(tokens, noon.Add(test.atFirst), boot) != nil || (e.Sweep(tokens, noon.Add(test.wall), boot.Add(test.ran)) != nil) != test.want {
+			t.Errorf("%s: deleted is not %v", test.name, test.want)
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func (f *fixture) child(parent TokenID, name string, expires Time) TokenID {
+	return f.must(Command{Actor: parent, CreateToken: &CreateToken{Name: name, Role: RoleTenant, Tenant: f.tenant, Hash: HashToken(name), Expires: expires, Parent: parent}}).Token
+}
+
+func TestAnExpiredTokenGoesWithItsDescendants(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	ended, valid := f.child(f.operator, "ended", f.now+100), f.child(f.operator, "valid", f.now+100)
+	f.child(f.child(ended, "child", f.now+100), "grandchild", f.now+100)
+	f.State = reload(t, f.State)
+	f.must(Command{Expired: []TokenID{ended, f.operator, ended}})
+	equal(t, "left", len(f.tokensOwnedBy(f.tenant)) == 1 && f.Token(valid) != nil && f.Token(f.operator) != nil, true)
+}
+
+func TestTheTrailNamesEveryRevokedToken(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	leaked := f.child(f.operator, "leaked", 0)
+	for i := range 12 {
+		f.child(leaked, fmt.Sprint("child-", i), 0)
+	}
+	r := f.must(Command{RevokeToken: &RevokeToken{Token: leaked, Children: RevokeChildren}})
+	equal(t, "children named", strings.Count(r.Records[0].What, "child-"), 12)
+}

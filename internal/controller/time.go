@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/clock"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
+)
+
+const (
+	clockEvery = 200 * time.Millisecond
+	// clockMark begins a message that holds a wall clock's reading. No CBOR does, so it is none of the replicas'.
+	clockMark = 0xff
+	// expiredAtOnce bounds one command.
+	expiredAtOnce = 1000
+)
+
+// Time is the time of day that the controllers agree on.
+func (c *controller) Time() time.Time { return c.agreed.Now(c.Wall(), c.Now()) }
+
+// clockLoop has each voter tell the others its wall clock. Those of release 0.3.0 could not read that.
+func (c *controller) clockLoop(ctx context.Context) {
+	for pause.For(ctx, clockEvery) == nil {
+		var voters []uint64
+		for _, m := range c.log.Status().Members {
+			if m.Voter {
+				voters = append(voters, uint64(m.ID))
+			}
+		}
+		c.agreed.Keep(voters)
+		if c.submissions.revised.Load() && slices.Contains(voters, uint64(c.Node.ID)) {
+			c.broadcast(binary.BigEndian.AppendUint64([]byte{clockMark}, uint64(state.TimeOf(c.Wall()))))
+		}
+	}
+}
+
+// hearClock reports whether a message was a clock's reading.
+func (c *controller) hearClock(from consensus.NodeID, payload []byte) bool {
+	if len(payload) != 9 || payload[0] != clockMark {
+		return false
+	}
+	c.agreed.Hear(uint64(from), time.UnixMilli(int64(binary.BigEndian.Uint64(payload[1:]))), c.Now())
+	return true
+}
+
+// expireLoop has the leader delete the tokens that have ended, so that no clock can bring them back.
+// The others watch too, as they may come to lead.
+func (c *controller) expireLoop(ctx context.Context) {
+	var expiry clock.Expiry
+	for pause.For(ctx, clockEvery) == nil {
+		var tokens []*state.Token
+		c.Peek(func(s *state.State) { tokens = s.ExpiringTokens() })
+		ended := expiry.Sweep(tokens, c.Time(), c.Now())
+		if len(ended) > 0 && c.submissions.revised.Load() && c.leadership.Load().leader == c.Node.ID {
+			_, _ = c.Submit(ctx, &state.Command{Expired: ended[:min(len(ended), expiredAtOnce)]}) // else next time
+		}
+	}
+}

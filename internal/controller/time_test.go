@@ -1,0 +1,95 @@
+package controller_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/controller"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
+	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/access"
+)
+
+// withClock runs so many controllers, and returns a client of the first alone, and what its wall clock is off by.
+func withClock(t *testing.T, n int) (*client.Client, *atomic.Int64) {
+	var founders []home.Founder
+	for i, addr := 0, local.LoopbackBlock().Next(); i < n; i, addr = i+1, addr.Next() {
+		at := node.AddressesAt(netip.AddrPortFrom(addr, node.APIPort))
+		founders = append(founders, home.Founder{Dir: t.TempDir(), ControllerSpec: home.ControllerSpec{Name: fmt.Sprint("c", i), Voter: true, Listen: at, Advertise: at}})
+	}
+	var operator access.Access
+	apitest.Must(0, home.Found(func(a access.Access) error { operator = a; return nil }, founders...))
+	var off atomic.Int64
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for i, f := range founders {
+		cfg := controller.Config{Node: apitest.Must(home.OpenController(f.Dir)), Log: slog.New(slog.DiscardHandler)}
+		if i == 0 {
+			cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(off.Load())) }
+		}
+		running.Go(func() {
+			defer cfg.Node.Close()
+			if err := controller.Run(t.Context(), cfg); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	operator.Endpoints = operator.Endpoints[:1]
+	return apitest.Must(operator.Client()).WithRetryFor(time.Minute), &off
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for ; !holds(); time.Sleep(20 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatalf("never: %s", what)
+		}
+	}
+}
+
+func operatorToken(t *testing.T, c *client.Client, life time.Duration) *client.Token {
+	return apitest.Must(c.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleOperator, TTLSeconds: int(life.Seconds())}))
+}
+
+func works(t *testing.T, c *client.Client, token *client.Token) bool {
+	_, err := c.WithToken(token.Secret).WhoAmI(t.Context())
+	return err == nil
+}
+
+func TestTwoControllersOutvoteAThirdsClock(t *testing.T) {
+	t.Parallel()
+	c, off := withClock(t, 3)
+	valid := operatorToken(t, c, time.Hour)
+	for _, wrong := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
+		off.Store(int64(wrong))
+		eventually(t, "a token gets its true life", func() bool {
+			return (time.Until(*operatorToken(t, c, time.Hour).Expires)-time.Hour).Abs() < 10*time.Minute && works(t, c, valid)
+		})
+	}
+}
+
+func TestALoneClockNeitherDeletesNorRevivesAToken(t *testing.T) {
+	t.Parallel()
+	c, off := withClock(t, 1)
+	valid, brief := operatorToken(t, c, time.Hour), operatorToken(t, c, 2*time.Second)
+	off.Store(int64(48 * time.Hour))
+	alsoBrief := operatorToken(t, c, 2*time.Second)
+	eventually(t, "the brief tokens are deleted", func() bool {
+		return !slices.ContainsFunc(apitest.Must(client.All(c.Tokens(t.Context()))), func(t client.Token) bool { return t.ID == brief.ID || t.ID == alsoBrief.ID })
+	})
+	if off.Store(int64(-time.Hour)); !works(t, c, valid) || works(t, c, brief) {
+		t.Errorf("the valid token works: %v; the expired one: %v", works(t, c, valid), works(t, c, brief))
+	}
+}
