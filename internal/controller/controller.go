@@ -23,6 +23,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
@@ -47,6 +48,8 @@ type controller struct {
 	leadership atomic.Pointer[leadership]
 
 	stepWanted, sendWanted signal
+	// ahead has the first host that was found to hold versions which the log lacks.
+	ahead chan id.Host
 
 	submissions submissions
 	waiters     waiters
@@ -74,9 +77,14 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Wall == nil {
 		cfg.Wall = time.Now
 	}
-	c := &controller{Config: cfg, stepWanted: newSignal(), sendWanted: newSignal()}
+	if err := cfg.Node.CheckNotBehind(); err != nil {
+		return err
+	}
+	c := &controller{Config: cfg, stepWanted: newSignal(), sendWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	c.leadership.Store(new(leadership))
-	c.replica = replica.New(c.Now(), replica.Config{Self: replica.Peer(c.Node.ID), Salt: rand.Uint64(), WantStep: c.stepWanted.raise, WantSend: c.sendWanted.raise})
+	c.replica = replica.New(c.Now(), replica.Config{
+		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, WantStep: c.stepWanted.raise, WantSend: c.sendWanted.raise, Behind: c.behind,
+	})
 	var err error
 	if c.history.Store, err = c.Node.OpenHistory(c.Retention, c.Log); err != nil {
 		return err
@@ -124,11 +132,20 @@ func (c *controller) run(ctx context.Context) error {
 		select {
 		case <-c.log.Done():
 			return c.log.Err()
+		case host := <-c.ahead:
+			return c.Node.MarkBehind(host)
 		case <-ctx.Done():
 			return nil
 		}
 	})
 	return group.Wait()
+}
+
+func (c *controller) behind(host id.Host) {
+	select {
+	case c.ahead <- host:
+	default:
+	}
 }
 
 // Anyone who can reach a port can hold connections to it. Past these, the oldest of the address that has most is closed.

@@ -90,6 +90,13 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 		}
 		c.submissions.current.Store(true)
 	}
+	if c.submissions.revised.Load() {
+		select {
+		case <-c.replica.Started():
+		case <-ctx.Done():
+			return state.Result{}, ctx.Err()
+		}
+	}
 	command.At, command.Request.Nonce = state.TimeOf(c.Time()), rand.Uint64()|1
 	command.Request.After = id.Version(c.submissions.version.Load())
 	data, refusal := c.encode(command)

@@ -23,6 +23,7 @@ func (r *Replica) announce(now time.Time, commands []*state.Command, results []A
 	ledger, events := r.state.Ledger(), &r.events
 	events.Compact()
 	r.profiles.copyCommon(r.state)
+	r.noteStart()
 	r.tracker.Applied(now, events)
 	r.rounds.grow(int32(ledger.Slots() - 1))
 	wake := func(host id.Host) {

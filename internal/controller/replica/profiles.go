@@ -18,6 +18,8 @@ type profiles struct {
 	network         policy.Network
 	controllers     []string
 	restoring       bool
+	starts          rollout.Starts
+	revised         bool
 
 	hosts []hostCopy // by slot
 }
@@ -37,7 +39,8 @@ func (ps *profiles) copyCommon(s *state.State) {
 		ps.restoring, ps.at = ledger.Restoring(), ledger.Version()
 	}
 	ps.network, ps.panel, ps.previous = network, ledger.Panel(), ledger.PreviousPanel()
-	ps.at = max(ps.at, networkAt, ps.panel.ID)
+	ps.starts, ps.revised = ledger.Starts(), ledger.Revised()
+	ps.at = max(ps.at, networkAt, ps.panel.ID, ps.starts.Latest().At)
 }
 
 // touchProfile copies a host anew, and has its profile sent until it acknowledges the present version.
@@ -58,6 +61,7 @@ func (r *Replica) profile(slot int32, token id.Token) *wire.Profile {
 	p := &wire.Profile{
 		Latest: h.Latest, Cloned: h.Cloned && slices.Contains(h.Superseded, token), Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
 		Panel: wire.Panel{ID: ps.panel.ID}, Seated: ps.panel.Has(h.ID) || ps.previous.Has(h.ID), Network: ps.network, Controllers: ps.controllers,
+		Start: ps.starts.Latest(),
 	}
 	if ps.restoring {
 		p.Tenants, p.Restoring = nil, &wire.Restoring{Tenants: h.Tenants()}

@@ -28,6 +28,8 @@ func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) 
 		return nil, ErrNotServing
 	case !r.state.Admits(host, key):
 		return nil, ErrNotEnrolled
+	case p.Epoch == ledger.Epoch() && r.lacks(host, p.Start, p.Head, ledger.Version()):
+		return nil, errBehind
 	}
 	h, to := ledger.Host(host), ledger.Version()
 	tenants := r.feedsOf(h)
@@ -35,7 +37,7 @@ func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) 
 		Epoch: ledger.Epoch(), Keys: wire.Keys{Link: r.epochKey.ForHost(host, key), Witness: r.epochKey.ForWitness(host)},
 		Update: wire.Update{From: p.Head, To: to},
 	}
-	if p.Epoch != out.Epoch || p.Head > to || !r.addChanges(&out.Update, h.Slot(), tenants, math.MaxInt, false) {
+	if p.Epoch != out.Epoch || !r.addChanges(&out.Update, h.Slot(), tenants, math.MaxInt, false) {
 		out.Reset, out.Update = true, wire.Update{To: to}
 	}
 	out.Update.Token, out.Update.Profile = p.Token, r.profile(h.Slot(), p.Token)

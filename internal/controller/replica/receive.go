@@ -59,13 +59,16 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	if a.Parse(body) != nil {
 		return
 	}
+	if a.Request != nil {
+		r.ask(request{host: host, from: from, token: a.Token, head: a.Head, start: a.Start, Request: a.Request}, 2*len(r.rounds.links))
+	}
+	if !r.inHistory(host, a) {
+		return
+	}
 	// Waking a goroutine costs more than all the rest, so Step is left asleep for what can wait for the next Share.
 	awaited := r.tracker.Hear(now, slot, a)
 	r.rounds.acknowledged(r.rounds.clock(now), slot, a, from.relay == 0 || from.relay == host)
 	r.heard(now, host, slot, a, awaited)
-	if a.Request != nil {
-		r.ask(request{host: host, from: from, token: a.Token, head: a.Head, Request: a.Request}, 2*len(r.rounds.links))
-	}
 	if awaited || a.Vouches != nil {
 		r.cfg.WantStep()
 	}

@@ -27,6 +27,7 @@ type request struct {
 	from          route
 	token         id.Token
 	head          id.Version
+	start         wire.Start
 	*wire.Request // nil for a ping
 	// reported says that the state showed all of its reports.
 	reported bool
@@ -127,7 +128,7 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		return
 	}
 	channel, slot := r.channel(q.host)
-	if channel == nil {
+	if channel == nil || q.start.At != 0 && r.lacks(q.host, q.start, q.head, r.tracker.Version()) {
 		return
 	}
 	limit, elseInRound := r.cfg.MaxUpdate, false

@@ -26,10 +26,12 @@ type Peer uint64
 // Config sets up a Replica. Its functions must not block, or call the Replica.
 type Config struct {
 	Self Peer
-	// Salt is random, and new at each start.
+	// Salt is random, not zero, and new at each start.
 	Salt uint64
 	// WantStep and WantSend say that Step, or Send, has work.
 	WantStep, WantSend func()
+	// Behind says that a host has applied versions which the log lacks. The controller must stop for good.
+	Behind func(id.Host)
 	// These are zero for wire.MaxUpdate, smallTenant and timing.Retain. A simulation's tenants would never reach those.
 	MaxUpdate, SmallTenant int
 	Retain                 time.Duration
@@ -60,6 +62,7 @@ type Replica struct {
 	rounds   rounds
 	renewals renewals
 	stepper  stepper
+	start    ownStart
 	scratch  scratch
 	revoked  map[id.Host]wire.Channel
 
@@ -76,7 +79,7 @@ type Replica struct {
 func New(now time.Time, cfg Config) *Replica {
 	cfg.MaxUpdate, cfg.Retain = cmp.Or(cfg.MaxUpdate, wire.MaxUpdate), cmp.Or(cfg.Retain, timing.Retain)
 	cfg.SmallTenant = cmp.Or(cfg.SmallTenant, smallTenant)
-	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}}
+	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}, start: ownStart{logged: make(chan struct{})}}
 	r.adopt(now, state.New())
 	return r
 }
@@ -89,6 +92,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
 	r.revoked = map[id.Host]wire.Channel{}
 	r.profiles.copyCommon(s)
+	r.noteStart()
 	for h := range ledger.Hosts() {
 		r.follow(h)
 	}

@@ -97,7 +97,10 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 	now := clock()
 	ask, requests := r.renewals.next(now, r.cfg.Salt, leader)
 	out, boots := r.step(now, leader, term, ask, messages), r.rounds.boots()
-	unlock()
+	starting := r.startFirst(now, leader, &out)
+	if unlock(); starting {
+		return out
+	}
 
 	// No answer to the batch can come before this returns.
 	if len(requests) > 0 {

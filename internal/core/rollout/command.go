@@ -22,6 +22,8 @@ type Command struct {
 	Resume bool `cbor:"6,keyasint,omitempty"`
 	// Upgrade is a leader's first command on a ledger that is not yet at Protocol.
 	Upgrade bool `cbor:"7,keyasint,omitempty"`
+	// Start is any replica's first command, once the ledger is Revised: see Starts.
+	Start uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Join asks for a new session, which fences the host's older ones.
@@ -85,6 +87,9 @@ func (l *Ledger) Apply(c *Command) Outcome {
 	if c.Upgrade && l.protocol != Protocol {
 		l.upgrade()
 		out.Fenced = slices.Clone(l.events.Hosts)
+	}
+	if c.Start != 0 {
+		l.start(c.Start)
 	}
 	if c.Join != nil {
 		l.join(c.Join, &out)

@@ -28,6 +28,8 @@ type Ledger struct {
 	// revised says that the rules of release 0.3.1 hold. The format of the state's snapshot tells it.
 	revised bool
 
+	starts Starts
+
 	network   policy.Network
 	networkAt id.Version
 	// panel is the newest panel. Hosts may still know previous until the fleet's floor reaches panel.ID.

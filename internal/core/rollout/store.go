@@ -30,6 +30,7 @@ type storedLedger struct {
 	Hosts     []Host         `cbor:"10,keyasint"`
 	Windows   []storedWindow `cbor:"11,keyasint"`
 	Protocol  int            `cbor:"12,keyasint,omitempty"`
+	Starts    Starts         `cbor:"13,keyasint,omitempty"`
 
 	Restorations []restoration `cbor:"60,keyasint,omitempty"`
 }
@@ -56,7 +57,7 @@ func must[T any](v T, err error) T {
 // returns encodes the capture, the same on every replica, and can run beside later commands.
 func (l *Ledger) Snapshot() func() []byte {
 	s := storedLedger{
-		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, Protocol: l.protocol,
+		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, Protocol: l.protocol, Starts: l.starts,
 		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations,
 		Hosts: make([]Host, 0, len(l.hosts)), Windows: make([]storedWindow, 0, len(l.windows)),
 	}
@@ -93,7 +94,7 @@ func LoadLedger(data []byte) (*Ledger, error) {
 		return nil, fmt.Errorf("the ledger has format %d, and this release reads up to format %d", s.Format, storedFormat)
 	}
 	l := NewLedger()
-	l.epoch, l.secret, l.version, l.held, l.protocol = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol
+	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
 	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])

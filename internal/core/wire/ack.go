@@ -22,6 +22,15 @@ type Ack struct {
 	Loading []id.Tenant
 	Vouches *Vouches // only from a witness
 	Request *Request
+	// Start says which log Head is of. It is zero if the host does not know, and in a list.
+	Start Start
+}
+
+// Start is the command with which a controller began, and the latest such that a host has applied.
+type Start struct {
+	_     struct{} `cbor:",toarray"`
+	At    id.Version
+	Nonce uint64
 }
 
 // RequestID never repeats, even across restarts. Since it holds the time of asking, the host need not remember it.
@@ -74,7 +83,12 @@ type Vouched struct {
 
 func (*Ack) kind() Kind { return KindAck }
 
+// appendTo puts the start last, where a replica of release 0.3.0 does not look.
 func (a *Ack) appendTo(b []byte) []byte {
+	return le.AppendUint64(binary.AppendUvarint(a.appendListed(b), uint64(a.Start.At)), a.Start.Nonce)
+}
+
+func (a *Ack) appendListed(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(a.Token)), uint32(a.Stamp))
 	b = binary.AppendUvarint(append(b, flag(a.Leased, 1)), uint64(a.Head))
 	b = binary.AppendUvarint(b, uint64(len(a.Loading)))
@@ -95,13 +109,15 @@ func (a *Ack) read(r *reader) {
 // Parse reads an opened datagram, and keeps nothing of it.
 func (a *Ack) Parse(body []byte) error {
 	r := reader{rest: body}
-	a.read(&r)
+	if a.read(&r); len(r.rest) > 0 {
+		a.Start = Start{At: id.Version(r.varint()), Nonce: r.fixed(8)}
+	}
 	return r.err()
 }
 
 // AppendAck adds a host's acknowledgement to a list that one replica passes to another.
 func AppendAck(list []byte, host id.Host, a *Ack) []byte {
-	return a.appendTo(le.AppendUint32(list, uint32(host)))
+	return a.appendListed(le.AppendUint32(list, uint32(host)))
 }
 
 // EachAck visits such a list. The Ack is valid during the visit.

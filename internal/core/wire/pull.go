@@ -28,6 +28,7 @@ type Pull struct {
 	Directory bool `cbor:"6,keyasint,omitempty"`
 	// VMsAt is the Profile.VMsAt of the VMs that the host knows, or zero.
 	VMsAt id.Version `cbor:"7,keyasint,omitempty"`
+	Start Start      `cbor:"8,keyasint,omitzero"` // as in an Ack
 }
 
 // Pulled is all as of Update.To, which is at least what was committed when the host asked.

@@ -55,6 +55,7 @@ type Profile struct {
 	VMsAt       id.Version     `cbor:"9,keyasint,omitempty"`
 	Network     policy.Network `cbor:"10,keyasint"`
 	Controllers []string       `cbor:"11,keyasint,omitempty"`
+	Start       Start          `cbor:"12,keyasint,omitzero"`
 
 	// UnboundAt is zero, or a version since which no address has left the host's VMs.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`

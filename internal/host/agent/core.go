@@ -68,7 +68,8 @@ type memo struct {
 	Panel  wire.Panel `cbor:"6,keyasint"`
 	Seated bool       `cbor:"7,keyasint,omitempty"`
 	// Vouched is no earlier than this machine's last vouch, in nanoseconds.
-	Vouched int64 `cbor:"8,keyasint"`
+	Vouched int64      `cbor:"8,keyasint"`
+	Start   wire.Start `cbor:"9,keyasint,omitzero"`
 	// UnboundAt is the profile's. Withholds says that the host serves no VM until a restore's hold ends.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	Withholds bool       `cbor:"61,keyasint,omitempty"`

@@ -61,7 +61,7 @@ func (c *Core) lacksVMs() bool { return c.profile != nil && c.profile.VMsAt > c.
 
 func (c *Core) pull(i int) {
 	l := &c.pulls[i]
-	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt}, From: l.from, lane: i}
+	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, Start: c.start()}, From: l.from, lane: i}
 	l.open, l.wanted = p, false
 	if i == loadLane {
 		p.Tenants, p.Held, p.Directory = true, slices.Clone(c.held), !c.witness.Informed()

@@ -83,7 +83,7 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 
 func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	a := &c.ack
-	*a = wire.Ack{Token: c.token, Head: c.head, Stamp: stamp, Leased: c.memo.Leased, Loading: a.Loading[:0]}
+	*a = wire.Ack{Token: c.token, Head: c.head, Stamp: stamp, Leased: c.memo.Leased, Loading: a.Loading[:0], Start: c.start()}
 	for i := range c.loading {
 		a.Loading = append(a.Loading, c.loading[i].tenant)
 	}
@@ -92,6 +92,14 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 		a.Vouches.Addr, a.Vouches.RevokedAt = c.Addr, c.revokedAt
 	}
 	return a
+}
+
+// start is zero while the memo may be of another epoch than the head.
+func (c *Core) start() wire.Start {
+	if c.epoch == 0 {
+		return wire.Start{}
+	}
+	return c.memo.Start
 }
 
 // apply does all that an acknowledgement speaks for: the memo, the filter and the witness's knowledge. It skips
@@ -203,7 +211,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	if pulled != nil {
 		m.Keys = pulled.Keys
 	}
-	m.At, m.Panel, m.Seated = u.To, profile.Panel, profile.Seated
+	m.At, m.Panel, m.Seated, m.Start = u.To, profile.Panel, profile.Seated, profile.Start
 	session := profile.Session
 	if profile.Tunnel != c.Tunnel || profile.Addr != c.Addr {
 		session = 0 // an agent that comes back at other addresses must join again to make them known

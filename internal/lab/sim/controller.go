@@ -60,8 +60,9 @@ func (c *controller) start() {
 	w := c.w
 	c.stepping, c.syncing, c.sending, c.sendAt = false, false, false, time.Time{}
 	c.replica = replica.New(c.clock(), replica.Config{
-		Self: replica.Peer(c.id), Salt: w.rng.Uint64(), WantStep: c.wantStep, WantSend: c.wantSend,
+		Self: replica.Peer(c.id), Salt: w.rng.Uint64() | 1, WantStep: c.wantStep, WantSend: c.wantSend,
 		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, Retain: w.history,
+		Behind: func(h id.Host) { w.fail(check.NothingLost, "%s takes itself to be behind host %d", c.name, h) },
 	})
 	var err error
 	c.raft, err = memory.Start(memory.Config{

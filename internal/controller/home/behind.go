@@ -1,0 +1,30 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// The mark is in the data folder, so that it goes when a newer one is put back.
+func (c *Controller) behindMark() string { return filepath.Join(c.DataDir(), "behind-its-hosts") }
+
+// MarkBehind notes that a host has applied versions which the log lacks, and returns what the operator must do.
+func (c *Controller) MarkBehind(host id.Host) error {
+	why := fmt.Sprintf("%s is an old copy: host %s has applied versions that its log lacks; put the newest controller's folder back, "+
+		"or else begin a new epoch with `palisade restore`, from a backup or from `palisade controller salvage`", c.DataDir(), host)
+	return errors.Join(errors.New(why), os.WriteFile(c.behindMark(), []byte(why), 0o600))
+}
+
+// CheckNotBehind fails as MarkBehind did, if that was ever called on this data folder.
+func (c *Controller) CheckNotBehind() error {
+	why, err := os.ReadFile(c.behindMark())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(errors.New(string(why)), err)
+}
