@@ -8,7 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 const (
@@ -41,12 +42,8 @@ func load(dir string) (Saved, error) {
 }
 
 func save(dir string, s Saved) error {
-	b, err := json.Marshal(savedFile{savedFormat, s})
-	if err != nil {
-		return err
-	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dir, savedName), b, 0o600, renameio.WithTempDir(dir))
+	return errors.Join(settings.Write(filepath.Join(dir, savedName), savedFile{savedFormat, s}), fsync.Dir(filepath.Dir(dir)))
 }
