@@ -103,6 +103,10 @@ func newEnrolment(hostID string, controllers []string, authority, cert, key []by
 
 // CreateHost enrols a host and writes its folder.
 func CreateHost(ctx context.Context, dir string, invitation access.Access, spec HostSpec, network HostNetwork) (client.HostID, error) {
+	if IsHost(dir) {
+		return "", fmt.Errorf("%s is already set up; to enrol it again, remove its %s, %s and %s, and keep the rest, which holds its VMs and their disks",
+			dir, hostFile, hostKeyFile, hostCertFile)
+	}
 	f, err := CreateFolder(dir, hostFile)
 	if err != nil {
 		return "", err
