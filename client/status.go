@@ -21,6 +21,7 @@ type Status struct {
 	Hosts        map[Lease]int  `json:"hosts" doc:"How many hosts are in each lease state."`
 	HostReleases map[string]int `json:"host_releases" doc:"How many hosts run each release, or an unknown one."`
 	Witnesses    []string       `json:"witnesses" doc:"Names of hosts."`
+	KeptDisks    map[string]int `json:"kept_disks,omitempty" doc:"How many disks each host has set aside, since the cluster has no VM for them there."`
 	Tenants      int            `json:"tenants"`
 	VMs          int            `json:"vms"`
 	Addresses    AddressCounts  `json:"addresses"`

@@ -45,6 +45,9 @@ func drawStatus(t Table, status *client.Status) {
 	for _, problem := range status.Problems {
 		t.Line("problem: %s", problem)
 	}
+	if len(status.KeptDisks) > 0 {
+		t.Line("note: disks that no VM has are set aside in qemu/kept/ (give each back, or remove it): %s", counted(status.KeptDisks, "%d on %s"))
+	}
 	var controllers, releases []string
 	for _, c := range status.Controllers {
 		releases = append(releases, c.Name+" "+cmp.Or(c.Release, unknown))

@@ -106,7 +106,7 @@ func openUserspace(h *node.Host, log *slog.Logger) (dataPlane, error) {
 		Plug:    func(spec vm.Spec, deliver func([]byte)) process.Port { return f.Plug(spec, deliver) },
 	})
 	f = userspace.Serve(tunnel, userspace.Config{Host: h.ID, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
-	return dataPlane{f, driver.Metered(d, f, log), func() { d.Close(); f.Close() }}, nil
+	return dataPlane{f, driver.Metered(d, f, h.DataDir(), log), func() { d.Close(); f.Close() }}, nil
 }
 
 func vmProcessCommand() *cobra.Command {

@@ -47,7 +47,7 @@ func openKernel(h *node.Host, log *slog.Logger, openDriver func(*node.Host, driv
 		f.Close()
 		return dataPlane{}, err
 	}
-	return dataPlane{f, driver.Metered(d, f, log), func() { d.Close(); f.Close() }}, nil
+	return dataPlane{f, driver.Metered(d, f, h.DataDir(), log), func() { d.Close(); f.Close() }}, nil
 }
 
 func openNamespaces(h *node.Host, n driver.Network) (closingDriver, error) {

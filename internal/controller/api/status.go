@@ -53,7 +53,7 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 	fleet, cluster, rollCalled := s.backend.Fleet(), s.backend.Consensus().Status(), <-rollCall
 	out := client.Status{
 		Quorum: err == nil, Pending: fleet.Pending,
-		Hosts: map[client.Lease]int{}, HostReleases: map[string]int{}, Witnesses: []string{}, Rollouts: []client.Rollout{},
+		Hosts: map[client.Lease]int{}, HostReleases: map[string]int{}, KeptDisks: map[string]int{}, Witnesses: []string{}, Rollouts: []client.Rollout{},
 	}
 	if !out.Quorum {
 		// With no leader every host seems late, whatever its health, and the last leader may be long gone.
@@ -77,6 +77,9 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 				out.Hosts[leases[h.State]]++
 			} else {
 				out.Hosts[client.LeaseUnknown]++
+			}
+			if record.Kept > 0 {
+				out.KeptDisks[record.Name] = record.Kept
 			}
 			if h.Witness {
 				out.Witnesses = append(out.Witnesses, hostName(st, h.Host))

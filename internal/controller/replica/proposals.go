@@ -41,13 +41,14 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	if live := h.Live(); live == nil || live.ID != q.Session {
 		return
 	}
-	if note := (&state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff}); s.NoteChanges(note) {
+	sent := state.Sent{Session: q.Session, At: q.ID.At}
+	if note := (&state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kept: q.Kept, Sent: sent}); s.NoteChanges(note) {
 		p.commands = append(p.commands, state.Command{Note: note})
 	}
 	q.reported = s.Ledger().Version() >= q.head // a replica that is behind may not know the VMs
 	for _, status := range q.Reports {
-		if s.ReportChanges(h.ID, status) {
-			p.reports, q.reported = append(p.reports, state.VMReport{Host: h.ID, Status: status}), false
+		if report := (state.VMReport{Host: h.ID, Status: status, Sent: sent}); s.ReportChanges(report) {
+			p.reports, q.reported = append(p.reports, report), false
 		}
 	}
 }

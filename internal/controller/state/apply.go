@@ -9,7 +9,7 @@ import (
 // its request id and its idempotency key, and changes nothing else.
 func (s *State) Apply(c *Command) Result {
 	w := &s.writing
-	*w = write{State: s, at: c.At, version: s.ledger.Next()}
+	*w = write{State: s, at: c.At, nonce: c.Request.Nonce, version: s.ledger.Next()}
 	w.result.Version = w.version
 	if err := w.run(c); err != nil {
 		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
@@ -25,6 +25,7 @@ type write struct {
 	*State
 	version id.Version
 	at      Time
+	nonce   uint64 // the proposer's randomness, if it gave any
 	actor   *Token // nil if the controllers act by themselves
 	result  Result
 	// A change is worked out here, and not in new memory, which is never in the cache.
@@ -159,6 +160,7 @@ func (w *write) restore(r *Restore) *Error {
 	w.setControllers(nil)
 	for _, h := range w.hostNames.Values() {
 		w.followLease(w.hosts[h])
+		w.restoreVMs(w.hosts[h])
 	}
 	for _, t := range append(w.tenantNames.Values(), id.Fleet) {
 		w.record(t, "restore from a backup, which undid every change made since it was taken")

@@ -118,6 +118,7 @@ type Settle struct {
 type VMReport struct {
 	Host   id.Host   `cbor:"1,keyasint"`
 	Status vm.Status `cbor:"2,keyasint"`
+	Sent   Sent      `cbor:"70,keyasint,omitzero"`
 }
 
 // HostNote is what a host's agent says of itself.
@@ -125,6 +126,8 @@ type HostNote struct {
 	Host    id.Host `cbor:"1,keyasint"`
 	Release string  `cbor:"2,keyasint"`
 	CutOff  bool    `cbor:"3,keyasint,omitempty"`
+	Sent    Sent    `cbor:"70,keyasint,omitzero"`
+	Kept    *int    `cbor:"71,keyasint,omitzero"` // nil leaves the number as it is
 }
 
 // CreateTenant makes a tenant and its default group.

@@ -20,6 +20,8 @@ type draft struct {
 	groups  overlay[id.Group, Group]
 	// claimed counts the addresses that new VMs have been given.
 	claimed int
+	// unasked says that the controllers move these VMs by themselves, which deletes no disk.
+	unasked bool
 	outcome effect
 }
 
@@ -207,8 +209,9 @@ func (w *write) store(d *draft, e *effect) {
 		w.tenants[diff.either().Tenant].PolicyVersion = w.version
 	}
 	for _, diff := range e.vms {
-		w.storeVM(diff)
 		was, now := diff.Before, diff.After
+		w.followDisk(d, was, now)
+		w.storeVM(diff)
 		if was != nil && (now == nil || now.Host != was.Host || was.Floating != 0 && now.Floating != was.Floating) {
 			w.unbind(w.hosts[was.Host])
 		}
@@ -222,8 +225,7 @@ func (w *write) store(d *draft, e *effect) {
 		}
 		for _, v := range [...]*VM{was, now} {
 			if v != nil {
-				w.hosts[v.Host].Reassigned = w.version
-				w.result.Reassigned = append(w.result.Reassigned, v.Host)
+				w.reassign(w.hosts[v.Host])
 			}
 		}
 	}

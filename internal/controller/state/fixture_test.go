@@ -148,7 +148,7 @@ func (f *fixture) clear(tenants ...id.Tenant) {
 }
 
 func (f *fixture) report(v *VM, phase vm.Phase, reason string) {
-	f.must(Command{Reports: []VMReport{{v.Host, vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: reason}}}})
+	f.must(Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: reason}}}})
 }
 
 func (f *fixture) vm(name string) *VM       { return f.VM(f.tenant, VMRef{Name: name}) }

@@ -14,32 +14,6 @@ func (s *State) Admits(target id.Host, key [32]byte) bool {
 	return h != nil && !h.Revoked && h.Key == key
 }
 
-// NoteChanges reports whether applying the note would change anything.
-func (s *State) NoteChanges(n *HostNote) bool {
-	h := s.hosts[n.Host]
-	return h != nil && (h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff)
-}
-
-func (w *write) note(n *HostNote) {
-	h := w.hosts[n.Host]
-	if h == nil {
-		return
-	}
-	if w.updateHost(h, func() { h.Release, h.CutOff = cut(n.Release, MaxNameLength), n.CutOff }); !h.CutOff {
-		return
-	}
-	// It cannot pull a new VM. One that has nowhere else to go waits for it.
-	d, p := w.newDraft(), w.newPlacer()
-	for _, v := range w.vmsOn(h) {
-		if !v.HasRun && v.Reported == 0 && !v.Pinned {
-			if to := p.choose(v.Size, h.ID); to != 0 {
-				d.move(v, to, false)
-			}
-		}
-	}
-	w.commitMoves(d, "the host was cut off from the controllers before it ran the VM")
-}
-
 func noHost(h id.Host) *Error { return refuse(CodeNotFound, "host", "there is no host %s", h) }
 
 func (w *write) onHost(target id.Host, handle func(*host) *Error) *Error {

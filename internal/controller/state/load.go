@@ -144,7 +144,7 @@ func (l *loader) index() error {
 	parallel.For(len(l.packed), func(i int) {
 		errs[i] = unpackAll(l.packed[i].VMs, func(p *packer) error {
 			v := new(VM)
-			p.format2 = l.format2
+			p.format2, p.unrevised = l.format2, !l.revised
 			v.pack(p)
 			vms[i] = append(vms[i], v)
 			return l.checkVM(v)

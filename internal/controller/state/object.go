@@ -113,13 +113,22 @@ type VM struct {
 	// Placed is the version that put it on Host. Its network opens when that is enforced.
 	Placed id.Version `cbor:"16,keyasint"`
 	Pinned bool       `cbor:"17,keyasint,omitempty"` // an operator chose Host
-	HasRun bool       `cbor:"18,keyasint,omitempty"` // on Host, so it may have a disk there
+	HasRun bool       `cbor:"18,keyasint,omitempty"` // on Host, or has been claimed by it, so its disk is there
 	// Reported and Reason are Host's last word on this Boot.
 	Reported vm.Phase `cbor:"19,keyasint,omitempty"`
 	Reason   string   `cbor:"20,keyasint,omitempty"`
 
 	Floating    policy.Addr  `cbor:"21,keyasint,omitempty"`
 	Quarantines []Quarantine `cbor:"22,keyasint,omitempty"`
+
+	// Serial is that of its Disk. It is random, so that no other history of the log repeats it.
+	Serial uint64 `cbor:"70,keyasint,omitempty"`
+	// Unclaimed says that it cannot have run on Host, whose agent first claims it in the log.
+	Unclaimed bool `cbor:"71,keyasint,omitempty"`
+	// Restored says that Boot has not changed since a restore.
+	Restored bool `cbor:"72,keyasint,omitempty"`
+	// Heard is of the last report that was applied.
+	Heard Sent `cbor:"73,keyasint,omitzero"`
 }
 
 func (v *VM) textBytes() int {
@@ -170,8 +179,14 @@ type Host struct {
 	// Drained are the VMs that its latest drain waits for. It is replaced whole.
 	Drained []id.VM `cbor:"61,keyasint,omitempty"`
 
-	Used Size `cbor:"-"`
-	VMs  int  `cbor:"-"`
+	// Discards are the disks that it must delete, and has yet to say that it has. Their items are never written to.
+	Discards []vm.Stored `cbor:"70,keyasint,omitempty"`
+	// Kept is how many disks it has set aside.
+	Kept int `cbor:"71,keyasint,omitempty"`
+	// Heard is of the last note that was applied.
+	Heard Sent `cbor:"72,keyasint,omitzero"`
+	Used  Size `cbor:"-"`
+	VMs   int  `cbor:"-"`
 }
 
 // Role says what a token may do.

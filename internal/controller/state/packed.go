@@ -20,6 +20,8 @@ type packer struct {
 	damaged bool
 	// format2 says that the bytes lack the fields that format 3 added.
 	format2 bool
+	// unrevised says that they lack those that format 4 added.
+	unrevised bool
 }
 
 func unpacker(b []byte) *packer { return &packer{bytes: b, reading: true} }
@@ -152,6 +154,14 @@ func (v *VM) pack(p *packer) {
 		packNumber(p, &q.Since)
 		packText(p, &q.Reason)
 	}
+	if p.unrevised {
+		return
+	}
+	packWord(p, &v.Serial)
+	p.flag(&v.Unclaimed)
+	p.flag(&v.Restored)
+	packNumber(p, &v.Heard.Session)
+	packNumber(p, &v.Heard.At)
 }
 
 func (g *Group) pack(p *packer) {

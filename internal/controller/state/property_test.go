@@ -93,7 +93,7 @@ func (r *randomCommands) next() Command {
 		return Command{Rollout: &rollout.Command{Fences: sessions, Losses: sessions}}
 	case n < 85:
 		if v := pick(r.Rand, r.vms.capture().byID()); v != nil {
-			return Command{Reports: []VMReport{{v.Host, vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Phase(r.IntN(6))}}}}
+			return Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Phase(r.IntN(6))}}}}
 		}
 	case n < 88:
 		return r.last

@@ -27,5 +27,6 @@ func (w *write) finishUpgrade() {
 
 // Unrevise fits a command to a log that replicas of 0.3.0 may still follow, or says why it cannot be logged there.
 func (c *Command) Unrevise() *Error {
+	c.unreviseReports()
 	return nil
 }

@@ -99,7 +99,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	return func(out io.Writer) error {
 		slices.SortFunc(hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(tenants, func(a, b Tenant) int { return cmp.Compare(a.ID, b.ID) })
-		w := partWriter{out: encoding.NewEncoder(out)}
+		w := partWriter{out: encoding.NewEncoder(out), packer: packer{unrevised: magic != snapshotMagic}}
 		_, w.err = io.WriteString(out, magic)
 		for piece := range slices.Chunk(ledger(), packedPerPart) {
 			w.write(part{Ledger: piece})

@@ -10,8 +10,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-const maxReasonLength = 512
-
 // Assignments returns the VMs that a host should have, by id, and the version at which they last changed.
 func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Version) {
 	h := s.hosts[target]
@@ -23,6 +21,7 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 		spec := vm.Spec{
 			ID: v.ID, Tenant: v.Tenant, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
 			Stopped: v.Stopped, Boot: v.Boot, SSHKeys: v.SSHKeys, UserData: v.UserData,
+			Serial: v.Disk().Serial, Unclaimed: v.Unclaimed, HasDisk: v.HasRun, Restored: v.Restored,
 		}
 		if image := s.Image(v.Image); image != nil {
 			spec.Image = &vm.Image{URL: image.URL, SHA256: hex.EncodeToString(image.SHA256[:])}
@@ -67,26 +66,9 @@ func (s *State) countLimit(was, now *VM) {
 	}
 }
 
-// ReportChanges reports whether applying the report would change anything. A host
-// speaks only for its own VMs, and only of the boot that it was last told of.
-func (s *State) ReportChanges(from id.Host, report vm.Status) bool {
-	v := s.FindVM(report.ID)
-	return v != nil && v.Host == from && v.Boot == report.Boot && report.Phase >= vm.Running && report.Phase <= vm.Crashed &&
-		(v.Reported != report.Phase || v.Reason != cut(report.Reason, maxReasonLength))
-}
-
-func (w *write) report(reports []VMReport) {
-	for _, r := range reports {
-		if w.ReportChanges(r.Host, r.Status) {
-			w.setPhase(*w.FindVM(r.Status.ID), r.Status.Phase, cut(r.Status.Reason, maxReasonLength))
-		}
-	}
-}
-
 // setPhase bypasses storeVM, since it changes no name, address, group or size.
 func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 	v.Reported, v.Reason = phase, reason
-	v.HasRun = v.HasRun || phase == vm.Running || phase == vm.Crashed
 	w.countLimit(w.FindVM(v.ID), &v)
 	w.vms.set(v.ID, &v)
 	w.touch(v.Tenant)
@@ -139,19 +121,20 @@ func (w *write) followLease(h *host) {
 }
 
 // rescue moves the VMs that lost hosts never got to run, so that a create does
-// not hang on a dead host. One that has run stays, for it may have a disk there.
+// not hang on a dead host. One that may have run stays, for it may have a disk there.
 func (w *write) rescue(lost []id.Host) {
 	if len(lost) == 0 {
 		return
 	}
 	d, p := w.newDraft(), w.newPlacer()
+	d.unasked = true
 	for _, target := range sortedSet(slices.Clone(lost)) {
 		h := w.hosts[target]
 		if h == nil || h.Live {
 			continue
 		}
 		for _, v := range w.vmsOn(h) {
-			if v.HasRun || v.Reported != 0 {
+			if w.mayHaveRun(v) || v.Reported != 0 {
 				continue
 			}
 			if v.Pinned {

@@ -21,7 +21,25 @@ type Spec struct {
 	Image    *Image   `cbor:"9,keyasint,omitempty"`
 	SSHKeys  []string `cbor:"10,keyasint,omitempty"`
 	UserData string   `cbor:"11,keyasint,omitempty"`
+
+	// Serial is that of its Disk. Controllers before 0.3.1 send none.
+	Serial uint64 `cbor:"70,keyasint,omitempty"`
+	// Unclaimed says that the VM may yet be given to another host. It must not run until this one's report of Claimed is logged.
+	Unclaimed bool `cbor:"71,keyasint,omitempty"`
+	// HasDisk says that the host has had the disk, so it must not make a blank one.
+	HasDisk bool `cbor:"72,keyasint,omitempty"`
+	// Restored says that Boot is a backup's. A VM that runs under a higher number has no restart to make up.
+	Restored bool `cbor:"73,keyasint,omitempty"`
 }
+
+// Size is what a VM runs with.
+type Size struct {
+	CPUs     uint32 `json:"cpus"`
+	MemoryMB uint32 `json:"memory_mb"`
+}
+
+// Size returns the VM's.
+func (s Spec) Size() Size { return Size{s.CPUs, s.MemoryMB} }
 
 // Image is a disk that guests boot from.
 type Image struct {
@@ -38,6 +56,9 @@ const (
 	Stopped Phase = 2
 	Failed  Phase = 3 // it could not be started
 	Crashed Phase = 4 // it ended without being asked to
+	// These two are said only by agents, and are steps in the life of a disk.
+	Claimed   Phase = 5 // the host has a place for its disk, and waits for leave to run it
+	Discarded Phase = 6 // the host has deleted the disk, as it was told to
 )
 
 // AtFlowLimit is the Reason of a running VM for which its host has lately refused a flow. It is stored, and never changes.
@@ -49,4 +70,9 @@ type Status struct {
 	Boot   uint32 `cbor:"2,keyasint,omitempty"`
 	Phase  Phase  `cbor:"3,keyasint"`
 	Reason string `cbor:"4,keyasint,omitempty"`
+	Disk   Disk   `cbor:"70,keyasint,omitzero"`
+	// Since is when the agent came to this status, on the host's clock, in nanoseconds. Agents before 0.3.1 do not say.
+	Since int64 `cbor:"71,keyasint,omitempty"`
+	// Size is what the VM was started with, if its driver knows. Agents leave it out of their reports.
+	Size Size `cbor:"72,keyasint,omitzero"`
 }

@@ -53,6 +53,8 @@ type Request struct {
 	CutOff bool `cbor:"7,keyasint,omitempty"`
 	// Behind says that the host has a grant and lacks its version. Only vouches can keep its lease while it pulls that.
 	Behind bool `cbor:"8,keyasint,omitempty"`
+	// Kept is how many disks the host has set aside, once it knows.
+	Kept *int `cbor:"70,keyasint,omitzero"`
 }
 
 // Join asks for a session, unless the host has had one since After.

@@ -29,7 +29,7 @@ type Env interface {
 	// Called says that a replica has calls for the host's VMs.
 	Called(policy.Endpoint)
 	// Assign gives the whole list of VMs that the host should have.
-	Assign(id.Epoch, []vm.Spec)
+	Assign(vm.Assignment)
 	// Save stores what it is given. The controllers that it names are for SetControllers.
 	Save(Saved) error
 }

@@ -62,7 +62,7 @@ func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) 
 	d.do(func(now time.Time) {
 		const tenant = 1
 		profile := &wire.Profile{Session: 1, Tunnel: d.core.Tunnel, Addr: d.core.Addr, Tenants: []id.Tenant{tenant}}
-		answer := &wire.Pulled{Epoch: 1, Keys: keys, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(1, vms...).specs}
+		answer := &wire.Pulled{Epoch: 1, Keys: keys, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(vms...).Specs}
 		for i := range answer.VMs {
 			answer.VMs[i].Tenant = tenant
 		}

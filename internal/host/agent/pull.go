@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -126,7 +127,7 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 		c.witness.Inform(entries)
 	}
 	if at := u.Profile.VMsAt; answer.Reset || at > c.reports.vmsAt {
-		c.assign(now, at, answer.VMs)
+		c.assign(now, at, vm.Assignment{Specs: answer.VMs, Discards: answer.Discards})
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ type reports struct {
 	vmsAt    id.Version // of the assignment
 	tenantOf map[id.VM]id.Tenant
 	statuses []vm.Status
+	kept     *int // how many disks are set aside, once that is known
 	// unconfirmed is what is left to send. Only an answer to a request made after changedAt speaks of it.
 	unconfirmed []vm.Status
 	changedAt   time.Time
@@ -23,23 +24,31 @@ type reports struct {
 // maxReason is more of a failure's text than the state keeps.
 const maxReason = 1024
 
-func (c *Core) assign(now time.Time, at id.Version, specs []vm.Spec) {
+func (c *Core) assign(now time.Time, at id.Version, a vm.Assignment) {
 	r := &c.reports
-	r.vmsAt, r.tenantOf = at, make(map[id.VM]id.Tenant, len(specs))
-	for _, spec := range specs {
+	r.vmsAt, r.tenantOf = at, make(map[id.VM]id.Tenant, len(a.Specs))
+	for _, spec := range a.Specs {
 		r.tenantOf[spec.ID] = spec.Tenant
 	}
 	c.reportAgain(now, false)
-	c.Env.Assign(c.epoch, specs)
+	c.Env.Assign(a)
 }
 
-// Report gives the status of every VM that has one.
-func (c *Core) Report(now time.Time, statuses []vm.Status) {
+// Report gives the status of every VM that has one, and the number of disks that are set aside.
+func (c *Core) Report(now time.Time, statuses []vm.Status, kept int) {
+	since := make(map[vm.Status]int64, len(c.reports.statuses))
+	for _, s := range c.reports.statuses {
+		at := s.Since
+		s.Since = 0
+		since[s] = at
+	}
 	statuses = slices.SortedFunc(slices.Values(statuses), func(a, b vm.Status) int { return cmp.Compare(a.ID, b.ID) })
 	for i := range statuses {
-		statuses[i].Reason = statuses[i].Reason[:min(len(statuses[i].Reason), maxReason)]
+		s := &statuses[i]
+		s.Reason = s.Reason[:min(len(s.Reason), maxReason)]
+		s.Since = cmp.Or(since[*s], now.UnixNano())
 	}
-	c.reports.statuses = statuses
+	c.reports.statuses, c.reports.kept = statuses, &kept
 	c.reportAgain(now, true)
 }
 
@@ -59,7 +68,7 @@ func (c *Core) unreported(now time.Time) []vm.Status {
 	if !c.served || now.After(c.leasedUntil) {
 		return nil
 	}
-	const overhead = 24 // of one in CBOR
+	const overhead = 56 // of one in CBOR
 	list, room := c.reports.unconfirmed, wire.MaxUpdate
 	for i, s := range list {
 		if room -= overhead + len(s.Reason); room < 0 {

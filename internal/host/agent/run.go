@@ -93,7 +93,7 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 	}
 	d := &daemon{Config: cfg, ctx: ctx, named: make(chan []string, 1), client: newClient(cfg)}
 	d.backlog.waiting = make(chan struct{}, 1)
-	d.reconciler = newReconciler(d.Driver, d.Dir, d.report, d.Log)
+	d.reconciler = newReconciler(d.Driver, d.report, d.Log)
 	d.reconciler.adopter, _ = d.Filter.(filter.Adopter)
 	return d
 }
@@ -164,15 +164,15 @@ func (d *daemon) doLocked(event func(now time.Time)) {
 
 func (d *daemon) Send(to policy.Endpoint, b []byte) { d.Socket.Send(to.IP(), b) }
 
-func (d *daemon) Assign(epoch id.Epoch, specs []vm.Spec) { d.reconciler.assign(epoch, specs) }
+func (d *daemon) Assign(a vm.Assignment) { d.reconciler.assign(a) }
 
 // report opens the gate first, since "running" must mean that packets pass.
-func (d *daemon) report(list []vm.Status) {
+func (d *daemon) report(list []vm.Status, kept int) {
 	d.do(func(now time.Time) {
 		if err := d.gate.open(); err != nil {
 			d.Log.Error("cannot extend the lease in the filter", "err", err)
 		}
-		d.core.Report(now, list)
+		d.core.Report(now, list, kept)
 	})
 }
 

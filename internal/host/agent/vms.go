@@ -3,15 +3,11 @@ package agent
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
+	"maps"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -26,32 +22,17 @@ const (
 	clearPatience = 2 * time.Second
 	// bootPatience is how long a VM that is slow to start keeps a booting host's other VMs off the network.
 	bootPatience = 3 * time.Second
-	// epochName is the file that names the epoch which knows of every VM here. Without it no disk is removed.
-	epochName = "vms-epoch"
 )
-
-// DiskDriver is a driver.Driver whose VMs hold data.
-type DiskDriver interface {
-	// SetAside takes a VM off the network, stops it and forgets it, but keeps its disk for the operator.
-	SetAside(ctx context.Context, vm id.VM) error
-}
-
-// assignment is the VMs that a host should have, according to one history of the cluster.
-type assignment struct {
-	epoch id.Epoch
-	specs []vm.Spec
-}
 
 // reconciler makes the driver's VMs match the host's assignment. It touches none before it has been given one.
 type reconciler struct {
 	driver  driver.Driver
-	disks   DiskDriver     // nil if VMs hold no data
+	disks   driver.Disks   // nil if VMs hold no data
 	adopter filter.Adopter // nil if there is nothing left to adopt
-	dir     string
-	report  func([]vm.Status)
+	report  func(statuses []vm.Status, kept int)
 	log     *slog.Logger
 
-	assigned chan assignment // holds only the newest
+	assigned chan vm.Assignment // holds only the newest
 	finished chan outcome
 	workers  sync.WaitGroup
 
@@ -59,53 +40,71 @@ type reconciler struct {
 	booting       bool
 	firstAssigned time.Time
 
-	want     []vm.Spec
-	epoch    id.Epoch // of want
-	recorded bool     // epochName names epoch
-	// strays came from another epoch. That this one does not want them is no sign that anyone deleted them.
-	strays   map[id.VM]bool
-	busy     map[id.VM]work
-	failed   map[id.VM]outcome
-	waiting  map[id.VM]time.Time // since when each start has been held up
-	reported []vm.Status
+	want    vm.Assignment
+	busy    map[id.VM]work
+	failed  map[goal]outcome
+	waiting map[id.VM]time.Time // since when each start has been held up
+	// kept are the disks that are set aside. keptErr is why they could not be listed afresh.
+	kept    []vm.Stored
+	keptErr error
+
+	reported     []vm.Status
+	reportedKept int // negative before the first report
 }
 
+// goal is what a piece of work is for.
+type goal struct {
+	vm.Stored
+	task task
+	boot uint32
+}
+
+type task uint8
+
+const (
+	toBoot   task = iota // bring it to the state of its spec
+	toClaim              // claim the disk of one that is in that state already
+	toRemove             // destroy it, set it aside, or delete its kept disk
+)
+
+func stored(spec vm.Spec) vm.Stored { return vm.Stored{VM: spec.ID, Disk: spec.Disk()} }
+
+func bootOf(spec vm.Spec) goal { return goal{stored(spec), toBoot, spec.Boot} }
+
 type work struct {
-	cancel     context.CancelFunc
-	destroying bool
-	began      time.Time
+	goal
+	cancel context.CancelFunc
+	began  time.Time
 }
 
 type outcome struct {
-	vm   id.VM
-	boot uint32
-	err  error
-	at   time.Time
+	goal
+	err error
+	at  time.Time
 }
 
-func newReconciler(driver driver.Driver, dir string, report func([]vm.Status), log *slog.Logger) *reconciler {
-	disks, _ := driver.(DiskDriver)
+func newReconciler(d driver.Driver, report func([]vm.Status, int), log *slog.Logger) *reconciler {
+	disks, _ := d.(driver.Disks)
 	return &reconciler{
-		driver: driver, disks: disks, dir: dir, report: report, log: log,
-		assigned: make(chan assignment, 1), finished: make(chan outcome),
-		busy: map[id.VM]work{}, failed: map[id.VM]outcome{}, strays: map[id.VM]bool{},
+		driver: d, disks: disks, report: report, log: log, reportedKept: -1,
+		assigned: make(chan vm.Assignment, 1), finished: make(chan outcome),
+		busy: map[id.VM]work{}, failed: map[goal]outcome{},
 	}
 }
 
 // assign never blocks. One goroutine calls it at a time.
-func (r *reconciler) assign(epoch id.Epoch, specs []vm.Spec) {
+func (r *reconciler) assign(a vm.Assignment) {
 	select {
 	case <-r.assigned:
 	default:
 	}
-	r.assigned <- assignment{epoch, specs}
+	r.assigned <- a
 }
 
 func (r *reconciler) run(ctx context.Context) {
 	defer r.workers.Wait()
 	select {
-	case a := <-r.assigned:
-		r.accept(a)
+	case r.want = <-r.assigned:
 	case <-ctx.Done():
 		return
 	}
@@ -115,8 +114,7 @@ func (r *reconciler) run(ctx context.Context) {
 	for {
 		r.reconcile(ctx)
 		select {
-		case a := <-r.assigned:
-			r.accept(a)
+		case r.want = <-r.assigned:
 		case o := <-r.finished:
 			r.finish(o)
 			r.finishRest()
@@ -127,48 +125,11 @@ func (r *reconciler) run(ctx context.Context) {
 	}
 }
 
-func (r *reconciler) accept(a assignment) {
-	if r.disks != nil && a.epoch != r.epoch {
-		saved, _ := os.ReadFile(filepath.Join(r.dir, epochName))
-		if r.recorded = string(saved) == epochText(a.epoch); !r.recorded {
-			for _, s := range r.driver.List() {
-				r.strays[s.ID] = true
-			}
-			for v := range r.busy {
-				r.strays[v] = true
-			}
-		}
-	}
-	r.epoch, r.want = a.epoch, a.specs
-	for _, spec := range r.want {
-		delete(r.strays, spec.ID)
-	}
-}
-
-func epochText(e id.Epoch) string { return fmt.Sprintf("format 1 epoch %x\n", uint64(e)) }
-
-// recordEpoch waits for the last stray to be set aside, so that an agent that is restarted before then finds the rest again.
-func (r *reconciler) recordEpoch(have map[id.VM]vm.Status) {
-	for v := range r.strays {
-		_, exists := have[v]
-		if _, busy := r.busy[v]; !exists && !busy {
-			delete(r.strays, v)
-		}
-	}
-	if r.disks == nil || r.recorded || len(r.strays) > 0 {
-		return
-	}
-	err := renameio.WriteFile(filepath.Join(r.dir, epochName), []byte(epochText(r.epoch)), 0o600, renameio.WithTempDir(r.dir))
-	if r.recorded = err == nil; err != nil {
-		r.log.Warn("cannot record the VMs' epoch", "err", err)
-	}
-}
-
 func (r *reconciler) adopt() {
 	if r.adopter == nil {
 		return
 	}
-	if err := r.adopter.Adopt(r.want); err != nil {
+	if err := r.adopter.Adopt(r.want.Specs); err != nil {
 		r.log.Error("cannot take over a VM's port", "err", err)
 	} else {
 		r.adopter = nil
@@ -176,11 +137,11 @@ func (r *reconciler) adopt() {
 }
 
 func (r *reconciler) finish(o outcome) {
-	delete(r.busy, o.vm)
-	delete(r.failed, o.vm)
+	delete(r.busy, o.VM)
+	delete(r.failed, o.goal)
 	if o.err != nil {
-		r.log.Error("cannot bring a VM to its state", "vm", o.vm, "err", o.err)
-		r.failed[o.vm] = o
+		r.log.Error("cannot bring a VM to its state", "vm", o.VM, "err", o.err)
+		r.failed[o.goal] = o
 	}
 }
 
@@ -197,101 +158,125 @@ func (r *reconciler) finishRest() {
 }
 
 func (r *reconciler) reconcile(ctx context.Context) {
-	have := make(map[id.VM]vm.Status, len(r.want))
+	have := make(map[id.VM]vm.Status, len(r.want.Specs))
 	for _, s := range r.driver.List() {
 		have[s.ID] = s
 	}
-	r.recordEpoch(have)
+	r.listKept()
 	r.adopt()
 	// A new VM may need an old one's memory, so it gives that one time to go. It can have
 	// the address at once: the filter has already cut the old one off.
-	clearing, waiting := r.destroyUnwanted(ctx, have), map[id.VM]time.Time{}
-	statuses := make([]vm.Status, 0, len(r.want))
-	for _, spec := range r.want {
-		s := have[spec.ID]
-		_, busy := r.busy[spec.ID]
-		switch {
-		case busy:
-		case spec.Stopped && s.Phase != vm.Running:
-			statuses = append(statuses, vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Stopped})
-			continue
-		case !spec.Stopped && s.Boot == spec.Boot && (s.Phase == vm.Running || s.Phase == vm.Crashed):
-			statuses = append(statuses, s)
-			continue
+	clearing, waiting := r.removeUnwanted(ctx, have), map[id.VM]time.Time{}
+	statuses := make([]vm.Status, 0, len(r.want.Specs))
+	for _, spec := range r.want.Specs {
+		s, here := have[spec.ID]
+		w, busy := r.busy[spec.ID]
+		status := vm.Status{ID: spec.ID, Boot: spec.Boot, Disk: spec.Disk()}
+		switch phase := r.reached(spec, s); {
+		case busy && w.task != toClaim, here && !r.isOf(spec, s):
+		case phase != 0:
+			if status.Phase = phase; phase == vm.Running || phase == vm.Crashed {
+				status.Reason = s.Reason
+			}
+			r.claim(ctx, spec, s)
 		default:
 			if since := cmp.Or(r.waiting[spec.ID], time.Now()); clearing && time.Since(since) < clearPatience {
 				waiting[spec.ID] = since
 				break
 			}
-			r.begin(ctx, spec.ID, spec.Boot, false, func(ctx context.Context) error { return r.boot(ctx, spec, s.Phase) })
+			r.begin(ctx, bootOf(spec), func(ctx context.Context) error { return r.boot(ctx, spec, s.Phase) })
 		}
-		if o, ok := r.failed[spec.ID]; ok && o.boot == spec.Boot {
-			statuses = append(statuses, vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Failed, Reason: o.err.Error()})
+		// One that could not be stopped may still run, so it has no status but that it is stopping.
+		if o, ok := r.failed[bootOf(spec)]; ok && status.Phase == 0 && !spec.Stopped {
+			status.Phase, status.Reason = vm.Failed, o.err.Error()
+		}
+		if status.Phase != 0 {
+			statuses = append(statuses, status)
 		}
 	}
 	r.waiting = waiting
-	if r.booting && len(statuses) < len(r.want) && time.Since(r.firstAssigned) < bootPatience {
+	if r.booting && len(statuses) < len(r.want.Specs) && time.Since(r.firstAssigned) < bootPatience {
 		return
 	}
-	if r.booting || !slices.Equal(statuses, r.reported) {
-		r.booting, r.reported = false, statuses
-		r.report(statuses)
+	statuses = append(statuses, r.discard(ctx, have)...)
+	// A failure that was not tried again is no longer of anything that is wanted.
+	maps.DeleteFunc(r.failed, func(g goal, o outcome) bool {
+		return r.busy[g.VM].goal != g && time.Since(o.at) > vmRetry+clearPatience
+	})
+	if len(r.kept) != r.reportedKept || !slices.Equal(statuses, r.reported) {
+		r.booting, r.reported, r.reportedKept = false, statuses, len(r.kept)
+		r.report(statuses, len(r.kept))
 	}
 }
 
+// reached returns the phase to report if there is nothing more to do for a spec, and otherwise zero. s is zero if the VM is not here.
+func (r *reconciler) reached(spec vm.Spec, s vm.Status) vm.Phase {
+	booted := s.Boot == spec.Boot || spec.Restored && s.Boot > spec.Boot && s.Size == spec.Size()
+	switch {
+	case spec.Stopped && (s.Phase == 0 || s.Phase == vm.Stopped):
+		return vm.Stopped
+	case spec.Stopped:
+		return 0
+	case booted && (s.Phase == vm.Running || s.Phase == vm.Crashed):
+		return s.Phase
+	case spec.Unclaimed && (r.disks == nil || s.Disk == spec.Disk()):
+		return vm.Claimed
+	}
+	return 0
+}
+
 func (r *reconciler) boot(ctx context.Context, spec vm.Spec, phase vm.Phase) error {
-	if phase == vm.Running {
+	if phase == vm.Running || spec.Stopped {
 		if err := r.driver.Stop(ctx, spec.ID); err != nil {
 			return err
 		}
 	}
-	if spec.Stopped {
+	switch {
+	case spec.Stopped:
 		return nil
+	case spec.Unclaimed:
+		return r.disks.Claim(ctx, spec)
 	}
 	return r.driver.Start(ctx, spec)
 }
 
-// destroyUnwanted reports whether any VM is being destroyed or set aside, other than one that seems stuck.
-func (r *reconciler) destroyUnwanted(ctx context.Context, have map[id.VM]vm.Status) (clearing bool) {
-	wanted := make(map[id.VM]bool, len(r.want))
-	for _, spec := range r.want {
-		wanted[spec.ID] = true
+// removeUnwanted also ends work that the assignment has outdated. It reports
+// whether any VM is being destroyed or set aside, other than one that seems stuck.
+func (r *reconciler) removeUnwanted(ctx context.Context, have map[id.VM]vm.Status) (clearing bool) {
+	wanted := make(map[id.VM]*vm.Spec, len(r.want.Specs))
+	for i := range r.want.Specs {
+		wanted[r.want.Specs[i].ID] = &r.want.Specs[i]
 	}
-	for v := range have {
-		if _, busy := r.busy[v]; !wanted[v] && !busy {
-			remove := r.driver.Destroy
-			if r.strays[v] {
-				remove = r.disks.SetAside
-			}
-			r.begin(ctx, v, 0, true, func(ctx context.Context) error { return remove(ctx, v) })
-		}
-	}
-	for v := range r.failed {
-		if _, exists := have[v]; !exists && !wanted[v] {
-			delete(r.failed, v)
+	for v, s := range have {
+		if spec := wanted[v]; spec == nil || !r.isOf(*spec, s) {
+			r.remove(ctx, s)
 		}
 	}
 	for v, w := range r.busy {
-		if !wanted[v] && !w.destroying {
+		if spec := wanted[v]; w.task == toBoot && (spec == nil || bootOf(*spec) != w.goal) {
 			w.cancel()
 		}
-		clearing = clearing || w.destroying && time.Since(w.began) < clearPatience
+		clearing = clearing || w.task == toRemove && time.Since(w.began) < clearPatience
 	}
 	return clearing
 }
 
-// begin starts work on a VM, unless the same has only just failed.
-func (r *reconciler) begin(ctx context.Context, v id.VM, boot uint32, destroying bool, do func(context.Context) error) {
-	if o, ok := r.failed[v]; ok && o.boot == boot && time.Since(o.at) < vmRetry {
+// begin starts work on a VM, unless other work is under way or the same has only just failed.
+func (r *reconciler) begin(ctx context.Context, g goal, do func(context.Context) error) {
+	_, busy := r.busy[g.VM]
+	if o, ok := r.failed[g]; busy || ok && time.Since(o.at) < vmRetry {
 		return
 	}
 	workCtx, cancel := context.WithCancel(ctx)
-	r.busy[v] = work{cancel, destroying, time.Now()}
+	r.busy[g.VM] = work{g, cancel, time.Now()}
 	r.workers.Go(func() {
 		defer cancel()
 		err := do(workCtx)
+		if workCtx.Err() != nil {
+			err = nil // it was called off, and the driver's list says how far it came
+		}
 		select {
-		case r.finished <- outcome{v, boot, err, time.Now()}:
+		case r.finished <- outcome{g, err, time.Now()}:
 		case <-ctx.Done():
 		}
 	})

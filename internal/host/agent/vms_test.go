@@ -2,9 +2,7 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -17,7 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
-const running, destroyed, setAside = "running", "destroyed", "set aside"
+const running, destroyed = "running", "destroyed"
 
 type fates = map[id.VM]string
 
@@ -26,7 +24,6 @@ type fateDriver struct {
 	driver.Driver
 	mu    sync.Mutex
 	fates fates
-	stuck bool                    // nothing can be set aside
 	takes map[id.VM]time.Duration // to start or destroy
 }
 
@@ -47,9 +44,6 @@ func (d *fateDriver) set(ctx context.Context, v id.VM, fate string) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.stuck && fate == setAside {
-		return errors.New("stuck")
-	}
 	d.fates[v] = fate
 	return nil
 }
@@ -57,13 +51,11 @@ func (d *fateDriver) set(ctx context.Context, v id.VM, fate string) error {
 func (d *fateDriver) Start(ctx context.Context, spec vm.Spec) error {
 	return d.set(ctx, spec.ID, running)
 }
-func (d *fateDriver) Destroy(ctx context.Context, v id.VM) error  { return d.set(ctx, v, destroyed) }
-func (d *fateDriver) SetAside(ctx context.Context, v id.VM) error { return d.set(ctx, v, setAside) }
+func (d *fateDriver) Destroy(ctx context.Context, v id.VM) error { return d.set(ctx, v, destroyed) }
 
-func of(epoch id.Epoch, vms ...id.VM) assignment {
-	a := assignment{epoch: epoch}
+func of(vms ...id.VM) (a vm.Assignment) {
 	for _, v := range vms {
-		a.specs = append(a.specs, vm.Spec{ID: v})
+		a.Specs = append(a.Specs, vm.Spec{ID: v})
 	}
 	return a
 }
@@ -75,9 +67,9 @@ func TestStartsWaitOnlySoLongForDestroys(t *testing.T) {
 			fates: fates{brief: running, hung: running, hungLater: running},
 			takes: map[id.VM]time.Duration{brief: time.Second / 2, hung: time.Hour, hungLater: time.Hour},
 		}
-		k := newReconciler(driver, t.TempDir(), func([]vm.Status) {}, slog.New(slog.DiscardHandler))
+		k := newReconciler(driver, func([]vm.Status, int) {}, slog.New(slog.DiscardHandler))
 		go k.run(t.Context())
-		assign := func(vms ...id.VM) { k.assign(1, of(1, vms...).specs) }
+		assign := func(vms ...id.VM) { k.assign(of(vms...)) }
 		after := func(d time.Duration, v id.VM, want bool, when string) {
 			t.Helper()
 			time.Sleep(d)
@@ -100,40 +92,4 @@ func TestStartsWaitOnlySoLongForDestroys(t *testing.T) {
 		assign(first, second, third)
 		after(0, third, true, "beside destroys that have long hung")
 	})
-}
-
-func TestOnlyADeleteRemovesADisk(t *testing.T) {
-	const before, restored id.Epoch = 1, 2
-	type life []assignment // of one agent
-	for name, test := range map[string]struct {
-		lives     []life
-		stuckLife int // counted from 1
-		want      fates
-	}{
-		"a delete":                          {[]life{{of(before, 1, 2), of(before, 1)}}, 0, fates{1: running, 2: destroyed}},
-		"a delete while the host is down":   {[]life{{of(before, 1, 2)}, {of(before, 1)}}, 0, fates{1: running, 2: destroyed}},
-		"a restore":                         {[]life{{of(before, 1, 2), of(restored, 1)}}, 0, fates{1: running, 2: setAside}},
-		"a restore while the host is down":  {[]life{{of(before, 1, 2)}, {of(restored)}}, 0, fates{1: setAside, 2: setAside}},
-		"a delete after a restore":          {[]life{{of(before, 1, 2), of(restored, 1)}, {of(restored)}}, 0, fates{1: destroyed, 2: setAside}},
-		"a restart in the midst of restore": {[]life{{of(before, 1, 2), of(restored, 1)}, {of(restored, 1)}}, 1, fates{1: running, 2: setAside}},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			driver, dir := &fateDriver{fates: fates{}}, t.TempDir()
-			for i, assignments := range test.lives {
-				driver.stuck = i+1 == test.stuckLife
-				k := newReconciler(driver, dir, func([]vm.Status) {}, slog.New(slog.DiscardHandler))
-				ctx, cancel := context.WithCancel(t.Context())
-				go k.run(ctx)
-				for _, a := range assignments {
-					k.assign(a.epoch, a.specs)
-					synctest.Wait()
-				}
-				cancel()
-				synctest.Wait()
-			}
-			if !maps.Equal(driver.fates, test.want) {
-				t.Errorf("after %s the VMs are %v, want %v", name, driver.fates, test.want)
-			}
-		})
-	}
 }

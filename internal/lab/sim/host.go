@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -258,7 +259,7 @@ func (p *process) checkReports(datagram []byte) {
 		return
 	}
 	for _, s := range a.Request.Reports {
-		if v := p.w.truth.FindVM(s.ID); p.w.placed(record.VM(s.ID), p.machine) && p.w.truth.ReportChanges(p.host.id, s) && !p.holds(v.Tenant) {
+		if v := p.w.truth.FindVM(s.ID); p.w.placed(record.VM(s.ID), p.machine) && p.w.truth.ReportChanges(state.VMReport{Host: p.host.id, Status: s}) && !p.holds(v.Tenant) {
 			p.w.fail(RunningIsLoaded, "%s reports VM %d without its tenant", p.name, s.ID)
 		}
 	}
@@ -296,10 +297,11 @@ func (m *machine) receive(from policy.Endpoint, b []byte) {
 }
 
 // Assign implements agent.Env. VMs start at once, but are reported late.
-func (p *process) Assign(_ id.Epoch, specs []vm.Spec) {
+func (p *process) Assign(a vm.Assignment) {
 	if p.ended() {
 		return
 	}
+	specs := a.Specs
 	p.guests = slices.DeleteFunc(p.guests, func(g *guest) bool {
 		// One that is back here already keeps its port, as below.
 		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return g.ID == s.ID }) && !p.w.placed(record.VM(g.ID), p.machine)
@@ -324,7 +326,7 @@ func (p *process) Assign(_ id.Epoch, specs []vm.Spec) {
 			for _, g := range p.guests {
 				statuses = append(statuses, vm.Status{ID: g.ID, Boot: g.Boot, Phase: vm.Running})
 			}
-			p.core.Report(now, statuses)
+			p.core.Report(now, statuses, 0)
 		})
 	})
 }

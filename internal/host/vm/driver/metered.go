@@ -2,7 +2,11 @@ package driver
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -19,15 +23,18 @@ const limitHold = time.Minute
 
 // Metered adds to a driver what the filter knows of its VMs: it serves calls for their drops,
 // and lists a VM with the reason vm.AtFlowLimit while flows are being refused for it.
-func Metered(d Driver, meter filter.Meter, log *slog.Logger) Driver {
-	type keepsDisks interface {
-		SetAside(context.Context, id.VM) error
+// It also refuses a call that is meant for another VM of the same id.
+//
+// The filter's counters outlast the agent and do not say when they grew, so that is left in dir for the next agent.
+func Metered(d Driver, meter filter.Meter, dir string, log *slog.Logger) Driver {
+	m := &metered{Driver: d, meter: meter, file: filepath.Join(dir, "refusals.json"), log: log}
+	if saved, err := os.ReadFile(m.file); err != nil || json.Unmarshal(saved, &m.refused) != nil {
+		m.refused = nil
 	}
-	m := &metered{Driver: d, meter: meter, log: log}
-	if disks, ok := d.(keepsDisks); ok {
+	if disks, ok := d.(Disks); ok {
 		return struct {
 			Driver
-			keepsDisks
+			Disks
 		}{m, disks}
 	}
 	return m
@@ -36,15 +43,16 @@ func Metered(d Driver, meter filter.Meter, log *slog.Logger) Driver {
 type metered struct {
 	Driver
 	meter filter.Meter
+	file  string
 	log   *slog.Logger
 
 	mu      sync.Mutex
-	refused map[id.VM]refusals // of the running VMs that have had any
+	refused map[id.VM]refusals // of the running VMs that have had any; nil if there is no earlier reading
 }
 
 type refusals struct {
-	count uint64
-	grew  time.Time
+	Count uint64    `json:"count"`
+	Grew  time.Time `json:"grew"`
 }
 
 func (m *metered) List() []vm.Status {
@@ -60,30 +68,39 @@ func (m *metered) List() []vm.Status {
 		// Counters that cannot be read are being repaired, and the last reading stands.
 		if drops, err := m.meter.Drops(s.ID); err == nil {
 			count := drops.From[packet.FlowLimit] + drops.To[packet.FlowLimit]
-			if count > r.count {
-				if time.Since(r.grew) >= limitHold {
+			if count > r.Count && m.refused != nil {
+				if time.Since(r.Grew) >= limitHold {
 					m.log.Warn("a VM is at its limit of connections", "vm", s.ID)
 				}
-				r.grew = time.Now()
+				r.Grew = time.Now()
 			}
-			r.count = count
+			r.Count = count
 		}
-		if r.count == 0 {
+		if r.Count == 0 {
 			continue
 		}
-		if refused[s.ID] = r; time.Since(r.grew) < limitHold {
+		if refused[s.ID] = r; time.Since(r.Grew).Abs() < limitHold {
 			list[i].Reason = vm.AtFlowLimit
 		}
+	}
+	if !maps.Equal(refused, m.refused) {
+		// Without it the next agent only ends a mark early, so it is neither synced nor checked.
+		saved, _ := json.Marshal(refused)
+		_ = os.WriteFile(m.file, saved, 0o600)
 	}
 	m.refused = refused
 	return list
 }
 
 func (m *metered) Call(ctx context.Context, call vm.Call) (vm.Answer, error) {
+	list := m.Driver.List()
+	if slices.ContainsFunc(list, func(s vm.Status) bool { return s.ID == call.VM && !s.Disk.Fits(call.Disk) }) {
+		return vm.Answer{}, vm.ErrNotRunning
+	}
 	if !call.Counters {
 		return m.Driver.Call(ctx, call)
 	}
-	if !slices.ContainsFunc(m.Driver.List(), func(s vm.Status) bool { return s.ID == call.VM && s.Phase == vm.Running }) {
+	if !slices.ContainsFunc(list, func(s vm.Status) bool { return s.ID == call.VM && s.Phase == vm.Running }) {
 		return vm.Answer{}, vm.ErrNotRunning
 	}
 	drops, err := m.meter.Drops(call.VM)

@@ -1,7 +1,6 @@
 package driver_test
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
@@ -22,7 +20,7 @@ type twoVMs struct {
 }
 
 func (*twoVMs) List() []vm.Status {
-	return []vm.Status{{ID: 1, Phase: vm.Running}, {ID: 2, Phase: vm.Stopped}}
+	return []vm.Status{{ID: 1, Phase: vm.Running, Disk: vm.Disk{Tenant: 1, Serial: 1}}, {ID: 2, Phase: vm.Stopped}}
 }
 
 func (h *twoVMs) Drops(id.VM) (packet.Drops, error) { return h.drops, nil }
@@ -30,7 +28,7 @@ func (h *twoVMs) Drops(id.VM) (packet.Drops, error) { return h.drops, nil }
 func TestAVMIsAtItsLimitWhileFlowsAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := new(twoVMs)
-		d := driver.Metered(h, h, slog.New(slog.DiscardHandler))
+		d := driver.Metered(h, h, t.TempDir(), slog.New(slog.DiscardHandler))
 		for i, step := range []struct {
 			counter *uint64
 			wait    time.Duration
@@ -57,14 +55,46 @@ func TestAVMIsAtItsLimitWhileFlowsAreRefused(t *testing.T) {
 	})
 }
 
-type withDisks struct{ twoVMs }
+func TestARestartNeitherEndsNorRenewsTheMark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, dir := new(twoVMs), t.TempDir()
+		restarted := func(when, want string) driver.Driver {
+			d := driver.Metered(h, h, dir, slog.New(slog.DiscardHandler))
+			if got := d.List()[0].Reason; got != want {
+				t.Errorf("%s, the reason is %q", when, got)
+			}
+			return d
+		}
+		h.drops.To[packet.FlowLimit]++
+		d := restarted("with refusals that no agent has dated", "")
+		h.drops.To[packet.FlowLimit]++
+		d.List()
+		time.Sleep(50 * time.Second)
+		restarted("within the minute", vm.AtFlowLimit)
+		time.Sleep(50 * time.Second)
+		restarted("after it", "")
+	})
+}
 
-func (*withDisks) SetAside(context.Context, id.VM) error { return nil }
+func TestACallReachesNoOtherVMOfTheSameID(t *testing.T) {
+	h := new(twoVMs)
+	for _, call := range []vm.Call{{Console: true}, {Counters: true}} {
+		call.VM, call.Disk = 1, vm.Disk{Tenant: 2, Serial: 1}
+		if _, err := driver.Metered(h, h, t.TempDir(), slog.New(slog.DiscardHandler)).Call(t.Context(), call); !errors.Is(err, vm.ErrNotRunning) {
+			t.Errorf("%+v gave %v", call, err)
+		}
+	}
+}
+
+type withDisks struct {
+	twoVMs
+	driver.Disks
+}
 
 // An agent that took such a driver for one with no disks would destroy VMs that a restore has forgotten.
 func TestMeteringHidesNoDisks(t *testing.T) {
 	for want, d := range map[bool]driver.Driver{false: new(twoVMs), true: new(withDisks)} {
-		if _, got := driver.Metered(d, nil, nil).(agent.DiskDriver); got != want {
+		if _, got := driver.Metered(d, nil, t.TempDir(), nil).(driver.Disks); got != want {
 			t.Errorf("%T keeps disks: %v", d, got)
 		}
 	}

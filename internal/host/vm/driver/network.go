@@ -22,6 +22,8 @@ type Network interface {
 	Plug(spec vm.Spec, create func(name string) error) error
 	// AtPort calls do in the network namespace of the ports, with the name of the VM's.
 	AtPort(vm id.VM, do func(name string) error) error
+	// Ports lists the VMs that have a port, whether or not a driver knows of them.
+	Ports() ([]id.VM, error)
 	// Unplug deletes the VM's port, if it has one, and all that the filter remembers of its traffic.
 	Unplug(vm id.VM) error
 }

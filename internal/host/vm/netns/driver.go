@@ -47,9 +47,14 @@ const format = 1
 type saved struct {
 	Format int `json:"format"`
 	// Life is the host's when the VM was started. No VM outlasts it.
-	Life    string `json:"life"`
-	Boot    uint32 `json:"boot"`
-	Stopped bool   `json:"stopped,omitempty"`
+	Life string  `json:"life"`
+	Boot uint32  `json:"boot"`
+	Disk vm.Disk `json:"disk,omitzero"`
+	Size vm.Size `json:"size,omitzero"`
+	// Stopped says that it was told to stop.
+	Stopped bool `json:"stopped,omitempty"`
+	// lingers says that a VM which should be gone may still have its process or its port.
+	lingers bool
 }
 
 // The files in a VM's folder.
@@ -72,16 +77,28 @@ func Open(cfg Config) (*Driver, error) {
 	if d.life, err = namespace.Identity(); err != nil {
 		return nil, err
 	}
+	ports, err := cfg.Network.Ports()
+	if err != nil {
+		return nil, err
+	}
+	// A VM that has a port and no usable folder is listed, so that the agent ends it or starts it afresh.
+	unknown := saved{Format: format, Life: d.life, Stopped: true, lingers: true}
+	for _, v := range ports {
+		d.vms[v] = unknown
+	}
 	for _, folder := range folders {
 		v, ok := id.ParseVM(folder.Name())
 		if !ok {
 			continue
 		}
 		var s saved
+		_, err := PID(d.Dir, v)
+		lingers := d.vms[v].lingers || !errors.Is(err, vm.ErrNotRunning)
 		if settings.Read(d.path(v, savedFile), format, &s) == nil && s.Life == d.life {
+			s.lingers = s.Stopped && lingers
 			d.vms[v] = s
-		} else if err := d.Destroy(context.Background(), v); err != nil { // The agent starts it again, if it should run.
-			return nil, err
+		} else if lingers || os.RemoveAll(d.path(v, "")) != nil {
+			d.vms[v] = unknown
 		}
 	}
 	return d, nil
@@ -92,14 +109,17 @@ func (d *Driver) Close() error { return nil }
 
 func (d *Driver) path(v id.VM, file string) string { return filepath.Join(d.Dir, v.String(), file) }
 
-func (d *Driver) save(v id.VM, s saved) error {
-	if err := settings.Write(d.path(v, savedFile), s); err != nil {
-		return err
-	}
+func (d *Driver) find(v id.VM) (saved, bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s, ok := d.vms[v]
+	return s, ok
+}
+
+func (d *Driver) set(v id.VM, s saved) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.vms[v] = s
-	return nil
 }
 
 // List implements driver.Driver.
@@ -108,8 +128,10 @@ func (d *Driver) List() []vm.Status {
 	defer d.mu.Unlock()
 	var list []vm.Status
 	for _, v := range slices.Sorted(maps.Keys(d.vms)) {
-		s := vm.Status{ID: v, Boot: d.vms[v].Boot, Phase: vm.Running}
-		if d.vms[v].Stopped {
+		s := vm.Status{ID: v, Boot: d.vms[v].Boot, Phase: vm.Running, Disk: d.vms[v].Disk, Size: d.vms[v].Size}
+		if d.vms[v].lingers {
+			s.Phase, s.Reason = vm.Failed, "it has yet to end"
+		} else if d.vms[v].Stopped {
 			s.Phase = vm.Stopped
 		} else if _, err := PID(d.Dir, v); errors.Is(err, vm.ErrNotRunning) {
 			s.Phase, s.Reason = vm.Crashed, "its first process ended"
@@ -125,38 +147,53 @@ func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	if err := errors.Join(os.MkdirAll(d.path(spec.ID, ""), 0o700), d.end(ctx, spec.ID)); err != nil {
 		return err
 	}
+	s := saved{Format: format, Life: d.life, Boot: spec.Boot, Disk: spec.Disk(), Size: spec.Size()}
 	err := d.boot(ctx, spec)
 	if err == nil {
-		err = d.save(spec.ID, saved{Format: format, Life: d.life, Boot: spec.Boot})
+		err = settings.Write(d.path(spec.ID, savedFile), s)
 	}
 	if err != nil {
 		return errors.Join(err, d.Destroy(context.WithoutCancel(ctx), spec.ID))
 	}
+	d.set(spec.ID, s)
 	return nil
 }
 
 // Stop implements driver.Driver.
 func (d *Driver) Stop(ctx context.Context, v id.VM) error {
-	d.mu.Lock()
-	s, ok := d.vms[v]
-	d.mu.Unlock()
+	s, ok := d.find(v)
 	if !ok {
 		return nil
 	}
+	// This only keeps the next agent from taking its end for a crash, so a full disk need not keep it running.
 	s.Stopped = true
-	// Saved first, so that its end is never taken for a crash.
-	return errors.Join(d.save(v, s), d.end(ctx, v))
+	_ = settings.Write(d.path(v, savedFile), s)
+	return d.endListed(ctx, v, s)
 }
 
 // Destroy implements driver.Driver.
 func (d *Driver) Destroy(ctx context.Context, v id.VM) error {
-	d.mu.Lock()
-	delete(d.vms, v)
-	d.mu.Unlock()
-	if err := d.end(ctx, v); err != nil {
+	s, _ := d.find(v)
+	if err := d.endListed(ctx, v, s); err != nil {
 		return err
 	}
-	return os.RemoveAll(d.path(v, ""))
+	if err := os.RemoveAll(d.path(v, "")); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.vms, v)
+	return nil
+}
+
+// endListed lists a VM as stopped only once it has ended, so that the agent tries again if it has not.
+func (d *Driver) endListed(ctx context.Context, v id.VM, s saved) error {
+	s.Stopped, s.lingers = true, true
+	d.set(v, s)
+	err := d.end(ctx, v)
+	s.lingers = err != nil
+	d.set(v, s)
+	return err
 }
 
 // Call implements driver.Driver. The kernel does not say what it drops, so an answer has no Drops.

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 const guestArg = "be-a-vm"
@@ -150,5 +151,35 @@ func TestVMsEndWithTheirHost(t *testing.T) {
 	// After a reboot it is to be started again, so it must not be listed as crashed.
 	if list := open(t, dir).List(); len(list) != 0 {
 		t.Errorf("the next life lists %v", list)
+	}
+}
+
+func TestAVMIsStoppedOnlyOnceItHasEnded(t *testing.T) {
+	for name, fault := range map[string]func(d *Driver){
+		"its agent ended while stopping it": func(d *Driver) {
+			s, _ := d.find(6)
+			s.Stopped = true
+			must(t, settings.Write(d.path(6, savedFile), s))
+		},
+		"its folder is lost": func(d *Driver) { must(t, os.RemoveAll(d.Dir)) },
+	} {
+		d := open(t, t.TempDir())
+		must(t, d.Start(t.Context(), vm.Spec{ID: 6, Addr: 0x0a000006}))
+		pid, err := PID(d.Dir, 6)
+		must(t, err)
+		fault(d)
+		d = openBehind(t, d.Dir, d.Network)
+		if list := d.List(); len(list) != 1 || list[0].Phase != vm.Failed {
+			t.Errorf("%s, and the driver lists %+v", name, list)
+		}
+		must(t, d.Stop(t.Context(), 6))
+		if ports, err := d.Network.Ports(); err != nil || len(ports) > 0 || d.List()[0].Phase != vm.Stopped {
+			t.Errorf("%s, and a stop leaves %+v and the ports %v (%v)", name, d.List(), ports, err)
+		}
+		for start := time.Now(); unix.Kill(pid, 0) == nil; time.Sleep(50 * time.Millisecond) {
+			if time.Since(start) > time.Minute {
+				t.Fatalf("%s, and the VM runs on", name)
+			}
+		}
 	}
 }

@@ -38,7 +38,7 @@ var _ driver.Driver = (*Driver)(nil)
 
 type entry struct {
 	*machine
-	boot    uint32
+	spec    vm.Spec
 	stopped bool // it was asked to end
 }
 
@@ -53,7 +53,7 @@ func (d *Driver) List() []vm.Status {
 	defer d.mu.Unlock()
 	list := make([]vm.Status, 0, len(d.vms))
 	for vmID, e := range d.vms {
-		s := vm.Status{ID: vmID, Boot: e.boot}
+		s := vm.Status{ID: vmID, Boot: e.spec.Boot, Disk: e.spec.Disk(), Size: e.spec.Size()}
 		switch {
 		case e.running():
 			s.Phase = vm.Running
@@ -75,7 +75,7 @@ func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.vms[spec.ID] = &entry{machine: m, boot: spec.Boot}
+	d.vms[spec.ID] = &entry{machine: m, spec: spec}
 	return nil
 }
 

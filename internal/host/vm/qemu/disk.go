@@ -67,14 +67,23 @@ func inspectImage(path string) (imageFormat, error) {
 	return imageFormat{qcow2: true, size: h.Size}, nil
 }
 
-// prepareDisk gives the guest a copy-on-write disk, unless it has one.
+// prepareDisk gives the guest a copy-on-write disk, unless it has one. Both its files survive a power cut before the guest runs.
 func (g *guest) prepareDisk(ctx context.Context, image vm.Image) error {
-	if _, err := os.Stat(g.path(diskFile)); !errors.Is(err, os.ErrNotExist) {
-		return err
+	// Before 0.3.1 a power cut could leave a disk without its base, which is only the image.
+	if missing(g.path(baseFile)) || missing(g.path(diskFile)) {
+		if err := g.driver.images.link(ctx, image, g.path(baseFile)); err != nil {
+			return err
+		}
 	}
-	if err := g.driver.images.link(ctx, image, g.path(baseFile)); err != nil {
-		return err
+	if missing(g.path(diskFile)) {
+		if err := g.createDisk(ctx); err != nil {
+			return err
+		}
 	}
+	return g.driver.syncDir(g.dir)
+}
+
+func (g *guest) createDisk(ctx context.Context) error {
 	base, err := inspectImage(g.path(baseFile))
 	if err != nil {
 		return err

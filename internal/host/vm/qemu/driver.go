@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"net"
@@ -43,13 +44,14 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// Driver implements driver.Driver.
+// Driver implements driver.Driver and driver.Disks.
 type Driver struct {
 	cfg      Config
 	images   *imageCache
 	accel    accelerator
 	hostBoot string
 	grace    time.Duration
+	syncDir  func(string) error
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -59,7 +61,10 @@ type Driver struct {
 	guests map[id.VM]*guest
 }
 
-var _ driver.Driver = (*Driver)(nil)
+var (
+	_ driver.Driver = (*Driver)(nil)
+	_ driver.Disks  = (*Driver)(nil)
+)
 
 // Open takes over the guests that an earlier agent left in cfg.Dir.
 func Open(cfg Config) (*Driver, error) {
@@ -78,16 +83,16 @@ func Open(cfg Config) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{cfg: cfg, hostBoot: string(hostBoot), grace: shutdownGrace, guests: map[id.VM]*guest{}}
+	d := &Driver{cfg: cfg, hostBoot: string(hostBoot), grace: shutdownGrace, syncDir: fsync.Dir, guests: map[id.VM]*guest{}}
 	if d.accel, err = kvm(); err != nil {
 		cfg.Log.Warn("guests will be emulated, which is slow", "because", err)
 		d.accel = emulation
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	if d.images, err = openImageCache(d.ctx, filepath.Join(cfg.Dir, "images")); err == nil {
-		err = d.adoptAll()
+	if d.images, err = openImageCache(d.ctx, filepath.Join(cfg.Dir, "images")); err != nil {
+		cfg.Log.Error("cannot tidy the cache of images", "err", err)
 	}
-	if err != nil {
+	if err := d.adoptAll(); err != nil {
 		d.Close()
 		return nil, err
 	}
@@ -97,23 +102,27 @@ func Open(cfg Config) (*Driver, error) {
 // GuestsDir has a folder for each guest of the driver whose Config.Dir is dir.
 func GuestsDir(dir string) string { return filepath.Join(dir, "guests") }
 
+// adoptAll finds every guest that has a folder or a port. It waits for none of them.
 func (d *Driver) adoptAll() error {
-	if err := os.MkdirAll(GuestsDir(d.cfg.Dir), 0o700); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(GuestsDir(d.cfg.Dir))
+	ports, err := d.cfg.Network.Ports()
 	if err != nil {
 		return err
 	}
+	entries, err := os.ReadDir(GuestsDir(d.cfg.Dir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	plugged := map[id.VM]bool{}
 	for _, e := range entries {
-		vmID, ok := id.ParseVM(e.Name())
-		if !ok {
-			continue
+		if vmID, ok := id.ParseVM(e.Name()); ok {
+			plugged[vmID] = false
 		}
-		g := d.guest(vmID)
-		if err := g.adopt(); err != nil {
-			return fmt.Errorf("taking over %s: %w", vmID, err)
-		}
+	}
+	for _, vmID := range ports {
+		plugged[vmID] = true
+	}
+	for vmID, hasPort := range plugged {
+		d.guest(vmID).adopt(hasPort)
 	}
 	return nil
 }
@@ -143,7 +152,7 @@ func (d *Driver) List() []vm.Status {
 	list := make([]vm.Status, 0, len(d.guests))
 	for _, g := range d.guests {
 		r := g.record.Load()
-		list = append(list, vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason})
+		list = append(list, vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Disk: r.disk, Size: r.Size})
 	}
 	return list
 }
@@ -152,6 +161,9 @@ func (d *Driver) List() []vm.Status {
 func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	if spec.Image == nil {
 		return errors.New("this host runs real guests, so the VM needs an image")
+	}
+	if err := d.Claim(ctx, spec); err != nil {
+		return err
 	}
 	return d.guest(spec.ID).start(ctx, spec)
 }
@@ -165,47 +177,16 @@ func (d *Driver) Stop(ctx context.Context, vmID id.VM) error {
 }
 
 // Destroy implements driver.Driver.
-func (d *Driver) Destroy(_ context.Context, vmID id.VM) error {
+func (d *Driver) Destroy(ctx context.Context, vmID id.VM) error {
 	g := d.find(vmID)
 	if g == nil {
 		return nil
 	}
-	if err := g.destroy(); err != nil {
+	if err := g.destroy(ctx); err != nil {
 		return err
 	}
 	d.forget(vmID)
 	return d.images.prune(time.Now())
-}
-
-// SetAside takes a guest off the network at once, shuts it down, and moves its
-// folder to where the driver never looks again.
-func (d *Driver) SetAside(ctx context.Context, vmID id.VM) error {
-	g := d.find(vmID)
-	if g == nil {
-		return nil
-	}
-	if err := g.unplug(); err != nil {
-		return err
-	}
-	if err := g.stop(ctx); err != nil {
-		return err
-	}
-	// The same VM can be set aside by two restores.
-	kept := filepath.Join(d.cfg.Dir, "kept", vmID.String()+time.Now().UTC().Format("-20060102T150405Z"))
-	if err := os.MkdirAll(filepath.Dir(kept), 0o700); err != nil {
-		return err
-	}
-	if err := os.Rename(g.dir, kept); err == nil {
-		g.log.Warn("the restored cluster does not have this guest here, so it is stopped and its disk is kept", "folder", kept)
-	} else if !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	// If a power cut undid the move, the guest would pass for a deleted one.
-	if err := errors.Join(fsync.Dir(filepath.Dir(kept)), fsync.Dir(d.cfg.Dir), fsync.Dir(GuestsDir(d.cfg.Dir))); err != nil {
-		return err
-	}
-	d.forget(vmID)
-	return nil
 }
 
 func (d *Driver) forget(vmID id.VM) {

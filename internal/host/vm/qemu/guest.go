@@ -1,15 +1,16 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -25,12 +26,17 @@ type guest struct {
 	// record is replaced whole, so that List never waits for a slow operation.
 	record atomic.Pointer[record]
 
-	mu      sync.Mutex // held over each step of the guest's life
+	turn    *semaphore.Weighted // held over each step of the guest's life
 	unwatch context.CancelFunc
+	// stopBy is when the power of a guest that is shutting down is cut.
+	stopBy time.Time
 }
 
 func newGuest(d *Driver, vmID id.VM) *guest {
-	g := &guest{driver: d, id: vmID, dir: filepath.Join(GuestsDir(d.cfg.Dir), vmID.String()), log: d.cfg.Log.With("vm", vmID), unwatch: func() {}}
+	g := &guest{
+		driver: d, id: vmID, dir: filepath.Join(GuestsDir(d.cfg.Dir), vmID.String()), log: d.cfg.Log.With("vm", vmID),
+		turn: semaphore.NewWeighted(1), unwatch: func() {},
+	}
 	g.record.Store(&record{Format: recordFormat, Phase: vm.Stopped})
 	return g
 }
@@ -39,44 +45,83 @@ func (g *guest) path(file string) string { return filepath.Join(g.dir, file) }
 
 func (g *guest) running() bool { return g.record.Load().Phase == vm.Running }
 
-// adopt takes over from an earlier agent, which may have ended at any step.
-func (g *guest) adopt() error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if err := g.loadRecord(); err != nil {
+// step takes one step of the guest's life, once the one before has ended.
+func (g *guest) step(ctx context.Context, do func() error) error {
+	if err := g.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	switch r := g.record.Load(); {
-	case r.Phase != vm.Running:
-		return g.cutPower()
-	case r.HostBoot != g.driver.hostBoot:
-		return g.end(vm.Stopped, "")
+	defer g.turn.Release(1)
+	return do()
+}
+
+const (
+	reasonDied        = "QEMU ended unexpectedly"
+	reasonInterrupted = "its start was interrupted"
+)
+
+// adopt takes over from an earlier agent, which may have ended at any step. What the machine itself
+// shows is listed at once. The rest is the guest's first step, so that a stalled one holds up no other.
+func (g *guest) adopt(hasPort bool) {
+	if disk, err := readLabel(g.dir); err == nil {
+		g.note(func(r *record) { r.disk = disk })
 	}
-	if err := g.check(); err != nil || !g.running() {
-		return err
+	g.loadRecord()
+	saved, alive := *g.record.Load(), g.alive()
+	r := g.note(func(r *record) {
+		switch {
+		case r.Phase == vm.Running && alive:
+		case alive || hasPort && r.Phase == vm.Stopped || r.Phase == vm.Crashed && r.PID != 0: // 0.3.0 kept the last phase during a start
+			r.Phase, r.Reason = vm.Failed, reasonInterrupted
+		case r.Phase != vm.Running:
+		case r.Stopping || r.HostBoot != g.driver.hostBoot:
+			r.Phase = vm.Stopped
+		default:
+			r.Phase, r.Reason = vm.Crashed, reasonDied
+			g.log.Error(reasonDied, "output", g.lastError(errors.New("none")))
+		}
+	})
+	if r == saved && r.Phase != vm.Running && !hasPort {
+		return
+	}
+	g.turn.TryAcquire(1) // nobody else has the guest yet
+	g.driver.watches.Go(func() {
+		defer g.turn.Release(1)
+		if err := g.resume(g.driver.ctx); err != nil && g.driver.ctx.Err() == nil {
+			g.log.Error("cannot take over a guest", "err", err)
+		}
+	})
+}
+
+func (g *guest) resume(ctx context.Context) error {
+	if r := g.record.Load(); r.Phase != vm.Running {
+		return g.end(ctx, r.Phase, r.Reason)
 	}
 	if err := g.watch(); err != nil {
-		return g.end(vm.Crashed, "its network device is gone")
+		return g.end(ctx, vm.Crashed, "its network device is gone")
 	}
-	return nil
+	return g.check(ctx)
 }
 
 func (g *guest) start(ctx context.Context, spec vm.Spec) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if err := os.MkdirAll(g.dir, 0o700); err != nil {
-		return err
-	}
-	g.driver.assignUID(g)
-	err := g.boot(ctx, spec)
-	if err != nil {
-		return errors.Join(err, g.end(vm.Failed, err.Error()))
-	}
-	return nil
+	return g.step(ctx, func() error {
+		g.driver.assignUID(g)
+		err := g.boot(ctx, spec)
+		if err != nil {
+			return errors.Join(err, g.end(ctx, vm.Failed, err.Error()))
+		}
+		return nil
+	})
 }
 
 // boot starts QEMU paused, so that no guest runs before its record is saved and its DHCP is served.
+// Until its last step the guest counts as failed, which is what an agent that ends meanwhile leaves.
 func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
+	if g.record.Load().Phase == vm.Failed {
+		if err := g.cutPower(ctx); err != nil {
+			return err
+		}
+	}
+	g.note(func(r *record) { r.Phase, r.Reason, r.Stopping = vm.Failed, reasonInterrupted, false })
 	if err := g.prepareDisk(ctx, *spec.Image); err != nil {
 		return err
 	}
@@ -87,17 +132,19 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	if err != nil {
 		return err
 	}
-	err = g.update(func(r *record) { r.Boot, r.Addr, r.PID, r.HostBoot = spec.Boot, spec.Addr, pid, g.driver.hostBoot })
+	err = g.update(func(r *record) {
+		r.Boot, r.Addr, r.Size, r.PID, r.HostBoot = spec.Boot, spec.Addr, spec.Size(), pid, g.driver.hostBoot
+	})
 	if err != nil {
 		return err
 	}
-	if _, err := g.monitor(startTimeout, "query-status"); err != nil {
+	if _, err := g.monitor(ctx, startTimeout, "query-status"); err != nil {
 		return fmt.Errorf("QEMU did not start: %s", g.lastError(err))
 	}
-	if err := g.watch(); err != nil {
+	if err := cmp.Or(g.watch(), ctx.Err()); err != nil {
 		return err
 	}
-	if _, err := g.monitor(startTimeout, "cont"); err != nil {
+	if _, err := g.monitor(ctx, startTimeout, "cont"); err != nil {
 		return err
 	}
 	return g.update(func(r *record) { r.Phase, r.Reason = vm.Running, "" })
@@ -114,13 +161,15 @@ func (g *guest) watch() error {
 	g.driver.watches.Go(func() { dhcp.serve(ctx) })
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {
-			g.mu.Lock()
-			if ctx.Err() == nil {
-				if err := errors.Join(g.check(), trimLog(g.path(consoleFile)), trimLog(g.path(errorsFile))); err != nil {
-					g.log.Error("cannot look after a guest", "err", err)
+			err := g.step(ctx, func() error {
+				if !g.running() {
+					return nil
 				}
+				return errors.Join(g.check(g.driver.ctx), trimLog(g.path(consoleFile)), trimLog(g.path(errorsFile)))
+			})
+			if err != nil && ctx.Err() == nil {
+				g.log.Error("cannot look after a guest", "err", err)
 			}
-			g.mu.Unlock()
 		}
 	})
 	return nil
@@ -137,26 +186,27 @@ var endings = map[string]string{
 }
 
 // check ends a running guest's life if it is over.
-func (g *guest) check() error {
-	status, err := g.monitor(monitorTimeout, "query-status")
+func (g *guest) check(ctx context.Context) error {
+	status, err := g.monitor(ctx, monitorTimeout, "query-status")
 	reason := endings[status]
 	if err != nil && !g.alive() {
-		reason = "QEMU ended unexpectedly"
+		reason = reasonDied
 		g.log.Error(reason, "output", g.lastError(err))
 	}
 	switch {
 	case reason == "":
 		return nil
 	case g.record.Load().Stopping:
-		return g.end(vm.Stopped, "")
+		return g.end(ctx, vm.Stopped, "")
 	default:
-		return g.end(vm.Crashed, reason)
+		return g.end(ctx, vm.Crashed, reason)
 	}
 }
 
 func (g *guest) stop(ctx context.Context) error {
-	for deadline := time.Now().Add(g.driver.grace); ; {
-		if done, err := g.pressPower(time.Now().After(deadline)); done || err != nil {
+	for {
+		err := g.step(ctx, func() error { return g.pressPower(ctx) })
+		if err != nil || g.record.Load().Phase == vm.Stopped {
 			return err
 		}
 		if err := pause.For(ctx, pollEvery); err != nil {
@@ -166,50 +216,55 @@ func (g *guest) stop(ctx context.Context) error {
 }
 
 // pressPower is repeated, because a guest that is still booting misses it.
-func (g *guest) pressPower(overdue bool) (done bool, err error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	switch {
-	case !g.running():
-		return true, nil
-	case overdue:
-		g.log.Warn("cutting the power of a guest that did not shut down")
-		return true, g.end(vm.Stopped, "")
-	case !g.record.Load().Stopping:
+func (g *guest) pressPower(ctx context.Context) error {
+	switch phase := g.record.Load().Phase; {
+	case phase == vm.Stopped:
+		return nil
+	case phase != vm.Running:
+		return g.end(ctx, vm.Stopped, "")
+	case g.stopBy.IsZero():
+		g.stopBy = time.Now().Add(g.driver.grace)
 		// A full disk must not keep a guest from being stopped, so the edit need not be saved.
 		_ = g.update(func(r *record) { r.Stopping = true })
+	case time.Now().After(g.stopBy):
+		g.log.Warn("cutting the power of a guest that did not shut down")
+		return g.end(ctx, vm.Stopped, "")
 	}
-	_, _ = g.monitor(monitorTimeout, "system_powerdown") // the deadline covers a QEMU that does not answer
-	return false, nil
+	_, _ = g.monitor(ctx, monitorTimeout, "system_powerdown") // the deadline covers a QEMU that does not answer
+	return nil
 }
 
-// unplug cuts the guest off, since its address may be another's before it has shut down.
-func (g *guest) unplug() error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.driver.cfg.Network.Unplug(g.id)
+func (g *guest) destroy(ctx context.Context) error {
+	return g.step(ctx, func() error {
+		if err := g.cutPower(ctx); err != nil {
+			return err
+		}
+		return g.driver.removeFolder(g.dir)
+	})
 }
 
-func (g *guest) destroy() error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if err := g.cutPower(); err != nil {
+// end gives the guest a phase once nothing of it runs. That holds whether or not it can be saved.
+func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
+	if err := g.cutPower(ctx); err != nil {
 		return err
 	}
-	return os.RemoveAll(g.dir)
+	g.stopBy = time.Time{}
+	if err := g.update(func(r *record) { r.Phase, r.Reason, r.Stopping, r.PID = phase, reason, false, 0 }); err != nil {
+		g.log.Warn("cannot save a guest's record", "err", err)
+	}
+	return nil
 }
 
-func (g *guest) end(phase vm.Phase, reason string) error {
-	if err := g.cutPower(); err != nil {
+func (g *guest) cutPower(ctx context.Context) error {
+	if err := g.kill(ctx); err != nil {
 		return err
 	}
-	return g.update(func(r *record) { r.Phase, r.Reason, r.Stopping, r.PID = phase, reason, false, 0 })
-}
-
-func (g *guest) cutPower() error {
-	if err := g.kill(); err != nil {
+	if err := g.killTapHolder(ctx); err != nil {
+		return err
+	}
+	if err := g.driver.cfg.Network.Unplug(g.id); err != nil {
 		return err
 	}
 	g.unwatch()
-	return g.driver.cfg.Network.Unplug(g.id)
+	return nil
 }

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -17,7 +18,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/hosttest"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
@@ -25,9 +25,6 @@ import (
 )
 
 // These tests boot guests. `make test-qemu` builds the image and the program, and runs them as root.
-
-// Without this the agent would destroy guests that a restore does not know.
-var _ agent.DiskDriver = (*Driver)(nil)
 
 const patience = 3 * time.Minute
 
@@ -69,7 +66,7 @@ func hostIn(t *testing.T, dir string) *host {
 	h.open(Config{Dir: dir, Network: hosttest.New(t).Network, DNS: []net.IP{net.IPv4(192, 0, 2, 53)}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
 	t.Cleanup(func() {
 		for _, s := range h.List() {
-			must(t, h.Destroy(t.Context(), s.ID))
+			must(t, h.Destroy(context.Background(), s.ID))
 		}
 		h.Close()
 	})
@@ -118,7 +115,9 @@ func (h *host) awaitConsole(v id.VM, want string) string {
 
 func (h *host) awaitStatus(want vm.Status) {
 	h.t.Helper()
-	eventually(h.t, func() (bool, any) { return slices.Contains(h.List(), want), h.List() })
+	eventually(h.t, func() (bool, any) {
+		return slices.ContainsFunc(h.List(), func(s vm.Status) bool { s.Size = vm.Size{}; return s == want }), h.List()
+	})
 }
 
 func specOf(v id.VM, image vm.Image, userData string) vm.Spec {
@@ -233,7 +232,7 @@ func TestAGuestThatEndsShowsWhy(t *testing.T) {
 		g := h.find(spec.ID)
 		h.restartAround(func() {
 			eventually(t, func() (bool, any) {
-				status, err := g.monitor(patience, "query-status")
+				status, err := g.monitor(t.Context(), patience, "query-status")
 				return status != "running", err
 			})
 		})
@@ -259,7 +258,7 @@ func TestAfterAHostRebootAGuestIsStoppedNotCrashed(t *testing.T) {
 	must(t, h.Start(t.Context(), spec))
 	g := h.find(spec.ID)
 	h.restartAround(func() {
-		must(t, g.cutPower())
+		must(t, g.cutPower(t.Context()))
 		must(t, g.update(func(r *record) { r.HostBoot = "earlier" }))
 	})
 	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Stopped})
@@ -286,4 +285,68 @@ func TestAStartThatFailsSaysWhy(t *testing.T) {
 	if list := h.List(); len(list) != 2 || list[0].Phase != vm.Failed || list[1].Phase != vm.Failed {
 		t.Errorf("the driver lists %+v", list)
 	}
+}
+
+func TestAGuestThatHasLostItsFolderIsEnded(t *testing.T) {
+	image, h, neighbour := needGuest(t), newHost(t), newHost(t)
+	spec := specOf(0x71, image, "")
+	must(t, neighbour.Start(t.Context(), spec)) // another host on this machine, whose tap has the same name
+	must(t, h.Start(t.Context(), spec))
+	pid := h.pid(spec.ID)
+	h.restartAround(func() { must(t, os.RemoveAll(h.cfg.Dir)) })
+	must(t, h.Stop(t.Context(), spec.ID))
+	eventually(t, func() (bool, any) { return syscall.Kill(pid, 0) != nil, "its QEMU" })
+	if ports, err := h.cfg.Network.Ports(); err != nil || len(ports) > 0 || !neighbour.find(spec.ID).alive() {
+		t.Errorf("its host has the ports %v (%v), and the other lists %+v", ports, err, neighbour.List())
+	}
+}
+
+func TestAStalledGuestHoldsUpNoAgent(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x72, image, "")
+	must(t, h.Start(t.Context(), spec))
+	pid := h.pid(spec.ID)
+	must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	start := time.Now()
+	h.restartAround(nil)
+	h.restartAround(nil)
+	if took := time.Since(start); took >= monitorTimeout || h.List()[0].Phase != vm.Running {
+		t.Errorf("two restarts took %v, and left %+v", took, h.List())
+	}
+	must(t, syscall.Kill(pid, syscall.SIGCONT))
+}
+
+func TestAFullDiskStopsNoAgent(t *testing.T) {
+	image, dir := needGuest(t), t.TempDir()
+	must(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=128m"))
+	t.Cleanup(func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	h, spec := hostIn(t, dir), specOf(0x73, image, "")
+	must(t, h.Start(t.Context(), spec))
+	g := h.find(spec.ID)
+	h.restartAround(func() {
+		must(t, g.cutPower(t.Context()))
+		if os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 128<<20), 0o600) == nil {
+			t.Fatal("the disk is not full")
+		}
+	})
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonDied})
+	must(t, h.Stop(t.Context(), spec.ID))
+}
+
+func TestAStartThatIsCutShortLeavesNoOldCrash(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x74, image, "")
+	must(t, h.Start(t.Context(), spec))
+	must(t, syscall.Kill(h.pid(spec.ID), syscall.SIGKILL))
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonDied})
+	// The agent ends once QEMU is launched, and does nothing more.
+	ended, end := context.WithCancel(t.Context())
+	end()
+	spec.Boot++
+	if h.find(spec.ID).boot(ended, spec) == nil {
+		t.Fatal("the guest was started")
+	}
+	h.restartAround(nil)
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 2, Phase: vm.Failed, Reason: reasonInterrupted})
+	must(t, h.Start(t.Context(), spec))
 }

@@ -52,12 +52,10 @@ type fetch struct {
 	err  error
 }
 
+// openImageCache returns a cache that can be used even if it could not be tidied.
 func openImageCache(ctx context.Context, dir string) (*imageCache, error) {
 	c := &imageCache{ctx: ctx, dir: dir, fetches: map[vm.Image]*fetch{}}
-	if err := errors.Join(os.RemoveAll(c.partialDir()), os.MkdirAll(c.partialDir(), 0o700)); err != nil {
-		return nil, err
-	}
-	return c, c.prune(time.Now())
+	return c, errors.Join(os.RemoveAll(c.partialDir()), os.MkdirAll(c.partialDir(), 0o700), c.prune(time.Now()))
 }
 
 func (c *imageCache) partialDir() string { return filepath.Join(c.dir, "partial") }
@@ -109,6 +107,9 @@ func (c *imageCache) begin(image vm.Image, cached string) *fetch {
 }
 
 func (c *imageCache) download(image vm.Image, cached string) error {
+	if err := os.MkdirAll(c.partialDir(), 0o700); err != nil {
+		return err
+	}
 	file, err := renameio.NewPendingFile(cached, renameio.WithTempDir(c.partialDir()), renameio.WithPermissions(0o400))
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,13 +49,14 @@ func (g *guest) listenMonitor() (f *os.File, err error) {
 }
 
 // monitor runs one QMP command on a connection of its own, and returns the "status" of its result, if any.
-func (g *guest) monitor(timeout time.Duration, command string) (status string, err error) {
+func (g *guest) monitor(ctx context.Context, timeout time.Duration, command string) (status string, err error) {
 	err = g.atMonitor(func(addr *net.UnixAddr) error {
 		conn, err := net.DialUnix("unix", nil, addr)
 		if err != nil {
 			return err
 		}
 		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -135,7 +136,7 @@ func (g *guest) alive() bool {
 
 // kill returns once the guest has no QEMU. It first asks QEMU to quit, which
 // flushes the disk, and also reaches one whose process id was never saved.
-func (g *guest) kill() error {
+func (g *guest) kill(ctx context.Context) error {
 	var process *os.Process
 	if pid := g.record.Load().PID; pid != 0 {
 		// This holds a pidfd, so if QEMU is alive after it, it names QEMU for good.
@@ -144,8 +145,10 @@ func (g *guest) kill() error {
 	}
 	for start, asked := time.Now(), false; g.alive(); time.Sleep(10 * time.Millisecond) {
 		switch waited := time.Since(start); {
+		case ctx.Err() != nil:
+			return ctx.Err()
 		case !asked:
-			_, _ = g.monitor(monitorTimeout, "quit")
+			_, _ = g.monitor(ctx, monitorTimeout, "quit")
 			asked = true
 		case waited > 2*killTimeout:
 			return errors.New("QEMU does not end")

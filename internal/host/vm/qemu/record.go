@@ -36,39 +36,43 @@ type record struct {
 	// Stopping says that a running guest has been asked to shut down.
 	Stopping bool        `json:"stopping,omitempty"`
 	Addr     policy.Addr `json:"addr"`
+	Size     vm.Size     `json:"size,omitzero"`
 	UID      uint32      `json:"uid"`
 	PID      int         `json:"pid,omitempty"`
 	// HostBoot tells a reboot of the host, after which the guest is started again, from a crash of QEMU.
 	HostBoot string `json:"host_boot"`
+	// disk is what the folder's label says.
+	disk vm.Disk
 }
 
-// loadRecord keeps the guest's present record if none has been saved.
-func (g *guest) loadRecord() error {
-	data, err := os.ReadFile(g.path(recordFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
+// loadRecord keeps the guest's present record if none can be read. The guest is then restarted on its disk.
+func (g *guest) loadRecord() {
 	var r record
-	if err := json.Unmarshal(data, &r); err != nil {
-		// One damaged file must not keep the agent from the other guests. This one is restarted on its disk.
-		g.log.Error("ignoring a guest's damaged record", "err", err)
-		return nil
+	data, err := os.ReadFile(g.path(recordFile))
+	if err == nil {
+		err = json.Unmarshal(data, &r)
 	}
-	if r.Format != recordFormat {
-		return fmt.Errorf("%s has format %d, and this agent reads format %d", g.path(recordFile), r.Format, recordFormat)
+	if err == nil && r.Format != recordFormat {
+		err = fmt.Errorf("it has format %d, and this agent reads format %d", r.Format, recordFormat)
 	}
+	if r.disk = g.record.Load().disk; err == nil {
+		g.record.Store(&r)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		g.log.Error("ignoring a guest's record, which cannot be read", "err", err)
+	}
+}
+
+// note edits the record in memory.
+func (g *guest) note(edit func(*record)) record {
+	r := *g.record.Load()
+	edit(&r)
 	g.record.Store(&r)
-	return nil
+	return r
 }
 
 // update edits the record. The edit stands in memory even if it cannot be saved.
 func (g *guest) update(edit func(*record)) error {
-	r := *g.record.Load()
-	edit(&r)
-	g.record.Store(&r)
-	data, err := json.Marshal(r)
+	data, err := json.Marshal(g.note(edit))
 	if err != nil {
 		return err
 	}

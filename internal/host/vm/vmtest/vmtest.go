@@ -41,10 +41,13 @@ func Run(t *testing.T, h Harness) {
 	spec := func(n uint32, boot uint32) vm.Spec {
 		s := h.Template
 		s.ID, s.Addr, s.Boot = id.VM(n)<<32|0xfeed, policy.Addr(0x0a400200+n), boot
+		s.Tenant, s.Serial = 1, uint64(n)
 		return s
 	}
 	a, b := spec(1, 1), spec(2, 7)
-	is := func(s vm.Spec, phase vm.Phase) vm.Status { return vm.Status{ID: s.ID, Boot: s.Boot, Phase: phase} }
+	is := func(s vm.Spec, phase vm.Phase) vm.Status {
+		return vm.Status{ID: s.ID, Boot: s.Boot, Phase: phase, Disk: s.Disk(), Size: s.Size()}
+	}
 	expect := func(want ...vm.Status) {
 		t.Helper()
 		if got := d.List(); !same(got, want) {
@@ -88,6 +91,9 @@ func Run(t *testing.T, h Harness) {
 	if !slices.ContainsFunc(d.List(), func(s vm.Status) bool { return s.ID == b.ID && s.Reason != "" }) {
 		t.Error("the crash has no reason")
 	}
+
+	must(d.Stop(ctx, b.ID))
+	expect(is(a, vm.Running), is(b, vm.Stopped))
 
 	b = spec(2, 8)
 	must(d.Start(ctx, b))

@@ -1,0 +1,71 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Disk names what the VM keeps on its host. One that was placed before the state was Revised has no Serial, and is told by when that was.
+func (v *VM) Disk() vm.Disk {
+	return vm.Disk{Tenant: v.Tenant, Serial: cmp.Or(v.Serial, mix(mix(uint64(v.Created))^uint64(v.Placed))|1)}
+}
+
+// Discards returns the disks that a host has yet to delete. Callers only read them.
+func (s *State) Discards(target id.Host) []vm.Stored {
+	if h := s.hosts[target]; h != nil {
+		return h.Discards
+	}
+	return nil
+}
+
+// claimsFirst reports whether the host's agent waits with a VM that is Unclaimed.
+func (h *Host) claimsFirst() bool { return h.Release != "" && h.Release != "0.3.0" }
+
+// mayHaveRun reports whether moving the VM could cost its tenant data. That no report says so proves nothing.
+func (w *write) mayHaveRun(v *VM) bool {
+	return v.HasRun || w.Revised() && v.Image != "" && (!v.Unclaimed || !w.hosts[v.Host].claimsFirst())
+}
+
+// bootJump bounds the numbers that a VM's Boot skips after a restore.
+const bootJump = 1 << 20
+
+// followDisk completes a VM's diff before it is stored: each placement is a new disk, and whoever asked to end one has its disk deleted.
+func (w *write) followDisk(d *draft, was, now *VM) {
+	if !w.Revised() {
+		return
+	}
+	random := mix(w.nonce ^ mix(uint64(w.version)))
+	placed := now != nil && now.Placed == w.version
+	if was != nil && was.Image != "" && (now == nil || placed) && !d.unasked {
+		h := w.hosts[was.Host]
+		h.Discards = append(h.Discards, vm.Stored{VM: was.ID, Disk: was.Disk()})
+	}
+	if placed {
+		now.Serial = mix(now.Disk().Serial^random^uint64(now.ID)) | 1
+		now.Unclaimed = now.Image != "" && w.hosts[now.Host].claimsFirst()
+	}
+	// The lost history has used the next numbers, and the VM may be running under any of them.
+	if was != nil && now != nil && was.Restored && now.Boot != was.Boot {
+		now.Boot, now.Restored = now.Boot+uint32(random%bootJump), false
+	}
+}
+
+// restoreVMs forgets what a backup cannot know: what has become of each VM since it was taken.
+func (w *write) restoreVMs(h *host) {
+	if !w.Revised() {
+		return
+	}
+	for _, v := range w.vmsOn(h) {
+		restored := *v
+		restored.Restored, restored.Unclaimed = true, false
+		w.setPhase(restored, 0, "")
+	}
+}
+
+// discarded ends an order that its host has carried out.
+func (w *write) discarded(h *host, disk vm.Stored) {
+	h.Discards = slices.DeleteFunc(slices.Clone(h.Discards), func(d vm.Stored) bool { return d == disk })
+}

@@ -1,0 +1,117 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+const maxReasonLength = 512
+
+// Sent orders what a host says, which may reach the log late, or twice. It is zero until the state is Revised.
+type Sent struct {
+	Session id.Session `cbor:"1,keyasint"`
+	// At is on the host's clock, which runs on through a session, in nanoseconds.
+	At int64 `cbor:"2,keyasint"`
+}
+
+// outdated reports whether a host has said something later, or has lost the session in which it said this.
+func (s *State) outdated(from id.Host, sent, last Sent) bool {
+	if sent.Session == 0 {
+		return false
+	}
+	live := s.ledger.Host(from).Live()
+	return live == nil || live.ID != sent.Session || last.Session == sent.Session && sent.At < last.At
+}
+
+// ReportChanges reports whether applying the report would change anything. A host
+// speaks only for its own VMs, and only of the disk and the boot that it was last told of.
+func (s *State) ReportChanges(r VMReport) bool {
+	status := r.Status
+	if status.Phase == vm.Discarded {
+		return slices.Contains(s.Discards(r.Host), vm.Stored{VM: status.ID, Disk: status.Disk})
+	}
+	v := s.FindVM(status.ID)
+	switch {
+	case v == nil || v.Host != r.Host || v.Boot != status.Boot || !status.Disk.Fits(v.Disk()) || s.outdated(r.Host, r.Sent, v.Heard):
+		return false
+	case status.Phase == vm.Claimed:
+		return v.Unclaimed
+	case status.Phase < vm.Running || status.Phase > vm.Crashed:
+		return false
+	}
+	// A VM that has come back to the logged status is logged again, or a report of what it did meanwhile could yet pass for news.
+	cameBack := s.Revised() && status.Since != 0 && r.Sent.Session != 0 && (v.Heard.Session != r.Sent.Session || v.Heard.At < status.Since)
+	return cameBack || v.Reported != status.Phase || v.Reason != cut(status.Reason, maxReasonLength)
+}
+
+func (w *write) report(reports []VMReport) {
+	for _, r := range reports {
+		if !w.ReportChanges(r) {
+			continue
+		}
+		h, phase := w.hosts[r.Host], r.Status.Phase
+		if phase == vm.Discarded {
+			w.discarded(h, vm.Stored{VM: r.Status.ID, Disk: r.Status.Disk})
+			continue
+		}
+		v := *w.FindVM(r.Status.ID)
+		v.Heard, v.HasRun = r.Sent, v.HasRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Claimed
+		if v.Unclaimed && v.HasRun {
+			v.Unclaimed = false
+			w.reassign(h)
+		}
+		if phase == vm.Claimed {
+			phase = 0
+		}
+		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength))
+	}
+}
+
+// reassign tells a host that its Assignments have changed.
+func (w *write) reassign(h *host) {
+	h.Reassigned = w.version
+	w.result.Reassigned = append(w.result.Reassigned, h.ID)
+}
+
+// NoteChanges reports whether applying the note would change anything.
+func (s *State) NoteChanges(n *HostNote) bool {
+	h := s.hosts[n.Host]
+	return h != nil && !s.outdated(h.ID, n.Sent, h.Heard) &&
+		(h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.Revised() && n.Kept != nil && *n.Kept != h.Kept)
+}
+
+func (w *write) note(n *HostNote) {
+	h := w.hosts[n.Host]
+	if h == nil || w.outdated(h.ID, n.Sent, h.Heard) {
+		return
+	}
+	if h.Heard = n.Sent; n.Kept != nil {
+		h.Kept = *n.Kept
+	}
+	if w.updateHost(h, func() { h.Release, h.CutOff = cut(n.Release, MaxNameLength), n.CutOff }); !h.CutOff {
+		return
+	}
+	// It cannot pull a new VM. One that has nowhere else to go waits for it.
+	d, p := w.newDraft(), w.newPlacer()
+	d.unasked = true
+	for _, v := range w.vmsOn(h) {
+		if !w.mayHaveRun(v) && v.Reported == 0 && !v.Pinned {
+			if to := p.choose(v.Size, h.ID); to != 0 {
+				d.move(v, to, false)
+			}
+		}
+	}
+	w.commitMoves(d, "the host was cut off from the controllers before it ran the VM")
+}
+
+// unreviseReports leaves what 0.3.0 knew of a host's word.
+func (c *Command) unreviseReports() {
+	for i, r := range c.Reports {
+		c.Reports[i] = VMReport{Host: r.Host, Status: vm.Status{ID: r.Status.ID, Boot: r.Status.Boot, Phase: r.Status.Phase, Reason: r.Status.Reason}}
+	}
+	if c.Note != nil {
+		c.Note.Sent, c.Note.Kept = Sent{}, nil
+	}
+}

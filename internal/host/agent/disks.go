@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"context"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// That an assignment lacks a VM is no sign that anyone deleted it: the log may have been restored or rolled back,
+// or the machine enrolled as another host. So a disk is deleted only by name, and any other is set aside.
+
+// isOf reports whether what the driver has under a spec's id is that very VM.
+func (r *reconciler) isOf(spec vm.Spec, s vm.Status) bool {
+	if r.disks != nil && spec.Unclaimed {
+		return s.Disk == spec.Disk() // no earlier release has made its disk
+	}
+	return s.Disk.Fits(spec.Disk())
+}
+
+func isDisk(order vm.Stored, s vm.Status) bool { return order.VM == s.ID && order.Disk.Fits(s.Disk) }
+
+// remove ends a VM that the assignment lacks.
+func (r *reconciler) remove(ctx context.Context, s vm.Status) {
+	remove := r.driver.Destroy
+	if r.disks != nil && !slices.ContainsFunc(r.want.Discards, func(order vm.Stored) bool { return isDisk(order, s) }) {
+		remove = r.disks.SetAside
+	}
+	r.begin(ctx, goal{Stored: vm.Stored{VM: s.ID, Disk: s.Disk}, task: toRemove}, func(ctx context.Context) error { return remove(ctx, s.ID) })
+}
+
+// claim names a disk that an earlier release made, or takes a kept one back, without waiting for its VM's next start.
+func (r *reconciler) claim(ctx context.Context, spec vm.Spec, s vm.Status) {
+	if r.disks != nil && spec.Disk().Named() && !s.Disk.Named() && (s.Phase != 0 || slices.Contains(r.kept, stored(spec))) {
+		r.begin(ctx, goal{Stored: stored(spec), task: toClaim}, func(ctx context.Context) error { return r.disks.Claim(ctx, spec) })
+	}
+}
+
+func (r *reconciler) listKept() {
+	if r.disks == nil {
+		return
+	}
+	kept, err := r.disks.Kept()
+	if err == nil {
+		r.kept = kept
+	} else if r.keptErr == nil {
+		r.log.Error("cannot list the disks that are set aside", "err", err)
+	}
+	r.keptErr = err
+}
+
+// discard deletes the kept disks that the log has ordered deleted, and returns a status for each order that is carried out.
+func (r *reconciler) discard(ctx context.Context, have map[id.VM]vm.Status) (done []vm.Status) {
+	for _, order := range r.want.Discards {
+		w, busy := r.busy[order.VM]
+		switch {
+		case r.keptErr != nil, isDisk(order, have[order.VM]), busy && w.Disk.Fits(order.Disk):
+		case slices.Contains(r.kept, order):
+			r.begin(ctx, goal{Stored: order, task: toRemove}, func(context.Context) error { return r.disks.Discard(order) })
+		default:
+			done = append(done, vm.Status{ID: order.VM, Disk: order.Disk, Phase: vm.Discarded})
+		}
+	}
+	return done
+}

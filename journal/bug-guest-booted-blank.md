@@ -1,0 +1,13 @@
+# A guest booted blank and showed as running
+
+Bug 29, and the leads about a missing mount and an unreadable `guest.json`. Found by a model tester of guests.
+
+**How it showed.** A host that enrolled again from an empty folder, as the manual advised, booted its guests blank beside their old QEMUs. So did a second restore, with the disk in `qemu/kept/`. A VM that was moved away and back booted from the disk that had been discarded.
+
+**Cause.** Nothing told a host whether a disk should exist, or which.
+
+**Fix.** A spec names its disk, and says whether the host has had it. The host takes that disk back from `qemu/kept/`, or fails the VM and looks again every 5 s, so a late mount heals by itself. A QEMU that has lost its folder is found by its tap device, and ended. The manual and `agent join` now say to remove only the three files of the host's identity. A record that cannot be read restarts its own guest, on its disk.
+
+**Test.** `TestAGuestWhoseDiskIsMissingGetsNoBlankOne`, `TestOneGuestsRecordStopsNoAgent` and `TestAGuestThatHasLostItsFolderIsEnded` in `qemu`; `TestWhatAnAssignmentDoesToADisk` in `agent`.
+
+**Cost.** A guest that was deleted after a backup is `failed` once that is restored, where it used to boot blank. So is one that lost its folder after its claim, though it never ran.
