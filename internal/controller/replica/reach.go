@@ -17,7 +17,8 @@ type reach struct {
 func (r *Replica) probe(now time.Time) time.Duration {
 	p := &r.stepper.reach
 	seats, overdue := r.profiles.panel.Seats, now.Sub(p.answered)-timing.Retry
-	if len(seats) == 0 || overdue < 0 {
+	// It begins a beat early, or an idle replica would look overdue, and so excuse one that is cut off.
+	if len(seats) == 0 || overdue < -timing.Beat {
 		return 0
 	}
 	if slot, ok := r.tracker.SlotOf(seats[p.probes%len(seats)].Host); now.Sub(p.probed) >= timing.Beat {
@@ -25,5 +26,5 @@ func (r *Replica) probe(now time.Time) time.Duration {
 			r.rounds.enqueuePrompt(slot)
 		}
 	}
-	return min(overdue, timing.Lease)
+	return min(max(overdue, 0), timing.Lease)
 }

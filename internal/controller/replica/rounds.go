@@ -289,12 +289,16 @@ func (s *rounds) clock(now time.Time) time.Duration { return now.Sub(s.began) + 
 
 func stamp(now time.Duration) wire.Stamp { return wire.Stamp(now.Microseconds()) | 1 }
 
+func age(sent wire.Stamp, now time.Duration) time.Duration {
+	return time.Duration(stamp(now)-sent) * time.Microsecond
+}
+
 // acknowledged follows the tracker's hearing of an acknowledgement. One that another replica passed on has no stamp.
 func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct bool) {
 	l := &s.links[slot]
 	chases := l.failures
 	if a.Stamp != 0 {
-		took := time.Duration(stamp(now)-a.Stamp) * time.Microsecond
+		took := age(a.Stamp, now)
 		// An answer to an update that held nothing shows only that the host is there. It is pulling, and its chases back off.
 		if took < s.patience() && (l.omittedFrom == 0 || a.Head >= l.omittedFrom) {
 			l.failures, l.unfit = 0, l.unfit && !direct

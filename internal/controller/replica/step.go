@@ -37,7 +37,8 @@ type leaderState struct {
 // heard takes an acknowledgement that came to this replica. awaited says that a barrier may have been waiting for it.
 func (r *Replica) heard(now time.Time, host id.Host, slot int32, a *wire.Ack, awaited bool) {
 	s := &r.stepper
-	if a.Stamp != 0 {
+	// An old answer may be a copy, which the network has kept since before a cut.
+	if a.Stamp != 0 && age(a.Stamp, r.rounds.clock(now)) < max(timing.Retry, 2*r.rounds.patience()) {
 		s.reach.answered = now
 	}
 	// The leader has heard its own hosts already, but for what they say as witnesses.
