@@ -69,24 +69,27 @@ func (n *Net) Do(f func() error) error {
 	})
 }
 
-// visit puts the thread back in its own namespace after f.
+// visit puts the thread back in its own namespace after f. The way back opens no file, since the process may have none to spare by then.
 func visit(f func() error) error {
 	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	home, err := netns.Get()
 	if err != nil {
-		runtime.UnlockOSThread()
 		return err
 	}
+	defer home.Close()
 	defer func() {
-		if now, err := netns.Get(); err != nil || !now.Equal(home) && netns.Set(home) != nil {
-			panic("a thread cannot return to its network namespace")
-		} else {
-			now.Close()
+		// A process that may not enter a namespace has not left this one.
+		if err := netns.Set(home); err != nil && !isCurrent(home) {
+			panic(fmt.Sprint("a thread cannot return to its network namespace: ", err))
 		}
-		home.Close()
-		runtime.UnlockOSThread()
 	}()
 	return f()
+}
+
+func isCurrent(handle netns.NsHandle) bool {
+	var held, current unix.Stat_t
+	return unix.Fstat(int(handle), &held) == nil && unix.Stat("/proc/thread-self/ns/net", &current) == nil && held.Dev == current.Dev && held.Ino == current.Ino
 }
 
 // LoopbackUp brings up the calling thread's loopback device.
