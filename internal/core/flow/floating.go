@@ -11,6 +11,26 @@ func (r *Room) Floating(set *policy.Set) policy.Addr {
 	return set.Table(r.Tenant).Floating(r.VM.Addr)
 }
 
+// Attachment is the one under which the Room has flows, if it has.
+func (r *Room) Attachment() (policy.Attachment, bool) {
+	return policy.Attachment{Tenant: r.Tenant, Own: r.VM.Addr, Floating: r.records.floating}, r.records.floating != 0
+}
+
+// Detach ends those flows, so that they stay ended if the address comes back.
+func (r *Room) Detach() {
+	for _, q := range []queue{r.records.established, r.records.others} {
+		if q.len() == 0 {
+			continue
+		}
+		for _, k := range q.Keys() {
+			if rec, _ := q.peek(k); rec.floating != 0 {
+				q.remove(k)
+			}
+		}
+	}
+	r.records.floating = 0
+}
+
 // find returns the flow's record, or a new one if it has none under the packet's address.
 // For a packet to the outside it chooses that address, and opens says that the packet needs no record.
 func (r *Room) find(p *Passage, k key, opens bool) (record, bool) {

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -29,6 +30,8 @@ const sweepGap = time.Second
 type records struct {
 	established, others queue
 	sweepAfter          time.Duration
+	// floating is the address of all that have one.
+	floating policy.Addr
 }
 
 // queue holds records in the order of their last packets. Its zero value is empty.
@@ -89,7 +92,7 @@ func (rs *records) put(k key, r record, now time.Duration) {
 	if to.LRU == nil {
 		to.LRU, _ = simplelru.NewLRU[key, record](math.MaxInt, nil) // fails only for a size below 1
 	}
-	r.seen = now
+	r.seen, rs.floating = now, cmp.Or(r.floating, rs.floating)
 	from.remove(k)
 	to.Add(k, r)
 }

@@ -83,6 +83,19 @@ func (c *Core) State() (filter.State, error) {
 func (c *Core) Apply(u *policy.Update) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var attachments []policy.Attachment
+	for _, p := range c.ports {
+		if a, ok := p.room.Attachment(); ok {
+			attachments = append(attachments, a)
+		}
+	}
+	for _, ended := range c.set.Detached(u, attachments) {
+		for _, p := range c.ports {
+			if a, _ := p.room.Attachment(); a == ended {
+				p.room.Detach()
+			}
+		}
+	}
 	return c.set.Apply(u)
 }
 

@@ -1,0 +1,99 @@
+package policy
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// Attachment is a floating address that a VM has.
+type Attachment struct {
+	Tenant        id.Tenant
+	Own, Floating Addr
+}
+
+// Detached returns those of some attachments that an update would end, even if it made them again. Call it before Apply.
+// An update that leaves a tenant out says nothing of its attachments.
+func (s *Set) Detached(u *Update, attachments []Attachment) (ended []Attachment) {
+	if len(attachments) == 0 || s.Check(u) != nil {
+		return nil
+	}
+	head := s.Head
+	if u.Epoch != s.Epoch {
+		head = id.Forever - 1 // Only the outcome can be compared.
+	}
+	for i, a := range attachments {
+		if slices.ContainsFunc(attachments[:i], func(b Attachment) bool { return b.Tenant == a.Tenant }) {
+			continue
+		}
+		watched := map[Addr][]*watch{}
+		for _, b := range attachments[i:] {
+			if b.Tenant == a.Tenant {
+				watched[b.Own] = append(watched[b.Own], &watch{Attachment: b, after: head})
+			}
+		}
+		u.replay(a.Tenant, watched)
+		for _, watches := range watched {
+			for _, w := range watches {
+				if w.lapsed || w.lacking {
+					ended = append(ended, w.Attachment)
+				}
+			}
+		}
+	}
+	return ended
+}
+
+// A watch follows one attachment through the versions of an update.
+type watch struct {
+	Attachment
+	after id.Version
+	// lacking says that the VM lacks it from since on, and lapsed that it did so at an earlier version that is later than after.
+	lacking, lapsed bool
+	since           id.Version
+}
+
+func (w *watch) see(v id.Version, floating Addr) {
+	w.lapsed = w.lapsed || w.lacking && v > max(w.since, w.after)
+	w.lacking, w.since = floating != w.Floating, v
+}
+
+func (u *Update) replay(tenant id.Tenant, watched map[Addr][]*watch) {
+	see := func(own Addr, v id.Version, floating Addr) {
+		for _, w := range watched[own] {
+			w.see(v, floating)
+		}
+	}
+	var d Decoder
+	follow := func(ops []byte) {
+		for d.Reset(ops); d.Next(); {
+			if vm := &d.Op.VM; d.Op.Kind == PutVM {
+				see(vm.Addr, d.Version, vm.Floating)
+			} else if d.Op.Kind == DeleteVM {
+				see(vm.Addr, d.Version, 0)
+			}
+		}
+	}
+	for _, e := range u.Edits {
+		if e.Tenant == tenant {
+			follow(e.Ops)
+		}
+	}
+	for _, l := range u.Loads {
+		if l.Tenant != tenant {
+			continue
+		}
+		for own := range watched {
+			spans := l.Table.Spans(own)
+			if len(spans) == 0 {
+				see(own, 0, 0)
+			}
+			for _, span := range spans {
+				if see(own, span.From, span.Floating); span.To != id.Forever {
+					see(own, span.To, 0)
+				}
+			}
+		}
+		follow(l.Ops)
+	}
+}
