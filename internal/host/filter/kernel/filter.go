@@ -11,9 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +55,8 @@ type Filter struct {
 	instance *instance
 	// wiring guards the plumbing and the rooms, and is taken after mu.
 	wiring sync.Mutex
+	// vmTurn is taken before mu by work for one VM, so that a repair or the agent's end waits for one such at most.
+	vmTurn sync.Mutex
 
 	// forwarding guards forwarded, the floating addresses that are routed to the gate. Updates wait for it, so no slow work is done under it.
 	forwarding sync.Mutex
@@ -82,6 +86,9 @@ func Open(cfg Config) (*Filter, error) {
 		return nil, err
 	}
 	f.repairs.Go(func() { f.announce(ctx) })
+	if f.net.takingOver {
+		f.repairs.Go(func() { f.replaceRelease030(ctx) })
+	}
 	f.repairs.Go(func() {
 		for pause.For(ctx, time.Second) == nil {
 			if err := f.wire(f.look); err != nil {
@@ -199,11 +206,20 @@ func (f *Filter) Apply(u *policy.Update) error {
 	if f.instance == nil {
 		return errNoLife
 	}
+	// The flows of a floating address that leaves end before the commit, in case the agent is killed, and again after it.
+	ended := f.instance.tables.held.Detached(u, slices.Collect(maps.Keys(f.instance.attached)))
+	if err := f.instance.endFlows(ended); err != nil {
+		return err
+	}
 	if err := f.instance.tables.apply(u); err != nil {
 		return err
 	}
+	err := f.instance.endFlows(ended)
+	for _, a := range ended {
+		delete(f.instance.attached, a)
+	}
 	f.announceSoon()
-	return nil
+	return err
 }
 
 // Prepare implements filter.Preparer. The Load must carry this very table, unchanged.
@@ -247,7 +263,7 @@ func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
 	if f.instance == nil {
 		return drops, errNoLife
 	}
-	room, err := f.instance.rooms.find(vm)
+	room, _, err := f.instance.rooms.find(vm)
 	if errors.Is(err, ebpf.ErrKeyNotExist) {
 		return drops, nil
 	} else if err != nil {
@@ -255,7 +271,6 @@ func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
 	}
 	copy(drops.From[:], room.drops[:])
 	copy(drops.To[:], room.drops[dropReasons:])
-	drops.From[packet.FlowLimit] += (*f.net.rules.refusals.Load())[room.addr]
 	return drops, nil
 }
 
@@ -269,6 +284,13 @@ func (f *Filter) wire(work func() error) error {
 	f.wiring.Lock()
 	defer f.wiring.Unlock()
 	return work()
+}
+
+// wireVM is wire, for one VM's sake.
+func (f *Filter) wireVM(work func() error) error {
+	f.vmTurn.Lock()
+	defer f.vmTurn.Unlock()
+	return f.wire(work)
 }
 
 // look is the work of every second. An instance whose maps are gone is not mended: State replaces it.

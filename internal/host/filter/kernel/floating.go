@@ -2,9 +2,13 @@ package kernel
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/cilium/ebpf"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -50,6 +54,38 @@ func (t *tables) floatingHere() (all, inForce []policy.Addr) {
 	return slices.Sorted(maps.Keys(t.floating)), inForce
 }
 
+// noteAttached takes the addresses that the program translates. It keeps those whose tenants are away for a while, as in a slow load.
+func (in *instance) noteAttached(inForce []policy.Addr) {
+	maps.DeleteFunc(in.attached, func(a policy.Attachment, vm id.VM) bool {
+		if in.tables.tenants[a.Tenant] != nil {
+			return false
+		}
+		_, _, err := in.rooms.find(vm)
+		return errors.Is(err, ebpf.ErrKeyNotExist)
+	})
+	for _, floating := range inForce {
+		way := in.tables.fleet.fact(localKey | key(floating))
+		a := policy.Attachment{Tenant: id.Tenant(way[0]), Own: policy.Addr(way[1]), Floating: floating}
+		b, _ := in.tables.tenants[a.Tenant].binding(a.Own)
+		in.attached[a] = b.vm
+	}
+}
+
+// endFlows is flow.Room.Detach.
+func (in *instance) endFlows(ended []policy.Attachment) error {
+	for _, a := range ended {
+		header, slot, err := in.rooms.find(in.attached[a])
+		if err == nil {
+			err = in.rooms.sweeper.dropFlows(room{header.identity, slot}, a.Floating)
+		}
+		// A room that has gone meanwhile has taken its flows.
+		if _, _, gone := in.rooms.find(in.attached[a]); err != nil && !errors.Is(gone, ebpf.ErrKeyNotExist) {
+			return fmt.Errorf("ending the flows of %s: %w", a.Floating, err)
+		}
+	}
+	return nil
+}
+
 // announcement is what the host's routes should say.
 type announcement struct {
 	addrs []policy.Addr
@@ -66,6 +102,7 @@ func (f *Filter) announceSoon() {
 		var all []policy.Addr
 		all, addrs = f.instance.tables.floatingHere()
 		f.forward(all)
+		f.instance.noteAttached(addrs)
 	}
 	until := time.Unix(0, int64(f.instance.state.lease-f.instance.state.skew))
 	if last != nil && slices.Equal(addrs, last.addrs) && (len(addrs) == 0 || until.Equal(last.until)) {

@@ -66,7 +66,16 @@ const (
 	ethLen = 14
 	ipLen  = 20
 	tcpLen = 20
+
+	// Where a frame has its checksums.
+	tcpSumAt, udpSumAt, icmpSumAt = ethLen + ipLen + 16, ethLen + ipLen + 6, ethLen + ipLen + 2
 )
+
+func sizeOf[T any]() uint32 { return uint32(unsafe.Sizeof(*new(T))) }
+
+func offsetIn[T any](f *frame, field *T) uintptr {
+	return uintptr(unsafe.Pointer(field)) - uintptr(unsafe.Pointer(f))
+}
 
 // as views the same memory as another type.
 func as[T, U any](u *U) *T { return (*T)(unsafe.Pointer(u)) }
@@ -80,7 +89,7 @@ type skBuff struct {
 	vlanPresent uint32
 	_           [2]uint32
 	priority    uint32
-	_           uint32
+	cameBy      uint32 // zero if the host sent it
 	device      uint32
 	_           [33]uint32
 	gsoSize     uint32
@@ -94,6 +103,12 @@ type tunnelKey struct {
 	_          [6]uint8
 	local      uint32
 	_          [3]uint32
+}
+
+// socketQuery is struct bpf_sock_tuple.
+type socketQuery struct {
+	src, dst         bpf.BE32
+	srcPort, dstPort bpf.BE16
 }
 
 // routeQuery is struct bpf_fib_lookup.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
@@ -378,57 +377,6 @@ func TestAnUpdateThatFailsChangesNothing(t *testing.T) {
 	s.load(s.h1)
 	if !s.reaches(s.near, s.neighbour, patience) {
 		t.Error("the snapshot did not mend it")
-	}
-}
-
-func (h *testHost) trackedFrom(addr netip.Addr) (n int) {
-	flows, err := h.net.host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
-	must(h.t, err)
-	for _, f := range flows {
-		if f.Forward.SrcIP.Equal(addr.AsSlice()) {
-			n++
-		}
-	}
-	return n
-}
-
-func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
-	s := newSite(t)
-	s.connect(s.near, s.far)
-	s.connect(s.world, s.near)
-	if n := s.h1.trackedFrom(s.near.addr) + s.h1.trackedFrom(s.world.addr) + s.h1.trackedFrom(s.h1.config.Tunnel.Addr()); n != 0 {
-		t.Errorf("the host tracks %d flows that it does not masquerade", n)
-	}
-	flood, sent := s.udp(s.near), 0
-	floodTo := func(n int) int {
-		for ; sent < n; sent++ {
-			_, err := flood.WriteToUDPAddrPort(nil, netip.AddrPortFrom(s.world.addr, uint16(10_000+sent)))
-			must(t, err)
-		}
-		s.reaches(s.neighbour, s.far, patience) // Meanwhile the last of them arrive.
-		return s.h1.trackedFrom(s.near.addr)
-	}
-	s.reaches(s.near, s.far, patience) // Until ARP is done, the VM holds few packets.
-	if n := floodTo(flow.MinRoom / 4); n != flow.MinRoom/4 {
-		t.Errorf("the host tracks %d of %d flows", n, flow.MinRoom/4)
-	}
-	if n := floodTo(2 * flow.MinRoom); n > flow.MinRoom*21/20 {
-		t.Errorf("the host tracks %d flows of a VM whose room is for %d", n, flow.MinRoom)
-	}
-	must(t, s.h1.wire(s.h1.look))
-	if drops, err := s.h1.Drops(1); err != nil || drops.From[packet.FlowLimit] == 0 {
-		t.Errorf("no refusal is counted: %v", err)
-	}
-	if !s.reaches(s.neighbour, s.world, patience) {
-		t.Error("its neighbour does not reach the outside")
-	}
-	must(t, s.h1.Unplug(1))
-	if n := s.h1.trackedFrom(s.near.addr); n != 0 {
-		t.Errorf("the host tracks %d flows of a VM that is gone", n)
-	}
-	stackVM(t, s.h1.Filter, siteVMs[0])
-	if drops, err := s.h1.Drops(1); err != nil || drops.From[packet.FlowLimit] != 0 {
-		t.Errorf("the address's next owner has %d refusals: %v", drops.From[packet.FlowLimit], err)
 	}
 }
 

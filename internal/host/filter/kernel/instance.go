@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
@@ -64,20 +65,23 @@ func mapSpecs() *ebpf.CollectionSpec {
 // An instance is one set of pinned maps, and the programs that this agent has made for them.
 type instance struct {
 	kernelMaps
-	dir           string
-	state         *hostState
-	memo          []byte
-	tables        tables
-	rooms         rooms
-	program, gate *loaded
-	closers       []func()
+	dir                      string
+	state                    *hostState
+	memo                     []byte
+	tables                   tables
+	rooms                    rooms
+	nat                      natMaps
+	program, gateOut, gateIn *loaded
+	// attached has the floating addresses under which this host's VMs may have flows.
+	attached map[policy.Attachment]id.VM
+	closers  []func()
 }
 
 var errForeign = errors.New("the maps are of another host or another format")
 
 // openInstance takes over the maps in dir, or makes ones that pass nothing.
 func openInstance(dir string, host id.Host) (*instance, error) {
-	in := &instance{dir: dir}
+	in := &instance{dir: dir, attached: map[policy.Attachment]id.VM{}}
 	if err := in.open(host); err != nil {
 		in.close()
 		return nil, err
@@ -128,9 +132,20 @@ func (in *instance) open(host id.Host) error {
 	if in.program, err = in.load("palisade", ownLicence, assemble(&in.kernelMaps)); err != nil {
 		return err
 	}
+	if err := in.nat.open(in); err != nil {
+		return err
+	}
 	// The kernel lets only a program under a licence like its own look up a route.
-	in.gate, err = in.load("palisade_gate", "Dual BSD/GPL", assembleGate(&in.kernelMaps))
-	return errors.Join(err, in.rooms.open(slots))
+	if in.gateOut, err = in.load("palisade_gate", "Dual BSD/GPL", assembleGateOut(&in.kernelMaps, &in.nat)); err != nil {
+		return err
+	}
+	if in.gateIn, err = in.load("palisade_answer", ownLicence, assembleGateIn(&in.kernelMaps, &in.nat)); err != nil {
+		return err
+	}
+	if err := in.rooms.sweeper.open(in); err != nil {
+		return err
+	}
+	return in.rooms.open(slots)
 }
 
 const ownLicence = "Apache-2.0"

@@ -156,6 +156,8 @@ type roomHeader struct {
 	drops [2 * dropReasons]uint64
 	// paidAt is when the VM will have paid for its costly verdicts.
 	paidAt uint64
+	// listedUntil is the same for the flows that it has had the host's rules list.
+	listedUntil uint64
 }
 
 const dropReasons = 32

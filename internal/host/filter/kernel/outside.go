@@ -2,12 +2,15 @@ package kernel
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 	"strconv"
+	"unsafe"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -15,20 +18,75 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// hostFlows is how much of the host's table of tracked flows is kept free of its VMs'.
-const hostFlows = 1 << 16
+// An uplinkAddr is an address that the host may masquerade as.
+type uplinkAddr struct {
+	device  int
+	addr    policy.Addr
+	network policy.Prefix
+}
 
-// openOutside has the host forward between the outside and its VMs: a route for each, and room for all that they may masquerade.
-// Losing any of this stops only the traffic with the outside.
+// openOutside has the host forward between the outside and the gate, and masquerade. Losing any of this stops only the traffic with the outside.
 func (f *Filter) openOutside() error {
+	addrs, err := f.net.host.AddrList(nil, netlink.FAMILY_V4)
+	for errors.Is(err, netlink.ErrDumpInterrupted) {
+		addrs, err = f.net.host.AddrList(nil, netlink.FAMILY_V4)
+	}
+	if err != nil {
+		return err
+	}
+	var uplinks []uplinkAddr
+	devices := map[string]bool{gateName: true}
+	for _, a := range addrs {
+		if a.Scope != unix.RT_SCOPE_UNIVERSE || a.Flags&unix.IFA_F_SECONDARY != 0 {
+			continue
+		}
+		network := cmp.Or(a.Peer, a.IPNet)
+		bits, _ := network.Mask.Size()
+		uplinks = append(uplinks, uplinkAddr{a.LinkIndex, addrOf(a.IP), policy.Prefix{Addr: addrOf(network.IP.Mask(network.Mask)), Bits: uint8(bits)}})
+		if link, gone := f.net.host.LinkByIndex(a.LinkIndex); gone == nil {
+			devices[link.Attrs().Name] = true
+		}
+	}
+	slices.SortStableFunc(uplinks, func(a, b uplinkAddr) int { return cmp.Compare(a.device, b.device) })
+	var settings natSettings
+	for i, a := range uplinks[:min(len(uplinks), len(settings.addrs))] {
+		settings.addrs[i] = a.addr
+	}
+	if f.net.takingOver {
+		settings.takingOver = 1
+	}
+	return errors.Join(f.instance.nat.Settings.Put(uint32(0), unsafe.Pointer(&settings)), f.net.rules.repair(uplinks), f.net.hostNet.Do(func() error {
+		err := errors.Join(reservePorts(), raiseSetting("ipv4/ip_forward", 1))
+		for name := range devices {
+			if failed := raiseSetting("ipv4/conf/"+name+"/forwarding", 1); !errors.Is(failed, fs.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
+		}
+		return err
+	}))
+}
+
+// reservePorts keeps the host's sockets from being given the VMs' ports, however wide its own range is.
+func reservePorts() error {
+	const path = "/proc/sys/net/ipv4/ip_local_reserved_ports"
+	ours := fmt.Appendf(nil, "%d-%d", firstNATPort, lastNATPort)
+	reserved, err := os.ReadFile(path)
+	if err != nil || bytes.Contains(reserved, ours) {
+		return err
+	}
+	return os.WriteFile(path, bytes.TrimSuffix(slices.Concat(ours, []byte(","), bytes.TrimSpace(reserved)), []byte(",")), 0)
+}
+
+// routeVMs leads each address that is or stands for a VM of this host to the gate, and no other.
+func (f *Filter) routeVMs() error {
 	h := f.net.host
 	gate, err := h.LinkByName(gateName)
 	if err != nil {
 		return err
 	}
-	missing, flows := map[policy.Addr]bool{}, hostFlows
+	missing := map[policy.Addr]bool{natAlias: true}
 	for _, r := range f.instance.rooms.byVM {
-		missing[r.addr], flows = true, flows+int(r.records)
+		missing[r.addr] = true
 	}
 	f.forwarding.Lock()
 	for _, a := range f.forwarded {
@@ -43,24 +101,17 @@ func (f *Filter) openOutside() error {
 		if addr := addrOf(route.Dst.IP); missing[addr] {
 			delete(missing, addr)
 		} else if route.Protocol == routeProtocol {
-			err = errors.Join(err, f.forgetFlows(addr), f.net.rules.forget(addr), f.closeRoute(&route))
+			err = errors.Join(err, f.closeRoute(&route))
 		}
 	}
 	for addr := range missing {
 		err = errors.Join(err, h.RouteReplace(routeTo(gate, addr)))
 	}
-	return errors.Join(err, f.net.hostNet.Do(func() error {
-		// The table's size is the machine's, and cannot be set from a namespace that only stands for a host.
-		sizeErr := raiseSetting("netfilter/nf_conntrack_max", flows)
-		if errors.Is(sizeErr, fs.ErrPermission) {
-			sizeErr = nil
-		}
-		return errors.Join(sizeErr, raiseSetting("ipv4/ip_forward", 1), raiseSetting("ipv4/conf/"+gateName+"/forwarding", 1))
-	}))
+	return err
 }
 
 // forward routes the floating addresses that have just come, so that answers find them by the time that the update is acknowledged.
-// openOutside removes the routes of those that have left, and makes any that could not be made here.
+// routeVMs removes the routes of those that have left, and makes any that could not be made here.
 func (f *Filter) forward(addrs []policy.Addr) {
 	f.forwarding.Lock()
 	defer f.forwarding.Unlock()
@@ -97,16 +148,6 @@ const routeProtocol = unix.RTPROT_STATIC
 
 func addrOf(ip []byte) policy.Addr {
 	return policy.Addr(binary.BigEndian.Uint32(ip[len(ip)-4:]))
-}
-
-// forgetFlows frees what the host has masqueraded for a VM that is gone, which could otherwise last for days.
-func (f *Filter) forgetFlows(addr policy.Addr) error {
-	var from netlink.ConntrackFilter
-	if err := from.AddIP(netlink.ConntrackOrigSrcIP, addr.IP().AsSlice()); err != nil {
-		return err
-	}
-	_, err := f.net.host.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, &from)
-	return err
 }
 
 func raiseSetting(name string, least int) error {

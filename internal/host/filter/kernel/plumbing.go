@@ -39,6 +39,8 @@ type plumbing struct {
 	hostNet, switchNet *namespace.Net
 	host, inside       *netlink.Handle
 	rules              *natRules
+	// takingOver says that some masqueraded flows are still known only to the tracking that release 0.3.0 set up.
+	takingOver bool
 }
 
 // pinDir is the folder of the calling thread's network namespace.
@@ -86,9 +88,14 @@ func (p *plumbing) open() (err error) {
 		return err
 	}
 	// The rules name the gate, whose name the old tunnel has.
-	if err = p.replaceRelease023(); err == nil {
-		p.rules, err = openNATRules(p.tunnel)
+	if err = p.replaceRelease023(); err != nil {
+		return err
 	}
+	if p.rules, err = openNATRules(p.tunnel); err != nil {
+		return err
+	}
+	err = p.rules.findRelease030()
+	p.takingOver = p.rules.takingOver
 	return err
 }
 
@@ -146,17 +153,40 @@ func (p *plumbing) wayOut() (outside, gate netlink.Link, err error) {
 	return outside, gate, errors.Join(err, outsideErr)
 }
 
-// attach has a program judge all that arrives on a device, in place of any earlier one and with no gap, and brings the device up.
-func attach(h *netlink.Handle, link netlink.Link, program *loaded) error {
-	index := link.Attrs().Index
-	filters, err := h.FilterList(link, netlink.HANDLE_MIN_INGRESS)
-	if !slices.ContainsFunc(filters, func(f netlink.Filter) bool { b, ok := f.(*netlink.BpfFilter); return ok && b.Id == int(program.id) }) {
-		err = errors.Join(
-			h.QdiscReplace(clsact(link)),
-			h.FilterReplace(&netlink.BpfFilter{
-				FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: netlink.HANDLE_MIN_INGRESS, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
-				Fd:          program.FD(), Name: "palisade", DirectAction: true,
-			}))
+// A hook is a program for all that passes a device one way.
+type hook struct {
+	parent  uint32
+	program *loaded
+}
+
+func arriving(program *loaded) hook { return hook{netlink.HANDLE_MIN_INGRESS, program} }
+func leaving(program *loaded) hook  { return hook{netlink.HANDLE_MIN_EGRESS, program} }
+
+// attach puts programs on a device, in place of any earlier ones and with no gap, and brings the device up.
+func attach(h *netlink.Handle, link netlink.Link, hooks ...hook) error {
+	put := func() error {
+		for _, k := range hooks {
+			filters, err := h.FilterList(link, k.parent)
+			if !slices.ContainsFunc(filters, func(f netlink.Filter) bool { b, ok := f.(*netlink.BpfFilter); return ok && b.Id == int(k.program.id) }) {
+				if err = h.QdiscReplace(clsact(link)); err == nil {
+					err = h.FilterReplace(&netlink.BpfFilter{
+						FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: k.parent, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
+						Fd:          k.program.FD(), Name: "palisade", DirectAction: true,
+					})
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	// The device is the agent's, so another's qdisc or filter that is in the way goes. With no kind, the request takes either qdisc.
+	err := put()
+	if errors.Is(err, unix.EINVAL) {
+		if err = h.QdiscDel(&netlink.GenericQdisc{QdiscAttrs: *clsact(link).Attrs()}); err == nil {
+			err = put()
+		}
 	}
 	if err == nil && link.Attrs().RawFlags&unix.IFF_UP == 0 {
 		err = h.LinkSetUp(link)
@@ -189,8 +219,9 @@ func (f *Filter) repair() error {
 		return err
 	}
 	in.state.tunnelAddr, in.state.tunnelDevice, in.state.outsideDevice = p.tunnel.Addr, uint32(tunnel.Attrs().Index), uint32(outside.Attrs().Index)
-	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), p.rules.repair(),
-		attach(p.inside, tunnel, in.program), attach(p.inside, outside, in.program), attach(p.host, gate, in.gate), f.repairPorts(), f.openOutside())
+	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), f.openOutside(),
+		attach(p.inside, tunnel, arriving(in.program)), attach(p.inside, outside, arriving(in.program)),
+		attach(p.host, gate, leaving(in.gateIn), arriving(in.gateOut)), f.repairPorts(), f.routeVMs())
 }
 
 // Remove takes the filter and all its ports from the calling thread's network namespace, as a reboot would.

@@ -54,7 +54,7 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 	if err := f.AtPort(spec.ID, create); err != nil {
 		return err
 	}
-	return f.wire(func() error {
+	return f.wireVM(func() error {
 		h := f.net.inside
 		link, err := h.LinkByName(portName(spec.ID))
 		if err != nil {
@@ -66,7 +66,7 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 		if err != nil {
 			return fmt.Errorf("setting up the port %s: %w", portName(spec.ID), err)
 		}
-		return errors.Join(f.connect(link, port), f.openOutside())
+		return errors.Join(f.connect(link, port), f.routeVMs())
 	})
 }
 
@@ -74,7 +74,7 @@ func (f *Filter) connect(link netlink.Link, port identity) error {
 	if err := f.instance.rooms.provide(port); err != nil {
 		return fmt.Errorf("making room for the flows of %s: %w", port.vm, err)
 	}
-	return attach(f.net.inside, link, f.instance.program)
+	return attach(f.net.inside, link, arriving(f.instance.program))
 }
 
 // Unplug implements driver.Network.
@@ -82,10 +82,7 @@ func (f *Filter) Unplug(v id.VM) error {
 	if err := f.deletePort(v); err != nil {
 		return err
 	}
-	return f.wire(func() error {
-		f.instance.rooms.release(v)
-		return f.openOutside()
-	})
+	return f.wireVM(func() error { return errors.Join(f.instance.rooms.release(v), f.routeVMs()) })
 }
 
 // deletePort returns once the device is gone. The kernel takes tens of milliseconds more, for which the host's next VM would wait.
@@ -132,7 +129,7 @@ func (f *Filter) repairPorts() error {
 	}
 	for v := range f.instance.rooms.byVM {
 		if !present[v] {
-			f.instance.rooms.release(v)
+			err = errors.Join(err, f.instance.rooms.release(v))
 		}
 	}
 	return err

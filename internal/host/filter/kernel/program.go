@@ -72,10 +72,14 @@ type end struct {
 	device  uint32 // if it is on this host
 }
 
+func newProgram(b *bpf.Builder, m *kernelMaps) *program {
+	return &program{Builder: b, packetState: bpf.New[packetState](b), maps: m, skb: bpf.Context[skBuff](b)}
+}
+
 // assemble writes the one program, which takes all that comes from ports, from the tunnel and from the outside.
 func assemble(m *kernelMaps) asm.Instructions {
 	return bpf.Program(m.Scratch, func(b *bpf.Builder) {
-		p := &program{Builder: b, packetState: bpf.New[packetState](b), maps: m, skb: bpf.Context[skBuff](b)}
+		p := newProgram(b, m)
 		try := func(reason any) { p.If(ne(reason, 0), func() { p.Return(p.drop(reason)) }) }
 
 		p.begin()
@@ -89,6 +93,7 @@ func assemble(m *kernelMaps) asm.Instructions {
 		p.If(not(p.fromTunnel()), func() {
 			p.If(eq(&p.to.vm, 0), func() { try(p.bars(&p.to.addr, &p.ip.proto, &p.dstPort)) })
 			try(p.answers())
+			p.If(all(eq(&p.reply, 0), p.wasMasqueraded()), func() { try(packet.NoFlow) })
 			p.If(all(eq(&p.inbound, 0), p.isLocal(&p.to)), func() { try(p.reachNeighbour()) })
 		})
 		p.If(all(eq(&p.reply, 0), either(eq(&p.to.vm, 0), p.isLocal(&p.to))), func() { try(p.admit()) })

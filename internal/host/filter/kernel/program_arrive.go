@@ -65,7 +65,7 @@ func (p *program) arriveFromOutside() {
 	p.Set(&p.port.tenant, tenant)
 	p.must(p.openTenant())
 	p.bind(&p.to, own)
-	p.ReturnIf(not(p.isLocal(&p.to)), packet.Unbound)
+	p.ReturnIf(either(not(p.isLocal(&p.to)), all(p.wasMasqueraded(), ne(vmOf(&p.eth.to), &p.to.vm))), packet.Unbound)
 	p.If(ne(&p.floating, 0), func() {
 		p.ReturnIf(ne(p.floatingOf(own), &p.floating), packet.Unbound)
 		p.translateIn()
@@ -120,9 +120,7 @@ func (p *program) parse() *uint64 {
 		malformedIf := func(any ...bpf.Cond) { p.ReturnIf(either(any...), packet.Malformed) }
 		p.ReturnIf(either(ne(&p.eth.kind, unix.ETH_P_IP), ne(&p.skb.vlanPresent, 0), le(&p.skb.len, ethLen), ne(shr(&p.ip.version, 4), 4)), packet.NotIPv4)
 		malformedIf(ne(&p.ip.version, plainIPv4), lt(&p.ip.length, ipLen), gt(add(&p.ip.length, ethLen), &p.skb.len), ne(p.ipChecksum(), 0))
-		p.Set(&p.offset, shl(and(&p.ip.fragment, offsetMask), 3))
-		p.Set(&p.size, sub(&p.ip.length, ipLen))
-		p.Set(&p.more, and(shr(&p.ip.fragment, 13), 1))
+		p.readPlace()
 		p.If(p.isFragment(), func() {
 			malformedIf(eq(&p.size, 0), all(ne(&p.more, 0), ne(and(&p.size, 7), 0)), gt(add(&p.offset, &p.ip.length), packet.MaxLen),
 				gt(&p.ip.length, maxPiece), ne(&p.skb.gsoSize, 0), all(eq(&p.offset, 0), p.isICMPError()))
@@ -143,6 +141,12 @@ const (
 	plainIPv4  = 0x45 // with no options
 	offsetMask = 0x1fff
 )
+
+func (p *program) readPlace() {
+	p.Set(&p.offset, shl(and(&p.ip.fragment, offsetMask), 3))
+	p.Set(&p.size, sub(&p.ip.length, ipLen))
+	p.Set(&p.more, and(shr(&p.ip.fragment, 13), 1))
+}
 
 // readTCP counts the payload of all the pieces so far, and one byte for those to come.
 func (p *program) readTCP() {

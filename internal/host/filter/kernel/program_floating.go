@@ -1,8 +1,6 @@
 package kernel
 
 import (
-	"unsafe"
-
 	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
 
@@ -47,24 +45,27 @@ func (p *program) translateOut() {
 
 // translate changes, in the kernel's packet, the address that the frame has in one place, and that an ICMP error may have in another.
 func (p *program) translate(outer, quoted *bpf.BE32, to any) {
-	const word, portsLen = 4, 8
+	const portsLen = 8
+	now := p.setAddr(outer, &p.ip, to)
+	change := func(sumAt, flags int) {
+		p.do(asm.FnL4CsumReplace, bpf.Packet, sumAt, as[uint32](outer), now, flags|unix.BPF_F_PSEUDO_HDR|addrLen)
+	}
+	p.If(all(eq(&p.offset, 0), ge(&p.size, portsLen)), func() {
+		p.If(p.is(packet.TCP), func() { change(tcpSumAt, 0) })
+		p.If(p.is(packet.DCCP), func() { change(udpSumAt, 0) })
+		p.If(either(p.is(packet.UDP), p.is(packet.UDPLite)), func() { change(udpSumAt, unix.BPF_F_MARK_MANGLED_0) })
+		p.If(all(p.isICMPError(), ge(&p.size, 8+ipLen+8), eq(quoted, outer)), func() { p.setAddr(quoted, &as[icmpError](&p.transport).ip, to) })
+	})
+}
+
+const addrLen = 4
+
+// setAddr changes one of a header's addresses in the kernel's packet, and gives the new bytes.
+// The header's checksum changes by the opposite amount, so no sum that covers both does.
+func (p *program) setAddr(addr *bpf.BE32, ip *ipHeader, to any) *uint32 {
 	now := bpf.New[bpf.BE32](p.Builder)
 	p.Set(now, to)
-	change := func(helper asm.BuiltinFunc, sumAt, flags any) {
-		p.do(helper, bpf.Packet, sumAt, as[uint32](outer), as[uint32](now), flags)
-	}
-	offsetOf := func(field unsafe.Pointer) uintptr { return uintptr(field) - uintptr(unsafe.Pointer(&p.frame)) }
-	// An address and its header's checksum change by opposite amounts, so no sum that covers both does.
-	rewrite := func(addr *bpf.BE32, ip *ipHeader) {
-		change(asm.FnL3CsumReplace, offsetOf(unsafe.Pointer(&ip.sum)), word)
-		p.do(asm.FnSkbStoreBytes, bpf.Packet, offsetOf(unsafe.Pointer(addr)), bpf.Address(now), word, 0)
-	}
-	rewrite(outer, &p.ip)
-	p.If(all(eq(&p.offset, 0), ge(&p.size, portsLen)), func() {
-		const flags, tcpSumAt, udpSumAt = unix.BPF_F_PSEUDO_HDR | word, ethLen + ipLen + 16, ethLen + ipLen + 6
-		p.If(p.is(packet.TCP), func() { change(asm.FnL4CsumReplace, tcpSumAt, flags) })
-		p.If(p.is(packet.DCCP), func() { change(asm.FnL4CsumReplace, udpSumAt, flags) })
-		p.If(either(p.is(packet.UDP), p.is(packet.UDPLite)), func() { change(asm.FnL4CsumReplace, udpSumAt, flags|unix.BPF_F_MARK_MANGLED_0) })
-		p.If(all(p.isICMPError(), ge(&p.size, 8+ipLen+8), eq(quoted, outer)), func() { rewrite(quoted, &as[icmpError](&p.transport).ip) })
-	})
+	p.do(asm.FnL3CsumReplace, bpf.Packet, offsetIn(&p.frame, &ip.sum), as[uint32](addr), as[uint32](now), addrLen)
+	p.do(asm.FnSkbStoreBytes, bpf.Packet, offsetIn(&p.frame, addr), bpf.Address(now), addrLen, 0)
+	return as[uint32](now)
 }

@@ -12,6 +12,7 @@ import (
 
 // A program cannot build a datagram of 64 KiB, so it sends the pieces on in their order, each judged
 // under the first one's header. A piece that comes early waits in the ring of its VM's room.
+// So does each piece for the outside, until all have come: a part of a datagram would lie in a queue that its receiver keeps for everyone.
 
 const (
 	pieceLife = 30 * time.Second
@@ -76,9 +77,34 @@ func (p *program) sequence() *uint64 {
 		p.Atomic(asm.Xchg, &q.datagram[1], k[1])
 
 		p.ReturnIf(ne(overlaps, 0), packet.BadFragment)
-		p.SetIf(eq(from, next), &p.ring, &p.room)
+		p.If(eq(&p.to.vm, 0), p.rewindIfWhole, func() { p.SetIf(eq(from, next), &p.ring, &p.room) })
 		p.readTCP()
 	})
+}
+
+// rewindIfWhole makes the packet its datagram's first piece, whose turn has come, if the ring has all of them.
+func (p *program) rewindIfWhole() {
+	size, end, first := p.Var(0), p.Var(0), p.Var(0)
+	p.eachPiece(&p.room, func(q *piece, n *uint64) {
+		p.Set(size, add(size, &q.size))
+		p.SetIf(eq(&q.to, pastTheEnd), end, add(&q.from, &q.size))
+		p.SetIf(eq(&q.from, 0), first, add(n, ringSize))
+	})
+	p.ReturnIf(either(eq(first, 0), ne(size, end)), 0)
+	q := p.piece(&p.room, first)
+	p.Set(&p.ip.length, &q.ip.length)
+	p.Set(&p.ip.fragment, &q.ip.fragment)
+	bpf.Copy(p.Builder, &p.transport, &q.transport)
+	p.readPlace()
+	p.become(q)
+	p.Set(&p.ring, &p.room)
+}
+
+// become makes the kernel's packet a piece, whose size has been set.
+func (p *program) become(q *piece) {
+	p.resize(add(&p.size, ethLen+ipLen))
+	p.do(asm.FnSkbStoreBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(add(&p.size, ipLen), 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
+	p.If(not(p.isOfDatagram(q)), p.Abort) // The ring came round meanwhile.
 }
 
 // release sends the pieces that waited for the packet after it, or discards them if device is zero.
@@ -103,9 +129,7 @@ func (p *program) release(device any) {
 			p.SetIf(eq(&q.to, pastTheEnd), &p.more, 0)
 			p.If(ne(device, 0), func() {
 				p.Helper(asm.FnCloneRedirect, bpf.Packet, device, 0)
-				p.resize(add(&p.size, ethLen+ipLen))
-				p.do(asm.FnSkbStoreBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(add(&p.size, ipLen), 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
-				p.If(not(p.isOfDatagram(q)), p.Abort) // The ring came round meanwhile.
+				p.become(q)
 				p.translateOut()
 			})
 		})

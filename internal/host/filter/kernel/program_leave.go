@@ -48,13 +48,12 @@ func (p *program) address() *uint64 {
 	})
 }
 
-// addressToOutside is the one place at which a packet leaves for the outside. Its source MAC address tells the host's
-// rules whether to masquerade it, and in which of its VM's lists to count the flow.
+// addressToOutside is the one place at which a packet leaves for the outside. Its MAC addresses tell the gate whether to masquerade it, and as which flow.
 func (p *program) addressToOutside() {
-	p.setMAC(&p.eth.to, vmMark, 0)
+	p.setMAC(&p.eth.to, vmMark, &p.from.vm)
 	p.translateOut()
 	p.If(ne(or(&p.reply, &p.floating), 0), func() { p.setMAC(&p.eth.from, markDirect, 0) }, func() {
-		p.setMAC(&p.eth.from, markMasquerade, and(&p.flow.buckets[0], sub(shr(&p.port.records, natListBits), 1)))
+		p.setMAC(&p.eth.from, markMasquerade, or(shl(&p.room, placeBits), and(&p.flow.place, 1<<placeBits-1)))
 	})
 }
 
@@ -102,7 +101,7 @@ func (p *program) drop(reason any) *uint64 {
 			p.ReturnIf(ne(&p.more, 0), bpf.Drop)
 			p.readTCP()
 		})
-		p.ReturnIf(either(ne(reason, packet.NoFlow), not(p.is(packet.TCP)), ne(and(&p.tcpFlags, packet.RST), 0)), bpf.Drop)
+		p.ReturnIf(either(ne(reason, packet.NoFlow), not(p.is(packet.TCP)), ne(and(&p.tcpFlags, packet.RST), 0), p.wasMasqueraded()), bpf.Drop)
 		p.becomeReset()
 		p.Return(p.send(p.address()))
 	}, reason)
@@ -139,27 +138,8 @@ func (p *program) becomeReset() {
 	p.write(ethLen, &p.ip, ipLen+tcpLen)
 
 	// The kernel adds the second sum only if no device is going to.
-	const sumAt, pseudoRest = ethLen + ipLen + 16, (packet.TCP + tcpLen) << 8
+	const pseudoRest = (packet.TCP + tcpLen) << 8
 	pseudo := p.Helper(asm.FnCsumDiff, 0, 0, bpf.Address(&p.ip.src), 8, pseudoRest)
-	p.Helper(asm.FnL4CsumReplace, bpf.Packet, sumAt, 0, pseudo, unix.BPF_F_PSEUDO_HDR)
-	p.Helper(asm.FnL4CsumReplace, bpf.Packet, sumAt, 0, p.Helper(asm.FnCsumDiff, 0, 0, bpf.Address(&p.transport), tcpLen, 0), 0)
-}
-
-// assembleGate writes the program at the host's end of the way to the outside. The host ignores
-// those frames, which are not for its MAC address, but for the ones that this finds it will forward.
-func assembleGate(m *kernelMaps) asm.Instructions {
-	const pass = 0
-	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
-		q := bpf.New[routeQuery](b)
-		bpf.Copy(b, q, bpf.New[routeQuery](b))
-		b.Set(&q.family, unix.AF_INET)
-		b.Set(&q.device, &bpf.Context[skBuff](b).device)
-		b.Helper(asm.FnSkbLoadBytes, bpf.Packet, ethLen+12, bpf.Address(&q.src), 4)
-		b.Helper(asm.FnSkbLoadBytes, bpf.Packet, ethLen+16, bpf.Address(&q.dst), 4)
-		route := b.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
-		b.ReturnIf(all(ne(route, unix.BPF_FIB_LKUP_RET_SUCCESS), ne(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH),
-			ne(route, unix.BPF_FIB_LKUP_RET_FRAG_NEEDED), ne(route, unix.BPF_FIB_LKUP_RET_UNSUPP_LWT)), bpf.Drop)
-		b.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
-		b.Return(pass)
-	})
+	p.Helper(asm.FnL4CsumReplace, bpf.Packet, tcpSumAt, 0, pseudo, unix.BPF_F_PSEUDO_HDR)
+	p.Helper(asm.FnL4CsumReplace, bpf.Packet, tcpSumAt, 0, p.Helper(asm.FnCsumDiff, 0, 0, bpf.Address(&p.transport), tcpLen, 0), 0)
 }

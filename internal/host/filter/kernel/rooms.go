@@ -14,6 +14,7 @@ import (
 type rooms struct {
 	outerMap *outerMap
 	ports    *ebpf.Map
+	sweeper  sweeper
 	byVM     map[id.VM]room
 }
 
@@ -35,8 +36,8 @@ func (rs *rooms) open(slots []uint32) error {
 		r, found := room{h.identity, slot}, uint32(0)
 		if rs.ports.Lookup(r.keys()[0], &found) == nil && found == slot {
 			rs.byVM[r.vm] = r
-		} else {
-			rs.outerMap.retire(slot)
+		} else if err := rs.retire(r); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -57,7 +58,9 @@ func (rs *rooms) provide(port identity) error {
 	if rs.byVM[port.vm].identity == port {
 		return nil
 	}
-	rs.release(port.vm)
+	if err := rs.release(port.vm); err != nil {
+		return err
+	}
 	array, err := rs.outerMap.newArray(firstBucketPage + 2*int(port.records)/(bucketsPerPage*ways))
 	if err != nil {
 		return err
@@ -75,26 +78,40 @@ func (rs *rooms) provide(port identity) error {
 	rs.byVM[r.vm] = r
 	// The VM's key comes last, since the next agent goes by it.
 	if err = errors.Join(rs.ports.Put(r.keys()[1], r.slot), rs.ports.Put(r.keys()[0], r.slot)); err != nil {
-		rs.release(r.vm)
+		err = errors.Join(err, rs.release(r.vm))
 	}
 	return err
 }
 
-func (rs *rooms) release(vm id.VM) {
-	if r, ok := rs.byVM[vm]; ok {
-		for _, k := range r.keys() {
-			_ = rs.ports.Delete(k) // fails only if it is not there
-		}
-		rs.outerMap.retire(r.slot)
-		delete(rs.byVM, vm)
+// release frees a VM's room. After an error nothing leads to the room, and the next repair tries again.
+func (rs *rooms) release(vm id.VM) error {
+	r, ok := rs.byVM[vm]
+	if !ok {
+		return nil
 	}
+	for _, k := range r.keys() {
+		_ = rs.ports.Delete(k) // fails only if it is not there
+	}
+	if err := rs.retire(r); err != nil {
+		return err
+	}
+	delete(rs.byVM, vm)
+	return nil
+}
+
+// retire drops the mappings first, so that a room which an agent leaves behind is the sign of any.
+func (rs *rooms) retire(r room) error {
+	err := rs.sweeper.dropMappings(r)
+	if err == nil {
+		rs.outerMap.retire(r.slot)
+	}
+	return err
 }
 
 // find asks only the kernel, so it may run beside the other methods.
-func (rs *rooms) find(vm id.VM) (*roomHeader, error) {
-	var slot uint32
-	if err := rs.ports.Lookup(uint64(vm), &slot); err != nil {
-		return nil, err
+func (rs *rooms) find(vm id.VM) (header *roomHeader, slot uint32, err error) {
+	if err = rs.ports.Lookup(uint64(vm), &slot); err == nil {
+		header, err = rs.header(slot)
 	}
-	return rs.header(slot)
+	return header, slot, err
 }

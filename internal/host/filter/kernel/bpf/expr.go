@@ -69,7 +69,7 @@ func operator(op asm.ALUOp) func(first any, rest ...any) Expr {
 var (
 	Add, Sub, Mul = operator(asm.Add), operator(asm.Sub), operator(asm.Mul)
 	And, Or, Xor  = operator(asm.And), operator(asm.Or), operator(asm.Xor)
-	Shl, Shr      = operator(asm.LSh), operator(asm.RSh)
+	Shl, Shr, Div = operator(asm.LSh), operator(asm.RSh), operator(asm.Div)
 )
 
 // Clamp holds x between two constants, which the verifier then knows of it.

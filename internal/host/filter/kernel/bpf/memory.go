@@ -1,6 +1,7 @@
 package bpf
 
 import (
+	"encoding/binary"
 	"reflect"
 	"unsafe"
 
@@ -13,6 +14,12 @@ type (
 	BE16 [2]byte
 	BE32 [4]byte
 )
+
+// NewBE16 lays a number out in network byte order.
+func NewBE16(n uint16) BE16 { return BE16(binary.BigEndian.AppendUint16(nil, n)) }
+
+// NewBE32 lays a number out in network byte order.
+func NewBE32(n uint32) BE32 { return BE32(binary.BigEndian.AppendUint32(nil, n)) }
 
 // view ties a Go value to memory at an offset from a register, or else from a pointer on the stack.
 type view struct {

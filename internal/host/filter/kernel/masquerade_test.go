@@ -1,0 +1,457 @@
+package kernel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/cilium/ebpf/asm"
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+)
+
+// These tests are of masquerading, which the suite does not see. The outside has no route to neighbour.
+
+func (s *site) host() machine { return machine{s.h1.netns, s.h1.config.Tunnel.Addr()} }
+
+// enforce gives the first host a version and its floor.
+func (s *site) enforce(tenant id.Tenant, ops ...policy.Op) {
+	s.Helper()
+	head := s.h1.instance.tables.held.Head
+	must(s, s.h1.Apply(&policy.Update{Epoch: 1, From: head, To: head + 1, Edits: []policy.Edit{{Tenant: tenant, Floor: head + 1, Ops: policy.AppendChange(nil, head+1, ops...)}}}))
+}
+
+func (s *site) udpAt(m machine, port int) (c *net.UDPConn) {
+	s.Helper()
+	must(s, m.Do(func() (err error) {
+		c, err = net.ListenUDP("udp4", &net.UDPAddr{IP: m.addr.AsSlice(), Port: port})
+		return err
+	}))
+	s.Cleanup(func() { c.Close() })
+	return c
+}
+
+// call opens a flow, and returns whom the server sees, which must be the host.
+func (s *site) call(client, server *net.UDPConn) *net.UDPAddr {
+	s.Helper()
+	seen, _ := s.arrives(client, server, server.LocalAddr(), 1, patience).(*net.UDPAddr)
+	if seen == nil || seen.AddrPort().Addr().Unmap() != s.host().addr || s.arrives(server, client, seen, 1, patience) == nil {
+		s.Fatalf("the call came from %v, or had no answer", seen)
+	}
+	return seen
+}
+
+// raw opens a socket that hears a protocol, and sends whole IP packets.
+func (s *site) raw(m machine, proto int) (c *net.IPConn) {
+	must(s, m.Do(func() (err error) {
+		c, err = net.ListenIP(fmt.Sprint("ip4:", proto), nil)
+		return err
+	}))
+	s.Cleanup(func() { c.Close() })
+	return c
+}
+
+// inject sends IP packets as they are.
+func (s *site) inject(m machine, packets ...[]byte) {
+	must(s, m.Do(func() error {
+		socket, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
+		defer unix.Close(socket)
+		for _, p := range packets {
+			err = errors.Join(err, unix.Sendto(socket, p, 0, &unix.SockaddrInet4{Addr: [4]byte(p[dstAt:])}))
+		}
+		return err
+	}))
+}
+
+// hears returns the sender and the IP payload of the next packet that has the text.
+func hears(c net.PacketConn, text string, wait time.Duration) (net.Addr, []byte) {
+	_ = c.SetReadDeadline(time.Now().Add(wait))
+	for b := make([]byte, 1<<16); ; {
+		if n, from, err := c.ReadFrom(b); err != nil {
+			return nil, nil
+		} else if bytes.Contains(b[:n], []byte(text)) {
+			return from, b[:n]
+		}
+	}
+}
+
+func datagramOf(from machine, port int, to netip.AddrPort) packet.Header {
+	return packet.Header{Src: policy.AddrFrom(from.addr), Dst: policy.AddrFrom(to.Addr().Unmap()), Proto: packet.UDP, SrcPort: uint16(port), DstPort: to.Port()}
+}
+
+func endOf(c net.Conn) netip.AddrPort { return netip.MustParseAddrPort(c.LocalAddr().String()) }
+
+func (h *testHost) mappings() (n int) {
+	var k mappingKey
+	var m mapping
+	all := h.instance.nat.Mappings.Iterate()
+	for all.Next(unsafe.Pointer(&k), unsafe.Pointer(&m)) {
+		n++
+	}
+	must(h.t, all.Err())
+	return n
+}
+
+func (s *site) statistics(m machine, name string) (text string) {
+	must(s, m.Do(func() error {
+		b, err := os.ReadFile("/proc/thread-self/net/" + name)
+		text = string(b)
+		return err
+	}))
+	return text
+}
+
+func TestAnAddressesNextOwnerGetsNoMasqueradedFlow(t *testing.T) {
+	s := newSite(t)
+	server := s.udp(s.world)
+	old := s.call(s.udpAt(s.neighbour, 7000), server)
+	// The old VM keeps its port, so nothing has been swept.
+	next := siteVMs[1]
+	next.ID = 9
+	s.enforce(1, policy.Op{Kind: policy.PutVM, VM: next})
+	heir := s.udpAt(machine{stackVM(t, s.h1.Filter, next), s.neighbour.addr}, 7000)
+	if s.arrives(server, heir, old, 1, brief) != nil {
+		t.Error("the next owner got the old flow's answer")
+	}
+	if s.call(heir, server); s.arrives(server, heir, old, 1, brief) != nil {
+		t.Error("it got that answer once it had a flow on the same ports")
+	}
+	s.h1.do(func() error { return namespace.DeleteDevice(gateName) })
+	_ = s.h1.Unplug(2) // The routes may be gone.
+	if n := s.h1.mappings(); n != 1 {
+		t.Errorf("the host has %d mappings for one flow", n)
+	}
+}
+
+func TestAnAnswerToTheHostsAddressOpensNothing(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	seen := s.call(client, server)
+	s.enforce(1, policy.Op{Kind: policy.RemoveRule, Group: 1, Rule: allEgress})
+	if s.arrives(server, client, seen, 1, brief) != nil || s.arrives(client, server, server.LocalAddr(), 1, brief) != nil {
+		t.Error("the flow goes on with its egress revoked")
+	}
+	s.enforce(1, addRule(1, allEgress))
+	s.call(client, server)
+}
+
+func TestAFlowIsMasqueradedAgainAfterALapse(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	must(t, s.h1.Close())
+	s.h1.do(flushRuleset)
+	s.arrives(client, server, server.LocalAddr(), 1, brief)
+	s.h1.open()
+	s.call(client, server)
+}
+
+// The VM asks for every port that it can get, towards the one that the host's callers use.
+func TestAVMShadowsNoSocketOfItsHosts(t *testing.T) {
+	s := newSite(t)
+	monitor, own := s.udp(s.world), s.udpAt(s.neighbour, 161)
+	services := []*net.UDPConn{s.udpAt(s.host(), 161)}
+	for port := firstNATPort; port < firstNATPort+64; port++ {
+		services = append(services, s.udpAt(s.host(), port))
+	}
+	taken := map[int]bool{s.call(own, monitor).Port: true}
+	for port := range 2000 {
+		c := s.udpAt(s.neighbour, firstNATPort+port)
+		taken[s.call(c, monitor).Port] = true
+		c.Close()
+	}
+	for port := range taken {
+		if port < firstNATPort+64 || port > lastNATPort {
+			t.Errorf("the VM was given port %d", port)
+		}
+	}
+	// These begin to listen where the VM already is.
+	late := s.call(own, monitor).Port
+	for _, service := range append(services, s.udpAt(s.host(), late)) {
+		if s.arrives(monitor, service, service.LocalAddr(), 1, patience) == nil {
+			t.Fatalf("the host gets nothing at %s", service.LocalAddr())
+		}
+	}
+
+	client, server := s.connect(s.neighbour, s.world)
+	must(t, errors.Join(server.(*net.TCPConn).SetLinger(0), server.Close()))
+	must(t, s.host().Do(func() error {
+		listener, err := net.Listen("tcp4", server.RemoteAddr().String())
+		t.Cleanup(func() { listener.Close() })
+		return err
+	}))
+	must(t, s.world.Do(func() error {
+		c, err := (&net.Dialer{LocalAddr: client.RemoteAddr(), Timeout: patience}).Dial("tcp4", server.RemoteAddr().String())
+		if err == nil {
+			c.Close()
+		}
+		return err
+	}))
+}
+
+func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
+	s := newSite(t)
+	s.connect(s.near, s.far)
+	s.connect(s.world, s.near)
+	idle, server := s.connect(s.neighbour, s.world)
+	s.reaches(s.near, s.far, patience) // Until ARP is done, the VM holds few packets.
+	floodTo := func(from, to int) int {
+		var flood [][]byte
+		for i := from; i < to; i++ {
+			flood = append(flood, datagramOf(s.near, 1+i>>15, netip.AddrPortFrom(s.world.addr, uint16(10_000+i&(1<<15-1)))).Append(nil, nil))
+		}
+		s.inject(s.near, flood...)
+		s.reaches(s.neighbour, s.far, patience) // Meanwhile the last of them arrive.
+		return s.h1.mappings() - 1
+	}
+	if n := floodTo(0, flow.MinRoom); n < flow.MinRoom*99/100 {
+		t.Errorf("%d of %d flows are mapped", n, flow.MinRoom)
+	}
+	if n := floodTo(flow.MinRoom, 5*flow.MinRoom); n > 2*flow.MinRoom {
+		t.Errorf("%d flows are mapped for a VM whose room has %d places", n, 2*flow.MinRoom)
+	}
+	if drops, err := s.h1.Drops(1); err != nil || drops.From[packet.FlowLimit] != 0 {
+		t.Errorf("%d flows were refused: %v", drops.From[packet.FlowLimit], err)
+	}
+	if tracked, err := s.h1.net.host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET); err != nil || len(tracked) > 0 {
+		t.Errorf("the host tracks %d flows: %v", len(tracked), err)
+	}
+	must(t, errors.Join(download(idle, server), s.h1.Unplug(1)))
+	if n := s.h1.mappings(); n != 1 {
+		t.Errorf("%d flows are mapped for a VM that is gone", n-1)
+	}
+}
+
+// Each tenant in turn sends to one service from more ports than the host has.
+func TestTenantsShareThePortsToOneService(t *testing.T) {
+	s := newSite(t)
+	resolver := s.udp(s.world)
+	first := s.udp(s.neighbour)
+	seen := s.call(first, resolver)
+	for tenant := id.Tenant(2); tenant < 10; tenant++ {
+		v := policy.VM{ID: id.VM(10 + tenant), Addr: filtertest.Pool.Addr + 10 + policy.Addr(tenant), Host: 1, Groups: []id.Group{1}}
+		table, err := policy.LoadTable(policy.AppendChange(nil, 1, addRule(1, allEgress), policy.Op{Kind: policy.PutVM, VM: v}), 1)
+		must(t, err)
+		must(t, s.h1.Apply(&policy.Update{Epoch: 1, From: 1, To: 1, Loads: []policy.Load{{Tenant: tenant, Table: table}}}))
+		port := s.h1.Plug(tenant, v.ID, v.Addr, func([]byte) {})
+		send := func(from int, text string) {
+			port.Send(datagramOf(machine{addr: v.Addr.IP()}, from, endOf(resolver)).Append(nil, []byte(text)))
+		}
+		sink := s.raw(s.world, packet.UDP)
+		for i := range 20 {
+			send(60_000+i, "quiet")
+			if from, _ := hears(sink, "quiet", patience); from == nil {
+				t.Fatalf("tenant %d finds no port", tenant)
+			}
+		}
+		for i := range lastNATPort - firstNATPort + 1 {
+			send(1+i, "")
+		}
+		if s.Settle(); s.arrives(resolver, first, seen, 1, patience) == nil {
+			t.Error("the first tenant has lost its flow")
+		}
+	}
+}
+
+func TestAMasqueradedFlowLastsAsItsRecordDoes(t *testing.T) {
+	s := newSite(t)
+	asker, answerer := s.udp(s.neighbour), s.udp(s.world)
+	seen := s.call(asker, answerer)
+	client, server := s.connect(s.neighbour, s.world)
+	must(t, client.(*net.TCPConn).CloseWrite())
+	s.h1.do(func() error {
+		uplink, err := netlink.LinkByName(namespace.Uplink)
+		return errors.Join(err, netlink.LinkSetDown(uplink), netlink.AddrDel(uplink, &netlink.Addr{IPNet: netlink.NewIPNet(s.host().addr.AsSlice())}),
+			namespace.Configure(namespace.Uplink, s.host().addr, namespace.HubAddr(1), namespace.HubMAC),
+			os.WriteFile("/proc/sys/net/ipv4/conf/"+namespace.Uplink+"/forwarding", []byte("0"), 0))
+	})
+	must(t, errors.Join(s.hub.Do(func() error { return namespace.AwaitCarrier(namespace.PortOf(s.host().addr)) }), s.h1.wire(s.h1.look)))
+	must(t, s.hub.Do(func() error { // The hub forgot its neighbour with the carrier.
+		port, err := netlink.LinkByName(namespace.PortOf(s.host().addr))
+		return errors.Join(err, netlink.NeighSet(&netlink.Neigh{LinkIndex: port.Attrs().Index, IP: s.host().addr.AsSlice(), HardwareAddr: namespace.UplinkMAC, State: netlink.NUD_PERMANENT}))
+	}))
+	if s.Sleep(flow.DatagramIdle * 3 / 4); s.arrives(answerer, asker, seen, 1, patience) == nil {
+		t.Error("a late answer was lost")
+	}
+	s.Sleep(flow.ConnectionIdle * 3 / 4)
+	s.h1.lease(time.Hour)
+	must(t, download(client, server))
+}
+
+func TestEveryAllowedPacketIsMasqueraded(t *testing.T) {
+	s := newSite(t)
+	s.call(s.udpAt(s.neighbour, int(s.h1.config.Tunnel.Port())), s.udp(s.world))
+	const gre = 47
+	exchange := func(from machine, h packet.Header, text string, answered bool) {
+		t.Helper()
+		there, back := s.raw(s.world, int(h.Proto)), s.raw(from, int(h.Proto))
+		h.Src, h.Dst = policy.AddrFrom(from.addr), policy.AddrFrom(s.world.addr)
+		s.inject(from, h.Append(nil, []byte(text)))
+		if sender, _ := hears(there, text, patience); sender == nil || sender.String() != s.host().addr.String() {
+			t.Errorf("%s came from %v", text, sender)
+		}
+		if h.Proto == gre { // The outside answers an echo by itself.
+			s.inject(s.world, packet.Header{Src: h.Dst, Dst: policy.AddrFrom(s.host().addr), Proto: gre}.Append(nil, []byte(text)))
+		}
+		if !answered {
+			return
+		}
+		if _, answer := hears(back, text, patience); answer == nil || h.Proto == packet.ICMP && binary.BigEndian.Uint16(answer[4:]) != h.EchoID {
+			t.Errorf("%s had the answer %x", text, answer)
+		}
+	}
+	for _, kind := range []uint8{packet.EchoRequest, packet.EchoReply, 13, 14, 42} {
+		exchange(s.neighbour, packet.Header{Proto: packet.ICMP, Type: kind, EchoID: 7}, fmt.Sprint("the message of type ", kind), kind == packet.EchoRequest)
+	}
+	exchange(s.neighbour, packet.Header{Proto: gre}, "a VM's tunnel", true)
+	exchange(s.host(), packet.Header{Proto: gre}, "the host's tunnel", true)
+	exchange(s.host(), packet.Header{Proto: packet.ICMP, Type: packet.EchoRequest, EchoID: firstNATPort}, "the host's echo", true)
+
+	// The outside hears the VM's errors and the host's as if about what it sent.
+	for want, size := range map[error]int{unix.ECONNREFUSED: 1, unix.EMSGSIZE: 1472} {
+		client, server := s.udp(s.neighbour), s.udp(s.world)
+		seen := s.call(client, server)
+		must(t, errors.Join(client.Close(), server.Close(), s.world.Do(func() (err error) {
+			server, err = net.DialUDP("udp4", server.LocalAddr().(*net.UDPAddr), seen)
+			return err
+		})))
+		_, err := server.Write(make([]byte, size))
+		must(t, errors.Join(err, server.SetReadDeadline(time.Now().Add(patience))))
+		if _, err := server.Read(make([]byte, 1)); !errors.Is(err, want) {
+			t.Errorf("%d bytes gave %v, want %v", size, err, want)
+		}
+		server.Close()
+	}
+}
+
+func TestAVMsFragmentsWaitInNoQueueButItsOwn(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	out, back := datagramOf(s.neighbour, int(endOf(client).Port()), endOf(server)), datagramOf(s.world, int(endOf(server).Port()), s.call(client, server).AddrPort())
+	send := func(from machine, h *packet.Header, text string, order ...int) {
+		h.IPID++
+		whole, err := packet.Parse(h.Append(nil, fmt.Appendf(nil, "%3000s", text)))
+		must(t, err)
+		for _, i := range order {
+			s.inject(from, whole.Split(1200)[i])
+		}
+	}
+	for range 20 {
+		send(s.neighbour, &out, "cut short", 0, 1)
+		send(s.world, &back, "cut short", 0, 1)
+	}
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {2, 1, 0}, {1, 0, 2}} {
+		text := fmt.Sprint(order)
+		send(s.neighbour, &out, text, order...)
+		send(s.world, &back, text, order...)
+		for _, c := range []*net.UDPConn{server, client} {
+			if from, _ := hears(c, text, patience); from == nil {
+				t.Errorf("the pieces %v did not reach %s", order, c.LocalAddr())
+			}
+		}
+	}
+	for _, m := range []machine{s.host(), s.world} {
+		if held := s.statistics(m, "sockstat"); !strings.Contains(held, "FRAG: inuse 0 ") {
+			t.Errorf("%s has %s", m.addr, held)
+		}
+	}
+}
+
+func TestTheUplinkChoosesTheAddress(t *testing.T) {
+	s := newSite(t)
+	second, peer := netip.MustParsePrefix("192.0.2.2/24"), machine{s.hub.Net, netip.MustParseAddr("192.0.2.1")}
+	add := func(device string, addr netip.Addr) error {
+		link, err := namespace.Up(device)
+		return errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(second.Bits(), 32)}}))
+	}
+	s.h1.do(func() error {
+		return errors.Join(namespace.Link(namespace.End{Name: "eth1"}, namespace.End{Name: "other"}, peer.Net, 1500), add("eth1", second.Addr()))
+	})
+	must(t, errors.Join(peer.Do(func() error { return add("other", peer.addr) }), s.h1.wire(s.h1.look)))
+	s.h1.do(func() error { return namespace.AwaitCarrier("eth1") })
+	if client, server := s.connect(s.neighbour, peer); !strings.HasPrefix(server.RemoteAddr().String(), second.Addr().String()+":") || download(client, server) != nil {
+		t.Errorf("the connection came from %s, or carries nothing", server.RemoteAddr())
+	}
+	s.call(s.udp(s.neighbour), s.udp(s.world))
+}
+
+func TestFlowsThatRelease030MasqueradedGoOn(t *testing.T) {
+	s := newSite(t)
+	// That release's gate only lets frames in.
+	old, err := s.h1.instance.load("old_gate", ownLicence, bpf.Program(s.h1.instance.GateScratch, func(b *bpf.Builder) {
+		b.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
+		b.Return(pass)
+	}))
+	must(t, err)
+	must(t, s.h1.wire(func() error {
+		s.h1.stop()
+		gate, err := s.h1.net.host.LinkByName(gateName)
+		return errors.Join(err, attach(s.h1.net.host, gate, arriving(old)))
+	}))
+	must(t, s.h1.Close())
+	s.h1.do(func() error {
+		var conn nftables.Conn
+		conn.FlushRuleset()
+		conn.AddTable(rulesTable)
+		for i, name := range oldSets {
+			must(t, conn.AddSet(&nftables.Set{Table: rulesTable, ID: uint32(1 + i), Name: name, KeyType: nftables.TypeIPAddr}, nil))
+		}
+		conn.AddChain(&nftables.Chain{Table: rulesTable, Name: "limit"})
+		conn.AddRule(&nftables.Rule{Table: rulesTable, Exprs: append(marked(markMasquerade), &expr.Masq{}), Chain: conn.AddChain(&nftables.Chain{
+			Table: rulesTable, Name: "masquerade", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource,
+		})})
+		return conn.Flush()
+	})
+	client, server := s.connect(s.neighbour, s.world)
+	answerer := s.udp(s.world)
+	askers := map[*net.UDPConn]*net.UDPAddr{}
+	for _, port := range []int{5060, firstNATPort, 50_000} {
+		asker := s.udpAt(s.neighbour, port)
+		askers[asker] = s.call(asker, answerer)
+	}
+
+	s.h1.open()
+	for start := time.Now(); s.h1.trackedFrom(s.neighbour.addr) > 0; {
+		if must(t, download(client, server)); time.Since(start) > patience {
+			t.Fatal("the host still tracks the flows")
+		}
+	}
+	s.h1.restart()
+	must(t, download(client, server))
+	for asker, seen := range askers {
+		if s.arrives(answerer, asker, seen, 1, patience) == nil || s.call(asker, answerer).Port != seen.Port {
+			t.Errorf("the flow from %s has lost its port", seen)
+		}
+	}
+	if s.h1.net.rules.takingOver {
+		t.Error("the old chains are left")
+	}
+}
+
+func (h *testHost) trackedFrom(addr netip.Addr) (n int) {
+	flows, err := h.net.host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
+	must(h.t, err)
+	for _, f := range flows {
+		if f.Forward.SrcIP.Equal(addr.AsSlice()) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,198 @@
+package kernel
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"github.com/google/nftables"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
+)
+
+// Release 0.3.0 had the host track and masquerade its VMs' flows. Its chains go on doing so until each
+// open flow has a mapping to the port that it had. They go last, since they are the sign of that release.
+
+var (
+	oldChains = []string{"masquerade", "limit"}
+	oldSets   = []string{"lists", "refused"}
+)
+
+func (r *natRules) findRelease030() error {
+	chains, err := r.conn.ListChainsOfTableFamily(rulesTable.Family)
+	r.takingOver = slices.ContainsFunc(chains, func(c *nftables.Chain) bool { return c.Table.Name == rulesTable.Name && c.Name == oldChains[0] })
+	return err
+}
+
+// replaceRelease030 runs beside all other work, since a host may track millions of flows.
+func (f *Filter) replaceRelease030(ctx context.Context) {
+	for {
+		err := f.takeOverFlows(ctx)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		f.cfg.Log.Error("cannot take over the flows that release 0.3.0 masqueraded", "err", err)
+		_ = pause.For(ctx, time.Second) // The next round ends if this did.
+	}
+}
+
+func (f *Filter) takeOverFlows(ctx context.Context) error {
+	h, err := f.net.hostNet.Netlink()
+	if err != nil {
+		return err
+	}
+	defer h.Close()
+	tracked, err := h.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
+	if err != nil {
+		return err
+	}
+	bySource := map[policy.Addr][]*netlink.ConntrackFlow{}
+	for _, t := range tracked {
+		if wasTranslated(t) {
+			bySource[addrOf(t.Forward.SrcIP)] = append(bySource[addrOf(t.Forward.SrcIP)], t)
+		}
+	}
+	ofVM := map[policy.Addr]bool{}
+	for addr, flows := range bySource {
+		var listed []mappingKey
+		err := f.wire(func() (err error) {
+			for _, r := range f.instance.rooms.byVM {
+				if r.addr == addr && err == nil {
+					ofVM[addr] = true
+					listed, err = f.instance.adoptFlows(r, flows, listed)
+				}
+			}
+			return err
+		})
+		if err = errors.Join(err, f.net.rules.list(listed), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	err = f.wire(func() error {
+		f.net.takingOver = false
+		return f.openOutside()
+	})
+	// Answers to what has just left the old way can still come back by it.
+	if err = errors.Join(err, pause.For(ctx, time.Second)); err != nil {
+		return err
+	}
+	if err := f.net.rules.deleteRelease030(); err != nil {
+		return err
+	}
+	_, err = h.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, flowFilter(func(t *netlink.ConntrackFlow) bool {
+		return ctx.Err() == nil && wasTranslated(t) && ofVM[addrOf(t.Forward.SrcIP)]
+	}))
+	return err
+}
+
+func wasTranslated(t *netlink.ConntrackFlow) bool { return !t.Forward.SrcIP.Equal(t.Reverse.DstIP) }
+
+type flowFilter func(*netlink.ConntrackFlow) bool
+
+func (f flowFilter) MatchConntrackFlow(t *netlink.ConntrackFlow) bool { return f(t) }
+
+// adoptFlows maps those of the flows that a room has records of, and appends their keys.
+func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []mappingKey) ([]mappingKey, error) {
+	byKey := map[flowKey]*netlink.ConntrackFlow{}
+	for _, t := range flows {
+		k := flowKey{who: outsideFlag | outboundFlag | uint64(t.Forward.Protocol), where: uint64(addrOf(t.Forward.DstIP)) << 32}
+		if t.Forward.Protocol == packet.TCP || t.Forward.Protocol == packet.UDP {
+			k.where |= uint64(t.Forward.SrcPort)<<16 | uint64(t.Forward.DstPort)
+		} else {
+			t.Reverse.DstPort = 0
+		}
+		if t.Forward.Protocol != packet.ICMP { // Each echo is a flow that can begin again.
+			byKey[k] = t
+		}
+	}
+	array, err := in.rooms.outerMap.get(r.slot)
+	if err != nil {
+		return keys, err
+	}
+	defer array.Close()
+	var records [bucketsPerPage * ways]flowRecord
+	for place := range 2 * r.records {
+		if place%uint32(len(records)) == 0 {
+			if err := array.Lookup(firstBucketPage+place/uint32(len(records)), unsafe.Pointer(&records)); err != nil {
+				return keys, err
+			}
+		}
+		record := &records[place%uint32(len(records))]
+		t, state := byKey[record.flowKey], record.control&stateMask
+		if t == nil || state < datagram {
+			continue
+		}
+		at := placeKey{placeKeyBits, bpf.NewBE32(r.slot<<placeBits | place)}
+		k := mappingKey{
+			bits: mappingKeyBits, peer: bpf.NewBE32(uint32(record.where >> 32)), proto: bpf.NewBE16(uint16(t.Forward.Protocol)),
+			service: bpf.NewBE16(uint16(record.where)), port: bpf.NewBE16(t.Reverse.DstPort),
+		}
+		m := mapping{
+			receiver: receiver{vm: r.vm, addr: r.addr}, tenant: r.tenant, place: at.place, caller: uint16(record.where >> 16),
+			seen: uint32((uint64(boottime.Now().UnixNano()) + in.state.skew) >> tickShift & math.MaxUint32),
+		}
+		if state == answered || state == established {
+			m.answered = 1
+		}
+		// What the gate has mapped meanwhile stays, and so does what an earlier attempt did.
+		var now mappingKey
+		if in.nat.Places.Lookup(unsafe.Pointer(&at), unsafe.Pointer(&now)) == nil && now != k {
+			continue
+		}
+		if err := errors.Join(in.nat.Places.Put(unsafe.Pointer(&at), unsafe.Pointer(&k)),
+			in.nat.Mappings.Update(unsafe.Pointer(&k), unsafe.Pointer(&m), ebpf.UpdateNoExist)); err != nil && !errors.Is(err, ebpf.ErrKeyExist) {
+			return keys, err
+		}
+		keys = append(keys, k)
+	}
+	return keys, nil
+}
+
+// list has the rules send the flows' answers to the gate, as they would once the VM had sent again.
+func (r *natRules) list(keys []mappingKey) (err error) {
+	const mostInAMessage = 1000
+	for some := range slices.Chunk(keys, mostInAMessage) {
+		var elements []nftables.SetElement
+		for _, k := range some {
+			e := nftables.SetElement{Key: slices.Concat(k.peer[:], []byte{k.proto[1], 0, 0, 0}, k.service[:], []byte{0, 0}, k.port[:], []byte{0, 0}), Timeout: flow.DatagramIdle}
+			if k.proto[1] == packet.TCP {
+				e.Timeout = flow.ConnectionIdle
+			}
+			elements = append(elements, e)
+		}
+		r.mu.Lock()
+		for _, table := range bothTables {
+			err = errors.Join(err, r.conn.SetAddElements(setsOf(table)[0], elements))
+		}
+		err = errors.Join(err, r.conn.Flush())
+		r.mu.Unlock()
+	}
+	return err
+}
+
+func (r *natRules) deleteRelease030() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range oldChains {
+		r.conn.DelChain(&nftables.Chain{Table: rulesTable, Name: name})
+	}
+	for _, name := range oldSets {
+		r.conn.DelSet(&nftables.Set{Table: rulesTable, Name: name})
+	}
+	if err := r.conn.Flush(); err != nil && !errors.Is(err, unix.ENOENT) { // A flush may have taken them.
+		return err
+	}
+	r.takingOver = false
+	return r.install()
+}
