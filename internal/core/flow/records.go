@@ -92,7 +92,8 @@ func (rs *records) put(k key, r record, now time.Duration) {
 	if to.LRU == nil {
 		to.LRU, _ = simplelru.NewLRU[key, record](math.MaxInt, nil) // fails only for a size below 1
 	}
-	r.seen, rs.floating = now, cmp.Or(r.floating, rs.floating)
+	r.seen = now
+	rs.floating = cmp.Or(r.floating, rs.floating)
 	from.remove(k)
 	to.Add(k, r)
 }
