@@ -31,6 +31,8 @@ type Room struct {
 
 	records           records
 	partsIn, partsOut reassembler
+	// paidAt is when the VM will have paid for its costly verdicts.
+	paidAt time.Duration
 }
 
 // Passage is one packet between a Room's VM and a peer. The caller has checked the
@@ -46,60 +48,66 @@ type Passage struct {
 	Floating policy.Addr
 }
 
-// Send judges a whole datagram from the VM. If the peer is a VM it drops nothing, and reads no rule
+// Send judges a whole datagram from the VM. If the peer is a VM it denies nothing, and reads no rule
 // but for a flow that the peer opened: a host need not learn at once of rules that only others judge.
 func (r *Room) Send(p *Passage) (reply bool, drop packet.Reason) {
 	if p.Peer.VM != 0 {
-		return r.answers(p, inbound), 0
+		return r.answers(p, inbound)
 	}
 	if v := p.Policy.Fleet.Bars(p.Peer.Addr, policy.Proto(p.Proto), p.DstPort); v != policy.Allow {
 		return false, packet.Denial(v)
 	}
-	if r.answers(p, inbound) {
-		return true, 0
+	if reply, drop = r.answers(p, inbound); reply || drop != 0 {
+		return reply, drop
 	}
 	return false, r.admit(p, outbound)
 }
 
 // Receive judges a whole datagram for the VM. reply is what Send said of it, and false if it comes from outside.
 func (r *Room) Receive(p *Passage, reply bool) packet.Reason {
-	if reply || p.Peer.VM == 0 && r.answers(p, outbound) {
-		return 0
+	var drop packet.Reason
+	if !reply && p.Peer.VM == 0 {
+		reply, drop = r.answers(p, outbound)
+	}
+	if reply || drop != 0 {
+		return drop
 	}
 	return r.admit(p, inbound)
 }
 
 // answers plays the sender's host: it reports whether the packet is a reply in a flow that was opened this way.
-func (r *Room) answers(p *Passage, way way) bool {
+func (r *Room) answers(p *Passage, way way) (reply bool, drop packet.Reason) {
 	if p.IsICMPError() {
 		return r.quotes(p, way, keyOfCall)
 	}
 	k, ok := keyOfAnswer(&p.Header, p.Peer, way)
 	if !ok {
-		return false
+		return false, 0
 	}
 	if isSYN(&p.Header) {
 		r.records.remove(k)
-		return false
+		return false, 0
 	}
 	rec, ok := r.find(p, k, false)
-	if !ok || !rec.carries(&p.Packet) && !isSYNACK(&p.Header) || r.judge(p.Policy, k) != policy.Allow {
-		return false
+	if !ok || !rec.carries(&p.Packet) && !isSYNACK(&p.Header) {
+		return false, 0
 	}
-	r.records.put(k, rec.afterResponder(&p.Packet), p.Now)
-	return true
+	if reply, drop = r.allows(p, k); reply {
+		r.records.put(k, rec.afterResponder(&p.Packet), p.Now)
+	}
+	return reply, drop
 }
 
 // admit plays the receiver's host, for a packet that is no reply.
 func (r *Room) admit(p *Passage, way way) packet.Reason {
 	if p.IsICMPError() {
-		if r.quotes(p, way, keyOfAnswer) {
-			return 0
+		if allowed, drop := r.quotes(p, way, keyOfAnswer); allowed || drop != 0 {
+			return drop
 		}
 		return packet.NoFlow
 	}
 	k, answerable := keyOfCall(&p.Header, p.Peer, way)
-	if denied := packet.Denial(r.judge(p.Policy, k)); denied != 0 {
+	if denied := packet.Denial(r.judge(p, k)); denied != 0 {
 		return denied
 	}
 	opens := p.Proto != packet.TCP || isSYN(&p.Header)
@@ -117,28 +125,32 @@ func (r *Room) admit(p *Passage, way way) packet.Reason {
 }
 
 // quotes reports whether an ICMP error is about a packet that its receiver sent, in a flow that is recorded and allowed.
-func (r *Room) quotes(p *Passage, way way, keyOf func(*packet.Header, policy.End, way) (key, bool)) bool {
+func (r *Room) quotes(p *Passage, way way, keyOf func(*packet.Header, policy.End, way) (key, bool)) (bool, packet.Reason) {
 	quoted, ok := p.Quoted()
 	if !ok || quoted.Src != p.Dst {
-		return false
+		return false, 0
 	}
 	peer := p.Peer
 	if peer.VM == 0 && p.Dst == r.VM.Addr {
 		peer.Addr = quoted.Dst // any router on the way may report
 	} else if quoted.Dst != p.Src {
-		return false
+		return false, 0
 	}
 	k, ok := keyOf(&quoted, peer, way)
 	if ok {
 		_, ok = r.find(p, k, false)
 	}
-	return ok && r.judge(p.Policy, k) == policy.Allow
+	if !ok {
+		return false, 0
+	}
+	return r.allows(p, k)
 }
 
-func (r *Room) judge(set *policy.Set, k key) policy.Verdict {
-	f := policy.Flow{From: k.peer(), To: r.VM, Proto: policy.Proto(k.proto), Port: k.service}
-	if k.way == outbound {
-		f.From, f.To = f.To, f.From
+// allows gives a reason to drop the packet only if its flow could not be judged.
+func (r *Room) allows(p *Passage, k key) (bool, packet.Reason) {
+	v := r.judge(p, k)
+	if v == policy.TooCostly {
+		return false, packet.FlowLimit
 	}
-	return set.Judge(r.Tenant, f)
+	return v == policy.Allow, 0
 }

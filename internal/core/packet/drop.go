@@ -59,6 +59,7 @@ func Denial(v policy.Verdict) Reason {
 		policy.ICMPError:     NoFlow,
 		policy.NoEgressRule:  NoEgressRule,
 		policy.NoIngressRule: NoIngressRule,
+		policy.TooCostly:     FlowLimit,
 	}[v]
 }
 

@@ -13,6 +13,24 @@ type vmChange struct {
 	addr          Addr
 	previous      uint32 // the address's last change
 	before, after packedVM
+	// The address has had this VM on this host from placed on, and with this floating address from floated on.
+	placed, floated id.Version
+	tenures         Tenures
+}
+
+// inherit notes how long what the change keeps has lasted.
+func (t *Table) inherit(c *vmChange) {
+	var wasBuf, isBuf [packedGroups]id.Group
+	was, is, last := t.unpack(0, &c.before, &wasBuf), t.unpack(0, &c.after, &isBuf), t.vmChanges.at(c.previous)
+	if last == nil {
+		last = new(vmChange)
+	}
+	c.placed, c.floated, c.tenures = c.version, c.version, last.tenures.Next(was.Groups, is.Groups, c.version-last.version)
+	if was.ID == is.ID && was.Host == is.Host {
+		if c.placed = last.placed; was.Floating == is.Floating {
+			c.floated = last.floated
+		}
+	}
 }
 
 // binding reads what an address is bound to, from the newest version back to the floor.
@@ -47,6 +65,14 @@ func (b *binding) since() id.Version {
 	return b.change.version
 }
 
+// joined is a version from which the binding's VM has been in its i-th group.
+func (b *binding) joined(i int) id.Version {
+	if b.change == nil {
+		return 0
+	}
+	return b.change.version - b.change.tenures.Of(i)
+}
+
 // rebind binds the address to a VM, or with nil to none.
 func (t *Table) rebind(v id.Version, a Addr, vm *VM) {
 	was, next := t.newest(a), packedVM{}
@@ -60,12 +86,14 @@ func (t *Table) rebind(v id.Version, a Addr, vm *VM) {
 		t.settleVM(a, next)
 	case was.vm.id() == 0 && was.change != nil && was.change.version == v:
 		was.change.after = next // no version lacks a VM
+		t.inherit(was.change)
 	default:
 		slot, previous := t.vms.At(a), t.vmChanges.none()
 		if was.change != nil {
 			previous = uint32(slot.host)
 		}
-		n := t.vmChanges.push(vmChange{v, a, previous, was.vm, next})
+		n := t.vmChanges.push(vmChange{version: v, addr: a, previous: previous, before: was.vm, after: next})
+		t.inherit(t.vmChanges.at(n))
 		*slot = packedVM{host: id.Host(n), rest: [2]uint32{uint32(markChanging)}}
 	}
 }
@@ -99,13 +127,28 @@ func (t *Table) advanceVMs(ended func(*VM)) {
 func (t *Table) Lookup(a Addr) (id.VM, id.Host) { return t.steady(t.newest(a)) }
 
 func (t *Table) steady(b binding) (id.VM, id.Host) {
-	vm, host := b.vm.id(), b.vm.host
-	for t.older(&b) {
-		if b.vm.id() != vm || b.vm.host != host {
-			return 0, 0
+	if b.change != nil && b.change.placed > t.floor {
+		return 0, 0
+	}
+	return b.vm.id(), b.vm.host
+}
+
+// Newest returns the VM that has the address at the newest version. Its ID is zero if there is none.
+func (t *Table) Newest(a Addr) VM {
+	var buf [packedGroups]id.Group
+	b := t.newest(a)
+	vm := t.unpack(a, &b.vm, &buf)
+	return VM{ID: vm.ID, Addr: a, Host: vm.Host, Groups: slices.Clone(vm.Groups), Floating: vm.Floating}
+}
+
+// VMTurns is how many versions after the floor changed the address's VM, counted no further than most.
+func (t *Table) VMTurns(a Addr, most int) (turns int) {
+	for b, last := t.newest(a), id.Forever; b.change != nil && turns < most; t.older(&b) {
+		if b.since() != last {
+			turns, last = turns+1, b.since()
 		}
 	}
-	return vm, host
+	return turns
 }
 
 // Spans returns what the address is bound to over the window, oldest first.

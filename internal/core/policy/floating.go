@@ -7,14 +7,8 @@ import "github.com/palisade-cloud/palisade/internal/core/id"
 func (t *Table) Floating(a Addr) Addr {
 	var buf [packedGroups]id.Group
 	b := t.newest(a)
-	floating := t.unpack(a, &b.vm, &buf).Floating
-	if vm, _ := t.steady(b); vm == 0 {
+	if b.change != nil && b.change.floated > t.floor {
 		return 0
 	}
-	for t.older(&b) {
-		if t.unpack(a, &b.vm, &buf).Floating != floating {
-			return 0
-		}
-	}
-	return floating
+	return t.unpack(a, &b.vm, &buf).Floating
 }

@@ -58,20 +58,11 @@ func (p packedRule) compare(q packedRule) int {
 // ruleChange holds a rule whose life starts or ends at version. A later change that ends
 // that life takes the rule over, and leaves this one's empty.
 type ruleChange struct {
-	version  id.Version
-	life     Span
-	group    id.Group
-	previous uint32 // the group's last change
-	rule     packedRule
-}
-
-// changes yields the group's changes, newest first.
-func (t *Table) changes(g *group) iter.Seq[*ruleChange] {
-	return func(yield func(*ruleChange) bool) {
-		for c := t.ruleChanges.at(g.newest); g.changing && c != nil && yield(c); {
-			c = t.ruleChanges.at(c.previous)
-		}
-	}
+	version id.Version
+	life    Span
+	group   id.Group
+	rule    packedRule
+	links
 }
 
 // setRule makes a rule live from a version on, or not.
@@ -90,15 +81,12 @@ func (t *Table) setRule(v id.Version, name id.Group, r packedRule, lives bool) {
 	case steady:
 		g.rules, life = slices.Delete(g.rules, i, i+1), Span{0, v}
 	case !lives:
-		starting.life, life = Span{}, Span{starting.life.From, v}
+		life = Span{starting.life.From, v}
+		t.takeOver(g, starting)
 	}
 	switch {
 	case v > t.floor:
-		previous := t.ruleChanges.none()
-		if g.changing {
-			previous = g.newest
-		}
-		g.newest, g.changing = t.ruleChanges.push(ruleChange{v, life, name, previous, r}), true
+		t.chain(g, ruleChange{version: v, life: life, group: name, rule: r})
 		if t.starts != nil && lives {
 			t.starts[groupRule{name, r}] = g.newest
 		}
@@ -211,6 +199,21 @@ func (t *Table) Rules(name id.Group) []RuleSpan {
 	slices.SortFunc(rules[len(g.rules):], func(a, b RuleSpan) int {
 		return cmp.Or(packRule(&a.Rule).compare(packRule(&b.Rule)), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
 	})
+	return rules
+}
+
+// NewestRules returns the rules that a group has at the newest version, in the order of Rules.
+func (t *Table) NewestRules(name id.Group) []Rule {
+	g := t.groups.Get(name)
+	packed := slices.Clone(g.rules)
+	for c := range t.living(&g) {
+		packed = append(packed, c.rule)
+	}
+	slices.SortFunc(packed[len(g.rules):], packedRule.compare)
+	rules := make([]Rule, len(packed))
+	for i := range packed {
+		rules[i] = packed[i].unpack()
+	}
 	return rules
 }
 

@@ -45,9 +45,9 @@ func Merge(b, first, second []byte) []byte {
 }
 
 func (t *Table) clearIngress(v id.Version, name id.Group) {
-	for _, r := range t.Rules(name) {
-		if r.Direction == Ingress && r.To == id.Forever {
-			t.setRule(v, name, packRule(&r.Rule), false)
+	for _, r := range t.NewestRules(name) {
+		if r.Direction == Ingress {
+			t.setRule(v, name, packRule(&r), false)
 		}
 	}
 }

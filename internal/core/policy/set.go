@@ -115,12 +115,18 @@ func (s *Set) Tenants() []id.Tenant {
 
 // Judge is the verdict on a flow of one tenant. A pool address is never taken for the outside.
 func (s *Set) Judge(tenant id.Tenant, f Flow) Verdict {
+	v, _ := s.JudgeWithin(tenant, f, MaxEffort)
+	return v
+}
+
+// JudgeWithin is Judge with a limit on its effort, which it also returns.
+func (s *Set) JudgeWithin(tenant id.Tenant, f Flow, limit int) (Verdict, int) {
 	t := s.tables.Get(tenant)
 	if t == nil {
-		return UnknownTenant
+		return UnknownTenant, 0
 	}
 	if v := s.Fleet.Judge(f); v != Allow {
-		return v
+		return v, 0
 	}
-	return t.Judge(f)
+	return t.JudgeWithin(f, limit)
 }

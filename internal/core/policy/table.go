@@ -98,12 +98,11 @@ func (t *Table) Effect(ops []Op) Effect {
 			e.Revokes = e.Revokes || op.Kind != AddRule
 			continue
 		}
-		spans := t.Spans(op.VM.Addr)
-		if len(spans) == 0 || spans[len(spans)-1].To != id.Forever {
+		old := t.Newest(op.VM.Addr)
+		if old.ID == 0 {
 			e.Grants = true
 			continue
 		}
-		old := &spans[len(spans)-1]
 		replaced := old.ID != op.VM.ID || old.Host != op.VM.Host
 		e.Revokes = e.Revokes || replaced || !subset(old.Groups, op.VM.Groups)
 		e.Grants = e.Grants || replaced || !subset(op.VM.Groups, old.Groups)

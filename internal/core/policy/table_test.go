@@ -110,6 +110,11 @@ func TestAFlowPassesExactlyWhenEveryVersionOfTheWindowAllowsIt(t *testing.T) {
 			if !bytes.Equal(tables[1].Encode(), table.Encode()) {
 				t.Fatalf("seed %d, version %d: a loaded table encodes differently", seed, v)
 			}
+			for _, tb := range tables[1:] { // Replicas refuse grants by these, however they came by the window.
+				if a := Addr(1 + v%addrs); tb.RuleTurnsBeyond(1) != table.RuleTurnsBeyond(1) || tb.VMTurns(a, 5) != table.VMTurns(a, 5) {
+					t.Fatalf("seed %d, version %d: a loaded table counts other turns", seed, v)
+				}
+			}
 			if r.IntN(10) == 0 {
 				early, since, table = table.Encode(), nil, table.Clone()
 			}

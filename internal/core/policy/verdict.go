@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"slices"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -31,6 +33,8 @@ const (
 	NotUnicast
 	TunnelPort
 	ICMPError
+	// TooCostly is no answer: the window may allow the flow.
+	TooCostly
 )
 
 func (v Verdict) String() string {
@@ -44,72 +48,121 @@ func (v Verdict) String() string {
 		NotUnicast:    "multicast, broadcast, link-local and loopback addresses are not carried",
 		TunnelPort:    "the tunnel between hosts uses that UDP port, so it is closed at every outside address",
 		ICMPError:     "an ICMP error passes with the flow that it quotes, and by no rule",
+		TooCostly:     "the rules and groups have changed too often in the window to be judged in time",
 	}[v]
 }
 
-// Judge admits a flow only if every version of the window allows it.
+// MaxEffort bounds what a window adds to a verdict, in steps of a few nanoseconds. It is over twice the edits that a window takes.
+const MaxEffort = 1 << 19
+
+// Judge admits a flow only if every version of the window allows it. Otherwise the newest version that denies it says why.
 // It trusts the caller that an end with no VM lies outside the pools.
 func (t *Table) Judge(f Flow) Verdict {
+	v, _ := t.JudgeWithin(f, MaxEffort)
+	return v
+}
+
+// JudgeWithin is Judge with a limit on its effort, which it also returns.
+//
+// It goes back from the newest version. A rule that allows the flow there answers for every version since it, and the memberships
+// that it needs, began. So a verdict takes a step for each time that one rule hands the flow to another, and none for other changes.
+func (t *Table) JudgeWithin(f Flow, limit int) (Verdict, int) {
 	from, to := t.newest(f.From.Addr), t.newest(f.To.Addr)
 	fromVM, _ := t.steady(from)
 	toVM, _ := t.steady(to)
 	if fromVM != f.From.VM || toVM != f.To.VM || fromVM|toVM == 0 {
-		return Unbound
+		return Unbound, 0
 	}
-	// Memberships are constant within each stretch, so there only the rules' lives matter.
-	var fromBuf, toBuf [packedGroups]id.Group
-	verdict := Allow
-	for until := id.Forever; until != 0; {
-		since := max(from.since(), to.since())
-		stretch := Span{max(since, t.floor), until}
-		fromGroups, toGroups := t.unpack(0, &from.vm, &fromBuf).Groups, t.unpack(0, &to.vm, &toBuf).Groups
-		switch {
-		case stretch.From >= stretch.To:
-		case fromVM != 0 && !t.covers(stretch, fromGroups, Egress, &f, f.To.Addr, toGroups):
-			return NoEgressRule
-		case toVM != 0 && !t.covers(stretch, toGroups, Ingress, &f, f.From.Addr, fromGroups):
-			verdict = NoIngressRule
-		}
-		if until = since; from.since() == since {
-			t.older(&from)
+	s := sweep{Table: t, proto: f.Proto, port: f.Port, limit: limit}
+	// Each side is allowed from its version on.
+	egress, ingress := id.Forever, id.Forever
+	if fromVM == 0 {
+		from, egress = binding{}, 0
+	}
+	if toVM == 0 {
+		to, ingress = binding{}, 0
+	}
+	for reached := id.Forever; reached > t.floor; reached = max(egress, ingress) {
+		s.rewind(&from, reached)
+		s.rewind(&to, reached)
+		var stuck bool
+		denial := NoEgressRule
+		if reached == egress {
+			egress = s.extend(reached, Egress, &from, &to, f.To.Addr)
+			stuck = egress == reached
 		} else {
-			t.older(&to)
+			ingress = s.extend(reached, Ingress, &to, &from, f.From.Addr)
+			stuck, denial = ingress == reached, NoIngressRule
+		}
+		switch {
+		case stuck && s.spent():
+			return TooCostly, s.effort
+		case stuck:
+			return denial, s.effort
 		}
 	}
-	return verdict
+	return Allow, s.effort
 }
 
-// covers reports whether, at every version of the stretch, some rule of the groups matches the flow.
-func (t *Table) covers(stretch Span, groups []id.Group, d Direction, f *Flow, peer Addr, peerGroups []id.Group) bool {
-	matches := func(p *packedRule) bool {
-		r := p.unpack()
-		return r.Matches(d, f.Proto, f.Port, peer, peerGroups)
+// sweep is one verdict's way back through the window.
+type sweep struct {
+	*Table
+	proto         Proto
+	port          uint16
+	effort, limit int
+}
+
+func (s *sweep) spent() bool { return s.effort > s.limit }
+
+// rewind steps back to the form that holds just before a version, unless the effort is spent first.
+func (s *sweep) rewind(b *binding, before id.Version) {
+	for ; b.since() >= before && !s.spent(); s.effort++ {
+		s.older(b)
 	}
-	changing := false
-	for _, name := range groups {
-		g := t.groups.Get(name)
-		for i := 0; i < len(g.rules) && g.rules[i].lo <= f.Port; i++ {
-			if matches(&g.rules[i]) {
-				return true
+}
+
+// extend returns a version from which own's rules allow the flow, up to reached. It is reached if the version before that denies it.
+func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peerAddr Addr) id.Version {
+	var ownBuf, peerBuf [packedGroups]id.Group
+	var joined id.Version
+	peerGroups, atHead, read := s.unpack(0, &peer.vm, &peerBuf).Groups, reached == id.Forever, 0
+	try := func(p *packedRule, from id.Version) {
+		if r := p.unpack(); r.Matches(d, s.proto, s.port, peerAddr, peerGroups) {
+			if r.Peer != 0 {
+				from = max(from, peer.joined(slices.Index(peerGroups, r.Peer)))
 			}
-		}
-		changing = changing || g.changing
-	}
-	// Changes come newest first, so the stretch is covered from its end.
-	reached := stretch.To
-	for advanced := changing; advanced; {
-		advanced = false
-		for _, name := range groups {
-			g := t.groups.Get(name)
-			for c := range t.changes(&g) {
-				if c.life.Has(reached-1) && matches(&c.rule) {
-					reached, advanced = c.life.From, true
-				}
-				if reached <= stretch.From {
-					return true
-				}
-			}
+			reached = min(reached, max(from, joined))
 		}
 	}
-	return false
+	for i, name := range s.unpack(0, &own.vm, &ownBuf).Groups {
+		if s.spent() || reached <= s.floor {
+			break
+		}
+		g := s.groups.Get(name)
+		joined = max(own.joined(i), s.floor)
+		for read = 0; read < len(g.rules) && g.rules[read].lo <= s.port && reached > joined; read++ {
+			try(&g.rules[read], 0)
+		}
+		for c := range s.living(&g) {
+			if read++; reached <= joined {
+				break
+			}
+			try(&c.rule, c.life.From)
+		}
+		if !atHead { // One reading of the newest rules is what a verdict costs with no window.
+			s.effort += 1 + read
+		}
+		// Lives that have ended come latest first, so each can carry on from the one before.
+		for c := s.lastChange(&g); c != nil && c.version >= reached && reached > joined && !s.spent(); s.effort++ {
+			if c.earliest >= reached {
+				c = s.ruleChanges.at(c.leap)
+				continue
+			}
+			if c.life.To == c.version {
+				try(&c.rule, c.life.From)
+			}
+			c = s.ruleChanges.at(c.previous)
+		}
+	}
+	return reached
 }

@@ -133,11 +133,11 @@ func (l *Ledger) resend(w *window, crossed []crossing, common []byte, local *Loc
 	if local.add(l.version, lost, ops...); len(gained) == 0 {
 		return common
 	}
-	rules := w.table.Rules(target)
+	rules := w.table.NewestRules(target)
 	ops = slices.Grow(ops, len(rules))
 	for _, r := range rules {
-		if r.Direction == policy.Ingress && r.To == id.Forever {
-			ops = append(ops, policy.Op{Kind: policy.AddRule, Group: target, Rule: r.Rule})
+		if r.Direction == policy.Ingress {
+			ops = append(ops, policy.Op{Kind: policy.AddRule, Group: target, Rule: r})
 		}
 	}
 	local.add(l.version, gained, ops...)

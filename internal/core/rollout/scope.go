@@ -140,20 +140,10 @@ func setRule(sorted []policy.Rule, r policy.Rule, held bool) []policy.Rule {
 // indexRules takes in those of a window that has just been loaded.
 func (w *window) indexRules() {
 	for g := range w.table.Groups() {
-		for _, r := range w.table.Rules(g) {
-			if r.To == id.Forever {
-				w.indexRule(g, r.Rule, true)
-			}
+		for _, r := range w.table.NewestRules(g) {
+			w.indexRule(g, r, true)
 		}
 	}
-}
-
-// newest returns the VM that has the address at the newest version, or a zero one.
-func newest(t *policy.Table, a policy.Addr) policy.VM {
-	if spans := t.Spans(a); len(spans) > 0 && spans[len(spans)-1].To == id.Forever {
-		return spans[len(spans)-1].VM
-	}
-	return policy.VM{}
 }
 
 // concern adds the hosts of an edit to the scope, and takes an edit of rules into the index. It comes before the table's edit.
@@ -167,7 +157,7 @@ func (l *Ledger) concern(w *window, op *policy.Op) {
 		w.indexRule(op.Group, op.Rule, op.Kind == policy.AddRule)
 		return
 	}
-	was, is := newest(w.table, op.VM.Addr), op.VM
+	was, is := w.table.Newest(op.VM.Addr), op.VM
 	if op.Kind == policy.DeleteVM {
 		is = policy.VM{}
 	}
@@ -205,7 +195,7 @@ func (l *Ledger) concernResponders(w *window, r *policy.Rule) {
 	case r.Peer != 0:
 		l.scoper.addGroup(w.groups[r.Peer])
 	case r.CIDR.Bits == 32:
-		if vm := newest(w.table, r.CIDR.Addr); vm.ID != 0 {
+		if vm := w.table.Newest(r.CIDR.Addr); vm.ID != 0 {
 			l.scoper.add(l.hosts[vm.Host].slot)
 		}
 	case slices.ContainsFunc(l.network.Pools, overlaps):

@@ -3,6 +3,6 @@ sim: No needless drop
 edits:
   - file: internal/core/policy/verdict.go
     old: |
-      if c.life.Has(reached-1) &&
+      if c.life.To == c.version {
     new: |
-      if c.life.Has(reached-1) && c.life.To == id.Forever &&
+      if false {

@@ -3,8 +3,6 @@ sim: One firewall
 edits:
   - file: internal/core/policy/floating.go
     old: |
-      if t.unpack(a, &b.vm, &buf).Floating != floating {
-          return 0
+      b.change.floated > t.floor
     new: |
-      if t.unpack(a, &b.vm, &buf).Floating != floating {
-          return floating
+      b.change.placed > t.floor

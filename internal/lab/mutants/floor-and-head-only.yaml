@@ -3,6 +3,11 @@ sim: The floor is the version in force
 edits:
   - file: internal/core/policy/verdict.go
     old: |
-      if c.life.Has(reached-1) &&
+      c != nil && c.version >= reached && reached > joined
     new: |
-      if (c.life.Has(reached-1) || reached < stretch.To && c.life.From <= t.floor) &&
+      c != nil && reached != id.Forever && reached > joined
+  - file: internal/core/policy/verdict.go
+    old: |
+      if c.life.To == c.version {
+    new: |
+      if c.life.To == c.version && (c.version >= reached || c.life.From <= s.floor) {

@@ -6,8 +6,8 @@ tests:
 edits:
   - file: internal/core/flow/flow.go
     old: |
-      return r.answers(p, inbound), 0
+      return r.answers(p, inbound)
     new: |
-      if r.answers(p, inbound) { return true, 0 }
+      if reply, _ = r.answers(p, inbound); reply { return true, 0 }
       k, _ := keyOfCall(&p.Header, p.Peer, outbound)
-      return false, packet.Denial(r.judge(p.Policy, k))
+      return false, packet.Denial(r.judge(p, k))

@@ -7,6 +7,6 @@ tests:
 edits:
   - file: internal/core/flow/flow.go
     old: |
-      || r.judge(p.Policy, k) != policy.Allow {
+      reply, drop = r.allows(p, k); reply
     new: |
-      {
+      reply = true; reply

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/filter/kernel/program_policy.go
     old: |
-      le(&n.from, &q.reached),
+      p.Var(&rule.from)
     new: |
-      
+      p.Var(0)

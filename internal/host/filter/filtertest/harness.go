@@ -123,6 +123,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ClearingEndsIngressAlone", clearingEndsIngressAlone},
 		{"NeighbourChurnDropsNothing", neighbourChurnDropsNothing},
 		{"RandomWindows", randomWindows},
+		{"LongWindowsDropNothingAllowed", longWindowsDropNothingAllowed},
 
 		{"NothingPassesWithoutALease", nothingPassesWithoutALease},
 		{"LeaseEndsAtItsDeadline", leaseEndsAtItsDeadline},

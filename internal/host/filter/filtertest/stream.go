@@ -79,6 +79,11 @@ func (s *stream) step() (did, result string) {
 	default:
 		did = s.carryOn(pick(s.rng, s.flows[max(0, len(s.flows)-8):]...))
 	}
+	return did, s.outcome()
+}
+
+// outcome is what has arrived, and what has been dropped, since it was last called.
+func (s *stream) outcome() string {
 	var results []string
 	for _, a := range s.taken() {
 		if p, err := packet.Parse(a.packet); err == nil {
@@ -86,7 +91,7 @@ func (s *stream) step() (did, result string) {
 			results = append(results, fmt.Sprintf("%s got %+v with %d bytes", a.at, p.Header, len(p.Payload)))
 		}
 	}
-	return did, strings.Join(append(results, s.newDrops()...), "; ")
+	return strings.Join(append(results, s.newDrops()...), "; ")
 }
 
 func (s *stream) newDrops() (lines []string) {

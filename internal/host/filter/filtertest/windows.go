@@ -107,6 +107,44 @@ func swapsUnderTraffic(w *world) {
 	}
 }
 
+// Each window is as long as a controller lets it get. The clock stands still, so a costly verdict would soon be refused.
+func longWindowsDropNothingAllowed(w *world) {
+	a, b := w.pair(w.h2)
+	rule := func(proto policy.Proto, turn int) policy.Rule {
+		return policy.Rule{Direction: policy.Ingress, Proto: proto, Lo: 53, Hi: uint16(443 + turn%7), Peer: clients}
+	}
+	for _, c := range []struct {
+		turns int
+		edits func(turn int) []policy.Op
+	}{
+		{20_000, func(turn int) []policy.Op { // Both VMs come and go in groups that do not matter.
+			return []policy.Op{a.in(clients, spare+id.Group(turn%2)), b.in(servers, spare+id.Group(turn%3))}
+		}},
+		{1024, func(turn int) []policy.Op { // The rules are replaced by others that allow the flows too.
+			return []policy.Op{
+				remove(servers, rule(policy.TCP, turn)), add(servers, rule(policy.TCP, turn+1)),
+				remove(servers, rule(policy.UDP, turn)), add(servers, rule(policy.UDP, turn+1)),
+			}
+		}},
+		{256, func(turn int) []policy.Op { return []policy.Op{b.in([]id.Group{spare + 3, servers}[turn%2])} }},
+	} {
+		w.enforce(red, w.undoRules(red)...)
+		w.enforce(red, add(clients, allEgress), add(servers, rule(policy.TCP, 0)), add(servers, rule(policy.UDP, 0)), add(spare+3, allIngress))
+		connection := w.open(a, b, https)
+		for turn := range c.turns {
+			w.change(red, c.edits(turn)...)
+		}
+		w.push(w.hosts()...)
+		for now, i := w.net.Now(), 0; i < 100; i++ {
+			w.net.Sleep(now.Sub(w.net.Now()))
+			w.flow(a, b, dns).passes()
+			w.refused(a, b, ssh)
+		}
+		connection.back.passes()
+		w.raiseFloor(w.head(), w.hosts()...)
+	}
+}
+
 func clearingEndsIngressAlone(w *world) {
 	a, b := w.pair(w.h2)
 	clearAll := policy.Op{Kind: policy.ClearIngress, Group: servers}

@@ -54,6 +54,7 @@ type world struct {
 type change struct {
 	tenant id.Tenant
 	ops    []policy.Op
+	noise  []policy.Op // which leave every fact as it was
 }
 
 // host holds both tenants, whatever its VMs: the hardest case for the wall.
@@ -98,7 +99,7 @@ func (w *world) must(err error) {
 
 // change commits a version, and tells no host.
 func (w *world) change(tenant id.Tenant, ops ...policy.Op) id.Version {
-	w.log = append(w.log, change{tenant, ops})
+	w.log = append(w.log, change{tenant: tenant, ops: ops})
 	return w.head()
 }
 
@@ -179,7 +180,7 @@ func (w *world) opsAfter(tenant id.Tenant, after id.Version) []byte {
 	var b []byte
 	for v := after + 1; v <= w.head(); v++ {
 		if c := w.log[v-1]; c.tenant == tenant {
-			b = policy.AppendChange(b, v, c.ops...)
+			b = policy.AppendChange(b, v, slices.Concat(c.ops, c.noise)...)
 		}
 	}
 	return b

@@ -135,3 +135,25 @@ func TestNoStampOfRelease030IsTrusted(t *testing.T) {
 		t.Errorf("wrongly allowed, with %d records stamped", stamped)
 	}
 }
+
+// The server goes from group to group, and each admits it to port 53. A new flow's verdict has to follow all of that.
+func TestAnOpenFlowPaysForALongWindowOnce(t *testing.T) {
+	t.Parallel()
+	c := newCouple(t)
+	now := c.Now()
+	c.change([]policy.Op{addRule(3, ingress(1, policy.UDP, 53)), addRule(2, ingress(1, policy.UDP, 55)), addRule(3, ingress(1, policy.UDP, 55))})
+	for range 200 {
+		var changes [][]policy.Op
+		for i := range 40 {
+			c.server.Groups = []id.Group{id.Group(3 - i%2)}
+			changes = append(changes, []policy.Op{{Kind: policy.PutVM, VM: c.server}})
+		}
+		c.change(changes...)
+		if c.Sleep(now.Sub(c.Now())); !c.passes(53) {
+			t.Fatalf("needless drop at version %d", c.head)
+		}
+	}
+	if c.passes(55) {
+		t.Error("wrongly allowed, by a grant that the floor has not reached")
+	}
+}

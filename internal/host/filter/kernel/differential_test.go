@@ -24,6 +24,11 @@ func TestSameVerdictsAsTheGoFilter(t *testing.T) {
 	}
 }
 
+func TestARefusedVerdictChangesNothing(t *testing.T) {
+	t.Parallel()
+	filtertest.CompareStrained(t, suiteNetwork, 1)
+}
+
 // restlessNetwork has hosts whose agents are killed now and then, in the middle of an update that they never commit.
 type restlessNetwork struct{ *testNetwork }
 

@@ -2,12 +2,10 @@ package kernel
 
 import (
 	"math"
-	"time"
-
-	"github.com/cilium/ebpf/asm"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
@@ -108,60 +106,45 @@ func (p *program) bars(addr, proto, port any) *uint64 {
 func (p *program) inBlocks(tree key, addr any) bpf.Cond {
 	q := &p.query
 	p.Set(&q.addr, addr)
-	for _, field := range []any{&q.groups[0], &q.service, &q.reached, &q.effort} {
+	for _, field := range []any{&q.peer.groups[0], &q.service, &q.joined, &q.effort} {
 		p.Set(field, 0)
 	}
-	p.Set(&q.until, 1)
+	p.Set(&q.reached, 1)
 	p.Set(&q.limit, uint64(math.MaxUint64)) // A search that stopped early would say that nothing bars the address.
 	root := p.find(&p.fleet, tree)
 	p.If(eq(root, 0), p.Abort)
 	p.search(&p.fleet, root)
-	return ne(p.Var(&q.reached), 0)
+	return eq(p.Var(&q.reached), 0)
 }
 
-// groups are in order, and end at a zero.
-type groups [32]id.Group
-
-const mostGroups = len(binding{}.groups) + len(moreGroups{})
-
-// query asks a tree how far beyond reached its rules allow a service with a peer.
+// query asks a tree how far back from reached its rules allow a service with a peer, but no further than joined.
 type query struct {
-	addr, service  uint32
-	groups         groups
-	reached, until id.Version
-	effort, limit  uint64
+	addr, service   uint32
+	peer            form
+	reached, joined id.Version
+	effort, limit   uint64
 }
 
-// A verdict's effort is the nodes that it visits, at about 7 ns each. Rules can be built to defeat their index, and a flood of
-// such verdicts would take the CPUs that carry other tenants' packets. So beyond freeEffort a VM gets about a tenth of one.
-const (
-	freeEffort = 1 << 12
-	// maxEffort is more than a scan of all the rules that two VMs can have.
-	maxEffort   = 1 << 16
-	effortPrice = 64 * time.Nanosecond
-	mostOwed    = 100 * time.Millisecond
-)
-
-// search raises the query's reached to the end of each rule of a tree that matches from there.
+// search lowers the query's reached to the start of each rule of a tree that matches just before it.
 func (p *program) search(store, root any) {
 	p.Call("search", func(params []*uint64) {
 		store, at, last, q := params[0], params[1], p.Var(0), &p.query
 		p.ReturnIf(eq(at, 0), 0)
 		visit := func(n *node) {
 			p.SetIf(eq(last, 0), last, add(at, &n.cells)) // It is the root.
-			within := all(le(&q.service, &n.services.last), le(&n.from, &q.reached), lt(&q.reached, &n.to),
-				either(all(le(&n.addrs.first, &q.addr), le(&q.addr, &n.addrs.last)), anyWithin(q.groups[:mostGroups], &n.groups)))
+			within := all(le(&q.service, &n.services.last), lt(&n.from, &q.reached), le(&q.reached, &n.to),
+				either(all(le(&n.addrs.first, &q.addr), le(&q.addr, &n.addrs.last)), anyWithin(q.peer.groups[:mostGroups], &n.groups)))
 			step := p.Var(&n.cells)
 			p.SetIf(all(lt(&q.addr, &n.addrs.first), ne(&n.restByAddr, 0)), step, &n.restByAddr)
 			p.If(lt(&q.service, &n.services.first), func() { p.Set(step, &n.rest) }, func() {
 				p.If(within, func() {
-					p.SetIf(eq(&n.cells, 1), &q.reached, &n.to)
+					p.If(eq(&n.cells, 1), func() { p.reachBack(n) })
 					p.Set(step, 1)
 				})
 			})
 			p.Set(at, add(at, step))
 			p.Set(&q.effort, add(&q.effort, 1))
-			p.If(either(ge(at, last), ge(&q.reached, &q.until), gt(&q.effort, &q.limit)), p.Break)
+			p.If(either(ge(at, last), le(&q.reached, &q.joined), gt(&q.effort, &q.limit)), p.Break)
 		}
 		// A round and a lookup each cost more than a visit.
 		p.Repeat(forever, func(*uint64) {
@@ -174,91 +157,24 @@ func (p *program) search(store, root any) {
 	}, store, root)
 }
 
+// reachBack takes a rule that matches for as long as it has lived, and both ends have been in its groups.
+func (p *program) reachBack(rule *node) {
+	q, start := &p.query, p.Var(&rule.from)
+	p.SetIf(lt(start, &q.joined), start, &q.joined)
+	p.If(all(ne(&rule.groups.last, 0), lt(start, &q.peer.from)), func() {
+		joined := p.Var(&q.peer.from)
+		for i := len(policy.Tenures{}) - 1; i >= 0; i-- { // What follows the last group is stale, so the first match counts.
+			p.SetIf(eq(&q.peer.groups[i], &rule.groups.last), joined, sub(&q.peer.from, &q.peer.tenures[i]))
+		}
+		p.SetIf(lt(start, joined), start, joined)
+	})
+	p.SetIf(lt(start, &q.reached), &q.reached, start)
+}
+
 func anyWithin(groups []id.Group, s *span) bpf.Cond {
 	g, reaches := &groups[0], ge(&groups[0], &s.first)
 	if len(groups) > 1 {
 		reaches = either(reaches, anyWithin(groups[1:], s))
 	}
 	return all(ne(g, 0), le(g, &s.last), reaches)
-}
-
-// judgeWithinShare charges the room's VM for the verdict.
-func (p *program) judgeWithinShare() *uint64 {
-	q, paidAt := &p.query, &pageOf[roomHeader](p, &p.room, 0).paidAt
-	p.Set(&q.limit, maxEffort)
-	p.SetIf(gt(paidAt, add(&p.now, mostOwed)), &q.limit, freeEffort)
-	verdict := p.judge()
-	p.If(all(gt(&q.effort, freeEffort), eq(&q.limit, maxEffort)), func() {
-		p.SetIf(lt(paidAt, &p.now), paidAt, &p.now)
-		p.Atomic(asm.AddAtomic, paidAt, mul(sub(&q.effort, freeEffort), effortPrice))
-	})
-	p.SetIf(all(ne(verdict, 0), gt(&q.effort, &q.limit)), verdict, packet.FlowLimit)
-	return verdict
-}
-
-// judge is policy.Table.Judge, for the flow.
-func (p *program) judge() *uint64 {
-	return p.function("judge", func() {
-		q, from, to := &p.query, &p.flow.from, &p.flow.to
-		fromGroups, toGroups := bpf.New[groups](p.Builder), bpf.New[groups](p.Builder)
-		p.Set(&q.service, or(shl(&p.flow.proto, 16), &p.flow.service))
-		p.Set(&q.effort, 0)
-		// Memberships are constant within each stretch of the window, so there only the rules' lives matter.
-		start, verdict := p.Var(&p.floor), p.Var(0)
-		p.Loop(forever, func(*uint64) {
-			p.Set(&q.until, id.Forever)
-			p.groupsAt(start, from, fromGroups)
-			p.groupsAt(start, to, toGroups)
-			p.If(ne(&from.vm, 0), func() { p.ReturnIf(p.lacksRule(start, egressKey, fromGroups, to, toGroups), packet.NoEgressRule) })
-			p.If(all(ne(&to.vm, 0), eq(verdict, 0)), func() {
-				p.SetIf(p.lacksRule(start, ingressKey, toGroups, from, fromGroups), verdict, packet.NoIngressRule)
-			})
-			p.ReturnIf(eq(&q.until, id.Forever), verdict)
-			p.Set(start, &q.until)
-		})
-		p.Return(packet.NoIngressRule)
-	})
-}
-
-// groupsAt reads an end's groups at a version, and lowers the query's until to where they next change.
-func (p *program) groupsAt(version any, e *end, into *groups) {
-	q, form := &p.query, p.Var(&e.binding)
-	p.Set(&into[0], 0)
-	p.If(ne(form, 0), func() {
-		p.Repeat(forever, func(*uint64) {
-			p.Set(&q.effort, add(&q.effort, 1))
-			b := cellOf[binding](p, &p.store, form)
-			p.If(gt(&b.from, version), func() {
-				p.SetIf(lt(&b.from, &q.until), &q.until, &b.from)
-				p.Set(form, &b.older)
-				p.If(eq(form, 0), p.Abort)
-				p.ReturnIf(gt(&q.effort, &q.limit), packet.FlowLimit)
-				p.Continue()
-			})
-			bpf.Copy(p.Builder, as[[len(b.groups)]id.Group](into), &b.groups)
-			rest := &into[len(b.groups)]
-			p.If(eq(&b.cells, 1), func() { p.Set(rest, 0) }, func() {
-				bpf.Copy(p.Builder, as[moreGroups](rest), cellOf[moreGroups](p, &p.store, add(form, 1)))
-			})
-			p.Break()
-		})
-	})
-}
-
-// lacksRule holds if, at some version of the stretch, no rule of the groups matches the flow.
-func (p *program) lacksRule(start any, rules key, own *groups, peer *end, peerGroups *groups) bpf.Cond {
-	q := &p.query
-	p.Set(&q.addr, &peer.addr)
-	bpf.Copy(p.Builder, &q.groups, peerGroups)
-	p.Set(&q.reached, start)
-	p.Repeat(forever, func(*uint64) {
-		before := p.Var(&q.reached)
-		p.Loop(len(own), func(i *uint64) {
-			group := p.Var(bpf.Element(p.Builder, own[:], i))
-			p.If(either(eq(group, 0), ge(&q.reached, &q.until)), p.Break)
-			p.search(&p.store, p.find(&p.store, or(rules, group))) // Within search, find would be one function too deep for Linux 6.1.
-		})
-		p.If(either(ge(&q.reached, &q.until), eq(&q.reached, before)), p.Break)
-	})
-	return lt(&q.reached, &q.until)
 }

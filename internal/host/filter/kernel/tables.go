@@ -195,8 +195,9 @@ func (t *tables) editTenants(u *policy.Update) error {
 func (t *tables) editTenant(e policy.Edit) error {
 	tenant := t.tenants[e.Tenant]
 	tenant.update = t.fleet.update
-	err := errors.Join(tenant.edit(e.Ops, e.Floor), t.publish(tenant.store),
-		t.fleet.setFact(tenantKey|key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor)))
+	err := errors.Join(tenant.edit(e.Ops, e.Floor), t.publish(tenant.store))
+	settled := tenant.checkpoint()
+	err = errors.Join(err, t.fleet.setFact(tenantKey|key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor), settled.update, uint64(settled.version)))
 	for _, a := range tenant.moved {
 		if b, _ := tenant.binding(a); b.ended == 0 && b.host == tenant.host {
 			err = errors.Join(err, t.fleet.setFact(localKey|key(a), uint64(e.Tenant)), t.leadTo(e.Tenant, a))

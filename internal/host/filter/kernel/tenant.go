@@ -17,7 +17,21 @@ type tenant struct {
 	host id.Host
 	// moved has the addresses whose VMs on this host have changed since the last commit.
 	moved []policy.Addr
+
+	// newest is the version of its last op. The program has settled, and next takes its place once turns more have passed.
+	newest        id.Version
+	settled, next checkpoint
+	turns         int
 }
+
+// A checkpoint says that no update after this one changed a version before this one. So a flow that was allowed since
+// need not be judged by those versions again, and an open flow pays for a long window only once. The zero value says nothing.
+type checkpoint struct {
+	update  uint64
+	version id.Version
+}
+
+const checkpointTurns = 32
 
 func loadTenant(outerMap *outerMap, host id.Host, table *policy.Table) (*tenant, error) {
 	keys, cells := table.Len(), table.Len()
@@ -43,6 +57,9 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 	var d policy.Decoder
 	for d.Reset(ops); d.Next(); {
 		op := &d.Op
+		if d.Version != t.newest {
+			t.newest, t.turns = d.Version, t.turns-1
+		}
 		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM {
 			err := t.rebind(d.Version, op)
 			if err == nil && op.Kind == policy.PutVM && op.VM.Host == t.host {
@@ -63,6 +80,14 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 		lists[k].note(d.Version, op)
 	}
 	return t.rebuild(lists)
+}
+
+// checkpoint returns the one that the program gets with the update in hand, whose edits have been made.
+func (t *tenant) checkpoint() checkpoint {
+	if t.turns <= 0 {
+		t.settled, t.next, t.turns = t.next, checkpoint{t.update, t.newest}, checkpointTurns
+	}
+	return t.settled
 }
 
 // longList is the length from which a list is worth another core, since the host's other tenants wait for it.
@@ -98,7 +123,7 @@ func (t *tenant) binding(a policy.Addr) (binding, uint32) {
 }
 
 func (t *tenant) rebind(v id.Version, op *policy.Op) error {
-	var cells [2]cell
+	var cells [3]cell
 	if err := t.reserve(len(cells)); err != nil {
 		return err
 	}
@@ -121,8 +146,22 @@ func (t *tenant) rebind(v id.Version, op *policy.Op) error {
 	if slices.Sort(groups[:len(vm.Groups)]); len(vm.Groups) > len(b.groups) {
 		size++
 	}
+	if b.ended == 0 && b.older != 0 && v > t.floor {
+		if was.ended != 0 { // No version lacks the VM.
+			b.older = was.older
+		}
+		*as[policy.Tenures](&cells[2]), size = t.tenures(b.older, groups[:len(vm.Groups)], v), 3
+	}
 	if b.host == t.host {
 		t.moved = append(t.moved, vm.Addr)
 	}
 	return t.put(bindingKey|key(vm.Addr), cells[:size])
+}
+
+// tenures are those of a form that follows the one in a cell.
+func (t *tenant) tenures(older uint32, groups []id.Group, from id.Version) policy.Tenures {
+	var cells [3]cell
+	copy(cells[:], t.cells[older:][:at[record](t.store, older).cells])
+	was := as[binding](&cells)
+	return as[policy.Tenures](&cells[2]).Next(unsafe.Slice(&was.groups[0], mostGroups), groups, from-was.from)
 }

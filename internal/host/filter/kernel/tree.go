@@ -68,11 +68,15 @@ func newTree(boxes []box, floor id.Version) []cell {
 	return appendTree(make([]cell, 0, treeSize(len(boxes))+fanout), boxes)
 }
 
-// appendTree divides boxes by their services or, where many have the same one, by their peers.
-func appendTree(cells []cell, boxes []box) []cell {
-	root, bounds := len(cells), boxes[0]
-	cells = append(cells, cell{})
-	if len(boxes) > 1 {
+// divide parts boxes by when they end, latest first, so that a search of one version passes over the others, and can go on
+// from each rule to the one that it replaced. Those that end together it parts by their services or, if crowded, by their peers.
+func divide(boxes []box) (parts [][]box, timed, crowded bool) {
+	if timed = slices.ContainsFunc(boxes, func(b box) bool { return b.to != boxes[0].to }); timed {
+		slices.SortFunc(boxes, func(a, b box) int { return cmp.Compare(b.to, a.to) })
+		if living := slices.IndexFunc(boxes, func(b box) bool { return b.to != id.Forever }); living > 0 {
+			return [][]box{boxes[:living], boxes[living:]}, true, false
+		}
+	} else {
 		slices.SortFunc(boxes, byService)
 		middle, sharing := boxes[len(boxes)/2].services.first, 0
 		for _, b := range boxes {
@@ -80,21 +84,29 @@ func appendTree(cells []cell, boxes []box) []cell {
 				sharing++
 			}
 		}
-		crowded := len(boxes) > fanout && sharing > len(boxes)/2
-		if crowded {
+		if crowded = len(boxes) > fanout && sharing > len(boxes)/2; crowded {
 			slices.SortFunc(boxes, byPeer)
 		}
-		each := 1
-		for each*fanout < len(boxes) {
-			each *= fanout
-		}
-		for part := range slices.Chunk(boxes, each) {
+	}
+	each := 1
+	for each*fanout < len(boxes) {
+		each *= fanout
+	}
+	return slices.AppendSeq(make([][]box, 0, fanout), slices.Chunk(boxes, each)), timed, crowded
+}
+
+func appendTree(cells []cell, boxes []box) []cell {
+	root, bounds := len(cells), boxes[0]
+	cells = append(cells, cell{})
+	if len(boxes) > 1 {
+		parts, timed, crowded := divide(boxes)
+		for _, part := range parts {
 			child := len(cells)
 			cells = appendTree(cells, part)
 			b := &as[node](&cells[child]).box
 			bounds = box{bounds.addrs.join(b.addrs), bounds.groups.join(b.groups), bounds.services.join(b.services), min(bounds.from, b.from), max(bounds.to, b.to)}
 		}
-		for child := root + 1; child < len(cells); child += int(as[node](&cells[child]).cells) {
+		for child := root + 1; child < len(cells) && !timed; child += int(as[node](&cells[child]).cells) {
 			if n := as[node](&cells[child]); !crowded {
 				n.rest = uint32(len(cells) - child)
 			} else if bounds.groups == noSpan {

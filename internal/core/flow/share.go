@@ -1,0 +1,32 @@
+package flow
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// A flood of costly verdicts would take the CPUs that carry other tenants' packets. So a VM pays for the effort beyond
+// what is free, at about ten times its cost, and gets only cheap verdicts while it owes too much.
+const (
+	freeEffort  = 1 << 14
+	EffortPrice = 64 * time.Nanosecond
+	MostOwed    = 100 * time.Millisecond
+)
+
+// judge gives policy.TooCostly if the VM has had its share. That drops the packet, and must decide nothing else.
+func (r *Room) judge(p *Passage, k key) policy.Verdict {
+	f := policy.Flow{From: k.peer(), To: r.VM, Proto: policy.Proto(k.proto), Port: k.service}
+	if k.way == outbound {
+		f.From, f.To = f.To, f.From
+	}
+	if r.paidAt > p.Now+MostOwed {
+		v, _ := p.Policy.JudgeWithin(r.Tenant, f, freeEffort)
+		return v
+	}
+	v, effort := p.Policy.JudgeWithin(r.Tenant, f, policy.MaxEffort)
+	if effort > freeEffort {
+		r.paidAt = max(r.paidAt, p.Now) + time.Duration(effort-freeEffort)*EffortPrice
+	}
+	return v
+}

@@ -1,0 +1,137 @@
+package kernel
+
+import (
+	"github.com/cilium/ebpf/asm"
+
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+)
+
+// A verdict's effort is the nodes and the forms that it visits, at about 7 ns each. Rules can be built to defeat their index, and
+// a flood of such verdicts would take the CPUs that carry other tenants' packets. So beyond freeEffort a VM has flow's share of one.
+const (
+	freeEffort = 1 << 12
+	// groupEffort is what it costs to find a group's tree, and roundEffort to read the ends' groups.
+	groupEffort, roundEffort = 2, 4
+)
+
+// form is an end's groups from a version on. They are in order, and end at a zero.
+type form struct {
+	cell    uint64
+	from    id.Version
+	groups  [32]id.Group
+	tenures [32]uint32 // a policy.Tenures, and then zeros
+}
+
+const mostGroups = len(binding{}.groups) + len(moreGroups{})
+
+// judgeWithinShare charges the room's VM for the verdict.
+func (p *program) judgeWithinShare() *uint64 {
+	q, paidAt := &p.query, &pageOf[roomHeader](p, &p.room, 0).paidAt
+	p.Set(&q.limit, policy.MaxEffort)
+	p.SetIf(gt(paidAt, add(&p.now, flow.MostOwed)), &q.limit, freeEffort)
+	verdict := p.judge()
+	p.If(all(gt(&q.effort, freeEffort), eq(&q.limit, policy.MaxEffort)), func() {
+		p.SetIf(lt(paidAt, &p.now), paidAt, &p.now)
+		p.Atomic(asm.AddAtomic, paidAt, mul(sub(&q.effort, freeEffort), flow.EffortPrice))
+	})
+	return verdict
+}
+
+// judge is policy.Table.JudgeWithin, for the flow.
+func (p *program) judge() *uint64 {
+	return p.function("judge", func() {
+		q, floor := &p.query, p.firstUnjudged()
+		p.Set(&q.service, or(shl(&p.flow.proto, 16), &p.flow.service))
+		p.Set(&q.effort, 0)
+		// Each side is allowed from its version on.
+		from, egress := p.beginSide(&p.flow.from)
+		to, ingress := p.beginSide(&p.flow.to)
+		p.Repeat(forever, func(*uint64) {
+			p.Set(&q.reached, egress)
+			p.SetIf(gt(ingress, egress), &q.reached, ingress)
+			p.ReturnIf(le(&q.reached, floor), 0)
+			p.rewind(from)
+			p.rewind(to)
+			p.If(eq(&q.reached, egress),
+				func() { p.extend(egress, floor, egressKey, from, to, &p.flow.to, packet.NoEgressRule) },
+				func() { p.extend(ingress, floor, ingressKey, to, from, &p.flow.from, packet.NoIngressRule) })
+		})
+		p.Abort()
+	})
+}
+
+// firstUnjudged is the floor or, if the flow's record was stamped since the tenant's checkpoint, that checkpoint's version.
+func (p *program) firstUnjudged() *uint64 {
+	first, found := p.Var(&p.floor), p.find(&p.fleet, or(tenantKey, &p.tenant))
+	p.If(eq(found, 0), p.Abort)
+	c := as[checkpoint](&cellOf[fact](p, &p.fleet, found).values[2])
+	p.SetIf(all(ge(shr(&p.flow.control, stampShift), or(&c.update, uint64(stampMark))), gt(&c.version, first)), first, &c.version)
+	return first
+}
+
+// beginSide gives an end's form, which rewind has yet to read, and its side's version. The outside needs no rule.
+func (p *program) beginSide(e *end) (*form, *uint64) {
+	f := bpf.New[form](p.Builder)
+	p.Set(&f.cell, &e.binding)
+	p.Set(&f.groups[0], 0)
+	p.Set(&f.from, id.Forever)
+	p.SetIf(eq(&e.vm, 0), &f.from, 0)
+	return f, p.Var(&f.from)
+}
+
+// rewind steps back to the form that holds just before the query's reached.
+func (p *program) rewind(f *form) {
+	q := &p.query
+	p.If(ge(&f.from, &q.reached), func() {
+		p.Repeat(forever, func(*uint64) {
+			p.If(eq(&f.cell, 0), p.Abort)
+			p.spend(1)
+			b := cellOf[binding](p, &p.store, &f.cell)
+			p.If(ge(&b.from, &q.reached), func() {
+				p.Set(&f.cell, &b.older)
+				p.Continue()
+			})
+			p.Set(&f.from, &b.from)
+			bpf.Copy(p.Builder, as[[len(b.groups)]id.Group](&f.groups), &b.groups)
+			rest, tenures := &f.groups[len(b.groups)], as[policy.Tenures](&f.tenures)
+			p.If(eq(&b.cells, 1), func() { p.Set(rest, 0) }, func() {
+				bpf.Copy(p.Builder, as[moreGroups](rest), cellOf[moreGroups](p, &p.store, add(&f.cell, 1)))
+			})
+			p.If(eq(&b.cells, 3), func() { bpf.Copy(p.Builder, tenures, cellOf[policy.Tenures](p, &p.store, add(&f.cell, 2))) }, func() {
+				for i := range as[cell](tenures) {
+					p.Set(&as[cell](tenures)[i], 0)
+				}
+			})
+			p.Break()
+		})
+	})
+}
+
+// spend ends the verdict once its effort is over the limit.
+func (p *program) spend(effort int) {
+	q := &p.query
+	p.Set(&q.effort, add(&q.effort, effort))
+	p.ReturnIf(gt(&q.effort, &q.limit), packet.FlowLimit)
+}
+
+// extend lowers a side's version as far as own's rules allow the flow. It ends the verdict if the version before denies it.
+func (p *program) extend(side, floor *uint64, rules key, own, peer *form, peerEnd *end, denial packet.Reason) {
+	q := &p.query
+	p.Set(&q.addr, &peerEnd.addr)
+	bpf.Copy(p.Builder, &q.peer, peer)
+	p.Loop(len(own.groups), func(i *uint64) {
+		group := p.Var(bpf.Element(p.Builder, own.groups[:], i))
+		p.If(either(eq(group, 0), le(&q.reached, floor)), p.Break)
+		p.spend(groupEffort)
+		p.Set(&q.joined, sub(&own.from, bpf.Element(p.Builder, own.tenures[:], i)))
+		p.SetIf(lt(&q.joined, floor), &q.joined, floor)
+		p.search(&p.store, p.find(&p.store, or(rules, group))) // Within search, find would be one function too deep for Linux 6.1.
+	})
+	p.If(gt(&q.reached, floor), func() { p.spend(roundEffort) }) // A search that was cut short denies nothing.
+	p.ReturnIf(eq(&q.reached, side), denial)
+	p.Set(side, &q.reached)
+}

@@ -1,0 +1,11 @@
+about: The eBPF program skips the versions before a checkpoint for a flow that it never judged by them.
+tests:
+  - package: internal/host/filter/kernel
+    run: TestAnOpenFlowPaysForALongWindowOnce
+    says: "wrongly allowed"
+edits:
+  - file: internal/host/filter/kernel/program_verdict.go
+    old: |
+      ge(shr(&p.flow.control, stampShift), or(&c.update, uint64(stampMark))),
+    new: |
+      
