@@ -290,19 +290,9 @@ func (q *question) barred(d policy.Direction, self end) policy.Verdict {
 // lately reports whether some version that a host may still enforce could allow this end's side of the flow.
 // It ignores when the facts lived, so it errs only towards a warning.
 func (q *question) lately(table *policy.Table, d policy.Direction, self, peer end) bool {
-	groupsOf := func(e end) (groups []id.Group) {
-		for _, span := range table.Spans(e.addr) {
-			groups = append(groups, span.Groups...)
-		}
-		slices.Sort(groups)
-		return slices.Compact(groups)
-	}
 	if self.vm == nil && !table.Bound(self.addr) {
 		allowed, _ := q.outsider(d, self)
 		return allowed || q.owns(self.addr) && peer.vm == nil // it may just have been detached
 	}
-	peerGroups := groupsOf(peer)
-	return (self.vm == nil || q.barred(d, self) == policy.Allow) && slices.ContainsFunc(groupsOf(self), func(g id.Group) bool {
-		return slices.ContainsFunc(table.Rules(g), func(r policy.RuleSpan) bool { return r.Matches(d, q.proto, q.port, peer.addr, peerGroups) })
-	})
+	return (self.vm == nil || q.barred(d, self) == policy.Allow) && table.MayAllow(d, self.addr, peer.addr, q.proto, q.port)
 }

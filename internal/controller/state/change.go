@@ -59,6 +59,9 @@ func (w *write) change(c *Change) *Error {
 		return refuse(CodeWindowFull, "",
 			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
 	}
+	if err := w.checkTurns(c.Tenant, ops); err != nil {
+		return err
+	}
 	follows := len(ops) == 0 || w.restatesPending(c, ed, ops)
 	w.storeTaken(ed)
 	w.store(ed.draft, e)

@@ -89,10 +89,7 @@ func (s *State) VM(owner id.Tenant, ref VMRef) *VM {
 
 // VMAt returns the tenant's VM that has the address, or nil.
 func (s *State) VMAt(owner id.Tenant, addr policy.Addr) *VM {
-	if spans := s.ledger.Table(owner).Spans(addr); len(spans) > 0 {
-		return s.FindVM(spans[len(spans)-1].ID)
-	}
-	return nil
+	return s.FindVM(s.ledger.Table(owner).Newest(addr).ID)
 }
 
 // VMs lists a tenant's VMs, or those of them that keep accepts if it is not nil.

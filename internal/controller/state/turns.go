@@ -1,0 +1,46 @@
+package state
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// A verdict takes a step for each time within the window that a flow is handed to a new rule, or to a new membership.
+// Only grants add such steps, so only they are refused. A turn is a version of the window that changes a group's rules, or a VM.
+const (
+	// Each group may have ownRuleTurns. Beyond those, a tenant's groups share sharedRuleTurns, since one VM may be in them all.
+	ownRuleTurns, sharedRuleTurns = 16, 1024
+	// After maxVMTurns, a VM joins no group that has a rule or is named by one.
+	maxVMTurns = 256
+)
+
+// checkTurns refuses a grant that would make verdicts too costly.
+func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *Error {
+	if !w.Revised() || w.ledger.Oldest(t) == id.Forever {
+		return nil
+	}
+	const waiting = "too many changes of %s are waiting for hosts, so for now it takes only revocations; try again shortly"
+	table := w.ledger.Table(t)
+	shared := sync.OnceValue(func() int { return table.RuleTurnsBeyond(ownRuleTurns) })
+	for i := range ops {
+		switch op := &ops[i]; {
+		case op.Kind == policy.AddRule && table.RuleTurns(op.Group) >= ownRuleTurns && shared() >= sharedRuleTurns:
+			return refuse(CodeWindowFull, "", waiting, "group "+op.Group.String())
+		case op.Kind == policy.PutVM && table.VMTurns(op.VM.Addr, maxVMTurns) == maxVMTurns:
+			was := table.Newest(op.VM.Addr).Groups
+			if slices.ContainsFunc(op.VM.Groups, func(g id.Group) bool { return !slices.Contains(was, g) && w.inRules(g) }) {
+				return refuse(CodeWindowFull, "", waiting, "VM "+op.VM.ID.String())
+			}
+		}
+	}
+	return nil
+}
+
+// inRules reports whether a group has a rule, or is the peer of one.
+func (s *State) inRules(g id.Group) bool {
+	use := s.groupUses[g]
+	return len(s.findGroup(g).rules()) > 0 || use != nil && len(use.referrers) > 0
+}
