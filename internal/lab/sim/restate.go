@@ -89,12 +89,15 @@ func (w *world) drainTwice(h *host) {
 	}))
 }
 
-// recordDrain records a request that some VMs be where they now are.
+// recordDrain records a request that some VMs be where they now are. It is no step of a tenant whose moves were all confirmed before.
 func (w *world) recordDrain(sent record.Time, v id.Version, moved []id.VM) {
 	for _, t := range w.tenants {
 		var moves []record.Edit
 		for _, vm := range w.vmsOf(t.id) {
-			if slices.Contains(moved, vm.ID) {
+			confirmed := func(c record.Change) bool {
+				return c.Tenant == record.Tenant(t.id) && c.Version == record.Version(vm.Placed) && c.Outcome == record.Enforced
+			}
+			if slices.Contains(moved, vm.ID) && !slices.ContainsFunc(w.rec.Changes, confirmed) {
 				moves = append(moves, record.Edit{Op: record.MoveVM, VM: record.VM(vm.ID), Host: record.Host(vm.Host)})
 			}
 		}
