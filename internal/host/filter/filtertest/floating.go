@@ -173,6 +173,34 @@ func aFlowKeepsItsAddress(w *world) {
 	}
 }
 
+// The host hears of the two changes apart, together, and in a snapshot.
+func aDetachedAddressComesBackWithNoFlows(w *world) {
+	a, out := w.boot(red, w.h1, clients), outsider(w.h1, stranger)
+	w.enforce(red, add(clients, allEgress), add(clients, from(0, https)))
+	own := w.open(a, out, ssh)
+	w.enforce(red, a.floats(site))
+	for _, between := range []func(){func() { w.push(w.h1) }, func() {}, nil} {
+		flows := []conversation{w.flow(out, a, https).via(site), w.flow(a, out, ssh).via(site), w.flow(a, out, dns).via(site)}
+		for _, keep := range []func(){func() {}, func() { w.reset(w.h1) }, func() { w.reload(w.h1, w.head()-2, w.head()) }} {
+			keep()
+			for _, f := range flows {
+				f.passesAs(site)
+			}
+		}
+		if w.change(red, a.floats(0)); between != nil {
+			between()
+		}
+		if w.change(red, a.floats(site)); between == nil {
+			w.reset(w.h1)
+		}
+		w.raiseFloor(w.head(), w.hosts()...)
+		flows[0].dropped()
+		flows[1].dropped()
+		flows[2].back.dropped()
+		own.passes()
+	}
+}
+
 func aFloatingAddressMovesWithTheFloor(w *world) {
 	w.enforce(red, add(servers, allIngress))
 	for _, h := range w.hosts() {

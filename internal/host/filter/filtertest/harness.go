@@ -143,6 +143,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"AFloatingAddressStandsForItsVM", aFloatingAddressStandsForItsVM},
 		{"ErrorsAndFragmentsAreTranslated", errorsAndFragmentsAreTranslated},
 		{"AFlowKeepsItsAddress", aFlowKeepsItsAddress},
+		{"ADetachedAddressComesBackWithNoFlows", aDetachedAddressComesBackWithNoFlows},
 		{"AFloatingAddressMovesWithTheFloor", aFloatingAddressMovesWithTheFloor},
 		{"TheWallHoldsThroughFloatingAddresses", theWallHoldsThroughFloatingAddresses},
 	} {
