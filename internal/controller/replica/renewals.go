@@ -148,7 +148,9 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 	}
 	u := out.add(to)
 	r.update(u, slot, q.token, q.head, limit, false)
-	if u.Omitted && elseInRound {
+	if q.Small && q.from.relay == 0 {
+		omitBeyondAPacket(u)
+	} else if u.Omitted && elseInRound {
 		u.From, u.Omitted = u.To, false // the grant waits for the round, and the host pulls nothing
 		r.rounds.wake([]int32{slot}, false)
 	}

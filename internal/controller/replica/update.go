@@ -44,6 +44,17 @@ func (r *Replica) limitAlone(slot int32) (limit int, elseInRound bool) {
 // packetsPerUpdate is about how many packets of an ordinary network the largest update takes.
 const packetsPerUpdate = 24
 
+// omitBeyondAPacket leaves an update that the network would split to be pulled.
+func omitBeyondAPacket(u *wire.Update) {
+	size := len(u.Edits) + len(u.Directory)
+	if u.Profile != nil {
+		size += len(wire.Marshal(u.Profile))
+	}
+	if size > wire.MaxUpdate/packetsPerUpdate {
+		u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
+	}
+}
+
 // sharedEdits returns the wide tenants' edits that any of some hosts lacks, or nil if they are too many or forgotten.
 // They are valid until the next call.
 func (r *Replica) sharedEdits(slots []int32) []byte {

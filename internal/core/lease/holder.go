@@ -22,6 +22,8 @@ type Holder struct {
 	tries int
 	// These are when the host asked for its newest lease, for its newest from a replica, and for its newest answer.
 	from, granted, answered time.Time
+	// began is when it first asked.
+	began time.Time
 	// took is how long the first answer from a replica took, to the newest request that has had one, made at timed.
 	took  time.Duration
 	timed time.Time
@@ -39,11 +41,17 @@ type Attempt struct {
 	Replica int
 	// Witnesses says to ask the panel too.
 	Witnesses bool
+	// Overdue says that a whole renewal has brought no grant that the host could use.
+	Overdue bool
 }
 
 // Ask arms a lease that runs from now. While no answer comes, attempts try other replicas, and then the witnesses too.
 func (h *Holder) Ask(now time.Time) Attempt {
 	a := Attempt{ID: wire.RequestID{Salt: h.salt, At: now.UnixNano()}, Replica: h.tries, Witnesses: h.tries >= 2}
+	if h.began.IsZero() {
+		h.began = now
+	}
+	a.Overdue = now.Sub(later(h.began, h.granted)) > timing.Renew*3/2
 	first := timing.Retry
 	if !h.Seated {
 		first = max(first, 2*h.took) // or thousands of hosts would multiply their requests just as replicas became slow

@@ -53,6 +53,8 @@ type Request struct {
 	CutOff bool `cbor:"7,keyasint,omitempty"`
 	// Behind says that the host has a grant and lacks its version. Only vouches can keep its lease while it pulls that.
 	Behind bool `cbor:"8,keyasint,omitempty"`
+	// Small asks for an answer in one packet, and leaves the rest to a pull. Fragments wait in a queue of the host's that others can fill.
+	Small bool `cbor:"55,keyasint,omitempty"`
 	// Kept is how many disks the host has set aside, once it knows.
 	Kept *int `cbor:"70,keyasint,omitzero"`
 }

@@ -11,6 +11,9 @@ import (
 // maxNodes bounds controllers, hosts and clones together.
 const maxNodes = 32
 
+// onePacket is the most that a datagram holds on an ordinary network without being split.
+const onePacket = 1472
+
 // The rates of clocks that the promises assume.
 const slowest, fastest = 0.99, 1.01
 
@@ -79,7 +82,7 @@ func (w *world) sendDatagram(sender *node, from, to policy.Endpoint, b []byte) {
 		w.fail(NoCrash, "%s sends a datagram of %d bytes", sender.name, len(b))
 	}
 	receiver, receive := w.listener(to)
-	if receiver == nil {
+	if receiver == nil || receiver.noFragments && len(b) > onePacket {
 		return
 	}
 	loss, b := w.linkLoss, slices.Clone(b)

@@ -110,6 +110,8 @@ type node struct {
 	lag, scramble time.Duration
 	// muted counts the faults that stop its control messages, and lossy those that lose a third of them.
 	muted, lossy int
+	// noFragments stops the datagrams for it that need more than a packet.
+	noFragments bool
 }
 
 func (n *node) clock() time.Time {
