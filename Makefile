@@ -63,14 +63,17 @@ test-dist: dist
 	packaging/test/guides.sh
 
 # It also needs all that test-qemu does, and the repository's history.
-test-upgrade: dist bin/guest.qcow2 bin/palisade_0.2.3.deb
+test-upgrade: dist bin/guest.qcow2 bin/palisade_0.2.3.deb bin/palisade_0.3.0.deb
 	packaging/test/upgrade.sh
+	packaging/test/rolling.sh
 
-bin/palisade_0.2.3.deb:
-	rm -rf bin/.0.2.3 && mkdir -p bin/.0.2.3
-	git archive 2efc5a8 | tar -x -C bin/.0.2.3
-	cd bin/.0.2.3 && sed -i 's/in amd64 arm64/in amd64/' packaging/dist.sh && packaging/dist.sh
-	mv bin/.0.2.3/dist/*.deb $@ && rm -r bin/.0.2.3
+COMMIT_0.2.3 := 2efc5a8
+COMMIT_0.3.0 := 4abb9fc
+bin/palisade_%.deb:
+	rm -rf bin/.$* && mkdir -p bin/.$*
+	git archive $(COMMIT_$*) | tar -x -C bin/.$*
+	cd bin/.$* && sed -i 's/in amd64 arm64/in amd64/' packaging/dist.sh && packaging/dist.sh
+	mv bin/.$*/dist/*.deb $@ && rm -r bin/.$*
 
 clean:
 	rm -rf bin dist
