@@ -51,6 +51,7 @@ unharmed() {
 	await states_agree # a command may be logged between two of its calls
 }
 
+churned=0
 # churn logs commands of most kinds, with a program and through a controller.
 churn() {
 	local name=passing-$((++churned))
@@ -102,6 +103,8 @@ unharmed "after the upgrade"
 expect "the guest's QEMU" "$(pgrep qemu-system)" "$qemu"
 acme vm reboot guest
 await guest_says "the disk says: kept"
+disks() { [ "$(ssh host-3 "find /var/lib/palisade/host -name 'disk*' -type f" | wc -l)" = "$1" ]; }
+await disks 1
 acme vm delete guest
-await ssh host-3 "! find /var/lib/palisade/host -name 'disk*' -type f | grep ."
+await disks 0
 echo "The upgrade from 0.3.0 works as written."
