@@ -45,6 +45,7 @@ type controller struct {
 	history    recorder
 	log        *consensus.Node
 	agreed     clock.Agreed
+	contact    contact
 	leadership atomic.Pointer[leadership]
 
 	stepWanted, sendWanted signal
@@ -82,6 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c := &controller{Config: cfg, stepWanted: newSignal(), sendWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	c.leadership.Store(new(leadership))
+	c.contact.hear(c.Now())
 	c.replica = replica.New(c.Now(), replica.Config{
 		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, WantStep: c.stepWanted.raise, WantSend: c.sendWanted.raise, Behind: c.behind,
 	})

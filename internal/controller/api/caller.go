@@ -32,6 +32,9 @@ type caller struct {
 	tenant  id.Tenant    // the one in the path; id.Fleet if there is none
 	hosts   int          // that hold that tenant
 
+	// fresh says that this replica has caught up since the request came, so that Peek is as good as a read.
+	fresh bool
+
 	answer  answer
 	payer   share.Holder
 	charged int    // bytes, in server.memory
@@ -67,8 +70,9 @@ func (c *caller) admit(who access, hasTenant bool) error {
 	c.hash = state.HashToken(secret)
 	var err *client.Error
 	identify := func(st *state.State) { err = c.identify(st, who, hasTenant) }
-	if c.server.backend.Peek(identify); err != nil && err.Code != client.CodeForbidden && err.Code != client.CodeOutdated {
-		// The token or the tenant may be too new for this replica.
+	c.server.backend.Peek(identify)
+	// The token or the tenant may be too new for this replica, and a name may have passed to another tenant.
+	if err == nil && hasTenant && c.namesAnyTenant() || err != nil && err.Code != client.CodeForbidden && err.Code != client.CodeOutdated {
 		if err := c.reserve(); err != nil {
 			return err
 		}
@@ -102,6 +106,15 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	}
 	c.tenant, c.hosts = tenant, len(st.Ledger().Members(tenant))
 	return nil
+}
+
+// namesAnyTenant reports whether the path has a name that is not bound to the token's own tenant.
+func (c *caller) namesAnyTenant() bool {
+	if !c.isOperator() {
+		return false
+	}
+	_, isID := id.ParseTenant(fold.Text(c.request.PathValue("tenant")))
+	return !isID
 }
 
 // now is the time by which tokens expire.

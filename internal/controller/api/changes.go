@@ -60,7 +60,7 @@ func (s *Server) editOne(ctx context.Context, in *Editing, body string, edit cli
 		return nil, err
 	}
 	change := &state.Change{}
-	if edit.CreateGroup != nil || edit.CreateVM != nil {
+	if r := callerOf(ctx).request; r.PathValue("group") == "" && r.PathValue("vm") == "" {
 		change.IfPolicy, version = version, 0
 	}
 	return s.change(ctx, in.Waiting, change, []client.Edit{edit}, version, func(_ int, _, field string) string {

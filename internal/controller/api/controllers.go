@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // membershipTimeout is under the time that clients give a change of members.
@@ -45,7 +45,10 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	Keyed
 	Controller string `path:"controller" doc:"An id or a name."`
 }) (*struct{}, error) {
+	c := callerOf(ctx)
 	var target consensus.NodeID
+	var version id.Version
+	var gone bool
 	err := s.read(ctx, func(st *state.State) error {
 		// A join that broke off may have left a record with no member, and a founder that never ran has no record.
 		target, _ = home.ParseID(client.ControllerID(in.Controller))
@@ -54,7 +57,8 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 				target = consensus.NodeID(record.Node)
 			}
 		}
-		if _, known := s.backend.Consensus().Status().Find(target); !known && controllerRecord(st, target) == nil {
+		_, known := s.backend.Consensus().Status().Find(target)
+		if version, gone = st.Ledger().Version(), !known && controllerRecord(st, target) == nil; gone && !c.hasBegun(st) {
 			return missing("controller", in.Controller)
 		}
 		return nil
@@ -62,8 +66,15 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
+	if gone {
+		_, err := s.submit(ctx, &state.Command{Settle: &state.Settle{Version: version}})
+		return nil, err
+	}
 	// Membership is not the state machine's, so the key is asked about before it changes.
 	if earlier, err := s.submit(ctx, &state.Command{Settle: &state.Settle{}}); err != nil || earlier.Replayed {
+		return nil, err
+	}
+	if err := c.begin(ctx, version); err != nil {
 		return nil, err
 	}
 	// The member goes first: one that outlived its record would only announce itself again.
@@ -80,11 +91,12 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: uint64(target)}})
-	if refusal, ok := errors.AsType[*state.Error](err); ok && refusal.Code == state.CodeNotFound {
-		err = nil
+	// The leader may have forgotten the record first. Until the state is Revised, that is refused.
+	result, err := s.submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: uint64(target)}})
+	if err != nil && (result.Err == nil || result.Err.Code != state.CodeNotFound) {
+		return nil, fail(client.CodeUnavailable, "", "the controller is no longer a member, but that could not be recorded (%v): repeat the request", err)
 	}
-	return nil, err
+	return nil, nil
 }
 
 // changeMembers bounds a change of the replicas' member list, and words its failure.
@@ -97,6 +109,8 @@ func (s *Server) changeMembers(ctx context.Context, change func(context.Context,
 		return err
 	case n.Err() != nil:
 		return noQuorum()
+	case ctx.Err() != nil: // it may have been made, or may yet be
+		return fail(client.CodeUnavailable, "", "%s", err)
 	default:
 		return fail(client.CodeConflict, "", "%s", err)
 	}

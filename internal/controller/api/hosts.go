@@ -46,29 +46,35 @@ func (s *Server) hostRoutes() {
 			})
 		})
 
-	action := func(name, summary string, command func(id.Host) (*state.Command, error)) {
+	action := func(name, summary string, command func(context.Context, id.Host) (*state.Command, error)) {
 		route(s, op(name+"-host", "POST "+one+"/"+name, operators, summary), func(ctx context.Context, in *hostWrite) (*reply[client.Host], error) {
 			h, err := s.resolveHost(ctx, in.Host)
 			if err != nil {
 				return nil, err
 			}
-			cmd, err := command(h)
+			cmd, err := command(ctx, h)
 			if err != nil {
 				return nil, err
 			}
-			if _, err := s.submit(ctx, cmd); err != nil {
+			result, err := s.submit(ctx, cmd)
+			if err != nil {
 				return nil, err
 			}
-			return s.getHost(ctx, client.HostID(h.String()))
+			var record state.Host
+			var exists bool
+			if s.backend.Peek(func(st *state.State) { record, exists = st.Host(h) }); !exists {
+				return nil, callerOf(ctx).alreadyApplied(result.Version)
+			}
+			return &reply[client.Host]{Body: describeHost(record, s.backend.Fleet())}, nil
 		})
 	}
-	action("cordon", "Keep new VMs off a host", func(h id.Host) (*state.Command, error) {
+	action("cordon", "Keep new VMs off a host", func(_ context.Context, h id.Host) (*state.Command, error) {
 		return &state.Command{CordonHost: &state.CordonHost{Host: h, Cordoned: true}}, nil
 	})
-	action("uncordon", "Let a host take new VMs again", func(h id.Host) (*state.Command, error) {
+	action("uncordon", "Let a host take new VMs again", func(_ context.Context, h id.Host) (*state.Command, error) {
 		return &state.Command{CordonHost: &state.CordonHost{Host: h}}, nil
 	})
-	action("revoke", "Stop accepting a host's certificate", func(h id.Host) (*state.Command, error) {
+	action("revoke", "Stop accepting a host's certificate", func(_ context.Context, h id.Host) (*state.Command, error) {
 		return &state.Command{RevokeHost: &state.HostCommand{Host: h}}, nil
 	})
 	action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", s.declareOff)
@@ -85,8 +91,15 @@ func (s *Server) hostRoutes() {
 }
 
 // declareOff refuses a host that is plainly alive: barriers would stop waiting for a filter that still passes traffic.
-func (s *Server) declareOff(h id.Host) (*state.Command, error) {
-	status := statusOfHost(s.backend.Fleet(), h)
+func (s *Server) declareOff(ctx context.Context, h id.Host) (*state.Command, error) {
+	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil { // the host may have joined since this replica's version
+		return nil, err
+	}
+	fleet, err := s.currentFleet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status := statusOfHost(fleet, h)
 	if status.State == rollout.HostLeased || status.State != rollout.HostOff && 0 < status.HeardAgo && status.HeardAgo < timing.Off {
 		return nil, fail(client.CodeConflict, "host", "the host was heard from just now, so it is not off: power it off, wait %v, and try again", timing.Off)
 	}
@@ -114,10 +127,22 @@ func (s *Server) drainHost(ctx context.Context, in *struct {
 }
 
 func (s *Server) listHosts(ctx context.Context, in *Paged) (*reply[client.Page[client.Host]], error) {
-	fleet := s.backend.Fleet()
-	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Host], error) {
-		return page(c, st, st.Hosts(in.last, in.Limit), func(h state.Host) client.Host { return describeHost(h, fleet) }), nil
+	found, err := view(ctx, s, func(st *state.State, c *caller) (client.Page[state.Host], error) {
+		return page(c, st, st.Hosts(in.last, in.Limit), func(h state.Host) state.Host { return h }), nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	hosts := found.Body
+	fleet, err := s.currentFleet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	out := client.Page[client.Host]{Items: make([]client.Host, len(hosts.Items)), Next: hosts.Next, Version: hosts.Version}
+	for i, h := range hosts.Items {
+		out.Items[i] = describeHost(h, fleet)
+	}
+	return &reply[client.Page[client.Host]]{Body: out}, nil
 }
 
 func (s *Server) getHost(ctx context.Context, ref client.HostID) (*reply[client.Host], error) {
@@ -125,7 +150,19 @@ func (s *Server) getHost(ctx context.Context, ref client.HostID) (*reply[client.
 	if err != nil {
 		return nil, err
 	}
-	return &reply[client.Host]{Body: describeHost(found.Body, s.backend.Fleet())}, nil
+	fleet, err := s.currentFleet(ctx)
+	return &reply[client.Host]{Body: describeHost(found.Body, fleet)}, err
+}
+
+// currentFleet must follow a linearizable read.
+func (s *Server) currentFleet(ctx context.Context) (rollout.Overview, error) {
+	callerOf(ctx).endTurn()
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if s.backend.AwaitFleet(ctx) != nil {
+		return rollout.Overview{}, noQuorum()
+	}
+	return s.backend.Fleet(), nil
 }
 
 func findHost(st *state.State, ref client.HostID) (state.Host, error) {
@@ -156,13 +193,14 @@ func (s *Server) hostForPlacement(ctx context.Context, ref client.HostID) (id.Ho
 	case !callerOf(ctx).isOperator():
 		return 0, fail(client.CodeForbidden, "host", "only an operator can choose a VM's host: leave it out")
 	}
-	// A change may name a thousand hosts, so only a miss is worth a linearizable read.
+	// A change may name a thousand hosts, so only the first is worth a linearizable read.
+	if !callerOf(ctx).fresh {
+		return s.resolveHost(ctx, ref)
+	}
 	var h state.Host
 	var err error
-	if s.backend.Peek(func(st *state.State) { h, err = findHost(st, ref) }); err == nil {
-		return h.ID, nil
-	}
-	return s.resolveHost(ctx, ref)
+	s.backend.Peek(func(st *state.State) { h, err = findHost(st, ref) })
+	return h.ID, err
 }
 
 func hostName(st *state.State, h id.Host) string {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 	"maps"
@@ -106,6 +107,27 @@ func (a *attempt) label(cmd *state.Command) {
 	cmd.IdempotencyKey, cmd.SentAfter, cmd.Digest = a.key, a.sentAfter, binary.BigEndian.Uint64(a.digest.Sum(nil))
 }
 
+// begunKey is the key under which the log notes that an attempt went on to act outside it.
+func (a *attempt) begunKey() string {
+	return fmt.Sprintf("begun %x %x", sha256.Sum256([]byte(a.key)), a.digest.Sum(nil))
+}
+
+// begin logs that the request is about to act outside the log, so that a retry can tell that its effect is its own.
+func (c *caller) begin(ctx context.Context, version id.Version) error {
+	own := c.attempt
+	if own == nil {
+		return nil
+	}
+	defer func() { c.attempt = own }()
+	c.attempt = &attempt{key: own.begunKey(), digest: own.digest}
+	_, err := c.server.submit(ctx, &state.Command{Settle: &state.Settle{Version: version}})
+	return err
+}
+
+func (c *caller) hasBegun(st *state.State) bool {
+	return c.attempt != nil && st.Answered(c.token, c.attempt.begunKey())
+}
+
 // settle makes a refusal that was reached outside the log the answer of the
 // request's key, and returns what to tell the caller: the key may have an answer already.
 func (c *caller) settle(err error) error {
@@ -137,7 +159,7 @@ func (c *caller) settleUnread(err error) error {
 }
 
 func (c *caller) alreadyApplied(version id.Version) *client.Error {
-	e := fail(client.CodeAlreadyApplied, "", "an earlier attempt with this idempotency key was applied at version %d, and its answer cannot be given again: do not send it again", version)
+	e := fail(client.CodeAlreadyApplied, "", "the request, or an earlier attempt with its idempotency key, was applied at version %d, but its answer can no longer be given: do not send it again", version)
 	e.Change = &client.Change{Version: client.Version(version), Epoch: formatEpoch(c.epoch), Stage: client.Committed}
 	if c.tenant != id.Fleet {
 		e.Change.Tenant = client.TenantID(c.tenant.String())

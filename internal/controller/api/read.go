@@ -52,9 +52,10 @@ func (s *Server) read(ctx context.Context, f func(*state.State) error) (outcome 
 	c := callerOf(ctx)
 	c.endTurn()
 	err := s.readFresh(ctx, func(st *state.State) {
-		if st.Authenticate(c.hash, s.now()) == nil {
+		if token := st.Authenticate(c.hash, s.now()); token == nil {
 			outcome = unknownToken()
 		} else {
+			c.token, c.fresh = token, true
 			outcome = f(st)
 		}
 	})

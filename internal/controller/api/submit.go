@@ -35,7 +35,8 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		return result, noQuorum()
 	}
 	if c.attempt != nil {
-		c.attempt.settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
+		logged := result.Version != 0 // see Command.Unrevise
+		c.attempt.settled = result.Replayed || logged && !cmd.LeavesKeyOpen(result.Err)
 		c.setVersion(result.Version)
 	}
 	switch {

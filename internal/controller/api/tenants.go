@@ -49,7 +49,7 @@ func (s *Server) createTenant(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	return s.tenantAfterWrite(result.Tenant)
+	return s.tenantAfterWrite(ctx, result.Tenant, result.Version)
 }
 
 func (s *Server) setQuota(ctx context.Context, in *struct {
@@ -64,13 +64,14 @@ func (s *Server) setQuota(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.submit(ctx, &state.Command{SetQuotas: set.Body}); err != nil {
+	result, err := s.submit(ctx, &state.Command{SetQuotas: set.Body})
+	if err != nil {
 		return nil, err
 	}
-	return s.tenantAfterWrite(set.Body.Tenant)
+	return s.tenantAfterWrite(ctx, set.Body.Tenant, result.Version)
 }
 
-func (s *Server) tenantAfterWrite(tenant id.Tenant) (*reply[client.Tenant], error) {
+func (s *Server) tenantAfterWrite(ctx context.Context, tenant id.Tenant, version id.Version) (*reply[client.Tenant], error) {
 	var out *reply[client.Tenant]
 	s.backend.Peek(func(st *state.State) {
 		if t, ok := st.Tenant(tenant); ok {
@@ -78,7 +79,7 @@ func (s *Server) tenantAfterWrite(tenant id.Tenant) (*reply[client.Tenant], erro
 		}
 	})
 	if out == nil {
-		return nil, missing("tenant", tenant.String())
+		return nil, callerOf(ctx).alreadyApplied(version)
 	}
 	return out, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -98,7 +99,9 @@ func (s *Server) createToken(ctx context.Context, in *struct {
 		}
 	})
 	if out == nil {
-		return nil, fail(client.CodeConflict, "", "an earlier request with this Idempotency-Key made the token %s, whose secret cannot be shown again: revoke it and make another", tokenID(result.Token))
+		made := callerOf(ctx).alreadyApplied(result.Version)
+		made.Message = fmt.Sprintf("the request made the token %s, which is gone or whose secret cannot be shown again: revoke it and make another", tokenID(result.Token))
+		return nil, made
 	}
 	out.Body.Secret = secret
 	return out, nil

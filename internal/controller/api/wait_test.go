@@ -119,7 +119,7 @@ func TestASecretThatWasLostIsNotReplacedByAnother(t *testing.T) {
 	create := func() answer {
 		return send(t, c, acme.Token.Secret, "POST /v1/tokens", `{"role": "tenant"}`, "Idempotency-Key", "k")
 	}
-	if first, second := create(), create(); !strings.Contains(first.body, `"secret":"pal_`) || second.err.Code != client.CodeConflict {
+	if first, second := create(), create(); !strings.Contains(first.body, `"secret":"pal_`) || second.err.Code != client.CodeAlreadyApplied {
 		t.Errorf("the first request got %s, and its retry %s", first.body, second.body)
 	}
 }

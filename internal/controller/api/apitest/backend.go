@@ -28,7 +28,9 @@ type Faults struct {
 	LoseAnswers int
 	// VMFailure, if set, is the reason why no VM starts.
 	VMFailure string
-	// Stale, if set, is what Peek shows until the next Read.
+	// Instead, if set, may return a command that commits in place of one that is submitted, which then fails.
+	Instead func(*state.Command) *state.Command
+	// Stale, if set, is what Peek and Fleet show until the next Read or Submit.
 	Stale *state.State
 	// Console is what every VM's console holds.
 	Console string
@@ -153,7 +155,14 @@ func (b *Backend) Submit(_ context.Context, c *state.Command) (state.Result, err
 	if b.faults.NoQuorum {
 		return state.Result{}, errNoQuorum
 	}
+	if b.faults.Instead != nil {
+		if other := b.faults.Instead(c); other != nil {
+			b.apply(other)
+			return state.Result{}, errNoQuorum
+		}
+	}
 	result := b.apply(c)
+	b.caughtUp.Store(true)
 	b.playHosts()
 	if b.faults.LoseAnswers > 0 {
 		b.faults.LoseAnswers--
@@ -178,11 +187,14 @@ func (b *Backend) Read(_ context.Context, read func(*state.State)) error {
 func (b *Backend) Peek(read func(*state.State)) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
+	read(b.shown())
+}
+
+func (b *Backend) shown() *state.State {
 	if b.faults.Stale != nil && !b.caughtUp.Load() {
-		read(b.faults.Stale)
-	} else {
-		read(b.state)
+		return b.faults.Stale
 	}
+	return b.state
 }
 
 // Await tests done after every command.
@@ -225,7 +237,7 @@ func (b *Backend) Fleet() rollout.Overview {
 	o := rollout.Overview{WitnessesAnswer: true}
 	for _, h := range slices.Sorted(slices.Values(b.hosts)) {
 		status := rollout.HostStatus{Host: h, State: rollout.HostLeased}
-		if record := b.state.Ledger().Host(h); record == nil {
+		if record := b.shown().Ledger().Host(h); record == nil {
 			continue
 		} else if record.Off {
 			status.State = rollout.HostOff
@@ -236,6 +248,9 @@ func (b *Backend) Fleet() rollout.Overview {
 	}
 	return o
 }
+
+// AwaitFleet has nothing to wait for.
+func (b *Backend) AwaitFleet(context.Context) error { return nil }
 
 // Time is this machine's.
 func (b *Backend) Time() time.Time { return time.Now() }
