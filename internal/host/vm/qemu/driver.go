@@ -92,6 +92,7 @@ func Open(cfg Config) (*Driver, error) {
 	if d.images, err = openImageCache(d.ctx, filepath.Join(cfg.Dir, "images")); err != nil {
 		cfg.Log.Error("cannot tidy the cache of images", "err", err)
 	}
+	d.watches.Go(func() { d.images.keepPruned(time.Tick(time.Hour), cfg.Log) })
 	if err := d.adoptAll(); err != nil {
 		d.Close()
 		return nil, err
@@ -186,7 +187,7 @@ func (d *Driver) Destroy(ctx context.Context, vmID id.VM) error {
 		return err
 	}
 	d.forget(vmID)
-	return d.images.prune(time.Now())
+	return nil
 }
 
 func (d *Driver) forget(vmID id.VM) {

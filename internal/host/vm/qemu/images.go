@@ -3,13 +3,15 @@ package qemu
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
+	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -117,10 +119,6 @@ func (c *imageCache) download(image vm.Image, cached string) error {
 	defer func() { _ = file.Cleanup() }()
 	sum := sha256.New()
 	if err := get(c.ctx, image.URL, io.MultiWriter(file, sum)); err != nil {
-		// Tenants see this error, and the URL may hold a credential.
-		if withURL, ok := errors.AsType[*url.Error](err); ok {
-			err = withURL.Err
-		}
 		return fmt.Errorf("fetching the image: %w", err)
 	}
 	if got := hex.EncodeToString(sum.Sum(nil)); got != image.SHA256 {
@@ -136,13 +134,13 @@ func get(ctx context.Context, address string, to io.Writer) error {
 	defer stalled.Stop()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
-		return err
+		return withoutURL(err)
 	}
 	// The checksum is of the file's bytes, so the client must not unpack them.
 	req.Header.Set("Accept-Encoding", "identity")
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
-		return err
+		return withoutURL(err)
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
@@ -158,6 +156,35 @@ func get(ctx context.Context, address string, to io.Writer) error {
 		total += n
 	}
 	return fmt.Errorf("it is over the limit of %d GiB", maxImageBytes>>30)
+}
+
+// withoutURL keeps of a request's error only what cannot quote a URL. Tenants see it, and
+// the image's URL, or one that the server redirects to, may hold a credential.
+func withoutURL(err error) error {
+	if network, ok := errors.AsType[*net.OpError](err); ok {
+		return network
+	}
+	if certificate, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return certificate
+	}
+	if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() || errors.Is(err, context.Canceled) {
+		return errors.New("the server did not answer in time")
+	}
+	return errors.New("the server hung up, gave a malformed answer, or a redirect that cannot be followed")
+}
+
+// keepPruned prunes at each tick, since an image falls due while no guest comes or goes.
+func (c *imageCache) keepPruned(ticks <-chan time.Time, log *slog.Logger) {
+	for {
+		select {
+		case now := <-ticks:
+			if err := c.prune(now); err != nil {
+				log.Warn("cannot remove an unused image", "err", err)
+			}
+		case <-c.ctx.Done():
+			return
+		}
+	}
 }
 
 // prune removes the images that no guest has used for keepUnused. Making or removing a link sets a file's ctime.

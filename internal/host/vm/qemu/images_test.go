@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -38,6 +39,9 @@ func serve(t *testing.T, content []byte) (vm.Image, *atomic.Int32) {
 			w.Header().Set("Content-Length", fmt.Sprint(maxImageBytes+1))
 		case "/cut":
 			w.Header().Set("Content-Length", "99")
+		case "/redirect":
+			w.Header().Set("Location", "http://127.0.0.1/%zz?"+r.URL.RawQuery)
+			w.WriteHeader(http.StatusFound)
 		case "/hang-up":
 			panic(http.ErrAbortHandler)
 		default:
@@ -93,6 +97,7 @@ func TestABadDownloadLeavesNothing(t *testing.T) {
 		"404 Not Found":   at("/missing"),
 		"over the limit":  at("/huge"),
 		"unexpected EOF":  at("/cut"),
+		"redirect":        at("/redirect"),
 		"fetching":        at("/hang-up"),
 	} {
 		err := cache.link(t.Context(), image, filepath.Join(dir, "base"))
@@ -108,6 +113,20 @@ func TestABadDownloadLeavesNothing(t *testing.T) {
 	partial, _ := os.ReadDir(cache.partialDir())
 	if len(top) != 1 || len(partial) != 0 {
 		t.Errorf("left behind: %v %v", top, partial)
+	}
+}
+
+func TestAnUnusedImageGoesWhileNothingElseHappens(t *testing.T) {
+	cache, err := openImageCache(t.Context(), t.TempDir())
+	must(t, err)
+	image, ticks := filepath.Join(cache.dir, "image"), make(chan time.Time)
+	must(t, os.WriteFile(image, nil, 0o600))
+	go cache.keepPruned(ticks, slog.New(slog.DiscardHandler))
+	for range 2 { // the second is taken once the first is done
+		ticks <- time.Now().Add(keepUnused + time.Hour)
+	}
+	if !missing(image) {
+		t.Error("the image is still there")
 	}
 }
 
