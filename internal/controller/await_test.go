@@ -4,7 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 func TestWaitersBehindABarrierAreNotTested(t *testing.T) {
@@ -38,5 +41,20 @@ func TestWaitersThatTheFloorPassedBeforeAreNotTested(t *testing.T) {
 	})
 	if left := len(ws.byTenant[1].waiters); !slices.Equal(tested, []id.Version{4, 5, 6}) || left != 9 {
 		t.Errorf("tested %v, and left %d", tested, left)
+	}
+}
+
+// The tenant has no facts, so no command touches it.
+func TestTheEndOfAHoldWakesEveryWaiter(t *testing.T) {
+	s := state.New()
+	s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revised: true}})
+	v := s.Apply(&state.Command{Restore: &state.Restore{Epoch: 2}}).Version
+	var ws waiters
+	ws.add(1, &waiter{from: v, done: func(s *state.State) bool { return s.Enforced(1, v) }, met: make(chan struct{})})
+	for _, resume := range []bool{false, true} {
+		ws.check(s, []replica.Applied{{Result: s.Apply(&state.Command{Rollout: &rollout.Command{Resume: resume}})}})
+		if woken := len(ws.byTenant) == 0; woken != resume {
+			t.Errorf("the hold has ended: %t; the waiter is woken: %t", resume, woken)
+		}
 	}
 }

@@ -62,21 +62,25 @@ func (ls loads) index(s slot, views []View) {
 	}
 }
 
-// loaders yields the hosts that hold a grant's barrier because they are loading the tenant. None does for longer than
-// a dead host could. After that it goes on denying the tenant, which harms only its own new VMs, and keeps its lease.
+// loaders yields the hosts that hold a grant's barrier because they are loading the tenant, or cannot say which they are.
+// None does for longer than a dead host could: it starts none of the tenant's VMs meanwhile, so it denies nothing that is granted.
+// But those that it kept off the network through a restore's hold are running, so the restore waits to the end.
 func (t *Tracker) loaders(now time.Time, w *window, version id.Version) iter.Seq[slot] {
-	holds := func(v View) bool {
-		i := v.load(w.tenant)
-		return i >= 0 && (v.Leased || v.ID.Joined() < version) && now.Sub(v.loading[i].began) < timing.Lease
-	}
+	patient := w.find(t.ledger.RestoredAt()) != nil
 	return func(yield func(slot) bool) {
-		if t.Age(now, version) >= timing.Lease {
+		if !patient && t.Age(now, version) >= timing.Lease {
 			return // a slow host may have said only just now that it is loading
 		}
-		for s := range t.loads.hosts[w.tenant] {
-			held, member := w.holds[s]
-			if member && w.before[held.index] < version && slices.ContainsFunc(t.Sessions(s), holds) && !yield(s) {
-				return
+		for _, tenant := range [...]id.Tenant{w.tenant, id.Fleet} {
+			holds := func(v View) bool {
+				i := v.load(tenant)
+				return i >= 0 && (v.Leased || v.ID.Joined() < version) && (patient || now.Sub(v.loading[i].began) < timing.Lease)
+			}
+			for s := range t.loads.hosts[tenant] {
+				held, member := w.holds[s]
+				if member && w.before[held.index] < version && slices.ContainsFunc(t.Sessions(s), holds) && !yield(s) {
+					return
+				}
 			}
 		}
 	}

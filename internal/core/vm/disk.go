@@ -1,6 +1,10 @@
 package vm
 
-import "github.com/palisade-cloud/palisade/internal/core/id"
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
 
 // Disk names all that one VM keeps on one host, from its placement there until it is deleted or moved.
 // A VM's id would not do: a log that is rolled back issues it again, and a VM can leave a host and return.
@@ -35,4 +39,13 @@ type Assignment struct {
 	Specs []Spec
 	// Discards are the disks that the log has ordered it to delete. It deletes no other.
 	Discards []Stored
+	// Unloaded are the tenants of Specs that the host's filter still denies, in order. The agent fills it in.
+	Unloaded []id.Tenant
+}
+
+// Waits reports whether a VM may not start yet. Grants wait only so long for a host that loads their tenant,
+// so one that started now could be denied what has been confirmed.
+func (a *Assignment) Waits(s Spec) bool {
+	_, unloaded := slices.BinarySearch(a.Unloaded, s.Tenant)
+	return unloaded && !s.Stopped
 }

@@ -19,6 +19,7 @@ type Ack struct {
 	Leased bool
 	// Loading are tenants new to the host. It denies them all traffic until they
 	// are loaded, which clears their revocations but opens none of their grants.
+	// id.Fleet stands for some that a restarted agent cannot name yet.
 	Loading []id.Tenant
 	Vouches *Vouches // only from a witness
 	Request *Request

@@ -73,6 +73,8 @@ type memo struct {
 	// UnboundAt is the profile's. Withholds says that the host serves no VM until a restore's hold ends.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	Withholds bool       `cbor:"61,keyasint,omitempty"`
+	// Tenants is how many the filter should hold.
+	Tenants int `cbor:"62,keyasint,omitempty"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.

@@ -12,10 +12,11 @@ import (
 
 // reports are the VMs' statuses. They travel with requests until a replica says that the state shows them.
 type reports struct {
-	vmsAt    id.Version // of the assignment
-	tenantOf map[id.VM]id.Tenant
-	statuses []vm.Status
-	kept     *int // how many disks are set aside, once that is known
+	vmsAt      id.Version // of the assignment
+	assignment vm.Assignment
+	tenantOf   map[id.VM]id.Tenant
+	statuses   []vm.Status
+	kept       *int // how many disks are set aside, once that is known
 	// unconfirmed is what is left to send. Only an answer to a request made after changedAt speaks of it.
 	unconfirmed []vm.Status
 	changedAt   time.Time
@@ -31,6 +32,19 @@ func (c *Core) assign(now time.Time, at id.Version, a vm.Assignment) {
 		r.tenantOf[spec.ID] = spec.Tenant
 	}
 	c.reportAgain(now, false)
+	c.handOver(a)
+}
+
+// handOver passes an assignment on, with the tenants that its VMs must wait for.
+func (c *Core) handOver(a vm.Assignment) {
+	a.Unloaded = nil
+	for _, spec := range a.Specs {
+		if !has(c.held, spec.Tenant) {
+			a.Unloaded = append(a.Unloaded, spec.Tenant)
+		}
+	}
+	slices.Sort(a.Unloaded)
+	c.reports.assignment = a
 	c.Env.Assign(a)
 }
 

@@ -87,6 +87,9 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	for i := range c.loading {
 		a.Loading = append(a.Loading, c.loading[i].tenant)
 	}
+	if c.profile == nil && len(c.held) < c.memo.Tenants { // only the last agent knew which
+		a.Loading = append(a.Loading, id.Fleet)
+	}
 	if c.memo.Seated || c.revokedAt != 0 { // it may have been revoked before it heard of its seat
 		a.Vouches = c.witness.Vouches(now)
 		a.Vouches.Addr, a.Vouches.RevokedAt = c.Addr, c.revokedAt
@@ -195,7 +198,9 @@ func (c *Core) finishLoads(now time.Time, loads []policy.Load) {
 	if len(loads) > 0 {
 		slices.Sort(c.held)
 		c.loading = slices.DeleteFunc(c.loading, func(l loading) bool { return has(c.held, l.tenant) })
-		c.reportAgain(now, true)
+		if c.reportAgain(now, true); len(c.reports.assignment.Unloaded) > 0 {
+			c.handOver(c.reports.assignment)
+		}
 		c.holder.Hurry() // grants wait to hear of this, and only a request is repeated if it is lost
 	}
 }
@@ -208,6 +213,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	}
 	m.UnboundAt, m.Withholds = profile.UnboundAt, m.Withholds && profile.Restoring != nil
 	tenants := m.tenants(profile)
+	m.Tenants = len(tenants)
 	if pulled != nil {
 		m.Keys = pulled.Keys
 	}

@@ -179,6 +179,7 @@ func (r *reconciler) reconcile(ctx context.Context) {
 				status.Reason = s.Reason
 			}
 			r.claim(ctx, spec, s)
+		case r.want.Waits(spec):
 		default:
 			if since := cmp.Or(r.waiting[spec.ID], time.Now()); clearing && time.Since(since) < clearPatience {
 				waiting[spec.ID] = since

@@ -93,3 +93,19 @@ func TestStartsWaitOnlySoLongForDestroys(t *testing.T) {
 		after(0, third, true, "beside destroys that have long hung")
 	})
 }
+
+func TestAVMStartsOnlyOnceItsTenantIsLoaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		driver := &fateDriver{fates: fates{}}
+		k := newReconciler(driver, func([]vm.Status, int) {}, slog.New(slog.DiscardHandler))
+		go k.run(t.Context())
+		specs := []vm.Spec{{ID: 1, Tenant: 1}, {ID: 2, Tenant: 2}}
+		for _, unloaded := range [][]id.Tenant{{2}, nil} {
+			k.assign(vm.Assignment{Specs: specs, Unloaded: unloaded})
+			time.Sleep(time.Minute)
+			if got := len(driver.List()); got != len(specs)-len(unloaded) {
+				t.Errorf("with tenants %v still to load, %d VMs run", unloaded, got)
+			}
+		}
+	})
+}

@@ -102,7 +102,7 @@ func (w *world) handOver(c *controller) {
 	}
 }
 
-// restore begins a new epoch, as a restore from a backup that lacks nothing would. It lasts as long as the hold.
+// restore begins a new epoch, as a restore from a backup that lacks nothing would. It lasts until it is enforced.
 func (w *world) restore(*controller) {
 	if w.restored || w.clonesCouldVouch() {
 		return
@@ -111,7 +111,7 @@ func (w *world) restore(*controller) {
 	ends := []func(){w.begin("restore", true), w.begin("restore", true, w.hosts...)}
 	w.submit(state.Command{Restore: &state.Restore{Epoch: w.truth.Ledger().Epoch() + 2}}, func(state.Result) {
 		w.every(func() time.Duration { return watchEvery }, func() bool {
-			if w.truth.Ledger().Held() {
+			if len(w.truth.RollingOut(0)) > 0 || w.truth.Ledger().Held() {
 				return true
 			}
 			w.saw(Resumed)

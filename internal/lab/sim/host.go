@@ -9,7 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
@@ -113,16 +112,11 @@ func (m *machine) observe(d userspace.Drop) {
 	m.dropped(d)
 }
 
-// starting reports whether a drop is because the host has yet to start a VM or to load its tenant.
-// Grants wait for a load, unless the host has had a fault or they have waited for as long as they may.
+// starting reports whether the host has yet to start a VM that it was given. Once it has, it has no excuse for a drop.
 func (m *machine) starting(target record.VM, reason packet.Reason) bool {
 	v := m.w.truth.FindVM(id.VM(target))
-	if !m.w.placed(target, m) || v.Reported != 0 {
-		return false
-	}
-	old := func(t record.Time) bool { return t != 0 && m.now.Sub(t) >= timing.Lease*98/100 }
-	placedLongAgo := slices.ContainsFunc(m.w.rec.Changes, func(c record.Change) bool { return id.Version(c.Version) == v.Placed && old(c.Answered) })
-	return reason == packet.NotRunning || (m.host.shaken() || old(m.pulling) || placedLongAgo) && !m.holds(v.Tenant)
+	return m.w.placed(target, m) && v.Reported == 0 &&
+		(reason == packet.NotRunning || !m.holds(v.Tenant) && !slices.ContainsFunc(m.guests, func(g *guest) bool { return g.ID == v.ID && g.Boot == v.Boot }))
 }
 
 func (m *machine) holds(t id.Tenant) bool {
@@ -311,6 +305,9 @@ func (p *process) Assign(a vm.Assignment) {
 		return gone
 	})
 	for _, s := range specs {
+		if a.Waits(s) {
+			continue
+		}
 		// One that has been moved away and back keeps its port, since the record could not show when its flows ended.
 		if i := slices.IndexFunc(p.guests, func(g *guest) bool { return g.ID == s.ID }); i >= 0 {
 			p.guests[i].Spec = s

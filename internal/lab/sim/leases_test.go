@@ -264,9 +264,7 @@ func TestALoadThatTheFilterRefusesIsNotCalledDone(t *testing.T) {
 		h.loadTime, h.reportTime, h.refusesLoads = 3*time.Second, time.Millisecond, true
 		end := w.begin("filter-error", true, h)
 		w.bring(loaded, h)
-		w.await(2*time.Second, "the VM to start", func() bool {
-			return slices.ContainsFunc(h.guests, func(g *guest) bool { return g.Tenant == loaded.id })
-		})
+		w.pass(time.Second)
 		channel, acks := w.channel(h), 0
 		h.tap = func(b []byte) {
 			var a wire.Ack
@@ -278,6 +276,9 @@ func TestALoadThatTheFilterRefusesIsNotCalledDone(t *testing.T) {
 		}
 		if w.pass(8 * time.Second); acks == 0 {
 			w.fail(Progress, "%s was silent", h.name)
+		}
+		if slices.ContainsFunc(h.guests, func(g *guest) bool { return g.Tenant == loaded.id }) {
+			w.fail(RunningIsLoaded, "%s has started a VM whose tenant it lacks", h.name)
 		}
 		h.tap, h.loadTime, h.refusesLoads = nil, 0, false
 		end()

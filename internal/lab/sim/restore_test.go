@@ -115,3 +115,13 @@ func TestAHostThatKeptItsAddressesServesThroughARestore(t *testing.T) {
 		w.changeNow(w.tenants[1], state.Edit{DeleteVM: &state.VMRef{ID: w.vmsOf(w.tenants[1].id)[0].ID}})
 	}, func(w *world, first, _ *host) { w.expectServing(first, w.tenants[0], true) })
 }
+
+// The story ends by checking that the host serves its tenant once the restore is enforced.
+func TestARestoreWaitsForAHostThatLoadsSlowlyAfterTheHold(t *testing.T) {
+	restoreStory(t, func(w *world, _, _ *host) {
+		w.changeNow(w.tenants[0], state.Edit{Detach: new(w.vmsOf(w.tenants[0].id)[0].Floating)})
+	}, func(w *world, first, second *host) {
+		withholds(w, first, second)
+		first.loadTime = 8 * time.Second
+	})
+}
