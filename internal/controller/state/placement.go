@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // slot is a host as placement sees it.
@@ -37,6 +38,8 @@ type placer struct {
 	base    *State
 	open    *btree.BTreeG[slot]
 	changed map[id.Host]slot
+	// oneTenant says that the command is a tenant's change.
+	oneTenant bool
 }
 
 func (s *State) newPlacer() *placer {
@@ -60,11 +63,20 @@ func (p *placer) count(h id.Host, size Size, by int) {
 	}
 }
 
+// crowded reports whether one more VM could take the host past its limit of tenants. Each that the operator's command has moved there may be another's.
+func (p *placer) crowded(s slot) bool {
+	tenants := len(p.base.ledger.Host(s.host).Tenants())
+	if !p.oneTenant {
+		tenants += max(0, s.vms-p.base.hosts[s.host].VMs)
+	}
+	return p.base.Revised() && tenants >= policy.MaxTenants
+}
+
 // choose gives a VM the least loaded open host with room, or returns zero. That
 // is the first in order, unless the VM is too large for hosts that are less loaded.
 func (p *placer) choose(size Size, avoid id.Host) (chosen id.Host) {
 	p.open.Scan(func(s slot) bool {
-		if s.host != avoid && s.fits(size) {
+		if s.host != avoid && s.fits(size) && !p.crowded(s) {
 			chosen = s.host
 		}
 		return chosen == 0 && s.load < 1e6
@@ -78,6 +90,9 @@ func (p *placer) choose(size Size, avoid id.Host) (chosen id.Host) {
 func (p *placer) noRoom(v *VM) *Error {
 	if p.open.Len() == 0 {
 		return refuse(CodeNoCapacity, "", "no host is live and open to new VMs, so VM %s has nowhere to run", v.Name)
+	}
+	if least, _ := p.open.Min(); least.fits(v.Size) && p.crowded(least) {
+		return refuse(CodeNoCapacity, "", "no host can take VM %s: those with room have VMs of %d tenants, which is the limit", v.Name, policy.MaxTenants)
 	}
 	return refuse(CodeNoCapacity, "", "no host that could take VM %s has %d CPUs and %d MiB of memory free", v.Name, v.Size.CPUs, v.Size.MemoryMiB)
 }
@@ -104,6 +119,7 @@ func (ed *editor) placeVMs() *Error {
 		return nil
 	}
 	p := ed.base.newPlacer()
+	p.oneTenant = true
 	for _, v := range leaving {
 		p.count(v.Host, v.Size, -1)
 	}
@@ -133,6 +149,8 @@ func (p *placer) bind(diff Diff[VM]) *Error {
 		return noHost(v.Host)
 	case (h.Cordoned || h.Revoked) && (diff.Before == nil || diff.Before.Host != v.Host):
 		return refuse(CodeConflict, "host", "host %s is cordoned or revoked, and takes no new VMs", h.Name)
+	case p.crowded(p.slot(h.ID)) && (diff.Before == nil || diff.Before.Host != v.Host):
+		return refuse(CodeNoCapacity, "host", "host %s has VMs of %d tenants, which is the limit, and takes no new VM", h.Name, policy.MaxTenants)
 	case !p.slot(h.ID).fits(v.Size):
 		return refuse(CodeNoCapacity, "", "the host of VM %s has no room for %d CPUs and %d MiB of memory", v.Name, v.Size.CPUs, v.Size.MemoryMiB)
 	}

@@ -42,6 +42,9 @@ type Edit struct {
 // ErrOutOfOrder reports an update that does not continue from the head.
 var ErrOutOfOrder = errors.New("the update does not continue from the head")
 
+// MaxTenants is how many tenants placement gives one host. Every filter can hold them, and load them all again.
+const MaxTenants = 8000
+
 // Set is all the policy that one host enforces. The zero value is empty and admits nothing.
 // It is not safe for concurrent use, except by readers alone.
 type Set struct {

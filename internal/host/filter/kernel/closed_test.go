@@ -26,14 +26,18 @@ func newCouple(t *testing.T) *couple {
 	c.server = policy.VM{ID: 2, Addr: filtertest.Pool.Addr + 2, Host: 1, Groups: []id.Group{2}}
 	c.sender = c.Plug(1, c.client.ID, c.client.Addr, func([]byte) {})
 	c.Plug(1, c.server.ID, c.server.Addr, func([]byte) { c.arrived++ })
-	ops := policy.AppendChange(nil, 0, policy.Op{Kind: policy.PutVM, VM: c.client}, policy.Op{Kind: policy.PutVM, VM: c.server},
-		addRule(1, allEgress), addRule(2, ingress(1, policy.UDP, 53)))
-	must(t, c.Apply(&policy.Update{
-		Epoch: 1, Reset: true, Network: &policy.Network{Pools: []policy.Prefix{filtertest.Pool}},
-		Loads: []policy.Load{{Tenant: 1, Table: policy.NewTable(), Ops: ops}},
-	}))
+	must(t, c.Apply(c.snapshot()))
 	c.lease(time.Hour)
 	return c
+}
+
+func (c *couple) snapshot() *policy.Update {
+	ops := policy.AppendChange(nil, 0, policy.Op{Kind: policy.PutVM, VM: c.client}, policy.Op{Kind: policy.PutVM, VM: c.server},
+		addRule(1, allEgress), addRule(2, ingress(1, policy.UDP, 53)))
+	return &policy.Update{
+		Epoch: 1, Reset: true, Network: &policy.Network{Pools: []policy.Prefix{filtertest.Pool}},
+		Loads: []policy.Load{{Tenant: 1, Table: policy.NewTable(), Ops: ops}},
+	}
 }
 
 // change applies each list of ops as a version, and leaves the floor.

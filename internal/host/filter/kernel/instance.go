@@ -21,7 +21,8 @@ import (
 type kernelMaps struct {
 	State       *ebpf.Map `ebpf:"state"`
 	Memo        *ebpf.Map `ebpf:"memo"`
-	Stores      *ebpf.Map `ebpf:"stores"`
+	Stores      *ebpf.Map `ebpf:"wide_stores"`
+	StoreIDs    *ebpf.Map `ebpf:"store_ids"`
 	Rooms       *ebpf.Map `ebpf:"rooms"`
 	Ports       *ebpf.Map `ebpf:"ports"`
 	Scratch     *ebpf.Map `ebpf:"scratch"`
@@ -47,11 +48,12 @@ var (
 
 func mapSpecs() *ebpf.CollectionSpec {
 	specs := map[string]*ebpf.MapSpec{
-		"state":  arraySpec[shared]("", unix.BPF_F_MMAPABLE),
-		"memo":   arraySpec[memo]("", 0),
-		"stores": {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: 1 << slotBits, InnerMap: storeSpec},
-		"rooms":  {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxRooms, InnerMap: roomSpec},
-		"ports":  {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 2 * maxRooms, Flags: unix.BPF_F_NO_PREALLOC},
+		"state":       arraySpec[shared]("", unix.BPF_F_MMAPABLE),
+		"memo":        arraySpec[memo]("", 0),
+		"wide_stores": {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxStores, InnerMap: storeSpec},
+		"store_ids":   arraySpec[[maxStores]uint32]("", unix.BPF_F_MMAPABLE),
+		"rooms":       {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxRooms, InnerMap: roomSpec},
+		"ports":       {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 2 * maxRooms, Flags: unix.BPF_F_NO_PREALLOC},
 	}
 	for name, spec := range specs {
 		spec.Name, spec.Pinning = name, ebpf.PinByName
@@ -99,7 +101,7 @@ func (in *instance) open(host id.Host) error {
 	if err := mapSpecs().LoadAndAssign(&in.kernelMaps, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: in.dir}}); err != nil {
 		return err
 	}
-	for _, m := range []*ebpf.Map{in.State, in.Memo, in.Stores, in.Rooms, in.Ports, in.Scratch, in.GateScratch} {
+	for _, m := range []*ebpf.Map{in.State, in.Memo, in.Stores, in.StoreIDs, in.Rooms, in.Ports, in.Scratch, in.GateScratch} {
 		in.closers = append(in.closers, func() { m.Close() })
 	}
 	state, err := share[shared](in.State)
@@ -118,8 +120,16 @@ func (in *instance) open(host id.Host) error {
 	}
 	in.memo = m.bytes[:min(m.length, filter.MaxMemo)]
 
+	storeIDs, err := share[uint32](in.StoreIDs)
+	if err != nil {
+		return err
+	}
+	in.closers = append(in.closers, func() { unshare(storeIDs) })
+	if err := in.widenStores(state[0].narrowIDs[:], storeIDs); err != nil {
+		return err
+	}
 	var slots []uint32
-	if in.tables.outerMap, slots, err = in.openOuterMap(in.Stores, storeSpec, state[0].storeIDs[:]); err != nil {
+	if in.tables.outerMap, slots, err = in.openOuterMap(in.Stores, storeSpec, storeIDs); err != nil {
 		return err
 	}
 	in.tables.state, in.rooms.ports, in.closers = in.state, in.Ports, append(in.closers, in.tables.close)
@@ -166,8 +176,9 @@ func (in *instance) load(name, licence string, code asm.Instructions) (*loaded, 
 
 // pinned reports whether the next agent would find all of the maps.
 func (in *instance) pinned() bool {
+	has := func(name string) bool { return unix.Access(filepath.Join(in.dir, name), unix.F_OK) == nil }
 	for name, spec := range mapSpecs().Maps {
-		if spec.Pinning == ebpf.PinByName && unix.Access(filepath.Join(in.dir, name), unix.F_OK) != nil {
+		if made := name == "wide_stores" || name == "store_ids"; spec.Pinning == ebpf.PinByName && !has(name) && (!made || !has(narrowStores)) {
 			return false
 		}
 	}

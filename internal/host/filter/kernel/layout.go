@@ -15,8 +15,9 @@ const format = 1
 // shared is the one value of the state map. The program reads only its start.
 type shared struct {
 	hostState
-	storeIDs [1 << slotBits]uint32
-	roomIDs  [maxRooms]uint32
+	// narrowIDs are those of the stores that release 0.3.0 left.
+	narrowIDs [1 << lowSlotBits]uint32
+	roomIDs   [maxRooms]uint32
 }
 
 type hostState struct {
@@ -32,15 +33,28 @@ type hostState struct {
 	tunnelDevice, outsideDevice uint32
 }
 
-// A storeRef is a store's slot in its outer map, below the number of bits in a hash of its index.
+// A storeRef has, from its low bits up: most of a store's slot in its outer map, the number of bits in a hash of its index, and the rest of the slot.
 type storeRef uint32
 
 const (
-	slotBits = 13
-	refBits  = 24
+	lowSlotBits = 13
+	lowSlotMask = 1<<lowSlotBits - 1
+	hashMask    = 1<<5 - 1
+	highSlotAt  = lowSlotBits + 5
+	refBits     = 24
+
+	// maxStores is enough for a snapshot of all that a host may hold, beside the one in force, and two that are on their way out.
+	maxStores = 1 << 15
 )
 
-func (r storeRef) slot() uint32 { return uint32(r) & (1<<slotBits - 1) }
+var _ [maxStores - 4*policy.MaxTenants]struct{}
+
+func newStoreRef(slot uint32, hashBits int) storeRef {
+	return storeRef(slot>>lowSlotBits<<highSlotAt | uint32(hashBits)<<lowSlotBits | slot&lowSlotMask)
+}
+
+func (r storeRef) slot() uint32  { return uint32(r>>highSlotAt<<lowSlotBits | r&lowSlotMask) }
+func (r storeRef) hashBits() int { return int(r >> lowSlotBits & hashMask) }
 
 // A store is an array of cells: a storeHeader, the index, and then records.
 type cell [8]uint64
@@ -71,7 +85,7 @@ const (
 // The kinds of record in the fleet's store. All but the trees are facts.
 const (
 	headKey       key = (iota + 5) << 32 // the epoch and the head
-	tenantKey                            // by tenant: its storeRef and its floor
+	tenantKey                            // by tenant: its storeRef, its floor and a checkpoint
 	localKey                             // by address of a VM on this host: its tenant and, if that is a floating address, its own
 	routeKey                             // by host: its tunnel's address and port
 	tunnelAddrKey                        // by address: how many tunnels have it
@@ -103,6 +117,7 @@ type binding struct {
 	older       uint32 // the form before from, unless that is since
 	ended       uint32 // not zero if the address has no VM from from on
 	// groups are in order, and end at a zero. If they do not fit they go on in a second cell.
+	// A form that follows another within the window has that cell, and its policy.Tenures in a third.
 	groups [3]id.Group
 }
 

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ type outerMap struct {
 
 	mu      sync.Mutex
 	taken   map[uint32]bool
+	full    uint32 // no slot up to this one is free
 	waiting sync.WaitGroup
 	closed  atomic.Bool
 }
@@ -69,12 +71,8 @@ func (o *outerMap) get(slot uint32) (*ebpf.Map, error) {
 
 // put returns as soon as the program can find the array.
 func (o *outerMap) put(array *ebpf.Map) (uint32, error) {
-	info, err := array.Info()
-	if err != nil {
-		return 0, err
-	}
 	o.mu.Lock()
-	slot := uint32(1)
+	slot := o.full + 1
 	for o.taken[slot] {
 		slot++
 	}
@@ -82,21 +80,29 @@ func (o *outerMap) put(array *ebpf.Map) (uint32, error) {
 		o.mu.Unlock()
 		return 0, fmt.Errorf("the kernel filter already has %d maps of the kind %q", slot-1, o.spec.Name)
 	}
-	o.taken[slot] = true
+	o.taken[slot], o.full = true, slot
 	o.mu.Unlock()
 
-	id, _ := info.ID()
-	atomic.StoreUint32(&o.ids[slot], uint32(id))
-	fd := uint32(array.FD())
-	err = untilSeen(&o.waiting, func() error { return o.outer.Put(slot, fd) }, func() bool {
-		held, _ := o.holds(slot) // If it cannot tell, the call will.
-		return held
-	})
-	if err != nil {
+	if err := o.fill(slot, array); err != nil {
 		o.free(slot)
 		return 0, fmt.Errorf("giving the kernel a map: %w", err)
 	}
 	return slot, nil
+}
+
+// fill gives the array to a slot that is empty, or has it already.
+func (o *outerMap) fill(slot uint32, array *ebpf.Map) error {
+	info, err := array.Info()
+	if err != nil {
+		return err
+	}
+	id, _ := info.ID()
+	atomic.StoreUint32(&o.ids[slot], uint32(id))
+	fd := uint32(array.FD())
+	return untilSeen(&o.waiting, func() error { return o.outer.Put(slot, fd) }, func() bool {
+		held, _ := o.holds(slot) // If it cannot tell, the call will.
+		return held
+	})
 }
 
 // untilSeen makes a call that ends by waiting for the kernel's readers, and returns as soon as its effect is seen.
@@ -127,11 +133,19 @@ func (o *outerMap) retire(slots ...uint32) {
 			return
 		}
 		defer blank.Close()
-		err = o.outer.Put(uint32(0), blank) // only for the wait
-		for _, slot := range slots {
-			if err == nil && !o.closed.Load() && o.outer.Delete(slot) == nil {
-				o.free(slot)
-			}
+		if o.outer.Put(uint32(0), blank) != nil { // only for the wait
+			return
+		}
+		// Each removal waits too, and those that run together wait together.
+		const together = 128
+		for part := range slices.Chunk(slots, 1+len(slots)/together) {
+			o.waiting.Go(func() {
+				for _, slot := range part {
+					if !o.closed.Load() && o.outer.Delete(slot) == nil {
+						o.free(slot)
+					}
+				}
+			})
 		}
 	})
 }
@@ -140,6 +154,7 @@ func (o *outerMap) free(slot uint32) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	delete(o.taken, slot)
+	o.full = min(o.full, slot-1)
 }
 
 func (o *outerMap) close() {

@@ -145,7 +145,8 @@ func (p *program) do(helper asm.BuiltinFunc, args ...any) {
 }
 
 func (p *program) sheetOf(store, n any) *sheet {
-	return bpf.Lookup[sheet](p.Builder, p.maps.Stores, p.Abort, and(store, 1<<slotBits-1), shr(n, sheetBits))
+	slot := or(shl(shr(store, highSlotAt), lowSlotBits), and(store, lowSlotMask))
+	return bpf.Lookup[sheet](p.Builder, p.maps.Stores, p.Abort, slot, shr(n, sheetBits))
 }
 
 func cellOf[T any](p *program, store, n any) *T {

@@ -25,7 +25,7 @@ func (p *program) find(store, k any) *uint64 {
 		last := bpf.Element(p.Builder, bpf.New[[1 << findingBits]finding](p.Builder)[:], add(shr(hash, 64-findingBits), store))
 		p.ReturnIf(all(eq(&last.name, name), eq(&last.update, &p.update)), &last.cell)
 
-		bits, found := p.Var(shr(store, slotBits)), p.Var(0)
+		bits, found := p.Var(and(shr(store, lowSlotBits), hashMask)), p.Var(0)
 		home := p.Var(shr(hash, sub(64, bits)))
 		p.Repeat(forever, func(i *uint64) {
 			p.If(eq(found, 0), func() {

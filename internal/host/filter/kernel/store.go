@@ -55,7 +55,7 @@ func (s *store) allocate(keys, cells int) error {
 
 // openStore takes over a store, without the records of any update that was not committed.
 func openStore(outerMap *outerMap, ref storeRef, committed uint64) (_ *store, err error) {
-	s := &store{outerMap: outerMap, bits: int(ref >> slotBits), ref: ref}
+	s := &store{outerMap: outerMap, bits: ref.hashBits(), ref: ref}
 	if s.array, err = outerMap.get(ref.slot()); err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (s *store) publish() (left []uint32, err error) {
 		if err != nil {
 			return nil, err
 		}
-		s.ref = storeRef(s.bits<<slotBits) | storeRef(slot)
+		s.ref = newStoreRef(slot, s.bits)
 	}
 	left, s.left = s.left, nil
 	return left, nil

@@ -25,8 +25,9 @@ type tables struct {
 	floating map[policy.Addr]struct{}
 	// failed says that the stores hold a part of an update.
 	failed bool
-	// replaced has the slots that the next commit puts out of use.
+	// replaced has the slots that the next commit puts out of use, and added those that were filled since the last.
 	replaced []uint32
+	added    map[uint32]bool
 
 	mu       sync.Mutex
 	prepared map[weak.Pointer[policy.Table]]*tenant
@@ -35,7 +36,7 @@ type tables struct {
 // open takes over the stores that the last commit leads to, and retires the rest of the slots.
 func (t *tables) open(slots []uint32) (err error) {
 	t.tenants, t.prepared = map[id.Tenant]*tenant{}, map[weak.Pointer[policy.Table]]*tenant{}
-	t.floating = map[policy.Addr]struct{}{}
+	t.floating, t.added = map[policy.Addr]struct{}{}, map[uint32]bool{}
 	if t.state.commit == 0 {
 		return t.apply(&policy.Update{Reset: true})
 	}
@@ -106,6 +107,10 @@ func (t *tables) apply(u *policy.Update) error {
 	t.failed = true
 	if u.Reset {
 		t.letGo()
+		// Nothing leads to what an update that failed has left, and this one may need the slots.
+		t.replaced = slices.DeleteFunc(t.replaced, func(slot uint32) bool { return t.added[slot] })
+		t.outerMap.retire(slices.Collect(maps.Keys(t.added))...)
+		clear(t.added)
 		fleet, err := newStore(t.outerMap, 2*len(u.Routes), 3*len(u.Routes))
 		if err != nil {
 			return err
@@ -119,11 +124,16 @@ func (t *tables) apply(u *policy.Update) error {
 	atomic.StoreUint64(&t.state.commit, t.fleet.update<<refBits|uint64(t.fleet.ref))
 	t.outerMap.retire(t.replaced...)
 	t.failed, t.replaced = false, nil
+	clear(t.added)
 	return t.hold(u)
 }
 
 func (t *tables) publish(s *store) error {
+	isNew := s.ref == 0
 	left, err := s.publish()
+	if isNew && err == nil {
+		t.added[s.ref.slot()] = true
+	}
 	t.replaced = append(t.replaced, left...)
 	return err
 }

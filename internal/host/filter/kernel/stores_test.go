@@ -1,0 +1,84 @@
+package kernel
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// reload is a snapshot of so many empty tenants, and then the couple's.
+func (c *couple) reload(others int) *policy.Update {
+	u := c.snapshot()
+	own := u.Loads[0]
+	u.Loads = nil
+	for i := range others {
+		u.Loads = append(u.Loads, policy.Load{Tenant: id.Tenant(2 + i), Table: policy.NewTable()})
+	}
+	u.Loads = append(u.Loads, own)
+	return u
+}
+
+func TestAHostOfManyTenantsLoadsThemAgain(t *testing.T) {
+	t.Parallel()
+	c := newCouple(t)
+	for range 2 {
+		must(t, c.Apply(c.reload(4200)))
+	}
+	if slot := c.instance.tables.tenants[1].ref.slot(); slot <= lowSlotMask {
+		t.Errorf("the last tenant has slot %d, which proves nothing of the high ones", slot)
+	}
+	if c.restart(); !c.passes(53) || c.passes(54) {
+		t.Error("the last tenant has the wrong verdicts")
+	}
+}
+
+func TestSnapshotsThatFailKeepNoSlots(t *testing.T) {
+	t.Parallel()
+	c := newCouple(t)
+	stores := c.instance.tables.outerMap
+	for range 5 {
+		u := c.reload(10)
+		u.Loads[10].Ops = policy.AppendChange(nil, 0, policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: 1, Groups: groupsFrom(1, mostGroups+1)}})
+		if c.Apply(u) == nil {
+			t.Fatal("the snapshot is taken")
+		}
+	}
+	if stores.waiting.Wait(); len(stores.taken) > 15 || !c.passes(53) {
+		t.Errorf("%d slots are taken, or the old version is gone", len(stores.taken))
+	}
+}
+
+func TestTheStoresOfRelease030AreTakenOver(t *testing.T) {
+	t.Parallel()
+	c := newCouple(t)
+	must(t, c.Apply(c.reload(30)))
+	in := c.instance
+	in.tables.outerMap.waiting.Wait()
+	narrow, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: 1 << lowSlotBits, InnerMap: storeSpec})
+	must(t, err)
+	defer narrow.Close()
+	for slot := range in.tables.outerMap.taken {
+		array, err := in.tables.outerMap.get(slot)
+		must(t, err)
+		must(t, errors.Join(narrow.Put(slot, array), array.Close()))
+		as[shared](in.state).narrowIDs[slot] = in.tables.outerMap.ids[slot]
+	}
+	token := in.state.token
+	must(t, c.Close())
+	c.do(func() error {
+		return errors.Join(narrow.Pin(filepath.Join(in.dir, narrowStores)), os.Remove(filepath.Join(in.dir, "wide_stores")), os.Remove(filepath.Join(in.dir, "store_ids")))
+	})
+	c.open()
+	for range 2 {
+		if c.instance.state.token != token || len(c.instance.tables.tenants) != 31 || !c.passes(53) || c.passes(54) {
+			t.Fatal("the policy is lost")
+		}
+		c.restart()
+	}
+}
