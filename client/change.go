@@ -148,10 +148,14 @@ const firstHold = time.Second
 func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change, error) {
 	o := optionsOf(opts)
 	r.key, r.ifMatch, r.noRetry, r.thread = o.key, o.ifMatch, o.noRetry, new(thread)
+	next := "?"
+	if strings.Contains(r.path, "?") {
+		next = "&"
+	}
 	if o.noWait {
-		r.path += "?wait=committed"
+		r.path += next + "wait=committed"
 	} else {
-		r.path += "?timeout=" + o.hold(0).String()
+		r.path += next + "timeout=" + o.hold(0).String()
 	}
 	change, err := fetch[Change](ctx, c, r)
 	if e, ok := errors.AsType[*Error](err); ok && e.Change != nil {

@@ -69,6 +69,8 @@ type UpdateGroup struct {
 type AddRule struct {
 	Group GroupID `json:"group"`
 	Rule  Rule    `json:"rule"`
+
+	KeepDescription bool `json:"keep_description,omitempty" doc:"If the rule has no description, give it that of the rule which this change last removed."`
 }
 
 // RemoveRule removes a rule, given by its id or by its content.

@@ -85,6 +85,11 @@ func (t *TenantClient) Delete(ctx context.Context, opts ...WriteOption) (*Change
 	return t.c.write(ctx, call{method: http.MethodDelete, path: t.path}, opts)
 }
 
+// DeleteIfEmpty is Delete, but fails with CodeInUse if the tenant has a VM.
+func (t *TenantClient) DeleteIfEmpty(ctx context.Context, opts ...WriteOption) (*Change, error) {
+	return t.c.write(ctx, call{method: http.MethodDelete, path: t.path + "?if_empty=true"}, opts)
+}
+
 // Change makes the edits as one atomic change, and waits until it is enforced
 // and the VMs that it starts are running. If the change was committed but the
 // wait failed, both results are set.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -108,13 +107,10 @@ func ruleCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		description := s.description()
-		if description == nil {
-			if description, err = s.describedAs(out[0].RemoveRule); err != nil {
-				return nil, err
-			}
+		in, err := additions(group, rules[1:], s.description())
+		for _, e := range in {
+			e.AddRule.KeepDescription = e.AddRule.Rule.Description == nil
 		}
-		in, err := additions(group, rules[1:], description)
 		return append(out, in...), err
 	})
 	replace.Flags().String("description", "", "what the new rules are for (default: the old rule's)")
@@ -136,20 +132,6 @@ func (s *Session) description() *string {
 		return nil
 	}
 	return new(s.Flags().Lookup("description").Value.String())
-}
-
-// describedAs returns the description of a rule that is to be removed. If there is no such rule, the change will say so.
-func (s *Session) describedAs(old *client.RemoveRule) (*string, error) {
-	g, err := s.Tenant.Group(s.Context(), old.Group)
-	if err != nil {
-		return nil, err
-	}
-	for _, r := range g.Rules {
-		if fold.Text(r.ID) == fold.Text(old.ID) || old.Rule != nil && slices.Contains(ruletext.Keys(r), ruletext.Keys(*old.Rule)[0]) {
-			return r.Description, nil
-		}
-	}
-	return nil, nil
 }
 
 // splitRules finds the rules among arguments, however they were quoted. A rule

@@ -39,3 +39,15 @@ func TestAJoinTokenNeedsAUse(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACommandCanRunAgainUnderItsKey(t *testing.T) {
+	_, operator, acme := setUp(t)
+	acme.sees("rule add default ingress tcp/22 from 192.0.2.0/24 --description office", "enforced")
+	for range 2 {
+		acme.sees("rule replace default ingress tcp/22 from 192.0.2.0/24 ingress tcp/22 from 192.0.2.0/25 --idempotency-key a", "enforced")
+	}
+	acme.sees("rule list default", "/25 +office")
+	for range 2 {
+		operator.sees("tenant delete acme --idempotency-key b", "enforced")
+	}
+}

@@ -109,15 +109,23 @@ func (s *Session) printTenant(tenant *client.Tenant, err error) error {
 func tenantDelete() *cobra.Command {
 	var withVMs bool
 	cmd := writeCommand("delete TENANT", "Delete a tenant with its groups and tokens", func(s *Session, args []string) error {
-		tenant, err := s.Client.Tenant(client.TenantID(args[0])).Get(s.Context())
-		if err != nil {
-			return err
-		}
-		if tenant.Usage.VMs > 0 && !withVMs {
-			return fmt.Errorf("tenant %s has VMs (%d): add --with-vms to delete them and their disks too", tenant.Name, tenant.Usage.VMs)
+		tenant := s.Client.Tenant(client.TenantID(args[0]))
+		remove := tenant.DeleteIfEmpty
+		if withVMs {
+			remove = tenant.Delete
 		}
 		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
-			return s.Client.Tenant(tenant.ID).Delete(ctx, opts...)
+			change, err := remove(ctx, opts...)
+			switch client.CodeOf(err) {
+			case client.CodeInUse:
+				err = fmt.Errorf("%w: add --with-vms to delete them and their disks too", err)
+			case client.CodeAlreadyApplied: // a retry no longer finds the name
+				if noWait, _ := s.Flags().GetBool("no-wait"); noWait {
+					return change, nil
+				}
+				return s.Client.Wait(ctx, change, opts...)
+			}
+			return change, err
 		})
 	})
 	cmd.Flags().BoolVar(&withVMs, "with-vms", false, "delete its VMs too")

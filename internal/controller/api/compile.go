@@ -61,7 +61,7 @@ func (c compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, err
 	case e.DeleteGroup != "":
 		out.DeleteGroup = new(groupRef(e.DeleteGroup))
 	case e.AddRule != nil:
-		out.AddRule = &state.AddRule{Group: groupRef(e.AddRule.Group)}
+		out.AddRule = &state.AddRule{Group: groupRef(e.AddRule.Group), KeepDescription: e.AddRule.KeepDescription}
 		out.AddRule.Rule, err = compileRule("rule", e.AddRule.Rule)
 	case e.RemoveRule != nil:
 		out.RemoveRule, err = compileRemoval(e.RemoveRule)

@@ -157,8 +157,9 @@ func (s *Server) applyPolicy(ctx context.Context, in *struct {
 			// This is also where the retry of an apply that succeeded ends up, so If-Match is not held against it.
 			return s.confirmPolicy(ctx, in.Waiting, p.current)
 		case ifMatch != 0 && ifMatch != p.current.version:
-			return nil, fail(client.CodeStale, "If-Match", "the groups or rules have changed since that etag was read: export them again, and redo your edit")
+			return nil, fail(client.CodeStale, "If-Match", "the groups, rules or members have changed since that etag was read: export them again, and redo your edit")
 		}
+		p.change.IgnoreMembers = ifMatch == 0 // the plan rests on the groups alone
 		out, err := s.commit(ctx, in.Waiting, &state.Command{Change: &p.change, Replans: true},
 			func(*state.Result) (goal, []client.EditResult) { return goal{tenant: c.tenant}, nil })
 		refusal, refused := errors.AsType[*state.Error](err)

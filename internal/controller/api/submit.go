@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // submit commits a command as the caller's. The state machine's refusal is returned as a *state.Error.
@@ -40,6 +41,9 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		c.setVersion(result.Version)
 	}
 	switch {
+	case result.Replayed && c.tenant != id.Fleet && result.Tenant != id.Fleet && result.Tenant != c.tenant: // the name has passed on
+		c.tenant = result.Tenant
+		return result, c.alreadyApplied(result.Version)
 	case result.Err == nil:
 		return result, nil
 	case result.Err.Code == state.CodeAlreadyApplied:

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -31,9 +30,10 @@ func (s *Server) tenantRoutes() {
 			InTenant
 			Keyed
 			Waiting
+			IfEmpty bool `query:"if_empty" doc:"Refuse with in_use if it has a VM."`
 		}) (*reply[client.Change], error) {
 			tenant := callerOf(ctx).tenant
-			return s.commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant}},
+			return s.commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant, IfEmpty: in.IfEmpty}},
 				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: tenant}, nil })
 		})
 }
@@ -45,7 +45,7 @@ func (s *Server) createTenant(ctx context.Context, in *struct {
 	if fold.Text(in.Body.Name) == string(client.Self) {
 		return nil, fail(client.CodeInvalid, "name", `"self" stands for the caller's own tenant: choose another name`)
 	}
-	result, err := s.submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: new(patched(state.DefaultQuotas(), in.Body.Quota))}})
+	result, err := s.submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: new(patchOf(in.Body.Quota).Over(state.DefaultQuotas()))}})
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +59,8 @@ func (s *Server) setQuota(ctx context.Context, in *struct {
 }) (*reply[client.Tenant], error) {
 	set, err := view(ctx, s, func(st *state.State, c *caller) (*state.SetQuotas, error) {
 		t, _ := st.Tenant(c.tenant)
-		return &state.SetQuotas{Tenant: t.ID, Quotas: patched(t.Quotas, in.Body)}, nil
+		patch := patchOf(in.Body)
+		return &state.SetQuotas{Tenant: t.ID, Patch: patch, Quotas: patch.Over(t.Quotas)}, nil // Quotas serves until the state is Revised
 	})
 	if err != nil {
 		return nil, err
@@ -84,17 +85,11 @@ func (s *Server) tenantAfterWrite(ctx context.Context, tenant id.Tenant, version
 	return out, nil
 }
 
-func patched(q state.Quotas, patch client.Quota) state.Quotas {
-	for limit, value := range map[*int]*int{
-		&q.VMs: patch.VMs, &q.CPUs: patch.CPUs, &q.MemoryMiB: patch.MemoryMiB, &q.Groups: patch.Groups, &q.Rules: patch.Rules,
-		&q.RulesPerGroup: patch.RulesPerGroup, &q.GroupsPerVM: patch.GroupsPerVM, &q.MembersPerGroup: patch.MembersPerGroup,
-	} {
-		if value != nil {
-			*limit = *value
-		}
+func patchOf(q client.Quota) *state.QuotaPatch {
+	return &state.QuotaPatch{
+		VMs: q.VMs, CPUs: q.CPUs, MemoryMiB: q.MemoryMiB, Groups: q.Groups, Rules: q.Rules, RulesPerGroup: q.RulesPerGroup,
+		GroupsPerVM: q.GroupsPerVM, MembersPerGroup: q.MembersPerGroup, Floating: q.Floating, TextMiB: q.TextMiB,
 	}
-	q.Floating, q.TextMiB = cmp.Or(patch.Floating, q.Floating), cmp.Or(patch.TextMiB, q.TextMiB)
-	return q
 }
 
 func describeTenant(st *state.State, t state.Tenant) client.Tenant {

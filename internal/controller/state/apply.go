@@ -103,7 +103,7 @@ func (w *write) dispatch(c *Command) *Error {
 	case c.SetQuotas != nil:
 		return w.setQuotas(c.SetQuotas)
 	case c.DeleteTenant != nil:
-		return w.deleteTenant(c.DeleteTenant.Tenant)
+		return w.deleteTenant(c.DeleteTenant)
 	case c.CordonHost != nil:
 		return w.onHost(c.CordonHost.Host, func(h *host) *Error { return w.cordonHost(h, c.CordonHost.Cordoned) })
 	case c.DrainHost != nil:

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -95,6 +97,14 @@ type Revoked struct {
 	Name string
 }
 
+// secretMark stands for the secret of a token that was revoked with its children kept. No token gets that
+// secret again: a child could then take its maker's place unnoticed, and outlive the revocation of that.
+type secretMark uint64
+
+const maxRetired = 10_000 // for one tenant
+
+func markOf(hash [32]byte) secretMark { return secretMark(binary.BigEndian.Uint64(hash[:])) }
+
 func (w *write) revokeToken(c *RevokeToken) *Error {
 	t := w.Token(c.Token)
 	if t == nil || !w.actor.reaches(t.Tenant) {
@@ -119,8 +129,16 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 		}
 		return refuse(CodeConflict, "token", "%s is the last operator token that never expires; create another first", t.ID)
 	}
+	kept := children[t.ID]
+	keeps := c.Children == KeepChildren && len(kept) > 0
+	if keeps && w.Revised() {
+		if len(w.retired[t.Tenant]) >= maxRetired && w.actor.Role != RoleOperator {
+			return refuse(CodeQuota, "", "%d tokens have been revoked with their children kept, which is the limit; ask the operator", maxRetired)
+		}
+		w.retired[t.Tenant] = append(w.retired[t.Tenant], markOf(t.Hash))
+	}
 	// Those that are kept pass to the token's own maker, or a leaked token could cut its children loose.
-	for _, child := range children[t.ID] {
+	for _, child := range kept {
 		adopted := *child
 		adopted.Parent = t.Parent
 		w.storeToken(&adopted)
@@ -131,7 +149,11 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 			w.result.Revoked = append(w.result.Revoked, Revoked{ID: t.ID, Name: t.Name})
 		}
 	}
-	w.recordTokens("revoke ", gone)
+	if keeps {
+		w.record(t.Tenant, fmt.Sprintf("revoke %s, and keep the tokens that it made (%d)", t, len(kept)))
+	} else {
+		w.recordTokens("revoke ", gone)
+	}
 	return nil
 }
 

@@ -15,15 +15,16 @@ type editor struct {
 	tenant   *tenant
 	operator bool
 	// The names that the change has taken, and with a zero id those that it has given up.
-	groupNames map[string]id.Group
-	vmNames    map[string]id.VM
-	deleted    []deletedGroup
-	rulesRead  int
-	whole      bool       // see Change.WholePolicy
-	boundText  bool       // see Change.BoundText
-	ifVersion  id.Version // of the edit in hand
-	regrants   bool       // an edit granted what was there; read only until the state is Revised
-	made       Made
+	groupNames         map[string]id.Group
+	vmNames            map[string]id.VM
+	deleted            []deletedGroup
+	rulesRead          int
+	whole              bool       // see Change.WholePolicy
+	boundText          bool       // see Change.BoundText
+	ifVersion          id.Version // of the edit in hand
+	regrants           bool       // an edit granted what was there; read only until the state is Revised
+	removedDescription string     // of the last rule that an edit removed
+	made               Made
 
 	quarantines []Quarantine // the tenant's, as the edits have left them
 	floating    overlay[policy.Addr, Floating]
@@ -87,9 +88,9 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	switch {
 	case t == nil || !w.actor.reaches(c.Tenant):
 		return nil, nil, noTenant(c.Tenant)
-	case len(c.Edits) > MaxEdits && !c.WholePolicy:
-		return nil, nil, refuse(CodeInvalid, "edits", "the change has %d edits; the limit is %d", len(c.Edits), MaxEdits)
-	case c.IfPolicy != 0 && c.IfPolicy != t.PolicyVersion:
+	case len(c.Edits) > MaxEdits && !c.WholePolicy && w.countEdits(c.Edits) > MaxEdits:
+		return nil, nil, refuse(CodeInvalid, "edits", "the change has %d edits; the limit is %d", w.countEdits(c.Edits), MaxEdits)
+	case c.IfPolicy != 0 && c.IfPolicy != t.PolicyVersion && (!c.IgnoreMembers || c.IfPolicy < t.GroupsVersion):
 		return nil, nil, mismatch("the tenant's policy", t.PolicyVersion, c.IfPolicy)
 	}
 	ed := &w.editor
@@ -110,6 +111,17 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	e := ed.effect()
 	ed.withholdRules(e.of(c.Tenant))
 	return ed, e, w.actor.covers(e)
+}
+
+// countEdits counts as the API does, whose one edit may set a group's rules and then its name or description.
+func (s *State) countEdits(edits []Edit) int {
+	n := len(edits)
+	for i := 1; i < len(edits) && s.Revised(); i++ {
+		if rules, rest := edits[i-1].SetRules, edits[i].UpdateGroup; rules != nil && rest != nil && rules.Group == rest.Group {
+			n--
+		}
+	}
+	return n
 }
 
 func (ed *editor) apply(e *Edit) *Error {

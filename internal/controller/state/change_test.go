@@ -118,10 +118,12 @@ func TestGroupsThatReferToEachOther(t *testing.T) {
 func TestConditionalChanges(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	read := f.change(createGroup("web"), createVM("a")).Version
-	f.change(createVM("b", "web"))
+	joined := f.change(createVM("b", "web")).Version
 	ifRead := func(e Edit) Edit { e.IfVersion = read; return e }
 	c := f.edits(ifRead(addRule("web", allowAll)), ifRead(addRule("web", tcp(1, "web"))), ifRead(addMember("web", "a")))
 	c.Change.IfPolicy = read
+	f.refused(c, CodeVersionMismatch, "policy")
+	c.Change.IfPolicy = joined
 	f.must(c)
 	f.refused(c, CodeVersionMismatch, "policy")
 	f.refused(f.edits(ifRead(deleteGroup("web"))), CodeVersionMismatch, "group web")
@@ -149,7 +151,7 @@ func TestQuotasRefuseOnlyGrowth(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createGroup("web", tcp(1, "web"), tcp(2, "web"), tcp(3, "web")), createGroup("db"), createVM("a", "web"), createVM("b"))
 	quotas := Quotas{VMs: 3, CPUs: 4, MemoryMiB: 4096, Groups: 3, Rules: 5, RulesPerGroup: 2, GroupsPerVM: 1, MembersPerGroup: 1}
-	f.must(Command{SetQuotas: &SetQuotas{f.tenant, quotas}})
+	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}})
 	for words, c := range map[string]Command{
 		"4 ingress rules": f.edits(addRule("web", allowAll)),
 		"6 rules":         f.edits(addRule("db", allowAll), addRule("db", tcp(1, "db"))),
@@ -164,7 +166,7 @@ func TestQuotasRefuseOnlyGrowth(t *testing.T) {
 	}
 	f.change(addRule("web", tcp(4, "web")), removeRule("web", tcp(1, "web")), addMember("db", "a"), removeMember("web", "a"))
 	quotas.GroupsPerVM = MaxGroupsPerVM + 1
-	f.refused(Command{SetQuotas: &SetQuotas{f.tenant, quotas}}, CodeInvalid)
+	f.refused(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}}, CodeInvalid)
 }
 
 func TestARepeatedEditWaitsForTheFirst(t *testing.T) {
@@ -190,7 +192,7 @@ func TestAFullWindowTakesOnlyRevocations(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	quotas := DefaultQuotas()
 	quotas.Rules = 250_000 // enough to fill the window
-	f.must(Command{SetQuotas: &SetQuotas{f.tenant, quotas}})
+	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}})
 	rules := make([]RuleSpec, 200)
 	for i := range rules {
 		rules[i] = tcp(uint16(i), "0.0.0.0/0")

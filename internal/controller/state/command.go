@@ -140,11 +140,14 @@ type CreateTenant struct {
 type SetQuotas struct {
 	Tenant id.Tenant `cbor:"1,keyasint"`
 	Quotas Quotas    `cbor:"2,keyasint"`
+	// Patch, if set, applies to the tenant's present quotas in place of Quotas.
+	Patch *QuotaPatch `cbor:"80,keyasint,omitzero"`
 }
 
 // DeleteTenant removes a tenant with its VMs, groups and tokens.
 type DeleteTenant struct {
-	Tenant id.Tenant `cbor:"1,keyasint"`
+	Tenant  id.Tenant `cbor:"1,keyasint"`
+	IfEmpty bool      `cbor:"80,keyasint,omitempty"` // of VMs
 }
 
 // CreateToken records a token by its hash. A replay (Result.Replayed) names the

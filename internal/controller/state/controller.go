@@ -62,6 +62,8 @@ func (w *write) putController(c Controller) *Error {
 		case old.Node == c.Node:
 		case fold.Text(old.Name) == fold.Text(c.Name):
 			return refuse(CodeNameTaken, "name", "there is a controller called %s already; choose another name, or remove that one first", c.Name)
+		case old.PeerAddr == c.PeerAddr && w.actor != nil && w.Revised():
+			return refuse(CodeConflict, "addresses", "the controller %s has that address; remove it first", old.Name)
 		default:
 			others = append(others, old)
 		}
@@ -77,6 +79,9 @@ func (w *write) putController(c Controller) *Error {
 
 func (w *write) removeController(node uint64) *Error {
 	i := slices.IndexFunc(w.controllers, func(c *Controller) bool { return c.Node == node })
+	if i < 0 && w.Revised() {
+		return nil // the leader and the operator both see to it
+	}
 	if i < 0 {
 		return refuse(CodeNotFound, "controller", "there is no controller with node id %d", node)
 	}

@@ -206,7 +206,10 @@ func (w *write) store(d *draft, e *effect) {
 	w.addresses.take(d.claimed, w.poolOpen)
 	for _, diff := range e.groups {
 		w.storeGroup(diff)
-		w.tenants[diff.either().Tenant].PolicyVersion = w.version
+		t := w.tenants[diff.either().Tenant]
+		if t.PolicyVersion = w.version; w.Revised() {
+			t.GroupsVersion = w.version
+		}
 	}
 	for _, diff := range e.vms {
 		was, now := diff.Before, diff.After
@@ -215,13 +218,12 @@ func (w *write) store(d *draft, e *effect) {
 		if was != nil && (now == nil || now.Host != was.Host || was.Floating != 0 && now.Floating != was.Floating) {
 			w.unbind(w.hosts[was.Host])
 		}
-		if was != nil && now != nil {
-			if !slices.Equal(was.Groups, now.Groups) {
-				w.tenants[now.Tenant].PolicyVersion = w.version
-			}
-			if sameSpec(was, now) {
-				continue
-			}
+		stays := was != nil && now != nil
+		if (stays || w.Revised()) && !slices.Equal(was.groups(), now.groups()) {
+			w.tenants[diff.either().Tenant].PolicyVersion = w.version
+		}
+		if stays && sameSpec(was, now) {
+			continue
 		}
 		for _, v := range [...]*VM{was, now} {
 			if v != nil {

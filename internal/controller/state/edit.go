@@ -12,6 +12,8 @@ type Change struct {
 	Edits  []Edit    `cbor:"2,keyasint"`
 	// IfPolicy, unless zero, must equal the tenant's PolicyVersion.
 	IfPolicy id.Version `cbor:"3,keyasint,omitempty"`
+	// IgnoreMembers lets IfPolicy hold for as long as no group or rule has changed since.
+	IgnoreMembers bool `cbor:"80,keyasint,omitempty"`
 	// WholePolicy lifts MaxEdits and MaxRulesPerChange, for a policy file whose size the submitter has held to the quota.
 	WholePolicy bool `cbor:"4,keyasint,omitempty"`
 	// BoundText holds the change to the quota of text. Those logged before 0.3.0 lack it, and must apply as they did.
@@ -61,6 +63,8 @@ type Edit struct {
 	Release *policy.Addr `cbor:"22,keyasint,omitzero"`
 }
 
+func (e Edit) keepsDescription() bool { return e.AddRule != nil && e.AddRule.KeepDescription }
+
 // RuleSpec is a rule whose peer group may still be a name.
 type RuleSpec struct {
 	Rule policy.Rule `cbor:"1,keyasint"`
@@ -88,6 +92,8 @@ type UpdateGroup struct {
 type AddRule struct {
 	Group GroupRef `cbor:"1,keyasint"`
 	Rule  RuleSpec `cbor:"2,keyasint"`
+	// KeepDescription gives a Rule that has none the description of the rule that the change last removed.
+	KeepDescription bool `cbor:"80,keyasint,omitempty"`
 }
 
 // RemoveRule removes a rule by id or, if Rule is set, by content. The group must have it.

@@ -216,7 +216,7 @@ func createVMs(name string, count int) Edit {
 }
 func deleteVM(name string) Edit         { return Edit{DeleteVM: &VMRef{Name: name}} }
 func deleteGroup(name string) Edit      { return Edit{DeleteGroup: &GroupRef{Name: name}} }
-func addRule(g string, r RuleSpec) Edit { return Edit{AddRule: &AddRule{named(g), r}} }
+func addRule(g string, r RuleSpec) Edit { return Edit{AddRule: &AddRule{Group: named(g), Rule: r}} }
 func removeRule(g string, r RuleSpec) Edit {
 	return Edit{RemoveRule: &RemoveRule{Group: named(g), Rule: &r}}
 }

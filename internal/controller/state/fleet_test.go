@@ -135,7 +135,7 @@ func TestDeleteATenant(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/30")
 	token := f.tenantToken(f.tenant)
 	f.change(createGroup("web", tcp(1, "web")), createVM("a", "web"))
-	deleted := f.must(Command{DeleteTenant: &DeleteTenant{f.tenant}}).Version
+	deleted := f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}}).Version
 	equal(t, "counts", f.Counts(), Counts{Hosts: 1, Addresses: 4, AddressesFree: 3, AddressesWaiting: 1})
 	equal(t, "token", f.Token(token), nil)
 	equal(t, "enforced at once", f.Enforced(f.tenant, deleted), false)

@@ -62,7 +62,9 @@ func keepPacked(c *Command) {
 		Request: c.Request, At: c.At, Actor: c.Actor, IdempotencyKey: c.IdempotencyKey, Digest: c.Digest, SentAfter: c.SentAfter,
 		Change: c.Change, Rollout: &rollout.Command{Advances: c.Rollout.Advances},
 	}
+	c.Change.IgnoreMembers = false
 	for i, e := range c.Change.Edits {
+		e.AddRule.KeepDescription = false
 		c.Change.Edits[i] = Edit{IfVersion: e.IfVersion, AddRule: e.AddRule, RemoveRule: e.RemoveRule, AddMember: e.AddMember, RemoveMember: e.RemoveMember}
 	}
 }

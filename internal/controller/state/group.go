@@ -75,8 +75,12 @@ func (ed *editor) addRule(a *AddRule) *Error {
 	} else {
 		g.Rules = slices.Insert(g.Rules, i, r)
 	}
-	if a.Rule.Description != nil {
-		if err := g.describeRule(r, *a.Rule.Description); err != nil {
+	description := a.Rule.Description
+	if description == nil && a.KeepDescription && ed.removedDescription != "" {
+		description = &ed.removedDescription
+	}
+	if description != nil {
+		if err := g.describeRule(r, *description); err != nil {
 			return err.within("rule")
 		}
 	}
@@ -101,6 +105,7 @@ func (ed *editor) removeRule(rm *RemoveRule) *Error {
 	} else if i = slices.IndexFunc(g.Rules, func(r policy.Rule) bool { return RuleID(g.ID, r) == rm.ID }); i < 0 {
 		return refuse(CodeNotFound, "rule", "group %s has no rule %s", g.Name, rm.ID)
 	}
+	ed.removedDescription = g.RuleDescription(g.Rules[i])
 	err = g.describeRule(g.Rules[i], "")
 	g.Rules = slices.Delete(g.Rules, i, i+1)
 	return err

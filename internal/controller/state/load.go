@@ -91,6 +91,7 @@ func (l *loader) load(p *part) error {
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		maps.Copy(s.followers, h.Followers)
 		maps.Copy(s.awaited, h.Awaited)
+		maps.Copy(s.retired, h.Retired)
 		for _, image := range h.Images {
 			s.images.Set(fold.Text(image.Name), image)
 		}

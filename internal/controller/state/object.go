@@ -70,7 +70,9 @@ type Tenant struct {
 	Created      Time      `cbor:"3,keyasint"`
 	Quotas       Quotas    `cbor:"4,keyasint"`
 	DefaultGroup id.Group  `cbor:"5,keyasint"`
-	// PolicyVersion is that of the last change to a group, a rule, or the groups of an existing VM.
+	// PolicyVersion is that of the last change to a group, a rule or a membership, and GroupsVersion to a group or a rule.
+	// Until the state is Revised, the first misses members that come or go with their VM, and the second is zero.
+	GroupsVersion id.Version   `cbor:"80,keyasint,omitempty"`
 	PolicyVersion id.Version   `cbor:"6,keyasint"`
 	Quarantines   []Quarantine `cbor:"7,keyasint,omitempty"`
 	// Lifted is the version that last ended its quarantines, and so gave hosts its rules back.

@@ -19,7 +19,10 @@ func (c *Command) packs() bool {
 	switch {
 	case c.Change != nil:
 		rest.Change = nil
-		return isZero(&rest) && !slices.ContainsFunc(c.Change.Edits, func(e Edit) bool {
+		return isZero(&rest) && !c.Change.IgnoreMembers && !slices.ContainsFunc(c.Change.Edits, func(e Edit) bool {
+			if e.keepsDescription() {
+				return true
+			}
 			e.IfVersion, e.AddRule, e.RemoveRule, e.AddMember, e.RemoveMember = 0, nil, nil, nil, nil
 			return e != Edit{}
 		})

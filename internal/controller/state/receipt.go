@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -52,10 +53,26 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 	case err != nil:
 		fresh.Answer = cbor.ByteString(marshal(err))
 	default:
+		if owner == id.Fleet && w.Revised() { // by the time of a replay, the name in an operator's request may be another tenant's
+			w.result.Tenant = cmp.Or(w.result.Tenant, c.tenant())
+		}
 		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(marshal(&w.result.Made))
 	}
 	w.keep(owner, &fresh)
 	return err
+}
+
+// tenant returns the existing tenant that the command is about, if any.
+func (c *Command) tenant() id.Tenant {
+	switch {
+	case c.Change != nil:
+		return c.Change.Tenant
+	case c.SetQuotas != nil:
+		return c.SetQuotas.Tenant
+	case c.DeleteTenant != nil:
+		return c.DeleteTenant.Tenant
+	}
+	return id.Fleet
 }
 
 func (w *write) keep(owner id.Tenant, r *receipt) {

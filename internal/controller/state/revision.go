@@ -1,6 +1,10 @@
 package state
 
-import "github.com/palisade-cloud/palisade/internal/core/id"
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
 
 // Release 0.3.1 refuses commands that 0.3.0 accepted, and applies others differently. A log must mean one
 // thing on every replica and at every replay, so those rules hold only from a command in the log that says so.
@@ -12,6 +16,9 @@ func (s *State) Revised() bool { return s.ledger.Revised() }
 // revise brings in the rules of 0.3.1, and adapts the stored records to them.
 func (w *write) revise() {
 	w.ledger.Revise()
+	for _, t := range w.tenants {
+		t.GroupsVersion = t.PolicyVersion
+	}
 	for _, h := range w.hosts {
 		w.unbind(h)
 	}
@@ -27,6 +34,22 @@ func (w *write) finishUpgrade() {
 
 // Unrevise fits a command to a log that replicas of 0.3.0 may still follow, or says why it cannot be logged there.
 func (c *Command) Unrevise() *Error {
+	switch {
+	case c.Expired != nil:
+		return untilUpgraded("delete expired tokens")
+	case c.DeleteTenant != nil && c.DeleteTenant.IfEmpty:
+		return untilUpgraded("delete a tenant only if it has no VMs (--with-vms deletes it in any case)")
+	case c.Change != nil && slices.ContainsFunc(c.Change.Edits, Edit.keepsDescription):
+		return untilUpgraded("carry a rule's description over (give it, with --description)")
+	case c.Change != nil:
+		c.Change.IgnoreMembers = false
+	case c.SetQuotas != nil:
+		c.SetQuotas.Patch = nil
+	}
 	c.unreviseReports()
 	return nil
+}
+
+func untilUpgraded(what string) *Error {
+	return refuse(CodeConflict, "", "until every controller runs release 0.3.1, they cannot %s", what)
 }

@@ -63,6 +63,7 @@ type header struct {
 	Followers          map[id.Tenant][]id.Version `cbor:"8,keyasint,omitempty"`
 	Awaited            map[id.Tenant][]awaited    `cbor:"20,keyasint,omitempty"`
 	FormerPools        []formerPool               `cbor:"21,keyasint,omitempty"`
+	Retired            map[id.Tenant][]secretMark `cbor:"80,keyasint,omitempty"`
 }
 
 // Snapshot captures the state without copying its VMs, groups or histories.
@@ -75,7 +76,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	tokens, groups, vms, floating := s.tokens.capture(), s.groups.capture(), s.vms.capture(), s.floating.capture()
 	head := header{
 		Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Images: s.images.Values(),
-		Controllers: s.controllers, ControllersChanged: s.controllersChanged, Followers: maps.Clone(s.followers),
+		Controllers: s.controllers, ControllersChanged: s.controllersChanged, Followers: maps.Clone(s.followers), Retired: maps.Clone(s.retired),
 	}
 	hosts := make([]Host, 0, len(s.hosts))
 	for _, h := range s.hosts {

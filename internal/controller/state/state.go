@@ -36,6 +36,7 @@ type State struct {
 	controllersChanged id.Version
 	addresses          addresses
 	followers          map[id.Tenant][]id.Version // see Enforced; only appended to and cut from the front
+	retired            map[id.Tenant][]secretMark // only appended to
 	requests           requests
 	receipts           *receipts
 	awaited            map[id.Tenant][]awaited // in order
@@ -83,6 +84,7 @@ func New() *State {
 		tenants:     map[id.Tenant]*tenant{},
 		hosts:       map[id.Host]*host{},
 		followers:   map[id.Tenant][]id.Version{},
+		retired:     map[id.Tenant][]secretMark{},
 		requests:    requests{seen: map[uint64]struct{}{}},
 		awaited:     map[id.Tenant][]awaited{},
 		groupUses:   map[id.Group]*groupUse{},

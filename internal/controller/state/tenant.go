@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -46,16 +47,38 @@ func (w *write) createTenant(c *CreateTenant) *Error {
 	return nil
 }
 
+// QuotaPatch sets the quotas that are not nil.
+type QuotaPatch struct {
+	_ struct{} `cbor:",toarray"`
+
+	VMs, CPUs, MemoryMiB, Groups, Rules, RulesPerGroup, GroupsPerVM, MembersPerGroup, Floating, TextMiB *int
+}
+
+// Over returns q as the patch alters it.
+func (p *QuotaPatch) Over(q Quotas) Quotas {
+	or := func(value *int, present int) int { return *cmp.Or(value, &present) }
+	return Quotas{
+		VMs: or(p.VMs, q.VMs), CPUs: or(p.CPUs, q.CPUs), MemoryMiB: or(p.MemoryMiB, q.MemoryMiB),
+		Groups: or(p.Groups, q.Groups), Rules: or(p.Rules, q.Rules), RulesPerGroup: or(p.RulesPerGroup, q.RulesPerGroup),
+		GroupsPerVM: or(p.GroupsPerVM, q.GroupsPerVM), MembersPerGroup: or(p.MembersPerGroup, q.MembersPerGroup),
+		Floating: cmp.Or(p.Floating, q.Floating), TextMiB: cmp.Or(p.TextMiB, q.TextMiB),
+	}
+}
+
 func (w *write) setQuotas(c *SetQuotas) *Error {
 	t := w.tenants[c.Tenant]
 	if t == nil {
 		return noTenant(c.Tenant)
 	}
-	if err := c.Quotas.check(); err != nil {
+	quotas := c.Quotas
+	if c.Patch != nil {
+		quotas = c.Patch.Over(t.Quotas)
+	}
+	if err := quotas.check(); err != nil {
 		return err
 	}
 	was := t.Quotas.String()
-	if t.Quotas = c.Quotas; t.Quotas.String() == was {
+	if t.Quotas = quotas; t.Quotas.String() == was {
 		return nil
 	}
 	w.record(t.ID, "set the quotas to "+t.Quotas.String())
@@ -63,10 +86,14 @@ func (w *write) setQuotas(c *SetQuotas) *Error {
 	return nil
 }
 
-func (w *write) deleteTenant(target id.Tenant) *Error {
+func (w *write) deleteTenant(c *DeleteTenant) *Error {
+	target := c.Tenant
 	t := w.tenants[target]
 	if t == nil {
 		return noTenant(target)
+	}
+	if c.IfEmpty && t.Usage.VMs > 0 {
+		return refuse(CodeInUse, "tenant", "tenant %s has VMs (%d)", t.Name, t.Usage.VMs)
 	}
 	d := w.newDraft()
 	for _, v := range t.vmNames.Values() {
@@ -89,6 +116,7 @@ func (w *write) deleteTenant(target id.Tenant) *Error {
 	}
 	delete(w.tenants, target)
 	w.tenantNames.Delete(fold.Text(t.Name))
+	delete(w.retired, target)
 	w.receipts.forget(target)
 	w.record(id.Fleet, fmt.Sprintf("delete tenant %s (%s)", t.Name, target), target)
 	return nil

@@ -79,6 +79,8 @@ func (w *write) createToken(c *CreateToken) *Error {
 		return refuse(CodeInvalid, "uses", "a join token needs at least one use, and no other token counts uses")
 	case w.tokenHashes[c.Hash] != nil:
 		return refuse(CodeConflict, "", "a token with that secret exists")
+	case slices.Contains(w.retired[c.Tenant], markOf(c.Hash)):
+		return refuse(CodeConflict, "", "a revoked token had that secret; make a new one")
 	}
 
 	if err := w.checkScope(c); err != nil {

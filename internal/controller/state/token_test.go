@@ -28,3 +28,13 @@ func TestTheTrailNamesEveryRevokedToken(t *testing.T) {
 	r := f.must(Command{RevokeToken: &RevokeToken{Token: leaked, Children: RevokeChildren}})
 	equal(t, "children named", strings.Count(r.Records[0].What, "child-"), 12)
 }
+
+func TestAChildCannotTakeItsMakersPlace(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	leaked := f.child(f.operator, "leaked", 0)
+	child := f.child(leaked, "child", 0)
+	r := f.must(Command{Actor: child, RevokeToken: &RevokeToken{Token: leaked, Children: KeepChildren}})
+	equal(t, "the trail says so", strings.Contains(r.Records[0].What, "keep the tokens"), true)
+	f.State = reload(t, f.State)
+	f.refused(Command{Actor: child, CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("leaked"), Parent: child}}, CodeConflict, "revoked")
+}

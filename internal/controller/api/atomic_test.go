@@ -1,0 +1,64 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+func TestQuotaChangesThatOverlapAreBothKept(t *testing.T) {
+	c, _ := withWeb(t)
+	ctx, acme := t.Context(), c.Operator.Tenant("acme")
+	var held *state.Command // has read the quotas, and is still on its way to the log
+	c.Set(apitest.Faults{Instead: func(cmd *state.Command) *state.Command {
+		held = cmd
+		return &state.Command{}
+	}})
+	send(t, c, c.Access.Token, "PATCH /v1/tenants/acme/quota", `{"vms": 0}`)
+	c.Set(apitest.Faults{})
+	must(acme.SetQuota(ctx, client.Quota{Groups: new(8)}))
+	must(c.Submit(ctx, held))
+	if q := must(acme.Get(ctx)).Quota; *q.VMs != 0 || *q.Groups != 8 {
+		t.Errorf("the quota is %d VMs and %d groups", *q.VMs, *q.Groups)
+	}
+}
+
+func TestOnlyAnEmptyTenantIsDeletedIfEmpty(t *testing.T) {
+	c, acme := withVM(t)
+	refusal(t, errOf(c.Operator.Tenant("acme").DeleteIfEmpty(t.Context())), client.CodeInUse, "has VMs")
+	must(acme.DeleteVM(t.Context(), "a"))
+	must(c.Operator.Tenant("acme").DeleteIfEmpty(t.Context()))
+}
+
+func TestIfMatchSeesMembersThatComeAndGoWithTheirVM(t *testing.T) {
+	_, acme := withWeb(t)
+	ctx := t.Context()
+	for _, edit := range []client.Edit{{CreateVM: &client.VMSpec{Name: "db", Groups: []client.GroupID{"web"}}}, {DeleteVM: "db"}} {
+		etag := must(acme.Export(ctx)).ETag
+		must(acme.Change(ctx, []client.Edit{edit}))
+		refusal(t, errOf(acme.Apply(ctx, "groups: {web: {rules: [ingress any from 0.0.0.0/0]}}", client.IfMatch(etag))), client.CodeStale)
+	}
+}
+
+func TestAReplayIsAboutTheTenantThatHadTheName(t *testing.T) {
+	c, first := withWeb(t)
+	ctx, acme := t.Context(), c.Operator.Tenant("acme")
+	must(acme.Delete(ctx, client.IdempotencyKey("k")))
+	must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
+	again, err := acme.Delete(ctx, client.IdempotencyKey("k"))
+	if refusal(t, err, client.CodeAlreadyApplied); again.Tenant != first.ID {
+		t.Errorf("got %+v, and the deleted tenant was %s", again, first.ID)
+	}
+}
+
+func TestAnEditOfRulesAndNameCountsOnce(t *testing.T) {
+	_, acme := withWeb(t)
+	edits := make([]client.Edit, state.MaxEdits)
+	for i := range edits {
+		edits[i].UpdateGroup = &client.UpdateGroup{Group: "web", GroupPatch: client.GroupPatch{Rules: &[]client.Rule{}, Description: new(fmt.Sprint(i))}}
+	}
+	must(acme.Change(t.Context(), edits))
+}
