@@ -88,6 +88,7 @@ func newPort(t testing.TB) *port {
 type lease struct {
 	*port
 	closed chan struct{}
+	wrap   func(net.Conn) net.Conn // or nil
 }
 
 func (l lease) Close() error { close(l.closed); return nil }
@@ -95,6 +96,9 @@ func (l lease) Close() error { close(l.closed); return nil }
 func (l lease) Accept() (net.Conn, error) {
 	select {
 	case conn := <-l.conns:
+		if l.wrap != nil {
+			conn = l.wrap(conn)
+		}
 		return conn, nil
 	case <-l.closed:
 		return nil, net.ErrClosed
@@ -106,6 +110,7 @@ type replica struct {
 	cfg  Config
 	port *port
 	list *list
+	wrap func(net.Conn) net.Conn // each connection that it accepts, unless nil
 }
 
 // cluster is a set of replicas on real sockets and disks.
@@ -172,7 +177,7 @@ func (c *cluster) open(id NodeID) (err error) {
 	r := c.replicas[id]
 	cfg := r.cfg
 	r.list = &list{}
-	cfg.Listener = lease{r.port, make(chan struct{})}
+	cfg.Listener = lease{r.port, make(chan struct{}), r.wrap}
 	if cfg.Machine == nil {
 		cfg.Machine = r.list
 	}

@@ -35,6 +35,7 @@ const (
 	raftLane lane = iota
 	sideLane
 	snapshotLane
+	beatLane // release 0.3.0 reads it as it does raftLane
 )
 
 // hello is the first frame in each direction.

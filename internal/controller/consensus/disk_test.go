@@ -124,16 +124,21 @@ func TestBadConfigurationIsRefused(t *testing.T) {
 	}
 }
 
+func limitFileSizes(t *testing.T, bytes uint64) (makeRoom func()) {
+	var usual syscall.Rlimit
+	check(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
+	makeRoom = func() { check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual)) }
+	t.Cleanup(makeRoom)
+	check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: bytes, Max: usual.Max}))
+	return makeRoom
+}
+
 // It is not parallel, because the limit on file sizes holds for the whole process.
 func TestFullDiskStopsTheReplicaAndLosesNothing(t *testing.T) {
 	c := stoppedSingle(t, 3).start(1)
 	r := c.replicas[1]
 	c.settle(1)
-	var usual syscall.Rlimit
-	check(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
-	makeRoom := func() { check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual)) }
-	defer makeRoom()
-	check(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 20, Max: usual.Max}))
+	makeRoom := limitFileSizes(t, 1<<20)
 
 	tooMuch := strings.Repeat("x", 2<<20)
 	check(t, r.Propose([]byte(tooMuch)))

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 
@@ -151,7 +152,10 @@ func replaceFile(path string, write func(*os.File) error) error {
 
 var errCorrupt = errors.New("corrupt")
 
-// corrupt describes damage to the data folder, and the way out.
+// corrupt describes damage to the data folder, and the way out. An error of the system, such as a full disk, is no damage.
 func corrupt(path string, cause error) error {
+	if errno, ofSystem := errors.AsType[syscall.Errno](cause); ofSystem && errno != syscall.ENOENT {
+		return fmt.Errorf("cannot use %s: %w", path, cause)
+	}
 	return fmt.Errorf("%s is %w (%w); move the data folder aside and start again to fetch it from the other replicas, or restore a backup if there are none", path, errCorrupt, cause)
 }

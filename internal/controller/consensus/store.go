@@ -58,14 +58,17 @@ func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
 			return nil, core.Saved{}, fmt.Errorf("cannot write to %s: %w", dataDir, err)
 		}
 	}
-	log, found, saved, err := readLog(dir, snapshotsOf(dataDir))
-	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), dir) { // a write was cut short
-		log, found, saved, err = readLog(dir, snapshotsOf(dataDir))
+	last, end, err := checkRecords(dir)
+	if err != nil {
+		return nil, core.Saved{}, corrupt(dir, err)
 	}
-	_, ofSystem := errors.AsType[*fs.PathError](err)
+	log, found, saved, err := readLog(dir, snapshotsOf(dataDir))
+	if errors.Is(err, io.ErrUnexpectedEOF) { // a write was cut short
+		if err = cutTail(last, end); err == nil {
+			log, found, saved, err = readLog(dir, snapshotsOf(dataDir))
+		}
+	}
 	switch {
-	case ofSystem:
-		return nil, saved, err
 	case err != nil:
 		return nil, saved, corrupt(dir, err)
 	case found.Format != storeFormat:
@@ -113,9 +116,6 @@ func readLog(dir string, files snapshots) (log *wal.WAL, found label, saved core
 			_ = log.Close()
 		}
 	}()
-	if err := checkTail(dir); err != nil {
-		return nil, found, saved, err
-	}
 	starts, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
 		return nil, found, saved, err

@@ -2,12 +2,11 @@ package consensus
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"google.golang.org/protobuf/proto"
@@ -16,30 +15,24 @@ import (
 // checkTail fails if the log's last segment is unreadable before its last write. The library would take a
 // zeroed sector or a damaged length anywhere in that segment for a torn tail, and drop all that follows.
 // Every sync covers at most one state record, so two past the damage prove that it was once synced.
-func checkTail(dir string) error {
-	names, err := fileutil.ReadDir(dir, fileutil.WithExt(".wal"))
+func checkTail(path string, end int64) error {
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	file, err := os.Open(filepath.Join(dir, slices.Max(names)))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
-	for record := new(walpb.Record); decoder.Decode(record) == nil; {
-		if record.GetType() == wal.CrcType {
-			decoder.UpdateCRC(record.GetCrc())
-		}
-	}
-	content, err := os.ReadFile(file.Name())
-	if err != nil {
-		return err
-	}
-	if end := decoder.LastOffset() &^ 7; countStates(content[end:]) >= 2 {
-		return fmt.Errorf("%s is unreadable at byte %d, before its end", filepath.Base(file.Name()), end)
+	if countStates(content[end:]) >= 2 {
+		return fmt.Errorf("%s is unreadable at byte %d, before its end", filepath.Base(path), end)
 	}
 	return nil
+}
+
+// cutTail drops a write that was cut short. The library's repair first copies the segment, which a full disk has no room for.
+func cutTail(path string, end int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(end), file.Sync(), file.Close())
 }
 
 // countStates finds state records. A frame starts at a multiple of 8, with its length in the low 7 of 8 bytes.

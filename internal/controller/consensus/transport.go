@@ -33,6 +33,7 @@ type transport struct {
 // peer holds what waits to go to one replica.
 type peer struct {
 	raft      sendQueue[core.Message]
+	beats     sendQueue[core.Message] // on a connection of their own, where they wait for no entry
 	side      sendQueue[[]byte]
 	snapshots queue[core.Message]
 }
@@ -78,9 +79,11 @@ func (t *transport) peer(id NodeID) *peer {
 	if _, known := t.addrs[id]; t.peers[id] != nil || !known {
 		return t.peers[id]
 	}
+	encode := func(b []byte, m core.Message) []byte { return m.Append(b) }
 	p := &peer{
-		raft: sendQueue[core.Message]{transport: t, to: id, purpose: raftLane, encode: func(b []byte, m core.Message) []byte { return m.Append(b) }},
-		side: sendQueue[[]byte]{transport: t, to: id, purpose: sideLane, encode: func(b, payload []byte) []byte { return append(b, payload...) }},
+		raft:  sendQueue[core.Message]{transport: t, to: id, purpose: raftLane, encode: encode},
+		beats: sendQueue[core.Message]{transport: t, to: id, purpose: beatLane, encode: encode},
+		side:  sendQueue[[]byte]{transport: t, to: id, purpose: sideLane, encode: func(b, payload []byte) []byte { return append(b, payload...) }},
 	}
 	t.peers[id] = p
 	t.spawn(func() { t.sendSnapshots(id, p) })
@@ -97,6 +100,10 @@ func (t *transport) add(m core.Message) {
 		p.snapshots.push(m)
 		return
 	}
+	if m.IsBeat() {
+		p.beats.add(m, 0)
+		return
+	}
 	size := 0
 	for _, command := range m.Commands {
 		size += len(command)
@@ -110,6 +117,7 @@ func (t *transport) add(m core.Message) {
 func (t *transport) flush(to NodeID) {
 	if p := t.peer(to); p != nil {
 		p.raft.flush()
+		p.beats.flush()
 	}
 }
 

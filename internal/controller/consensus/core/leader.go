@@ -28,9 +28,18 @@ type leaderState struct {
 	beat         bool          // the heartbeats now queued are the timer's, not a read's
 	slow         time.Duration // for which another voter would have been quicker, less the rest
 
+	trial *trial
+
 	successor     NodeID // no command is logged while it is set
 	successorTold bool
 	handOverEnds  uint64 // tick
+}
+
+// trial is an entry that the next member list must be seen to write. A voter whose disk hangs still answers heartbeats.
+type trial struct {
+	next  Membership
+	index uint64
+	asked uint64 // the tick of the latest request for the change
 }
 
 // follower is what one run of a member has acknowledged in this term.
@@ -93,7 +102,7 @@ func (c *Core) ProposeAsLeader(command []byte) error {
 }
 
 // Change asks the leader to commit the next member list. It declines, silently, while another change is open,
-// while a new voter has not caught up, or if the new list would have no quorum; the caller asks again.
+// while a new voter has not caught up, or until a quorum of the new list has shown that it writes; the caller asks again.
 func (c *Core) Change(next Membership) { c.request(Message{Change: &next}) }
 
 // HandTo asks the leader to pass leadership to a voter that is sure and reachable.
@@ -177,7 +186,7 @@ func (c *Core) append(r record) {
 	_ = c.raft.Propose(must(cbor.Marshal(r))) // refused only when far too much is uncommitted; proposers retry
 }
 
-// change logs a member list. The library drops it unless every earlier one in the log has been adopted.
+// change puts a member list on trial.
 func (c *Core) change(next Membership) {
 	if next.Version != c.members.Version+1 || c.lead.successor != 0 || !c.quorumReachable(next) {
 		return
@@ -192,7 +201,25 @@ func (c *Core) change(next Membership) {
 			return
 		}
 	}
-	_ = c.raft.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: must(cbor.Marshal(next))})
+	if c.lead.trial == nil {
+		c.lead.trial = &trial{index: c.disk.last + 1}
+		c.append(record{})
+	}
+	c.lead.trial.next, c.lead.trial.asked = next, c.ticks
+}
+
+// finishChange logs the member list that is on trial, once a quorum of it has written the trial's entry.
+// The library drops it unless every earlier one in the log has been adopted.
+func (c *Core) finishChange() {
+	t := c.lead.trial
+	switch {
+	case t == nil:
+	case c.ticks-t.asked > maxElectionTicks || t.next.Version != c.members.Version+1 || c.lead.successor != 0:
+		c.lead.trial = nil
+	case c.agreedBy(t.next, all, func(f follower) uint64 { return f.match }) >= t.index:
+		c.lead.trial = nil
+		_ = c.raft.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeUpdateNode.Enum(), Context: must(cbor.Marshal(t.next))})
+	}
 }
 
 // acknowledged takes a follower's answer.
@@ -272,6 +299,7 @@ func (c *Core) tickLeader() {
 		lead.successor = 0
 	}
 	c.yieldIfSlow()
+	c.finishChange()
 	for _, id := range c.cfg.Gone {
 		if next, err := c.members.Without(id); err == nil && c.ticks%retryTicks == 0 {
 			c.change(next)

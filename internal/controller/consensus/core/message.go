@@ -93,3 +93,8 @@ func must(b []byte, err error) []byte {
 	}
 	return b
 }
+
+// IsBeat reports whether the message only shows that its sender is there. It may overtake entries, and must not wait for them.
+func (m Message) IsBeat() bool {
+	return m.Probe != nil || m.Raft != nil && (m.Raft.GetType() == pb.MsgHeartbeat || m.Raft.GetType() == pb.MsgHeartbeatResp)
+}

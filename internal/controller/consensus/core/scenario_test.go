@@ -154,6 +154,13 @@ var serviceScenarios = map[string]scenario{
 		w.run(time.Second)
 		require(a.Status().Version == 0, "a live voter was removed beside a dead one")
 	},
+	"a change that would need a voter whose disk hangs is declined": func(w *world, a, b, c *node) {
+		c.stuck = true
+		smaller, _ := a.Status().Without(b.id)
+		a.Change(smaller)
+		w.run(time.Second)
+		require(a.Status().Version == 0, "a sound voter was removed beside one that cannot write")
+	},
 	"a voter that does not run is not promoted": func(w *world, a, _, _ *node) {
 		absent := w.add(a.members)
 		absent.Replica = nil

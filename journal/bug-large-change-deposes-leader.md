@@ -1,0 +1,15 @@
+# Large changes depose the leader on slow links
+
+Bug 57. Found by a model tester of the store.
+
+**How it showed.** On links of 100 Mbit/s, one tenant's 6 MB policy files caused election after election, and another tenant got 503.
+
+**Cause.** Heartbeats shared a connection with entries, and waited a second behind each.
+
+**Fix.** Heartbeats, their answers and the probes of speed have a connection of their own. A replica of 0.3.0 reads it like any other.
+
+**Test.** `TestHeartbeatsWaitForNoEntry` holds an entry in mid-flight to both followers, and has the leader confirm a read.
+
+**Cost.** One more connection each way between two controllers.
+
+**Still open.** With 400 ms between controllers, or syncs of 500 ms, no leader is elected: a vote lapses after 500 ms, and the rule for restarted voters rests on that. No attempt has been made on this half.
