@@ -37,5 +37,6 @@ error that goes out about a masqueraded packet has a right checksum of its own, 
 - The host needs `NFT_SOCKET`, and gives up a range of ports. A VM's source port is never kept.
 - A tenant has at most 8,192 connections from one host to one port of one server. A new address of the host's is used up to a second late.
 - SCTP, DCCP and UDP-Lite are masqueraded as protocols with no ports. No tracking helper, such as FTP's, sees a VM's flow.
-- Two searches of a trie for each packet out, one for each packet in, and 32 or more for a new flow. Not measured.
+- Two searches of a trie for each packet out, one for each packet in, and 32 or more for a new flow. On a busy machine, against 0.3.0 and with the sender's own time:
+  TCP 6.8 to 7.3 Gbit/s against 7.0 to 7.9; a datagram 16 µs against 13; a new flow 28 to 33 µs against 21 to 23, and 46 against 26 once a tenant has its whole share. The tunnel's figures were not taken again.
 - Five more pinned maps. The old ones keep their format.

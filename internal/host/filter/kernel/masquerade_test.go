@@ -264,7 +264,10 @@ func TestTenantsShareThePortsToOneService(t *testing.T) {
 		for i := range lastNATPort - firstNATPort + 1 {
 			send(1+i, "")
 		}
-		if s.Settle(); s.arrives(resolver, first, seen, 1, patience) == nil {
+		if s.Settle(); tenant == 2 && s.h1.mappings() > 1+(lastNATPort-firstNATPort+1)/2 {
+			t.Errorf("one tenant has %d of the ports", s.h1.mappings()-1)
+		}
+		if s.arrives(resolver, first, seen, 1, patience) == nil {
 			t.Error("the first tenant has lost its flow")
 		}
 	}

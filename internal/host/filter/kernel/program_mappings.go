@@ -14,8 +14,8 @@ import (
 // group than are free, so it gets half of what the others leave. Beyond that it reuses what it has left idle longest.
 const (
 	groupSize = 32
-	// groupsTried is how many a new flow draws before it does so.
-	groupsTried = 8
+	// A new flow draws the first number of groups before it does so, and the second before it is refused.
+	groupsToReuse, groupsToRefuse = 3, 8
 	// spins is how often a lock is tried. Its holder is running on another CPU, for some microseconds.
 	spins = 1 << 16
 )
@@ -171,7 +171,8 @@ func (g *gateProgram) addMapping(hasPort bpf.Cond) *uint64 {
 func (g *gateProgram) choosePort() *uint64 {
 	return g.function("choose_port", func() {
 		longest, reusable := g.Var(0), g.Var(0)
-		g.Loop(groupsTried, func(*uint64) {
+		g.Loop(groupsToRefuse, func(drawn *uint64) {
+			g.If(all(ge(drawn, groupsToReuse), ne(reusable, 0)), g.Break)
 			random := g.Helper(asm.FnGetPrandomU32)
 			first := g.Var(add(firstNATPort, and(random, lastNATPort-firstNATPort)))
 			own, free, freePort := g.Var(0), g.Var(0), g.Var(0)
