@@ -14,6 +14,7 @@ type EnrolHostRequest struct {
 	CPUs      int    `json:"cpus"`
 	MemoryMiB int    `json:"memory_mib"`
 	CSR       string `json:"csr" doc:"PEM, for an ECDSA P-256 key. Only the key is used."`
+	Address   string `json:"address,omitempty" doc:"The IPv4 address of its tunnel. One that lies in a pool is refused."`
 }
 
 // HostEnrolment is all that an agent needs to connect.

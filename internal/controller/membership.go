@@ -33,23 +33,45 @@ func (c *controller) takeSeat(ctx context.Context) {
 }
 
 func (c *controller) trySeat(ctx context.Context) error {
-	record, recorded := c.Node.Record(), false
-	if err := c.log.Read(ctx); err != nil {
-		return err
-	}
-	err := c.Await(ctx, id.Fleet, func(s *state.State) bool {
-		recorded = slices.ContainsFunc(s.Controllers(), func(r *state.Controller) bool { return *r == record })
-		return s.Ledger().Epoch() != 0
-	})
+	record, err := c.Node.Record()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	if err := c.log.Read(ctx); err != nil {
+		return err
+	}
+	if err := c.Await(ctx, id.Fleet, func(s *state.State) bool { return s.Ledger().Epoch() != 0 }); err != nil {
+		return err
+	}
+	brief, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
-	if err := c.log.AddMember(ctx, consensus.Member{ID: c.Node.ID, Addr: record.PeerAddr, Voter: c.Node.Voter}); err != nil || recorded {
+	if err := c.log.AddMember(brief, consensus.Member{ID: c.Node.ID, Addr: record.PeerAddr, Voter: c.Node.Voter}); err != nil {
 		return err
 	}
 	// The record comes last. Until it replaces the one that enrolment made, the join shows as unfinished.
+	if err := c.putRecord(ctx, record); err != nil || len(record.Bound) == 0 {
+		return err
+	}
+	// The log takes the bound addresses only once every controller has been upgraded.
+	if err := c.Await(ctx, id.Fleet, (*state.State).Revised); err != nil {
+		return err
+	}
+	return c.putRecord(ctx, record)
+}
+
+func (c *controller) putRecord(ctx context.Context, record state.Controller) error {
+	var recorded bool
+	c.Peek(func(s *state.State) {
+		if !s.Revised() {
+			record.Bound = nil
+		}
+		recorded = slices.ContainsFunc(s.Controllers(), record.Equal)
+	})
+	if recorded {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
 	result, err := c.Submit(ctx, &state.Command{PutController: &record})
 	if err == nil && result.Err != nil {
 		return result.Err

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -74,6 +75,29 @@ func (a Addresses) CheckLocal() error {
 		return err
 	}
 	return checkLocal(host)
+}
+
+// Bound lists the IPv4 addresses at which others could reach listeners on these. A wildcard stands for all of this machine's.
+func (a Addresses) Bound() (bound []netip.Addr, _ error) {
+	for _, addr := range []string{a.API, a.Hosts, a.Peers} {
+		listener, err := net.ResolveTCPAddr("tcp", addr)
+		if err != nil {
+			return nil, err
+		}
+		blocks := []net.Addr{&net.IPNet{IP: listener.IP}}
+		if listener.IP == nil || listener.IP.IsUnspecified() {
+			if blocks, err = net.InterfaceAddrs(); err != nil {
+				return nil, err
+			}
+		}
+		for _, block := range blocks {
+			if b, ok := block.(*net.IPNet); ok && b.IP.To4() != nil && b.IP.IsGlobalUnicast() {
+				bound = append(bound, netip.AddrFrom4([4]byte(b.IP.To4())))
+			}
+		}
+	}
+	slices.SortFunc(bound, netip.Addr.Compare)
+	return slices.Compact(bound), nil
 }
 
 func checkLocal(ip string) error {

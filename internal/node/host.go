@@ -75,20 +75,20 @@ func Enrol(ctx context.Context, c *client.Client, invitation access.Access, spec
 	if err != nil {
 		return nil, err
 	}
-	answer, err := enrol(ctx, c, spec, key)
+	answer, err := enrol(ctx, c, spec, "", key)
 	if err != nil {
 		return nil, err
 	}
 	return newEnrolment(string(answer.Host), answer.Controllers, []byte(invitation.CA), []byte(answer.Certificate), pki.KeyPEM(key))
 }
 
-func enrol(ctx context.Context, c *client.Client, spec HostSpec, key crypto.Signer) (*client.HostEnrolment, error) {
+func enrol(ctx context.Context, c *client.Client, spec HostSpec, address string, key crypto.Signer) (*client.HostEnrolment, error) {
 	request, err := pki.NewRequest(key)
 	if err != nil {
 		return nil, err
 	}
 	return c.EnrolHost(ctx, client.EnrolHostRequest{
-		Name: spec.Name, Rack: spec.Rack, CPUs: spec.CPUs, MemoryMiB: spec.MemoryMiB, CSR: string(request),
+		Name: spec.Name, Rack: spec.Rack, CPUs: spec.CPUs, MemoryMiB: spec.MemoryMiB, CSR: string(request), Address: address,
 	})
 }
 
@@ -123,7 +123,7 @@ func CreateHost(ctx context.Context, dir string, invitation access.Access, spec 
 		return "", err
 	}
 	defer c.Close()
-	answer, err := enrol(ctx, c, spec, key)
+	answer, err := enrol(ctx, c, spec, network.Tunnel.Addr().String(), key)
 	if err != nil {
 		return "", err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
@@ -32,7 +33,11 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 	if enrol.Key, err = pki.Fingerprint(key); err != nil {
 		return nil, err
 	}
-	if err := s.read(ctx, announced); err != nil {
+	addr, err := netip.ParseAddr(cmp.Or(in.Body.Address, "0.0.0.0"))
+	if err != nil || !addr.Is4() {
+		return nil, fail(client.CodeInvalid, "address", "%.80q is not an IPv4 address", in.Body.Address)
+	}
+	if err := s.read(ctx, func(st *state.State) error { return cmp.Or(announced(st), outsidePools(st, "address", addr)) }); err != nil {
 		return nil, err
 	}
 	result, err := s.submit(ctx, &state.Command{EnrolHost: enrol})
@@ -46,6 +51,13 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 	out := &reply[client.HostEnrolment]{Body: client.HostEnrolment{Host: client.HostID(result.Host.String()), Certificate: string(certificate)}}
 	s.backend.Peek(func(st *state.State) { out.Body.Controllers = st.HostsAddrs(0) })
 	return out, nil
+}
+
+func outsidePools(st *state.State, field string, addr netip.Addr) error {
+	if pool, ok := st.PoolAt(policy.AddrFrom(addr)); ok {
+		return fail(client.CodeConflict, field, "%s lies in the pool %s, whose addresses are for tenants; give the machine another", addr, pool)
+	}
+	return nil
 }
 
 func (s *Server) enrolController(ctx context.Context, in *struct {
@@ -66,6 +78,11 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 		for _, c := range describeControllers(st, s.backend.Consensus().Status()) {
 			if c.ID != home.FormatID(joiner) && c.Addresses.Peers == at.Peers {
 				return fail(client.CodeConflict, "addresses", "the controller %s (%s) has that address: remove it first", c.Name, c.ID)
+			}
+		}
+		for _, addr := range []string{at.API, at.Hosts, at.Peers} {
+			if err := outsidePools(st, "addresses", netip.MustParseAddrPort(addr).Addr()); err != nil {
+				return err
 			}
 		}
 		return nil

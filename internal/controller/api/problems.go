@@ -79,6 +79,9 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 			problems = append(problems, kind.problem+": "+names)
 		}
 	}
+	if clashes := st.AddressClashes(); len(clashes) > 0 {
+		problems = append(problems, "addresses that a tenant and a machine both have (move the machine, or delete the VM or release the address): "+firstFew(clashes))
+	}
 	if !fleet.WitnessesAnswer {
 		problems = append(problems, "too few witnesses answer, so a dead host cannot be waited out: check the power, agents and network of "+
 			named(func(h rollout.HostStatus) bool { return h.Witness }))

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
@@ -133,8 +134,16 @@ func (c *Controller) Genesis() *state.Command {
 }
 
 // Record is the controller as the replicated state should describe it.
-func (c *Controller) Record() state.Controller {
-	return state.Controller{Node: uint64(c.ID), Name: c.Name, APIAddr: c.Advertise.API, HostsAddr: c.Advertise.Hosts, PeerAddr: c.Advertise.Peers}
+func (c *Controller) Record() (state.Controller, error) {
+	record := state.Controller{Node: uint64(c.ID), Name: c.Name, APIAddr: c.Advertise.API, HostsAddr: c.Advertise.Hosts, PeerAddr: c.Advertise.Peers}
+	if c.Listen == c.Advertise {
+		return record, nil
+	}
+	bound, err := c.Listen.Bound()
+	for _, a := range bound {
+		record.Bound = append(record.Bound, policy.AddrFrom(a))
+	}
+	return record, err
 }
 
 // random returns a number of 63 bits that is not zero. Raft reserves the highest ids.

@@ -69,18 +69,28 @@ func (ed *editor) addressVMs() *Error {
 	if ed.base.ledger.Held() {
 		return heldAfterRestore()
 	}
-	next := ed.base.addresses.peek(len(created), ed.base.poolOpen)
+	var next []policy.Addr
+	withheld := ed.base.withheld()
+	for _, a := range ed.base.addresses.peek(len(created)+len(withheld), ed.base.poolOpen) {
+		switch {
+		case len(next) == len(created):
+		case withheld[a] != "":
+			ed.passed = append(ed.passed, a)
+		default:
+			next = append(next, a)
+		}
+	}
 	if len(next) < len(created) {
 		counts := ed.base.Counts()
 		return refuse(CodePoolDry, "",
 			"not enough addresses: %d needed, %d free, %d waiting for hosts to clear them for reuse, and %d in pools that hosts have yet to learn; "+
 				"try again shortly, or have the operator add a pool",
-			len(created), len(next), counts.AddressesWaiting, counts.AddressesFree-len(next))
+			len(created), len(next), counts.AddressesWaiting, counts.AddressesFree-len(next)-len(ed.passed))
 	}
 	for i, v := range created {
 		v.Addr = next[i]
 	}
-	ed.claimed = len(next)
+	ed.claimed = len(next) + len(ed.passed)
 	return nil
 }
 
@@ -100,7 +110,7 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 	if i := slices.IndexFunc(w.controllerIPs(), p.Contains); i >= 0 {
 		return refuse(CodeConflict, "cidr", "%s holds %s, the address of a controller", p, w.controllerIPs()[i])
 	}
-	if floating { // A tenant would get the host's address, and routers its route.
+	if floating || w.Revised() {
 		for _, h := range w.hostNames.Values() {
 			if a := w.ledger.Host(h).Tunnel.Addr; p.Contains(a) {
 				return refuse(CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.hosts[h].Name)
@@ -156,19 +166,25 @@ func (w *write) removePool(prefix policy.Prefix) *Error {
 	return nil
 }
 
-// heldIn counts the addresses of a block that tenants have, and names the lowest with their tenants.
-func (s *State) heldIn(prefix policy.Prefix) (n int, lowest []string) {
+// owners gives the tenant of each wanted address that one has.
+func (s *State) owners(wanted func(policy.Addr) bool) map[policy.Addr]id.Tenant {
 	owners := map[policy.Addr]id.Tenant{}
 	for _, v := range s.vms.list {
-		if prefix.Contains(v.record.Addr) {
+		if wanted(v.record.Addr) {
 			owners[v.record.Addr] = v.record.Tenant
 		}
 	}
 	for _, f := range s.floating.list {
-		if prefix.Contains(f.record.Addr) {
+		if wanted(f.record.Addr) {
 			owners[f.record.Addr] = f.record.Tenant
 		}
 	}
+	return owners
+}
+
+// heldIn counts the addresses of a block that tenants have, and names the lowest with their tenants.
+func (s *State) heldIn(prefix policy.Prefix) (n int, lowest []string) {
+	owners := s.owners(prefix.Contains)
 	for _, a := range slices.Sorted(maps.Keys(owners))[:min(len(owners), listed)] {
 		lowest = append(lowest, fmt.Sprintf("%s (tenant %s)", a, s.tenants[owners[a]].Name))
 	}

@@ -55,7 +55,7 @@ func (w *write) putController(c Controller) *Error {
 	others := []*Controller{&c}
 	for _, old := range w.controllers {
 		switch {
-		case *old == c:
+		case old.Equal(&c):
 			return nil
 		case old.Node == c.Node && w.actor != nil && w.actor.Role.Joins():
 			return refuse(CodeConflict, "node", "node %d is controller %s already", c.Node, old.Name)
@@ -105,11 +105,23 @@ func (w *write) setControllers(controllers []*Controller) {
 // controllerIPs returns the addresses that VMs must not reach. A DNS name gives none.
 func (s *State) controllerIPs() (ips []policy.Addr) {
 	for _, c := range s.controllers {
-		for _, addr := range []string{c.APIAddr, c.HostsAddr, c.PeerAddr} {
-			if parsed, err := netip.ParseAddrPort(addr); err == nil && policy.AddrFrom(parsed.Addr()) != 0 {
-				ips = append(ips, policy.AddrFrom(parsed.Addr()))
-			}
-		}
+		ips = append(ips, c.ips()...)
 	}
 	return sortedSet(ips)
+}
+
+func (c *Controller) ips() []policy.Addr {
+	ips := slices.Clone(c.Bound)
+	for _, addr := range []string{c.APIAddr, c.HostsAddr, c.PeerAddr} {
+		if parsed, err := netip.ParseAddrPort(addr); err == nil && policy.AddrFrom(parsed.Addr()) != 0 {
+			ips = append(ips, policy.AddrFrom(parsed.Addr()))
+		}
+	}
+	return ips
+}
+
+// Equal reports whether two records say the same.
+func (c *Controller) Equal(d *Controller) bool {
+	return c.Node == d.Node && c.Name == d.Name && c.APIAddr == d.APIAddr && c.HostsAddr == d.HostsAddr && c.PeerAddr == d.PeerAddr &&
+		c.Key == d.Key && slices.Equal(c.Bound, d.Bound)
 }

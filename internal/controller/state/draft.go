@@ -18,8 +18,9 @@ type draft struct {
 	issued  counters
 	vms     overlay[id.VM, VM]
 	groups  overlay[id.Group, Group]
-	// claimed counts the addresses that new VMs have been given.
+	// claimed counts the addresses that new VMs have been given, and those of machines that were passed over, which go to the back.
 	claimed int
+	passed  []policy.Addr
 	// unasked says that the controllers move these VMs by themselves, which deletes no disk.
 	unasked bool
 	outcome effect
@@ -204,6 +205,7 @@ func (w *write) commit(d *draft) *effect {
 func (w *write) store(d *draft, e *effect) {
 	w.issued = d.issued
 	w.addresses.take(d.claimed, w.poolOpen)
+	w.addresses.freed = append(w.addresses.freed, d.passed...)
 	for _, diff := range e.groups {
 		w.storeGroup(diff)
 		t := w.tenants[diff.either().Tenant]

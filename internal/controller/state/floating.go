@@ -84,18 +84,27 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 	case ed.base.ledger.Held():
 		return 0, heldAfterRestore()
 	}
-	waiting := 0
+	waiting, withheld := 0, ed.base.withheld()
+	fit := func(r Release) bool { return withheld[r.Addr] == "" && ed.base.cleared(r) }
 	for _, p := range pools {
-		if p.Issued < p.Size() && ed.base.poolKnown(*p) {
-			p.Issued++
-			return p.Prefix.Addr + policy.Addr(p.Issued-1), nil
+		for p.Issued < p.Size() && ed.base.poolKnown(*p) {
+			a := p.Prefix.Addr + policy.Addr(p.Issued)
+			if p.Issued++; withheld[a] == "" {
+				return a, nil
+			}
+			p.Released = slices.Concat(p.Released, []Release{{Addr: a}})
 		}
-		if i := slices.IndexFunc(p.Released, ed.base.cleared); i >= 0 {
+		if i := slices.IndexFunc(p.Released, fit); i >= 0 {
 			a := p.Released[i].Addr
 			p.Released = slices.Concat(p.Released[:i], p.Released[i+1:])
 			return a, nil
 		}
-		waiting += p.Free()
+		waiting += p.Size() - p.Issued
+		for _, r := range p.Released {
+			if withheld[r.Addr] == "" {
+				waiting++
+			}
+		}
 	}
 	if waiting == 0 {
 		return 0, refuse(CodePoolDry, "", "no floating address is free; release one, or have the operator add a pool")

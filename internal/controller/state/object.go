@@ -233,6 +233,8 @@ type Controller struct {
 	PeerAddr  string `cbor:"5,keyasint"`
 	// Key ties an enrolment to the request that made it. The controller clears it once it has its seat.
 	Key [32]byte `cbor:"6,keyasint"`
+	// Bound has the further addresses at which it listens, as it does behind NAT.
+	Bound []policy.Addr `cbor:"50,keyasint,omitempty"`
 }
 
 // Pool is a range of addresses for VMs.

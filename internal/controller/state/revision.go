@@ -45,6 +45,8 @@ func (c *Command) Unrevise() *Error {
 		c.Change.IgnoreMembers = false
 	case c.SetQuotas != nil:
 		c.SetQuotas.Patch = nil
+	case c.PutController != nil:
+		c.PutController.Bound = nil
 	}
 	c.unreviseReports()
 	return nil

@@ -1,0 +1,61 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// No tenant is given the address of a host or a controller: its host, or the routers, would send that machine's traffic to the VM.
+// A pool that holds one is refused. But a machine can move into a pool, and release 0.3.0 took such pools, so each draw looks too.
+
+// PoolAt returns the block of the pool that holds an address, if any does.
+func (s *State) PoolAt(a policy.Addr) (policy.Prefix, bool) {
+	for _, p := range s.addresses.pools {
+		if p.Prefix.Contains(a) {
+			return p.Prefix, true
+		}
+	}
+	return policy.Prefix{}, false
+}
+
+// machinesInPools names the hosts and the controllers whose addresses lie in pools.
+func (s *State) machinesInPools() map[policy.Addr]string {
+	names := map[policy.Addr]string{}
+	for h := range s.ledger.Hosts() {
+		if _, inPool := s.PoolAt(h.Tunnel.Addr); inPool {
+			names[h.Tunnel.Addr] = "host " + s.hosts[h.ID].Name
+		}
+	}
+	for _, c := range s.controllers {
+		for _, a := range c.ips() {
+			if _, inPool := s.PoolAt(a); inPool {
+				names[a] = "controller " + c.Name
+			}
+		}
+	}
+	return names
+}
+
+// withheld has the addresses of pools that a draw must pass over.
+func (s *State) withheld() map[policy.Addr]string {
+	if !s.Revised() {
+		return nil
+	}
+	return s.machinesInPools()
+}
+
+// AddressClashes describes each address that a tenant has, and a host or a controller too.
+func (s *State) AddressClashes() (clashes []string) {
+	machines := s.machinesInPools()
+	if len(machines) == 0 {
+		return nil
+	}
+	owners := s.owners(func(a policy.Addr) bool { return machines[a] != "" })
+	for _, a := range slices.Sorted(maps.Keys(owners)) {
+		clashes = append(clashes, fmt.Sprintf("%s (%s, and tenant %s)", a, machines[a], s.tenants[owners[a]].Name))
+	}
+	return clashes
+}

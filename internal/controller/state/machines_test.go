@@ -1,0 +1,53 @@
+package state
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+func (f *fixture) hostAt(addr string) id.Host {
+	h := f.enrol(Size{64, 64 << 10})
+	tunnel := policy.EndpointFrom(netip.MustParseAddrPort(addr + ":4789"))
+	f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Lease: time.Second, Tunnel: tunnel}}})
+	return h
+}
+
+func TestAPoolThatHoldsAHostIsRefused(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.hostAt("192.0.2.1")
+	f.refused(Command{AddPool: &AddPool{Prefix: prefix("192.0.2.0/24")}}, CodeConflict, "192.0.2.1")
+}
+
+func TestNoTenantIsGivenTheAddressOfAMachine(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/30")
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/31"), Floating: true}})
+	f.clear(id.Fleet)
+	f.hostAt("10.0.0.1")
+	f.hostAt("203.0.113.0")
+	equal(t, "the VMs' addresses", fmt.Sprint(f.change(createVMs("a", 3)).Addrs), "[10.0.0.0 10.0.0.2 10.0.0.3]")
+	equal(t, "the floating address", fmt.Sprint(f.change(Edit{Take: &Take{}}).Made.Floating), "[203.0.113.1]")
+	f.State = reload(t, f.State)
+	f.refused(f.edits(createVM("b")), CodePoolDry)
+	f.refused(f.edits(Edit{Take: &Take{}}), CodePoolDry)
+	equal(t, "clashes", len(f.AddressClashes()), 0)
+	f.hostAt("10.0.0.2")
+	equal(t, "clashes once a host has come to a VM's address", len(f.AddressClashes()), 1)
+}
+
+func TestNoVMReachesAControllerWhereItListens(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	bound := prefix("172.16.0.9/32").Addr
+	record := Controller{Node: 1, Name: "c", APIAddr: "192.0.2.9:7443", HostsAddr: "192.0.2.9:7444", PeerAddr: "192.0.2.9:7445"}
+	f.must(Command{PutController: new(record)})
+	record.Bound = []policy.Addr{bound}
+	f.must(Command{PutController: &record})
+	network, _ := reload(t, f.State).ledger.Network()
+	equal(t, "barred", slices.Contains(network.Controllers, bound), true)
+}
