@@ -32,7 +32,7 @@ func TestNoTenantIsGivenTheAddressOfAMachine(t *testing.T) {
 	f.hostAt("10.0.0.1")
 	f.hostAt("203.0.113.0")
 	equal(t, "the VMs' addresses", fmt.Sprint(f.change(createVMs("a", 3)).Addrs), "[10.0.0.0 10.0.0.2 10.0.0.3]")
-	equal(t, "the floating address", fmt.Sprint(f.change(Edit{Take: &Take{}}).Made.Floating), "[203.0.113.1]")
+	equal(t, "the floating address", fmt.Sprint(f.change(Edit{Take: &Take{}}).Floating), "[203.0.113.1]")
 	f.State = reload(t, f.State)
 	f.refused(f.edits(createVM("b")), CodePoolDry)
 	f.refused(f.edits(Edit{Take: &Take{}}), CodePoolDry)
