@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/node/outlet"
 )
 
 const (
@@ -26,17 +27,18 @@ const (
 	socketBuffer = 8 << 20
 )
 
-func listenForDatagrams(ctx context.Context, addr string) (*ipv4.PacketConn, error) {
+func listenForDatagrams(ctx context.Context, addr string) (*net.UDPConn, error) {
 	conn, err := new(net.ListenConfig).ListenPacket(ctx, "udp4", addr)
 	if err != nil {
 		return nil, err
 	}
 	udp := conn.(*net.UDPConn)
 	_, _ = udp.SetReadBuffer(socketBuffer), udp.SetWriteBuffer(socketBuffer)
-	return ipv4.NewPacketConn(udp), nil
+	return udp, nil
 }
 
-func (c *controller) receiveLoop(ctx context.Context, socket *ipv4.PacketConn) error {
+func (c *controller) receiveLoop(ctx context.Context, conn *net.UDPConn) error {
+	socket := ipv4.NewPacketConn(conn)
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	messages := make([]ipv4.Message, datagramsPerRead)
 	for i := range messages {
@@ -64,8 +66,9 @@ func (c *controller) receiveLoop(ctx context.Context, socket *ipv4.PacketConn) e
 }
 
 // sendLoop posts one outbox at a time, in order. In a wide round it fills the next meanwhile, which takes about as long.
-func (c *controller) sendLoop(ctx context.Context, socket *ipv4.PacketConn) {
-	out, spare, poster := new(replica.Outbox), new(replica.Outbox), poster{socket: socket}
+func (c *controller) sendLoop(ctx context.Context, conn *net.UDPConn) {
+	out, spare, poster := new(replica.Outbox), new(replica.Outbox), poster{outlet: outlet.New(conn)}
+	defer poster.outlet.Close()
 	var posting sync.WaitGroup
 	defer posting.Wait()
 	timer := time.NewTimer(0)
@@ -90,7 +93,7 @@ func (c *controller) sendLoop(ctx context.Context, socket *ipv4.PacketConn) {
 }
 
 type poster struct {
-	socket   *ipv4.PacketConn
+	outlet   *outlet.Outlet
 	messages []ipv4.Message
 }
 
@@ -103,9 +106,5 @@ func (p *poster) post(datagrams []replica.Datagram) {
 		copy(to.IP, ip[:])
 		to.Port, p.messages[i].Buffers[0] = int(d.Addr.Port), d.Data
 	}
-	// The kernel stops at a datagram that it cannot send, such as to a host with no route. That one is lost.
-	for rest := p.messages[:len(datagrams)]; len(rest) > 0; {
-		sent, _ := p.socket.WriteBatch(rest, 0)
-		rest = rest[max(sent, 1):]
-	}
+	p.outlet.Post(p.messages[:len(datagrams)])
 }

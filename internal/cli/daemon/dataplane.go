@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/vm/process"
 	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/outlet"
 )
 
 // A dataPlane is a host's filter and the VMs behind it.
@@ -105,8 +107,24 @@ func openUserspace(h *node.Host, log *slog.Logger) (dataPlane, error) {
 		Command: []string{self, vmProcessName},
 		Plug:    func(spec vm.Spec, deliver func([]byte)) process.Port { return f.Plug(spec, deliver) },
 	})
-	f = userspace.Serve(tunnel, userspace.Config{Host: h.ID, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
+	f = userspace.Serve(tunnelConn{tunnel, outlet.NewQueue(tunnel)}, userspace.Config{Host: h.ID, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
 	return dataPlane{f, driver.Metered(d, f, h.DataDir(), log), func() { d.Close(); f.Close() }}, nil
+}
+
+// tunnelConn keeps packets for a dead host from holding up those for others.
+type tunnelConn struct {
+	*net.UDPConn
+	out *outlet.Queue
+}
+
+func (c tunnelConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	c.out.Send(to, b)
+	return len(b), nil
+}
+
+func (c tunnelConn) Close() error {
+	c.out.Close()
+	return c.UDPConn.Close()
 }
 
 func vmProcessCommand() *cobra.Command {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
-	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/node/outlet"
 )
 
 // UDP is a Socket for IPv4. Serve leaves it open.
@@ -20,26 +20,15 @@ import (
 // It makes its own system calls. None of them blocks, so the scheduler need not hear of them, and a batch that comes
 // back short saves the read that would find nothing. journal/host-apply.md has the gain over package net.
 type UDP struct {
+	*outlet.Queue
 	conn *net.UDPConn
 	raw  syscall.RawConn
-
-	// mu guards the datagram that write is to send.
-	mu       sync.Mutex
-	to       unix.RawSockaddrInet4
-	datagram []byte
-	write    func(fd uintptr) bool
 }
 
 // NewUDP wraps a socket that was made for "udp4".
 func NewUDP(conn *net.UDPConn) *UDP {
-	u := &UDP{conn: conn}
-	u.raw, _ = conn.SyscallConn() // only nil fails
-	u.write = func(fd uintptr) bool {
-		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(u.datagram))), uintptr(len(u.datagram)),
-			0, uintptr(unsafe.Pointer(&u.to)), unix.SizeofSockaddrInet4)
-		return errno != unix.EAGAIN
-	}
-	return u
+	raw, _ := conn.SyscallConn() // only nil fails
+	return &UDP{outlet.NewQueue(conn), conn, raw}
 }
 
 // Addr implements Socket.
@@ -48,18 +37,9 @@ func (u *UDP) Addr() netip.AddrPort { return u.conn.LocalAddr().(*net.UDPAddr).A
 // port is the address's, in the network's byte order.
 func port(a *unix.RawSockaddrInet4) []byte { return (*[2]byte)(unsafe.Pointer(&a.Port))[:] }
 
-// Send implements Socket. It ignores errors, as it must a loss on the way.
-func (u *UDP) Send(to netip.AddrPort, datagram []byte) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.to, u.datagram = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: to.Addr().As4()}, datagram
-	binary.BigEndian.PutUint16(port(&u.to), to.Port())
-	_ = u.raw.Write(u.write)
-	u.datagram = nil
-}
-
 // Serve implements Socket.
 func (u *UDP) Serve(ctx context.Context, handle func(netip.AddrPort, []byte)) {
+	defer u.Close()
 	// A witness needs room for a request from each of thousands of hosts. The kernel may give less, and they then ask again.
 	_ = u.conn.SetReadBuffer(4 << 20)
 	_ = u.conn.SetReadDeadline(time.Time{})
