@@ -21,7 +21,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	err := root.ExecuteContext(ctx)
 	if err != nil && !errors.Is(err, cli.ErrNo) {
-		fmt.Fprintln(os.Stderr, "palisade:", err)
+		fmt.Fprintln(root.ErrOrStderr(), "palisade:", err)
 	}
 	os.Exit(cli.ExitStatus(err))
 }

@@ -37,12 +37,7 @@ func agentCommand() *cobra.Command {
 				return err
 			}
 			defer h.Close()
-			ctx := cmd.Context()
-			log, err := flags.start(ctx, h.Name)
-			if err != nil {
-				return err
-			}
-			return untilStopped(ctx, runAgent(ctx, h, plane, cuttable, log))
+			return flags.run(cmd, h.Name, func(ctx context.Context, log *slog.Logger) error { return runAgent(ctx, h, plane, cuttable, log) })
 		},
 	}
 	flags.register(cmd, hostDir)

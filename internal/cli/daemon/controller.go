@@ -2,8 +2,10 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"strings"
 	"time"
@@ -38,14 +40,11 @@ func controllerCommand() *cobra.Command {
 				return err
 			}
 			defer n.Close()
-			ctx := cmd.Context()
-			log, err := flags.start(ctx, n.Name)
-			if err != nil {
-				return err
-			}
-			hugepages.Use()
-			go paceCollector(ctx)
-			return untilStopped(ctx, controller.Run(ctx, controller.Config{Node: n, Log: log, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}}))
+			return flags.run(cmd, n.Name, func(ctx context.Context, log *slog.Logger) error {
+				hugepages.Use()
+				go paceCollector(ctx)
+				return controller.Run(ctx, controller.Config{Node: n, Log: log, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}})
+			})
 		},
 	}
 	flags.register(cmd, controllerDir)

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/cli"
+	"github.com/palisade-cloud/palisade/internal/node/logqueue"
 )
 
 // The folders that the packaged services use.
@@ -57,17 +58,31 @@ func (f *serviceFlags) register(cmd *cobra.Command, dir string) {
 	cmd.Flags().BoolVar(&f.pprof, "pprof", false, "serve Go's profiles over HTTP on the Unix socket pprof.sock in the node's folder")
 }
 
-// start returns the daemon's logger, and serves profiles until ctx ends. The caller holds the folder's lock.
-func (f *serviceFlags) start(ctx context.Context, name string) (*slog.Logger, error) {
+// run gives a daemon its logger, and serves its profiles. The caller holds the folder's lock.
+func (f *serviceFlags) run(cmd *cobra.Command, name string, daemon func(context.Context, *slog.Logger) error) error {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(strings.TrimSpace(f.level))); err != nil {
-		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", f.level)
+		return fmt.Errorf("--log-level is debug, info, warn or error, not %q", f.level)
 	}
-	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", name)
+	ctx, lines := cmd.Context(), logqueue.New(os.Stderr)
+	defer lines.Flush()
+	cmd.Root().SetErr(lastLines{lines})
+	log := slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: level})).With("node", name)
+	slog.SetDefault(log) // for libraries
 	if f.pprof {
-		return log, serveProfiles(ctx, filepath.Join(f.dir, "pprof.sock"))
+		if err := serveProfiles(ctx, filepath.Join(f.dir, "pprof.sock")); err != nil {
+			return err
+		}
 	}
-	return log, nil
+	return untilStopped(ctx, daemon(ctx, log))
+}
+
+// lastLines takes the reason why a daemon ends. It must end, and be started again, even if no one reads that.
+type lastLines struct{ *logqueue.Queue }
+
+func (l lastLines) Write(b []byte) (int, error) {
+	defer l.Flush()
+	return l.Queue.Write(b)
 }
 
 // serveProfiles uses a Unix socket so that the file's permissions authenticate its clients.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -78,6 +79,8 @@ func (a *applier) startCount() {
 }
 
 func (a *applier) run(task core.Task) error {
+	a.taskBegan.Store(new(boottime.Now()))
+	defer a.taskBegan.Store(nil)
 	if err := a.applied.reach(cmp.Or(task.Last, task.Restore)); err != nil {
 		return fmt.Errorf("cannot note how far the log has been applied: %w", err)
 	}

@@ -100,6 +100,8 @@ type Node struct {
 	tasks   queue[core.Task]
 	leaders queue[leadership]
 	leader  atomic.Uint64
+	// taskBegan is nil while the applier is idle.
+	taskBegan atomic.Pointer[time.Time]
 
 	mu      sync.Mutex // never held across I/O, but for the rare write of MembersFile
 	core    *core.Core
@@ -247,7 +249,10 @@ func (n *Node) tick() {
 	for {
 		select {
 		case <-ticker.C:
-			n.post(n.core.Tick)
+			n.post(func(now time.Time) {
+				n.core.Applying(now.Sub(*cmp.Or(n.taskBegan.Load(), &now)))
+				n.core.Tick(now)
+			})
 		case <-n.ctx.Done():
 			return
 		}

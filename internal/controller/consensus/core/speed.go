@@ -14,6 +14,8 @@ const (
 	// settleTime keeps a leadership that was handed over from being passed on. If leading is what makes a
 	// replica slow, each must still lead long enough to wait out a lease.
 	settleTime = 20 * slowTime
+	// stuckTime is longer than a sound machine takes over one task. Shorter ones take every replica about as long.
+	stuckTime = time.Second
 )
 
 // Probe is what voters tell each other of their speed.
@@ -28,6 +30,7 @@ type Probe struct {
 type speed struct {
 	writes [2]time.Duration // the last two; the quicker counts, since one slow write says little
 	pauses pauses
+	stuck  time.Duration // how long the machine has been at its task, once that is stuckTime
 	voters map[NodeID]timed
 }
 
@@ -52,6 +55,13 @@ func (p *pauses) tick(uptime time.Duration) {
 type timed struct {
 	Probe
 	sent, arrived, roundTrip time.Duration
+}
+
+// Applying reports, before each Tick, how long the machine has been at its present Task.
+func (c *Core) Applying(since time.Duration) {
+	if c.speed.stuck = 0; since >= stuckTime {
+		c.speed.stuck = since
+	}
 }
 
 func (c *Core) probed(uptime time.Duration, m Message) {
@@ -92,7 +102,7 @@ func (c *Core) diskTime() time.Duration {
 // overdue is how long a voter's next probe has been awaited.
 func (c *Core) overdue(v timed) time.Duration { return c.uptime - v.arrived - probeTicks*TickInterval }
 
-// commitTime is how long this replica's disk and the quickest majority would take over an entry.
+// commitTime is how long this replica's disk and the quickest majority would take over an entry, and its machine to get to it.
 func (c *Core) commitTime() time.Duration {
 	times := make([]time.Duration, 1, 8)
 	for _, member := range c.members.Members {
@@ -102,7 +112,7 @@ func (c *Core) commitTime() time.Duration {
 		}
 	}
 	slices.Sort(times)
-	return max(c.diskTime(), times[len(times)/2], min(c.speed.pauses.waits[0], c.speed.pauses.waits[1]))
+	return max(c.diskTime(), c.speed.stuck, times[len(times)/2], min(c.speed.pauses.waits[0], c.speed.pauses.waits[1]))
 }
 
 // yieldIfSlow hands over once another voter would have committed in under half the time for a while.
