@@ -13,7 +13,7 @@ The profile names those tenants in a new field, so an agent of 0.3.0 holds none.
 **Tests.** `restore_test.go` in the simulation.
 
 **Cost.** Availability. From its rejoining until the hold ends, a host passes no VM traffic, and loses its connections, if any VM or floating address has left it since the backup, or it was dark at the restore.
-So does every host after a backup from before the upgrade to this release, and every agent of 0.3.0. With an old backup of a busy fleet, that is most hosts. Profiles, joins, pulls and hosts' records gain fields.
+So does every host after a backup from before the upgrade to this release, and every agent of 0.3.0. With an old backup of a busy fleet, that is most hosts. Profiles, pulls and hosts' records gain fields.
 
 **Considered, and not built.** Granting no lease during the hold: the old lease serves the backup for up to 5 s, and every restore would darken every host.
 Judging each VM by itself: the agent would need the old bindings, which only the filter has.

@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
@@ -191,5 +192,31 @@ func TestAQuarantineIsPendingUntilItIsEnforced(t *testing.T) {
 				c.ClearRevocations()
 			}
 		})
+	}
+}
+
+func TestATenantsDeletionWaitsForItsEarlierRevocations(t *testing.T) {
+	c, acme := withVM(t)
+	ctx := t.Context()
+	c.Set(apitest.Faults{HostsSilent: true})
+	must(acme.DeleteVM(ctx, "a", client.NoWait()))
+	must(acme.Apply(ctx, "groups: {default: {rules: []}}", client.NoWait()))
+	deletion := must(c.Operator.Tenant(acme.ID).Delete(ctx, client.NoWait()))
+	if deletion.Stage != client.Committed {
+		t.Errorf("while its VM may still run, the deletion is %s", deletion.Stage)
+	}
+	c.Set(apitest.Faults{})
+	must(c.Operator.Wait(ctx, deletion))
+}
+
+func TestThePastAndThePoolsDuringARestoresHold(t *testing.T) {
+	c, acme := withVM(t)
+	ctx := t.Context()
+	c.Restore()
+	if e := must(acme.ExplainAt(ctx, client.AtTime(time.Now()), "192.0.2.1", "a", "tcp/1")); e.InForce {
+		t.Errorf("of a moment in the hold, explain says %+v", e)
+	}
+	if pools := must(client.All(c.Operator.Pools(ctx))); !pools[0].Ready {
+		t.Error("the hold makes hosts forget a pool")
 	}
 }

@@ -18,7 +18,7 @@ func (s *Server) poolRoutes() {
 				pools := slices.DeleteFunc(st.Pools(), func(p state.Pool) bool { return !p.Floating && !c.isOperator() })
 				found, err := pageOf(pools, in, func(p state.Pool) string { return p.Prefix.String() })
 				return page(c, st, found, func(p state.Pool) client.Pool {
-					out := client.Pool{CIDR: p.Prefix.String(), Size: p.Size(), Ready: st.Enforced(id.Fleet, p.Added), Floating: p.Floating}
+					out := client.Pool{CIDR: p.Prefix.String(), Size: p.Size(), Ready: st.Ledger().Enforced(id.Fleet, p.Added), Floating: p.Floating}
 					if p.Floating && c.isOperator() {
 						out.Free = new(p.Free())
 					}

@@ -35,7 +35,6 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	if q.Join != nil && q.Join.After == h.Latest && (q.token == h.Token || p.admitsBoot(now, s.Ledger(), h, boots)) {
 		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
 			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, Witness: q.Addr,
-			Serves: q.Join.Serves && s.Ledger().Restoring(),
 		}}})
 	}
 	if live := h.Live(); live == nil || live.ID != q.Session {

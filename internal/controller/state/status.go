@@ -46,7 +46,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusUnreachable, "its host holds no lease"
 	case v.Stopped:
 		return StatusStopping, ""
-	case !s.rolledOut(v.Tenant, v.Placed):
+	case !s.rolledOut(v.Tenant, v.Placed) || !s.rolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
 		return StatusStarting, "its network is not yet enforced on every host"
 	case v.Reported != vm.Running && s.hosts[v.Host].CutOff:
 		return StatusStarting, "its host is cut off from the controllers"
@@ -110,13 +110,14 @@ func (w *write) forgetRunning(h *host) {
 	}
 }
 
+// followLease comes after any change of a host's sessions. A wait for one of its VMs may end with the last, which was fenced long before.
 func (w *write) followLease(h *host) {
 	w.touch(id.Fleet)
 	if live := w.ledger.Live(h.ID); live != h.Live {
 		w.updateHost(h, func() { h.Live = live })
-		for _, v := range w.vmsOn(h) {
-			w.touch(v.Tenant)
-		}
+	}
+	for _, t := range w.ledger.Host(h.ID).Tenants() {
+		w.touch(t)
 	}
 }
 

@@ -103,6 +103,9 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 		d.groups.remove(g, w.findGroup(g))
 	}
 	e := w.commit(d)
+	if len(*e.of(target)) == 0 && w.Revised() {
+		w.follow(target)
+	}
 	last := w.record(target, "delete the tenant")
 	w.recordDiffs(last, e.groups, e.vms)
 	if last.Deleted, last.Released = t.Name, t.floating.Keys(); t.Quarantines != nil {

@@ -36,8 +36,6 @@ type Join struct {
 	Tunnel policy.Endpoint `cbor:"5,keyasint,omitzero"`
 	// Witness is the agent's socket, for replicas and for other hosts.
 	Witness policy.Endpoint `cbor:"6,keyasint,omitzero"`
-	// Serves says that the host serves its VMs though the ledger is Restoring.
-	Serves bool `cbor:"60,keyasint,omitempty"`
 }
 
 // Advance says how far all of a tenant's hosts have got, leaving out those whose lease is lost.
@@ -69,7 +67,7 @@ type Outcome struct {
 	Enforced []Mark
 	// Lost lists the hosts that are left with no lease at all.
 	Joined, Fenced, Lost []id.Host
-	// Rebooted lists those of Joined whose filter is not the one that joined before, or waits out a restore.
+	// Rebooted lists those of Joined whose filter is not the one that joined before.
 	Rebooted []id.Host
 	// Resumed says that the hold has ended.
 	Resumed bool

@@ -35,6 +35,8 @@ type Host struct {
 	Off bool `cbor:"9,keyasint,omitempty"`
 	// Awaited says that the host has not joined since a restore or an upgrade.
 	Awaited bool `cbor:"10,keyasint,omitempty"`
+	// RoutedAt is the join that gave it Tunnel. Its VMs' peers drop their packets until they have that version.
+	RoutedAt id.Version `cbor:"60,keyasint,omitempty"`
 
 	slot    slot
 	tenants []id.Tenant // sorted
@@ -188,7 +190,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 		h.Cloned = true
 		return
 	}
-	if h.Token != j.Token || l.Restoring() && !j.Serves {
+	if h.Token != j.Token {
 		out.Rebooted = append(out.Rebooted, h.ID)
 	}
 	if h.Token != 0 && h.Token != j.Token {
@@ -205,6 +207,12 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	}
 	if h.Tunnel != j.Tunnel && h.Tunnel != (policy.Endpoint{}) {
 		l.events.Fleet = true
+	}
+	if h.Tunnel != j.Tunnel && l.revised {
+		h.RoutedAt = l.version
+		for _, t := range h.tenants {
+			l.open(l.windows[t])
+		}
 	}
 	h.Latest, h.Token, h.Tunnel, h.Off, h.Awaited = id.Session(l.version), j.Token, j.Tunnel, false, false
 	h.Sessions = append(h.Sessions, Session{ID: h.Latest, Token: j.Token, Lease: j.Lease, Witness: j.Witness})

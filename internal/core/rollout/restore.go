@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // restoration is one restore: the version of its backup, and its own. It undid all between.
@@ -28,10 +27,7 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	l.restorations = append(l.restorations, restoration{Backup: backup, At: l.version})
 	// To its hosts a tenant's backup is one more change, which may grant anything.
 	for _, t := range l.Tenants() {
-		w := l.windows[t]
-		w.own()
-		w.pending = append(w.pending, pending{Version: l.version, Effect: policy.Effect{Grants: true}, scope: &scope{all: true}})
-		l.rolling[t] = w
+		l.open(l.windows[t])
 	}
 }
 

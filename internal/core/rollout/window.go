@@ -132,6 +132,16 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 	l.events.Edits = append(l.events.Edits, Edit{Tenant: t, Ops: common, Local: local, Version: l.version, Floor: w.table.Floor()})
 }
 
+// open makes this version a grant with no edits, for what lets a tenant's packets pass and is not among its facts.
+func (l *Ledger) open(w *window) {
+	w.own()
+	w.pending = append(w.pending, pending{Version: l.version, Effect: policy.Effect{Grants: true}, scope: &scope{all: true}})
+	l.rolling[w.tenant] = w
+	l.raise(w, 0)
+	l.wake(w, &w.pending[len(w.pending)-1])
+	l.announceFloor(w, false)
+}
+
 // raise moves the floor over grants, and over revocations up to cleared.
 // It returns the addresses that this frees.
 func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr) {
@@ -190,12 +200,16 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 		delete(l.windows, a.Tenant)
 	}
 	if gone || w.table.Floor() > before {
-		e := Edit{Tenant: a.Tenant, Version: l.version, Floor: w.table.Floor(), Gone: gone}
-		if len(l.crossings) > 0 {
-			e.Ops, e.Local = l.split(w, nil)
-		}
-		l.events.Edits = append(l.events.Edits, e)
+		l.announceFloor(w, gone)
 	}
+}
+
+func (l *Ledger) announceFloor(w *window, gone bool) {
+	e := Edit{Tenant: w.tenant, Version: l.version, Floor: w.table.Floor(), Gone: gone}
+	if len(l.crossings) > 0 {
+		e.Ops, e.Local = l.split(w, nil)
+	}
+	l.events.Edits = append(l.events.Edits, e)
 }
 
 var noFacts = policy.NewTable()

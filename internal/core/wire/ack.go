@@ -64,8 +64,6 @@ type Request struct {
 type Join struct {
 	After  id.Session      `cbor:"1,keyasint,omitempty"`
 	Tunnel policy.Endpoint `cbor:"2,keyasint,omitzero"`
-	// Serves says that the host holds the tenants of Profile.Restoring.
-	Serves bool `cbor:"60,keyasint,omitempty"`
 }
 
 // Vouches is a witness's acknowledgement of every fence up to its Ack's Head: it vouches for those

@@ -65,7 +65,7 @@ func (c *Core) ask(now time.Time) {
 	}
 	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
 	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned {
-		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel, Serves: !c.memo.Withholds}
+		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel}
 	}
 	c.send(c.nthReplica(attempt.Replica), c.link.Seal(c.out[:0], a))
 	if attempt.Replica == unansweredToWarn {
