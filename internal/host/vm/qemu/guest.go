@@ -116,7 +116,7 @@ func (g *guest) start(ctx context.Context, spec vm.Spec) error {
 // boot starts QEMU paused, so that no guest runs before its record is saved and its DHCP is served.
 // Until its last step the guest counts as failed, which is what an agent that ends meanwhile leaves.
 func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
-	if g.record.Load().Phase == vm.Failed {
+	if g.record.Load().Phase != vm.Stopped {
 		if err := g.cutPower(ctx); err != nil {
 			return err
 		}
@@ -244,8 +244,12 @@ func (g *guest) destroy(ctx context.Context) error {
 }
 
 // end gives the guest a phase once nothing of it runs. That holds whether or not it can be saved.
+// A crash is a fact even if the guest cannot be cleared away, which its next start or stop then does.
 func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 	if err := g.cutPower(ctx); err != nil {
+		if phase == vm.Crashed {
+			g.note(func(r *record) { r.Phase, r.Reason = phase, reason })
+		}
 		return err
 	}
 	g.stopBy = time.Time{}

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -348,5 +350,33 @@ func TestAStartThatIsCutShortLeavesNoOldCrash(t *testing.T) {
 	}
 	h.restartAround(nil)
 	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 2, Phase: vm.Failed, Reason: reasonInterrupted})
+	must(t, h.Start(t.Context(), spec))
+}
+
+// brokenUnplug is a filter that awaits a repair.
+type brokenUnplug struct {
+	driver.Network
+	broken atomic.Bool
+}
+
+func (n *brokenUnplug) Unplug(v id.VM) error {
+	if n.broken.Load() {
+		return errors.New("a device is gone")
+	}
+	return n.Network.Unplug(v)
+}
+
+func TestADeadGuestIsCrashedThoughItCannotBeUnplugged(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	network := &brokenUnplug{Network: h.cfg.Network}
+	h.restartAround(func() { h.cfg.Network = network })
+	spec := specOf(0x75, image, "")
+	must(t, h.Start(t.Context(), spec))
+	network.broken.Store(true)
+	defer network.broken.Store(false)
+	must(t, syscall.Kill(h.pid(spec.ID), syscall.SIGKILL))
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonDied})
+	network.broken.Store(false)
+	spec.Boot++
 	must(t, h.Start(t.Context(), spec))
 }
