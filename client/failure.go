@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 )
 
-// CodeUntrusted is the client's own: the controller's certificate did not verify.
+// CodeUntrusted is the client's own: no controller's certificate verified.
 const CodeUntrusted Code = "untrusted"
 
 func failedDial(err error) bool {
@@ -15,7 +16,28 @@ func failedDial(err error) bool {
 	return ok && op.Op == "dial"
 }
 
-// untrusted picks out the failure that no retry mends.
+// distrust is the endpoints that have shown one call a bad certificate. A retired controller's address may serve anything, so the others are still asked.
+type distrust struct {
+	endpoints []*endpoint
+	last      string
+}
+
+// add reports whether there is now no other to ask.
+func (d *distrust) add(to *endpoint, err *Error, endpoints int) bool {
+	if d.last = err.Message; !slices.Contains(d.endpoints, to) {
+		d.endpoints = append(d.endpoints, to)
+	}
+	return len(d.endpoints) == endpoints
+}
+
+// mention adds to a call's failure what may be its real cause.
+func (d *distrust) mention(err *Error) {
+	if d.last != "" && err.Code == CodeUnavailable && err.Message != d.last {
+		err.Message += "; " + d.last
+	}
+}
+
+// untrusted picks out the failure that no retry at that endpoint mends.
 func untrusted(to *endpoint, err error) *Error {
 	bad, ok := errors.AsType[*tls.CertificateVerificationError](err)
 	if !ok {

@@ -92,6 +92,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		r.thread = new(thread)
 	}
 	var failures []*endpoint // since the last answer
+	var impostors distrust
 	refusals, redated := 0, false
 	patient := !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
@@ -115,6 +116,9 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 		r.thread.at = to
 		err := c.attempt(ctx, to, &r, body, attempt == 0)
+		if err != nil && err.Code == CodeUntrusted && !impostors.add(to, err, len(c.endpoints)) {
+			err = &Error{Code: CodeUnavailable, Message: err.Message, cause: err.cause, unsent: true}
+		}
 		if err == nil || err.Code != CodeUnavailable {
 			to.standing.CompareAndSwap(failed, working)
 			if failures = nil; scouting {
@@ -164,6 +168,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		untried := err.Code == CodeUnavailable && attempt+1 < len(c.endpoints)
 		if now = now.Add(pause); now.After(giveUp) && !untried || !c.stayAway(ctx, pause, err) {
 			err.InDoubt = r.inDoubt || callersKey
+			impostors.mention(err)
 			if ctx.Err() != nil {
 				err.cause = ctx.Err()
 			}

@@ -172,41 +172,56 @@ func (p *plan) describe() client.Plan {
 		Creates: append([]string{}, p.creates...), Deletes: append([]string{}, p.deletes...),
 		Opens: []client.Access{}, Closes: []client.Access{},
 	}
+	spare := spareParts
 	for _, r := range p.rewrites {
-		out.Opens = append(out.Opens, r.beyond(r.after, r.before)...)
-		out.Closes = append(out.Closes, r.beyond(r.before, r.after)...)
+		out.Opens = append(out.Opens, r.beyond(r.after, r.before, &spare)...)
+		out.Closes = append(out.Closes, r.beyond(r.before, r.after, &spare)...)
 	}
 	return out
 }
 
+// spareParts is how many more lines than rules a plan may have. Each rule of a group could otherwise be split by each other one.
+const spareParts = 10_000
+
 // beyond lists the traffic that the rules a allow and the rules b do not: widening
 // tcp/80 to tcp/80-90 opens tcp/81-90 and closes nothing. A rule that b covers
-// only in part, other than by ports, is listed whole.
-func (r rewrite) beyond(a, b []state.RuleSpec) (access []client.Access) {
+// only in part is listed whole, if that is other than by ports, or if there are no lines to spare.
+func (r rewrite) beyond(a, b []state.RuleSpec, spare *int) (access []client.Access) {
 	b = slices.SortedFunc(slices.Values(b), func(x, y state.RuleSpec) int { return cmp.Compare(x.Rule.Lo, y.Rule.Lo) })
+	var parts []portRange
 	for _, spec := range without(a, b) {
-		list := func(lo, hi int) {
-			part := spec
-			part.Rule.Lo, part.Rule.Hi = uint16(lo), uint16(hi)
-			access = append(access, client.Access{Group: r.name, Members: r.members, Rule: ruletext.Format(describeSpec(part))})
+		if parts = appendUncovered(parts[:0], spec, b); len(parts) > 1+*spare {
+			parts = append(parts[:0], portRange{int(spec.Rule.Lo), int(spec.Rule.Hi)})
 		}
-		next, last := int(spec.Rule.Lo), int(spec.Rule.Hi)
-		for _, other := range b {
-			lo, hi := int(other.Rule.Lo), int(other.Rule.Hi)
-			divisible := ruletext.HasPorts(spec.Rule.Proto) || lo <= next && last <= hi
-			if next > last || hi < next || lo > last || !divisible || !coversButForPorts(other, spec) {
-				continue
-			}
-			if lo > next {
-				list(next, lo-1)
-			}
-			next = hi + 1
-		}
-		if next <= last {
-			list(next, last)
+		*spare -= max(len(parts)-1, 0)
+		for _, part := range parts {
+			spec.Rule.Lo, spec.Rule.Hi = uint16(part.lo), uint16(part.hi)
+			access = append(access, client.Access{Group: r.name, Members: r.members, Rule: ruletext.Format(describeSpec(spec))})
 		}
 	}
 	return access
+}
+
+type portRange struct{ lo, hi int }
+
+// appendUncovered appends the ports of a rule that none of the others, which are sorted by their first port, allow.
+func appendUncovered(parts []portRange, spec state.RuleSpec, others []state.RuleSpec) []portRange {
+	next, last := int(spec.Rule.Lo), int(spec.Rule.Hi)
+	for _, other := range others {
+		lo, hi := int(other.Rule.Lo), int(other.Rule.Hi)
+		divisible := ruletext.HasPorts(spec.Rule.Proto) || lo <= next && last <= hi
+		if next > last || hi < next || lo > last || !divisible || !coversButForPorts(other, spec) {
+			continue
+		}
+		if lo > next {
+			parts = append(parts, portRange{next, lo - 1})
+		}
+		next = hi + 1
+	}
+	if next <= last {
+		parts = append(parts, portRange{next, last})
+	}
+	return parts
 }
 
 func coversButForPorts(wide, narrow state.RuleSpec) bool {

@@ -12,11 +12,9 @@
 package policyfile
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,11 +54,9 @@ func wrong(n *yaml.Node, format string, args ...any) *Error {
 // Parse reads a file. Applying a file deletes what it leaves out, so nothing in it is ever skipped:
 // an empty file, a second document, and a repeated or unknown key are all errors.
 func Parse(text string) ([]Group, *Error) {
-	if Marks(text) > MaxMarks {
-		return nil, &Error{Line: 1, Message: fmt.Sprintf("the file has over %d list items, keys and commas, which is the limit", MaxMarks)}
-	}
-	if json.Valid([]byte(text)) {
-		text = jsonString.ReplaceAllStringFunc(text, requote)
+	text, err := admit(text)
+	if err != nil {
+		return nil, err
 	}
 	d := yaml.NewDecoder(strings.NewReader(text))
 	var root *yaml.Node
@@ -98,17 +94,8 @@ func Parse(text string) ([]Group, *Error) {
 	return groups, err
 }
 
-var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
-
-// requote rewrites the two escapes that JSON has and the YAML library lacks: the slash and the surrogate pair.
-func requote(quoted string) string {
-	var text string
-	_ = json.Unmarshal([]byte(quoted), &text) // the whole file is valid
-	return strconv.Quote(text)
-}
-
 func syntaxError(err error, text string) *Error {
-	e := &Error{Line: 1, Message: strings.TrimPrefix(err.Error(), "yaml: ")}
+	e := &Error{Line: 1, Message: fmt.Sprintf("%.200s", strings.TrimPrefix(err.Error(), "yaml: "))}
 	if _, err := fmt.Sscanf(e.Message, "line %d:", &e.Line); err == nil {
 		_, e.Message, _ = strings.Cut(e.Message, ": ")
 	}
@@ -241,6 +228,8 @@ func scalar(n *yaml.Node) (string, *Error) {
 		return "", nil
 	case n.Kind != yaml.ScalarNode:
 		return "", expected(n, "a single value")
+	case len(n.Value) > maxValue:
+		return "", tooLong(n.Line)
 	}
 	return strings.TrimSpace(n.Value), nil
 }
@@ -258,6 +247,9 @@ func eachPair(n *yaml.Node, visit func(key, value *yaml.Node) *Error) *Error {
 		key := pair[0]
 		if key.Kind != yaml.ScalarNode {
 			return expected(key, "a name")
+		}
+		if len(key.Value) > maxValue {
+			return tooLong(key.Line)
 		}
 		if line := seen[fold.Text(key.Value)]; line != 0 {
 			return wrong(key, "%.80q was already given on line %d: merge the two", key.Value, line)

@@ -11,23 +11,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
-// MaxMarks bounds a file by the signs that can begin a YAML node. The parser
-// makes up to two nodes of each, and cannot be stopped part of the way.
-const MaxMarks = 500_000
-
-const marks = ":,?[{"
-
-// Marks counts those signs, wherever they stand.
-func Marks(text string) (n int) {
-	for i := range len(text) {
-		// Any byte past ASCII may begin one of YAML's other line breaks.
-		if c := text[i]; strings.IndexByte(marks, c) >= 0 || c == '-' && (i+1 == len(text) || text[i+1] <= ' ' || text[i+1] > '~') {
-			n++
-		}
-	}
-	return n
-}
-
 // Format writes a file that Parse reads, with the groups in the order given.
 func Format(groups []Group) string {
 	if text := format(groups, ""); Marks(text) <= MaxMarks {
