@@ -16,8 +16,15 @@ afresh for each piece, and found one replaced rule for each pass over its tree. 
 - Only a grant adds a hand-over. So `window_full` refuses a new rule once a tenant's groups have had 1,024 changes in the window beyond 16 each, and a join of a group that counts once its VM has had 256. Revocations are always taken.
 - Both filters stop at 2^19 steps, and the Go filter now has the kernel's share of a CPU for each VM. `explain` stops reading a long window, and errs towards a warning.
 
-**What is left.** A flow that moves between groups hundreds of times in one window is still costly for each new connection. Past its VM's share such a packet is dropped as `flow_limit`, as one is
-under rules that defeat their index. With both at once a verdict can pass the limit. It is then dropped too, and nothing else follows from that.
+**What is left.** A flow that moves between groups hundreds of times in one window is still costly for each new connection, and in the Go filter for each packet. Past its VM's share such a packet
+is dropped as `flow_limit`, as one is under rules that defeat their index. With both at once a verdict may pass the limit, and is dropped too. These are about the longest windows that a controller takes:
+
+| the flow's rule | steps in Go | new flows a second within the kernel's share |
+| --- | --- | --- |
+| is replaced 1,040 times | 2,100 | all |
+| moves between two groups 528 times | 8,600 | 1,600 |
+| moves round 16 groups of 200 rules 640 times | 90,000 | 60 |
+| stays, and the VM changes one of 16 such groups 256 times | 212,000 | 250 |
 
 **Tests.** `LongWindowsDropNothingAllowed` in the conformance suite, `TestOtherChangesAddNothingToAVerdict`, `TestLongWindowsAreJudgedExactly`, `TestAnOpenFlowPaysForALongWindowOnce`, and `turns_test.go`.
 `TestARefusedVerdictChangesNothing` takes each filter to each bound, beside a Go filter that is spared the cost. The mutants `kernel-costly-*` and `flow-costly-reply-is-a-call` show that it gets there.

@@ -82,3 +82,23 @@ func TestLongWindowsAreJudgedExactly(t *testing.T) {
 		t.Errorf("too one-sided to prove much: %v", counts)
 	}
 }
+
+// A controller takes this many moves of a rule round sixteen groups, in one window.
+func TestARuleThatMovesFromGroupToGroupIsFollowed(t *testing.T) {
+	table, groups := NewTable(), []id.Group{}
+	for g := range id.Group(16) {
+		groups = append(groups, 1+g)
+		for port := range uint16(199) {
+			table.Apply(0, new(admit(AddRule, 1+g, port, port)))
+		}
+	}
+	table.Apply(0, new(member(groups...)))
+	table.Apply(0, new(admit(AddRule, 1, 443, 443)))
+	for v := range id.Version(640) {
+		table.Apply(1+v, new(admit(RemoveRule, groups[v%16], 443, 443)))
+		table.Apply(1+v, new(admit(AddRule, groups[(v+1)%16], 443, 443)))
+	}
+	if got := table.Judge(toPort(443)); got != Allow {
+		t.Error(got)
+	}
+}

@@ -110,6 +110,8 @@ type sweep struct {
 	proto         Proto
 	port          uint16
 	effort, limit int
+	// formsSince is when the forms began with which each side was last extended.
+	formsSince [Egress + 1]id.Version
 }
 
 func (s *sweep) spent() bool { return s.effort > s.limit }
@@ -125,7 +127,10 @@ func (s *sweep) rewind(b *binding, before id.Version) {
 func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peerAddr Addr) id.Version {
 	var ownBuf, peerBuf [packedGroups]id.Group
 	var joined id.Version
-	peerGroups, atHead, read := s.unpack(0, &peer.vm, &peerBuf).Groups, reached == id.Forever, 0
+	peerGroups, atHead := s.unpack(0, &peer.vm, &peerBuf).Groups, reached == id.Forever
+	// A rule that still lives has given all that it can, until either end has other groups.
+	newForms := atHead || reached <= s.formsSince[d]
+	s.formsSince[d] = max(own.since(), peer.since())
 	try := func(p *packedRule, from id.Version) {
 		if r := p.unpack(); r.Matches(d, s.proto, s.port, peerAddr, peerGroups) {
 			if r.Peer != 0 {
@@ -139,18 +144,21 @@ func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peer
 			break
 		}
 		g := s.groups.Get(name)
+		s.effort++
 		joined = max(own.joined(i), s.floor)
-		for read = 0; read < len(g.rules) && g.rules[read].lo <= s.port && reached > joined; read++ {
-			try(&g.rules[read], 0)
-		}
-		for c := range s.living(&g) {
-			if read++; reached <= joined {
-				break
+		if read := 0; newForms {
+			for ; read < len(g.rules) && g.rules[read].lo <= s.port && reached > joined; read++ {
+				try(&g.rules[read], 0)
 			}
-			try(&c.rule, c.life.From)
-		}
-		if !atHead { // One reading of the newest rules is what a verdict costs with no window.
-			s.effort += 1 + read
+			for c := range s.living(&g) {
+				if read++; reached <= joined {
+					break
+				}
+				try(&c.rule, c.life.From)
+			}
+			if !atHead { // One reading of the newest rules is what a verdict costs with no window.
+				s.effort += read
+			}
 		}
 		// Lives that have ended come latest first, so each can carry on from the one before.
 		for c := s.lastChange(&g); c != nil && c.version >= reached && reached > joined && !s.spent(); s.effort++ {
