@@ -19,8 +19,8 @@ import (
 
 const (
 	// validity is how far a certificate reaches from its issue, into the past as well as the future.
-	// Leases assume nothing about the readings of clocks, so a clock that is months off must not cut a
-	// host off either. The whole span stays under the 825 days that some browsers accept.
+	// Leases assume nothing about the readings of clocks, so a controller's that is months off must cut no
+	// one off either. The whole span stays under the 825 days that some browsers accept.
 	validity = 365 * 24 * time.Hour
 	// renewalAge is the age at which a certificate is replaced. It leaves eleven months for a host
 	// that is switched off.

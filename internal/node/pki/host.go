@@ -42,18 +42,23 @@ func LoadHost(authorityPEM, certPEM, keyPEM []byte) (*HostCredentials, error) {
 }
 
 // TLS is for dialling controllers. Each handshake uses the newest certificate.
+//
+// A host's clock may say anything, so a controller's certificate is judged at the time when the host's own was issued.
+// That is within its reach for as long as the controller would take the host's.
 func (h *HostCredentials) TLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
-		Time:                 h.now,
+		Time:                 h.issued,
 		RootCAs:              h.pool,
 		ServerName:           controllerName,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return h.cert.Load(), nil },
 	}
 }
 
-// Due reports whether the certificate is old enough to renew.
-func (h *HostCredentials) Due() bool { return due(h.cert.Load(), h.now()) }
+func (h *HostCredentials) issued() time.Time { return h.cert.Load().Leaf.NotAfter.Add(-validity) }
+
+// Due reports whether the certificate is old enough to renew, or the clock too far behind to tell.
+func (h *HostCredentials) Due() bool { return h.now().Sub(h.issued()).Abs() > renewalAge }
 
 // Renew fetches a new certificate over raw, a fresh connection to a controller's hosts' port, which it
 // closes. It uses the certificate once save has stored it.

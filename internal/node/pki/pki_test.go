@@ -110,6 +110,17 @@ func TestClocksMayBeMonthsApart(t *testing.T) {
 	}
 }
 
+func TestAHostsClockMaySayAnything(t *testing.T) {
+	a := must(NewAuthority())
+	c, host := newController(a, 1, 1), newHost(a, 7)
+	for _, now := range []time.Time{time.Unix(0, 0), time.Now().AddDate(-2, 0, 0), time.Now().AddDate(40, 0, 0)} {
+		host.now = func() time.Time { return now }
+		if _, err := handshake(t, host.TLS(), c.HostsTLS()); err != nil || !host.Due() {
+			t.Errorf("in %d the host's certificate is due: %v, and the handshake gives %v", now.Year(), host.Due(), err)
+		}
+	}
+}
+
 func TestCertificatesRenewForYears(t *testing.T) {
 	now := time.Now()
 	a := must(NewAuthority())
