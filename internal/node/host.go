@@ -10,9 +10,13 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
@@ -180,9 +184,19 @@ func OpenHost(dir string) (*Host, error) {
 	return h, nil
 }
 
-// Dial makes a TCP connection to a controller.
+// Dial makes a TCP connection to a controller. The kernel ends it once the other end has acknowledged nothing
+// for timing.DeadLink, and probes one that waits. So a slow controller keeps it, and a dead path does not.
 func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	var dialer net.Dialer
+	dialer := net.Dialer{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: timing.Renew, Interval: timing.Renew},
+		Control: func(_, _ string, raw syscall.RawConn) error {
+			var refused error
+			err := raw.Control(func(fd uintptr) {
+				refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timing.DeadLink.Milliseconds()))
+			})
+			return errors.Join(err, refused)
+		},
+	}
 	if h.Source.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(h.Source, 0))
 	}

@@ -22,6 +22,8 @@ const (
 	MaxRetry = 4 * Retry
 	// Connect is how long a pull may take to connect. TCP would back off, and so miss the end of a cut by many seconds.
 	Connect = 2 * Renew
+	// DeadLink is how long a controller's kernel may leave a host's connection unanswered. Another pull then still beats the Fence.
+	DeadLink = Lease / 2
 	// Transfer is how long each step of a pull may take. Pings find a lost replica long before, so this only frees what it held.
 	Transfer = 2 * MassFence
 
