@@ -20,6 +20,8 @@ type Holder struct {
 	// Due is when to ask next. tries counts the requests since the last answer.
 	Due   time.Time
 	tries int
+	// missed counts those since a replica's last answer. Vouches do not end the search for one.
+	missed int
 	// These are when the host asked for its newest lease, for its newest from a replica, and for its newest answer.
 	from, granted, answered time.Time
 	// began is when it first asked.
@@ -47,7 +49,7 @@ type Attempt struct {
 
 // Ask arms a lease that runs from now. While no answer comes, attempts try other replicas, and then the witnesses too.
 func (h *Holder) Ask(now time.Time) Attempt {
-	a := Attempt{ID: wire.RequestID{Salt: h.salt, At: now.UnixNano()}, Replica: h.tries, Witnesses: h.tries >= 2}
+	a := Attempt{ID: wire.RequestID{Salt: h.salt, At: now.UnixNano()}, Replica: h.missed, Witnesses: h.tries >= 2}
 	if h.began.IsZero() {
 		h.began = now
 	}
@@ -57,14 +59,14 @@ func (h *Holder) Ask(now time.Time) Attempt {
 		first = max(first, 2*h.took) // or thousands of hosts would multiply their requests just as replicas became slow
 	}
 	h.Due = now.Add(timing.Backoff(first, h.tries/2, timing.MaxRetry))
-	h.tries++
+	h.tries, h.missed = h.tries+1, h.missed+1
 	return a
 }
 
 // Hurry asks at once, unless a request is already being repeated.
 func (h *Holder) Hurry() {
 	if h.tries <= 1 {
-		h.Due, h.tries = time.Time{}, 0
+		h.Due, h.tries, h.missed = time.Time{}, 0, h.missed-h.tries
 	}
 }
 
@@ -81,12 +83,17 @@ func (h *Holder) Time(now, asked time.Time) {
 }
 
 // Rest takes an answer that is worth no lease, so that the host waits before it asks again.
-func (h *Holder) Rest(now time.Time, pause time.Duration) { h.Due, h.tries = now.Add(pause), 0 }
+func (h *Holder) Rest(now time.Time, pause time.Duration) {
+	h.Due, h.tries, h.missed = now.Add(pause), 0, 0
+}
 
 // Granted takes a replica's grant, once the filter holds the version that came with it. It returns the lease's end.
 func (h *Holder) Granted(asked time.Time) time.Time {
-	h.granted = later(h.granted, asked)
-	return h.extend(asked)
+	until := h.extend(asked)
+	if asked.After(h.granted) {
+		h.granted, h.missed = asked, h.tries
+	}
+	return until
 }
 
 // Vouched takes the vouch of one of a panel's seats. It returns the lease's end, if the vouch moves that.
@@ -118,6 +125,7 @@ func (h *Holder) extend(from time.Time) time.Time {
 func (h *Holder) Promised(asked time.Time) {
 	if asked.Sub(h.from) < timing.Late {
 		h.settle(asked)
+		h.missed = h.tries
 	}
 }
 

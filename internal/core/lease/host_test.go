@@ -34,6 +34,20 @@ func TestAHolderTriesOtherReplicasAndThenTheWitnesses(t *testing.T) {
 	}
 }
 
+func TestVouchesDoNotEndTheSearchForAReplica(t *testing.T) {
+	h, now := NewHolder(rand.New(rand.NewPCG(1, 1))), start
+	for i := range 20 {
+		a := h.Ask(now)
+		if a.Replica != i {
+			t.Fatalf("attempt %d is %+v", i, a)
+		}
+		if a.Witnesses {
+			h.Vouched(0, 1, now)
+		}
+		now = h.Due
+	}
+}
+
 func TestALeaseRunsFromTheOldestRequestThatAMajorityVouchedFor(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	for seats := 1; seats <= rollout.PanelSize; seats++ {
