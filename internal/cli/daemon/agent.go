@@ -58,7 +58,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	if err != nil {
 		return err
 	}
-	defer plane.close()
+	defer func() { _ = plane.closeFilter() }()
 
 	var socket agent.Socket = agent.NewUDP(udp)
 	if cuttable {
@@ -71,8 +71,8 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	go keepRenewed(ctx, h, &latest, log)
 
 	return agent.Run(ctx, agent.Config{
-		Host: h.ID, Dir: h.DataDir(), Controllers: h.Controllers, TLS: h.TLS(), Dial: h.Dial,
-		Filter: plane.filter, Driver: plane.driver, Tunnel: h.Tunnel, Socket: socket, Log: log,
+		Host: h.ID, Dir: h.DataDir(), Controllers: h.Controllers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Dial: h.Dial,
+		Filter: plane.filter, OpenDriver: plane.openDriver, Tunnel: h.Tunnel, Socket: socket, Log: log,
 		OnStatus: func(s agent.Status) {
 			if s.Served {
 				latest.Store(new(s.Replica.String()))

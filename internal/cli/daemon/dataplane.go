@@ -27,9 +27,10 @@ import (
 
 // A dataPlane is a host's filter and the VMs behind it.
 type dataPlane struct {
-	filter filter.Filter
-	driver driver.Driver
-	close  func()
+	filter      filter.Filter
+	closeFilter func() error
+	// openDriver also returns what closes it.
+	openDriver func() (driver.Driver, func(), error)
 }
 
 type dataPlaneFlags struct {
@@ -108,7 +109,9 @@ func openUserspace(h *node.Host, log *slog.Logger) (dataPlane, error) {
 		Plug:    func(spec vm.Spec, deliver func([]byte)) process.Port { return f.Plug(spec, deliver) },
 	})
 	f = userspace.Serve(tunnelConn{tunnel, outlet.NewQueue(tunnel)}, userspace.Config{Host: h.ID, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
-	return dataPlane{f, driver.Metered(d, f, h.DataDir(), log), func() { d.Close(); f.Close() }}, nil
+	return dataPlane{f, f.Close, func() (driver.Driver, func(), error) {
+		return driver.Metered(d, f, h.DataDir(), log), func() { d.Close() }, nil
+	}}, nil
 }
 
 // tunnelConn keeps packets for a dead host from holding up those for others.

@@ -42,12 +42,13 @@ func openKernel(h *node.Host, log *slog.Logger, openDriver func(*node.Host, driv
 	if err != nil {
 		return dataPlane{}, err
 	}
-	d, err := openDriver(h, f)
-	if err != nil {
-		f.Close()
-		return dataPlane{}, err
-	}
-	return dataPlane{f, driver.Metered(d, f, h.DataDir(), log), func() { d.Close(); f.Close() }}, nil
+	return dataPlane{f, f.Close, func() (driver.Driver, func(), error) {
+		d, err := openDriver(h, f)
+		if err != nil {
+			return nil, nil, err
+		}
+		return driver.Metered(d, f, h.DataDir(), log), func() { d.Close() }, nil
+	}}, nil
 }
 
 func openNamespaces(h *node.Host, n driver.Network) (closingDriver, error) {

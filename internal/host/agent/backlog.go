@@ -60,7 +60,7 @@ func (d *daemon) catchUp() {
 	for {
 		select {
 		case <-d.backlog.waiting:
-		case <-d.ctx.Done():
+		case <-d.alive.ctx.Done():
 			return
 		}
 		d.backlog.drain(func(next datagram) {

@@ -28,12 +28,6 @@ func newClient(cfg Config) *http.Client {
 	}}
 }
 
-// dial probes a waiting connection often, since a replica that has rebooted answers pings and knows nothing of it.
-func dial(ctx context.Context, addr string) (net.Conn, error) {
-	probes := net.KeepAliveConfig{Enable: true, Idle: timing.Renew, Interval: timing.Renew, Count: int(timing.MassFence / timing.Renew)}
-	return (&net.Dialer{KeepAliveConfig: probes}).DialContext(ctx, "tcp", addr)
-}
-
 // post sends a request to a replica, and decodes its answer into out unless that is nil.
 func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, out any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.String()+path, bytes.NewReader(wire.Marshal(in)))
@@ -42,6 +36,9 @@ func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, 
 	}
 	response, err := d.client.Do(request)
 	if err != nil {
+		if ctx.Err() == nil {
+			d.client.CloseIdleConnections() // what broke this one may have broken them, and each would take as long to tell
+		}
 		return err
 	}
 	defer response.Body.Close()
@@ -59,12 +56,21 @@ func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, 
 }
 
 func (d *daemon) Pull(p *Pull) {
-	ctx, cancel := context.WithCancel(d.ctx)
-	d.pulls[p.lane] = cancel
-	d.tasks.Go(func() {
+	ctx, cancel := context.WithCancel(d.transfers.ctx)
+	if d.pulls[p.lane] = cancel; ctx.Err() != nil {
+		return
+	}
+	d.transfers.Go(func() {
 		defer cancel()
 		pulled, err := d.pull(ctx, p)
-		d.do(func(now time.Time) { d.core.Pulled(now, p, pulled, err) })
+		if err == nil && d.isNew(pulled.Epoch) {
+			d.disk.Lock()
+			defer d.disk.Unlock() // or a save that lacks the epoch could come between
+			err = d.saveEpoch(pulled.Epoch)
+		}
+		if d.transfers.ctx.Err() == nil {
+			d.do(func(now time.Time) { d.core.Pulled(now, p, pulled, err) })
+		}
 	})
 }
 
@@ -97,19 +103,26 @@ func (d *daemon) decodeInTurn(answer *wire.Pulled) (*Pulled, error) {
 
 // Called fetches a replica's calls and answers each. If that fails, its client's request times out.
 func (d *daemon) Called(replica policy.Endpoint) {
+	if d.transfers.ctx.Err() != nil {
+		return
+	}
 	post := func(path string, in, out any) error {
-		ctx, cancel := context.WithTimeout(d.ctx, timing.MassFence)
+		ctx, cancel := context.WithTimeout(d.transfers.ctx, timing.MassFence)
 		defer cancel()
 		return d.post(ctx, replica, path, in, out)
 	}
-	d.tasks.Go(func() {
+	d.transfers.Go(func() {
+		vms, err := d.openDriver()
+		if err != nil {
+			return
+		}
 		var calls []wire.Call
 		_ = post(wire.CallsPath, nil, &calls)
 		for _, call := range calls {
-			d.tasks.Go(func() {
-				ctx, cancel := context.WithTimeout(d.ctx, vm.CallTimeout)
+			d.transfers.Go(func() {
+				ctx, cancel := context.WithTimeout(d.transfers.ctx, vm.CallTimeout)
 				defer cancel()
-				answer, err := d.Driver.Call(ctx, call.Call)
+				answer, err := vms.Call(ctx, call.Call)
 				result := &wire.Result{ID: call.ID, Answer: answer}
 				if err != nil {
 					result.Error = err.Error()

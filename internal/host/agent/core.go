@@ -30,8 +30,9 @@ type Env interface {
 	Called(policy.Endpoint)
 	// Assign gives the whole list of VMs that the host should have.
 	Assign(vm.Assignment)
-	// Save stores what it is given. The controllers that it names are for SetControllers.
-	Save(Saved) error
+	// Save stores what it is given, without waiting. The controllers that it names are for SetControllers.
+	// A new epoch must be on disk already: it is stored before Core.Pulled is given the answer that names it.
+	Save(Saved)
 }
 
 // Saved is all that an agent keeps on disk. It can start without it.
@@ -98,8 +99,10 @@ type Core struct {
 	link   wire.Channel
 	seats  []wire.Channel
 	// replica is the one that served the host last.
-	replica     policy.Endpoint
+	replica policy.Endpoint
+	// controllers has the cluster's present ones first, and then those that it once had.
 	controllers []policy.Endpoint
+	present     int
 
 	holder  *lease.Holder
 	witness *lease.Witness
@@ -190,19 +193,23 @@ func (c *Core) newHolder() {
 	c.holder.Seated = c.memo.Seated
 }
 
-// SetControllers gives the addresses at which replicas may be.
-func (c *Core) SetControllers(addrs []policy.Endpoint) {
-	if c.controllers = addrs; len(addrs) > 0 && !slices.Contains(addrs, c.replica) {
-		c.replica = addrs[c.Rand.IntN(len(addrs))]
+// SetControllers gives the addresses of the replicas, and others at which one may be.
+func (c *Core) SetControllers(present []policy.Endpoint, former ...policy.Endpoint) {
+	c.controllers, c.present = slices.Concat(present, former), len(present)
+	if len(present) > 0 && !slices.Contains(c.controllers, c.replica) {
+		c.replica = present[c.Rand.IntN(len(present))]
 	}
 }
 
-// nthReplica counts on from the one that served the host last.
+// nthReplica counts on from the one that served the host last, through the present ones and then the former.
 func (c *Core) nthReplica(n int) policy.Endpoint {
 	if n == 0 || len(c.controllers) == 0 {
 		return c.replica
 	}
-	return c.controllers[(slices.Index(c.controllers, c.replica)+n)%len(c.controllers)]
+	if n %= len(c.controllers); n >= c.present {
+		return c.controllers[n]
+	}
+	return c.controllers[(slices.Index(c.controllers[:c.present], c.replica)+c.present+n)%c.present]
 }
 
 // Datagram handles one, which it overwrites and does not keep.

@@ -21,10 +21,17 @@ type leaseGate struct {
 }
 
 // newLeaseGate shuts the gate only if that can stop no traffic: no lease is in force, and no VM runs.
-func newLeaseGate(f filter.Filter, driver driver.Driver) (*leaseGate, error) {
-	s, err := f.State()
-	runs := slices.ContainsFunc(driver.List(), func(s vm.Status) bool { return s.Phase == vm.Running })
-	return &leaseGate{Filter: f, shut: s.Head == 0 && !runs}, err
+// It opens the driver only if there is no lease to keep meanwhile.
+func newLeaseGate(f filter.Filter, openDriver func() (driver.Driver, error)) (*leaseGate, error) {
+	if s, err := f.State(); err != nil || s.Head != 0 {
+		return &leaseGate{Filter: f}, err
+	}
+	opened, err := openDriver()
+	if err != nil {
+		return nil, err
+	}
+	runs := slices.ContainsFunc(opened.List(), func(s vm.Status) bool { return s.Phase == vm.Running })
+	return &leaseGate{Filter: f, shut: !runs}, nil
 }
 
 // Extend implements filter.Filter.

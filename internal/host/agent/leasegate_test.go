@@ -45,19 +45,23 @@ func (c *promptController) heardRunning() (vms []id.VM) {
 	return vms
 }
 
+func opened(d driver.Driver) func() (driver.Driver, func(), error) {
+	return func() (driver.Driver, func(), error) { return d, func() {}, nil }
+}
+
 // serve runs an agent until the test ends, and gives it a session and VMs.
 func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) *promptController {
 	keys := wire.Keys{Link: wire.Key{1}}
 	c := &promptController{channel: new(wire.Sender).Channel(1, keys.Link)}
 	d := newDaemon(t.Context(), Config{
-		Host: 1, Dir: t.TempDir(), Controllers: []string{"controller"}, Filter: f, Driver: driver,
+		Host: 1, Dir: t.TempDir(), Controllers: []string{"controller"}, Filter: f, OpenDriver: opened(driver),
 		Tunnel: netip.MustParseAddrPort("127.0.0.1:2"), Socket: c, Log: slog.New(slog.DiscardHandler),
 	})
 	c.agent = d
 	if err := d.start(); err != nil {
 		t.Fatal(err)
 	}
-	go d.reconciler.run(t.Context())
+	go func() { _ = d.runVMs(t.Context()) }()
 	synctest.Wait()
 	d.do(func(now time.Time) {
 		const tenant = 1

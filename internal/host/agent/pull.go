@@ -2,7 +2,6 @@ package agent
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -141,10 +140,7 @@ func (c *Core) enter(epoch id.Epoch) error {
 	case i >= 0:
 		return errOldEpoch
 	}
-	next := Saved{Epochs: append(slices.Clone(seen), epoch), Controllers: c.Saved.Controllers}
-	if err := c.Env.Save(next); err != nil {
-		return fmt.Errorf("saving the epoch: %w", err)
-	}
-	c.Saved = next
+	c.Saved.Epochs = append(slices.Clone(seen), epoch)
+	c.Env.Save(c.Saved)
 	return nil
 }

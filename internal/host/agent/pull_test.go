@@ -7,18 +7,15 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-type disk struct {
+type memory struct {
 	Env
 	saved Saved
 }
 
-func (d *disk) Save(s Saved) error {
-	d.saved = s
-	return nil
-}
+func (d *memory) Save(s Saved) { d.saved = s }
 
 func TestAnAgentNeverReturnsToAnEpochThatItLeft(t *testing.T) {
-	d := new(disk)
+	d := new(memory)
 	for i, step := range []struct {
 		epoch id.Epoch
 		want  error

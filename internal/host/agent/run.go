@@ -21,22 +21,24 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. Dial, Now, OnLease and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Now, OnLease and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Dir  string
-	// Controllers are tried along with those that the cluster names, or if Pinned in their place.
-	Controllers []string
-	Pinned      bool
-	TLS         *tls.Config
-	Filter      filter.Filter
-	Driver      driver.Driver
+	// Controllers are tried after those that the cluster names. ControllersFile keeps those, and must not be lost with Dir.
+	Controllers     []string
+	ControllersFile string
+	TLS             *tls.Config
+	Filter          filter.Filter
+	// OpenDriver may take long. So may the function that it returns, which closes the driver.
+	OpenDriver func() (driver.Driver, func(), error)
 	// Tunnel is where other hosts reach the filter.
 	Tunnel netip.AddrPort
 	// Socket must have the same address at every start. If it is bound to no IP address, the tunnel's is given out.
 	Socket Socket
 	Log    *slog.Logger
 
+	// Dial must make connections that fail soon once their path is dead.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Now is the filter's clock.
 	Now     func() time.Time
@@ -48,39 +50,74 @@ type Config struct {
 // daemon is a Core's Env in the real world.
 type daemon struct {
 	Config
-	ctx        context.Context // Env's methods start goroutines that end with the agent
-	tasks      sync.WaitGroup
-	reconciler *reconciler
-	client     *http.Client
-	named      chan []string // the controllers that the cluster names; it holds only the newest
-	backlog    backlog
+	// alive is the core's life. transfers is that of pulls and calls, which Env's methods start.
+	alive, transfers *stage
+	reconciler       *reconciler
+	// openDriver opens it once, and waits for that.
+	openDriver  func() (driver.Driver, error)
+	closeDriver func()
+	client      *http.Client
+	named       chan known // it holds only the newest
+	disk        disk
+	backlog     backlog
 
 	// mu guards the core and all below. Whichever goroutine has an event runs the core.
 	mu     sync.Mutex
 	core   *Core
 	gate   *leaseGate
+	known  known
 	status Status
 	timer  *time.Timer
 	due    time.Time
 	pulls  [2]context.CancelFunc // by lane
 }
 
+// stage is goroutines that end together.
+type stage struct {
+	sync.WaitGroup
+	ctx  context.Context
+	stop context.CancelFunc
+}
+
+func newStage(ctx context.Context) *stage {
+	s := new(stage)
+	s.ctx, s.stop = context.WithCancel(ctx)
+	return s
+}
+
 // Run is the agent. It returns when ctx ends, and leaves the filter and the VMs running.
+// Renewals begin first and end last, so that no slow work adds to the gap of a restart.
 func Run(ctx context.Context, cfg Config) error {
-	d := newDaemon(ctx, cfg)
+	d := newDaemon(context.WithoutCancel(ctx), cfg)
+	defer d.end(d.alive)
+	defer d.end(d.transfers)
+	defer func() { d.closeDriver() }()
 	if err := d.start(); err != nil {
 		return err
 	}
-	defer d.timer.Stop()
-	defer d.client.CloseIdleConnections()
-	d.tasks.Go(func() { d.reconciler.run(ctx) })
-	d.tasks.Go(d.resolve)
-	d.tasks.Go(func() { d.Socket.Serve(ctx, d.receive) })
-	d.tasks.Go(d.catchUp)
-	<-ctx.Done()
-	d.do(nil) // no event is running after this, and none will
-	d.tasks.Wait()
-	return nil
+	d.alive.Go(d.resolve)
+	d.alive.Go(func() { d.Socket.Serve(d.alive.ctx, d.receive) })
+	d.alive.Go(d.catchUp)
+	d.transfers.Go(d.keepSaved)
+	return d.runVMs(ctx)
+}
+
+func (d *daemon) runVMs(ctx context.Context) error {
+	opened, err := d.openDriver()
+	if err == nil {
+		d.reconciler.use(opened)
+		d.reconciler.run(ctx)
+	}
+	return err
+}
+
+// end takes the lock, so that no event adds to the stage afterwards.
+func (d *daemon) end(s *stage) {
+	d.mu.Lock()
+	s.stop()
+	d.mu.Unlock()
+	s.Wait()
+	d.client.CloseIdleConnections()
 }
 
 func newDaemon(ctx context.Context, cfg Config) *daemon {
@@ -88,17 +125,21 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 	if cfg.Now == nil {
 		cfg.Now = boottime.Now
 	}
-	if cfg.Dial == nil {
-		cfg.Dial = dial
-	}
-	d := &daemon{Config: cfg, ctx: ctx, named: make(chan []string, 1), client: newClient(cfg)}
-	d.backlog.waiting = make(chan struct{}, 1)
-	d.reconciler = newReconciler(d.Driver, d.report, d.Log)
+	d := &daemon{Config: cfg, alive: newStage(ctx), transfers: newStage(ctx), named: make(chan known, 1), client: newClient(cfg), closeDriver: func() {}}
+	d.openDriver = sync.OnceValues(func() (driver.Driver, error) {
+		opened, closeDriver, err := cfg.OpenDriver()
+		if err == nil {
+			d.closeDriver = closeDriver
+		}
+		return opened, err
+	})
+	d.backlog.waiting, d.disk.due = make(chan struct{}, 1), make(chan struct{}, 1)
+	d.reconciler = newReconciler(nil, d.report, d.Log)
 	d.reconciler.adopter, _ = d.Filter.(filter.Adopter)
 	return d
 }
 
-func (d *daemon) start() error {
+func (d *daemon) start() (err error) {
 	if len(d.Controllers) == 0 {
 		return errors.New("the agent has no controller's address")
 	}
@@ -106,12 +147,9 @@ func (d *daemon) start() error {
 	if addr.Addr().IsUnspecified() {
 		addr = netip.AddrPortFrom(d.Tunnel.Addr(), addr.Port())
 	}
-	saved, err := load(d.Dir)
-	if err != nil {
-		d.Log.Warn("starting without the saved state", "err", err)
-	}
-	d.named <- saved.Controllers
-	if d.gate, err = newLeaseGate(d.Filter, d.Driver); err != nil {
+	saved := d.load()
+	d.named <- d.known
+	if d.gate, err = newLeaseGate(d.Filter, d.openDriver); err != nil {
 		return err
 	}
 	d.reconciler.booting = d.gate.shut
@@ -137,7 +175,7 @@ func (d *daemon) do(event func(now time.Time)) {
 func (d *daemon) doLocked(event func(now time.Time)) {
 	defer d.mu.Unlock()
 	now := d.Now()
-	if d.ctx.Err() != nil {
+	if d.alive.ctx.Err() != nil {
 		return
 	}
 	event(now)
@@ -174,13 +212,4 @@ func (d *daemon) report(list []vm.Status, kept int) {
 		}
 		d.core.Report(now, list, kept)
 	})
-}
-
-func (d *daemon) Save(s Saved) error {
-	select {
-	case <-d.named:
-	default:
-	}
-	d.named <- s.Controllers
-	return save(d.Dir, s)
 }

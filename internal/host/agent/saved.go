@@ -7,7 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -20,6 +23,108 @@ const (
 type savedFile struct {
 	Format int `json:"format"`
 	Saved
+}
+
+type knownFile struct {
+	Format int `json:"format"`
+	known
+}
+
+// disk is what the agent keeps in files. No one waits for it under the core's lock.
+type disk struct {
+	// The lock is held over each write, and is taken before the core's.
+	sync.Mutex
+	due     chan struct{}
+	known   known // as its file has it
+	failing bool
+}
+
+// load reads both files. The agent can do without either.
+func (d *daemon) load() Saved {
+	saved, err := load(d.Dir)
+	if err != nil {
+		d.Log.Warn("starting without the saved state", "err", err)
+	}
+	var f knownFile
+	if err := settings.Read(d.ControllersFile, savedFormat, &f); err == nil {
+		d.disk.known, saved.Controllers = f.known, f.Present
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		d.Log.Warn("starting without the saved controllers", "err", err)
+	} else if len(saved.Controllers) > 0 {
+		d.disk.due <- struct{}{}
+	}
+	d.known = d.disk.known.naming(saved.Controllers)
+	return saved
+}
+
+func (d *daemon) Save(s Saved) {
+	if !slices.Equal(s.Controllers, d.known.Present) {
+		select {
+		case <-d.named:
+		default:
+		}
+		d.known = d.known.naming(s.Controllers)
+		d.named <- d.known
+	}
+	select {
+	case d.disk.due <- struct{}{}:
+	default:
+	}
+}
+
+func (d *daemon) toSave() (Saved, known) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.core.Saved, d.known
+}
+
+func (d *daemon) isNew(epoch id.Epoch) bool {
+	saved, _ := d.toSave()
+	return !slices.Contains(saved.Epochs, epoch)
+}
+
+// saveEpoch comes before the core enters one. The caller holds the disk's lock.
+func (d *daemon) saveEpoch(epoch id.Epoch) error {
+	saved, _ := d.toSave()
+	if slices.Contains(saved.Epochs, epoch) {
+		return nil
+	}
+	saved.Epochs = append(slices.Clone(saved.Epochs), epoch)
+	if err := save(d.Dir, saved); err != nil {
+		return fmt.Errorf("saving the epoch: %w", err)
+	}
+	return nil
+}
+
+// keepSaved writes whatever is due, until the agent stops and nothing is.
+func (d *daemon) keepSaved() {
+	for {
+		select {
+		case <-d.disk.due:
+			d.saveAll()
+		case <-d.transfers.ctx.Done():
+			if len(d.disk.due) > 0 {
+				d.saveAll()
+			}
+			return
+		}
+	}
+}
+
+func (d *daemon) saveAll() {
+	d.disk.Lock()
+	defer d.disk.Unlock()
+	saved, known := d.toSave()
+	var err error
+	if d.ControllersFile != "" && !known.equal(d.disk.known) {
+		if err = settings.Write(d.ControllersFile, knownFile{savedFormat, known}); err == nil {
+			d.disk.known = known
+		}
+	}
+	if err = errors.Join(err, save(d.Dir, saved)); err != nil && !d.disk.failing {
+		d.Log.Warn("cannot save what the next agent starts from", "err", err)
+	}
+	d.disk.failing = err != nil
 }
 
 // load returns nothing, with the reason, if the file cannot be used.

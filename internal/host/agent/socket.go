@@ -23,39 +23,43 @@ type Socket interface {
 
 // resolve keeps the core's list of controllers. A name that cannot be looked up keeps its last addresses.
 func (d *daemon) resolve() {
-	var named []string
-	known := map[string][]policy.Endpoint{}
+	var named known
+	addresses := map[string][]policy.Endpoint{}
 	for again := timing.Retain; ; {
 		select {
 		case named = <-d.named:
 		case <-time.After(again):
-		case <-d.ctx.Done():
+		case <-d.alive.ctx.Done():
 			return
-		}
-		addrs := d.Controllers
-		if !d.Pinned {
-			addrs = slices.Concat(named, addrs)
 		}
 		again = timing.Retain
 		var all []policy.Endpoint
-		for _, addr := range addrs {
-			if found := d.lookUp(addr); found != nil {
-				known[addr] = found
-			} else {
-				again = timing.Renew
-			}
-			for _, e := range known[addr] {
-				if !slices.Contains(all, e) {
-					all = append(all, e)
+		add := func(addrs []string) {
+			for _, addr := range addrs {
+				if found := d.lookUp(addr); found != nil {
+					addresses[addr] = found
+				} else {
+					again = timing.Renew
+				}
+				for _, e := range addresses[addr] {
+					if !slices.Contains(all, e) {
+						all = append(all, e)
+					}
 				}
 			}
 		}
-		d.do(func(time.Time) { d.core.SetControllers(all) })
+		add(named.Present)
+		present := len(all)
+		if add(d.Controllers); present == 0 {
+			present = len(all)
+		}
+		add(named.Former)
+		d.do(func(time.Time) { d.core.SetControllers(all[:present], all[present:]...) })
 	}
 }
 
 func (d *daemon) lookUp(addr string) (found []policy.Endpoint) {
-	ctx, cancel := context.WithTimeout(d.ctx, timing.Renew)
+	ctx, cancel := context.WithTimeout(d.alive.ctx, timing.Renew)
 	defer cancel()
 	host, portText, _ := net.SplitHostPort(addr)
 	port, _ := strconv.ParseUint(portText, 10, 16)

@@ -176,7 +176,24 @@ func (c *Core) sortEdits(shared, own []byte, p *policy.Update) error {
 			l.ops, l.floor = append(l.ops, policy.After(e.Ops, l.since)...), max(l.floor, e.Floor)
 		}
 	}
+	c.boundLoads(p.To)
 	return errors.Join(sharedErr, ownErr)
+}
+
+// keptForLoads is minutes of a whole cluster's changes.
+const keptForLoads = 64 << 20
+
+// boundLoads gives up the edits of the tenants that have most. Each then needs a snapshot of head or later.
+func (c *Core) boundLoads(head id.Version) {
+	kept := 0
+	for i := range c.loading {
+		kept += len(c.loading[i].ops)
+	}
+	for kept > keptForLoads {
+		most := c.findLoading(slices.MaxFunc(c.loading, func(a, b loading) int { return cmp.Compare(len(a.ops), len(b.ops)) }).tenant)
+		kept -= len(most.ops)
+		most.since, most.ops = head, nil
+	}
 }
 
 // addLoads adds the snapshots that the kept edits continue.
@@ -263,9 +280,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 
 	if len(profile.Controllers) > 0 && !slices.Equal(profile.Controllers, c.Saved.Controllers) {
 		c.Saved.Controllers = profile.Controllers
-		if err := c.Env.Save(c.Saved); err != nil {
-			c.Log.Warn("cannot save the controllers' addresses", "err", err)
-		}
+		c.Env.Save(c.Saved)
 	}
 	return nil
 }

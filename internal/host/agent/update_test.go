@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,23 @@ func TestAnAgentThatDiedWithinAnUpdateMissesNoRevocation(t *testing.T) {
 	flow := policy.Flow{From: policy.End{Addr: vm.VM.Addr, VM: vm.VM.ID}, To: policy.End{Addr: 203 << 24}, Proto: policy.TCP, Port: 443}
 	if got := f.set.Judge(tenant, flow); got != policy.NoEgressRule || f.set.Head != 13 {
 		t.Errorf("at version %d, a flow whose rule was revoked at 12: %v", f.set.Head, got)
+	}
+}
+
+func TestEditsThatWaitForALoadAreBounded(t *testing.T) {
+	const busy, quiet = 1, 2
+	c := &Core{loading: []loading{{tenant: busy}, {tenant: quiet, ops: []byte{0}}}}
+	rules := slices.Repeat([]policy.Op{{Kind: policy.AddRule, Group: 1, Rule: policy.Rule{Direction: policy.Egress}}}, 200_000)
+	for sent := 0; sent < keptForLoads*3/2; c.head++ {
+		edit := policy.Edit{Tenant: busy, Ops: policy.AppendChange(nil, c.head+1, rules...)}
+		if err := c.sortEdits(nil, wire.AppendEdit(nil, edit), &policy.Update{To: c.head + 1}); err != nil {
+			t.Fatal(err)
+		}
+		sent += len(edit.Ops)
+	}
+	var p policy.Update
+	c.addLoads(&Pulled{Pulled: &wire.Pulled{Update: wire.Update{To: 1}}, Loads: []policy.Load{{Tenant: busy}}}, &p)
+	if kept := len(c.loading[0].ops); kept > keptForLoads || len(p.Loads) > 0 || c.loading[1].since != 0 {
+		t.Errorf("%d bytes are kept, %d snapshots that they do not continue are taken, and another tenant's count from %d", kept, len(p.Loads), c.loading[1].since)
 	}
 }

@@ -84,12 +84,19 @@ type outcome struct {
 }
 
 func newReconciler(d driver.Driver, report func([]vm.Status, int), log *slog.Logger) *reconciler {
-	disks, _ := d.(driver.Disks)
-	return &reconciler{
-		driver: d, disks: disks, report: report, log: log, reportedKept: -1,
+	r := &reconciler{
+		report: report, log: log, reportedKept: -1,
 		assigned: make(chan vm.Assignment, 1), finished: make(chan outcome),
 		busy: map[id.VM]work{}, failed: map[goal]outcome{},
 	}
+	r.use(d)
+	return r
+}
+
+// use gives the driver, at any time before run.
+func (r *reconciler) use(d driver.Driver) {
+	r.driver = d
+	r.disks, _ = d.(driver.Disks)
 }
 
 // assign never blocks. One goroutine calls it at a time.

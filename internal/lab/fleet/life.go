@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 )
 
@@ -53,8 +54,9 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 		}
 		a.err = agent.Run(a.ctx, agent.Config{
 			Host: h.ID, Dir: h.dir, Controllers: h.enrolled.Controllers, TLS: h.enrolled.TLS(),
-			Filter: driven, Driver: a, Tunnel: h.Tunnel, Socket: controlSocket{agent.NewUDP(witness.UDPConn), a},
-			Dial: a.dial, Now: a.now, OnLease: a.vouched.Store,
+			Filter: driven, Tunnel: h.Tunnel, Socket: controlSocket{agent.NewUDP(witness.UDPConn), a},
+			OpenDriver: func() (driver.Driver, func(), error) { return a, func() {}, nil },
+			Dial:       a.dial, Now: a.now, OnLease: a.vouched.Store,
 			Log: h.worker.log.With("name", fmt.Sprint("host-", h.number)),
 		})
 	}()

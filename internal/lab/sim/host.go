@@ -329,9 +329,8 @@ func (p *process) Assign(a vm.Assignment) {
 }
 
 // Save implements agent.Env.
-func (p *process) Save(s agent.Saved) error {
+func (p *process) Save(s agent.Saved) {
 	if !p.ended() {
 		p.saved = s
 	}
-	return nil
 }
