@@ -107,7 +107,8 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	}
 	if cmd.Fences = l.fences(now); l.ledger.Held() {
 		cmd.Resume = l.mayResume(now)
-	} else if scans && !l.massFault.Equal(now) {
+	}
+	if scans && !l.massFault.Equal(now) && (!l.ledger.Held() || l.ledger.Revised()) {
 		cmd.Panel = l.nextPanel(now)
 	}
 }

@@ -134,6 +134,43 @@ func TestThePanelSpansRacksAndReplacesADeadWitness(t *testing.T) {
 	}
 }
 
+func TestNoRackKeepsMoreSeatsThanItMust(t *testing.T) {
+	w := newWorld(t, 0)
+	for i, rack := range "aaabcbcbc" {
+		h := id.Host(i + 1)
+		w.do(func() { w.AddHost(h, string(rack)) })
+		w.join(h, id.Token(h))
+		w.run(time.Second)
+	}
+	if got := w.witnesses(); !slices.Equal(got, []id.Host{1, 2, 4, 5, 6}) {
+		t.Errorf("witnesses %v", got)
+	}
+}
+
+func TestAPanelIsNamedAndMendedDuringAHold(t *testing.T) {
+	w := newWorld(t, 12)
+	w.place(1, 1)
+	w.do(func() { w.Revise(); w.Restore(2, 1000) })
+	w.lead()
+	for h := id.Host(1); h < 12; h++ {
+		w.join(h, id.Token(h))
+		w.run(time.Second)
+	}
+	w.silent[3] = true
+	w.run(15 * time.Second)
+	if got := w.witnesses(); !slices.Equal(got, []id.Host{1, 4, 5, 7, 9}) || w.PreviousPanel().ID != 0 || !w.Held() || w.Floor(id.Fleet) >= 1000 {
+		t.Fatalf("witnesses %v, previous panel %v, held %v, floor %d", got, w.PreviousPanel(), w.Held(), w.Floor(id.Fleet))
+	}
+	// A panel stays until the last host that may ask it has lost its lease.
+	w.silent[2] = true
+	w.apply(&rollout.Command{Panel: &rollout.PanelChange{Replaces: w.Panel().ID, Seats: w.Panel().Seats}})
+	if w.run(4 * time.Second); w.PreviousPanel().ID == 0 {
+		t.Error("the previous panel was retired before a host knew the next")
+	}
+	w.do(func() { w.DeclareOff(12) })
+	w.enforcedAfter(1, w.rule(1, policy.AddRule), lease, boundedWait)
+}
+
 func TestWithoutWitnessesABarrierWaitsForTheOperator(t *testing.T) {
 	w := newWorld(t, 12)
 	w.place(1, 12)

@@ -11,10 +11,13 @@ import (
 )
 
 // nextPanel returns a better panel than the present one, or nil. It keeps the
-// witnesses that answer, and spreads the seats over as many racks as it can.
+// witnesses that answer, and spreads the seats over the racks as evenly as it can.
 func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 	panel := l.ledger.Panel()
 	if l.ledger.PanelChanging() {
+		if l.ledger.Held() && l.tracker.PanelKnown() {
+			return &rollout.PanelChange{Replaces: panel.ID}
+		}
 		return nil
 	}
 	// heard returns a host's session, if that could take a seat and has been heard within a time.
@@ -46,7 +49,7 @@ func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 	slices.SortFunc(sitting, bySeniority)
 	slices.SortFunc(others, bySeniority)
 	chosen := spread(append(slices.Clone(sitting), others...))
-	unchanged := len(chosen) == len(panel.Seats) && len(sitting) == len(chosen) && racks(sitting) == racks(chosen)
+	unchanged := len(chosen) == len(panel.Seats) && !slices.ContainsFunc(chosen, func(h *rollout.Host) bool { return !slices.Contains(sitting, h) })
 	// With no one to take its seat, a witness keeps it until its lease is lost: it may be about to join again.
 	mayReturn := slices.ContainsFunc(panel.Seats, func(s rollout.Seat) bool {
 		h := l.ledger.Host(s.Host)

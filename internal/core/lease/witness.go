@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -18,7 +19,7 @@ type Witness struct {
 	live  flat.Map[id.Host, packedSession]
 	head  id.Version
 	whole bool
-	// renewed says that the host has had a grant since the agent started. Until then the log may have its seat as off, and no wait asks an off seat.
+	// renewed says that the host has had a grant since the agent started, or has resumed. Until then the log may have its seat as off, and no wait asks an off seat.
 	renewed bool
 
 	// vouched has each host's latest vouch, and ended those for sessions that have since been fenced or followed.
@@ -55,6 +56,26 @@ func (w *Witness) Informed() bool { return w.whole }
 
 // Renewed says that a replica has given the witness's own host a lease.
 func (w *Witness) Renewed() { w.renewed = true }
+
+// Roster returns what the next agent needs to Resume, or false if the witness cannot vouch.
+func (w *Witness) Roster() (entries []byte, ok bool) {
+	if !w.renewed || !w.whole {
+		return nil, false
+	}
+	for host, s := range w.live.All() {
+		if *s != (packedSession{}) {
+			entries = wire.AppendEntry(entries, wire.Entry{Route: policy.Route{Host: host}, Session: id.Session(s[0]) | id.Session(s[1])<<32})
+		}
+	}
+	return entries, true
+}
+
+// Resume goes on from the last agent's Roster. That agent must have had no Update with entries since, no Reset and
+// no Retire. The host's lease must still run, for then its seat cannot be off.
+func (w *Witness) Resume(entries []wire.Entry) {
+	w.Inform(entries)
+	w.Renewed()
+}
 
 // Retire says that the witness's own host has been revoked. It hears of no more fences, so it vouches for no one until it is Renewed.
 func (w *Witness) Retire() {

@@ -55,7 +55,18 @@ func (l *Ledger) Panel() Panel { return l.panel }
 func (l *Ledger) PreviousPanel() Panel { return l.previous }
 
 // PanelChanging reports whether some host with a lease may not know the newest panel yet.
-func (l *Ledger) PanelChanging() bool { return l.Floor(id.Fleet) < l.panel.ID }
+func (l *Ledger) PanelChanging() bool {
+	if l.held && l.revised { // no floor moves, so the previous panel is retired by a command
+		return l.previous.ID != 0
+	}
+	return l.Floor(id.Fleet) < l.panel.ID
+}
+
+// PanelKnown reports whether every host with a lease knows the newest panel.
+func (t *Tracker) PanelKnown() bool {
+	cleared, _ := t.cleared(t.ledger.windows[id.Fleet], 0)
+	return cleared >= t.ledger.panel.ID
+}
 
 // spares reports whether the panel could still acknowledge a fence without this host.
 func (l *Ledger) spares(p *Panel, host id.Host) bool {
@@ -72,7 +83,14 @@ func (l *Ledger) markSeats(host id.Host, mark func(*Seat)) {
 }
 
 // changePanel names a new panel, unless the one that it was planned against has gone or is still being rolled out.
+// A change with no seats keeps the panel, and says that every host with a lease knows it.
 func (l *Ledger) changePanel(c *PanelChange) {
+	if len(c.Seats) == 0 && l.revised {
+		if c.Replaces == l.panel.ID && l.previous.ID != 0 {
+			l.previous, l.events.PanelRetired = Panel{}, true
+		}
+		return
+	}
 	missing := slices.ContainsFunc(c.Seats, func(s Seat) bool { return !l.Live(s.Host) })
 	if c.Replaces != l.panel.ID || l.PanelChanging() || missing {
 		return

@@ -40,6 +40,7 @@ type Saved struct {
 	// Epochs are those that the host has been in, oldest first. It never returns to one that it left.
 	Epochs      []id.Epoch `json:"epochs,omitempty"`
 	Controllers []string   `json:"controllers,omitempty"`
+	Roster      Roster     `json:"roster,omitzero"`
 }
 
 // CoreConfig sets up a Core.
@@ -76,6 +77,8 @@ type memo struct {
 	Withholds bool       `cbor:"61,keyasint,omitempty"`
 	// Tenants is how many the filter should hold.
 	Tenants int `cbor:"62,keyasint,omitempty"`
+	// Roster is the name of the one that is right at the head, or zero.
+	Roster uint64 `cbor:"100,keyasint,omitempty"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.
@@ -133,7 +136,7 @@ func NewCore(now time.Time, cfg CoreConfig) (*Core, error) {
 		return nil, err
 	}
 	c.witness = lease.NewWitness(c.head, time.Unix(0, min(c.memo.Vouched, now.UnixNano())))
-	return c, nil
+	return c, c.resumeWitness(now)
 }
 
 // checkFilter starts afresh if the filter is not the one that the agent knew.
@@ -276,6 +279,7 @@ func (c *Core) Tick(now time.Time) {
 	c.answerGathered(now)
 	if !c.holder.Due.After(now) {
 		c.ask(now)
+		c.keepRoster()
 	}
 	for i := range c.pulls {
 		if c.laneHasWork(i) && !c.pulls[i].due.After(now) {

@@ -111,6 +111,10 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 
 // revoked takes a replica's word that the host is shut out. No grant from before that may renew its witness.
 func (c *Core) revoked(at id.Version) {
+	if err := c.voidRoster(); err != nil {
+		c.Log.Error("cannot write to the filter", "err", err)
+		return
+	}
 	if c.revokedAt == 0 {
 		c.newHolder()
 		c.witness.Retire()

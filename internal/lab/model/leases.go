@@ -29,7 +29,7 @@ type Leases struct {
 	Reboots int
 	// Clone starts a second machine with the host's identity and an empty filter.
 	Clone bool
-	// WitnessFaults is how often witnesses restart, with or without their times, or are switched and declared off.
+	// WitnessFaults is how often witnesses restart, with or without their times and rosters, or are switched and declared off.
 	WitnessFaults int
 	// Failover lets the leader take office late and be deposed. Otherwise it leads throughout.
 	Failover bool
@@ -78,13 +78,16 @@ const (
 	VouchNotReported  LeaseFlaw = "a witness acknowledges a fence without the time of its vouch"
 	VouchAfterFence   LeaseFlaw = "a witness vouches for a session that it knows is fenced"
 	VouchAfterRelay   LeaseFlaw = "a witness looks for a fence before it relays, and not again before it vouches"
-	VouchAfterRestart LeaseFlaw = "a restarted witness vouches before a replica has renewed it"
+	VouchAfterRestart LeaseFlaw = "a witness that restarted without its roster vouches before a replica has renewed it"
 	VouchBeforeStore  LeaseFlaw = "a witness vouches before it has stored the time"
 	LostTimesAreNever LeaseFlaw = "a witness that lost its times reports that it never vouched"
 	LossNotStored     LeaseFlaw = "a witness keeps its times, but not that it once lost them"
 	NewSessionErases  LeaseFlaw = "a vouch for a newer session erases the time of the older"
 	RejoinedUnlisted  LeaseFlaw = "a witness reports no time for a host that has joined again"
 	FencesLostAtStart LeaseFlaw = "a restarted witness resumes from its head, without the fences up to it"
+	OldRosterStands   LeaseFlaw = "a witness acknowledges a fence that the roster which it has kept lacks"
+	RosterKeptTooSoon LeaseFlaw = "a witness keeps a roster before a replica has renewed it"
+	RosterOutlastsOff LeaseFlaw = "a witness that was switched off resumes from its roster"
 	CloneAcksForSeat  LeaseFlaw = "a witness's clone acknowledges for its seat"
 )
 
@@ -180,6 +183,11 @@ func (m Leases) forget(s *LeaseState) {
 	for token, after := range s.joins {
 		if after != s.now().latest && m.Flaw != JoinWithoutCompare {
 			s.joins[token] = 0
+		}
+	}
+	if int(s.faults) == m.WitnessFaults {
+		for w := range s.witnesses {
+			s.witnesses[w].kept = 0
 		}
 	}
 	if r := &s.request; r.used {

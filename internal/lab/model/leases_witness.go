@@ -6,6 +6,8 @@ type witness struct {
 	restarted bool  // and not yet renewed by a replica
 	// What it has stored since the request was armed: a vouch for it, and a start without its times.
 	vouched, lostTimes bool
+	// kept is one more than the fences in the roster that its filter names, or 0 if that names none.
+	kept uint8
 }
 
 // vouchSteps lets a witness vouch at any time, as if its relay had gone unanswered.
@@ -42,6 +44,9 @@ func (m Leases) vouchSteps(s LeaseState, w int, visit func(Step, LeaseState)) {
 // acknowledge has a witness hear of some fences, and report its times.
 func (m Leases) acknowledge(s *LeaseState, w int, fences uint8) {
 	seat := &s.witnesses[w]
+	if seat.knows != fences && m.Flaw != OldRosterStands {
+		seat.kept = 0
+	}
 	seat.knows = fences
 	for session := uint8(1); session <= fences && !seat.lostTimes; session++ {
 		if !seat.vouched || session != s.request.session || m.Flaw == RejoinedUnlisted && session < s.now().latest {
@@ -71,7 +76,17 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 	if int(s.faults) == m.WitnessFaults {
 		return
 	}
+	if !seat.restarted || m.Flaw == RosterKeptTooSoon {
+		next := s
+		next.witnesses[w].kept = seat.knows + 1
+		visit(Step{"witness %[1]d keeps its roster", w, 0}, next)
+	}
 	s.faults++
+	if seat.kept != 0 {
+		next := s
+		next.witnesses[w].knows, next.witnesses[w].restarted = seat.kept-1, false
+		visit(Step{"witness %[1]d restarts with its times and its roster", w, 0}, next)
+	}
 	if m.Flaw == CloneAcksForSeat {
 		next := s
 		next.leader.refusals[w] = Mask(2<<fences - 2)
@@ -82,7 +97,9 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 	s.witnesses[w] = witness{restarted: true, lostTimes: armed && m.Flaw != LostTimesAreNever}
 	visit(Step{"witness %[1]d restarts without its times", w, 0}, s)
 
-	s.off |= Of(w)
+	if s.off |= Of(w); m.Flaw == RosterOutlastsOff {
+		s.witnesses[w].kept = seat.kept
+	}
 	if s.leader.role != deposed { // else it never sees this
 		if s.leader.offEarly &^= Of(w); !armed || m.Flaw == OffNeverVouched {
 			s.leader.offEarly |= Of(w)

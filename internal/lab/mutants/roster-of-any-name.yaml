@@ -1,0 +1,11 @@
+about: A restarted witness resumes from whatever roster is on its disk.
+tests:
+  - package: internal/lab/sim
+    run: TestAWitnessDoesNotResumeFromAnOldRoster
+    says: No lease outlives its session
+edits:
+  - file: internal/host/agent/roster.go
+    old: |
+      kept.Name != c.memo.Roster ||
+    new: |
+
