@@ -59,7 +59,7 @@ func (w *Witness) Renewed() { w.renewed = true }
 
 // Roster returns what the next agent needs to Resume, or false if the witness cannot vouch.
 func (w *Witness) Roster() (entries []byte, ok bool) {
-	if !w.renewed || !w.whole {
+	if !w.whole || !w.renewed {
 		return nil, false
 	}
 	for host, s := range w.live.All() {
