@@ -173,6 +173,9 @@ type roomHeader struct {
 	paidAt uint64
 	// listedUntil is the same for the flows that it has had the host's rules list.
 	listedUntil uint64
+	// askedUntil is the same for the next hops that it has had the host ask for, and askedFor has the latest of those.
+	askedUntil uint64
+	askedFor   [64]policy.Addr
 }
 
 const dropReasons = 32

@@ -57,8 +57,13 @@ func (f *Filter) openOutside() error {
 	}
 	return errors.Join(f.instance.nat.Settings.Put(uint32(0), unsafe.Pointer(&settings)), f.net.rules.repair(uplinks), f.net.hostNet.Do(func() error {
 		err := errors.Join(reservePorts(), raiseSetting("ipv4/ip_forward", 1))
+		// A device may have gone, and a namespace that only stands for a host lacks the machine's limit on neighbours.
+		least := map[string]int{"ipv4/neigh/default/gc_thresh3": hostsNeighbours + neighboursOfAVM*len(f.instance.rooms.byVM)}
 		for name := range devices {
-			if failed := raiseSetting("ipv4/conf/"+name+"/forwarding", 1); !errors.Is(failed, fs.ErrNotExist) {
+			least["ipv4/conf/"+name+"/forwarding"] = 1
+		}
+		for name, n := range least {
+			if failed := raiseSetting(name, n); !errors.Is(failed, fs.ErrNotExist) && !errors.Is(failed, fs.ErrPermission) {
 				err = errors.Join(err, failed)
 			}
 		}

@@ -30,7 +30,17 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 		g.ReturnIf(all(ne(route, unix.BPF_FIB_LKUP_RET_SUCCESS), ne(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH),
 			ne(route, unix.BPF_FIB_LKUP_RET_FRAG_NEEDED), ne(route, unix.BPF_FIB_LKUP_RET_UNSUPP_LWT)), bpf.Drop)
 		// The program of release 0.3.0, which a port may have for a moment more, names no VM.
-		g.If(all(eq(&g.eth.from.mark, markMasquerade), ne(vmOf(&g.eth.to), 0)), func() {
+		named := ne(vmOf(&g.eth.to), 0)
+		g.Set(&g.at.place, &g.eth.from.low)
+		g.Set(&g.room, shr(&g.at.place, placeBits))
+		g.If(all(named, eq(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH)), func() {
+			reason := g.askForNeighbour(&q.dst) // which has become the next hop
+			g.If(ne(reason, 0), func() {
+				g.count(reason)
+				g.Return(bpf.Drop)
+			})
+		})
+		g.If(all(named, eq(&g.eth.from.mark, markMasquerade)), func() {
 			g.Set(&g.eth.from.mark, g.masquerade())
 			g.ReturnIf(eq(&g.eth.from.mark, 0), bpf.Drop)
 			g.write(0, &g.eth, ethLen)
@@ -46,8 +56,6 @@ func (g *gateProgram) masquerade() *uint64 {
 		g.measure()
 		// Only a first piece has a port, and no other ICMP than these has a flow.
 		g.ReturnIf(either(ne(&g.offset, 0), all(g.is(packet.ICMP), ne(g.icmpKind(), packet.EchoRequest), not(g.isICMPError()))), markMapped)
-		g.Set(&g.at.place, &g.eth.from.low)
-		g.Set(&g.room, shr(&g.at.place, placeBits))
 		g.Set(&g.own.vm, vmOf(&g.eth.to))
 		portAt := g.readFlow(initiator, &g.own.caller)
 		g.If(eq(g.recall(), 0), func() {
@@ -116,6 +124,17 @@ func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 // wasMasqueraded holds, in the switch, for a packet that came to one of the host's own addresses.
 func (p *program) wasMasqueraded() bpf.Cond {
 	return all(p.fromOutside(), eq(&p.eth.from.mark, markAnswer))
+}
+
+// overspends holds if an account is paid up further ahead than it may be. Otherwise it is charged.
+func (g *gateProgram) overspends(paidUntil *uint64, ahead, price any) bpf.Cond {
+	over := g.Var(1)
+	g.SetIf(lt(paidUntil, &g.now), paidUntil, &g.now)
+	g.If(lt(paidUntil, add(&g.now, ahead)), func() {
+		g.Atomic(asm.AddAtomic, paidUntil, price)
+		g.Set(over, 0)
+	})
+	return ne(over, 0)
 }
 
 func (g *gateProgram) icmpKind() *uint8 { return &as[icmpHeader](&g.transport).kind }

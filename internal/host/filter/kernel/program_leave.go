@@ -52,9 +52,8 @@ func (p *program) address() *uint64 {
 func (p *program) addressToOutside() {
 	p.setMAC(&p.eth.to, vmMark, &p.from.vm)
 	p.translateOut()
-	p.If(ne(or(&p.reply, &p.floating), 0), func() { p.setMAC(&p.eth.from, markDirect, 0) }, func() {
-		p.setMAC(&p.eth.from, markMasquerade, or(shl(&p.room, placeBits), and(&p.flow.place, 1<<placeBits-1)))
-	})
+	p.setMAC(&p.eth.from, markMasquerade, or(shl(&p.room, placeBits), and(&p.flow.place, 1<<placeBits-1)))
+	p.SetIf(ne(or(&p.reply, &p.floating), 0), &p.eth.from.mark, markDirect)
 }
 
 func (p *program) setMACsToVM(to, from *mac, vm any) {

@@ -147,9 +147,7 @@ func (g *gateProgram) addMapping(hasPort bpf.Cond) *uint64 {
 		g.Set(as[uint32](&g.own.answered), 0)
 		// The host's rules keep a listed flow for DatagramIdle whatever becomes of its place, so in that time a VM may open as many as it has records.
 		g.If(not(hasPort), func() {
-			g.SetIf(lt(&room.listedUntil, &g.now), &room.listedUntil, &g.now)
-			g.ReturnIf(gt(&room.listedUntil, add(&g.now, flow.DatagramIdle)), 0)
-			g.Set(&room.listedUntil, add(&room.listedUntil, bpf.Div(flow.DatagramIdle, &room.records)))
+			g.ReturnIf(g.overspends(&room.listedUntil, flow.DatagramIdle, bpf.Div(flow.DatagramIdle, &room.records)), 0)
 		})
 		done := g.Var(0)
 		g.locked(g.placeLock(), func() {
