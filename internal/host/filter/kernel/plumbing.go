@@ -72,13 +72,16 @@ func (p *plumbing) open() (err error) {
 	if p.hostNet, err = namespace.Current(); err != nil {
 		return err
 	}
+	if p.host, err = p.hostNet.Netlink(); err != nil {
+		return err
+	}
 	if p.switchNet, err = namespace.Pinned(filepath.Join(p.dir, switchFile)); err != nil {
 		if p.switchNet, err = namespace.New(); err != nil {
 			return fmt.Errorf("the kernel filter needs root: %w", err)
 		}
-	}
-	if p.host, err = p.hostNet.Netlink(); err != nil {
-		return err
+		if err = p.closeLostTunnel(); err != nil {
+			return err
+		}
 	}
 	if p.inside, err = p.switchNet.Netlink(); err != nil {
 		return err
@@ -134,7 +137,16 @@ func (p *plumbing) tunnelDevice() (netlink.Link, error) {
 }
 
 func (p *plumbing) wayOut() (outside, gate netlink.Link, err error) {
-	if _, err := p.inside.LinkByName(outsideName); err != nil {
+	outside, outsideErr := p.inside.LinkByName(outsideName)
+	gate, err = p.host.LinkByName(gateName)
+	if failed := errors.Join(unlessMissing(outsideErr), unlessMissing(err)); failed != nil {
+		return nil, nil, failed
+	}
+	// Either end may have been renamed, and its name given to another device.
+	if outsideErr != nil || err != nil || gate.Attrs().ParentIndex != outside.Attrs().Index {
+		if err := p.switchNet.Do(func() error { return namespace.DeleteDevice(outsideName) }); err != nil {
+			return nil, nil, err
+		}
 		err := p.hostNet.Do(func() error {
 			return errors.Join(namespace.DeleteDevice(gateName),
 				namespace.Link(namespace.End{Name: gateName}, namespace.End{Name: outsideName}, p.switchNet, packet.MTU), namespace.DisableIPv6(gateName))
@@ -149,8 +161,15 @@ func (p *plumbing) wayOut() (outside, gate netlink.Link, err error) {
 	if gate.Attrs().RawFlags&unix.IFF_NOARP == 0 {
 		err = p.host.LinkSetARPOff(gate)
 	}
-	outside, outsideErr := p.inside.LinkByName(outsideName)
+	outside, outsideErr = p.inside.LinkByName(outsideName)
 	return outside, gate, errors.Join(err, outsideErr)
+}
+
+func unlessMissing(err error) error {
+	if errors.As(err, new(netlink.LinkNotFoundError)) {
+		return nil
+	}
+	return err
 }
 
 // A hook is a program for all that passes a device one way.

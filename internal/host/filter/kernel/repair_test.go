@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"errors"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
 func TestWhatIsInTheProgramsWayIsReplaced(t *testing.T) {
@@ -33,6 +36,32 @@ func TestWhatIsInTheProgramsWayIsReplaced(t *testing.T) {
 		t.Log("another's", name)
 		s.h1.restart()
 		s.call(s.udp(s.neighbour), s.udp(s.world))
+	}
+}
+
+func TestARenamedGateIsReplaced(t *testing.T) {
+	s := newSite(t)
+	client, server := s.connect(s.neighbour, s.world)
+	must(t, s.h1.wire(func() error {
+		h := s.h1.net.host
+		gate, err := h.LinkByName(gateName)
+		must(t, err)
+		return errors.Join(h.LinkSetDown(gate), h.LinkSetName(gate, "other"), s.h1.look())
+	}))
+	must(t, download(client, server))
+}
+
+func TestAnAgentStartsBesideASwitchThatHasLostItsPin(t *testing.T) {
+	s := newSite(t)
+	pin := filepath.Join(s.h1.net.dir, switchFile)
+	old, err := namespace.Pinned(pin) // which keeps it alive, as a guest's tap does
+	must(t, errors.Join(err, s.h1.Close(), unix.Unmount(pin, unix.MNT_DETACH), unix.Unmount(filepath.Join(s.h1.net.dir, mapsDir), unix.MNT_DETACH)))
+	defer old.Close()
+	s.h1.open()
+	s.load(s.h1)
+	s.near.Net = stackVM(t, s.h1.Filter, siteVMs[0])
+	for _, to := range []machine{s.far, s.world} {
+		must(t, download(s.connect(s.near, to)))
 	}
 }
 
