@@ -197,7 +197,7 @@ func (c *Client) stayAway(ctx context.Context, pause time.Duration, after *Error
 func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte, first bool) *Error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began, watchdog := time.Now(), c.watch(to, c.cfg.AttemptTimeout+r.slow, first, cancel)
+	began, watchdog := time.Now(), c.watch(to, c.cfg.AttemptTimeout+max(r.slow, uploadTime(body)), first, cancel)
 	defer watchdog.stop()
 	// A transport may itself send a request again, and reports only its last try.
 	var connected atomic.Bool

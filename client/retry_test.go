@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,4 +67,19 @@ func TestAWriteThatTheTransportRepeatedIsInDoubt(t *testing.T) {
 	if e, _ := errors.AsType[*client.Error](err); e == nil || !e.InDoubt {
 		t.Errorf("got %+v", e)
 	}
+}
+
+func TestALargeChangeIsGivenTimeToUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, _ := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+			select {
+			case <-time.After(time.Duration(r.ContentLength) * time.Second / 250_000):
+				enforced(w, r)
+			case <-r.Context().Done():
+			}
+		})
+		if _, err := tenant.CreateVM(t.Context(), client.VMSpec{UserData: strings.Repeat("x", 3<<20)}); err != nil {
+			t.Error(err)
+		}
+	})
 }

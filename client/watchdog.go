@@ -10,6 +10,13 @@ import (
 // reprieves is how often an attempt is given more time because its controller has answered another.
 const reprieves = 2
 
+// uploadTime is how long a body may take to arrive. The API gives its largest change 30 s. Buffers
+// on the way take in megabytes at once, so how fast the body is read tells nothing of its progress.
+func uploadTime(body []byte) time.Duration {
+	const largest, allowed = 4 << 20, 30 * time.Second
+	return allowed * time.Duration(min(len(body), largest)) / largest
+}
+
 // watchdog ends an attempt whose controller has fallen silent. One that answers other calls is only
 // busy, and sending it, or its peers, the same request again would make it busier.
 type watchdog struct {

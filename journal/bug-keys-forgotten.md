@@ -2,7 +2,7 @@
 
 Bugs 8 and 42, the replayed write of bug 67, and the leads about redirects, cut-short bodies and the digest. Found by model testers of the store, the clients, the libraries and the record of requests.
 
-**How it showed.** A retry re-added a revoked rule, or made a second VM, 9 to 130 s after the first attempt. A read-only token's refused request took a key that its tenant needed. A policy file put a refusal of 15 MiB into the state, and each reuse of its key copied that.
+**How it showed.** A retry re-added a revoked rule, or made a second VM, 9 to 130 s after the first attempt. Behind a redirect, writes became reads and were reported as done, and a key did not tell `keep_children` from a full revocation. A read-only token's refused request took a key that its tenant needed. A policy file put a refusal of 15 MiB into the state, and each reuse of its key copied that.
 
 **Cause.** Keys and answers shared one budget of bytes, of which a tenant or the operators could have half, and the oldest went first. The Go client also gave an attempt in doubt a newer date when told that it was outdated, which undid the guard against forgotten keys.
 

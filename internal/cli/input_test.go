@@ -51,3 +51,10 @@ func TestACommandCanRunAgainUnderItsKey(t *testing.T) {
 		operator.sees("tenant delete acme --idempotency-key b", "enforced")
 	}
 }
+
+func TestACapitalMIsNotTakenForMinutes(t *testing.T) {
+	_, _, acme := setUp(t)
+	acme.fails("token create --ttl 6M", "minutes or months")
+	acme.fails("audit --since 6M", "how long ago")
+	acme.sees("audit --since 6m", "create")
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +12,8 @@ import (
 
 const timeForms = `a time such as 2026-03-01T14:00:00Z, "2026-03-01 14:00" or 2026-03-01 (local time), or how long ago, such as 90m or 2d`
 
+var agoWord = regexp.MustCompile(`(?i) ago$`)
+
 // instant is a flag for a time.
 type instant time.Time
 
@@ -18,12 +21,13 @@ func (t *instant) Type() string   { return "time" }
 func (t *instant) String() string { return "" }
 
 func (t *instant) Set(text string) error {
-	text = strings.ToUpper(strings.TrimSpace(text))
+	text = strings.TrimSpace(text)
 	var ago Lifetime
-	if ago.Set(strings.TrimPrefix(strings.TrimSuffix(text, " AGO"), "-")) == nil {
+	if ago.Set(strings.TrimPrefix(agoWord.ReplaceAllString(text, ""), "-")) == nil {
 		*t = instant(time.Now().Add(-time.Duration(ago)))
 		return nil
 	}
+	text = strings.ToUpper(text)
 	for _, clock := range []string{"", "T15:04", "T15:04:05"} {
 		for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", " UTC"} {
 			place := time.Local

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -52,8 +53,13 @@ func (l *Lifetime) String() string {
 	return model.Duration(*l).String()
 }
 
+var monthsOrMinutes = regexp.MustCompile(`^\s*[\d.]+M\s*$`)
+
 // Set takes Go's forms, which have fractions, and Prometheus's, which have days.
 func (l *Lifetime) Set(text string) error {
+	if monthsOrMinutes.MatchString(text) {
+		return errors.New("a capital M could be minutes or months: write 6m for minutes, or 180d")
+	}
 	text = fold.Text(text)
 	if d, err := time.ParseDuration(text); err == nil {
 		*l = Lifetime(d)

@@ -22,7 +22,7 @@ const (
 func (s *Server) callHost(ctx context.Context, v *state.VM, call vm.Call) (vm.Answer, error) {
 	c := callerOf(ctx)
 	c.endTurn()
-	if call.Trace == 0 && !c.token.Handles(v) {
+	if call.Trace == 0 && !call.Counters && !c.token.Handles(v) {
 		return vm.Answer{}, fail(client.CodeForbidden, "vm", "this token is limited to some groups, and VM %s is not in those alone", v.Name)
 	}
 	if err := c.charge(callCost); err != nil {

@@ -82,8 +82,7 @@ func (q *search) inFleet(st *state.State) {
 		if t, ok := st.Tenant(owner); ok {
 			q.inTenant(st, t)
 		}
-		return
-	}
+	} // a tenant's or a host's name may look like an address
 	tenantHit := func(t state.Tenant) client.Hit {
 		return client.Hit{Kind: client.KindTenant, ID: t.ID.String(), Name: t.Name}
 	}

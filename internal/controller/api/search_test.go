@@ -75,3 +75,11 @@ func BenchmarkSearch(b *testing.B) {
 		})
 	}
 }
+
+func TestSearchFindsATenantNamedLikeAnAddress(t *testing.T) {
+	c, _ := withWeb(t)
+	must(c.Operator.CreateTenant(t.Context(), client.TenantSpec{Name: "192.0.2.1"}))
+	if found := must(c.Operator.Search(t.Context(), "192.0.2.1")); len(found.Items) != 1 {
+		t.Errorf("found %+v", found)
+	}
+}

@@ -137,6 +137,7 @@ func TestATokenLimitedToGroupsReachesNoOthers(t *testing.T) {
 	}
 	refusal(t, errOf(web.Apply(ctx, strings.Replace(twoTiers, "5432", "1", 1))), client.CodeForbidden, "db is not among them")
 	refusal(t, errOf(web.ConsoleLog(ctx, "db-1")), client.CodeForbidden)
+	must(web.Drops(ctx, "db-1"))
 	if after := must(acme.Export(ctx)); after.ETag != before.ETag {
 		t.Error("a refused edit changed the tenant")
 	}
