@@ -87,12 +87,14 @@ func Run(ctx context.Context, cfg Config) error {
 	c.replica = replica.New(c.Now(), replica.Config{
 		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, WantStep: c.stepWanted.raise, WantSend: c.sendWanted.raise, Behind: c.behind,
 	})
-	var err error
-	if c.history.Store, err = c.Node.OpenHistory(c.Retention, c.Log); err != nil {
+	closeHistory, err := c.openHistory()
+	if err != nil {
 		return err
 	}
-	defer c.history.Close()
-	c.api = api.New(c, api.Options{Log: c.Log, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret()})
+	defer closeHistory()
+	c.api = api.New(c, api.Options{
+		Log: c.Log, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret(), HistoryAt: c.historyAt,
+	})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err
 	}
@@ -116,6 +118,7 @@ func (c *controller) run(ctx context.Context) error {
 	defer socket.Close()
 	logConfig := c.Node.Consensus(share.Listen(listeners[0], peerConnections, 8))
 	logConfig.Machine, logConfig.OnMessage, logConfig.OnLeader, logConfig.Log = machine{c}, c.onMessage, c.onLeader, c.Log
+	logConfig.Stamp = c.stamp
 	if c.log, err = consensus.Open(logConfig); err != nil {
 		return err
 	}
@@ -123,7 +126,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.takeSeat, c.pruneLoop, c.reviseLoop, c.clockLoop, c.expireLoop, c.history.Write, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.takeSeat, c.pruneLoop, c.reviseLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.sendLoop(ctx, socket); return nil })

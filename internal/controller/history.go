@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 type recorder struct {
 	*history.Store
 	batch []state.Record
+	peers *http.Client
 }
 
 func (h *recorder) applied(r *replica.Replica, results []replica.Applied) {
@@ -41,26 +43,50 @@ func (h *recorder) restored(r *replica.Replica) {
 // before makes the history durable before a snapshot lets the log drop its commands.
 func (h *recorder) before(save func(io.Writer) error) func(io.Writer) error {
 	return func(w io.Writer) error {
-		h.Sync()
+		if err := h.Sync(); err != nil {
+			return err
+		}
 		return save(w)
 	}
 }
 
-func (c *controller) repairHistory(ctx context.Context) {
+// openHistory returns what closes it.
+func (c *controller) openHistory() (closeIt func(), err error) {
+	if c.history.Store, err = c.Node.OpenHistory(c.Retention, c.Log); err != nil {
+		return nil, err
+	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(c.Node.CA.CertificatePEM())
-	client := &http.Client{Transport: &http.Transport{
+	c.history.peers = &http.Client{Transport: &http.Transport{
 		TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, TLSHandshakeTimeout: 2 * time.Second, ResponseHeaderTimeout: 5 * time.Second,
+		DialContext: (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 	}}
-	defer client.CloseIdleConnections()
+	return func() {
+		c.history.peers.CloseIdleConnections()
+		_ = c.history.Close() // the log still has what is not written
+	}, nil
+}
+
+func (c *controller) historyAt(addr string) history.Peer {
+	return history.Peer{Client: c.history.peers, Addr: addr, Secret: c.Node.HistorySecret()}
+}
+
+func (c *controller) writeHistory(ctx context.Context) { c.history.Write(ctx, c.Time, c.Now) }
+
+func (c *controller) repairHistory(ctx context.Context) {
 	c.history.Repair(ctx, func() (peers []history.Fetch) {
 		c.replica.View(func(s *state.State) {
 			for _, other := range s.Controllers() {
 				if other.Node != uint64(c.Node.ID) {
-					peers = append(peers, history.Peer(client, other.APIAddr, c.Node.HistorySecret()))
+					peers = append(peers, c.historyAt(other.APIAddr).Fetch)
 				}
 			}
 		})
 		return peers
-	})
+	}, c.Time)
+}
+
+// stamp dates a command as the leader logs it. It may have been long on its way.
+func (c *controller) stamp(command []byte) []byte {
+	return state.Stamp(command, state.TimeOf(c.Time()))
 }

@@ -35,8 +35,9 @@ func (c *controller) Lag() time.Duration { return c.replica.Lag() }
 
 // Backup writes an archive that holds every command committed before the call.
 func (c *controller) Backup(ctx context.Context, w io.Writer) error {
+	taken := c.Time()
 	if err := c.log.Read(ctx); err != nil {
 		return err
 	}
-	return c.Node.Backup(ctx, w, c.replica.Snapshot(), c.history.Store)
+	return c.Node.Backup(ctx, w, taken, c.replica.Snapshot(), c.history.Store)
 }

@@ -2,10 +2,14 @@ package daemon
 
 import (
 	"bytes"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/cli"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
+	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
@@ -13,16 +17,46 @@ const keepSecret = "It holds the cluster's keys: keep it secret."
 
 func backupCommand() *cobra.Command {
 	return cli.Command("backup FILE", "Save the whole cluster's state and keys, for `palisade restore`", func(s *cli.Session, args []string) error {
-		// The file is replaced only by a whole backup, so a failure never costs the one before.
 		var file bytes.Buffer
 		if err := s.Client.Backup(s.Context(), &file); err != nil {
+			return err
+		}
+		_, contents, err := inspect(file.Bytes())
+		if err != nil {
 			return err
 		}
 		if err := settings.WriteFile(args[0], file.Bytes()); err != nil {
 			return err
 		}
+		fmt.Fprint(s.ErrOrStderr(), wordGaps(contents))
 		return s.Print(map[string]any{"file": args[0], "bytes": file.Len()}, func(t cli.Table) {
 			t.Line("Wrote %s, %d bytes. %s", args[0], file.Len(), keepSecret)
 		})
 	})
+}
+
+// inspect comes before a backup replaces a file, so that a bad one never costs the one before.
+func inspect(file []byte) (*backup.Backup, home.Contents, error) {
+	b, err := backup.Parse(file)
+	if err != nil {
+		return nil, home.Contents{}, fmt.Errorf("the backup is not whole: %w", err)
+	}
+	contents, err := home.Inspect(b)
+	return b, contents, err
+}
+
+// wordGaps gives a line for each gap in a backup's history.
+func wordGaps(contents home.Contents) (text string) {
+	for _, gap := range contents.Gaps {
+		text += fmt.Sprintf("The backup's state is whole, but its history lacks versions %d to %d.\n", gap.After+1, gap.Through)
+	}
+	return text
+}
+
+// wordTaken gives the time from which on a backup may lack changes.
+func wordTaken(b *backup.Backup) string {
+	if b.Taken.IsZero() {
+		return "an unknown time"
+	}
+	return b.Taken.Format(time.RFC3339)
 }

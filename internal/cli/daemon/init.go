@@ -79,7 +79,11 @@ func restoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			taken := b.Taken.Format(time.RFC3339)
+			contents, err := home.Inspect(b)
+			if err != nil {
+				return err
+			}
+			taken := wordTaken(b)
 			if !oldOff {
 				return fmt.Errorf("stop every old controller for good, and power off every host enrolled after %s, then add --old-cluster-is-off: "+
 					"the restored cluster cannot see them, and they could go on passing traffic that it has revoked", taken)
@@ -89,6 +93,7 @@ func restoreCommand() *cobra.Command {
 			}); err != nil {
 				return err
 			}
+			fmt.Fprint(cmd.OutOrStdout(), wordGaps(contents))
 			fmt.Fprintf(cmd.OutOrStdout(), "It holds the state of %s. Repeat every revocation made since then, of rules, tokens and hosts.\n", taken)
 			return nil
 		},

@@ -3,11 +3,14 @@ package daemon
 import (
 	"bytes"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
@@ -32,12 +35,13 @@ func declareGoneCommand() *cobra.Command {
 		Short: "Let this controller start without a voter that is lost for good",
 		Long: "After a restart of most voters, the cluster waits for every voter, since one of them may have come back with an old\n" +
 			"disk. If a voter will never return, run this on each of the others while it is stopped, and start them again.\n" +
-			"They must be a majority. If one of them does have an old disk, acknowledged changes may be lost.",
-	}, func(cmd *cobra.Command, n *home.Controller, id string) error {
-		if err := n.DeclareGone(client.ControllerID(id)); err != nil {
+			"They must be a majority. If one of them does have an old disk, acknowledged changes may be lost.\n" +
+			"If the voter returns before it has been removed, it counts again.",
+	}, func(cmd *cobra.Command, n *home.Controller, voter string) error {
+		if err := n.DeclareGone(client.ControllerID(voter)); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "%s will not wait for %s. Do the same on the other voters, and start them all.\n", n.Name, id)
+		fmt.Fprintf(cmd.OutOrStdout(), "%s will not wait for %s. Do the same on the other voters, and start them all.\n", n.Name, voter)
 		return nil
 	})
 }
@@ -53,10 +57,31 @@ func salvageCommand() *cobra.Command {
 		if err := n.Salvage(&file); err != nil {
 			return err
 		}
+		b, contents, err := inspect(file.Bytes())
+		if err != nil {
+			return err
+		}
+		if newer := versionIn(path, b); newer > contents.Version {
+			return fmt.Errorf("%s holds version %d, and this controller only %d: restore that file, or salvage to another", path, newer, contents.Version)
+		}
 		if err := settings.WriteFile(path, file.Bytes()); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. %s\n", path, keepSecret)
+		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with version %d and the state of %s. %s\n", path, contents.Version, wordTaken(b), keepSecret)
+		fmt.Fprint(cmd.ErrOrStderr(), wordGaps(contents))
 		return nil
 	})
+}
+
+// versionIn returns the version in a file, if that is a good backup of the same cluster as another.
+func versionIn(path string, other *backup.Backup) id.Version {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // to read a pipe would wait
+		return 0
+	}
+	b, err := backup.Read(path)
+	if err != nil || !bytes.Equal(b.Authority.CertificatePEM(), other.Authority.CertificatePEM()) {
+		return 0
+	}
+	contents, _ := home.Inspect(b)
+	return contents.Version
 }

@@ -77,6 +77,9 @@ func (s *Server) inHistory(ctx context.Context, work func(ctx context.Context, v
 		}
 		return fail(client.CodeNoHistory, "at", "this controller's history answers only from version %d on%s; what came before is past the retention, lost, or still being copied from the others", missing.Through, since)
 	}
+	if undated, ok := errors.AsType[*history.UndatedError](err); ok {
+		return fail(client.CodeNoHistory, "at", "the history cannot tell how things were then, since %s: ask about a version instead", undated)
+	}
 	if errors.Is(err, history.ErrChanged) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return fail(client.CodeUnavailable, "", "this controller could not read its history in time: try again")
 	}

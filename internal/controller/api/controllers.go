@@ -74,6 +74,9 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	if earlier, err := s.submit(ctx, &state.Command{Settle: &state.Settle{}}); err != nil || earlier.Replayed {
 		return nil, err
 	}
+	if err := s.checkHistoryCopied(ctx, target); err != nil {
+		return nil, err
+	}
 	if err := c.begin(ctx, version); err != nil {
 		return nil, err
 	}

@@ -133,7 +133,8 @@ func TestAHistoryThatHasLostItsStartSaysSo(t *testing.T) {
 	ctx := t.Context()
 	early, start := must(acme.AddRule(ctx, "web", rule("ingress tcp/1 from web"))).Version, tick()
 	c.History.Flush()
-	c.History.Prune(time.Now().Add(91 * 24 * time.Hour))
+	c.History.Prune(time.Now(), 0)
+	c.History.Prune(time.Now().Add(91*24*time.Hour), 91*24*time.Hour)
 	tick()
 	late := must(acme.AddRule(ctx, "web", rule("ingress tcp/2 from web"))).Version
 	since := tick()
@@ -176,7 +177,7 @@ func TestAFloodDoesNotHideWhoHeldOtherTenantsAddresses(t *testing.T) {
 		}
 		must(loud.Change(ctx, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "default", GroupPatch: client.GroupPatch{Rules: &rules}}}}))
 		c.History.Flush()
-		c.History.Prune(time.Now())
+		c.History.Prune(time.Now(), 0)
 	}
 	for _, at := range moments {
 		for _, name := range []string{"kept", "deleted"} {
@@ -199,6 +200,19 @@ func TestThePastSaysWhatWasStillRollingOut(t *testing.T) {
 	for at, want := range map[time.Time]bool{during: false, after: true} {
 		if got := must(acme.ExplainAt(ctx, client.AtTime(at), "192.0.2.1", "a", "tcp/1")); got.InForce != want {
 			t.Errorf("got %+v, want in force: %v", got, want)
+		}
+	}
+}
+
+func TestThePastHasThePoolsOfItsTime(t *testing.T) {
+	c, acme := withVM(t)
+	ctx := t.Context()
+	must(acme.AddRule(ctx, "web", rule("egress tcp/1 to 0.0.0.0/0")))
+	before := tick()
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "10.70.0.0/24"}))
+	for at, want := range map[time.Time]bool{before: true, tick(): false} {
+		if got := must(acme.ExplainAt(ctx, client.AtTime(at), "a", "10.70.0.1", "tcp/1")); got.Allowed != want {
+			t.Errorf("got %+v, want allowed: %v", got, want)
 		}
 	}
 }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// clockSlack is how far ahead of this controller's clock a client's "now" may be.
+	// clockSlack is how far ahead of the controllers' time a client's "now" may be.
 	clockSlack = time.Minute
 	// rolloutsChecked is how many of the changes before a moment are checked for not being enforced by then.
 	rolloutsChecked = 100
@@ -29,8 +29,8 @@ type InPast struct {
 	At string `query:"at" doc:"A version, or a time such as 2026-03-01T14:00:00Z. Absent means now."`
 }
 
-// lookBack runs work on the past at a moment. A time stands for the last version before it that has the key, and is passed on.
-func (s *Server) lookBack(ctx context.Context, moment string, key history.Key, work func(context.Context, *history.View, *history.Past, state.Time) error) error {
+// lookBack runs work on the past at a moment. A time stands for the last version before it that has one of the keys, and is passed on.
+func (s *Server) lookBack(ctx context.Context, moment string, keys []history.Key, work func(context.Context, *history.View, *history.Past, state.Time) error) error {
 	return s.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
 		past, at := &history.Past{Store: s.opts.History, Peek: s.backend.Peek, For: callerOf(ctx).tenant}, state.Time(0)
 		if n, notVersion := strconv.ParseUint(moment, 10, 64); notVersion == nil {
@@ -39,9 +39,9 @@ func (s *Server) lookBack(ctx context.Context, moment string, key history.Key, w
 			}
 		} else if at, err = parseTime("at", moment); err != nil {
 			return err
-		} else if at.Time().After(callerOf(ctx).began.Add(clockSlack)) {
+		} else if at.Time().After(s.backend.Time().Add(clockSlack)) {
 			return fail(client.CodeInvalid, "at", "%s is in the future", at.Time().Format(time.RFC3339))
-		} else if past.Version, err = v.VersionAt(ctx, key, at); err != nil {
+		} else if past.Version, err = v.VersionAt(ctx, at, state.TimeOf(s.backend.Time()), keys...); err != nil {
 			return err
 		}
 		past.Version = min(past.Version, newest)
@@ -52,13 +52,13 @@ func (s *Server) lookBack(ctx context.Context, moment string, key history.Key, w
 
 func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Addr) (*reply[client.AddressOwner], error) {
 	out := &reply[client.AddressOwner]{Body: client.AddressOwner{Address: a.String()}}
-	return out, s.lookBack(ctx, moment, history.Address(a), func(ctx context.Context, v *history.View, past *history.Past, at state.Time) error {
+	return out, s.lookBack(ctx, moment, []history.Key{history.Address(a)}, func(ctx context.Context, v *history.View, past *history.Past, at state.Time) error {
 		tenant, holder := past.Holder(ctx, a)
 		if tenant == id.Fleet {
 			return fail(client.CodeNotFound, "address", "no VM or tenant had the address %s then", a)
 		}
 		if holder != nil && at != 0 { // it may have been renamed since it got the address
-			renamed, err := v.VersionAt(ctx, history.VM(tenant, holder.ID), at)
+			renamed, err := v.VersionAt(ctx, at, state.TimeOf(s.backend.Time()), history.VM(tenant, holder.ID))
 			if err != nil {
 				return err
 			}
@@ -85,7 +85,8 @@ func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Add
 // explainAt answers a question that lacks its state and its ends.
 func (s *Server) explainAt(ctx context.Context, moment string, q question, from, to string) (*reply[client.Explanation], error) {
 	out := &reply[client.Explanation]{}
-	return out, s.lookBack(ctx, moment, history.Tenant(q.tenant), func(ctx context.Context, v *history.View, past *history.Past, at state.Time) (err error) {
+	keys := []history.Key{history.Tenant(q.tenant), history.Tenant(id.Fleet)} // pools are the operators'
+	return out, s.lookBack(ctx, moment, keys, func(ctx context.Context, v *history.View, past *history.Past, at state.Time) (err error) {
 		e := excerpt{past, state.Excerpt{Version: past.Version, Groups: map[id.Group]*state.Group{}}}
 		e.Tenant = state.Tenant{ID: q.tenant, Quarantines: past.Quarantines(ctx, q.tenant)}
 		if q.from, err = e.addEnd(ctx, "from", from); err != nil {

@@ -65,6 +65,8 @@ type Options struct {
 	History   *history.Store
 	// HistorySecret, if set, lets the controllers that know it copy History.
 	HistorySecret string
+	// HistoryAt, if set, reaches the history of the controller whose API is at host:port.
+	HistoryAt func(addr string) history.Peer
 	// Registry, if set, is served at /metrics with the API's own collectors added.
 	Registry *prometheus.Registry
 }

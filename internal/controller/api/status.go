@@ -45,6 +45,8 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 		defer cancel()
 		rollCall <- s.backend.Consensus().RollCall(ctx)
 	}()
+	histories := make(chan []string, 1)
+	go func() { histories <- s.historyProblems(ctx) }()
 	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
 	err := s.read(ctx, func(*state.State) error { return nil })
 	if err != nil && client.CodeOf(err) != client.CodeUnavailable {
@@ -96,6 +98,9 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 			out.Problems = slices.Concat(out.Problems, hostProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
 		}
 	})
+	if out.Quorum {
+		out.Problems = append(out.Problems, <-histories...)
+	}
 	slices.Sort(out.Witnesses)
 	if out.Healthy = len(out.Problems) == 0; out.Healthy {
 		out.Problems = []string{}

@@ -103,7 +103,8 @@ func TestUnwritableSnapshotFolderStopsTheReplica(t *testing.T) {
 func TestDataFolderHasOneOwner(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1).start(1)
-	wantError(t, Salvage(c.replicas[1].cfg.Dir, "test", &list{}), "in use by another process")
+	_, inUse := Salvage(c.replicas[1].cfg.Dir, "test", &list{})
+	wantError(t, inUse, "in use by another process")
 }
 
 func TestBadConfigurationIsRefused(t *testing.T) {

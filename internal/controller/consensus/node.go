@@ -65,6 +65,10 @@ type Config struct {
 	// majority, can start without them and remove them. Should one of the others have an old disk too,
 	// acknowledged commands may be lost.
 	Gone []NodeID
+	// Returned, if set, is told of one of those that has been heard from while it was still a member. It counts again.
+	Returned func(NodeID) error
+	// Stamp, if set, gives the form in which the leader logs a command now. It must be brief, and not change its argument.
+	Stamp func(command []byte) []byte
 
 	Listener             net.Listener // plain TCP; the Node closes it, and so does a failed Open
 	ServerTLS, ClientTLS *tls.Config
@@ -174,12 +178,21 @@ func (n *Node) load() error {
 	}
 	n.core, err = core.New(core.Config{
 		ID: cfg.ID, Members: members, Gone: cfg.Gone, Saved: saved, Applied: n.applied.last, SaveMembers: file.save, Pace: pace,
+		Returned: n.returned, Stamp: cfg.Stamp,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, //nolint:gosec // must differ between runs, not be secret
 	}, began)
 	if err != nil {
 		return err
 	}
 	return n.snapshots.tidy(saved.Snapshot)
+}
+
+func (n *Node) returned(id NodeID) {
+	if n.cfg.Returned != nil {
+		if err := n.cfg.Returned(id); err != nil {
+			n.cfg.Log.Error("cannot note that a voter has returned", "replica", id, "err", err)
+		}
+	}
 }
 
 // do runs f on the core, sends its messages and passes its other effects to the workers' queues. It returns why the node has stopped,

@@ -106,6 +106,37 @@ func TestVoterGoneForGood(t *testing.T) {
 	}
 }
 
+func TestAVoterThatReturnsIsNoLongerGone(t *testing.T) {
+	t.Parallel()
+	c, returned := newCluster(t, 3), make(chan NodeID, 1)
+	c.replicas[1].cfg.Gone, c.replicas[1].cfg.Returned = []NodeID{3}, func(id NodeID) error { returned <- id; return nil }
+	c.start(2, 3, 1).write(2, 1)
+	c.await("it is heard", func() bool { c.replicas[3].Send(1, []byte("hello")); return len(returned) > 0 })
+	c.await("the one that was told leads", func() bool {
+		c.replicas[1].post(func(time.Time) { c.replicas[1].core.HandTo(1) })
+		return c.replicas[1].Status().Leader == 1
+	})
+	c.write(1, 5)
+	if c.verify(1, 2, 3); len(c.replicas[1].Status().Members) != 3 {
+		t.Error("a healthy voter was removed")
+	}
+}
+
+func TestTheLeaderStampsWhatAFollowerProposes(t *testing.T) {
+	t.Parallel()
+	c, stamped := newCluster(t, 3), make(chan NodeID, 1000)
+	for id, r := range c.replicas {
+		r.cfg.Stamp = func(command []byte) []byte { stamped <- id; return command }
+	}
+	c.start(1, 2, 3)
+	for id := range c.replicas {
+		c.write(id, 1)
+	}
+	if len(stamped) < 3 {
+		t.Errorf("%d of 3 commands were stamped", len(stamped))
+	}
+}
+
 func TestGrowReplaceAndShrink(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1).start(1)
@@ -254,7 +285,8 @@ func TestRestoreStartsAClusterThatRefusesOldMembers(t *testing.T) {
 	c.write(1, 30)
 	c.crash(1, 2, 3)
 	salvaged := &list{}
-	check(t, Salvage(c.replicas[1].cfg.Dir, "test", salvaged))
+	_, unsalvaged := Salvage(c.replicas[1].cfg.Dir, "test", salvaged)
+	check(t, unsalvaged)
 	wantError(t, Seed(c.replicas[1].cfg.Dir, "restored", salvaged.Snapshot()), "not empty")
 
 	for _, id := range []NodeID{1, 2} {

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 )
@@ -33,30 +36,51 @@ func Seed(dir, cluster string, snapshot func(io.Writer) error) (err error) {
 	return log.write([]core.Write{{Hard: &pb.HardState{Term: new(at.Term), Commit: new(at.Index)}, Snapshot: at, Replace: true}})
 }
 
-// Salvage loads all that a stopped replica holds into a fresh machine, to make a backup when most voters are
-// lost. The result may lack acknowledged commands, and may hold some that were never committed.
-func Salvage(dir, cluster string, machine Machine) (err error) {
-	if files, _ := os.ReadDir(dir); len(files) == 0 {
-		return fmt.Errorf("%s holds no data", dir)
-	}
-	log, saved, err := openStore(dir, cluster)
+// Salvage loads all that a stopped replica holds into a fresh machine, to make a backup when most voters are lost.
+// It only reads. The result may lack acknowledged commands. Only so many of those that it applies are known to be committed.
+func Salvage(dir, cluster string, machine Machine) (committed int, _ error) {
+	saved, err := readStore(dir, cluster)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	defer func() { err = errors.Join(err, log.close()) }()
 	if saved.Snapshot.Index > 0 {
 		if err := snapshotsOf(dir).restore(saved.Snapshot, machine); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	for _, entry := range saved.Entries {
 		commands, err := core.Commands(entry)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if len(commands) > 0 {
 			machine.Apply(commands)
 		}
+		if entry.GetIndex() <= saved.Hard.GetCommit() {
+			committed += len(commands)
+		}
 	}
-	return nil
+	return committed, nil
+}
+
+// readStore is openStore for a disk that must not change, and may be mounted so. It passes over a torn tail.
+func readStore(dataDir, cluster string) (core.Saved, error) {
+	dir := filepath.Join(dataDir, "log")
+	if !wal.Exist(dir) {
+		return core.Saved{}, fmt.Errorf("%s holds no data", dataDir)
+	}
+	if lock, err := os.Open(filepath.Join(dataDir, "lock")); err == nil { // a copy may lack it
+		defer lock.Close()
+		if err := unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
+			return core.Saved{}, fmt.Errorf("%s is in use by another process: %w", dataDir, err)
+		}
+	}
+	if _, _, err := checkRecords(dir); err != nil {
+		return core.Saved{}, corrupt(dir, err)
+	}
+	_, found, saved, err := readLog(dir, snapshotsOf(dataDir), wal.OpenForRead) // it closes once it is read
+	if err != nil {
+		return saved, corrupt(dir, err)
+	}
+	return saved, found.check(dataDir, cluster)
 }

@@ -41,6 +41,16 @@ type label struct {
 	Cluster string `cbor:"2,keyasint"`
 }
 
+func (l label) check(dataDir, cluster string) error {
+	switch {
+	case l.Format != storeFormat:
+		return fmt.Errorf("%s has format %d, and this program reads format %d", dataDir, l.Format, storeFormat)
+	case l.Cluster != cluster:
+		return fmt.Errorf("%s belongs to cluster %q, not %q", dataDir, l.Cluster, cluster)
+	}
+	return nil
+}
+
 func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
 	// The library's own lock comes too late: it reads the log first, and a log being written looks damaged.
 	lock, err := lockFolder(dataDir)
@@ -62,21 +72,16 @@ func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
 	if err != nil {
 		return nil, core.Saved{}, corrupt(dir, err)
 	}
-	log, found, saved, err := readLog(dir, snapshotsOf(dataDir))
+	log, found, saved, err := readLog(dir, snapshotsOf(dataDir), wal.Open)
 	if errors.Is(err, io.ErrUnexpectedEOF) { // a write was cut short
 		if err = cutTail(last, end); err == nil {
-			log, found, saved, err = readLog(dir, snapshotsOf(dataDir))
+			log, found, saved, err = readLog(dir, snapshotsOf(dataDir), wal.Open)
 		}
 	}
-	switch {
-	case err != nil:
-		return nil, saved, corrupt(dir, err)
-	case found.Format != storeFormat:
-		err = fmt.Errorf("%s has format %d, and this program reads format %d", dataDir, found.Format, storeFormat)
-	case found.Cluster != cluster:
-		err = fmt.Errorf("%s belongs to cluster %q, not %q", dataDir, found.Cluster, cluster)
-	}
 	if err != nil {
+		return nil, saved, corrupt(dir, err)
+	}
+	if err := found.check(dataDir, cluster); err != nil {
 		return nil, saved, errors.Join(err, log.Close())
 	}
 	s := &store{lock: lock, wal: log, stopPurge: make(chan struct{})}
@@ -107,7 +112,7 @@ func createLog(dir string, l label) error {
 	return errors.Join(log.Close(), fsync.Dir(filepath.Dir(filepath.Dir(dir)))) // the data folder may be new too
 }
 
-func readLog(dir string, files snapshots) (log *wal.WAL, found label, saved core.Saved, err error) {
+func readLog(dir string, files snapshots, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (log *wal.WAL, found label, saved core.Saved, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // the library panics on a record that it cannot decode
 			err = fmt.Errorf("%v", cause)
@@ -124,7 +129,7 @@ func readLog(dir string, files snapshots) (log *wal.WAL, found label, saved core
 	if err != nil {
 		return nil, found, saved, err
 	}
-	if log, err = wal.Open(zap.NewNop(), dir, start); err != nil {
+	if log, err = open(zap.NewNop(), dir, start); err != nil {
 		return nil, found, saved, err
 	}
 	encoded, hard, entries, err := log.ReadAll()

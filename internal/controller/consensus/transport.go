@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -139,6 +140,9 @@ func (t *transport) loopBack() {
 }
 
 func (t *transport) deliver(from NodeID, payload []byte) {
+	if slices.Contains(t.cfg.Gone, from) { // two followers exchange nothing else
+		t.post(func(time.Time) { t.core.Heard(from) })
+	}
 	if t.cfg.OnMessage != nil {
 		t.cfg.OnMessage(from, payload)
 	}

@@ -39,7 +39,7 @@ func BenchmarkABusyDay(b *testing.B) {
 			s.Flush()
 		}
 	}
-	s.Sync()
+	must(0, s.Sync())
 	_, size := s.Status()
 	b.Logf("%d changes: %v of CPU and %d bytes each, in %d files", changes, (cpuTime()-cpu)/changes, size/changes, len(s.sealed)+1)
 

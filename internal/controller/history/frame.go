@@ -1,11 +1,14 @@
 package history
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -87,4 +90,28 @@ func decodeFrames(data []byte) (records []*state.Record, offsets []int64) {
 		return records[:i], offsets[:i+1]
 	}
 	return records, offsets
+}
+
+// checkFrames fails unless so many bytes are whole frames.
+func checkFrames(from io.Reader, size int64) error {
+	in := bufio.NewReaderSize(from, 1<<16)
+	sum, buf := crc32.New(castagnoli), make([]byte, 1<<12)
+	for size > 0 {
+		var head [frameHead]byte
+		if _, err := io.ReadFull(in, head[:]); err != nil {
+			return err
+		}
+		sum.Reset()
+		n, err := io.CopyBuffer(sum, io.LimitReader(in, int64(binary.LittleEndian.Uint32(head[:]))), buf)
+		if err != nil || n == 0 || n != int64(binary.LittleEndian.Uint32(head[:])) || sum.Sum32() != binary.LittleEndian.Uint32(head[4:]) {
+			return cmp.Or(err, errDamaged)
+		}
+		size -= frameHead + n
+	}
+	return nil
+}
+
+// damaged reports whether an error says that what was being read is damaged or gone.
+func damaged(err error) bool {
+	return slices.ContainsFunc([]error{errDamaged, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF}, func(kind error) bool { return errors.Is(err, kind) })
 }

@@ -32,6 +32,7 @@ const (
 	vmNameKey
 	quarantineKey
 	confirmationKey
+	rulesKey
 )
 
 // Tenant finds all that was done to a tenant, or to id.Fleet.
@@ -48,6 +49,9 @@ func VM(t id.Tenant, v id.VM) Key { return Key{kind: vmKey, tenant: t, number: u
 
 // Address finds when an address changed hands.
 func Address(a policy.Addr) Key { return Key{kind: addressKey, number: uint64(a)} }
+
+// rulesOf finds changes to a group and its rules, however many its members have had.
+func rulesOf(t id.Tenant, g id.Group) Key { return Key{kind: rulesKey, tenant: t, number: uint64(g)} }
 
 func nameKey(k kind, t id.Tenant, name string) Key {
 	return Key{kind: k, tenant: t, name: fold.Text(name)}
@@ -85,6 +89,7 @@ func eachKey(r *state.Record, add func(Key)) {
 	for i := range r.Groups {
 		g := &r.Groups[i]
 		add(Group(t, g.ID))
+		add(rulesOf(t, g.ID))
 		changed(g.OldName(), g.Name, func(name string) { add(nameKey(groupNameKey, t, name)) })
 	}
 	address := func(a policy.Addr) { add(Address(a)) }

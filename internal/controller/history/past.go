@@ -57,8 +57,37 @@ func (p *Past) sinceResting(ctx context.Context, key Key, present func(*state.St
 	}
 }
 
-// VersionAt returns a version at which the key's records were as at a time. The view must reach the present.
-func (v *View) VersionAt(ctx context.Context, key Key, at state.Time) (id.Version, error) {
+// UndatedError says that records near a time are not dated in the order of their versions.
+type UndatedError struct{ Earlier, Later id.Version }
+
+func (e *UndatedError) Error() string {
+	return fmt.Sprintf("version %d is dated after that time, and version %d before it", e.Earlier, e.Later)
+}
+
+// VersionAt returns a version at which the records of each key were as at a time. The view must reach the present.
+// A record that is dated after now has a wrong date for certain, and so casts no doubt on others.
+func (v *View) VersionAt(ctx context.Context, at, now state.Time, keys ...Key) (version id.Version, _ error) {
+	for _, key := range keys {
+		last, err := v.lastBy(ctx, key, at)
+		if err != nil {
+			return 0, err
+		}
+		version = max(version, last)
+	}
+	for _, key := range keys {
+		var undated error
+		err := v.Scan(ctx, Query{Keys: []Key{key}, Through: version, Since: at + 1, Until: now}, func(r *state.Record) bool {
+			undated = &UndatedError{r.Version, version}
+			return false
+		})
+		if err = cmp.Or(err, undated); err != nil {
+			return 0, err
+		}
+	}
+	return version, nil
+}
+
+func (v *View) lastBy(ctx context.Context, key Key, at state.Time) (id.Version, error) {
 	q := Query{Keys: []Key{key}, Through: v.reached, Until: at, NewestFirst: true}
 	for _, gap := range slices.Backward(v.Gaps(Query{Keys: q.Keys, Through: v.reached})) {
 		if gap.Until != 0 && at >= gap.Until {
@@ -160,18 +189,14 @@ func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string,
 			}
 		}
 	}
-	p.since(ctx, Group(t, g), func(st *state.State) {
+	p.since(ctx, rulesOf(t, g), func(st *state.State) {
 		now := cmp.Or(st.Group(t, state.GroupRef{ID: g}), &state.Group{})
 		name = now.Name
 		for _, r := range now.Rules {
 			later = append(later, state.NamedRule{Rule: r, PeerName: cmp.Or(st.Group(t, state.GroupRef{ID: r.Peer}), &state.Group{}).Name})
 		}
 	}, func(r *state.Record) bool {
-		i := slices.IndexFunc(r.Groups, func(c state.GroupChange) bool { return c.ID == g })
-		if i < 0 {
-			return true // only its members changed
-		}
-		c := &r.Groups[i]
+		c := &r.Groups[slices.IndexFunc(r.Groups, func(c state.GroupChange) bool { return c.ID == g })]
 		if !named {
 			name, named = c.OldName(), true
 		}

@@ -1,12 +1,14 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -18,11 +20,54 @@ import (
 const Path = "/internal/history"
 
 const (
-	rangeQuery = "after=%d&through=%d&since=%d"
-	flushEvery = time.Second
-	fillEvery  = 3 * time.Second
-	fetchTime  = 2 * time.Minute
+	rangeQuery    = "after=%d&through=%d&since=%d"
+	standingQuery = "standing"
+	// A new gap is sought at once, and then again and again, since another controller may come to have it.
+	seekEvery = 100 * time.Millisecond
+	fillEvery = 3 * time.Second
+	fetchTime = 2 * time.Minute
 )
+
+// Standing says what is wrong with a replica's history.
+type Standing string
+
+// The standings.
+const (
+	Sound Standing = ""
+	// Copying has a gap that the others may be able to fill.
+	Copying Standing = "copying"
+	// Stalled cannot write.
+	Stalled Standing = "stalled"
+)
+
+// Standing waits for no disk.
+func (s *Store) Standing() Standing {
+	if s.queue.stalled() {
+		return Stalled
+	}
+	if s.unsought() {
+		return Copying
+	}
+	return Sound
+}
+
+// wanted returns the gaps that are worth filling.
+func (s *Store) wanted() (gaps []Gap) {
+	now := s.summary.Load()
+	for _, g := range now.gaps {
+		if g.After = max(g.After, now.pruned); !g.Old && g.After < g.Through {
+			gaps = append(gaps, g)
+		}
+	}
+	return gaps
+}
+
+func (s *Store) unsought() bool {
+	sought := *cmp.Or(s.sought.Load(), new([]Gap))
+	return slices.ContainsFunc(s.wanted(), func(g Gap) bool {
+		return !slices.ContainsFunc(sought, func(was Gap) bool { return was.After <= g.After && g.Through <= was.Through })
+	})
+}
 
 // Handler serves Path to those who know the secret.
 func (s *Store) Handler(secret string) http.Handler {
@@ -31,6 +76,8 @@ func (s *Store) Handler(secret string) http.Handler {
 		var since state.Time
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+secret)) != 1 {
 			http.Error(w, "this is for the controllers alone", http.StatusUnauthorized)
+		} else if r.URL.RawQuery == standingQuery {
+			_, _ = io.WriteString(w, string(s.Standing()))
 		} else if _, err := fmt.Sscanf(r.URL.RawQuery, rangeQuery, &after, &through, &since); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		} else if s.Export(r.Context(), w, after, through, since, 1) != nil {
@@ -39,42 +86,108 @@ func (s *Store) Handler(secret string) http.Handler {
 	})
 }
 
-// Peer fetches from the Handler of the replica whose API is at host:port.
-func Peer(client *http.Client, addr, secret string) Fetch {
-	return func(ctx context.Context, after, through id.Version, since state.Time) (io.ReadCloser, error) {
-		r, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+Path+"?"+fmt.Sprintf(rangeQuery, after, through, since), nil)
+// Peer is the Handler of another replica, whose API is at host:port.
+type Peer struct {
+	Client       *http.Client
+	Addr, Secret string
+}
+
+func (p Peer) get(ctx context.Context, query string) (io.ReadCloser, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+p.Addr+Path+"?"+query, nil)
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set("Authorization", "Bearer "+p.Secret)
+	answer, err := p.Client.Do(r)
+	if err != nil {
+		return nil, err
+	}
+	if answer.StatusCode != http.StatusOK {
+		return nil, errors.Join(fmt.Errorf("%s answered %s", p.Addr, answer.Status), answer.Body.Close())
+	}
+	return answer.Body, nil
+}
+
+// Standing fails for a replica of release 0.3.0.
+func (p Peer) Standing(ctx context.Context) (Standing, error) {
+	body, err := p.get(ctx, standingQuery)
+	if err != nil {
+		return Sound, err
+	}
+	defer body.Close()
+	text, err := io.ReadAll(body)
+	return Standing(text), err
+}
+
+// Fetch asks another replica to Export one segment.
+type Fetch func(ctx context.Context, after, through id.Version, since state.Time) (io.ReadCloser, error)
+
+// Fetch is the peer's.
+func (p Peer) Fetch(ctx context.Context, after, through id.Version, since state.Time) (io.ReadCloser, error) {
+	return p.get(ctx, fmt.Sprintf(rangeQuery, after, through, since))
+}
+
+// errNoRoom has a copy wait for the retention to choose what goes. The oldest may be all that a quiet tenant has.
+var errNoRoom = errors.New("the history is full")
+
+// Fill copies from another replica what it has of the gaps, newest first, as far back as the retention's period. One call runs at a time.
+func (s *Store) Fill(ctx context.Context, fetch Fetch, now time.Time) error {
+	for below := id.Forever; ; {
+		gaps := slices.DeleteFunc(s.wanted(), func(g Gap) bool { return g.Through > below })
+		if len(gaps) == 0 {
+			return nil
+		}
+		gap := gaps[len(gaps)-1]
+		body, err := fetch(ctx, gap.After, gap.Through, state.TimeOf(now.Add(-s.keep.Period)))
 		if err != nil {
-			return nil, err
+			return err
 		}
-		r.Header.Set("Authorization", "Bearer "+secret)
-		answer, err := client.Do(r)
-		if err != nil {
-			return nil, err
+		filled, err := s.Import(body, gap)
+		if _ = body.Close(); err != nil {
+			return err
 		}
-		if answer.StatusCode != http.StatusOK {
-			return nil, errors.Join(fmt.Errorf("%s answered %s", addr, answer.Status), answer.Body.Close())
+		if !filled {
+			below = gap.After
+		} else if s.room() < 0 {
+			return errNoRoom
 		}
-		return answer.Body, nil
 	}
 }
 
-// Write flushes and prunes until ctx ends.
-func (s *Store) Write(ctx context.Context) {
-	for pause.For(ctx, flushEvery) == nil {
-		s.Flush()
-		s.Prune(time.Now())
+// Lacks reports whether another replica has any history that this one has yet to copy.
+func (s *Store) Lacks(ctx context.Context, fetch Fetch, now time.Time) (bool, error) {
+	for _, gap := range s.wanted() {
+		body, err := fetch(ctx, gap.After, gap.Through, state.TimeOf(now.Add(-s.keep.Period)))
+		if err != nil {
+			return false, err
+		}
+		_, err = readPreface(body)
+		if _ = body.Close(); !errors.Is(err, io.EOF) {
+			return err == nil, err
+		}
 	}
+	return false, nil
 }
 
 // Repair fills gaps from the other replicas until ctx ends.
-func (s *Store) Repair(ctx context.Context, peers func() []Fetch) {
-	for pause.For(ctx, fillEvery) == nil {
+func (s *Store) Repair(ctx context.Context, peers func() []Fetch, now func() time.Time) {
+	var last time.Time
+	for answered := true; pause.For(ctx, seekEvery) == nil; {
+		if time.Since(last) < fillEvery && (!answered || !s.unsought()) {
+			continue
+		}
+		gaps := s.wanted()
+		answered = true
 		for _, fetch := range peers() {
 			attempt, cancel := context.WithTimeout(ctx, fetchTime)
-			if err := s.Fill(attempt, fetch, time.Now()); err != nil {
+			if err := s.Fill(attempt, fetch, now()); err != nil {
+				answered = false
 				s.log.Debug("cannot copy history from another controller", "error", err)
 			}
 			cancel()
+		}
+		if last = time.Now(); answered && slices.Equal(gaps, s.wanted()) {
+			s.sought.Store(&gaps)
 		}
 	}
 }

@@ -1,13 +1,15 @@
 package history
 
 import (
-	"bufio"
+	"cmp"
+	"context"
 	"os"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // Retention says what is kept. Zero fields take the defaults.
@@ -32,75 +34,131 @@ const (
 
 func (s *Store) fullSegment() int64 { return min(segmentBytes, s.keep.Bytes/16) }
 
-// Prune deletes what is past the retention. Short of room, it takes the oldest records of a tenant
-// that has over half of all, or else the oldest of all. One call runs at a time.
-func (s *Store) Prune(now time.Time) {
-	for {
-		crowded, found := s.deleteOldest(now)
-		if !found {
-			return
-		}
-		if err := s.thin(&crowded); err != nil {
-			s.mu.Lock()
-			s.log.Error("cannot thin a file of the history, so all of it goes", "file", crowded.path(s.dir), "error", err)
-			s.remove(&crowded)
-			s.mu.Unlock()
-		}
+// Write flushes and prunes until ctx ends. The first clock tells the time of day, and the second never steps.
+func (s *Store) Write(ctx context.Context, now, steady func() time.Time) {
+	context.AfterFunc(ctx, func() { s.stopped.Store(true) })
+	for last := steady(); pause.For(ctx, flushEvery) == nil; {
+		s.flushSoon()
+		s.checkFiles()
+		ran := steady().Sub(last)
+		last = last.Add(ran)
+		s.Prune(now(), ran)
+		s.convert(ctx)
 	}
 }
 
-// deleteOldest goes on until all fits, or else returns a segment to thin.
-func (s *Store) deleteOldest(now time.Time) (crowded span, found bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.open != nil && s.open.records > 0 && now.Sub(s.open.Earliest.Time()) > min(segmentTime, s.keep.Period) {
-		s.sealOpen()
+// Prune deletes what is past the retention's period, and thins the rest until it fits. ran is the time since
+// the last call, by a clock that never steps. One call runs at a time.
+func (s *Store) Prune(now time.Time, ran time.Duration) {
+	s.rewriting.Lock()
+	s.expire(now, ran)
+	s.rewriting.Unlock()
+	for s.room() < 0 && !s.stopped.Load() && s.makeRoom() {
 	}
-	for len(s.sealed) > 0 {
+}
+
+// expire deletes only what is old both by its dates and by how long this replica has run with it.
+func (s *Store) expire(now time.Time, ran time.Duration) {
+	s.mu.Lock()
+	defer s.unlock()
+	if err := s.ages.advance(s.dir, ran, s.reached, s.keep.Period); err != nil {
+		s.log.Error("cannot note the history's age", "error", err)
+	}
+	if s.open != nil && s.open.records > 0 && s.open.After < s.ages.olderThan(min(segmentTime, s.keep.Period)) {
+		_ = s.sealOpen() // else next time
+	}
+	for ripe := s.ages.olderThan(s.keep.Period); ; s.removeOldest() {
 		// A segment with no record has no time, and goes with the next that has.
 		dated := slices.IndexFunc(s.sealed, func(segment span) bool { return segment.Latest != 0 })
-		if dated < 0 || now.Sub(s.sealed[dated].Latest.Time()) <= s.keep.Period {
-			if s.room() >= 0 {
-				break
-			}
-			if hog := s.hog(); hog != id.Fleet {
-				return s.sealed[slices.IndexFunc(s.sealed, func(segment span) bool { return segment.Heaviest == hog })], true
-			}
-		}
-		s.remove(&s.sealed[0])
-	}
-	return span{}, false
-}
-
-// hog returns the tenant that has over half of the history, or id.Fleet.
-func (s *Store) hog() id.Tenant {
-	held, half := map[id.Tenant]int64{}, s.bytes()/2
-	for _, segment := range s.sealed {
-		if held[segment.Heaviest] += segment.HeaviestBytes; held[segment.Heaviest] > half {
-			return segment.Heaviest
+		if dated < 0 || s.sealed[dated].Through > ripe || now.Sub(s.sealed[dated].Latest.Time()) <= s.keep.Period {
+			return
 		}
 	}
-	return id.Fleet
 }
 
-// thin replaces a segment with one that lacks its heaviest tenant.
-func (s *Store) thin(crowded *span) error {
-	file, err := os.Open(crowded.path(s.dir))
-	if err != nil {
-		return err
+// makeRoom thins one segment, and reports whether it got any further.
+func (s *Store) makeRoom() bool {
+	s.rewriting.Lock()
+	defer s.rewriting.Unlock()
+	sealed := s.sealedNow()
+	if i, losers := crowded(sealed); losers != nil {
+		err := s.thin(sealed[:i+1], losers)
+		if err != nil {
+			s.log.Error("cannot thin a file of the history", "file", sealed[i].path(s.dir), "error", err)
+		}
+		if !diskFull(err) {
+			return err == nil
+		}
 	}
-	defer file.Close()
-	want := *crowded
-	want.Without = crowded.Heaviest
-	thinned, err := s.copySegment("thinned.part", bufio.NewReader(file), &want)
-	if err != nil {
-		return err
+	if len(sealed) > 0 { // no tenant has anything to give up, or there is no room even to thin
+		s.mu.Lock()
+		defer s.unlock()
+		s.removeOldest()
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.remove(crowded)
-	s.insert(thinned)
-	return nil
+	return len(sealed) > 0
+}
+
+// crowded chooses the tenants that have most, and the oldest segment that is worth rewriting without them.
+// A tenant with over half of all loses alone. One with under a third of an equal share never does.
+func crowded(sealed []span) (at int, losers []id.Tenant) {
+	held := map[id.Tenant]int64{}
+	var all, most int64
+	for i := range sealed {
+		for _, share := range sealed[i].shares {
+			held[share.Tenant] += int64(share.Bytes)
+			all, most = all+int64(share.Bytes), max(most, held[share.Tenant])
+		}
+	}
+	line := most / 2
+	if most > all/2 {
+		line = most - 1
+	}
+	for ; line > 0; line /= 2 {
+		for i := range sealed {
+			var gain, rest int64
+			losers = losers[:0]
+			for _, share := range sealed[i].shares {
+				if held[share.Tenant] > line {
+					gain, losers = gain+int64(share.Bytes), append(losers, share.Tenant)
+				} else {
+					rest += int64(share.Bytes)
+				}
+			}
+			if gain > rest/16 {
+				return i, losers
+			}
+		}
+	}
+	return 0, nil
+}
+
+// thin replaces the last of some segments with one that lacks the losers. It joins that to a small
+// thinned one before it, so that the files do not grow in number.
+func (s *Store) thin(sealed []span, losers []id.Tenant) error {
+	sources := sealed[len(sealed)-1:]
+	want := sources[0]
+	var lacks []lack
+	for _, t := range losers {
+		lacks = append(lacks, lack{t, want.Through, want.Latest})
+	}
+	lacks = append(lacks, want.lacks...)
+	if n := len(sealed); n > 1 {
+		if before := sealed[n-2]; before.Through == want.After && before.Old == want.Old && len(before.lacks) > 0 && before.size() < s.fullSegment()/4 {
+			sources, lacks = sealed[n-2:], append(lacks, before.lacks...)
+			want.After, want.Frames = before.After, before.Frames+want.Frames
+			want.Earliest, want.Latest = min(cmp.Or(before.Earliest, want.Earliest), want.Earliest), max(before.Latest, want.Latest)
+		}
+	}
+	// Of a tenant's lacks, the first goes furthest.
+	slices.SortStableFunc(lacks, func(a, b lack) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	want.lacks = slices.CompactFunc(lacks, func(a, b lack) bool { return a.Tenant == b.Tenant })
+	_, err := s.rewrite(sources, &want)
+	return err
+}
+
+func (s *Store) removeOldest() {
+	s.pruned = max(s.pruned, s.sealed[0].Through)
+	s.remove(&s.sealed[0])
 }
 
 func (s *Store) remove(segment *span) {
@@ -112,7 +170,7 @@ func (s *Store) remove(segment *span) {
 
 // room is how many more bytes may be kept.
 func (s *Store) room() int64 {
-	used, most := s.bytes(), s.keep.Bytes
+	used, most := s.summary.Load().bytes, s.keep.Bytes
 	var disk syscall.Statfs_t
 	if syscall.Statfs(s.dir, &disk) == nil {
 		most = min(most, max(used+int64(disk.Bavail)*int64(disk.Bsize)-spareBytes, leastBytes)) //nolint:unconvert // its type varies
@@ -120,14 +178,9 @@ func (s *Store) room() int64 {
 	return most - used
 }
 
-// bytes counts a thinned segment as no less than a part of a full one, so that their number is bounded too.
 func (s *Store) bytes() (n int64) {
 	for _, segment := range s.spans() {
-		if segment.Without != 0 {
-			n += max(segment.size(), s.fullSegment()/32)
-		} else {
-			n += segment.size()
-		}
+		n += segment.size()
 	}
 	return n
 }

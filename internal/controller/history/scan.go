@@ -5,14 +5,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 	"sort"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -48,29 +48,33 @@ type View struct {
 	in      bufio.Reader
 }
 
-// View returns the history up to at least a version that this replica has applied.
+// View returns the history up to at least a version that this replica has applied. It waits for no disk beyond ctx.
 func (s *Store) View(ctx context.Context, through id.Version) (*View, error) {
 	for {
-		s.mu.Lock()
-		if s.reached < through {
-			s.flush()
+		if s.mu.TryLock() {
+			if s.reached >= through {
+				break
+			}
+			s.mu.Unlock()
 		}
-		if s.reached >= through {
-			break
-		}
-		s.mu.Unlock()
-		if err := pause.For(ctx, time.Millisecond); err != nil { // readers see a command a moment before Add does
+		s.flushSoon()
+		if err := pause.For(ctx, time.Millisecond); err != nil {
 			return nil, err
 		}
 	}
-	defer s.mu.Unlock()
-	v := &View{store: s, spans: s.spans(), reached: s.reached, open: s.open}
+	defer s.unlock()
+	v := &View{store: s}
 	v.in = *bufio.NewReaderSize(nil, 512)
-	var err error
 	if s.open != nil {
-		v.tail, err = os.Open(s.open.file.Name())
+		var err error
+		if v.tail, err = os.Open(s.open.file.Name()); damaged(err) {
+			s.loseOpen(err)
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	return v, err
+	v.spans, v.reached, v.open = slices.Clone(s.spans()), s.reached, s.open
+	return v, nil
 }
 
 // Close releases the view's file.
@@ -86,12 +90,20 @@ func (v *View) Gaps(q Query) []Gap {
 	within := slices.IndexFunc(q.Keys, func(k Key) bool { return k.kind != addressKey && k.kind != tokenKey })
 	var thinned []Gap
 	for _, s := range v.spans {
+		var l lack
+		if within >= 0 {
+			l = s.lackOf(q.Keys[within].tenant)
+		} else {
+			for _, one := range s.lacks {
+				l.Through, l.Until = max(l.Through, one.Through), max(l.Until, one.Until)
+			}
+		}
 		switch n := len(thinned); {
-		case s.Without == 0 || within >= 0 && q.Keys[within].tenant != s.Without:
+		case l.Through == 0:
 		case n > 0 && thinned[n-1].Through == s.After:
-			thinned[n-1].Through, thinned[n-1].Until = s.Through, max(thinned[n-1].Until, s.Latest)
+			thinned[n-1].Through, thinned[n-1].Until = l.Through, max(thinned[n-1].Until, l.Until)
 		default:
-			thinned = append(thinned, Gap{After: s.After, Through: s.Through, Until: s.Latest, thinned: true})
+			thinned = append(thinned, Gap{After: s.After, Through: l.Through, Until: l.Until, thinned: true})
 		}
 	}
 	gaps = append(gaps, thinned...)
@@ -116,48 +128,84 @@ func (v *View) Scan(ctx context.Context, q Query, visit func(*state.Record) bool
 	return nil
 }
 
-// reader is one segment of a view.
-type reader struct {
-	span
-	file *os.File
+// finder is a segment's index.
+type finder interface {
+	lookUp(hash uint32) (offsets []uint32, _ error)
+	blocks() ([]block, error)
+}
+
+// growing is the index of a segment that was open, as far as it had got.
+type growing struct {
+	head
+	mu   *sync.Mutex
 	open *writer
 }
 
-func (v *View) reader(i int) (r reader, done func(), err error) {
-	if v.open != nil && i == len(v.spans)-1 {
-		return reader{v.spans[i], v.tail, v.open}, func() {}, nil
-	}
-	file, err := os.Open(v.spans[i].path(v.store.dir))
-	return reader{span: v.spans[i], file: file}, func() { _ = file.Close() }, v.blame(&v.spans[i], err)
+func (g *growing) lookUp(hash uint32) ([]uint32, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.DeleteFunc(g.open.lookUp(hash), func(offset uint32) bool { return int64(offset) >= g.Frames }), nil
 }
 
-// blame sets a sealed file aside if the error shows that it is damaged or gone.
-func (v *View) blame(s *span, err error) error {
-	if !errors.Is(err, errDamaged) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+func (g *growing) blocks() ([]block, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.open.blocks[:g.Blocks]), nil
+}
+
+func (v *View) isOpen(i int) bool { return v.open != nil && i == len(v.spans)-1 }
+
+// withFile runs read on a segment's file. If that is outdated or its index is damaged, it does so again on a new one.
+func (v *View) withFile(i int, read func(*os.File) error) (err error) {
+	if v.isOpen(i) {
+		if err = read(v.tail); damaged(err) {
+			v.store.blameOpen(v.open, err)
+			return fmt.Errorf("%w: %w", ErrChanged, err)
+		}
 		return err
 	}
-	v.store.mu.Lock()
-	defer v.store.mu.Unlock()
-	if v.store.open != nil && s.same(v.store.open.span) {
-		v.store.sealOpen()
-	}
-	if i := slices.IndexFunc(v.store.sealed, s.same); i >= 0 {
-		v.store.setAside(v.store.sealed[i].path(v.store.dir), err)
-		v.store.forget(s)
+	for range 2 {
+		var file *os.File
+		if file, err = os.Open(v.spans[i].path(v.store.dir)); err == nil {
+			err = read(file)
+			_ = file.Close()
+		}
+		if !damaged(err) && !errors.Is(err, errIndex) {
+			return err
+		}
+		rebuilt, failed := v.store.rebuild(&v.spans[i])
+		if failed != nil {
+			return failed
+		}
+		if v.spans[i] = rebuilt; damaged(err) { // read may have got half way
+			break
+		}
 	}
 	return fmt.Errorf("%w: %w", ErrChanged, err)
 }
 
 func (v *View) scanSegment(ctx context.Context, i int, q *Query, visit func(*state.Record) bool) (more bool, _ error) {
-	segment, done, err := v.reader(i)
-	if err != nil {
+	if err := ctx.Err(); err != nil {
 		return false, err
 	}
-	defer done()
-	offsets, err := v.find(&segment, q)
-	if err != nil {
-		return false, v.blame(&segment.span, err)
-	}
+	err := v.withFile(i, func(file *os.File) (err error) {
+		segment := v.spans[i].head
+		var index finder = &growing{segment, &v.store.mu, v.open}
+		if !v.isOpen(i) {
+			if index, err = openIndex(file, segment); err != nil {
+				return err
+			}
+		}
+		offsets, err := find(index, segment.Through, q)
+		if err == nil {
+			more, err = v.scanFrames(ctx, segment.frames(file), offsets, q, visit)
+		}
+		return err
+	})
+	return more, err
+}
+
+func (v *View) scanFrames(ctx context.Context, frames *io.SectionReader, offsets []uint32, q *Query, visit func(*state.Record) bool) (more bool, _ error) {
 	if q.NewestFirst {
 		slices.Reverse(offsets)
 	}
@@ -165,10 +213,10 @@ func (v *View) scanSegment(ctx context.Context, i int, q *Query, visit func(*sta
 		if err := ctx.Err(); err != nil {
 			return false, err
 		}
-		v.in.Reset(io.NewSectionReader(segment.file, int64(offset), segment.Frames-int64(offset)))
+		v.in.Reset(io.NewSectionReader(frames, int64(offset), frames.Size()-int64(offset)))
 		r, _, err := readFrame(&v.in, &v.frame)
 		if err != nil {
-			return false, v.blame(&segment.span, err)
+			return false, err
 		}
 		if q.overlaps(r.Version-1, r.Version, r.At, r.At) && matches(r, q.Keys) && !visit(r) {
 			return false, nil
@@ -178,10 +226,10 @@ func (v *View) scanSegment(ctx context.Context, i int, q *Query, visit func(*sta
 }
 
 // find returns, in order, the offsets of a superset of the query's records.
-func (v *View) find(segment *reader, q *Query) (offsets []uint32, err error) {
+func find(index finder, through id.Version, q *Query) (offsets []uint32, err error) {
 	var scratch []byte
 	for i, key := range q.Keys {
-		found, err := v.lookUp(segment, key.hash(&scratch))
+		found, err := index.lookUp(key.hash(&scratch))
 		if err != nil {
 			return nil, err
 		}
@@ -195,7 +243,7 @@ func (v *View) find(segment *reader, q *Query) (offsets []uint32, err error) {
 	if len(offsets) <= blockRecords {
 		return offsets, nil
 	}
-	blocks, err := v.blocks(segment)
+	blocks, err := index.blocks()
 	if err != nil {
 		return nil, err
 	}
@@ -204,47 +252,12 @@ func (v *View) find(segment *reader, q *Query) (offsets []uint32, err error) {
 		for at+1 < len(blocks) && blocks[at+1].Offset <= offset {
 			at++
 		}
-		last := segment.Through
+		last := through
 		if at+1 < len(blocks) {
 			last = blocks[at+1].First
 		}
 		return !q.overlaps(blocks[at].First-1, last, blocks[at].Earliest, blocks[at].Latest)
 	}), nil
-}
-
-func (v *View) lookUp(segment *reader, hash uint32) (offsets []uint32, err error) {
-	if segment.open != nil {
-		v.store.mu.Lock()
-		defer v.store.mu.Unlock()
-		return slices.DeleteFunc(segment.open.lookUp(hash), func(offset uint32) bool { return int64(offset) >= segment.Frames }), nil
-	}
-	var posting [8]byte
-	first := int64(sort.Search(int(segment.Postings), func(i int) bool {
-		_, failed := segment.file.ReadAt(posting[:], segment.Frames+8*int64(i))
-		err = cmp.Or(err, failed)
-		return binary.LittleEndian.Uint32(posting[4:]) >= hash
-	}))
-	for n := int64(16); err == nil && first < segment.Postings; first, n = first+n, min(8*n, 1<<15) {
-		some := make([]byte, 8*min(n, segment.Postings-first))
-		_, err = segment.file.ReadAt(some, segment.Frames+8*first)
-		for posting := range slices.Chunk(some, 8) {
-			if binary.LittleEndian.Uint32(posting[4:]) != hash {
-				return offsets, err
-			}
-			offsets = append(offsets, binary.LittleEndian.Uint32(posting))
-		}
-	}
-	return offsets, err
-}
-
-func (v *View) blocks(segment *reader) ([]block, error) {
-	if segment.open != nil {
-		v.store.mu.Lock()
-		defer v.store.mu.Unlock()
-		return slices.Clone(segment.open.blocks[:segment.Blocks]), nil
-	}
-	blocks := make([]block, segment.Blocks)
-	return blocks, binary.Read(io.NewSectionReader(segment.file, segment.Frames+8*segment.Postings, blockSize*segment.Blocks), binary.LittleEndian, blocks)
 }
 
 // EnforcedAt returns when a record that no longer waits came to be enforced, or zero if that is in a gap.
@@ -254,9 +267,11 @@ func (v *View) EnforcedAt(ctx context.Context, r *state.Record) (at state.Time, 
 	}
 	q := Query{Keys: []Key{confirmation(r.Tenant, r.Version)}, After: r.Version, Through: v.reached}
 	first := sort.Search(len(v.spans), func(i int) bool { return v.spans[i].Through >= r.Version })
-	for i := first; i < len(v.spans) && at == 0 && (i == first || v.spans[i].After == v.spans[i-1].Through); i++ {
-		if without := v.spans[i].Without; without != 0 && without == r.Tenant {
-			break
+	for i := first; i < len(v.spans) && at == 0 && v.spans[i].lackOf(r.Tenant).Through < r.Version; i++ {
+		if after := v.spans[i].After; i > first && after != v.spans[i-1].Through {
+			if restored, err := v.restoredAt(ctx, after+1); !restored {
+				return 0, err
+			}
 		}
 		// Two controllers' clocks may have given the two times.
 		if _, err := v.scanSegment(ctx, i, &q, func(c *state.Record) bool { at = max(c.At, r.At); return false }); err != nil {
@@ -264,4 +279,13 @@ func (v *View) EnforcedAt(ctx context.Context, r *state.Record) (at state.Time, 
 		}
 	}
 	return at, nil
+}
+
+// restoredAt reports whether a version is that of a restore, which goes on from its backup with what was pending there.
+func (v *View) restoredAt(ctx context.Context, version id.Version) (restored bool, err error) {
+	err = v.Scan(ctx, Query{Keys: []Key{Tenant(id.Fleet)}, After: version - 1, Through: version}, func(r *state.Record) bool {
+		restored = strings.HasPrefix(r.What, "restore from a backup") // nothing else marks a stored one
+		return false
+	})
+	return restored, err
 }

@@ -12,14 +12,14 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
-
-// maxQueued records make whoever applies the log write them itself. That takes a disk that has stalled.
-const maxQueued = 1 << 18
 
 // Store is one replica's history. Add and Loaded are for the one goroutine that applies the log; the rest is for any.
 type Store struct {
@@ -27,16 +27,36 @@ type Store struct {
 	keep Retention
 	log  *slog.Logger
 
-	queue   sync.Mutex
-	queued  []state.Record
-	applied id.Version
+	queue             queue
+	flushing, stopped atomic.Bool
+	// summary is for those who must not wait for mu.
+	summary atomic.Pointer[summary]
+	// sought has the gaps of which the others were last found to have nothing.
+	sought atomic.Pointer[[]Gap]
 
+	// rewriting is held to replace or remove a sealed file. It comes before mu.
+	rewriting sync.Mutex
+	ages      ages
+
+	// mu is held while the open segment is written, and so for as long as the disk hangs.
 	mu     sync.Mutex
 	sealed []span // in order, and replaced whole
 	open   *writer
-	// reached is the version up to which records have been written, or given up.
+	// reached is the version up to which records have been written, or given up. dated is the last one's time.
 	reached id.Version
-	spare   []state.Record
+	dated   state.Time
+	// unwritten is what has left the queue, and waits for another try at failed plus flushEvery.
+	unwritten []run
+	failed    time.Time
+	closed    bool
+	// pruned is the version up to which the retention has deleted.
+	pruned id.Version
+}
+
+type summary struct {
+	gaps   []Gap
+	bytes  int64
+	pruned id.Version
 }
 
 // Open opens or makes the history in a folder.
@@ -49,34 +69,51 @@ func Open(dir string, keep Retention, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.mu.Lock()
+	defer s.unlock()
 	for _, file := range files { // in the order of their first versions
 		path := filepath.Join(dir, file.Name())
-		var after id.Version
-		switch _, notOpen := fmt.Sscanf(file.Name(), openName, &after); {
+		switch after, isOpen := openAfter(file.Name()); {
 		case filepath.Ext(path) == ".part":
 			err = os.Remove(path)
 		case filepath.Ext(path) == ".history":
 			err = s.adopt(path)
-		case notOpen == nil:
+		case isOpen:
 			err = s.reopen(path, after)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("opening the history: %w", err)
 		}
 	}
+	for _, segment := range s.spans() {
+		s.dated = cmp.Or(segment.Latest, s.dated)
+	}
+	s.ages.load(dir)
 	return s, nil
 }
 
+func openAfter(name string) (after id.Version, isOpen bool) {
+	_, err := fmt.Sscanf(name, openName, &after)
+	return after, err == nil && filepath.Ext(name) == ".open"
+}
+
 func (s *Store) adopt(path string) error {
-	switch found, err := readSpan(path); {
-	case err != nil || path != found.path(s.dir):
-		s.setAside(path, cmp.Or(err, errDamaged))
-	case found.After < s.reached: // a crash left it beside its thinned copy
-		return os.Remove(path)
-	default:
-		s.sealOpen()
-		s.sealed, s.reached = append(s.sealed, found), found.Through
+	found, err := readSpan(path)
+	if err != nil {
+		s.setAside(path, err)
+		return nil
 	}
+	// A crash may leave a thinned segment beside those that it was made from.
+	if found.Through <= s.reached {
+		return os.Remove(path)
+	}
+	s.closeOpen()
+	if n := len(s.sealed); n > 0 && s.sealed[n-1].After == found.After {
+		s.remove(&s.sealed[n-1])
+	} else if found.After < s.reached {
+		return os.Remove(path)
+	}
+	s.sealed, s.reached = append(s.sealed, found), found.Through
 	return nil
 }
 
@@ -84,127 +121,63 @@ func (s *Store) reopen(path string, after id.Version) (err error) {
 	if after < s.reached {
 		return os.Remove(path)
 	}
-	s.sealOpen()
+	s.closeOpen()
 	if s.open, err = openWriter(path, after); err == nil {
 		if s.reached = s.open.Through; s.open.Old {
-			s.sealOpen()
+			s.closeOpen()
 		}
 	}
 	return err
 }
 
-// setAside takes a file out of use, so that its versions are fetched again.
-func (s *Store) setAside(path string, cause error) {
-	s.log.Error("a file of the history is damaged; it will be fetched again if another controller has it", "file", path, "error", cause)
-	_ = os.Rename(path, path+".damaged")
+// unlock publishes what was done under mu.
+func (s *Store) unlock() {
+	s.summary.Store(&summary{gapsIn(s.spans(), s.reached), s.bytes(), s.pruned})
+	s.mu.Unlock()
 }
 
-// Add takes the records of all commands since the last call, up to a version. It does no I/O.
-func (s *Store) Add(through id.Version, records []state.Record) {
-	s.queue.Lock()
-	s.queued, s.applied = append(s.queued, records...), through
-	full := len(s.queued) > maxQueued
-	s.queue.Unlock()
-	if full {
-		s.Flush()
-	}
-}
-
-// Loaded says that the state has gone to a version by a snapshot. oldTrail is that of state.TakeOldTrail.
-func (s *Store) Loaded(version id.Version, oldTrail []state.Record) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.flush()
-	if version > s.reached {
-		s.sealOpen()
-		if s.reached == 0 && len(oldTrail) > 0 {
-			s.write(oldTrail, version)
-			s.sealOpen()
-		}
-		s.reached = version
-	}
-	s.Add(version, nil)
-}
-
-// Flush writes what has been added, but does not wait for the disk.
-func (s *Store) Flush() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.flush()
-}
-
-func (s *Store) flush() {
-	s.queue.Lock()
-	records, through := s.queued, s.applied
-	s.queued = s.spare
-	s.queue.Unlock()
-	if through > s.reached { // a restart applies the log's end again
-		fresh, _ := slices.BinarySearchFunc(records, s.reached+1, func(r state.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
-		s.write(records[fresh:], through)
-	}
-	clear(records)
-	if s.spare = records[:0]; cap(records) > maxQueued/4 {
-		s.spare = nil
-	}
-	if s.open != nil && s.open.size() >= s.fullSegment() {
-		s.sealOpen()
-	}
-}
-
-// write leaves a gap if the disk fails. That must not stop a controller, and the others can fill it.
-func (s *Store) write(records []state.Record, through id.Version) {
-	var err error
-	if s.open == nil {
-		if s.open, err = openWriter(filepath.Join(s.dir, fmt.Sprintf(openName, s.reached)), s.reached); err == nil {
-			err = fsync.Dir(s.dir)
-		}
-	}
-	if err == nil {
-		err = s.open.append(records, through)
-	}
-	if s.reached = through; err != nil {
-		s.log.Error("cannot write the history", "error", err)
-		s.sealOpen()
-	}
-}
-
-func (s *Store) sealOpen() {
+// sealOpen fails only on a full disk, and then leaves the segment open. Other trouble with its file leaves a gap.
+func (s *Store) sealOpen() error {
 	w := s.open
-	if s.open = nil; w == nil {
-		return
+	if w == nil {
+		return nil
 	}
 	if w.Through == w.After {
-		_, _ = w.file.Close(), os.Remove(w.file.Name())
-	} else if err := w.seal(s.dir); err != nil {
+		_ = os.Remove(w.file.Name())
+	} else if sealed, err := w.seal(s.dir); diskFull(err) {
+		return err
+	} else if err != nil {
 		s.log.Error("cannot seal a file of the history", "error", err)
-		_ = w.file.Close()
 	} else {
-		s.sealed = append(slices.Clip(s.sealed), w.span)
+		s.sealed = append(slices.Clip(s.sealed), sealed)
+		_ = fsync.Dir(s.dir) // it opens under either name
+	}
+	s.open, _ = nil, w.file.Close()
+	return nil
+}
+
+// closeOpen is sealOpen for a segment that must end here. On a full disk it is a gap until the next start.
+func (s *Store) closeOpen() {
+	if err := s.sealOpen(); err != nil {
+		s.log.Error("cannot seal a file of the history", "error", err)
+		s.open, _ = nil, s.open.file.Close()
 	}
 }
 
-// Sync makes all that has been added durable. It must come before the log gives up those commands.
-func (s *Store) Sync() {
-	s.mu.Lock()
-	s.flush()
-	w := s.open
-	s.mu.Unlock()
-	if w != nil {
-		if err := w.file.Sync(); err != nil && !errors.Is(err, os.ErrClosed) { // sealing syncs
-			s.log.Error("cannot write the history", "error", err)
-		}
-	}
+func diskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // Close writes what is left.
-func (s *Store) Close() {
-	s.Sync()
+func (s *Store) Close() error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlock()
+	s.closed = true
+	err := s.flush()
 	if s.open != nil {
-		_ = s.open.file.Close()
-		s.open = nil
+		s.open, err = nil, errors.Join(err, s.open.file.Sync(), s.open.file.Close())
 	}
+	return err
 }
 
 func (s *Store) insert(segment span) {
@@ -236,15 +209,14 @@ type Gap struct {
 
 // Status returns, in order, the gaps that concern all tenants, and the size on disk.
 func (s *Store) Status() (gaps []Gap, bytes int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return gapsIn(s.spans(), s.reached), s.bytes()
+	now := s.summary.Load()
+	return slices.Clone(now.gaps), now.bytes
 }
 
 func gapsIn(spans []span, reached id.Version) (gaps []Gap) {
 	var last span
 	dated := 0
-	for _, next := range append(slices.Clip(spans), span{After: reached, Through: reached}) {
+	for _, next := range append(slices.Clip(spans), span{head: head{After: reached, Through: reached}}) {
 		if next.After > last.Through {
 			gaps = append(gaps, Gap{After: last.Through, Through: next.After, Since: last.Latest})
 		}

@@ -34,7 +34,7 @@ func recordAt(v id.Version) state.Record {
 
 func open(t *testing.T, dir string, bytes int64) *Store {
 	s := must(Open(dir, Retention{Bytes: bytes}, slog.New(slog.DiscardHandler)))
-	t.Cleanup(s.Close)
+	t.Cleanup(func() { s.Close() })
 	return s
 }
 
@@ -101,7 +101,7 @@ func TestAPowerCutLosesNothingThatTheLogReplays(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir, 1<<20)
 	apply(s, 0, 1500)
-	s.Sync() // a snapshot is saved
+	must(0, s.Sync()) // a snapshot is saved
 	tail := must(filepath.Glob(dir + "/*.open"))[0]
 	synced := must(os.Stat(tail)).Size()
 	apply(s, 1500, 1520)
@@ -172,8 +172,10 @@ func TestRetentionTakesTheOldestAndDoesNotFetchItBack(t *testing.T) {
 	for name, s := range map[string]*Store{"size": open(t, t.TempDir(), size), "age": open(t, t.TempDir(), 16*size)} {
 		apply(s, 0, 10_000)
 		now := began.Add(map[string]time.Duration{"age": DefaultPeriod + 8000*time.Minute}[name])
-		s.Prune(now)
-		gaps, used := s.Status()
+		s.Prune(now, 0)
+		s.Prune(now, now.Sub(began))
+		_, used := s.Status()
+		_, gaps, _ := scan(s, Query{Keys: []Key{Token(1)}, Through: id.Forever})
 		if len(gaps) != 1 || name == "size" && (used > size || used < size*3/4) || name == "age" && gaps[0].Through > 8000 {
 			t.Fatalf("by %s: %d bytes are left, with the gaps %+v", name, used, gaps)
 		}
@@ -187,7 +189,7 @@ func TestAFailingDiskLeavesAGap(t *testing.T) {
 	apply(s, 0, 100)
 	must(0, s.open.file.Close())
 	apply(s, 100, 300)
-	if found, gaps, err := scan(s, Query{Keys: []Key{Tenant(1)}, Through: id.Forever}); err != nil || len(gaps) != 1 || gaps[0].Through != 150 || len(found) != 75 {
+	if found, gaps, err := scan(s, Query{Keys: []Key{Tenant(1)}, Through: id.Forever}); err != nil || len(gaps) != 1 || gaps[0].Through != 100 || len(found) != 100 {
 		t.Errorf("got %d records, %v, and the gaps %+v", len(found), err, gaps)
 	}
 }
@@ -202,7 +204,7 @@ func TestOneTenantsFloodPushesOutOnlyItsOwnHistory(t *testing.T) {
 		flood.At = recordAt(flood.Version).At
 		if s.Add(flood.Version, []state.Record{flood, recordAt(flood.Version)}); flood.Version%50 == 0 {
 			s.Flush()
-			s.Prune(began)
+			s.Prune(began, 0)
 		}
 	}
 	s.Close()

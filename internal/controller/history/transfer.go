@@ -3,10 +3,9 @@ package history
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,74 +14,133 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
+// ErrIncomplete says that Export wrote whole segments, but had to leave out some that may be sound.
+var ErrIncomplete = errors.New("some of the history cannot be read")
+
+// exportWait is how long Export waits for a disk that hangs.
+const exportWait = 5 * time.Second
+
 // Export writes the newest segments that overlap the versions after one and through another, newest
-// first, until it has written about so many bytes. Each is its span and then its frames.
-func (s *Store) Export(ctx context.Context, w io.Writer, after, through id.Version, since state.Time, bytes int64) error {
-	s.Flush()
-	v, err := s.View(ctx, 0)
+// first, until it has written about so many bytes. Each is its preface and then its frames. A damaged one is left out.
+func (s *Store) Export(ctx context.Context, w io.Writer, after, through id.Version, since state.Time, bytes int64) (incomplete error) {
+	view := func(through id.Version) (*View, error) {
+		ctx, cancel := context.WithTimeout(ctx, exportWait)
+		defer cancel()
+		return s.View(ctx, through)
+	}
+	v, err := view(min(through, s.queue.newest()))
+	if err != nil { // a full disk can still be read
+		v, err = view(0)
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	defer v.Close()
 	q := Query{After: after, Through: through, Since: since}
-	for i, segment := range slices.Backward(v.spans) {
+	for i := range slices.Backward(v.spans) {
+		segment := &v.spans[i]
 		if bytes <= 0 || segment.Through == segment.After || !q.overlaps(segment.After, segment.Through, segment.Earliest, segment.Latest) {
 			continue
 		}
-		from, done, err := v.reader(i)
+		var failed error
+		err := v.withFile(i, func(file *os.File) error {
+			if !v.isOpen(i) {
+				if found, _, err := readHead(file); err != nil || found != segment.head {
+					return errIndex
+				}
+			}
+			if err := checkFrames(segment.frames(file), segment.Frames); err != nil {
+				return err
+			}
+			failed, bytes = exportSegment(w, segment, file), bytes-segment.Frames
+			return nil
+		})
+		if failed != nil {
+			return failed
+		}
 		if err != nil {
-			return err
+			incomplete = fmt.Errorf("%w: %w", ErrIncomplete, err)
 		}
-		if err = binary.Write(w, binary.LittleEndian, &segment); err == nil {
-			_, err = io.Copy(w, io.NewSectionReader(from.file, 0, segment.Frames))
-		}
-		if done(); err != nil {
-			return err
-		}
-		bytes -= segment.Frames
 	}
-	return nil
+	return incomplete
+}
+
+func exportSegment(w io.Writer, segment *span, frames io.ReaderAt) error {
+	if _, err := w.Write(segment.preface()); err != nil {
+		return err
+	}
+	_, err := io.CopyN(w, segment.frames(frames), segment.Frames)
+	return err
+}
+
+// eachExported visits the segments that Export wrote.
+func eachExported(from io.Reader, visit func(segment *span, frames io.Reader) error) error {
+	for in := bufio.NewReader(from); ; {
+		segment, err := readPreface(in)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		frames := &io.LimitedReader{R: in, N: segment.Frames}
+		if err := visit(&segment, frames); err != nil {
+			return err
+		}
+		if _, err := io.CopyN(io.Discard, frames, frames.N); err != nil {
+			return err
+		}
+	}
+}
+
+// GapsIn returns the versions, up to one, that are missing or damaged in what Export wrote.
+func GapsIn(exported []byte, through id.Version) ([]Gap, error) {
+	var spans []span
+	err := eachExported(bytes.NewReader(exported), func(segment *span, frames io.Reader) error {
+		if segment.clip(0, through) && checkFrames(frames, segment.Frames) == nil {
+			spans = append(spans, *segment)
+		}
+		return nil
+	})
+	slices.Reverse(spans)
+	return slices.DeleteFunc(gapsIn(spans, through), func(g Gap) bool { return g.Old }), err
 }
 
 // Import reads what Export wrote, and keeps the part of it that is within a gap. It reports whether there was any.
+// A damaged segment, which release 0.3.0 would export, stays a gap.
 func (s *Store) Import(from io.Reader, gap Gap) (filled bool, _ error) {
-	in := bufio.NewReader(from)
-	for {
-		var theirs span
-		if err := binary.Read(in, binary.LittleEndian, &theirs); errors.Is(err, io.EOF) {
-			return filled, nil
-		} else if err != nil || theirs.Format != format {
-			return filled, cmp.Or(err, errDamaged)
+	err := eachExported(from, func(theirs *span, frames io.Reader) error {
+		if !theirs.clip(gap.After, gap.Through) {
+			return nil
 		}
-		if theirs.After, theirs.Through = max(theirs.After, gap.After), min(theirs.Through, gap.Through); theirs.After >= theirs.Through {
-			if _, err := in.Discard(int(theirs.Frames)); err != nil {
-				return filled, err
-			}
-			continue
-		}
-		ours, err := s.copySegment("incoming.part", in, &theirs)
-		if err != nil {
-			return filled, err
+		ours, err := s.copySegment("incoming.part", frames, theirs)
+		if damaged(err) {
+			s.log.Error("cannot copy a part of the history", "after", theirs.After, "through", theirs.Through, "error", err)
+			return nil
+		} else if err != nil {
+			return err
 		}
 		s.mu.Lock()
+		defer s.unlock()
 		s.insert(ours)
-		s.mu.Unlock()
 		filled = true
-	}
+		return nil
+	})
+	return filled, err
 }
 
 // copySegment reads want.Frames bytes of frames, and seals those that belong in want.
 func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, error) {
 	path := filepath.Join(s.dir, temporary)
-	w, err := openWriter(path, want.After)
+	w, err := s.create(path, want.After)
 	if err != nil {
 		return span{}, err
 	}
 	defer os.Remove(path)
 	defer w.file.Close()
-	w.Through, w.Old, w.Without = want.Through, want.Old, want.Without
+	w.Through, w.Old, w.lacks = want.Through, want.Old, want.lacks
 	var records []state.Record
 	var frame bytes.Buffer
 	for left := want.Frames; left > 0; {
@@ -90,7 +148,7 @@ func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, e
 		if err != nil {
 			return span{}, err
 		}
-		if left -= size; !isMark(r) && r.Version > want.After && r.Version <= want.Through && (want.Without == 0 || r.Tenant != want.Without) {
+		if left -= size; !isMark(r) && r.Version > max(want.After, want.lackOf(r.Tenant).Through) && r.Version <= want.Through {
 			records = append(records, *r)
 		}
 		if len(records) >= 1024 || left <= 0 {
@@ -100,38 +158,12 @@ func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, e
 			records = records[:0]
 		}
 	}
-	if w.Without != 0 { // they date that tenant's gap
+	if len(w.lacks) > 0 { // it may have no record left to date it
 		w.Earliest, w.Latest = want.Earliest, want.Latest
 	}
-	return w.span, w.seal(s.dir)
-}
-
-// Fetch asks another replica to Export one segment.
-type Fetch func(ctx context.Context, after, through id.Version, since state.Time) (io.ReadCloser, error)
-
-// Fill copies from another replica what it has of the gaps, newest first, as far as the retention allows. One call runs at a time.
-func (s *Store) Fill(ctx context.Context, fetch Fetch, now time.Time) error {
-	for below := id.Forever; ctx.Err() == nil; {
-		s.mu.Lock()
-		gaps := slices.DeleteFunc(gapsIn(s.spans(), s.reached), func(g Gap) bool { return g.Old || g.Through > below })
-		// Pruning leaves less room than this, or what it deleted would be fetched again.
-		roomy := s.room() > 4*s.fullSegment()
-		s.mu.Unlock()
-		if len(gaps) == 0 || gaps[len(gaps)-1].After == 0 && !roomy {
-			break
-		}
-		gap := gaps[len(gaps)-1]
-		body, err := fetch(ctx, gap.After, gap.Through, state.TimeOf(now.Add(-s.keep.Period)))
-		if err != nil {
-			return err
-		}
-		filled, err := s.Import(body, gap)
-		if _ = body.Close(); err != nil {
-			return err
-		}
-		if !filled {
-			below = gap.After
-		}
+	sealed, err := w.seal(s.dir)
+	if err != nil {
+		return span{}, err
 	}
-	return nil
+	return sealed, fsync.Dir(s.dir)
 }

@@ -110,7 +110,7 @@ func writeController(f node.Folder, authority *pki.Authority, s controllerSettin
 func (c *Controller) Consensus(peers net.Listener) consensus.Config {
 	return consensus.Config{
 		ID: c.ID, Cluster: c.Cluster.String(), Dir: c.DataDir(),
-		MembersFile: c.Path(membersFile), AppliedFile: c.Path(appliedFile), Members: c.FirstMembers, Gone: c.Gone,
+		MembersFile: c.Path(membersFile), AppliedFile: c.Path(appliedFile), Members: c.FirstMembers, Gone: c.Gone, Returned: c.returned,
 		Listener: peers, ServerTLS: c.PeerTLS(), ClientTLS: c.PeerTLS(), Identify: identify,
 	}
 }

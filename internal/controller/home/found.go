@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"time"
 
@@ -42,7 +43,13 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 	if err != nil {
 		return fmt.Errorf("reading the backup's state: %w", err)
 	}
-	return found(b.Authority, []Founder{founder}, keep, func(s *controllerSettings, token [32]byte) error {
+	begin := func(operator access.Access) error {
+		if err := beginRestore(founder.Dir); err != nil {
+			return err
+		}
+		return keep(operator)
+	}
+	err = found(b.Authority, []Founder{founder}, begin, func(s *controllerSettings, token [32]byte) error {
 		// The epoch is what makes a restore safe. Versions jump too, for the sake of people and programs
 		// that compare them alone: no cluster issues one a microsecond, so the lost history is below this.
 		now := time.Now()
@@ -57,6 +64,10 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		}
 		return consensus.Seed(node.DataDir(founder.Dir), s.Cluster.String(), restored.Snapshot())
 	})
+	if err != nil {
+		return err
+	}
+	return endRestore(founder.Dir)
 }
 
 // found claims the folders, lets begin say how the state starts, and only then makes them controllers'.
@@ -94,7 +105,14 @@ func createController(dir string, spec ControllerSpec) (node.Folder, error) {
 	if err := spec.Advertise.CheckReachable(); err != nil {
 		return node.Folder{}, err
 	}
-	return node.CreateFolder(dir, controllerFile)
+	f, err := node.CreateFolder(dir, controllerFile)
+	if err != nil {
+		return f, err
+	}
+	if err := undoRestore(dir); err != nil {
+		return node.Folder{}, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 // JoinController adds a controller to a running cluster and writes its folder. It counts for no quorum

@@ -6,10 +6,13 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -35,21 +38,51 @@ func (c *Controller) HistorySecret() string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-// Backup writes an archive of a snapshot and the newest history.
-func (c *Controller) Backup(ctx context.Context, w io.Writer, snapshot func(io.Writer) error, h *history.Store) error {
-	return backup.Write(w, c.CA, snapshot, func(w io.Writer) error { return h.Export(ctx, w, 0, id.Forever, 0, backedUpHistory) })
+// Backup writes an archive of a snapshot, which has all that was done by a time, and of the newest history that can be read.
+func (c *Controller) Backup(ctx context.Context, w io.Writer, taken time.Time, snapshot func(io.Writer) error, h *history.Store) error {
+	return backup.Write(w, c.CA, taken, snapshot, func(w io.Writer) error {
+		if err := h.Export(ctx, w, 0, id.Forever, 0, backedUpHistory); !errors.Is(err, history.ErrIncomplete) {
+			return err
+		}
+		return nil // Inspect names the gap
+	})
+}
+
+// Contents is what a backup would restore.
+type Contents struct {
+	Version id.Version
+	// Gaps are the versions that its history lacks, but for those that are past its size or were undone by a restore.
+	Gaps []history.Gap
+}
+
+// Inspect fails for a backup that cannot be restored.
+func Inspect(b *backup.Backup) (Contents, error) {
+	st, err := state.Load(bytes.NewReader(b.State))
+	if err != nil {
+		return Contents{}, fmt.Errorf("reading the backup's state: %w", err)
+	}
+	ledger := st.Ledger()
+	if ledger.Epoch() == 0 {
+		return Contents{}, errors.New("the controller holds no state, since it had yet to catch up: use another controller, or an earlier backup")
+	}
+	gaps, err := history.GapsIn(b.History, ledger.Version())
+	gaps = slices.DeleteFunc(gaps, func(g history.Gap) bool {
+		return g.After == 0 && len(b.History) >= backedUpHistory || ledger.Undone(g.After+1) && ledger.Undone(g.Through)
+	})
+	return Contents{ledger.Version(), gaps}, err
 }
 
 // restoreHistory starts a folder's history with a backup's, up to the version of its state, and goes on with the restore itself.
-func restoreHistory(dir string, b *backup.Backup, version id.Version, oldTrail []state.Record, restore *state.Result) error {
+func restoreHistory(dir string, b *backup.Backup, version id.Version, oldTrail []state.Record, restore *state.Result) (err error) {
 	h, err := history.Open(filepath.Join(dir, historyDir), history.Retention{}, nil)
 	if err != nil {
 		return err
 	}
-	defer h.Close()
-	h.Loaded(version, oldTrail)
-	if _, err := h.Import(bytes.NewReader(b.History), history.Gap{Through: version}); err != nil {
-		return fmt.Errorf("reading the backup's history: %w", err)
+	defer func() { err = errors.Join(err, h.Close()) }()
+	if h.Loaded(version, oldTrail); len(oldTrail) == 0 { // else that is all the history that there is
+		if _, err := h.Import(bytes.NewReader(b.History), history.Gap{Through: version}); err != nil {
+			return fmt.Errorf("copying the backup's history: %w", err)
+		}
 	}
 	h.Loaded(restore.Version-1, nil)
 	h.Add(restore.Version, restore.Records)

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"archive/zip"
 	"bytes"
 	"os"
 	"path/filepath"
@@ -18,11 +17,7 @@ import (
 // of the bench, and has only a log. "restored" was restored from it and then changed, so it has a snapshot too.
 // Beside each is that release's backup of it.
 func TestReleasedFoldersAndBackupsOpenWhole(t *testing.T) {
-	archive, err := zip.OpenReader("testdata/933fd0a.zip")
-	check(t, err)
-	defer archive.Close()
-	dir := t.TempDir()
-	check(t, os.CopyFS(dir, archive))
+	dir := released(t)
 	for name, tenants := range map[string]int{"logged": 28, "restored": 29} {
 		t.Run(name, func(t *testing.T) {
 			var salvaged bytes.Buffer

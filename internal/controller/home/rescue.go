@@ -1,15 +1,17 @@
 package home
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
@@ -47,27 +49,39 @@ func (c *Controller) DeclareGone(voter client.ControllerID) error {
 	return settings.Write(c.Path(controllerFile), c.controllerSettings)
 }
 
-// Salvage writes all that the stopped controller's disk holds as a backup.
+// returned withdraws the word that a voter is gone.
+func (c *Controller) returned(voter consensus.NodeID) error {
+	c.Gone = slices.DeleteFunc(slices.Clone(c.Gone), func(gone consensus.NodeID) bool { return gone == voter })
+	return settings.Write(c.Path(controllerFile), c.controllerSettings)
+}
+
+// Salvage writes all that the stopped controller's disk holds as a backup, and changes nothing there.
 func (c *Controller) Salvage(w io.Writer) error {
-	h, err := c.OpenHistory(history.Retention{}, nil)
-	if err != nil {
+	m := &salvaged{state: state.New(), history: history.Salvage{Dir: c.Path(historyDir)}}
+	committed, err := consensus.Salvage(c.DataDir(), c.Cluster.String(), m)
+	if err = cmp.Or(err, m.err); err != nil {
 		return err
 	}
-	defer h.Close()
-	m := &salvaged{state: state.New(), history: h}
-	if err := consensus.Salvage(c.DataDir(), c.Cluster.String(), m); err != nil {
-		return err
+	// Commands that were never committed say nothing of what the others had done by then.
+	var at state.Time
+	for _, dated := range m.dates[:committed] {
+		at = cmp.Or(dated, at)
 	}
-	if m.err != nil {
-		return m.err
+	if at == 0 {
+		at = m.history.Dated()
 	}
-	return c.Backup(context.Background(), w, m.Snapshot(), h)
+	var taken time.Time
+	if at != 0 {
+		taken = at.Time()
+	}
+	return backup.Write(w, c.CA, taken, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) })
 }
 
 // salvaged is the state machine with nobody listening.
 type salvaged struct {
 	state   *state.State
-	history *history.Store
+	history history.Salvage
+	dates   []state.Time // of each command
 	err     error
 }
 
@@ -79,6 +93,7 @@ func (m *salvaged) Apply(commands [][]byte) {
 		var command *state.Command
 		if command, m.err = state.Decode(data); m.err == nil {
 			result := m.state.Apply(command)
+			m.dates = append(m.dates, command.At)
 			m.history.Add(m.state.Ledger().Version(), result.Records)
 		}
 	}

@@ -5,11 +5,13 @@ package backup
 
 import (
 	"archive/zip"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/node/pki"
@@ -32,6 +34,7 @@ type manifest struct {
 
 // A Backup is a file that has been read whole and has passed its checksums.
 type Backup struct {
+	// Taken is a time by which nothing was done that the state lacks. It is zero if none is known.
 	Taken     time.Time
 	Authority *pki.Authority
 	State     []byte
@@ -39,7 +42,7 @@ type Backup struct {
 }
 
 // Write writes a backup whose contents come from snapshot and history. If one fails, what was written is not an archive.
-func Write(w io.Writer, authority *pki.Authority, snapshot, history func(io.Writer) error) error {
+func Write(w io.Writer, authority *pki.Authority, taken time.Time, snapshot, history func(io.Writer) error) error {
 	now := time.Now().UTC()
 	archive := zip.NewWriter(w)
 	data := func(b []byte) func(io.Writer) error {
@@ -49,7 +52,7 @@ func Write(w io.Writer, authority *pki.Authority, snapshot, history func(io.Writ
 		name  string
 		write func(io.Writer) error
 	}{
-		{manifestEntry, func(w io.Writer) error { return json.NewEncoder(w).Encode(manifest{format, now}) }},
+		{manifestEntry, func(w io.Writer) error { return json.NewEncoder(w).Encode(manifest{format, taken.UTC()}) }},
 		{authorityEntry, data(authority.CertificatePEM())},
 		{keyEntry, data(authority.KeyPEM())},
 		{stateEntry, snapshot},
@@ -68,19 +71,23 @@ func Write(w io.Writer, authority *pki.Authority, snapshot, history func(io.Writ
 
 // Read reads and checks the backup in a file.
 func Read(path string) (*Backup, error) {
-	b, err := read(path)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	b, err := Parse(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a whole backup: %w", path, err)
 	}
 	return b, nil
 }
 
-func read(path string) (*Backup, error) {
-	archive, err := zip.OpenReader(path)
+// Parse is Read for a file's content.
+func Parse(data []byte) (*Backup, error) {
+	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
 		return nil, err
 	}
-	defer archive.Close()
 	entries := map[string][]byte{}
 	for _, name := range []string{manifestEntry, authorityEntry, keyEntry, stateEntry, historyEntry} {
 		if entries[name], err = fs.ReadFile(archive, name); err != nil && (name != historyEntry || !errors.Is(err, fs.ErrNotExist)) {

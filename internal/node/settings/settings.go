@@ -4,10 +4,13 @@ package settings
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -55,8 +58,12 @@ func Write(path string, value any) error {
 }
 
 // WriteFile replaces a file in one step with one that only its owner can read, and returns once that
-// would survive a power cut.
+// would survive a power cut. It follows a link, and refuses what is not an ordinary file.
 func WriteFile(path string, data []byte) error {
+	path, err := follow(path)
+	if err != nil {
+		return err
+	}
 	// renameio.WriteFile would keep the permissions of a file that is already there.
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
 	if err != nil {
@@ -75,4 +82,29 @@ func WriteFile(path string, data []byte) error {
 	}
 	defer dir.Close()
 	return dir.Sync()
+}
+
+// follow returns the ordinary file that a path stands for, which need not exist.
+func follow(path string) (string, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not an ordinary file", path)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // such as a loop of links
+		return "", err
+	}
+	dir, name := filepath.Split(path)
+	dir, err := filepath.EvalSymlinks(dir + ".")
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(dir, name)
+	target, err := os.Readlink(path)
+	switch {
+	case errors.Is(err, syscall.EINVAL) || errors.Is(err, fs.ErrNotExist): // no link
+		return path, nil
+	case err != nil:
+		return "", err
+	case filepath.IsAbs(target):
+		return follow(target)
+	}
+	return follow(dir + "/" + target) // Join would resolve ".." by the text alone
 }

@@ -38,7 +38,7 @@ func Start(t testing.TB) *Cluster {
 	t.Helper()
 	secret := client.NewSecret()
 	h := Must(history.Open(t.TempDir(), history.Retention{Bytes: 1 << 18}, nil)) // small files, and nothing prunes them
-	t.Cleanup(h.Close)
+	t.Cleanup(func() { _ = h.Close() })
 	c := &Cluster{Backend: newBackend(secret, openLog(t), h)}
 	for i := range 3 {
 		c.AddHost(fmt.Sprint("host-", i+1))

@@ -91,7 +91,11 @@ type Config struct {
 	Members Membership // the last one given to SaveMembers, or else version 0
 	// Gone lists voters that the operator has declared lost for good. "Every voter" no longer waits for them,
 	// and the leader removes them.
-	Gone  []NodeID
+	Gone []NodeID
+	// Returned, if set, is told of a voter in Gone that has been heard from. That declaration is void.
+	Returned func(NodeID)
+	// Stamp, if set, gives the form in which the leader logs a command now. It must not change its argument.
+	Stamp func(command []byte) []byte
 	Saved Saved
 	// Applied is an entry that an earlier run has applied, if one is known.
 	Applied Position
@@ -213,7 +217,7 @@ func (c *Core) Receive(now time.Time, m Message) {
 	if c.err != nil || now.Before(c.silentUntil) {
 		return
 	}
-	if m.Members != nil {
+	if c.Heard(m.From); m.Members != nil {
 		c.adopt(*m.Members)
 	}
 	if c.err != nil || c.outdated(m) {

@@ -173,6 +173,11 @@ func (c *Core) logWaiting(now time.Time) {
 	for len(lead.waiting) > 0 {
 		n, size := 0, 0
 		for n < min(len(lead.waiting), maxBatchCount) && size < maxBatchBytes {
+			if c.cfg.Stamp != nil {
+				lead.waitingBytes -= len(lead.waiting[n])
+				lead.waiting[n] = c.cfg.Stamp(lead.waiting[n])
+				lead.waitingBytes += len(lead.waiting[n])
+			}
 			size += len(lead.waiting[n])
 			n++
 		}

@@ -107,3 +107,16 @@ type memoryLog struct {
 func (l memoryLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return l.core.hard, l.core.shape(), nil
 }
+
+// Heard notes that a replica runs. If it was declared gone and is still a member, the operator was mistaken:
+// to go on believing that would weaken the quorum, and one day remove a healthy voter.
+func (c *Core) Heard(id NodeID) {
+	if !slices.Contains(c.cfg.Gone, id) || !c.members.isVoter(id) {
+		return
+	}
+	c.cfg.Gone = slices.DeleteFunc(slices.Clone(c.cfg.Gone), func(gone NodeID) bool { return gone == id })
+	c.cfg.Log.Warn("a voter that was declared gone has returned, and counts again", "replica", id)
+	if c.cfg.Returned != nil {
+		c.cfg.Returned(id)
+	}
+}

@@ -1,0 +1,55 @@
+package api_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+func TestAControllerStaysUntilItsHistoryIsCopied(t *testing.T) {
+	c, ctx := apitest.Start(t), t.Context()
+	newcomer := must(history.Open(t.TempDir(), history.Retention{}, nil))
+	defer newcomer.Close()
+	peers := map[string]history.Peer{}
+	for i, h := range []*history.Store{c.History, newcomer} {
+		server := httptest.NewTLSServer(h.Handler("secret"))
+		defer server.Close()
+		addr := server.Listener.Addr().String()
+		peers[addr] = history.Peer{Client: server.Client(), Addr: addr, Secret: "secret"}
+		record := &state.Controller{Node: uint64(70 + i), Name: []string{"old", "new"}[i], APIAddr: addr, HostsAddr: addr, PeerAddr: addr}
+		if refused := must(c.Submit(ctx, &state.Command{PutController: record})).Err; refused != nil {
+			t.Fatal(refused)
+		}
+	}
+	c.Peek(func(st *state.State) { newcomer.Loaded(st.Ledger().Version(), nil) })
+	newcomer.Flush()
+	server := api.New(c.Backend, api.Options{History: newcomer, HistoryAt: func(addr string) history.Peer { return peers[addr] }})
+	ask := func(method, path string) *httptest.ResponseRecorder {
+		r, w := httptest.NewRequestWithContext(ctx, method, path, nil), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer "+c.Access.Token)
+		server.ServeHTTP(w, r)
+		return w
+	}
+	copying := func() bool {
+		var status client.Status
+		must(0, json.Unmarshal(ask(http.MethodGet, "/v1/status").Body.Bytes(), &status))
+		return strings.Contains(strings.Join(status.Problems, "\n"), "controller new has yet to copy")
+	}
+	if got := ask(http.MethodDelete, "/v1/controllers/old"); got.Code != http.StatusServiceUnavailable || !copying() {
+		t.Fatalf("before the copy, status names it: %v; the removal gives %d %s", copying(), got.Code, got.Body)
+	}
+	for _, peer := range peers {
+		must(0, newcomer.Fill(ctx, peer.Fetch, c.Time()))
+	}
+	if still, got := copying(), ask(http.MethodDelete, "/v1/controllers/old"); got.Code != http.StatusNoContent || still {
+		t.Errorf("after the copy, status names it: %v; the removal gives %d %s", still, got.Code, got.Body)
+	}
+}

@@ -1,0 +1,130 @@
+package history
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+func (s *Store) sealedNow() []span {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sealed
+}
+
+// rebuild indexes a sealed segment again from its records, unless that was done meanwhile, and returns it as it is now.
+func (s *Store) rebuild(segment *span) (span, error) {
+	s.rewriting.Lock()
+	defer s.rewriting.Unlock()
+	sealed := s.sealedNow()
+	switch i := slices.IndexFunc(sealed, segment.same); {
+	case i < 0:
+		return span{}, ErrChanged
+	case sealed[i].head != segment.head:
+		return sealed[i], nil
+	}
+	return s.rewrite([]span{*segment}, segment)
+}
+
+// rewrite replaces sealed segments with one that has those of their records that belong in want.
+// It sets aside one that is damaged. The caller holds rewriting.
+func (s *Store) rewrite(sources []span, want *span) (span, error) {
+	var frames []io.Reader
+	for _, source := range sources {
+		file, err := os.Open(source.path(s.dir))
+		if err == nil {
+			defer file.Close()
+			err = checkFrames(source.frames(file), source.Frames)
+		}
+		if damaged(err) {
+			s.mu.Lock()
+			s.setAside(source.path(s.dir), err)
+			s.forget(&source)
+			s.unlock()
+			return span{}, fmt.Errorf("%w: %w", ErrChanged, err)
+		} else if err != nil {
+			return span{}, err
+		}
+		frames = append(frames, source.frames(file))
+	}
+	made, err := s.copySegment("rewritten.part", bufio.NewReader(io.MultiReader(frames...)), want)
+	if err != nil {
+		return span{}, err
+	}
+	s.mu.Lock()
+	defer s.unlock()
+	for _, source := range sources {
+		if source.path(s.dir) == made.path(s.dir) {
+			s.forget(&source)
+		} else {
+			s.remove(&source)
+		}
+	}
+	s.insert(made)
+	return made, nil
+}
+
+// convert spends a while on rewriting the files of release 0.3.0, the newest first, so that no query has to.
+func (s *Store) convert(ctx context.Context) {
+	began := time.Now()
+	for _, segment := range slices.Backward(s.sealedNow()) {
+		if ctx.Err() != nil || time.Since(began) > flushEvery {
+			return
+		}
+		if segment.Format == firstFormat {
+			if _, err := s.rebuild(&segment); err != nil {
+				s.log.Error("cannot convert a file of the history", "file", segment.path(s.dir), "error", err)
+			}
+		}
+	}
+}
+
+// checkFiles makes gaps of the files that have been deleted, so that they are fetched again.
+func (s *Store) checkFiles() {
+	s.rewriting.Lock()
+	defer s.rewriting.Unlock()
+	s.mu.Lock()
+	defer s.unlock()
+	files, err := os.ReadDir(s.dir)
+	if err != nil && !damaged(err) {
+		return
+	}
+	there := map[string]bool{}
+	for _, file := range files {
+		there[filepath.Join(s.dir, file.Name())] = true
+	}
+	for _, segment := range s.sealed {
+		if !there[segment.path(s.dir)] {
+			s.setAside(segment.path(s.dir), os.ErrNotExist)
+			s.forget(&segment)
+		}
+	}
+	if s.open != nil && !there[s.open.file.Name()] {
+		s.loseOpen(os.ErrNotExist)
+	}
+}
+
+// blameOpen is for damage in a segment that was open. If it has been sealed since, the next reader finds that.
+func (s *Store) blameOpen(w *writer, cause error) {
+	s.mu.Lock()
+	defer s.unlock()
+	if s.open == w {
+		s.loseOpen(cause)
+	}
+}
+
+func (s *Store) loseOpen(cause error) {
+	s.setAside(s.open.file.Name(), cause)
+	s.open, _ = nil, s.open.file.Close()
+}
+
+// setAside takes a file out of use, so that its versions are fetched again.
+func (s *Store) setAside(path string, cause error) {
+	s.log.Error("a file of the history is damaged or gone; it will be fetched again if another controller has it", "file", path, "error", cause)
+	_ = os.Rename(path, path+".damaged")
+}

@@ -1,0 +1,237 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
+)
+
+const (
+	flushEvery = time.Second
+	// maxQueued is about how many bytes wait for a disk that hangs or fails. Past that they are given up, and leave a gap.
+	maxQueued = 256 << 20
+	// stallTime is how long records may wait before that is reported.
+	stallTime = 10 * time.Second
+	// maxSkew is how far apart the clocks of two leaders are taken to be. A longer step back shows that one was wrong.
+	maxSkew = state.Time(time.Minute / time.Millisecond)
+)
+
+// run is all records of a range of versions.
+type run struct {
+	after, through id.Version
+	records        []state.Record
+	old            bool // the trail of a release before 0.3.0
+}
+
+// queue stands between the log's applier and the disk. Its lock is never held over I/O.
+type queue struct {
+	mu      sync.Mutex
+	runs    []run
+	bytes   int
+	applied id.Version
+	// Sync waits for settled, up to which records are durable or given up, to reach wanted.
+	settled, wanted id.Version
+	// waiting is since when the disk has owed some records.
+	waiting time.Time
+}
+
+// weigh estimates what so many commands keep in memory, here and in the log, until their records are written.
+func weigh(commands id.Version, records []state.Record) int {
+	bytes := 128*int(min(commands, maxQueued)) + 512*len(records)
+	for i := range records {
+		bytes += 256 * len(records[i].VMs)
+		for _, g := range records[i].Groups {
+			for _, rules := range [...][]state.NamedRule{g.Added, g.Removed, g.Described} {
+				for j := range rules {
+					bytes += 64 + len(rules[j].Description)
+				}
+			}
+		}
+	}
+	return bytes
+}
+
+func (q *queue) newest() id.Version {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.applied
+}
+
+func (q *queue) stalled() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return !q.waiting.IsZero() && time.Since(q.waiting) > stallTime
+}
+
+// Add takes the records of all commands since the last call, up to a version. It never waits for the disk.
+func (s *Store) Add(through id.Version, records []state.Record) {
+	q := &s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.bytes > maxQueued {
+		q.runs, q.bytes, q.settled = nil, 0, q.applied
+	}
+	if len(q.runs) == 0 {
+		q.runs = append(q.runs, run{after: q.applied})
+	}
+	if q.waiting.IsZero() {
+		q.waiting = time.Now()
+	}
+	last := &q.runs[len(q.runs)-1]
+	last.through, last.records = through, append(last.records, records...)
+	if q.bytes, q.applied = q.bytes+weigh(through-q.applied, records), through; q.bytes > maxQueued/16 {
+		s.flushSoon()
+	}
+}
+
+// Loaded says that the state has gone to a version by a snapshot. oldTrail is that of state.TakeOldTrail. It never waits for the disk.
+func (s *Store) Loaded(version id.Version, oldTrail []state.Record) {
+	q := &s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(oldTrail) > 0 {
+		q.runs = append(q.runs, run{through: version, records: oldTrail, old: true})
+	}
+	q.runs, q.applied = append(q.runs, run{after: version, through: version}), version
+	s.flushSoon()
+}
+
+// flushSoon has one goroutine at most wait for the disk.
+func (s *Store) flushSoon() {
+	if s.flushing.CompareAndSwap(false, true) {
+		go func() {
+			defer s.flushing.Store(false)
+			s.mu.Lock()
+			defer s.unlock()
+			if !s.closed && time.Since(s.failed) > flushEvery {
+				_ = s.flush() // it is logged, and tried again
+			}
+		}()
+	}
+}
+
+// Flush writes what has been added.
+func (s *Store) Flush() {
+	s.mu.Lock()
+	defer s.unlock()
+	_ = s.flush() // it is logged, and tried again
+}
+
+// flush keeps what it cannot write, since a controller must not stop for its history.
+func (s *Store) flush() (err error) {
+	defer func() {
+		if err != nil {
+			s.failed = time.Now()
+			s.log.Error("cannot write the history", "error", err)
+		}
+	}()
+	if err := s.writeRuns(); err != nil {
+		return err
+	}
+	q := &s.queue
+	q.mu.Lock()
+	s.unwritten, q.runs, q.bytes = q.runs, nil, 0
+	through, durably := q.applied, q.wanted > q.settled
+	q.mu.Unlock()
+	if err := s.writeRuns(); err != nil {
+		return err
+	}
+	if durably && s.open != nil {
+		if err := s.open.file.Sync(); err != nil {
+			return err
+		}
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting = (time.Time{}); len(q.runs) > 0 {
+		q.waiting = time.Now()
+	}
+	if durably {
+		q.settled = max(q.settled, through)
+	}
+	return nil
+}
+
+func (s *Store) writeRuns() error {
+	for ; len(s.unwritten) > 0; s.unwritten = s.unwritten[1:] {
+		r := &s.unwritten[0]
+		if r.through <= s.reached || r.old && s.reached > 0 { // a restart applies the log's end again
+			continue
+		}
+		if r.after > s.reached || s.open != nil && s.open.Old {
+			if err := s.sealOpen(); err != nil {
+				return err
+			}
+			s.reached = max(s.reached, r.after)
+		}
+		if r.through > s.reached {
+			fresh, _ := slices.BinarySearchFunc(r.records, s.reached+1, func(r state.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
+			if err := s.write(r.records[fresh:], r.through); err != nil {
+				return errors.Join(err, s.sealOpen()) // another file may do better
+			}
+		}
+	}
+	if s.unwritten = nil; s.open != nil && (s.open.Old || s.open.size() >= s.fullSegment()) {
+		return s.sealOpen()
+	}
+	return nil
+}
+
+func (s *Store) write(records []state.Record, through id.Version) (err error) {
+	if s.open == nil {
+		if s.open, err = s.create(filepath.Join(s.dir, fmt.Sprintf(openName, s.reached)), s.reached); err != nil {
+			return err
+		}
+		if err := fsync.Dir(s.dir); err != nil {
+			return err
+		}
+	}
+	dated := s.dated
+	for i := range records {
+		r := &records[i]
+		if r.At < dated && dated-r.At <= maxSkew && !r.Old {
+			r.At = dated
+		}
+		dated = r.At
+	}
+	if err := s.open.append(records, through); err != nil {
+		return err
+	}
+	s.reached, s.dated = through, dated
+	return nil
+}
+
+// create makes the folder too, which may have been deleted for room.
+func (s *Store) create(path string, after id.Version) (*writer, error) {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return nil, err
+	}
+	return openWriter(path, after)
+}
+
+// Sync returns once all that has been added is durable, or has been given up. It must come before the log
+// gives up those commands: until then a restart makes their records again.
+func (s *Store) Sync() error {
+	q := &s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	through := q.applied
+	for q.wanted = max(q.wanted, through); q.settled < through; q.mu.Lock() {
+		if s.stopped.Load() {
+			return errors.New("the controller stopped before its history was written")
+		}
+		q.mu.Unlock()
+		s.flushSoon()
+		time.Sleep(2 * time.Millisecond)
+	}
+	return nil
+}

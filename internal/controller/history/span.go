@@ -1,0 +1,219 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// A segment is a file with the records of a range of versions. It is appended to while it is open. Sealing
+// adds its index and its span, and from then on it is only ever replaced whole.
+const (
+	openName    = "%016x.open"
+	sealedName  = "%016x-%016x.history"
+	thinnedName = "%016x-%016x-thinned.history"
+
+	// firstFormat is that of release 0.3.0, whose index has no checksums. Such a file is rewritten before it is searched.
+	firstFormat = 1
+	format      = 2
+)
+
+// head is the part of a span that has a fixed size. With a checksum, it ends a sealed file.
+type head struct {
+	After, Through id.Version
+	// Earliest and Latest bound the records' times. They are zero if there is no record.
+	Earliest, Latest state.Time
+	// Frames is in bytes. Each posting is a key's hash above a frame's offset, and they are sorted.
+	Frames, Postings, Blocks int64
+	// These are all that firstFormat has of the shares and the lacks.
+	Heaviest, Without id.Tenant
+	HeaviestBytes     int64
+	// Old marks the trail of a release before 0.3.0, which may lack records and has no details.
+	Old    bool
+	Format uint8
+}
+
+// span describes a segment.
+type span struct {
+	head
+	shares []share
+	lacks  []lack // in the order of their tenants
+}
+
+// share is how much of a segment one tenant takes.
+type share struct {
+	Tenant id.Tenant
+	Bytes  uint32
+}
+
+// lack says that a tenant's records were taken out, up to a version and a time.
+type lack struct {
+	Tenant  id.Tenant
+	Through id.Version
+	Until   state.Time
+}
+
+var headSize, shareSize, lackSize = int64(binary.Size(head{})), int64(binary.Size(share{})), int64(binary.Size(lack{}))
+
+func (s *span) size() int64 {
+	return s.Frames + s.indexSize() + s.sumsSize() + shareSize*int64(len(s.shares)) + lackSize*int64(len(s.lacks))
+}
+
+func (h *head) frames(file io.ReaderAt) *io.SectionReader {
+	return io.NewSectionReader(file, 0, h.Frames)
+}
+
+// lackOf returns the zero lack if all the tenant's records are there.
+func (s *span) lackOf(t id.Tenant) lack {
+	if i, found := slices.BinarySearchFunc(s.lacks, t, func(l lack, t id.Tenant) int { return cmp.Compare(l.Tenant, t) }); found {
+		return s.lacks[i]
+	}
+	return lack{}
+}
+
+// same holds for two segments with the same records.
+func (s *span) same(other span) bool {
+	return s.After == other.After && s.Through == other.Through && slices.Equal(s.lacks, other.lacks)
+}
+
+// clip narrows the span to the versions that are within a range too, and reports whether there are any.
+func (s *span) clip(after, through id.Version) bool {
+	s.After, s.Through = max(s.After, after), min(s.Through, through)
+	s.lacks = slices.DeleteFunc(slices.Clone(s.lacks), func(l lack) bool { return l.Through <= s.After })
+	for i := range s.lacks {
+		s.lacks[i].Through = min(s.lacks[i].Through, s.Through)
+	}
+	return s.After < s.Through
+}
+
+func (s *span) path(dir string) string {
+	if len(s.lacks) > 0 {
+		return filepath.Join(dir, fmt.Sprintf(thinnedName, s.After, s.Through))
+	}
+	return filepath.Join(dir, fmt.Sprintf(sealedName, s.After, s.Through))
+}
+
+func firstSpan(h head) span {
+	s := span{head: h}
+	if h.Heaviest != 0 {
+		s.shares = []share{{h.Heaviest, uint32(h.HeaviestBytes)}}
+	}
+	if h.Without != 0 {
+		s.lacks = []lack{{h.Without, h.Through, h.Latest}}
+	}
+	return s
+}
+
+// pack appends values of a fixed size, and lists of them.
+func pack(to []byte, values ...any) []byte {
+	for _, v := range values {
+		to, _ = binary.Append(to, binary.LittleEndian, v) // such values always encode
+	}
+	return to
+}
+
+// trailer ends a sealed file: the shares, the lacks, their numbers, the head, and a checksum of all those.
+func (s *span) trailer() []byte {
+	b := pack(nil, s.shares, s.lacks, uint32(len(s.shares)), uint32(len(s.lacks)), &s.head)
+	return pack(b, crc32.Checksum(b, castagnoli))
+}
+
+// readHead returns a sealed file's head, unchecked, and where it starts.
+func readHead(file *os.File) (h head, at int64, _ error) {
+	size, err := file.Seek(0, io.SeekEnd)
+	if at = size - headSize - crc32.Size; err != nil || at < 0 {
+		return h, at, cmp.Or(err, errDamaged)
+	}
+	return h, at, readAt(file, at, &h)
+}
+
+func readAt(from io.ReaderAt, at int64, values ...any) error {
+	in := io.NewSectionReader(from, at, 1<<62)
+	for _, v := range values {
+		if err := binary.Read(in, binary.LittleEndian, v); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readSpan checks what a sealed file says of itself.
+func readSpan(path string) (s span, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return s, err
+	}
+	defer file.Close()
+	h, at, err := readHead(file)
+	if err != nil {
+		return s, err
+	}
+	start := at
+	switch s.head = h; {
+	case h.Format == firstFormat:
+		s = firstSpan(h)
+	case h.Format == format && at >= 8:
+		var shares, lacks uint32
+		if err := readAt(file, at-8, &shares, &lacks); err != nil {
+			return s, err
+		}
+		if start -= 8 + shareSize*int64(shares) + lackSize*int64(lacks); start < 0 {
+			return s, errDamaged
+		}
+		s.shares, s.lacks = make([]share, shares), make([]lack, lacks)
+		if err := readAt(file, start, s.shares, s.lacks); err != nil {
+			return s, err
+		}
+	default:
+		return s, errDamaged
+	}
+	trailer, sum := make([]byte, at+headSize-start), uint32(0)
+	if err := readAt(file, start, trailer, &sum); err != nil {
+		return s, err
+	}
+	if crc32.Checksum(trailer, castagnoli) != sum || start != s.Frames+s.indexSize()+s.sumsSize() || path != s.path(filepath.Dir(path)) {
+		return s, errDamaged
+	}
+	return s, nil
+}
+
+// preface comes before a segment's frames in a backup, or on the way to another controller. It is in
+// firstFormat, which release 0.3.0 can read, unless that would hide a lack.
+func (s *span) preface() []byte {
+	h := s.head
+	if h.Format, h.Without = firstFormat, 0; len(s.lacks) > 0 {
+		h.Without = s.lacks[0].Tenant
+	}
+	if slices.Equal(firstSpan(h).lacks, s.lacks) {
+		return pack(nil, &h)
+	}
+	h.Format, h.Without = format, 0
+	return pack(nil, &h, uint32(len(s.lacks)), s.lacks)
+}
+
+// readPreface returns io.EOF only between segments.
+func readPreface(in io.Reader) (s span, err error) {
+	if err := binary.Read(in, binary.LittleEndian, &s.head); err != nil || s.Format == firstFormat {
+		return firstSpan(s.head), err
+	}
+	var n uint32
+	if s.Format != format || binary.Read(in, binary.LittleEndian, &n) != nil {
+		return s, errDamaged
+	}
+	for range n {
+		var l lack
+		if binary.Read(in, binary.LittleEndian, &l) != nil {
+			return s, io.ErrUnexpectedEOF
+		}
+		s.lacks = append(s.lacks, l)
+	}
+	return s, nil
+}

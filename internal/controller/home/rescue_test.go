@@ -1,0 +1,110 @@
+package home
+
+import (
+	"archive/zip"
+	"bytes"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/backup"
+)
+
+// released unpacks the folders and backups of TestReleasedFoldersAndBackupsOpenWhole.
+func released(t *testing.T) string {
+	archive, err := zip.OpenReader("testdata/933fd0a.zip")
+	check(t, err)
+	defer archive.Close()
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, archive))
+	return dir
+}
+
+func filesIn(t *testing.T, dir string) map[string]string {
+	files := map[string]string{}
+	check(t, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		content, _ := os.ReadFile(path)
+		files[path] = string(content)
+		return err
+	}))
+	return files
+}
+
+func salvage(t *testing.T, c *Controller) *backup.Backup {
+	var file bytes.Buffer
+	check(t, c.Salvage(&file))
+	b, err := backup.Parse(file.Bytes())
+	check(t, err)
+	return b
+}
+
+func TestSalvageChangesNothingAndDatesTheState(t *testing.T) {
+	dir := filepath.Join(released(t), "logged")
+	logs, _ := filepath.Glob(dir + "/data/log/*.wal")
+	content, err := os.ReadFile(logs[0])
+	check(t, err)
+	check(t, os.WriteFile(logs[0], content[:len(bytes.TrimRight(content, "\x00"))-3], 0o600)) // a torn tail
+	c := open(t, dir)
+	before, began := filesIn(t, dir), time.Now().Truncate(time.Second)
+	if b := salvage(t, c); b.Taken.IsZero() || !b.Taken.Before(began) {
+		t.Errorf("the state is dated %v", b.Taken)
+	}
+	if !maps.Equal(before, filesIn(t, dir)) {
+		t.Error("the folder has changed")
+	}
+}
+
+func TestAStateThatNeverBeganIsNoBackup(t *testing.T) {
+	f := founder(t, "127.0.0.1")
+	check(t, Found(discard, f))
+	c := open(t, f.Dir)
+	check(t, consensus.Seed(c.DataDir(), c.Cluster.String(), state.New().Snapshot()))
+	_, err := Inspect(salvage(t, c))
+	wantError(t, err, "holds no state")
+}
+
+func TestARestoreThatBrokeOffCanBeRunAgain(t *testing.T) {
+	b, err := backup.Read(filepath.Join(released(t), "logged.backup"))
+	check(t, err)
+	to := founder(t, "127.0.0.1")
+	obstacle := filepath.Join(to.Dir, authorityKeyFile)
+	check(t, os.MkdirAll(obstacle, 0o700))
+	wantError(t, Restore(discard, to, b), authorityKeyFile)
+	check(t, os.Remove(obstacle))
+	check(t, Restore(discard, to, b))
+
+	check(t, os.Remove(filepath.Join(to.Dir, controllerFile)))
+	before := filesIn(t, node.DataDir(to.Dir))
+	if wantError(t, Restore(discard, to, b), "not empty"); !maps.Equal(before, filesIn(t, node.DataDir(to.Dir))) {
+		t.Error("the data of a restore that had finished has changed")
+	}
+}
+
+func TestWhatWasPendingInABackupGetsItsTimeOfEnforcement(t *testing.T) {
+	b, err := backup.Read(filepath.Join(released(t), "logged.backup"))
+	check(t, err)
+	st, err := state.Load(bytes.NewReader(b.State))
+	check(t, err)
+	pending, dir := state.Record{Version: st.Ledger().Version(), At: 1, Tenant: 1, Waits: true}, t.TempDir()
+	result := st.Apply(&state.Command{At: 2, Restore: &state.Restore{Epoch: 7, AtLeast: 1 << 40}})
+	check(t, restoreHistory(dir, b, pending.Version, []state.Record{pending}, &result))
+	h, err := history.Open(filepath.Join(dir, historyDir), history.Retention{}, nil)
+	check(t, err)
+	defer h.Close()
+	h.Loaded(result.Version, nil)
+	h.Add(result.Version+1, []state.Record{{Version: result.Version + 1, At: 3, Tenant: 1, Confirms: []id.Version{pending.Version}}})
+	v, err := h.View(t.Context(), result.Version+1)
+	check(t, err)
+	defer v.Close()
+	if at, err := v.EnforcedAt(t.Context(), &pending); at != 3 || err != nil {
+		t.Errorf("it was enforced at %d: %v", at, err)
+	}
+}

@@ -1,0 +1,60 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
+)
+
+// restoringFile says that all that a folder holds was written by a restore that has not finished.
+const restoringFile = "restoring"
+
+// contentsOf lists a folder's data and history. Either may be a disk of its own.
+func contentsOf(dir string) (paths []string, _ error) {
+	for _, sub := range []string{node.DataDir(dir), filepath.Join(dir, historyDir)} {
+		files, err := os.ReadDir(sub)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, file := range files {
+			if file.Name() != "lost+found" {
+				paths = append(paths, filepath.Join(sub, file.Name()))
+			}
+		}
+	}
+	return paths, nil
+}
+
+// beginRestore marks a claimed folder, which must hold nothing of another cluster.
+func beginRestore(dir string) error {
+	if paths, err := contentsOf(dir); err != nil {
+		return err
+	} else if len(paths) > 0 {
+		return fmt.Errorf("%s is not empty: move it aside, or choose another folder", filepath.Dir(paths[0]))
+	}
+	return settings.WriteFile(filepath.Join(dir, restoringFile), nil)
+}
+
+func endRestore(dir string) error { return os.Remove(filepath.Join(dir, restoringFile)) }
+
+// undoRestore deletes what an unfinished restore has left in a claimed folder.
+func undoRestore(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, restoringFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	paths, err := contentsOf(dir)
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	if err != nil {
+		return err
+	}
+	return endRestore(dir)
+}

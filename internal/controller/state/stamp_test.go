@@ -1,0 +1,25 @@
+package state
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+func TestStampChangesOnlyTheTime(t *testing.T) {
+	request := RequestID{After: 300, Nonce: 1 << 63}
+	for _, c := range []Command{
+		{Request: request, Actor: 4, Change: &Change{Tenant: 1}},
+		{Request: request, Actor: 4, CreateTenant: &CreateTenant{Name: "acme"}},
+		{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: 1}}}},
+		{Revise: true},
+	} {
+		c.At = 5
+		proposed := c.Encode()
+		kept := bytes.Clone(proposed)
+		if c.At = 1 << 41; !bytes.Equal(Stamp(proposed, c.At), c.Encode()) || !bytes.Equal(proposed, kept) {
+			t.Errorf("%+v is stamped as %x", c, Stamp(proposed, c.At))
+		}
+	}
+}
