@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -116,7 +117,7 @@ func newProgressLine(s *Session) *progressLine {
 const eraseLine = "\r\x1b[K"
 
 func (p *progressLine) show(change *client.Change) {
-	if p.s.Name() == "wait" && change.Progress == nil {
+	if change.Epoch == "" {
 		return // a version that the user typed, which no controller has yet confirmed to exist
 	}
 	text := Harmless(fmt.Sprintf("version %d: %s", change.Version, change.Summary()))
@@ -138,13 +139,13 @@ func (p *progressLine) clear() {
 }
 
 func waitCommand() *cobra.Command {
-	cmd := Command("wait VERSION", "Wait until a committed change is enforced", func(s *Session, args []string) error {
+	cmd := Command("wait VERSION", "Wait until a committed change is enforced, and its VMs have started or stopped", func(s *Session, args []string) error {
 		version, err := strconv.ParseUint(args[0], 10, 64)
 		if err != nil {
 			return fmt.Errorf("%q is not a version: give the number that the write printed", args[0])
 		}
 		epoch, _ := s.Flags().GetString("epoch")
-		change := &client.Change{Epoch: client.Epoch(epoch), Version: client.Version(version), Stage: client.Committed}
+		change := &client.Change{Version: client.Version(version), Stage: client.Committed}
 		me, err := s.Client.WhoAmI(s.Context())
 		if err != nil {
 			return err
@@ -152,8 +153,11 @@ func waitCommand() *cobra.Command {
 		change.Tenant = cmp.Or(tenantFlag(s.Command), me.Tenant) // either way, the wait is for whichever tenants the version changed
 		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			done, err := s.Client.Wait(ctx, change, opts...)
-			if err != nil && client.CodeOf(err) != client.CodeWaitTimeout {
+			switch code := client.CodeOf(err); {
+			case err != nil && code != client.CodeWaitTimeout && code != client.CodeVMFailed:
 				return nil, err
+			case epoch != "" && done.Epoch != "" && !strings.EqualFold(epoch, string(done.Epoch)):
+				return nil, fmt.Errorf("the cluster is in epoch %s, and not %s, so it has been restored since: make the change again if it is missing", done.Epoch, epoch)
 			}
 			return done, err
 		})

@@ -26,7 +26,7 @@ type Resuming struct {
 	Waiting
 	Version    uint64   `path:"version"`
 	Epoch      string   `query:"epoch" doc:"If given, any restore from backup since the change is refused, and not only one that undid it."`
-	PendingVMs []string `query:"pending_vms" maxItems:"5000"`
+	PendingVMs []string `query:"pending_vms" maxItems:"5000" doc:"Without this and epoch, the VMs are found from the version."`
 }
 
 func (s *Server) changeRoutes() {
@@ -150,13 +150,20 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 		if g.version == 0 || g.version > st.Ledger().Version() {
 			return fail(client.CodeNotFound, "version", "no change has the version %d: give the number that the write returned", in.Version)
 		}
+		var vms []*state.VM
+		if in.Epoch == "" && len(in.PendingVMs) == 0 {
+			vms = st.AskedAt(g.version)
+		}
 		for _, text := range in.PendingVMs {
 			v, ok := id.ParseVM(text)
 			if !ok {
 				return fail(client.CodeInvalid, "pending_vms", "%.40q is not a VM's id: pass the list from the change's answer", text)
 			}
-			if record := st.FindVM(v); record != nil && (c.tenant == id.Fleet || record.Tenant == c.tenant) {
-				g.vms = append(g.vms, v)
+			vms = append(vms, st.FindVM(v))
+		}
+		for _, v := range vms {
+			if v != nil && (c.isOperator() || v.Tenant == c.tenant) {
+				g.vms = append(g.vms, v.ID)
 			}
 		}
 		if c.tenant == id.Fleet || st.Ledger().Enforced(c.tenant, g.version) { // the version may be another tenant's

@@ -220,3 +220,27 @@ func TestThePastAndThePoolsDuringARestoresHold(t *testing.T) {
 		t.Error("the hold makes hosts forget a pool")
 	}
 }
+
+func TestAWaitByVersionAloneWaitsForTheChangesVMs(t *testing.T) {
+	c, acme := withVM(t)
+	ctx := t.Context()
+	pending := func(token string, change *client.Change) bool {
+		got := send(t, c, token, fmt.Sprintf("GET /v1/tenants/acme/changes/%d?timeout=0", change.Version), "")
+		return got.err.Code == client.CodeWaitTimeout && len(got.err.Change.PendingVMs) == 1
+	}
+	change := func(edit client.Edit) *client.Change {
+		return must(acme.Change(ctx, []client.Edit{edit}, client.NoWait()))
+	}
+	c.Set(apitest.Faults{HostsSilent: true})
+	stop, again := change(client.Edit{StopVM: "a"}), change(client.Edit{StopVM: "a"})
+	rename := change(client.Edit{UpdateVM: &client.UpdateVM{VM: "a", VMPatch: client.VMPatch{Name: new("b")}}})
+	for _, token := range []string{acme.Token.Secret, c.Access.Token} {
+		if !pending(token, stop) || !pending(token, again) || pending(token, rename) {
+			t.Error("the stops, and they alone, should wait for the VM")
+		}
+	}
+	c.Set(apitest.Faults{VMFailure: "no room"})
+	create := change(client.Edit{CreateVM: &client.VMSpec{}})
+	refusal(t, errOf(c.Operator.Wait(ctx, &client.Change{Version: create.Version})), client.CodeVMFailed, "no room")
+	must(c.Operator.Wait(ctx, &client.Change{Version: stop.Version}))
+}

@@ -66,6 +66,7 @@ func (w *write) change(c *Change) *Error {
 	follows := len(ops) == 0 || w.restatesPending(c, ed, ops)
 	w.storeTaken(ed)
 	w.store(ed.draft, e)
+	w.storeAsked(ed.draft)
 	quarantines := ed.tenant.Quarantines
 	ed.tenant.Quarantines = ed.quarantines
 	if len(quarantines) > 0 && len(ed.quarantines) == 0 && w.Revised() {

@@ -104,6 +104,8 @@ func (w *write) drainHost(h *host, loseDisks bool) *Error {
 		if to == 0 {
 			return p.noRoom(v)
 		}
+		v = d.vms.edit(v.ID, v)
+		d.ask(v)
 		d.move(v, to, false)
 		w.result.VMs = append(w.result.VMs, v.ID)
 	}
@@ -120,12 +122,14 @@ func (w *write) awaitDrain(h *host) {
 	if !w.Revised() {
 		return
 	}
-	tenants := slices.Concat(w.ledger.Host(h.ID).Tenants())
+	d, tenants := w.newDraft(), slices.Concat(w.ledger.Host(h.ID).Tenants())
 	for _, moved := range h.Drained {
 		if v := w.FindVM(moved); v != nil && v.Placed != w.version && (!v.HasRun && !v.Stopped || !w.Enforced(v.Tenant, v.Placed)) {
 			w.result.VMs, tenants = append(w.result.VMs, v.ID), append(tenants, v.Tenant)
+			d.ask(d.vms.edit(v.ID, v))
 		}
 	}
+	w.storeAsked(d)
 	h.Drained, w.result.Affected = slices.Clone(w.result.VMs), sortedSet(tenants)
 	for _, t := range w.result.Affected {
 		w.follow(t)

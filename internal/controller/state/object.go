@@ -131,6 +131,8 @@ type VM struct {
 	Restored bool `cbor:"72,keyasint,omitempty"`
 	// Heard is of the last report that was applied.
 	Heard Sent `cbor:"73,keyasint,omitzero"`
+	// Asked lets a client that has only a version wait for the VM.
+	Asked Asked `cbor:"60,keyasint,omitzero"`
 }
 
 func (v *VM) textBytes() int {

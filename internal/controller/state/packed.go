@@ -162,6 +162,8 @@ func (v *VM) pack(p *packer) {
 	p.flag(&v.Restored)
 	packNumber(p, &v.Heard.Session)
 	packNumber(p, &v.Heard.At)
+	packNumber(p, &v.Asked.First)
+	packNumber(p, &v.Asked.Last)
 }
 
 func (g *Group) pack(p *packer) {

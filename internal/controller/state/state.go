@@ -55,6 +55,7 @@ type State struct {
 	holders     map[policy.Addr]id.VM // of own and floating addresses
 	imageUses   map[string]int
 	openHosts   *btree.BTreeG[slot]
+	asked       *btree.BTreeG[askedVM]
 	ruleCount   int
 	atFlowLimit int // VMs
 }
@@ -92,6 +93,7 @@ func New() *State {
 		tokensOf:    map[id.Tenant]*btree.Map[TokenID, *Token]{},
 		holders:     map[policy.Addr]id.VM{},
 		imageUses:   map[string]int{},
+		asked:       btree.NewBTreeGOptions(askedVM.before, btree.Options{NoLocks: true}),
 		openHosts:   btree.NewBTreeGOptions(slot.before, btree.Options{Degree: 6}), // each placer copies the nodes that it touches
 	}
 	s.receipts = newReceipts(func(t id.Tenant) bool { return t == id.Fleet || s.tenants[t] != nil })

@@ -39,6 +39,7 @@ func (ed *editor) createVMs(c *CreateVM) *Error {
 		if err := ed.nameVM(&v, name); err != nil {
 			return err
 		}
+		ed.ask(&v)
 		ed.vms.add(v.ID, Diff[VM]{After: &v})
 		ed.made.VMs = append(ed.made.VMs, v.ID)
 	}
@@ -150,6 +151,7 @@ func (u *UpdateVM) relabel(old map[string]string) (map[string]string, *Error) {
 func (ed *editor) handleVM(ref VMRef) (*VM, *Error) {
 	v, err := ed.editVM(ref)
 	if err == nil {
+		ed.ask(v)
 		ed.made.Handled = append(ed.made.Handled, v.ID)
 	}
 	return v, err
