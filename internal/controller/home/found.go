@@ -53,7 +53,11 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		// The epoch is what makes a restore safe. Versions jump too, for the sake of people and programs
 		// that compare them alone: no cluster issues one a microsecond, so the lost history is below this.
 		now := time.Now()
-		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token, Revised: true}
+		successor, err := (&Controller{controllerSettings: *s}).Record()
+		if err != nil {
+			return err
+		}
+		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token, Revised: true, Successor: &successor}
 		version := restored.Ledger().Version()
 		result := restored.Apply(&state.Command{At: state.TimeOf(now), Restore: restore})
 		if result.Err != nil {

@@ -157,7 +157,11 @@ func (w *write) restore(r *Restore) *Error {
 	if r.OperatorToken != [32]byte{} && w.tokenHashes[r.OperatorToken] == nil {
 		w.mintToken(Token{Name: "restore-operator", Role: RoleOperator, Hash: r.OperatorToken})
 	}
+	barred := w.controllerIPs()
 	w.setControllers(nil)
+	if r.Successor != nil { // Hosts are served before it has recorded itself, which ends this.
+		w.ledger.SetControllers(sortedSet(append(barred, r.Successor.ips()...)))
+	}
 	for _, h := range w.hostNames.Values() {
 		w.followLease(w.hosts[h])
 		w.restoreVMs(w.hosts[h])

@@ -104,6 +104,8 @@ type Restore struct {
 	// OperatorToken, unless zero, is added: whoever restores may hold no token that is in the backup.
 	OperatorToken [32]byte `cbor:"3,keyasint,omitzero"`
 	Revised       bool     `cbor:"4,keyasint,omitempty"` // see State.Revised
+	// Successor is the controller that will serve the state. Only its addresses are read.
+	Successor *Controller `cbor:"50,keyasint,omitzero"`
 }
 
 // Settle gives an idempotency key an answer that was reached outside the log,

@@ -51,3 +51,19 @@ func TestNoVMReachesAControllerWhereItListens(t *testing.T) {
 	network, _ := reload(t, f.State).ledger.Network()
 	equal(t, "barred", slices.Contains(network.Controllers, bound), true)
 }
+
+func TestNoVMReachesAControllerDuringARestore(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	at := func(ip string) *Controller {
+		return &Controller{Node: 1, Name: "c", APIAddr: ip + ":7443", HostsAddr: ip + ":7444", PeerAddr: ip + ":7445"}
+	}
+	barred := func() string {
+		network, _ := reload(t, f.State).ledger.Network()
+		return fmt.Sprint(network.Controllers)
+	}
+	f.must(Command{PutController: at("192.0.2.8")})
+	f.must(Command{Restore: &Restore{Epoch: 8, Revised: true, Successor: at("192.0.2.9")}})
+	equal(t, "barred at the restore", barred(), "[192.0.2.8 192.0.2.9]")
+	f.must(Command{PutController: at("192.0.2.9")})
+	equal(t, "barred once the controller has its record", barred(), "[192.0.2.9]")
+}
