@@ -56,11 +56,7 @@ func (w *write) change(c *Change) *Error {
 		return err
 	}
 	ops := *e.of(c.Tenant)
-	if (w.ledger.Full(c.Tenant) && w.ledger.Grants(c.Tenant, ops)) || (len(ops) == 0 && w.followersFull(c.Tenant)) {
-		return refuse(CodeWindowFull, "",
-			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
-	}
-	if err := w.checkTurns(c.Tenant, ops); err != nil {
+	if err := w.checkWindow(c.Tenant, ops); err != nil {
 		return err
 	}
 	follows := len(ops) == 0 || w.restatesPending(c, ed, ops)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // A verdict takes a step for each time within the window that a flow is handed to a new rule, or to a new membership.
@@ -16,6 +17,21 @@ const (
 	// After maxVMTurns, a VM joins no group that has a rule or is named by one.
 	maxVMTurns = 256
 )
+
+// checkWindow refuses a change for which the tenant's window has no room.
+//
+// To narrow a rule takes access away, so it goes on for as many edits again. It adds only the cheapest kind of step, within one group.
+func (w *write) checkWindow(t id.Tenant, ops []policy.Op) *Error {
+	err := w.checkTurns(t, ops)
+	if w.ledger.Full(t) && w.ledger.Grants(t, ops) || len(ops) == 0 && w.followersFull(t) {
+		err = refuse(CodeWindowFull, "",
+			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
+	}
+	if err != nil && len(ops) > 0 && w.Revised() && w.ledger.Edits(t) < 2*rollout.WindowCap && w.ledger.Table(t).OnlyNarrows(ops) {
+		return nil
+	}
+	return err
+}
 
 // checkTurns refuses a grant that would make verdicts too costly.
 func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *Error {

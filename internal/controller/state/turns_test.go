@@ -46,3 +46,27 @@ func TestAVMThatChangesTooOftenJoinsNoGroupThatCounts(t *testing.T) {
 	f.clear(f.tenant)
 	f.change(addMember("b", "web"))
 }
+
+func TestARuleIsNarrowedThoughGrantsAreRefused(t *testing.T) {
+	for name, fill := range map[string]func(turn int) []Edit{
+		"turns": func(turn int) []Edit {
+			return []Edit{{SetRules: &SetRules{Group: named("a"), Rules: []RuleSpec{tcp(22, "192.0.2.0/24"), tcp(uint16(100+turn), "0.0.0.0/0")}}}}
+		},
+		"edits": func(turn int) []Edit {
+			rules := make([]RuleSpec, 200)
+			for i := range rules {
+				rules[i] = tcp(uint16(i+200*(turn%2)), "0.0.0.0/0")
+			}
+			return []Edit{{SetRules: &SetRules{Group: named("b"), Rules: rules}}}
+		},
+	} {
+		f := newFixture(t, 1, "10.0.0.0/24")
+		wide := tcp(22, "192.0.2.0/24")
+		f.change(createGroup("a", wide), createGroup("b"), createVM("web", "a"))
+		f.clear(f.tenant)
+		equal(t, name+" fill the window", f.turnsTaken(fill) > 0, true)
+		f.refused(f.edits(removeRule("a", wide), addRule("a", tcp(22, "192.0.0.0/16"))), CodeWindowFull)
+		f.refused(f.edits(removeRule("a", wide), addRule("a", tcp(22, "192.0.2.0/25")), addRule("a", tcp(23, "192.0.2.0/25"))), CodeWindowFull)
+		f.change(removeRule("a", wide), addRule("a", tcp(22, "192.0.2.0/25")))
+	}
+}

@@ -229,9 +229,14 @@ func (l *Ledger) Floor(t id.Tenant) id.Version { return l.Table(t).Floor() }
 func (l *Ledger) Grants(t id.Tenant, ops []policy.Op) bool { return l.Table(t).Effect(ops).Grants }
 
 // Full reports whether the tenant's window is at its cap, so that its grants must wait.
-func (l *Ledger) Full(t id.Tenant) bool {
-	w := l.windows[t]
-	return w != nil && w.edits >= WindowCap
+func (l *Ledger) Full(t id.Tenant) bool { return l.Edits(t) >= WindowCap }
+
+// Edits is how many of the tenant's edits are unconfirmed.
+func (l *Ledger) Edits(t id.Tenant) int {
+	if w := l.windows[t]; w != nil {
+		return w.edits
+	}
+	return 0
 }
 
 // Enforced reports whether a version has been applied and, if it changed the tenant, has passed its barriers.
