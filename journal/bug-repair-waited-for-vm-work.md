@@ -8,6 +8,9 @@ The filter's part of bug 45. Found by model testers of the packet path and of le
 
 **Fix.** [A sweep visits one room](bug-next-owner-inherited-nat.md), within the kernel. Work for VMs takes turns before it asks for the lock, so anything else waits for one VM at most.
 
-**Test.** `TestARepairWaitsForOneVMsWorkAtMost`.
+That alone still took 1.8 s once, on a busy machine: the repair paused for a second after each look, and the kernel took 0.3 s to make a device and as long to list the ports.
+Now the shared devices are glanced at every 0.1 s, and a whole look begins every 0.8 s.
 
-**Cost.** None seen.
+**Tests.** `TestARepairWaitsForOneVMsWorkAtMost` and `TestAGlanceSeesASharedDeviceGo`.
+
+**Cost.** Sixty small requests to the kernel a second.

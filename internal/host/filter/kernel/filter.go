@@ -31,7 +31,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/announce"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
-	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // Config sets up a Filter.
@@ -89,13 +88,7 @@ func Open(cfg Config) (*Filter, error) {
 	if f.net.takingOver {
 		f.repairs.Go(func() { f.replaceRelease030(ctx) })
 	}
-	f.repairs.Go(func() {
-		for pause.For(ctx, time.Second) == nil {
-			if err := f.wire(f.look); err != nil {
-				cfg.Log.Error("cannot repair the kernel filter", "err", err)
-			}
-		}
-	})
+	f.repairs.Go(func() { f.watch(ctx) })
 	return f, nil
 }
 
@@ -293,7 +286,7 @@ func (f *Filter) wireVM(work func() error) error {
 	return f.wire(work)
 }
 
-// look is the work of every second. An instance whose maps are gone is not mended: State replaces it.
+// look repairs everything. An instance whose maps are gone is not mended: State replaces it.
 func (f *Filter) look() error {
 	if f.instance.tables.forgetAbandoned(); !f.instance.pinned() {
 		return nil

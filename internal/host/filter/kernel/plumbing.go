@@ -181,12 +181,26 @@ type hook struct {
 func arriving(program *loaded) hook { return hook{netlink.HANDLE_MIN_INGRESS, program} }
 func leaving(program *loaded) hook  { return hook{netlink.HANDLE_MIN_EGRESS, program} }
 
+func (k hook) isOn(h *netlink.Handle, link netlink.Link) (bool, error) {
+	filters, err := h.FilterList(link, k.parent)
+	return slices.ContainsFunc(filters, func(f netlink.Filter) bool { b, ok := f.(*netlink.BpfFilter); return ok && b.Id == int(k.program.id) }), err
+}
+
+func isAttached(h *netlink.Handle, device string, k hook) bool {
+	link, err := h.LinkByName(device)
+	if err != nil {
+		return false
+	}
+	there, _ := k.isOn(h, link) // A repair reports what is wrong.
+	return there
+}
+
 // attach puts programs on a device, in place of any earlier ones and with no gap, and brings the device up.
 func attach(h *netlink.Handle, link netlink.Link, hooks ...hook) error {
 	put := func() error {
 		for _, k := range hooks {
-			filters, err := h.FilterList(link, k.parent)
-			if !slices.ContainsFunc(filters, func(f netlink.Filter) bool { b, ok := f.(*netlink.BpfFilter); return ok && b.Id == int(k.program.id) }) {
+			there, err := k.isOn(h, link)
+			if !there {
 				if err = h.QdiscReplace(clsact(link)); err == nil {
 					err = h.FilterReplace(&netlink.BpfFilter{
 						FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: k.parent, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
@@ -238,8 +252,8 @@ func (f *Filter) repair() error {
 		return err
 	}
 	in.state.tunnelAddr, in.state.tunnelDevice, in.state.outsideDevice = p.tunnel.Addr, uint32(tunnel.Attrs().Index), uint32(outside.Attrs().Index)
-	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), f.openOutside(),
-		attach(p.inside, tunnel, arriving(in.program)), attach(p.inside, outside, arriving(in.program)),
+	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), attach(p.inside, tunnel, arriving(in.program)),
+		f.openOutside(), attach(p.inside, outside, arriving(in.program)),
 		attach(p.host, gate, leaving(in.gateIn), arriving(in.gateOut)), f.repairPorts(), f.routeVMs())
 }
 

@@ -65,6 +65,22 @@ func TestAnAgentStartsBesideASwitchThatHasLostItsPin(t *testing.T) {
 	}
 }
 
+func TestAGlanceSeesASharedDeviceGo(t *testing.T) {
+	t.Parallel()
+	h := newTestNetwork(t, nil).addHost(1)
+	must(t, h.wire(func() error {
+		for _, name := range []string{tunnelName, outsideName} {
+			before := h.sharedDevicesWork()
+			must(t, h.net.switchNet.Do(func() error { return namespace.DeleteDevice(name) }))
+			if !before || h.sharedDevicesWork() {
+				t.Errorf("a glance does not tell whether %s is there", name)
+			}
+			must(t, h.look())
+		}
+		return nil
+	}))
+}
+
 func TestARepairWaitsForOneVMsWorkAtMost(t *testing.T) {
 	t.Parallel()
 	const queued = 100
