@@ -61,7 +61,8 @@ func orEmpty[T any](list *[]T) *[]T {
 
 // UpdateGroup renames or describes a group.
 type UpdateGroup struct {
-	Group GroupID `json:"group"`
+	Group   GroupID `json:"group"`
+	IfMatch string  `json:"if_match,omitempty" doc:"The group's etag. The change is refused if the group has changed since."`
 	GroupPatch
 }
 

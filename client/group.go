@@ -79,6 +79,7 @@ type Group struct {
 	Name        string  `json:"name"`
 	Description string  `json:"description,omitempty"`
 	Rules       []Rule  `json:"rules"`
+	RulesOwner  string  `json:"rules_owner,omitempty" doc:"The mark of the program that manages its rules."`
 	Members     int     `json:"members"`
 	ETag        string  `json:"etag" doc:"For If-Match on this group's routes."`
 }
@@ -95,6 +96,7 @@ type GroupPatch struct {
 	Name        *string `json:"name,omitempty"`
 	Description *string `json:"description,omitempty"`
 	Rules       *[]Rule `json:"rules,omitempty" doc:"Replaces all the group's rules. A flow that both sets allow loses no packet."`
+	RulesOwner  *string `json:"rules_owner,omitempty" doc:"With rules: any text by which a program can tell later that they are still its own. It restricts nobody."`
 }
 
 // Groups lists the tenant's groups, with their rules.

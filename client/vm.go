@@ -31,6 +31,7 @@ type VM struct {
 	Tenant          TenantID          `json:"tenant"`
 	Name            string            `json:"name,omitempty"`
 	State           VMState           `json:"state"`
+	Stopped         bool              `json:"stopped,omitempty" doc:"It was last told to stop, whether or not its host has heard."`
 	Reason          string            `json:"reason,omitempty" doc:"Why it is not running, or what ails it."`
 	AtFlowLimit     bool              `json:"at_flow_limit,omitempty" doc:"A new flow was refused within the last minute, because its connections fill its room."`
 	Address         string            `json:"address"`

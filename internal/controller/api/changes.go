@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,12 @@ func (s *Server) changeRoutes() {
 			}
 			return s.change(ctx, in.Waiting, &state.Change{IfPolicy: version}, in.Body.Edits, 0, func(i int, kind, field string) string {
 				return strings.Trim(fmt.Sprintf("edits[%d].%s.%s", i, kind, field), ".")
+			})
+		})
+	route(s, op("get-enforcement", "GET "+tenantPath+"/enforcement", members, "Say up to which version the tenant's changes are enforced"),
+		func(ctx context.Context, _ *InTenant) (*reply[client.Enforcement], error) {
+			return view(ctx, s, func(st *state.State, c *caller) (client.Enforcement, error) {
+				return client.Enforcement{Committed: client.Version(st.Ledger().Version()), Enforced: client.Version(st.EnforcedUpTo(c.tenant))}, nil
 			})
 		})
 	route(s, op("wait-for-change", "GET "+tenantPath+"/changes/{version}", members, "Wait for a committed change"),
@@ -88,7 +95,8 @@ func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, ed
 			return nil, err
 		}
 		for len(origins) < len(change.Edits) {
-			change.Edits[len(origins)].IfVersion = ifVersion
+			edit := &change.Edits[len(origins)]
+			edit.IfVersion = cmp.Or(edit.IfVersion, ifVersion)
 			origins = append(origins, origin{i, kind})
 		}
 	}

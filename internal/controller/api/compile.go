@@ -110,15 +110,22 @@ func (c compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, err
 // compileGroupUpdate sets the rules first, while the group still has the name that the request knows it by.
 func compileGroupUpdate(u *client.UpdateGroup, edits *[]state.Edit) error {
 	group := groupRef(u.Group)
+	version, err := parseETag(u.IfMatch)
+	if err != nil {
+		return err
+	}
+	if u.RulesOwner != nil && u.Rules == nil {
+		return fail(client.CodeInvalid, "rules_owner", "an owner is set together with the rules: give those too")
+	}
 	if u.Rules != nil {
 		rules, err := compileRules(*u.Rules)
 		if err != nil {
 			return err
 		}
-		*edits = append(*edits, state.Edit{SetRules: &state.SetRules{Group: group, Rules: rules}})
+		*edits = append(*edits, state.Edit{IfVersion: version, SetRules: &state.SetRules{Group: group, Rules: rules, Owner: u.RulesOwner}})
 	}
 	if u.Rules == nil || u.Name != nil || u.Description != nil {
-		*edits = append(*edits, state.Edit{UpdateGroup: &state.UpdateGroup{Group: group, Name: u.Name, Description: u.Description}})
+		*edits = append(*edits, state.Edit{IfVersion: version, UpdateGroup: &state.UpdateGroup{Group: group, Name: u.Name, Description: u.Description}})
 	}
 	return nil
 }

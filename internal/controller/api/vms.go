@@ -136,7 +136,7 @@ func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
 	status, reason := st.Status(v)
 	out := client.VM{
 		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
-		State: client.VMState(status), Reason: reason, AtFlowLimit: reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
+		State: client.VMState(status), Stopped: v.Stopped, Reason: reason, AtFlowLimit: reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
 		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
 		Created: v.Created.Time(), ETag: etag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v),
 	}

@@ -43,7 +43,7 @@ func TestBadEditsAreRefusedWhole(t *testing.T) {
 		{addRule("web", portOnAny), CodeInvalid, "rule.ports", nil},
 		{addRule("web", backwards), CodeInvalid, "rule.ports", []string{"write 80-90"}},
 		{addRule("web", RuleSpec{}), CodeInvalid, "rule.direction", nil},
-		{Edit{SetRules: &SetRules{named("web"), []RuleSpec{tcp(1, "web"), tcp(2, "nobody")}}}, CodeNotFound, "rules[1].peer", []string{"nobody"}},
+		{Edit{SetRules: &SetRules{Group: named("web"), Rules: []RuleSpec{tcp(1, "web"), tcp(2, "nobody")}}}, CodeNotFound, "rules[1].peer", []string{"nobody"}},
 		{removeRule("web", tcp(81, "web")), CodeNotFound, "rule", []string{"ingress tcp/81 from web"}},
 		{createGroup(" WEB "), CodeNameTaken, "name", nil},
 		{createGroup("<b>"), CodeInvalid, "name", nil},
@@ -97,7 +97,7 @@ func TestRulesAreASetInEachGroup(t *testing.T) {
 	equal(t, "ids of one rule", made.Rules[0], made.Rules[1])
 	equal(t, "rules", len(f.group("g").Rules)+len(f.group("h").Rules), 2)
 	before := f.group("h")
-	f.change(Edit{RemoveRule: &RemoveRule{Group: named("g"), ID: made.Rules[0]}}, Edit{SetRules: &SetRules{named("h"), []RuleSpec{{Rule: before.Rules[0]}}}})
+	f.change(Edit{RemoveRule: &RemoveRule{Group: named("g"), ID: made.Rules[0]}}, Edit{SetRules: &SetRules{Group: named("h"), Rules: []RuleSpec{{Rule: before.Rules[0]}}}})
 	equal(t, "the other copy, while the removal rolls out", f.judge("a", "b", 0), policy.Allow)
 	equal(t, "port zero is one port", f.judge("a", "b", 1), policy.NoIngressRule)
 	equal(t, "a group set to what it was", f.group("h"), before)
@@ -134,7 +134,7 @@ func TestDryRunShowsTheNetEffect(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createGroup("web", tcp(80, "web"), tcp(22, "web")))
 	before := snapshot(t, f.State)
-	c := f.edits(createVM("gone"), deleteVM("gone"), Edit{SetRules: &SetRules{named("web"), []RuleSpec{tcp(22, "web"), tcp(443, "web")}}})
+	c := f.edits(createVM("gone"), deleteVM("gone"), Edit{SetRules: &SetRules{Group: named("web"), Rules: []RuleSpec{tcp(22, "web"), tcp(443, "web")}}})
 	c.Actor = f.operator
 	preview, err := f.DryRun(&c)
 	equal(t, "refusal", err, nil)

@@ -25,6 +25,14 @@ func (s *State) Settled(t id.Tenant) bool {
 	return !s.ledger.Held() && s.ledger.Oldest(t) == id.Forever
 }
 
+// EnforcedUpTo returns the newest version up to which all of a tenant's writes are Enforced.
+func (s *State) EnforcedUpTo(t id.Tenant) id.Version {
+	if oldest := s.ledger.Oldest(t); !s.ledger.Held() && oldest > s.ledger.RestoredAt() {
+		return min(oldest-1, s.ledger.Version())
+	}
+	return 0
+}
+
 // RollingOut lists the tenants in which a version is not yet confirmed.
 func (s *State) RollingOut(v id.Version) (tenants []id.Tenant) {
 	for t := range s.ledger.Rolling() {

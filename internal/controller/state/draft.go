@@ -99,7 +99,8 @@ func (o *overlay[ID, T]) net(same func(a, b *T) bool) []Diff[T] {
 }
 
 func sameGroup(a, b *Group) bool {
-	return a.Name == b.Name && a.Description == b.Description && slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions)
+	return a.Name == b.Name && a.Description == b.Description && a.RulesOwner == b.RulesOwner &&
+		slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions)
 }
 
 func sameVM(a, b *VM) bool {

@@ -65,6 +65,8 @@ type Edit struct {
 
 func (e Edit) keepsDescription() bool { return e.AddRule != nil && e.AddRule.KeepDescription }
 
+func (e Edit) setsOwner() bool { return e.SetRules != nil && e.SetRules.Owner != nil }
+
 // RuleSpec is a rule whose peer group may still be a name.
 type RuleSpec struct {
 	Rule policy.Rule `cbor:"1,keyasint"`
@@ -107,6 +109,7 @@ type RemoveRule struct {
 type SetRules struct {
 	Group GroupRef   `cbor:"1,keyasint"`
 	Rules []RuleSpec `cbor:"2,keyasint,omitempty"`
+	Owner *string    `cbor:"110,keyasint,omitzero"` // nil keeps Group.RulesOwner
 }
 
 // Member is a VM's place in a group. Adding one that exists, or removing one

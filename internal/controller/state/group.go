@@ -116,6 +116,11 @@ func (ed *editor) setRules(s *SetRules) *Error {
 	if err != nil {
 		return err
 	}
+	if s.Owner != nil {
+		if g.RulesOwner, err = cleanText("rules_owner", *s.Owner, MaxTextLength); err != nil {
+			return err
+		}
+	}
 	return ed.replaceRules(g, s.Rules)
 }
 

@@ -117,7 +117,7 @@ func (l *loader) load(p *part) error {
 	return errors.Join(
 		unpackAll(p.Groups, func(p *packer) error {
 			g := new(Group)
-			p.format2 = l.format2
+			p.format2, p.unrevised = l.format2, !l.revised
 			g.pack(p)
 			return s.loadGroup(g)
 		}),

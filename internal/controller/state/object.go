@@ -92,6 +92,8 @@ type Group struct {
 	Rules []policy.Rule `cbor:"7,keyasint,omitempty"`
 	// RuleDescriptions are of some of Rules, in the same order.
 	RuleDescriptions []RuleDescription `cbor:"-"`
+	// RulesOwner is the mark of the program that manages the rules. Only that program reads it.
+	RulesOwner string `cbor:"110,keyasint,omitempty"`
 }
 
 // VM is a virtual machine. State.Status says how it is doing.

@@ -183,6 +183,9 @@ func (g *Group) pack(p *packer) {
 		p.rule(&g.RuleDescriptions[i].Rule)
 		packText(p, &g.RuleDescriptions[i].Text)
 	}
+	if !p.unrevised {
+		packText(p, &g.RulesOwner)
+	}
 }
 
 func (p *packer) rule(r *policy.Rule) {

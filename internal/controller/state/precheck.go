@@ -64,7 +64,7 @@ func (e *Edit) check() *Error {
 	case e.RemoveRule != nil:
 		return cmp.Or(e.RemoveRule.Group.check("group"), e.RemoveRule.Rule.check().within("rule"))
 	case e.SetRules != nil:
-		return cmp.Or(e.SetRules.Group.check("group"), checkSpecs(e.SetRules.Rules))
+		return cmp.Or(e.SetRules.Group.check("group"), checkText("rules_owner", e.SetRules.Owner), checkSpecs(e.SetRules.Rules))
 	case e.AddMember != nil, e.RemoveMember != nil:
 		m := cmp.Or(e.AddMember, e.RemoveMember)
 		return cmp.Or(m.Group.check("group"), m.VM.check())

@@ -158,11 +158,15 @@ func (w *write) confirmRecords(t id.Tenant) {
 // recordChange leaves no record of a change with no effect, so that such calls cannot push history out.
 func (w *write) recordChange(ed *editor, e *effect, quarantines []Quarantine) {
 	floating, cut := ed.floating.net(nil), !slices.Equal(quarantines, ed.quarantines)
-	if len(e.groups)+len(e.vms)+len(floating) == 0 && !cut {
+	groups := e.groups
+	if slices.ContainsFunc(groups, onlyOwnerDiffers) {
+		groups = slices.DeleteFunc(slices.Clone(groups), onlyOwnerDiffers)
+	}
+	if len(groups)+len(e.vms)+len(floating) == 0 && !cut {
 		return
 	}
 	r := w.record(ed.tenant.ID, "")
-	w.recordDiffs(r, e.groups, e.vms)
+	w.recordDiffs(r, groups, e.vms)
 	for _, d := range floating {
 		if d.After != nil {
 			r.Taken = append(r.Taken, d.After.Addr)
@@ -173,6 +177,16 @@ func (w *write) recordChange(ed *editor, e *effect, quarantines []Quarantine) {
 	if cut {
 		r.Cut = &[2][]Quarantine{quarantines, ed.quarantines}
 	}
+}
+
+// onlyOwnerDiffers picks out a change that the trail has nothing to say of.
+func onlyOwnerDiffers(d Diff[Group]) bool {
+	if d.Before == nil || d.After == nil || d.Before.RulesOwner == d.After.RulesOwner {
+		return false
+	}
+	unmarked := *d.After
+	unmarked.RulesOwner = d.Before.RulesOwner
+	return sameGroup(d.Before, &unmarked)
 }
 
 // recorder turns stored diffs into a record's changes.

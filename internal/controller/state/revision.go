@@ -41,6 +41,8 @@ func (c *Command) Unrevise() *Error {
 		return untilUpgraded("delete a tenant only if it has no VMs (--with-vms deletes it in any case)")
 	case c.Change != nil && slices.ContainsFunc(c.Change.Edits, Edit.keepsDescription):
 		return untilUpgraded("carry a rule's description over (give it, with --description)")
+	case c.Change != nil && slices.ContainsFunc(c.Change.Edits, Edit.setsOwner):
+		return untilUpgraded("note who owns a group's rules (use the Terraform provider of release 0.3.0)")
 	case c.Change != nil:
 		c.Change.IgnoreMembers = false
 	case c.SetQuotas != nil:

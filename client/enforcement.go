@@ -1,0 +1,14 @@
+package client
+
+import "context"
+
+// Enforcement says how far hosts are behind what reads of a tenant show.
+type Enforcement struct {
+	Committed Version `json:"committed" doc:"No earlier read has shown a later version."`
+	Enforced  Version `json:"enforced" doc:"All of the tenant's changes up to this version are enforced."`
+}
+
+// Enforcement reads it, and does not wait.
+func (t *TenantClient) Enforcement(ctx context.Context) (*Enforcement, error) {
+	return get[Enforcement](ctx, t.c, t.path+"/enforcement")
+}
