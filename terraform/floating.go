@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"time"
 
+	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/planmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/stringplanmodifier"
@@ -13,10 +15,13 @@ import (
 )
 
 type floatingAddress struct {
-	ID      types.String `tfsdk:"id"`
+	common
 	Address types.String `tfsdk:"address"`
 	Pool    types.String `tfsdk:"pool"`
 	VM      types.String `tfsdk:"vm"`
+	VMID    types.String `tfsdk:"vm_id"`
+	// Taken tells this holding of the address from a later one.
+	Taken types.String `tfsdk:"taken"`
 }
 
 func (*floatingAddress) schema() schema.Schema {
@@ -33,7 +38,9 @@ func (*floatingAddress) schema() schema.Schema {
 						out.RequiresReplace = !samePool(in.PlanValue.ValueString(), in.StateValue.ValueString())
 					}, replaces, replaces)},
 			},
-			"vm": schema.StringAttribute{Optional: true, Description: "An id or a name. Default: it is detached."},
+			"vm":    schema.StringAttribute{Optional: true, Description: "An id or a name. Default: it is detached."},
+			"vm_id": schema.StringAttribute{Computed: true, Description: "The VM that has it."},
+			"taken": constant("When the tenant took it."),
 		},
 	}
 }
@@ -45,23 +52,57 @@ func samePool(a, b string) bool {
 	return errA == nil && errB == nil && first == second
 }
 
-func (f *floatingAddress) create(ctx context.Context, t *client.TenantClient) (bool, error) {
-	change, err := t.TakeAddress(ctx, client.FloatingSpec{Pool: f.Pool.ValueString(), VM: client.VMID(f.VM.ValueString())})
-	made, ok := firstResult(change)
-	f.ID, f.Address = types.StringValue(made.Address), types.StringValue(made.Address)
-	if f.Pool.IsUnknown() {
-		if f.Pool = types.StringNull(); err == nil {
-			err = f.read(ctx, t)
-		}
+func (f *floatingAddress) plan(c *connection, _ types.String) map[string]attr.Value {
+	if c.vmNames.has(f.VM.ValueString()) {
+		return map[string]attr.Value{"vm_id": types.StringUnknown()}
 	}
-	return ok, err
+	return nil
 }
 
-func (f *floatingAddress) read(ctx context.Context, t *client.TenantClient) error {
-	held, err := t.FloatingAddress(ctx, f.ID.ValueString())
+func (f *floatingAddress) creation() []client.Edit {
+	return []client.Edit{{TakeAddress: &client.FloatingSpec{Pool: f.Pool.ValueString(), VM: client.VMID(f.VM.ValueString())}}}
+}
+
+func (f *floatingAddress) create(ctx context.Context, c *connection) error {
+	change, standIn, err := c.commit(ctx, f.creation())
+	f.Address, f.VMID, f.Taken = types.StringNull(), types.StringNull(), types.StringNull()
+	if f.Pool.IsUnknown() {
+		f.Pool = types.StringNull()
+	}
+	if standIn != "" {
+		f.ID = types.StringValue(standIn)
+	}
 	if err != nil {
 		return err
 	}
+	f.ID = types.StringValue(change.Results[0].Address)
+	vm := f.VM
+	err = f.read(ctx, c)
+	if f.VM = vm; err == nil {
+		_, err = c.cluster.Wait(ctx, change)
+	}
+	return err
+}
+
+// find takes an address that was released, and then taken again, for missing.
+func (f *floatingAddress) find(ctx context.Context, c *connection) (*client.FloatingAddress, error) {
+	held, err := c.FloatingAddress(ctx, f.ID.ValueString())
+	if err == nil && !f.Taken.IsNull() && !f.Taken.Equal(takenAt(held)) {
+		return nil, errMissing
+	}
+	return held, err
+}
+
+func takenAt(held *client.FloatingAddress) types.String {
+	return types.StringValue(held.Taken.UTC().Format(time.RFC3339Nano))
+}
+
+func (f *floatingAddress) read(ctx context.Context, c *connection) error {
+	held, err := f.find(ctx, c)
+	if err != nil {
+		return err
+	}
+	f.Taken, f.VMID = takenAt(held), text(types.StringNull(), string(held.VM))
 	f.ID, f.Address = types.StringValue(held.Address), types.StringValue(held.Address)
 	if !samePool(f.Pool.ValueString(), held.Pool) {
 		f.Pool = types.StringValue(held.Pool)
@@ -72,16 +113,36 @@ func (f *floatingAddress) read(ctx context.Context, t *client.TenantClient) erro
 	return nil
 }
 
-func (f *floatingAddress) update(ctx context.Context, t *client.TenantClient, _ *floatingAddress) (err error) {
-	if vm := client.VMID(f.VM.ValueString()); vm != "" {
-		_, err = t.AttachAddress(ctx, f.ID.ValueString(), vm)
-	} else {
-		_, err = t.DetachAddress(ctx, f.ID.ValueString())
+func (f *floatingAddress) update(ctx context.Context, c *connection, was *floatingAddress) error {
+	if _, err := was.find(ctx, c); err != nil {
+		return err
 	}
-	return err
+	edit := client.Edit{DetachAddress: f.ID.ValueString()}
+	if f.VMID = types.StringNull(); f.VM.ValueString() != "" {
+		vm, err := c.VM(ctx, client.VMID(f.VM.ValueString()))
+		if err != nil {
+			return err
+		}
+		f.VMID = types.StringValue(string(vm.ID))
+		edit = client.Edit{AttachAddress: &client.AttachAddress{Address: f.ID.ValueString(), VM: vm.ID}}
+	}
+	// A state of release 0.3.0 has no vm_id until it is refreshed.
+	if f.VMID.Equal(was.VMID) && was.VMID.IsNull() == (was.VM.ValueString() == "") {
+		return nil
+	}
+	return c.change(ctx, edit)
 }
 
-func (f *floatingAddress) delete(ctx context.Context, t *client.TenantClient) error {
-	_, err := t.Change(ctx, []client.Edit{{DetachAddress: f.ID.ValueString()}, {ReleaseAddress: f.ID.ValueString()}})
-	return err
+func (f *floatingAddress) delete(ctx context.Context, c *connection) error {
+	address := f.ID.ValueString()
+	if f.isUnanswered() {
+		result, made, err := c.recall(ctx, address, f.creation())
+		if !made {
+			return err
+		}
+		address = result.Address
+	} else if _, err := f.find(ctx, c); err != nil {
+		return err
+	}
+	return c.change(ctx, client.Edit{DetachAddress: address}, client.Edit{ReleaseAddress: address})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
@@ -12,7 +13,7 @@ import (
 
 // group has no rules, so that two groups can refer to each other with no cycle among resources.
 type group struct {
-	ID          types.String `tfsdk:"id"`
+	common
 	Name        types.String `tfsdk:"name"`
 	Description types.String `tfsdk:"description"`
 }
@@ -30,37 +31,58 @@ func (*group) schema() schema.Schema {
 
 func (g *group) id() client.GroupID { return client.GroupID(g.ID.ValueString()) }
 
-func (g *group) create(ctx context.Context, t *client.TenantClient) (bool, error) {
-	change, err := t.CreateGroup(ctx, client.GroupSpec{Name: g.Name.ValueString(), Description: g.Description.ValueString()})
-	made, ok := firstResult(change)
-	g.ID = types.StringValue(string(made.Group))
-	return ok, err
+func (g *group) plan(c *connection, name types.String) map[string]attr.Value {
+	c.groupNames.give(g.Name, name)
+	return nil
 }
 
-// firstResult says what a change's first edit made, if the change was committed.
-func firstResult(change *client.Change) (client.EditResult, bool) {
-	if change == nil || len(change.Results) == 0 {
-		return client.EditResult{}, false
+func (g *group) creation() []client.Edit {
+	return []client.Edit{{CreateGroup: &client.GroupSpec{Name: g.Name.ValueString(), Description: g.Description.ValueString()}}}
+}
+
+// create waits for no host. An empty group alters no verdict, and a failed wait would taint it.
+func (g *group) create(ctx context.Context, c *connection) error {
+	change, standIn, err := c.commit(ctx, g.creation())
+	switch {
+	case err == nil:
+		g.ID = types.StringValue(string(change.Results[0].Group))
+	case standIn != "":
+		g.ID = types.StringValue(standIn)
+	case client.CodeOf(err) == client.CodeNameTaken:
+		return fmt.Errorf("%w\n\nIf that is this resource's group, import it. A tainted one must first be removed from the state", err)
 	}
-	return change.Results[0], true
+	return err
 }
 
-func (g *group) read(ctx context.Context, t *client.TenantClient) error {
-	held, err := t.Group(ctx, g.id())
+func (g *group) read(ctx context.Context, c *connection) error {
+	held, err := c.Group(ctx, g.id())
 	if err == nil {
 		g.ID, g.Name, g.Description = types.StringValue(string(held.ID)), text(g.Name, held.Name), text(g.Description, held.Description)
 	}
 	return err
 }
 
-func (g *group) update(ctx context.Context, t *client.TenantClient, _ *group) error {
-	patch := client.GroupPatch{Name: g.Name.ValueStringPointer(), Description: new(g.Description.ValueString())}
-	_, err := t.Change(ctx, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: g.id(), GroupPatch: patch}}})
-	return err
+func (g *group) update(ctx context.Context, c *connection, was *group) error {
+	var patch client.GroupPatch
+	if !g.Name.Equal(was.Name) {
+		patch.Name = g.Name.ValueStringPointer()
+	}
+	if !g.Description.Equal(was.Description) {
+		patch.Description = new(g.Description.ValueString())
+	}
+	return c.change(ctx, client.Edit{UpdateGroup: &client.UpdateGroup{Group: g.id(), GroupPatch: patch}})
 }
 
-func (g *group) delete(ctx context.Context, t *client.TenantClient) error {
-	_, err := t.DeleteGroup(ctx, g.id())
+func (g *group) delete(ctx context.Context, c *connection) error {
+	target := g.id()
+	if g.isUnanswered() {
+		result, made, err := c.recall(ctx, g.ID.ValueString(), g.creation())
+		if !made {
+			return err
+		}
+		target = result.Group
+	}
+	_, err := c.DeleteGroup(ctx, target)
 	if client.CodeOf(err) == client.CodeInUse {
 		return fmt.Errorf("%w\n\nTerraform deletes before it updates. If this plan also removes those uses, keep the group for one apply; "+
 			"a group that has create_before_destroy = true in its lifecycle needs no such step", err)

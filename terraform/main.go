@@ -66,9 +66,11 @@ func (palisade) Configure(ctx context.Context, in provider.ConfigureRequest, out
 
 // connection is what the provider gives its resources.
 type connection struct {
-	tenant *client.TenantClient
-	// owner tells the tenant from any other. Its id would not: every cluster issues the same ones.
-	owner string
+	*client.TenantClient
+	cluster *client.Client
+	// tenant tells the tenant from any other. Its id would not: every cluster issues the same ones.
+	tenant              string
+	groupNames, vmNames newNames
 }
 
 func (s settings) connect(ctx context.Context) (*connection, error) {
@@ -90,8 +92,9 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	owner := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
-	return &connection{c.WithRetryFor(retryFor).Tenant(tenant.ID), owner}, nil
+	c = c.WithRetryFor(retryFor)
+	identity := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
+	return &connection{TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity}, nil
 }
 
 func (palisade) DataSources(context.Context) []func() datasource.DataSource { return nil }

@@ -1,14 +1,8 @@
 package main
 
 import (
-	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -229,24 +223,14 @@ func TestAPoolsSpellingCostsNoAddress(t *testing.T) {
 
 func TestAWriteWhoseAnswerIsLostIsAppliedOnce(t *testing.T) {
 	w := newWorkspace(t)
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM([]byte(w.CA))
-	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse("https://" + strings.TrimPrefix(w.Endpoints[0], "https://"))))
-	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}
 	var lost sync.Map
-	proxy.ModifyResponse = func(r *http.Response) error {
-		if r.Request.Method != http.MethodGet && r.StatusCode == http.StatusOK {
+	w.intercept(func(r *http.Response) {
+		if r.Request.Method != http.MethodGet {
 			if _, again := lost.LoadOrStore(r.Request.Header.Get("Idempotency-Key"), true); !again {
-				r.StatusCode, r.Body, r.Header = http.StatusGatewayTimeout, http.NoBody, nil
+				lose(r)
 			}
 		}
-		return nil
-	}
-	server := httptest.NewTLSServer(proxy)
-	defer server.Close()
-	w.Endpoints, w.CA = []string{server.URL}, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
-	check(w.Save(filepath.Join(w.dir, "config.json")))
-
+	})
 	w.apply(groupWith("g", `"ingress tcp/80 from g" = ""`) + vmWith("a", "") + "\nresource \"palisade_floating_address\" \"f\" {}")
 	answers := 0
 	for range lost.Range {

@@ -5,31 +5,47 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
+	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/diag"
 	"github.com/hashicorp/terraform-plugin-framework/path"
 	"github.com/hashicorp/terraform-plugin-framework/resource"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/planmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/stringplanmodifier"
+	"github.com/hashicorp/terraform-plugin-framework/tfsdk"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
+
+// common is the attributes that every resource has.
+type common struct {
+	ID types.String `tfsdk:"id"`
+	// Tenant is set by the plan, so that Terraform refuses to apply a saved one elsewhere.
+	Tenant types.String `tfsdk:"tenant"`
+}
+
+func (c *common) shared() *common { return c }
+
+func (c *common) isUnanswered() bool { return strings.HasPrefix(c.ID.ValueString(), unanswered) }
 
 // model is a resource's attributes. Each write is one change, and returns when that is enforced.
 type model[M any] interface {
 	*M
+	shared() *common
 	schema() schema.Schema
-	// create says whether the object now exists, which it may do in spite of an error.
-	create(context.Context, *client.TenantClient) (exists bool, _ error)
+	// plan is called on the state before. It notes the name that the resource is to have. If a name that
+	// it uses changes hands, it returns the attributes that an update must work out again.
+	plan(c *connection, name types.String) (unknown map[string]attr.Value)
+	// create leaves the id unknown only if it certainly made nothing.
+	create(context.Context, *connection) error
 	// read keeps the user's spelling of whatever has not changed. After an import, only the id is set.
-	read(context.Context, *client.TenantClient) error
-	update(_ context.Context, _ *client.TenantClient, was *M) error
-	delete(context.Context, *client.TenantClient) error
+	read(context.Context, *connection) error
+	// update asks only for what differs from was, which stays the state if it fails.
+	update(_ context.Context, _ *connection, was *M) error
+	delete(context.Context, *connection) error
 }
 
 // managed makes a resource of a model.
@@ -48,10 +64,33 @@ func (r *managed[M, P]) Metadata(_ context.Context, in resource.MetadataRequest,
 
 func (r *managed[M, P]) Schema(_ context.Context, _ resource.SchemaRequest, out *resource.SchemaResponse) {
 	out.Schema = P(new(M)).schema()
+	out.Schema.Attributes["tenant"] = schema.StringAttribute{Computed: true, Description: "The only tenant that may apply the plan or use the state."}
 }
 
 func (r *managed[M, P]) Configure(_ context.Context, in resource.ConfigureRequest, _ *resource.ConfigureResponse) {
 	r.connection, _ = in.ProviderData.(*connection) // nil during validation
+}
+
+func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRequest, out *resource.ModifyPlanResponse) {
+	if r.connection == nil || in.Plan.Raw.IsNull() {
+		return
+	}
+	var was M
+	if !in.State.Raw.IsNull() {
+		if out.Diagnostics = in.State.Get(ctx, &was); P(&was).shared().isUnanswered() {
+			out.Diagnostics.AddError("This resource's create got no answer", "Taint it again, and the next apply settles that.")
+		}
+	}
+	var name types.String
+	if _, named := in.Plan.Schema.GetAttributes()["name"]; named {
+		out.Diagnostics.Append(in.Plan.GetAttribute(ctx, path.Root("name"), &name)...)
+	}
+	for attribute, value := range P(&was).plan(r.connection, name) {
+		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root(attribute), value)...)
+	}
+	if !out.Plan.Raw.Equal(in.State.Raw) {
+		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root("tenant"), r.tenant)...)
+	}
 }
 
 func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, out *resource.CreateResponse) {
@@ -59,64 +98,79 @@ func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, o
 	if out.Diagnostics = in.Plan.Get(ctx, &m); out.Diagnostics.HasError() {
 		return
 	}
-	exists, err := P(&m).create(ctx, r.tenant)
-	if exists {
-		out.Diagnostics = append(out.State.Set(ctx, &m), r.claim(ctx, out.Private)...)
+	err := P(&m).create(ctx, r.connection)
+	if !P(&m).shared().ID.IsUnknown() {
+		out.Diagnostics = out.State.Set(ctx, &m)
 	}
 	report(&out.Diagnostics, "Cannot create palisade_"+r.name, err)
 }
 
 func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *resource.ReadResponse) {
 	var m M
-	if out.Diagnostics = append(in.State.Get(ctx, &m), r.claim(ctx, out.Private)...); out.Diagnostics.HasError() {
+	if out.Diagnostics = r.load(ctx, in.State, in.Private, &m); out.Diagnostics.HasError() || P(&m).shared().isUnanswered() {
 		return
 	}
-	if err := P(&m).read(ctx, r.tenant); isMissing(err) {
+	err := P(&m).read(ctx, r.connection)
+	gone := isMissing(err)
+	if err == nil || gone {
+		err = r.awaitEnforced(ctx)
+	}
+	switch {
+	case err != nil:
+		report(&out.Diagnostics, "Cannot read palisade_"+r.name, err)
+	case gone:
 		out.State.RemoveResource(ctx)
-	} else if report(&out.Diagnostics, "Cannot read palisade_"+r.name, err); err == nil {
+	default:
 		out.Diagnostics = out.State.Set(ctx, &m)
 	}
 }
 
 func (r *managed[M, P]) Update(ctx context.Context, in resource.UpdateRequest, out *resource.UpdateResponse) {
 	var was, m M
-	if out.Diagnostics = slices.Concat(in.State.Get(ctx, &was), in.Plan.Get(ctx, &m), r.claim(ctx, out.Private)); out.Diagnostics.HasError() {
+	if out.Diagnostics = append(r.load(ctx, in.State, in.Private, &was), in.Plan.Get(ctx, &m)...); out.Diagnostics.HasError() {
 		return
 	}
-	err := P(&m).update(ctx, r.tenant, &was)
-	if report(&out.Diagnostics, "Cannot update palisade_"+r.name, err); err == nil {
-		out.Diagnostics = out.State.Set(ctx, &m)
+	err := P(&m).update(ctx, r.connection, &was)
+	if err != nil {
+		m = was // the next read finds what was committed
 	}
+	out.Diagnostics = out.State.Set(ctx, &m)
+	report(&out.Diagnostics, "Cannot update palisade_"+r.name, err)
 }
 
 func (r *managed[M, P]) Delete(ctx context.Context, in resource.DeleteRequest, out *resource.DeleteResponse) {
 	var m M
-	if out.Diagnostics = append(in.State.Get(ctx, &m), r.claim(ctx, out.Private)...); out.Diagnostics.HasError() {
+	if out.Diagnostics = r.load(ctx, in.State, in.Private, &m); out.Diagnostics.HasError() {
 		return
 	}
-	if err := P(&m).delete(ctx, r.tenant); !isMissing(err) {
-		report(&out.Diagnostics, "Cannot delete palisade_"+r.name, err)
+	err := P(&m).delete(ctx, r.connection)
+	if isMissing(err) {
+		err = r.awaitEnforced(ctx)
 	}
+	report(&out.Diagnostics, "Cannot delete palisade_"+r.name, err)
 }
 
-// ownerKey holds, in a resource's private state, the connection.owner that it was created or imported under.
+// ownerKey holds the tenant in the private state of a resource that release 0.3.0 wrote.
 const ownerKey = "owner"
 
 type privateState interface {
 	GetKey(ctx context.Context, key string) ([]byte, diag.Diagnostics)
-	SetKey(ctx context.Context, key string, value []byte) diag.Diagnostics
 }
 
-// claim refuses a resource of another tenant or cluster. There it would seem deleted, or its id would be some other object's.
-func (r *managed[M, P]) claim(ctx context.Context, private privateState) diag.Diagnostics {
-	was, diagnostics := private.GetKey(ctx, ownerKey)
-	now, _ := json.Marshal(r.owner) // strings always encode
-	if was != nil && !slices.Equal(was, now) {
-		diagnostics.AddError("This state is another tenant's", fmt.Sprintf("The resource belongs to tenant %s, and the provider acts for %s. "+
-			"Check the config file and the token. If that tenant is gone, remove the resource from the state.", was, now))
-		return diagnostics
+// load refuses a resource of another tenant or cluster. There it would seem deleted, or its id would be some other object's.
+func (r *managed[M, P]) load(ctx context.Context, state tfsdk.State, private privateState, m P) diag.Diagnostics {
+	noted, diagnostics := private.GetKey(ctx, ownerKey)
+	diagnostics.Append(state.Get(ctx, m)...)
+	tenant := m.shared().Tenant.ValueString()
+	if noted != nil {
+		report(&diagnostics, "Cannot read the state", json.Unmarshal(noted, &tenant))
 	}
-	return append(diagnostics, private.SetKey(ctx, ownerKey, now)...)
+	if tenant != "" && tenant != r.tenant {
+		diagnostics.AddError("This state is another tenant's", fmt.Sprintf("The resource belongs to tenant %s, and the provider acts for %s. "+
+			"Check the config file and the token. If that tenant is gone, remove the resource from the state.", tenant, r.tenant))
+	}
+	m.shared().Tenant = types.StringValue(r.tenant)
+	return diagnostics
 }
 
 // importedKey marks, in a resource's private state, that this provider did not create it.
@@ -127,13 +181,16 @@ func (r *managed[M, P]) ImportState(ctx context.Context, in resource.ImportState
 	out.Diagnostics.Append(out.Private.SetKey(ctx, importedKey, []byte("true"))...)
 }
 
+// errMissing says that the object is no longer this resource's.
+var errMissing = &client.Error{Code: client.CodeNotFound, Message: "it has been removed, or taken over, since the plan was made: plan again"}
+
 func isMissing(err error) bool { return client.CodeOf(err) == client.CodeNotFound }
 
 func report(diagnostics *diag.Diagnostics, summary string, err error) {
 	if e, ok := errors.AsType[*client.Error](err); ok {
 		detail := strings.Replace(err.Error(), e.Error(), e.Message, 1) // the field is the API's, which the user did not write
 		if e.InDoubt {
-			detail += "\n\nThe change may yet be made. If it creates something, look for that and import it."
+			detail += "\n\nThe change may yet be made. Apply again to settle it."
 		}
 		diagnostics.AddError(summary, detail)
 	} else if err != nil {
@@ -155,19 +212,4 @@ func text(written types.String, held string) types.String {
 		return types.StringNull()
 	}
 	return types.StringValue(held)
-}
-
-// names reports whether a reference, which may be an id or a name in any case, is to that object.
-func names[ID ~string](ref string, id ID, name string) bool {
-	return fold.Text(ref) == string(id) || fold.Text(ref) == fold.Text(name)
-}
-
-const defaultGroup = "default"
-
-// groupReference is how a group that the user did not name is written. The default group has no resource to take an id from.
-func groupReference(id client.GroupID, name string) string {
-	if name == defaultGroup {
-		return name
-	}
-	return string(id)
 }

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -16,10 +19,12 @@ import (
 
 // ruleSet is all the rules of one group. A resource for each rule could not replace several in one change.
 type ruleSet struct {
-	ID    types.String `tfsdk:"id"`
+	common
 	Group types.String `tfsdk:"group"`
 	// Rules maps lines to descriptions. The framework's time for a set grows with the square of its size.
 	Rules map[string]types.String `tfsdk:"rules"`
+	// Owner is written to the group with its rules. Terraform may give a group to a second resource before it destroys the first.
+	Owner types.String `tfsdk:"owner"`
 }
 
 func (*ruleSet) schema() schema.Schema {
@@ -28,6 +33,7 @@ func (*ruleSet) schema() schema.Schema {
 		Attributes: map[string]schema.Attribute{
 			"id":    schema.StringAttribute{Computed: true, Description: "The group's."},
 			"group": schema.StringAttribute{Required: true, Description: "An id or a name."},
+			"owner": schema.StringAttribute{Computed: true, Description: "Marks the group's rules as this resource's."},
 			"rules": schema.MapAttribute{
 				ElementType: types.StringType, Required: true, Validators: []validator.Map{ruleValidator{}},
 				Description: `Rules such as "ingress tcp/443 from 0.0.0.0/0", each with its description, which may be empty.`,
@@ -70,52 +76,122 @@ func (s *ruleSet) parse() (rules []client.Rule, linesFor func(held client.Rule) 
 	}, nil
 }
 
-func setRules(g client.GroupID, rules []client.Rule) client.Edit {
-	return client.Edit{UpdateGroup: &client.UpdateGroup{Group: g, GroupPatch: client.GroupPatch{Rules: &rules}}}
+func setRules(g client.GroupID, rules []client.Rule, owner string) client.Edit {
+	return client.Edit{UpdateGroup: &client.UpdateGroup{Group: g, GroupPatch: client.GroupPatch{Rules: &rules, RulesOwner: &owner}}}
 }
 
-func (s *ruleSet) id() client.GroupID { return client.GroupID(s.ID.ValueString()) }
-
-// create records nothing after an error. A second try finds its own rules, while a tainted resource would revoke them first.
-func (s *ruleSet) create(ctx context.Context, t *client.TenantClient) (bool, error) {
-	err := s.update(ctx, t, new(ruleSet))
-	return err == nil, err
+// giveUp removes a group's rules, unless it has changed since it was read.
+func giveUp(g *client.Group) client.Edit {
+	edit := setRules(g.ID, nil, "")
+	edit.UpdateGroup.IfMatch = g.ETag
+	return edit
 }
 
-func (s *ruleSet) update(ctx context.Context, t *client.TenantClient, was *ruleSet) error {
-	rules, linesFor, err := s.parse()
-	if err != nil {
-		return err
+func (s *ruleSet) plan(c *connection, _ types.String) map[string]attr.Value {
+	outdated := c.groupNames.has(s.Group.ValueString())
+	for line := range s.Rules {
+		if r, err := ruletext.Parse(line); err == nil && c.groupNames.has(string(r.PeerGroup)) {
+			outdated = true
+		}
 	}
-	g, err := t.Group(ctx, client.GroupID(s.Group.ValueString()))
-	if err != nil {
-		return err
+	if outdated {
+		return map[string]attr.Value{"id": types.StringUnknown(), "owner": types.StringUnknown()}
 	}
-	s.ID = types.StringValue(string(g.ID))
-	edits := []client.Edit{setRules(g.ID, rules)}
-	if g.ID != was.id() {
-		// The plan showed none of this group's rules, so it must lose none.
-		for _, held := range g.Rules {
-			if linesFor(held) == nil {
-				return fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them, or import the group's rules first", g.Name, ruletext.Format(held))
+	return nil
+}
+
+// find returns the group whose rules are this resource's. Release 0.3.0 left no mark, so the group in the state will do if it has none.
+func (s *ruleSet) find(ctx context.Context, c *connection) (*client.Group, error) {
+	if s.ID.IsNull() {
+		return nil, errMissing
+	}
+	g, err := c.Group(ctx, client.GroupID(s.ID.ValueString()))
+	if err != nil && !isMissing(err) {
+		return nil, err
+	}
+	if imported := s.Group.IsNull(); err == nil && imported {
+		s.Owner = text(s.Owner, g.RulesOwner)
+	}
+	if err == nil && g.RulesOwner == s.Owner.ValueString() {
+		return g, nil
+	}
+	if !s.Owner.IsNull() { // an update that failed may have moved them
+		for other, err := range c.Groups(ctx) {
+			if err != nil || other.RulesOwner == s.Owner.ValueString() {
+				return &other, err
 			}
 		}
-		if _, err := t.Group(ctx, was.id()); err == nil {
-			edits = append(edits, setRules(was.id(), []client.Rule{}))
-		} else if !isMissing(err) {
-			return err
-		}
 	}
-	_, err = t.Change(ctx, edits)
+	if err != nil || g.RulesOwner != "" {
+		return nil, errMissing
+	}
+	return g, nil
+}
+
+func (s *ruleSet) create(ctx context.Context, c *connection) error {
+	s.Owner = types.StringValue(rand.Text())
+	edits, err := s.edits(ctx, c, new(ruleSet))
+	if err != nil {
+		s.ID = types.StringUnknown()
+		return err
+	}
+	change, standIn, err := c.commit(ctx, edits)
+	if err == nil {
+		_, err = c.cluster.Wait(ctx, change)
+	} else if standIn == "" {
+		s.ID = types.StringUnknown()
+	}
 	return err
 }
 
-func (s *ruleSet) read(ctx context.Context, t *client.TenantClient) error {
+func (s *ruleSet) update(ctx context.Context, c *connection, was *ruleSet) error {
+	s.Owner = types.StringValue(cmp.Or(was.Owner.ValueString(), rand.Text()))
+	for {
+		edits, err := s.edits(ctx, c, was)
+		if err != nil {
+			return err
+		}
+		if err = c.change(ctx, edits...); client.CodeOf(err) != client.CodeStale {
+			was.Owner = s.Owner // even after an error, the mark may be there
+			return err
+		}
+	}
+}
+
+// edits gives the group its rules, and takes them from the one that had them.
+func (s *ruleSet) edits(ctx context.Context, c *connection, was *ruleSet) ([]client.Edit, error) {
+	rules, linesFor, err := s.parse()
+	if err != nil {
+		return nil, err
+	}
+	g, err := c.Group(ctx, client.GroupID(s.Group.ValueString()))
+	if err != nil {
+		return nil, err
+	}
+	s.ID = types.StringValue(string(g.ID))
+	if !s.ID.Equal(was.ID) {
+		// The plan showed none of this group's rules, so it must lose none.
+		for _, held := range g.Rules {
+			if linesFor(held) == nil {
+				return nil, fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them, or import the group's rules first", g.Name, ruletext.Format(held))
+			}
+		}
+	}
+	edits := []client.Edit{setRules(g.ID, rules, s.Owner.ValueString())}
+	if old, err := was.find(ctx, c); err == nil && old.ID != g.ID {
+		edits = append(edits, giveUp(old))
+	} else if err != nil && !isMissing(err) {
+		return nil, err
+	}
+	return edits, nil
+}
+
+func (s *ruleSet) read(ctx context.Context, c *connection) error {
 	_, linesFor, err := s.parse()
 	if err != nil {
 		return err
 	}
-	g, err := t.Group(ctx, s.id())
+	g, err := s.find(ctx, c)
 	if err != nil {
 		return err
 	}
@@ -139,7 +215,14 @@ func (s *ruleSet) read(ctx context.Context, t *client.TenantClient) error {
 	return nil
 }
 
-func (s *ruleSet) delete(ctx context.Context, t *client.TenantClient) error {
-	_, err := t.Change(ctx, []client.Edit{setRules(s.id(), []client.Rule{})})
-	return err
+func (s *ruleSet) delete(ctx context.Context, c *connection) error {
+	for {
+		g, err := s.find(ctx, c)
+		if err != nil {
+			return err
+		}
+		if err = c.change(ctx, giveUp(g)); client.CodeOf(err) != client.CodeStale {
+			return err
+		}
+	}
 }

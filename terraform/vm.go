@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/planmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/setdefault"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/stringplanmodifier"
+	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -23,23 +23,24 @@ import (
 )
 
 type vm struct {
-	ID        types.String      `tfsdk:"id"`
+	common
 	Address   types.String      `tfsdk:"address"`
 	Name      types.String      `tfsdk:"name"`
 	Groups    []client.GroupID  `tfsdk:"groups"`
+	GroupIDs  types.Set         `tfsdk:"group_ids"`
 	CPUs      types.Int64       `tfsdk:"cpus"`
 	MemoryMiB types.Int64       `tfsdk:"memory_mib"`
 	Labels    map[string]string `tfsdk:"labels"`
 	Stopped   types.Bool        `tfsdk:"stopped"`
 	Image     types.String      `tfsdk:"image"`
-	SSHKeys   []string          `tfsdk:"ssh_keys"`
+	SSHKeys   types.List        `tfsdk:"ssh_keys"`
 	UserData  types.String      `tfsdk:"user_data"`
 }
 
 func (*vm) schema() schema.Schema {
 	const replaces = "A change replaces the VM, and its disk."
 	size := func(value int64) schema.Int64Attribute {
-		return schema.Int64Attribute{Optional: true, Computed: true, Default: int64default.StaticInt64(value), Description: "A change restarts the VM."}
+		return schema.Int64Attribute{Optional: true, Computed: true, Default: int64default.StaticInt64(value), Validators: []validator.Int64{vmValidator{}}, Description: "A change restarts the VM."}
 	}
 	return schema.Schema{
 		Description: "A virtual machine. An apply returns when it runs, and its first connection works.",
@@ -48,12 +49,13 @@ func (*vm) schema() schema.Schema {
 			"address": constant("Its private address."),
 			"name":    schema.StringAttribute{Required: true},
 			"groups": schema.SetAttribute{
-				ElementType: types.StringType, Optional: true, Computed: true, Description: "Ids or names. Default: the default group.",
+				ElementType: types.StringType, Optional: true, Computed: true, Description: "Ids or names. Default: the default group.", Validators: []validator.Set{vmValidator{}},
 				Default: setdefault.StaticValue(types.SetValueMust(types.StringType, []attr.Value{types.StringValue(defaultGroup)})),
 			},
+			"group_ids":  schema.SetAttribute{ElementType: types.StringType, Computed: true, Description: "The groups that those references mean."},
 			"cpus":       size(1),
 			"memory_mib": size(512),
-			"labels":     schema.MapAttribute{ElementType: types.StringType, Optional: true},
+			"labels":     schema.MapAttribute{ElementType: types.StringType, Optional: true, Validators: []validator.Map{vmValidator{}}},
 			"stopped":    schema.BoolAttribute{Optional: true, Computed: true, Default: booldefault.StaticBool(false)},
 			"image": schema.StringAttribute{Optional: true, Description: replaces, PlanModifiers: []planmodifier.String{
 				stringplanmodifier.RequiresReplaceIf(func(_ context.Context, in planmodifier.StringRequest, out *stringplanmodifier.RequiresReplaceIfFuncResponse) {
@@ -62,12 +64,16 @@ func (*vm) schema() schema.Schema {
 			}},
 			"ssh_keys": schema.ListAttribute{ElementType: types.StringType, Optional: true, Description: replaces, PlanModifiers: []planmodifier.List{
 				listplanmodifier.RequiresReplaceIf(func(ctx context.Context, in planmodifier.ListRequest, out *listplanmodifier.RequiresReplaceIfFuncResponse) {
-					out.RequiresReplace, out.Diagnostics = wasKnown(ctx, in.StateValue, in.Private)
+					if !isKnown(in.PlanValue) || !slices.Equal(keySet(in.PlanValue), keySet(in.StateValue)) {
+						out.RequiresReplace, out.Diagnostics = wasKnown(ctx, in.StateValue, in.Private)
+					}
 				}, replaces, replaces),
 			}},
 			"user_data": schema.StringAttribute{Optional: true, Sensitive: true, Description: replaces, PlanModifiers: []planmodifier.String{
 				stringplanmodifier.RequiresReplaceIf(func(ctx context.Context, in planmodifier.StringRequest, out *stringplanmodifier.RequiresReplaceIfFuncResponse) {
-					out.RequiresReplace, out.Diagnostics = wasKnown(ctx, in.StateValue, in.Private)
+					if in.PlanValue.IsUnknown() || unmarked(in.PlanValue.ValueString()) != unmarked(in.StateValue.ValueString()) {
+						out.RequiresReplace, out.Diagnostics = wasKnown(ctx, in.StateValue, in.Private)
+					}
 				}, replaces, replaces),
 			}},
 		},
@@ -82,42 +88,69 @@ func wasKnown(ctx context.Context, was attr.Value, private privateState) (bool, 
 
 func (v *vm) id() client.VMID { return client.VMID(v.ID.ValueString()) }
 
-// size refuses a zero, which a request would leave out.
-func (v *vm) size() (cpus, memoryMiB int, _ error) {
-	if cpus, memoryMiB = int(v.CPUs.ValueInt64()), int(v.MemoryMiB.ValueInt64()); min(cpus, memoryMiB) < 1 {
-		return 0, 0, errors.New("cpus and memory_mib must be at least 1")
+func (v *vm) plan(c *connection, name types.String) map[string]attr.Value {
+	c.vmNames.give(v.Name, name)
+	if slices.ContainsFunc(v.Groups, func(ref client.GroupID) bool { return c.groupNames.has(string(ref)) }) {
+		return map[string]attr.Value{"group_ids": types.SetUnknown(types.StringType)}
 	}
-	return cpus, memoryMiB, nil
+	return nil
 }
 
-func (v *vm) create(ctx context.Context, t *client.TenantClient) (bool, error) {
-	cpus, memoryMiB, err := v.size()
-	if err != nil {
-		return false, err
-	}
+func (v *vm) creation() []client.Edit {
+	slices.Sort(v.Groups) // the request must be the same when it is recalled
 	edits := []client.Edit{{CreateVM: &client.VMSpec{
-		Name: v.Name.ValueString(), Groups: v.Groups, CPUs: cpus, MemoryMiB: memoryMiB, Labels: v.Labels,
-		Image: client.ImageID(v.Image.ValueString()), SSHKeys: v.SSHKeys, UserData: v.UserData.ValueString(),
+		Name: v.Name.ValueString(), Groups: v.Groups, CPUs: int(v.CPUs.ValueInt64()), MemoryMiB: int(v.MemoryMiB.ValueInt64()), Labels: v.Labels,
+		Image: client.ImageID(v.Image.ValueString()), SSHKeys: texts(v.SSHKeys.Elements()), UserData: v.UserData.ValueString(),
 	}}}
 	if v.Stopped.ValueBool() {
 		edits = append(edits, client.Edit{StopVM: client.VMID(v.Name.ValueString())})
 	}
-	change, err := t.Change(ctx, edits)
-	made, ok := firstResult(change)
-	v.ID, v.Address = types.StringValue(string(made.VM)), types.StringValue(made.Address)
-	return ok, err
+	return edits
 }
 
-func (v *vm) read(ctx context.Context, t *client.TenantClient) error {
-	held, err := t.VM(ctx, v.id())
+func (v *vm) create(ctx context.Context, c *connection) error {
+	groups, err := resolve(ctx, c, v.Groups)
+	if err != nil {
+		return err
+	}
+	v.GroupIDs, v.Address = setOf(groups), types.StringNull()
+	change, standIn, err := c.commit(ctx, v.creation())
+	if standIn != "" {
+		v.ID = types.StringValue(standIn)
+	}
+	if err != nil {
+		return err
+	}
+	v.ID, v.Address = types.StringValue(string(change.Results[0].VM)), types.StringValue(change.Results[0].Address)
+	_, err = c.cluster.Wait(ctx, change)
+	return err
+}
+
+// resolve returns the distinct groups that the references mean now.
+func resolve(ctx context.Context, c *connection, refs []client.GroupID) (ids []string, _ error) {
+	for _, ref := range refs {
+		g, err := c.Group(ctx, ref)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, string(g.ID))
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+func (v *vm) read(ctx context.Context, c *connection) error {
+	var held *client.VM
+	err := await(ctx, "the VM has been told to stop, and may still run", func() (_ bool, err error) {
+		held, err = c.VM(ctx, v.id())
+		return err == nil && held.State != client.VMStopping, err
+	})
 	if err != nil {
 		return err
 	}
 	v.ID, v.Address, v.Name = types.StringValue(string(held.ID)), types.StringValue(held.Address), text(v.Name, held.Name)
 	v.CPUs, v.MemoryMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB))
-	if held.State != client.VMUnreachable || v.Stopped.IsNull() { // which says nothing of what its owner wants
-		v.Stopped = types.BoolValue(held.State == client.VMStopped || held.State == client.VMStopping)
-	}
+	v.Stopped, v.GroupIDs = types.BoolValue(held.Stopped || held.State == client.VMStopped), setOf(held.Groups)
 	if fold.Text(v.Image.ValueString()) != fold.Text(held.Image) {
 		v.Image = text(v.Image, string(held.Image))
 	}
@@ -136,29 +169,85 @@ func (v *vm) read(ctx context.Context, t *client.TenantClient) error {
 	return nil
 }
 
-func (v *vm) update(ctx context.Context, t *client.TenantClient, was *vm) error {
-	cpus, memoryMiB, err := v.size()
+func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
+	memberships, err := v.regroup(ctx, c, was)
 	if err != nil {
 		return err
 	}
-	labels := map[string]string{}
-	maps.Copy(labels, v.Labels)
 	var edits []client.Edit
-	resized := !v.CPUs.Equal(was.CPUs) || !v.MemoryMiB.Equal(was.MemoryMiB)
+	patch := v.patch(was)
+	resized := patch.CPUs != 0 || patch.MemoryMiB != 0
 	if resized || v.Stopped.ValueBool() && !was.Stopped.ValueBool() {
 		edits = append(edits, client.Edit{StopVM: v.id()})
 	}
-	edits = append(edits, client.Edit{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: client.VMPatch{
-		Name: v.Name.ValueStringPointer(), Labels: &labels, Groups: &v.Groups, CPUs: cpus, MemoryMiB: memoryMiB,
-	}}})
+	edits = append(edits, client.Edit{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: patch}})
 	if !v.Stopped.ValueBool() && (resized || was.Stopped.ValueBool()) {
 		edits = append(edits, client.Edit{StartVM: v.id()})
 	}
-	_, err = t.Change(ctx, edits)
-	return err
+	return c.change(ctx, append(edits, memberships...)...)
 }
 
-func (v *vm) delete(ctx context.Context, t *client.TenantClient) error {
-	_, err := t.DeleteVM(ctx, v.id())
-	return err
+func (v *vm) patch(was *vm) client.VMPatch {
+	patch := client.VMPatch{SetLabels: map[string]string{}}
+	if !v.Name.Equal(was.Name) {
+		patch.Name = v.Name.ValueStringPointer()
+	}
+	if !v.CPUs.Equal(was.CPUs) {
+		patch.CPUs = int(v.CPUs.ValueInt64())
+	}
+	if !v.MemoryMiB.Equal(was.MemoryMiB) {
+		patch.MemoryMiB = int(v.MemoryMiB.ValueInt64())
+	}
+	for key, value := range v.Labels {
+		if old, had := was.Labels[key]; !had || old != value {
+			patch.SetLabels[key] = value
+		}
+	}
+	for key := range was.Labels {
+		if _, stays := v.Labels[key]; !stays {
+			patch.RemoveLabels = append(patch.RemoveLabels, key)
+		}
+	}
+	return patch
+}
+
+// regroup returns the memberships that the plan ends and begins. Any that has been revoked since stays so.
+func (v *vm) regroup(ctx context.Context, c *connection, was *vm) (edits []client.Edit, _ error) {
+	after, err := resolve(ctx, c, v.Groups)
+	before := texts(was.GroupIDs.Elements())
+	if err == nil && was.GroupIDs.IsNull() { // a state of release 0.3.0, not refreshed
+		before, err = resolve(ctx, c, was.Groups)
+	}
+	if err != nil {
+		return nil, err
+	}
+	v.GroupIDs = setOf(after)
+	for _, g := range before {
+		if slices.Contains(after, g) {
+			continue
+		}
+		if _, err := c.Group(ctx, client.GroupID(g)); err == nil {
+			edits = append(edits, client.Edit{RemoveMember: &client.Member{Group: client.GroupID(g), VM: v.id()}})
+		} else if !isMissing(err) {
+			return nil, err
+		}
+	}
+	for _, g := range after {
+		if !slices.Contains(before, g) {
+			edits = append(edits, client.Edit{AddMember: &client.Member{Group: client.GroupID(g), VM: v.id()}})
+		}
+	}
+	return edits, nil
+}
+
+func (v *vm) delete(ctx context.Context, c *connection) error {
+	target := v.id()
+	if v.isUnanswered() {
+		result, made, err := c.recall(ctx, v.ID.ValueString(), v.creation())
+		if !made {
+			return err
+		}
+		target = result.VM
+	}
+	return c.change(ctx, client.Edit{DeleteVM: target})
 }

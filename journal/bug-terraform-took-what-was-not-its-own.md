@@ -1,0 +1,14 @@
+# Terraform destroyed or changed what was not its to change
+
+Bug 62. Found by a model tester of the connectors.
+
+**How it showed.** Writing `ssh_keys = []` replaced a VM and its disk. A destroy released an address that another workspace had taken since. A saved plan created its resources in whichever tenant the token named.
+
+**Cause.** Keys and user data were compared as written. An address was known by its number alone. The tenant was in private state, which a resource that is not yet created lacks.
+
+**Fix.** Keys are compared as a set, without empty ones, and empty user data is none. Null groups and labels, and sizes under 1, fail in the plan. An address is known by its number and the time at which it was taken.
+The tenant is an attribute that the plan sets, so Terraform itself refuses a saved plan elsewhere.
+
+**Tests.** `TestOtherWordsForTheSameKeysKeepTheVM`, `TestAnAddressThatWasTakenAgainIsLeftAlone`, `TestASavedPlanIsRefusedInAnotherTenant`.
+
+**Cost.** A read before each write to an address. The two are not one step, so a release and a new take between them would go unseen. A state of 0.3.0 learns the time at its first refresh.

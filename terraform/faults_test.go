@@ -1,0 +1,144 @@
+package main
+
+import (
+	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// intercept shows each of the provider's successful answers to alter, on its way back.
+func (w *workspace) intercept(alter func(*http.Response)) {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(w.CA))
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse("https://" + strings.TrimPrefix(w.Endpoints[0], "https://"))))
+	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if r.StatusCode == http.StatusOK {
+			alter(r)
+		}
+		return nil
+	}
+	server := httptest.NewTLSServer(proxy)
+	w.t.Cleanup(server.Close)
+	w.Endpoints, w.CA = []string{server.URL}, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
+	check(w.Save(filepath.Join(w.dir, "config.json")))
+}
+
+func lose(r *http.Response) {
+	r.StatusCode, r.Body, r.Header = http.StatusGatewayTimeout, http.NoBody, nil
+}
+
+func replace(r *http.Response, body string) {
+	r.Body, r.ContentLength = io.NopCloser(strings.NewReader(body)), -1
+	r.Header.Del("Content-Length")
+}
+
+// interrupter returns a function that applies a configuration, loses the answers to its writes, and
+// sends Ctrl-C once so many are committed. If the network heals, it does so as soon as OpenTofu is stopping.
+func (w *workspace) interrupter() func(config string, writes int, heals bool) {
+	var lossy atomic.Bool
+	var seen sync.Map
+	committed := make(chan struct{}, 100)
+	w.intercept(func(r *http.Response) {
+		if r.Request.Method != http.MethodGet && lossy.Load() {
+			if _, again := seen.LoadOrStore(r.Request.Header.Get("Idempotency-Key"), true); !again {
+				committed <- struct{}{}
+			}
+			lose(r)
+		}
+	})
+	return func(config string, writes int, heals bool) {
+		w.write(config)
+		lossy.Store(true)
+		defer lossy.Store(false)
+		cmd := w.command("apply")
+		out := must(cmd.StdoutPipe())
+		check(cmd.Start())
+		for range writes {
+			<-committed
+		}
+		check(cmd.Process.Signal(os.Interrupt))
+		for lines := bufio.NewScanner(out); lines.Scan(); {
+			if heals && strings.HasPrefix(lines.Text(), "Stopping operation") {
+				lossy.Store(false)
+			}
+		}
+		_ = cmd.Wait() // it may fail
+	}
+}
+
+func TestWhatAnInterruptedApplyMadeIsInTheState(t *testing.T) {
+	for name, heals := range map[string]bool{"answered late": true, "never answered": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			must(w.CreateGroup(t.Context(), client.GroupSpec{Name: "db"}))
+			group := "\nresource \"palisade_group\" \"g\" {\n name = \"g\"\n lifecycle { create_before_destroy = " + strconv.FormatBool(heals) + " }\n}"
+			kept := group + vmWith("a", "") + fmt.Sprintf("\nresource \"palisade_floating_address\" \"f\" { pool = %q }", floatingPool)
+			w.interrupter()(kept+"\nresource \"palisade_rules\" \"db\" {\n group = \"db\"\n rules = { \""+openRule+"\" = \"\" }\n}", 4, heals)
+			w.apply(kept)
+			w.hasRules("db")
+			if used := must(w.Get(t.Context())).Usage; used.VMs != 1 || used.Groups != 3 || used.Floating != 1 {
+				t.Errorf("the tenant has %+v", used)
+			}
+		})
+	}
+}
+
+func TestRulesThatAnInterruptedUpdateMovedAreFound(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(opened("r", `["a"]`, ""))
+	w.interrupter()(opened("r", `["b"]`, ""), 1, false)
+	w.apply(opened("r", `["a"]`, ""))
+	w.areOpen("a")
+}
+
+func TestNoChangesIsSaidOnlyOfWhatIsEnforced(t *testing.T) {
+	w := newWorkspace(t)
+	var behind atomic.Int32 // for so many more answers
+	w.intercept(func(r *http.Response) {
+		if strings.HasSuffix(r.Request.URL.Path, "/enforcement") && behind.Add(-1) >= 0 {
+			replace(r, `{"committed": 1, "enforced": 0}`)
+		}
+	})
+	w.apply(vmWith("a", ""))
+	for _, command := range []string{"plan", "destroy"} {
+		behind.Store(3)
+		if w.tofu(command); behind.Load() >= 0 {
+			t.Errorf("%s did not wait", command)
+		}
+		if command == "plan" {
+			must(w.DeleteVM(t.Context(), "a"))
+		}
+	}
+}
+
+func TestARefreshWaitsForAVMThatIsStopping(t *testing.T) {
+	w := newWorkspace(t)
+	var stopping atomic.Int32 // for so many more answers
+	w.intercept(func(r *http.Response) {
+		if strings.Contains(r.Request.URL.Path, "/vms/") && stopping.Add(-1) >= 0 {
+			replace(r, strings.Replace(string(must(io.ReadAll(r.Body))), `"state":"stopped"`, `"state":"stopping"`, 1))
+		}
+	})
+	w.apply(vmWith("a", "stopped = true"))
+	stopping.Store(3)
+	if w.tofu("plan", "-detailed-exitcode"); stopping.Load() >= 0 {
+		t.Error("the plan did not wait")
+	}
+}

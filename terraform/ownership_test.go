@@ -1,0 +1,192 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+const (
+	openRule = "ingress tcp/443 from default"
+	abc      = `
+resource "palisade_group" "g" {
+  for_each = toset(["a", "b", "c"])
+  name     = each.key
+}`
+)
+
+// opened gives openRule to the listed groups of abc, by count.
+func opened(label, groups, lifecycle string) string {
+	return abc + fmt.Sprintf(`
+resource "palisade_rules" %q {
+  count = length(%s)
+  group = palisade_group.g[%[2]s[count.index]].id
+  rules = { %q = "" }
+  lifecycle { %s }
+}`, label, groups, openRule, lifecycle)
+}
+
+func (w *workspace) areOpen(groups ...client.GroupID) {
+	w.t.Helper()
+	for _, g := range []client.GroupID{"a", "b", "c"} {
+		if slices.Contains(groups, g) {
+			w.hasRules(g, openRule)
+		} else {
+			w.hasRules(g)
+		}
+	}
+}
+
+func TestRulesStayWithTheResourceThatWroteThemLast(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(opened("r", `["a", "b", "c"]`, ""))
+	w.write(opened("r", `["b", "c"]`, ""))
+	w.tofu("plan", "-out=shift")
+	w.tofu("apply", "-parallelism=1", "shift")
+	w.areOpen("b", "c")
+
+	w.write(opened("r", `["b", "c"]`, "create_before_destroy = true"))
+	w.tofu("apply", "-replace=palisade_rules.r[0]")
+	w.areOpen("b", "c")
+
+	// A renaming whose first half is all that one apply gets to, and which is then finished or taken back.
+	for _, step := range [][2]string{{"s", "s"}, {"t", "s"}} {
+		w.write(opened(step[0], `["b", "c"]`, ""))
+		w.tofu("apply", "-target=palisade_rules."+step[0])
+		w.apply(opened(step[1], `["b", "c"]`, ""))
+		w.areOpen("b", "c")
+	}
+	w.apply(abc)
+	w.areOpen()
+}
+
+func TestAReferenceFollowsANameThatChangesHands(t *testing.T) {
+	w := newWorkspace(t)
+	config := func(blue, current string) string {
+		return fmt.Sprintf("\nresource \"palisade_group\" \"blue\" { name = %q }", blue) +
+			groupWith("db", `"ingress tcp/5432 from ${palisade_group.`+current+`.name}" = ""`) +
+			vmWith("db", "groups = [palisade_group.db.id]") + vmWith("old", `groups = ["default", palisade_group.blue.id]`) +
+			vmWith("new", `groups = ["default", palisade_group.`+current+`.name]`) +
+			"\nresource \"palisade_floating_address\" \"f\" { vm = palisade_vm.new.name }"
+	}
+	w.apply(config("app", "blue"))
+	w.apply(config("retired", "green") + "\nresource \"palisade_group\" \"green\" {\n name = \"app\"\n depends_on = [palisade_group.blue]\n}")
+	w.reaches("old", "db", "tcp/5432", false)
+	w.reaches("new", "db", "tcp/5432", true)
+	w.tofu("apply", "-replace=palisade_vm.new")
+	if must(w.VM(t.Context(), "new")).FloatingAddress == "" {
+		t.Error("the address has not followed the VM's name")
+	}
+}
+
+func TestAReplacedGroupGetsTheRulesThatNameIt(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(strings.Replace(groupWith("g", `"`+openRule+`" = ""`), ".id", ".name", 1))
+	w.tofu("apply", "-replace=palisade_group.g")
+	w.hasRules("g", openRule)
+}
+
+func TestAnUpdateAsksOnlyForWhatItsPlanShowed(t *testing.T) {
+	w, ctx := newWorkspace(t), t.Context()
+	config := func(word, vm string) string {
+		return vmWith("a", fmt.Sprintf("labels = { rev = %q }\n lifecycle { ignore_changes = [groups] }", word)) + fmt.Sprintf(`
+resource "palisade_group" "g" {
+  name        = %q
+  description = "first"
+}
+resource "palisade_floating_address" "f" { vm = palisade_vm.a.%s }`, word, vm)
+	}
+	w.apply(config("one", "id"))
+	w.write(config("two", "name"))
+	w.tofu("plan", "-out=saved")
+	must(w.Change(ctx, []client.Edit{
+		{RemoveMember: &client.Member{Group: "default", VM: "a"}},
+		{DetachAddress: must(w.VM(ctx, "a")).FloatingAddress},
+		{UpdateVM: &client.UpdateVM{VM: "a", VMPatch: client.VMPatch{SetLabels: map[string]string{"by": "hand"}}}},
+		{UpdateGroup: &client.UpdateGroup{Group: "one", GroupPatch: client.GroupPatch{Description: new("by hand")}}},
+	}))
+	w.tofu("apply", "saved")
+	if a, g := must(w.VM(ctx, "a")), must(w.Group(ctx, "two")); len(a.Groups) != 0 || a.FloatingAddress != "" || a.Labels["rev"] != "two" || a.Labels["by"] != "hand" || g.Description != "by hand" {
+		t.Errorf("the VM is %+v, and the group %+v", a, g)
+	}
+}
+
+func TestASavedPlanIsRefusedInAnotherTenant(t *testing.T) {
+	w := newWorkspace(t)
+	w.write(vmWith("a", ""))
+	w.tofu("plan", "-out=saved")
+	other := must(operator.CreateTenant(t.Context(), client.TenantSpec{Name: "production"}))
+	token := must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: other.ID}))
+	check(w.WithToken(token.Secret).Save(filepath.Join(w.dir, "config.json")))
+	out, err := w.command("apply", "saved").CombinedOutput()
+	if w.says(string(out), "production"); err == nil || must(operator.Tenant(other.ID).Get(t.Context())).Usage.VMs != 0 {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
+func TestAnAddressThatWasTakenAgainIsLeftAlone(t *testing.T) {
+	w, ctx := newWorkspace(t), t.Context()
+	const address = "203.0.113.201"
+	must(operator.AddPool(ctx, client.PoolSpec{CIDR: address + "/32", Floating: true}))
+	w.apply(fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, address))
+	w.tofu("plan", "-destroy", "-out=saved")
+	must(w.ReleaseAddress(ctx, address))
+	must(w.TakeAddress(ctx, client.FloatingSpec{Pool: address}))
+	w.says(w.tofu("plan"), "1 to add")
+	w.tofu("apply", "saved")
+	must(w.FloatingAddress(ctx, address))
+}
+
+func TestOtherWordsForTheSameKeysKeepTheVM(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(vmWith("a", "") + vmWith("b", `ssh_keys = ["ssh-ed25519 AAAA", "ssh-ed25519 BBBB"]`))
+	b := vmWith("b", `ssh_keys = ["ssh-ed25519 BBBB\n", "ssh-ed25519 AAAA", null]`)
+	w.apply(vmWith("a", "ssh_keys = []\n user_data = \"\"")+b, "0 added, 2 changed, 0 destroyed")
+	for _, bad := range []string{"cpus = 0", "groups = [null]", "labels = { a = null }"} {
+		w.fails("plan", vmWith("a", "user_data = \"new\"\n"+bad)+b)
+	}
+	w.apply(vmWith("a", `ssh_keys = ["ssh-ed25519 AAAA", null]`)+b, "1 added, 0 changed, 1 destroyed")
+}
+
+// asOfRelease030 takes from the state and the cluster what that release did not write.
+func (w *workspace) asOfRelease030() {
+	file := filepath.Join(w.dir, "terraform.tfstate")
+	var state map[string]any
+	check(json.Unmarshal(must(os.ReadFile(file)), &state))
+	for _, r := range state["resources"].([]any) {
+		for _, instance := range r.(map[string]any)["instances"].([]any) {
+			fields := instance.(map[string]any)
+			attributes := fields["attributes"].(map[string]any)
+			fields["private"] = must(json.Marshal(map[string][]byte{ownerKey: must(json.Marshal(attributes["tenant"]))}))
+			for _, name := range []string{"tenant", "owner", "group_ids", "vm_id", "taken"} {
+				delete(attributes, name)
+			}
+		}
+	}
+	check(os.WriteFile(file, must(json.Marshal(state)), 0o600))
+	for _, g := range must(client.All(w.Groups(w.t.Context()))) {
+		must(w.Change(w.t.Context(), []client.Edit{setRules(g.ID, g.Rules, "")}))
+	}
+}
+
+func TestAStateOfRelease030KeepsWorking(t *testing.T) {
+	w := newWorkspace(t)
+	rest := func(groups, vm string) string {
+		return vmWith("v", "groups = "+groups) + "\nresource \"palisade_floating_address\" \"f\" { vm = " + vm + " }"
+	}
+	w.apply(opened("r", `["a", "b", "c"]`, "") + rest(`["default"]`, "palisade_vm.v.id"))
+	w.asOfRelease030()
+	w.tofu("plan", "-detailed-exitcode")
+	w.tofu("plan", "-detailed-exitcode", "-refresh=false")
+	w.write(opened("r", `["b", "c"]`, "") + rest("[]", "null"))
+	w.tofu("apply", "-refresh=false")
+	w.areOpen("b", "c")
+	w.tofu("plan", "-detailed-exitcode")
+	w.tofu("destroy")
+}

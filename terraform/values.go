@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/hashicorp/terraform-plugin-framework/attr"
+	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
+	"github.com/hashicorp/terraform-plugin-framework/types"
+)
+
+// texts returns the strings of a list or set. A null is the empty one.
+func texts(values []attr.Value) (all []string) {
+	for _, value := range values {
+		text, _ := value.(types.String)
+		all = append(all, text.ValueString())
+	}
+	return all
+}
+
+func setOf[T ~string](members []T) types.Set {
+	values := make([]attr.Value, len(members))
+	for i, member := range members {
+		values[i] = types.StringValue(string(member))
+	}
+	return types.SetValueMust(types.StringType, values)
+}
+
+func isKnown(list types.List) bool {
+	return !list.IsUnknown() && !slices.ContainsFunc(list.Elements(), attr.Value.IsUnknown)
+}
+
+// unmarked drops a byte order mark, as the cluster does.
+func unmarked(text string) string { return strings.TrimPrefix(text, "\ufeff") }
+
+// keySet is who a list of SSH keys lets in.
+func keySet(list types.List) (keys []string) {
+	for _, key := range texts(list.Elements()) {
+		if key = strings.TrimSpace(unmarked(key)); key != "" {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// vmValidator refuses in the plan what no request can say, so that no VM is destroyed for a replacement that cannot be made.
+type vmValidator struct{}
+
+func (vmValidator) Description(context.Context) string { return "no null element, and no size under 1" }
+
+func (v vmValidator) MarkdownDescription(ctx context.Context) string { return v.Description(ctx) }
+
+func (vmValidator) ValidateInt64(_ context.Context, in validator.Int64Request, out *validator.Int64Response) {
+	if size := in.ConfigValue; !size.IsNull() && !size.IsUnknown() && size.ValueInt64() < 1 {
+		out.Diagnostics.AddAttributeError(in.Path, "Invalid size", "cpus and memory_mib must be at least 1")
+	}
+}
+
+func (vmValidator) ValidateSet(_ context.Context, in validator.SetRequest, out *validator.SetResponse) {
+	if slices.ContainsFunc(in.ConfigValue.Elements(), attr.Value.IsNull) {
+		out.Diagnostics.AddAttributeError(in.Path, "A group is null", "Leave it out of the list, as compact() does.")
+	}
+}
+
+func (vmValidator) ValidateMap(_ context.Context, in validator.MapRequest, out *validator.MapResponse) {
+	if slices.ContainsFunc(slices.Collect(maps.Values(in.ConfigValue.Elements())), attr.Value.IsNull) {
+		out.Diagnostics.AddAttributeError(in.Path, "A label is null", `Leave it out, or give it the value "".`)
+	}
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+const (
+	// answerGrace is how long an interrupt lets a create wait to learn what it made.
+	answerGrace = 5 * time.Second
+	// askEvery paces the questions to a cluster that is waiting for its hosts.
+	askEvery = 200 * time.Millisecond
+)
+
+// unanswered begins the id of an object whose create got no answer. The rest is the idempotency key, which finds it again.
+const unanswered = "unanswered:"
+
+// commit makes a change that creates an object, and does not wait for hosts.
+// If it gets no verdict, it returns an id that stands in for whatever it may have made.
+func (c *connection) commit(ctx context.Context, edits []client.Edit) (_ *client.Change, standIn string, _ error) {
+	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(answerGrace, cancel) })()
+	for giveUp := time.Now().Add(retryFor); ; {
+		key := rand.Text()
+		change, err := c.Change(patient, edits, client.NoWait(), client.IdempotencyKey(key))
+		if inDoubt(err) || client.CodeOf(err) == client.CodeAlreadyApplied {
+			return nil, unanswered + key, err
+		}
+		if client.CodeOf(err) != client.CodeWindowFull || time.Now().After(giveUp) || pause(ctx) != nil {
+			return change, "", err
+		}
+	}
+}
+
+// recall repeats an unanswered create under its key. That tells what it made, and leaves no attempt that could still take effect.
+func (c *connection) recall(ctx context.Context, standIn string, edits []client.Edit) (_ client.EditResult, made bool, _ error) {
+	change, err := c.Change(ctx, edits, client.NoWait(), client.IdempotencyKey(strings.TrimPrefix(standIn, unanswered)))
+	switch code := client.CodeOf(err); {
+	case err == nil:
+		return change.Results[0], true, nil
+	case inDoubt(err), code == client.CodeForbidden, code == client.CodeKeyReused, code == client.CodeAlreadyApplied:
+		return client.EditResult{}, false, err
+	}
+	return client.EditResult{}, false, nil
+}
+
+func inDoubt(err error) bool {
+	e, ok := errors.AsType[*client.Error](err)
+	return ok && e.InDoubt
+}
+
+// change makes the edits, and waits until they are enforced.
+func (c *connection) change(ctx context.Context, edits ...client.Edit) error {
+	_, err := c.Change(ctx, edits)
+	return err
+}
+
+// awaitEnforced returns when hosts enforce all that has been read so far. A read shows what is committed, which may be ahead of them.
+func (c *connection) awaitEnforced(ctx context.Context) error {
+	var goal client.Version
+	return await(ctx, "hosts do not yet enforce all of the tenant's committed changes", func() (bool, error) {
+		now, err := c.Enforcement(ctx)
+		if err != nil {
+			return false, err
+		}
+		goal = cmp.Or(goal, now.Committed)
+		return now.Enforced >= goal, nil
+	})
+}
+
+// await asks until the answer is yes.
+func await(ctx context.Context, otherwise string, ask func() (bool, error)) error {
+	for giveUp := time.Now().Add(retryFor); ; {
+		if done, err := ask(); done || err != nil {
+			return err
+		}
+		if time.Now().After(giveUp) || pause(ctx) != nil {
+			return fmt.Errorf("%s: try again, or add -refresh=false to make a change meanwhile", otherwise)
+		}
+	}
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-time.After(askEvery):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
