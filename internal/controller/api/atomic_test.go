@@ -62,3 +62,17 @@ func TestAnEditOfRulesAndNameCountsOnce(t *testing.T) {
 	}
 	must(acme.Change(t.Context(), edits))
 }
+
+func TestAMembershipHeedsTheGroupsETagOrTheVMs(t *testing.T) {
+	c, acme := withWeb(t)
+	ctx := t.Context()
+	must(acme.Change(ctx, []client.Edit{{CreateGroup: &client.GroupSpec{Name: "cache"}}, {CreateVM: &client.VMSpec{Name: "db"}}}))
+	oldGroup, oldVM := must(acme.Group(ctx, "cache")).ETag, must(acme.VM(ctx, "db")).ETag
+	must(acme.AddRule(ctx, "cache", rule("ingress any from 0.0.0.0/0")))
+	newGroup := must(acme.Group(ctx, "cache")).ETag
+	for i, try := range [][3]string{{"PUT", oldGroup, "precondition_failed"}, {"PUT", oldVM}, {"DELETE", oldVM, "precondition_failed"}, {"DELETE", newGroup}} {
+		if got := send(t, c, acme.Token.Secret, try[0]+" /v1/tenants/self/groups/cache/members/db", "", "If-Match", try[1]); string(got.err.Code) != try[2] {
+			t.Errorf("%d, %q: got %s", i, try, got.body)
+		}
+	}
+}

@@ -40,7 +40,7 @@ func (s *Server) changeRoutes() {
 			if err != nil {
 				return nil, err
 			}
-			return s.change(ctx, in.Waiting, &state.Change{IfPolicy: version}, in.Body.Edits, 0, func(i int, kind, field string) string {
+			return s.change(ctx, in.Waiting, &state.Change{IfPolicy: version}, in.Body.Edits, condition{}, func(i int, kind, field string) string {
 				return strings.Trim(fmt.Sprintf("edits[%d].%s.%s", i, kind, field), ".")
 			})
 		})
@@ -60,23 +60,42 @@ func (s *Server) changeRoutes() {
 	route(s, op("wait-for-any-change", "GET /v1/changes/{version}", operators, "Wait for any committed change, such as a drain"), s.waitFor)
 }
 
+// condition is the version that a route's group or VM must have, or zero.
+type condition struct {
+	version id.Version
+	ofGroup bool
+}
+
+func (c condition) put(e *state.Edit) {
+	if m := cmp.Or(e.AddMember, e.RemoveMember); m != nil && c.ofGroup {
+		m.IfGroup = c.version
+	} else {
+		e.IfVersion = cmp.Or(e.IfVersion, c.version)
+	}
+}
+
 // editOne serves a route that stands for one edit. The edit's field called body is the request's body.
 func (s *Server) editOne(ctx context.Context, in *Editing, body string, edit client.Edit) (*reply[client.Change], error) {
-	version, err := parseETag(in.IfMatch)
+	r, tag := callerOf(ctx).request, in.IfMatch
+	hasGroup, hasVM := r.PathValue("group") != "", r.PathValue("vm") != ""
+	if hasVM {
+		tag = strings.Replace(tag, vmMark, "", 1)
+	}
+	version, err := parseETag(tag)
 	if err != nil {
 		return nil, err
 	}
-	change := &state.Change{}
-	if r := callerOf(ctx).request; r.PathValue("group") == "" && r.PathValue("vm") == "" {
-		change.IfPolicy, version = version, 0
+	change, when := &state.Change{}, condition{version: version, ofGroup: hasGroup && tag == in.IfMatch}
+	if !hasGroup && !hasVM {
+		change.IfPolicy, when.version = version, 0
 	}
-	return s.change(ctx, in.Waiting, change, []client.Edit{edit}, version, func(_ int, _, field string) string {
+	return s.change(ctx, in.Waiting, change, []client.Edit{edit}, when, func(_ int, _, field string) string {
 		return strings.TrimPrefix(field, body+".")
 	})
 }
 
 // change compiles edits into a change and commits it. locate gives the place in the request of an edit's field.
-func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, edits []client.Edit, ifVersion id.Version,
+func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, edits []client.Edit, when condition,
 	locate func(edit int, kind, field string) string) (*reply[client.Change], error) {
 	if len(edits) == 0 || len(edits) > state.MaxEdits {
 		return nil, fail(client.CodeInvalid, "edits", "a change has from 1 to %d edits, and this one has %d", state.MaxEdits, len(edits))
@@ -95,8 +114,7 @@ func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, ed
 			return nil, err
 		}
 		for len(origins) < len(change.Edits) {
-			edit := &change.Edits[len(origins)]
-			edit.IfVersion = cmp.Or(edit.IfVersion, ifVersion)
+			when.put(&change.Edits[len(origins)])
 			origins = append(origins, origin{i, kind})
 		}
 	}
@@ -186,6 +204,11 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 }
 
 func etag(v id.Version) string { return `"` + strconv.FormatUint(uint64(v), 10) + `"` }
+
+// vmMark tells a VM's etag from a group's, since a membership's routes take either.
+const vmMark = "vm-"
+
+func vmETag(v id.Version) string { return `"` + vmMark + etag(v)[1:] }
 
 // parseETag reads If-Match. Zero means that there is no condition.
 func parseETag(text string) (id.Version, error) {

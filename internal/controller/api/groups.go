@@ -97,7 +97,7 @@ func (s *Server) listGroups(ctx context.Context, in *struct {
 				break
 			}
 		}
-		return page(c, st, groups, func(g *state.Group) client.Group { return describeGroup(st, g) }), nil
+		return page(c, st, groups, func(g *state.Group) client.Group { return describeGroup(st, g) }), c.continues(st, &in.Paged)
 	})
 }
 

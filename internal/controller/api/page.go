@@ -45,6 +45,18 @@ func (c *caller) cursor(key string) string {
 	return base64.RawURLEncoding.EncodeToString(append(sum, key...))
 }
 
+// continues refuses the cursor of a list of VMs or groups that could now skip or repeat one.
+func (c *caller) continues(st *state.State, in *Paged) error {
+	if !st.Continues(c.tenant, in.last) {
+		return listChanged()
+	}
+	return nil
+}
+
+func listChanged() error {
+	return fail(client.CodeConflict, "cursor", "the list has changed since that page: start again")
+}
+
 // page converts a page of the state's objects.
 func page[S, T any](c *caller, st *state.State, p state.Page[S], convert func(S) T) client.Page[T] {
 	out := client.Page[T]{Items: make([]T, len(p.Items)), Next: c.cursor(p.Next), Version: client.Version(st.Ledger().Version())}
@@ -58,7 +70,7 @@ func page[S, T any](c *caller, st *state.State, p state.Page[S], convert func(S)
 func pageOf[T any](all []T, in *Paged, key func(T) string) (state.Page[T], error) {
 	last := slices.IndexFunc(all, func(item T) bool { return key(item) == in.last })
 	if last < 0 && in.last != "" {
-		return state.Page[T]{}, fail(client.CodeConflict, "cursor", "the list has changed since that page: start again")
+		return state.Page[T]{}, listChanged()
 	}
 	if all = all[last+1:]; len(all) <= in.Limit {
 		return state.Page[T]{Items: all}, nil

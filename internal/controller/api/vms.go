@@ -97,7 +97,7 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 				found.Items = append(found.Items, v)
 			}
 		}
-		return c.vmPage(st, found), nil
+		return c.vmPage(st, found), c.continues(st, &in.Paged)
 	})
 }
 
@@ -138,7 +138,7 @@ func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
 		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
 		State: client.VMState(status), Stopped: v.Stopped, Reason: reason, AtFlowLimit: reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
 		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
-		Created: v.Created.Time(), ETag: etag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v),
+		Created: v.Created.Time(), ETag: vmETag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v),
 	}
 	if v.Floating != 0 {
 		out.FloatingAddress = v.Floating.String()

@@ -62,6 +62,7 @@ func (w *write) change(c *Change) *Error {
 	follows := len(ops) == 0 || w.restatesPending(c, ed, ops)
 	w.storeTaken(ed)
 	w.store(ed.draft, e)
+	w.noteRenames(e)
 	w.storeAsked(ed.draft)
 	quarantines := ed.tenant.Quarantines
 	ed.tenant.Quarantines = ed.quarantines

@@ -78,7 +78,7 @@ func TestAnotherTenantsObjectsLookMissing(t *testing.T) {
 	for _, e := range []Edit{
 		{DeleteGroup: &group}, {DeleteVM: &v}, addRule("web", peer),
 		{RemoveRule: &RemoveRule{Group: named("web"), ID: theirs.Rules[0]}},
-		{AddMember: &Member{named("web"), v}}, {AddMember: &Member{group, VMRef{Name: "a"}}},
+		{AddMember: &Member{Group: named("web"), VM: v}}, {AddMember: &Member{Group: group, VM: VMRef{Name: "a"}}},
 	} {
 		f.refused(Command{Actor: token, Change: f.edits(e).Change}, CodeNotFound)
 	}
@@ -217,7 +217,7 @@ func TestPagesSurviveChurn(t *testing.T) {
 		if page.Next == "" {
 			break
 		}
-		f.change(deleteVM(page.Items[2].Name), createVM("a"+page.Next, "default"))
+		f.change(deleteVM(page.Items[2].Name), createVM("a"+page.Items[2].Name, "default"))
 	}
 	equal(t, "VMs", strings.Join(names, " "), "m-1 m-2 m-3 m-4 m-5 m-6 m-7 m-8 m-9")
 

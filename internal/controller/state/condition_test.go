@@ -34,6 +34,7 @@ func TestNoConditionIsLoggedWhileAnEarlierReleaseFollows(t *testing.T) {
 		{Expired: []TokenID{1}},
 		{DeleteTenant: &DeleteTenant{IfEmpty: true}},
 		{Change: &Change{Edits: []Edit{{AddRule: &AddRule{KeepDescription: true}}}}},
+		{Change: &Change{Edits: []Edit{{RemoveMember: &Member{IfGroup: 1}}}}},
 	} {
 		equal(t, "refused", c.Unrevise() != nil, true)
 	}
@@ -43,6 +44,7 @@ func TestWhatIsNotPackedIsNotLost(t *testing.T) {
 	for _, c := range []*Command{
 		{Change: &Change{IgnoreMembers: true, Edits: []Edit{addRule("g", allowAll)}}},
 		{Change: &Change{Edits: []Edit{{AddRule: &AddRule{KeepDescription: true}}}}},
+		{Change: &Change{Edits: []Edit{{RemoveMember: &Member{IfGroup: 1}}}}},
 	} {
 		equal(t, "the same", reflect.DeepEqual(must(Decode(c.Encode())), c), true)
 	}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -63,6 +65,11 @@ type Edit struct {
 	Release *policy.Addr `cbor:"22,keyasint,omitzero"`
 }
 
+func (e Edit) checksMembersGroup() bool {
+	m := cmp.Or(e.AddMember, e.RemoveMember)
+	return m != nil && m.IfGroup != 0
+}
+
 func (e Edit) keepsDescription() bool { return e.AddRule != nil && e.AddRule.KeepDescription }
 
 func (e Edit) setsOwner() bool { return e.SetRules != nil && e.SetRules.Owner != nil }
@@ -117,6 +124,8 @@ type SetRules struct {
 type Member struct {
 	Group GroupRef `cbor:"1,keyasint"`
 	VM    VMRef    `cbor:"2,keyasint"`
+	// IfGroup is Edit.IfVersion for the group.
+	IfGroup id.Version `cbor:"80,keyasint,omitempty"`
 }
 
 // CreateVM makes one VM, or Count alike.

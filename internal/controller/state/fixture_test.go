@@ -220,8 +220,12 @@ func addRule(g string, r RuleSpec) Edit { return Edit{AddRule: &AddRule{Group: n
 func removeRule(g string, r RuleSpec) Edit {
 	return Edit{RemoveRule: &RemoveRule{Group: named(g), Rule: &r}}
 }
-func addMember(g, v string) Edit    { return Edit{AddMember: &Member{named(g), VMRef{Name: v}}} }
-func removeMember(g, v string) Edit { return Edit{RemoveMember: &Member{named(g), VMRef{Name: v}}} }
+func addMember(g, v string) Edit {
+	return Edit{AddMember: &Member{Group: named(g), VM: VMRef{Name: v}}}
+}
+func removeMember(g, v string) Edit {
+	return Edit{RemoveMember: &Member{Group: named(g), VM: VMRef{Name: v}}}
+}
 func renameGroup(g, name string) Edit {
 	return Edit{UpdateGroup: &UpdateGroup{Group: named(g), Name: &name}}
 }

@@ -64,7 +64,7 @@ func keepPacked(c *Command) {
 	}
 	c.Change.IgnoreMembers = false
 	for i, e := range c.Change.Edits {
-		e.AddRule.KeepDescription = false
+		e.AddRule.KeepDescription, e.AddMember.IfGroup, e.RemoveMember.IfGroup = false, 0, 0
 		c.Change.Edits[i] = Edit{IfVersion: e.IfVersion, AddRule: e.AddRule, RemoveRule: e.RemoveRule, AddMember: e.AddMember, RemoveMember: e.RemoveMember}
 	}
 }

@@ -129,6 +129,9 @@ func (ed *editor) setMember(m *Member, in bool) *Error {
 	if err != nil {
 		return err
 	}
+	if m.IfGroup != 0 && m.IfGroup != g.Version {
+		return mismatch("group "+g.Name, g.Version, m.IfGroup)
+	}
 	v, err := ed.editVM(m.VM)
 	if err != nil {
 		return err

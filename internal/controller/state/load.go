@@ -43,6 +43,7 @@ func Load(in io.Reader) (*State, error) {
 	for _, h := range l.hosts {
 		l.updateHost(h, func() {})
 	}
+	l.loaded = l.ledger.Version()
 	return l.State, nil
 }
 

@@ -13,7 +13,7 @@ import (
 
 // Lists are in the order of names, or of ids where they say so. A cursor is the
 // key of the last item returned, so objects that come and go shift no page.
-// The empty cursor starts a list.
+// The empty cursor starts a list. For objects that can be renamed, see pageByName.
 
 // Tenant returns a tenant by id.
 func (s *State) Tenant(target id.Tenant) (Tenant, bool) {
@@ -53,7 +53,10 @@ func (s *State) Groups(owner id.Tenant, cursor string, limit int) Page[*Group] {
 	if t == nil {
 		return Page[*Group]{}
 	}
-	return page(&t.groupNames, cursor, limit, fold.Text, func(_ string, g id.Group) (*Group, bool) { return s.findGroup(g), true })
+	return pageByName(s, &t.groupNames, &t.groupRenames, cursor, limit, func(_ string, key id.Group) (*Group, bool) {
+		g := s.findGroup(key)
+		return g, g != nil
+	})
 }
 
 // MemberCount returns how many VMs are in a group.
@@ -98,9 +101,9 @@ func (s *State) VMs(owner id.Tenant, cursor string, limit int, keep func(*VM) bo
 	if t == nil {
 		return Page[*VM]{}
 	}
-	return page(&t.vmNames, cursor, limit, fold.Text, func(_ string, key id.VM) (*VM, bool) {
+	return pageByName(s, &t.vmNames, &t.vmRenames, cursor, limit, func(_ string, key id.VM) (*VM, bool) {
 		v := s.FindVM(key)
-		return v, keep == nil || keep(v)
+		return v, v != nil && (keep == nil || keep(v))
 	})
 }
 

@@ -39,6 +39,8 @@ func (c *Command) Unrevise() *Error {
 		return untilUpgraded("delete expired tokens")
 	case c.DeleteTenant != nil && c.DeleteTenant.IfEmpty:
 		return untilUpgraded("delete a tenant only if it has no VMs (--with-vms deletes it in any case)")
+	case c.Change != nil && slices.ContainsFunc(c.Change.Edits, Edit.checksMembersGroup):
+		return untilUpgraded("hold a group's etag against a change of its members")
 	case c.Change != nil && slices.ContainsFunc(c.Change.Edits, Edit.keepsDescription):
 		return untilUpgraded("carry a rule's description over (give it, with --description)")
 	case c.Change != nil && slices.ContainsFunc(c.Change.Edits, Edit.setsOwner):

@@ -56,6 +56,7 @@ type State struct {
 	imageUses   map[string]int
 	openHosts   *btree.BTreeG[slot]
 	asked       *btree.BTreeG[askedVM]
+	loaded      id.Version // of the snapshot that it came from, if any
 	ruleCount   int
 	atFlowLimit int // VMs
 }
@@ -65,6 +66,9 @@ type tenant struct {
 	vmNames    btree.Map[string, id.VM]
 	groupNames btree.Map[string, id.Group]
 	floating   btree.Map[policy.Addr, *Floating]
+
+	vmRenames    renames[id.VM]
+	groupRenames renames[id.Group]
 }
 
 type host struct {
