@@ -15,9 +15,9 @@ Bug 50. Found by model testers of the operator's tools, of a recorded load and o
   The lease model had this first, and catches three ways to get it wrong.
 
 **Tests.** `TestAPanelIsNamedAndMendedDuringAHold`, `TestNoRackKeepsMoreSeatsThanItMust`, `TestWitnessesVouchThroughTheirAgentsRestarts`, `TestAWitnessDoesNotResumeFromAnOldRoster` and two mutants.
+The simulation's seeds no longer excuse a host for witnesses whose agents have restarted one after another.
 
 **Cost.** A witness writes about 20 bytes for each host, up to four times a second while hosts join or are fenced. A hold has a panel only once all controllers are upgraded.
 
 **What is left.** An agent that is killed within about a quarter second of a join or a fence, or cannot write its disk, does not resume.
 With two racks, one has three seats. Four seats would survive either rack, but an outage would then bear the loss of one witness and not two.
-The simulation's random seeds still excuse an outage in which most witnesses restart.

@@ -106,13 +106,13 @@ func (w *world) noteOutage(witnesses bool) {
 }
 
 // witnessesWell reports whether each panel that a host may know has a majority that is healthy,
-// and has had time for a replica to renew it since its last fault.
-func (w *world) witnessesWell() bool {
+// and has been served by the controllers for so long since its last fault.
+func (w *world) witnessesWell(rested time.Duration) bool {
 	ledger := w.truth.Ledger()
 	well := func(p rollout.Panel) bool {
 		n := 0
 		for _, h := range w.hosts {
-			if p.Has(h.id) && h.excused == 0 && h.faults == 0 && h.rested >= renewal {
+			if p.Has(h.id) && h.excused == 0 && h.faults == 0 && h.rested >= rested {
 				n++
 			}
 		}
@@ -129,13 +129,13 @@ func (w *world) assess() {
 	if w.controlFaults > 0 && w.lone == nil {
 		w.noteOutage(false)
 	}
-	witnesses := w.witnessesWell()
-	if !witnesses {
+	if !w.witnessesWell(renewal) {
 		w.noteOutage(true)
 	}
 	if w.serving() {
 		return
 	}
+	witnesses := w.witnessesWell(0) // they vouch through a mild fault, with no controller
 	for _, h := range w.hosts {
 		// One that is not healthy yet may have been fenced, and cannot join again without the controllers.
 		if !witnesses || h.excused != 0 {

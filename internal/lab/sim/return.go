@@ -44,7 +44,7 @@ func (w *world) checkReturn() {
 func (w *world) expectServed(h *host, controlEvents int) {
 	since := w.now
 	w.after(returnTime, func() {
-		if controlEvents == w.controlEvents && !h.shaken() && w.witnessesWell() && h.renewedAt < since {
+		if controlEvents == w.controlEvents && !h.shaken() && w.witnessesWell(renewal) && h.renewedAt < since {
 			w.fail(Reconnected, "%s is not served %v after the controllers' return", h.name, returnTime)
 		}
 	})
