@@ -203,6 +203,19 @@ func TestWhatCannotBeWrittenIsKeptUntilItCan(t *testing.T) {
 	wantWhole(t, s, 0, 200)
 }
 
+func TestABacklogMakesSegmentsOfTheUsualSize(t *testing.T) {
+	s := open(t, t.TempDir(), 1<<20)
+	var backlog []state.Record
+	for v := range id.Version(8000) {
+		backlog = append(backlog, recordAt(v+1))
+	}
+	s.Add(8000, backlog)
+	s.Flush()
+	if wantWhole(t, s, 0, 8000); len(s.sealed) < 4 {
+		t.Errorf("it made %d", len(s.sealed))
+	}
+}
+
 func dated(s *Store, seconds ...int) (at func(int) state.Time) {
 	at = func(second int) state.Time { return state.TimeOf(began.Add(time.Duration(second) * time.Second)) }
 	for i, second := range seconds {

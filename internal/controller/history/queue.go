@@ -173,17 +173,33 @@ func (s *Store) writeRuns() error {
 			}
 			s.reached = max(s.reached, r.after)
 		}
-		if r.through > s.reached {
-			fresh, _ := slices.BinarySearchFunc(r.records, s.reached+1, func(r state.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
-			if err := s.write(r.records[fresh:], r.through); err != nil {
+		for r.through > s.reached {
+			if err := s.write(s.nextOf(r)); err != nil {
 				return errors.Join(err, s.sealOpen()) // another file may do better
+			}
+			if s.open.size() >= s.fullSegment() {
+				if err := s.sealOpen(); err != nil {
+					return err
+				}
 			}
 		}
 	}
-	if s.unwritten = nil; s.open != nil && (s.open.Old || s.open.size() >= s.fullSegment()) {
+	if s.unwritten = nil; s.open != nil && s.open.Old {
 		return s.sealOpen()
 	}
 	return nil
+}
+
+// nextOf returns as much of a run as is to be written at once, so that a backlog makes segments of the usual size.
+func (s *Store) nextOf(r *run) ([]state.Record, id.Version) {
+	fresh, _ := slices.BinarySearchFunc(r.records, s.reached+1, func(r state.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
+	records, bytes := r.records[fresh:], 0
+	for i := 1; i < len(records) && !r.old; i++ {
+		if bytes += weigh(0, records[i-1:i]); int64(bytes) > s.fullSegment() && records[i].Version > records[i-1].Version {
+			return records[:i], records[i].Version - 1
+		}
+	}
+	return records, r.through
 }
 
 func (s *Store) write(records []state.Record, through id.Version) (err error) {

@@ -54,6 +54,7 @@ func (s *Store) Prune(now time.Time, ran time.Duration) {
 	s.expire(now, ran)
 	s.rewriting.Unlock()
 	for s.room() < 0 && !s.stopped.Load() && s.makeRoom() {
+		s.flushSoon() // this may take long
 	}
 }
 
