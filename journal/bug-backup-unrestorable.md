@@ -8,6 +8,6 @@ Bug 31. Found by a model tester of the operator's tools.
 
 **Fix.** An export checks each segment and leaves a damaged one out. An import passes over one, so such files from 0.3.0 restore too. Both commands load the state before they write, and all three name the gaps. `salvage` also refuses to replace a newer backup of its cluster.
 
-**Tests.** `TestDamagedHistoryCostsABackupOneNamedGap`, `TestAStateThatNeverBeganIsNoBackup`.
+**Tests.** `TestDamagedHistoryCostsABackupOneNamedGap`, `TestAStateThatNeverBeganIsNoBackup`, `TestSalvageKeepsABetterBackup`.
 
 **Cost.** `backup` holds the state in the CLI's memory. One bad entry costs its whole segment, of up to 16 MiB, unless another controller has it.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"iter"
 	"net/netip"
 	"slices"
 	"strings"
@@ -106,6 +107,8 @@ type question struct {
 	proto    policy.Proto
 	port     uint16
 	traffic  string
+	// machines is, for a question about the past, what state.Machines gave then.
+	machines iter.Seq[policy.Endpoint]
 	via      policy.Addr // the floating address by which the outside calls to
 }
 
@@ -273,14 +276,19 @@ func (q *question) barred(d policy.Direction, self end) policy.Verdict {
 	}
 	var fleet policy.Fleet
 	if self.vm == nil {
-		fleet.Network, _ = q.st.Ledger().Network()
 		fleet.Pools = q.st.PoolPrefixes() // for a question about the past, those of its time
-		portKnown := false
-		for h := range q.st.Ledger().Hosts() {
-			// One host that has the address, and one that has the port, tell as much as thousands.
-			if h.Tunnel.Addr == self.addr || h.Tunnel.Port == q.port && !portKnown {
-				fleet.Route(policy.Route{Host: h.ID, Tunnel: h.Tunnel})
-				portKnown = portKnown || h.Tunnel.Port == q.port
+		machines, portKnown := q.machines, false
+		if machines == nil {
+			machines = q.st.Machines
+		}
+		for m := range machines {
+			// One machine that has the address, and one host that has the port, tell as much as thousands.
+			if m.Addr == self.addr {
+				fleet.Controllers = []policy.Addr{m.Addr}
+			}
+			if m.Port != 0 && m.Port == q.port && !portKnown {
+				fleet.Route(policy.Route{Host: 1, Tunnel: m})
+				portKnown = true
 			}
 		}
 	}

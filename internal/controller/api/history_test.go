@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 func trail(t *testing.T, tenant *client.TenantClient, q client.AuditQuery) (texts []string) {
@@ -213,6 +214,31 @@ func TestThePastHasThePoolsOfItsTime(t *testing.T) {
 	for at, want := range map[time.Time]bool{before: true, tick(): false} {
 		if got := must(acme.ExplainAt(ctx, client.AtTime(at), "a", "10.70.0.1", "tcp/1")); got.Allowed != want {
 			t.Errorf("got %+v, want allowed: %v", got, want)
+		}
+	}
+}
+
+func TestThePastHasTheMachinesOfItsTime(t *testing.T) {
+	c, acme := withVM(t)
+	ctx := t.Context()
+	must(acme.AddRule(ctx, "web", rule("egress tcp/1 to 0.0.0.0/0")))
+	allowed := map[time.Time][2]bool{tick(): {true, true}}
+	c.AddHost("host-4")
+	allowed[tick()] = [2]bool{false, true}
+	controller := &state.Controller{Node: 70, Name: "ctl", APIAddr: "192.0.2.7:1", HostsAddr: "192.0.2.7:2", PeerAddr: "192.0.2.7:3"}
+	must(c.Submit(ctx, &state.Command{PutController: controller}))
+	allowed[tick()] = [2]bool{false, false}
+	must(c.Operator.RevokeHost(ctx, "host-4"))
+	c.Fence("host-4")
+	c.Fence("host-4")
+	must(0, c.Operator.RemoveHost(ctx, "host-4"))
+	allowed[tick()] = [2]bool{true, false}
+	must(c.Submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: 70}}))
+	for at, want := range allowed {
+		for i, to := range []string{"198.18.0.4", "192.0.2.7"} {
+			if got := must(acme.ExplainAt(ctx, client.AtTime(at), "a", to, "tcp/1")); got.Allowed != want[i] || !got.InForce {
+				t.Errorf("to %s: got %+v, want allowed: %v", to, got, want[i])
+			}
 		}
 	}
 }

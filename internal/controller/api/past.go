@@ -85,7 +85,7 @@ func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Add
 // explainAt answers a question that lacks its state and its ends.
 func (s *Server) explainAt(ctx context.Context, moment string, q question, from, to string) (*reply[client.Explanation], error) {
 	out := &reply[client.Explanation]{}
-	keys := []history.Key{history.Tenant(q.tenant), history.Tenant(id.Fleet)} // pools are the operators'
+	keys := []history.Key{history.Tenant(q.tenant), history.Tenant(id.Fleet), history.Machines} // pools are the operators'
 	return out, s.lookBack(ctx, moment, keys, func(ctx context.Context, v *history.View, past *history.Past, at state.Time) (err error) {
 		e := excerpt{past, state.Excerpt{Version: past.Version, Groups: map[id.Group]*state.Group{}}}
 		e.Tenant = state.Tenant{ID: q.tenant, Quarantines: past.Quarantines(ctx, q.tenant)}
@@ -95,6 +95,11 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 		if q.to, err = e.addEnd(ctx, "to", to); err != nil || past.Err != nil {
 			return err
 		}
+		machines, known := []policy.Endpoint(nil), true
+		if q.from.vm == nil || q.to.vm == nil {
+			machines, known = past.Machines(ctx)
+		}
+		q.machines = slices.Values(machines)
 		s.backend.Peek(func(st *state.State) {
 			if q.st = st.With(&e.Excerpt); q.followFloating() {
 				out.Body = q.judge()
@@ -109,6 +114,9 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 			if out.Body.Allowed && end.vm != nil && end.vm.Stopped {
 				out.Body.Obstacles = append(out.Body.Obstacles, fmt.Sprintf("VM %s was stopped", end))
 			}
+		}
+		if !known && (q.from.vm == nil || q.to.vm == nil) {
+			out.Body.Obstacles = append(out.Body.Obstacles, "the addresses that hosts and controllers had then are not known, since release 0.3.0 did not record them: this goes by later ones")
 		}
 		rollouts, err := s.rolloutsAt(ctx, v, q.tenant, past.Version, at)
 		out.Body.Version, out.Body.Obstacles = client.Version(past.Version), append(out.Body.Obstacles, rollouts...)

@@ -33,6 +33,7 @@ const (
 	quarantineKey
 	confirmationKey
 	rulesKey
+	machinesKey
 )
 
 // Tenant finds all that was done to a tenant, or to id.Fleet.
@@ -49,6 +50,9 @@ func VM(t id.Tenant, v id.VM) Key { return Key{kind: vmKey, tenant: t, number: u
 
 // Address finds when an address changed hands.
 func Address(a policy.Addr) Key { return Key{kind: addressKey, number: uint64(a)} }
+
+// Machines finds changes to the addresses of hosts and controllers.
+var Machines = Key{kind: machinesKey}
 
 // rulesOf finds changes to a group and its rules, however many its members have had.
 func rulesOf(t id.Tenant, g id.Group) Key { return Key{kind: rulesKey, tenant: t, number: uint64(g)} }
@@ -76,7 +80,10 @@ func eachKey(r *state.Record, add func(Key)) {
 	for _, v := range r.Confirms {
 		add(confirmation(t, v))
 	}
-	if r.Confirms != nil {
+	if r.Machines != nil {
+		add(Machines)
+	}
+	if r.Confirms != nil || r.Machines != nil && r.What == "" {
 		return
 	}
 	add(Tenant(t))

@@ -178,6 +178,32 @@ func (p *Past) Quarantines(ctx context.Context, t id.Tenant) (cut []state.Quaran
 	return cut
 }
 
+// Machines returns what state.Machines gave. If that is not known, it returns the earliest list that is.
+func (p *Past) Machines(ctx context.Context) (machines []policy.Endpoint, known bool) {
+	count := map[policy.Endpoint]int{}
+	p.since(ctx, Machines, func(st *state.State) {
+		known = st.Revised()
+		for m := range st.Machines {
+			count[m]++
+		}
+	}, func(r *state.Record) bool {
+		known = known && !r.Machines.First
+		for _, m := range r.Machines.Came {
+			count[m]--
+		}
+		for _, m := range r.Machines.Left {
+			count[m]++
+		}
+		return true
+	})
+	for m, n := range count {
+		if n > 0 {
+			machines = append(machines, m)
+		}
+	}
+	return machines, known
+}
+
 // Group returns the name and the rules, in no order, of a group that existed. Their peers may have later names.
 func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string, rules []state.NamedRule) {
 	var later []state.NamedRule // the whole list, at some later version

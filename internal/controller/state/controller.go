@@ -99,6 +99,7 @@ func (w *write) setControllers(controllers []*Controller) {
 	w.controllers = controllers
 	if now := w.controllerIPs(); !slices.Equal(was, now) {
 		w.ledger.SetControllers(now)
+		w.recordMachines(withoutPorts(was), withoutPorts(now))
 	}
 }
 

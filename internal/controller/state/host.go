@@ -174,6 +174,7 @@ func (w *write) removeHost(h *host) *Error {
 	if h.VMs > 0 {
 		return refuse(CodeInUse, "host", "host %s still has %d VMs; drain it first", h.Name, h.VMs)
 	}
+	tunnel := w.tunnelOf(h.ID)
 	if err := w.ledger.RemoveHost(h.ID); err != nil {
 		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
 	}
@@ -181,6 +182,7 @@ func (w *write) removeHost(h *host) *Error {
 	w.hostNames.Delete(fold.Text(h.Name))
 	delete(w.hosts, h.ID)
 	w.record(id.Fleet, fmt.Sprintf("remove host %s (%s)", h.Name, h.ID))
+	w.recordMachines(tunnel, nil)
 	return nil
 }
 

@@ -29,6 +29,9 @@ type Record struct {
 	// Deleted is the tenant's name, in its last record.
 	Deleted string `cbor:"13,keyasint,omitempty"`
 
+	// Machines is alone in its record, but for the first.
+	Machines *MachineChange `cbor:"90,keyasint,omitempty"`
+
 	// Waits says that a later record Confirms this one. That has nothing else but a version, a time and a tenant.
 	Waits    bool         `cbor:"14,keyasint,omitempty"`
 	Confirms []id.Version `cbor:"15,keyasint,omitempty"`

@@ -28,7 +28,7 @@ func (w *write) revise() {
 func (w *write) finishUpgrade() {
 	if !w.Revised() {
 		w.revise()
-		w.record(id.Fleet, "finish the controllers' upgrade to release 0.3.1")
+		w.record(id.Fleet, "finish the controllers' upgrade to release 0.3.1").Machines = &MachineChange{First: true}
 	}
 }
 

@@ -75,7 +75,13 @@ func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 }
 
 func (w *write) rollOut(c *rollout.Command) {
+	var joining id.Host
+	if c.Join != nil {
+		joining = c.Join.Host
+	}
+	tunnel := w.tunnelOf(joining)
 	outcome := w.ledger.Apply(c)
+	w.recordMachines(tunnel, w.tunnelOf(joining))
 	w.result.Outcome = outcome
 	w.addresses.freed = append(w.addresses.freed, outcome.Freed...)
 	for _, h := range slices.Concat(outcome.Joined, outcome.Fenced, outcome.Lost) {

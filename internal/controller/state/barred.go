@@ -1,0 +1,52 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// MachineChange is how the list of Machines changed.
+type MachineChange struct {
+	Came []policy.Endpoint `cbor:"1,keyasint,omitempty"`
+	Left []policy.Endpoint `cbor:"2,keyasint,omitempty"`
+	// First says that no earlier change was recorded.
+	First bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, each address of a controller.
+func (s *State) Machines(yield func(policy.Endpoint) bool) {
+	network, _ := s.ledger.Network()
+	for _, m := range withoutPorts(network.Controllers) {
+		if !yield(m) {
+			return
+		}
+	}
+	for h := range s.ledger.Hosts() {
+		if h.Tunnel != (policy.Endpoint{}) && !yield(h.Tunnel) {
+			return
+		}
+	}
+}
+
+func withoutPorts(addrs []policy.Addr) (machines []policy.Endpoint) {
+	for _, a := range addrs {
+		machines = append(machines, policy.Endpoint{Addr: a})
+	}
+	return machines
+}
+
+func (s *State) tunnelOf(host id.Host) []policy.Endpoint {
+	if h := s.ledger.Host(host); h != nil && h.Tunnel != (policy.Endpoint{}) {
+		return []policy.Endpoint{h.Tunnel}
+	}
+	return nil
+}
+
+// recordMachines leaves a record that no trail shows. Release 0.3.0 would show a copy of it as an empty entry.
+func (w *write) recordMachines(left, came []policy.Endpoint) {
+	if w.Revised() && !slices.Equal(left, came) {
+		w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Machines: &MachineChange{Came: came, Left: left}})
+	}
+}
