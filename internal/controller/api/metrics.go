@@ -99,7 +99,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	flag("has_leader", "Whether this controller knows of a leader.", cluster.Leader != 0)
 	flag("is_leader", "Whether this controller leads.", cluster.Leader == cluster.ID)
 	gauge("term", "The consensus term, which grows with each election.", float64(cluster.Term), nil)
+	gauge("commit_wait_seconds", "How long this controller has waited for any write to commit. A scrape makes one if none has lately.", g.backend.Consensus().CommitWait().Seconds(), nil)
 
+	// A follower that is cut off, or catching up, knows these as they once were. So the alerts take the leader's.
 	fleet := g.backend.Fleet()
 	hosts := map[rollout.HostState]int{}
 	var lag, oldest time.Duration
@@ -121,7 +123,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("host_lag_max_seconds", "The age of the oldest change that some host has yet to acknowledge.", lag.Seconds(), nil)
 	gauge("changes_pending", "Changes that are committed and not yet enforced.", float64(fleet.Pending), nil)
 	gauge("oldest_rollout_seconds", "The age of the oldest change that is not yet enforced.", oldest.Seconds(), nil)
-	flag("witnesses_answer", "Whether enough witnesses are in touch for a dead host to be waited out.", fleet.WitnessesAnswer)
+	flag("witnesses_answer", "Whether enough witnesses are in touch for a dead host to be waited out.", len(fleet.SilentWitnesses) == 0)
 
 	var counts state.Counts
 	var version float64

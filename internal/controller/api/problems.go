@@ -24,9 +24,11 @@ const (
 	namedInProblem = 5
 )
 
-func controllerProblems(st *state.State, cluster consensus.Status, rollCall []consensus.Peer, quorum bool) (problems []string) {
+func controllerProblems(st *state.State, cluster consensus.Status, rollCall []consensus.Peer, quorum, commits bool) (problems []string) {
 	if !quorum {
 		problems = append(problems, fmt.Sprintf("controller %s has no quorum: it can change nothing, cannot tell how the hosts are, and gives the counts that it last knew", controllerName(st, cluster.ID)))
+	} else if !commits {
+		problems = append(problems, fmt.Sprintf("no write has committed within %v, though reads are answered", consensus.LagAllowed))
 	}
 	for _, c := range st.Controllers() {
 		if c.Key != [32]byte{} { // a joiner clears it as its last step
@@ -37,8 +39,12 @@ func controllerProblems(st *state.State, cluster consensus.Status, rollCall []co
 		switch name := controllerName(st, p.ID); {
 		case !p.Reachable:
 			problems = append(problems, fmt.Sprintf("controller %s cannot be reached", name))
+		case p.DiskStuck && (p.Behind > 0 || !commits):
+			problems = append(problems, fmt.Sprintf("controller %s cannot write its log: check the disk of its data folder", name))
 		case !p.Sure && slices.ContainsFunc(cluster.Members, func(m consensus.Member) bool { return m.ID == p.ID && m.Voter }):
 			problems = append(problems, fmt.Sprintf("controller %s has restarted, and counts towards no majority until it has caught up", name))
+		case p.Behind > 0:
+			problems = append(problems, fmt.Sprintf("controller %s is over %v behind the log: check its disk, load and network", name, consensus.LagAllowed))
 		}
 	}
 	return problems
@@ -56,6 +62,10 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 	}
 	// An awaited host may still pass traffic, on a lease that the controllers know nothing of.
 	awaited := func(h rollout.HostStatus) bool { return h.Awaited }
+	cutOff := func(h rollout.HostStatus) bool {
+		record, _ := st.Host(h.Host)
+		return record.CutOff
+	}
 	if st.Ledger().Held() && !slices.ContainsFunc(fleet.Hosts, awaited) {
 		problems = append(problems, fmt.Sprintf("nothing is confirmed and no address is handed out for up to %v more, while leases from before the restore or upgrade run out", timing.Lease))
 	}
@@ -73,6 +83,14 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 		{"quiet hosts", func(h rollout.HostStatus) bool { return h.State == rollout.HostQuiet }},
 		{"fenced hosts, whose leases are being waited out", func(h rollout.HostStatus) bool { return h.State == rollout.HostFenced }},
 		{"hosts with no lease, whose VMs pass no traffic", func(h rollout.HostStatus) bool { return h.State == rollout.HostDown && !h.Awaited }},
+		{
+			"hosts that cannot pull from any controller, and so start and stop no VM (check their agents' logs, and that they reach the controllers by TCP and UDP)",
+			func(h rollout.HostStatus) bool { return h.State == rollout.HostLeased && cutOff(h) },
+		},
+		{
+			"hosts that have yet to load a tenant's policy, and deny its traffic meanwhile",
+			func(h rollout.HostStatus) bool { return h.State == rollout.HostLeased && h.Unloaded && !cutOff(h) },
+		},
 		{"hosts that two machines claim to be (revoke them, and enrol each machine afresh)", func(h rollout.HostStatus) bool { return h.Cloned }},
 	} {
 		if names := named(kind.has); names != "" {
@@ -82,9 +100,12 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 	if clashes := st.AddressClashes(); len(clashes) > 0 {
 		problems = append(problems, "addresses that a tenant and a machine both have (move the machine, or delete the VM or release the address): "+firstFew(clashes))
 	}
-	if !fleet.WitnessesAnswer {
-		problems = append(problems, "too few witnesses answer, so a dead host cannot be waited out: check the power, agents and network of "+
-			named(func(h rollout.HostStatus) bool { return h.Witness }))
+	if len(fleet.SilentWitnesses) > 0 {
+		var names []string
+		for _, h := range fleet.SilentWitnesses {
+			names = append(names, hostName(st, h))
+		}
+		problems = append(problems, "too few witnesses answer, so a dead host cannot be waited out: check the power, agents and network of "+firstFew(names))
 	}
 	return problems
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -26,25 +27,29 @@ func (s *Server) statusRoutes() {
 	route(s, op("get-digest", "GET /v1/digest", operators, "Hash this controller's state, to compare it with another's"), s.digest)
 	route(s, op("health", "GET /healthz", public, "Answer 204 while the process serves requests"),
 		func(context.Context, *struct{}) (*struct{}, error) { return nil, nil })
-	route(s, op("ready", "GET /readyz", public, "Answer 204 while this controller has a quorum and is up to date"),
-		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-			var begun bool
-			if err := s.readFresh(ctx, func(st *state.State) { begun = st.Ledger().Epoch() != 0 }); err != nil || begun {
-				return nil, err
-			}
-			return nil, starting()
-		})
+	route(s, op("ready", "GET /readyz", public, "Answer 204 while this controller has a quorum and is up to date, and writes commit"), s.ready)
 	route(s, op("get-openapi", "GET /openapi.json", members, "This document"),
 		func(context.Context, *struct{}) (*reply[any], error) { return &reply[any]{Body: s.OpenAPI()}, nil })
 }
 
+func (s *Server) ready(ctx context.Context, _ *struct{}) (*struct{}, error) {
+	var begun bool
+	switch err := s.readFresh(ctx, func(st *state.State) { begun = st.Ledger().Epoch() != 0 }); {
+	case err != nil:
+		return nil, err
+	case !begun:
+		return nil, starting()
+	case !s.backend.Consensus().Commits(ctx):
+		return nil, fail(client.CodeUnavailable, "", "no write commits: `palisade status` names the controllers at fault")
+	}
+	return nil, nil
+}
+
 func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status], error) {
-	rollCall := make(chan []consensus.Peer, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(ctx, rollCallTimeout)
-		defer cancel()
-		rollCall <- s.backend.Consensus().RollCall(ctx)
-	}()
+	var commits bool
+	var rollCalled []consensus.Peer
+	var checkup sync.WaitGroup
+	checkup.Go(func() { commits, rollCalled = s.backend.Consensus().Checkup(ctx) })
 	histories := make(chan []string, 1)
 	go func() { histories <- s.historyProblems(ctx) }()
 	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
@@ -52,7 +57,11 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 	if err != nil && client.CodeOf(err) != client.CodeUnavailable {
 		return nil, err
 	}
-	fleet, cluster, rollCalled := s.backend.Fleet(), s.backend.Consensus().Status(), <-rollCall
+	if err == nil {
+		_, err = s.currentFleet(ctx) // or a replica that has just come back would blame the hosts that it has yet to hear of
+	}
+	checkup.Wait()
+	fleet, cluster := s.backend.Fleet(), s.backend.Consensus().Status()
 	out := client.Status{
 		Quorum: err == nil, Pending: fleet.Pending,
 		Hosts: map[client.Lease]int{}, HostReleases: map[string]int{}, KeptDisks: map[string]int{}, Witnesses: []string{}, Rollouts: []client.Rollout{},
@@ -94,7 +103,7 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 				out.Rollouts[i].Tenant, out.Rollouts[i].Name = client.TenantID(r.Tenant.String()), t.Name
 			}
 		}
-		if out.Problems = controllerProblems(st, cluster, rollCalled, out.Quorum); out.Quorum {
+		if out.Problems = controllerProblems(st, cluster, rollCalled, out.Quorum, commits); out.Quorum {
 			out.Problems = slices.Concat(out.Problems, hostProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
 		}
 	})

@@ -14,8 +14,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/node/pause"
-
-	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
 const (
@@ -47,6 +45,9 @@ type hello struct {
 	Sure     bool   `cbor:"5,keyasint"`
 	Commit   uint64 `cbor:"6,keyasint"`
 	Release  string `cbor:"7,keyasint"`
+	// Release 0.3.0 sends neither of these.
+	Applied   *uint64 `cbor:"120,keyasint"`
+	DiskStuck bool    `cbor:"121,keyasint,omitempty"`
 }
 
 // conn carries length-prefixed frames from the dialling end to the accepting end.
@@ -78,8 +79,7 @@ func (t *transport) greet(secure *tls.Conn, purpose lane) (_ *conn, err error) {
 	if c.peer, err = t.cfg.Identify(secure.ConnectionState()); err != nil {
 		return nil, err
 	}
-	status := t.Status()
-	frame, err := cbor.Marshal(hello{protocolVersion, t.cfg.Cluster, purpose, t.address(t.cfg.ID), status.Sure, status.Commit, release.Number})
+	frame, err := cbor.Marshal(t.standing(purpose))
 	if err != nil {
 		return nil, err
 	}

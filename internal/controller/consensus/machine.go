@@ -53,6 +53,8 @@ func (n *Node) runMachine() {
 			task, tasks = joinFirst(tasks)
 			if err := a.run(task); err != nil {
 				n.fail(err)
+			} else if index := cmp.Or(task.Last, task.Restore).Index; index > 0 {
+				n.appliedIndex.Store(index)
 			}
 		}
 	}
@@ -97,12 +99,16 @@ func (a *applier) run(task core.Task) error {
 				a.diskFailed(err)
 			}
 		})
-	case len(task.Commands) > 0:
+	case task.Last.Index > 0:
 		a.commands += len(task.Commands)
 		for _, command := range task.Commands {
 			a.bytes += commandWeight + len(command)
 		}
-		a.cfg.Machine.Apply(task.Commands)
+		if len(task.Commands) > 0 {
+			a.cfg.Machine.Apply(task.Commands)
+		} else {
+			a.bytes += commandWeight // or a log of pulses alone would grow for ever
+		}
 		if !a.snapshotting.Load() && a.snapshotDue() {
 			a.snapshotting.Store(true)
 			a.startCount()

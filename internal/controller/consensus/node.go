@@ -106,6 +106,8 @@ type Node struct {
 	leader  atomic.Uint64
 	// taskBegan is nil while the applier is idle.
 	taskBegan atomic.Pointer[time.Time]
+	// appliedIndex is where the machine stands.
+	appliedIndex atomic.Uint64
 
 	mu      sync.Mutex // never held across I/O, but for the rare write of MembersFile
 	core    *core.Core
@@ -173,6 +175,7 @@ func (n *Node) load() error {
 			return err
 		}
 	}
+	n.appliedIndex.Store(saved.Snapshot.Index)
 	if n.applied, err = openApplied(cfg.AppliedFile, cfg.Cluster); err != nil {
 		return err
 	}

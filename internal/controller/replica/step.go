@@ -47,6 +47,11 @@ func (r *Replica) heard(now time.Time, host id.Host, slot int32, a *wire.Ack, aw
 		passed.Stamp, passed.Request = 0, nil
 		s.forLeader = wire.AppendAck(s.forLeader, host, &passed)
 	}
+	if q := a.Request; q != nil && q.Dark && r.tracker.HearDark(now, slot, q) {
+		passed := r.tracker.Ack(slot)
+		passed.Request = &wire.Request{ID: q.ID, Session: q.Session, Dark: true}
+		s.forOthers = wire.AppendAck(s.forOthers, host, &passed)
+	}
 	switch token, _ := r.tracker.Head(slot); {
 	case token != a.Token:
 	case awaited && !r.rounds.sendsTo(slot):
@@ -172,6 +177,9 @@ func (r *Replica) hearAcks(messages ...*message) {
 			if slot, ok := r.tracker.SlotOf(host); ok && m.Epoch == r.epoch {
 				if r.tracker.Hear(m.came, slot, a); a.Vouches != nil && r.stepper.leading != nil {
 					r.stepper.leading.leases.Hear(m.came, host, max(a.Head, a.Vouches.RevokedAt), a.Vouches)
+				}
+				if a.Request != nil && a.Request.Dark {
+					r.tracker.HearDark(m.came, slot, a.Request)
 				}
 				if r.rounds.sendsTo(slot) {
 					r.rounds.acknowledged(r.rounds.clock(m.came), slot, a, false)

@@ -127,13 +127,13 @@ func (l *Leader) Stuck(now time.Time, after time.Duration) (hosts []id.Host) {
 	return hosts
 }
 
-// lateness is how long a host has gone without a grant, or held a barrier. It is zero unless the host has a live session.
+// lateness is how long a host has gone without a grant or a lease, or held a barrier. It is zero unless the host has a live session.
 func (l *Leader) lateness(now time.Time, slot int32) time.Duration {
 	v := l.tracker.Latest(slot)
 	if v == nil || v.FencedAt != 0 {
 		return 0
 	}
-	return max(now.Sub(l.granted(v)), l.tracker.Age(now, l.tracker.Owes(slot)))
+	return max(now.Sub(l.granted(v)), v.Dark(now), l.tracker.Age(now, l.tracker.Owes(slot)))
 }
 
 func (l *Leader) scan(now time.Time) {
@@ -143,7 +143,7 @@ func (l *Leader) scan(now time.Time) {
 	upTo := l.tracker.VersionAt(since)
 	for slot := range int32(l.ledger.Slots()) {
 		if v := l.tracker.Latest(slot); v != nil && v.FencedAt == 0 {
-			if l.live++; !l.granted(v).After(since) || l.tracker.Owes(slot) <= upTo {
+			if l.live++; !l.granted(v).After(since) || v.Dark(now) > 0 || l.tracker.Owes(slot) <= upTo {
 				l.late = append(l.late, slot)
 			}
 		}

@@ -52,6 +52,8 @@ type HostStatus struct {
 	Cloned   bool
 	// Awaited says that the host has not joined since a restore or an upgrade.
 	Awaited bool
+	// Unloaded says that it has been loading some tenant for longer than a lease, and so denies that tenant's traffic.
+	Unloaded bool
 }
 
 // Rollout is a tenant's oldest unconfirmed change.
@@ -73,8 +75,9 @@ type Overview struct {
 	Rollouts []Rollout    // the oldest first
 	// Pending counts the unconfirmed changes of all tenants.
 	Pending int
-	// WitnessesAnswer is false if too few witnesses are in touch for any host to be fenced.
-	WitnessesAnswer bool
+	// SilentWitnesses is empty unless too few witnesses are in touch for any host to be fenced.
+	// They may be of a panel that is being replaced.
+	SilentWitnesses []id.Host
 }
 
 // Progress reports on a change of a tenant.
@@ -168,7 +171,7 @@ func (l *Ledger) rejoining() Progress {
 
 // Overview reports on every host, and on the oldest rollouts.
 func (t *Tracker) Overview(now time.Time) Overview {
-	o := Overview{Hosts: make([]HostStatus, 0, len(t.ledger.hosts)), WitnessesAnswer: t.WitnessesHeard(now.Add(-timing.Late))}
+	o := Overview{Hosts: make([]HostStatus, 0, len(t.ledger.hosts)), SilentWitnesses: t.silentWitnesses(now.Add(-timing.Late))}
 	for _, w := range t.ledger.rolling {
 		first := w.pending[0].Version
 		o.Pending += len(w.pending)
@@ -189,14 +192,32 @@ func (t *Tracker) Overview(now time.Time) Overview {
 
 // WitnessesHeard reports whether enough of each panel to acknowledge a fence has been heard since a time.
 func (t *Tracker) WitnessesHeard(since time.Time) bool {
-	heard := func(seat Seat) bool {
-		h := t.ledger.hosts[seat.Host]
-		if h != nil && len(h.Sessions) == 0 { // a revoked one answers for its seat, and cannot join again
-			return t.HeardSince(h.slot, since)
-		}
-		return h != nil && slices.ContainsFunc(t.Sessions(h.slot), func(v View) bool { return v.Witness == seat.Addr && v.Heard.After(since) })
-	}
+	heard := func(seat Seat) bool { return t.seatHeard(seat, since) }
 	return t.ledger.panel.Blocked(heard) && t.ledger.previous.Blocked(heard)
+}
+
+func (t *Tracker) seatHeard(seat Seat, since time.Time) bool {
+	h := t.ledger.hosts[seat.Host]
+	if h != nil && len(h.Sessions) == 0 { // a revoked one answers for its seat, and cannot join again
+		return t.HeardSince(h.slot, since)
+	}
+	return h != nil && slices.ContainsFunc(t.Sessions(h.slot), func(v View) bool { return v.Witness == seat.Addr && v.Heard.After(since) })
+}
+
+// silentWitnesses lists those that have not been heard since a time, of each panel that needs some of them.
+func (t *Tracker) silentWitnesses(since time.Time) (hosts []id.Host) {
+	heard := func(seat Seat) bool { return t.seatHeard(seat, since) }
+	for _, panel := range [...]Panel{t.ledger.panel, t.ledger.previous} {
+		if panel.Blocked(heard) {
+			continue
+		}
+		for _, seat := range panel.Seats {
+			if !seat.Off && !heard(seat) && !slices.Contains(hosts, seat.Host) {
+				hosts = append(hosts, seat.Host)
+			}
+		}
+	}
+	return hosts
 }
 
 func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
@@ -212,12 +233,13 @@ func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
 		return status
 	}
 	status.Acked, status.Lag = v.Head, t.Age(now, t.Owes(h.slot))
+	status.Unloaded = slices.ContainsFunc(v.loading, func(l load) bool { return now.Sub(l.began) > timing.Lease })
 	switch {
 	case v.FencedAt != 0:
 		status.State = HostFenced
 	case now.Sub(v.Heard) > timing.Late:
 		status.State = HostQuiet
-	case v.Leased:
+	case v.Leased && v.Dark(now) < timing.Renew: // a host that has merely asked too late is answered sooner
 		status.State = HostLeased
 	}
 	return status

@@ -72,6 +72,7 @@ type View struct {
 	// cleared is a version without which the session can have no lease any more.
 	cleared id.Version
 	loading []load
+	dark    darkness
 }
 
 // reached is the newest version whose barriers the session does not hold.

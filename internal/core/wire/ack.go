@@ -50,7 +50,7 @@ type Request struct {
 	Release string          `cbor:"4,keyasint,omitempty"`
 	Join    *Join           `cbor:"5,keyasint,omitempty"`
 	Reports []vm.Status     `cbor:"6,keyasint,omitempty"`
-	// CutOff says that only witnesses get the host's requests answered, so it cannot pull a new VM.
+	// CutOff says that the host cannot pull a new VM: only witnesses get its requests answered, or its pulls keep failing.
 	CutOff bool `cbor:"7,keyasint,omitempty"`
 	// Behind says that the host has a grant and lacks its version. Only vouches can keep its lease while it pulls that.
 	Behind bool `cbor:"8,keyasint,omitempty"`
@@ -58,6 +58,8 @@ type Request struct {
 	Small bool `cbor:"55,keyasint,omitempty"`
 	// Kept is how many disks the host has set aside, once it knows.
 	Kept *int `cbor:"70,keyasint,omitzero"`
+	// Dark says that the session has had a lease, and that it has run out.
+	Dark bool `cbor:"120,keyasint,omitempty"`
 }
 
 // Join asks for a session, unless the host has had one since After.

@@ -234,7 +234,7 @@ func (b *Backend) Progress(t id.Tenant, v id.Version) rollout.Progress {
 func (b *Backend) Fleet() rollout.Overview {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	o := rollout.Overview{WitnessesAnswer: true}
+	var o rollout.Overview
 	for _, h := range slices.Sorted(slices.Values(b.hosts)) {
 		status := rollout.HostStatus{Host: h, State: rollout.HostLeased}
 		if record := b.shown().Ledger().Host(h); record == nil {

@@ -135,6 +135,7 @@ type Core struct {
 	reads     reads
 	disk      disk
 	speed     speed
+	pulse     pulse
 	settledAt time.Duration // the uptime until which a leadership that was handed to it is kept
 	hard      *pb.HardState // the newest, which the next write carries
 	handed    uint64        // the last index given to the machine
@@ -209,6 +210,7 @@ func (c *Core) Tick(now time.Time) {
 	}
 	if c.ticks%retryTicks == 0 {
 		c.requestMarker()
+		c.requestPulse()
 	}
 }
 
@@ -367,6 +369,8 @@ type Status struct {
 	Term   uint64
 	Sure   bool   // it has caught up since it started, and counts towards a majority
 	Commit uint64 // log index
+	// Writing is how long its disk has been at its oldest unfinished write.
+	Writing time.Duration
 	Membership
 	Peers []Peer // the other members; only the leader knows
 }
@@ -377,12 +381,17 @@ type Peer struct {
 	Reachable bool
 	Sure      bool
 	Behind    uint64 // log entries
-	Release   string // known only to a roll call
+	// These are known only to a roll call.
+	Release   string
+	DiskStuck bool
 }
 
 // Status returns the replica's view of the cluster.
 func (c *Core) Status() Status {
 	s := Status{ID: c.cfg.ID, Leader: c.leader, Term: c.term, Sure: c.sure, Commit: c.hard.GetCommit(), Membership: c.members}
+	if len(c.disk.pending) > 0 {
+		s.Writing = c.uptime - c.disk.pending[0].issued
+	}
 	for _, member := range c.members.Members {
 		if c.leads() && member.ID != c.cfg.ID {
 			f := c.lead.followers[member.ID]

@@ -109,6 +109,7 @@ func (c *Core) route(now time.Time, m *pb.Message, ready *raft.Ready) {
 		c.write(m, ready)
 	case kind == pb.MsgStorageApply:
 		c.hand(m)
+		c.pulse = pulse{committed: now}
 	case kind == pb.MsgPreVote || kind == pb.MsgVote:
 		c.requestVotes(now, m)
 	case m.GetTo() == proxy:

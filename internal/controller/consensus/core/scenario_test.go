@@ -128,6 +128,28 @@ var serviceScenarios = map[string]scenario{
 		a.stuck = true
 		w.verify(b, c)
 	},
+	"a pulse tells whether the disks of an idle cluster write": func(w *world, a, b, c *node) {
+		beats := func(n *node) bool {
+			beats, _ := n.Pulse(w.clock(n))
+			return beats
+		}
+		b.stuck = true
+		w.run(2 * time.Second)
+		w.await("a pulse", func() bool { return beats(c) })
+		w.run(2 * time.Second)
+		require(!beats(b) && b.Status().Writing > time.Second && c.Status().Writing == 0, "the hung disk does not show")
+		c.stuck = true
+		w.run(2 * time.Second)
+		commit := a.Status().Commit
+		for range 30 {
+			require(!beats(a), "nothing can commit, and there is a pulse")
+			w.run(100 * time.Millisecond)
+		}
+		b.stuck, c.stuck = false, false
+		w.await("a pulse again", func() bool { return beats(a) })
+		w.run(500 * time.Millisecond)
+		require(a.Status().Commit-commit < 10, "pulses piled up in the log")
+	},
 	"a voter that returns from isolation deposes nobody": func(w *world, a, b, c *node) {
 		term := a.Status().Term
 		w.isolate(c)

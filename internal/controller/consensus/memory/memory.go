@@ -203,6 +203,12 @@ func (r *Replica) HandTo(id core.NodeID) {
 // Leader returns the leader, or 0 if none is known, and the present term.
 func (r *Replica) Leader() (core.NodeID, uint64) { return r.core.Leader() }
 
+// Pulse is Core.Pulse.
+func (r *Replica) Pulse(now time.Time) (beats bool, awaited time.Duration) {
+	defer r.settle(now)
+	return r.core.Pulse(now)
+}
+
 // Status returns the replica's view of the cluster.
 func (r *Replica) Status() core.Status { return r.core.Status() }
 
