@@ -14,7 +14,7 @@ func (v *VM) Disk() vm.Disk {
 }
 
 // Discards returns the disks that a host has yet to delete. Callers only read them.
-func (s *State) Discards(target id.Host) []vm.Stored {
+func (s *State) Discards(target id.Host) []vm.Discard {
 	if h := s.hosts[target]; h != nil {
 		return h.Discards
 	}
@@ -41,7 +41,7 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 	placed := now != nil && now.Placed == w.version
 	if was != nil && was.Image != "" && (now == nil || placed) && !d.unasked {
 		h := w.hosts[was.Host]
-		h.Discards = append(h.Discards, vm.Stored{VM: was.ID, Disk: was.Disk()})
+		h.Discards = append(h.Discards, vm.Discard{Stored: vm.Stored{VM: was.ID, Disk: was.Disk()}, LastBoot: was.Boot})
 	}
 	if placed {
 		now.Serial = mix(now.Disk().Serial^random^uint64(now.ID)) | 1
@@ -58,6 +58,7 @@ func (w *write) restoreVMs(h *host) {
 	if !w.Revised() {
 		return
 	}
+	h.Discards = nil // an earlier restore may have put their disks back in use
 	for _, v := range w.vmsOn(h) {
 		restored := *v
 		restored.Restored, restored.Unclaimed = true, false
@@ -66,6 +67,10 @@ func (w *write) restoreVMs(h *host) {
 }
 
 // discarded ends an order that its host has carried out.
-func (w *write) discarded(h *host, disk vm.Stored) {
-	h.Discards = slices.DeleteFunc(slices.Clone(h.Discards), func(d vm.Stored) bool { return d == disk })
+func (w *write) discarded(h *host, report vm.Status) {
+	h.Discards = slices.DeleteFunc(slices.Clone(h.Discards), answeredBy(report))
+}
+
+func answeredBy(report vm.Status) func(vm.Discard) bool {
+	return func(order vm.Discard) bool { return order.Stored == vm.Stored{VM: report.ID, Disk: report.Disk} }
 }

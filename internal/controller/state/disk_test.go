@@ -90,14 +90,15 @@ func TestAnOrderToDeleteADiskLastsUntilItIsCarriedOut(t *testing.T) {
 	f := guestFixture(t, release.Number)
 	host := f.hostIDs[0]
 	f.change(createGuest("deleted"), createGuest("moved"), createGuest("last"), createVM("plain"))
-	var want []vm.Stored
+	var want []vm.Discard
 	for _, name := range []string{"deleted", "moved", "last"} {
-		want = append(want, vm.Stored{VM: f.vm(name).ID, Disk: f.spec(name).Disk()})
+		want = append(want, vm.Discard{Stored: vm.Stored{VM: f.vm(name).ID, Disk: f.spec(name).Disk()}, LastBoot: f.spec(name).Boot})
 	}
 	f.join(f.enrol(Size{4, 4096}))
 	f.change(deleteVM("deleted"), deleteVM("plain"))
 	f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "moved"}, LoseDisk: true}})
 	equal(t, "a moved VM's disk fits its old one", f.spec("moved").Disk().Fits(want[1].Disk), false)
+	equal(t, "its next boot is above the order's", f.spec("moved").Boot > want[1].LastBoot, true)
 	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
 	equal(t, "orders", fmt.Sprint(reload(t, f.State).Discards(host)), fmt.Sprint(want))
 
@@ -106,6 +107,15 @@ func TestAnOrderToDeleteADiskLastsUntilItIsCarriedOut(t *testing.T) {
 	equal(t, "after another host's word", len(f.Discards(host)), 3)
 	f.must(Command{Reports: []VMReport{{Host: host, Status: done}}})
 	equal(t, "orders left", fmt.Sprint(f.Discards(host)), fmt.Sprint(want[1:]))
+}
+
+func TestARestoreOrdersNoDiskDeleted(t *testing.T) {
+	f := guestFixture(t, release.Number)
+	f.change(createGuest("db"))
+	f.change(deleteVM("db"))
+	equal(t, "orders in the backup", len(f.Discards(f.hostIDs[0])), 1)
+	f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+	equal(t, "orders after it is restored", len(f.Discards(f.hostIDs[0])), 0)
 }
 
 func TestARebootAfterARestoreHasANumberOfItsOwn(t *testing.T) {

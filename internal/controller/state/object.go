@@ -186,7 +186,7 @@ type Host struct {
 	Drained []id.VM `cbor:"61,keyasint,omitempty"`
 
 	// Discards are the disks that it must delete, and has yet to say that it has. Their items are never written to.
-	Discards []vm.Stored `cbor:"70,keyasint,omitempty"`
+	Discards []vm.Discard `cbor:"70,keyasint,omitempty"`
 	// Kept is how many disks it has set aside.
 	Kept int `cbor:"71,keyasint,omitempty"`
 	// Heard is of the last note that was applied.

@@ -30,7 +30,7 @@ func (s *State) outdated(from id.Host, sent, last Sent) bool {
 func (s *State) ReportChanges(r VMReport) bool {
 	status := r.Status
 	if status.Phase == vm.Discarded {
-		return slices.Contains(s.Discards(r.Host), vm.Stored{VM: status.ID, Disk: status.Disk})
+		return slices.ContainsFunc(s.Discards(r.Host), answeredBy(status))
 	}
 	v := s.FindVM(status.ID)
 	switch {
@@ -53,7 +53,7 @@ func (w *write) report(reports []VMReport) {
 		}
 		h, phase := w.hosts[r.Host], r.Status.Phase
 		if phase == vm.Discarded {
-			w.discarded(h, vm.Stored{VM: r.Status.ID, Disk: r.Status.Disk})
+			w.discarded(h, r.Status)
 			continue
 		}
 		v := *w.FindVM(r.Status.ID)

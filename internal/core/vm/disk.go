@@ -34,11 +34,27 @@ type Stored struct {
 	Disk Disk  `cbor:"2,keyasint"`
 }
 
+// Discard is an order to delete a disk.
+type Discard struct {
+	Stored
+	// LastBoot is the VM's Boot when it left the disk. Any disk that it has had since has run under higher ones.
+	LastBoot uint32 `cbor:"130,keyasint"`
+}
+
+// Covers reports whether the order is for the disk of a VM that a driver lists. An unnamed disk is told by the boot that last ran on it:
+// agents of 0.3.0 never say that they have deleted a disk, so an order may be older than the one that they have made since.
+func (d Discard) Covers(s Status) bool {
+	if s.Disk.Named() {
+		return d.Stored == Stored{s.ID, s.Disk}
+	}
+	return d.VM == s.ID && s.Boot != 0 && s.Boot <= d.LastBoot
+}
+
 // Assignment is all that a host is told of its VMs.
 type Assignment struct {
 	Specs []Spec
 	// Discards are the disks that the log has ordered it to delete. It deletes no other.
-	Discards []Stored
+	Discards []Discard
 	// Unloaded are the tenants of Specs that the host's filter still denies, in order. The agent fills it in.
 	Unloaded []id.Tenant
 }

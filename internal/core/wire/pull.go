@@ -36,12 +36,12 @@ type Pulled struct {
 	Epoch id.Epoch `cbor:"1,keyasint"`
 	Keys  Keys     `cbor:"2,keyasint"`
 	// Reset says that this replaces all that the host holds. The update then has only its To and its profile.
-	Reset     bool        `cbor:"3,keyasint,omitempty"`
-	Update    Update      `cbor:"4,keyasint"` // always with a profile
-	Snapshots []Snapshot  `cbor:"5,keyasint,omitempty"`
-	Directory []byte      `cbor:"6,keyasint,omitempty"`
-	VMs       []vm.Spec   `cbor:"7,keyasint,omitempty"`  // unless the host knows them
-	Discards  []vm.Stored `cbor:"70,keyasint,omitempty"` // with VMs
+	Reset     bool         `cbor:"3,keyasint,omitempty"`
+	Update    Update       `cbor:"4,keyasint"` // always with a profile
+	Snapshots []Snapshot   `cbor:"5,keyasint,omitempty"`
+	Directory []byte       `cbor:"6,keyasint,omitempty"`
+	VMs       []vm.Spec    `cbor:"7,keyasint,omitempty"`  // unless the host knows them
+	Discards  []vm.Discard `cbor:"70,keyasint,omitempty"` // with VMs
 	// RestoredAgo goes with Profile.Restoring. At least so long has passed since the restore.
 	RestoredAgo time.Duration `cbor:"60,keyasint,omitempty"`
 }

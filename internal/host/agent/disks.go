@@ -16,15 +16,17 @@ func (r *reconciler) isOf(spec vm.Spec, s vm.Status) bool {
 	if r.disks != nil && spec.Unclaimed {
 		return s.Disk == spec.Disk() // no earlier release has made its disk
 	}
-	return s.Disk.Fits(spec.Disk())
+	return s.Disk.Fits(spec.Disk()) && (s.Disk.Named() || !r.isDiscarded(s))
 }
 
-func isDisk(order vm.Stored, s vm.Status) bool { return order.VM == s.ID && order.Disk.Fits(s.Disk) }
+func (r *reconciler) isDiscarded(s vm.Status) bool {
+	return slices.ContainsFunc(r.want.Discards, func(order vm.Discard) bool { return order.Covers(s) })
+}
 
 // remove ends a VM that the assignment lacks.
 func (r *reconciler) remove(ctx context.Context, s vm.Status) {
 	remove := r.driver.Destroy
-	if r.disks != nil && !slices.ContainsFunc(r.want.Discards, func(order vm.Stored) bool { return isDisk(order, s) }) {
+	if r.disks != nil && !r.isDiscarded(s) {
 		remove = r.disks.SetAside
 	}
 	r.begin(ctx, goal{Stored: vm.Stored{VM: s.ID, Disk: s.Disk}, task: toRemove}, func(ctx context.Context) error { return remove(ctx, s.ID) })
@@ -55,9 +57,9 @@ func (r *reconciler) discard(ctx context.Context, have map[id.VM]vm.Status) (don
 	for _, order := range r.want.Discards {
 		w, busy := r.busy[order.VM]
 		switch {
-		case r.keptErr != nil, isDisk(order, have[order.VM]), busy && w.Disk.Fits(order.Disk):
-		case slices.Contains(r.kept, order):
-			r.begin(ctx, goal{Stored: order, task: toRemove}, func(context.Context) error { return r.disks.Discard(order) })
+		case r.keptErr != nil, order.Covers(have[order.VM]), busy && w.Disk.Fits(order.Disk):
+		case slices.Contains(r.kept, order.Stored):
+			r.begin(ctx, goal{Stored: order.Stored, task: toRemove}, func(context.Context) error { return r.disks.Discard(order.Stored) })
 		default:
 			done = append(done, vm.Status{ID: order.VM, Disk: order.Disk, Phase: vm.Discarded})
 		}

@@ -25,16 +25,16 @@ type diskDriver struct {
 	mu       sync.Mutex
 	vms      map[id.VM]vm.Status
 	kept     []vm.Stored
-	did      []string
+	did      map[id.VM][]string
 	download time.Duration
-	stuck    bool // nothing can be stopped
+	stuck    bool // nothing can be stopped or set aside
 }
 
-func (d *diskDriver) do(what string, serial uint64, act func()) error {
+func (d *diskDriver) do(what string, v id.VM, serial uint64, act func()) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	act()
-	d.did = append(d.did, fmt.Sprint(what, " ", serial))
+	d.did[v] = append(d.did[v], fmt.Sprint(what, " ", serial))
 	return nil
 }
 
@@ -65,14 +65,14 @@ func (d *diskDriver) Claim(_ context.Context, spec vm.Spec) error {
 	if s.Disk = spec.Disk(); s.Phase == 0 {
 		s.ID, s.Phase = spec.ID, vm.Stopped
 	}
-	return d.do("claim", spec.Serial, func() { d.vms[spec.ID] = s; d.unkeep(stored(spec)) })
+	return d.do("claim", spec.ID, spec.Serial, func() { d.vms[spec.ID] = s; d.unkeep(stored(spec)) })
 }
 
 func (d *diskDriver) Start(ctx context.Context, spec vm.Spec) error {
 	if d.download > 0 && pause.For(ctx, d.download) != nil {
 		return ctx.Err()
 	}
-	return d.do("start", spec.Serial, func() { d.vms[spec.ID] = runs(spec); d.unkeep(stored(spec)) })
+	return d.do("start", spec.ID, spec.Serial, func() { d.vms[spec.ID] = runs(spec); d.unkeep(stored(spec)) })
 }
 
 func (d *diskDriver) Stop(_ context.Context, v id.VM) error {
@@ -81,20 +81,49 @@ func (d *diskDriver) Stop(_ context.Context, v id.VM) error {
 	}
 	s := d.find(v)
 	s.Phase = vm.Stopped
-	return d.do("stop", s.Disk.Serial, func() { d.vms[v] = s })
+	return d.do("stop", v, s.Disk.Serial, func() { d.vms[v] = s })
 }
 
 func (d *diskDriver) Destroy(_ context.Context, v id.VM) error {
-	return d.do("destroy", d.find(v).Disk.Serial, func() { delete(d.vms, v) })
+	return d.do("destroy", v, d.find(v).Disk.Serial, func() { delete(d.vms, v) })
 }
 
 func (d *diskDriver) SetAside(_ context.Context, v id.VM) error {
+	if d.stuck {
+		return errors.New("stuck")
+	}
 	disk := d.find(v).Disk
-	return d.do("set aside", disk.Serial, func() { delete(d.vms, v); d.kept = append(d.kept, vm.Stored{VM: v, Disk: disk}) })
+	return d.do("set aside", v, disk.Serial, func() { delete(d.vms, v); d.kept = append(d.kept, vm.Stored{VM: v, Disk: disk}) })
 }
 
 func (d *diskDriver) Discard(disk vm.Stored) error {
-	return d.do("discard", disk.Disk.Serial, func() { d.unkeep(disk) })
+	return d.do("discard", disk.VM, disk.Disk.Serial, func() { d.unkeep(disk) })
+}
+
+func newDiskDriver(has ...vm.Status) *diskDriver {
+	d := &diskDriver{vms: map[id.VM]vm.Status{}, did: map[id.VM][]string{}}
+	for _, s := range has {
+		if s.ID != 0 {
+			d.vms[s.ID] = s
+		}
+	}
+	return d
+}
+
+// live runs one agent, which gets the assignments in turn, until it has nothing left to do. It returns its last report.
+func (d *diskDriver) live(t *testing.T, steps []vm.Assignment) (statuses []vm.Status, kept int) {
+	r := newReconciler(d, func(s []vm.Status, n int) { statuses, kept = s, n }, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithCancel(t.Context())
+	go r.run(ctx)
+	for _, a := range steps {
+		r.assign(a)
+		synctest.Wait()
+	}
+	time.Sleep(2*time.Minute + vmPoll/2)
+	synctest.Wait()
+	cancel()
+	synctest.Wait()
+	return statuses, kept
 }
 
 func runs(spec vm.Spec) vm.Status {
@@ -117,10 +146,12 @@ func TestWhatAnAssignmentDoesToADisk(t *testing.T) {
 	resized := func(s *vm.Spec) { s.CPUs++ }
 	only := func(s vm.Spec) vm.Assignment { return vm.Assignment{Specs: []vm.Spec{s}} }
 	discard := func(serial uint64, specs ...vm.Spec) vm.Assignment {
-		return vm.Assignment{Specs: specs, Discards: []vm.Stored{stored(spec(serial))}}
+		return vm.Assignment{Specs: specs, Discards: []vm.Discard{{Stored: stored(spec(serial)), LastBoot: 5}}}
 	}
 	type steps = []vm.Assignment
 	first, unnamed := runs(spec(1)), runs(spec(0))
+	later := func(s *vm.Spec) { s.Boot += 2 }
+	successor, unrecorded := runs(spec(0, later)), vm.Status{ID: 1, Phase: vm.Stopped}
 	lingering := first
 	lingering.Phase = vm.Failed
 	for name, test := range map[string]struct {
@@ -141,7 +172,10 @@ func TestWhatAnAssignmentDoesToADisk(t *testing.T) {
 		"a move away and back":        {has: first, steps: steps{discard(1, spec(2))}, did: "destroy 1, start 2", says: []vm.Phase{vm.Running, vm.Discarded}},
 		"a second restore":            {has: first, steps: steps{{}, only(spec(1, stopped))}, did: "set aside 1, claim 1", says: []vm.Phase{vm.Stopped}},
 		"an upgrade":                  {has: unnamed, steps: steps{only(spec(1))}, did: "claim 1", says: []vm.Phase{vm.Running}},
-		"an upgrade after a move":     {has: unnamed, steps: steps{discard(1, spec(2))}, did: "claim 2", says: []vm.Phase{vm.Running, vm.Discarded}},
+		"an upgrade after a move":     {has: successor, steps: steps{discard(1, spec(2, later))}, did: "claim 2", says: []vm.Phase{vm.Running, vm.Discarded}},
+		"a move during the upgrade":   {has: unnamed, steps: steps{discard(1, spec(2, later))}, did: "destroy 0, start 2", says: []vm.Phase{vm.Running, vm.Discarded}},
+		"an order older than it":      {has: successor, steps: steps{discard(1)}, did: "set aside 0", says: []vm.Phase{vm.Discarded}, kept: 1},
+		"an order, and no record":     {has: unrecorded, steps: steps{discard(1)}, did: "set aside 0", says: []vm.Phase{vm.Discarded}, kept: 1},
 		"a new VM on an unnamed disk": {has: unnamed, steps: steps{only(spec(2, unclaimed))}, did: "set aside 0, claim 2", says: []vm.Phase{vm.Claimed}, kept: 1},
 		"no leave to run":             {steps: steps{only(spec(1, unclaimed))}, did: "claim 1", says: []vm.Phase{vm.Claimed}},
 		"leave to run":                {steps: steps{only(spec(1, unclaimed)), only(spec(1))}, did: "claim 1, start 1", says: []vm.Phase{vm.Running}},
@@ -152,28 +186,69 @@ func TestWhatAnAssignmentDoesToADisk(t *testing.T) {
 		"a stop that fails":           {has: first, stuck: true, steps: steps{only(spec(1, stopped))}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			d := &diskDriver{vms: map[id.VM]vm.Status{}, download: test.download, stuck: test.stuck}
-			if test.has.ID != 0 {
-				d.vms[test.has.ID] = test.has
-			}
+			d := newDiskDriver(test.has)
+			d.download, d.stuck = test.download, test.stuck
+			statuses, kept := d.live(t, test.steps)
 			var says []vm.Phase
-			var kept int
-			r := newReconciler(d, func(statuses []vm.Status, n int) {
-				says, kept = nil, n
-				for _, s := range statuses {
-					says = append(says, s.Phase)
-				}
-			}, slog.New(slog.DiscardHandler))
-			go r.run(t.Context())
-			for _, a := range test.steps {
-				r.assign(a)
-				synctest.Wait()
+			for _, s := range statuses {
+				says = append(says, s.Phase)
 			}
-			time.Sleep(2*time.Minute + vmPoll/2)
-			synctest.Wait()
-			if did := strings.Join(d.did, ", "); did != test.did || !slices.Equal(says, test.says) || kept != test.kept {
+			if did := strings.Join(d.did[1], ", "); did != test.did || !slices.Equal(says, test.says) || kept != test.kept {
 				t.Errorf("%s: did %q, says %v and keeps %d; want %q, %v and %d", name, did, says, kept, test.did, test.says, test.kept)
 			}
 		})
+	}
+}
+
+// Two VMs run at first, with named disks or with those of 0.3.0. An order for one must never reach the other.
+func TestOnlyADeleteRemovesADisk(t *testing.T) {
+	spec := func(v id.VM) vm.Spec { return vm.Spec{ID: v, Tenant: 1, Serial: 7, Boot: 1} }
+	of := func(vms ...id.VM) (a vm.Assignment) {
+		for _, v := range vms {
+			a.Specs = append(a.Specs, spec(v))
+		}
+		return a
+	}
+	deleted := func(v id.VM, rest ...id.VM) vm.Assignment {
+		a := of(rest...)
+		a.Discards = []vm.Discard{{Stored: stored(spec(v)), LastBoot: 1}}
+		return a
+	}
+	type life = []vm.Assignment // of one agent
+	for name, test := range map[string]struct {
+		lives     []life
+		stuckLife int // counted from 1
+		want      string
+	}{
+		"a delete":                          {[]life{{of(1, 2), deleted(2, 1)}}, 0, "[] [destroy]"},
+		"a delete while the host is down":   {[]life{{of(1, 2)}, {deleted(2, 1)}}, 0, "[] [destroy]"},
+		"a delete before the upgrade":       {[]life{{deleted(2, 1)}}, 0, "[] [destroy]"},
+		"a delete beside a stray":           {[]life{{deleted(2)}}, 0, "[set aside] [destroy]"},
+		"a restore":                         {[]life{{of(1, 2), of(1)}}, 0, "[] [set aside]"},
+		"a restore while the host is down":  {[]life{{of(1, 2)}, {of()}}, 0, "[set aside] [set aside]"},
+		"a delete after a restore":          {[]life{{of(1, 2), of(1)}, {deleted(1)}}, 0, "[destroy] [set aside]"},
+		"a restart in the midst of restore": {[]life{{of(1, 2), of(1)}, {of(1)}}, 1, "[] [set aside]"},
+		"a delete in the midst of restore":  {[]life{{of(1, 2), of(1)}, {deleted(1)}}, 1, "[destroy] [set aside]"},
+	} {
+		for _, disk := range []vm.Disk{{}, spec(1).Disk()} {
+			synctest.Test(t, func(t *testing.T) {
+				d := newDiskDriver(vm.Status{ID: 1, Boot: 1, Phase: vm.Running, Disk: disk}, vm.Status{ID: 2, Boot: 1, Phase: vm.Running, Disk: disk})
+				for i, steps := range test.lives {
+					d.stuck = i+1 == test.stuckLife
+					d.live(t, steps)
+				}
+				fate := func(v id.VM) (acts []string) {
+					for _, did := range d.did[v] {
+						if act := strings.TrimRight(did, " 07"); act != "claim" {
+							acts = append(acts, act)
+						}
+					}
+					return acts
+				}
+				if got := fmt.Sprint(fate(1), fate(2)); got != test.want {
+					t.Errorf("%s, with the disks %v: did %s, want %s", name, disk, got, test.want)
+				}
+			})
+		}
 	}
 }
