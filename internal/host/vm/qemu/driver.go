@@ -59,6 +59,8 @@ type Driver struct {
 
 	mu     sync.Mutex
 	guests map[id.VM]*guest
+	// awaited has each vm.Stored whose folder was found missing, until that is back whole.
+	awaited sync.Map
 }
 
 var (

@@ -42,7 +42,7 @@ func readLabel(dir string) (vm.Disk, error) {
 func (d *Driver) Claim(ctx context.Context, spec vm.Spec) error {
 	g := d.guest(spec.ID)
 	return g.step(ctx, func() error {
-		err := g.claim(spec)
+		err := g.claim(ctx, spec)
 		if err != nil && missing(g.dir) && !g.running() && g.cutPower(ctx) == nil {
 			d.forget(spec.ID)
 		}
@@ -50,11 +50,14 @@ func (d *Driver) Claim(ctx context.Context, spec vm.Spec) error {
 	})
 }
 
-func (g *guest) claim(spec vm.Spec) error {
+func (g *guest) claim(ctx context.Context, spec vm.Spec) error {
 	if missing(g.dir) {
 		if err := g.takeBack(spec.Disk()); err != nil {
 			return err
 		}
+	}
+	if spec.HasDisk && missing(g.dir) {
+		g.driver.awaited.Store(vm.Stored{VM: g.id, Disk: spec.Disk()}, true)
 	}
 	label, err := readLabel(g.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -65,13 +68,14 @@ func (g *guest) claim(spec vm.Spec) error {
 	switch {
 	case !label.Fits(spec.Disk()):
 		return errors.New("its folder holds another VM's disk")
-	// A console's log shows that the guest has had a disk, and a label that this is the folder which was claimed.
-	case blank && (!missing(g.path(consoleFile)) || spec.HasDisk && !label.Named()):
+	// A console's log shows that the guest has had a disk. So may a label, in a folder that is only half copied.
+	case blank && (!missing(g.path(consoleFile)) || spec.HasDisk && !label.Named() || label.Named() && missing(g.path(unusedFile))):
 		return errDiskMissing
-	case label.Named():
-		return nil
 	}
-	if err := g.label(spec.Disk()); err != nil && blank {
+	if err := g.checkCopy(ctx, vm.Stored{VM: g.id, Disk: spec.Disk()}); err != nil || label.Named() {
+		return err
+	}
+	if err := g.label(spec.Disk(), blank); err != nil && blank {
 		return errors.Join(err, os.RemoveAll(g.dir))
 	} else if err != nil {
 		g.log.Warn("cannot label a guest's folder", "err", err) // its next start tries again
@@ -80,9 +84,14 @@ func (g *guest) claim(spec vm.Spec) error {
 	return nil
 }
 
-func (g *guest) label(disk vm.Disk) error {
+func (g *guest) label(disk vm.Disk, unused bool) error {
 	if err := os.MkdirAll(g.dir, 0o700); err != nil {
 		return err
+	}
+	if unused {
+		if err := errors.Join(os.WriteFile(g.path(unusedFile), nil, 0o600), g.driver.syncDir(g.dir)); err != nil {
+			return err
+		}
 	}
 	if disk.Named() {
 		if err := os.WriteFile(g.path(fmt.Sprintf(labelFormat, uint32(disk.Tenant), disk.Serial)), nil, 0o600); err != nil {
@@ -91,6 +100,14 @@ func (g *guest) label(disk vm.Disk) error {
 	}
 	d, dir := g.driver, g.driver.cfg.Dir
 	return errors.Join(d.syncDir(g.dir), d.syncDir(GuestsDir(dir)), d.syncDir(dir), d.syncDir(filepath.Dir(dir)))
+}
+
+// markUsed is the last step before a guest first runs.
+func (g *guest) markUsed() error {
+	if missing(g.path(unusedFile)) {
+		return nil
+	}
+	return errors.Join(os.Remove(g.path(unusedFile)), g.driver.syncDir(g.dir))
 }
 
 // removeFolder takes the disk first, so that it never outlasts its label.

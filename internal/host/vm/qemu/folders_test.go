@@ -83,6 +83,7 @@ func TestAGuestWhoseDiskIsMissingGetsNoBlankOne(t *testing.T) {
 		spec := vm.Spec{ID: 1, Tenant: 1, Serial: 1, HasDisk: true, Image: &image}
 		disk := put(t, dir, 1, diskFile, "data")
 		put(t, dir, 1, consoleFile, "")
+		put(t, dir, 1, recordFile, `{"format":1,"phase":2}`)
 		must(t, folderDriver(t, dir).Claim(t.Context(), spec))
 
 		lost = filepath.Join(dir, lost)

@@ -161,6 +161,10 @@ func TestAGuestsLife(t *testing.T) {
 		}
 	}
 
+	if !missing(h.find(spec.ID).path(unusedFile)) {
+		t.Error("its folder could get another blank disk")
+	}
+
 	// The disk survives a clean stop, and a new agent.
 	must(t, h.Stop(t.Context(), spec.ID))
 	h.awaitConsole(spec.ID, "guest: shutting down")

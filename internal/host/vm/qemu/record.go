@@ -22,7 +22,8 @@ const (
 	consoleFile = "console.log"
 	errorsFile  = "qemu.log"
 	monitorFile = "qmp.sock"
-	aliveFile   = "alive" // locked for as long as QEMU lives
+	aliveFile   = "alive"  // locked for as long as QEMU lives
+	unusedFile  = "unused" // there from a new disk's claim until its first boot. No other folder gets a blank disk.
 )
 
 const recordFormat = 1
@@ -41,6 +42,8 @@ type record struct {
 	PID      int         `json:"pid,omitempty"`
 	// HostBoot tells a reboot of the host, after which the guest is started again, from a crash of QEMU.
 	HostBoot string `json:"host_boot"`
+	// DiskBytes is how long the disk's file was when QEMU last started or ended. It never shrinks.
+	DiskBytes int64 `json:"disk_bytes,omitempty"`
 	// disk is what the folder's label says.
 	disk vm.Disk
 }

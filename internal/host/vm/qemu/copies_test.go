@@ -1,0 +1,81 @@
+package qemu
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func TestAFolderIsNotUsedUntilItsCopyIsWhole(t *testing.T) {
+	const label = "owner-t-000001-0000000000000001"
+	spec := vm.Spec{ID: 1, Tenant: 1, Serial: 1, HasDisk: true}
+	from := t.TempDir()
+	put(t, from, 1, diskFile, "all the data")
+	g := folderDriver(t, from).find(1)
+	must(t, g.end(t.Context(), vm.Stopped, ""))
+	record, err := os.ReadFile(g.path(recordFile))
+	must(t, err)
+
+	type files = map[string]string
+	whole := files{label: "", recordFile: string(record), diskFile: "all the data", baseFile: "ima"}
+	for name, test := range map[string]struct {
+		arrived files
+		open    string
+		want    error
+	}{
+		"the label first":                {files{label: ""}, "", errDiskMissing},
+		"the disk first, and broken off": {files{diskFile: "all"}, "", errHalfCopied},
+		"the disk last, and broken off":  {files{label: "", recordFile: string(record), diskFile: "all"}, "", errHalfCopied},
+		"the disk under way":             {whole, diskFile, errBeingCopied},
+		"the base under way":             {whole, baseFile, errBeingCopied},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			d := folderDriver(t, dir)
+			if err := d.Claim(t.Context(), spec); !errors.Is(err, errDiskMissing) {
+				t.Fatalf("with no folder, a claim gave %v", err)
+			}
+			for file, text := range test.arrived {
+				put(t, dir, 1, file, text)
+			}
+			var writer *os.File
+			if test.open != "" {
+				var err error
+				writer, err = os.OpenFile(filepath.Join(GuestsDir(dir), spec.ID.String(), test.open), os.O_WRONLY, 0)
+				must(t, err)
+			}
+			if err := d.Claim(t.Context(), spec); !errors.Is(err, test.want) {
+				t.Errorf("a claim gave %v, want %v", err, test.want)
+			}
+			writer.Close()
+			for file, text := range whole {
+				put(t, dir, 1, file, text)
+			}
+			must(t, d.Claim(t.Context(), spec))
+		})
+	}
+}
+
+func TestADiskThatNeverCameBackHoldsUpNoNewOne(t *testing.T) {
+	d := folderDriver(t, t.TempDir())
+	if err := d.Claim(t.Context(), vm.Spec{ID: 1, Tenant: 1, Serial: 1, HasDisk: true}); !errors.Is(err, errDiskMissing) {
+		t.Fatalf("with no folder, a claim gave %v", err)
+	}
+	must(t, d.Claim(t.Context(), vm.Spec{ID: 1, Tenant: 1, Serial: 3}))
+}
+
+func TestOnlyAnUnusedFolderGetsABlankDisk(t *testing.T) {
+	dir, spec := t.TempDir(), vm.Spec{ID: 1, Tenant: 1, Serial: 1}
+	must(t, folderDriver(t, dir).Claim(t.Context(), spec))
+	spec.HasDisk = true
+	d := folderDriver(t, dir)
+	must(t, d.Claim(t.Context(), spec))
+	must(t, d.find(1).markUsed())
+	if err := d.Claim(t.Context(), spec); !errors.Is(err, errDiskMissing) {
+		t.Errorf("once it was used, a claim gave %v", err)
+	}
+}
