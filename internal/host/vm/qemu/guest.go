@@ -28,7 +28,7 @@ type guest struct {
 
 	turn    *semaphore.Weighted // held over each step of the guest's life
 	unwatch context.CancelFunc
-	// stopBy is when the power of a guest that is shutting down is cut.
+	// stopBy is when the latest stop's grace ends. Until then the guest may yet obey it, even if it was called off.
 	stopBy time.Time
 }
 
@@ -96,6 +96,7 @@ func (g *guest) resume(ctx context.Context) error {
 	if r := g.record.Load(); r.Phase != vm.Running {
 		return g.end(ctx, r.Phase, r.Reason)
 	}
+	g.stopBy = time.Now().Add(g.driver.grace) // in case it was Stopping
 	if err := g.watch(); err != nil {
 		return g.end(ctx, vm.Crashed, "its network device is gone")
 	}
@@ -199,6 +200,8 @@ func (g *guest) check(ctx context.Context) error {
 		g.log.Error(reason, "output", g.lastError(err))
 	}
 	switch {
+	case reason == "" && g.record.Load().Stopping && time.Now().After(g.stopBy):
+		return g.update(func(r *record) { r.Stopping = false })
 	case reason == "":
 		return nil
 	case g.record.Load().Stopping:
@@ -208,9 +211,10 @@ func (g *guest) check(ctx context.Context) error {
 	}
 }
 
+// stop gives the guest the whole grace, whatever became of an earlier stop.
 func (g *guest) stop(ctx context.Context) error {
-	for {
-		err := g.step(ctx, func() error { return g.pressPower(ctx) })
+	for first := true; ; first = false {
+		err := g.step(ctx, func() error { return g.pressPower(ctx, first) })
 		if err != nil || g.record.Load().Phase == vm.Stopped {
 			return err
 		}
@@ -221,13 +225,13 @@ func (g *guest) stop(ctx context.Context) error {
 }
 
 // pressPower is repeated, because a guest that is still booting misses it.
-func (g *guest) pressPower(ctx context.Context) error {
+func (g *guest) pressPower(ctx context.Context, first bool) error {
 	switch phase := g.record.Load().Phase; {
 	case phase == vm.Stopped:
 		return nil
 	case phase != vm.Running:
 		return g.end(ctx, vm.Stopped, "")
-	case g.stopBy.IsZero():
+	case first:
 		g.stopBy = time.Now().Add(g.driver.grace)
 		// A full disk must not keep a guest from being stopped, so the edit need not be saved.
 		_ = g.update(func(r *record) { r.Stopping = true })
@@ -257,7 +261,6 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 		}
 		return err
 	}
-	g.stopBy = time.Time{}
 	if err := g.update(func(r *record) {
 		r.Phase, r.Reason, r.Stopping, r.PID, r.DiskBytes = phase, reason, false, 0, g.diskBytes()
 	}); err != nil {

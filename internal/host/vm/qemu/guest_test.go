@@ -258,6 +258,32 @@ func TestAGuestThatIgnoresThePowerButtonIsCutOff(t *testing.T) {
 	}
 }
 
+func TestAStopThatIsCalledOffLeavesNoTrace(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x32, image, "rm /etc/acpi/PWRF/*; echo deaf")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "deaf")
+	h.grace = 2 * time.Second
+	g := h.find(spec.ID)
+	callOff := func() {
+		must(t, g.step(t.Context(), func() error { return g.pressPower(t.Context(), true) }))
+		eventually(t, func() (bool, any) { return !g.record.Load().Stopping, g.record.Load() })
+	}
+	callOff()
+	must(t, syscall.Kill(h.pid(spec.ID), syscall.SIGKILL))
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonDied})
+
+	spec.Boot, spec.UserData = 2, "rm /etc/acpi/PWRF/*; echo still deaf"
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "still deaf")
+	callOff()
+	began := time.Now()
+	must(t, h.Stop(t.Context(), spec.ID))
+	if took := time.Since(began); took < h.grace {
+		t.Errorf("the next stop cut the power after %v", took)
+	}
+}
+
 func TestAfterAHostRebootAGuestIsStoppedNotCrashed(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	spec := specOf(0x41, image, "")
