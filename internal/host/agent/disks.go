@@ -39,17 +39,18 @@ func (r *reconciler) claim(ctx context.Context, spec vm.Spec, s vm.Status) {
 	}
 }
 
-func (r *reconciler) listKept() {
+func (r *reconciler) findDisks() {
 	if r.disks == nil {
 		return
 	}
 	kept, err := r.disks.Kept()
 	if err == nil {
-		r.kept = kept
-	} else if r.keptErr == nil {
-		r.log.Error("cannot list the disks that are set aside", "err", err)
+		r.kept, err = kept, r.disks.Rescan()
 	}
-	r.keptErr = err
+	if err != nil && r.disksErr == nil {
+		r.log.Error("cannot list the disks", "err", err)
+	}
+	r.disksErr = err
 }
 
 // discard deletes the kept disks that the log has ordered deleted, and returns a status for each order that is carried out.
@@ -57,7 +58,7 @@ func (r *reconciler) discard(ctx context.Context, have map[id.VM]vm.Status) (don
 	for _, order := range r.want.Discards {
 		w, busy := r.busy[order.VM]
 		switch {
-		case r.keptErr != nil, order.Covers(have[order.VM]), busy && w.Disk.Fits(order.Disk):
+		case r.disksErr != nil, order.Covers(have[order.VM]), busy && w.Disk.Fits(order.Disk):
 		case slices.Contains(r.kept, order.Stored):
 			r.begin(ctx, goal{Stored: order.Stored, task: toRemove}, func(context.Context) error { return r.disks.Discard(order.Stored) })
 		default:

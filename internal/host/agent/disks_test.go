@@ -24,6 +24,7 @@ type diskDriver struct {
 	driver.Driver
 	mu       sync.Mutex
 	vms      map[id.VM]vm.Status
+	late     []vm.Status // listed only after a rescan
 	kept     []vm.Stored
 	did      map[id.VM][]string
 	download time.Duration
@@ -42,6 +43,16 @@ func (d *diskDriver) List() []vm.Status {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return slices.Collect(maps.Values(d.vms))
+}
+
+func (d *diskDriver) Rescan() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range d.late {
+		d.vms[s.ID] = s
+	}
+	d.late = nil
+	return nil
 }
 
 func (d *diskDriver) Kept() ([]vm.Stored, error) {
@@ -251,4 +262,15 @@ func TestOnlyADeleteRemovesADisk(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestADiskThatCameLateIsDeletedOrKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, disk := newDiskDriver(), vm.Disk{Tenant: 1, Serial: 7}
+		d.late = []vm.Status{{ID: 1, Phase: vm.Stopped, Disk: disk}, {ID: 2, Phase: vm.Stopped, Disk: disk}}
+		d.live(t, []vm.Assignment{{Discards: []vm.Discard{{Stored: vm.Stored{VM: 1, Disk: disk}}}}})
+		if got := fmt.Sprint(d.did[1], d.did[2]); got != "[destroy 7] [set aside 7]" {
+			t.Errorf("did %s", got)
+		}
+	})
 }

@@ -44,9 +44,9 @@ type reconciler struct {
 	busy    map[id.VM]work
 	failed  map[goal]outcome
 	waiting map[id.VM]time.Time // since when each start has been held up
-	// kept are the disks that are set aside. keptErr is why they could not be listed afresh.
-	kept    []vm.Stored
-	keptErr error
+	// kept are the disks that are set aside. disksErr is why the disks could not be listed afresh.
+	kept     []vm.Stored
+	disksErr error
 
 	reported     []vm.Status
 	reportedKept int // negative before the first report
@@ -165,11 +165,11 @@ func (r *reconciler) finishRest() {
 }
 
 func (r *reconciler) reconcile(ctx context.Context) {
+	r.findDisks()
 	have := make(map[id.VM]vm.Status, len(r.want.Specs))
 	for _, s := range r.driver.List() {
 		have[s.ID] = s
 	}
-	r.listKept()
 	r.adopt()
 	// A new VM may need an old one's memory, so it gives that one time to go. It can have
 	// the address at once: the filter has already cut the old one off.

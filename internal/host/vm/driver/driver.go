@@ -30,6 +30,8 @@ type Disks interface {
 	// Claim makes the host's place for a VM's disk the spec's, in a way that survives a power cut. It names a disk
 	// that an earlier release made, or takes back one that is kept, or else reserves a new one. Start claims too.
 	Claim(ctx context.Context, spec vm.Spec) error
+	// Rescan makes List show the disks that have come since the driver was opened, by a late mount or a copy.
+	Rescan() error
 	// SetAside takes a VM off the network, stops it and forgets it, but keeps its disk.
 	SetAside(ctx context.Context, vm id.VM) error
 	// Kept lists the disks that are set aside.

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"net"
@@ -111,15 +110,13 @@ func (d *Driver) adoptAll() error {
 	if err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(GuestsDir(d.cfg.Dir))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	folders, err := d.folders()
+	if err != nil {
 		return err
 	}
 	plugged := map[id.VM]bool{}
-	for _, e := range entries {
-		if vmID, ok := id.ParseVM(e.Name()); ok {
-			plugged[vmID] = false
-		}
+	for _, vmID := range folders {
+		plugged[vmID] = false
 	}
 	for _, vmID := range ports {
 		plugged[vmID] = true

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,40 @@ func readLabel(dir string) (vm.Disk, error) {
 		}
 	}
 	return vm.Disk{}, err
+}
+
+// folders lists the VMs that have one in guests/.
+func (d *Driver) folders() (vms []id.VM, err error) {
+	entries, err := os.ReadDir(GuestsDir(d.cfg.Dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, e := range entries {
+		if vmID, ok := id.ParseVM(e.Name()); ok {
+			vms = append(vms, vmID)
+		}
+	}
+	return vms, err
+}
+
+// Rescan implements driver.Disks. Such a guest is stopped, since one that ran would have had a port when the driver opened.
+func (d *Driver) Rescan() error {
+	folders, err := d.folders()
+	for _, vmID := range folders {
+		if d.find(vmID) != nil {
+			continue
+		}
+		g := newGuest(d, vmID)
+		label, err := readLabel(g.dir)
+		if err != nil || !label.Named() && missing(g.path(diskFile)) || beingWritten(g.dir) {
+			continue
+		}
+		g.note(func(r *record) { r.disk = label })
+		d.mu.Lock()
+		d.guests[vmID] = cmp.Or(d.guests[vmID], g)
+		d.mu.Unlock()
+	}
+	return err
 }
 
 // Claim implements driver.Disks. It reads the folder afresh, since an operator may have mounted it or put it back.

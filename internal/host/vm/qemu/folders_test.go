@@ -98,6 +98,23 @@ func TestAGuestWhoseDiskIsMissingGetsNoBlankOne(t *testing.T) {
 	}
 }
 
+func TestAFolderThatComesLateIsListed(t *testing.T) {
+	dir, volume := filepath.Join(t.TempDir(), "qemu"), t.TempDir()
+	spec := vm.Spec{ID: 1, Tenant: 1, Serial: 1}
+	put(t, volume, 1, diskFile, "data")
+	must(t, folderDriver(t, volume).Claim(t.Context(), spec))
+	d := folderDriver(t, dir)
+	must(t, d.Rescan())
+	must(t, errors.Join(os.RemoveAll(dir), os.Rename(volume, dir), d.Rescan()))
+	if want := []vm.Status{{ID: 1, Phase: vm.Stopped, Disk: spec.Disk()}}; !slices.Equal(d.List(), want) {
+		t.Fatalf("listed %+v", d.List())
+	}
+	must(t, errors.Join(d.Destroy(t.Context(), 1), d.Rescan()))
+	if left, _ := os.ReadDir(GuestsDir(dir)); len(left)+len(d.List()) > 0 {
+		t.Errorf("left behind: %v, %v", left, d.List())
+	}
+}
+
 func TestOneGuestsRecordStopsNoAgent(t *testing.T) {
 	dir := t.TempDir()
 	put(t, dir, 1, recordFile, "{")
