@@ -206,6 +206,8 @@ func (g *guest) check(ctx context.Context) error {
 		return nil
 	case g.record.Load().Stopping:
 		return g.end(ctx, vm.Stopped, "")
+	case missing(g.dir):
+		return g.end(ctx, vm.Failed, errDiskMissing.Error())
 	default:
 		return g.end(ctx, vm.Crashed, reason)
 	}

@@ -333,6 +333,23 @@ func TestAGuestThatHasLostItsFolderIsEnded(t *testing.T) {
 	}
 }
 
+func TestAGuestThatLosesItsFolderFailsUntilItIsBack(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x73, image, "")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 1 is up")
+	dir, away := h.find(spec.ID).dir, filepath.Join(h.cfg.Dir, "away")
+	must(t, os.Rename(dir, away))
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: errDiskMissing.Error()})
+	spec.HasDisk = true
+	if err := h.Start(t.Context(), spec); !errors.Is(err, errDiskMissing) {
+		t.Fatalf("without its folder, a start gave %v", err)
+	}
+	must(t, os.Rename(away, dir))
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 2 is up")
+}
+
 func TestAStalledGuestHoldsUpNoAgent(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	spec := specOf(0x72, image, "")
