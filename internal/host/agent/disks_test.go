@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	openbug "github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -273,4 +274,14 @@ func TestADiskThatCameLateIsDeletedOrKept(t *testing.T) {
 			t.Errorf("did %s", got)
 		}
 	})
+}
+
+// Controllers of 0.3.0 give no orders, and this is also all that they say when they have been rolled back.
+func TestADeleteBeforeTheControllersUpgradeRemovesTheDisk(t *testing.T) {
+	var kept int
+	synctest.Test(t, func(t *testing.T) {
+		spec := vm.Spec{ID: 1, Tenant: 1, Boot: 1}
+		_, kept = newDiskDriver(runs(spec)).live(t, []vm.Assignment{{Specs: []vm.Spec{spec}}, {}})
+	})
+	openbug.Issue(t, kept > 0)
 }
