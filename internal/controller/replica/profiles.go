@@ -59,7 +59,7 @@ func (r *Replica) profile(slot int32, token id.Token) *wire.Profile {
 	ps := &r.profiles
 	h := ps.hosts[slot]
 	p := &wire.Profile{
-		Latest: h.Latest, Cloned: h.Cloned && slices.Contains(h.Superseded, token), Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
+		Latest: h.Latest, Cloned: h.Cloned && (ps.revised || slices.Contains(h.Superseded, token)), Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
 		Panel: wire.Panel{ID: ps.panel.ID}, Seated: ps.panel.Has(h.ID) || ps.previous.Has(h.ID), Network: ps.network, Controllers: ps.controllers,
 		Start: ps.starts.Latest(),
 	}

@@ -16,6 +16,7 @@ func (s *State) Revised() bool { return s.ledger.Revised() }
 // revise brings in the rules of 0.3.1, and adapts the stored records to them.
 func (w *write) revise() {
 	w.ledger.Revise()
+	w.ledger.ForgetClones()
 	for _, t := range w.tenants {
 		t.GroupsVersion = t.PolicyVersion
 	}

@@ -28,7 +28,7 @@ type Host struct {
 	Latest id.Session `cbor:"5,keyasint,omitempty"`
 	Token  id.Token   `cbor:"6,keyasint,omitempty"`
 	// Superseded are tokens that another has replaced. A filter never gets a token
-	// back, so one that joins again is a second machine, and sets Cloned.
+	// back, so one that joins again is a second machine, and sets Cloned. No machine can then join.
 	Superseded []id.Token `cbor:"7,keyasint,omitempty"`
 	Cloned     bool       `cbor:"8,keyasint,omitempty"`
 	// Off says that the operator has declared the host off, and it has not joined since.
@@ -174,7 +174,20 @@ func (l *Ledger) Shut(host id.Host) {
 		if h.Latest = id.Session(l.version); h.Live() != nil {
 			h.Live().FencedAt = l.version
 		}
+		if l.revised { // only the machine that is enrolled next will have the host's key
+			h.Superseded, h.Cloned = nil, false
+		}
 		l.changed(h)
+	}
+}
+
+// ForgetClones drops the marks of release 0.3.0, which outlasted their cause. Two machines that still claim a host are found again.
+func (l *Ledger) ForgetClones() {
+	for h := range l.Hosts() {
+		if h.Cloned {
+			h.Superseded, h.Cloned = nil, false
+			l.changed(h)
+		}
 	}
 }
 
@@ -182,12 +195,15 @@ func (l *Ledger) Shut(host id.Host) {
 // A request that was held up could otherwise supersede the token of a later boot.
 func (l *Ledger) join(j *Join, out *Outcome) {
 	h := l.hosts[j.Host]
-	if h == nil || h.Latest != j.After {
+	if h == nil || h.Latest != j.After || h.Cloned && l.revised {
 		return
 	}
 	l.changed(h)
 	if slices.Contains(h.Superseded, j.Token) {
-		h.Cloned = true
+		// Nothing says which of the two is the real one.
+		if h.Cloned = true; l.revised {
+			l.fence(SessionRef{h.ID, h.Latest}, out)
+		}
 		return
 	}
 	if h.Token != j.Token {
