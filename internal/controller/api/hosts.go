@@ -60,6 +60,9 @@ func (s *Server) hostRoutes() {
 			if err != nil {
 				return nil, err
 			}
+			if cmd.RevokeHost != nil {
+				s.awaitResignation(ctx, h)
+			}
 			var record state.Host
 			var exists bool
 			if s.backend.Peek(func(st *state.State) { record, exists = st.Host(h) }); !exists {
@@ -88,6 +91,14 @@ func (s *Server) hostRoutes() {
 			}
 			return nil, err
 		})
+}
+
+// awaitResignation lets a revoked witness give up its seat before the operator goes on to switch it off or erase it.
+// The revocation stands either way. One that stays silent is down or cut off, and may have to be declared off.
+func (s *Server) awaitResignation(ctx context.Context, h id.Host) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Off)
+	defer cancel()
+	_ = s.backend.Await(ctx, id.Fleet, func(st *state.State) bool { return !st.Revised() || !st.Ledger().Sits(h) })
 }
 
 // declareOff refuses a host that is plainly alive: barriers would stop waiting for a filter that still passes traffic.

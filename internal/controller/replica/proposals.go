@@ -28,6 +28,12 @@ const (
 
 // consider reads the state alone. boots is how many new filters this replica may take in a timing.Retry.
 func (p *proposals) consider(now time.Time, s *state.State, q *request, boots int) {
+	if q.resignation != nil {
+		if s.Ledger().Vacates(q.resignation) {
+			p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Resignation: q.resignation}})
+		}
+		return
+	}
 	h := s.Ledger().Host(q.host)
 	if record, _ := s.Host(q.host); h == nil || record.Revoked {
 		return

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -31,6 +32,8 @@ type request struct {
 	*wire.Request // nil for a ping
 	// reported says that the state showed all of its reports.
 	reported bool
+	// resignation, unless nil, is all that a revoked host's request is taken for. It gets no answer.
+	resignation *rollout.Resignation
 }
 
 type batch struct {
@@ -128,7 +131,7 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		return
 	}
 	channel, slot := r.channel(q.host)
-	if channel == nil || q.start.At != 0 && r.lacks(q.host, q.start, q.head, r.tracker.Version()) {
+	if channel == nil || q.resignation != nil || q.start.At != 0 && r.lacks(q.host, q.start, q.head, r.tracker.Version()) {
 		return
 	}
 	limit, elseInRound := r.cfg.MaxUpdate, false

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -30,6 +31,10 @@ func (r *Replica) receiveRevoked(now time.Time, from route, datagram []byte) {
 	}
 	if a.Request != nil && from.relay == 0 && len(r.renewals.shut) < updatesAtOnce {
 		r.renewals.shut = append(r.renewals.shut, shutOut{recipient{from.addr, channel}, a.Token, r.tracker.Version()})
+	}
+	if a.Request != nil && a.Vouches != nil && a.Vouches.RevokedAt != 0 {
+		resignation := &rollout.Resignation{Host: host, Addr: a.Vouches.Addr, RevokedAt: a.Vouches.RevokedAt}
+		r.ask(request{host: host, Request: new(wire.Request), resignation: resignation}, 0)
 	}
 	if a.Vouches != nil {
 		r.heard(now, host, slot, &wire.Ack{Token: a.Token, Vouches: a.Vouches}, false)

@@ -48,6 +48,8 @@ func (c *Command) Unrevise() *Error {
 		return untilUpgraded("note who owns a group's rules (use the Terraform provider of release 0.3.0)")
 	case c.Change != nil:
 		c.Change.IgnoreMembers = false
+	case c.Rollout != nil:
+		c.Rollout.Resignation = nil
 	case c.SetQuotas != nil:
 		c.SetQuotas.Patch = nil
 	case c.PutController != nil:

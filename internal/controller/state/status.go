@@ -94,6 +94,9 @@ func (w *write) rollOut(c *rollout.Command) {
 			w.confirm(mark.Tenant)
 		}
 	}
+	if c.Resignation != nil {
+		w.touch(id.Fleet)
+	}
 	if outcome.Resumed {
 		for _, t := range slices.Sorted(maps.Keys(w.awaited)) {
 			w.confirmRecords(t)

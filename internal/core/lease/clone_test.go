@@ -2,8 +2,11 @@ package lease
 
 import (
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // cloneHost has a second machine join as a host, and the first come back.
@@ -36,5 +39,58 @@ func TestAnOldReleasesMarkRefusesOnlyMachinesThatStillCompete(t *testing.T) {
 	}
 	if w.join(12, 99); w.Live(12) {
 		t.Errorf("with the clone back: %+v", w.Host(12))
+	}
+}
+
+// joinElsewhere has a machine at another address join as a host.
+func (w *world) joinElsewhere(h id.Host) {
+	c := joinOf(h, 99, w.Host(h).Latest)
+	c.Join.Witness.Addr += 1000
+	w.apply(c)
+}
+
+func TestClonesOfMostWitnessesDoNotEndAHold(t *testing.T) {
+	for name, account := range map[string]func(*world){
+		"the machine at a seat joins": func(w *world) { w.join(2, 98) },
+		"a witness is declared off":   func(w *world) { w.do(func() { w.DeclareOff(2) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3)
+			w.Revise()
+			w.do(func() { w.Restore(2, 0) })
+			w.join(1, 1)
+			w.joinElsewhere(2)
+			w.failOver()
+			w.Revise()
+			w.joinElsewhere(3)
+			if w.run(time.Minute); !w.Held() {
+				t.Fatal("the hold ended while two of three witnesses could vouch for each other in the old epoch")
+			}
+			account(w)
+			if w.run(timing.Lease); !w.Held() {
+				t.Fatal("the hold ended while their last vouches could run")
+			}
+			if w.run(timing.Lease / 10); w.Held() {
+				t.Error("the hold waits for a witness that is no majority")
+			}
+		})
+	}
+}
+
+func TestAResignationIsOfOneSeatAndVoidAfterAJoin(t *testing.T) {
+	w := newWorld(t, 3)
+	w.Revise()
+	word := rollout.Resignation{Host: 1, Addr: w.Host(1).Live().Witness, RevokedAt: w.do(func() { w.Shut(1) })}
+	clones := word
+	clones.Addr.Addr += 1000
+	if w.apply(&rollout.Command{Resignation: &clones}); !w.Sits(1) {
+		t.Fatal("a machine at another address gave up the seat")
+	}
+	if w.apply(&rollout.Command{Resignation: &word}); w.Sits(1) {
+		t.Fatal("the witness could not give up its seat")
+	}
+	w.join(1, 1)
+	if w.apply(&rollout.Command{Resignation: &word}); !w.Sits(1) {
+		t.Error("a late resignation turned off a seat that vouches")
 	}
 }

@@ -24,6 +24,15 @@ type Command struct {
 	Upgrade bool `cbor:"7,keyasint,omitempty"`
 	// Start is any replica's first command, once the ledger is Revised: see Starts.
 	Start uint64 `cbor:"8,keyasint,omitempty"`
+	// Resignation is proposed by any replica, once the ledger is Revised.
+	Resignation *Resignation `cbor:"140,keyasint,omitempty"`
+}
+
+// Resignation is the word of the machine at a seat that it knows its host to be revoked, and so vouches for no one until it has joined again.
+type Resignation struct {
+	Host      id.Host         `cbor:"1,keyasint"`
+	Addr      policy.Endpoint `cbor:"2,keyasint"`
+	RevokedAt id.Version      `cbor:"3,keyasint"`
 }
 
 // Join asks for a new session, which fences the host's older ones.
@@ -92,6 +101,9 @@ func (l *Ledger) Apply(c *Command) Outcome {
 	if c.Join != nil {
 		l.join(c.Join, &out)
 	}
+	if c.Resignation != nil {
+		l.resign(c.Resignation)
+	}
 	for _, ref := range c.Fences {
 		l.fence(ref, &out)
 	}
@@ -100,7 +112,7 @@ func (l *Ledger) Apply(c *Command) Outcome {
 	}
 	if c.Resume && l.held {
 		l.events.Fleet = l.events.Fleet || l.Restoring()
-		l.held, out.Resumed = false, true
+		l.held, l.former, out.Resumed = false, nil, true
 	}
 	for _, a := range c.Advances {
 		l.advance(a, &out)

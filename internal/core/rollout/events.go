@@ -12,7 +12,7 @@ type Events struct {
 	Barriers []Barrier
 	// Hosts lists those whose sessions or tunnel changed, or that were added or removed.
 	Hosts []id.Host
-	// Off lists those that were declared off, whatever has become of them since.
+	// Off lists those that were declared off or have resigned, whatever has become of them since.
 	Off []id.Host
 	// TenantsChanged has the Slot of each host that has gained or lost a tenant.
 	TenantsChanged []int32

@@ -33,7 +33,7 @@ type Host struct {
 	Cloned     bool       `cbor:"8,keyasint,omitempty"`
 	// Off says that the operator has declared the host off, and it has not joined since.
 	Off bool `cbor:"9,keyasint,omitempty"`
-	// Awaited says that the host has not joined since a restore or an upgrade.
+	// Awaited says that the host has not joined since a restore or an upgrade, or not from its seat: see leaveFormer.
 	Awaited bool `cbor:"10,keyasint,omitempty"`
 	// RoutedAt is the join that gave it Tunnel. Its VMs' peers drop their packets until they have that version.
 	RoutedAt id.Version `cbor:"60,keyasint,omitempty"`
@@ -163,6 +163,7 @@ func (l *Ledger) DeclareOff(host id.Host) {
 	// A join that the host asked for before it was stopped must not bring it back.
 	h.Latest = id.Session(l.version)
 	l.markSeats(host, func(s *Seat) { s.Off = true })
+	l.leaveFormer(host, func(Seat) bool { return true })
 	l.events.Off = append(l.events.Off, host)
 	l.changed(h)
 }
@@ -233,6 +234,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	h.Latest, h.Token, h.Tunnel, h.Off, h.Awaited = id.Session(l.version), j.Token, j.Tunnel, false, false
 	h.Sessions = append(h.Sessions, Session{ID: h.Latest, Token: j.Token, Lease: j.Lease, Witness: j.Witness})
 	l.markSeats(h.ID, func(s *Seat) { s.Off = s.Off && s.Addr != j.Witness })
+	l.leaveFormer(h.ID, func(s Seat) bool { return s.Addr == j.Witness })
 	out.Joined = append(out.Joined, h.ID)
 }
 

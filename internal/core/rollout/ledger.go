@@ -34,6 +34,8 @@ type Ledger struct {
 	networkAt id.Version
 	// panel is the newest panel. Hosts may still know previous until the fleet's floor reaches panel.ID.
 	panel, previous Panel
+	// former are the panels of a restored backup that may still vouch in the old epoch. It is never modified in place.
+	former []Panel
 
 	hosts   map[id.Host]*Host
 	windows map[id.Tenant]*window // id.Fleet's is always there

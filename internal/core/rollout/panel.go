@@ -22,7 +22,7 @@ type Panel struct {
 type Seat struct {
 	Host id.Host         `cbor:"1,keyasint"`
 	Addr policy.Endpoint `cbor:"2,keyasint"`
-	// Off says that the operator has declared the host off, so nothing answers here.
+	// Off says that nothing vouches here: the operator has declared the host off, or it has resigned.
 	Off bool `cbor:"3,keyasint,omitempty"`
 }
 
@@ -41,6 +41,14 @@ func (p Panel) Blocked(refuses func(Seat) bool) bool {
 		}
 	}
 	return n >= Blocking(len(p.Seats))
+}
+
+// silenced reports whether too many seats are off for the rest to be a majority.
+func (p Panel) silenced() bool { return p.Blocked(func(Seat) bool { return false }) }
+
+// sits reports whether the host has a seat that is not off.
+func (p Panel) sits(h id.Host) bool {
+	return slices.ContainsFunc(p.Seats, func(s Seat) bool { return s.Host == h && !s.Off })
 }
 
 // Has reports whether the host has a seat.
@@ -71,6 +79,23 @@ func (t *Tracker) PanelKnown() bool {
 // spares reports whether the panel could still acknowledge a fence without this host.
 func (l *Ledger) spares(p *Panel, host id.Host) bool {
 	return p.Blocked(func(s Seat) bool { return s.Host != host && l.hosts[s.Host] != nil })
+}
+
+// Sits reports whether a wait may need the host's word as a witness.
+func (l *Ledger) Sits(h id.Host) bool { return l.panel.sits(h) || l.previous.sits(h) }
+
+// Vacates reports whether a resignation would turn a seat off. One from before the host's latest join is void.
+func (l *Ledger) Vacates(r *Resignation) bool {
+	h, seat := l.hosts[r.Host], Seat{Host: r.Host, Addr: r.Addr}
+	return l.revised && h != nil && h.Latest.Joined() <= r.RevokedAt && (slices.Contains(l.panel.Seats, seat) || slices.Contains(l.previous.Seats, seat))
+}
+
+// resign keeps a revoked witness's word for later fences and leaders, since its machine may never answer at that address again.
+func (l *Ledger) resign(r *Resignation) {
+	if l.Vacates(r) {
+		l.markSeats(r.Host, func(s *Seat) { s.Off = s.Off || s.Addr == r.Addr })
+		l.events.Off = append(l.events.Off, r.Host)
+	}
 }
 
 func (l *Ledger) markSeats(host id.Host, mark func(*Seat)) {

@@ -17,6 +17,9 @@ type restoration struct {
 func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	backup := l.version - 1
 	l.epoch, l.version, l.held = epoch, max(l.version, atLeast), true
+	if l.revised {
+		l.former = slices.DeleteFunc(slices.Concat(l.former, []Panel{l.panel, l.previous}), Panel.silenced)
+	}
 	l.panel, l.previous = Panel{}, Panel{}
 	for _, h := range l.hosts {
 		h.Sessions, h.Superseded, h.Cloned, h.Awaited = nil, nil, false, true
@@ -28,6 +31,29 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	// To its hosts a tenant's backup is one more change, which may grant anything.
 	for _, t := range l.Tenants() {
 		l.open(l.windows[t])
+	}
+}
+
+// leaveFormer notes which of a host's seats from before a restore vouch no more. A join from another address says nothing
+// of a seat, since the machine there may be running still. So the host stays awaited for as long as that panel has a majority left.
+func (l *Ledger) leaveFormer(host id.Host, left func(Seat) bool) {
+	before := l.former
+	l.former = nil
+	for _, p := range before {
+		p.Seats = slices.Clone(p.Seats)
+		for i, s := range p.Seats {
+			p.Seats[i].Off = s.Off || s.Host == host && left(s)
+		}
+		if !p.silenced() {
+			l.former = append(l.former, p)
+		}
+	}
+	for _, p := range before {
+		for _, s := range p.Seats {
+			if h := l.hosts[s.Host]; h != nil && len(h.Sessions) > 0 { // it has joined since the restore
+				h.Awaited = slices.ContainsFunc(l.former, func(p Panel) bool { return p.sits(h.ID) })
+			}
+		}
 	}
 }
 

@@ -33,6 +33,7 @@ type storedLedger struct {
 	Starts    Starts         `cbor:"13,keyasint,omitempty"`
 
 	Restorations []restoration `cbor:"60,keyasint,omitempty"`
+	Former       []Panel       `cbor:"140,keyasint,omitempty"`
 }
 
 type storedWindow struct {
@@ -58,7 +59,7 @@ func must[T any](v T, err error) T {
 func (l *Ledger) Snapshot() func() []byte {
 	s := storedLedger{
 		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, Protocol: l.protocol, Starts: l.starts,
-		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations,
+		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former,
 		Hosts: make([]Host, 0, len(l.hosts)), Windows: make([]storedWindow, 0, len(l.windows)),
 	}
 	for h := range l.Hosts() {
@@ -96,6 +97,7 @@ func LoadLedger(data []byte) (*Ledger, error) {
 	l := NewLedger()
 	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
 	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
+	l.former = s.Former
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])
 	}

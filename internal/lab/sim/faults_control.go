@@ -5,7 +5,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
@@ -104,7 +103,7 @@ func (w *world) handOver(c *controller) {
 
 // restore begins a new epoch, as a restore from a backup that lacks nothing would. It lasts until it is enforced.
 func (w *world) restore(*controller) {
-	if w.restored || w.clonesCouldVouch() {
+	if w.restored {
 		return
 	}
 	w.restored, w.lone = true, nil
@@ -119,18 +118,6 @@ func (w *world) restore(*controller) {
 			return false
 		})
 	})
-}
-
-// clonesCouldVouch reports whether the cloned hosts are as many as a majority of a panel. A restore assumes
-// that they are not: one machine of each would end the hold by joining, while the others vouched in the old epoch.
-func (w *world) clonesCouldVouch() bool {
-	ledger, clones := w.truth.Ledger(), 0
-	for _, h := range w.hosts {
-		if h.cloned {
-			clones++
-		}
-	}
-	return clones >= rollout.Majority(len(ledger.Panel().Seats)) || ledger.PreviousPanel().ID != 0 && clones >= rollout.Majority(len(ledger.PreviousPanel().Seats))
 }
 
 // lateReplica holds up all that a controller hears from its peers. It goes on serving its hosts, from an old state.
