@@ -48,6 +48,7 @@ mutants:
 # Outside tools judge the alert rules and the OpenAPI document. promtool comes with Prometheus.
 check-api:
 	promtool check rules packaging/alerts.yml
+	promtool test rules packaging/test/alerts.yml
 	scripts/openapi-client/check.sh
 
 lint:

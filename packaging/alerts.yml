@@ -1,4 +1,5 @@
 # Prometheus alert rules. Scrape /metrics on every controller, under the job name "palisade".
+# What concerns the fleet is taken from the leader: a follower that is cut off, or catching up, knows it as it once was.
 groups:
   - name: palisade
     rules:
@@ -14,13 +15,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No controller leads. Traffic flows on the last policy, but nothing can be changed or revoked."
+      - alert: PalisadeWritesStuck
+        expr: min(palisade_commit_wait_seconds) > 30 and on () max(palisade_is_leader) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A controller leads, but no write commits, so nothing can be changed or revoked. `palisade status` names the disks at fault."
+      - alert: PalisadeControllerStuck
+        expr: palisade_commit_wait_seconds > 120 and on () min(palisade_commit_wait_seconds) < 30
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} does not follow the log. Look at its disk and its network, and restart no other meanwhile."
       - alert: PalisadeFrequentElections
-        expr: max(delta(palisade_term[15m])) > 5
+        expr: delta(max(palisade_term)[15m:]) > 5
         labels: {severity: warning}
         annotations:
           summary: "The controllers keep electing leaders. Look at their disks and their network."
       - alert: PalisadeRolloutStuck
-        expr: max(palisade_oldest_rollout_seconds) > 45
+        expr: max(palisade_oldest_rollout_seconds and on (instance) palisade_is_leader == 1) > 45
         labels: {severity: critical}
         annotations:
           summary: "A change has waited longer than any dead host's lease. `palisade status` names what holds it up."
@@ -31,29 +42,29 @@ groups:
         annotations:
           summary: "The 99th percentile of time to enforced is {{ $value | humanizeDuration }}."
       - alert: PalisadeHostsWithoutLease
-        expr: max(palisade_hosts{lease=~"none|fenced|quiet"}) > 0
+        expr: max(palisade_hosts{lease=~"none|fenced|quiet"} and on (instance) palisade_is_leader == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Some hosts are silent or hold no lease. `palisade status` names them."
       - alert: PalisadeRepeatedFencing
-        expr: max(increase(palisade_fences_total[15m])) > 10 + 0.05 * max(sum by (instance) (palisade_hosts))
+        expr: max(increase(palisade_fences_total[15m]) and on (instance) palisade_is_leader == 1) > 10 + 0.05 * max(sum by (instance) (palisade_hosts))
         labels: {severity: warning}
         annotations:
           summary: "Many hosts have been fenced. Suspect the network, and firewalls that drop UDP or IP fragments."
       - alert: PalisadeWitnessesSilent
-        expr: min(palisade_witnesses_answer) == 0
+        expr: min(palisade_witnesses_answer and on (instance) palisade_is_leader == 1) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Too few witnesses answer, so a dead host would hold up its tenants' changes without end."
       - alert: PalisadeClonedHost
-        expr: max(palisade_hosts_cloned) > 0
+        expr: max(palisade_hosts_cloned and on (instance) palisade_is_leader == 1) > 0
         labels: {severity: critical}
         annotations:
           summary: "Two machines use one host's identity. Revoke it, and enrol each machine afresh."
       - alert: PalisadeAddressesLow
-        expr: max(palisade_addresses{state="free"}) < 0.05 * max(sum by (instance) (palisade_addresses))
+        expr: max(palisade_addresses{state="free"} and on (instance) palisade_is_leader == 1) < 0.05 * max(sum by (instance) (palisade_addresses))
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -71,7 +82,7 @@ groups:
         annotations:
           summary: "Controller {{ $labels.instance }} lacks part of the audit trail, and has not got it from the others."
       - alert: PalisadeVMsAtFlowLimit
-        expr: max(palisade_vms_at_flow_limit) > 0
+        expr: max(palisade_vms_at_flow_limit and on (instance) palisade_is_leader == 1) > 0
         for: 10m
         labels: {severity: info}
         annotations:

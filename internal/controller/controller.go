@@ -126,7 +126,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.takeSeat, c.pruneLoop, c.reviseLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.catchUp, c.takeSeat, c.pruneLoop, c.reviseLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.sendLoop(ctx, socket); return nil })
@@ -208,12 +208,22 @@ func (m machine) Restore(from io.Reader) error {
 	return nil
 }
 
+// catchUp notes when the replica has applied all that was committed before its start.
+func (c *controller) catchUp(ctx context.Context) {
+	if c.log.Read(ctx) == nil {
+		c.submissions.current.Store(true)
+	}
+}
+
 func (c *controller) noteOutcomes(results []replica.Applied) {
+	if !c.submissions.current.Load() {
+		return // an old log is being replayed
+	}
 	for i := range results {
 		r := &results[i]
 		c.api.Count(&r.Outcome)
 		if c.leadership.Load().leader != c.Node.ID {
-			continue // the leader has said it, and this may be the replay of an old log
+			continue // the leader has said it
 		}
 		if len(r.Outcome.Fenced) > 0 {
 			c.Log.Warn("fenced hosts", "hosts", fmt.Sprint(r.Outcome.Fenced), "version", r.Version)

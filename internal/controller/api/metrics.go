@@ -40,9 +40,9 @@ func newMetrics(s *Server) *metrics {
 		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "palisade_api_errors_total", Help: "Requests that this controller answered with an error, by code.",
 		}, []string{"code"}),
-		joins:  counter("palisade_joins_total", "Sessions that hosts began. Every controller counts them all."),
-		fences: counter("palisade_fences_total", "Sessions fenced. Every controller counts them all."),
-		lost:   counter("palisade_leases_lost_total", "Times that a host was left with no lease. Every controller counts them all."),
+		joins:  counter("palisade_joins_total", "Sessions that hosts began. Every controller counts all since it started."),
+		fences: counter("palisade_fences_total", "Sessions fenced. Every controller counts all since it started."),
+		lost:   counter("palisade_leases_lost_total", "Times that a host was left with no lease. Every controller counts all since it started."),
 	}
 	for code := range statuses {
 		m.refusals.WithLabelValues(string(code)) // so that the first one shows as an increase

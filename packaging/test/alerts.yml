@@ -1,0 +1,54 @@
+# Run by `promtool test rules`.
+rule_files: [../alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a follower that is cut off is blamed, and the fleet is not
+    interval: 1m
+    input_series:
+      - {series: 'palisade_is_leader{instance="a"}', values: 1x20}
+      - {series: 'palisade_is_leader{instance="b"}', values: 0x20}
+      - {series: 'palisade_commit_wait_seconds{instance="a"}', values: 0x20}
+      - {series: 'palisade_commit_wait_seconds{instance="b"}', values: 0+60x20}
+      - {series: 'palisade_witnesses_answer{instance="a"}', values: 1x20}
+      - {series: 'palisade_witnesses_answer{instance="b"}', values: 0x20}
+      - {series: 'palisade_oldest_rollout_seconds{instance="a"}', values: 0x20}
+      - {series: 'palisade_oldest_rollout_seconds{instance="b"}', values: 0+60x20}
+      - {series: 'palisade_hosts{instance="a", lease="quiet"}', values: 0x20}
+      - {series: 'palisade_hosts{instance="b", lease="quiet"}', values: 5x20}
+      - {series: 'palisade_hosts_cloned{instance="b"}', values: 1x20}
+      - {series: 'palisade_vms_at_flow_limit{instance="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="PalisadeControllerStuck"}', value: 1}]
+  - name: a follower that catches up from an empty disk raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'palisade_is_leader{instance="a"}', values: 1x20}
+      - {series: 'palisade_term{instance="a"}', values: 40x20}
+      - {series: 'palisade_term{instance="b"}', values: 0x9 40x10}
+      - {series: 'palisade_hosts{instance="a", lease="held"}', values: 5x20}
+      - {series: 'palisade_fences_total{instance="a"}', values: 30x20}
+      - {series: 'palisade_fences_total{instance="b"}', values: 0x9 30x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 15m, exp_samples: []}
+  - name: what the leader sees is raised
+    interval: 1m
+    input_series:
+      - {series: 'palisade_is_leader{instance="a"}', values: 1x20}
+      - {series: 'palisade_term{instance="a"}', values: 0+1x20}
+      - {series: 'palisade_commit_wait_seconds{instance="a"}', values: 0+60x20}
+      - {series: 'palisade_witnesses_answer{instance="a"}', values: 0x20}
+      - {series: 'palisade_oldest_rollout_seconds{instance="a"}', values: 0+60x20}
+      - {series: 'palisade_hosts{instance="a", lease="quiet"}', values: 5x20}
+      - {series: 'palisade_fences_total{instance="a"}', values: 0+5x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="PalisadeWritesStuck"}', value: 1}
+          - {labels: '{alertname="PalisadeFrequentElections"}', value: 1}
+          - {labels: '{alertname="PalisadeWitnessesSilent"}', value: 1}
+          - {labels: '{alertname="PalisadeRolloutStuck"}', value: 1}
+          - {labels: '{alertname="PalisadeHostsWithoutLease"}', value: 1}
+          - {labels: '{alertname="PalisadeRepeatedFencing"}', value: 1}
