@@ -1,34 +1,47 @@
 import { getList } from "./api.js";
-import { el, empty, number, put } from "./dom.js";
+import { duration, el, empty, number, put } from "./dom.js";
 
 const pageSize = 50;
+// A sound controller refreshes every panel well within this.
+const freshMS = 6000;
 
 // live keeps a panel up to date for as long as it is on the page, with one request
-// at a time. When a request fails, what is shown is marked as old.
+// at a time. What is shown fades when a request fails, or when it is old for any other reason.
 export function live({ load, draw, everyMS = 2000 }) {
   const body = el("div", {}, el("p", { class: "empty loading" }, "Loading…"));
   const alert = el("p", { class: "error", role: "alert", hidden: true });
   const node = el("div", { class: "live" }, alert, body);
-  let shown, timer;
+  let shown, timer, failure;
   let turn = 0;
+  // askedAt is when what is shown was asked for, by a clock that runs while the machine sleeps.
+  let askedAt;
+
+  function mark() {
+    const age = Date.now() - askedAt;
+    const why = failure?.message ?? (age > freshMS ? `this is ${duration(age - (age % 1000))} old: no newer answer has come` : "");
+    alert.hidden = !why;
+    if (alert.textContent !== why) alert.textContent = why;
+    body.classList.toggle("stale", Boolean(why));
+  }
+
+  const watch = setInterval(() => (node.isConnected ? mark() : clearInterval(watch)), 250);
 
   async function refresh() {
     clearTimeout(timer);
-    const [mine, began] = [++turn, performance.now()];
+    const [mine, began] = [++turn, Date.now()];
     const { data, error } = await load().then((data) => ({ data }), (error) => ({ error }));
     if (mine !== turn) return;
-    alert.hidden = !error;
-    body.classList.toggle("stale", Boolean(error));
+    failure = error;
+    if (!error) askedAt = began;
+    mark();
     if (error) {
-      alert.textContent = error.message;
       if (!shown) put(body);
     } else if (shown !== (shown = JSON.stringify(data))) {
       // Drawing only what has changed leaves the user's selection and focus alone.
       const drawn = draw(data);
       if (drawn !== body.firstChild) put(body, drawn);
     }
-    // A panel that is dear to load, such as a filter over a large tenant, rests for longer.
-    timer = setTimeout(tick, error ? everyMS : Math.max(everyMS, 10 * (performance.now() - began)));
+    timer = setTimeout(tick, everyMS);
   }
 
   function tick() {

@@ -25,5 +25,5 @@ export function searchPage(query, operator) {
     items.length > 0 ? table(columns, items) : empty("Nothing has that address or id, and no name starts that way."),
     more && el("p", { class: "muted more" }, `More match. Type more of the name${operator ? ", or TENANT/NAME" : ""}.`),
   ];
-  return card("Search", null, live({ load: () => get("/search", query), draw, everyMS: 10_000 }));
+  return card("Search", null, live({ load: () => get("/search", query), draw }));
 }
