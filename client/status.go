@@ -53,6 +53,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 
 // Latency is the recent time to enforced of the writes that one controller served.
 type Latency struct {
+	Since  time.Time      `json:"since" doc:"The points cover the time from then: ten minutes ago, or the controller's start."`
 	Points []LatencyPoint `json:"points" doc:"Oldest first. A second with no write has no point."`
 }
 

@@ -18,7 +18,7 @@ func TestEveryLabelFilterApplies(t *testing.T) {
 	acme.sees("vm create both -l tier=web -l env=prod", "enforced")
 	acme.sees("vm create first -l tier=web,env=test -l note=a,b", "enforced")
 	acme.sees("vm create second -l env=prod", "enforced")
-	for _, filter := range []string{"-l tier=web -l env=prod", "-l env=prod -l tier", "-l tier=web,env=prod", "-l tier,env=prod"} {
+	for _, filter := range []string{"-l tier=web -l env=prod", "-l env=prod -l tier", "-l tier=web,env=prod", "-l tier,env=prod", "-l env=prod,tier"} {
 		acme.sees("vm list "+filter, `^NAME[^\n]*\nboth [^\n]*\n$`)
 	}
 	acme.sees("vm list -l note=a,b", `^NAME[^\n]*\nfirst [^\n]*\n$`)

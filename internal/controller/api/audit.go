@@ -21,6 +21,8 @@ const (
 	detailsPerPage = 5000
 	// detailCost is the memory of one, from the file to the answer.
 	detailCost = 1 << 10
+	// actorsSought is how many of the newest entries are searched for a token's name, which has no index.
+	actorsSought = 10_000
 	// historyTime is under the client's AttemptTimeout.
 	historyTime = 2 * time.Second
 )
@@ -31,7 +33,7 @@ type AuditRange struct {
 	After   uint64 `query:"after" doc:"Only entries with a later version. To follow the trail, ask again with the version of the last page."`
 	Since   string `query:"since" doc:"Only entries from this time on, in the form 2026-03-01T14:00:00Z."`
 	Until   string `query:"until" doc:"Only entries up to this time."`
-	Token   string `query:"token" doc:"Only what this token did: an id, or the name of one that is not revoked."`
+	Token   string `query:"token" doc:"Only what this token did: an id, or a name that the trail shows."`
 	Address string `query:"address" doc:"Only the changes by which this address changed hands."`
 	Order   string `query:"order" enum:"oldest,newest" doc:"Which comes first. Absent means the oldest."`
 }
@@ -236,15 +238,22 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 			return f, cmp.Or[error](err, missing("tenant", c.tenant.String()))
 		}
 	}
-	if token != 0 {
-		f.keys = append(f.keys, history.Token(token))
-	}
 	if in.Address != "" {
 		a, err := compileAddr(in.Address)
 		if err != nil {
 			return f, err
 		}
 		f.keys, f.want.Address = append(f.keys, history.Address(a)), a.String()
+	}
+	if in.Token != "" && token == 0 {
+		actors, err := actorsNamed(ctx, v, in, cmp.Or(cmp.Or(f.keys...), history.Tenant(c.tenant)))
+		if token = choose(&f, 0, actors); token == 0 || err != nil {
+			// The text is not repeated, since it may be a secret.
+			return f, cmp.Or[error](err, fail(client.CodeNotFound, "token", "no token has that name, now or in the newest %d entries: give the token's id, which the trail shows beside its name", actorsSought))
+		}
+	}
+	if token != 0 {
+		f.keys = slices.Insert(f.keys, 0, history.Token(token))
 	}
 	if groupText != "" {
 		if group.Name != "" || group.ID == 0 {
@@ -273,7 +282,7 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 
 // choose returns what has a name now, or else had it last, and notes the others that had it.
 func choose[ID interface {
-	id.Group | id.VM
+	id.Group | id.VM | state.TokenID
 	fmt.Stringer
 }](f *filter, now ID, former []ID) ID {
 	chosen := cmp.Or(now, cmp.Or(former...))
@@ -285,17 +294,38 @@ func choose[ID interface {
 	return chosen
 }
 
-// findToken takes an id on trust, since the token may be revoked. The empty text gives zero.
+// findToken takes an id on trust, since the token may be revoked. A name that none of the owner's tokens has gives zero.
 func findToken(st *state.State, owner id.Tenant, ref string) (state.TokenID, error) {
 	if token, ok := state.ParseTokenID(ref); ok || ref == "" {
 		return token, nil
 	}
 	named := slices.DeleteFunc(st.Tokens(owner, "", math.MaxInt).Items, func(t *state.Token) bool { return fold.Text(t.Name) != fold.Text(ref) })
-	if len(named) != 1 {
+	if len(named) == 0 {
+		return 0, nil
+	}
+	if len(named) > 1 {
 		// The text is not repeated, since it may be a secret.
 		return 0, fail(client.CodeNotFound, "token", "%d tokens have that name now, not counting revoked ones: give the token's id, which the trail shows beside its name", len(named))
 	}
 	return named[0].ID, nil
+}
+
+// actorsNamed finds, newest first, the tokens that the trail shows under a name. They may be revoked, or an operator's.
+func actorsNamed(ctx context.Context, v *history.View, in *AuditRange, key history.Key) (actors []state.TokenID, _ error) {
+	q, err := in.query()
+	if err != nil {
+		return nil, err
+	}
+	q.Keys, q.Through, q.NewestFirst = []history.Key{key}, id.Forever, true
+	name, left := fold.Text(in.Token), actorsSought
+	err = v.Scan(ctx, q, func(r *state.Record) bool {
+		if r.Actor != 0 && fold.Text(r.ActorName) == name && !slices.Contains(actors, r.Actor) {
+			actors = append(actors, r.Actor)
+		}
+		left--
+		return left > 0
+	})
+	return actors, err
 }
 
 // parseTime gives zero for the empty text.

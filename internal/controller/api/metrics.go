@@ -32,6 +32,7 @@ func newMetrics(s *Server) *metrics {
 		return prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	m := &metrics{
+		recent: series{began: time.Now()},
 		toEnforced: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name:    "palisade_time_to_enforced_seconds",
 			Help:    "Time from a write's arrival at this controller until every host enforced it.",
@@ -68,7 +69,7 @@ func (s *Server) Count(o *rollout.Outcome) {
 func (s *Server) metricsRoutes() {
 	route(s, op("get-latency", "GET /v1/latency", operators, "Time to enforced, second by second, of the writes that this controller served"),
 		func(ctx context.Context, _ *struct{}) (*reply[client.Latency], error) {
-			return &reply[client.Latency]{Body: client.Latency{Points: s.metrics.recent.points(time.Now())}}, nil
+			return &reply[client.Latency]{Body: s.metrics.recent.latency(time.Now())}, nil
 		})
 	// It makes no linearizable read, because a controller with no quorum is the one to be watched.
 	scrape := promhttp.HandlerFor(s.opts.Registry, promhttp.HandlerOpts{})

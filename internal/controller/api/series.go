@@ -13,6 +13,8 @@ const seriesSeconds = 600
 
 // series keeps exact quantiles of each recent second. Only the open second holds its samples.
 type series struct {
+	began time.Time
+
 	mu      sync.Mutex
 	second  time.Time
 	samples []time.Duration
@@ -26,11 +28,12 @@ func (s *series) add(now time.Time, sample time.Duration) {
 	s.samples = append(s.samples, sample)
 }
 
-func (s *series) points(now time.Time) []client.LatencyPoint {
+func (s *series) latency(now time.Time) client.Latency {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.roll(now)
-	return append([]client.LatencyPoint{}, s.closed...)
+	covered := min(now.Sub(s.began), seriesSeconds*time.Second)
+	return client.Latency{Since: now.Add(-covered).UTC(), Points: append([]client.LatencyPoint{}, s.closed...)}
 }
 
 func (s *series) roll(now time.Time) {

@@ -55,6 +55,12 @@ func (s *Server) vmRoutes() {
 	action("delete-vm", "DELETE "+one, "Delete a VM", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} })
 }
 
+// meets reads "tier=web,env" as two labels, and also as one whose value has a comma.
+func meets(v *state.VM, filter string) bool {
+	lacks := func(label string) bool { return !hasLabel(v, label) }
+	return hasLabel(v, filter) || strings.Contains(filter, ",") && !slices.ContainsFunc(strings.Split(filter, ","), lacks)
+}
+
 // hasLabel matches "key" or "key=value" as names are matched.
 func hasLabel(v *state.VM, label string) bool {
 	key, value, hasValue := strings.Cut(label, "=")
@@ -70,12 +76,12 @@ func hasLabel(v *state.VM, label string) bool {
 func (s *Server) listVMs(ctx context.Context, in *struct {
 	InTenant
 	Paged
-	Labels []string `query:"label,explode" maxItems:"32" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it to ask for several."`
+	Labels []string `query:"label,explode" maxItems:"32" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it, or put commas between them, to ask for several."`
 	State  string   `query:"state" enum:"starting,running,stopping,stopped,failed,crashed,unreachable"`
 }) (*reply[client.Page[client.VM]], error) {
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 		keep := func(v *state.VM) bool {
-			if slices.ContainsFunc(in.Labels, func(label string) bool { return !hasLabel(v, label) }) {
+			if slices.ContainsFunc(in.Labels, func(label string) bool { return !meets(v, label) }) {
 				return false
 			}
 			if in.State == "" {

@@ -1,4 +1,4 @@
-import { duration, el, empty, plural, svg } from "./dom.js";
+import { duration, el, empty, moment, plural, svg } from "./dom.js";
 
 const [width, height] = [720, 220];
 const plot = { left: 52, right: width - 12, top: 10, bottom: height - 24 };
@@ -6,8 +6,8 @@ const spansMS = [60_000, 120_000, 300_000, 600_000];
 
 // latencyChart draws each second's quantiles. The scale is logarithmic, because a
 // wait for a dead host's lease is a thousand times the usual time.
-export function latencyChart({ points, now }) {
-  if (points.length === 0) return empty("This controller has served no write in the last ten minutes.");
+export function latencyChart({ points, since, now }) {
+  if (points.length === 0) return empty(`This controller has served no write since ${moment(since)}.`);
   const samples = points.map((point) => ({ ...point, ago: Math.max(0, now - Date.parse(point.at)) }));
   const span = spansMS.find((span) => span >= samples[0].ago) ?? spansMS.at(-1);
   const decades = Math.max(2, Math.ceil(Math.log10(Math.max(...samples.map((sample) => sample.p99_ms)))));

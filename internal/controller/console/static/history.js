@@ -4,19 +4,19 @@ import { pagedTable } from "./live.js";
 
 const detailsShown = 5;
 
-const columns = [
+const columns = (route) => [
   { title: "When", cell: (entry) => [el("time", {}, moment(entry.at)), el("br"), muted(`version ${number(entry.version)}`)] },
-  { title: "Who", cell: actor },
+  { title: "Who", cell: (entry) => actor(route, entry) },
   { title: "What", cell: effects },
   { title: "Enforced after", cell: enforced },
 ];
 
 const tenantColumn = { title: "Tenant", cell: ({ tenant }) => tenant && link(path`/tenants/${tenant}`, tenant) };
 
-// A token's name is whatever its maker chose, so its role stands beside it.
-function actor({ actor, actor_name, actor_role }) {
+// A token's name is whatever its maker chose, so its role stands beside it, and its link goes by id.
+function actor(route, { actor, actor_name, actor_role }) {
   if (!actor) return muted("the controllers");
-  return [el("span", { title: actor }, actor_name || actor), " ", badge(actor_role ?? "role unknown", actor_role === "operator" && "warn")];
+  return [Object.assign(link(`${route}/history?${new URLSearchParams({ token: actor })}`, actor_name || actor), { title: actor }), " ", badge(actor_role ?? "role unknown", actor_role === "operator" && "warn")];
 }
 
 function effects({ summary, note, details = [] }) {
@@ -43,7 +43,7 @@ function gaps({ missing = [], namesakes }) {
 // historyTable lists the changes under the API's route of a tenant, or for "" those of the fleet.
 // One change can have thousands of details, so a page that the API ends early is left short.
 export const historyTable = (route, query) =>
-  pagedTable(`${route}/audit`, { order: "newest", ...query }, route ? columns : columns.toSpliced(2, 0, tenantColumn), "No change matches.", { atLeast: 1, after: gaps });
+  pagedTable(`${route}/audit`, { order: "newest", ...query }, route ? columns(route) : columns(route).toSpliced(2, 0, tenantColumn), "No change matches.", { atLeast: 1, after: gaps });
 
 // timeField takes local time. A page's address has it in UTC, so that a link means the same everywhere.
 export function timeField(name, label, time) {
@@ -51,11 +51,14 @@ export function timeField(name, label, time) {
   return el("label", {}, label, input(name, label, { type: "datetime-local", step: 1, value }));
 }
 
-export const utc = (local) => local && new Date(local).toISOString();
+const utc = (local, plusMS = 0) => local && new Date(Date.parse(local) + plusMS).toISOString();
+
+// Times are shown to the second, so one that ends a range takes in the whole of that second.
+export const endOf = (local) => utc(local, 999);
 
 export function historyView(route, query) {
   const names = route ? { group: "Group", vm: "VM", token: "Token", address: "Address" } : { token: "Token", address: "Address" };
-  const ask = (values) => go(`${route}/history?${new URLSearchParams({ ...values, since: utc(values.since), until: utc(values.until) })}`);
+  const ask = (values) => go(`${route}/history?${new URLSearchParams({ ...values, since: utc(values.since), until: endOf(values.until) })}`);
   return card("History", muted(route ? "newest first" : "hosts, pools, tenants and tokens; by token or address, every tenant too"),
     form({ class: "fields narrow" }, ask,
       Object.entries(names).map(([name, label]) => el("label", {}, label, input(name, label, { value: query[name], placeholder: "any" }))),

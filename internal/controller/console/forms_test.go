@@ -1,0 +1,85 @@
+package console_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+)
+
+// submit sets a field as a picker would, and sends its form.
+func (b *browser) submit(field, value string) {
+	evaluate[bool](b, `{
+		const field = document.querySelector("input[name=%s]");
+		field.value = %q;
+		field.dispatchEvent(new Event("input", {bubbles: true}));
+		!field.form.requestSubmit()
+	}`, field, value)
+}
+
+func (b *browser) seeAddress(part string) {
+	b.t.Helper()
+	b.await(part+" in the address", func() bool { return strings.Contains(evaluate[string](b, "location.hash"), part) })
+}
+
+func TestFormsTakeWhatThePagesShow(t *testing.T) {
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.NewTenant("acme")
+	apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: "web", Labels: map[string]string{"tier": "last", "env": "prod"}}))
+	apitest.Must(cluster.Operator.Tenant(acme.ID).CreateVM(ctx, client.VMSpec{Name: "app"}))
+	opened := apitest.Must(acme.AddRule(ctx, "default", client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "192.0.2.0/24"}))
+	check(t, cluster.Operator.RevokeToken(ctx, acme.Token.ID))
+
+	b.open(cluster, "/tenants/acme/history", cluster.Access.Token)
+	const rule = "tbody tr:nth-child(2)"
+	b.see(rule, "tcp/22")
+	shown := strings.Replace(b.text(rule+" time"), " ", "T", 1)
+	b.submit("until", shown)
+	b.seeAddress("until=2")
+	b.see("tbody", "tcp/22")
+	b.submit("token", "acme-admin") // revoked
+	b.seeAddress("token=acme-admin")
+	b.seeCount("tbody tr", 2)
+	b.submit("token", "first-operator") // not the tenant's
+	b.seeAddress("token=first-operator")
+	b.see("tbody", "create VM app")
+	b.click("first-operator")
+	b.seeAddress("history?token=tok")
+	b.see("tbody", "create VM app")
+
+	const flow = "/tenants/acme/explain?from=192.0.2.1&to=web&traffic=tcp/22"
+	b.visit(fmt.Sprintf("%s&at=%d", flow, opened.Version-1))
+	b.see(".verdict", "Denied")
+	b.submit("to", "app")
+	b.seeAddress(fmt.Sprintf("to=app&traffic=tcp%%2F22&at=%d", opened.Version-1))
+	b.see(".verdict", "Denied")
+	b.submit("at", shown)
+	b.see(".verdict", "Allowed", "in the past")
+
+	apitest.Must(cluster.Operator.Tenant(acme.ID).Change(ctx, []client.Edit{{StopVM: "web"}}))
+	b.visit(flow)
+	b.see(".verdict", "Allowed", "a VM is in the way")
+
+	b.visit("/tenants/acme/vms")
+	b.see("table", "app")
+	b.submit("label", "tier=last, env")
+	b.seeAddress("label=")
+	b.seeCount("section td strong", 1)
+	b.see("section td strong", "web")
+}
+
+func TestTheChartSpeaksOnlyOfTheTimeSinceItsControllerStarted(t *testing.T) {
+	b, cluster := newBrowser(t), apitest.Start(t)
+	b.open(cluster, "/", cluster.Access.Token)
+	b.see("main", "Healthy")
+	// The cluster's founding wrote, so the page is given the real answer without those points.
+	evaluate[bool](b, `{
+		const real = fetch;
+		window.fetch = async (url, options) => Response.json({...await (await real(url, options)).json(), points: []});
+		true
+	}`)
+	since := apitest.Must(cluster.Operator.Latency(t.Context())).Since
+	b.see("main", "no write since "+since.Local().Format("2006-01-02 15:04:05"))
+}
