@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"net"
 	"time"
@@ -53,15 +54,17 @@ func listenDHCP(n driver.Network, vmID id.VM, addr policy.Addr, dns []net.IP) (*
 	return &dhcpServer{wire: wire, mac: mac[:], addr: addr, dns: dns}, nil
 }
 
-// serve returns when ctx ends or the tap device is gone.
+// serve returns when ctx ends.
 func (s *dhcpServer) serve(ctx context.Context) {
 	context.AfterFunc(ctx, func() { s.wire.Close() })
-	_ = s.wire.Receive(func(b []byte) {
+	handle := func(b []byte) {
 		if reply := s.answer(b); reply != nil {
 			_ = s.wire.Send(s.mac, driver.GatewayMAC, unix.ETH_P_IP, reply) // the guest asks again
 		}
 		time.Sleep(dhcpPause)
-	})
+	}
+	for errors.Is(s.wire.Receive(handle), unix.ENETDOWN) { // The filter brings the tap device up again.
+	}
 }
 
 // answer returns the IP packet that answers b, or nil.

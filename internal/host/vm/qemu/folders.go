@@ -175,7 +175,8 @@ func (d *Driver) SetAside(ctx context.Context, vmID id.VM) error {
 	if g == nil {
 		return nil
 	}
-	if err := g.step(ctx, func() error { return d.cfg.Network.Unplug(vmID) }); err != nil {
+	// The button is pressed in the same step, or the loss of its tap would count as a crash.
+	if err := g.step(ctx, func() error { return errors.Join(d.cfg.Network.Unplug(vmID), g.pressPower(ctx, true)) }); err != nil {
 		return err
 	}
 	if err := g.stop(ctx); err != nil {

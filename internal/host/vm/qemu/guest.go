@@ -28,6 +28,7 @@ type guest struct {
 
 	turn    *semaphore.Weighted // held over each step of the guest's life
 	unwatch context.CancelFunc
+	dhcp    *dhcpServer // of a running guest
 	// stopBy is when the latest stop's grace ends. Until then the guest may yet obey it, even if it was called off.
 	stopBy time.Time
 }
@@ -56,6 +57,7 @@ func (g *guest) step(ctx context.Context, do func() error) error {
 
 const (
 	reasonDied        = "QEMU ended unexpectedly"
+	reasonUnplugged   = "its network device is gone"
 	reasonInterrupted = "its start was interrupted"
 )
 
@@ -98,7 +100,7 @@ func (g *guest) resume(ctx context.Context) error {
 	}
 	g.stopBy = time.Now().Add(g.driver.grace) // in case it was Stopping
 	if err := g.watch(); err != nil {
-		return g.end(ctx, vm.Crashed, "its network device is gone")
+		return g.end(ctx, vm.Crashed, reasonUnplugged)
 	}
 	return g.check(ctx)
 }
@@ -163,7 +165,7 @@ func (g *guest) watch() error {
 		return err
 	}
 	ctx, cancel := context.WithCancel(g.driver.ctx)
-	g.unwatch = cancel
+	g.unwatch, g.dhcp = cancel, dhcp
 	g.driver.watches.Go(func() { dhcp.serve(ctx) })
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {
@@ -193,8 +195,13 @@ var endings = map[string]string{
 
 // check ends a running guest's life if it is over.
 func (g *guest) check(ctx context.Context) error {
+	// This comes first, since a QEMU that dies takes its tap along. A driver that closes only lets go of it.
+	unplugged := !g.dhcp.wire.Attached() && g.driver.ctx.Err() == nil
 	status, err := g.monitor(ctx, monitorTimeout, "query-status")
 	reason := endings[status]
+	if status == "running" && unplugged && !g.record.Load().Stopping {
+		reason = reasonUnplugged
+	}
 	if err != nil && !g.alive() {
 		reason = reasonDied
 		g.log.Error(reason, "output", g.lastError(err))

@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vishvananda/netlink"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -348,6 +350,22 @@ func TestAGuestThatLosesItsFolderFailsUntilItIsBack(t *testing.T) {
 	must(t, os.Rename(away, dir))
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 2 is up")
+}
+
+func TestAGuestsTapIsDownedAndThenDeleted(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x74, image, "")
+	must(t, h.Start(t.Context(), spec))
+	atTap := func(do func(netlink.Link) error) {
+		must(t, h.cfg.Network.AtPort(spec.ID, func(name string) error {
+			return do(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: name}})
+		}))
+	}
+	atTap(netlink.LinkSetDown)
+	atTap(netlink.LinkSetUp) // as the filter's repair does
+	h.awaitConsole(spec.ID, "address "+spec.Addr.String())
+	atTap(netlink.LinkDel)
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonUnplugged})
 }
 
 func TestAStalledGuestHoldsUpNoAgent(t *testing.T) {
