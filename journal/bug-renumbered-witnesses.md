@@ -15,4 +15,4 @@ and covered no later fence. `host revoke` also returned before the witness had h
 **Cost.** One kind of logged command. Revoking a witness takes about a quarter second, or 3 s if it is down or runs 0.3.0.
 
 **Not taken.** Letting the new machine answer for the old seat. The old one may be cut off and vouching still, and looks just like one that was erased.
-So a witness that is dead before it is revoked, or changes its address without a revocation, still counts as down. If most do, stop them and declare them off.
+So a witness that is dead before it is revoked, or changes its address without a revocation, still counts as down. If most do, stop them and declare them off. `TestWitnessesThatMoveUnrevokedHoldNothingUp` shows that, as a known issue.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -93,4 +95,15 @@ func TestAResignationIsOfOneSeatAndVoidAfterAJoin(t *testing.T) {
 	if w.apply(&rollout.Command{Resignation: &word}); !w.Sits(1) {
 		t.Error("a late resignation turned off a seat that vouches")
 	}
+}
+
+func TestWitnessesThatMoveUnrevokedHoldNothingUp(t *testing.T) {
+	w := newWorld(t, 3)
+	w.Revise()
+	w.place(1, 1)
+	w.joinElsewhere(1)
+	w.joinElsewhere(2)
+	v := w.rule(1, policy.RemoveRule)
+	w.run(time.Minute)
+	known.Issue(t, !w.Enforced(1, v))
 }

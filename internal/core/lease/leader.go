@@ -25,6 +25,7 @@ type Leader struct {
 	elected time.Time
 	// witnesses has the latest word from each seat.
 	witnesses map[rollout.Seat]*witnessReport
+	readings  readings
 
 	reviewed, scanned time.Time
 	stuckAt           int32 // the last slot that Stuck looked at
@@ -55,6 +56,7 @@ func (l *Leader) Note(now time.Time, host id.Host, session id.Session, asked int
 	if slot, ok := l.tracker.SlotOf(host); ok {
 		if v := l.tracker.Latest(slot); v != nil && v.ID == session && v.FencedAt == 0 && (v.Granted.IsZero() || asked > v.Asked) {
 			v.Granted, v.Asked = now, asked
+			l.readings.add(now, v.Token, asked) // any host may be given a seat
 		}
 	}
 }
@@ -65,9 +67,14 @@ func (l *Leader) Hear(now time.Time, host id.Host, head id.Version, v *wire.Vouc
 	if last := l.witnesses[seat]; last != nil && last.head > head {
 		return
 	}
-	t := &witnessReport{head: head, others: now.Add(-v.Others), recent: make(map[id.Session]time.Time, len(v.Recent))}
+	date := func(ago time.Duration) time.Time { return now.Add(-ago) }
+	if v.Token != 0 { // a fast clock overstates every age, which would end another host's wait early
+		l.readings.add(now, v.Token, v.At)
+		date = func(ago time.Duration) time.Time { return l.readings.by(v.Token, v.At-int64(ago)) }
+	}
+	t := &witnessReport{head: head, others: date(v.Others), recent: make(map[id.Session]time.Time, len(v.Recent))}
 	for _, r := range v.Recent {
-		t.recent[r.Session] = later(t.recent[r.Session], now.Add(-r.Ago))
+		t.recent[r.Session] = later(t.recent[r.Session], date(r.Ago))
 	}
 	l.witnesses[seat] = t
 }

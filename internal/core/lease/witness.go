@@ -155,7 +155,7 @@ func (w *Witness) Vouches(now time.Time) *wire.Vouches {
 	for ; len(w.ended) > mostListed; w.ended = w.ended[1:] {
 		w.forgotten = later(w.forgotten, w.ended[0].at)
 	}
-	v := &wire.Vouches{Others: min(max(now.Sub(w.forgotten), 0), timing.Horizon)}
+	v := &wire.Vouches{At: now.UnixNano(), Others: min(max(now.Sub(w.forgotten), 0), timing.Horizon)}
 	for _, e := range w.ended {
 		v.Recent = append(v.Recent, wire.Vouched{Session: e.session, Ago: now.Sub(e.at)})
 	}

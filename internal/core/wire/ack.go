@@ -77,6 +77,9 @@ type Vouches struct {
 	Others time.Duration `cbor:"3,keyasint,omitempty"`
 	// RevokedAt stands in for the Head of a witness that has been revoked. It vouches for no one unless it is enrolled again, which comes later.
 	RevokedAt id.Version `cbor:"4,keyasint,omitempty"`
+	// At is the witness's clock, as in a RequestID, that the ages count back from. Token is its filter's. Release 0.3.0 sends neither.
+	At    int64    `cbor:"140,keyasint,omitempty"`
+	Token id.Token `cbor:"141,keyasint,omitempty"`
 }
 
 // Vouched is the time since a vouch for a session.

@@ -92,7 +92,7 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	}
 	if c.memo.Seated || c.revokedAt != 0 { // it may have been revoked before it heard of its seat
 		a.Vouches = c.witness.Vouches(now)
-		a.Vouches.Addr, a.Vouches.RevokedAt = c.Addr, c.revokedAt
+		a.Vouches.Addr, a.Vouches.RevokedAt, a.Vouches.Token = c.Addr, c.revokedAt, c.token
 	}
 	return a
 }

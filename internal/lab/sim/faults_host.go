@@ -206,17 +206,12 @@ func (w *world) slowLoads(h *host) {
 }
 
 // wildClock runs a host's clock far outside the assumed rates, which may cost only that host its promises.
-// A fast one would overstate the age of a vouch, and so void another host's wait, so it is never fast while one matters.
 func (w *world) wildClock(h *host) {
 	if w.now <= h.wildUntil {
 		return
 	}
 	d, usual := w.length(), h.rate
-	rate := pick(w.schedule, 0.4, 0.8, 1.5, 4)
-	if h.vouchedAt != 0 && w.now.Sub(h.vouchedAt) < timing.Lease {
-		rate = min(rate, 1/rate)
-	}
-	h.setRate(rate)
+	h.setRate(pick(w.schedule, 0.4, 0.8, 1.5, 4))
 	h.wildUntil = w.now.Add(d + 2*timing.Lease)
 	i := len(w.rec.Faults)
 	w.lasting(d, w.begin(record.Clock, true, h), func() { h.setRate(usual) })

@@ -67,8 +67,8 @@ type machine struct {
 	reportTime time.Duration
 	// starved, unless zero, is how long the agent takes to get round to each datagram.
 	starved time.Duration
-	// renewedAt is when a replica's grant last extended the lease, and vouchedAt when the machine last vouched for any host.
-	renewedAt, vouchedAt record.Time
+	// renewedAt is when a replica's grant last extended the lease.
+	renewedAt record.Time
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
 	wildUntil record.Time
 }
@@ -223,9 +223,6 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 		p.tap(b)
 	}
 	if wire.KindOf(b) == wire.KindVouch {
-		if p.vouchedAt = p.now; p.rate > fastest {
-			p.setRate(fastest) // see wildClock
-		}
 		// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
 		if h := p.w.hostByID(wire.HostOf(b)); h.pulling != 0 {
 			p.w.vouchedFor(h)
