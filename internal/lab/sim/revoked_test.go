@@ -38,15 +38,12 @@ func TestRevokedWitnessesAcknowledgeLaterFences(t *testing.T) {
 // They could as well come back at other addresses: nothing answers for their seats again.
 func TestWitnessesThatAreRevokedAndThenGoHoldNothingUp(t *testing.T) {
 	scriptOn(t, ideal, func(w *world) {
-		h, gone := w.ordinary(), w.witnesses()[:3]
+		gone := w.witnesses()
 		for _, h := range gone {
 			w.shutOutFor(h, 12*timing.Lease)
-		}
-		w.pass(timing.Renew)
-		for _, h := range gone {
+			w.pass(timing.WitnessSilence)
 			w.lasting(12*timing.Lease, w.begin("reboot", true, h), h.powerOff())
 		}
-		w.cutFor(12*timing.Lease, h)
-		w.expectLost(h, timing.MassFence+2*timing.Lease)
+		w.expectLost(gone[4], timing.Lease+2*timing.Renew)
 	})
 }
