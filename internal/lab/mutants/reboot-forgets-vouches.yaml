@@ -1,4 +1,4 @@
-about: A witness that cannot know when it last vouched says that it never did.
+about: A witness that cannot know when it last vouched says that it never did, and sends no reading of its clock to doubt that by.
 tests:
   - package: internal/lab/sim
     run: TestAVouchOutlastsItsWitnesses/reboot
@@ -9,3 +9,8 @@ edits:
       memo{Vouched: now.UnixNano()}
     new: |
       memo{}
+  - file: internal/core/lease/leader.go
+    old: |
+      if v.Token != 0 {
+    new: |
+      if false {
