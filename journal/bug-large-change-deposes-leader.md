@@ -8,7 +8,8 @@ Bug 57. Found by a model tester of the store.
 
 **Fix.** Heartbeats, their answers and the probes of speed have a connection of their own. A replica of 0.3.0 reads it like any other.
 
-**Test.** `TestHeartbeatsWaitForNoEntry` holds an entry in mid-flight to both followers, and has the leader confirm a read.
+**Test.** `TestHeartbeatsWaitForNoEntry` holds two megabytes in mid-flight, and sends heartbeats after them.
+Its first form had a leader confirm a read meanwhile, and failed on a busy machine that deposed that leader by itself.
 
 **Cost.** One more connection each way between two controllers.
 

@@ -46,13 +46,13 @@ echoes() { inside web timeout 5 bash -c "exec 3<>/dev/tcp/${address[guest]}/5000
 states_agree() { [ "$(for n in 1 2 3; do palisade --endpoint 192.0.2.$n:7443 api GET /v1/digest | jq -c .; done | uniq -c | awk '{ print $1 }')" = 3 ]; }
 
 # stored prints each field of all that the API lists, but for those that say how a host is at this instant.
-# Of the audit trail's summaries it keeps the verb, since they now say more.
+# Of the audit trail's summaries it keeps the verb, since they now say more. Of a VM's etag it keeps the version.
 stored() {
 	local list
 	for list in {tenant,pool,image,token,host,controller}\ list audit "-t "{acme,rival}" "{{vm,group,token}\ list,audit,tenant\ show}; do
 		palisade $list -o json | jq -rs --arg list "$list" 'paths(scalars) as $p | "\($list): \($p | join(".")) = \(getpath($p))"'
 	done | sed -E '/^(host|controller) list: .*\.(lease|acked|lag_ms|heard_ago_ms|witness|leader) =/d; /vm list: .*\.state =/d
-		s/(summary = \S+).*/\1/' | sort
+		s/(summary = \S+).*/\1/; /vm list: /s/etag = "vm-/etag = "/' | sort
 }
 
 # add_image serves the test guest, and writes user data that has it keep a note on its disk and echo on two ports.

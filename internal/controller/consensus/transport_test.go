@@ -2,15 +2,17 @@ package consensus
 
 import (
 	"net"
-	"sync"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 )
 
 // narrowConn stops reading after a megabyte, until it is widened.
 type narrowConn struct {
 	net.Conn
 	read    int
-	full    *sync.WaitGroup
 	widened <-chan struct{}
 }
 
@@ -18,23 +20,25 @@ func (c *narrowConn) Read(p []byte) (int, error) {
 	const room = 1 << 20
 	n, err := c.Conn.Read(p)
 	if c.read += n; c.read >= room && c.read-n < room {
-		c.full.Done()
 		<-c.widened
 	}
 	return n, err
 }
 
+// Two of three voters elect no one after a start, so only these heartbeats can raise a term.
 func TestHeartbeatsWaitForNoEntry(t *testing.T) {
 	t.Parallel()
-	c, full := newCluster(t, 3), new(sync.WaitGroup)
-	full.Add(2)
-	for _, r := range c.replicas {
-		r.wrap = func(conn net.Conn) net.Conn { return &narrowConn{Conn: conn, full: full, widened: t.Context().Done()} }
+	c := newCluster(t, 3)
+	c.replicas[2].wrap = func(conn net.Conn) net.Conn { return &narrowConn{Conn: conn, widened: t.Context().Done()} }
+	from, to := c.start(1, 2).replicas[1].transport, c.replicas[2]
+	beat := func(term uint64) {
+		c.await("a heartbeat arrives", func() bool {
+			from.add(core.Message{To: 2, Raft: &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(term)}})
+			from.flush(2)
+			return to.Status().Term == term
+		})
 	}
-	leader := c.replicas[c.start(1, 2, 3).settle(1, 2, 3)]
-	check(t, leader.Propose(make([]byte, 2<<20)))
-	full.Wait()
-	if _, err := leader.LeaderRead(c.ctx()); err != nil {
-		t.Errorf("with an entry on its way to both followers, the leader cannot prove that it leads: %v", err)
-	}
+	beat(10)
+	from.add(core.Message{To: 2, Commands: [][]byte{make([]byte, 2<<20)}})
+	beat(20)
 }

@@ -15,8 +15,8 @@ func (c *Controller) behindMark() string { return filepath.Join(c.DataDir(), "be
 
 // MarkBehind notes that a host has applied versions which the log lacks, and returns what the operator must do.
 func (c *Controller) MarkBehind(host id.Host) error {
-	why := fmt.Sprintf("%s is an old copy: host %s has applied versions that its log lacks; put the newest controller's folder back, "+
-		"or else begin a new epoch with `palisade restore`, from a backup or from `palisade controller salvage`", c.DataDir(), host)
+	why := fmt.Sprintf("%s is an old copy, or one has been served: host %s has applied versions that its log lacks; put the newest controller's folder back, "+
+		"or if this is the newest, begin a new epoch from it with `palisade controller salvage` and `palisade restore`", c.DataDir(), host)
 	return errors.Join(errors.New(why), os.WriteFile(c.behindMark(), []byte(why), 0o600))
 }
 

@@ -98,6 +98,9 @@ func (w *write) rollOut(c *rollout.Command) {
 		w.touch(id.Fleet)
 	}
 	if outcome.Resumed {
+		for _, h := range w.hosts {
+			w.unbind(h) // the restore has taken the addresses that came after its backup, and a later backup may have them
+		}
 		for _, t := range slices.Sorted(maps.Keys(w.awaited)) {
 			w.confirmRecords(t)
 		}

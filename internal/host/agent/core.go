@@ -72,7 +72,8 @@ type memo struct {
 	// Vouched is no earlier than this machine's last vouch, in nanoseconds.
 	Vouched int64      `cbor:"8,keyasint"`
 	Start   wire.Start `cbor:"9,keyasint,omitzero"`
-	// UnboundAt is the profile's. Withholds says that the host serves no VM until a restore's hold ends.
+	// UnboundAt is the profile's, or during a restore's hold one that no backup has.
+	// Withholds says that the host serves no VM until a restore's hold ends.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	Withholds bool       `cbor:"61,keyasint,omitempty"`
 	// Tenants is how many the filter should hold.

@@ -19,6 +19,16 @@ func (c *Core) keptAddresses(now time.Time, pulled *Pulled) bool {
 		c.leasedUntil.After(now.Add(ago/49-ago)) // two clocks may each be 1% off
 }
 
+// followRestore takes a profile of the memo's epoch.
+func (m *memo) followRestore(p *wire.Profile) {
+	if p.Restoring == nil {
+		m.UnboundAt, m.Withholds = p.UnboundAt, false
+		return
+	}
+	// A memo of release 0.3.0 knows nothing of its addresses. And the restore may have taken some that another backup has.
+	m.UnboundAt, m.Withholds = id.Forever, m.Withholds || m.UnboundAt == 0
+}
+
 // tenants returns those that the filter should hold.
 func (m *memo) tenants(p *wire.Profile) []id.Tenant {
 	if p.Restoring != nil && !m.Withholds {

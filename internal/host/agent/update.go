@@ -231,9 +231,9 @@ func (c *Core) finishLoads(now time.Time, loads []policy.Load) {
 func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pulled) error {
 	profile, m := u.Profile, c.memo
 	if m.Epoch != p.Epoch {
-		m = memo{Epoch: p.Epoch, Vouched: m.Vouched, Withholds: !c.keptAddresses(now, pulled)}
+		m = memo{Epoch: p.Epoch, Vouched: m.Vouched, UnboundAt: m.UnboundAt, Withholds: !c.keptAddresses(now, pulled)}
 	}
-	m.UnboundAt, m.Withholds = profile.UnboundAt, m.Withholds && profile.Restoring != nil
+	m.followRestore(profile)
 	tenants := m.tenants(profile)
 	m.Tenants = len(tenants)
 	if pulled != nil {

@@ -1,0 +1,33 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+func restoring() *wire.Profile {
+	return &wire.Profile{UnboundAt: 7, Restoring: &wire.Restoring{Tenants: []id.Tenant{1}}}
+}
+
+func TestAnAgentThatIsUpgradedDuringAHoldServesNothing(t *testing.T) {
+	m := memo{Epoch: 2} // as release 0.3.0 left it
+	for range 2 {
+		if m.followRestore(restoring()); len(m.tenants(restoring())) > 0 {
+			t.Fatal("it serves addresses that it knows nothing of")
+		}
+	}
+}
+
+func TestAHostThatHasEnteredARestoreTrustsNoOtherBackup(t *testing.T) {
+	now, pulled := time.Unix(1e9, 0), &Pulled{Pulled: &wire.Pulled{Update: wire.Update{Profile: restoring()}}}
+	c := &Core{memo: memo{UnboundAt: 7}, leasedUntil: now.Add(time.Second)}
+	if !c.keptAddresses(now, pulled) {
+		t.Fatal("it does not trust the first")
+	}
+	if c.memo.followRestore(restoring()); len(c.memo.tenants(restoring())) == 0 || c.keptAddresses(now, pulled) {
+		t.Errorf("it should serve through this restore, and not through the next: %+v", c.memo)
+	}
+}
