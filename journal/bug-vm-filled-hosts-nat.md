@@ -8,8 +8,8 @@ Bug 52. Found by a model tester of the packet path.
 
 **Fix.** [A mapping belongs to a place in its VM's room](bug-next-owner-inherited-nat.md), so a VM has no more than it has places, and none is in the host's table.
 The ports to one service are in groups of 32, and a tenant takes a free one only while it has fewer of the group than are free. Beyond that it reuses its own longest idle flow that is no open connection.
-Once six tenants have filled a group, one that has no part of it takes such a flow from one that has several.
+At first a tenant with no part of a full group took another's flow, which [sent answers to the wrong tenant](bug-answers-went-to-another-tenant.md).
 
 **Tests.** `TestTenantsShareThePortsToOneService`. `TestAVMMasqueradesOnlyItsShare` now counts mappings, and requires that the host tracks nothing and that a flood of datagrams is not refused.
 
-**Cost.** A tenant alone gets half of the ports to one service. Six tenants that hold open all the connections that they can to one service leave a seventh none: an address has only so many ports.
+**Cost.** A tenant alone gets half of the ports to one service. Tenants that hold all that they can to one service leave later ones few: an address has only so many ports.

@@ -89,6 +89,8 @@ func Open(cfg Config) (*Filter, error) {
 		f.repairs.Go(func() { f.replaceRelease030(ctx) })
 	}
 	f.repairs.Go(func() { f.watch(ctx) })
+	f.repairs.Go(func() { f.forgetRested(ctx) })
+	f.repairs.Go(func() { f.shareListed(ctx) })
 	return f, nil
 }
 

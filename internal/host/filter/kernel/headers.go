@@ -35,6 +35,12 @@ type transport struct {
 	window, sum, urgent bpf.BE16
 }
 
+// tcpOption is the start of one that is as long as a timestamp's.
+type tcpOption struct {
+	kind, length uint8
+	value, _     bpf.BE32
+}
+
 type icmpHeader struct {
 	kind, code uint8
 	_, id, _   bpf.BE16

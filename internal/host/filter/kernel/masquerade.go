@@ -69,7 +69,12 @@ type mapping struct {
 	_      uint16
 	// These are of TCP, and say when the port is free. Each is zero or one.
 	answered, sentFIN, gotFIN, reset uint8
+	// closedAt is of the VM's FIN.
+	closedAt tcpPosition
 }
+
+// tcpPosition is how far a sender has come. Its timestamp is zero if it sends none.
+type tcpPosition struct{ seq, stamp uint32 }
 
 // receiver is where a mapping's answers go.
 type receiver struct {
@@ -91,14 +96,17 @@ type natLocks [2 * lockClasses]uint64
 
 const lockClasses = 1 << 10
 
-// pieceNote says where the rest of a datagram goes.
+// pieceNote says where the rest of a datagram goes or, on the way out, which mark it gets.
 type pieceNote struct {
 	receiver
-	time uint64
+	time, mark uint64
 }
 
 // noteLife is short, since a sender soon uses a datagram's identifier again.
 const noteLife = 2 * time.Second
+
+// maxResting bounds what peers can keep at rest by sending on, to about 300 MB.
+const maxResting = 1 << 21
 
 // natMaps are pinned with the rest, but an instance that release 0.3.0 began has none yet.
 type natMaps struct {
@@ -107,6 +115,8 @@ type natMaps struct {
 	Settings *ebpf.Map `ebpf:"nat_settings"`
 	Locks    *ebpf.Map `ebpf:"nat_locks"`
 	Notes    *ebpf.Map `ebpf:"nat_notes"`
+	// Resting has the mappings that have lost their places, and name no VM. They hold their ports until the peer has fallen silent.
+	Resting *ebpf.Map `ebpf:"nat_resting"`
 }
 
 func (m *natMaps) open(in *instance) error {
@@ -119,14 +129,16 @@ func (m *natMaps) open(in *instance) error {
 		"nat_settings": arraySpec[natSettings]("", 0),
 		"nat_locks":    arraySpec[natLocks]("", 0),
 		"nat_notes":    {Type: ebpf.LRUHash, KeySize: 8, ValueSize: sizeOf[pieceNote](), MaxEntries: 1 << 13},
+		"nat_resting":  trie(sizeOf[mappingKey](), sizeOf[mapping]()),
 	}
+	specs["nat_resting"].MaxEntries = maxResting
 	for name, spec := range specs {
 		spec.Name, spec.Pinning = name, ebpf.PinByName
 	}
 	if err := (&ebpf.CollectionSpec{Maps: specs}).LoadAndAssign(m, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: in.dir}}); err != nil {
 		return err
 	}
-	for _, each := range []*ebpf.Map{m.Mappings, m.Places, m.Settings, m.Locks, m.Notes} {
+	for _, each := range []*ebpf.Map{m.Mappings, m.Places, m.Settings, m.Locks, m.Notes, m.Resting} {
 		in.closers = append(in.closers, func() { each.Close() })
 	}
 	return nil

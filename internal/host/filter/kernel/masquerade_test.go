@@ -23,7 +23,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
@@ -246,23 +245,15 @@ func TestTenantsShareThePortsToOneService(t *testing.T) {
 	first := s.udp(s.neighbour)
 	seen := s.call(first, resolver)
 	for tenant := id.Tenant(2); tenant < 10; tenant++ {
-		v := policy.VM{ID: id.VM(10 + tenant), Addr: filtertest.Pool.Addr + 10 + policy.Addr(tenant), Host: 1, Groups: []id.Group{1}}
-		table, err := policy.LoadTable(policy.AppendChange(nil, 1, addRule(1, allEgress), policy.Op{Kind: policy.PutVM, VM: v}), 1)
-		must(t, err)
-		must(t, s.h1.Apply(&policy.Update{Epoch: 1, From: 1, To: 1, Loads: []policy.Load{{Tenant: tenant, Table: table}}}))
-		port := s.h1.Plug(tenant, v.ID, v.Addr, func([]byte) {})
-		send := func(from int, text string) {
-			port.Send(datagramOf(machine{addr: v.Addr.IP()}, from, endOf(resolver)).Append(nil, []byte(text)))
-		}
-		sink := s.raw(s.world, packet.UDP)
+		send, sink := s.stranger(tenant), s.raw(s.world, packet.UDP)
 		for i := range 20 {
-			send(60_000+i, "quiet")
+			send(60_000+i, endOf(resolver), "quiet")
 			if from, _ := hears(sink, "quiet", patience); from == nil {
 				t.Fatalf("tenant %d finds no port", tenant)
 			}
 		}
 		for i := range lastNATPort - firstNATPort + 1 {
-			send(1+i, "")
+			send(1+i, endOf(resolver), "")
 		}
 		if s.Settle(); tenant == 2 && s.h1.mappings() > 1+(lastNATPort-firstNATPort+1)/2 {
 			t.Errorf("one tenant has %d of the ports", s.h1.mappings()-1)

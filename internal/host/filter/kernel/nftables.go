@@ -31,6 +31,8 @@ type natRules struct {
 	takingOver bool
 	// installed is nil while the kernel's rules may be other than those that the fields above give.
 	installed []chain
+	// written tells shareListed that a table may be new.
+	written chan struct{}
 }
 
 type chain struct {
@@ -45,7 +47,7 @@ func openNATRules(tunnel policy.Endpoint) (*natRules, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the kernel filter needs nftables, for NAT: %w", err)
 	}
-	return &natRules{conn: conn, tunnel: tunnel}, nil
+	return &natRules{conn: conn, tunnel: tunnel, written: make(chan struct{}, 1)}, nil
 }
 
 func (r *natRules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
@@ -87,6 +89,10 @@ func (r *natRules) install() (err error) {
 			err = errors.Join(err, r.conn.AddSet(set, nil))
 		}
 	}
+	// Either table steers by itself, so a new one must know the host's flows before it has a rule.
+	if err = errors.Join(err, r.conn.Flush()); err == nil {
+		err = shareSet(r.conn, hostsSet, r.addToSet)
+	}
 	chains := r.buildChains()
 	for _, c := range chains {
 		r.conn.FlushChain(r.conn.AddChain(c.Chain))
@@ -99,7 +105,14 @@ func (r *natRules) install() (err error) {
 	if err = errors.Join(err, r.conn.Flush()); err != nil {
 		return fmt.Errorf("writing the rules for NAT, which need the kernel's NFT_CT, NFT_SOCKET and NFT_FIB_IPV4: %w", err)
 	}
+	if err := shareSet(r.conn, hostsSet, r.addToSet); err != nil { // Those that began meanwhile.
+		return err
+	}
 	r.installed = chains
+	select {
+	case r.written <- struct{}{}:
+	default:
+	}
 	return nil
 }
 

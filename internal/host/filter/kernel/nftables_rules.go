@@ -108,7 +108,8 @@ func (r *natRules) buildChains() (chains []chain) {
 			steps(hasSocket, accept),
 			steps(isFragment, datagramID.keepIn(passingSet, noteLife), goTo("alias")), steps(isFragment, accept), goTo("alias"))
 		plain("alias", steps(setIPAddr(dstAt, natAlias), untracked))
-		hook("tracked", nftables.ChainHookForward, 0, r.trackedRules()...)
+		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).is(addrBytes(natAlias)...), goTo("answered")))...)
+		plain("answered", answeredRules()...)
 		hook("leave", nftables.ChainHookPostrouting, afterNAT, leaveRules()...)
 		plain("mapped", mappedRules()...)
 		plain("source", r.sourceRules()...)
@@ -154,7 +155,15 @@ func steerRules(kinds []flowShape) (rules []rule) {
 		if s.port != nil {
 			rules = append(rules, steps(s.is, s.port.within(portBytes(firstNATPort), portBytes(lastNATPort)), goTo("steer")))
 		}
-		rules = append(rules, steps(s.is, s.key.in(listedSet), s.key.keepIn(listedSet, s.life), goTo("steer")))
+		rules = append(rules, steps(s.is, s.key.in(listedSet), goTo("steer")))
+	}
+	return rules
+}
+
+// answeredRules keep a flow listed, whichever table has steered its answer.
+func answeredRules() (rules []rule) {
+	for _, s := range shapesOf(responder, inIP, afterIP) {
+		rules = append(rules, steps(s.is, s.key.in(listedSet), s.key.keepIn(listedSet, s.life)))
 	}
 	return rules
 }

@@ -119,7 +119,7 @@ func (p *program) parse() *uint64 {
 	return p.function("parse", func() {
 		malformedIf := func(any ...bpf.Cond) { p.ReturnIf(either(any...), packet.Malformed) }
 		p.ReturnIf(either(ne(&p.eth.kind, unix.ETH_P_IP), ne(&p.skb.vlanPresent, 0), le(&p.skb.len, ethLen), ne(shr(&p.ip.version, 4), 4)), packet.NotIPv4)
-		malformedIf(ne(&p.ip.version, plainIPv4), lt(&p.ip.length, ipLen), gt(add(&p.ip.length, ethLen), &p.skb.len), ne(p.ipChecksum(), 0))
+		malformedIf(ne(&p.ip.version, plainIPv4), lt(&p.ip.length, ipLen), gt(add(&p.ip.length, ethLen), &p.skb.len), ne(p.checksumOf(&p.ip), 0))
 		p.readPlace()
 		p.If(p.isFragment(), func() {
 			malformedIf(eq(&p.size, 0), all(ne(&p.more, 0), ne(and(&p.size, 7), 0)), gt(add(&p.offset, &p.ip.length), packet.MaxLen),
@@ -168,9 +168,9 @@ func (p *program) isICMPError() bpf.Cond {
 	return all(p.is(packet.ICMP), either(eq(kind, 3), eq(kind, 11), eq(kind, 12)))
 }
 
-// ipChecksum is zero for a header that holds its own, and is in the machine's byte order.
-func (p *program) ipChecksum() bpf.Expr {
-	words := as[[ipLen / 4]uint32](&p.ip)
+// checksumOf is zero for a header that holds its own, and is in the machine's byte order.
+func (p *program) checksumOf(ip *ipHeader) bpf.Expr {
+	words := as[[ipLen / 4]uint32](ip)
 	sum := p.Var(add(&words[0], &words[1], &words[2], &words[3], &words[4]))
 	for range 3 {
 		p.Set(sum, add(and(sum, 0xffff), shr(sum, 16)))

@@ -94,6 +94,8 @@ func (p *program) rewindIfWhole() {
 	q := p.piece(&p.room, first)
 	p.Set(&p.ip.length, &q.ip.length)
 	p.Set(&p.ip.fragment, &q.ip.fragment)
+	p.Set(&p.ip.ttl, &q.ip.ttl)
+	p.Set(&p.ip.tos, &q.ip.tos)
 	bpf.Copy(p.Builder, &p.transport, &q.transport)
 	p.readPlace()
 	p.become(q)
@@ -104,6 +106,18 @@ func (p *program) rewindIfWhole() {
 func (p *program) become(q *piece) {
 	p.resize(add(&p.size, ethLen+ipLen))
 	p.do(asm.FnSkbStoreBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(add(&p.size, ipLen), 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
+	// On the way through the outside, nothing in their headers may give the pieces different fates.
+	p.If(eq(&p.to.vm, 0), func() {
+		const morePieces = 1 << 13
+		ip := bpf.New[ipHeader](p.Builder)
+		bpf.Copy(p.Builder, ip, &q.ip)
+		p.Set(&ip.ttl, &p.ip.ttl)
+		p.Set(&ip.tos, &p.ip.tos)
+		p.Set(&ip.fragment, and(&ip.fragment, morePieces|offsetMask))
+		p.Set(&ip.sum, 0)
+		p.Set(as[uint16](&ip.sum), p.checksumOf(ip))
+		p.write(ethLen, ip, ipLen)
+	})
 	p.If(not(p.isOfDatagram(q)), p.Abort) // The ring came round meanwhile.
 }
 

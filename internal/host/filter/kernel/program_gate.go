@@ -41,7 +41,8 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 			})
 		})
 		g.If(all(named, eq(&g.eth.from.mark, markMasquerade)), func() {
-			g.Set(&g.eth.from.mark, g.masquerade())
+			g.measure()
+			g.If(g.isFragment(), g.masqueradePiece, func() { g.Set(&g.eth.from.mark, g.masquerade()) })
 			g.ReturnIf(eq(&g.eth.from.mark, 0), bpf.Drop)
 			g.write(0, &g.eth, ethLen)
 		})
@@ -50,12 +51,35 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 	})
 }
 
+// masqueradePiece sets a fragment's mark. Only the first has a port, and the rest share its fate.
+// All VMs have one address out there, so each one's identifiers are shifted by a secret, lest it aim at another's datagram.
+func (g *gateProgram) masqueradePiece() {
+	seed := g.Var(&pageOf[roomHeader](g.program, &g.room, 0).seeds[0])
+	note, datagram := bpf.New[pieceNote](g.Builder), g.Var(xor(g.datagramWith(&g.ip.dst), seed))
+	g.If(eq(&g.offset, 0), func() {
+		g.Set(&note.mark, g.masquerade())
+		g.Set(&note.time, &g.now)
+		g.If(ne(g.Put(g.nat.Notes, datagram, note), 0), g.Abort)
+	}, func() {
+		g.Set(&note.mark, 0)
+		bpf.IfFound(g.Builder, g.nat.Notes, datagram, func(n *pieceNote) { g.SetIf(gt(add(&n.time, noteLife), &g.now), &note.mark, &n.mark) })
+	})
+	g.Set(&g.eth.from.mark, &note.mark)
+	shifted := bpf.New[bpf.BE16](g.Builder)
+	g.Set(shifted, add(&g.ip.id, shr(mul(xor(seed, &g.ip.dst), uint64(hashFactor)), 48)))
+	g.do(asm.FnL3CsumReplace, bpf.Packet, offsetIn(&g.frame, &g.ip.sum), as[uint16](&g.ip.id), as[uint16](shifted), len(shifted))
+	g.do(asm.FnSkbStoreBytes, bpf.Packet, offsetIn(&g.frame, &g.ip.id), bpf.Address(shifted), len(shifted), 0)
+}
+
+func (g *gateProgram) datagramWith(peer *bpf.BE32) bpf.Expr {
+	return or(shl(peer, 32), shl(&g.ip.id, 8), &g.ip.proto)
+}
+
 // masquerade gives the packet its flow's port, and then its mark, or zero if it has no port.
 func (g *gateProgram) masquerade() *uint64 {
 	return g.function("masquerade", func() {
-		g.measure()
-		// Only a first piece has a port, and no other ICMP than these has a flow.
-		g.ReturnIf(either(ne(&g.offset, 0), all(g.is(packet.ICMP), ne(g.icmpKind(), packet.EchoRequest), not(g.isICMPError()))), markMapped)
+		// No other ICMP than these has a flow.
+		g.ReturnIf(all(g.is(packet.ICMP), ne(g.icmpKind(), packet.EchoRequest), not(g.isICMPError())), markMapped)
 		g.Set(&g.own.vm, vmOf(&g.eth.to))
 		portAt := g.readFlow(initiator, &g.own.caller)
 		g.If(eq(g.recall(), 0), func() {
@@ -88,7 +112,7 @@ func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 		hostsError := all(eq(&g.skb.cameBy, 0), g.isICMPError())
 		g.ReturnIf(either(ne(&g.eth.kind, unix.ETH_P_IP), ne(&g.ip.version, plainIPv4), not(either(aliased, hostsError))), pass)
 		g.measure()
-		note, datagram := bpf.New[pieceNote](b), g.Var(or(shl(&g.ip.src, 32), shl(&g.ip.id, 8), &g.ip.proto))
+		note, datagram := bpf.New[pieceNote](b), g.Var(g.datagramWith(&g.ip.src))
 		to := &note.receiver
 		g.Set(&to.vm, 0)
 		g.If(ne(&g.offset, 0), func() {
@@ -102,6 +126,9 @@ func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 				bpf.Copy(b, to, &m.receiver)
 				g.note(m, &m.gotFIN)
 				g.setPort(portAt, &g.key.port, &m.caller)
+			})
+			g.If(all(aliased, eq(&to.vm, 0)), func() {
+				bpf.IfFound(b, nat.Resting, &g.key, func(m *mapping) { g.Set(&m.seen, shr(&g.now, tickShift)) })
 			})
 			g.If(all(aliased, ne(&g.more, 0)), func() {
 				g.Set(&note.time, &g.now)

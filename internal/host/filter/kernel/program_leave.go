@@ -132,7 +132,7 @@ func (p *program) becomeReset() {
 	} {
 		p.Set(f[0], f[1])
 	}
-	p.Set(as[uint16](&p.ip.sum), p.ipChecksum())
+	p.Set(as[uint16](&p.ip.sum), p.checksumOf(&p.ip))
 	p.resize(ethLen + ipLen + tcpLen)
 	p.write(ethLen, &p.ip, ipLen+tcpLen)
 

@@ -10,15 +10,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
-// The ports to one service of one peer are shared in groups. A tenant takes a free port only while it has fewer of the
-// group than are free, so it gets half of what the others leave. Beyond that it reuses what it has left idle longest.
-const (
-	groupSize = 32
-	// A new flow draws the first number of groups before it does so, and the second before it is refused.
-	groupsToReuse, groupsToRefuse = 3, 8
-	// spins is how often a lock is tried. Its holder is running on another CPU, for some microseconds.
-	spins = 1 << 16
-)
+// spins is how often a lock is tried. Its holder is running on another CPU, for some microseconds.
+const spins = 1 << 16
 
 // gateProgram is a program that reads and writes mappings.
 type gateProgram struct {
@@ -32,6 +25,8 @@ type gateState struct {
 	// key and own are of the packet's flow.
 	key mappingKey
 	own mapping
+	// opening is of the packet, if that is a SYN.
+	opening tcpPosition
 }
 
 func newGateProgram(b *bpf.Builder, m *kernelMaps, nat *natMaps) *gateProgram {
@@ -84,8 +79,9 @@ func (g *gateProgram) placeLock() bpf.Expr {
 func portLock(k *mappingKey) bpf.Expr { return or(lockClasses, and(&k.port, lockClasses-1)) }
 
 // vacate removes the place's mapping, and gives one if it has none left. The caller has the place's lock.
-func (g *gateProgram) vacate() *uint64 {
-	return g.function("vacate", func() {
+// Unless rests is zero, a port that was held stays so, since the peer may go on sending to it.
+func (g *gateProgram) vacate(rests any) *uint64 {
+	return g.Call("vacate", func(params []*uint64) {
 		old, left := bpf.New[mappingKey](g.Builder), g.Var(0)
 		bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(k *mappingKey) {
 			bpf.Copy(g.Builder, old, k)
@@ -94,13 +90,23 @@ func (g *gateProgram) vacate() *uint64 {
 		g.ReturnIf(eq(left, 0), 1)
 		g.locked(portLock(old), func() {
 			g.ifMapped(old, func(m *mapping) {
-				g.If(eq(&m.place, &g.at.place), func() { g.Delete(g.nat.Mappings, old) })
+				g.If(eq(&m.place, &g.at.place), func() {
+					g.If(all(ne(params[0], 0), g.holdsPort(m)), func() {
+						ended := bpf.New[mapping](g.Builder)
+						bpf.Copy(g.Builder, ended, m)
+						g.Set(&ended.vm, 0)
+						g.Set(&ended.answered, 0)
+						g.Set(&ended.seen, shr(&g.now, tickShift))
+						g.Put(g.nat.Resting, old, ended)
+					})
+					g.Delete(g.nat.Mappings, old)
+				})
 			})
 			g.Delete(g.nat.Places, &g.at)
 			g.Set(left, 0)
 		})
 		g.Return(xor(left, 1))
-	})
+	}, rests)
 }
 
 // recall gives one, and sets the key's port, if the flow has a mapping.
@@ -112,6 +118,7 @@ func (g *gateProgram) recall() *uint64 {
 			g.ifMapped(&g.key, func(m *mapping) {
 				g.ReturnIf(either(ne(&m.place, &g.at.place), ne(&m.vm, &g.own.vm), ne(&m.caller, &g.own.caller)), 0)
 				g.note(m, &m.sentFIN)
+				g.If(ne(and(&g.tcpFlags, packet.FIN), 0), func() { g.readPosition(&m.closedAt) })
 				g.Return(1)
 			})
 		})
@@ -149,11 +156,21 @@ func (g *gateProgram) addMapping(hasPort bpf.Cond) *uint64 {
 		g.If(not(hasPort), func() {
 			g.ReturnIf(g.overspends(&room.listedUntil, flow.DatagramIdle, bpf.Div(flow.DatagramIdle, &room.records)), 0)
 		})
+		// In that time it may leave as many ports at rest, too.
+		old, rests := bpf.New[mappingKey](g.Builder), g.Var(0)
+		bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(k *mappingKey) {
+			bpf.Copy(g.Builder, old, k)
+			g.ifMapped(old, func(m *mapping) { g.SetIf(all(eq(&m.place, &g.at.place), g.holdsPort(m)), rests, 1) })
+		})
+		g.If(ne(rests, 0), func() {
+			g.SetIf(g.overspends(&room.restingUntil, flow.DatagramIdle, bpf.Div(flow.DatagramIdle, &room.records)), rests, 0)
+		})
+		g.If(g.is(packet.TCP), func() { g.readPosition(&g.opening) })
 		done := g.Var(0)
 		g.locked(g.placeLock(), func() {
 			g.Set(done, g.recall()) // Another CPU may have had the flow's first packet.
 			g.If(eq(done, 0), func() {
-				g.If(ne(g.vacate(), 0), func() {
+				g.If(ne(g.vacate(rests), 0), func() {
 					g.If(hasPort, func() { g.Set(done, g.choosePort()) }, func() {
 						g.Set(&g.key.port, 0)
 						g.Set(done, g.take(math.MaxUint32))
@@ -163,100 +180,4 @@ func (g *gateProgram) addMapping(hasPort bpf.Cond) *uint64 {
 		})
 		g.Return(done)
 	})
-}
-
-// choosePort is addMapping, for a place that is locked and vacant.
-func (g *gateProgram) choosePort() *uint64 {
-	return g.function("choose_port", func() {
-		longest, reusable := g.Var(0), g.Var(0)
-		g.Loop(groupsToRefuse, func(drawn *uint64) {
-			g.If(all(ge(drawn, groupsToReuse), ne(reusable, 0)), g.Break)
-			random := g.Helper(asm.FnGetPrandomU32)
-			first := g.Var(add(firstNATPort, and(random, lastNATPort-firstNATPort)))
-			own, free, freePort := g.Var(0), g.Var(0), g.Var(0)
-			othersLongest, othersPort, lastHolder := g.Var(0), g.Var(0), g.Var(0)
-			g.Loop(groupSize, func(i *uint64) {
-				g.Set(&g.key.port, xor(first, i))
-				g.ifMapped(&g.key, func(m *mapping) {
-					consider := func(longest, port *uint64) {
-						g.If(all(not(isConnection(m)), gt(g.idle(m), longest)), func() {
-							g.Set(longest, g.idle(m))
-							g.Set(port, &g.key.port)
-						})
-					}
-					g.If(g.holdsPort(m), func() {
-						g.If(eq(&m.tenant, &g.own.tenant), func() {
-							g.Set(own, add(own, 1))
-							consider(longest, reusable)
-						}, func() {
-							// Only a tenant that has several of the group gives one up.
-							g.If(eq(&m.tenant, lastHolder), func() { consider(othersLongest, othersPort) })
-							g.Set(lastHolder, &m.tenant)
-						})
-						g.Continue()
-					})
-				})
-				g.Set(free, add(free, 1))
-				g.Set(freePort, &g.key.port)
-			})
-			g.If(lt(own, free), func() {
-				g.Set(&g.key.port, freePort)
-				g.ReturnIf(ne(g.take(math.MaxUint32), 0), 1)
-			})
-			// So many tenants have filled the group that one with no part of it must get theirs.
-			g.If(all(eq(or(own, free), 0), gt(othersLongest, longest)), func() {
-				g.Set(longest, othersLongest)
-				g.Set(reusable, othersPort)
-			})
-		})
-		g.ReturnIf(eq(reusable, 0), 0)
-		g.Set(&g.key.port, reusable)
-		g.Return(g.take(longest))
-	})
-}
-
-// take maps the key's port, and gives one, unless the host uses it, or it is held by a connection or a flow that is idle for less than this.
-func (g *gateProgram) take(idle any) *uint64 {
-	return g.Call("take", func(params []*uint64) {
-		g.ReturnIf(ne(g.hostUsesPort(), 0), 0)
-		done := g.Var(0)
-		g.locked(portLock(&g.key), func() {
-			g.Set(done, 1)
-			g.ifMapped(&g.key, func(m *mapping) {
-				// With no port there is only one flow to a peer, so a VM that has it has only moved its record.
-				moved := all(eq(&g.key.port, 0), eq(&m.vm, &g.own.vm))
-				g.SetIf(all(g.holdsPort(m), not(moved), either(isConnection(m), lt(g.idle(m), params[0]))), done, 0)
-			})
-			// The place comes first, so that every mapping can be found from one.
-			g.If(ne(done, 0), func() {
-				g.SetIf(ne(g.Put(g.nat.Places, &g.at, &g.key), 0), done, 0)
-			})
-			g.If(ne(done, 0), func() {
-				g.SetIf(ne(g.Put(g.nat.Mappings, &g.key, &g.own), 0), done, 0)
-			})
-		})
-		g.Return(done)
-	}, idle)
-}
-
-// hostUsesPort gives one if a socket of the host's would get the answers.
-func (g *gateProgram) hostUsesPort() *uint64 {
-	const ownNamespace = uint64(math.MaxUint64) // BPF_F_CURRENT_NETNS
-	answer, found := bpf.New[socketQuery](g.Builder), g.Var(0)
-	g.Set(&answer.src, &g.key.peer)
-	g.Set(&answer.srcPort, &g.key.service)
-	g.Set(&answer.dstPort, &g.key.port)
-	g.Loop(len(natSettings{}.addrs), func(i *uint64) {
-		g.Set(&answer.dst, 0)
-		bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) { g.Set(&answer.dst, bpf.Element(g.Builder, s.addrs[:], i)) })
-		g.If(eq(&answer.dst, 0), g.Break)
-		ask := func(proto uint8, lookup asm.BuiltinFunc) {
-			g.If(eq(&g.key.proto, proto), func() {
-				g.IfSocket(func() { g.Set(found, 1) }, lookup, bpf.Packet, bpf.Address(answer), sizeOf[socketQuery](), ownNamespace, 0)
-			})
-		}
-		ask(packet.TCP, asm.FnSkcLookupTcp)
-		ask(packet.UDP, asm.FnSkLookupUdp)
-	})
-	return found
 }

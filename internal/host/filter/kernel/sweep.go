@@ -31,6 +31,7 @@ func (s *sweeper) open(in *instance) error {
 	assemble := func(visit func(g *gateProgram)) asm.Instructions {
 		return bpf.Program(scratch, func(b *bpf.Builder) {
 			g := newGateProgram(b, &in.kernelMaps, &in.nat)
+			g.begin()
 			g.Set(&g.room, shr(&g.skb.mark, placeBits))
 			g.Loop(sweepStep, func(i *uint64) {
 				g.Set(&g.at.place, add(&g.skb.mark, i))
@@ -43,7 +44,7 @@ func (s *sweeper) open(in *instance) error {
 		bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(*mappingKey) {
 			g.Repeat(attempts, func(*uint64) {
 				done := g.Var(0)
-				g.locked(g.placeLock(), func() { g.Set(done, g.vacate()) })
+				g.locked(g.placeLock(), func() { g.Set(done, g.vacate(1)) })
 				g.If(ne(done, 0), g.Break)
 			})
 		})
@@ -61,7 +62,7 @@ func (s *sweeper) open(in *instance) error {
 	return err
 }
 
-// dropMappings removes all that a room's VM has masqueraded. No verdict rests on that: a mapping names its VM, and opens nothing.
+// dropMappings removes all that a room's VM has masqueraded, and leaves its ports at rest. No verdict rests on that: a mapping names its VM, and opens nothing.
 func (s *sweeper) dropMappings(r room) error { return s.run(s.unmap, r, 0) }
 
 // dropFlows ends the flows that a room's VM has under a floating address.

@@ -3,7 +3,6 @@ package kernel
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 	"unsafe"
@@ -17,7 +16,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
-	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -140,7 +138,7 @@ func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []ma
 		}
 		m := mapping{
 			receiver: receiver{vm: r.vm, addr: r.addr}, tenant: r.tenant, place: at.place, caller: uint16(record.where >> 16),
-			seen: uint32((uint64(boottime.Now().UnixNano()) + in.state.skew) >> tickShift & math.MaxUint32),
+			seen: in.ticks(),
 		}
 		if state == answered || state == established {
 			m.answered = 1
@@ -161,22 +159,16 @@ func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []ma
 
 // list has the rules send the flows' answers to the gate, as they would once the VM had sent again.
 func (r *natRules) list(keys []mappingKey) (err error) {
-	const mostInAMessage = 1000
-	for some := range slices.Chunk(keys, mostInAMessage) {
-		var elements []nftables.SetElement
-		for _, k := range some {
-			e := nftables.SetElement{Key: slices.Concat(k.peer[:], []byte{k.proto[1], 0, 0, 0}, k.service[:], []byte{0, 0}, k.port[:], []byte{0, 0}), Timeout: flow.DatagramIdle}
-			if k.proto[1] == packet.TCP {
-				e.Timeout = flow.ConnectionIdle
-			}
-			elements = append(elements, e)
+	var elements []nftables.SetElement
+	for _, k := range keys {
+		e := nftables.SetElement{Key: slices.Concat(k.peer[:], []byte{k.proto[1], 0, 0, 0}, k.service[:], []byte{0, 0}, k.port[:], []byte{0, 0}), Timeout: flow.DatagramIdle}
+		if k.proto[1] == packet.TCP {
+			e.Timeout = flow.ConnectionIdle
 		}
-		r.mu.Lock()
-		for _, table := range bothTables {
-			err = errors.Join(err, r.conn.SetAddElements(setsOf(table)[0], elements))
-		}
-		err = errors.Join(err, r.conn.Flush())
-		r.mu.Unlock()
+		elements = append(elements, e)
+	}
+	for _, table := range bothTables {
+		err = errors.Join(err, inMessages(setOf(table, listedSet), elements, r.lockAndAdd))
 	}
 	return err
 }
