@@ -8,11 +8,12 @@ Found by a model tester of the core, after 0.3.0.
 and covered no later fence. `host revoke` also returned before the witness had heard of it.
 
 **Fix.** That word is logged as a resignation, which turns the seat off until the host joins from that address again. One from before the host's latest join is void.
-`host revoke` answers once a witness has resigned, or after 3 s of silence. The revocation itself waits for nothing.
+`host revoke` answers once a witness has resigned, or after 1 s of silence. The revocation itself waits for nothing.
+At first that was 3 s, which outlasted a client's attempt: a model tester saw a sound lone controller reported as unreachable.
 
 **Tests.** `TestWitnessesThatAreRevokedAndThenGoHoldNothingUp`, `TestAResignationIsOfOneSeatAndVoidAfterAJoin`.
 
-**Cost.** One kind of logged command. Revoking a witness takes about a quarter second, or 3 s if it is down or runs 0.3.0.
+**Cost.** One kind of logged command. Revoking a witness takes about a quarter second, or 1 s if it is down or runs 0.3.0.
 
 **Not taken.** Letting the new machine answer for the old seat. The old one may be cut off and vouching still, and looks just like one that was erased.
 So a witness that is dead before it is revoked, or changes its address without a revocation, still counts as down. If most do, stop them and declare them off. `TestWitnessesThatMoveUnrevokedHoldNothingUp` shows that, as a known issue.

@@ -17,6 +17,24 @@ const everyHostHeard = timing.Renew + 2*timing.Share
 type contact struct {
 	mu          sync.Mutex
 	since, last time.Time
+	// replaying is set from a start until the state is current. What is heard of a host that it lacks is dropped.
+	replaying bool
+}
+
+// forget says that all that was heard until now is lost.
+func (c *contact) forget(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.since = now
+}
+
+// replayed says that the state is current. Only the first call counts.
+func (c *contact) replayed(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.replaying {
+		c.replaying, c.since = false, now
+	}
 }
 
 func (c *contact) hear(now time.Time) {
@@ -32,7 +50,7 @@ func (c *contact) hear(now time.Time) {
 func (c *contact) left(now time.Time, leads bool) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !leads && now.Sub(c.last) > timing.Renew {
+	if c.replaying || !leads && now.Sub(c.last) > timing.Renew {
 		return everyHostHeard
 	}
 	return c.since.Add(everyHostHeard).Sub(now)

@@ -24,3 +24,18 @@ func TestAReplicaThatWasAwayListensBeforeItTellsOfHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatWasHeardBeforeTheHostsWereKnownDoesNotCount(t *testing.T) {
+	c, now := contact{replaying: true}, time.Unix(100, 0)
+	for _, loaded := range []func(time.Time){c.replayed, c.forget} {
+		for began := now; now.Sub(began) < time.Minute; now = now.Add(timing.Beat) {
+			c.hear(now)
+		}
+		if c.replaying && c.left(now, true) <= 0 {
+			t.Fatal("it lacks the state, and is current")
+		}
+		if loaded(now); c.left(now, false) != everyHostHeard {
+			t.Fatalf("%v is left as the state is loaded", c.left(now, false))
+		}
+	}
+}

@@ -83,6 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c := &controller{Config: cfg, stepWanted: newSignal(), sendWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	c.leadership.Store(new(leadership))
+	c.contact.replaying = true
 	c.contact.hear(c.Now())
 	c.replica = replica.New(c.Now(), replica.Config{
 		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, WantStep: c.stepWanted.raise, WantSend: c.sendWanted.raise, Behind: c.behind,
@@ -204,6 +205,7 @@ func (m machine) Restore(from io.Reader) error {
 		m.waiters.checkAll(s)
 	})
 	m.history.restored(m.replica)
+	m.contact.forget(m.Now())
 	m.submissions.retryAll()
 	return nil
 }

@@ -33,11 +33,12 @@ func (c *controller) takeSeat(ctx context.Context) {
 }
 
 func (c *controller) trySeat(ctx context.Context) error {
-	record, err := c.Node.Record()
-	if err != nil {
+	if err := c.log.Read(ctx); err != nil {
 		return err
 	}
-	if err := c.log.Read(ctx); err != nil {
+	c.contact.replayed(c.Now())
+	record, err := c.Node.Record()
+	if err != nil {
 		return err
 	}
 	if err := c.Await(ctx, id.Fleet, func(s *state.State) bool { return s.Ledger().Epoch() != 0 }); err != nil {

@@ -96,7 +96,7 @@ func (s *Server) hostRoutes() {
 // awaitResignation lets a revoked witness give up its seat before the operator goes on to switch it off or erase it.
 // The revocation stands either way. One that stays silent is down or cut off, and may have to be declared off.
 func (s *Server) awaitResignation(ctx context.Context, h id.Host) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Off)
+	ctx, cancel := context.WithTimeout(ctx, timing.Renew) // a witness asks four times in that, and a client waits little more than twice as long
 	defer cancel()
 	_ = s.backend.Await(ctx, id.Fleet, func(st *state.State) bool { return !st.Revised() || !st.Ledger().Sits(h) })
 }

@@ -52,8 +52,12 @@ func TestTornTailIsRepaired(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := stoppedSingle(t, 10)
 			c.damage(1, logFiles, c.written[9], tear)
-			c.written = c.written[:9] // a write that tore was never acknowledged, or applied
-			check(t, os.Remove(c.replicas[1].cfg.AppliedFile))
+			wantError(t, c.open(1), "has lost its end") // it was applied, so this is damage and no tear
+			c.written = c.written[:9]                   // a write that tore was never acknowledged, or applied
+			applied := ok(openApplied(c.replicas[1].cfg.AppliedFile, "test"))(t)
+			before := core.Position{Index: applied.last.Index - 1, Term: applied.last.Term}
+			applied.last = core.Position{}
+			check(t, errors.Join(applied.reach(before), applied.Close()))
 			c.start(1).verify(1)
 			c.write(1, 2)
 			c.crash(1)
