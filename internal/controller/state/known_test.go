@@ -1,0 +1,61 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+// Bug 8. Budgets are shrunk, so that the key's life is some hundred writes.
+func TestKnownAnUndatedRetryRunsAgainAfterItsKeysLife(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.receipts.recent.share, f.receipts.share, f.receipts.budget = 300, 50_000, 100_000
+	token := f.tenantToken(f.tenant)
+	create := f.keyed(token, "create", createVM(""))
+	f.Apply(create)
+	equal(t, "a prompt retry is a replay", f.Apply(create).Replayed, true)
+	f.flood(token, 5000, "no")
+	f.Apply(create)
+	known.Issue(t, f.Counts().VMs == 2)
+}
+
+// Bug 10. Releases before 0.3.0 logged no Parent.
+func TestKnownATokenFromBefore030OutlivesItsMaker(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	leaked := f.child(f.operator, "leaked", 0)
+	old := f.must(Command{Actor: leaked, CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("old")}}).Token
+	f.must(Command{RevokeToken: &RevokeToken{Token: leaked, Children: RevokeChildren}})
+	known.Issue(t, f.Token(old) != nil)
+}
+
+// Bug 54.
+func TestKnownAHostComesToAnAddressThatAVMKeeps(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/30")
+	f.change(createVM("web"))
+	h := f.hostAt(f.vm("web").Addr.String())
+	known.Issue(t, f.ledger.Live(h) && f.ledger.Host(h).Tunnel.Addr == f.vm("web").Addr)
+}
+
+// No change here grants anything, and no host acknowledges any.
+func TestKnownNarrowingIsRefusedInAVeryLongWindow(t *testing.T) {
+	const perGroup = 200
+	narrowed := func(by int) []RuleSpec {
+		rules := make([]RuleSpec, perGroup)
+		for i := range rules {
+			rules[i] = tcp(1, fmt.Sprintf("192.0.2.%d/32", i))
+			rules[i].Rule.Hi = uint16(60_000 - by)
+		}
+		return rules
+	}
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.change(createGroup("a", narrowed(0)...), createVM("web", "a"))
+	f.clear(f.tenant)
+	var err *Error
+	for by := 1; err == nil && by <= rollout.WindowCap/perGroup+10; by++ {
+		err = f.run(f.edits(Edit{SetRules: &SetRules{Group: named("a"), Rules: narrowed(by)}})).Err
+	}
+	equal(t, "the window is twice the cap", f.ledger.Edits(f.tenant) >= 2*rollout.WindowCap, true)
+	known.Issue(t, err != nil && err.Code == CodeWindowFull)
+}
