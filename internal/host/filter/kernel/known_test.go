@@ -1,0 +1,76 @@
+package kernel
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+
+	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+)
+
+// Bug 20.
+func TestKnownAVMReachesAnotherHostAtItsSecondAddress(t *testing.T) {
+	s := newSite(t)
+	second := machine{s.h2.netns, namespace.MachineAddr(100)}
+	must(t, s.hub.Do(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(second.addr.AsSlice()), Gw: s.h2.config.Tunnel.Addr().AsSlice()})
+	}))
+	s.h2.do(func() error {
+		link, err := namespace.Up("lo")
+		return errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: netlink.NewIPNet(second.addr.AsSlice())}))
+	})
+	known.Issue(t, s.reaches(s.neighbour, second, patience))
+}
+
+// The VM has closed the port that the outside answers to.
+func TestKnownAnErrorAboutAMasqueradedPacketQuotesAStaleChecksum(t *testing.T) {
+	const icmpLen, ipLen, text = 8, 20, "too late"
+	s := newSite(t)
+	client, server, errs := s.udp(s.neighbour), s.udp(s.world), s.raw(s.world, int(packet.ICMP))
+	seen := s.call(client, server)
+	must(t, client.Close())
+	_, err := server.WriteTo([]byte(text), seen)
+	must(t, err)
+	_, message := hears(errs, text, patience)
+	if message == nil {
+		t.Fatal("no error came")
+	}
+	sum := 0
+	for i := icmpLen; i < icmpLen+ipLen; i += 2 {
+		sum += int(message[i])<<8 | int(message[i+1])
+	}
+	known.Issue(t, sum%0xffff != 0)
+}
+
+// Bug 44. The outside fills the host's queue with the last pieces of datagrams that never become whole.
+func TestKnownAnAnswerOutOfOrderIsLostWhileTheHostsQueueIsFull(t *testing.T) {
+	s := newSite(t)
+	s.h1.do(func() error { return raiseSetting("ipv4/ipfrag_time", 3600) })
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	back := datagramOf(s.world, int(endOf(server).Port()), s.call(client, server).AddrPort())
+	pieces := func(text string) [][]byte {
+		back.IPID++
+		whole, err := packet.Parse(back.Append(nil, fmt.Appendf(nil, "%3000s", text)))
+		must(t, err)
+		return whole.Split(1200)
+	}
+	// A datagram in order follows, so that there is no need to wait for one that is lost.
+	isLost := func() bool {
+		p := pieces("out of order")
+		s.inject(s.world, append([][]byte{p[2], p[1], p[0]}, pieces("in order")...)...)
+		_, first := hears(client, " order", patience)
+		second, _ := hears(client, " order", brief)
+		return second == nil && bytes.HasSuffix(first, []byte("in order"))
+	}
+	var strays [][]byte
+	for range 10_000 {
+		strays = append(strays, pieces("stray")[1])
+	}
+	s.inject(s.world, strays...)
+	known.Race(t, isLost())
+}
