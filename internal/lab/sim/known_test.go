@@ -150,3 +150,37 @@ func TestKnownASnapshotThatOutlastsTheKeptChangesIsNeverTheLast(t *testing.T) {
 	}
 	known.Issue(t, staysDark(kept) && !staysDark(0))
 }
+
+// Bug 82. In seeds, a VM that moves away and back keeps its port. If its host restarts it instead, and takes 3 s to get
+// round to that, the flows of those seconds end. The record does not show when, so the checker calls their drops needless.
+func TestKnownAVMThatMovesAwayAndBackCannotBeJudged(t *testing.T) {
+	t.Parallel()
+	needlessDrops := func(restarts bool) bool {
+		w := newWorld(1, nil)
+		ideal(w)
+		w.voters, w.fleet, w.latePool, w.tenantCount = 3, 8, 0, 1
+		o := w.play(func() {
+			w.pass(recovery + time.Second)
+			h, tenant := w.alone()
+			moved := w.vmsOf(tenant.id)[0].ID
+			var grant, away, back draft
+			grant.addRule(tenant.groups[0], fromOutside)
+			away.moveVM(moved, w.witnesses()[0].id)
+			back.moveVM(moved, h.id)
+			for _, d := range []draft{grant, away, back} {
+				w.send(tenant, d)
+				w.pass(20 * time.Millisecond)
+			}
+			w.callFromOutside(h, tenant, 3*time.Second)
+			for _, g := range h.guests {
+				if g.ID == moved && restarts {
+					g.port.Close()
+					h.agent.plug(g)
+				}
+			}
+			w.pass(3 * time.Second)
+		})
+		return o.Check.Broken[check.NoNeedlessDrop] > 0
+	}
+	known.Issue(t, needlessDrops(true) && !needlessDrops(false))
+}
