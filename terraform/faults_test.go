@@ -24,16 +24,23 @@ import (
 
 // intercept shows each of the provider's successful answers to alter, on its way back.
 func (w *workspace) intercept(alter func(*http.Response)) {
+	w.reroute(func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(r *http.Request) (*http.Response, error) {
+			answer, err := next.RoundTrip(r)
+			if err == nil && answer.StatusCode == http.StatusOK {
+				alter(answer)
+			}
+			return answer, err
+		})
+	})
+}
+
+// reroute puts a proxy between the provider and the cluster.
+func (w *workspace) reroute(through func(http.RoundTripper) http.RoundTripper) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(w.CA))
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse("https://" + strings.TrimPrefix(w.Endpoints[0], "https://"))))
-	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}
-	proxy.ModifyResponse = func(r *http.Response) error {
-		if r.StatusCode == http.StatusOK {
-			alter(r)
-		}
-		return nil
-	}
+	proxy.Transport = through(&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}})
 	server := httptest.NewTLSServer(proxy)
 	w.t.Cleanup(server.Close)
 	w.Endpoints, w.CA = []string{server.URL}, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))

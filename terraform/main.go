@@ -71,6 +71,7 @@ type connection struct {
 	// tenant tells the tenant from any other. Its id would not: every cluster issues the same ones.
 	tenant              string
 	groupNames, vmNames newNames
+	marks               marks
 }
 
 func (s settings) connect(ctx context.Context) (*connection, error) {

@@ -171,7 +171,7 @@ func (w *workspace) asOfRelease030() {
 	}
 	check(os.WriteFile(file, must(json.Marshal(state)), 0o600))
 	for _, g := range must(client.All(w.Groups(w.t.Context()))) {
-		must(w.Change(w.t.Context(), []client.Edit{setRules(g.ID, g.Rules, "")}))
+		must(w.Change(w.t.Context(), []client.Edit{setRules(&g, g.Rules, "")}))
 	}
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -23,7 +22,7 @@ type ruleSet struct {
 	Group types.String `tfsdk:"group"`
 	// Rules maps lines to descriptions. The framework's time for a set grows with the square of its size.
 	Rules map[string]types.String `tfsdk:"rules"`
-	// Owner is written to the group with its rules. Terraform may give a group to a second resource before it destroys the first.
+	// Owner is a mark, which is written to the group with its rules.
 	Owner types.String `tfsdk:"owner"`
 }
 
@@ -76,19 +75,16 @@ func (s *ruleSet) parse() (rules []client.Rule, linesFor func(held client.Rule) 
 	}, nil
 }
 
-func setRules(g client.GroupID, rules []client.Rule, owner string) client.Edit {
-	return client.Edit{UpdateGroup: &client.UpdateGroup{Group: g, GroupPatch: client.GroupPatch{Rules: &rules, RulesOwner: &owner}}}
+// setRules is refused if the group has changed since it was read, so an attempt that arrives late undoes nothing.
+func setRules(g *client.Group, rules []client.Rule, owner mark) client.Edit {
+	return client.Edit{UpdateGroup: &client.UpdateGroup{Group: g.ID, IfMatch: g.ETag, GroupPatch: client.GroupPatch{Rules: &rules, RulesOwner: new(string(owner))}}}
 }
 
-// giveUp removes a group's rules, unless it has changed since it was read.
-func giveUp(g *client.Group) client.Edit {
-	edit := setRules(g.ID, nil, "")
-	edit.UpdateGroup.IfMatch = g.ETag
-	return edit
-}
+func giveUp(g *client.Group) client.Edit { return setRules(g, nil, "") }
 
 func (s *ruleSet) plan(c *connection, _ types.String) map[string]attr.Value {
-	outdated := c.groupNames.has(s.Group.ValueString())
+	// The apply of an import block writes its mark, since it may also destroy the former owner.
+	outdated := s.mark() != s.mark().own() || c.groupNames.has(s.Group.ValueString())
 	for line := range s.Rules {
 		if r, err := ruletext.Parse(line); err == nil && c.groupNames.has(string(r.PeerGroup)) {
 			outdated = true
@@ -100,100 +96,114 @@ func (s *ruleSet) plan(c *connection, _ types.String) map[string]attr.Value {
 	return nil
 }
 
-// find returns the group whose rules are this resource's. Release 0.3.0 left no mark, so the group in the state will do if it has none.
-func (s *ruleSet) find(ctx context.Context, c *connection) (*client.Group, error) {
-	if s.ID.IsNull() {
-		return nil, errMissing
-	}
-	g, err := c.Group(ctx, client.GroupID(s.ID.ValueString()))
-	if err != nil && !isMissing(err) {
-		return nil, err
-	}
-	if imported := s.Group.IsNull(); err == nil && imported {
-		s.Owner = text(s.Owner, g.RulesOwner)
-	}
-	if err == nil && g.RulesOwner == s.Owner.ValueString() {
-		return g, nil
-	}
-	if !s.Owner.IsNull() { // an update that failed may have moved them
-		for other, err := range c.Groups(ctx) {
-			if err != nil || other.RulesOwner == s.Owner.ValueString() {
-				return &other, err
-			}
-		}
-	}
-	if err != nil || g.RulesOwner != "" {
-		return nil, errMissing
-	}
-	return g, nil
-}
-
 func (s *ruleSet) create(ctx context.Context, c *connection) error {
-	s.Owner = types.StringValue(rand.Text())
-	edits, err := s.edits(ctx, c, new(ruleSet))
-	if err != nil {
-		s.ID = types.StringUnknown()
-		return err
+	name := rand.Text()
+	c.marks.creating.Store(name, true)
+	for {
+		g, rules, err := s.target(ctx, c, name, new(ruleSet))
+		if err != nil {
+			s.ID = types.StringUnknown()
+			return err
+		}
+		owner := s.mark()
+		if g.RulesOwner != "" || len(g.Rules) > 0 {
+			owner = owner.after(mark(g.RulesOwner).former())
+		}
+		change, standIn, err := c.commit(ctx, []client.Edit{setRules(g, rules, owner)})
+		switch {
+		case client.CodeOf(err) == client.CodeStale:
+			continue
+		case standIn != "":
+			s.ID = types.StringValue(standIn)
+			return err
+		case err != nil:
+			s.ID = types.StringUnknown()
+			return err
+		}
+		if _, err = c.cluster.Wait(ctx, change); err != nil || owner == s.mark() {
+			return err
+		}
+		return s.update(ctx, c, new(*s)) // ends the handover
 	}
-	change, standIn, err := c.commit(ctx, edits)
-	if err == nil {
-		_, err = c.cluster.Wait(ctx, change)
-	} else if standIn == "" {
-		s.ID = types.StringUnknown()
-	}
-	return err
 }
 
+// update gives the group its rules, and takes them from the one that had them.
 func (s *ruleSet) update(ctx context.Context, c *connection, was *ruleSet) error {
-	s.Owner = types.StringValue(cmp.Or(was.Owner.ValueString(), rand.Text()))
 	for {
-		edits, err := s.edits(ctx, c, was)
+		g, rules, err := s.target(ctx, c, was.mark().name(), was)
 		if err != nil {
 			return err
 		}
+		edits := []client.Edit{setRules(g, rules, s.mark())}
+		if old, err := was.find(ctx, c); err == nil && old.ID != g.ID {
+			edits = append(edits, giveUp(old))
+		} else if err != nil && !isMissing(err) {
+			return err
+		}
 		if err = c.change(ctx, edits...); client.CodeOf(err) != client.CodeStale {
-			was.Owner = s.Owner // even after an error, the mark may be there
 			return err
 		}
 	}
 }
 
-// edits gives the group its rules, and takes them from the one that had them.
-func (s *ruleSet) edits(ctx context.Context, c *connection, was *ruleSet) ([]client.Edit, error) {
+// target returns the configured group, and the rules that it is to have. It dates the mark after reading the group.
+func (s *ruleSet) target(ctx context.Context, c *connection, name string, was *ruleSet) (*client.Group, []client.Rule, error) {
 	rules, linesFor, err := s.parse()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	g, err := c.Group(ctx, client.GroupID(s.Group.ValueString()))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s.ID = types.StringValue(string(g.ID))
 	if !s.ID.Equal(was.ID) {
 		// The plan showed none of this group's rules, so it must lose none.
 		for _, held := range g.Rules {
 			if linesFor(held) == nil {
-				return nil, fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them, or import the group's rules first", g.Name, ruletext.Format(held))
+				return nil, nil, fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them, or import the group's rules first", g.Name, ruletext.Format(held))
 			}
 		}
 	}
-	edits := []client.Edit{setRules(g.ID, rules, s.Owner.ValueString())}
-	if old, err := was.find(ctx, c); err == nil && old.ID != g.ID {
-		edits = append(edits, giveUp(old))
-	} else if err != nil && !isMissing(err) {
-		return nil, err
+	now, err := c.Enforcement(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
-	return edits, nil
+	s.Owner = types.StringValue(string(markOf(name, now.Committed)))
+	return g, rules, nil
+}
+
+// adopt gives an imported resource a mark of its own.
+func (s *ruleSet) adopt(ctx context.Context, c *connection) error {
+	g, err := c.Group(ctx, client.GroupID(s.ID.ValueString()))
+	if err != nil {
+		return err
+	}
+	former := mark(g.RulesOwner).own()
+	owner := markOf(rand.Text(), former.date())
+	if former != "" {
+		owner = owner.after(former)
+	}
+	s.Owner = types.StringValue(string(owner))
+	return nil
 }
 
 func (s *ruleSet) read(ctx context.Context, c *connection) error {
 	_, linesFor, err := s.parse()
+	if imported := s.Group.IsNull(); err == nil && imported {
+		err = s.adopt(ctx, c)
+	} else if !s.Owner.IsNull() {
+		s.Owner = types.StringValue(string(s.mark().own()))
+	}
 	if err != nil {
 		return err
 	}
 	g, err := s.find(ctx, c)
 	if err != nil {
 		return err
+	}
+	if s.Owner.IsNull() && s.hasMarked(c, g) { // its name must outlast the id
+		s.Owner = types.StringValue(string(s.mark()))
 	}
 	if s.ID = types.StringValue(string(g.ID)); !names(s.Group.ValueString(), g.ID, g.Name) {
 		s.Group = types.StringValue(groupReference(g.ID, g.Name))
@@ -216,6 +226,11 @@ func (s *ruleSet) read(ctx context.Context, c *connection) error {
 }
 
 func (s *ruleSet) delete(ctx context.Context, c *connection) error {
+	if s.isUnanswered() {
+		if err := s.settle(ctx, c); err != nil {
+			return err
+		}
+	}
 	for {
 		g, err := s.find(ctx, c)
 		if err != nil {
@@ -225,4 +240,23 @@ func (s *ruleSet) delete(ctx context.Context, c *connection) error {
 			return err
 		}
 	}
+}
+
+// settle learns which group an unanswered create gave its rules, if any. To repeat the create would grant them, so its key
+// is spent on an edit that changes nothing. After that, no attempt of the create can take effect.
+func (s *ruleSet) settle(ctx context.Context, c *connection) error {
+	nothing := []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: client.GroupID(s.Group.ValueString())}}}
+	if _, _, err := c.recall(ctx, s.ID.ValueString(), nothing); err != nil && client.CodeOf(err) != client.CodeKeyReused {
+		return err
+	}
+	marked, err := c.markedGroups(ctx)
+	if err != nil {
+		return err
+	}
+	group, granted := marked[s.mark().name()]
+	if !granted {
+		return errMissing
+	}
+	s.ID = types.StringValue(string(group))
+	return nil
 }

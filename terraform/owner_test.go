@@ -1,0 +1,138 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+const sshRule = "ingress tcp/22 from default"
+
+func rulesOf(label string, group client.GroupID, lines ...string) string {
+	rules := ""
+	for _, line := range lines {
+		rules += fmt.Sprintf("%q = \"\"\n", line)
+	}
+	return fmt.Sprintf("\nresource \"palisade_rules\" %q {\n group = %q\n rules = {\n%s}\n lifecycle { create_before_destroy = true }\n}", label, group, rules)
+}
+
+func withGroups(t *testing.T) *workspace {
+	w := newWorkspace(t)
+	for _, name := range []string{"a", "b", "c"} {
+		must(w.CreateGroup(t.Context(), client.GroupSpec{Name: name}))
+	}
+	return w
+}
+
+// unsaved runs f, and then puts the state back, as if OpenTofu had been killed.
+func (w *workspace) unsaved(f func()) {
+	file := filepath.Join(w.dir, "terraform.tfstate")
+	before := must(os.ReadFile(file))
+	f()
+	check(os.WriteFile(file, before, 0o600))
+}
+
+func TestRulesAreStillOwnedAfterAnUpdateThatWasNotSaved(t *testing.T) {
+	for name, prepare := range map[string]func(*workspace){
+		"of release 0.3.0": (*workspace).asOfRelease030,
+		"imported":         func(w *workspace) { w.asOfRelease030(); w.reimport() },
+		"inherited":        (*workspace).reimport,
+	} {
+		for _, group := range []client.GroupID{"a", "b"} {
+			t.Run(name+" to "+string(group), func(t *testing.T) {
+				w := withGroups(t)
+				w.apply(rulesOf("r", "a", openRule))
+				prepare(w)
+				w.unsaved(func() { w.apply(rulesOf("r", group, openRule, sshRule)) })
+				w.tofu("destroy")
+				w.areOpen()
+			})
+		}
+	}
+}
+
+func (w *workspace) reimport() {
+	w.tofu("state", "rm", "palisade_rules.r")
+	w.tofu("import", "palisade_rules.r", "a")
+}
+
+func TestRulesAreStillOwnedAfterAReplacementThatDiedWaiting(t *testing.T) {
+	w := withGroups(t)
+	w.apply(rulesOf("r", "a", openRule))
+	w.tofu("taint", "palisade_rules.r")
+	w.unsaved(func() { w.interrupter()(rulesOf("r", "a", openRule, sshRule), 1, false) })
+	w.tofu("destroy")
+	w.areOpen()
+}
+
+func TestImportedRulesOutlastTheirFormerOwner(t *testing.T) {
+	const importing = "\nimport {\n to = palisade_rules.s\n id = \"a\"\n}"
+	w := withGroups(t)
+	w.apply(rulesOf("r", "a", openRule))
+	w.apply(rulesOf("s", "a", openRule)+importing, "1 imported", "1 destroyed")
+	w.areOpen("a")
+
+	w.unsaved(func() {
+		w.tofu("state", "rm", "palisade_rules.s")
+		w.apply(rulesOf("s", "a", openRule) + importing)
+	})
+	w.tofu("destroy")
+	w.areOpen("a")
+}
+
+// roundTripper is a function that carries requests.
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestAGrantThatArrivesAfterItsDestroyDoesNothing(t *testing.T) {
+	w := withGroups(t)
+	var holding atomic.Bool
+	held := make(chan func() (*http.Response, error), 1)
+	w.reroute(func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(r *http.Request) (*http.Response, error) {
+			if !holding.Load() || !strings.HasSuffix(r.URL.Path, "/changes") {
+				return next.RoundTrip(r)
+			}
+			late := r.Clone(t.Context())
+			late.Body = io.NopCloser(bytes.NewReader(must(io.ReadAll(r.Body))))
+			select {
+			case held <- func() (*http.Response, error) { return next.RoundTrip(late) }:
+			default:
+			}
+			return &http.Response{StatusCode: http.StatusGatewayTimeout, Body: http.NoBody}, nil
+		})
+	})
+	holding.Store(true)
+	w.write(rulesOf("r", "a", openRule))
+	apply := w.command("apply")
+	check(apply.Start())
+	deliver := <-held
+	check(apply.Process.Signal(os.Interrupt))
+	_ = apply.Wait() // it fails
+	holding.Store(false)
+	w.says(w.tofu("destroy"), "1 destroyed")
+	answer, err := deliver()
+	check(err)
+	check(answer.Body.Close())
+	w.areOpen()
+}
+
+func TestRulesAreStillOwnedWhenARestoreBringsBackAnEarlierMark(t *testing.T) {
+	w := withGroups(t)
+	w.apply(rulesOf("r", "a", openRule))
+	backup := must(w.Group(t.Context(), "a"))
+	w.tofu("apply", "-replace=palisade_rules.r")
+	w.tofu("apply", "-replace=palisade_rules.r")
+	must(w.Change(t.Context(), []client.Edit{setRules(must(w.Group(t.Context(), "a")), backup.Rules, mark(backup.RulesOwner))}))
+	w.tofu("destroy")
+	w.areOpen()
+}
