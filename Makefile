@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build test test-race test-alone test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade clean
+.PHONY: build test test-race test-alone test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -67,6 +67,14 @@ test-dist: dist
 test-upgrade: dist bin/guest.qcow2 bin/palisade_0.2.3.deb bin/palisade_0.3.0.deb
 	packaging/test/upgrade.sh
 	packaging/test/rolling.sh
+
+# Passes if each script still shows its known issue. It needs root.
+test-known: build bin/palisade-0.3.0
+	ruff check --no-cache --select E9,F --ignore F401,F403,F405 known-issues known-issues/run
+	known-issues/run
+
+bin/palisade-0.3.0: bin/palisade_0.3.0.deb
+	dpkg-deb --fsys-tarfile $< | tar -xO ./usr/bin/palisade >$@ && chmod +x $@
 
 COMMIT_0.2.3 := 2efc5a8
 COMMIT_0.3.0 := 4abb9fc
