@@ -1,0 +1,4 @@
+"""Bug 78: large changes of members."""
+from lib import workload
+
+workload("bulk-members")
