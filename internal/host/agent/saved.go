@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -96,22 +98,26 @@ func (d *daemon) saveEpoch(epoch id.Epoch) error {
 	return nil
 }
 
-// keepSaved writes whatever is due, until the agent stops and nothing is.
+// keepSaved writes whatever is due, until the agent stops and nothing is. What it could not write stays due.
 func (d *daemon) keepSaved() {
+	var again <-chan time.Time
 	for {
 		select {
 		case <-d.disk.due:
-			d.saveAll()
+		case <-again:
 		case <-d.transfers.ctx.Done():
-			if len(d.disk.due) > 0 {
+			if len(d.disk.due) > 0 || again != nil {
 				d.saveAll()
 			}
 			return
 		}
+		if again = nil; !d.saveAll() {
+			again = time.After(timing.WitnessRenew)
+		}
 	}
 }
 
-func (d *daemon) saveAll() {
+func (d *daemon) saveAll() (ok bool) {
 	d.disk.Lock()
 	defer d.disk.Unlock()
 	saved, known := d.toSave()
@@ -125,6 +131,7 @@ func (d *daemon) saveAll() {
 		d.Log.Warn("cannot save what the next agent starts from", "err", err)
 	}
 	d.disk.failing = err != nil
+	return err == nil
 }
 
 // load returns nothing, with the reason, if the file cannot be used.

@@ -101,7 +101,7 @@ func (w *world) handOver(c *controller) {
 	}
 }
 
-// restore begins a new epoch, as a restore from a backup that lacks nothing would. It lasts until it is enforced.
+// restore begins a new epoch, as a restore from a backup that lacks nothing would. It lasts as long as the hold.
 func (w *world) restore(*controller) {
 	if w.restored {
 		return
@@ -110,7 +110,7 @@ func (w *world) restore(*controller) {
 	ends := []func(){w.begin("restore", true), w.begin("restore", true, w.hosts...)}
 	w.submit(state.Command{Restore: &state.Restore{Epoch: w.truth.Ledger().Epoch() + 2}}, func(state.Result) {
 		w.every(func() time.Duration { return watchEvery }, func() bool {
-			if len(w.truth.RollingOut(0)) > 0 || w.truth.Ledger().Held() {
+			if w.truth.Ledger().Held() {
 				return true
 			}
 			w.saw(Resumed)
