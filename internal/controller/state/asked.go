@@ -2,21 +2,51 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// Asked is the first and the last write that asked a VM to start or stop, with no report of it between.
-type Asked struct{ First, Last id.Version }
+// Asked is the writes that asked a VM to start or stop, with no report of it between.
+type Asked struct {
+	First, Last id.Version
+	// Between holds the latest of the others, oldest first, in versionSize bytes each.
+	Between cbor.ByteString `cbor:",omitempty"`
+}
+
+const (
+	versionSize = 8
+	maxBetween  = 64
+)
+
+// includes takes every write for one that asked, as far back as Between has overflowed.
+func (a Asked) includes(v id.Version) bool {
+	if v <= a.First || v >= a.Last {
+		return v == a.First || v == a.Last
+	}
+	for i := 0; i < len(a.Between); i += versionSize {
+		if asked := id.Version(binary.BigEndian.Uint64([]byte(a.Between[i : i+versionSize]))); asked >= v {
+			return asked == v || i == 0 && len(a.Between) == maxBetween*versionSize
+		}
+	}
+	return false
+}
 
 // ask notes in a copy of a VM that the write waits for it. It comes before the edit, which may outdate the report.
 func (d *draft) ask(v *VM) {
-	if !d.base.Revised() {
+	a := &v.Asked
+	switch {
+	case !d.base.Revised():
 		return
+	case v.Reported != 0 || a.First == 0:
+		*a = Asked{First: d.version}
+	case a.Last != a.First && a.Last != d.version:
+		all := binary.BigEndian.AppendUint64([]byte(a.Between), uint64(a.Last))
+		a.Between = cbor.ByteString(all[max(0, len(all)-maxBetween*versionSize):])
 	}
-	if v.Asked.Last = d.version; v.Reported != 0 || v.Asked.First == 0 {
-		v.Asked.First = d.version
-	}
+	a.Last = d.version
 }
 
 // storeAsked keeps that note of the VMs in which a stored draft has changed nothing else.
@@ -59,7 +89,7 @@ func (s *State) AskedAt(at id.Version) (vms []*VM) {
 			if a.again != from.again || a.first > at {
 				return false
 			}
-			if v := s.FindVM(a.vm); at <= v.Asked.Last {
+			if v := s.FindVM(a.vm); v.Asked.includes(at) {
 				vms = append(vms, v)
 			}
 			return true

@@ -164,6 +164,7 @@ func (v *VM) pack(p *packer) {
 	packNumber(p, &v.Heard.At)
 	packNumber(p, &v.Asked.First)
 	packNumber(p, &v.Asked.Last)
+	packText(p, &v.Asked.Between)
 }
 
 func (g *Group) pack(p *packer) {
