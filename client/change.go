@@ -49,6 +49,8 @@ type EditResult struct {
 	Address string  `json:"address,omitempty"`
 	Group   GroupID `json:"group,omitempty"`
 	Rule    RuleID  `json:"rule,omitempty"`
+
+	Taken time.Time `json:"taken,omitzero" doc:"Of a floating address: when this change took it."`
 }
 
 // Progress counts the hosts that apply a change.

@@ -75,7 +75,7 @@ func (f *floatingAddress) create(ctx context.Context, c *connection) error {
 	if err != nil {
 		return err
 	}
-	f.ID = types.StringValue(change.Results[0].Address)
+	f.made(change.Results[0])
 	vm := f.VM
 	err = f.read(ctx, c)
 	if f.VM = vm; err == nil {
@@ -84,25 +84,30 @@ func (f *floatingAddress) create(ctx context.Context, c *connection) error {
 	return err
 }
 
+func (f *floatingAddress) made(result client.EditResult) {
+	f.ID = types.StringValue(result.Address)
+	if !result.Taken.IsZero() { // controllers say it once their upgrade is finished
+		f.Taken = moment(result.Taken)
+	}
+}
+
 // find takes an address that was released, and then taken again, for missing.
 func (f *floatingAddress) find(ctx context.Context, c *connection) (*client.FloatingAddress, error) {
 	held, err := c.FloatingAddress(ctx, f.ID.ValueString())
-	if err == nil && !f.Taken.IsNull() && !f.Taken.Equal(takenAt(held)) {
+	if err == nil && !f.Taken.IsNull() && !f.Taken.Equal(moment(held.Taken)) {
 		return nil, errMissing
 	}
 	return held, err
 }
 
-func takenAt(held *client.FloatingAddress) types.String {
-	return types.StringValue(held.Taken.UTC().Format(time.RFC3339Nano))
-}
+func moment(t time.Time) types.String { return types.StringValue(t.UTC().Format(time.RFC3339Nano)) }
 
 func (f *floatingAddress) read(ctx context.Context, c *connection) error {
 	held, err := f.find(ctx, c)
 	if err != nil {
 		return err
 	}
-	f.Taken, f.VMID = takenAt(held), text(types.StringNull(), string(held.VM))
+	f.Taken, f.VMID = moment(held.Taken), text(types.StringNull(), string(held.VM))
 	f.ID, f.Address = types.StringValue(held.Address), types.StringValue(held.Address)
 	if !samePool(f.Pool.ValueString(), held.Pool) {
 		f.Pool = types.StringValue(held.Pool)
@@ -134,15 +139,16 @@ func (f *floatingAddress) update(ctx context.Context, c *connection, was *floati
 }
 
 func (f *floatingAddress) delete(ctx context.Context, c *connection) error {
-	address := f.ID.ValueString()
 	if f.isUnanswered() {
-		result, made, err := c.recall(ctx, address, f.creation())
+		result, made, err := c.recall(ctx, f.ID.ValueString(), f.creation())
 		if !made {
 			return err
 		}
-		address = result.Address
-	} else if _, err := f.find(ctx, c); err != nil {
+		f.made(result)
+	}
+	if _, err := f.find(ctx, c); err != nil {
 		return err
 	}
+	address := f.ID.ValueString()
 	return c.change(ctx, client.Edit{DetachAddress: address}, client.Edit{ReleaseAddress: address})
 }

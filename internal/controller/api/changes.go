@@ -157,6 +157,7 @@ func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []cl
 			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
 		case e.TakeAddress != nil:
 			r.Address, made.Floating = made.Floating[0].String(), made.Floating[1:]
+			r.Taken = made.Taken.Time()
 		}
 	}
 	return g, results

@@ -54,6 +54,9 @@ func (ed *editor) take(t *Take) *Error {
 	}
 	ed.floating.add(a, Diff[Floating]{After: &Floating{Addr: a, Tenant: ed.tenant.ID, Taken: ed.at}})
 	ed.made.Floating = append(ed.made.Floating, a)
+	if ed.base.Revised() {
+		ed.made.Taken = ed.at
+	}
 	if t.VM == nil {
 		return nil
 	}

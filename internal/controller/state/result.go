@@ -41,6 +41,8 @@ type Made struct {
 	Handled  []id.VM       `cbor:"9,keyasint,omitempty"`
 	Floating []policy.Addr `cbor:"10,keyasint,omitempty"` // one for each Take
 	Revoked  []Revoked     `cbor:"11,keyasint,omitempty"`
+	// Taken tells this holding of Floating from a later one.
+	Taken Time `cbor:"160,keyasint,omitempty"`
 }
 
 // Preview is what a change would do.
