@@ -149,3 +149,31 @@ func TestARefreshWaitsForAVMThatIsStopping(t *testing.T) {
 		t.Error("the plan did not wait")
 	}
 }
+
+func TestAnUpdateWithNoRefreshSettlesWhatAnInterruptedOneAskedFor(t *testing.T) {
+	w := withGroups(t)
+	w.apply(vmWith("v", `groups = ["a"]`))
+	interrupt := w.interrupter()
+	for _, step := range [][2]string{{"b", "a"}, {"b", "c"}} {
+		interrupt(vmWith("v", fmt.Sprintf("groups = [%q]", step[0])), 1, false)
+		w.write(vmWith("v", fmt.Sprintf("groups = [%q]", step[1])))
+		w.tofu("apply", "-refresh=false")
+		if got := must(w.VM(t.Context(), "v")).GroupNames; len(got) != 1 || got[0] != step[1] {
+			t.Errorf("the VM is in %v, not %s", got, step[1])
+		}
+	}
+}
+
+func TestAnInterruptedTakeReleasesNoLaterHolding(t *testing.T) {
+	for address, heals := range map[string]bool{"203.0.113.210": true, "203.0.113.211": false} {
+		t.Run(address, func(t *testing.T) {
+			w, ctx := newWorkspace(t), t.Context()
+			must(operator.AddPool(ctx, client.PoolSpec{CIDR: address + "/32", Floating: true}))
+			w.interrupter()(fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, address), 1, heals)
+			must(w.ReleaseAddress(ctx, address))
+			must(w.TakeAddress(ctx, client.FloatingSpec{Pool: address}))
+			w.tofu("destroy")
+			must(w.FloatingAddress(ctx, address))
+		})
+	}
+}

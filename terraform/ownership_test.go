@@ -164,7 +164,7 @@ func (w *workspace) asOfRelease030() {
 			fields := instance.(map[string]any)
 			attributes := fields["attributes"].(map[string]any)
 			fields["private"] = must(json.Marshal(map[string][]byte{ownerKey: must(json.Marshal(attributes["tenant"]))}))
-			for _, name := range []string{"tenant", "owner", "group_ids", "vm_id", "taken"} {
+			for _, name := range []string{"tenant", "owner", "group_ids", "unsettled_group_ids", "vm_id", "taken"} {
 				delete(attributes, name)
 			}
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -28,6 +29,7 @@ type vm struct {
 	Name      types.String      `tfsdk:"name"`
 	Groups    []client.GroupID  `tfsdk:"groups"`
 	GroupIDs  types.Set         `tfsdk:"group_ids"`
+	Unsettled types.Set         `tfsdk:"unsettled_group_ids"`
 	CPUs      types.Int64       `tfsdk:"cpus"`
 	MemoryMiB types.Int64       `tfsdk:"memory_mib"`
 	Labels    map[string]string `tfsdk:"labels"`
@@ -52,7 +54,10 @@ func (*vm) schema() schema.Schema {
 				ElementType: types.StringType, Optional: true, Computed: true, Description: "Ids or names. Default: the default group.", Validators: []validator.Set{vmValidator{}},
 				Default: setdefault.StaticValue(types.SetValueMust(types.StringType, []attr.Value{types.StringValue(defaultGroup)})),
 			},
-			"group_ids":  schema.SetAttribute{ElementType: types.StringType, Computed: true, Description: "The groups that those references mean."},
+			"group_ids": schema.SetAttribute{ElementType: types.StringType, Computed: true, Description: "The groups that those references mean."},
+			"unsettled_group_ids": schema.SetAttribute{
+				ElementType: types.StringType, Computed: true, Description: "Those that a failed update may have joined or left, until the next refresh or update.",
+			},
 			"cpus":       size(1),
 			"memory_mib": size(512),
 			"labels":     schema.MapAttribute{ElementType: types.StringType, Optional: true, Validators: []validator.Map{vmValidator{}}},
@@ -90,10 +95,11 @@ func (v *vm) id() client.VMID { return client.VMID(v.ID.ValueString()) }
 
 func (v *vm) plan(c *connection, name types.String) map[string]attr.Value {
 	c.vmNames.give(v.Name, name)
-	if slices.ContainsFunc(v.Groups, func(ref client.GroupID) bool { return c.groupNames.has(string(ref)) }) {
-		return map[string]attr.Value{"group_ids": types.SetUnknown(types.StringType)}
+	planned := map[string]attr.Value{"unsettled_group_ids": types.SetNull(types.StringType)}
+	if !v.Unsettled.IsNull() || slices.ContainsFunc(v.Groups, func(ref client.GroupID) bool { return c.groupNames.has(string(ref)) }) {
+		planned["group_ids"] = types.SetUnknown(types.StringType)
 	}
-	return nil
+	return planned
 }
 
 func (v *vm) creation() []client.Edit {
@@ -157,6 +163,7 @@ func (v *vm) read(ctx context.Context, c *connection) error {
 	if !maps.EqualFunc(v.Labels, held.Labels, func(written, held string) bool { return strings.TrimSpace(written) == held }) {
 		v.Labels = held.Labels
 	}
+	v.Unsettled = types.SetNull(types.StringType)
 	written := v.Groups
 	v.Groups = []client.GroupID{}
 	for i, g := range held.Groups {
@@ -183,6 +190,13 @@ func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
 	edits = append(edits, client.Edit{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: patch}})
 	if !v.Stopped.ValueBool() && (resized || was.Stopped.ValueBool()) {
 		edits = append(edits, client.Edit{StartVM: v.id()})
+	}
+	var touched []client.GroupID
+	for _, e := range memberships {
+		touched = append(touched, cmp.Or(e.AddMember, e.RemoveMember).Group)
+	}
+	if touched != nil {
+		was.Unsettled = setOf(touched) // for the state, should the change fail
 	}
 	return c.change(ctx, append(edits, memberships...)...)
 }
@@ -222,7 +236,8 @@ func (v *vm) regroup(ctx context.Context, c *connection, was *vm) (edits []clien
 		return nil, err
 	}
 	v.GroupIDs = setOf(after)
-	for _, g := range before {
+	unsettled := texts(was.Unsettled.Elements())
+	for _, g := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(before, unsettled)))) {
 		if slices.Contains(after, g) {
 			continue
 		}
@@ -233,7 +248,7 @@ func (v *vm) regroup(ctx context.Context, c *connection, was *vm) (edits []clien
 		}
 	}
 	for _, g := range after {
-		if !slices.Contains(before, g) {
+		if !slices.Contains(before, g) || slices.Contains(unsettled, g) {
 			edits = append(edits, client.Edit{AddMember: &client.Member{Group: client.GroupID(g), VM: v.id()}})
 		}
 	}
