@@ -26,8 +26,9 @@ type attempt struct {
 	key       string
 	sentAfter *id.Version
 	digest    hash.Hash // complete once the body has been read
-	settled   bool      // the log has had its say
-	cutShort  bool      // its body did not arrive whole, so it cannot be told what was asked
+	query     uint64
+	settled   bool // the log has had its say
+	cutShort  bool // its body did not arrive whole, so it cannot be told what was asked
 }
 
 // digestedBody is an attempt's body.
@@ -43,14 +44,17 @@ func (b digestedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// meaning is the part of a query that says what to do, and not how long to wait for it.
-func meaning(u *url.URL) string {
+// queryDigest hashes the part of a query that says what to do, and not how long to wait for it. It is zero if there is none.
+func queryDigest(u *url.URL) uint64 {
 	if u.RawQuery == "" {
-		return ""
+		return 0
 	}
 	query := u.Query()
-	maps.DeleteFunc(query, func(name string, _ []string) bool { return name == "wait" || name == "timeout" })
-	return query.Encode()
+	if maps.DeleteFunc(query, func(name string, _ []string) bool { return name == "wait" || name == "timeout" }); len(query) == 0 {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(query.Encode()))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // beginAttempt must be called before the body is read.
@@ -60,7 +64,7 @@ func (c *caller) beginAttempt() error {
 	if key == "" {
 		return nil
 	}
-	a := &attempt{key: key, digest: sha256.New()}
+	a := &attempt{key: key, digest: sha256.New(), query: queryDigest(r.URL)}
 	if text := r.Header.Get(client.VersionHeader); text != "" {
 		v, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
@@ -68,7 +72,7 @@ func (c *caller) beginAttempt() error {
 		}
 		a.sentAfter = new(id.Version(v))
 	}
-	_, _ = io.WriteString(a.digest, r.Method+" "+r.URL.EscapedPath()+"\n"+r.Header.Get("If-Match")+"\n"+meaning(r.URL))
+	_, _ = io.WriteString(a.digest, r.Method+" "+r.URL.EscapedPath()+"\n"+r.Header.Get("If-Match")+"\n")
 	r.Body, c.attempt = digestedBody{r.Body, a}, a
 	return nil
 }
@@ -105,6 +109,7 @@ func (c *caller) inDoubt() bool {
 
 func (a *attempt) label(cmd *state.Command) {
 	cmd.IdempotencyKey, cmd.SentAfter, cmd.Digest = a.key, a.sentAfter, binary.BigEndian.Uint64(a.digest.Sum(nil))
+	cmd.QueryDigest = a.query
 }
 
 // begunKey is the key under which the log notes that an attempt went on to act outside it.

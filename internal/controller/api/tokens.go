@@ -131,10 +131,7 @@ func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*sta
 	if life != 0 {
 		create.Expires = state.TimeOf(s.backend.Time().Add(life))
 	}
-	// Otherwise a token lent for an hour could be traded for one that never ends.
-	if own := c.token.Expires; own != 0 && (create.Expires == 0 || create.Expires > own) {
-		create.Expires = own
-	}
+	create.Life, create.Expires = life, c.token.Caps(create.Expires)
 	if create.Role != state.RoleTenant {
 		if spec.Tenant != "" {
 			return nil, fail(client.CodeInvalid, "tenant", "only a token with the role tenant is limited to a tenant: leave the tenant out, or use that role")

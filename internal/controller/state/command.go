@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -45,6 +46,8 @@ type Command struct {
 	// Digest is a hash of the request as the client sent it. The command would
 	// not do: what a request compiles to can differ from one attempt to the next.
 	Digest uint64 `cbor:"26,keyasint,omitempty"`
+	// QueryDigest, unless zero, is a hash of what the request's query asks. Release 0.3.0 left that out of Digest.
+	QueryDigest uint64 `cbor:"160,keyasint,omitempty"`
 	// SentAfter, if set, is a version that the client had seen when it sent this
 	// attempt. The attempt does not run if a later answer to its key may have been forgotten.
 	SentAfter *id.Version `cbor:"27,keyasint,omitempty"`
@@ -163,6 +166,8 @@ type CreateToken struct {
 	Uses    int       `cbor:"6,keyasint,omitempty"` // for a join token, at least 1
 	Parent  TokenID   `cbor:"7,keyasint,omitempty"` // the actor, since release 0.3.0
 	Scope   Scope     `cbor:"8,keyasint,omitzero"`
+	// Life, unless zero, replaces Expires. It counts from the command's At, so no other clock has a say in it.
+	Life time.Duration `cbor:"160,keyasint,omitempty"`
 }
 
 // RevokeToken deletes a token.

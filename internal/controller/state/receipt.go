@@ -37,7 +37,10 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 		// Moved to the back, so that it is newer than the date of every attempt sent before this answer.
 		old.Version = w.version
 		w.keep(owner, old)
-		return old.replay(c.Digest, &w.result)
+		if old.Digest != w.digestOf(c) && old.Digest != c.Digest { // the latter, if it was answered before the revision
+			return refuse(CodeKeyReused, "idempotency_key", "this idempotency key was used for a different request; use a new one for each")
+		}
+		return old.replay(&w.result)
 	}
 	if repeated != nil {
 		return repeated
@@ -46,7 +49,7 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 		return err
 	}
 	err := w.dispatch(c)
-	fresh := receipt{Version: w.version, Key: key, Digest: c.Digest}
+	fresh := receipt{Version: w.version, Key: key, Digest: w.digestOf(c)}
 	switch {
 	case c.LeavesKeyOpen(err):
 		return err
@@ -128,10 +131,15 @@ func scopedKey(actor *Token, key string) [16]byte {
 	return [16]byte(sum[:])
 }
 
-func (r receipt) replay(digest uint64, result *Result) *Error {
-	if digest != r.Digest {
-		return refuse(CodeKeyReused, "idempotency_key", "this idempotency key was used for a different request; use a new one for each")
+// digestOf is what a receipt keeps of a request. Once revised, it differs from Digest even with no query, so the two kinds are not confused.
+func (s *State) digestOf(c *Command) uint64 {
+	if !s.Revised() {
+		return c.Digest
 	}
+	return ^c.Digest ^ c.QueryDigest
+}
+
+func (r receipt) replay(result *Result) *Error {
 	result.Replayed = true
 	if r.Applied == 0 {
 		refusal := new(Error)

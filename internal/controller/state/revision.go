@@ -48,6 +48,8 @@ func (c *Command) Unrevise() *Error {
 		return untilUpgraded("note who owns a group's rules (use the Terraform provider of release 0.3.0)")
 	case c.Change != nil:
 		c.Change.IgnoreMembers = false
+	case c.CreateToken != nil:
+		c.CreateToken.Life = 0
 	case c.Rollout != nil:
 		c.Rollout.Resignation = nil
 	case c.SetQuotas != nil:
@@ -55,6 +57,7 @@ func (c *Command) Unrevise() *Error {
 	case c.PutController != nil:
 		c.PutController.Bound = nil
 	}
+	c.QueryDigest = 0
 	c.unreviseReports()
 	return nil
 }

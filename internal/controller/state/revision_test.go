@@ -3,7 +3,10 @@ package state
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func TestTheRevisionIsLoggedOnceAndStored(t *testing.T) {
@@ -20,4 +23,22 @@ func TestALateGenesisRevisesNothing(t *testing.T) {
 	s := must(Load(bytes.NewReader(must(os.ReadFile(goldenSnapshot3)))))
 	s.Apply(&Command{Genesis: &Genesis{Epoch: 99, Revised: true}})
 	equal(t, "revised", s.Revised(), false)
+}
+
+func TestAKeyKeepsItsAnswerAcrossTheRevision(t *testing.T) {
+	s := must(Load(bytes.NewReader(must(os.ReadFile(goldenSnapshot3)))))
+	held := s.tokensOwnedBy(id.Fleet)
+	operator := held[slices.IndexFunc(held, func(t *Token) bool { return t.Role == RoleOperator })]
+	send := func(key string, query uint64) Result {
+		c := &Command{Actor: operator.ID, IdempotencyKey: key, Digest: 7, QueryDigest: query, Settle: &Settle{Version: 1}}
+		if !s.Revised() {
+			equal(t, "refusal", c.Unrevise(), nil)
+		}
+		return s.Apply(must(Decode(c.Encode())))
+	}
+	equal(t, "the first answer", send("before", 1).Err, nil)
+	s.Apply(&Command{Revise: true})
+	equal(t, "replayed", send("before", 1).Replayed, true)
+	equal(t, "a later answer", send("after", 0).Err, nil)
+	equal(t, "with another query", send("after", 1).Err.Code, CodeKeyReused)
 }

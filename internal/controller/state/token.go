@@ -20,6 +20,14 @@ func (s *State) Authenticate(hash [32]byte, now Time) *Token {
 
 func (t *Token) expired(now Time) bool { return t.Expires != 0 && now >= t.Expires }
 
+// Caps returns the end of a token that t makes. Otherwise one lent for an hour could be traded for one that never ends.
+func (t *Token) Caps(wanted Time) Time {
+	if t.Expires != 0 && (wanted == 0 || wanted > t.Expires) {
+		return t.Expires
+	}
+	return wanted
+}
+
 func (t *Token) String() string {
 	if t.Name == "" {
 		return fmt.Sprintf("%s token %s", t.Role, t.ID)
@@ -60,6 +68,10 @@ func (t *Token) reaches(tenant id.Tenant) bool {
 
 func (w *write) createToken(c *CreateToken) *Error {
 	name, err := cleanText("name", c.Name, MaxNameLength)
+	expires := c.Expires
+	if c.Life != 0 && w.Revised() {
+		expires = w.actor.Caps(w.at + Time(c.Life.Milliseconds()))
+	}
 	switch {
 	case err != nil:
 		return err
@@ -71,9 +83,9 @@ func (w *write) createToken(c *CreateToken) *Error {
 		return refuse(CodeInvalid, "tenant", "a token of role %s needs a tenant, and no other can have one", RoleTenant)
 	case c.Role == RoleTenant && (w.tenants[c.Tenant] == nil || !w.actor.reaches(c.Tenant)):
 		return noTenant(c.Tenant)
-	case c.Expires != 0 && c.Expires <= w.at:
+	case expires != 0 && expires <= w.at:
 		return refuse(CodeInvalid, "expires", "the token would have expired already")
-	case c.Role.Joins() && c.Expires == 0:
+	case c.Role.Joins() && expires == 0:
 		return refuse(CodeInvalid, "expires", "a join token must expire")
 	case c.Uses < 0 || c.Role.Joins() != (c.Uses > 0):
 		return refuse(CodeInvalid, "uses", "a join token needs at least one use, and no other token counts uses")
@@ -99,7 +111,7 @@ func (w *write) createToken(c *CreateToken) *Error {
 			w.dropToken(t)
 		}
 	}
-	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: c.Expires, Uses: c.Uses, Parent: c.Parent, Scope: c.Scope})
+	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: expires, Uses: c.Uses, Parent: c.Parent, Scope: c.Scope})
 	w.record(t.Tenant, "create "+t.String())
 	return nil
 }

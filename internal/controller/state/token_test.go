@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 func (f *fixture) child(parent TokenID, name string, expires Time) TokenID {
@@ -37,4 +38,15 @@ func TestAChildCannotTakeItsMakersPlace(t *testing.T) {
 	equal(t, "the trail says so", strings.Contains(r.Records[0].What, "keep the tokens"), true)
 	f.State = reload(t, f.State)
 	f.refused(Command{Actor: child, CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("leaked"), Parent: child}}, CodeConflict, "revoked")
+}
+
+func TestATokensLifeCountsFromItsPlaceInTheLog(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	create := func(actor TokenID, name string, life time.Duration) *Token {
+		byAFastClock := f.now + Time((48 * time.Hour).Milliseconds())
+		return f.Token(f.must(Command{Actor: actor, CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken(name), Expires: byAFastClock, Life: life}}).Token)
+	}
+	lent := create(f.operator, "lent", time.Minute)
+	equal(t, "its life", lent.Expires-lent.Created, 60_000)
+	equal(t, "its child's end", create(lent.ID, "child", time.Hour).Expires, lent.Expires)
 }
