@@ -85,7 +85,7 @@ func Open(cfg Config) (*Filter, error) {
 		return nil, err
 	}
 	f.repairs.Go(func() { f.announce(ctx) })
-	if f.net.takingOver {
+	if f.net.takeover != leaveNone {
 		f.repairs.Go(func() { f.replaceRelease030(ctx) })
 	}
 	f.repairs.Go(func() { f.watch(ctx) })

@@ -26,10 +26,11 @@ const firstNATPort, lastNATPort = 1 << 14, 1<<15 - 1
 
 // What the first byte of a frame's source MAC address says at the gate.
 const (
-	// From the switch. The rest of the address is the flow's natPlace, and the destination address is its VM's.
+	// From the switch. The address goes on with a one if the packet opens its flow, and the flow's natPlace. The destination address is its VM's.
 	markMasquerade = 0x12
 	markDirect     = 0x32
 	// From the gate to the host's rules, which remember a listed flow because no port in the range tells whose its answers are.
+	// The address goes on with a one if the host has yet to find the next hop, and the flow's source.
 	markMapped = 0x52
 	markListed = 0x72
 	// From the gate to the switch, with the VM's address as the destination. No device has such an address.
@@ -80,16 +81,31 @@ type tcpPosition struct{ seq, stamp uint32 }
 type receiver struct {
 	vm   id.VM
 	addr policy.Addr
-	_    uint32
+	// source is the address of the host's that the flow began with, or zero. It keeps that while it leaves by a device that has it.
+	source policy.Addr
 }
 
 // natSettings is what the agent tells the gate.
 type natSettings struct {
-	// takingOver leaves open flows that have no mapping to the tracking that release 0.3.0 set up.
-	takingOver uint32
-	// addrs are the host's first addresses, and end at a zero.
-	addrs [32]policy.Addr
+	takeover takeover
+	// uplinks are the host's first addresses, and end at a zero.
+	uplinks [32]gateUplink
 }
+
+// gateUplink is an uplinkAddr.
+type gateUplink struct {
+	addr, network policy.Addr
+	mask, device  uint32
+}
+
+// A takeover says which flows that have no mapping are left to the tracking that release 0.3.0 set up. No SYN or echo is.
+type takeover uint32
+
+const (
+	leaveNone takeover = iota
+	leaveOpen
+	leaveAll
+)
 
 // natLocks has a word for each of a few classes of places, and then of ports.
 type natLocks [2 * lockClasses]uint64

@@ -13,9 +13,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/cilium/ebpf/asm"
-	"github.com/google/nftables"
-	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -23,7 +20,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -384,68 +380,4 @@ func TestTheUplinkChoosesTheAddress(t *testing.T) {
 		t.Errorf("the connection came from %s, or carries nothing", server.RemoteAddr())
 	}
 	s.call(s.udp(s.neighbour), s.udp(s.world))
-}
-
-func TestFlowsThatRelease030MasqueradedGoOn(t *testing.T) {
-	s := newSite(t)
-	// That release's gate only lets frames in.
-	old, err := s.h1.instance.load("old_gate", ownLicence, bpf.Program(s.h1.instance.GateScratch, func(b *bpf.Builder) {
-		b.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
-		b.Return(pass)
-	}))
-	must(t, err)
-	must(t, s.h1.wire(func() error {
-		s.h1.stop()
-		gate, err := s.h1.net.host.LinkByName(gateName)
-		return errors.Join(err, attach(s.h1.net.host, gate, arriving(old)))
-	}))
-	must(t, s.h1.Close())
-	s.h1.do(func() error {
-		var conn nftables.Conn
-		conn.FlushRuleset()
-		conn.AddTable(rulesTable)
-		for i, name := range oldSets {
-			must(t, conn.AddSet(&nftables.Set{Table: rulesTable, ID: uint32(1 + i), Name: name, KeyType: nftables.TypeIPAddr}, nil))
-		}
-		conn.AddChain(&nftables.Chain{Table: rulesTable, Name: "limit"})
-		conn.AddRule(&nftables.Rule{Table: rulesTable, Exprs: append(marked(markMasquerade), &expr.Masq{}), Chain: conn.AddChain(&nftables.Chain{
-			Table: rulesTable, Name: "masquerade", Type: nftables.ChainTypeNAT, Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityNATSource,
-		})})
-		return conn.Flush()
-	})
-	client, server := s.connect(s.neighbour, s.world)
-	answerer := s.udp(s.world)
-	askers := map[*net.UDPConn]*net.UDPAddr{}
-	for _, port := range []int{5060, firstNATPort, 50_000} {
-		asker := s.udpAt(s.neighbour, port)
-		askers[asker] = s.call(asker, answerer)
-	}
-
-	s.h1.open()
-	for start := time.Now(); s.h1.trackedFrom(s.neighbour.addr) > 0; {
-		if must(t, download(client, server)); time.Since(start) > patience {
-			t.Fatal("the host still tracks the flows")
-		}
-	}
-	s.h1.restart()
-	must(t, download(client, server))
-	for asker, seen := range askers {
-		if s.arrives(answerer, asker, seen, 1, patience) == nil || s.call(asker, answerer).Port != seen.Port {
-			t.Errorf("the flow from %s has lost its port", seen)
-		}
-	}
-	if s.h1.net.rules.takingOver {
-		t.Error("the old chains are left")
-	}
-}
-
-func (h *testHost) trackedFrom(addr netip.Addr) (n int) {
-	flows, err := h.net.host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
-	must(h.t, err)
-	for _, f := range flows {
-		if f.Forward.SrcIP.Equal(addr.AsSlice()) {
-			n++
-		}
-	}
-	return n
 }

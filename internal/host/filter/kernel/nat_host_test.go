@@ -2,15 +2,21 @@ package kernel
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/google/nftables"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
 // These tests are of what masqueraded flows share with each other and with the host: its address, and its rules.
@@ -134,4 +140,85 @@ func TestNoHalfDatagramLeaves(t *testing.T) {
 	if delete(identifiers, 77); len(identifiers) == 0 {
 		t.Error("the VMs chose their datagrams' identifiers")
 	}
+}
+
+// addAddress gives a device of the first host's one more, and no route.
+func (s *site) addAddress(device, prefix string) {
+	s.h1.do(func() error {
+		link, err := namespace.Up(device)
+		addr, parseErr := netlink.ParseAddr(prefix)
+		if err = errors.Join(err, parseErr); err != nil {
+			return err
+		}
+		addr.Flags = unix.IFA_F_NOPREFIXROUTE
+		return netlink.AddrAdd(link, addr)
+	})
+	must(s, s.h1.wire(s.h1.look))
+}
+
+func TestAFlowKeepsItsAddress(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	seen := s.call(client, server)
+	s.addAddress(namespace.Uplink, netip.PrefixFrom(namespace.HubAddr(77), 24).String())
+	for _, size := range []int{1, 3000} {
+		if now := s.arrives(client, server, server.LocalAddr(), size, patience); now == nil || now.String() != seen.String() {
+			t.Errorf("%d bytes of the flow from %s came from %v", size, seen, now)
+		}
+	}
+	if now, _ := s.arrives(s.udp(s.neighbour), server, server.LocalAddr(), 1, patience).(*net.UDPAddr); now == nil || !now.IP.Equal(namespace.HubAddr(77).AsSlice()) {
+		t.Errorf("a new flow came from %v", now)
+	}
+}
+
+func TestTheHostsErrorsFindAMasqueradedFlow(t *testing.T) {
+	s := newSite(t)
+	preferred, nowhere := netip.MustParseAddr("192.0.2.9"), netip.MustParseAddrPort("203.0.113.9:80")
+	s.h1.do(func() error {
+		err := netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "lan"}, PeerName: "empty"})
+		_, upErr := namespace.Up("empty")
+		return errors.Join(err, upErr)
+	})
+	s.addAddress("lo", preferred.String()+"/32")
+	s.addAddress("lan", "203.0.113.1/24")
+	s.h1.do(func() error {
+		uplink, err := netlink.LinkByName(namespace.Uplink)
+		lan, lanErr := netlink.LinkByName("lan")
+		if err = errors.Join(err, lanErr); err != nil {
+			return err
+		}
+		return errors.Join(netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(nowhere.Addr().AsSlice()), LinkIndex: lan.Attrs().Index}), netlink.RouteAdd(&netlink.Route{
+			Dst: netlink.NewIPNet(s.world.addr.AsSlice()), LinkIndex: uplink.Attrs().Index, Gw: namespace.HubAddr(1).AsSlice(), Flags: unix.RTNH_F_ONLINK, Src: preferred.AsSlice(),
+		}))
+	})
+	client, server, reports := s.udp(s.neighbour), s.udp(s.world), s.raw(s.world, packet.ICMP)
+	_, err := server.WriteTo(fmt.Appendf(nil, "%-1472s", "too large"), s.call(client, server))
+	must(t, err)
+	if _, report := hears(reports, "too large", patience); report == nil || addrOf(report[8+dstAt:][:4]).IP() != s.host().addr {
+		t.Errorf("the report on a large answer is %.28x", report)
+	}
+	err = s.neighbour.Do(func() error {
+		_, err := net.DialTimeout("tcp4", nowhere.String(), patience)
+		return err
+	})
+	if !errors.Is(err, unix.EHOSTUNREACH) {
+		t.Errorf("a call to nobody gave %v", err)
+	}
+}
+
+func TestTheHostsEchoesTakeNoIdentifierOfAVMs(t *testing.T) {
+	s := newSite(t)
+	ping := func(from machine, identifiers int, first uint16) {
+		replies := s.raw(from, packet.ICMP)
+		defer replies.Close()
+		for i := range uint16(identifiers) {
+			h := packet.Header{Src: policy.AddrFrom(from.addr), Dst: policy.AddrFrom(s.world.addr), Proto: packet.ICMP, Type: packet.EchoRequest, EchoID: first + i}
+			s.inject(from, h.Append(nil, []byte("echo")))
+			if _, reply := hears(replies, "echo", patience); reply == nil || binary.BigEndian.Uint16(reply[4:]) != h.EchoID {
+				t.Fatalf("echo %d from %s had the reply %x", i, from.addr, reply)
+			}
+		}
+	}
+	ping(s.host(), 500, firstNATPort)
+	ping(s.neighbour, 500, 1)
 }

@@ -103,7 +103,7 @@ func (r *natRules) install() (err error) {
 		}
 	}
 	if err = errors.Join(err, r.conn.Flush()); err != nil {
-		return fmt.Errorf("writing the rules for NAT, which need the kernel's NFT_CT, NFT_SOCKET and NFT_FIB_IPV4: %w", err)
+		return fmt.Errorf("writing the rules for NAT, which need the kernel's NFT_CT, NFT_NAT, NFT_SOCKET and NFT_FIB_IPV4: %w", err)
 	}
 	if err := shareSet(r.conn, hostsSet, r.addToSet); err != nil { // Those that began meanwhile.
 		return err

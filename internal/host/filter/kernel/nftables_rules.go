@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math"
 	"math/bits"
 	"net"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 
-	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 )
 
@@ -19,99 +19,34 @@ import (
 // tunnelPriority is the priority of a datagram of the tunnel, above its UDP port in network byte order.
 const tunnelPriority = 0x5041 << 16
 
-// The sets. The first two have flows as mappingKey has them, and the others datagrams.
-const (
-	// listedSet has the VMs' flows that no port in the range tells apart. The gate bounds each VM's part of it.
-	listedSet = "listed"
-	// hostsSet has the host's own flows that no socket tells apart.
-	hostsSet = "hosts"
-	// The pieces of a datagram whose first comes first go to the gate one by one. Any others wait in the host's queue.
-	passingSet, waitingSet = "passing", "waiting"
-)
-
-func setsOf(table *nftables.Table) []*nftables.Set {
-	flows := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService, nftables.TypeInetService)
-	datagrams := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService)
-	sets := []*nftables.Set{
-		{Name: listedSet, KeyType: flows, Size: 1 << 30}, {Name: hostsSet, KeyType: flows, Size: 1 << 20},
-		{Name: passingSet, KeyType: datagrams, Size: 1 << 18}, {Name: waitingSet, KeyType: datagrams, Size: 1 << 18},
-	}
-	for i, s := range sets {
-		// The library would take the ids from a counter that no lock guards.
-		s.Table, s.Dynamic, s.HasTimeout, s.ID = table, true, true, uint32(1+i+len(sets)*slices.Index(bothTables, table))
-	}
-	return sets
-}
-
-// Places in the IP header.
-const ipIDAt, fragmentAt, protoAt, ipSumAt, srcAt, dstAt = 4, 6, 9, 10, 12, 16
-
-var (
-	inDevice   = meta(expr.MetaKeyIIFNAME)
-	gateBytes  = []byte(gateName + "\x00")
-	fromGate   = inDevice.is(gateBytes...)
-	frameMark  = header(expr.PayloadBaseLLHeader, 6, 1)
-	ipProto    = inIP(protoAt, 1)
-	isFragment = inIP(fragmentAt, 2).hasAnyOf(0x3f, 0xff)
-	datagramID = setKey{inIP(srcAt, 4), ipProto, inIP(ipIDAt, 2)}
-	// This holds for any socket, and ends the rule if there is none.
-	hasSocket  = rule{&expr.Socket{Key: expr.SocketKeyTransparent, Register: reg}, &expr.Cmp{Op: expr.CmpOpLte, Register: reg, Data: []byte{1}}}
-	errorTypes = []byte{3, 11, 12}
-)
-
-func marked(mark byte) rule             { return steps(fromGate, frameMark.is(mark)) }
-func isICMP(kind byte) rule             { return steps(ipProto.is(packet.ICMP), afterIP(0, 1).is(kind)) }
-func inQuote(offset, size uint32) value { return afterIP(8+offset, size) }
-
-// A flowShape is a kind of flow, as one kind of packet shows it.
-type flowShape struct {
-	is   rule
-	key  setKey
-	port value // nil if it has none
-	// life is how long an idle flow is remembered, and hostsLife the same for one of the host's own, if no socket shows it.
-	life, hostsLife time.Duration
-}
-
-// shapesOf gives those of the packets of one end of a flow, whose headers are read by ip and by next.
-func shapesOf(sender role, ip, next func(offset, size uint32) value) []flowShape {
-	proto, none := ip(protoAt, 1), literal(0, 0)
-	peer, port, service, echo := ip(dstAt, 4), next(0, 2), next(2, 2), byte(packet.EchoRequest)
-	if sender == responder {
-		peer, port, service, echo = ip(srcAt, 4), service, port, packet.EchoReply
-	}
-	return []flowShape{
-		{proto.is(packet.TCP), setKey{peer, proto, service, port}, port, flow.ConnectionIdle, 0},
-		{proto.is(packet.UDP), setKey{peer, proto, service, port}, port, flow.DatagramIdle, 0},
-		{steps(proto.is(packet.ICMP), next(0, 1).is(echo)), setKey{peer, proto, none, next(4, 2)}, next(4, 2), flow.DatagramIdle, flow.DatagramIdle},
-		{steps(proto.isNot(packet.TCP), proto.isNot(packet.UDP), proto.isNot(packet.ICMP)), setKey{peer, proto, none, none}, nil, flow.DatagramIdle, flow.ConnectionIdle},
-	}
-}
-
 func (r *natRules) buildChains() (chains []chain) {
-	const beforeReassembly, beforeTracking, afterNAT = -450, -350, 150
+	const beforeReassembly, beforeTracking, lastNAT, afterNAT = -450, -350, 140, 150
 	var table *nftables.Table
 	plain := func(name string, rules ...rule) {
 		chains = append(chains, chain{&nftables.Chain{Table: table, Name: name}, rules})
 	}
-	hook := func(name string, at *nftables.ChainHook, priority nftables.ChainPriority, rules ...rule) {
-		chains = append(chains, chain{&nftables.Chain{Table: table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: at, Priority: &priority}, rules})
+	hookOf := func(kind nftables.ChainType) func(string, *nftables.ChainHook, nftables.ChainPriority, ...rule) {
+		return func(name string, at *nftables.ChainHook, priority nftables.ChainPriority, rules ...rule) {
+			chains = append(chains, chain{&nftables.Chain{Table: table, Name: name, Type: kind, Hooknum: at, Priority: &priority}, rules})
+		}
 	}
+	hook := hookOf(nftables.ChainTypeFilter)
 	isTunnel := steps(inIP(dstAt, 4).is(addrBytes(r.tunnel.Addr)...), inIP(fragmentAt, 4).bitsAre([]byte{0x3f, 0xff, 0, 0xff}, []byte{0, 0, 0, packet.UDP}), // and whole
 		afterIP(2, 2).is(portBytes(r.tunnel.Port)...))
-	forHost := steps(inDevice.isNot([]byte("lo\x00")...),
-		value(func(r uint32) expr.Any { return &expr.Fib{Register: r, FlagDADDR: true, ResultADDRTYPE: true} }).is(native(unix.RTN_LOCAL)...))
+	forHost := steps(inDevice.isNot([]byte("lo\x00")...), addressKind.is(native(unix.RTN_LOCAL)...))
 	for _, table = range bothTables {
 		hook("arrive", nftables.ChainHookPrerouting, beforeTracking, steps(isTunnel, accept), steps(forHost, goTo("sort")))
-		plain("sort", sortRules()...)
-		plain("sort_error", steerRules(shapesOf(initiator, inQuote, func(offset, size uint32) value { return inQuote(ipLen+offset, size) }))...)
-		plain("steer",
-			steps(hasSocket, accept),
-			steps(isFragment, datagramID.keepIn(passingSet, noteLife), goTo("alias")), steps(isFragment, accept), goTo("alias"))
+		plain("sort", r.sortRules()...)
+		plain("sort_error", r.steerRules(quotedCalls)...)
+		plain("steer", steps(hasSocket, accept), goTo("take"))
+		plain("take", steps(isFragment, datagramID.keepIn(passingSet, noteLife), goTo("alias")), steps(isFragment, accept), goTo("alias"))
 		plain("alias", steps(setIPAddr(dstAt, natAlias), untracked))
 		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).is(addrBytes(natAlias)...), goTo("answered")))...)
 		plain("answered", answeredRules()...)
 		hook("leave", nftables.ChainHookPostrouting, afterNAT, leaveRules()...)
-		plain("mapped", mappedRules()...)
+		hookOf(nftables.ChainTypeNAT)("step_aside", nftables.ChainHookPostrouting, lastNAT, stepAsideRules()...)
+		hookOf(nftables.ChainTypeRoute)("unreachable", nftables.ChainHookOutput, beforeTracking, unreachableRules()...)
+		plain("mapped", r.mappedRules()...)
 		plain("source", r.sourceRules()...)
 		plain("quote", quoteRules()...)
 	}
@@ -136,10 +71,10 @@ func (r *natRules) buildChains() (chains []chain) {
 }
 
 // sortRules take what has come to one of the host's addresses. No SYN is an answer.
-func sortRules() []rule {
-	const flagsAt = 13
-	rules := []rule{steps(ipProto.is(packet.TCP), afterIP(flagsAt, 1).bitsAre([]byte{handshakeFlags}, []byte{packet.SYN}), accept)}
-	rules = append(rules, steerRules(shapesOf(responder, inIP, afterIP))...)
+func (r *natRules) sortRules() []rule {
+	tcp := answers[0]
+	rules := []rule{steps(isSYN, tcp.key.in(listedSet), hasSocket, tcp.key.keepIn(hostsSet, tcp.life)), steps(isSYN, accept)}
+	rules = append(rules, r.steerRules(answers)...)
 	for _, kind := range errorTypes {
 		rules = append(rules, steps(isICMP(kind), goTo("sort_error")))
 	}
@@ -147,22 +82,50 @@ func sortRules() []rule {
 }
 
 // steerRules choose what is for a VM, unless a socket of the host's wants it.
-func steerRules(kinds []flowShape) (rules []rule) {
+// A connection that the host opens steps aside for a listed one, so there its socket does not count.
+// Until all of release 0.3.0's flows have mappings, a port in the range may be one of theirs, and every mapped flow is listed.
+func (r *natRules) steerRules(kinds []flowShape) (rules []rule) {
 	for _, s := range kinds {
 		if s.hostsLife != 0 {
 			rules = append(rules, steps(s.is, s.key.in(hostsSet), accept))
 		}
-		if s.port != nil {
+		if s.port != nil && !r.takingOver {
 			rules = append(rules, steps(s.is, s.port.within(portBytes(firstNATPort), portBytes(lastNATPort)), goTo("steer")))
 		}
-		rules = append(rules, steps(s.is, s.key.in(listedSet), goTo("steer")))
+		if listed := steps(s.is, s.key.in(listedSet)); s.isTCP {
+			rules = append(rules, steps(listed, s.key.in(hostsSet), accept), steps(listed, goTo("take")))
+		} else {
+			rules = append(rules, steps(listed, goTo("steer")))
+		}
+	}
+	return rules
+}
+
+// stepAsideRules move the host's own connections from ports that VMs have kept since release 0.3.0, and its echoes from the VMs' identifiers.
+func stepAsideRules() []rule {
+	const firstUnprivileged = 1024
+	tcp, echo := calls[0], calls[2]
+	return []rule{
+		// Tracking must see the answers too.
+		steps(meta(expr.MetaKeyIIF).isNot(native(0)...), accept), steps(leavesByGate, accept), steps(addressKind.isNot(native(unix.RTN_UNICAST)...), accept),
+		steps(tcp.is, tcp.key.in(listedSet), moveToPort(firstUnprivileged, firstNATPort-1)),
+		steps(echo.is, echo.port.within(portBytes(firstNATPort), portBytes(lastNATPort)), moveToPort(lastNATPort+1, math.MaxUint16)),
+	}
+}
+
+// unreachableRules steer the host's report that it found no next hop. By then the packet had the host's address, so the report is to itself.
+func unreachableRules() (rules []rule) {
+	const unreachable = 3
+	rules = []rule{steps(ipProto.isNot(packet.ICMP), accept)}
+	for _, s := range quotedCalls {
+		rules = append(rules, steps(isICMP(unreachable), s.is, s.key.in(askingSet), goTo("alias")))
 	}
 	return rules
 }
 
 // answeredRules keep a flow listed, whichever table has steered its answer.
 func answeredRules() (rules []rule) {
-	for _, s := range shapesOf(responder, inIP, afterIP) {
+	for _, s := range answers {
 		rules = append(rules, steps(s.is, s.key.in(listedSet), s.key.keepIn(listedSet, s.life)))
 	}
 	return rules
@@ -175,35 +138,46 @@ func (r *natRules) trackedRules() []rule {
 	if r.takingOver {
 		return []rule{wasChanged}
 	}
-	return []rule{steps(marked(markMasquerade), discard), steps(wasChanged, meta(expr.MetaKeyOIFNAME).is(gateBytes...), discard)}
+	return []rule{steps(marked(markMasquerade), discard), steps(wasChanged, leavesByGate, discard)}
 }
 
 func leaveRules() []rule {
 	rules := []rule{
 		steps(marked(markMapped), goTo("mapped")), steps(marked(markListed), goTo("mapped")), steps(fromGate, accept),
-		steps(ipProto.is(packet.UDP), accept), steps(ipProto.is(packet.TCP), accept), steps(meta(expr.MetaKeyOIFNAME).is(gateBytes...), accept),
+		steps(isSYN, calls[0].key.in(listedSet), discard), // It has not stepped aside, or has met another. The next draws again.
+		steps(ipProto.is(packet.UDP), accept), steps(ipProto.is(packet.TCP), accept), steps(leavesByGate, accept),
 	}
-	for _, s := range shapesOf(initiator, inIP, afterIP) {
+	for _, s := range calls {
 		if s.hostsLife != 0 {
 			rules = append(rules, steps(s.is, s.key.keepIn(hostsSet, s.hostsLife)))
 		}
 	}
+	// The flow's address need not be the one that the host prefers for its own packets.
+	for _, kind := range errorTypes {
+		rules = append(rules, steps(quotesAlias(kind), jump("source")))
+	}
 	return append(rules, jump("quote"))
 }
 
-func mappedRules() (rules []rule) {
-	for _, s := range shapesOf(initiator, inIP, afterIP) {
-		rules = append(rules, steps(frameMark.is(markListed), s.is, s.key.keepIn(listedSet, s.life)))
+func (r *natRules) mappedRules() (rules []rule) {
+	const askingLife = 10 * time.Second // Linux asks for 3.
+	isListed := frameMark.is(markListed)
+	if r.takingOver {
+		isListed = nil
+	}
+	for _, s := range calls {
+		rules = append(rules, steps(isListed, s.is, s.key.keepIn(listedSet, s.life)), steps(isAsking, s.is, s.key.keepIn(askingSet, askingLife)))
 	}
 	return append(rules, jump("source"), jump("quote"))
 }
 
-// sourceRules choose as Linux does: the uplink's address on the next hop's network, or else its first, or else the host's first.
+// sourceRules keep the flow's address if the uplink has it. Otherwise they choose as Linux does: the uplink's address on the next hop's network, or else its first, or else the host's first.
 func (r *natRules) sourceRules() []rule {
 	nextHop := value(func(r uint32) expr.Any { return &expr.Rt{Key: expr.RtNexthop4, Register: r} })
-	var byNetwork, byDevice []rule
+	var kept, byNetwork, byDevice []rule
 	for i, a := range r.uplinks {
 		leaves, become := meta(expr.MetaKeyOIF).is(native(uint32(a.device))...), steps(setIPAddr(srcAt, a.addr), goBack)
+		kept = append(kept, steps(leaves, fromGate, frameSource.is(addrBytes(a.addr)...), become))
 		byNetwork = append(byNetwork, steps(leaves, nextHop.bitsAre(net.CIDRMask(int(a.network.Bits), 32), addrBytes(a.network.Addr)), become))
 		if i == 0 || r.uplinks[i-1].device != a.device {
 			byDevice = append(byDevice, steps(leaves, become))
@@ -212,14 +186,18 @@ func (r *natRules) sourceRules() []rule {
 	if len(r.uplinks) == 0 {
 		return []rule{discard}
 	}
-	return slices.Concat(byNetwork, byDevice, []rule{setIPAddr(srcAt, r.uplinks[0].addr)})
+	return slices.Concat(kept, byNetwork, byDevice, []rule{setIPAddr(srcAt, r.uplinks[0].addr)})
+}
+
+func quotesAlias(kind byte) rule {
+	return steps(isICMP(kind), inQuote(dstAt, 4).is(addrBytes(natAlias)...))
 }
 
 // quoteRules put the sender's address in an error about what came to the alias.
 // A rule may correct only the error's own checksum, and not that of the header which it quotes.
 func quoteRules() (rules []rule) {
 	for _, kind := range errorTypes {
-		rules = append(rules, steps(isICMP(kind), inQuote(dstAt, 4).is(addrBytes(natAlias)...), rule{inIP(srcAt, 4)(reg), &expr.Payload{
+		rules = append(rules, steps(quotesAlias(kind), rule{inIP(srcAt, 4)(reg), &expr.Payload{
 			OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseTransportHeader, Offset: 8 + dstAt, Len: 4,
 			CsumType: expr.CsumTypeInet, CsumOffset: icmpSumAt - ethLen - ipLen,
 		}}))

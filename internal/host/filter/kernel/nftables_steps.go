@@ -91,6 +91,14 @@ func setIPAddr(offset uint32, to policy.Addr) rule {
 	}}
 }
 
+// moveToPort has the host's tracking give a flow another source port, or an echo another identifier.
+func moveToPort(first, last uint16) rule {
+	return rule{
+		literal(portBytes(first)...)(reg), literal(portBytes(last)...)(reg + 1),
+		&expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegProtoMin: reg, RegProtoMax: reg + 1, Random: true},
+	}
+}
+
 var (
 	accept    = rule{&expr.Verdict{Kind: expr.VerdictAccept}}
 	discard   = rule{&expr.Verdict{Kind: expr.VerdictDrop}}

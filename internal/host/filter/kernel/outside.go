@@ -48,12 +48,9 @@ func (f *Filter) openOutside() error {
 		}
 	}
 	slices.SortStableFunc(uplinks, func(a, b uplinkAddr) int { return cmp.Compare(a.device, b.device) })
-	var settings natSettings
-	for i, a := range uplinks[:min(len(uplinks), len(settings.addrs))] {
-		settings.addrs[i] = a.addr
-	}
-	if f.net.takingOver {
-		settings.takingOver = 1
+	settings := natSettings{takeover: f.net.takeover}
+	for i, a := range uplinks[:min(len(uplinks), len(settings.uplinks))] {
+		settings.uplinks[i] = gateUplink{a.addr, a.network.Addr, ^uint32(0) << (32 - a.network.Bits), uint32(a.device)}
 	}
 	return errors.Join(f.instance.nat.Settings.Put(uint32(0), unsafe.Pointer(&settings)), f.net.rules.repair(uplinks), f.net.hostNet.Do(func() error {
 		err := errors.Join(reservePorts(), raiseSetting("ipv4/ip_forward", 1))

@@ -39,8 +39,8 @@ type plumbing struct {
 	hostNet, switchNet *namespace.Net
 	host, inside       *netlink.Handle
 	rules              *natRules
-	// takingOver says that some masqueraded flows are still known only to the tracking that release 0.3.0 set up.
-	takingOver bool
+	// takeover says which masqueraded flows may still be known only to the tracking that release 0.3.0 set up.
+	takeover takeover
 }
 
 // pinDir is the folder of the calling thread's network namespace.
@@ -98,7 +98,9 @@ func (p *plumbing) open() (err error) {
 		return err
 	}
 	err = p.rules.findRelease030()
-	p.takingOver = p.rules.takingOver
+	if p.rules.takingOver {
+		p.takeover = leaveAll
+	}
 	return err
 }
 

@@ -47,7 +47,8 @@ type packetState struct {
 	floor         id.Version
 
 	from, to end
-	reply    uint64
+	// opened is set once the packet has been given a new record.
+	reply, opened uint64
 	// floating stands for the VM on the outside, unless it is zero. The frame has the VM's own address.
 	floating uint64
 	// room is that of the VM on this host that the packet has reached, which is the receiver if inbound.
@@ -111,7 +112,7 @@ func assemble(m *kernelMaps) asm.Instructions {
 
 // begin reads the lease before the policy, since a lease is of use only with the update that came with it.
 func (p *program) begin() {
-	for _, v := range []*uint64{&p.reply, &p.floating, &p.room, &p.inbound, &p.ring} {
+	for _, v := range []*uint64{&p.reply, &p.opened, &p.floating, &p.room, &p.inbound, &p.ring} {
 		p.Set(v, 0)
 	}
 	state := bpf.Lookup[hostState](p.Builder, p.maps.State, p.Abort, 0)

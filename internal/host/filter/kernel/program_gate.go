@@ -20,7 +20,7 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.begin()
-		q := bpf.New[routeQuery](b)
+		q := &g.route
 		bpf.Copy(b, q, bpf.New[routeQuery](b))
 		g.Set(&q.family, unix.AF_INET)
 		g.Set(&q.device, &g.skb.device)
@@ -42,8 +42,14 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 		})
 		g.If(all(named, eq(&g.eth.from.mark, markMasquerade)), func() {
 			g.measure()
+			g.Set(&g.own.source, 0)
 			g.If(g.isFragment(), g.masqueradePiece, func() { g.Set(&g.eth.from.mark, g.masquerade()) })
 			g.ReturnIf(eq(&g.eth.from.mark, 0), bpf.Drop)
+			g.If(ne(&g.eth.from.mark, markMasquerade), func() {
+				g.Set(&g.eth.from.high, 0)
+				g.SetIf(eq(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH), &g.eth.from.high, 1)
+				g.Set(&g.eth.from.low, &g.own.source)
+			})
 			g.write(0, &g.eth, ethLen)
 		})
 		g.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
@@ -58,11 +64,15 @@ func (g *gateProgram) masqueradePiece() {
 	note, datagram := bpf.New[pieceNote](g.Builder), g.Var(xor(g.datagramWith(&g.ip.dst), seed))
 	g.If(eq(&g.offset, 0), func() {
 		g.Set(&note.mark, g.masquerade())
+		g.Set(&note.source, &g.own.source)
 		g.Set(&note.time, &g.now)
 		g.If(ne(g.Put(g.nat.Notes, datagram, note), 0), g.Abort)
 	}, func() {
 		g.Set(&note.mark, 0)
-		bpf.IfFound(g.Builder, g.nat.Notes, datagram, func(n *pieceNote) { g.SetIf(gt(add(&n.time, noteLife), &g.now), &note.mark, &n.mark) })
+		bpf.IfFound(g.Builder, g.nat.Notes, datagram, func(n *pieceNote) {
+			g.SetIf(gt(add(&n.time, noteLife), &g.now), &note.mark, &n.mark)
+			g.Set(&g.own.source, &n.source)
+		})
 	})
 	g.Set(&g.eth.from.mark, &note.mark)
 	shifted := bpf.New[bpf.BE16](g.Builder)
@@ -84,7 +94,8 @@ func (g *gateProgram) masquerade() *uint64 {
 		portAt := g.readFlow(initiator, &g.own.caller)
 		g.If(eq(g.recall(), 0), func() {
 			bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) {
-				g.ReturnIf(all(ne(&s.takingOver, 0), ne(&g.key.proto, packet.ICMP), not(g.isSYN())), markMasquerade)
+				left := either(eq(&s.takeover, leaveAll), all(eq(&s.takeover, leaveOpen), eq(&g.eth.from.high, 0)))
+				g.ReturnIf(all(left, ne(&g.key.proto, packet.ICMP), not(g.isSYN())), markMasquerade)
 			})
 			g.If(eq(g.addMapping(ne(portAt, 0)), 0), func() {
 				g.count(packet.FlowLimit)

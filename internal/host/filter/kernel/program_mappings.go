@@ -27,6 +27,8 @@ type gateState struct {
 	own mapping
 	// opening is of the packet, if that is a SYN.
 	opening tcpPosition
+	// route, once it has been looked up, has the device and the next hop.
+	route routeQuery
 }
 
 func newGateProgram(b *bpf.Builder, m *kernelMaps, nat *natMaps) *gateProgram {
@@ -117,6 +119,7 @@ func (g *gateProgram) recall() *uint64 {
 			g.Set(&g.key.port, &k.port)
 			g.ifMapped(&g.key, func(m *mapping) {
 				g.ReturnIf(either(ne(&m.place, &g.at.place), ne(&m.vm, &g.own.vm), ne(&m.caller, &g.own.caller)), 0)
+				g.Set(&g.own.source, &m.source)
 				g.note(m, &m.sentFIN)
 				g.If(ne(and(&g.tcpFlags, packet.FIN), 0), func() { g.readPosition(&m.closedAt) })
 				g.Return(1)
@@ -148,6 +151,7 @@ func (g *gateProgram) addMapping(hasPort bpf.Cond) *uint64 {
 		room := pageOf[roomHeader](g.program, &g.room, 0)
 		g.ReturnIf(ne(&room.vm, &g.own.vm), 0)
 		g.Set(&g.own.addr, &room.addr)
+		g.chooseSource()
 		g.Set(&g.own.tenant, &room.tenant)
 		g.Set(&g.own.place, &g.at.place)
 		g.Set(&g.own.seen, shr(&g.now, tickShift))

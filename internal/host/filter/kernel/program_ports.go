@@ -131,10 +131,8 @@ func (g *gateProgram) hostUsesPort() *uint64 {
 	g.Set(&answer.src, &g.key.peer)
 	g.Set(&answer.srcPort, &g.key.service)
 	g.Set(&answer.dstPort, &g.key.port)
-	g.Loop(len(natSettings{}.addrs), func(i *uint64) {
-		g.Set(&answer.dst, 0)
-		bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) { g.Set(&answer.dst, bpf.Element(g.Builder, s.addrs[:], i)) })
-		g.If(eq(&answer.dst, 0), g.Break)
+	g.eachUplink(func(u *gateUplink) {
+		g.Set(&answer.dst, &u.addr)
 		ask := func(proto uint8, lookup asm.BuiltinFunc) {
 			g.If(eq(&g.key.proto, proto), func() {
 				g.IfSocket(func() { g.Set(found, 1) }, lookup, bpf.Packet, bpf.Address(answer), sizeOf[socketQuery](), ownNamespace, 0)
@@ -144,4 +142,26 @@ func (g *gateProgram) hostUsesPort() *uint64 {
 		ask(packet.UDP, asm.FnSkLookupUdp)
 	})
 	return found
+}
+
+func (g *gateProgram) eachUplink(visit func(*gateUplink)) {
+	g.Loop(len(natSettings{}.uplinks), func(i *uint64) {
+		bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) {
+			u := bpf.Element(g.Builder, s.uplinks[:], i)
+			g.If(eq(&u.addr, 0), g.Break)
+			visit(u)
+		})
+	})
+}
+
+// chooseSource chooses as sourceRules do, given the packet's route.
+func (g *gateProgram) chooseSource() {
+	g.eachUplink(func(u *gateUplink) {
+		g.If(ne(&u.device, &g.route.device), g.Continue)
+		g.SetIf(eq(&g.own.source, 0), &g.own.source, &u.addr)
+		g.If(eq(and(&g.route.dst, &u.mask), &u.network), func() {
+			g.Set(&g.own.source, &u.addr)
+			g.Break()
+		})
+	})
 }

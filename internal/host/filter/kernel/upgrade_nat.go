@@ -51,6 +51,35 @@ func (f *Filter) takeOverFlows(ctx context.Context) error {
 		return err
 	}
 	defer h.Close()
+	// Flows go on beginning the old way, so each round maps what came during the last, and leaves fewer to the next.
+	ofVM, adopted := map[policy.Addr]bool{}, map[mappingKey]bool{}
+	for _, stage := range []takeover{leaveAll, leaveOpen, leaveNone} {
+		err := f.wire(func() error {
+			f.net.takeover = min(f.net.takeover, stage)
+			return f.openOutside()
+		})
+		if err == nil {
+			err = f.adoptTracked(ctx, h, ofVM, adopted)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// Answers to what has just left the old way can still come back by it.
+	if err := pause.For(ctx, time.Second); err != nil {
+		return err
+	}
+	if err := f.net.rules.deleteRelease030(); err != nil {
+		return err
+	}
+	_, err = h.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, flowFilter(func(t *netlink.ConntrackFlow) bool {
+		return ctx.Err() == nil && wasTranslated(t) && ofVM[addrOf(t.Forward.SrcIP)]
+	}))
+	return err
+}
+
+// adoptTracked maps the flows that the host tracks, and notes them, and which addresses are those of VMs.
+func (f *Filter) adoptTracked(ctx context.Context, h *netlink.Handle, ofVM map[policy.Addr]bool, adopted map[mappingKey]bool) error {
 	tracked, err := h.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
 	if err != nil {
 		return err
@@ -61,7 +90,6 @@ func (f *Filter) takeOverFlows(ctx context.Context) error {
 			bySource[addrOf(t.Forward.SrcIP)] = append(bySource[addrOf(t.Forward.SrcIP)], t)
 		}
 	}
-	ofVM := map[policy.Addr]bool{}
 	for addr, flows := range bySource {
 		var listed []mappingKey
 		err := f.wire(func() (err error) {
@@ -73,25 +101,15 @@ func (f *Filter) takeOverFlows(ctx context.Context) error {
 			}
 			return err
 		})
+		listed = slices.DeleteFunc(listed, func(k mappingKey) bool { return adopted[k] })
+		for _, k := range listed {
+			adopted[k] = true
+		}
 		if err = errors.Join(err, f.net.rules.list(listed), ctx.Err()); err != nil {
 			return err
 		}
 	}
-	err = f.wire(func() error {
-		f.net.takingOver = false
-		return f.openOutside()
-	})
-	// Answers to what has just left the old way can still come back by it.
-	if err = errors.Join(err, pause.For(ctx, time.Second)); err != nil {
-		return err
-	}
-	if err := f.net.rules.deleteRelease030(); err != nil {
-		return err
-	}
-	_, err = h.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, flowFilter(func(t *netlink.ConntrackFlow) bool {
-		return ctx.Err() == nil && wasTranslated(t) && ofVM[addrOf(t.Forward.SrcIP)]
-	}))
-	return err
+	return nil
 }
 
 func wasTranslated(t *netlink.ConntrackFlow) bool { return !t.Forward.SrcIP.Equal(t.Reverse.DstIP) }
@@ -137,7 +155,7 @@ func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []ma
 			service: bpf.NewBE16(uint16(record.where)), port: bpf.NewBE16(t.Reverse.DstPort),
 		}
 		m := mapping{
-			receiver: receiver{vm: r.vm, addr: r.addr}, tenant: r.tenant, place: at.place, caller: uint16(record.where >> 16),
+			receiver: receiver{vm: r.vm, addr: r.addr, source: addrOf(t.Reverse.DstIP)}, tenant: r.tenant, place: at.place, caller: uint16(record.where >> 16),
 			seen: in.ticks(),
 		}
 		if state == answered || state == established {
