@@ -37,3 +37,22 @@ func TestKnownAnAddressThatIsTakenAgainAfterTheCheckIsReleased(t *testing.T) {
 	w.tofu("apply", "saved")
 	known.Issue(t, !armed.Load() && must(w.Get(ctx)).Usage.Floating == 0)
 }
+
+// See journal/bug-terraform-disowned-rules.md.
+func TestKnownRulesStayAfterAFinishedReplacementWhoseStateWasLost(t *testing.T) {
+	w := withGroups(t)
+	w.apply(rulesOf("r", "a", openRule))
+	w.unsaved(func() { w.tofu("apply", "-replace=palisade_rules.r") })
+	w.tofu("destroy")
+	known.Issue(t, len(must(w.Group(t.Context(), "a")).Rules) != 0)
+}
+
+// See journal/bug-terraform-import-shared-mark.md.
+func TestKnownRulesThatWereOnlyImportedGoWithTheirFormerOwner(t *testing.T) {
+	w := withGroups(t)
+	w.apply(rulesOf("r", "a", openRule))
+	w.write(rulesOf("s", must(w.Group(t.Context(), "a")).ID, openRule))
+	w.tofu("import", "palisade_rules.s", "a")
+	w.tofu("apply")
+	known.Issue(t, len(must(w.Group(t.Context(), "a")).Rules) == 0)
+}

@@ -77,12 +77,13 @@ func TestImportedRulesOutlastTheirFormerOwner(t *testing.T) {
 	const importing = "\nimport {\n to = palisade_rules.s\n id = \"a\"\n}"
 	w := withGroups(t)
 	w.apply(rulesOf("r", "a", openRule))
-	w.apply(rulesOf("s", "a", openRule)+importing, "1 imported", "1 destroyed")
+	renamed := rulesOf("s", must(w.Group(t.Context(), "a")).ID, openRule) // by name, the group alone would plan an update
+	w.apply(renamed+importing, "1 imported", "1 destroyed")
 	w.areOpen("a")
 
 	w.unsaved(func() {
 		w.tofu("state", "rm", "palisade_rules.s")
-		w.apply(rulesOf("s", "a", openRule) + importing)
+		w.apply(renamed + importing)
 	})
 	w.tofu("destroy")
 	w.areOpen("a")
