@@ -8,4 +8,4 @@ Still open. Found by a model tester of the fixes of bugs 3 and 5.
 
 **Fix.** None yet. The message now says so, and names `salvage` and `restore`, which lose nothing from the newest folder.
 
-**Test.** `known-issues/restore/newest-folder-stops-as-old-copy.py`, which is expected to fail.
+**Test.** `known-issues/operator/newest-folder-stops-as-old-copy.py`, which is expected to fail.

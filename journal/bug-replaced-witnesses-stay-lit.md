@@ -8,4 +8,4 @@ Still open. Found by a model tester of the fixes of bugs 3 and 5.
 
 **Fix.** None yet. The state would have to keep a revoked key for as long as it has a seat.
 
-**Test.** `known-issues/restore/replaced-witnesses-stay-lit.py`, which is expected to fail.
+**Test.** `known-issues/operator/replaced-witnesses-stay-lit.py`, which is expected to fail.

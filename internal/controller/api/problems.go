@@ -66,6 +66,10 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 		record, _ := st.Host(h.Host)
 		return record.CutOff
 	}
+	joined := func(h rollout.HostStatus) bool {
+		known := st.Ledger().Host(h.Host)
+		return known != nil && len(known.Sessions) > 0
+	}
 	if st.Ledger().Held() && !slices.ContainsFunc(fleet.Hosts, awaited) {
 		problems = append(problems, fmt.Sprintf("nothing is confirmed and no address is handed out for up to %v more, while leases from before the restore or upgrade run out", timing.Lease))
 	}
@@ -78,7 +82,13 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 	}{
 		{
 			"nothing is confirmed and no address is handed out until these hosts have joined since the restore or upgrade (check their power, " +
-				"their network, and that their agents run release " + release.Number + ")", awaited,
+				"their network, and that their agents run release " + release.Number + ")",
+			func(h rollout.HostStatus) bool { return h.Awaited && !joined(h) },
+		},
+		{
+			"nothing is confirmed while these witnesses of the backup, which have joined from other addresses, may still run at their old ones " +
+				"(stop their agents, declare them off, and start them again)",
+			func(h rollout.HostStatus) bool { return h.Awaited && joined(h) },
 		},
 		{"quiet hosts", func(h rollout.HostStatus) bool { return h.State == rollout.HostQuiet }},
 		{"fenced hosts, whose leases are being waited out", func(h rollout.HostStatus) bool { return h.State == rollout.HostFenced }},

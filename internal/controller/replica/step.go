@@ -47,7 +47,7 @@ func (r *Replica) heard(now time.Time, host id.Host, slot int32, a *wire.Ack, aw
 		passed.Stamp, passed.Request = 0, nil
 		s.forLeader = wire.AppendAck(s.forLeader, host, &passed)
 	}
-	if q := a.Request; q != nil && q.Dark && r.tracker.HearDark(now, slot, q) {
+	if q := a.Request; q != nil && r.tracker.HearDark(now, slot, q) {
 		passed := r.tracker.Ack(slot)
 		passed.Request = &wire.Request{ID: q.ID, Session: q.Session, Dark: true}
 		s.forOthers = wire.AppendAck(s.forOthers, host, &passed)

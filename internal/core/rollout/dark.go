@@ -12,9 +12,10 @@ import (
 type darkness struct {
 	first, last time.Time
 	asked       int64 // the last request's time, on the host's clock
+	newest      int64 // that of any request, dark or not
 }
 
-// HearDark takes a request that says so. It reports whether that is news for the other replicas.
+// HearDark takes any request. It reports whether it says so, and that is news for the other replicas.
 // Like Hear, it does not read the ledger.
 func (t *Tracker) HearDark(now time.Time, s int32, q *wire.Request) bool {
 	v := t.Latest(s)
@@ -22,6 +23,10 @@ func (t *Tracker) HearDark(now time.Time, s int32, q *wire.Request) bool {
 		return false
 	}
 	d := &v.dark
+	// One from well before the newest may be a copy, from before the host had its lease back.
+	if d.newest = max(d.newest, v.Asked, q.ID.At); !q.Dark || time.Duration(d.newest-q.ID.At) > timing.Renew {
+		return false
+	}
 	if !d.last.IsZero() && time.Duration(q.ID.At-d.asked) < timing.Renew/2 {
 		return false
 	}

@@ -1,0 +1,27 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+func TestCopiesOfOldRequestsDoNotMakeAHostDark(t *testing.T) {
+	l, now := NewLedger(), time.Unix(1e9, 0)
+	l.Next()
+	l.AddHost(1, "")
+	l.Apply(&Command{Join: &Join{Host: 1, Token: 1, Lease: timing.Lease}})
+	tracker := NewTracker(now, l)
+	hear := func(asked time.Duration, dark bool) {
+		tracker.HearDark(now, 0, &wire.Request{ID: wire.RequestID{At: int64(asked)}, Session: l.Host(1).Latest, Dark: dark})
+	}
+	for asked := time.Second; asked < 10*time.Second; asked, now = asked+time.Second, now.Add(time.Second) {
+		hear(time.Minute+asked, false)
+		hear(asked, true)
+	}
+	if dark := tracker.Latest(0).Dark(now); dark != 0 {
+		t.Errorf("it renews every second, and has been dark for %v", dark)
+	}
+}
