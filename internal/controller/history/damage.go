@@ -36,37 +36,53 @@ func (s *Store) rebuild(segment *span) (span, error) {
 func (s *Store) rewrite(sources []span, want *span) (span, error) {
 	var frames []io.Reader
 	for _, source := range sources {
-		file, err := os.Open(source.path(s.dir))
-		if err == nil {
-			defer file.Close()
-			err = checkFrames(source.frames(file), source.Frames)
-		}
-		if damaged(err) {
-			s.mu.Lock()
-			s.setAside(source.path(s.dir), err)
-			s.forget(&source)
-			s.unlock()
-			return span{}, fmt.Errorf("%w: %w", ErrChanged, err)
-		} else if err != nil {
+		file, err := s.openChecked(&source)
+		if err != nil {
 			return span{}, err
 		}
+		defer file.Close()
 		frames = append(frames, source.frames(file))
 	}
 	made, err := s.copySegment("rewritten.part", bufio.NewReader(io.MultiReader(frames...)), want)
 	if err != nil {
 		return span{}, err
 	}
+	s.replace(sources, made)
+	return made, nil
+}
+
+// openChecked opens a sealed segment whose frames are sound, and sets aside one that is damaged.
+func (s *Store) openChecked(segment *span) (*os.File, error) {
+	file, err := os.Open(segment.path(s.dir))
+	if err == nil {
+		if err = checkFrames(segment.frames(file), segment.Frames); err == nil {
+			return file, nil
+		}
+		_ = file.Close()
+	}
+	if !damaged(err) {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.unlock()
+	s.setAside(segment.path(s.dir), err)
+	s.forget(segment)
+	return nil, fmt.Errorf("%w: %w", ErrChanged, err)
+}
+
+func (s *Store) replace(sources []span, made ...span) {
 	s.mu.Lock()
 	defer s.unlock()
 	for _, source := range sources {
-		if source.path(s.dir) == made.path(s.dir) {
+		if source.path(s.dir) == made[0].path(s.dir) {
 			s.forget(&source)
 		} else {
 			s.remove(&source)
 		}
 	}
-	s.insert(made)
-	return made, nil
+	for _, segment := range made {
+		s.insert(segment)
+	}
 }
 
 // convert spends a while on rewriting the files of release 0.3.0, the newest first, so that no query has to.

@@ -62,11 +62,25 @@ func (s *Store) wanted() (gaps []Gap) {
 	return gaps
 }
 
-func (s *Store) unsought() bool {
-	sought := *cmp.Or(s.sought.Load(), new([]Gap))
-	return slices.ContainsFunc(s.wanted(), func(g Gap) bool {
-		return !slices.ContainsFunc(sought, func(was Gap) bool { return was.After <= g.After && g.Through <= was.Through })
+// missing is wanted, and the thinned segments too if there is room for what they lack.
+func (s *Store) missing() []Gap {
+	gaps := s.wanted()
+	if thinned := s.summary.Load().thinned; s.roomy() {
+		for i := range thinned {
+			gaps = append(gaps, s.gapOf(&thinned[i]))
+		}
+	}
+	return gaps
+}
+
+func (s *Store) wasSought(g Gap) bool {
+	return slices.ContainsFunc(*cmp.Or(s.sought.Load(), new([]Gap)), func(was Gap) bool {
+		return was.After <= g.After && g.Through <= was.Through && was.thinned == g.thinned && was.thinnings == g.thinnings
 	})
+}
+
+func (s *Store) unsought() bool {
+	return slices.ContainsFunc(s.missing(), func(g Gap) bool { return !s.wasSought(g) })
 }
 
 // Handler serves Path to those who know the secret.
@@ -130,15 +144,27 @@ func (p Peer) Fetch(ctx context.Context, after, through id.Version, since state.
 // errNoRoom has a copy wait for the retention to choose what goes. The oldest may be all that a quiet tenant has.
 var errNoRoom = errors.New("the history is full")
 
-// Fill copies from another replica what it has of the gaps, newest first, as far back as the retention's period. One call runs at a time.
+// Fill copies from another replica what it has of the gaps, newest first, as far back as the retention's period,
+// and then of what was thinned, as far as there is room. One call runs at a time.
 func (s *Store) Fill(ctx context.Context, fetch Fetch, now time.Time) error {
+	since := state.TimeOf(now.Add(-s.keep.Period))
+	if err := s.fillGaps(ctx, fetch, since); err != nil {
+		return err
+	}
+	return s.eachFuller(ctx, fetch, since, func(ours, theirs *span, frames io.Reader) (bool, error) {
+		err := s.copyBack(ours, theirs, frames)
+		return s.room() >= 0, err
+	})
+}
+
+func (s *Store) fillGaps(ctx context.Context, fetch Fetch, since state.Time) error {
 	for below := id.Forever; ; {
 		gaps := slices.DeleteFunc(s.wanted(), func(g Gap) bool { return g.Through > below })
 		if len(gaps) == 0 {
 			return nil
 		}
 		gap := gaps[len(gaps)-1]
-		body, err := fetch(ctx, gap.After, gap.Through, state.TimeOf(now.Add(-s.keep.Period)))
+		body, err := fetch(ctx, gap.After, gap.Through, since)
 		if err != nil {
 			return err
 		}
@@ -155,9 +181,10 @@ func (s *Store) Fill(ctx context.Context, fetch Fetch, now time.Time) error {
 }
 
 // Lacks reports whether another replica has any history that this one has yet to copy.
-func (s *Store) Lacks(ctx context.Context, fetch Fetch, now time.Time) (bool, error) {
+func (s *Store) Lacks(ctx context.Context, fetch Fetch, now time.Time) (lacks bool, _ error) {
+	since := state.TimeOf(now.Add(-s.keep.Period))
 	for _, gap := range s.wanted() {
-		body, err := fetch(ctx, gap.After, gap.Through, state.TimeOf(now.Add(-s.keep.Period)))
+		body, err := fetch(ctx, gap.After, gap.Through, since)
 		if err != nil {
 			return false, err
 		}
@@ -166,7 +193,8 @@ func (s *Store) Lacks(ctx context.Context, fetch Fetch, now time.Time) (bool, er
 			return err == nil, err
 		}
 	}
-	return false, nil
+	err := s.eachFuller(ctx, fetch, since, func(_, _ *span, _ io.Reader) (bool, error) { lacks = true; return false, nil })
+	return lacks, err
 }
 
 // Repair fills gaps from the other replicas until ctx ends.
@@ -176,7 +204,7 @@ func (s *Store) Repair(ctx context.Context, peers func() []Fetch, now func() tim
 		if time.Since(last) < fillEvery && (!answered || !s.unsought()) {
 			continue
 		}
-		gaps := s.wanted()
+		gaps := s.missing()
 		answered = true
 		for _, fetch := range peers() {
 			attempt, cancel := context.WithTimeout(ctx, fetchTime)
@@ -186,7 +214,7 @@ func (s *Store) Repair(ctx context.Context, peers func() []Fetch, now func() tim
 			}
 			cancel()
 		}
-		if last = time.Now(); answered && slices.Equal(gaps, s.wanted()) {
+		if last = time.Now(); answered && slices.Equal(gaps, s.missing()) {
 			s.sought.Store(&gaps)
 		}
 	}

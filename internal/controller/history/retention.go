@@ -154,6 +154,7 @@ func (s *Store) thin(sealed []span, losers []id.Tenant) error {
 	slices.SortStableFunc(lacks, func(a, b lack) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	want.lacks = slices.CompactFunc(lacks, func(a, b lack) bool { return a.Tenant == b.Tenant })
 	_, err := s.rewrite(sources, &want)
+	s.thinnings.Add(1)
 	return err
 }
 
@@ -169,13 +170,14 @@ func (s *Store) remove(segment *span) {
 	s.forget(segment)
 }
 
-// room is how many more bytes may be kept.
+// room is how many more bytes may be kept. It notes that in spare.
 func (s *Store) room() int64 {
 	used, most := s.summary.Load().bytes, s.keep.Bytes
 	var disk syscall.Statfs_t
 	if syscall.Statfs(s.dir, &disk) == nil {
 		most = min(most, max(used+int64(disk.Bavail)*int64(disk.Bsize)-spareBytes, leastBytes)) //nolint:unconvert // its type varies
 	}
+	s.spare.Store(most - used)
 	return most - used
 }
 

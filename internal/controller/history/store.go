@@ -33,6 +33,9 @@ type Store struct {
 	summary atomic.Pointer[summary]
 	// sought has the gaps of which the others were last found to have nothing.
 	sought atomic.Pointer[[]Gap]
+	// spare is the room that was last found, and needed the size of the last copy that did not fit in it.
+	spare, needed atomic.Int64
+	thinnings     atomic.Int64
 
 	// rewriting is held to replace or remove a sealed file. It comes before mu.
 	rewriting sync.Mutex
@@ -54,9 +57,10 @@ type Store struct {
 }
 
 type summary struct {
-	gaps   []Gap
-	bytes  int64
-	pruned id.Version
+	gaps    []Gap
+	thinned []span
+	bytes   int64
+	pruned  id.Version
 }
 
 // Open opens or makes the history in a folder.
@@ -69,6 +73,7 @@ func Open(dir string, keep Retention, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer s.room() // to note it
 	s.mu.Lock()
 	defer s.unlock()
 	for _, file := range files { // in the order of their first versions
@@ -132,7 +137,13 @@ func (s *Store) reopen(path string, after id.Version) (err error) {
 
 // unlock publishes what was done under mu.
 func (s *Store) unlock() {
-	s.summary.Store(&summary{gapsIn(s.spans(), s.reached), s.bytes(), s.pruned})
+	var thinned []span
+	for i := range s.sealed {
+		if len(s.sealed[i].lacks) > 0 {
+			thinned = append(thinned, s.sealed[i])
+		}
+	}
+	s.summary.Store(&summary{gapsIn(s.spans(), s.reached), thinned, s.bytes(), s.pruned})
 	s.mu.Unlock()
 }
 
@@ -205,6 +216,8 @@ type Gap struct {
 	Old bool
 	// thinned says that only a tenant that was short of room lacks them.
 	thinned bool
+	// thinnings tells a thinned gap from one of the same versions that has since been thinned further.
+	thinnings int64
 }
 
 // Status returns, in order, the gaps that concern all tenants, and the size on disk.

@@ -169,6 +169,8 @@ func TestRetentionTakesTheOldestAndDoesNotFetchItBack(t *testing.T) {
 	const size = 1 << 18
 	whole := open(t, t.TempDir(), 16*size)
 	apply(whole, 0, 10_000)
+	alike := open(t, t.TempDir(), size) // never pruned
+	apply(alike, 0, 10_000)
 	for name, s := range map[string]*Store{"size": open(t, t.TempDir(), size), "age": open(t, t.TempDir(), 16*size)} {
 		apply(s, 0, 10_000)
 		now := began.Add(map[string]time.Duration{"age": DefaultPeriod + 8000*time.Minute}[name])
@@ -181,6 +183,20 @@ func TestRetentionTakesTheOldestAndDoesNotFetchItBack(t *testing.T) {
 		}
 		must(0, s.Fill(t.Context(), fetchFrom(whole), now))
 		wantWhole(t, s, gaps[0].Through, 10_000)
+		if name == "age" {
+			continue
+		}
+		// Segments as small as its own would fit. Files that go whole, as on a full disk, do not come back either.
+		for range 2 {
+			_, used = s.Status()
+			must(0, s.Fill(t.Context(), fetchFrom(alike), now))
+			if _, after := s.Status(); after != used || s.Standing() != Sound {
+				t.Errorf("it went from %d bytes to %d, and stands as %q", used, after, s.Standing())
+			}
+			s.mu.Lock()
+			s.removeOldest()
+			s.unlock()
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package history
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -159,7 +160,7 @@ func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, e
 		}
 	}
 	if len(w.lacks) > 0 { // it may have no record left to date it
-		w.Earliest, w.Latest = want.Earliest, want.Latest
+		w.Earliest, w.Latest = min(cmp.Or(w.Earliest, want.Earliest), want.Earliest), max(w.Latest, want.Latest)
 	}
 	sealed, err := w.seal(s.dir)
 	if err != nil {
