@@ -230,11 +230,25 @@ func TestATimeIsAnsweredOnlyInTheLogsOrder(t *testing.T) {
 	at := dated(s, 10, 20, 18, 5000, 4000, 6000, 9_000_000, 7000) // a leader 2 s behind, a step back, and a step there and back
 	v := must(s.View(t.Context(), 0))
 	defer v.Close()
-	for second, want := range map[int]id.Version{19: 1, 20: 3, 4500: 0, 5500: 5, 6500: 6, 7500: 8} {
+	for second, want := range map[int]id.Version{17: 1, 19: 0, 20: 3, 4500: 0, 5500: 5, 6500: 6, 7500: 8} {
 		got, err := v.VersionAt(t.Context(), at(second), at(8000), Tenant(1))
 		if _, undated := errors.AsType[*UndatedError](err); got != want || undated != (want == 0) {
 			t.Errorf("at %d s: version %d, %v; want %d", second, got, err, want)
 		}
+	}
+}
+
+func TestAFastClockMovesNoLaterDate(t *testing.T) {
+	s := open(t, t.TempDir(), 1<<20)
+	at := dated(s, 10, 70, 25, 26) // 50 s fast for one change
+	v := must(s.View(t.Context(), 0))
+	defer v.Close()
+	if got, err := v.VersionAt(t.Context(), at(28), at(30), Tenant(1)); got != 4 || err != nil {
+		t.Errorf("while the wrong date is still to come: version %d, %v", got, err)
+	}
+	got, err := v.VersionAt(t.Context(), at(28), at(100), Tenant(1))
+	if _, undated := errors.AsType[*UndatedError](err); !undated {
+		t.Errorf("once it has passed: version %d, %v", got, err)
 	}
 }
 

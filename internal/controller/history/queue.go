@@ -21,8 +21,6 @@ const (
 	maxQueued = 256 << 20
 	// stallTime is how long records may wait before that is reported.
 	stallTime = 10 * time.Second
-	// maxSkew is how far apart the clocks of two leaders are taken to be. A longer step back shows that one was wrong.
-	maxSkew = state.Time(time.Minute / time.Millisecond)
 )
 
 // run is all records of a range of versions.
@@ -211,18 +209,10 @@ func (s *Store) write(records []state.Record, through id.Version) (err error) {
 			return err
 		}
 	}
-	dated := s.dated
-	for i := range records {
-		r := &records[i]
-		if r.At < dated && dated-r.At <= maxSkew && !r.Old {
-			r.At = dated
-		}
-		dated = r.At
-	}
 	if err := s.open.append(records, through); err != nil {
 		return err
 	}
-	s.reached, s.dated = through, dated
+	s.reached = through
 	return nil
 }
 

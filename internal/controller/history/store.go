@@ -45,9 +45,8 @@ type Store struct {
 	mu     sync.Mutex
 	sealed []span // in order, and replaced whole
 	open   *writer
-	// reached is the version up to which records have been written, or given up. dated is the last one's time.
+	// reached is the version up to which records have been written, or given up.
 	reached id.Version
-	dated   state.Time
 	// unwritten is what has left the queue, and waits for another try at failed plus flushEvery.
 	unwritten []run
 	failed    time.Time
@@ -89,9 +88,6 @@ func Open(dir string, keep Retention, log *slog.Logger) (*Store, error) {
 		if err != nil {
 			return nil, fmt.Errorf("opening the history: %w", err)
 		}
-	}
-	for _, segment := range s.spans() {
-		s.dated = cmp.Or(segment.Latest, s.dated)
 	}
 	s.ages.load(dir)
 	return s, nil
