@@ -113,7 +113,10 @@ func createController(dir string, spec ControllerSpec) (node.Folder, error) {
 	if err != nil {
 		return f, err
 	}
-	if err := undoRestore(dir); err != nil {
+	if err = undoRestore(dir); err == nil {
+		err = checkUnused(dir)
+	}
+	if err != nil {
 		return node.Folder{}, errors.Join(err, f.Close())
 	}
 	return f, nil

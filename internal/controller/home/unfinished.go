@@ -30,13 +30,18 @@ func contentsOf(dir string) (paths []string, _ error) {
 	return paths, nil
 }
 
-// beginRestore marks a claimed folder, which must hold nothing of another cluster.
-func beginRestore(dir string) error {
+// checkUnused refuses a claimed folder with data or history, which may be another cluster's.
+func checkUnused(dir string) error {
 	if paths, err := contentsOf(dir); err != nil {
 		return err
 	} else if len(paths) > 0 {
 		return fmt.Errorf("%s is not empty: move it aside, or choose another folder", filepath.Dir(paths[0]))
 	}
+	return nil
+}
+
+// beginRestore marks a claimed folder that holds nothing.
+func beginRestore(dir string) error {
 	return settings.WriteFile(filepath.Join(dir, restoringFile), nil)
 }
 
