@@ -102,6 +102,32 @@ func TestAFolderDeletedUnderARunningStoreIsFetchedAgain(t *testing.T) {
 	}
 }
 
+// badSector makes reads of a file fail with EIO, as those of a process's first page do.
+func badSector(path string) {
+	must(0, errors.Join(os.Remove(path), os.Symlink("/proc/self/mem", path)))
+}
+
+func TestAnUnreadableFileIsFetchedAgain(t *testing.T) {
+	dir := t.TempDir()
+	whole, s := open(t, t.TempDir(), 1<<20), open(t, dir, 1<<20)
+	apply(whole, 0, 4000)
+	apply(s, 0, 4000)
+	badSector(s.sealed[1].path(dir))
+	if _, _, err := scan(s, Query{Keys: []Key{Tenant(1)}, Through: id.Forever}); !errors.Is(err, ErrChanged) || s.Standing() != Copying {
+		t.Fatalf("got %v, and it stands as %q", err, s.Standing())
+	}
+	must(0, s.Fill(t.Context(), fetchFrom(whole), began))
+	wantWhole(t, s, 0, 4000)
+
+	must(0, s.Close())
+	badSector(must(filepath.Glob(dir + "/*.open"))[0])
+	s = open(t, dir, 1<<20)
+	s.Loaded(4000, nil)
+	s.Flush()
+	must(0, s.Fill(t.Context(), fetchFrom(whole), began))
+	wantWhole(t, s, 0, 4000)
+}
+
 func TestAWrongClockDeletesNothing(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir, 1<<20)

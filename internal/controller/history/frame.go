@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -113,5 +114,9 @@ func checkFrames(from io.Reader, size int64) error {
 
 // damaged reports whether an error says that what was being read is damaged or gone.
 func damaged(err error) bool {
+	// A bad sector, or a file system's own checksum. A write or a listing that fails says nothing of a file's content.
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && failed.Op == "read" && errors.Is(failed, syscall.EIO) {
+		return true
+	}
 	return slices.ContainsFunc([]error{errDamaged, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF}, func(kind error) bool { return errors.Is(err, kind) })
 }

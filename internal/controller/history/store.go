@@ -127,6 +127,9 @@ func (s *Store) reopen(path string, after id.Version) (err error) {
 		if s.reached = s.open.Through; s.open.Old {
 			s.closeOpen()
 		}
+	} else if damaged(err) {
+		s.setAside(path, err)
+		return nil
 	}
 	return err
 }
