@@ -48,7 +48,11 @@ func inspect(file []byte) (*backup.Backup, home.Contents, error) {
 // wordGaps gives a line for each gap in a backup's history.
 func wordGaps(contents home.Contents) (text string) {
 	for _, gap := range contents.Gaps {
-		text += fmt.Sprintf("The backup's state is whole, but its history lacks versions %d to %d.\n", gap.After+1, gap.Through)
+		what := "versions"
+		if gap.Thinned() {
+			what = "some tenants' entries of versions"
+		}
+		text += fmt.Sprintf("The backup's state is whole, but its history lacks %s %d to %d.\n", what, gap.After+1, gap.Through)
 	}
 	return text
 }

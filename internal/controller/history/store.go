@@ -219,6 +219,9 @@ type Gap struct {
 	thinnings int64
 }
 
+// Thinned reports whether only some tenants lack the versions.
+func (g Gap) Thinned() bool { return g.thinned }
+
 // Status returns, in order, the gaps that concern all tenants, and the size on disk.
 func (s *Store) Status() (gaps []Gap, bytes int64) {
 	now := s.summary.Load()

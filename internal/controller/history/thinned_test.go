@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
@@ -64,4 +65,15 @@ func TestACrashWhileCopyingBackLosesNothing(t *testing.T) {
 	}
 	must(0, s.Fill(t.Context(), fetchFrom(whole), began))
 	wantWhole(t, s, 0, 4000)
+}
+
+func TestABackupNamesWhatWasThinned(t *testing.T) {
+	s := open(t, t.TempDir(), 1<<20)
+	apply(s, 0, 4000)
+	must(0, s.thin(s.sealed[:1], []id.Tenant{1}))
+	var exported bytes.Buffer
+	must(0, s.Export(t.Context(), &exported, 0, id.Forever, 0, 1<<30))
+	if gaps := must(GapsIn(exported.Bytes(), 4000)); len(gaps) != 1 || !gaps[0].Thinned() || gaps[0].Through != s.sealed[0].Through {
+		t.Errorf("the gaps are %+v", gaps)
+	}
 }

@@ -96,7 +96,7 @@ func eachExported(from io.Reader, visit func(segment *span, frames io.Reader) er
 	}
 }
 
-// GapsIn returns the versions, up to one, that are missing or damaged in what Export wrote.
+// GapsIn returns the versions, up to one, that are missing, damaged or thinned in what Export wrote.
 func GapsIn(exported []byte, through id.Version) ([]Gap, error) {
 	var spans []span
 	err := eachExported(bytes.NewReader(exported), func(segment *span, frames io.Reader) error {
@@ -106,7 +106,8 @@ func GapsIn(exported []byte, through id.Version) ([]Gap, error) {
 		return nil
 	})
 	slices.Reverse(spans)
-	return slices.DeleteFunc(gapsIn(spans, through), func(g Gap) bool { return g.Old }), err
+	gaps := (&View{spans: spans, reached: through}).Gaps(Query{Through: through})
+	return slices.DeleteFunc(gaps, func(g Gap) bool { return g.Old }), err
 }
 
 // Import reads what Export wrote, and keeps the part of it that is within a gap. It reports whether there was any.
