@@ -10,6 +10,6 @@ Bug 52. Found by a model tester of the packet path.
 The ports to one service are in groups of 32, and a tenant takes a free one only while it has fewer of the group than are free. Beyond that it reuses its own longest idle flow that is no open connection.
 At first a tenant with no part of a full group took another's flow, which [sent answers to the wrong tenant](bug-answers-went-to-another-tenant.md).
 
-**Tests.** `TestTenantsShareThePortsToOneService`. `TestAVMMasqueradesOnlyItsShare` now counts mappings, and requires that the host tracks nothing and that a flood of datagrams is not refused.
+**Tests.** `TestTenantsShareThePortsToOneService`. `TestAVMMasqueradesOnlyItsShare` now counts mappings, and requires that the host tracks nothing and that a flood of datagrams is not refused. Its bound is the room's places, twice its records: any lower one would refuse a flow that has a record, which was bug 53.
 
 **Cost.** A tenant alone gets half of the ports to one service. Tenants that hold all that they can to one service leave later ones few: an address has only so many ports.

@@ -13,6 +13,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -94,14 +95,16 @@ func datagramOf(from machine, port int, to netip.AddrPort) packet.Header {
 
 func endOf(c net.Conn) netip.AddrPort { return netip.MustParseAddrPort(c.LocalAddr().String()) }
 
-func (h *testHost) mappings() (n int) {
+func (h *testHost) mappings() int { return entries(h.t, h.instance.nat.Mappings) }
+
+func entries(t testing.TB, mappings *ebpf.Map) (n int) {
 	var k mappingKey
 	var m mapping
-	all := h.instance.nat.Mappings.Iterate()
+	all := mappings.Iterate()
 	for all.Next(unsafe.Pointer(&k), unsafe.Pointer(&m)) {
 		n++
 	}
-	must(h.t, all.Err())
+	must(t, all.Err())
 	return n
 }
 
@@ -216,22 +219,43 @@ func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
 		s.reaches(s.neighbour, s.far, patience) // Meanwhile the last of them arrive.
 		return s.h1.mappings() - 1
 	}
-	if n := floodTo(0, flow.MinRoom); n < flow.MinRoom*99/100 {
+	began := s.Now()
+	if n := floodTo(0, flow.MinRoom/4); n != flow.MinRoom/4 {
+		t.Errorf("%d of %d flows are mapped", n, flow.MinRoom/4)
+	}
+	if n := floodTo(flow.MinRoom/4, flow.MinRoom); n < flow.MinRoom*99/100 {
 		t.Errorf("%d of %d flows are mapped", n, flow.MinRoom)
 	}
 	if n := floodTo(flow.MinRoom, 5*flow.MinRoom); n > 2*flow.MinRoom {
 		t.Errorf("%d flows are mapped for a VM whose room has %d places", n, 2*flow.MinRoom)
 	}
-	if drops, err := s.h1.Drops(1); err != nil || drops.From[packet.FlowLimit] != 0 {
-		t.Errorf("%d flows were refused: %v", drops.From[packet.FlowLimit], err)
+	if n, most := entries(t, s.h1.instance.nat.Resting), 1+int(flow.MinRoom*(flow.DatagramIdle+s.Now().Sub(began))/flow.DatagramIdle); n > most {
+		t.Errorf("%d ports are at rest, and the VM may have left %d", n, most)
 	}
+	refused := func(want uint64, when string) {
+		if drops, err := s.h1.Drops(1); err != nil || drops.From[packet.FlowLimit] != want {
+			t.Errorf("%s, %d refusals are counted, want %d: %v", when, drops.From[packet.FlowLimit], want, err)
+		}
+	}
+	refused(0, "after a flood of datagrams")
+	// Its neighbour still reaches the outside, and only one of them can without ports.
+	peer := s.raw(s.world, esp)
+	s.sendESP(s.neighbour, s.world, "first")
+	if from, _ := hears(peer, "first", patience); from == nil {
+		t.Error("its neighbour does not reach the outside")
+	}
+	s.sendESP(s.near, s.world, "second")
+	s.reaches(s.near, s.world, patience) // Meanwhile that arrives.
+	refused(1, "after a flow that can have no mapping")
 	if tracked, err := s.h1.net.host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET); err != nil || len(tracked) > 0 {
 		t.Errorf("the host tracks %d flows: %v", len(tracked), err)
 	}
 	must(t, errors.Join(download(idle, server), s.h1.Unplug(1)))
-	if n := s.h1.mappings(); n != 1 {
-		t.Errorf("%d flows are mapped for a VM that is gone", n-1)
+	if n := s.h1.mappings(); n != 2 {
+		t.Errorf("%d flows are mapped for a VM that is gone", n-2)
 	}
+	stackVM(t, s.h1.Filter, siteVMs[0])
+	refused(0, "for the address's next owner")
 }
 
 // Each tenant in turn sends to one service from more ports than the host has.
