@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
@@ -55,12 +56,22 @@ func TestAReplayIsAboutTheTenantThatHadTheName(t *testing.T) {
 }
 
 func TestAnEditOfRulesAndNameCountsOnce(t *testing.T) {
-	_, acme := withWeb(t)
+	c, acme := withWeb(t)
 	edits := make([]client.Edit, state.MaxEdits)
 	for i := range edits {
 		edits[i].UpdateGroup = &client.UpdateGroup{Group: "web", GroupPatch: client.GroupPatch{Rules: &[]client.Rule{}, Description: new(fmt.Sprint(i))}}
 	}
-	must(acme.Change(t.Context(), edits))
+	largeChange(t, c, acme, edits)
+}
+
+// largeChange goes round the client, which gives an attempt less time than the race detector may need for thousands of edits.
+func largeChange(t *testing.T, c *apitest.Cluster, by *apitest.Tenant, edits []client.Edit) (change client.Change) {
+	t.Helper()
+	got := send(t, c, by.Token.Secret, "POST /v1/tenants/self/changes", string(must(json.Marshal(map[string]any{"edits": edits}))))
+	if got.err.Code != "" || json.Unmarshal([]byte(got.body), &change) != nil || change.Stage != client.Enforced {
+		t.Fatalf("got %.300s", got.body)
+	}
+	return change
 }
 
 func TestAMembershipHeedsTheGroupsETagOrTheVMs(t *testing.T) {

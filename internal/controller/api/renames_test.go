@@ -54,20 +54,20 @@ func TestAListHasEachItemOnceWhateverIsRenamed(t *testing.T) {
 }
 
 func TestAListThatTooManyRenamesOvertookIsRefused(t *testing.T) {
-	_, acme := withWeb(t)
+	c, acme := withWeb(t)
 	ctx := t.Context()
 	edits := make([]client.Edit, state.MaxEdits)
 	for i := range edits {
 		edits[i].CreateGroup = &client.GroupSpec{Name: fmt.Sprint("g", i)}
 	}
-	groups := must(acme.Change(ctx, edits)).Results
+	groups := largeChange(t, c, acme, edits).Results
 	var first client.Page[client.Group]
 	must(0, acme.Client.Do(ctx, http.MethodGet, "/v1/tenants/self/groups", nil, &first))
 	for round := range 3 {
 		for i, g := range groups {
 			edits[i] = client.Edit{UpdateGroup: &client.UpdateGroup{Group: g.Group, GroupPatch: client.GroupPatch{Name: new(fmt.Sprint("g", i, "-", round))}}}
 		}
-		must(acme.Change(ctx, edits))
+		largeChange(t, c, acme, edits)
 	}
 	refusal(t, acme.Client.Do(ctx, http.MethodGet, "/v1/tenants/self/groups?cursor="+first.Next, nil, nil), client.CodeConflict, "start again")
 }
