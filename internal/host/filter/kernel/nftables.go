@@ -91,7 +91,7 @@ func (r *natRules) install() (err error) {
 	}
 	// Either table steers by itself, so a new one must know the host's flows before it has a rule.
 	if err = errors.Join(err, r.conn.Flush()); err == nil {
-		err = shareSet(r.conn, hostsSet, r.addToSet)
+		err = r.shareHostsFlows()
 	}
 	chains := r.buildChains()
 	for _, c := range chains {
@@ -105,7 +105,7 @@ func (r *natRules) install() (err error) {
 	if err = errors.Join(err, r.conn.Flush()); err != nil {
 		return fmt.Errorf("writing the rules for NAT, which need the kernel's NFT_CT, NFT_NAT, NFT_SOCKET and NFT_FIB_IPV4: %w", err)
 	}
-	if err := shareSet(r.conn, hostsSet, r.addToSet); err != nil { // Those that began meanwhile.
+	if err := r.shareHostsFlows(); err != nil { // Those that began meanwhile.
 		return err
 	}
 	r.installed = chains
@@ -114,6 +114,13 @@ func (r *natRules) install() (err error) {
 	default:
 	}
 	return nil
+}
+
+func (r *natRules) shareHostsFlows() (err error) {
+	for _, name := range []string{hostsSet, receivedSet, besideSet} {
+		err = errors.Join(err, shareSet(r.conn, name, r.addToSet))
+	}
+	return err
 }
 
 // repair writes the rules unless the kernel has them, and for these addresses.

@@ -13,13 +13,17 @@ import (
 
 // These are how the host's rules know packets and flows.
 
-// The sets. The first three have flows as mappingKey has them, and the others datagrams.
+// The sets. The last two have datagrams, and the others flows as mappingKey has them.
 const (
 	// listedSet has the VMs' flows that no port in the range tells apart. The gate bounds each VM's part of it.
 	listedSet = "listed"
 	// hostsSet has the host's own flows that no socket tells apart.
 	hostsSet = "hosts"
-	// askingSet has the VMs' flows that wait for the host to find their next hop.
+	// receivedSet has the flows with no ports that have come to the host itself. Anyone can fill it, so it is apart from hostsSet.
+	receivedSet = "received"
+	// besideSet has the host's own connections that only their address tells from a VM's of release 0.3.0, each with that address.
+	besideSet = "beside"
+	// askingSet has the VMs' flows that wait for the host to find their next hop, each with the address that it leaves from.
 	askingSet = "asking"
 	// The pieces of a datagram whose first comes first go to the gate one by one. Any others wait in the host's queue.
 	passingSet, waitingSet = "passing", "waiting"
@@ -27,9 +31,11 @@ const (
 
 func setsOf(table *nftables.Table) []*nftables.Set {
 	flows := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService, nftables.TypeInetService)
+	flowsAt := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService, nftables.TypeInetService, nftables.TypeIPAddr)
 	datagrams := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService)
 	sets := []*nftables.Set{
-		{Name: listedSet, KeyType: flows, Size: 1 << 30}, {Name: hostsSet, KeyType: flows, Size: 1 << 20}, {Name: askingSet, KeyType: flows, Size: 1 << 18},
+		{Name: listedSet, KeyType: flows, Size: 1 << 30}, {Name: hostsSet, KeyType: flows, Size: 1 << 20}, {Name: receivedSet, KeyType: flows, Size: 1 << 16},
+		{Name: besideSet, KeyType: flowsAt, Size: 1 << 20}, {Name: askingSet, KeyType: flowsAt, Size: 1 << 18},
 		{Name: passingSet, KeyType: datagrams, Size: 1 << 18}, {Name: waitingSet, KeyType: datagrams, Size: 1 << 18},
 	}
 	for i, s := range sets {
@@ -75,6 +81,9 @@ type flowShape struct {
 	// life is how long an idle flow is remembered, and hostsLife the same for one of the host's own, if no socket shows it.
 	life, hostsLife time.Duration
 }
+
+// keyAt is the key with an address of the host's.
+func (s flowShape) keyAt(addr value) setKey { return slices.Concat(s.key, setKey{addr}) }
 
 // shapesOf gives those of the packets of one end of a flow, whose headers are read by ip and by next.
 func shapesOf(sender role, ip, next func(offset, size uint32) value) []flowShape {

@@ -34,6 +34,7 @@ func (r *natRules) buildChains() (chains []chain) {
 	isTunnel := steps(inIP(dstAt, 4).is(addrBytes(r.tunnel.Addr)...), inIP(fragmentAt, 4).bitsAre([]byte{0x3f, 0xff, 0, 0xff}, []byte{0, 0, 0, packet.UDP}), // and whole
 		afterIP(2, 2).is(portBytes(r.tunnel.Port)...))
 	forHost := steps(inDevice.isNot([]byte("lo\x00")...), addressKind.is(native(unix.RTN_LOCAL)...))
+	portless := answers[3]
 	for _, table = range bothTables {
 		hook("arrive", nftables.ChainHookPrerouting, beforeTracking, steps(isTunnel, accept), steps(forHost, goTo("sort")))
 		plain("sort", r.sortRules()...)
@@ -41,6 +42,8 @@ func (r *natRules) buildChains() (chains []chain) {
 		plain("steer", steps(hasSocket, accept), goTo("take"))
 		plain("take", steps(isFragment, datagramID.keepIn(passingSet, noteLife), goTo("alias")), steps(isFragment, accept), goTo("alias"))
 		plain("alias", steps(setIPAddr(dstAt, natAlias), untracked))
+		// This is after both tables have steered, since a new one does not yet list the VMs' flows.
+		hook("receive", nftables.ChainHookInput, afterNAT, steps(portless.is, forHost, portless.key.keepIn(receivedSet, portless.life)))
 		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).is(addrBytes(natAlias)...), goTo("answered")))...)
 		plain("answered", answeredRules()...)
 		hook("leave", nftables.ChainHookPostrouting, afterNAT, leaveRules()...)
@@ -89,11 +92,14 @@ func (r *natRules) steerRules(kinds []flowShape) (rules []rule) {
 		if s.hostsLife != 0 {
 			rules = append(rules, steps(s.is, s.key.in(hostsSet), accept))
 		}
+		if s.port == nil {
+			rules = append(rules, steps(s.is, s.key.in(receivedSet), accept))
+		}
 		if s.port != nil && !r.takingOver {
 			rules = append(rules, steps(s.is, s.port.within(portBytes(firstNATPort), portBytes(lastNATPort)), goTo("steer")))
 		}
 		if listed := steps(s.is, s.key.in(listedSet)); s.isTCP {
-			rules = append(rules, steps(listed, s.key.in(hostsSet), accept), steps(listed, goTo("take")))
+			rules = append(rules, steps(listed, s.key.in(hostsSet), accept), steps(listed, s.keyAt(inIP(dstAt, 4)).in(besideSet), accept), steps(listed, goTo("take")))
 		} else {
 			rules = append(rules, steps(listed, goTo("steer")))
 		}
@@ -114,11 +120,13 @@ func stepAsideRules() []rule {
 }
 
 // unreachableRules steer the host's report that it found no next hop. By then the packet had the host's address, so the report is to itself.
+// A report on a packet from any other address, or on a flow that the host has too, is not the VM's.
 func unreachableRules() (rules []rule) {
 	const unreachable = 3
 	rules = []rule{steps(ipProto.isNot(packet.ICMP), accept)}
 	for _, s := range quotedCalls {
-		rules = append(rules, steps(isICMP(unreachable), s.is, s.key.in(askingSet), goTo("alias")))
+		reports := steps(isICMP(unreachable), s.is)
+		rules = append(rules, steps(reports, s.key.in(hostsSet), accept), steps(reports, s.keyAt(inQuote(srcAt, 4)).in(askingSet), goTo("alias")))
 	}
 	return rules
 }
@@ -165,10 +173,11 @@ func (r *natRules) mappedRules() (rules []rule) {
 	if r.takingOver {
 		isListed = nil
 	}
+	rules = []rule{jump("source")}
 	for _, s := range calls {
-		rules = append(rules, steps(isListed, s.is, s.key.keepIn(listedSet, s.life)), steps(isAsking, s.is, s.key.keepIn(askingSet, askingLife)))
+		rules = append(rules, steps(isListed, s.is, s.key.keepIn(listedSet, s.life)), steps(isAsking, s.is, s.keyAt(inIP(srcAt, 4)).keepIn(askingSet, askingLife)))
 	}
-	return append(rules, jump("source"), jump("quote"))
+	return append(rules, jump("quote"))
 }
 
 // sourceRules keep the flow's address if the uplink has it. Otherwise they choose as Linux does: the uplink's address on the next hop's network, or else its first, or else the host's first.

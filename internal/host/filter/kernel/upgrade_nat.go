@@ -84,6 +84,9 @@ func (f *Filter) adoptTracked(ctx context.Context, h *netlink.Handle, ofVM map[p
 	if err != nil {
 		return err
 	}
+	if err := f.net.rules.addToBoth(besideSet, connectionsBeside(tracked)); err != nil {
+		return err
+	}
 	bySource := map[policy.Addr][]*netlink.ConntrackFlow{}
 	for _, t := range tracked {
 		if wasTranslated(t) {
@@ -110,6 +113,28 @@ func (f *Filter) adoptTracked(ctx context.Context, h *netlink.Handle, ofVM map[p
 		}
 	}
 	return nil
+}
+
+// connectionsBeside gives the host's own connections that have the peer and the ports of a masqueraded one, at another address.
+func connectionsBeside(tracked []*netlink.ConntrackFlow) (elements []nftables.SetElement) {
+	const life = 10 * 365 * 24 * time.Hour // They may be idle for any time, and only an upgrade adds any.
+	keyOf := func(in netlink.IPTuple) []byte {
+		return slices.Concat(in.SrcIP.To4(), []byte{in.Protocol, 0, 0, 0}, portBytes(in.SrcPort), []byte{0, 0}, portBytes(in.DstPort), []byte{0, 0})
+	}
+	masqueradedAs := map[string]policy.Addr{}
+	for _, t := range tracked {
+		if t.Forward.Protocol == packet.TCP && wasTranslated(t) {
+			masqueradedAs[string(keyOf(t.Reverse))] = addrOf(t.Reverse.DstIP)
+		}
+	}
+	for _, t := range tracked {
+		for _, in := range []netlink.IPTuple{t.Forward, t.Reverse} {
+			if addr, shared := masqueradedAs[string(keyOf(in))]; shared && !wasTranslated(t) && addr != addrOf(in.DstIP) {
+				elements = append(elements, nftables.SetElement{Key: slices.Concat(keyOf(in), in.DstIP.To4()), Timeout: life})
+			}
+		}
+	}
+	return elements
 }
 
 func wasTranslated(t *netlink.ConntrackFlow) bool { return !t.Forward.SrcIP.Equal(t.Reverse.DstIP) }
@@ -176,7 +201,7 @@ func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []ma
 }
 
 // list has the rules send the flows' answers to the gate, as they would once the VM had sent again.
-func (r *natRules) list(keys []mappingKey) (err error) {
+func (r *natRules) list(keys []mappingKey) error {
 	var elements []nftables.SetElement
 	for _, k := range keys {
 		e := nftables.SetElement{Key: slices.Concat(k.peer[:], []byte{k.proto[1], 0, 0, 0}, k.service[:], []byte{0, 0}, k.port[:], []byte{0, 0}), Timeout: flow.DatagramIdle}
@@ -185,8 +210,12 @@ func (r *natRules) list(keys []mappingKey) (err error) {
 		}
 		elements = append(elements, e)
 	}
+	return r.addToBoth(listedSet, elements)
+}
+
+func (r *natRules) addToBoth(set string, elements []nftables.SetElement) (err error) {
 	for _, table := range bothTables {
-		err = errors.Join(err, inMessages(setOf(table, listedSet), elements, r.lockAndAdd))
+		err = errors.Join(err, inMessages(setOf(table, set), elements, r.lockAndAdd))
 	}
 	return err
 }
