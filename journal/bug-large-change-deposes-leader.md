@@ -13,4 +13,4 @@ Its first form had a leader confirm a read meanwhile, and failed on a busy machi
 
 **Cost.** One more connection each way between two controllers.
 
-**Still open.** With 400 ms between controllers, or syncs of 500 ms, no leader is elected: a vote lapses after 500 ms, and the rule for restarted voters rests on that. No attempt has been made on this half.
+Its other half is [slow voters](bug-slow-voters-elect-nobody.md).

@@ -2,7 +2,8 @@
 // etcd's Raft in the restarted-voter rule, because a voter cannot tell that its disk is an old copy:
 //
 //   - Every replica starts unsure, and is silent for two maximum election timeouts. Votes, and an unsure
-//     voter's acknowledgements, lapse after one. So no quorum adds up answers from both sides of a restart.
+//     voter's acknowledgements, lapse after one, unless the same run of that voter answers again once the last
+//     of them is in. So no quorum adds up answers from both sides of a restart.
 //   - A quorum is a majority of all voters counting only sure ones, or else every voter.
 //   - A replica becomes sure when it sees committed a marker that it proposed after starting. Its log then
 //     holds everything committed before. It casts no further vote in that term, and never repeats a vote.
@@ -230,6 +231,8 @@ func (c *Core) Receive(now time.Time, m Message) {
 		c.receiveRaft(now, m)
 	case m.Probe != nil:
 		c.probed(now.Sub(c.started), m)
+	case m.Recount != nil:
+		c.recount(m)
 	case c.leads():
 		c.serve(m)
 	}
@@ -346,13 +349,13 @@ func (c *Core) observe() {
 		return
 	}
 	if term != c.term {
-		c.election.matched, c.election.echo = 0, 0
+		c.election.matched, c.election.echo, c.election.underWay = 0, 0, true
 	}
 	if term != c.term || c.leader == c.cfg.ID {
 		c.resetElectionTimer()
 	}
 	c.term, c.leader = term, leader
-	c.lead = leaderState{}
+	c.lead = leaderState{began: c.ticks}
 	c.reads.retryAt = 0
 	if leader != 0 {
 		c.cfg.Log.Info("leader known", "leader", leader, "term", term)

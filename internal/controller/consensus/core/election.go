@@ -13,6 +13,7 @@ type election struct {
 	quiet, timeout int           // ticks since the leader was heard, and at which to campaign
 	matched        uint64        // the log agrees with this term's leader's up to here
 	echo           time.Duration // when that leader sent its latest message, by its clock
+	underWay       bool          // it has campaigned or met a new term since it heard a leader
 	ballot         *ballot
 }
 
@@ -20,8 +21,22 @@ type election struct {
 type ballot struct {
 	answer pb.MessageType
 	term   uint64
-	closes time.Time
-	votes  map[NodeID]bool // whether each vote was cast by a sure voter
+	lapses time.Time
+	votes  map[NodeID]vote
+	late   map[NodeID]vote // the votes that made a quorum too late; votes then holds those that were repeated
+}
+
+type vote struct {
+	boot Boot
+	sure bool
+}
+
+// Recount asks a voter whether the run that cast its vote has met no leader or newer term since, and is sent back to say so.
+// If a quorum says so, each could have cast its vote at the moment of asking, however long any message or write took.
+type Recount struct {
+	_         struct{} `cbor:",toarray"`
+	Candidate Boot
+	Term      uint64
 }
 
 func (c *Core) resetElectionTimer() {
@@ -37,13 +52,24 @@ func (c *Core) tickElection() {
 		c.observe()
 	}
 	// A campaign cannot be won before our own vote is on disk, so a new one would only undo it.
-	if e.quiet >= e.timeout && c.members.isVoter(c.cfg.ID) && len(c.disk.pending) == 0 {
+	if e.quiet >= e.timeout+c.electionDelay() && c.members.isVoter(c.cfg.ID) && len(c.disk.pending) == 0 {
 		c.campaign()
 	}
 }
 
+// electionDelay gives an election that is under way the time for its votes and their recount, and spreads the
+// next campaigns as widely, or slow voters would split their votes for ever. The loss of a leader is noticed no later for it.
+func (c *Core) electionDelay() int {
+	if !c.election.underWay {
+		return 0
+	}
+	trip := int(c.quorumTime() / TickInterval)
+	return 2*trip + trip*(c.election.timeout-minElectionTicks)/2
+}
+
 func (c *Core) campaign() {
 	c.resetElectionTimer()
+	c.election.underWay = true
 	_ = c.raft.Campaign() // cannot fail
 	c.observe()
 }
@@ -69,7 +95,7 @@ func (c *Core) follow(m *pb.Message, sent time.Duration) {
 	}
 	c.step(m)
 	if m.GetTerm() == c.term {
-		c.election.quiet, c.election.echo = 0, max(c.election.echo, sent)
+		c.election.quiet, c.election.echo, c.election.underWay = 0, max(c.election.echo, sent), false
 	}
 }
 
@@ -96,37 +122,57 @@ func (c *Core) requestVotes(now time.Time, request *pb.Message) {
 	if !c.hasAllApplied(request) {
 		return
 	}
-	b := &ballot{answer: pb.MsgVoteResp, term: request.GetTerm(), closes: now.Add(voteLifetime), votes: map[NodeID]bool{}}
+	b := &ballot{answer: pb.MsgVoteResp, term: request.GetTerm(), lapses: now.Add(voteLifetime), votes: map[NodeID]vote{}}
 	if request.GetType() == pb.MsgPreVote {
 		b.answer = pb.MsgPreVoteResp
 	}
 	c.election.ballot = b
-	for _, member := range c.members.Members {
-		if member.Voter && member.ID != c.cfg.ID {
-			c.send(member.ID, Message{Raft: request})
-		}
-	}
-	c.cast(c.cfg.ID, c.sure)
+	c.sendVoters(Message{Raft: request})
+	c.cast(c.cfg.ID, vote{c.boot, c.sure}, false)
 }
 
 func (c *Core) count(now time.Time, m Message) {
 	b := c.election.ballot
-	if b != nil && m.Raft.GetType() == b.answer && m.Raft.GetTerm() == b.term && !m.Raft.GetReject() && !now.After(b.closes) {
-		c.cast(m.From, m.Sure)
+	if b != nil && b.late == nil && m.Raft.GetType() == b.answer && m.Raft.GetTerm() == b.term && !m.Raft.GetReject() {
+		c.cast(m.From, vote{m.Boot, m.Sure}, b.answer == pb.MsgVoteResp && now.After(b.lapses)) // a pre-vote binds nobody
 	}
 }
 
-func (c *Core) cast(voter NodeID, sure bool) {
+func (c *Core) cast(voter NodeID, v vote, late bool) {
 	b := c.election.ballot
-	b.votes[voter] = sure
+	b.votes[voter] = v
 	won := c.agreed(c.members, func(id NodeID) (uint64, bool) {
-		if sure, voted := b.votes[id]; voted {
-			return all, sure
+		if v, voted := b.votes[id]; voted {
+			return all, v.sure
 		}
 		return 0, false
 	})
-	if won == all {
+	switch {
+	case won != all:
+	case late:
+		b.late, b.votes = b.votes, map[NodeID]vote{c.cfg.ID: b.votes[c.cfg.ID]}
+		c.sendVoters(Message{Recount: &Recount{Candidate: c.boot, Term: b.term}})
+	default:
 		c.election.ballot = nil
 		c.speak(b.answer, b.term, &pb.Message{})
+	}
+}
+
+// recount takes a candidate's question, or a voter's answer.
+func (c *Core) recount(m Message) {
+	if m.Recount.Candidate == m.Boot {
+		if c.term == m.Recount.Term && c.term > c.sureTerm && c.election.echo == 0 {
+			c.send(m.From, Message{Recount: m.Recount})
+		}
+	} else if b := c.election.ballot; b != nil && *m.Recount == (Recount{Candidate: c.boot, Term: b.term}) && b.late[m.From].boot == m.Boot {
+		c.cast(m.From, b.late[m.From], false)
+	}
+}
+
+func (c *Core) sendVoters(m Message) {
+	for _, member := range c.members.Members {
+		if member.Voter && member.ID != c.cfg.ID {
+			c.send(member.ID, m)
+		}
 	}
 }

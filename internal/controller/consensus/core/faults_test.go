@@ -26,16 +26,26 @@ type storm struct {
 	copies     map[core.NodeID][]memory.Data
 }
 
-func playStorm(seed uint64) (*world, any) {
+func newStorm(seed uint64) *storm {
 	s := &storm{changing: seed%3 == 2, maxDamaged: 1, copies: map[core.NodeID][]memory.Data{}}
 	if seed%3 == 1 {
 		s.maxDamaged = 2
 	}
 	s.world = newWorld(seed, 2*s.maxDamaged+1)
-	return s.world, broken(func() {
+	return s
+}
+
+func playStorm(seed uint64) (*world, any) {
+	s := newStorm(seed)
+	return s.world, s.play(200)
+}
+
+// play leaves up to gap steps between two faults, and returns the promise that broke.
+func (s *storm) play(gap int) any {
+	return broken(func() {
 		for range 60 {
 			s.fault()
-			for range s.rand.IntN(200) {
+			for range s.rand.IntN(gap) {
 				s.load()
 				s.step()
 			}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"maps"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -18,7 +19,9 @@ const (
 
 // leaderState is the state of a leader. It is discarded when the term or the leader changes.
 type leaderState struct {
+	began        uint64 // tick
 	followers    map[NodeID]follower
+	census       census
 	match, read  uint64   // what the proxy has acknowledged
 	asked        uint64   // the reads that the library has asked to have confirmed
 	waiting      [][]byte // commands for the next entry
@@ -49,6 +52,12 @@ type follower struct {
 	match, read uint64        // log index; the library's count of reads
 	heard       uint64        // tick
 	echo        time.Duration // it was still in this term after this uptime of ours
+}
+
+// census is what the followers had acknowledged at one moment. It counts once the unsure ones have shown that they still ran then.
+type census struct {
+	at        time.Duration // uptime
+	followers map[NodeID]follower
 }
 
 // Propose passes a command to the leader. It may still be lost.
@@ -258,16 +267,19 @@ func (c *Core) acknowledged(m Message) {
 
 // agreedBy applies the quorum rule to one measure of the followers. The leader has reached own.
 func (c *Core) agreedBy(m Membership, own uint64, measure func(follower) uint64) uint64 {
-	return c.agreed(m, func(id NodeID) (uint64, bool) {
-		if id == c.cfg.ID {
-			return own, c.sure
-		}
-		f := c.lead.followers[id]
-		if !f.sure && c.uptime-f.echo > voteLifetime {
-			return 0, false // or disks that went back one by one, each repaired in turn, could add up to every voter
-		}
-		return measure(f), f.sure
-	})
+	in := func(then census) uint64 {
+		return c.agreed(m, func(id NodeID) (uint64, bool) {
+			if id == c.cfg.ID {
+				return own, c.sure
+			}
+			f, since := then.followers[id], c.lead.followers[id]
+			if !f.sure && (since.boot != f.boot || then.at-since.echo > voteLifetime) {
+				return 0, false // or disks that went back one by one, each repaired in turn, could add up to every voter
+			}
+			return measure(f), f.sure
+		})
+	}
+	return max(in(census{c.uptime, c.lead.followers}), in(c.lead.census))
 }
 
 // tally tells the library what a quorum holds and has confirmed. The library waits for our own disk itself.
@@ -286,19 +298,26 @@ func (c *Core) tally() {
 func (c *Core) reachable(f follower) bool { return f.boot != 0 && c.ticks-f.heard < minElectionTicks }
 
 func (c *Core) quorumReachable(m Membership) bool {
-	return all == c.agreedBy(m, all, func(f follower) uint64 {
-		if c.reachable(f) {
-			return all
+	return all == c.agreed(m, func(id NodeID) (uint64, bool) {
+		if id == c.cfg.ID {
+			return all, c.sure
 		}
-		return 0
+		if f := c.lead.followers[id]; c.reachable(f) {
+			return all, f.sure
+		}
+		return 0, false
 	})
 }
 
 func (c *Core) tickLeader() {
 	lead := &c.lead
 	lead.beat = true
-	if c.quorumReachable(c.members) {
+	answerTime := c.quorumTime()
+	if c.quorumReachable(c.members) || c.ticks-lead.began < uint64(answerTime/TickInterval) {
 		c.speak(pb.MsgHeartbeatResp, c.term, &pb.Message{})
+	}
+	if c.uptime-lead.census.at > max(answerTime, voteLifetime) {
+		lead.census = census{c.uptime, maps.Clone(lead.followers)}
 	}
 	if c.ticks >= lead.handOverEnds {
 		lead.successor = 0

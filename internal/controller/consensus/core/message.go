@@ -28,6 +28,7 @@ type Message struct {
 	Raft    *pb.Message `cbor:"-"`
 	Members *Membership `cbor:"4,keyasint,omitempty"` // a committed list that the receiver may lack
 	Probe   *Probe      `cbor:"11,keyasint,omitempty"`
+	Recount *Recount    `cbor:"12,keyasint,omitempty"`
 
 	// Requests to the leader.
 	Commands [][]byte    `cbor:"5,keyasint,omitempty"`
@@ -96,5 +97,5 @@ func must(b []byte, err error) []byte {
 
 // IsBeat reports whether the message only shows that its sender is there. It may overtake entries, and must not wait for them.
 func (m Message) IsBeat() bool {
-	return m.Probe != nil || m.Raft != nil && (m.Raft.GetType() == pb.MsgHeartbeat || m.Raft.GetType() == pb.MsgHeartbeatResp)
+	return m.Probe != nil || m.Recount != nil || m.Raft != nil && (m.Raft.GetType() == pb.MsgHeartbeat || m.Raft.GetType() == pb.MsgHeartbeatResp)
 }

@@ -54,6 +54,7 @@ func (p *pauses) tick(uptime time.Duration) {
 // timed is another voter's last probe.
 type timed struct {
 	Probe
+	sure                     bool
 	sent, arrived, roundTrip time.Duration
 }
 
@@ -68,7 +69,7 @@ func (c *Core) probed(uptime time.Duration, m Message) {
 	if c.speed.voters == nil {
 		c.speed.voters = map[NodeID]timed{}
 	}
-	v := timed{Probe: *m.Probe, sent: m.Sent, arrived: uptime}
+	v := timed{Probe: *m.Probe, sure: m.Sure, sent: m.Sent, arrived: uptime}
 	if v.Echo > 0 {
 		v.roundTrip = max(uptime-v.Echo, 0)
 	}
@@ -113,6 +114,23 @@ func (c *Core) commitTime() time.Duration {
 	}
 	slices.Sort(times)
 	return max(c.diskTime(), c.speed.stuck, times[len(times)/2], min(c.speed.pauses.waits[0], c.speed.pauses.waits[1]))
+}
+
+// quorumTime is how long the quickest quorum of those that are heard takes to write and answer, or 0 if there is none.
+func (c *Core) quorumTime() time.Duration {
+	spare := c.agreed(c.members, func(id NodeID) (uint64, bool) {
+		if id == c.cfg.ID {
+			return all - uint64(c.diskTime()), c.sure
+		}
+		if v, heard := c.speed.voters[id]; heard && c.overdue(v) < slowTime {
+			return all - uint64(v.roundTrip+v.Disk), v.sure
+		}
+		return 0, false
+	})
+	if spare == 0 {
+		return 0
+	}
+	return time.Duration(all - spare)
 }
 
 // yieldIfSlow hands over once another voter would have committed in under half the time for a while.
