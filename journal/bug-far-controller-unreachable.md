@@ -1,11 +1,13 @@
-# A far controller "cannot be reached"
+# A sound controller 180 ms away "cannot be reached"
 
-Still open. Found by a model tester of the fix of bug 64.
+Found by a model tester of health. 0.3.0 has it too.
 
-**How it showed.** A sound controller 180 ms away was named as unreachable, so `status --wait` failed.
+**How it showed.** `status` failed for ever, and so did the manual's `status --wait`, while that controller followed the log and answered.
 
-**Cause.** The roll call needs three round trips within 500 ms.
+**Cause.** A roll call dials anew, which takes three round trips, and gave that 500 ms.
 
-**Fix.** None yet.
+**Fix.** A member has as long to answer as to apply a commit, 1.5 s. Each is asked at its own pace, so a silent one leaves the others their second look.
 
-**Test.** `known-issues/operator/far-controller-unreachable.py`, which is expected to fail.
+**Test.** `TestACheckupReachesAMemberThatIsFarAway`.
+
+**Cost.** `status` takes 1.5 s, not 0.5, while a controller is paused or cut off.

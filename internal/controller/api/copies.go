@@ -3,42 +3,65 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
-// historyProblems asks each controller about its history. The roll call names those that do not answer.
-func (s *Server) historyProblems(ctx context.Context) (problems []string) {
-	ctx, cancel := context.WithTimeout(ctx, rollCallTimeout)
+// historyStanding is what a controller said of its history, or why it did not.
+type historyStanding struct {
+	of  *state.Controller
+	is  history.Standing
+	err error
+}
+
+func (s *Server) historyStandings(ctx context.Context) []historyStanding {
+	ctx, cancel := context.WithTimeout(ctx, consensus.LagAllowed)
 	defer cancel()
 	var controllers []*state.Controller
 	s.backend.Peek(func(st *state.State) { controllers = st.Controllers() })
-	standings, self := make([]history.Standing, len(controllers)), s.backend.Consensus().Status().ID
+	standings, self := make([]historyStanding, len(controllers)), s.backend.Consensus().Status().ID
 	var asking sync.WaitGroup
 	for i, c := range controllers {
-		if consensus.NodeID(c.Node) == self {
-			standings[i] = s.opts.History.Standing()
+		if standings[i].of = c; consensus.NodeID(c.Node) == self {
+			standings[i].is = s.opts.History.Standing()
 		} else if s.opts.HistoryAt != nil {
-			asking.Go(func() { standings[i], _ = s.opts.HistoryAt(c.APIAddr).Standing(ctx) })
+			asking.Go(func() { standings[i].is, standings[i].err = s.opts.HistoryAt(c.APIAddr).Standing(ctx) })
 		}
 	}
 	asking.Wait()
-	for i, c := range controllers {
+	return standings
+}
+
+// historyProblems leaves those that are down to the roll call. Release 0.3.0 cannot say how its history stands.
+func historyProblems(standings []historyStanding, rollCall []consensus.Peer) (problems []string) {
+	for _, h := range standings {
 		switch {
-		case standings[i] == history.Stalled:
-			problems = append(problems, fmt.Sprintf("controller %s cannot write its history: check the disk of its history folder", c.Name))
-		case standings[i] == history.Copying && len(controllers) > 1:
-			problems = append(problems, fmt.Sprintf("controller %s has yet to copy the history that it lacks from the others", c.Name))
+		case h.err != nil && answered(rollCall, h.of).Release == release.Number:
+			problems = append(problems, fmt.Sprintf("controller %s runs, but its API at %s does not answer the other controllers, which copy history there", h.of.Name, h.of.APIAddr))
+		case h.is == history.Stalled:
+			problems = append(problems, fmt.Sprintf("controller %s cannot write its history: check the disk of its history folder", h.of.Name))
+		case h.is == history.Copying && len(standings) > 1:
+			problems = append(problems, fmt.Sprintf("controller %s has yet to copy the history that it lacks from the others", h.of.Name))
 		}
 	}
 	return problems
 }
 
-// checkHistoryCopied fails while a controller has history that this one lacks. One that cannot be reached has none to give.
+// answered returns what a roll call heard of a controller.
+func answered(rollCall []consensus.Peer, c *state.Controller) consensus.Peer {
+	if i := slices.IndexFunc(rollCall, func(p consensus.Peer) bool { return p.ID == consensus.NodeID(c.Node) }); i >= 0 {
+		return rollCall[i]
+	}
+	return consensus.Peer{}
+}
+
+// checkHistoryCopied fails while a controller that runs has, or may have, history that this one lacks. One that is down has none to give.
 func (s *Server) checkHistoryCopied(ctx context.Context, member consensus.NodeID) error {
 	var other *state.Controller
 	s.backend.Peek(func(st *state.State) { other = controllerRecord(st, member) })
@@ -47,8 +70,13 @@ func (s *Server) checkHistoryCopied(ctx context.Context, member consensus.NodeID
 	}
 	ctx, cancel := context.WithTimeout(ctx, historyTime)
 	defer cancel()
-	if lacks, _ := s.opts.History.Lacks(ctx, s.opts.HistoryAt(other.APIAddr).Fetch, s.backend.Time()); lacks {
+	runs := make(chan bool, 1)
+	go func() { runs <- answered(s.backend.Consensus().RollCall(ctx), other).Reachable }()
+	switch lacks, err := s.opts.History.Lacks(ctx, s.opts.HistoryAt(other.APIAddr).Fetch, s.backend.Time()); {
+	case lacks:
 		return fail(client.CodeUnavailable, "", "controller %s has history that this one has yet to copy: try again once `palisade status` is healthy", other.Name)
+	case err != nil && <-runs:
+		return fail(client.CodeUnavailable, "", "controller %s may have history that this one lacks, and did not say (%v): mend that, or stop it to do without", other.Name, err)
 	}
 	return nil
 }

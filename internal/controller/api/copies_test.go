@@ -33,10 +33,7 @@ func TestAControllerStaysUntilItsHistoryIsCopied(t *testing.T) {
 	newcomer.Flush()
 	server := api.New(c.Backend, api.Options{History: newcomer, HistoryAt: func(addr string) history.Peer { return peers[addr] }})
 	ask := func(method, path string) *httptest.ResponseRecorder {
-		r, w := httptest.NewRequestWithContext(ctx, method, path, nil), httptest.NewRecorder()
-		r.Header.Set("Authorization", "Bearer "+c.Access.Token)
-		server.ServeHTTP(w, r)
-		return w
+		return serveAsOperator(t, c, server, method, path)
 	}
 	copying := func() bool {
 		var status client.Status
@@ -52,4 +49,35 @@ func TestAControllerStaysUntilItsHistoryIsCopied(t *testing.T) {
 	if still, got := copying(), ask(http.MethodDelete, "/v1/controllers/old"); got.Code != http.StatusNoContent || still {
 		t.Errorf("after the copy, status names it: %v; the removal gives %d %s", still, got.Code, got.Body)
 	}
+}
+
+func TestAControllerThatRunsStaysUntilItHasSaidWhatHistoryItHas(t *testing.T) {
+	c, ctx := apitest.Start(t), t.Context()
+	newcomer := must(history.Open(t.TempDir(), history.Retention{}, nil))
+	defer newcomer.Close()
+	closed := httptest.NewTLSServer(nil)
+	closed.Close()
+	addr := closed.Listener.Addr().String()
+	for name, node := range map[string]uint64{"running": uint64(c.Backend.Consensus().Status().ID), "dead": 70} {
+		record := &state.Controller{Node: node, Name: name, APIAddr: addr, HostsAddr: addr, PeerAddr: addr}
+		if refused := must(c.Submit(ctx, &state.Command{PutController: record})).Err; refused != nil {
+			t.Fatal(refused)
+		}
+	}
+	c.Peek(func(st *state.State) { newcomer.Loaded(st.Ledger().Version(), nil) })
+	newcomer.Flush()
+	server := api.New(c.Backend, api.Options{History: newcomer, HistoryAt: func(addr string) history.Peer { return history.Peer{Client: closed.Client(), Addr: addr} }})
+	if got := serveAsOperator(t, c, server, http.MethodDelete, "/v1/controllers/running"); !strings.Contains(got.Body.String(), "may have history") {
+		t.Errorf("the one that runs: %d %s", got.Code, got.Body)
+	}
+	if got := serveAsOperator(t, c, server, http.MethodDelete, "/v1/controllers/dead"); got.Code != http.StatusNoContent {
+		t.Errorf("the dead one: %d %s", got.Code, got.Body)
+	}
+}
+
+func serveAsOperator(t *testing.T, c *apitest.Cluster, server http.Handler, method, path string) *httptest.ResponseRecorder {
+	r, w := httptest.NewRequestWithContext(t.Context(), method, path, nil), httptest.NewRecorder()
+	r.Header.Set("Authorization", "Bearer "+c.Access.Token)
+	server.ServeHTTP(w, r)
+	return w
 }

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
 func TestStatusNamesOnlyTheControllersAtFault(t *testing.T) {
@@ -24,6 +26,15 @@ func TestStatusNamesOnlyTheControllersAtFault(t *testing.T) {
 		got := strings.Join(controllerProblems(st, consensus.Status{ID: 1}, []consensus.Peer{sound, c.peer}, true, c.commits), "\n")
 		if !strings.Contains(got, c.want) || (got == "") != (c.want == "") || strings.Contains(got, controllerName(st, sound.ID)) {
 			t.Errorf("with %+v, the problems are %q", c, got)
+		}
+	}
+}
+
+func TestAHistoryThatCannotBeAskedIsAProblemOnlyOfAControllerThatCouldAnswer(t *testing.T) {
+	silent := []historyStanding{{of: &state.Controller{Node: 2, Name: "c2"}, err: context.DeadlineExceeded}}
+	for its, problems := range map[string]int{release.Number: 1, "0.3.0": 0, "": 0} {
+		if got := historyProblems(silent, []consensus.Peer{{ID: 2, Reachable: its != "", Release: its}}); len(got) != problems {
+			t.Errorf("with release %q: %q", its, got)
 		}
 	}
 }

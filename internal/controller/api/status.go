@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -19,8 +18,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
-
-const rollCallTimeout = 500 * time.Millisecond
 
 func (s *Server) statusRoutes() {
 	route(s, op("get-status", "GET /v1/status", operators, "Say whether the cluster is healthy, and what holds what up"), s.status)
@@ -50,8 +47,8 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 	var rollCalled []consensus.Peer
 	var checkup sync.WaitGroup
 	checkup.Go(func() { commits, rollCalled = s.backend.Consensus().Checkup(ctx) })
-	histories := make(chan []string, 1)
-	go func() { histories <- s.historyProblems(ctx) }()
+	histories := make(chan []historyStanding, 1)
+	go func() { histories <- s.historyStandings(ctx) }()
 	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
 	err := s.read(ctx, func(*state.State) error { return nil })
 	if err != nil && client.CodeOf(err) != client.CodeUnavailable {
@@ -108,7 +105,7 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 		}
 	})
 	if out.Quorum {
-		out.Problems = append(out.Problems, <-histories...)
+		out.Problems = append(out.Problems, historyProblems(<-histories, rollCalled)...)
 	}
 	slices.Sort(out.Witnesses)
 	if out.Healthy = len(out.Problems) == 0; out.Healthy {

@@ -1,8 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/release"
@@ -10,10 +11,8 @@ import (
 )
 
 const (
-	// LagAllowed is how long a commit may take, or a member may take to apply it, in a cluster that is only busy.
+	// LagAllowed is how long a commit may take, or a member may take to apply it or to answer, in a cluster that is only busy.
 	LagAllowed = 1500 * time.Millisecond
-	// answerTime is how long a checkup gives members to answer.
-	answerTime = 500 * time.Millisecond
 	// stuckWrite is longer than a disk may take over a write, and short enough that one has shown by the end of LagAllowed.
 	stuckWrite = time.Second
 )
@@ -30,60 +29,78 @@ func (n *Node) standing(purpose lane) hello {
 // RollCall asks every member, this one included, how it stands now, and returns when all have answered or failed
 // to, or ctx ends. Status is no substitute before stopping a voter: only the leader's has Peers, and those may be
 // a timeout old. Behind counts the entries that were committed here before the call, and that a member has yet to apply.
-func (n *Node) RollCall(ctx context.Context) []Peer { return n.rollCall(ctx, n.Status().Commit) }
-
-func (n *Node) rollCall(ctx context.Context, commit uint64) []Peer {
-	members := n.Status().Members
-	answers, peers := make(chan *conn, len(members)), make([]Peer, len(members))
-	heard := func(id NodeID, said hello) {
-		reached := said.Commit
-		if said.Applied != nil {
-			reached = *said.Applied
-		}
-		peers[slices.IndexFunc(peers, func(p Peer) bool { return p.ID == id })] = Peer{
-			ID: id, Reachable: true, Sure: said.Sure, Behind: commit - min(reached, commit), Release: said.Release, DiskStuck: said.DiskStuck,
-		}
-	}
-	asked := 0
-	for i, member := range members {
-		if peers[i].ID = member.ID; member.ID == n.cfg.ID {
-			if n.Err() == nil {
-				heard(member.ID, n.standing(sideLane))
-			}
-			continue
-		}
-		asked++
-		go func() { // the hello holds the answer, and dial gives up by itself
-			c, err := n.transport.dial(member.ID, sideLane)
-			if err == nil {
-				c.close()
-			}
-			answers <- c
-		}()
-	}
-	for ; asked > 0 && ctx.Err() == nil; asked-- {
-		select {
-		case <-ctx.Done():
-		case c := <-answers:
-			if c != nil {
-				heard(c.peer, c.said)
-			}
-		}
-	}
-	return peers
+func (n *Node) RollCall(ctx context.Context) []Peer {
+	commit := n.Status().Commit
+	return n.eachMember(func(id NodeID) Peer { return peerOf(id, n.ask(ctx, id), commit) })
 }
 
 // Checkup is a roll call that follows a commit. A member is Behind only if it has not applied that within LagAllowed.
+// Each is asked at its own pace, so a silent one costs the others no second look.
 func (n *Node) Checkup(ctx context.Context) (commits bool, peers []Peer) {
 	began := time.Now()
-	commits = n.Commits(ctx)
-	for commit := n.Status().Commit; ; {
-		round, cancel := context.WithTimeout(ctx, answerTime)
-		peers = n.rollCall(round, commit)
-		if cancel(); !slices.ContainsFunc(peers, func(p Peer) bool { return p.Behind > 0 }) || !rest(ctx, began) {
-			return commits, peers
-		}
+	committed := sync.OnceValues(func() (bool, uint64) { return n.Commits(ctx), n.Status().Commit })
+	go committed()
+	look := func(id NodeID) *hello {
+		ctx, cancel := context.WithTimeout(ctx, LagAllowed)
+		defer cancel()
+		return n.ask(ctx, id)
 	}
+	peers = n.eachMember(func(id NodeID) Peer {
+		said := look(id)
+		commits, commit := committed()
+		if said != nil && (!commits || peerOf(id, said, commit).Behind > 0) { // that answer is older than the wait
+			said = look(id)
+		}
+		for peerOf(id, said, commit).Behind > 0 && rest(ctx, began) {
+			said = look(id)
+		}
+		return peerOf(id, said, commit)
+	})
+	commits, _ = committed()
+	return commits, peers
+}
+
+func (n *Node) eachMember(find func(NodeID) Peer) []Peer {
+	members := n.Status().Members
+	peers := make([]Peer, len(members))
+	var asking sync.WaitGroup
+	for i, member := range members {
+		asking.Go(func() { peers[i] = find(member.ID) })
+	}
+	asking.Wait()
+	return peers
+}
+
+// ask returns how a member says that it stands, or nil if it does not answer before ctx ends. That takes three round trips.
+func (n *Node) ask(ctx context.Context, id NodeID) *hello {
+	if id == n.cfg.ID {
+		if n.Err() != nil {
+			return nil
+		}
+		return new(n.standing(sideLane))
+	}
+	answer := make(chan *hello, 1)
+	go func() { // dial gives up by itself
+		defer close(answer)
+		if c, err := n.transport.dial(id, sideLane); err == nil {
+			c.close()
+			answer <- &c.said
+		}
+	}()
+	select {
+	case <-ctx.Done():
+		return nil
+	case said := <-answer:
+		return said
+	}
+}
+
+func peerOf(id NodeID, said *hello, commit uint64) Peer {
+	if said == nil {
+		return Peer{ID: id}
+	}
+	reached := *cmp.Or(said.Applied, &said.Commit)
+	return Peer{ID: id, Reachable: true, Sure: said.Sure, Behind: commit - min(reached, commit), Release: said.Release, DiskStuck: said.DiskStuck}
 }
 
 // Commits reports whether entries commit and reach this replica's disk. It waits up to LagAllowed for one.
