@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -14,8 +15,13 @@ import (
 // reviseLoop has the leader log that this release's rules hold, once every controller says that it runs this release.
 func (c *controller) reviseLoop(ctx context.Context) {
 	other := func(p consensus.Peer) bool { return p.Release != release.Number }
-	for pause.For(ctx, timing.Retry) == nil && !c.submissions.revised.Load() {
-		if c.log.Status().Leader == c.Node.ID && !slices.ContainsFunc(c.log.RollCall(ctx), other) {
+	for gap := timing.Retry; pause.For(ctx, gap) == nil && !c.submissions.revised.Load(); {
+		switch {
+		case c.log.Status().Leader != c.Node.ID:
+			gap = timing.Retry
+		case slices.ContainsFunc(c.log.RollCall(ctx), other):
+			gap = min(2*gap, time.Second) // each roll call makes new connections
+		default:
 			_, _ = c.Submit(ctx, &state.Command{Revise: true}) // else next time
 		}
 	}
