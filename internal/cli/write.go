@@ -20,7 +20,7 @@ import (
 func writeCommand(use, short string, run func(s *Session, args []string) error) *cobra.Command {
 	cmd := Command(use, short, run)
 	cmd.Flags().Bool("no-wait", false, "return once the change is committed; \"palisade wait\" waits for it later")
-	cmd.Flags().String("idempotency-key", "", "makes it safe to run the command again")
+	cmd.Flags().String("idempotency-key", "", "makes it safe to run the command again, for three minutes or more")
 	timeoutFlag(cmd)
 	return cmd
 }
