@@ -12,4 +12,4 @@ Found by a model tester of the fixes of the history. It came with the fix of bug
 
 **Cost.** After a start with room, the others read their copies of what is thinned here, and `status` waits for that. While one of them is down, this repeats every 3 s. A merge holds two segments in memory. No format changes.
 
-**Not changed.** A controller that is still short of room does not refuse a removal for what it cannot hold. Files that went whole, on a disk too full to thin, are copied back only after a restart.
+**Not changed.** A controller that is still short of room does not refuse a removal for what it cannot hold.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -43,7 +44,32 @@ func (s *Store) rewrite(sources []span, want *span) (span, error) {
 		defer file.Close()
 		frames = append(frames, source.frames(file))
 	}
-	made, err := s.copySegment("rewritten.part", bufio.NewReader(io.MultiReader(frames...)), want)
+	return s.rewriteFrom(bufio.NewReader(io.MultiReader(frames...)), sources, want)
+}
+
+// rewriteInPlace is rewrite for a disk with no room for a copy. The sources' files go first, so a crash leaves a gap.
+func (s *Store) rewriteInPlace(sources []span, want *span) (span, error) {
+	var frames bytes.Buffer
+	for _, source := range sources {
+		file, err := s.openChecked(&source)
+		if err != nil {
+			return span{}, err
+		}
+		_, err = frames.ReadFrom(source.frames(file))
+		if _ = file.Close(); err != nil {
+			return span{}, err
+		}
+	}
+	for _, source := range sources {
+		if err := os.Remove(source.path(s.dir)); err != nil {
+			return span{}, err
+		}
+	}
+	return s.rewriteFrom(&frames, sources, want)
+}
+
+func (s *Store) rewriteFrom(frames io.Reader, sources []span, want *span) (span, error) {
+	made, err := s.copySegment("rewritten.part", frames, want)
 	if err != nil {
 		return span{}, err
 	}

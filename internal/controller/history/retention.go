@@ -3,6 +3,8 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"syscall"
@@ -87,11 +89,9 @@ func (s *Store) makeRoom() bool {
 		if err != nil {
 			s.log.Error("cannot thin a file of the history", "file", sealed[i].path(s.dir), "error", err)
 		}
-		if !diskFull(err) {
-			return err == nil
-		}
+		return err == nil
 	}
-	if len(sealed) > 0 { // no tenant has anything to give up, or there is no room even to thin
+	if len(sealed) > 0 { // no tenant has anything to give up
 		s.mu.Lock()
 		defer s.unlock()
 		s.removeOldest()
@@ -154,6 +154,9 @@ func (s *Store) thin(sealed []span, losers []id.Tenant) error {
 	slices.SortStableFunc(lacks, func(a, b lack) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	want.lacks = slices.CompactFunc(lacks, func(a, b lack) bool { return a.Tenant == b.Tenant })
 	_, err := s.rewrite(sources, &want)
+	if diskFull(err) {
+		_, err = s.rewriteInPlace(sources, &want)
+	}
 	s.thinnings.Add(1)
 	return err
 }
@@ -164,7 +167,7 @@ func (s *Store) removeOldest() {
 }
 
 func (s *Store) remove(segment *span) {
-	if err := os.Remove(segment.path(s.dir)); err != nil {
+	if err := os.Remove(segment.path(s.dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.log.Error("cannot prune the history", "error", err)
 	}
 	s.forget(segment)
