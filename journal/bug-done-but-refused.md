@@ -8,6 +8,6 @@ Bug 67. Found by model testers of the store, the clients and the libraries.
 
 **Fix.** A success whose answer cannot be built is `already_applied`, as is a replay whose tenant's name has passed to another. A change of members that times out is in doubt. A removal logs that it has begun, so that its retry knows the missing controller for its own work, and forgetting a record twice succeeds. The commands read nothing first. The client's part is in [the entry on keys](bug-keys-forgotten.md).
 
-**Test.** `TestASuccessIsNotRepeatedAsARefusal`, `TestARemovalThatBrokeOffIsNotCalledRefused`, `TestAReplayIsAboutTheTenantThatHadTheName` and `TestACommandCanRunAgainUnderItsKey`. The timeout has no Go test: it takes a paused controller and 10 s.
+**Test.** `TestASuccessIsNotRepeatedAsARefusal`, `TestARemovalThatBrokeOffIsNotCalledRefused`, `TestAReplayIsAboutTheTenantThatHadTheName`, `TestACommandCanRunAgainUnderItsKey` and `TestAChangeOfMembersThatTimesOutIsInDoubt`.
 
 **Cost.** One more command for each removal of a controller. The retry of a token's creation whose secret is lost answers `already_applied`, where it answered `conflict`.
