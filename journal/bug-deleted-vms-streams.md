@@ -12,4 +12,4 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 
 **Cost.** One more pinned map, of at most two million ports, and one more search for each free port that a new flow considers. In a protocol with no ports, another tenant cannot reach that peer meanwhile.
 
-**Left.** A running VM that pushes out more live records in 3 minutes than it is promised gets no rest for the further ports, since that memory must have a bound.
+**Later.** A busy VM got no rest for further ports, until [tenants had private ones](bug-busy-vms-streams-go-to-another-tenant.md).

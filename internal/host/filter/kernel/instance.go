@@ -155,6 +155,7 @@ func (in *instance) open(host id.Host) error {
 	if err := in.rooms.sweeper.open(in); err != nil {
 		return err
 	}
+	in.rooms.shares = shares{nat: &in.nat, ticks: in.ticks}
 	return in.rooms.open(slots)
 }
 

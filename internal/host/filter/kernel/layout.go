@@ -176,8 +176,8 @@ type roomHeader struct {
 	// askedUntil is the same for the next hops that it has had the host ask for, and askedFor has the latest of those.
 	askedUntil uint64
 	askedFor   [64]policy.Addr
-	// restingUntil is the same for the ports that it has left at rest.
-	restingUntil uint64
+	// mappedUntil is the same for the flows that it has had masqueraded.
+	mappedUntil uint64
 }
 
 const dropReasons = 32

@@ -21,8 +21,48 @@ import (
 // natAlias stands for all masqueraded VMs between the host's rules and the gate.
 const natAlias policy.Addr = 169<<24 | 254<<16 | 1<<8 | 2
 
-// VMs get these ports and echo identifiers, which are below those that Linux gives to sockets.
-const firstNATPort, lastNATPort = 1 << 14, 1<<15 - 1
+// A portRange includes both of its ends. It is of echo identifiers too.
+type portRange struct{ first, last uint16 }
+
+func (r portRange) has(port any) bpf.Cond { return all(ge(port, r.first), le(port, r.last)) }
+
+const sharedCount, privateCount = 1 << 14, 1 << 12
+
+// VMs get ports on both sides of those that Linux gives to sockets. Three things hold of them:
+//
+//   - A port that one tenant has used towards a service goes to no other until it has rested. Nothing is ever evicted from its rest.
+//   - Each tenant has private ports, which no other may take towards any service.
+//   - What a tenant has at rest is bounded by refusing it further shared ports, so it harms only itself.
+var (
+	sharedPorts  = portRange{1 << 14, 1<<14 + sharedCount - 1}
+	privatePorts = portRange{1<<16 - privateCount, 1<<16 - 1}
+	natPorts     = []portRange{sharedPorts, privatePorts}
+	// otherPorts are those between.
+	otherPorts = portRange{sharedPorts.last + 1, privatePorts.first - 1}
+)
+
+// Private ports are dealt in blocks of this many.
+const blockSize = 8
+
+// portShare is what a tenant has on this host.
+type portShare struct {
+	// allowance is how many entries it may have at rest, and still take a shared port that is free.
+	allowance uint64
+	// blocks has the first ports of count blocks, and then zeros.
+	count  uint32
+	_      uint32
+	blocks [16]uint16
+}
+
+// portRest is the rest of a private port towards all peers.
+type portRest struct {
+	tenant id.Tenant
+	seen   uint32
+}
+
+type portRests [privateCount]portRest
+
+const restTicks = flow.DatagramIdle >> tickShift
 
 // What the first byte of a frame's source MAC address says at the gate.
 const (
@@ -50,6 +90,10 @@ type (
 		bits  uint32
 		place natPlace
 	}
+	tenantRef struct {
+		bits   uint32
+		tenant id.Tenant
+	}
 	// mappingKey is a flow as the outside sees it. An echo has no service, and a protocol with no ports has neither number.
 	mappingKey struct {
 		bits                 uint32
@@ -59,7 +103,7 @@ type (
 	}
 )
 
-const placeKeyBits, mappingKeyBits = 32, 96
+const placeKeyBits, tenantRefBits, mappingKeyBits = 32, 32, 96
 
 type mapping struct {
 	receiver
@@ -67,7 +111,8 @@ type mapping struct {
 	place  natPlace
 	seen   uint32 // in ticks
 	caller uint16
-	_      uint16
+	// heard is one once anything has come back.
+	heard uint16
 	// These are of TCP, and say when the port is free. Each is zero or one.
 	answered, sentFIN, gotFIN, reset uint8
 	// closedAt is of the VM's FIN.
@@ -121,9 +166,6 @@ type pieceNote struct {
 // noteLife is short, since a sender soon uses a datagram's identifier again.
 const noteLife = 2 * time.Second
 
-// maxResting bounds what peers can keep at rest by sending on, to about 300 MB.
-const maxResting = 1 << 21
-
 // natMaps are pinned with the rest, but an instance that release 0.3.0 began has none yet.
 type natMaps struct {
 	Mappings *ebpf.Map `ebpf:"nat_mappings"`
@@ -133,6 +175,10 @@ type natMaps struct {
 	Notes    *ebpf.Map `ebpf:"nat_notes"`
 	// Resting has the mappings that have lost their places, and name no VM. They hold their ports until the peer has fallen silent.
 	Resting *ebpf.Map `ebpf:"nat_resting"`
+	// Charges counts those for each tenant.
+	Charges *ebpf.Map `ebpf:"nat_charges"`
+	Shares  *ebpf.Map `ebpf:"nat_shares"`
+	Private *ebpf.Map `ebpf:"nat_private"`
 }
 
 func (m *natMaps) open(in *instance) error {
@@ -146,15 +192,17 @@ func (m *natMaps) open(in *instance) error {
 		"nat_locks":    arraySpec[natLocks]("", 0),
 		"nat_notes":    {Type: ebpf.LRUHash, KeySize: 8, ValueSize: sizeOf[pieceNote](), MaxEntries: 1 << 13},
 		"nat_resting":  trie(sizeOf[mappingKey](), sizeOf[mapping]()),
+		"nat_charges":  trie(sizeOf[tenantRef](), sizeOf[uint64]()),
+		"nat_shares":   trie(sizeOf[tenantRef](), sizeOf[portShare]()),
+		"nat_private":  arraySpec[portRests]("", 0),
 	}
-	specs["nat_resting"].MaxEntries = maxResting
 	for name, spec := range specs {
 		spec.Name, spec.Pinning = name, ebpf.PinByName
 	}
 	if err := (&ebpf.CollectionSpec{Maps: specs}).LoadAndAssign(m, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: in.dir}}); err != nil {
 		return err
 	}
-	for _, each := range []*ebpf.Map{m.Mappings, m.Places, m.Settings, m.Locks, m.Notes, m.Resting} {
+	for _, each := range []*ebpf.Map{m.Mappings, m.Places, m.Settings, m.Locks, m.Notes, m.Resting, m.Charges, m.Shares, m.Private} {
 		in.closers = append(in.closers, func() { each.Close() })
 	}
 	return nil

@@ -166,17 +166,17 @@ func TestAVMShadowsNoSocketOfItsHosts(t *testing.T) {
 	s := newSite(t)
 	monitor, own := s.udp(s.world), s.udpAt(s.neighbour, 161)
 	services := []*net.UDPConn{s.udpAt(s.host(), 161)}
-	for port := firstNATPort; port < firstNATPort+64; port++ {
+	for port := int(sharedPorts.first); port < int(sharedPorts.first)+64; port++ {
 		services = append(services, s.udpAt(s.host(), port))
 	}
 	taken := map[int]bool{s.call(own, monitor).Port: true}
 	for port := range 2000 {
-		c := s.udpAt(s.neighbour, firstNATPort+port)
+		c := s.udpAt(s.neighbour, int(sharedPorts.first)+port)
 		taken[s.call(c, monitor).Port] = true
 		c.Close()
 	}
 	for port := range taken {
-		if port < firstNATPort+64 || port > lastNATPort {
+		if port < int(sharedPorts.first)+64 || port > int(sharedPorts.last) {
 			t.Errorf("the VM was given port %d", port)
 		}
 	}
@@ -229,8 +229,17 @@ func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
 	if n := floodTo(flow.MinRoom, 5*flow.MinRoom); n > 2*flow.MinRoom {
 		t.Errorf("%d flows are mapped for a VM whose room has %d places", n, 2*flow.MinRoom)
 	}
-	if n, most := entries(t, s.h1.instance.nat.Resting), 1+int(flow.MinRoom*(flow.DatagramIdle+s.Now().Sub(began))/flow.DatagramIdle); n > most {
-		t.Errorf("%d ports are at rest, and the VM may have left %d", n, most)
+	// The places are the VM's own. Of what it shares with its neighbours it holds, in use or at rest, no more than it has records.
+	shared := 0
+	for _, m := range []*ebpf.Map{s.h1.instance.nat.Mappings, s.h1.instance.nat.Resting} {
+		for k := range s.allHolders(m) {
+			if binary.BigEndian.Uint16(k.port[:]) < privatePorts.first {
+				shared++
+			}
+		}
+	}
+	if most := 3 + int(flow.MinRoom*(flow.DatagramIdle+s.Now().Sub(began))/flow.DatagramIdle); shared > most {
+		t.Errorf("%d shared ports are held, and the VM may have %d", shared, most)
 	}
 	refused := func(want uint64, when string) {
 		if drops, err := s.h1.Drops(1); err != nil || drops.From[packet.FlowLimit] != want {
@@ -272,10 +281,10 @@ func TestTenantsShareThePortsToOneService(t *testing.T) {
 				t.Fatalf("tenant %d finds no port", tenant)
 			}
 		}
-		for i := range lastNATPort - firstNATPort + 1 {
+		for i := range sharedCount {
 			send(1+i, endOf(resolver), "")
 		}
-		if s.Settle(); tenant == 2 && s.h1.mappings() > 1+(lastNATPort-firstNATPort+1)/2 {
+		if s.Settle(); tenant == 2 && s.h1.mappings() > 1+sharedCount/2+mostPrivate {
 			t.Errorf("one tenant has %d of the ports", s.h1.mappings()-1)
 		}
 		if s.arrives(resolver, first, seen, 1, patience) == nil {
@@ -336,7 +345,7 @@ func TestEveryAllowedPacketIsMasqueraded(t *testing.T) {
 	}
 	exchange(s.neighbour, packet.Header{Proto: gre}, "a VM's tunnel", true)
 	exchange(s.host(), packet.Header{Proto: gre}, "the host's tunnel", true)
-	exchange(s.host(), packet.Header{Proto: packet.ICMP, Type: packet.EchoRequest, EchoID: firstNATPort}, "the host's echo", true)
+	exchange(s.host(), packet.Header{Proto: packet.ICMP, Type: packet.EchoRequest, EchoID: sharedPorts.first}, "the host's echo", true)
 
 	// The outside hears the VM's errors and the host's as if about what it sent.
 	for want, size := range map[error]int{unix.ECONNREFUSED: 1, unix.EMSGSIZE: 1472} {

@@ -219,6 +219,6 @@ func TestTheHostsEchoesTakeNoIdentifierOfAVMs(t *testing.T) {
 			}
 		}
 	}
-	ping(s.host(), 500, firstNATPort)
+	ping(s.host(), 500, sharedPorts.first)
 	ping(s.neighbour, 500, 1)
 }

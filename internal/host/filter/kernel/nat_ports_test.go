@@ -3,6 +3,7 @@ package kernel
 import (
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"net/netip"
 	"sync"
@@ -43,13 +44,17 @@ func (s *site) flood(tenant id.Tenant, to netip.AddrPort, flows int) {
 
 // holders returns the tenants that have a service's ports.
 func (s *site) holders(m *ebpf.Map, service netip.AddrPort) map[mappingKey]id.Tenant {
+	held := s.allHolders(m)
+	maps.DeleteFunc(held, func(k mappingKey, _ id.Tenant) bool { return k.service != [2]byte(portBytes(service.Port())) })
+	return held
+}
+
+func (s *site) allHolders(m *ebpf.Map) map[mappingKey]id.Tenant {
 	var k mappingKey
 	var v mapping
 	held, each := map[mappingKey]id.Tenant{}, m.Iterate()
 	for each.Next(unsafe.Pointer(&k), unsafe.Pointer(&v)) {
-		if k.service == [2]byte(portBytes(service.Port())) {
-			held[k] = v.tenant
-		}
+		held[k] = v.tenant
 	}
 	must(s, each.Err())
 	return held

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"math"
 	"math/bits"
 	"net"
 	"slices"
@@ -96,7 +95,9 @@ func (r *natRules) steerRules(kinds []flowShape) (rules []rule) {
 			rules = append(rules, steps(s.is, s.key.in(receivedSet), accept))
 		}
 		if s.port != nil && !r.takingOver {
-			rules = append(rules, steps(s.is, s.port.within(portBytes(firstNATPort), portBytes(lastNATPort)), goTo("steer")))
+			for _, ports := range natPorts {
+				rules = append(rules, steps(s.is, s.port.within(ports), goTo("steer")))
+			}
 		}
 		if listed := steps(s.is, s.key.in(listedSet)); s.isTCP {
 			rules = append(rules, steps(listed, s.key.in(hostsSet), accept), steps(listed, s.keyAt(inIP(dstAt, 4)).in(besideSet), accept), steps(listed, goTo("take")))
@@ -114,8 +115,8 @@ func stepAsideRules() []rule {
 	return []rule{
 		// Tracking must see the answers too.
 		steps(meta(expr.MetaKeyIIF).isNot(native(0)...), accept), steps(leavesByGate, accept), steps(addressKind.isNot(native(unix.RTN_UNICAST)...), accept),
-		steps(tcp.is, tcp.key.in(listedSet), moveToPort(firstUnprivileged, firstNATPort-1)),
-		steps(echo.is, echo.port.within(portBytes(firstNATPort), portBytes(lastNATPort)), moveToPort(lastNATPort+1, math.MaxUint16)),
+		steps(tcp.is, tcp.key.in(listedSet), moveToPort(portRange{firstUnprivileged, sharedPorts.first - 1})),
+		steps(echo.is, echo.port.within(sharedPorts), moveToPort(otherPorts)), steps(echo.is, echo.port.within(privatePorts), moveToPort(otherPorts)),
 	}
 }
 

@@ -43,8 +43,8 @@ func (v value) isNot(data ...byte) rule {
 	return rule{v(reg), &expr.Cmp{Op: expr.CmpOpNeq, Register: reg, Data: data}}
 }
 
-func (v value) within(first, last []byte) rule {
-	return rule{v(reg), &expr.Range{Op: expr.CmpOpEq, Register: reg, FromData: first, ToData: last}}
+func (v value) within(r portRange) rule {
+	return rule{v(reg), &expr.Range{Op: expr.CmpOpEq, Register: reg, FromData: portBytes(r.first), ToData: portBytes(r.last)}}
 }
 
 func (v value) masked(mask []byte, op expr.CmpOp, data []byte) rule {
@@ -92,9 +92,9 @@ func setIPAddr(offset uint32, to policy.Addr) rule {
 }
 
 // moveToPort has the host's tracking give a flow another source port, or an echo another identifier.
-func moveToPort(first, last uint16) rule {
+func moveToPort(r portRange) rule {
 	return rule{
-		literal(portBytes(first)...)(reg), literal(portBytes(last)...)(reg + 1),
+		literal(portBytes(r.first)...)(reg), literal(portBytes(r.last)...)(reg + 1),
 		&expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegProtoMin: reg, RegProtoMax: reg + 1, Random: true},
 	}
 }

@@ -71,12 +71,17 @@ func (f *Filter) openOutside() error {
 // reservePorts keeps the host's sockets from being given the VMs' ports, however wide its own range is.
 func reservePorts() error {
 	const path = "/proc/sys/net/ipv4/ip_local_reserved_ports"
-	ours := fmt.Appendf(nil, "%d-%d", firstNATPort, lastNATPort)
 	reserved, err := os.ReadFile(path)
-	if err != nil || bytes.Contains(reserved, ours) {
+	wanted := bytes.TrimSpace(reserved)
+	for _, r := range natPorts {
+		if ours := fmt.Appendf(nil, "%d-%d", r.first, r.last); !bytes.Contains(reserved, ours) {
+			wanted = slices.Concat(ours, []byte(","), wanted)
+		}
+	}
+	if err != nil || bytes.Equal(wanted, bytes.TrimSpace(reserved)) {
 		return err
 	}
-	return os.WriteFile(path, bytes.TrimSuffix(slices.Concat(ours, []byte(","), bytes.TrimSpace(reserved)), []byte(",")), 0)
+	return os.WriteFile(path, bytes.TrimSuffix(wanted, []byte(",")), 0)
 }
 
 // routeVMs leads each address that is or stands for a VM of this host to the gate, and no other.

@@ -108,7 +108,7 @@ func (g *gateProgram) masquerade() *uint64 {
 			g.setAddr(&quoted.dst, quoted, natAlias)
 			g.Return(markMapped)
 		})
-		g.ReturnIf(either(lt(&g.key.port, firstNATPort), gt(&g.key.port, lastNATPort)), markListed)
+		g.ReturnIf(not(either(sharedPorts.has(&g.key.port), privatePorts.has(&g.key.port))), markListed)
 		g.Return(markMapped)
 	})
 }
@@ -138,9 +138,7 @@ func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 				g.note(m, &m.gotFIN)
 				g.setPort(portAt, &g.key.port, &m.caller)
 			})
-			g.If(all(aliased, eq(&to.vm, 0)), func() {
-				bpf.IfFound(b, nat.Resting, &g.key, func(m *mapping) { g.Set(&m.seen, shr(&g.now, tickShift)) })
-			})
+			g.If(all(aliased, eq(&to.vm, 0)), g.prolongRest)
 			g.If(all(aliased, ne(&g.more, 0)), func() {
 				g.Set(&note.time, &g.now)
 				g.If(ne(g.Put(nat.Notes, datagram, note), 0), g.Abort)

@@ -28,7 +28,8 @@ type gateState struct {
 	// opening is of the packet, if that is a SYN.
 	opening tcpPosition
 	// route, once it has been looked up, has the device and the next hop.
-	route routeQuery
+	route  routeQuery
+	choice portChoice
 }
 
 func newGateProgram(b *bpf.Builder, m *kernelMaps, nat *natMaps) *gateProgram {
@@ -43,9 +44,11 @@ func (g *gateProgram) ifMapped(k *mappingKey, then func(*mapping)) {
 	bpf.IfFound(g.Builder, g.nat.Mappings, k, then)
 }
 
-func (g *gateProgram) idle(m *mapping) bpf.Expr {
-	return and(sub(add(shr(&g.now, tickShift), lag), &m.seen), math.MaxUint32)
+func (g *gateProgram) since(tick *uint32) bpf.Expr {
+	return and(sub(add(shr(&g.now, tickShift), lag), tick), math.MaxUint32)
 }
+
+func (g *gateProgram) idle(m *mapping) bpf.Expr { return g.since(&m.seen) }
 
 func isConnection(m *mapping) bpf.Cond {
 	return all(ne(&m.answered, 0), eq(or(&m.reset, and(&m.sentFIN, &m.gotFIN)), 0))
@@ -53,7 +56,7 @@ func isConnection(m *mapping) bpf.Cond {
 
 // holdsPort says whether a mapping keeps others from its port. Until one takes that, it works for as long as its record lives.
 func (g *gateProgram) holdsPort(m *mapping) bpf.Cond {
-	return either(lt(g.idle(m), lag+flow.DatagramIdle>>tickShift), all(isConnection(m), lt(g.idle(m), lag+flow.ConnectionIdle>>tickShift)))
+	return either(lt(g.idle(m), lag+restTicks), all(isConnection(m), lt(g.idle(m), lag+flow.ConnectionIdle>>tickShift)))
 }
 
 // locked runs body, which must neither return nor abort, unless the lock cannot be had.
@@ -81,9 +84,8 @@ func (g *gateProgram) placeLock() bpf.Expr {
 func portLock(k *mappingKey) bpf.Expr { return or(lockClasses, and(&k.port, lockClasses-1)) }
 
 // vacate removes the place's mapping, and gives one if it has none left. The caller has the place's lock.
-// Unless rests is zero, a port that was held stays so, since the peer may go on sending to it.
-func (g *gateProgram) vacate(rests any) *uint64 {
-	return g.Call("vacate", func(params []*uint64) {
+func (g *gateProgram) vacate() *uint64 {
+	return g.function("vacate", func() {
 		old, left := bpf.New[mappingKey](g.Builder), g.Var(0)
 		bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(k *mappingKey) {
 			bpf.Copy(g.Builder, old, k)
@@ -91,24 +93,17 @@ func (g *gateProgram) vacate(rests any) *uint64 {
 		})
 		g.ReturnIf(eq(left, 0), 1)
 		g.locked(portLock(old), func() {
+			g.Set(left, 0)
 			g.ifMapped(old, func(m *mapping) {
 				g.If(eq(&m.place, &g.at.place), func() {
-					g.If(all(ne(params[0], 0), g.holdsPort(m)), func() {
-						ended := bpf.New[mapping](g.Builder)
-						bpf.Copy(g.Builder, ended, m)
-						g.Set(&ended.vm, 0)
-						g.Set(&ended.answered, 0)
-						g.Set(&ended.seen, shr(&g.now, tickShift))
-						g.Put(g.nat.Resting, old, ended)
-					})
-					g.Delete(g.nat.Mappings, old)
+					g.If(g.holdsPort(m), func() { g.Set(left, xor(g.rest(old, m), 1)) })
+					g.If(eq(left, 0), func() { g.Delete(g.nat.Mappings, old) })
 				})
 			})
-			g.Delete(g.nat.Places, &g.at)
-			g.Set(left, 0)
+			g.If(eq(left, 0), func() { g.Delete(g.nat.Places, &g.at) })
 		})
 		g.Return(xor(left, 1))
-	}, rests)
+	})
 }
 
 // recall gives one, and sets the key's port, if the flow has a mapping.
@@ -131,6 +126,9 @@ func (g *gateProgram) recall() *uint64 {
 // note keeps a mapping up to date with a packet. Most write nothing.
 func (g *gateProgram) note(m *mapping, ownFIN *uint8) {
 	g.SetIf(ne(g.idle(m), lag), &m.seen, shr(&g.now, tickShift))
+	if ownFIN == &m.gotFIN {
+		g.SetIf(eq(&m.heard, 0), &m.heard, 1)
+	}
 	g.If(g.is(packet.TCP), func() {
 		if ownFIN == &m.gotFIN {
 			g.SetIf(eq(&m.answered, 0), &m.answered, 1)
@@ -155,26 +153,20 @@ func (g *gateProgram) addMapping(hasPort bpf.Cond) *uint64 {
 		g.Set(&g.own.tenant, &room.tenant)
 		g.Set(&g.own.place, &g.at.place)
 		g.Set(&g.own.seen, shr(&g.now, tickShift))
+		g.Set(&g.own.heard, 0)
 		g.Set(as[uint32](&g.own.answered), 0)
 		// The host's rules keep a listed flow for DatagramIdle whatever becomes of its place, so in that time a VM may open as many as it has records.
 		g.If(not(hasPort), func() {
 			g.ReturnIf(g.overspends(&room.listedUntil, flow.DatagramIdle, bpf.Div(flow.DatagramIdle, &room.records)), 0)
 		})
-		// In that time it may leave as many ports at rest, too.
-		old, rests := bpf.New[mappingKey](g.Builder), g.Var(0)
-		bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(k *mappingKey) {
-			bpf.Copy(g.Builder, old, k)
-			g.ifMapped(old, func(m *mapping) { g.SetIf(all(eq(&m.place, &g.at.place), g.holdsPort(m)), rests, 1) })
-		})
-		g.If(ne(rests, 0), func() {
-			g.SetIf(g.overspends(&room.restingUntil, flow.DatagramIdle, bpf.Div(flow.DatagramIdle, &room.records)), rests, 0)
-		})
+		g.Set(&g.choice.thrifty, 0)
+		g.SetIf(g.overspends(&room.mappedUntil, flow.DatagramIdle, bpf.Div(flow.DatagramIdle, &room.records)), &g.choice.thrifty, 1)
 		g.If(g.is(packet.TCP), func() { g.readPosition(&g.opening) })
 		done := g.Var(0)
 		g.locked(g.placeLock(), func() {
 			g.Set(done, g.recall()) // Another CPU may have had the flow's first packet.
 			g.If(eq(done, 0), func() {
-				g.If(ne(g.vacate(rests), 0), func() {
+				g.If(ne(g.vacate(), 0), func() {
 					g.If(hasPort, func() { g.Set(done, g.choosePort()) }, func() {
 						g.Set(&g.key.port, 0)
 						g.Set(done, g.take(math.MaxUint32))

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"math"
+	"time"
 
 	"github.com/cilium/ebpf/asm"
 
@@ -9,54 +10,106 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
-// The ports to one service of one peer are shared in groups. A tenant takes a free port only while it has fewer of the
-// group than are free, so it gets half of what the others leave. Beyond that it reuses what it has left idle longest, and never another's.
+// The shared ports to one service of one peer are in groups. A tenant takes a free one only while it has fewer of the group than
+// are free, so it gets half of what the others leave. Then it takes its private ports, and then reuses what it has left idle longest.
 const (
 	groupSize = 32
-	// Groups and tenants are of classes, and a group's last ports are for its own class. So a few tenants cannot fill all groups.
-	portClasses, lastPorts = 16, 2
-	// A new flow draws the first number of groups before it reuses a port, the second before it draws only from its class, and the third before it is refused.
-	groupsToReuse, groupsToNarrow, groupsToRefuse = 3, 8, 16
+	// A new flow draws the first number of groups before it looks further, and the second before it is refused.
+	groupsToReuse, groupsToRefuse = 3, 16
+	// A flow is taken to wait for its first answer for this long, unless its tenant has so many ports in the group that it must be flooding.
+	answerWait, flooding = 2 * time.Second, 2
+	// A thrifty VM reuses a port of its own that is idle for this long, before it takes a shared one.
+	settled = 10 * time.Second
 )
+
+// portChoice is how far choosePort has come.
+type portChoice struct {
+	// thrifty is one if the VM opens more flows than it has records for. It starts with the private ports, which cost its allowance nothing.
+	thrifty uint64
+	// reusable, unless it is zero, is the best port so far of those that the tenant holds, with how long it is idle and its VM.
+	reusable, idle, vm uint64
+}
 
 // choosePort is addMapping, for a place that is locked and vacant.
 func (g *gateProgram) choosePort() *uint64 {
-	const classBits = (portClasses - 1) * groupSize
 	return g.function("choose_port", func() {
-		longest, reusable, allOwn := g.Var(0), g.Var(0), g.Var(0)
-		class := g.Var(and(mul(&g.own.tenant, groupSize), classBits))
+		s, allOwn, noPrivate := &g.choice, g.Var(0), g.Var(0)
+		forget := func() {
+			g.Set(&s.reusable, 0)
+			g.Set(&s.idle, 0)
+			g.Set(noPrivate, 0)
+		}
+		reuseIf := func(c bpf.Cond) {
+			g.If(all(ne(noPrivate, 0), ne(&s.reusable, 0), c), func() {
+				g.Set(&g.key.port, &s.reusable)
+				g.ReturnIf(ne(g.take(&s.idle), 0), 1)
+				forget() // Another CPU was first.
+			})
+		}
+		forget()
 		g.Loop(groupsToRefuse, func(drawn *uint64) {
-			random := g.Helper(asm.FnGetPrandomU32)
-			first := g.Var(add(firstNATPort, and(random, lastNATPort-firstNATPort)))
-			g.SetIf(ge(drawn, groupsToNarrow), first, or(and(first, math.MaxUint16&^classBits), class))
+			g.If(all(eq(noPrivate, 0), either(ne(&s.thrifty, 0), ge(drawn, groupsToReuse))), func() {
+				g.If(ne(g.findPrivate(), 0), func() {
+					g.ReturnIf(ne(g.take(math.MaxUint32), 0), 1)
+					g.Continue()
+				})
+				g.Set(noPrivate, 1)
+			})
+			first := g.Var(add(sharedPorts.first, and(g.Helper(asm.FnGetPrandomU32), sharedCount-1)))
 			own, free, freePort := g.Var(0), g.Var(0), g.Var(0)
 			g.Loop(groupSize, func(i *uint64) {
 				g.Set(&g.key.port, xor(first, i))
 				g.ifHeld(func(m *mapping) {
 					g.If(ne(&m.tenant, &g.own.tenant), g.Continue)
 					g.Set(own, add(own, 1))
-					g.If(all(g.mayFollow(m), gt(g.idle(m), longest)), func() {
-						g.Set(longest, g.idle(m))
-						g.Set(reusable, &g.key.port)
-					})
+					g.consider(m, own)
 					g.Continue()
 				})
 				g.Set(free, add(free, 1))
 				g.Set(freePort, &g.key.port)
 			})
-			g.If(all(lt(own, free), either(gt(free, lastPorts), eq(and(first, classBits), class))), func() {
+			reuseIf(all(ne(&s.thrifty, 0), ge(&s.idle, lag+settled>>tickShift), either(eq(&s.vm, 0), eq(&s.vm, &g.own.vm))))
+			g.If(lt(own, free), func() {
 				g.Set(&g.key.port, freePort)
 				g.ReturnIf(ne(g.take(math.MaxUint32), 0), 1)
 			})
+			// A tenant with few ports looks on for a free one.
 			g.Set(allOwn, add(allOwn, own))
-			// A tenant with few ports looks on for a free one. If another CPU reuses the port first, the next group has others.
-			g.If(all(ne(reusable, 0), ge(drawn, groupsToReuse-1), either(gt(allOwn, drawn), ge(drawn, groupsToRefuse-groupsToReuse))), func() {
-				g.Set(&g.key.port, reusable)
-				g.ReturnIf(ne(g.take(longest), 0), 1)
-				g.Set(longest, 0)
-				g.Set(reusable, 0)
-			})
+			reuseIf(all(ge(drawn, groupsToReuse), either(gt(allOwn, drawn), ge(drawn, groupsToRefuse-groupsToReuse))))
 		})
+	})
+}
+
+// findPrivate gives one, and sets the key's port, if one of the tenant's private ports is free. It considers the others.
+func (g *gateProgram) findPrivate() *uint64 {
+	return g.function("find_private", func() {
+		share := bpf.New[portShare](g.Builder)
+		g.Set(&share.count, 0)
+		g.ifShare(&g.own.tenant, func(s *portShare) { bpf.Copy(g.Builder, share, s) })
+		count, n := g.Var(mul(&share.count, blockSize)), g.Var(0)
+		g.Set(n, shr(mul(and(g.Helper(asm.FnGetPrandomU32), math.MaxUint16), count), 16))
+		g.Loop(count, func(*uint64) {
+			g.Set(n, add(n, 1))
+			g.SetIf(ge(n, count), n, 0)
+			g.Set(&g.key.port, add(bpf.Element(g.Builder, share.blocks[:], bpf.Div(n, blockSize)), and(n, blockSize-1)))
+			g.ifHeld(func(m *mapping) {
+				g.If(eq(&m.tenant, &g.own.tenant), func() { g.consider(m, 0) })
+				g.Continue()
+			})
+			g.ifPrivate(&g.key, func(r *portRest) { g.If(g.restsForAnother(r, &g.own.tenant), g.Continue) })
+			g.ReturnIf(eq(g.hostUsesPort(), 0), 1)
+		})
+	})
+}
+
+// consider notes the key's port, which the tenant holds with this many of its group, if it is the best to reuse.
+func (g *gateProgram) consider(m *mapping, ofGroup any) {
+	s := &g.choice
+	waits := all(eq(&m.heard, 0), lt(g.idle(m), lag+answerWait>>tickShift), lt(ofGroup, flooding))
+	g.If(all(gt(g.idle(m), &s.idle), not(waits), g.mayFollow(m)), func() {
+		g.Set(&s.idle, g.idle(m))
+		g.Set(&s.reusable, &g.key.port)
+		g.Set(&s.vm, &m.vm)
 	})
 }
 
@@ -100,17 +153,20 @@ func (g *gateProgram) readPosition(to *tcpPosition) {
 }
 
 // take maps the key's port, and gives one, unless the host uses it, or it is held by another tenant, a connection or a flow that is idle for less than this.
+// A port that is free and not private needs an allowance.
 func (g *gateProgram) take(idle any) *uint64 {
 	return g.Call("take", func(params []*uint64) {
 		g.ReturnIf(ne(g.hostUsesPort(), 0), 0)
 		done := g.Var(0)
 		g.locked(portLock(&g.key), func() {
-			g.Set(done, 1)
+			g.SetIf(either(g.hasAllowance(), privatePorts.has(&g.key.port)), done, 1)
 			g.ifHeld(func(m *mapping) {
+				g.Set(done, 1)
 				// With no port there is only one flow to a peer, so a VM that has it has only moved its record.
 				moved := all(eq(&g.key.port, 0), either(eq(&m.vm, &g.own.vm), eq(&m.vm, 0)))
 				g.SetIf(either(ne(&m.tenant, &g.own.tenant), all(not(moved), either(not(g.mayFollow(m)), lt(g.idle(m), params[0])))), done, 0)
 			})
+			g.ifPrivate(&g.key, func(r *portRest) { g.SetIf(g.restsForAnother(r, &g.own.tenant), done, 0) })
 			// The place comes first, so that every mapping can be found from one.
 			g.If(ne(done, 0), func() {
 				g.SetIf(ne(g.Put(g.nat.Places, &g.at, &g.key), 0), done, 0)
@@ -118,7 +174,7 @@ func (g *gateProgram) take(idle any) *uint64 {
 			g.If(ne(done, 0), func() {
 				g.SetIf(ne(g.Put(g.nat.Mappings, &g.key, &g.own), 0), done, 0)
 			})
-			g.If(ne(done, 0), func() { g.Delete(g.nat.Resting, &g.key) })
+			g.If(ne(done, 0), func() { g.endRest(&g.key) })
 		})
 		g.Return(done)
 	}, idle)

@@ -5,12 +5,11 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
-// forgetRested frees the memory of ports whose rest is over. The gate does not wait for that to use them.
+// forgetRested frees the memory of ports whose rest is over, and their part of an allowance. The gate does not wait for that to use them.
 func (f *Filter) forgetRested(ctx context.Context) {
 	for pause.For(ctx, time.Minute) == nil {
 		f.mu.RLock()
@@ -26,21 +25,25 @@ func (f *Filter) forgetRested(ctx context.Context) {
 func (in *instance) forgetRested(ctx context.Context) error {
 	var k mappingKey
 	var m mapping
-	isOver := func() bool { return int32(in.ticks()-m.seen) > int32(flow.DatagramIdle>>tickShift) }
 	// A trie's walk starts again if its last key is deleted.
 	over, each := map[mappingKey]bool{}, in.nat.Resting.Iterate()
 	for ctx.Err() == nil && each.Next(unsafe.Pointer(&k), unsafe.Pointer(&m)) {
-		if isOver() {
+		if hasRested(m.seen, in.ticks()) {
 			over[k] = true
 		}
 	}
 	for k := range over {
-		if ctx.Err() == nil && in.nat.Resting.Lookup(unsafe.Pointer(&k), unsafe.Pointer(&m)) == nil && isOver() {
-			_ = in.nat.Resting.Delete(unsafe.Pointer(&k)) // The gate may have taken the port.
+		if ctx.Err() != nil {
+			break
+		}
+		if err := in.rooms.sweeper.dropRest(k); err != nil {
+			return err
 		}
 	}
 	return each.Err()
 }
+
+func hasRested(seen, now uint32) bool { return now-seen+lag >= uint32(lag+restTicks) }
 
 // ticks is the time as the programs keep it.
 func (in *instance) ticks() uint32 {

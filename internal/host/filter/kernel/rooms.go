@@ -15,6 +15,7 @@ type rooms struct {
 	outerMap *outerMap
 	ports    *ebpf.Map
 	sweeper  sweeper
+	shares   shares
 	byVM     map[id.VM]room
 }
 
@@ -40,7 +41,10 @@ func (rs *rooms) open(slots []uint32) error {
 			return err
 		}
 	}
-	return nil
+	if err := rs.shares.open(); err != nil {
+		return err
+	}
+	return rs.shares.deal(rs.byVM)
 }
 
 func (rs *rooms) header(slot uint32) (*roomHeader, error) {
@@ -77,7 +81,7 @@ func (rs *rooms) provide(port identity) error {
 	}
 	rs.byVM[r.vm] = r
 	// The VM's key comes last, since the next agent goes by it.
-	if err = errors.Join(rs.ports.Put(r.keys()[1], r.slot), rs.ports.Put(r.keys()[0], r.slot)); err != nil {
+	if err = errors.Join(rs.shares.deal(rs.byVM), rs.ports.Put(r.keys()[1], r.slot), rs.ports.Put(r.keys()[0], r.slot)); err != nil {
 		err = errors.Join(err, rs.release(r.vm))
 	}
 	return err
@@ -96,7 +100,7 @@ func (rs *rooms) release(vm id.VM) error {
 		return err
 	}
 	delete(rs.byVM, vm)
-	return nil
+	return rs.shares.deal(rs.byVM)
 }
 
 // retire drops the mappings first, so that a room which an agent leaves behind is the sign of any.

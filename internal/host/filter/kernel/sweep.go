@@ -15,8 +15,8 @@ import (
 // A sweeper runs programs over the places of one room, so its work costs that room's size, and holds up no packet of another's.
 type sweeper struct {
 	// mu guards the programs' scratch area, since one that the agent runs may be preempted.
-	mu             sync.Mutex
-	unmap, unfloat *loaded
+	mu                     sync.Mutex
+	unmap, unfloat, unrest *loaded
 }
 
 // sweepStep is how many places one run visits.
@@ -44,10 +44,21 @@ func (s *sweeper) open(in *instance) error {
 		bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(*mappingKey) {
 			g.Repeat(attempts, func(*uint64) {
 				done := g.Var(0)
-				g.locked(g.placeLock(), func() { g.Set(done, g.vacate(1)) })
+				g.locked(g.placeLock(), func() { g.Set(done, g.vacate()) })
 				g.If(ne(done, 0), g.Break)
 			})
 		})
+	})); err != nil {
+		return err
+	}
+	if s.unrest, err = in.load("palisade_unrest", ownLicence, bpf.Program(scratch, func(b *bpf.Builder) {
+		g := newGateProgram(b, &in.kernelMaps, &in.nat)
+		g.begin()
+		g.do(asm.FnSkbLoadBytes, bpf.Packet, ethLen, bpf.Address(&g.key), sizeOf[mappingKey]())
+		g.locked(portLock(&g.key), func() {
+			bpf.IfFound(b, in.nat.Resting, &g.key, func(m *mapping) { g.If(not(g.holdsPort(m)), func() { g.endRest(&g.key) }) })
+		})
+		g.Return(pass)
 	})); err != nil {
 		return err
 	}
@@ -67,6 +78,16 @@ func (s *sweeper) dropMappings(r room) error { return s.run(s.unmap, r, 0) }
 
 // dropFlows ends the flows that a room's VM has under a floating address.
 func (s *sweeper) dropFlows(r room, floating policy.Addr) error { return s.run(s.unfloat, r, floating) }
+
+// dropRest removes a port's entry if its rest is over. Only a program can take the port's lock.
+func (s *sweeper) dropRest(k mappingKey) error {
+	frame := make([]byte, ethLen+ipLen)
+	copy(frame[ethLen:], as[[unsafe.Sizeof(k)]byte](&k)[:])
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.unrest.Run(&ebpf.RunOptions{Data: frame})
+	return err
+}
 
 func (s *sweeper) run(program *loaded, r room, floating policy.Addr) error {
 	const markAt, priorityAt = unsafe.Offsetof(skBuff{}.mark) / 4, unsafe.Offsetof(skBuff{}.priority) / 4

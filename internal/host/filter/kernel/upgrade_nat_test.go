@@ -85,7 +85,7 @@ func TestTheHostsConnectionStepsAsideForAnOlderOne(t *testing.T) {
 func TestNoDatagramIsLostInTheUpgrade(t *testing.T) {
 	s := newSite(t)
 	s.leaveAsRelease030()
-	server, streamer, subscriber := s.udp(s.world), s.udp(s.world), s.udpAt(s.neighbour, firstNATPort)
+	server, streamer, subscriber := s.udp(s.world), s.udp(s.world), s.udpAt(s.neighbour, int(sharedPorts.first))
 	stream := s.call(subscriber, streamer)
 	var others [][]byte // These make the takeover last.
 	for port := range 5000 {
@@ -128,7 +128,7 @@ func TestFlowsThatRelease030MasqueradedGoOn(t *testing.T) {
 	client, server := s.connect(s.neighbour, s.world)
 	answerer := s.udp(s.world)
 	askers := map[*net.UDPConn]*net.UDPAddr{}
-	for _, port := range []int{5060, firstNATPort, 50_000} {
+	for _, port := range []int{5060, int(sharedPorts.first), 50_000} {
 		asker := s.udpAt(s.neighbour, port)
 		askers[asker] = s.call(asker, answerer)
 	}

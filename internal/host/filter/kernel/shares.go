@@ -1,0 +1,142 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// shares deals the private ports to the tenants that have rooms. It decides only who may ask for a port:
+// the gate checks who holds it, so a block can change hands at any time.
+type shares struct {
+	nat      *natMaps
+	ticks    func() uint32
+	byTenant map[id.Tenant]portShare
+	// free has the first ports of the other blocks, and starts with the one that has been free longest.
+	free []uint16
+}
+
+const (
+	// An eighth of the blocks stay free, so that a newcomer gets none that its neighbours have only just given up.
+	dealtBlocks = privateCount / blockSize * 7 / 8
+	// restsPerRecord makes a tenant's allowance.
+	restsPerRecord = 4
+)
+
+func (s *shares) open() error {
+	s.byTenant = map[id.Tenant]portShare{}
+	var k tenantRef
+	var held portShare
+	dealt, each := map[uint16]bool{}, s.nat.Shares.Iterate()
+	for each.Next(unsafe.Pointer(&k), unsafe.Pointer(&held)) {
+		s.byTenant[k.tenant] = held
+		for _, first := range held.blocks[:held.count] {
+			dealt[first] = true
+		}
+	}
+	for i := 0; i < privateCount; i += blockSize {
+		if first := privatePorts.first + uint16(i); !dealt[first] {
+			s.free = append(s.free, first)
+		}
+	}
+	return each.Err()
+}
+
+// deal gives each tenant as many blocks as any other, and moves as few as it can.
+func (s *shares) deal(rooms map[id.VM]room) error {
+	records := map[id.Tenant]uint64{}
+	for _, r := range rooms {
+		records[r.tenant] += uint64(r.records)
+	}
+	due := uint32(min(max(dealtBlocks/max(len(records), 1), 1), len(portShare{}.blocks)))
+	for tenant, held := range s.byTenant {
+		keep := min(held.count, due)
+		if records[tenant] == 0 {
+			keep = 0
+		}
+		given := slices.Clone(held.blocks[keep:held.count])
+		clear(held.blocks[keep:])
+		held.count, held.allowance = keep, restsPerRecord*records[tenant]
+		if err := s.put(tenant, held); err != nil {
+			return err
+		}
+		s.free = append(s.free, given...)
+	}
+	rests := new(portRests)
+	if err := s.nat.Private.Lookup(uint32(0), unsafe.Pointer(rests)); err != nil {
+		return err
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(records)) {
+		held, now := s.byTenant[tenant], s.ticks()
+		if held.count == due {
+			continue
+		}
+		isUsable := func(first uint16) bool {
+			return !slices.ContainsFunc(rests[first%privateCount:][:blockSize], func(r portRest) bool {
+				return r.tenant != 0 && r.tenant != tenant && !hasRested(r.seen, now)
+			})
+		}
+		free := slices.Clone(s.free)
+		for held.allowance = restsPerRecord * records[tenant]; held.count < due && len(free) > 0; held.count++ {
+			i := max(slices.IndexFunc(free, isUsable), 0)
+			held.blocks[held.count] = free[i]
+			free = slices.Delete(free, i, i+1)
+		}
+		if err := s.put(tenant, held); err != nil {
+			return err
+		}
+		s.free = free
+	}
+	return s.closeAccounts()
+}
+
+// put removes a share that has no allowance.
+func (s *shares) put(tenant id.Tenant, to portShare) error {
+	k := unsafe.Pointer(&tenantRef{tenantRefBits, tenant})
+	if s.byTenant[tenant] == to {
+		return nil
+	}
+	if to.allowance == 0 {
+		err := s.nat.Shares.Delete(k)
+		if err == nil {
+			delete(s.byTenant, tenant)
+		}
+		return err
+	}
+	// A trie of Linux 6.1 overwrites a key that it is told to leave alone.
+	var charged uint64
+	err := s.nat.Charges.Lookup(k, &charged)
+	if errors.Is(err, ebpf.ErrKeyNotExist) {
+		err = s.nat.Charges.Put(k, charged)
+	}
+	if err == nil {
+		err = s.nat.Shares.Put(k, unsafe.Pointer(&to))
+	}
+	if err != nil {
+		return fmt.Errorf("giving tenant %d its share of the host's ports: %w", tenant, err)
+	}
+	s.byTenant[tenant] = to
+	return nil
+}
+
+// closeAccounts forgets the tenants that have left, once nothing of theirs rests.
+func (s *shares) closeAccounts() (err error) {
+	var k tenantRef
+	var charged uint64
+	closed, each := map[tenantRef]bool{}, s.nat.Charges.Iterate()
+	for each.Next(unsafe.Pointer(&k), &charged) {
+		if _, present := s.byTenant[k.tenant]; !present && charged == 0 {
+			closed[k] = true
+		}
+	}
+	for k := range closed {
+		err = errors.Join(err, s.nat.Charges.Delete(unsafe.Pointer(&k)))
+	}
+	return errors.Join(err, each.Err())
+}

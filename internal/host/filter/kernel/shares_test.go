@@ -1,0 +1,183 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+)
+
+// These tests are of what a tenant is sure of, however its neighbours use the host's ports.
+
+const mostPrivate = len(portShare{}.blocks) * blockSize
+
+// crawl has neighbour send a datagram from one port to each of many.
+func (s *site) crawl(from, flows int) {
+	var flood [][]byte
+	for i := range flows {
+		flood = append(flood, datagramOf(s.neighbour, from+i>>15, netip.AddrPortFrom(s.world.addr, uint16(1+i&(1<<15-1)))).Append(nil, nil))
+	}
+	s.inject(s.neighbour, flood...)
+	s.Settle()
+}
+
+// spendAllowance leaves a tenant as if it had its fill of ports at rest.
+func (s *site) spendAllowance(tenant id.Tenant) {
+	must(s, s.h1.instance.nat.Charges.Put(unsafe.Pointer(&tenantRef{tenantRefBits, tenant}), uint64(1<<40)))
+}
+
+func TestABusyVMsPortsRestToo(t *testing.T) {
+	s := newSite(t)
+	server, nat := s.udpAt(s.world, 50_000), &s.h1.instance.nat
+	s.crawl(1, 4*flow.MinRoom)
+	for port := range 2 * mostPrivate {
+		s.call(s.udpAt(s.neighbour, 7000+port), server)
+	}
+	old := s.holders(nat.Mappings, endOf(server))
+	s.crawl(100, 3*flow.MinRoom)
+	if left := len(s.holders(nat.Mappings, endOf(server))); len(old) != 2*mostPrivate || left > mostPrivate {
+		t.Fatalf("%d flows had ports, and %d still have", len(old), left)
+	}
+	s.flood(2, endOf(server), 8000)
+	for k, tenant := range s.holders(nat.Mappings, endOf(server)) {
+		if old[k] != 0 && tenant != old[k] {
+			t.Fatal("another tenant has the port")
+		}
+	}
+}
+
+func TestEveryTenantHasItsPrivatePorts(t *testing.T) {
+	s := newSite(t)
+	service := netip.AddrPortFrom(s.world.addr, 53)
+	for tenant := id.Tenant(2); tenant < 10; tenant++ {
+		s.flood(tenant, service, 1000+sharedCount>>(tenant-1))
+	}
+	s.h1.restart()
+	resolver, seen := s.udpAt(s.world, int(service.Port())), map[*net.UDPConn]net.Addr{}
+	for range mostPrivate {
+		asker := s.udp(s.neighbour)
+		seen[asker] = s.call(asker, resolver)
+	}
+	for asker, addr := range seen {
+		if s.arrives(resolver, asker, addr, 1, patience) == nil {
+			t.Fatal("a flow has lost its port")
+		}
+	}
+}
+
+func TestATenantWithNoAllowanceKeepsToItsPrivatePorts(t *testing.T) {
+	s := newSite(t)
+	server := s.udp(s.world)
+	send := s.stranger(2)
+	s.spendAllowance(2)
+	for port := range mostPrivate {
+		send(1+port, endOf(server), "")
+		if from, _ := hears(server, "", patience); from == nil || from.(*net.UDPAddr).Port < int(privatePorts.first) {
+			t.Fatalf("flow %d came from %v", port, from)
+		}
+	}
+	// A question that still waits for its answer keeps its port.
+	s.Sleep(answerWait + time.Second)
+	began := s.Now()
+	for port := range 2 * mostPrivate {
+		send(1000+port, endOf(server), "")
+	}
+	s.Settle()
+	drops, err := s.h1.Drops(12)
+	if refused := int(drops.From[packet.FlowLimit]); err != nil || refused > mostPrivate || refused < mostPrivate && s.Now().Sub(began) < answerWait/2 {
+		t.Errorf("%d of %d questions were refused: %v", refused, 2*mostPrivate, err)
+	}
+	if n := len(s.holders(s.h1.instance.nat.Mappings, endOf(server))); n != mostPrivate {
+		t.Errorf("the tenant has %d ports", n)
+	}
+}
+
+func TestPrivatePortsRestWhenTheyChangeHands(t *testing.T) {
+	s := newSite(t)
+	server, in := s.udp(s.world), s.h1.instance
+	send := s.stranger(2)
+	s.spendAllowance(2)
+	var streaming net.Addr
+	for port := range mostPrivate {
+		send(1+port, endOf(server), "")
+		streaming, _ = hears(server, "", patience)
+	}
+	must(t, s.h1.Unplug(12))
+	must(t, s.h1.wire(func() error { // The next tenant can have no others.
+		free := &in.rooms.shares.free
+		*free = (*free)[len(*free)-mostPrivate/blockSize:]
+		return nil
+	}))
+	send = s.stranger(3)
+	s.spendAllowance(3)
+	taken := func() (ports map[int]bool) {
+		for port := range mostPrivate {
+			send(1+port, endOf(server), "")
+		}
+		s.Settle()
+		ports = map[int]bool{}
+		for k := range s.holders(in.nat.Mappings, endOf(server)) {
+			ports[int(binary.BigEndian.Uint16(k.port[:]))] = true
+		}
+		return ports
+	}
+	if n := len(taken()); n != 0 {
+		t.Fatalf("the next tenant has %d of the ports at once", n)
+	}
+	s.Sleep(flow.DatagramIdle * 3 / 4)
+	s.arrives(server, s.udp(s.near), streaming, 1, brief)
+	s.call(s.udp(s.near), s.udp(s.world))
+	s.Sleep(flow.DatagramIdle * 3 / 4)
+	if ports := taken(); len(ports) != mostPrivate-1 || ports[streaming.(*net.UDPAddr).Port] {
+		t.Errorf("it has %d ports, and the peer has gone on sending to one of %d", len(ports), mostPrivate)
+	}
+}
+
+func TestAnAllowanceComesBack(t *testing.T) {
+	s := newSite(t)
+	in := s.h1.instance
+	s.crawl(1, 100)
+	must(t, s.h1.Unplug(2))
+	for _, want := range []uint64{100, 0} {
+		var charged uint64
+		must(t, in.forgetRested(t.Context()))
+		must(t, in.nat.Charges.Lookup(unsafe.Pointer(&tenantRef{tenantRefBits, 1}), &charged))
+		if resting := entries(t, in.nat.Resting); charged != uint64(resting) || charged > want || charged < want/2 {
+			t.Errorf("%d ports rest, and %d are charged for, want %d", resting, charged, want)
+		}
+		s.Sleep(flow.DatagramIdle + time.Second)
+	}
+}
+
+func TestPrivatePortsAreDealtEvenly(t *testing.T) {
+	s := newSite(t)
+	s.h1.stop()
+	s.h1.repairs.Wait()
+	dealer, rooms := &s.h1.instance.rooms.shares, map[id.VM]room{}
+	for _, step := range []struct{ tenants, ports int }{{28, 128}, {29, 120}, {100, 32}, {512, 8}, {3, 128}} {
+		clear(rooms)
+		for n := range step.tenants {
+			rooms[id.VM(n)] = room{identity: identity{tenant: id.Tenant(1 + n), records: flow.MinRoom}}
+		}
+		must(t, dealer.deal(rooms))
+		kept, dealt := shares{nat: dealer.nat}, map[uint16]bool{}
+		must(t, kept.open())
+		for tenant, share := range kept.byTenant {
+			for _, first := range share.blocks[:share.count] {
+				dealt[first] = true
+			}
+			if int(share.count)*blockSize != step.ports {
+				t.Fatalf("of %d tenants, %d has %d blocks", step.tenants, tenant, share.count)
+			}
+		}
+		if len(dealt)*blockSize != step.tenants*step.ports || len(dealt)+len(dealer.free) != privateCount/blockSize {
+			t.Fatalf("%d tenants have %d blocks, and %d are free", step.tenants, len(dealt), len(dealer.free))
+		}
+	}
+}
