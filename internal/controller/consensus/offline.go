@@ -14,11 +14,11 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 )
 
-// Seed fills an empty data folder so that a new cluster starts from a snapshot of a machine. Seed one founder:
+// Seed fills a data folder that has no log, so that a new cluster starts from a snapshot of a machine. Seed one founder:
 // it wins the first election, and the other members start empty and fetch the snapshot from it.
 func Seed(dir, cluster string, snapshot func(io.Writer) error) (err error) {
-	if files, _ := os.ReadDir(dir); len(files) > 0 {
-		return fmt.Errorf("%s is not empty", dir)
+	if wal.Exist(filepath.Join(dir, "log")) {
+		return fmt.Errorf("%s is not empty: it has a log", dir)
 	}
 	log, saved, err := openStore(dir, cluster)
 	if err != nil {

@@ -108,3 +108,12 @@ func TestWhatWasPendingInABackupGetsItsTimeOfEnforcement(t *testing.T) {
 		t.Errorf("it was enforced at %d: %v", at, err)
 	}
 }
+
+func TestARestoreTakesAFreshlyFormattedDisk(t *testing.T) {
+	old, err := OpenController(filepath.Join(released(t), "logged"))
+	check(t, err)
+	defer old.Close()
+	f := founder(t, "127.0.0.1")
+	check(t, os.MkdirAll(filepath.Join(node.DataDir(f.Dir), "lost+found"), 0o700))
+	check(t, Restore(discard, f, salvage(t, old)))
+}
