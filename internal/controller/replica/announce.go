@@ -32,7 +32,7 @@ func (r *Replica) announce(now time.Time, commands []*state.Command, results []A
 		}
 	}
 	for _, host := range events.Hosts {
-		delete(r.revoked, host)
+		delete(r.revoked.channels, host)
 		if h := ledger.Host(host); h != nil {
 			r.follow(h)
 			wake(host)
@@ -84,8 +84,9 @@ func (r *Replica) follow(h *rollout.Host) {
 	record, _ := r.state.Host(h.ID)
 	r.touchProfile(h)
 	if l.channel = r.sealer.Channel(h.ID, r.epochKey.ForHost(h.ID, record.Key)); record.Revoked {
-		r.revoked[h.ID], l.channel = l.channel, wire.Channel{}
+		l.channel = wire.Channel{}
 	}
+	r.followRevoked(&record)
 }
 
 func (r *Replica) hasFence(host id.Host) bool {

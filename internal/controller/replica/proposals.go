@@ -28,12 +28,6 @@ const (
 
 // consider reads the state alone. boots is how many new filters this replica may take in a timing.Retry.
 func (p *proposals) consider(now time.Time, s *state.State, q *request, boots int) {
-	if q.resignation != nil {
-		if s.Ledger().Vacates(q.resignation) {
-			p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Resignation: q.resignation}})
-		}
-		return
-	}
 	h := s.Ledger().Host(q.host)
 	if record, _ := s.Host(q.host); h == nil || record.Revoked {
 		return
@@ -55,6 +49,12 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 		if report := (state.VMReport{Host: h.ID, Status: status, Sent: sent}); s.ReportChanges(report) {
 			p.reports, q.reported = append(p.reports, report), false
 		}
+	}
+}
+
+func (p *proposals) considerResignation(s *state.State, r *rollout.Resignation) {
+	if s.Ledger().Vacates(r) {
+		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Resignation: r}})
 	}
 }
 

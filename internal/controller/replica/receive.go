@@ -39,8 +39,21 @@ type route struct {
 	relay id.Host // zero if it came direct
 }
 
+// wayBack returns where an answer goes, for a host with a socket at addr. relay is zero if it goes direct.
+func (r *Replica) wayBack(from route, addr policy.Endpoint, channel wire.Channel) (to, relay recipient, ok bool) {
+	if from.relay == 0 {
+		return recipient{from.addr, channel}, relay, true
+	}
+	through, _ := r.channel(from.relay)
+	if through == nil {
+		return to, relay, false
+	}
+	return recipient{addr, channel}, recipient{from.addr, *through}, true
+}
+
 func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	host, a := wire.HostOf(datagram), &r.scratch.ack
+	r.receiveRevoked(now, from, datagram)
 	var body []byte
 	channel, slot := r.channel(host)
 	opened := channel != nil
@@ -48,9 +61,6 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 		body, opened = channel.Open(datagram)
 	}
 	if !opened {
-		if channel == nil {
-			r.receiveRevoked(now, from, datagram)
-		}
 		if from.relay == 0 && host != 0 && len(r.renewals.unopened) < updatesAtOnce {
 			r.renewals.unopened = append(r.renewals.unopened, from.addr)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -20,7 +19,6 @@ type renewals struct {
 	sentAt  time.Time
 	// unopened are the senders of what could not be opened.
 	unopened []policy.Endpoint
-	shut     []shutOut
 }
 
 type request struct {
@@ -32,8 +30,6 @@ type request struct {
 	*wire.Request // nil for a ping
 	// reported says that the state showed all of its reports.
 	reported bool
-	// resignation, unless nil, is all that a revoked host's request is taken for. It gets no answer.
-	resignation *rollout.Resignation
 }
 
 type batch struct {
@@ -105,7 +101,7 @@ func (g *renewals) confirm(a renewalReply) {
 }
 
 func (g *renewals) ready(applied id.Version) bool {
-	return len(g.unopened)+len(g.shut) > 0 || slices.ContainsFunc(g.batches, func(b batch) bool { return b.version != 0 && b.version <= applied })
+	return len(g.unopened) > 0 || slices.ContainsFunc(g.batches, func(b batch) bool { return b.version != 0 && b.version <= applied })
 }
 
 // answer sends some of the answers that are ready.
@@ -131,7 +127,7 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		return
 	}
 	channel, slot := r.channel(q.host)
-	if channel == nil || q.resignation != nil || q.start.At != 0 && r.lacks(q.host, q.start, q.head, r.tracker.Version()) {
+	if channel == nil || q.start.At != 0 && r.lacks(q.host, q.start, q.head, r.tracker.Version()) {
 		return
 	}
 	limit, elseInRound := r.cfg.MaxUpdate, false
@@ -140,14 +136,9 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 			limit, elseInRound = r.limitAlone(slot)
 		}
 	}
-	to := recipient{q.from.addr, *channel}
-	var relay recipient
-	if q.from.relay != 0 {
-		through, _ := r.channel(q.from.relay)
-		if through == nil {
-			return
-		}
-		to.addr, relay = q.Addr, recipient{q.from.addr, *through}
+	to, relay, ok := r.wayBack(q.from, q.Addr, *channel)
+	if !ok {
+		return
 	}
 	u := out.add(to)
 	r.update(u, slot, q.token, q.head, limit, false)

@@ -64,7 +64,7 @@ type Replica struct {
 	stepper  stepper
 	start    ownStart
 	scratch  scratch
-	revoked  map[id.Host]wire.Channel
+	revoked  revocations
 
 	// Apply uses these again, since new memory is never in the cache.
 	commands [applyRun]*state.Command
@@ -90,7 +90,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.sharedSecret = r.epochKey.ForShared()
 	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, ledger), stepper{}, renewals{count: r.renewals.count}
 	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
-	r.revoked = map[id.Host]wire.Channel{}
+	r.revoked = revocations{channels: map[id.Host][]wire.Channel{}}
 	r.profiles.copyCommon(s)
 	r.noteStart()
 	for h := range ledger.Hosts() {

@@ -48,7 +48,7 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 }
 
 func (r *Replica) hasDue() bool {
-	return len(r.rounds.prompt) > 0 || r.rounds.maySend() || r.renewals.ready(r.tracker.Version())
+	return len(r.rounds.prompt)+len(r.revoked.toTell) > 0 || r.rounds.maySend() || r.renewals.ready(r.tracker.Version())
 }
 
 func (r *Replica) wantSend() {

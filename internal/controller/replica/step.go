@@ -103,13 +103,13 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 	now := clock()
 	ask, requests := r.renewals.next(now, r.cfg.Salt, leader)
 	out, boots := r.step(now, leader, term, ask, messages), r.rounds.boots()
-	starting := r.startFirst(now, leader, &out)
+	starting, resigned := r.startFirst(now, leader, &out), r.revoked.takeResigned()
 	if unlock(); starting {
 		return out
 	}
 
 	// No answer to the batch can come before this returns.
-	if len(requests) > 0 {
+	if len(requests)+len(resigned) > 0 {
 		r.mu.RLockAhead()
 		defer r.mu.RUnlock()
 	}
@@ -117,6 +117,9 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 		if requests[i].Request != nil {
 			r.proposals.consider(now, r.state, &requests[i], boots)
 		}
+	}
+	for i := range resigned {
+		r.proposals.considerResignation(r.state, &resigned[i])
 	}
 	out.Propose = r.proposals.take()
 	return out

@@ -54,6 +54,7 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 		known = issue(w.State, &w.issued.Hosts, 32, func(h id.Host) bool { return w.hosts[h] != nil })
 		w.storeHost(Host{ID: known, Name: name, Rack: rack, Enrolled: w.at, Capacity: e.Capacity, Key: e.Key, Reassigned: w.version})
 	} else {
+		h.FormerKeys = w.keysOfSeats(h)
 		w.updateHost(h, func() { h.Key, h.Rack, h.Capacity, h.Enrolled, h.Revoked = e.Key, rack, e.Capacity, w.at, false })
 	}
 	w.ledger.AddHost(known, rack)
@@ -61,6 +62,15 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 	w.result.Host = known
 	w.record(id.Fleet, fmt.Sprintf("enrol host %s (%s)", name, known))
 	return nil
+}
+
+// keysOfSeats returns the keys to keep as a revoked host is enrolled again. A machine that has a seat vouches until it
+// is told that it is revoked, which takes its key.
+func (w *write) keysOfSeats(h *host) [][32]byte {
+	if !w.Revised() || !w.ledger.Sits(h.ID) {
+		return nil
+	}
+	return append(slices.Clone(h.FormerKeys), h.Key)
 }
 
 // unbind notes that addresses may leave the host, which is told so in the same update.

@@ -172,6 +172,8 @@ type Host struct {
 	Key      [32]byte `cbor:"6,keyasint"`
 	Cordoned bool     `cbor:"7,keyasint,omitempty"`
 	Revoked  bool     `cbor:"8,keyasint,omitempty"`
+	// FormerKeys are revoked ones whose machines may still have sat as witnesses at the latest enrolment. It is replaced whole.
+	FormerKeys [][32]byte `cbor:"190,keyasint,omitempty"`
 	// Reassigned is the version at which its Assignments last changed.
 	Reassigned id.Version `cbor:"9,keyasint,omitempty"`
 	// Live follows the ledger: the host has a session that may hold a lease.

@@ -29,7 +29,7 @@ type Leases struct {
 	Reboots int
 	// Clone starts a second machine with the host's identity and an empty filter.
 	Clone bool
-	// WitnessFaults is how often witnesses restart, with or without their times and rosters, or are switched and declared off.
+	// WitnessFaults is how often witnesses restart, with or without their times and rosters, are revoked, or are switched and declared off.
 	WitnessFaults int
 	// Failover lets the leader take office late and be deposed. Otherwise it leads throughout.
 	Failover bool
@@ -88,6 +88,8 @@ const (
 	OldRosterStands   LeaseFlaw = "a witness acknowledges a fence that the roster which it has kept lacks"
 	RosterKeptTooSoon LeaseFlaw = "a witness keeps a roster before a replica has renewed it"
 	RosterOutlastsOff LeaseFlaw = "a witness that was switched off resumes from its roster"
+	ResignedVouches   LeaseFlaw = "a revoked witness resigns, and goes on vouching"
+	ResignationStands LeaseFlaw = "a resignation is logged after its witness has joined again"
 	CloneAcksForSeat  LeaseFlaw = "a witness's clone acknowledges for its seat"
 )
 

@@ -8,6 +8,8 @@ type witness struct {
 	vouched, lostTimes bool
 	// kept is one more than the fences in the roster that its filter names, or 0 if that names none.
 	kept uint8
+	// resigned says that it was told of its revocation, and that no machine has joined from its address since.
+	resigned bool
 }
 
 // vouchSteps lets a witness vouch at any time, as if its relay had gone unanswered.
@@ -67,11 +69,16 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 		if s.off.has(w) && m.Flaw != SeatStaysOff {
 			next.off &^= Of(w)
 		}
-		next.witnesses[w].restarted = false
+		next.witnesses[w].restarted, next.witnesses[w].resigned = false, seat.resigned && m.Flaw == ResignationStands
 		if m.acknowledge(&next, w, fences); m.Flaw == FencesLostAtStart {
 			next.witnesses[w].knows = 0
 		}
 		visit(Step{"witness %[1]d joins if it must, and a replica renews it", w, 0}, next)
+	}
+	if seat.resigned {
+		next := s
+		m.turnOff(&next, w)
+		visit(Step{"the resignation of witness %[1]d is logged", w, 0}, next)
 	}
 	if int(s.faults) == m.WitnessFaults {
 		return
@@ -87,23 +94,33 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 		next.witnesses[w].knows, next.witnesses[w].restarted = seat.kept-1, false
 		visit(Step{"witness %[1]d restarts with its times and its roster", w, 0}, next)
 	}
+	// Its name may be another machine's by now. That one has an address, and so a seat, of its own, or else this one is gone.
+	told := s
+	told.witnesses[w].kept, told.witnesses[w].resigned = 0, true
+	told.witnesses[w].restarted = seat.restarted || m.Flaw != ResignedVouches
+	visit(Step{"witness %[1]d is told that it is revoked", w, 0}, told)
 	if m.Flaw == CloneAcksForSeat {
 		next := s
 		next.leader.refusals[w] = Mask(2<<fences - 2)
 		visit(Step{"a clone of witness %[1]d acknowledges", w, 0}, next)
 	}
-	s.witnesses[w] = witness{restarted: true, vouched: seat.vouched, lostTimes: seat.lostTimes && m.Flaw != LossNotStored}
+	s.witnesses[w] = witness{restarted: true, resigned: seat.resigned, vouched: seat.vouched, lostTimes: seat.lostTimes && m.Flaw != LossNotStored}
 	visit(Step{"witness %[1]d restarts with its times", w, 0}, s)
-	s.witnesses[w] = witness{restarted: true, lostTimes: armed && m.Flaw != LostTimesAreNever}
+	s.witnesses[w] = witness{restarted: true, resigned: seat.resigned, lostTimes: armed && m.Flaw != LostTimesAreNever}
 	visit(Step{"witness %[1]d restarts without its times", w, 0}, s)
 
-	if s.off |= Of(w); m.Flaw == RosterOutlastsOff {
+	if m.turnOff(&s, w); m.Flaw == RosterOutlastsOff {
 		s.witnesses[w].kept = seat.kept
 	}
+	visit(Step{"witness %[1]d is switched and declared off", w, 0}, s)
+}
+
+func (m Leases) turnOff(s *LeaseState, w int) {
+	s.off |= Of(w)
+	s.witnesses[w].resigned = false
 	if s.leader.role != deposed { // else it never sees this
-		if s.leader.offEarly &^= Of(w); !armed || m.Flaw == OffNeverVouched {
+		if s.leader.offEarly &^= Of(w); !s.request.armed() || m.Flaw == OffNeverVouched {
 			s.leader.offEarly |= Of(w)
 		}
 	}
-	visit(Step{"witness %[1]d is switched and declared off", w, 0}, s)
 }

@@ -3,7 +3,9 @@ package sim
 import (
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 func TestRevokedWitnessesVouchForNoOne(t *testing.T) {
@@ -46,4 +48,38 @@ func TestWitnessesThatAreRevokedAndThenGoHoldNothingUp(t *testing.T) {
 		}
 		w.expectLost(gone[4], timing.Lease+2*timing.Renew)
 	})
+}
+
+// Their old machines run on, and still have the keys that the state has replaced.
+func TestWitnessesThatAreReplacedBeforeTheyHearOfItResign(t *testing.T) {
+	for name, relayed := range map[string]bool{"once the link is back": false, "through another witness": true} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, ideal, func(w *world) {
+				replaced, beyond := w.witnesses()[:3], w.controllerNodes(nil)
+				if relayed {
+					w.cutOff(record.Partition, 12*timing.Lease, beyond, replaced...)
+				}
+				var heals []func()
+				for _, h := range replaced {
+					w.begin("revoke", true, h)
+					h.muted++
+					heals = append(heals, func() { h.muted-- })
+				}
+				for _, h := range replaced {
+					was, _ := w.truth.Host(h.id)
+					w.administer(state.Command{RevokeHost: &state.HostCommand{Host: h.id}})
+					w.administer(state.Command{EnrolHost: &state.EnrolHost{Name: was.Name, Rack: was.Rack, Key: state.HashToken("spare " + was.Name), Capacity: was.Capacity}})
+				}
+				w.pass(timing.Retry)
+				for _, heal := range heals {
+					heal()
+				}
+				for _, h := range replaced {
+					w.expectLost(h, timing.Lease+3*timing.Renew)
+				}
+				w.expectConfirmed(bound)
+				w.halted = true // they never heal
+			})
+		})
+	}
 }
