@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -22,6 +23,12 @@ const maxHostRequest = 4 << 20
 
 // serveHosts serves what does not fit in datagrams, and renews certificates.
 func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	serving, stop := context.WithCancel(ctx)
+	defer stop()
+	fetching.Go(func() { c.answerFetches(serving) })
+
 	mux := http.NewServeMux()
 	handleHost(mux, wire.PullPath, newPuller(c).serve)
 	handleHost(mux, wire.CallsPath, func(w http.ResponseWriter, r hostRequest, _ *struct{}) error {

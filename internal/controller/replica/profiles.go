@@ -27,6 +27,7 @@ type profiles struct {
 type hostCopy struct {
 	*rollout.Host
 	vmsAt, unboundAt id.Version
+	key              [32]byte
 }
 
 func (ps *profiles) copyCommon(s *state.State) {
@@ -51,7 +52,7 @@ func (r *Replica) touchProfile(h *rollout.Host) {
 	if l, v := &r.rounds.links[h.Slot()], r.state.Ledger().Version(); l.profileAt != v {
 		record, _ := r.state.Host(h.ID)
 		r.profiles.hosts = rollout.Grown(r.profiles.hosts, h.Slot())
-		r.profiles.hosts[h.Slot()], l.profileAt, l.tenants = hostCopy{h.Clone(), record.Reassigned, record.UnboundAt}, v, nil
+		r.profiles.hosts[h.Slot()], l.profileAt, l.tenants = hostCopy{h.Clone(), record.Reassigned, record.UnboundAt, record.Key}, v, nil
 	}
 }
 

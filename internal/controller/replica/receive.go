@@ -72,6 +72,9 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	if a.Request != nil {
 		r.ask(request{host: host, from: from, token: a.Token, head: a.Head, start: a.Start, Request: a.Request}, 2*len(r.rounds.links))
 	}
+	if a.Fetch != nil {
+		r.fetch(now, from, host, slot, a.Fetch)
+	}
 	if !r.inHistory(host, a) {
 		return
 	}

@@ -65,6 +65,7 @@ type Replica struct {
 	start    ownStart
 	scratch  scratch
 	revoked  revocations
+	fetches  fetches
 
 	// Apply uses these again, since new memory is never in the cache.
 	commands [applyRun]*state.Command
@@ -72,6 +73,7 @@ type Replica struct {
 
 	proposals proposals // only Step uses them
 	inbox     inbox
+	begun     chan *Fetch
 	gauges    gauges
 }
 
@@ -79,7 +81,7 @@ type Replica struct {
 func New(now time.Time, cfg Config) *Replica {
 	cfg.MaxUpdate, cfg.Retain = cmp.Or(cfg.MaxUpdate, wire.MaxUpdate), cmp.Or(cfg.Retain, timing.Retain)
 	cfg.SmallTenant = cmp.Or(cfg.SmallTenant, smallTenant)
-	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}, start: ownStart{logged: make(chan struct{})}}
+	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}, start: ownStart{logged: make(chan struct{})}, begun: make(chan *Fetch, mostFetches)}
 	r.adopt(now, state.New())
 	return r
 }
@@ -90,7 +92,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.sharedSecret = r.epochKey.ForShared()
 	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, ledger), stepper{}, renewals{count: r.renewals.count}
 	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
-	r.revoked = revocations{channels: map[id.Host][]wire.Channel{}}
+	r.revoked, r.fetches.open = revocations{channels: map[id.Host][]wire.Channel{}}, nil
 	r.profiles.copyCommon(s)
 	r.noteStart()
 	for h := range ledger.Hosts() {

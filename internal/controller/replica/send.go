@@ -28,6 +28,7 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	s.chase(now)
 	// Answers, prompt updates and rounds each have their share, so that none can starve the next.
 	r.answer(now, out)
+	r.sendParts(out)
 	sent := 0
 	for full := len(out.parcels) + updatesAtOnce; sent < len(s.prompt) && len(out.parcels) < full; sent++ {
 		r.sendAlone(now, s.prompt[sent], out)
@@ -48,7 +49,8 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 }
 
 func (r *Replica) hasDue() bool {
-	return len(r.rounds.prompt)+len(r.revoked.toTell) > 0 || r.rounds.maySend() || r.renewals.ready(r.tracker.Version())
+	return len(r.rounds.prompt)+len(r.revoked.toTell) > 0 || r.rounds.maySend() || r.renewals.ready(r.tracker.Version()) ||
+		slices.ContainsFunc(r.fetches.open, (*Fetch).due)
 }
 
 func (r *Replica) wantSend() {

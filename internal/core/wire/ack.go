@@ -25,6 +25,7 @@ type Ack struct {
 	Request *Request
 	// Start says which log Head is of. It is zero if the host does not know, and in a list.
 	Start Start
+	Fetch *Fetch // nil in a list
 }
 
 // Start is the command with which a controller began, and the latest such that a host has applied.
@@ -91,9 +92,10 @@ type Vouched struct {
 
 func (*Ack) kind() Kind { return KindAck }
 
-// appendTo puts the start last, where a replica of release 0.3.0 does not look.
+// appendTo puts the start and any fetch last, where a replica of release 0.3.0 does not look.
 func (a *Ack) appendTo(b []byte) []byte {
-	return le.AppendUint64(binary.AppendUvarint(a.appendListed(b), uint64(a.Start.At)), a.Start.Nonce)
+	b = le.AppendUint64(binary.AppendUvarint(a.appendListed(b), uint64(a.Start.At)), a.Start.Nonce)
+	return appendLast(b, a.Fetch)
 }
 
 func (a *Ack) appendListed(b []byte) []byte {
@@ -120,6 +122,7 @@ func (a *Ack) Parse(body []byte) error {
 	if a.read(&r); len(r.rest) > 0 {
 		a.Start = Start{At: id.Version(r.varint()), Nonce: r.fixed(8)}
 	}
+	a.Fetch = readLast[Fetch](&r)
 	return r.err()
 }
 

@@ -32,6 +32,8 @@ type Update struct {
 	// Profile is nil unless it may have changed since From.
 	Profile *Profile
 	Answer  *Answer
+	// Part answers a Fetch. The update then has nothing else, and is not acknowledged.
+	Part *Part
 }
 
 // Profile is what concerns one host alone, and what is small and seldom changes.
@@ -102,7 +104,7 @@ func (u *Update) appendTo(b []byte) []byte {
 	}
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(u.To)), uint64(u.To-u.From))
 	b = appendBytes(appendBytes(b, u.Edits), u.Directory)
-	return appendOptional(appendOptional(b, u.Profile), u.Answer)
+	return appendLast(appendOptional(appendOptional(b, u.Profile), u.Answer), u.Part)
 }
 
 // Parse reads an opened datagram, which Edits and Directory go on pointing into.
@@ -118,6 +120,7 @@ func (u *Update) Parse(body []byte) error {
 	u.From = u.To - id.Version(r.varint())
 	u.Edits, u.Directory = r.bytes(), r.bytes()
 	u.Profile, u.Answer = readOptional[Profile](&r), readOptional[Answer](&r)
+	u.Part = readLast[Part](&r)
 	return r.err()
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -57,12 +58,24 @@ func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, 
 
 func (d *daemon) Pull(p *Pull) {
 	ctx, cancel := context.WithCancel(d.transfers.ctx)
-	if d.pulls[p.lane] = cancel; ctx.Err() != nil {
+	d.pulls[p.lane] = cancel
+	d.obtain(p, func(answer *wire.Pulled) error {
+		defer cancel()
+		return d.post(ctx, p.From, wire.PullPath, &p.Pull, answer)
+	})
+}
+
+func (d *daemon) Fetched(p *Pull, parts [][]byte) {
+	d.obtain(p, func(answer *wire.Pulled) error { return wire.Unmarshal(slices.Concat(parts...), answer) })
+}
+
+// obtain reads a pull's answer, and gives the core the outcome.
+func (d *daemon) obtain(p *Pull, read func(*wire.Pulled) error) {
+	if d.transfers.ctx.Err() != nil {
 		return
 	}
 	d.transfers.Go(func() {
-		defer cancel()
-		pulled, err := d.pull(ctx, p)
+		pulled, err := d.prepare(read)
 		if err == nil && d.isNew(pulled.Epoch) {
 			d.disk.Lock()
 			defer d.disk.Unlock() // or a save that lacks the epoch could come between
@@ -76,9 +89,9 @@ func (d *daemon) Pull(p *Pull) {
 
 func (d *daemon) Abandon(p *Pull) { d.pulls[p.lane]() }
 
-func (d *daemon) pull(ctx context.Context, p *Pull) (*Pulled, error) {
+func (d *daemon) prepare(read func(*wire.Pulled) error) (*Pulled, error) {
 	answer := new(wire.Pulled)
-	if err := d.post(ctx, p.From, wire.PullPath, &p.Pull, answer); err != nil {
+	if err := read(answer); err != nil {
 		return nil, err
 	}
 	pulled, err := d.decodeInTurn(answer)

@@ -24,6 +24,8 @@ type Env interface {
 	Send(to policy.Endpoint, datagram []byte)
 	// Pull starts a pull. Core.Pulled follows.
 	Pull(*Pull)
+	// Fetched gives the parts of a pull's answer, which came in datagrams. Core.Pulled follows.
+	Fetched(p *Pull, parts [][]byte)
 	// Abandon ends a pull whose outcome no longer matters.
 	Abandon(*Pull)
 	// Called says that a replica has calls for the host's VMs.
@@ -228,14 +230,14 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 	case wire.KindUpdate:
 		if ack := c.receive(now, from, b, nil, c.out[:0]); ack != nil {
 			c.send(from, ack)
-			c.route.answered(c.update.Answer, false)
+			c.route.answered(c.update.Answer, policy.Endpoint{})
 		}
 	case wire.KindVia:
 		via, shared, inner := wire.ParseVia(b)
 		if wire.KindOf(inner) == wire.KindAck {
 			c.gather(now, via, inner)
 		} else if ack := c.receive(now, via.Replica, inner, shared, via.Append(c.out[:0], nil)); ack != nil {
-			if c.send(from, ack); c.route.answered(c.update.Answer, true) {
+			if c.send(from, ack); c.route.answered(c.update.Answer, from) {
 				c.holder.Hurry()
 			}
 		}
@@ -270,6 +272,9 @@ func (c *Core) Due() time.Time {
 	for i := range c.pulls {
 		if c.laneHasWork(i) {
 			sooner(c.pulls[i].due)
+			if f := &c.pulls[i].fetch; f.running() {
+				sooner(f.due)
+			}
 		}
 	}
 	return due
@@ -285,6 +290,9 @@ func (c *Core) Tick(now time.Time) {
 	for i := range c.pulls {
 		if c.laneHasWork(i) && !c.pulls[i].due.After(now) {
 			c.tickLane(now, i)
+		}
+		if c.laneHasWork(i) {
+			c.tickFetch(now, i)
 		}
 	}
 }

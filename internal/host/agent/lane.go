@@ -21,11 +21,12 @@ type lane struct {
 	wanted bool
 	// failures and abandoned count since the last success.
 	failures, abandoned int
-	// failing is when the first of those tries began.
-	failing time.Time
+	// waiting is when the first of those tries began, or else the present one.
+	waiting time.Time
 	// due is when to ping or, between tries, when the next may begin.
 	due time.Time
 	try
+	fetch fetch
 }
 
 // try is a lane's dealings with one replica. It is zero between tries.
@@ -43,6 +44,9 @@ func (l *lane) trying() bool { return !l.began.IsZero() }
 
 func (l *lane) begin(now time.Time, from policy.Endpoint) {
 	l.try, l.due = try{from: from, began: now, heard: now}, now.Add(timing.Retry)
+	if l.failures == 0 {
+		l.waiting = now
+	}
 }
 
 // pingWithin waits the longer, the longer the try has taken.
@@ -55,7 +59,7 @@ func (c *Core) laneHasWork(i int) bool { return c.pulls[i].trying() || c.mustPul
 // cannotPull reports that for a lease's time, pulls have failed at as many controllers as there are. One that was given up as silent does not count.
 func (c *Core) cannotPull(now time.Time) bool {
 	for i := range c.pulls {
-		if l := &c.pulls[i]; c.laneHasWork(i) && l.failures-l.abandoned > max(c.present-1, 1) && now.Sub(l.failing) >= timing.Lease {
+		if l := &c.pulls[i]; c.laneHasWork(i) && l.failures-l.abandoned > max(c.present-1, 1) && now.Sub(l.waiting) >= timing.Lease {
 			return true
 		}
 	}
@@ -130,9 +134,6 @@ func (l *lane) movesTo(now time.Time, answered policy.Endpoint) bool {
 func (c *Core) failed(l *lane, err error) {
 	if l.failures&(l.failures+1) == 0 { // ever more seldom
 		c.Log.Warn("cannot pull from a controller", "controller", l.from.String(), "err", err)
-	}
-	if l.failures == 0 {
-		l.failing = l.began
 	}
 	pause := timing.Backoff(timing.Retry, l.failures/2, timing.Renew)
 	l.due = l.began.Add(pause/2 + time.Duration(c.Rand.Int64N(int64(pause/2))))

@@ -28,15 +28,19 @@ const unansweredToWarn = int(timing.Lease / timing.MaxRetry)
 type route struct {
 	// relayed is the time of the first request that a witness got an answer to, since one last came direct.
 	relayed int64
-	// cutOff says that a later renewal went the same way. The host stays current, but it cannot pull.
+	// cutOff says that a later renewal went the same way. The host stays current, but can only fetch.
 	cutOff bool
+	// witness relayed the latest.
+	witness policy.Endpoint
 }
 
-// answered reports whether an answer, which may be nil, has just shown that the host is cut off.
-func (r *route) answered(a *wire.Answer, relayed bool) bool {
-	switch {
-	case a == nil:
-	case !relayed:
+// answered reports whether an answer, which may be nil, has just shown that the host is cut off. witness is zero if it came direct.
+func (r *route) answered(a *wire.Answer, witness policy.Endpoint) bool {
+	if a == nil {
+		return false
+	}
+	switch r.witness = witness; {
+	case witness == policy.Endpoint{}:
 		*r = route{}
 	case r.relayed == 0:
 		r.relayed = a.Request.At

@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// Pull is one request over TLS.
+// Pull is one request, over TLS or in a fetch.
 type Pull struct {
 	wire.Pull
 	From policy.Endpoint
@@ -59,12 +59,19 @@ func (c *Core) mustPull(i int) bool {
 
 func (c *Core) lacksVMs() bool { return c.profile != nil && c.profile.VMsAt > c.reports.vmsAt }
 
-func (c *Core) pull(i int) {
-	l := &c.pulls[i]
-	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, Start: c.start()}, From: l.from, lane: i}
-	l.open, l.wanted = p, false
+func (c *Core) newPull(i int, from policy.Endpoint) *Pull {
+	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, Start: c.start()}, From: from, lane: i}
 	if i == loadLane {
 		p.Tenants, p.Held, p.Directory = true, slices.Clone(c.held), !c.witness.Informed()
+	}
+	return p
+}
+
+func (c *Core) pull(i int) {
+	l := &c.pulls[i]
+	p := c.newPull(i, l.from)
+	l.open, l.wanted = p, false
+	if i == loadLane {
 		for j := range c.loading {
 			c.loading[j].since, c.loading[j].ops = c.head, nil
 		}
@@ -75,7 +82,8 @@ func (c *Core) pull(i int) {
 // Pulled takes the outcome of a pull.
 func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 	l := &c.pulls[p.lane]
-	if l.open != p {
+	fetched, relay := l.fetch.pull == p, l.fetch.relay
+	if l.open != p && !fetched {
 		return
 	}
 	if p.Token != c.token {
@@ -85,14 +93,23 @@ func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 	if err == nil {
 		err = c.pulled(now, p, answer)
 	}
-	if err != nil {
+	switch {
+	case err != nil && fetched:
+		c.Log.Warn("cannot use what was fetched from a controller", "controller", p.From.String(), "err", err)
+		l.fetch = fetch{fruitless: l.fetch.fruitless + 1, due: now.Add(timing.Renew)}
+		return
+	case err != nil:
 		c.failed(l, err)
 		return
+	case !fetched:
+		relay = policy.Endpoint{}
+	case l.open != nil:
+		c.Env.Abandon(l.open)
 	}
-	*l, c.replica = lane{wanted: l.wanted}, p.From
+	*l, c.replica = lane{wanted: l.wanted && !fetched}, p.From
 	c.useGrants(now)
 	// A barrier may be waiting for what has just come.
-	c.send(c.replica, c.link.Seal(c.out[:0], c.acknowledgement(now, 0)))
+	c.sendAck(c.replica, relay, c.acknowledgement(now, 0))
 }
 
 var errOldEpoch = errors.New("the controller is of an epoch that a restore has replaced: shut it down")

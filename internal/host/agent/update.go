@@ -43,6 +43,10 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 	if body, ok := c.link.Open(datagram); !ok || u.Parse(body) != nil || u.Token != c.token {
 		return nil
 	}
+	if u.Part != nil {
+		c.takePart(now, u.Part)
+		return nil
+	}
 	if u.Shared != (wire.Key{}) && u.To > c.head {
 		edits, ok := wire.OpenShared(u.Shared, shared)
 		if !ok {

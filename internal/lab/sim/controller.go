@@ -194,7 +194,13 @@ func (c *controller) receive(from policy.Endpoint, b []byte) {
 		c.w.saw(Relayed)
 	}
 	if c.raft != nil {
-		c.do(func() { c.replica.Receive(c.clock(), []replica.Datagram{{Addr: from, Data: b}}) })
+		c.do(func() {
+			c.replica.Receive(c.clock(), []replica.Datagram{{Addr: from, Data: b}})
+			for begun := c.replica.Fetches(); len(begun) > 0; {
+				f := <-begun
+				c.read(func() { c.replica.AnswerFetch(c.clock(), f) })
+			}
+		})
 	}
 }
 

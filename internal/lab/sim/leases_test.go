@@ -170,7 +170,7 @@ func TestAPartitionedHostStaysCurrentThroughTheWitnesses(t *testing.T) {
 	})
 }
 
-// It cannot pull a VM, so one that is placed there before that is known must move on.
+// A VM that is placed there before that is known must move on, unless the host has fetched it and runs it by then.
 func TestAPartitionedHostTakesNoNewVM(t *testing.T) {
 	scriptOn(t, func(w *world) { roomy(w); w.tenantCount = 1 }, func(w *world) {
 		h, tenant := w.ordinary(), w.tenants[0]
@@ -198,7 +198,11 @@ func TestAPartitionedHostTakesNoNewVM(t *testing.T) {
 		if cordon(false); vm.Host != h.id {
 			w.fail(Progress, "the VM was not placed on %s", h.name)
 		}
-		w.await(3*time.Second, "the VM to move", func() bool { return w.truth.FindVM(vm.ID).Host != h.id })
+		w.await(3*time.Second, "the VM to move or run", func() bool {
+			v := w.truth.FindVM(vm.ID)
+			status, _ := w.truth.Status(v)
+			return v.Host != h.id || status == state.StatusRunning
+		})
 		w.expectConfirmed(time.Second)
 		w.expectNoFence()
 		w.await(25*time.Second, "the host to take VMs again", func() bool {

@@ -17,6 +17,7 @@ const (
 	Relayed             Path = "a relay answered for a rack"
 	EditsShared         Path = "a relay handed on edits that its rack shares"
 	EditsInPieces       Path = "those edits came in pieces"
+	Fetched             Path = "a host pulled in datagrams"
 	PullAbandoned       Path = "a host left a pull for another replica"
 	RelayDied           Path = "a relay failed with a bundle in hand"
 	GrantRelayed        Path = "a partitioned host had a grant through a witness"
@@ -39,7 +40,7 @@ const HealthyFenced Path = "a healthy host was fenced"
 
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
-	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, PullAbandoned,
+	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, PullAbandoned, Fetched,
 	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
 	HostRemoved,

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -102,7 +103,13 @@ func (l *pull) serve() {
 	})
 }
 
-func (l *pull) answer(body []byte, err error) { l.down.send(func() { l.settle(body, err) }) }
+func (l *pull) answer(body []byte, err error) {
+	if l.agent.noStreams {
+		l.server.later(timing.Renew, func() { l.answer(body, err) })
+		return
+	}
+	l.down.send(func() { l.settle(body, err) })
+}
 
 func (l *pull) settle(body []byte, err error) {
 	if l.settled {
@@ -110,11 +117,21 @@ func (l *pull) settle(body []byte, err error) {
 	}
 	l.settled = true
 	delete(l.agent.pulls, l.Pull)
-	p, takes := l.agent, time.Duration(0)
-	if w := p.w; errors.Is(err, errNoAnswer) && !w.controlWell() {
+	if w := l.agent.w; errors.Is(err, errNoAnswer) && !w.controlWell() {
 		// Only a timeout shows that a controller is silent, so to this host it was a slow one.
 		w.rec.Faults = append(w.rec.Faults, record.Fault{Kind: "unanswered-pull", Control: true, From: l.began, To: w.now, Delay: timing.Retry})
 	}
+	l.agent.finishPull(l.Pull, body, err)
+}
+
+// Fetched implements agent.Env. A host whose pulls are kept waiting gains nothing by it.
+func (p *process) Fetched(request *agent.Pull, parts [][]byte) {
+	p.w.saw(Fetched)
+	p.after(p.pullTime, func() { p.finishPull(request, slices.Concat(parts...), nil) })
+}
+
+func (p *process) finishPull(request *agent.Pull, body []byte, err error) {
+	var takes time.Duration
 	var pulled *agent.Pulled
 	if err == nil {
 		answer := new(wire.Pulled)
@@ -137,7 +154,7 @@ func (l *pull) settle(body []byte, err error) {
 			if err == nil && len(p.pulls) == 0 {
 				p.pulling = 0
 			}
-			p.core.Pulled(now, l.Pull, pulled, err)
+			p.core.Pulled(now, request, pulled, err)
 		})
 	})
 }

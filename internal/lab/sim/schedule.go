@@ -112,6 +112,8 @@ type node struct {
 	muted, lossy int
 	// noFragments stops the datagrams for it that need more than a packet.
 	noFragments bool
+	// noStreams leaves its connections open, and loses their answers.
+	noStreams bool
 }
 
 func (n *node) clock() time.Time {
