@@ -10,14 +10,18 @@ Bug 50. Found by model testers of the operator's tools, of a recorded load and o
 
 - Panels are named and mended during a hold. Once every host with a lease knows the newest, a change with no seats retires the one before, and moves no floor.
 - A panel changes whenever its seats could be spread more evenly.
-- A witness keeps its roster of sessions in `agent.json`, under a random name that the filter's memo holds. It clears that name before it takes any change to the roster, or its own revocation.
-  The next agent resumes if the names match and the host's lease still runs, which rules out a seat that is off. So no acknowledgement waits for the disk, and a late, old or lost file only keeps a witness from vouching.
+- A witness keeps its roster of sessions in `agent.json`, under a random name that the filter's memo holds. The memo takes each change to the roster before the filter does, and keeps the last 128. A reset or a revocation clears it.
+  (At first any change cleared it, so an agent that was killed just after a join did not resume.) The next agent resumes if the names match, the memo has all that the file lacks, and the host's lease still runs, which rules out a seat that is off. So no acknowledgement waits for the disk, and a lost or much older file only keeps a witness from vouching.
   The lease model had this first, and catches three ways to get it wrong.
 
-**Tests.** `TestAPanelIsNamedAndMendedDuringAHold`, `TestNoRackKeepsMoreSeatsThanItMust`, `TestWitnessesVouchThroughTheirAgentsRestarts`, `TestAWitnessDoesNotResumeFromAnOldRoster` and two mutants.
+**Tests.** `TestAPanelIsNamedAndMendedDuringAHold`, `TestNoRackKeepsMoreSeatsThanItMust`, `TestWitnessesVouchThroughTheirAgentsRestarts`, `TestAWitnessDoesNotResumeFromAnOldRoster`, `TestWitnessesThatAreKilledJustAfterAJoinResume`, `TestAWitnessResumesOnlyIfTheMemoHasAllThatItsFileLacks` and two mutants.
 The simulation's seeds no longer excuse a host for witnesses whose agents have restarted one after another.
 
 **Cost.** A witness writes about 20 bytes for each host, up to four times a second while hosts join or are fenced. A hold has a panel only once all controllers are upgraded.
 
-**What is left.** An agent that is killed within about a quarter second of a join or a fence, or cannot write its disk, does not resume.
-With two racks, one has three seats. Four seats would survive either rack, but an outage would then bear the loss of one witness and not two.
+**What is left.** An agent does not resume if it is killed within about a quarter second of its first seat or of a reset, or if its file is over 128 joins and fences behind.
+
+**Two racks.** No rule of quorums keeps both promises. If barriers are to go on without rack A, B's witnesses alone must be able to acknowledge a fence, so A's alone must be unable to extend a lease.
+A lost rack looks just like one that is cut off and running. The same holds the other way round, so every vouch would need both racks, and an outage of the controllers with either rack down would darken every host.
+That is the likeliest outage of all, since one of two racks has most controllers. Four seats, two in each, are that rule: an outage would also bear the loss of only one witness.
+With five seats, losing the rack that has three stops barriers until they are declared off, and confirms nothing wrongly. `TestKnownLosingOneOfTwoRacksStopsBarriers` shows it. Three racks avoid the choice.

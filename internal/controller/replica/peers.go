@@ -32,6 +32,8 @@ type heartbeat struct {
 	// Stuck hosts have held a barrier for long enough that another replica should try.
 	Stuck      []id.Host           `cbor:"4,keyasint,omitempty"`
 	Countdowns []rollout.Countdown `cbor:"5,keyasint,omitempty"`
+	// Prompt is lease.Leader's.
+	Prompt bool `cbor:"190,keyasint,omitempty"`
 }
 
 // heartbeatReply answers a heartbeat.

@@ -156,6 +156,8 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		u.Answer.Reported = len(q.Reports)
 	}
 	if q.from.relay != 0 {
-		out.through(relay, len(out.parcels)-1, r.rounds.relayWait(), nil).answers = !u.Omitted || !q.Behind
+		// Witnesses vouch for a host while it pulls, but not for one that is on its way to a fence: they would add a lease to the wait.
+		holdsBarrier := r.stepper.beat.Prompt && r.tracker.Owes(slot) != id.Forever
+		out.through(relay, len(out.parcels)-1, r.rounds.relayWait(), nil).answers = !u.Omitted || !q.Behind || holdsBarrier
 	}
 }

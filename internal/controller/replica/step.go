@@ -245,6 +245,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 	if now.Sub(leading.beatAt) >= timing.Beat {
 		b = &heartbeat{Term: leading.term, At: now.UnixNano(), Version: r.tracker.Version()}
 		leading.leases.Review(now, &cmd)
+		b.Prompt = leading.leases.Prompt(now)
 		if now.Sub(leading.stuckAt) >= timing.StepIn {
 			b.Stuck, leading.stuckAt = leading.leases.Stuck(now, max(timing.Retry, 2*r.rounds.patience())), now
 			b.Countdowns = r.tracker.Countdowns(now)

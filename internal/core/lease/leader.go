@@ -157,6 +157,11 @@ func (l *Leader) scan(now time.Time) {
 	}
 }
 
+// Prompt reports whether a host that holds a barrier will be fenced as soon as it has held it for timing.Fence.
+func (l *Leader) Prompt(now time.Time) bool {
+	return now.Sub(later(l.massFault, l.witnessesMissed)) >= timing.Fence
+}
+
 func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
 	late := 0
 	for _, slot := range l.late {
@@ -206,26 +211,39 @@ func (l *Leader) waitOut(now time.Time, slot int32, v *rollout.View) bool {
 // It cannot know a later panel than its fence: the update that names one also says that it is fenced.
 func (l *Leader) lastVouch(v *rollout.View) (last time.Time, known bool) {
 	last = v.OldPanels
+	// A slow host is late to say that it has left a panel. Most of that panel usually sit on the next, and can tell better.
+	if vouched, known := l.vouchedBy(l.tracker.RetiredPanel(), v); known && vouched.Before(last) {
+		last = later(vouched, v.OlderPanels)
+	}
 	for _, panel := range [...]rollout.Panel{l.ledger.Panel(), l.ledger.PreviousPanel()} {
 		if len(panel.Seats) == 0 || panel.ID > v.FencedAt {
 			continue
 		}
-		var times []time.Time
-		for _, seat := range panel.Seats {
-			if seat.Off {
-				times = append(times, l.tracker.DeclaredOff(seat.Host))
-			} else if t := l.witnesses[seat]; t != nil && t.head >= v.FencedAt {
-				times = append(times, later(t.recent[v.ID], t.others))
-			}
-		}
-		enough := rollout.Blocking(len(panel.Seats)) // any so many will do, and so the earliest
-		if len(times) < enough {
+		vouched, known := l.vouchedBy(panel, v)
+		if !known {
 			return last, false
 		}
-		slices.SortFunc(times, time.Time.Compare)
-		last = later(last, times[enough-1])
+		last = later(last, vouched)
 	}
 	return last, true
+}
+
+// vouchedBy is lastVouch for one panel.
+func (l *Leader) vouchedBy(panel rollout.Panel, v *rollout.View) (last time.Time, known bool) {
+	var times []time.Time
+	for _, seat := range panel.Seats {
+		if seat.Off {
+			times = append(times, l.tracker.DeclaredOff(seat.Host))
+		} else if t := l.witnesses[seat]; t != nil && t.head >= v.FencedAt {
+			times = append(times, later(t.recent[v.ID], t.others))
+		}
+	}
+	enough := rollout.Blocking(len(panel.Seats)) // any so many will do, and so the earliest
+	if len(times) == 0 || len(times) < enough {
+		return last, false
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[enough-1], true
 }
 
 // mayResume reports whether every lease from before a restore or an upgrade has run out.

@@ -70,8 +70,8 @@ func (w *Witness) Roster() (entries []byte, ok bool) {
 	return entries, true
 }
 
-// Resume goes on from the last agent's Roster. That agent must have had no Update with entries since, no Reset and
-// no Retire. The host's lease must still run, for then its seat cannot be off.
+// Resume goes on from the last agent's Roster. That agent must have had no Reset and no Retire since, and an Update
+// must follow with any entries that it had. The host's lease must still run, for then its seat cannot be off.
 func (w *Witness) Resume(entries []wire.Entry) {
 	w.Inform(entries)
 	w.Renewed()

@@ -32,6 +32,8 @@ type Tracker struct {
 	changed map[id.Tenant]struct{} // tenants that a Planner has yet to look at
 	began   time.Time
 	panel   id.Version // the ID of the newest
+	// previous is the ledger's as of the last Applied. retired is empty, or the one panel that the last retirement ended.
+	previous, retired Panel
 	// off is when this replica saw each host declared off.
 	off map[id.Host]time.Time
 }
@@ -54,8 +56,8 @@ type View struct {
 	// Seen is when this replica learnt of the session, and Heard when it last heard its token, or else Seen.
 	Seen, Heard time.Time
 	Leased      bool
-	// OldPanels is a time after which the session asked no panel that has been retired.
-	OldPanels time.Time
+	// OldPanels is a time after which the session asked no panel that has been retired. OlderPanels leaves out the RetiredPanel.
+	OldPanels, OlderPanels time.Time
 	// knew is when the session was first heard to know the panel that knows names.
 	knows id.Version
 	knew  time.Time
@@ -83,7 +85,7 @@ func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleare
 func NewTracker(now time.Time, l *Ledger) *Tracker {
 	t := &Tracker{
 		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: l, slotOf: map[id.Host]slot{}, loads: newLoads(),
-		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, panel: l.panel.ID, off: map[id.Host]time.Time{},
+		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, panel: l.panel.ID, previous: l.previous, off: map[id.Host]time.Time{},
 	}
 	t.grow()
 	for h := range l.Hosts() {
@@ -132,9 +134,13 @@ func (t *Tracker) Applied(now time.Time, events *Events) {
 			delete(t.changed, e.Tenant)
 		}
 	}
-	if t.panel = t.ledger.panel.ID; events.PanelRetired {
+	if t.panel != t.ledger.panel.ID { // these commands may have retired others too
+		t.panel, t.previous = t.ledger.panel.ID, Panel{}
+	}
+	if events.PanelRetired {
 		t.retirePanel(now)
 	}
+	t.previous = t.ledger.previous
 	t.add(now, t.ledger.version)
 }
 
@@ -147,11 +153,19 @@ func (t *Tracker) charge(hosts []slot, v id.Version) {
 	}
 }
 
+// RetiredPanel has no seat that is off, since no join would turn it on again.
+func (t *Tracker) RetiredPanel() Panel { return t.retired }
+
 func (t *Tracker) retirePanel(now time.Time) {
+	t.retired = Panel{ID: t.previous.ID}
+	for _, seat := range t.previous.Seats {
+		t.retired.Seats = append(t.retired.Seats, Seat{Host: seat.Host, Addr: seat.Addr})
+	}
 	for s := range t.views {
 		for i := range t.Sessions(slot(s)) {
 			// A host that is heard may yet be deaf, and its wait must not begin again now.
-			switch v := &t.views[s][i]; {
+			v := &t.views[s][i]
+			switch v.OlderPanels = v.OldPanels; {
 			case v.ID.Joined() >= t.panel:
 			case v.knows == t.panel:
 				v.OldPanels = v.knew
@@ -178,7 +192,7 @@ func (t *Tracker) follow(now time.Time, h *Host) {
 	t.slotOf[h.ID] = h.slot
 	old, next := t.Sessions(h.slot), make([]View, len(h.Sessions))
 	for i, s := range h.Sessions {
-		next[i] = View{Seen: now, Heard: now, OldPanels: now}
+		next[i] = View{Seen: now, Heard: now, OldPanels: now, OlderPanels: now}
 		if j := slices.IndexFunc(old, func(v View) bool { return v.ID == s.ID }); j >= 0 {
 			next[i] = old[j]
 		}

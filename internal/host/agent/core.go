@@ -79,9 +79,8 @@ type memo struct {
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	Withholds bool       `cbor:"61,keyasint,omitempty"`
 	// Tenants is how many the filter should hold.
-	Tenants int `cbor:"62,keyasint,omitempty"`
-	// Roster is the name of the one that is right at the head, or zero.
-	Roster uint64 `cbor:"100,keyasint,omitempty"`
+	Tenants int       `cbor:"62,keyasint,omitempty"`
+	Roster  rosterLog `cbor:"190,keyasint,omitzero"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.

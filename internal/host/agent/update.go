@@ -138,10 +138,8 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 		for _, e := range entries {
 			p.Routes = append(p.Routes, e.Route)
 		}
-		if len(entries) > 0 || p.Reset {
-			if err := c.voidRoster(); err != nil {
-				return err
-			}
+		if err := c.amendRoster(entries, p.Reset); err != nil {
+			return err
 		}
 		if err := c.sortEdits(shared, u.Edits, p); err != nil {
 			return err

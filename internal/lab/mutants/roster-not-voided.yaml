@@ -4,8 +4,8 @@ tests:
     run: TestAWitnessDoesNotResumeFromAnOldRoster
     says: No lease outlives its session
 edits:
-  - file: internal/host/agent/update.go
+  - file: internal/host/agent/roster.go
     old: |
-      len(entries) > 0 || p.Reset
+      len(entries) == 0 && !reset
     new: |
-      p.Reset
+      !reset

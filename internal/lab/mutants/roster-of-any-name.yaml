@@ -6,6 +6,11 @@ tests:
 edits:
   - file: internal/host/agent/roster.go
     old: |
-      kept.Name != c.memo.Roster ||
+      kept.Name == log.Name &&
     new: |
 
+  - file: internal/host/agent/roster.go
+    old: |
+      log.Changes - kept.Changes
+    new: |
+      0

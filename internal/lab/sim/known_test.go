@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/known"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 )
 
@@ -27,86 +24,6 @@ func inAnySeed(t *testing.T, shape func(*world), shows func(*world) bool) (shown
 		}
 	}
 	return shown
-}
-
-// outlastsTheBound makes a change of the first tenant, and reports whether it is unconfirmed after Bounded wait.
-func (w *world) outlastsTheBound() bool {
-	v := w.barrier()
-	w.pass(bound)
-	return !w.truth.Enforced(w.tenants[0].id, v)
-}
-
-// Bug 80.
-func TestKnownAHostThatCannotPullHoldsABarrierPastTheBound(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, inAnySeed(t, func(w *world) { ideal(w); w.maxUpdate = 1 }, func(w *world) bool {
-		h := w.ordinary()
-		h.pullTime = 15 * time.Second
-		w.begin("slow-pulls", true, h)
-		return w.outlastsTheBound()
-	}))
-}
-
-// Bug 80. A witness is replaced, and a host that grows ever slower acknowledges that only after a barrier has begun.
-func TestKnownAChangeOfWitnessesHoldsABarrierPastTheBound(t *testing.T) {
-	t.Parallel()
-	waitsLong := func(changes bool) bool {
-		return inAnySeed(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) bool {
-			h, witness := w.ordinary(), w.witnesses()[0]
-			for _, vm := range w.vmsOf(w.tenants[0].id) {
-				var d draft
-				d.moveVM(vm.ID, h.id)
-				w.send(w.tenants[0], d)
-			}
-			w.pass(2 * time.Second)
-			h.lag = time.Second
-			w.begin("slow", true, h)
-			if changes {
-				panel := w.truth.Ledger().Panel().ID
-				w.begin("declare-off", true, witness)
-				witness.powerOff()
-				w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: witness.id}})
-				w.await(2*timing.Lease, "a new panel", func() bool { return w.truth.Ledger().Panel().ID != panel })
-				changed := w.truth.Ledger().Version()
-				w.await(2*timing.Lease, "the host to hear of it", func() bool { return h.agent.core.Status().Head >= changed })
-			} else {
-				w.pass(h.lag)
-			}
-			w.after(10*time.Millisecond, func() { h.lag = 10 * time.Second })
-			return w.outlastsTheBound()
-		})
-	}
-	known.Issue(t, waitsLong(true) && !waitsLong(false))
-}
-
-// Bug 50. A host's reboot changes the roster. Then the controllers go, and the witnesses' agents restart.
-func TestKnownWitnessesThatAreKilledJustAfterAJoinDoNotResume(t *testing.T) {
-	t.Parallel()
-	goesDark := func(after time.Duration) bool {
-		return inAnySeed(t, ideal, func(w *world) bool {
-			h, witnesses := w.ordinary(), w.witnesses()
-			joiner := w.hosts[slices.IndexFunc(w.hosts, func(other *host) bool { return other != h && !slices.Contains(witnesses, other) })]
-			ledger := w.truth.Ledger()
-			session := ledger.Host(joiner.id).Latest
-			w.lasting(timing.Retry, w.begin("reboot", true, joiner), joiner.powerOff())
-			w.await(2*timing.Lease, "a join", func() bool { return ledger.Host(joiner.id).Latest != session })
-			joined := ledger.Version()
-			for _, witness := range witnesses {
-				w.every(func() time.Duration { return time.Millisecond }, func() bool {
-					heard := witness.agent.core.Status().Head >= joined
-					if heard {
-						w.after(after, func() { w.lasting(mild, w.begin("kill", false, witness), witness.stopAgent()) })
-					}
-					return !heard
-				})
-			}
-			w.pass(after + time.Second)
-			w.blackout(4*timing.Lease, true)
-			w.pass(3 * timing.Lease)
-			return !h.leased()
-		})
-	}
-	known.Issue(t, goesDark(0) && !goesDark(3*time.Second))
 }
 
 // Bug 81. A host lags by a second behind the record's back, which must be caught whether or not controllers lose one message in 500.

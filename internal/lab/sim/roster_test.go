@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,5 +40,32 @@ func TestAWitnessDoesNotResumeFromAnOldRoster(t *testing.T) {
 			w.lasting(timing.Retry, w.begin("kill", true, witness), witness.stopAgent())
 		}
 		w.pass(2*timing.Lease + time.Second)
+	})
+}
+
+// A host's reboot changes the roster, and the witnesses' agents are killed before they can save that. Then the controllers go.
+func TestWitnessesThatAreKilledJustAfterAJoinResume(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		h, witnesses := w.ordinary(), w.witnesses()
+		joiner := w.hosts[slices.IndexFunc(w.hosts, func(other *host) bool { return other != h && !slices.Contains(witnesses, other) })]
+		ledger := w.truth.Ledger()
+		session := ledger.Host(joiner.id).Latest
+		w.lasting(timing.Retry, w.begin("reboot", true, joiner), joiner.powerOff())
+		w.await(2*timing.Lease, "a join", func() bool { return ledger.Host(joiner.id).Latest != session })
+		joined := ledger.Version()
+		for _, witness := range witnesses {
+			w.every(func() time.Duration { return time.Millisecond }, func() bool {
+				heard := witness.agent.core.Status().Head >= joined
+				if heard {
+					w.lasting(mild, w.begin("kill", false, witness), witness.stopAgent())
+				}
+				return !heard
+			})
+		}
+		w.pass(time.Second)
+		w.blackout(4*timing.Lease, true)
+		if w.pass(3 * timing.Lease); !h.leased() {
+			w.fail(Progress, "%s went dark", h.name)
+		}
 	})
 }

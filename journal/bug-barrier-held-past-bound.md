@@ -1,0 +1,21 @@
+# A barrier was held past 5.5 s
+
+Bug 80. Both forms were known from the simulation.
+
+**How it showed.** A host that could not pull an update held a barrier for 9 s. And a slow host held one for longer than 5.5 s if the witnesses had just changed.
+
+**Cause.** Witnesses vouched for a host that was pulling until its fence, and the wait counted from their last vouch.
+A retired panel was taken to have vouched until the host's acknowledgement of the next one arrived.
+
+**Fix.**
+
+- A replica tells a witness that it has settled the request of a host that holds a barrier, so the witness does not vouch. The leader's heartbeat suspends that while it would not fence
+  on time: when many hosts are late, or the witnesses have been out of reach. Fewer vouches cannot end a wait early.
+- The leader keeps the seats of the panel that was retired last. Most of them sit on the next, and their acknowledgement of a fence covers every vouch of theirs. The earlier of the two bounds counts.
+  The lease model already allowed either.
+
+**Tests.** `TestAHostThatCannotPullHoldsABarrierNoLonger`, `TestHostsThatAllPullSlowlyKeepTheirLeases` and `TestAChangeOfWitnessesAddsToNoWait`.
+
+**Cost.** A lone host that needs over 4 s to pull what a barrier waits for goes dark when its lease ends, and not 4 s later. The bound cannot be kept otherwise.
+
+**What is left.** If three seats change at once, or two panels are retired within a lease, the wait may still count from the slow host's acknowledgement.
