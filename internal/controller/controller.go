@@ -22,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
@@ -52,6 +53,7 @@ type controller struct {
 	// ahead has the first host that was found to hold versions which the log lacks.
 	ahead chan id.Host
 
+	large       *spacing.Turns
 	submissions submissions
 	waiters     waiters
 	calls       calls
@@ -83,6 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c := &controller{Config: cfg, stepWanted: newSignal(), sendWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	c.leadership.Store(new(leadership))
+	c.large = spacing.New(c.keeperOfTurns, func(to consensus.NodeID, payload []byte) { c.log.Send(to, payload) })
 	c.contact.replaying = true
 	c.contact.hear(c.Now())
 	c.replica = replica.New(c.Now(), replica.Config{

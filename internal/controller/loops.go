@@ -82,7 +82,7 @@ func (c *controller) broadcast(payload []byte) {
 }
 
 func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
-	if c.contact.hear(c.Now()); c.hearClock(from, payload) {
+	if c.contact.hear(c.Now()); c.hearClock(from, payload) || c.large.Hear(from, payload) {
 		return
 	}
 	if err := c.replica.Hear(c.Now(), replica.Peer(from), payload); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -122,4 +123,17 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 		}
 		again.Reset(timing.Repropose)
 	}
+}
+
+// LargeTurn waits until no other large change is in the log.
+func (c *controller) LargeTurn(ctx context.Context, change spacing.Change) func() {
+	return c.large.Take(ctx, change)
+}
+
+// keeperOfTurns is the leader, once the log is open and it cannot be of release 0.3.0.
+func (c *controller) keeperOfTurns() consensus.NodeID {
+	if !c.submissions.current.Load() || !c.submissions.revised.Load() {
+		return 0
+	}
+	return c.leadership.Load().leader
 }

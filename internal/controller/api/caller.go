@@ -32,6 +32,8 @@ type caller struct {
 	tenant  id.Tenant    // the one in the path; id.Fleet if there is none
 	hosts   int          // that hold that tenant
 
+	rules, rulesPerGroup int // that the tenant has, and its quota
+
 	// fresh says that this replica has caught up since the request came, so that Peek is as good as a read.
 	fresh bool
 
@@ -105,6 +107,8 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 		return noTenant(ref)
 	}
 	c.tenant, c.hosts = tenant, len(st.Ledger().Members(tenant))
+	t, _ := st.Tenant(tenant)
+	c.rules, c.rulesPerGroup = t.Usage.Rules, t.Quotas.RulesPerGroup
 	return nil
 }
 

@@ -168,7 +168,7 @@ func (s *Server) applyPolicy(ctx context.Context, in *struct {
 			return out, err
 		case refusal.Code != state.CodeVersionMismatch:
 			return nil, p.locate(refusal)
-		case time.Since(c.began) > replanFor:
+		case time.Since(c.began)-c.queued > replanFor:
 			return nil, fail(client.CodeConflict, "", "other changes to the tenant keep overtaking this one, and nothing was applied: try again")
 		}
 	}

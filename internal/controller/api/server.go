@@ -23,6 +23,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/console"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
+	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -36,6 +37,8 @@ type Backend interface {
 	// Submit fills in Request and At, and returns once the command has been applied here.
 	// After an error the command may still commit.
 	Submit(context.Context, *state.Command) (state.Result, error)
+	// LargeTurn is spacing.Turns.Take.
+	LargeTurn(context.Context, spacing.Change) (end func())
 	// Time is the time of day that the controllers agree on. It may be called under the lock.
 	Time() time.Time
 	// Read shows a state that holds everything committed before the call.

@@ -21,6 +21,11 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		c.attempt.label(cmd)
 	}
 	arrived := time.Now()
+	endTurn, err := s.largeTurn(ctx, cmd)
+	if err != nil {
+		return state.Result{}, err
+	}
+	defer endTurn()
 	ticket, err := s.writes.Enter(ctx, c.weigh(cmd))
 	if c.queued += time.Since(arrived); errors.Is(err, admission.ErrOverloaded) {
 		return state.Result{}, overloaded()

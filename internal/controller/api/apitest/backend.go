@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
+	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -257,6 +258,9 @@ func (b *Backend) Time() time.Time { return time.Now() }
 
 // Lag is zero, since the played hosts take no time.
 func (b *Backend) Lag() time.Duration { return 0 }
+
+// LargeTurn is always free.
+func (b *Backend) LargeTurn(context.Context, spacing.Change) func() { return func() {} }
 
 // CallHost answers with the console.
 func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {

@@ -1,0 +1,113 @@
+package spacing
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+const trip, apply = 2 * time.Millisecond, 50 * time.Millisecond
+
+// cluster is controllers 1 to 3. Every fifth message is lost, unless it is a repeat.
+type cluster struct {
+	nodes              [4]*Turns
+	leader, dead, sent atomic.Uint64
+	seen               sync.Map
+}
+
+func newCluster() *cluster {
+	c := new(cluster)
+	c.leader.Store(1)
+	for i := range c.nodes {
+		from := consensus.NodeID(i)
+		c.nodes[i] = New(func() consensus.NodeID { return consensus.NodeID(c.leader.Load()) }, func(to consensus.NodeID, b []byte) {
+			_, repeated := c.seen.LoadOrStore(string(b), true)
+			if dead := consensus.NodeID(c.dead.Load()); (repeated || c.sent.Add(1)%5 != 0) && from != dead && to != dead {
+				time.AfterFunc(trip/2, func() { c.nodes[to].Hear(from, b) })
+			}
+		})
+	}
+	return c
+}
+
+func TestLargeChangesGoOneAtATimeAndAQuietTenantsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster()
+		flood, stop := context.WithTimeout(t.Context(), 30*time.Second)
+		defer stop()
+		var mu sync.Mutex
+		var free time.Time
+		turns := map[id.Tenant]int{}
+		change := func(node int, ch Change) (before int) {
+			mu.Lock()
+			before = -turns[0]
+			mu.Unlock()
+			end := c.nodes[node].Take(flood, ch)
+			if end == nil {
+				return 0
+			}
+			mu.Lock()
+			if time.Now().Before(free) {
+				t.Errorf("a turn began %v too soon", time.Until(free))
+			}
+			before, free = before+turns[0], time.Now().Add(2*apply)
+			turns[0]++
+			turns[ch.Tenant]++
+			mu.Unlock()
+			time.Sleep(apply)
+			end()
+			return before
+		}
+		var all sync.WaitGroup
+		for i := range 60 {
+			all.Go(func() {
+				for flood.Err() == nil {
+					change(1+i%3, Change{Tenant: id.Tenant(1 + min(i/3, 5))}) // the last has most clients
+				}
+			})
+		}
+		for i := range 8 {
+			time.Sleep(3 * time.Second)
+			if before := change(1+i%3, Change{Tenant: id.Tenant(100 + i)}); before > 1 {
+				t.Errorf("a quiet tenant waited for %d turns", before)
+			}
+		}
+		if before := change(1, Change{Tenant: 6, Urgent: true}); before > 7 {
+			t.Errorf("a flooding tenant's quarantine waited for %d turns", before)
+		}
+		all.Wait()
+		time.Sleep(time.Minute)
+		if turns[1] < 10 || turns[6] > 2*turns[1] {
+			t.Errorf("the turns were %v", turns)
+		}
+	})
+}
+
+func TestNoFaultHoldsUpTheLine(t *testing.T) {
+	for name, try := range map[string]struct {
+		fault func(*cluster)
+		limit time.Duration
+	}{
+		"the holder dies":  {func(c *cluster) { c.dead.Store(2) }, silence + 3*repeat},
+		"the leader dies":  {func(c *cluster) { c.dead.Store(1) }, silence + repeat},
+		"there is none":    {func(c *cluster) { c.leader.Store(0) }, 0},
+		"the change hangs": {func(*cluster) {}, longestTurn + silence},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster()
+			c.nodes[2].Take(t.Context(), Change{Tenant: 1})
+			try.fault(c)
+			began := time.Now()
+			if c.nodes[3].Take(t.Context(), Change{Tenant: 2})(); time.Since(began) > try.limit {
+				t.Errorf("%s: the next waited %v", name, time.Since(began))
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
