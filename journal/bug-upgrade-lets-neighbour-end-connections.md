@@ -1,11 +1,15 @@
-# A neighbour's new connections end old ones during the upgrade
+# A neighbour's new connections ended old ones during the upgrade
 
-Still open, and new with the move of masquerading into the filter's programs. Found by a model tester of that change.
+A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** One tenant had 3,000 idle connections. Another connected to the same server while the agent was upgraded, and up to seven of them died. No data crossed.
 
-**Cause.** By reading, a SYN can be given the port of an old flow that is not yet adopted.
+**Cause.** The gate gave a SYN a port at once, perhaps that of an old flow which it had not yet been told of.
 
-**Fix.** None yet.
+**Fix.** In the takeover's first round a SYN goes the old way too. Flows that begin that way get ports outside the gate's ranges, so that round finds all that could clash.
 
-**Test.** `known-issues/packets/upgrade-lets-neighbour-end-connections.py`, which is expected to fail.
+**Test.** `TestNoNewFlowTakesAnOldOnesPortInTheUpgrade`.
+
+**Cost.** One more chain, which is empty after the takeover.
+
+**Tried and failed.** `masquerade` with a range of ports: the library does not send the flag that makes Linux heed it. The rules choose the address themselves.

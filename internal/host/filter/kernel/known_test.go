@@ -27,14 +27,13 @@ func TestKnownAVMReachesAnotherHostAtItsSecondAddress(t *testing.T) {
 	known.Issue(t, s.reaches(s.neighbour, second, patience))
 }
 
-// The VM has closed the port that the outside answers to.
-func TestKnownAnErrorAboutAMasqueradedPacketQuotesAStaleChecksum(t *testing.T) {
-	const icmpLen, ipLen, text = 8, 20, "too late"
+// The answer is too large for the VM, and the host says so.
+func TestKnownAHostsErrorAboutAMasqueradedPacketQuotesAStaleChecksum(t *testing.T) {
+	const icmpLen, ipLen, text = 8, 20, "too large"
 	s := newSite(t)
 	client, server, errs := s.udp(s.neighbour), s.udp(s.world), s.raw(s.world, int(packet.ICMP))
 	seen := s.call(client, server)
-	must(t, client.Close())
-	_, err := server.WriteTo([]byte(text), seen)
+	_, err := server.WriteTo(fmt.Appendf(nil, "%-1472s", text), seen)
 	must(t, err)
 	_, message := hears(errs, text, patience)
 	if message == nil {
@@ -73,4 +72,33 @@ func TestKnownAnAnswerOutOfOrderIsLostWhileTheHostsQueueIsFull(t *testing.T) {
 	}
 	s.inject(s.world, strays...)
 	known.Race(t, isLost())
+}
+
+func TestKnownAFlushWhileTheAgentIsAwayStopsMasquerading(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	seen := s.call(client, server)
+	must(t, s.h1.Close())
+	s.h1.do(flushRuleset)
+	lost := s.arrives(server, client, seen, 1, brief) == nil
+	s.h1.open()
+	known.Issue(t, lost)
+}
+
+func TestKnownAHostsNewSocketTakesAMasqueradedFlowsAnswers(t *testing.T) {
+	s := newSite(t)
+	server := s.udp(s.world)
+	seen := s.call(s.udp(s.neighbour), server)
+	known.Issue(t, s.arrives(server, s.udpAt(s.host(), seen.Port), seen, 1, patience) != nil)
+}
+
+// Nothing in the peer's packet says whether it is for the host or answers the VM.
+func TestKnownAVMThatSendsFirstGetsItsHostsTunnel(t *testing.T) {
+	s := newSite(t)
+	vms, peer := s.raw(s.neighbour, esp), s.raw(s.world, esp)
+	s.sendESP(s.neighbour, s.world, "the VM's")
+	hears(peer, "the VM's", patience)
+	s.sendESP(s.world, s.host(), "for the host")
+	from, _ := hears(vms, "for the host", patience)
+	known.Issue(t, from != nil)
 }

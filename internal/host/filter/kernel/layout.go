@@ -244,6 +244,8 @@ type piece struct {
 	ip   ipHeader
 	transport
 	_ [maxPiece - unsafe.Sizeof(ipHeader{}) - unsafe.Sizeof(transport{})]byte
+	// heldUntil is in the future while a CPU writes the piece, or sends its datagram to the outside.
+	heldUntil uint64
 }
 
 const maxPiece = 1500

@@ -126,7 +126,7 @@ type tcpPosition struct{ seq, stamp uint32 }
 type receiver struct {
 	vm   id.VM
 	addr policy.Addr
-	// source is the address of the host's that the flow began with, or zero. It keeps that while it leaves by a device that has it.
+	// source is the address of the host's that the flow began with, or zero. It keeps that while it leaves by a device that has it, or has none.
 	source policy.Addr
 }
 
@@ -143,7 +143,7 @@ type gateUplink struct {
 	mask, device  uint32
 }
 
-// A takeover says which flows that have no mapping are left to the tracking that release 0.3.0 set up. No SYN or echo is.
+// A takeover says which flows that have no mapping are left to the tracking that release 0.3.0 set up. No echo is.
 type takeover uint32
 
 const (

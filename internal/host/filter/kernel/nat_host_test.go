@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -142,6 +145,33 @@ func TestNoHalfDatagramLeaves(t *testing.T) {
 	}
 }
 
+func TestNoHalfDatagramLeavesWhileTheRingComesRound(t *testing.T) {
+	s := newSite(t)
+	server := s.udp(s.world)
+	s.call(s.udp(s.neighbour), server)
+	// Linux would give up on a datagram whose pieces all come, if 64 of other CPUs' come between two of them.
+	must(t, s.world.Do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ipfrag_max_dist", []byte("0"), 0) }))
+	var senders sync.WaitGroup
+	for sender := range 3 {
+		// Each datagram comes backwards, so the piece that is to leave last is the first to be overwritten.
+		var pieces [][]byte
+		for i := range 300 {
+			h := datagramOf(s.neighbour, 7000, endOf(server))
+			h.IPID = uint16(1 + sender<<10 + i)
+			whole, err := packet.Parse(h.Append(nil, make([]byte, 100*(20+i%50))))
+			must(t, err)
+			pieces = append(pieces, whole.Split(124)...)
+		}
+		slices.Reverse(pieces)
+		senders.Go(func() { s.inject(s.neighbour, pieces...) })
+	}
+	senders.Wait()
+	s.call(s.udp(s.neighbour), s.udp(s.world))
+	if held := s.statistics(s.world, "sockstat"); !strings.Contains(held, "FRAG: inuse 0 ") {
+		t.Errorf("the server has %s", held)
+	}
+}
+
 // addAddress gives a device of the first host's one more, and no route.
 func (s *site) addAddress(device, prefix string) {
 	s.h1.do(func() error {
@@ -168,6 +198,31 @@ func TestAFlowKeepsItsAddress(t *testing.T) {
 	}
 	if now, _ := s.arrives(s.udp(s.neighbour), server, server.LocalAddr(), 1, patience).(*net.UDPAddr); now == nil || !now.IP.Equal(namespace.HubAddr(77).AsSlice()) {
 		t.Errorf("a new flow came from %v", now)
+	}
+}
+
+func TestAFlowKeepsItsAddressOnAnUplinkThatHasNone(t *testing.T) {
+	s := newSite(t)
+	s.h1.do(func() error {
+		return netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "lan"}, PeerName: "empty"})
+	})
+	s.addAddress("lan", s.host().addr.String()+"/32")
+	s.h1.do(func() error {
+		uplink, err := netlink.LinkByName(namespace.Uplink)
+		if err != nil {
+			return err
+		}
+		hub, device := namespace.HubAddr(1).AsSlice(), uplink.Attrs().Index
+		return errors.Join(netlink.AddrDel(uplink, &netlink.Addr{IPNet: netlink.NewIPNet(s.host().addr.AsSlice())}),
+			netlink.NeighSet(&netlink.Neigh{LinkIndex: device, IP: hub, HardwareAddr: namespace.HubMAC, State: netlink.NUD_PERMANENT}),
+			netlink.RouteReplace(&netlink.Route{LinkIndex: device, Gw: hub, Flags: unix.RTNH_F_ONLINK}))
+	})
+	must(t, s.h1.wire(s.h1.look))
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	seen := s.call(client, server)
+	s.addAddress("lo", namespace.HubAddr(77).String()+"/32")
+	if now := s.arrives(client, server, server.LocalAddr(), 1, patience); now == nil || now.String() != seen.String() {
+		t.Errorf("the flow from %s came from %v", seen, now)
 	}
 }
 
@@ -221,4 +276,26 @@ func TestTheHostsEchoesTakeNoIdentifierOfAVMs(t *testing.T) {
 	}
 	ping(s.host(), 500, sharedPorts.first)
 	ping(s.neighbour, 500, 1)
+}
+
+// The VM has closed the port that the outside answers to.
+func TestAVMsErrorQuotesTheHeaderThatWasSent(t *testing.T) {
+	const icmpLen, ipLen, text = 8, 20, "too late"
+	s := newSite(t)
+	client, server, errs := s.udp(s.neighbour), s.udp(s.world), s.raw(s.world, int(packet.ICMP))
+	seen := s.call(client, server)
+	must(t, client.Close())
+	_, err := server.WriteTo([]byte(text), seen)
+	must(t, err)
+	_, message := hears(errs, text, patience)
+	if message == nil {
+		t.Fatal("no error came")
+	}
+	sum := 0
+	for i := icmpLen; i < icmpLen+ipLen; i += 2 {
+		sum += int(message[i])<<8 | int(message[i+1])
+	}
+	if sum%0xffff != 0 {
+		t.Errorf("the quoted header %x has a wrong checksum", message[icmpLen:][:ipLen])
+	}
 }

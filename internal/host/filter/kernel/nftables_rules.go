@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // The host's rules change the addresses of what is masqueraded, and keep all that is the VMs' out of its table of tracked flows.
@@ -19,7 +20,7 @@ import (
 const tunnelPriority = 0x5041 << 16
 
 func (r *natRules) buildChains() (chains []chain) {
-	const beforeReassembly, beforeTracking, lastNAT, afterNAT = -450, -350, 140, 150
+	const beforeReassembly, beforeTracking, firstNAT, lastNAT, afterNAT = -450, -350, 90, 140, 150
 	var table *nftables.Table
 	plain := func(name string, rules ...rule) {
 		chains = append(chains, chain{&nftables.Chain{Table: table, Name: name}, rules})
@@ -46,10 +47,11 @@ func (r *natRules) buildChains() (chains []chain) {
 		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).is(addrBytes(natAlias)...), goTo("answered")))...)
 		plain("answered", answeredRules()...)
 		hook("leave", nftables.ChainHookPostrouting, afterNAT, leaveRules()...)
+		hookOf(nftables.ChainTypeNAT)("old_way", nftables.ChainHookPostrouting, firstNAT, r.oldWayRules()...)
 		hookOf(nftables.ChainTypeNAT)("step_aside", nftables.ChainHookPostrouting, lastNAT, stepAsideRules()...)
 		hookOf(nftables.ChainTypeRoute)("unreachable", nftables.ChainHookOutput, beforeTracking, unreachableRules()...)
 		plain("mapped", r.mappedRules()...)
-		plain("source", r.sourceRules()...)
+		plain("source", r.sourceRules(func(addr policy.Addr) rule { return steps(setIPAddr(srcAt, addr), goBack) })...)
 		plain("quote", quoteRules()...)
 	}
 
@@ -181,13 +183,15 @@ func (r *natRules) mappedRules() (rules []rule) {
 	return append(rules, jump("quote"))
 }
 
-// sourceRules keep the flow's address if the uplink has it. Otherwise they choose as Linux does: the uplink's address on the next hop's network, or else its first, or else the host's first.
-func (r *natRules) sourceRules() []rule {
+// sourceRules keep the flow's address if the uplink has it, or has none and the host does.
+// Otherwise they choose as Linux does: the uplink's address on the next hop's network, or else its first, or else the host's first.
+func (r *natRules) sourceRules(use func(policy.Addr) rule) []rule {
 	nextHop := value(func(r uint32) expr.Any { return &expr.Rt{Key: expr.RtNexthop4, Register: r} })
-	var kept, byNetwork, byDevice []rule
+	var kept, byNetwork, byDevice, borrowed []rule
 	for i, a := range r.uplinks {
-		leaves, become := meta(expr.MetaKeyOIF).is(native(uint32(a.device))...), steps(setIPAddr(srcAt, a.addr), goBack)
+		leaves, become := meta(expr.MetaKeyOIF).is(native(uint32(a.device))...), use(a.addr)
 		kept = append(kept, steps(leaves, fromGate, frameSource.is(addrBytes(a.addr)...), become))
+		borrowed = append(borrowed, steps(fromGate, frameSource.is(addrBytes(a.addr)...), become))
 		byNetwork = append(byNetwork, steps(leaves, nextHop.bitsAre(net.CIDRMask(int(a.network.Bits), 32), addrBytes(a.network.Addr)), become))
 		if i == 0 || r.uplinks[i-1].device != a.device {
 			byDevice = append(byDevice, steps(leaves, become))
@@ -196,7 +200,7 @@ func (r *natRules) sourceRules() []rule {
 	if len(r.uplinks) == 0 {
 		return []rule{discard}
 	}
-	return slices.Concat(kept, byNetwork, byDevice, []rule{setIPAddr(srcAt, r.uplinks[0].addr)})
+	return slices.Concat(kept, byNetwork, byDevice, borrowed, []rule{use(r.uplinks[0].addr)})
 }
 
 func quotesAlias(kind byte) rule {

@@ -93,10 +93,11 @@ func setIPAddr(offset uint32, to policy.Addr) rule {
 
 // moveToPort has the host's tracking give a flow another source port, or an echo another identifier.
 func moveToPort(r portRange) rule {
-	return rule{
-		literal(portBytes(r.first)...)(reg), literal(portBytes(r.last)...)(reg + 1),
-		&expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegProtoMin: reg, RegProtoMax: reg + 1, Random: true},
-	}
+	return append(r.load(), &expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegProtoMin: reg, RegProtoMax: reg + 1, Random: true})
+}
+
+func (r portRange) load() rule {
+	return rule{literal(portBytes(r.first)...)(reg), literal(portBytes(r.last)...)(reg + 1)}
 }
 
 var (

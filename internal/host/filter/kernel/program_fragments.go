@@ -18,6 +18,8 @@ const (
 	pieceLife = 30 * time.Second
 	// pastTheEnd is beyond the end of any datagram.
 	pastTheEnd = 1 << 17
+	// holdLife frees the pieces of a program that has aborted.
+	holdLife = time.Second
 )
 
 // datagramKey names the peer by identity too, so that an address's next owner completes nothing.
@@ -48,6 +50,25 @@ func (p *program) eachPiece(room any, visit func(q *piece, n *uint64)) {
 	})
 }
 
+// hold gives one if no other CPU has the piece, which then has it until letGo.
+func (p *program) hold(q *piece) *uint64 {
+	was, held := p.Var(&q.heldUntil), p.Var(0)
+	p.If(le(was, &p.now), func() {
+		p.SetIf(eq(p.Atomic(asm.CmpXchg, &q.heldUntil, add(&p.now, holdLife), was), was), held, 1)
+	})
+	return held
+}
+
+func (p *program) letGo(q *piece) { p.Atomic(asm.CmpXchg, &q.heldUntil, 0, add(&p.now, holdLife)) }
+
+// forgetPieces frees those of the packet's datagram.
+func (p *program) forgetPieces(room any) {
+	p.eachPiece(room, func(q *piece, _ *uint64) {
+		p.Set(&q.datagram[1], 0)
+		p.letGo(q)
+	})
+}
+
 // sequence puts a fragment in the ring. If its turn has come, it sets ring and gives it the first one's header.
 func (p *program) sequence() *uint64 {
 	return p.function("sequence", func() {
@@ -65,7 +86,14 @@ func (p *program) sequence() *uint64 {
 			p.Set(from, 0)
 			p.Set(to, pastTheEnd)
 		})
-		q, k := p.piece(&p.room, p.Atomic(asm.FetchAdd, &pageOf[roomHeader](p, &p.room, 0).pieces, 1)), p.datagramKey()
+		n, held := p.Var(0), p.Var(0)
+		p.Loop(ringSize, func(*uint64) {
+			p.Set(n, p.Atomic(asm.FetchAdd, &pageOf[roomHeader](p, &p.room, 0).pieces, 1))
+			p.Set(held, p.hold(p.piece(&p.room, n)))
+			p.If(ne(held, 0), p.Break)
+		})
+		p.ReturnIf(eq(held, 0), packet.FlowLimit)
+		q, k := p.piece(&p.room, n), p.datagramKey()
 		p.Atomic(asm.Xchg, &q.datagram[1], 0)
 		p.do(asm.FnSkbLoadBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(&p.ip.length, 1, maxPiece))
 		p.Set(&q.time, &p.now)
@@ -75,6 +103,7 @@ func (p *program) sequence() *uint64 {
 		p.Set(&q.next, 0)
 		p.Set(&q.datagram[0], k[0])
 		p.Atomic(asm.Xchg, &q.datagram[1], k[1])
+		p.letGo(q)
 
 		p.ReturnIf(ne(overlaps, 0), packet.BadFragment)
 		p.If(eq(&p.to.vm, 0), p.rewindIfWhole, func() { p.SetIf(eq(from, next), &p.ring, &p.room) })
@@ -83,6 +112,7 @@ func (p *program) sequence() *uint64 {
 }
 
 // rewindIfWhole makes the packet its datagram's first piece, whose turn has come, if the ring has all of them.
+// It holds them, so that the ring cannot come round while some have left.
 func (p *program) rewindIfWhole() {
 	size, end, first := p.Var(0), p.Var(0), p.Var(0)
 	p.eachPiece(&p.room, func(q *piece, n *uint64) {
@@ -92,6 +122,15 @@ func (p *program) rewindIfWhole() {
 	})
 	p.ReturnIf(either(eq(first, 0), ne(size, end)), 0)
 	q := p.piece(&p.room, first)
+	p.ReturnIf(eq(p.holdOfDatagram(first), 0), 0) // Another CPU sends it, or has overwritten it.
+	p.Set(size, &q.size)
+	p.eachPiece(&p.room, func(q *piece, n *uint64) {
+		p.If(ne(&q.from, 0), func() { p.SetIf(ne(p.holdOfDatagram(n), 0), size, add(size, &q.size)) })
+	})
+	p.If(ne(size, end), func() {
+		p.forgetPieces(&p.room)
+		p.Return(0)
+	})
 	p.Set(&p.ip.length, &q.ip.length)
 	p.Set(&p.ip.fragment, &q.ip.fragment)
 	p.Set(&p.ip.ttl, &q.ip.ttl)
@@ -100,6 +139,21 @@ func (p *program) rewindIfWhole() {
 	p.readPlace()
 	p.become(q)
 	p.Set(&p.ring, &p.room)
+}
+
+// holdOfDatagram gives one if it holds a piece, and that is still of the packet's datagram. Its writer may be about to let go.
+func (p *program) holdOfDatagram(n any) *uint64 {
+	const tries = 64
+	return p.Call("hold_of_datagram", func(params []*uint64) {
+		p.Loop(tries, func(*uint64) {
+			q := p.piece(&p.room, params[0])
+			p.If(ne(p.hold(q), 0), func() {
+				p.ReturnIf(p.isOfDatagram(q), 1)
+				p.letGo(q)
+				p.Break()
+			})
+		})
+	}, n)
 }
 
 // become makes the kernel's packet a piece, whose size has been set.
@@ -128,7 +182,7 @@ func (p *program) release(device any) {
 		device := params[0]
 		p.Loop(ringSize, func(*uint64) {
 			p.If(eq(&p.more, 0), func() {
-				p.eachPiece(&p.ring, func(q *piece, _ *uint64) { p.Set(&q.datagram[1], 0) })
+				p.forgetPieces(&p.ring)
 				p.Break()
 			})
 			next, waiting := p.Var(add(&p.offset, &p.size)), p.Var(0)

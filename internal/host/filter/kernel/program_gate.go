@@ -95,7 +95,7 @@ func (g *gateProgram) masquerade() *uint64 {
 		g.If(eq(g.recall(), 0), func() {
 			bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) {
 				left := either(eq(&s.takeover, leaveAll), all(eq(&s.takeover, leaveOpen), eq(&g.eth.from.high, 0)))
-				g.ReturnIf(all(left, ne(&g.key.proto, packet.ICMP), not(g.isSYN())), markMasquerade)
+				g.ReturnIf(all(left, ne(&g.key.proto, packet.ICMP)), markMasquerade)
 			})
 			g.If(eq(g.addMapping(ne(portAt, 0)), 0), func() {
 				g.count(packet.FlowLimit)
@@ -103,9 +103,10 @@ func (g *gateProgram) masquerade() *uint64 {
 			})
 		})
 		g.setPort(portAt, &g.own.caller, &g.key.port)
-		g.If(g.isICMPError(), func() { // The host's rules put its own address there.
-			quoted := &as[icmpError](&g.transport).ip
-			g.setAddr(&quoted.dst, quoted, natAlias)
+		g.If(g.isICMPError(), func() {
+			quoted, called := &as[icmpError](&g.transport).ip, g.Var(natAlias) // The host's rules put their address in its place.
+			g.SetIf(ne(&g.own.source, 0), called, &g.own.source)
+			g.setAddr(&quoted.dst, quoted, called)
 			g.Return(markMapped)
 		})
 		g.ReturnIf(not(either(sharedPorts.has(&g.key.port), privatePorts.has(&g.key.port))), markListed)

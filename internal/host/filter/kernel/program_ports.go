@@ -220,4 +220,7 @@ func (g *gateProgram) chooseSource() {
 			g.Break()
 		})
 	})
+	g.If(eq(&g.own.source, 0), func() {
+		bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) { g.Set(&g.own.source, &s.uplinks[0].addr) })
+	})
 }

@@ -65,9 +65,10 @@ func (g *gateProgram) ifPrivate(k *mappingKey, then func(*portRest)) {
 
 // hasAllowance holds if the flow's tenant may take one more port that would need an entry.
 func (g *gateProgram) hasAllowance() bpf.Cond {
+	const bias = 1 << 30 // A mapping that outlived its tenant's account can leave the next below zero.
 	allowance, within := g.Var(0), g.Var(0)
 	g.ifShare(&g.own.tenant, func(s *portShare) { g.Set(allowance, &s.allowance) })
-	bpf.IfFound(g.Builder, g.nat.Charges, g.keyOf(&g.own.tenant), func(n *uint64) { g.SetIf(lt(n, allowance), within, 1) })
+	bpf.IfFound(g.Builder, g.nat.Charges, g.keyOf(&g.own.tenant), func(n *uint64) { g.SetIf(lt(add(n, bias), add(allowance, bias)), within, 1) })
 	return ne(within, 0)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cilium/ebpf"
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -31,6 +32,23 @@ func (r *natRules) findRelease030() error {
 	chains, err := r.conn.ListChainsOfTableFamily(rulesTable.Family)
 	r.takingOver = slices.ContainsFunc(chains, func(c *nftables.Chain) bool { return c.Table.Name == rulesTable.Name && c.Name == oldChains[0] })
 	return err
+}
+
+// oldWayRules keep the flows that still begin the old way from the ports that the gate gives out.
+// So the first round, in which the gate gives none, finds all the flows that have one.
+func (r *natRules) oldWayRules() (rules []rule) {
+	if !r.takingOver {
+		return nil
+	}
+	// The library cannot give Linux's own masquerading a range of ports.
+	translate := func(addr policy.Addr) rule {
+		return append(otherPorts.load(), literal(addrBytes(addr)...)(reg+2),
+			&expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegProtoMin: reg, RegProtoMax: reg + 1, RegAddrMin: reg + 2})
+	}
+	for _, source := range r.sourceRules(translate) {
+		rules = append(rules, steps(marked(markMasquerade), ipProto.is(packet.TCP), source), steps(marked(markMasquerade), ipProto.is(packet.UDP), source))
+	}
+	return rules
 }
 
 // replaceRelease030 runs beside all other work, since a host may track millions of flows.

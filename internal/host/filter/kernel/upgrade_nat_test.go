@@ -122,6 +122,28 @@ func TestNoDatagramIsLostInTheUpgrade(t *testing.T) {
 	}
 }
 
+// The takeover is held in its first round, before it has mapped the old flows.
+func TestNoNewFlowTakesAnOldOnesPortInTheUpgrade(t *testing.T) {
+	s := newSite(t)
+	s.h1.stop()
+	s.h1.repairs.Wait()
+	must(t, s.h1.wire(func() error {
+		s.h1.net.takeover, s.h1.net.rules.takingOver, s.h1.net.rules.installed = leaveAll, true, nil
+		return s.h1.openOutside()
+	}))
+	client, server := s.connect(s.neighbour, s.world)
+	must(t, download(client, server))
+	for _, port := range []int{
+		server.RemoteAddr().(*net.TCPAddr).Port,
+		s.call(s.udpAt(s.neighbour, int(sharedPorts.first)), s.udp(s.world)).Port,
+		s.call(s.udpAt(s.neighbour, int(privatePorts.first)), s.udp(s.world)).Port,
+	} {
+		if port < int(otherPorts.first) || port > int(otherPorts.last) {
+			t.Errorf("a new flow has port %d", port)
+		}
+	}
+}
+
 func TestFlowsThatRelease030MasqueradedGoOn(t *testing.T) {
 	s := newSite(t)
 	s.leaveAsRelease030()
