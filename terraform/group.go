@@ -82,7 +82,7 @@ func (g *group) delete(ctx context.Context, c *connection) error {
 		}
 		target = result.Group
 	}
-	_, err := c.DeleteGroup(ctx, target)
+	err := c.change(ctx, client.Edit{DeleteGroup: target})
 	if client.CodeOf(err) == client.CodeInUse {
 		return fmt.Errorf("%w\n\nTerraform deletes before it updates. If this plan also removes those uses, keep the group for one apply; "+
 			"a group that has create_before_destroy = true in its lifecycle needs no such step", err)

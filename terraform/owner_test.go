@@ -94,8 +94,8 @@ type roundTripper func(*http.Request) (*http.Response, error)
 
 func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
-func TestAGrantThatArrivesAfterItsDestroyDoesNothing(t *testing.T) {
-	w := withGroups(t)
+// interruptHeld applies a configuration, holds up its write, and sends Ctrl-C. deliver passes that write on.
+func (w *workspace) interruptHeld(config string) (deliver func()) {
 	var holding atomic.Bool
 	held := make(chan func() (*http.Response, error), 1)
 	w.reroute(func(next http.RoundTripper) http.RoundTripper {
@@ -103,7 +103,7 @@ func TestAGrantThatArrivesAfterItsDestroyDoesNothing(t *testing.T) {
 			if !holding.Load() || !strings.HasSuffix(r.URL.Path, "/changes") {
 				return next.RoundTrip(r)
 			}
-			late := r.Clone(t.Context())
+			late := r.Clone(w.t.Context())
 			late.Body = io.NopCloser(bytes.NewReader(must(io.ReadAll(r.Body))))
 			select {
 			case held <- func() (*http.Response, error) { return next.RoundTrip(late) }:
@@ -113,18 +113,44 @@ func TestAGrantThatArrivesAfterItsDestroyDoesNothing(t *testing.T) {
 		})
 	})
 	holding.Store(true)
-	w.write(rulesOf("r", "a", openRule))
+	w.write(config)
 	apply := w.command("apply")
 	check(apply.Start())
-	deliver := <-held
+	send := <-held
 	check(apply.Process.Signal(os.Interrupt))
 	_ = apply.Wait() // it fails
 	holding.Store(false)
+	return func() {
+		answer, err := send()
+		check(err)
+		check(answer.Body.Close())
+	}
+}
+
+func TestAGrantThatArrivesAfterItsDestroyDoesNothing(t *testing.T) {
+	w := withGroups(t)
+	deliver := w.interruptHeld(rulesOf("r", "a", openRule))
 	w.says(w.tofu("destroy"), "1 destroyed")
-	answer, err := deliver()
-	check(err)
-	check(answer.Body.Close())
+	deliver()
 	w.areOpen()
+}
+
+func TestAChangeThatArrivesAfterALaterApplyDoesNothing(t *testing.T) {
+	kept := vmWith("v", `groups = ["a"]`) + rulesOf("r", "a")
+	for name, abandoned := range map[string]string{
+		"a membership": vmWith("v", `groups = ["a", "b"]`) + rulesOf("r", "a"),
+		"a rule":       vmWith("v", `groups = ["a"]`) + rulesOf("r", "a", openRule),
+		"a deletion":   rulesOf("r", "a"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withGroups(t)
+			w.apply(kept)
+			deliver := w.interruptHeld(abandoned)
+			w.apply(kept, "No changes")
+			deliver()
+			w.tofu("plan", "-detailed-exitcode")
+		})
+	}
 }
 
 func TestRulesAreStillOwnedWhenARestoreBringsBackAnEarlierMark(t *testing.T) {

@@ -107,7 +107,7 @@ func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, o
 
 func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *resource.ReadResponse) {
 	var m M
-	if out.Diagnostics = r.load(ctx, in.State, in.Private, &m); out.Diagnostics.HasError() || P(&m).shared().isUnanswered() {
+	if out.Diagnostics = r.load(ctx, in.State, out.Private, &m); out.Diagnostics.HasError() || P(&m).shared().isUnanswered() {
 		return
 	}
 	err := P(&m).read(ctx, r.connection)
@@ -127,26 +127,27 @@ func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *
 
 func (r *managed[M, P]) Update(ctx context.Context, in resource.UpdateRequest, out *resource.UpdateResponse) {
 	var was, m M
-	if out.Diagnostics = append(r.load(ctx, in.State, in.Private, &was), in.Plan.Get(ctx, &m)...); out.Diagnostics.HasError() {
+	if out.Diagnostics = append(r.load(ctx, in.State, out.Private, &was), in.Plan.Get(ctx, &m)...); out.Diagnostics.HasError() {
 		return
 	}
 	err := P(&m).update(ctx, r.connection, &was)
 	if err != nil {
 		m = was // the next read finds what was committed
 	}
-	out.Diagnostics = out.State.Set(ctx, &m)
+	out.Diagnostics = append(out.State.Set(ctx, &m), noteUnanswered(ctx, out.Private, err)...)
 	report(&out.Diagnostics, "Cannot update palisade_"+r.name, err)
 }
 
 func (r *managed[M, P]) Delete(ctx context.Context, in resource.DeleteRequest, out *resource.DeleteResponse) {
 	var m M
-	if out.Diagnostics = r.load(ctx, in.State, in.Private, &m); out.Diagnostics.HasError() {
+	if out.Diagnostics = r.load(ctx, in.State, out.Private, &m); out.Diagnostics.HasError() {
 		return
 	}
 	err := P(&m).delete(ctx, r.connection)
 	if isMissing(err) {
 		err = r.awaitEnforced(ctx)
 	}
+	out.Diagnostics = noteUnanswered(ctx, out.Private, err)
 	report(&out.Diagnostics, "Cannot delete palisade_"+r.name, err)
 }
 
@@ -155,9 +156,11 @@ const ownerKey = "owner"
 
 type privateState interface {
 	GetKey(ctx context.Context, key string) ([]byte, diag.Diagnostics)
+	SetKey(ctx context.Context, key string, value []byte) diag.Diagnostics
 }
 
 // load refuses a resource of another tenant or cluster. There it would seem deleted, or its id would be some other object's.
+// It settles an unanswered change, which could otherwise arrive after all that this run does, and undo it.
 func (r *managed[M, P]) load(ctx context.Context, state tfsdk.State, private privateState, m P) diag.Diagnostics {
 	noted, diagnostics := private.GetKey(ctx, ownerKey)
 	diagnostics.Append(state.Get(ctx, m)...)
@@ -169,8 +172,10 @@ func (r *managed[M, P]) load(ctx context.Context, state tfsdk.State, private pri
 		diagnostics.AddError("This state is another tenant's", fmt.Sprintf("The resource belongs to tenant %s, and the provider acts for %s. "+
 			"Check the config file and the token. If that tenant is gone, remove the resource from the state.", tenant, r.tenant))
 	}
-	m.shared().Tenant = types.StringValue(r.tenant)
-	return diagnostics
+	if m.shared().Tenant = types.StringValue(r.tenant); diagnostics.HasError() {
+		return diagnostics
+	}
+	return r.settleUnanswered(ctx, private)
 }
 
 // importedKey marks, in a resource's private state, that this provider did not create it.

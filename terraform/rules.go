@@ -161,7 +161,8 @@ func (s *ruleSet) target(ctx context.Context, c *connection, name string, was *r
 		// The plan showed none of this group's rules, so it must lose none.
 		for _, held := range g.Rules {
 			if linesFor(held) == nil {
-				return nil, nil, fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them, or import the group's rules first", g.Name, ruletext.Format(held))
+				return nil, nil, fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them, or import the group's rules first. "+
+					"If two resources trade groups, change their rules in one apply and their groups in the next", g.Name, ruletext.Format(held))
 			}
 		}
 	}
@@ -242,11 +243,9 @@ func (s *ruleSet) delete(ctx context.Context, c *connection) error {
 	}
 }
 
-// settle learns which group an unanswered create gave its rules, if any. To repeat the create would grant them, so its key
-// is spent on an edit that changes nothing. After that, no attempt of the create can take effect.
+// settle learns which group an unanswered create gave its rules, if any. To repeat the create would grant them.
 func (s *ruleSet) settle(ctx context.Context, c *connection) error {
-	nothing := []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: client.GroupID(s.Group.ValueString())}}}
-	if _, _, err := c.recall(ctx, s.ID.ValueString(), nothing); err != nil && client.CodeOf(err) != client.CodeKeyReused {
+	if err := c.spend(ctx, s.ID.ValueString(), client.GroupID(s.Group.ValueString())); err != nil {
 		return err
 	}
 	marked, err := c.markedGroups(ctx)

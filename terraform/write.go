@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// answerGrace is how long an interrupt lets a create wait to learn what it made.
+	// answerGrace is how long an interrupt lets a write wait to learn what it did.
 	answerGrace = 5 * time.Second
 	// askEvery paces the questions to a cluster that is waiting for its hosts.
 	askEvery = 200 * time.Millisecond
@@ -22,7 +22,7 @@ const (
 // unanswered begins the id of an object whose create got no answer. The rest is the idempotency key, which finds it again.
 const unanswered = "unanswered:"
 
-// commit makes a change that creates an object, and does not wait for hosts.
+// commit makes a change, and does not wait for hosts.
 // If it gets no verdict, it returns an id that stands in for whatever it may have made.
 func (c *connection) commit(ctx context.Context, edits []client.Edit) (_ *client.Change, standIn string, _ error) {
 	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -57,9 +57,32 @@ func inDoubt(err error) bool {
 	return ok && e.InDoubt
 }
 
+// unansweredError is a change that may yet be made, until its stand-in is spent.
+type unansweredError struct {
+	error
+	standIn string
+}
+
+func (e unansweredError) Unwrap() error { return e.error }
+
 // change makes the edits, and waits until they are enforced.
 func (c *connection) change(ctx context.Context, edits ...client.Edit) error {
-	_, err := c.Change(ctx, edits)
+	change, standIn, err := c.commit(ctx, edits)
+	if standIn != "" {
+		return unansweredError{err, standIn}
+	}
+	if err == nil {
+		_, err = c.cluster.Wait(ctx, change)
+	}
+	return err
+}
+
+// spend uses up an unanswered change's key on an edit that changes nothing. After that, no attempt of that change can take effect.
+func (c *connection) spend(ctx context.Context, standIn string, group client.GroupID) error {
+	_, _, err := c.recall(ctx, standIn, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: group}}})
+	if client.CodeOf(err) == client.CodeKeyReused {
+		return nil
+	}
 	return err
 }
 

@@ -1,0 +1,15 @@
+# An interrupted update arrived late, and undid a revocation
+
+What was left of bugs 61 and 63. Found by a model tester of the clients.
+
+**How it showed.** An update that added a VM to a group was held up for 2 s, and interrupted. Two more applies succeeded, the second revoking that membership. Then the first request arrived, and the port was open again.
+
+**Cause.** Only a create remembered the key of a request that got no answer.
+
+**Fix.** An update or a delete notes that key in the resource's private state. The next refresh, update or delete first spends it on an edit that changes nothing, so the old request has either been made, and is read, or never will be.
+
+**Test.** `TestAChangeThatArrivesAfterALaterApplyDoesNothing`.
+
+**Cost.** Each change is a commit and then a wait, which is one more request. An interrupt waits up to 5 s for the answer.
+
+**Limits.** A provider that is killed notes nothing, and a read-only token can spend no key.
