@@ -18,4 +18,5 @@ A retired panel was taken to have vouched until the host's acknowledgement of th
 
 **Cost.** A lone host that needs over 4 s to pull what a barrier waits for goes dark when its lease ends, and not 4 s later. The bound cannot be kept otherwise.
 
-**What is left.** If three seats change at once, or two panels are retired within a lease, the wait may still count from the slow host's acknowledgement.
+**What is left.** If three witnesses lose their seats at once and are not declared off, they acknowledge no fence, and the wait still counts from the slow host's acknowledgement.
+`TestKnownUnseatingMostWitnessesHoldsABarrierPastTheBound` shows that. They would have to go on answering for a lease after they are unseated, which is not built.

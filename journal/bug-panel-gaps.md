@@ -21,6 +21,9 @@ The simulation's seeds no longer excuse a host for witnesses whose agents have r
 
 **What is left.** An agent does not resume if it is killed within about a quarter second of its first seat or of a reset, or if its file is over 128 joins and fences behind.
 
+One whose `agent.json` is lost cannot resume either. That is what seeds 7108095 and 7109054 met at d6dcc88: the simulation erased the file at three kills in ten, and still counted the witness as healthy.
+In both, such witnesses and ones with other faults were three of five. Asking the other witnesses for a roster would bear that, and is not built.
+
 **Two racks.** No rule of quorums keeps both promises. If barriers are to go on without rack A, B's witnesses alone must be able to acknowledge a fence, so A's alone must be unable to extend a lease.
 A lost rack looks just like one that is cut off and running. The same holds the other way round, so every vouch would need both racks, and an outage of the controllers with either rack down would darken every host.
 That is the likeliest outage of all, since one of two racks has most controllers. Four seats, two in each, are that rule: an outage would also bear the loss of only one witness.

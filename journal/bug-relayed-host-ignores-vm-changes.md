@@ -12,7 +12,7 @@ The replica makes that answer after a read, as for any pull, so leases rest on n
 **Tests.** `TestAPartitionedHostFollowsItsVMs`, and the simulation's seeds must take that path.
 `TestAPartitionedHostTakesNoNewVM` now also accepts that the host runs a VM which was placed just before the cut was known.
 
-**Cost.** One optional part in an acknowledgement, and one in an update. A replica keeps up to 256 answers, and makes none while it holds 128 MiB of them.
+**Cost.** One optional part in an acknowledgement, and one in an update. A replica keeps up to 128 answers, and makes none while it holds 128 MiB of them.
 
 **Not taken.** A TCP tunnel through the witnesses needs a new port on every host. Putting the VMs in updates would leave large changes and new tenants out.
 

@@ -20,3 +20,4 @@ So a witness that is dead before it is revoked, or changes its address without a
 
 No rule of the leader's can close that for a machine that has rebooted. Take two runs. In one, three witnesses reboot at new addresses. In the other, they are cut off together and keep running, and copies of their disks boot at new addresses.
 The controllers hear the same in both, and nothing from the old addresses. In the second the old machines vouch for each other for ever, so to confirm a revocation would be wrong. Only the operator can tell which it is.
+An agent that moves with no reboot keeps its token, and could in principle resign its old seat. That is not built: it could return to that address and resume from its roster.

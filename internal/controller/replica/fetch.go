@@ -10,7 +10,8 @@ import (
 )
 
 // A replica begins no more fetches than mostFetches, and answers none while it holds fetchMemory. Their hosts ask again.
-const mostFetches, fetchMemory = 256, 128 << 20
+// All together have no more on its link at once than pulls over TLS do.
+const mostFetches, fetchMemory = 128, 128 << 20
 
 // fetches are the pulls that a replica serves in datagrams.
 type fetches struct {

@@ -232,7 +232,7 @@ func (l *Leader) lastVouch(v *rollout.View) (last time.Time, known bool) {
 func (l *Leader) vouchedBy(panel rollout.Panel, v *rollout.View) (last time.Time, known bool) {
 	var times []time.Time
 	for _, seat := range panel.Seats {
-		if seat.Off {
+		if h := l.ledger.Host(seat.Host); seat.Off || h != nil && h.Off {
 			times = append(times, l.tracker.DeclaredOff(seat.Host))
 		} else if t := l.witnesses[seat]; t != nil && t.head >= v.FencedAt {
 			times = append(times, later(t.recent[v.ID], t.others))

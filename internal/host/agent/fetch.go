@@ -33,7 +33,7 @@ func (f *fetch) running() bool { return len(f.asked) > 0 }
 func (c *Core) tickFetch(now time.Time, i int) {
 	l := &c.pulls[i]
 	switch f := &l.fetch; {
-	case f.due.After(now):
+	case f.due.After(now) || c.memo.Epoch == 0: // with no epoch it has no keys
 	case f.pull == nil:
 		if c.route.cutOff || i == updateLane && now.Sub(l.waiting) >= timing.Renew {
 			c.beginFetch(now, i)
@@ -78,7 +78,9 @@ func (c *Core) askForParts(now time.Time, f *fetch) {
 		a.Fetch.Pull = &f.pull.Pull
 	}
 	c.sendAck(f.pull.From, f.relay, a)
-	f.due = now.Add(timing.Backoff(timing.Retry, f.fruitless+f.repeats/4, timing.MaxRetry))
+	if f.due = now.Add(timing.Backoff(timing.Retry, f.fruitless+f.repeats/4, timing.MaxRetry)); f.parts == nil && !c.route.cutOff {
+		f.due = now.Add(timing.MaxRetry) // a busy replica may be keeping thousands of pulls waiting
+	}
 }
 
 // sendAck goes direct if relay is zero.

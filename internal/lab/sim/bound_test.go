@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -41,26 +43,63 @@ func TestHostsThatAllPullSlowlyKeepTheirLeases(t *testing.T) {
 	})
 }
 
-// A witness is replaced, and a host that grows ever slower acknowledges that only after a barrier has begun.
-func TestAChangeOfWitnessesAddsToNoWait(t *testing.T) {
-	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
-		h, witness := w.ordinary(), w.witnesses()[0]
-		for _, vm := range w.vmsOf(w.tenants[0].id) {
-			var d draft
-			d.moveVM(vm.ID, h.id)
-			w.send(w.tenants[0], d)
-		}
-		w.pass(2 * time.Second)
-		h.lag = time.Second
-		slow, panel := w.begin("slow", true, h), w.truth.Ledger().Panel().ID
-		w.lasting(20*time.Second, w.begin("declare-off", true, witness), witness.powerOff())
-		w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: witness.id}})
-		w.await(2*timing.Lease, "a new panel", func() bool { return w.truth.Ledger().Panel().ID != panel })
-		changed := w.truth.Ledger().Version()
-		w.await(2*timing.Lease, "the host to hear of it", func() bool { return h.agent.core.Status().Head >= changed })
-		w.after(10*time.Millisecond, func() { h.lag = 10 * time.Second })
-		w.expectConfirmed(bound)
+// slowThroughAChange has a host that grows ever slower acknowledge a new panel only after the next barrier has begun.
+func (w *world) slowThroughAChange(change func(slow *host)) (heal func()) {
+	h := w.ordinary()
+	for _, vm := range w.vmsOf(w.tenants[0].id) {
+		var d draft
+		d.moveVM(vm.ID, h.id)
+		w.send(w.tenants[0], d)
+	}
+	w.pass(2 * time.Second)
+	h.lag = time.Second
+	slow, panel := w.begin("slow", true, h), w.truth.Ledger().Panel().ID
+	change(h)
+	w.await(2*timing.Lease, "a new panel", func() bool { return w.truth.Ledger().Panel().ID != panel })
+	changed := w.truth.Ledger().Version()
+	w.await(2*timing.Lease, "the host to hear of it", func() bool { return h.agent.core.Status().Head >= changed })
+	w.after(10*time.Millisecond, func() { h.lag = 10 * time.Second })
+	return func() {
 		h.lag = 0
 		w.lasting(10*time.Second, slow)
-	})
+	}
+}
+
+func oneTenantOnTenHosts(w *world) { ideal(w); w.tenantCount, w.fleet = 1, 10 }
+
+func TestAChangeOfWitnessesAddsToNoWait(t *testing.T) {
+	for name, off := range map[string]int{"one is off": 1, "most are": 3} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, oneTenantOnTenHosts, func(w *world) {
+				heal := w.slowThroughAChange(func(*host) {
+					for _, witness := range w.witnesses()[:off] {
+						w.lasting(20*time.Second, w.begin("declare-off", true, witness), witness.powerOff())
+						w.submit(state.Command{DeclareHostOff: &state.HostCommand{Host: witness.id}}, func(state.Result) {})
+					}
+				})
+				w.expectConfirmed(bound)
+				heal()
+			})
+		})
+	}
+}
+
+// Bug 80. Those that have lost their seats run on, and acknowledge no fence.
+func TestKnownUnseatingMostWitnessesHoldsABarrierPastTheBound(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, inAnySeed(t, oneTenantOnTenHosts, func(w *world) bool {
+		w.slowThroughAChange(func(slow *host) {
+			panel := w.truth.Ledger().Panel()
+			change := &rollout.PanelChange{Replaces: panel.ID, Seats: []rollout.Seat{panel.Seats[0]}}
+			for _, h := range w.hosts {
+				if h != slow && !panel.Has(h.id) {
+					change.Seats = append(change.Seats, rollout.Seat{Host: h.id, Addr: h.endpoint()})
+				}
+			}
+			w.administer(state.Command{Rollout: &rollout.Command{Panel: change}})
+		})
+		v := w.barrier()
+		w.pass(bound)
+		return !w.truth.Enforced(w.tenants[0].id, v)
+	}))
 }
