@@ -15,6 +15,7 @@ A retired panel was taken to have vouched until the host's acknowledgement of th
   The lease model already allowed either.
 
 **Tests.** `TestAHostThatCannotPullHoldsABarrierNoLonger`, `TestHostsThatAllPullSlowlyKeepTheirLeases` and `TestAChangeOfWitnessesAddsToNoWait`.
+The first replaces a test of the same fault that allowed 9.5 s.
 
 **Cost.** A lone host that needs over 4 s to pull what a barrier waits for goes dark when its lease ends, and not 4 s later. The bound cannot be kept otherwise.
 

@@ -1,7 +1,7 @@
 about: A host that goes on asking is never fenced, whatever it holds up.
 tests:
   - package: internal/lab/sim
-    run: TestAHostThatAsksButCannotApplyIsFenced
+    run: TestAHostThatCannotPullHoldsABarrierNoLonger
     says: for a change to be confirmed
 edits:
   - file: internal/core/lease/leader.go

@@ -1,8 +1,8 @@
 about: Witnesses vouch for any host whose update fits no datagram, though it hears nothing.
 tests:
   - package: internal/lab/sim
-    run: TestADeafHostThatIsFarBehind
-    says: for a change to be confirmed
+    run: TestNoWitnessVouchesForADeafHost
+    says: vouches for a deaf host
 edits:
   - file: internal/host/agent/lease.go
     old: |

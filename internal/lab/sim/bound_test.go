@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,8 +9,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
+// It is granted all along, but its updates fit no datagram and its pulls hang.
 func TestAHostThatCannotPullHoldsABarrierNoLonger(t *testing.T) {
 	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 1 }, func(w *world) {
 		h := w.ordinary()
@@ -18,6 +21,27 @@ func TestAHostThatCannotPullHoldsABarrierNoLonger(t *testing.T) {
 		w.expectConfirmed(bound)
 		h.pullTime = 0
 		w.lasting(15*time.Second, end)
+	})
+}
+
+// It holds no barrier yet, but lacks another host's join. Each vouch would add to the wait of the next barrier.
+func TestNoWitnessVouchesForADeafHost(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 1 }, func(w *world) {
+		h, witnesses := w.ordinary(), w.witnesses()
+		joiner := w.hosts[slices.IndexFunc(w.hosts, func(other *host) bool { return other != h && !slices.Contains(witnesses, other) })]
+		w.deafenFor(10*time.Second, h)
+		w.flushFilter(joiner)
+		for _, witness := range witnesses {
+			witness.tap = func(b []byte) {
+				if wire.KindOf(b) == wire.KindVouch && wire.HostOf(b) == h.id {
+					w.fail(Progress, "%s vouches for a deaf host", witness.name)
+				}
+			}
+		}
+		w.pass(timing.Fence)
+		for _, witness := range witnesses {
+			witness.tap = nil
+		}
 	})
 }
 

@@ -82,17 +82,6 @@ func TestAFencedSessionIsRefused(t *testing.T) {
 	})
 }
 
-// It is granted all along, but its updates fit no datagram and its pulls hang.
-func TestAHostThatAsksButCannotApplyIsFenced(t *testing.T) {
-	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 1 }, func(w *world) {
-		h := w.ordinary()
-		h.pullTime = 15 * time.Second
-		w.lasting(time.Second, func() { h.pullTime = 0 })
-		w.lasting(time.Second+h.pullTime, w.begin("slow-pulls", true, h))
-		w.expectConfirmed(timing.Fence + bound)
-	})
-}
-
 func (w *world) witnesses() []*host {
 	return slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return !w.truth.Ledger().Panel().Has(h.id) })
 }
