@@ -1,13 +1,16 @@
 package client
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // ChangeRequest is several edits that take effect together, in order, or not at all.
 type ChangeRequest struct {
 	Edits []Edit `json:"edits"`
 }
 
-// Edit is one step of a change. Exactly one field is set. It may refer, by
+// Edit is one step of a change. Exactly one field is set, beside IfTaken. It may refer, by
 // name, to a group or VM that an earlier edit of the same change creates.
 type Edit struct {
 	CreateGroup  *GroupSpec   `json:"create_group,omitempty"`
@@ -31,6 +34,8 @@ type Edit struct {
 	AttachAddress  *AttachAddress  `json:"attach_address,omitempty"`
 	DetachAddress  string          `json:"detach_address,omitempty"`
 	ReleaseAddress string          `json:"release_address,omitempty"`
+
+	IfTaken time.Time `json:"if_taken,omitzero" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
 }
 
 // spelledOut returns the edits with each replacement by a nil slice or map made an empty one, which JSON would write as null.

@@ -177,3 +177,24 @@ func TestAnInterruptedTakeReleasesNoLaterHolding(t *testing.T) {
 		})
 	}
 }
+
+// Someone else releases the address and takes it again, while the answer to the provider's check is on its way.
+func TestAnAddressThatIsTakenAgainAfterTheCheckStays(t *testing.T) {
+	w, ctx := newWorkspace(t), t.Context()
+	const address = "203.0.113.202"
+	must(operator.AddPool(ctx, client.PoolSpec{CIDR: address + "/32", Floating: true}))
+	var armed atomic.Bool
+	w.intercept(func(r *http.Response) {
+		if strings.HasSuffix(r.Request.URL.Path, address) && armed.Swap(false) {
+			must(w.ReleaseAddress(ctx, address))
+			must(w.TakeAddress(ctx, client.FloatingSpec{Pool: address}))
+		}
+	})
+	w.apply(fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, address))
+	w.tofu("plan", "-destroy", "-out=saved")
+	armed.Store(true)
+	w.tofu("apply", "saved")
+	if held := must(w.Get(ctx)).Usage.Floating; armed.Load() || held != 1 {
+		t.Errorf("the tenant holds %d addresses; the provider never checked: %v", held, armed.Load())
+	}
+}

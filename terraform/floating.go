@@ -119,17 +119,18 @@ func (f *floatingAddress) read(ctx context.Context, c *connection) error {
 }
 
 func (f *floatingAddress) update(ctx context.Context, c *connection, was *floatingAddress) error {
-	if _, err := was.find(ctx, c); err != nil {
+	held, err := was.find(ctx, c)
+	if err != nil {
 		return err
 	}
-	edit := client.Edit{DetachAddress: f.ID.ValueString()}
+	edit := client.Edit{DetachAddress: held.Address, IfTaken: held.Taken}
 	if f.VMID = types.StringNull(); f.VM.ValueString() != "" {
 		vm, err := c.VM(ctx, client.VMID(f.VM.ValueString()))
 		if err != nil {
 			return err
 		}
 		f.VMID = types.StringValue(string(vm.ID))
-		edit = client.Edit{AttachAddress: &client.AttachAddress{Address: f.ID.ValueString(), VM: vm.ID}}
+		edit = client.Edit{AttachAddress: &client.AttachAddress{Address: held.Address, VM: vm.ID}, IfTaken: held.Taken}
 	}
 	// A state of release 0.3.0 has no vm_id until it is refreshed.
 	if f.VMID.Equal(was.VMID) && was.VMID.IsNull() == (was.VM.ValueString() == "") {
@@ -146,9 +147,9 @@ func (f *floatingAddress) delete(ctx context.Context, c *connection) error {
 		}
 		f.made(result)
 	}
-	if _, err := f.find(ctx, c); err != nil {
+	held, err := f.find(ctx, c)
+	if err != nil {
 		return err
 	}
-	address := f.ID.ValueString()
-	return c.change(ctx, client.Edit{DetachAddress: address}, client.Edit{ReleaseAddress: address})
+	return c.change(ctx, client.Edit{DetachAddress: held.Address, IfTaken: held.Taken}, client.Edit{ReleaseAddress: held.Address})
 }

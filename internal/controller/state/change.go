@@ -22,6 +22,7 @@ type editor struct {
 	whole              bool       // see Change.WholePolicy
 	boundText          bool       // see Change.BoundText
 	ifVersion          id.Version // of the edit in hand
+	ifTaken            *Time      // likewise
 	regrants           bool       // an edit granted what was there; read only until the state is Revised
 	removedDescription string     // of the last rule that an edit removed
 	made               Made
@@ -127,7 +128,7 @@ func (ed *editor) apply(e *Edit) *Error {
 		e.SetRules != nil, e.AddMember != nil, e.RemoveMember != nil, e.CreateVM != nil, e.UpdateVM != nil,
 		e.StartVM != nil, e.StopVM != nil, e.RebootVM != nil, e.MoveVM != nil, e.DeleteVM != nil,
 		e.Cut != nil, e.Lift != nil, e.Take != nil, e.Attach != nil, e.Detach != nil, e.Release != nil)
-	ed.ifVersion = e.IfVersion
+	ed.ifVersion, ed.ifTaken = e.IfVersion, e.IfTaken
 	switch {
 	case kinds != 1:
 		return refuse(CodeInvalid, "", "an edit must do one thing, and this does %d", kinds)

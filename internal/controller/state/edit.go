@@ -40,6 +40,8 @@ type Edit struct {
 	// IfVersion, unless zero, must equal the Version that the edited group (for
 	// group and rule edits) or VM (for VM and member edits) had before the change.
 	IfVersion id.Version `cbor:"1,keyasint,omitempty"`
+	// IfTaken, if set, must be when the edited floating address was taken.
+	IfTaken *Time `cbor:"255,keyasint,omitzero"`
 
 	CreateGroup  *CreateGroup `cbor:"2,keyasint,omitempty"`
 	UpdateGroup  *UpdateGroup `cbor:"3,keyasint,omitempty"`
@@ -71,6 +73,8 @@ func (e Edit) checksMembersGroup() bool {
 }
 
 func (e Edit) keepsDescription() bool { return e.AddRule != nil && e.AddRule.KeepDescription }
+
+func (e Edit) checksTaken() bool { return e.IfTaken != nil }
 
 func (e Edit) setsOwner() bool { return e.SetRules != nil && e.SetRules.Owner != nil }
 

@@ -46,6 +46,8 @@ func (c *Command) Unrevise() *Error {
 		return untilUpgraded("carry a rule's description over (give it, with --description)")
 	case c.Change != nil && slices.ContainsFunc(c.Change.Edits, Edit.setsOwner):
 		return untilUpgraded("note who owns a group's rules (use the Terraform provider of release 0.3.0)")
+	case c.Change != nil && slices.ContainsFunc(c.Change.Edits, Edit.checksTaken):
+		return untilUpgraded("check when a floating address was taken (use the Terraform provider of release 0.3.0)")
 	case c.Change != nil:
 		c.Change.IgnoreMembers = false
 	case c.CreateToken != nil:
