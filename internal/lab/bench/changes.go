@@ -32,6 +32,7 @@ type outcome struct {
 	state         record.Outcome
 	kind          workload.Kind
 	large, probed bool
+	overloaded    bool
 }
 
 // never is the time of a change that was not enforced: slower than any other.
@@ -83,7 +84,7 @@ func (l *changeLog) put(o outcome, edits []record.Edit, cause string) {
 func appendChanges(to []record.Change, outcomes []outcome, edits []record.Edit) []record.Change {
 	for _, o := range outcomes {
 		c := record.Change{
-			Tenant: tenantNumber(o.tenant), Outcome: o.state, Version: o.version,
+			Tenant: tenantNumber(o.tenant), Outcome: o.state, Overloaded: o.overloaded, Version: o.version,
 			Due: o.due, Sent: max(o.sent, o.asked), Answered: o.answered, Detour: o.detour, Edits: edits[:o.edits:o.edits],
 		}
 		if edits = edits[o.edits:]; o.state == record.Enforced {
@@ -207,7 +208,7 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 	case reply != nil:
 		o.state, cause = record.Committed, "committed, then "+string(client.CodeOf(err))
 	case refusal != nil && !refusal.InDoubt:
-		o.state, cause = record.Refused, string(refusal.Code)
+		o.state, o.overloaded, cause = record.Refused, refusal.Code == client.CodeOverloaded, string(refusal.Code)
 	default:
 		o.state, cause = record.Unknown, "in doubt after "+string(client.CodeOf(err))
 	}

@@ -89,9 +89,6 @@ func WriteJudgement(w io.Writer, r *check.Result) {
 		p.WronglyAllowed, p.WronglyDenied, p.DeniedAtFaultyHosts, p.LostInTransit)
 	fmt.Fprintf(w, "%d addresses reused across tenants, %d healthy leases lost; %d reads, %d tenants and %d digests compared\n",
 		r.AddressesReusedAcrossTenants, r.HealthyLeasesLost, r.ReadsChecked, r.TenantsCompared, r.DigestsCompared)
-	if r.SlowUnderStrain > 0 {
-		fmt.Fprintf(w, "%d changes and packets were slow while a machine could not keep time, and were held only to the bounded wait\n", r.SlowUnderStrain)
-	}
 	if r.BlindSpot > 0 {
 		fmt.Fprintf(w, "the machines' clocks could hide a violation of up to %v\n", r.BlindSpot)
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -146,6 +147,11 @@ func (w *firewall) keeps(call, f *flight) bool {
 		keeper = call.sender()
 	}
 	if w.hosts.unhealthy.touch(keeper.host, call.start, f.end) || w.hosts.wild.touch(keeper.host, call.start, f.end) {
+		return false
+	}
+	if slices.ContainsFunc(w.rec.Stops, func(s record.Stop) bool {
+		return s.VM == keeper.vm && s.Host == keeper.host && call.start <= s.At && s.At <= f.end
+	}) {
 		return false
 	}
 	if (call.From == 0 || call.fate.VM == 0) && f.any(func(g *flight) bool { return g.end >= call.start && !g.mayShareAddress(call) }) {

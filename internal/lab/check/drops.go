@@ -1,6 +1,10 @@
 package check
 
-import "github.com/palisade-cloud/palisade/internal/lab/record"
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
 
 // checkDrop holds a packet that might be allowed to No needless drop.
 func (w *firewall) checkDrop(f *flight) {
@@ -12,7 +16,7 @@ func (w *firewall) checkDrop(f *flight) {
 	if !owedBy(f.opening(receiver)) && (f.previous == nil || !owedBy(f.answering(receiver))) {
 		return
 	}
-	if w.hosts.unhealthy.touch(f.Host, f.start, f.end) || w.hosts.unhealthy.touch(receiver.host, f.start, f.end) {
+	if w.hosts.unhealthy.touch(f.Host, f.start, f.end) || w.hosts.unhealthy.touch(receiver.host, f.start, f.end) || w.loadHindered(f) {
 		if f.ended(record.DroppedAtSource) || f.ended(record.DroppedAtDestination) {
 			w.probes.DeniedAtFaultyHosts++
 		}
@@ -31,6 +35,15 @@ func (w *firewall) checkDrop(f *flight) {
 		w.probes.WronglyDenied++
 	}
 	w.report(NoNeedlessDrop, w.id, f.At, "%s: both hosts were healthy, and every version around it allows it", w.describeFlight(f))
+}
+
+// loadHindered reports whether the packet met a host that a fault, its own or a controller's, has kept from loading the tenant.
+// Grants stop waiting for such a host, as for a dead one.
+func (w *firewall) loadHindered(f *flight) bool {
+	return f.fate != nil && f.fate.Loading && (w.hosts.disturbed.touch(f.fate.Host, f.start, f.end) ||
+		slices.ContainsFunc(w.rec.Faults, func(x record.Fault) bool {
+			return x.Control && x.From <= f.end && f.start <= x.To.Add(w.rec.Timing.Lease)
+		}))
 }
 
 // mustAllow reports whether every version that a host may enforce during the flight allows the flow.

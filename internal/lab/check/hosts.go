@@ -28,8 +28,6 @@ type hostIndex struct {
 	unhealthy spans
 	// disturbed covers every fault of a host, however mild, and the time to get over it.
 	disturbed spans
-	// anyFaulty is all of disturbed, and strained the record's, under host zero.
-	anyFaulty, strained spans
 	// cut is when a host could hear nothing from the control plane.
 	cut spans
 	// wild is when a lease may have been timed by a clock outside the assumed rates.
@@ -38,17 +36,18 @@ type hostIndex struct {
 	timing  record.Timing
 	hazards map[record.Host][]hazard
 	vouches map[record.Host][]record.Time // in order
-	// mass is when many hosts may have been late. It and outages are in the order of their starts.
-	mass            []record.Span
+	// mass is when many hosts may have been late. It, strained and outages are in the order of their starts.
+	mass, strained  []record.Span
 	outages         []record.Outage
 	slowControllers []record.Fault
 }
 
 func indexHosts(rec *record.Record) *hostIndex {
 	x := &hostIndex{
-		errors: map[record.Host]time.Duration{}, unhealthy: spans{}, disturbed: spans{}, anyFaulty: spans{}, strained: spans{0: rec.Strained}, cut: spans{}, wild: spans{},
+		errors: map[record.Host]time.Duration{}, unhealthy: spans{}, disturbed: spans{}, cut: spans{}, wild: spans{},
 		timing: rec.Timing, hazards: map[record.Host][]hazard{}, vouches: map[record.Host][]record.Time{},
-		outages: slices.SortedFunc(slices.Values(rec.Outages), func(a, b record.Outage) int { return cmp.Compare(a.From, b.From) }),
+		strained: slices.SortedFunc(slices.Values(rec.Strained), func(a, b record.Span) int { return cmp.Compare(a.From, b.From) }),
+		outages:  slices.SortedFunc(slices.Values(rec.Outages), func(a, b record.Outage) int { return cmp.Compare(a.From, b.From) }),
 	}
 	for _, m := range rec.Machines {
 		x.worstError = max(x.worstError, m.Uncertainty)
@@ -92,9 +91,6 @@ func (x *hostIndex) addFault(f record.Fault) {
 		x.slowControllers = append(x.slowControllers, f)
 	}
 	recovered := f.To.Add(x.timing.Lease)
-	if len(f.Hosts) > 0 {
-		x.anyFaulty.add(0, f.From.Add(-x.timing.Slack), recovered)
-	}
 	for _, h := range f.Hosts {
 		x.disturbed.add(h, f.From, recovered)
 		x.hazards[h] = append(x.hazards[h], hazard{record.Span{Host: h, From: f.From, To: f.To}, f.Kind.Silences()}, hazard{Span: record.Span{Host: h, From: f.To, To: f.To.Add(x.timing.Wait)}})

@@ -21,6 +21,7 @@ const (
 	NoNeedlessDrop    Promise = "No needless drop"
 	NeverQueue        Promise = "Revocations never queue"
 	BoundedWait       Promise = "Bounded wait"
+	GoodNeighbours    Promise = "Good neighbours"
 	NothingLost       Promise = "Nothing lost"
 	Linearizable      Promise = "Linearizable API"
 	IdenticalReplicas Promise = "Identical replicas"
@@ -76,8 +77,8 @@ type Result struct {
 	BlindSpot time.Duration `json:"blind_spot_ns"`
 	// UnknownChanges counts changes whose facts could be judged only one way.
 	UnknownChanges int `json:"unknown_changes"`
-	// SlowUnderStrain counts the changes and packets that were late by more than the slack, though within Bounded wait,
-	// while a machine of the run could not keep time. They prove nothing either way.
+	// SlowUnderStrain counts the changes and packets that were refused, or late by no more than a machine of the run
+	// had stalled meanwhile. They prove nothing either way, so the run is inconclusive.
 	SlowUnderStrain int `json:"slow_under_strain"`
 	// InMemory names the controllers that had no real disk.
 	InMemory []string `json:"in_memory,omitempty"`
@@ -104,6 +105,8 @@ func (r *Result) Inconclusive() string {
 		return fmt.Sprintf("only %d of %d probes had to be denied, under 10%%", p.MustDeny, p.Sent)
 	case p.LostInTransit*1000 > p.MustAllow:
 		return fmt.Sprintf("%d of %d allowed probes between healthy hosts were lost in transit, over 0.1%%", p.LostInTransit, p.MustAllow)
+	case r.SlowUnderStrain > 0:
+		return fmt.Sprintf("%d changes and packets were late or refused while a machine could not keep time; run it on idler machines", r.SlowUnderStrain)
 	case r.ReadsChecked <= r.ReadsSkipped:
 		return fmt.Sprintf("%d reads were checked, and %d skipped", r.ReadsChecked, r.ReadsSkipped)
 	case r.TenantsCompared == 0:

@@ -20,7 +20,7 @@ const examples = 10
 // no timing within the clocks' uncertainty, and no fate of the unanswered
 // changes, explains what was seen.
 func Run(rec *record.Record) *Result {
-	c := &checker{rec: rec, hosts: indexHosts(rec), tenants: map[record.Tenant]*tenant{}, owners: map[record.VM]*tenant{}}
+	c := &checker{rec: rec, hosts: indexHosts(rec), overloads: overloads(rec), tenants: map[record.Tenant]*tenant{}, owners: map[record.VM]*tenant{}}
 	c.result.Broken = map[Promise]int{}
 	c.result.BlindSpot, c.result.InMemory = 4*c.hosts.worstError, rec.InMemory
 
@@ -37,6 +37,7 @@ func Run(rec *record.Record) *Result {
 		t.checkReads()
 	})
 	c.result.ReadsSkipped = len(rec.Reads) - c.result.ReadsChecked
+	c.checkRefusals()
 	c.checkLeases()
 	c.checkDigests()
 
@@ -49,6 +50,8 @@ type checker struct {
 	hosts   *hostIndex
 	tenants map[record.Tenant]*tenant
 	owners  map[record.VM]*tenant
+	// overloads is when each 429 came, in order.
+	overloads []record.Time
 
 	mu     sync.Mutex // guards result while tenants are checked in parallel
 	result Result
@@ -61,6 +64,7 @@ type tenant struct {
 	history
 	id      record.Tenant
 	changes []*record.Change
+	refused []*record.Change
 	reads   []*record.Read
 	final   *record.Final
 	flights []flight
@@ -79,13 +83,14 @@ func (c *checker) tenant(id record.Tenant) *tenant {
 func (c *checker) splitChanges() {
 	for i := range c.rec.Changes {
 		change := &c.rec.Changes[i]
+		t := c.tenant(change.Tenant)
 		if change.Outcome == record.Refused {
+			t.refused = append(t.refused, change)
 			continue
 		}
 		if change.Outcome == record.Unknown {
 			c.result.UnknownChanges++
 		}
-		t := c.tenant(change.Tenant)
 		t.changes = append(t.changes, change)
 		for _, e := range change.Edits {
 			if e.Op == record.CreateVM {

@@ -110,6 +110,11 @@ func (t *tenant) checkWaits() {
 			judge(c, 2)
 		}
 	}
+	for _, c := range t.refused {
+		if isRevocation(c) {
+			judge(c, 0)
+		}
+	}
 }
 
 func revokes(e record.Edit) bool {
@@ -139,18 +144,13 @@ func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
 		}
 		due = max(due, at)
 	}
-	if ended <= max(due.Add(timing.Slack), began.Add(short)) {
+	limit := max(due.Add(timing.Slack), began.Add(short)).Add(t.queued(c, ended))
+	if ended <= limit {
 		return
 	}
-	// Load may slow any host, and so any change, up to the bound. It may not hide a wait for another tenant's host.
-	if loaded := t.hosts.waitFrom(began); ended <= t.afterOutages(began, loaded, margin).Add(timing.Slack) && !timing.Unloaded {
-		if !t.hosts.anyFaulty.touch(0, began, ended) {
-			return
-		}
-		if t.hosts.strained.touch(0, began, ended) {
-			t.update(func(r *Result) { r.SlowUnderStrain++ })
-			return
-		}
+	if ended <= limit.Add(t.hosts.stalled(began, ended)) {
+		t.update(func(r *Result) { r.SlowUnderStrain++ })
+		return
 	}
 	t.report(BoundedWait, t.id, c.Sent, "%s waited %v, and the faults of its tenant's hosts and of the leader explain %v",
 		describe(c), ended.Sub(c.Sent).Round(time.Millisecond), due.Sub(c.Sent).Round(time.Millisecond))
@@ -227,7 +227,7 @@ func (w *firewall) checkPromptness(f *flight, at step) {
 	since := f.start.Add(-timing.Slack - trips*timing.RoundTrip - w.hosts.lag(requested, f.end))
 	switch {
 	case requested > since || w.hosts.disturbed.touch(f.Host, since, f.end) || w.hosts.disturbed.touch(f.fate.Host, since, f.end):
-	case w.hosts.strained.touch(0, requested, f.end) && f.start.Sub(requested) <= timing.Wait:
+	case requested.Add(w.hosts.stalled(requested, f.end)) > since:
 		w.update(func(r *Result) { r.SlowUnderStrain++ })
 	default:
 		w.report(NeverQueue, w.id, f.At, "%s: it is denied by %s, requested %v before, and both hosts were reachable",
@@ -259,6 +259,16 @@ func (x *hostIndex) lag(from, to record.Time) (sum time.Duration) {
 	for _, f := range x.slowControllers {
 		if f.From <= to && from <= f.To.Add(trips*f.Delay) {
 			sum += trips * f.Delay
+		}
+	}
+	return sum
+}
+
+// stalled is how long, between two times, some machine of the run could not keep time.
+func (x *hostIndex) stalled(from, to record.Time) (sum time.Duration) {
+	for _, s := range x.strained {
+		if start, end := max(from, s.From), min(to, s.To); start < end {
+			sum, from = sum+end.Sub(start), end
 		}
 	}
 	return sum

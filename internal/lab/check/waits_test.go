@@ -12,7 +12,7 @@ const sec = 1000
 
 var promised = record.Timing{
 	Lease: 5 * time.Second, Wait: 5500 * time.Millisecond, MassWait: 36 * time.Second, Hosts: 100,
-	Election: 3 * time.Second, Slack: 250 * time.Millisecond,
+	Election: 3 * time.Second, Slack: 250 * time.Millisecond, Queue: 3 * time.Second,
 }
 
 // timed runs stories with their times judged.
@@ -56,8 +56,11 @@ func TestBoundedWait(t *testing.T) {
 		last int
 		play func(*script, int)
 	}{
-		{"no fault", wait, revocation},
-		{"no fault and no load", 0, func(s *script, at int) { s.Timing.Unloaded = true; revocation(s, at) }},
+		{"no fault", 0, revocation},
+		{"a grant in an overload", 3 * sec, func(s *script, at int) { s.overloaded(t0, 2, allow(90)); s.change(t0, at, allow(81)) }},
+		{"a grant long after one", 0, func(s *script, at int) { s.overloaded(t0-4*sec, 2, allow(90)); s.change(t0, at, allow(81)) }},
+		{"a revocation in an overload", 0, func(s *script, at int) { s.overloaded(t0, 2, allow(90)); revocation(s, at) }},
+		{"a revocation that is refused", 0, func(s *script, at int) { revocation(s, at); s.Changes[2].Outcome = record.Refused }},
 		{"a dead host", wait, under("kill", 2, t0, revocation)},
 		{"a dead host far away", wait, func(s *script, at int) {
 			s.Timing.RoundTrip = 100 * time.Millisecond
@@ -67,7 +70,7 @@ func TestBoundedWait(t *testing.T) {
 		{"a slow host", wait, under("slow", 2, sec, revocation)},
 		{"a host that died a while ago", wait - 2*sec, under("kill", 2, t0-2*sec, revocation)},
 		{"a host that died long before", 0, under("kill", 2, sec, revocation)},
-		{"a host that died after it had answered", 0, under("kill", 2, t0+slack+1, func(s *script, at int) { s.Timing.Unloaded = true; revocation(s, at) })},
+		{"a host that died after it had answered", 0, under("kill", 2, t0+slack+1, revocation)},
 		{"another tenant's host", 0, under("kill", 3, t0, revocation)},
 		{"a host that the tenant once had", 0, under("slow", 2, t0, func(s *script, at int) { s.change(1, 2, deleteB); revocation(s, at) })},
 		{"a host that the tenant will have", 0, under("slow", 4, t0, func(s *script, at int) { revocation(s, at); s.change(2*t0, 2*t0+1, create(fresh, fresh)) })},
@@ -90,10 +93,10 @@ func TestBoundedWait(t *testing.T) {
 			s.fault("kill", 2, t0, end).Hosts = []record.Host{2, 5, 6, 7, 8, 9}
 			revocation(s, at)
 		}},
-		{"a follower's fault", wait, follower},
+		{"a follower's fault", 0, follower},
 		{"that and a dead host", wait, under("kill", 2, t0, follower)},
-		{"a try at that follower", 2*sec + wait, func(s *script, at int) { follower(s, at); s.Changes[2].Detour = 2 * time.Second }},
-		{"a client that stays there", 3 * wait, func(s *script, at int) { follower(s, at); s.Changes[2].Detour = time.Hour }},
+		{"a try at that follower", 2 * sec, func(s *script, at int) { follower(s, at); s.Changes[2].Detour = 2 * time.Second }},
+		{"a client that stays there", 2 * wait, func(s *script, at int) { follower(s, at); s.Changes[2].Detour = time.Hour }},
 		{"a new leader", wait + 3*sec + wait, under("kill", 2, t0, outage(t0+sec, t0+sec))},
 		{"a host that dies while a grant waits for a new leader", 2*sec + wait, under("kill", 2, t0+2*sec, func(s *script, at int) {
 			s.Outages = []record.Outage{{From: ms(t0 - 5*sec), To: ms(t0 - 5*sec)}}
@@ -102,14 +105,14 @@ func TestBoundedWait(t *testing.T) {
 		})},
 		{"a new leader long before", wait, under("kill", 2, t0, outage(sec, sec))},
 		{"no quorum for a minute", 60*sec + 3*sec + wait, outage(t0, t0+60*sec)},
-		{"a VM create", wait, creation},
+		{"a VM create", 0, creation},
 		{"a VM create on a dead host", wait, under("kill", 4, t0, creation)},
 		{"a VM create on a partitioned host", 2 * wait, under(record.Partition, 4, t0, creation)},
 		{"a VM create beside its tenant's partitioned host", wait, under(record.Partition, 2, t0, creation)},
 		{"a VM create beside another tenant's dead host", 0, under("kill", 3, t0, creation)},
-		{"a change that was never answered", wait, func(s *script, at int) { revocation(s, at); s.Changes[2].Outcome = record.Unknown }},
-		{"a machine that cannot keep time", wait, under("kill", 3, t0, func(s *script, at int) {
-			s.Strained = []record.Span{{From: ms(t0), To: ms(end)}}
+		{"a change that was never answered", 0, func(s *script, at int) { revocation(s, at); s.Changes[2].Outcome = record.Unknown }},
+		{"a machine that cannot keep time", sec, under("kill", 3, t0, func(s *script, at int) {
+			s.Strained = []record.Span{{From: ms(t0 - sec), To: ms(t0 + sec)}}
 			revocation(s, at)
 		})},
 	} {

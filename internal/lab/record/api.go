@@ -28,7 +28,9 @@ const (
 type Change struct {
 	Tenant  Tenant
 	Outcome Outcome
-	Version Version
+	// Overloaded says that it was Refused with a 429.
+	Overloaded bool
+	Version    Version
 	// Sent is stamped before the first try. Answered is stamped after the first
 	// reply that gave the Version or refused, and Confirmed after the one that
 	// said "enforced". They are equal if one reply did both.

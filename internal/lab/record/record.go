@@ -57,6 +57,7 @@ type Record struct {
 	Faults  []Fault
 	Outages []Outage
 	Vouches []Vouch
+	Stops   []Stop
 	// Strained holds the spans in which some machine of the run was too busy to run a timer, or to sync its disk, on time.
 	Strained []Span
 	// Unhealthy holds the spans in which the promises to healthy hosts did not
@@ -84,6 +85,14 @@ type Machine struct {
 type Span struct {
 	Host     Host
 	From, To Time
+}
+
+// A Stop is when a host stopped a VM that had been moved away or deleted, which ends the flows that it recorded for that VM.
+// The VM may be back by then.
+type Stop struct {
+	VM   VM
+	Host Host
+	At   Time
 }
 
 // FaultKind is a fault's kind as workload files spell it.
@@ -154,6 +163,7 @@ func (r *Record) Merge(part *Record) {
 	r.Faults = append(r.Faults, part.Faults...)
 	r.Outages = append(r.Outages, part.Outages...)
 	r.Vouches = append(r.Vouches, part.Vouches...)
+	r.Stops = append(r.Stops, part.Stops...)
 	r.Strained = append(r.Strained, part.Strained...)
 	r.InMemory = append(r.InMemory, part.InMemory...)
 	r.Unhealthy = append(r.Unhealthy, part.Unhealthy...)

@@ -14,15 +14,15 @@ type Timing struct {
 	Slack time.Duration
 	// RoundTrip is what the run adds to every round trip on purpose.
 	RoundTrip time.Duration
-	// Unloaded says that work takes no time, as in a simulation, so that only a fault can explain any wait.
-	Unloaded bool
+	// Queue is the longest that a change other than a revocation may wait for its turn in an overload.
+	Queue time.Duration
 }
 
 // Promised is the timing of docs/guarantees.md, for a fleet of so many hosts.
 func Promised(hosts int) Timing {
 	return Timing{
 		Lease: 5 * time.Second, Wait: 5500 * time.Millisecond, MassWait: 36 * time.Second, Hosts: hosts,
-		Election: 3 * time.Second, Slack: 250 * time.Millisecond,
+		Election: 3 * time.Second, Slack: 250 * time.Millisecond, Queue: 3 * time.Second,
 	}
 }
 

@@ -152,10 +152,7 @@ func (w *world) vouchedFor(h *host) {
 // recordTiming tells the checker how to judge waits.
 func (w *world) recordTiming() {
 	t := record.Promised(len(w.hosts))
-	t.RoundTrip, t.Unloaded = 2*w.net.latency, w.peerLoss == 0
-	if w.peerLoss > 0 { // Any commit may then wait for a message to be sent again, so only the bound itself is judged.
-		w.rec.Strained = []record.Span{{To: record.Forever}}
-	}
+	t.RoundTrip = 2 * w.net.latency
 	w.rec.Timing = t
 	// This client finds a controller by trying one at random five times a second, so a change counts from its commit.
 	for i, c := range w.rec.Changes {

@@ -98,14 +98,18 @@ func (m *machine) newFilter() {
 	}
 }
 
-// observe takes a drop. The record cannot show where a VM runs, only where it is placed, so
-// a packet that found no VM to go to or come from is recorded as lost on the way, unless its host may drop anything.
+// observe takes a drop. The record shows where a VM is placed, and not where it runs, so a packet
+// that found no VM to go to or come from is recorded as lost on the way, unless its host may drop anything.
 func (m *machine) observe(d userspace.Drop) {
 	if probe, ok := packet.ParseProbe(d.Packet); ok && (d.Reason == packet.NotRunning || d.Reason == packet.Unbound) && m.host.excused == 0 {
 		sent := &m.w.sent[probe.Tag]
 		staleRoute := sent.From == 0 && !m.w.placed(sent.To, m)
-		if staleRoute || m.starting(sent.From, d.Reason) || m.starting(sent.To, d.Reason) {
+		if staleRoute || d.Reason == packet.NotRunning && (m.starting(sent.From) || m.starting(sent.To)) {
 			m.fate(d.Packet, d.VM, record.Fate{Verdict: record.Lost})
+			return
+		}
+		if m.loading(sent.From) || m.loading(sent.To) {
+			m.fate(d.Packet, d.VM, record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason), Loading: true})
 			return
 		}
 	}
@@ -113,10 +117,14 @@ func (m *machine) observe(d userspace.Drop) {
 }
 
 // starting reports whether the host has yet to start a VM that it was given. Once it has, it has no excuse for a drop.
-func (m *machine) starting(target record.VM, reason packet.Reason) bool {
+func (m *machine) starting(target record.VM) bool {
+	return m.w.placed(target, m) && m.w.truth.FindVM(id.VM(target)).Reported == 0
+}
+
+// loading reports whether that is for want of the VM's tenant.
+func (m *machine) loading(target record.VM) bool {
 	v := m.w.truth.FindVM(id.VM(target))
-	return m.w.placed(target, m) && v.Reported == 0 &&
-		(reason == packet.NotRunning || !m.holds(v.Tenant) && !slices.ContainsFunc(m.guests, func(g *guest) bool { return g.ID == v.ID && g.Boot == v.Boot }))
+	return m.starting(target) && !m.holds(v.Tenant) && !slices.ContainsFunc(m.guests, func(g *guest) bool { return g.ID == v.ID && g.Boot == v.Boot })
 }
 
 func (m *machine) holds(t id.Tenant) bool {
@@ -126,6 +134,11 @@ func (m *machine) holds(t id.Tenant) bool {
 
 func (m *machine) plug(g *guest) {
 	g.port = m.filter.Plug(g.Spec, func(b []byte) { m.arrived(g.ID, b) })
+}
+
+func (m *machine) unplug(g *guest) {
+	g.port.Close()
+	m.w.rec.Stops = append(m.w.rec.Stops, record.Stop{VM: record.VM(g.ID), Host: record.Host(m.host.id), At: m.w.now})
 }
 
 func (m *machine) endpoint() policy.Endpoint { return policy.Endpoint{Addr: m.addr, Port: agentPort} }
@@ -294,10 +307,9 @@ func (p *process) Assign(a vm.Assignment) {
 	}
 	specs := a.Specs
 	p.guests = slices.DeleteFunc(p.guests, func(g *guest) bool {
-		// One that is back here already keeps its port, as below.
-		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return g.ID == s.ID }) && !p.w.placed(record.VM(g.ID), p.machine)
+		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return g.ID == s.ID && g.Boot == s.Boot })
 		if gone {
-			g.port.Close()
+			p.unplug(g)
 		}
 		return gone
 	})
@@ -305,7 +317,6 @@ func (p *process) Assign(a vm.Assignment) {
 		if a.Waits(s) {
 			continue
 		}
-		// One that has been moved away and back keeps its port, since the record could not show when its flows ended.
 		if i := slices.IndexFunc(p.guests, func(g *guest) bool { return g.ID == s.ID }); i >= 0 {
 			p.guests[i].Spec = s
 			continue
