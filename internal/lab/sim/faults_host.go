@@ -14,7 +14,7 @@ import (
 func (w *world) killAgent(h *host) {
 	d := w.length()
 	if w.chance(0.3) {
-		h.saved = agent.Saved{}
+		h.saved, h.erased = agent.Saved{}, true
 	}
 	w.lasting(d, w.begin("kill", d > mild, h), h.stopAgent())
 }

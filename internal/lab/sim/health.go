@@ -32,6 +32,8 @@ type health struct {
 	// excused is when the host stopped being healthy, or zero while it is.
 	excused record.Time
 	lapsed  bool
+	// erased says that its agent has lost its files, and no replica has served it since. It has no roster, and so cannot vouch.
+	erased bool
 	// movedAt is when it last joined from a new address. A healthy peer may take mild to hear of that.
 	movedAt record.Time
 }
@@ -112,7 +114,7 @@ func (w *world) witnessesWell(rested time.Duration) bool {
 	well := func(p rollout.Panel) bool {
 		n := 0
 		for _, h := range w.hosts {
-			if p.Has(h.id) && h.excused == 0 && h.faults == 0 && h.rested >= rested {
+			if p.Has(h.id) && h.excused == 0 && h.faults == 0 && !h.erased && h.rested >= rested {
 				n++
 			}
 		}
@@ -166,6 +168,7 @@ func (w *world) watch() bool {
 	for _, h := range w.hosts {
 		if h.faults == 0 && w.serving() {
 			h.rested += watchEvery
+			h.erased = h.erased && h.rested < renewal
 		}
 		if h.excused != 0 && w.cured(h) {
 			w.rec.Unhealthy = append(w.rec.Unhealthy, record.Span{Host: record.Host(h.id), From: h.excused, To: w.now})
