@@ -70,20 +70,26 @@ func scenario(t *testing.T, seconds float64) *workload.Spec {
 	return spec
 }
 
+// mustHold lets a test go on after a run that only a stall has left inconclusive. It may then still fail, but it cannot pass.
+func mustHold(t *testing.T, report *bench.Report) {
+	t.Helper()
+	butForStalls := *report.Check
+	if butForStalls.SlowUnderStrain = 0; !bench.Passes(&butForStalls) {
+		t.Fatal(report.Check.Broken, butForStalls.Inconclusive())
+	}
+	if !report.Passed {
+		t.Cleanup(func() { t.Skip("inconclusive:", report.Check.Inconclusive()) })
+	}
+}
+
 func mustPass(t *testing.T, spec *workload.Spec, o bench.Options) (*bench.Report, *record.Record) {
 	t.Helper()
 	report, rec, err := bench.Run(t.Context(), spec, o)
 	if err != nil {
 		t.Fatal(err)
 	}
-	butForStalls := *report.Check
-	butForStalls.SlowUnderStrain = 0
-	if report.WriteSummary(t.Output()); !bench.Passes(&butForStalls) {
-		t.FailNow()
-	}
-	if !report.Passed { // The rest of the test may still fail, but it cannot pass.
-		t.Cleanup(func() { t.Skip("inconclusive:", report.Check.Inconclusive()) })
-	}
+	report.WriteSummary(t.Output())
+	mustHold(t, report)
 	for i, f := range report.Faults {
 		if f.RecoveredS == bench.Never {
 			t.Errorf("some host never recovered from fault %d", i)
@@ -128,16 +134,17 @@ func TestLaptopWithTheLeaderKilled(t *testing.T) {
 
 	line, err := lab(t, "bench", path, "--record", saved)
 	var report bench.Report
-	if err = errors.Join(err, json.Unmarshal(line, &report)); err != nil {
-		t.Fatal(err)
+	if bad := json.Unmarshal(line, &report); bad != nil || (err == nil) != report.Passed {
+		t.Fatal(errors.Join(err, bad), report.Passed)
 	}
+	mustHold(t, &report)
 	mustEnforceAll(t, &report)
 	if report.AddressesReusedAcrossTenants == 0 || report.Probes.DeniedAtFaultyHosts == 0 || report.EnforcedMs.Bystanders.Count == 0 {
 		t.Errorf("the run missed part of its purpose: %s", line)
 	}
 
 	again, err := lab(t, "check", saved)
-	if first, _ := json.Marshal(report.Check); err != nil || !bytes.Equal(again, first) {
+	if first, _ := json.Marshal(report.Check); (err == nil) != report.Passed || !bytes.Equal(again, first) {
 		t.Errorf("checking the saved record gave %v and\n%s\nbut the run gave\n%s", err, again, first)
 	}
 }
