@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -50,11 +51,20 @@ func AppendPiece(b, sealed []byte, offset, maxUpdate int) (_ []byte, end int) {
 	return append(b, sealed[offset:end]...), end
 }
 
-// Assembly puts pieces together, in any order. It is as trusting as the network: OpenShared judges the result.
-type Assembly struct {
+// Assembly puts pieces together, in any order and however often they come. It is as trusting as the network: OpenShared judges the result.
+// Replicas that step in for a host send at the same time, the same edits or others, so several may be under way.
+type Assembly struct{ open []*assembling }
+
+// maxAssembling bounds those. The one that began first makes room.
+const maxAssembling = 4
+
+type assembling struct {
 	mark           uint64 // the first bytes of what is sealed
+	offsets        []uint64
 	missing        int
 	sealed, update []byte
+	// unused counts the bytes that came for an update that is yet to be returned.
+	unused int
 }
 
 // Add takes a piece and an update, either of which may be empty. It returns an update once all its pieces have come.
@@ -65,19 +75,39 @@ func (a *Assembly) Add(piece, update []byte) (sealed, _ []byte) {
 	r := reader{rest: piece}
 	mark, total, offset := r.fixed(4), r.varint(), r.varint()
 	switch size := uint64(len(r.rest)); {
-	case r.bad || total > 2*MaxShared || offset > total || size > total-offset:
+	case r.bad || total > 2*MaxShared || offset > total || size == 0 || size > total-offset:
 		return nil, nil
 	case size == total:
 		return r.rest, update
-	case mark != a.mark || total != uint64(len(a.sealed)):
-		*a = Assembly{mark: mark, missing: int(total), sealed: make([]byte, total)}
 	}
-	if a.missing -= copy(a.sealed[offset:], r.rest); len(update) > 0 {
-		a.update = bytes.Clone(update)
+	i := a.find(mark, int(total))
+	s := a.open[i]
+	s.unused += copy(s.sealed[offset:], r.rest)
+	if at, seen := slices.BinarySearch(s.offsets, offset); !seen && s.missing > 0 {
+		s.offsets, s.missing = slices.Insert(s.offsets, at, offset), s.missing-len(r.rest)
 	}
-	if a.missing > 0 || a.update == nil {
+	if len(update) > 0 {
+		s.update = bytes.Clone(update)
+	}
+	if s.missing > 0 || s.update == nil {
 		return nil, nil
 	}
-	sealed, update, *a = a.sealed, a.update, Assembly{}
-	return sealed, update
+	update, s.update = s.update, nil
+	if s.unused -= len(s.sealed); s.unused > 0 {
+		return bytes.Clone(s.sealed), update
+	}
+	a.open = slices.Delete(a.open, i, i+1)
+	return s.sealed, update
+}
+
+// find returns the place in open of some edits, which it may have to begin.
+func (a *Assembly) find(mark uint64, total int) int {
+	if i := slices.IndexFunc(a.open, func(s *assembling) bool { return s.mark == mark && len(s.sealed) == total }); i >= 0 {
+		return i
+	}
+	if len(a.open) == maxAssembling {
+		a.open = slices.Delete(a.open, 0, 1)
+	}
+	a.open = append(a.open, &assembling{mark: mark, missing: total, sealed: make([]byte, total)})
+	return len(a.open) - 1
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 	"time"
@@ -120,19 +121,55 @@ func FuzzPieces(f *testing.F) {
 			pieces = append(pieces, piece)
 		}
 		var a Assembly
-		seen, repeated := map[int]bool{}, false
+		seen := map[int]bool{}
 		for _, n := range order {
 			i, update := int(n)%len(pieces), []byte(nil)
-			if repeated, seen[i] = repeated || seen[i], true; i == len(pieces)-1 {
+			if seen[i] = true; i == len(pieces)-1 {
 				update = []byte{1}
 			}
 			whole, update := a.Add(bytes.Clone(pieces[i]), update)
 			got, ok := OpenShared(key, whole)
-			if complete := len(seen) == len(pieces); ok && !bytes.Equal(got, edits) || !repeated && (ok != complete || (update != nil) != complete) {
+			if complete := len(seen) == len(pieces); ok && !bytes.Equal(got, edits) || ok != complete || (update != nil) != complete {
 				t.Fatalf("%d of %d pieces gave %q, %v and the update %v", len(seen), len(pieces), got, ok, update)
+			}
+			if ok {
+				a, seen = Assembly{}, map[int]bool{}
 			}
 		}
 	})
+}
+
+// Two replicas send at once, the same edits or others, and the network mixes their pieces.
+func TestPiecesOfTwoSendersMayMix(t *testing.T) {
+	for seed := range uint64(200) {
+		type part struct{ piece, update []byte }
+		var parts []part
+		var keys []Key
+		for sender := range byte(2) {
+			sealed, key := SealShared(nil, Key{1}, bytes.Repeat([]byte{sender * byte(seed%2)}, 200))
+			keys = append(keys, key)
+			for end := 0; end < len(sealed); {
+				var p part
+				if p.piece, end = AppendPiece(nil, sealed, end, 40); end == len(sealed) {
+					p.update = []byte{sender}
+				}
+				parts = append(parts, p)
+			}
+		}
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+		var a Assembly
+		opened := map[Key]bool{}
+		for _, p := range parts {
+			if whole, update := a.Add(p.piece, p.update); update != nil {
+				if _, opened[keys[update[0]]] = OpenShared(keys[update[0]], whole); !opened[keys[update[0]]] {
+					t.Fatalf("seed %d: an update came with the wrong edits", seed)
+				}
+			}
+		}
+		if !opened[keys[0]] || !opened[keys[1]] {
+			t.Fatalf("seed %d: every piece came, and yet the edits are not whole", seed)
+		}
+	}
 }
 
 // No bytes make a decoder panic, and what it accepts means the same once it has been encoded again.
