@@ -78,7 +78,7 @@ type Result struct {
 	// UnknownChanges counts changes whose facts could be judged only one way.
 	UnknownChanges int `json:"unknown_changes"`
 	// SlowUnderStrain counts the changes and packets that were refused, or late by no more than a machine of the run
-	// had stalled meanwhile. They prove nothing either way, so the run is inconclusive.
+	// had stalled meanwhile, and the hosts that a record.Stall hit. They prove nothing either way, so the run is inconclusive.
 	SlowUnderStrain int `json:"slow_under_strain"`
 	// InMemory names the controllers that had no real disk.
 	InMemory []string `json:"in_memory,omitempty"`
@@ -106,7 +106,7 @@ func (r *Result) Inconclusive() string {
 	case p.LostInTransit*1000 > p.MustAllow:
 		return fmt.Sprintf("%d of %d allowed probes between healthy hosts were lost in transit, over 0.1%%", p.LostInTransit, p.MustAllow)
 	case r.SlowUnderStrain > 0:
-		return fmt.Sprintf("%d changes and packets were late or refused while a machine could not keep time; run it on idler machines", r.SlowUnderStrain)
+		return fmt.Sprintf("%d changes, packets or hosts were late or refused while a machine could not keep time; run it on idler machines", r.SlowUnderStrain)
 	case r.ReadsChecked <= r.ReadsSkipped:
 		return fmt.Sprintf("%d reads were checked, and %d skipped", r.ReadsChecked, r.ReadsSkipped)
 	case r.TenantsCompared == 0:

@@ -24,6 +24,11 @@ func Run(rec *record.Record) *Result {
 	c.result.Broken = map[Promise]int{}
 	c.result.BlindSpot, c.result.InMemory = 4*c.hosts.worstError, rec.InMemory
 
+	for _, f := range rec.Faults {
+		if f.Kind == record.Stall {
+			c.result.SlowUnderStrain += len(f.Hosts)
+		}
+	}
 	c.splitChanges()
 	c.eachTenant((*tenant).replay)
 	c.checkVersions()

@@ -160,6 +160,7 @@ func TestARunThatProvesLittleIsInconclusive(t *testing.T) {
 		},
 		"final state":  func(s *script) { s.Final = nil },
 		"two replicas": func(s *script) { s.Digests = s.Digests[:1] },
+		"keep time":    func(s *script) { s.fault(record.Stall, 3, 5, 6) },
 		"tmpfs":        func(s *script) { s.InMemory = []string{"controller-1"} },
 	} {
 		s := newScript()

@@ -9,6 +9,6 @@ edits:
       ok := true
   - file: internal/core/wire/shared.go
     old: |
-      a.missing > 0 ||
+      s.missing > 0 ||
     new: |
       false ||

@@ -104,12 +104,14 @@ const (
 	Cut       FaultKind = "cut"
 	Isolate   FaultKind = "isolate"
 	Clock     FaultKind = "clock"
+	// Stall is no injected fault: the run's own machine held these hosts up for longer than a healthy host pauses.
+	Stall FaultKind = "stall"
 )
 
 // Silences reports whether the kind stops a host from its start to its end. Under any other a host may answer now and then.
 func (k FaultKind) Silences() bool {
 	switch k {
-	case Cut, Isolate, "kill", "kill-in-call", "pause", "pause-in-call", "reboot", "wipe", "rollback", "flush", "declare-off":
+	case Cut, Isolate, Stall, "kill", "kill-in-call", "pause", "pause-in-call", "reboot", "wipe", "rollback", "flush", "declare-off":
 		return true
 	}
 	return false
