@@ -1,7 +1,7 @@
 about: A wait begins again when a panel is retired.
 tests:
   - package: internal/lab/sim
-    run: TestAPanelThatIsRetiredMeanwhile
+    run: TestAPanelThatIsRetiredWhole
     says: for a change to be confirmed
 edits:
   - file: internal/core/rollout/tracker.go

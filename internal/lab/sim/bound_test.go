@@ -67,8 +67,8 @@ func TestHostsThatAllPullSlowlyKeepTheirLeases(t *testing.T) {
 	})
 }
 
-// slowThroughAChange has a host that grows ever slower acknowledge a new panel only after the next barrier has begun.
-func (w *world) slowThroughAChange(change func(slow *host)) (heal func()) {
+// onlyHost returns an ordinary one, which it gives all VMs of the first tenant.
+func (w *world) onlyHost() *host {
 	h := w.ordinary()
 	for _, vm := range w.vmsOf(w.tenants[0].id) {
 		var d draft
@@ -76,6 +76,12 @@ func (w *world) slowThroughAChange(change func(slow *host)) (heal func()) {
 		w.send(w.tenants[0], d)
 	}
 	w.pass(2 * time.Second)
+	return h
+}
+
+// slowThroughAChange has a host that grows ever slower acknowledge a new panel only after the next barrier has begun.
+func (w *world) slowThroughAChange(change func(slow *host)) (heal func()) {
+	h := w.onlyHost()
 	h.lag = time.Second
 	slow, panel := w.begin("slow", true, h), w.truth.Ledger().Panel().ID
 	change(h)
@@ -108,20 +114,35 @@ func TestAChangeOfWitnessesAddsToNoWait(t *testing.T) {
 	}
 }
 
+// unseatMost names a panel that has one of the last, and not the host given.
+func (w *world) unseatMost(without *host) {
+	panel := w.truth.Ledger().Panel()
+	change := &rollout.PanelChange{Replaces: panel.ID, Seats: []rollout.Seat{panel.Seats[0]}}
+	for _, h := range w.hosts {
+		if h != without && !panel.Has(h.id) {
+			change.Seats = append(change.Seats, rollout.Seat{Host: h.id, Addr: h.endpoint()})
+		}
+	}
+	w.administer(state.Command{Rollout: &rollout.Command{Panel: change}})
+}
+
+// A deaf witness holds the old panel for 5 s. Its seats then acknowledge no fence, so only the other host's own early word counts.
+func TestAPanelThatIsRetiredWholeAddsToNoWait(t *testing.T) {
+	scriptOn(t, oneTenantOnTenHosts, func(w *world) {
+		h := w.onlyHost()
+		w.deafenFor(20*time.Second, w.hostByID(w.truth.Ledger().Panel().Seats[1].Host))
+		w.unseatMost(h)
+		w.pass(2 * time.Second)
+		w.deafenFor(12*time.Second, h)
+		w.expectConfirmed(bound)
+	})
+}
+
 // Bug 80. Those that have lost their seats run on, and acknowledge no fence.
 func TestKnownUnseatingMostWitnessesHoldsABarrierPastTheBound(t *testing.T) {
 	t.Parallel()
 	known.Issue(t, inAnySeed(t, oneTenantOnTenHosts, func(w *world) bool {
-		w.slowThroughAChange(func(slow *host) {
-			panel := w.truth.Ledger().Panel()
-			change := &rollout.PanelChange{Replaces: panel.ID, Seats: []rollout.Seat{panel.Seats[0]}}
-			for _, h := range w.hosts {
-				if h != slow && !panel.Has(h.id) {
-					change.Seats = append(change.Seats, rollout.Seat{Host: h.id, Addr: h.endpoint()})
-				}
-			}
-			w.administer(state.Command{Rollout: &rollout.Command{Panel: change}})
-		})
+		w.slowThroughAChange(w.unseatMost)
 		v := w.barrier()
 		w.pass(bound)
 		return !w.truth.Enforced(w.tenants[0].id, v)
