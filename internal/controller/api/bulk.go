@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -22,9 +23,7 @@ func (s *Server) bulkTurn(ctx context.Context, cmd *state.Command) (func(*goal),
 	if vms < bulkVMs {
 		return func(*goal) {}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, turnPatience)
-	defer cancel()
-	end := s.bulk.Take(ctx, callerOf(ctx).payer)
+	end := s.bulk.Take(ctx, callerOf(ctx).payer, turnPatience)
 	if end == nil {
 		return nil, overloaded()
 	}
@@ -35,11 +34,24 @@ func (s *Server) bulkTurn(ctx context.Context, cmd *state.Command) (func(*goal),
 		}
 		go func(g goal) {
 			defer end()
-			ctx, cancel := context.WithTimeout(context.Background(), timing.Lease)
-			defer cancel()
-			if s.awaitEnforced(ctx, &g) {
-				s.awaitVMs(ctx, &g)
-			}
+			s.awaitSpread(&g)
 		}(*g)
 	}, nil
+}
+
+// awaitSpread returns once a change no longer loads the network: all hosts have it, or no more are getting it
+// though the typical host keeps up. Those that remain are then dead or slow, and may hold up no other tenant.
+func (s *Server) awaitSpread(g *goal) {
+	done := 0
+	for began := time.Now(); time.Since(began) < timing.Lease; {
+		ctx, cancel := context.WithTimeout(context.Background(), timing.Share+timing.Beat) // in which every replica hears of an acknowledgement
+		enforced := s.awaitEnforced(ctx, g)
+		if cancel(); enforced {
+			return
+		}
+		before := done
+		if done = s.backend.Progress(g.tenant, g.version).Done; done <= before && s.backend.Lag() < timing.SlowCommit {
+			return
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -24,6 +26,44 @@ func (unenforced) AwaitEnforced(ctx context.Context, _ id.Tenant, _ id.Version) 
 	return ctx.Err()
 }
 
+// spreading is one in which a further host takes it whenever someone looks.
+type spreading struct {
+	unenforced
+	done *atomic.Int64
+}
+
+func (s spreading) Progress(id.Tenant, id.Version) rollout.Progress {
+	return rollout.Progress{Hosts: 1000, Done: int(s.done.Add(1))}
+}
+
+// createLot returns the status of the answer.
+func createLot(t *testing.T, server *api.Server, secret string, count int) int {
+	body := `{"edits": [` + strings.Repeat(`{"create_vm": {}},`, count-1) + `{"create_vm": {}}]}`
+	r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/tenants/self/changes?wait=committed", strings.NewReader(body))
+	r.Header.Set("Authorization", "Bearer "+secret)
+	w := httptest.NewRecorder()
+	server.ServeHTTP(w, r)
+	return w.Code
+}
+
+func TestLotsThatWaitForADeadHostHoldUpNoOthers(t *testing.T) {
+	c := apitest.Start(t)
+	one, two, other := c.NewTenant("one").Token.Secret, c.NewTenant("two").Token.Secret, c.NewTenant("other").Token.Secret
+	for i := range 100 {
+		c.AddHost(fmt.Sprint("more-", i))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		server := api.New(unenforced{c.Backend}, api.Options{})
+		for i, secret := range []string{one, two, other, one} {
+			began := time.Now()
+			if status := createLot(t, server, secret, 100); status != http.StatusOK || time.Since(began) > time.Second/2 {
+				t.Errorf("lot %d got %d after %v", i, status, time.Since(began))
+			}
+		}
+		time.Sleep(time.Hour)
+	})
+}
+
 func TestATenantCreatesOneLotOfVMsAtATime(t *testing.T) {
 	c := apitest.Start(t)
 	busy, other := c.NewTenant("busy").Token.Secret, c.NewTenant("other").Token.Secret
@@ -31,14 +71,10 @@ func TestATenantCreatesOneLotOfVMsAtATime(t *testing.T) {
 		c.AddHost(fmt.Sprint("more-", i))
 	}
 	synctest.Test(t, func(t *testing.T) {
-		server := api.New(unenforced{c.Backend}, api.Options{})
+		server := api.New(spreading{unenforced{c.Backend}, new(atomic.Int64)}, api.Options{})
 		create := func(what, secret string, count, want int) {
-			body := `{"edits": [` + strings.Repeat(`{"create_vm": {}},`, count-1) + `{"create_vm": {}}]}`
-			r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/tenants/self/changes?wait=committed", strings.NewReader(body))
-			r.Header.Set("Authorization", "Bearer "+secret)
-			w := httptest.NewRecorder()
-			if server.ServeHTTP(w, r); w.Code != want {
-				t.Errorf("%s: got %d %s, want %d", what, w.Code, w.Body, want)
+			if got := createLot(t, server, secret, count); got != want {
+				t.Errorf("%s: got %d, want %d", what, got, want)
 			}
 		}
 		create("the first lot", busy, 100, http.StatusOK)

@@ -26,9 +26,7 @@ func (c *caller) endTurn() {
 // inTurn does work in a turn. A GET keeps the turn until its answer is encoded and charged for.
 func (c *caller) inTurn(ctx context.Context, turns *share.Turns, work func() error) error {
 	c.endTurn()
-	ctx, cancel := context.WithTimeout(ctx, turnPatience)
-	defer cancel()
-	if c.leave = turns.Take(ctx, c.payer); c.leave == nil {
+	if c.leave = turns.Take(ctx, c.payer, turnPatience); c.leave == nil {
 		return overloaded()
 	}
 	if c.request.Method != http.MethodGet {

@@ -48,7 +48,7 @@ func TestATurnWaitsBehindFewOfAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns := NewTurns(4)
 		work := func(ctx context.Context, who Holder) {
-			if end := turns.Take(ctx, who); end != nil {
+			if end := turns.Take(ctx, who, time.Hour); end != nil {
 				time.Sleep(time.Millisecond)
 				end()
 			}
@@ -68,6 +68,21 @@ func TestATurnWaitsBehindFewOfAFlood(t *testing.T) {
 		stop()
 		if all.Wait(); len(turns.all)+len(turns.tenants)+len(turns.tokens)+turns.Waiting() != 0 {
 			t.Errorf("%+v is left", turns)
+		}
+	})
+}
+
+func TestOnlyItsOwnTenantCostsARequestItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := NewTurns(2)
+		for tenant := range id.Tenant(2) {
+			time.AfterFunc(time.Minute, turns.Take(t.Context(), Holder{tenant, 1}, time.Second))
+		}
+		if turns.Take(t.Context(), Holder{1, 2}, time.Second) != nil {
+			t.Error("a tenant had a second turn")
+		}
+		if turns.Take(t.Context(), Holder{7, 1}, time.Second) == nil {
+			t.Error("a third tenant was refused its first")
 		}
 	})
 }

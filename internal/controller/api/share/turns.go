@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -30,8 +31,12 @@ func NewTurns(n int) *Turns {
 	return &Turns{all: make(chan struct{}, n), tenants: map[id.Tenant]*line{}, tokens: map[Holder]*line{}}
 }
 
-// Take waits for a turn, and returns the function that ends it, or nil if ctx ends first.
-func (t *Turns) Take(ctx context.Context, who Holder) (end func()) {
+// Take waits for a turn, and returns the function that ends it. It returns nil if ctx ends first, or if
+// its own tenant's requests hold it up for longer than patience. Other tenants' never cost it its turn.
+func (t *Turns) Take(ctx context.Context, who Holder, patience time.Duration) (end func()) {
+	behindOwn, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	limits := [...]context.Context{behindOwn, behindOwn, ctx}
 	t.mu.Lock()
 	queues := [...]chan struct{}{join(t.tokens, who, cap(t.all)/2), join(t.tenants, who.Tenant, cap(t.all)/2), t.all}
 	t.mu.Unlock()
@@ -50,7 +55,7 @@ func (t *Turns) Take(ctx context.Context, who Holder) (end func()) {
 	for ; passed < len(queues); passed++ {
 		select {
 		case queues[passed] <- struct{}{}:
-		case <-ctx.Done():
+		case <-limits[passed].Done():
 			end()
 			return nil
 		}
