@@ -116,7 +116,7 @@ func New(backend Backend, opts Options) *Server {
 		lookBacks:  share.NewTurns(readTurns),
 		files:      share.NewTurns(fileTurns),
 		bulk:       share.NewTurns(bulkTurns),
-		writes:     admission.New(),
+		writes:     admission.New(func() bool { return backend.Consensus().Status().Outpaced }),
 		unattended: share.NewBudget(unattendedChanges),
 	}
 	s.metrics = newMetrics(s)

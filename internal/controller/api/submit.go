@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -29,6 +30,8 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	ticket, err := s.writes.Enter(ctx, c.weigh(cmd))
 	if c.queued += time.Since(arrived); errors.Is(err, admission.ErrOverloaded) {
 		return state.Result{}, overloaded()
+	} else if errors.Is(err, admission.ErrOutpaced) {
+		return state.Result{}, fail(client.CodeUnavailable, "", "this controller is much slower than the others: try another, and repeat the write with the same Idempotency-Key")
 	} else if err != nil {
 		return state.Result{}, noQuorum()
 	}

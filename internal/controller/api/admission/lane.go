@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -91,6 +92,14 @@ func (l *lane) count(now time.Time, t *Ticket, sign int) {
 	if l.all.queued == 0 && !l.all.refusing(now) {
 		l.pace = pace{}
 	}
+}
+
+// queued is the price of what a tenant has waiting.
+func (l *lane) queued(tenant id.Tenant) int {
+	if c := l.all.children[uint64(tenant)]; c != nil {
+		return c.queued
+	}
+	return 0
 }
 
 // load is what a tenant has in flight.

@@ -19,12 +19,14 @@ import (
 var (
 	ErrOverloaded = errors.New("overloaded")
 	ErrStalled    = errors.New("the log is not moving")
+	ErrOutpaced   = errors.New("another controller is much quicker")
 )
 
 // Queue is safe for concurrent use.
 type Queue struct {
 	mu       sync.Mutex
 	schedule schedule
+	outpaced func() bool
 	timer    *time.Timer // for the next landing, while requests wait
 
 	busyUntil atomic.Int64 // as a time.Duration since began
@@ -32,9 +34,9 @@ type Queue struct {
 	began     time.Time
 }
 
-// New returns an empty queue.
-func New() *Queue {
-	q := &Queue{schedule: schedule{window: maxWindow, down: true}, began: time.Now()}
+// New returns an empty queue. outpaced reports whether this controller is slow by a fault that others do not have.
+func New(outpaced func() bool) *Queue {
+	q := &Queue{schedule: schedule{window: maxWindow, down: true}, outpaced: outpaced, began: time.Now()}
 	q.timer = time.AfterFunc(math.MaxInt64, func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -50,6 +52,7 @@ func (q *Queue) Enter(ctx context.Context, r Request) (*Ticket, error) {
 	q.schedule.land(now)
 	t := q.schedule.arrive(now, r)
 	q.advance(now)
+	elsewhere := t == nil && q.betterElsewhere(now)
 	waits := t != nil && t.element != nil
 	if waits {
 		t.turn = make(chan struct{})
@@ -57,6 +60,8 @@ func (q *Queue) Enter(ctx context.Context, r Request) (*Ticket, error) {
 	}
 	q.mu.Unlock()
 	switch {
+	case elsewhere:
+		return nil, ErrOutpaced
 	case t == nil:
 		return nil, ErrOverloaded
 	case waits:
@@ -70,8 +75,12 @@ func (q *Queue) Shut(tenant id.Tenant, token uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	return q.schedule.refuses(now, &Request{Tenant: tenant, Token: token, Revokes: true}) && q.schedule.refuses(now, &Request{Tenant: tenant, Token: token})
+	return q.schedule.refuses(now, &Request{Tenant: tenant, Token: token, Revokes: true}) && q.schedule.refuses(now, &Request{Tenant: tenant, Token: token}) &&
+		!q.betterElsewhere(now)
 }
+
+// betterElsewhere reports that the line is this controller's fault. A refusal for overload would keep its clients here.
+func (q *Queue) betterElsewhere(now time.Time) bool { return q.schedule.slow(now) && q.outpaced() }
 
 func (q *Queue) wait(ctx context.Context, t *Ticket) error {
 	overdue := time.NewTimer(timing.Retry)
@@ -96,6 +105,9 @@ func (q *Queue) giveUp(t *Ticket, reason error) error {
 	defer q.mu.Unlock()
 	if t.element == nil {
 		return nil
+	}
+	if reason == nil && q.betterElsewhere(time.Now()) {
+		reason = ErrOutpaced
 	}
 	if reason == nil {
 		reason = q.schedule.overdue(time.Now(), t)

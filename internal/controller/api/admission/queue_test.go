@@ -22,6 +22,7 @@ type plant struct {
 	*Queue
 	commit                  atomic.Int64 // a time.Duration
 	perCommand, perHostEdit time.Duration
+	faulty                  atomic.Bool // other controllers are much quicker
 
 	mu                 sync.Mutex
 	rand               *rand.Rand
@@ -36,9 +37,10 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		p := &plant{
-			Queue: New(), perCommand: time.Second / time.Duration(logRate),
+			perCommand:  time.Second / time.Duration(logRate),
 			perHostEdit: 200 * time.Nanosecond, rand: rand.New(rand.NewPCG(1, 1)),
 		}
+		p.Queue = New(p.faulty.Load)
 		p.commit.Store(int64(2 * time.Millisecond))
 		p.write(Request{}, new(tally))
 		time.Sleep(2 * timing.Lease)
@@ -58,6 +60,7 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 // tally is what became of some requests.
 type tally struct {
 	served, refused, revoked    []time.Duration
+	sentOn                      []time.Duration
 	stalled, refusedRevocations int
 }
 
@@ -107,6 +110,8 @@ func (p *plant) write(r Request, c *tally) {
 		if c.served = append(c.served, time.Since(began)); r.Revokes {
 			c.revoked = append(c.revoked, time.Since(began))
 		}
+	case errors.Is(err, ErrOutpaced):
+		c.sentOn = append(c.sentOn, time.Since(began))
 	case errors.Is(err, ErrStalled):
 		c.stalled++
 	default:
@@ -361,7 +366,7 @@ func TestACallerThatGivesUpLeavesItsPlace(t *testing.T) {
 		huge, _ := p.Enter(t.Context(), Request{Edits: 5000})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		if _, err := p.Enter(ctx, Request{Tenant: 1}); !errors.Is(err, context.DeadlineExceeded) || p.Waiting() != 0 {
+		if _, err := p.Enter(ctx, Request{Tenant: 1, Edits: 5000}); !errors.Is(err, context.DeadlineExceeded) || p.Waiting() != 0 {
 			t.Errorf("got %v, and %d wait", err, p.Waiting())
 		}
 		p.Leave(huge, true, 0)

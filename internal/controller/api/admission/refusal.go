@@ -32,10 +32,11 @@ func (s *schedule) refuses(now time.Time, r *Request) bool {
 		return false // it may be a burst, or a slow leader that will hand over
 	}
 	full := l.overfull(token, r.price(), limit)
-	if full != nil {
-		full.refusedAt = now
+	if full == nil || s.underShare(now, r.Tenant, r.price()) {
+		return false
 	}
-	return full != nil
+	full.refusedAt = now
+	return true
 }
 
 // overdue returns why a request that has waited a timing.Retry or more must wait no longer, or nil.
@@ -46,10 +47,10 @@ func (s *schedule) overdue(now time.Time, t *Ticket) error {
 		return ErrStalled
 	case t.Revokes && s.recovering(now):
 		return nil
-	case now.Sub(t.arrived) >= 3*timing.Turn, s.sheds(now, &t.Request, t.token):
-		return ErrOverloaded
+	case now.Sub(t.arrived) < 3*timing.Turn && !s.sheds(now, &t.Request, t.token), s.underShare(now, t.Tenant, 0):
+		return nil
 	}
-	return nil
+	return ErrOverloaded
 }
 
 // sheds reports whether a request is a revocation in a line that has lately had to refuse one.
@@ -62,6 +63,11 @@ func (s *schedule) sheds(now time.Time, r *Request, token *class) bool {
 func (s *schedule) hindered(now time.Time) bool {
 	stopped := now.Sub(s.workedAt) > timing.SlowCommit/2
 	return stopped || now.Sub(s.slowAt) < 2*timing.Turn && !s.crowded(now)
+}
+
+// slow reports that even a write with little ahead of it takes long.
+func (s *schedule) slow(now time.Time) bool {
+	return max(s.commit, now.Sub(s.workedAt)) > timing.SlowCommit/2
 }
 
 func (s *schedule) crowded(now time.Time) bool { return now.Sub(s.crowdedAt) < timing.Turn }

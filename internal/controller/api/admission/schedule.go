@@ -54,6 +54,9 @@ func (r *Request) landingCost() int { return max(r.hostCost(), requestCost/2) }
 
 func (r *Request) price() int { return min(r.logCost(), maxWindow) + r.hostCost() }
 
+// large requests have a window of their own. One of them can fill a window, and all others would wait for its commit.
+func (r *Request) large() bool { return r.price() > ownWindow }
+
 // Ticket is a request that waits or is in flight. Its cost to the log counts until it is applied, and that to hosts
 // for their usual lag. Both count from its start, or a whole window could start before hosts counted at all.
 type Ticket struct {
@@ -72,7 +75,9 @@ type schedule struct {
 	revocations, grants lane // with the grants go all other writes that take no access away
 	passed              int  // the price of revocations that have passed waiting grants, less those grants' share
 
+	usage   usage
 	window  int
+	large   int // the part of the load that large requests make
 	tickets uint64
 	landing []*Ticket // by start
 	lag     time.Duration
@@ -122,6 +127,9 @@ func (s *schedule) arrive(now time.Time, r Request) *Ticket {
 // mayStart keeps a tenant to a part of what is in flight. One whose line has stood for a while gets
 // less, or a few that ask without end would let each other fill the window, and keep hosts behind.
 func (s *schedule) mayStart(now time.Time, tenant *class) bool {
+	if tenant.next.large() && s.large >= s.window {
+		return false
+	}
 	others := s.load() - s.revocations.load(tenant.name) - s.grants.load(tenant.name)
 	if now.Sub(tenant.since) > timing.SlowCommit+s.commit {
 		return tenant.load < ownWindow+others/16
@@ -131,7 +139,7 @@ func (s *schedule) mayStart(now time.Time, tenant *class) bool {
 
 // start returns the next request that may go to the log, if any.
 func (s *schedule) start(now time.Time) *Ticket {
-	if s.waiting == 0 || s.load() >= s.window {
+	if s.waiting == 0 || s.load()-s.large >= s.window {
 		return nil
 	}
 	mayStart := func(tenant *class) bool { return s.mayStart(now, tenant) }
@@ -148,17 +156,25 @@ func (s *schedule) start(now time.Time) *Ticket {
 	}
 	t.started, t.unhindered = now, s.load() < slowWindow
 	s.lane(&t.Request).charge(t)
-	t.token.carry(t.logCost())
+	s.usage.add(t)
+	s.carry(t, t.token, t.logCost())
 	if s.lag > 0 {
 		// A wide tenant's backlog would pass only two changes at a time, and outlast all others.
 		if t.landsOn = t.token; s.recovering(now) {
 			t.landsOn = &s.lane(&t.Request).all
 		}
-		t.landsOn.carry(t.landingCost())
+		s.carry(t, t.landsOn, t.landingCost())
 		s.landing = append(s.landing, t)
 	}
 	s.withdraw(now, t)
 	return t
+}
+
+// carry adds some of a request's cost to what is in flight, or takes it away.
+func (s *schedule) carry(t *Ticket, on *class, cost int) {
+	if on.carry(cost); t.large() {
+		s.large += cost
+	}
 }
 
 // withdraw takes a request out of its line.
@@ -198,7 +214,7 @@ func (s *schedule) finish(now time.Time, t *Ticket, applied bool, lag, scheduled
 	}
 	s.down = !applied && (s.down || now.Sub(s.workedAt) > timing.Turn)
 	s.lag = min(lag, timing.Turn/2)
-	t.token.carry(-t.logCost())
+	s.carry(t, t.token, -t.logCost())
 	t.token.review()
 }
 
@@ -211,7 +227,7 @@ func (s *schedule) land(now time.Time) time.Time {
 			return lands
 		}
 		s.landing[0], s.landing = nil, s.landing[1:]
-		t.landsOn.carry(-t.landingCost())
+		s.carry(t, t.landsOn, -t.landingCost())
 		t.landsOn.review()
 	}
 	return time.Time{}
@@ -224,6 +240,7 @@ func (s *schedule) work(at time.Time) {
 		return
 	}
 	s.workedAt = at
+	s.usage.tick(gap)
 	s.revocations.tick(gap, s.load())
 	s.grants.tick(gap, s.load())
 }

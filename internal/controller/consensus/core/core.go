@@ -374,6 +374,8 @@ type Status struct {
 	Commit uint64 // log index
 	// Writing is how long its disk has been at its oldest unfinished write.
 	Writing time.Duration
+	// Outpaced says that it is slow by a fault of its own: another voter would commit in under half the time.
+	Outpaced bool
 	Membership
 	Peers []Peer // the other members; only the leader knows
 }
@@ -391,7 +393,7 @@ type Peer struct {
 
 // Status returns the replica's view of the cluster.
 func (c *Core) Status() Status {
-	s := Status{ID: c.cfg.ID, Leader: c.leader, Term: c.term, Sure: c.sure, Commit: c.hard.GetCommit(), Membership: c.members}
+	s := Status{ID: c.cfg.ID, Leader: c.leader, Term: c.term, Sure: c.sure, Commit: c.hard.GetCommit(), Membership: c.members, Outpaced: c.outpaced()}
 	if len(c.disk.pending) > 0 {
 		s.Writing = c.uptime - c.disk.pending[0].issued
 	}

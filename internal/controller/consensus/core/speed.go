@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // Voters time their disks, their own pauses and their round trips, so each knows how long a commit would take if it led.
@@ -131,6 +133,15 @@ func (c *Core) quorumTime() time.Duration {
 		return 0
 	}
 	return time.Duration(all - spare)
+}
+
+// outpaced leaves out times that distance alone explains, since clients may be nearer to this replica than to a quicker one.
+func (c *Core) outpaced() bool {
+	own := c.commitTime()
+	return own >= timing.SlowCommit && c.members.isVoter(c.cfg.ID) && slices.ContainsFunc(c.members.Members, func(m Member) bool {
+		v, heard := c.speed.voters[m.ID]
+		return heard && m.Voter && v.Commit < own/2 && c.overdue(v) < stuckTime
+	})
 }
 
 // yieldIfSlow hands over once another voter would have committed in under half the time for a while.

@@ -97,3 +97,16 @@ func TestALeaderStaysAfterOnePause(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASlowVoterIsOutpaced(t *testing.T) {
+	w := newWorld(1, 3)
+	w.ordered, w.timely = true, true
+	nodes := w.settle(w.nodes...)
+	nodes[2].slowLink = 300 * time.Millisecond
+	w.busy(nodes[1], 2*time.Second)
+	for i, n := range nodes {
+		if got := n.Status().Outpaced; got != (i == 2) {
+			t.Errorf("voter %d: outpaced is %v", i, got)
+		}
+	}
+}

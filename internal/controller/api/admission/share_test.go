@@ -1,0 +1,49 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+func TestATenantUnderItsShareIsNeitherRefusedNorHeldUpByHugeChanges(t *testing.T) {
+	t.Parallel()
+	simulate(t, 50*peak, func(t *testing.T, p *plant) {
+		p.commit.Store(int64(50 * time.Millisecond))
+		its := p.loop(32, 10*time.Second, Request{Tenant: 1, Edits: 5000, Bytes: 200_000, Hosts: 1, Revokes: true})
+		revocations := p.offer(100, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
+		grants := p.offer(200, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1}))
+		p.all.Wait()
+		want(t, "the busy tenant", its, len(its.served) > 100 && len(its.refused) > 0)
+		want(t, "revocations", revocations, len(revocations.refused) == 0 && slices.Max(revocations.served) < timing.Retry)
+		want(t, "grants", grants, len(grants.refused) == 0)
+	})
+}
+
+// The fair share is then about one request a second, and who counts as over it is a matter of chance.
+func TestKnownAFloodFromThousandsOfTenantsCostsALightOneARefusal(t *testing.T) {
+	t.Parallel()
+	refused := 0
+	simulate(t, 7*peak, func(t *testing.T, p *plant) {
+		p.offer(15*peak, 8*time.Second, p.kestrel)
+		light := p.offer(2, 8*time.Second, always(Request{Tenant: 10_001, Edits: 1, Hosts: 5, Revokes: true}))
+		p.all.Wait()
+		refused = len(light.refused)
+	})
+	known.Race(t, refused > 0)
+}
+
+func TestASlowControllerSendsItsLineToTheOthers(t *testing.T) {
+	t.Parallel()
+	simulate(t, 10*peak, func(t *testing.T, p *plant) {
+		all := p.offer(peak, 7*time.Second, p.kestrel)
+		time.Sleep(time.Second)
+		p.commit.Store(int64(300 * time.Millisecond))
+		p.faulty.Store(true)
+		p.all.Wait()
+		want(t, "all", all, len(all.refused) == 0 && len(all.sentOn) > 0 && p99(all.sentOn) <= timing.Retry)
+	})
+}
