@@ -1,0 +1,26 @@
+# A quiet tenant got 429 beside a busy one
+
+Bug 74. Model testers of the record and of the clients found it.
+
+**How it showed.** With commits of 50 ms, one tenant sent revocations of 5,000 edits from 96 connections. Another asked for a thirtieth of what that one was served, and had 1,038 of 14,119 writes refused.
+On an idle cluster, two tenants' creates of 100 VMs waited for a dead host, and a third tenant's first request got 429.
+
+**Causes, and their fixes.**
+
+| cause | fix |
+| --- | --- |
+| The queue remembered no rates. A long line refused whoever came, even if another tenant, in the other lane, had made it long. | It remembers what each tenant was served, halved each second of the log's work. From that and what waits it works out the max-min fair share. A tenant under it is refused neither on arrival nor later. |
+| One large change filled the window, so all others got a few requests in between two of them. | Large requests have a window of their own. |
+| A large create kept its turn until its VMs ran, or for 5 s. | The turn ends when hosts have the change, or when no further host has taken it for 225 ms and the typical host keeps up. |
+| The wait for any turn (reads, history, files, creates) ended in 429 after 1.5 s, whoever held it. | Only the wait behind a tenant's own requests does. |
+
+Afterwards none of the quiet tenant's 16,075 writes was refused, on the same 8 cores. Their median was 165 ms in place of 222, and the slowest took 808 in place of 1,213. The third tenant's create took 0.45 s.
+
+**Tests.** `admission`: `TestATenantUnderItsShareIsNeitherRefusedNorHeldUpByHugeChanges`. `api`: `TestLotsThatWaitForADeadHostHoldUpNoOthers`. `share`: `TestOnlyItsOwnTenantCostsARequestItsTurn`.
+
+**Cost.** Up to two windows are in flight, which doubles the bound on the wait of the controllers' own commands. A request behind other tenants' turns waits for as long as its client does.
+A dead host can still delay another tenant's large create, by up to 450 ms for each two lots ahead of it. Lots leave sooner than before, and that was not tried with 20,000 hosts.
+
+**What is left.** When thousands of tenants together ask for twice what the log takes, the share is about one request a second, and a tenant that sends two a second had 1 of 16 refused on the simulated clock
+(`TestKnownAFloodFromThousandsOfTenantsCostsALightOneARefusal`). We tried a share for each lane, which leaves waiting grants out of the revocations' share. That tenant was then spared,
+but accepted revocations took 620 ms at p99 in place of 170, so it was undone.
