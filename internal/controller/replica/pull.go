@@ -48,7 +48,7 @@ func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) 
 	}
 	for _, i := range tenants {
 		t := r.feed.byIndex[i]
-		if _, held := slices.BinarySearch(p.Held, t.tenant); out.Reset || p.Tenants && !held {
+		if _, held := slices.BinarySearch(p.Held, t.tenant); out.Reset && !p.Bare || !out.Reset && p.Tenants && !held {
 			s := t.snapshot(ledger)
 			since := t.since(s.version)
 			if local := t.appendLocal(nil, h.Slot(), s.version); local != nil {

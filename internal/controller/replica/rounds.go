@@ -182,7 +182,9 @@ func (s *rounds) enqueue(slot int32, atOnce bool) {
 	l := &s.links[slot]
 	switch {
 	case (l.failures > 0 || l.heavy) && l.waitingSince != 0:
-		l.again = true
+		if l.again = true; atOnce && (l.omittedFrom != 0 || l.absorbing(s.chasedAt)) {
+			s.enqueuePrompt(slot) // its revocations go ahead of what is large
+		}
 	case atOnce || l.failures > 0:
 		s.enqueuePrompt(slot)
 	default:

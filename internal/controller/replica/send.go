@@ -98,8 +98,10 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		return
 	case asking:
 		u.From, u.Omitted, l.called = u.To, false, false
+		r.addAhead(u, slot)
 	case u.Omitted && elseInRound && !s.sendsTo(slot): // another's host is being probed, and need only answer
 		u.From, u.Omitted = u.To, false
+		r.addAhead(u, slot)
 		return
 	case u.Omitted && l.omittedFrom == 0: // a round can carry more, so neither a lost datagram nor a slow host need cost a pull
 		out.retract()
@@ -107,7 +109,9 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		return
 	default:
 		s.marks[slot] &^= gathered
-		s.noteSent(now, slot, u, 0)
+		if s.noteSent(now, slot, u, 0); u.Omitted {
+			r.addAhead(u, slot)
+		}
 	}
 	failures, seats := int(s.links[slot].failures), r.profiles.panel.Seats
 	if failures > 0 && failures%2 == 0 && len(seats) > 0 {
@@ -159,6 +163,9 @@ func (r *Replica) sendThrough(now time.Duration, relay recipient, slots []int32,
 	first, allowed := len(out.parcels), min(timing.Retry*time.Duration(len(shared))/wire.MaxUpdate, timing.MaxRetry)
 	for _, slot := range slots {
 		if u := r.nextUpdate(now, slot, r.cfg.MaxUpdate, len(shared) > 0, out); u != nil {
+			if u.Omitted {
+				r.addAhead(u, slot)
+			}
 			s.noteSent(now+allowed, slot, u, len(shared))
 			s.takeOff(&s.links[slot], len(u.Edits)+len(u.Directory)+len(shared)/len(slots))
 		}

@@ -29,6 +29,8 @@ type Pull struct {
 	// VMsAt is the Profile.VMsAt of the VMs that the host knows, or zero.
 	VMsAt id.Version `cbor:"7,keyasint,omitempty"`
 	Start Start      `cbor:"8,keyasint,omitzero"` // as in an Ack
+	// Bare asks that a reset come without snapshots. The host then loads its tenants while it follows their changes, however long that takes.
+	Bare bool `cbor:"230,keyasint,omitempty"`
 }
 
 // Pulled is all as of Update.To, which is at least what was committed when the host asked.

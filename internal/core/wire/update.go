@@ -34,6 +34,14 @@ type Update struct {
 	Answer  *Answer
 	// Part answers a Fetch. The update then has nothing else, and is not acknowledged.
 	Part *Part
+	// Ahead may come with an update that has no edits.
+	Ahead *Ahead
+}
+
+// Ahead has all the changes of some tenants, from From to the update's To, so that their revocations wait for no neighbour's. It moves no floor.
+type Ahead struct {
+	From  id.Version `cbor:"1,keyasint"`
+	Edits []byte     `cbor:"2,keyasint"`
 }
 
 // Profile is what concerns one host alone, and what is small and seldom changes.
@@ -104,7 +112,10 @@ func (u *Update) appendTo(b []byte) []byte {
 	}
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(u.To)), uint64(u.To-u.From))
 	b = appendBytes(appendBytes(b, u.Edits), u.Directory)
-	return appendLast(appendOptional(appendOptional(b, u.Profile), u.Answer), u.Part)
+	if b = appendOptional(appendOptional(b, u.Profile), u.Answer); u.Ahead == nil {
+		return appendLast(b, u.Part)
+	}
+	return appendOptional(appendOptional(b, u.Part), u.Ahead)
 }
 
 // Parse reads an opened datagram, which Edits and Directory go on pointing into.
@@ -120,7 +131,7 @@ func (u *Update) Parse(body []byte) error {
 	u.From = u.To - id.Version(r.varint())
 	u.Edits, u.Directory = r.bytes(), r.bytes()
 	u.Profile, u.Answer = readOptional[Profile](&r), readOptional[Answer](&r)
-	u.Part = readLast[Part](&r)
+	u.Part, u.Ahead = readLast[Part](&r), readLast[Ahead](&r)
 	return r.err()
 }
 

@@ -99,6 +99,10 @@ func (d *daemon) prepare(read func(*wire.Pulled) error) (*Pulled, error) {
 		for _, load := range pulled.Loads {
 			slow.Prepare(load.Tenant, load.Table)
 		}
+		edits, _ := tenantsEdits(nil, nil, answer.Update.Edits, answer.Update.From) // the core reports what is malformed
+		for _, e := range edits {
+			slow.PrepareEdit(e)
+		}
 	}
 	return pulled, err
 }

@@ -81,6 +81,7 @@ type memo struct {
 	// Tenants is how many the filter should hold.
 	Tenants int       `cbor:"62,keyasint,omitempty"`
 	Roster  rosterLog `cbor:"190,keyasint,omitzero"`
+	Ahead   ahead     `cbor:"230,keyasint,omitzero"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.
@@ -99,6 +100,8 @@ type Core struct {
 	head    id.Version
 	held    []id.Tenant // sorted
 	loading []loading   // sorted
+	// resetTo is the head that the last reset gave.
+	resetTo id.Version
 
 	sealer wire.Sender
 	link   wire.Channel
@@ -156,6 +159,9 @@ func (c *Core) checkFilter(now time.Time) error {
 	var m memo
 	if wire.Unmarshal(s.Memo, &m) != nil || m.Epoch != s.Epoch {
 		c.epoch, m = 0, memo{Vouched: c.memo.Vouched}
+	}
+	if m.Ahead.InDoubt {
+		c.epoch = 0
 	}
 	c.profileAt = max(m.At, s.Head)
 	c.setMemo(m)

@@ -17,7 +17,7 @@ type loading struct {
 	// ops are its changes after since, which bring a snapshot of that version or later up to the head.
 	since, floor id.Version
 	ops          []byte
-	// old says that it was loading when the session began. Grants from before then did not wait for it.
+	// old says that it was loading when the session began, or has been since a reset. Grants from before then did not wait for it.
 	old bool
 }
 
@@ -77,6 +77,9 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 		if err := c.apply(now, u, shared, nil); err != nil {
 			c.Log.Error("cannot apply an update; loading the filter again", "err", err)
 		}
+	}
+	if err := c.applyAhead(u); err != nil {
+		c.Log.Error("cannot apply revocations ahead of an update", "err", err)
 	}
 	if u.Answer != nil {
 		c.answered(now, replica, u)
@@ -151,11 +154,12 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	if p.To == c.head && p.Network == nil && len(p.Loads) == 0 {
 		return nil
 	}
-	if err := c.Filter.Apply(p); err != nil {
+	if err := c.toFilter(p); err != nil {
 		return err
 	}
 	c.finishLoads(now, p.Loads)
 	if c.epoch, c.head = p.Epoch, p.To; p.Reset {
+		c.resetTo = p.To
 		c.witness.Reset(p.To, entries)
 	} else {
 		c.witness.Update(p.To, entries)
@@ -163,28 +167,40 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	return nil
 }
 
-// sortEdits gives the filter the edits of held tenants, and keeps those of loading ones.
-func (c *Core) sortEdits(shared, own []byte, p *policy.Update) error {
-	edits, sharedErr := wire.ParseEdits(p.Edits, shared)
+// tenantsEdits gives each tenant one edit, of its changes after a version, in the memory of an empty list.
+func tenantsEdits(list []policy.Edit, shared, own []byte, after id.Version) ([]policy.Edit, error) {
+	edits, sharedErr := wire.ParseEdits(list, shared)
 	edits, ownErr := wire.ParseEdits(edits, own)
-	defer func() { clear(edits[len(p.Edits):]) }()
 	slices.SortStableFunc(edits, func(a, b policy.Edit) int { return cmp.Compare(a.Tenant, b.Tenant) })
-	p.Edits = edits[:0]
+	list = edits[:0]
 	for i := 0; i < len(edits); i++ {
 		e := edits[i]
-		if e.Ops = policy.After(e.Ops, c.head); i+1 < len(edits) && edits[i+1].Tenant == e.Tenant {
+		if e.Ops = policy.After(e.Ops, after); i+1 < len(edits) && edits[i+1].Tenant == e.Tenant {
 			i++
-			local := policy.After(edits[i].Ops, c.head)
+			local := policy.After(edits[i].Ops, after)
 			e.Ops = policy.Merge(make([]byte, 0, len(e.Ops)+len(local)), e.Ops, local)
 		}
+		list = append(list, e)
+	}
+	clear(edits[len(list):])
+	return list, errors.Join(sharedErr, ownErr)
+}
+
+// sortEdits gives the filter the edits of held tenants, and keeps those of loading ones.
+func (c *Core) sortEdits(shared, own []byte, p *policy.Update) error {
+	edits, err := tenantsEdits(p.Edits, shared, own, c.head)
+	p.Edits = edits[:0]
+	for _, e := range edits {
 		if has(c.held, e.Tenant) {
+			e.Ops = policy.After(e.Ops, c.headOf(e.Tenant))
 			p.Edits = append(p.Edits, e)
 		} else if l := c.findLoading(e.Tenant); l != nil {
 			l.ops, l.floor = append(l.ops, policy.After(e.Ops, l.since)...), max(l.floor, e.Floor)
 		}
 	}
+	clear(edits[len(p.Edits):])
 	c.boundLoads(p.To)
-	return errors.Join(sharedErr, ownErr)
+	return err
 }
 
 // keptForLoads is minutes of a whole cluster's changes.
@@ -279,7 +295,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 			continue
 		}
 		l := *cmp.Or(c.findLoading(t), &loading{tenant: t, since: p.To})
-		l.old = l.old || joined
+		l.old = l.old || joined || p.Reset
 		next = append(next, l)
 	}
 	c.loading = next

@@ -40,11 +40,13 @@ type Meter interface {
 	Drops(id.VM) (packet.Drops, error)
 }
 
-// Preparer is a Filter that would hold up other tenants if it loaded a large one within Apply.
+// Preparer is a Filter that would hold up other tenants if it loaded or edited a large one within Apply.
 type Preparer interface {
 	// Prepare does most of the work of a later Load of the tenant, with no effect on packets.
 	// It runs beside the other methods, and reads the table only during the call.
 	Prepare(tenant id.Tenant, table *policy.Table)
+	// PrepareEdit does the same for an edit, which helps only if it is the tenant's next. It may keep the ops.
+	PrepareEdit(policy.Edit)
 }
 
 // Adopter is a Filter that may have found ports whose VMs it cannot identify.

@@ -185,3 +185,10 @@ func (p preparingLife) Prepare(tenant id.Tenant, table *policy.Table) {
 		p.ahead.Prepare(tenant, table)
 	}
 }
+
+// PrepareEdit implements filter.Preparer.
+func (p preparingLife) PrepareEdit(e policy.Edit) {
+	if p.step() == nil {
+		p.ahead.PrepareEdit(e)
+	}
+}

@@ -144,10 +144,6 @@ func (p *process) finishPull(request *agent.Pull, body []byte, err error) {
 		if len(pulled.Loads) > 0 {
 			takes = cmp.Or(p.loadTime, p.spread(10*time.Microsecond, 30*time.Millisecond))
 		}
-		// The product keeps 30 s of history. A host that took longer over a whole snapshot would need another at once.
-		if pulled.Reset && p.w.history != 0 {
-			takes = min(takes, p.w.history)
-		}
 	}
 	p.after(takes, func() {
 		p.handle(func(now time.Time) {

@@ -226,6 +226,15 @@ func (f *Filter) Prepare(_ id.Tenant, table *policy.Table) {
 	}
 }
 
+// PrepareEdit implements filter.Preparer.
+func (f *Filter) PrepareEdit(e policy.Edit) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.instance != nil {
+		f.instance.tables.stage(e)
+	}
+}
+
 // Remember implements filter.Filter.
 func (f *Filter) Remember(b []byte) error {
 	m := memo{length: uint64(len(b))}

@@ -29,6 +29,9 @@ type tables struct {
 	replaced []uint32
 	added    map[uint32]bool
 
+	// editing guards tenants and their stores against stage.
+	editing sync.Mutex
+
 	mu       sync.Mutex
 	prepared map[weak.Pointer[policy.Table]]*tenant
 }
@@ -98,6 +101,8 @@ func (t *tables) drop(tenant id.Tenant) {
 }
 
 func (t *tables) apply(u *policy.Update) error {
+	t.editing.Lock()
+	defer t.editing.Unlock()
 	if err := t.held.Check(u); err != nil {
 		return err
 	}

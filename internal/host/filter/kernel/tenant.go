@@ -3,7 +3,6 @@ package kernel
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -17,6 +16,9 @@ type tenant struct {
 	host id.Host
 	// moved has the addresses whose VMs on this host have changed since the last commit.
 	moved []policy.Addr
+	// staged, unless nil, follows the last of its edits.
+	staged *staged
+	edits  uint64
 
 	// newest is the version of its last op. The program has settled, and next takes its place once turns more have passed.
 	newest        id.Version
@@ -53,7 +55,7 @@ func loadTenant(outerMap *outerMap, host id.Host, table *policy.Table) (*tenant,
 // edit costs a cell for each VM that it changes, and the size of each list of rules.
 func (t *tenant) edit(ops []byte, floor id.Version) error {
 	t.floor = max(t.floor, floor)
-	lists := map[key]*ruleList{}
+	lists := t.trees(ops)
 	var d policy.Decoder
 	for d.Reset(ops); d.Next(); {
 		op := &d.Op
@@ -68,18 +70,19 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 			if err != nil {
 				return err
 			}
-			continue
 		}
-		k := ingressKey | key(op.Group)
-		if op.Rule.Direction == policy.Egress {
-			k = egressKey | key(op.Group)
-		}
-		if lists[k] == nil {
-			lists[k] = &ruleList{boxes: t.boxes(k)}
-		}
-		lists[k].note(d.Version, op)
 	}
-	return t.rebuild(lists)
+	cells := 0
+	for _, l := range lists {
+		cells += len(l.tree)
+	}
+	err := t.reserve(cells) // so that the store moves once at most
+	for k, l := range lists {
+		if err == nil {
+			err = t.put(k, l.tree)
+		}
+	}
+	return err
 }
 
 // checkpoint returns the one that the program gets with the update in hand, whose edits have been made.
@@ -88,30 +91,6 @@ func (t *tenant) checkpoint() checkpoint {
 		t.settled, t.next, t.turns = t.next, checkpoint{t.update, t.newest}, checkpointTurns
 	}
 	return t.settled
-}
-
-// longList is the length from which a list is worth another core, since the host's other tenants wait for it.
-const longList = 256
-
-func (t *tenant) rebuild(lists map[key]*ruleList) error {
-	var building sync.WaitGroup
-	cells, floor := 0, t.floor
-	for _, l := range lists {
-		length := len(l.boxes) + l.adds
-		if cells += treeSize(length); length >= longList && len(lists) > 1 {
-			building.Go(func() { l.build(floor) })
-		} else {
-			l.build(floor)
-		}
-	}
-	err := t.reserve(cells) // so that the store moves once at most
-	building.Wait()
-	for k, l := range lists {
-		if err == nil {
-			err = t.put(k, l.tree)
-		}
-	}
-	return err
 }
 
 // binding returns the address's newest form and its cell, or else one that has ended.

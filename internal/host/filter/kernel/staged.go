@@ -1,0 +1,100 @@
+package kernel
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// largeEdit is the size from which an edit is worth staging.
+const largeEdit = 16 << 10
+
+// staged is an edit whose trees were built beside other updates. They hold until the tenant's next edit.
+type staged struct {
+	ops   []byte
+	floor id.Version
+	lists ruleLists
+}
+
+type ruleLists map[key]*ruleList
+
+// stage builds an edit's trees, and holds up updates only to copy the rules that it starts from.
+func (t *tables) stage(e policy.Edit) {
+	if len(e.Ops) < largeEdit {
+		return
+	}
+	s := &staged{ops: e.Ops, lists: listsOf(e.Ops)}
+	t.editing.Lock()
+	tenant := t.tenants[e.Tenant]
+	if tenant == nil {
+		t.editing.Unlock()
+		return
+	}
+	edits := tenant.edits
+	s.floor = max(tenant.floor, e.Floor)
+	s.lists.start(tenant.store)
+	t.editing.Unlock()
+
+	s.lists.build(s.floor)
+	t.editing.Lock()
+	defer t.editing.Unlock()
+	if tenant.edits == edits {
+		tenant.staged = s
+	}
+}
+
+// trees returns the lists that an edit leaves, which it builds unless they were staged.
+func (t *tenant) trees(ops []byte) ruleLists {
+	s := t.staged
+	if t.staged, t.edits = nil, t.edits+1; s != nil && s.floor <= t.floor && bytes.Equal(s.ops, ops) {
+		return s.lists
+	}
+	lists := listsOf(ops)
+	lists.start(t.store)
+	lists.build(t.floor)
+	return lists
+}
+
+func listsOf(ops []byte) ruleLists {
+	lists := ruleLists{}
+	var d policy.Decoder
+	for d.Reset(ops); d.Next(); {
+		op := &d.Op
+		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM {
+			continue
+		}
+		k := ingressKey | key(op.Group)
+		if op.Rule.Direction == policy.Egress {
+			k = egressKey | key(op.Group)
+		}
+		if lists[k] == nil {
+			lists[k] = new(ruleList)
+		}
+		lists[k].note(d.Version, op)
+	}
+	return lists
+}
+
+// start gives each list the rules that it has now.
+func (lists ruleLists) start(s *store) {
+	for k, l := range lists {
+		l.boxes = s.boxes(k)
+	}
+}
+
+// longList is the length from which a list is worth another core.
+const longList = 256
+
+func (lists ruleLists) build(floor id.Version) {
+	var building sync.WaitGroup
+	for _, l := range lists {
+		if len(l.boxes)+l.adds >= longList && len(lists) > 1 {
+			building.Go(func() { l.build(floor) })
+		} else {
+			l.build(floor)
+		}
+	}
+	building.Wait()
+}

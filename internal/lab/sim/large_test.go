@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+func TestASnapshotThatOutlastsTheKeptChangesIsFollowedByALease(t *testing.T) {
+	const kept = 2 * time.Second
+	scriptOn(t, func(w *world) { ideal(w); w.history = kept }, func(w *world) {
+		h := w.ordinary()
+		h.loadTime = 3 * kept
+		end := w.begin("slow-loads", true, h)
+		w.flushFilter(h)
+		for i := 0; i < 40 && !h.leased(); i++ {
+			w.barrier()
+			w.pass(500 * time.Millisecond)
+		}
+		if !h.leased() {
+			t.Errorf("%s is still dark", h.name)
+		}
+		h.loadTime = 0
+		end()
+	})
+}
+
+// A neighbour's change takes the host 3 s to pull. Its agent may restart meanwhile, and must then not apply the edits twice.
+func TestARevocationGoesAheadOfANeighboursLargeChange(t *testing.T) {
+	for name, restarts := range map[string]bool{"Plain": false, "Restart": true} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, func(w *world) { ideal(w); w.maxUpdate, w.smallTenant, w.tenantCount = 200, 0, 2 }, func(w *world) {
+				h, quiet := w.alone()
+				noisy := w.tenants[1]
+				w.bring(noisy, h)
+				var grant, revoke, large draft
+				grant.addRule(quiet.groups[0], fromOutside)
+				revoke.removeRule(quiet.groups[0], fromOutside)
+				for port := range uint16(150) {
+					large.addRule(noisy.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 3000 + port, Hi: 3000 + port})
+				}
+				passes := func() bool {
+					before := len(w.rec.Fates)
+					w.callFromOutside(h, quiet, 50*time.Millisecond)
+					return slices.ContainsFunc(w.rec.Fates[before:], func(f record.Fate) bool { return f.Verdict == record.Delivered })
+				}
+				w.send(quiet, grant)
+				if w.pass(3 * time.Second); !passes() {
+					t.Error("the grant allows nothing")
+				}
+				h.pullTime = 3 * time.Second
+				end := w.begin("slow-pulls", true, h)
+				w.send(noisy, large)
+				w.pass(timing.Renew)
+				head := h.agent.core.Status().Head
+				w.send(quiet, revoke)
+				if w.pass(timing.Retry); passes() || h.agent.core.Status().Head != head {
+					t.Error("the revocation waited for the large change")
+				}
+				w.send(quiet, grant)
+				w.pass(timing.Retry)
+				w.send(quiet, revoke)
+				w.pass(timing.Retry)
+				w.send(quiet, grant)
+				if w.pass(timing.Retry); passes() {
+					t.Error("a grant opened before its barrier")
+				}
+				if h.pullTime = 0; restarts {
+					h.stopAgent()()
+				}
+				w.pass(timing.Lease)
+				if end(); !passes() {
+					t.Error("the last grant allows nothing")
+				}
+			})
+		})
+	}
+}
