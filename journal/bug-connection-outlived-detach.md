@@ -6,11 +6,11 @@ The second half of bug 23. Found by a model tester of the connectors.
 
 **Cause.** A record named the address, and was only ignored while the VM lacked it.
 
-**Fix.** `Set.Detached` says which attachments an update ends, even if it makes them again, and both filters then remove those records. The kernel filter does so before the commit and after it, with a program that visits one room.
+**Fix.** `Set.Detached` says which attachments an update ends, even if it makes them again, and both filters then remove those records. The kernel filter does so before the commit and after it, [by counting it in the room](bug-detach-stalled-host.md).
 
 **Test.** `ADetachedAddressComesBackWithNoFlows` in the suite of both filters: the two changes apart, in one update and in a snapshot, and reloads that must end nothing. The mutant `floating-flow-comes-back`.
 
-**Cost.** A host whose VMs use floating addresses reads each update's edits once more. A detachment reads its VM's room twice.
+**Cost.** A host whose VMs use floating addresses reads each update's edits once more.
 
 **Left.** A host that hears of neither change until both have left the window, and then loads a snapshot, sees no detachment. To tell it, a VM's entry would have to name the attachment, which agents of 0.3.0 could not read.
 

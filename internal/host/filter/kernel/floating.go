@@ -76,7 +76,7 @@ func (in *instance) endFlows(ended []policy.Attachment) error {
 	for _, a := range ended {
 		header, slot, err := in.rooms.find(in.attached[a])
 		if err == nil {
-			err = in.rooms.sweeper.dropFlows(room{header.identity, slot}, a.Floating)
+			err = in.rooms.sweeper.dropFlows(room{header.identity, slot})
 		}
 		// A room that has gone meanwhile has taken its flows.
 		if _, _, gone := in.rooms.find(in.attached[a]); err != nil && !errors.Is(gone, ebpf.ErrKeyNotExist) {

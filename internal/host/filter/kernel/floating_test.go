@@ -3,9 +3,11 @@ package kernel
 import (
 	"net"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
 )
@@ -49,4 +51,29 @@ func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
 	if left, err := s.h1.net.host.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Dst: dst}, netlink.RT_FILTER_DST); err != nil || len(left) > 0 {
 		t.Errorf("once the address has left, the host has %v: %v", left, err)
 	}
+}
+
+// Updates wait for a detachment, so its cost may not grow with the room. It is held against one sweep of the same room.
+func TestADetachmentVisitsNoRecord(t *testing.T) {
+	s := newSite(t)
+	in, a := s.h1.instance, policy.Attachment{Tenant: 1, Floating: filtertest.FloatingPool.Addr + 1}
+	fastest := func(work func() error) time.Duration {
+		least := time.Hour
+		for range 10 {
+			start := time.Now()
+			must(t, work())
+			least = min(least, time.Since(start))
+		}
+		return least
+	}
+	must(t, s.h1.wire(func() error {
+		large := identity{vm: 99, tenant: 1, device: 1 << 20, records: flow.MaxRoom}
+		must(t, in.rooms.provide(large))
+		in.attached[a] = large.vm
+		detach := fastest(func() error { return in.endFlows([]policy.Attachment{a}) })
+		if sweep := fastest(func() error { return in.rooms.sweeper.dropMappings(in.rooms.byVM[large.vm]) }); detach > sweep/10 {
+			t.Errorf("a detachment takes %v, and a sweep %v", detach, sweep)
+		}
+		return nil
+	}))
 }

@@ -178,6 +178,8 @@ type roomHeader struct {
 	askedFor   [64]policy.Addr
 	// mappedUntil is the same for the flows that it has had masqueraded.
 	mappedUntil uint64
+	// detachments counts the times that the VM's flows under a floating address were ended. A record of such a flow lives only while it has this count.
+	detachments uint64
 }
 
 const dropReasons = 32
@@ -189,13 +191,15 @@ const deviceKey = 1 << id.VMBits
 
 // flowKey is flow's key in two words.
 type flowKey struct {
-	who   uint64 // the peer's VM or, if it is outside, zero, and in a record the floating address; the two flags; the protocol
+	who   uint64 // the peer's VM or, if it is outside, zero, and in a record any floating address and the room's detachments; the two flags; the protocol
 	where uint64 // the peer's address; the initiator's port; the service
 }
 
 const (
 	peerShift     = 24
 	floatingShift = 32
+	detachShift   = 10
+	detachMask    = 1<<floatingShift - 1<<detachShift
 	outsideFlag   = 1 << 9
 	outboundFlag  = 1 << 8
 )

@@ -55,6 +55,8 @@ type packetState struct {
 	room, inbound uint64
 	port          identity
 	seeds         [2]uint64
+	// detachments is the room's, in its place in a record.
+	detachments uint64
 	// ring is the room that has the packet as a piece, once its turn has come.
 	ring uint64
 

@@ -102,6 +102,7 @@ func (p *program) enter(portKey any) *uint64 {
 		p.Set(&p.room, slot)
 		bpf.Copy(p.Builder, &p.port, &room.identity)
 		bpf.Copy(p.Builder, &p.seeds, &room.seeds)
+		p.Set(&p.detachments, and(shl(&room.detachments, detachShift), uint64(detachMask)))
 	}, portKey)
 }
 

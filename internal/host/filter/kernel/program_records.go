@@ -29,9 +29,10 @@ func (p *program) age(r *flowRecord) bpf.Expr {
 
 func (p *program) lives(r *flowRecord, control any) bpf.Cond {
 	state := and(control, stateMask)
-	return either(
+	attached := either(eq(and(&r.who, outsideFlag), 0), eq(shr(&r.who, floatingShift), 0), eq(and(&r.who, uint64(detachMask)), &p.detachments))
+	return all(attached, either(
 		all(ge(state, answered), lt(p.age(r), lag+flow.ConnectionIdle>>tickShift)),
-		all(ge(state, datagram), lt(p.age(r), lag+flow.DatagramIdle>>tickShift)))
+		all(ge(state, datagram), lt(p.age(r), lag+flow.DatagramIdle>>tickShift))))
 }
 
 // hashFlow sets the flow's key and buckets. The seeds keep a sender from aiming at one bucket.
@@ -63,7 +64,7 @@ func (p *program) findRecord() *uint64 {
 		p.ReturnIf(eq(&f.recordable, 0), 0)
 		p.hashFlow()
 		control, own := bpf.New[uint64](p.Builder), p.Var(uint64(math.MaxUint64))
-		p.SetIf(ne(and(&f.key.who, outsideFlag), 0), own, uint64(1<<floatingShift-1))
+		p.SetIf(ne(and(&f.key.who, outsideFlag), 0), own, 1<<detachShift-1)
 		for i := range f.buckets {
 			buckets := pageOf[[bucketsPerPage]bucket](p, &p.room, add(firstBucketPage, shr(&f.buckets[i], 3)))
 			b := bpf.Element(p.Builder, buckets[:], &f.buckets[i])
@@ -114,7 +115,9 @@ func (p *program) addRecord(state any) *uint64 {
 		p.choosePlace()
 		r, taken := p.record(&f.place), p.Var(add(&f.control, stateMask+1))
 		p.If(ne(p.Atomic(asm.CmpXchg, &r.control, p.controlFor(taken, beingWritten), &f.control), &f.control), p.Continue)
-		p.Set(&r.who, or(&f.key.who, shl(&p.floating, floatingShift)))
+		who := p.Var(&f.key.who)
+		p.SetIf(ne(&p.floating, 0), who, or(who, shl(&p.floating, floatingShift), &p.detachments))
+		p.Set(&r.who, who)
 		p.Set(&r.where, &f.key.where)
 		p.Set(&r.seen, shr(&p.now, tickShift))
 		p.Atomic(asm.Xchg, &r.control, p.controlFor(taken, state))

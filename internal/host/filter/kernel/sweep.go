@@ -8,11 +8,11 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 
-	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
-// A sweeper runs programs over the places of one room, so its work costs that room's size, and holds up no packet of another's.
+// A sweeper runs programs to change what packets change too. Its work costs one room's size at most, and holds up no packet of another's.
 type sweeper struct {
 	// mu guards the programs' scratch area, since one that the agent runs may be preempted.
 	mu                     sync.Mutex
@@ -28,80 +28,74 @@ func (s *sweeper) open(in *instance) error {
 		return err
 	}
 	defer scratch.Close()
-	assemble := func(visit func(g *gateProgram)) asm.Instructions {
-		return bpf.Program(scratch, func(b *bpf.Builder) {
+	load := func(into **loaded, name string, body func(g *gateProgram)) (err error) {
+		*into, err = in.load(name, ownLicence, bpf.Program(scratch, func(b *bpf.Builder) {
 			g := newGateProgram(b, &in.kernelMaps, &in.nat)
 			g.begin()
-			g.Set(&g.room, shr(&g.skb.mark, placeBits))
-			g.Loop(sweepStep, func(i *uint64) {
-				g.Set(&g.at.place, add(&g.skb.mark, i))
-				visit(g)
-			})
+			body(g)
 			g.Return(pass)
-		})
+		}))
+		return err
 	}
-	if s.unmap, err = in.load("palisade_unmap", ownLicence, assemble(func(g *gateProgram) {
-		bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(*mappingKey) {
-			g.Repeat(attempts, func(*uint64) {
-				done := g.Var(0)
-				g.locked(g.placeLock(), func() { g.Set(done, g.vacate()) })
-				g.If(ne(done, 0), g.Break)
+	return errors.Join(load(&s.unmap, "palisade_unmap", func(g *gateProgram) {
+		first := argument[uint32](g)
+		g.Loop(sweepStep, func(i *uint64) {
+			g.Set(&g.at.place, add(first, i))
+			bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(*mappingKey) {
+				g.Repeat(attempts, func(*uint64) {
+					done := g.Var(0)
+					g.locked(g.placeLock(), func() { g.Set(done, g.vacate()) })
+					g.If(ne(done, 0), g.Break)
+				})
 			})
 		})
-	})); err != nil {
-		return err
-	}
-	if s.unrest, err = in.load("palisade_unrest", ownLicence, bpf.Program(scratch, func(b *bpf.Builder) {
-		g := newGateProgram(b, &in.kernelMaps, &in.nat)
-		g.begin()
-		g.do(asm.FnSkbLoadBytes, bpf.Packet, ethLen, bpf.Address(&g.key), sizeOf[mappingKey]())
-		g.locked(portLock(&g.key), func() {
-			bpf.IfFound(b, in.nat.Resting, &g.key, func(m *mapping) { g.If(not(g.holdsPort(m)), func() { g.endRest(&g.key) }) })
+	}), load(&s.unrest, "palisade_unrest", func(g *gateProgram) {
+		k := argument[mappingKey](g)
+		g.locked(portLock(k), func() {
+			bpf.IfFound(g.Builder, g.nat.Resting, k, func(m *mapping) { g.If(not(g.holdsPort(m)), func() { g.endRest(k) }) })
 		})
-		g.Return(pass)
-	})); err != nil {
-		return err
-	}
-	s.unfloat, err = in.load("palisade_unfloat", ownLicence, assemble(func(g *gateProgram) {
-		g.Repeat(attempts, func(*uint64) {
-			r := g.record(g.Var(and(&g.at.place, 1<<placeBits-1)))
-			control := g.Var(&r.control)
-			g.If(either(lt(and(control, stateMask), datagram), eq(and(&r.who, outsideFlag), 0), ne(shr(&r.who, floatingShift), &g.skb.priority)), g.Break)
-			g.If(eq(g.Atomic(asm.CmpXchg, &r.control, and(control, ^uint64(stateMask)), control), control), g.Break)
-		})
+	}), load(&s.unfloat, "palisade_unfloat", func(g *gateProgram) {
+		r := argument[roomRef](g)
+		header := pageOf[roomHeader](g.program, &r.slot, 0)
+		g.If(eq(&header.vm, &r.vm), func() { g.Atomic(asm.AddAtomic, &header.detachments, 1) })
 	}))
-	return err
+}
+
+// roomRef names the VM too, since another may have the slot by the time that a program runs.
+type roomRef struct {
+	vm   id.VM
+	slot uint32
 }
 
 // dropMappings removes all that a room's VM has masqueraded, and leaves its ports at rest. No verdict rests on that: a mapping names its VM, and opens nothing.
-func (s *sweeper) dropMappings(r room) error { return s.run(s.unmap, r, 0) }
-
-// dropFlows ends the flows that a room's VM has under a floating address.
-func (s *sweeper) dropFlows(r room, floating policy.Addr) error { return s.run(s.unfloat, r, floating) }
-
-// dropRest removes a port's entry if its rest is over. Only a program can take the port's lock.
-func (s *sweeper) dropRest(k mappingKey) error {
-	frame := make([]byte, ethLen+ipLen)
-	copy(frame[ethLen:], as[[unsafe.Sizeof(k)]byte](&k)[:])
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, err := s.unrest.Run(&ebpf.RunOptions{Data: frame})
+func (s *sweeper) dropMappings(r room) (err error) {
+	for first := uint32(0); first < 2*r.records && err == nil; first += sweepStep {
+		err = runWith(s, s.unmap, r.slot<<placeBits|first)
+	}
 	return err
 }
 
-func (s *sweeper) run(program *loaded, r room, floating policy.Addr) error {
-	const markAt, priorityAt = unsafe.Offsetof(skBuff{}.mark) / 4, unsafe.Offsetof(skBuff{}.priority) / 4
-	for first := uint32(0); first < 2*r.records; first += sweepStep {
-		s.mu.Lock()
-		verdict, err := program.Run(&ebpf.RunOptions{
-			Data: make([]byte, ethLen+ipLen), Context: [...]uint32{markAt: r.slot<<placeBits | first, priorityAt: uint32(floating)},
-		})
-		if s.mu.Unlock(); err != nil {
-			return err
-		}
-		if verdict != pass {
-			return errors.New("a sweep of a VM's flows was cut short")
-		}
+// dropFlows ends the flows that a room's VM has under a floating address. Updates wait for it, so it visits no record.
+func (s *sweeper) dropFlows(r room) error { return runWith(s, s.unfloat, roomRef{r.vm, r.slot}) }
+
+// dropRest removes a port's entry if its rest is over. Only a program can take the port's lock.
+func (s *sweeper) dropRest(k mappingKey) error { return runWith(s, s.unrest, k) }
+
+// runWith gives a program its argument as a frame's payload.
+func runWith[T any](s *sweeper, program *loaded, arg T) error {
+	frame := make([]byte, ethLen+ipLen)
+	copy(frame[ethLen:], unsafe.Slice(as[byte](&arg), unsafe.Sizeof(arg)))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	verdict, err := program.Run(&ebpf.RunOptions{Data: frame})
+	if err == nil && verdict != pass {
+		return errors.New("a sweep of a VM's flows was cut short")
 	}
-	return nil
+	return err
+}
+
+func argument[T any](g *gateProgram) *T {
+	arg := bpf.New[T](g.Builder)
+	g.do(asm.FnSkbLoadBytes, bpf.Packet, ethLen, bpf.Address(arg), sizeOf[T]())
+	return arg
 }
