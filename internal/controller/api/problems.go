@@ -94,7 +94,7 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 		{"fenced hosts, whose leases are being waited out", func(h rollout.HostStatus) bool { return h.State == rollout.HostFenced }},
 		{"hosts with no lease, whose VMs pass no traffic", func(h rollout.HostStatus) bool { return h.State == rollout.HostDown && !h.Awaited }},
 		{
-			"hosts that cannot pull from any controller, and so start and stop no VM (check their agents' logs, and that they reach the controllers by TCP and UDP)",
+			"hosts that cannot pull directly from any controller, and so are given no new VM (check their agents' logs, and that they reach the controllers by TCP and UDP)",
 			func(h rollout.HostStatus) bool { return h.State == rollout.HostLeased && cutOff(h) },
 		},
 		{
