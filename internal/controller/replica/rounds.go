@@ -279,6 +279,8 @@ const (
 	chasesAtOnce = 64
 	// fewUnacked hosts are cheap to chase early, so that other hosts' slowness does not delay the repair of a loss.
 	fewUnacked = 16
+	// earlyChases of such a host are at most a timing.Retry apart. So few in a row may be chance, and its revocations wait for them.
+	earlyChases = 8
 )
 
 // patience is how long an acknowledgement may take.
@@ -342,16 +344,19 @@ func (s *rounds) settle(slot int32) {
 
 // chase sends again to the hosts whose acknowledgement is overdue. It returns when to call it next, or zero.
 func (s *rounds) chase(now time.Duration) time.Duration {
-	patience := s.patience()
+	patience, early := s.patience(), timing.MaxRetry
 	if len(s.unacked) <= fewUnacked {
-		patience = min(patience, timing.Retry)
+		patience, early = min(patience, timing.Retry), timing.Retry
 	}
 	if now-s.chasedAt >= patience/4 {
 		s.chasedAt = now
 		var chased []int32
 		s.unacked = slices.DeleteFunc(s.unacked, func(slot int32) bool {
-			l := &s.links[slot]
-			if l.waitingSince != 0 && now-l.waitingSince < timing.Backoff(patience, int(l.failures), timing.MaxRetry) {
+			l, longest := &s.links[slot], timing.MaxRetry
+			if l.failures < earlyChases {
+				longest = early
+			}
+			if l.waitingSince != 0 && now-l.waitingSince < timing.Backoff(patience, int(l.failures), longest) {
 				return false
 			}
 			if token, head := s.tracker.Head(slot); token == 0 || head >= l.sent {

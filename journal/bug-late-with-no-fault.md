@@ -1,0 +1,27 @@
+# With no fault, a change was half a second late
+
+Bug 76. Found by the simulation before release 0.3.0, and left untraced.
+
+**How it showed.** In seed 970005058 at 4abb9fc a packet passed 513 ms after its revocation. In seed 143005485 at 0.3.1 a change waited 455 ms. Both lose 1% of datagrams. We traced each datagram.
+
+**Causes.**
+
+- *970005058.* Host-9 lost one piece of a round. Its sender repeated the round while another replica stepped in with the same edits. Every piece of both arrived, but the host counted bytes and not places, so it opened the edits with a hole in them.
+  Different edits threw each other out instead. Three replicas then spoilt each other's repairs for 350 ms.
+- *143005485.* With one controller, host-8 missed a round and its first chase. The back-off had doubled to 200 ms, and held back a newer change too.
+
+**Fix.** A host assembles up to four sets of edits at once, by offset, so a repeat also fills holes. While few hosts owe an answer, the first eight chases are at most 100 ms apart.
+
+**Tests.** `TestPiecesOfTwoSendersMayMix`, `TestAFewLostUpdatesInARowCostARetryAtMost`.
+
+**What each gains.** Times from commit to confirmation in ms, of 4,400 changes on 14 hosts, with up to 10 ms each way and 1% loss.
+
+| | three controllers, updates of 40 bytes: p99.9 | over 250 | one controller, the product's size: p99.9 | over 250 |
+| --- | --- | --- | --- | --- |
+| Before | 368 | 90 | 299 | 12 |
+| The assembly | 313 | 53 | 299 | 12 |
+| And the chases, on a later commit | 345 | 48 | 247 | 4 |
+
+**What is left.** Each loss in a row still costs a chase, so enough of them can make any change late. While over 16 of a replica's hosts owe an answer, the back-off is as it was, to spare a slow fleet.
+
+**Cost.** A host may keep four unfinished sets of edits, 1 MiB. A dead host gets a few more datagrams. The protocol is the same.
