@@ -2,8 +2,8 @@ package qemu
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,16 +17,13 @@ import (
 
 // An operator may copy a guest's folder back in place, in any order of files, and the copy may break off.
 
-var (
-	errBeingCopied = errors.New("its folder on its host is still being written by another program")
-	errHalfCopied  = errors.New("its folder is only partly back on its host: " + recordFile + " is missing, or " + diskFile + " is shorter than that says")
-)
+var errBeingCopied = errors.New("its folder on its host is still being written by another program")
 
 // closePatience is how long a QEMU that has dropped its lock may take to close its other files.
 const closePatience = time.Second
 
-// checkCopy refuses a folder that is not yet whole.
-func (g *guest) checkCopy(ctx context.Context, of vm.Stored) error {
+// checkAtRest refuses a folder whose copy is under way.
+func (g *guest) checkAtRest(ctx context.Context) error {
 	for start := time.Now(); !g.alive() && beingWritten(g.dir); {
 		if time.Since(start) > closePatience {
 			return errBeingCopied
@@ -35,17 +32,42 @@ func (g *guest) checkCopy(ctx context.Context, of vm.Stored) error {
 			return err
 		}
 	}
-	// Only a folder that has been away is measured, since an operator may give any other a different disk.
-	if _, awaited := g.driver.awaited.Load(of); awaited && missing(g.path(unusedFile)) {
-		var r record
-		data, err := os.ReadFile(g.path(recordFile))
-		_ = json.Unmarshal(data, &r) // a damaged record costs no guest its disk
-		if disk, statErr := os.Stat(g.path(diskFile)); err != nil || statErr == nil && disk.Size() < r.DiskBytes {
-			return errHalfCopied
+	return nil
+}
+
+// checkWhole refuses a disk that lacks the end of either of its files. It goes by them alone, so it holds whatever became of the folder.
+func (g *guest) checkWhole(ctx context.Context, image vm.Image) error {
+	if err := checkQcow2(g.path(diskFile)); err != nil {
+		return fmt.Errorf("its file %s %w: the operator must put the whole file back on its host", diskFile, err)
+	}
+	if err := g.checkBase(ctx, image); err != nil {
+		return fmt.Errorf("its file %s %w: the operator must put the whole file back on its host, or remove it if it is the VM's own image", baseFile, err)
+	}
+	return nil
+}
+
+// checkBase takes any whole image, since an operator may give a VM both files of another's disk.
+func (g *guest) checkBase(ctx context.Context, image vm.Image) error {
+	path := g.base()
+	disk, err := readHeader(g.path(diskFile))
+	if err != nil {
+		return err
+	}
+	switch base, inspectErr := inspectImage(path); {
+	case errors.Is(inspectErr, errCutShort):
+		err = errCutShort
+	case inspectErr != nil: // launch says why
+	case base.qcow2:
+		err = checkQcow2(path)
+	case base.size+sectorBytes <= disk.Size: // the disk was made of its size, rounded up
+		err = errCutShort
+	}
+	if err != nil {
+		if sum, _ := checksum(ctx, path); sum == image.SHA256 {
+			return nil // it was published so, or the disk has been enlarged
 		}
 	}
-	g.driver.awaited.Delete(of)
-	return nil
+	return err
 }
 
 // beingWritten reports whether any process has a file of the folder open for writing. The kernel refuses a read lease on such a file.
@@ -64,18 +86,4 @@ func beingWritten(dir string) bool {
 		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // or a child forked meanwhile would hold it
 		return errors.Is(err, unix.EAGAIN)
 	})
-}
-
-// diskBytes returns a length that the disk's file has even after a power cut, or zero.
-func (g *guest) diskBytes() int64 {
-	f, err := os.Open(g.path(diskFile))
-	if err != nil {
-		return 0
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil || f.Sync() != nil {
-		return 0
-	}
-	return info.Size()
 }

@@ -11,24 +11,22 @@ import (
 
 func TestAFolderIsNotUsedUntilItsCopyIsWhole(t *testing.T) {
 	const label = "owner-t-000001-0000000000000001"
-	spec := vm.Spec{ID: 1, Tenant: 1, Serial: 1, HasDisk: true}
-	from := t.TempDir()
-	put(t, from, 1, diskFile, "all the data")
-	g := folderDriver(t, from).find(1)
-	must(t, g.end(t.Context(), vm.Stopped, ""))
-	record, err := os.ReadFile(g.path(recordFile))
-	must(t, err)
+	image, _ := serve(t, []byte(rawImage))
+	spec := vm.Spec{ID: 1, Tenant: 1, Serial: 1, HasDisk: true, Image: &image}
+	disk := smallDisk(t)
 
 	type files = map[string]string
-	whole := files{label: "", recordFile: string(record), diskFile: "all the data", baseFile: "ima"}
+	whole := files{label: "", recordFile: "{}", diskFile: disk, baseFile: rawImage}
 	for name, test := range map[string]struct {
 		arrived files
 		open    string
 		want    error
 	}{
 		"the label first":                {files{label: ""}, "", errDiskMissing},
-		"the disk first, and broken off": {files{diskFile: "all"}, "", errHalfCopied},
-		"the disk last, and broken off":  {files{label: "", recordFile: string(record), diskFile: "all"}, "", errHalfCopied},
+		"the disk first, and broken off": {files{diskFile: disk[:3]}, "", errCutShort},
+		"the disk last, and broken off":  {files{label: "", recordFile: "{}", baseFile: rawImage, diskFile: disk[:len(disk)-1]}, "", errCutShort},
+		"the base last, and broken off":  {files{label: "", recordFile: "{}", diskFile: disk, baseFile: rawImage[:2048]}, "", errCutShort},
+		"the base last, and empty":       {files{label: "", recordFile: "{}", diskFile: disk, baseFile: ""}, "", errCutShort},
 		"the disk under way":             {whole, diskFile, errBeingCopied},
 		"the base under way":             {whole, baseFile, errBeingCopied},
 	} {
@@ -48,15 +46,29 @@ func TestAFolderIsNotUsedUntilItsCopyIsWhole(t *testing.T) {
 				writer, err = os.OpenFile(filepath.Join(GuestsDir(dir), spec.ID.String(), test.open), os.O_WRONLY, 0)
 				must(t, err)
 			}
-			if err := d.Claim(t.Context(), spec); !errors.Is(err, test.want) {
-				t.Errorf("a claim gave %v, want %v", err, test.want)
+			for agent, d := range []*Driver{d, folderDriver(t, dir)} {
+				if err := d.Start(t.Context(), spec); !errors.Is(err, test.want) {
+					t.Errorf("agent %d's start gave %v, want %v", agent+1, err, test.want)
+				}
 			}
 			writer.Close()
 			for file, text := range whole {
 				put(t, dir, 1, file, text)
 			}
 			must(t, d.Claim(t.Context(), spec))
+			must(t, d.find(1).checkWhole(t.Context(), image))
 		})
+	}
+}
+
+func TestABaseMayBeAnotherImageOrSmallerThanItsDisk(t *testing.T) {
+	small := rawImage[:2048]
+	image, _ := serve(t, []byte(small))
+	for _, base := range []string{small, rawImage, smallDisk(t)} {
+		dir := t.TempDir()
+		put(t, dir, 1, diskFile, smallDisk(t))
+		put(t, dir, 1, baseFile, base)
+		must(t, folderDriver(t, dir).find(1).checkWhole(t.Context(), image))
 	}
 }
 

@@ -3,11 +3,9 @@ package qemu
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"strconv"
@@ -27,37 +25,21 @@ type imageFormat struct {
 	size  uint64 // as the guest sees it
 }
 
-// qcow2Header is the start of a qcow2 file. Version 2 ends before IncompatibleFeatures.
-type qcow2Header struct {
-	Magic                [4]byte
-	Version              uint32
-	BackingFileOffset    uint64
-	_                    [8]byte
-	Size                 uint64
-	CryptMethod          uint32
-	_                    [36]byte
-	IncompatibleFeatures uint64
-}
-
-const qcow2ExternalData = 1 << 2
-
 // inspectImage refuses an image that names another file. It reads the header
 // itself, since qemu-img would parse the whole untrusted file as root.
 func inspectImage(path string) (imageFormat, error) {
-	f, err := os.Open(path)
+	h, err := readHeader(path)
 	if err != nil {
-		return imageFormat{}, err
-	}
-	defer f.Close()
-	var h qcow2Header
-	if err := binary.Read(f, binary.BigEndian, &h); err != nil {
-		return imageFormat{}, fmt.Errorf("the image is too short to be a disk: %w", err)
+		return imageFormat{}, fmt.Errorf("the image %w", err)
 	}
 	switch {
-	case string(h.Magic[:]) != "QFI\xfb":
-		size, err := f.Seek(0, io.SeekEnd)
-		return imageFormat{size: uint64(size)}, err
-	case h.BackingFileOffset != 0 || h.Version >= 3 && h.IncompatibleFeatures&qcow2ExternalData != 0:
+	case string(h.Magic[:]) != qcow2Magic:
+		info, err := os.Stat(path)
+		if err != nil {
+			return imageFormat{}, err
+		}
+		return imageFormat{size: uint64(info.Size())}, nil
+	case h.BackingFileOffset != 0 || h.has(qcow2ExternalData):
 		return imageFormat{}, errors.New("the image names another file as its backing or data file: flatten it with qemu-img convert")
 	case h.CryptMethod != 0:
 		return imageFormat{}, errors.New("the image is encrypted")
@@ -74,6 +56,8 @@ func (g *guest) prepareDisk(ctx context.Context, image vm.Image) error {
 		if err := g.driver.images.link(ctx, image, g.path(baseFile)); err != nil {
 			return err
 		}
+	} else if err := g.driver.images.takeIn(ctx, image.SHA256, g.path(baseFile)); err != nil {
+		g.log.Warn("cannot part a guest's base from those of others", "err", err) // its next start tries again
 	}
 	if missing(g.path(diskFile)) {
 		if err := g.createDisk(ctx); err != nil {
@@ -83,8 +67,11 @@ func (g *guest) prepareDisk(ctx context.Context, image vm.Image) error {
 	return g.driver.syncDir(g.dir)
 }
 
+// base is the file that QEMU reads beneath the guest's disk.
+func (g *guest) base() string { return g.driver.images.source(g.path(baseFile)) }
+
 func (g *guest) createDisk(ctx context.Context) error {
-	base, err := inspectImage(g.path(baseFile))
+	base, err := inspectImage(g.base())
 	if err != nil {
 		return err
 	}

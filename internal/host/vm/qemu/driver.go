@@ -58,8 +58,6 @@ type Driver struct {
 
 	mu     sync.Mutex
 	guests map[id.VM]*guest
-	// awaited has each vm.Stored whose folder was found missing, until that is back whole.
-	awaited sync.Map
 }
 
 var (
@@ -93,7 +91,7 @@ func Open(cfg Config) (*Driver, error) {
 	if d.images, err = openImageCache(d.ctx, filepath.Join(cfg.Dir, "images")); err != nil {
 		cfg.Log.Error("cannot tidy the cache of images", "err", err)
 	}
-	d.watches.Go(func() { d.images.keepPruned(time.Tick(time.Hour), cfg.Log) })
+	d.watches.Go(func() { d.images.keepTidy(time.Tick(time.Minute), cfg.Log) })
 	if err := d.adoptAll(); err != nil {
 		d.Close()
 		return nil, err

@@ -91,9 +91,6 @@ func (g *guest) claim(ctx context.Context, spec vm.Spec) error {
 			return err
 		}
 	}
-	if spec.HasDisk && missing(g.dir) {
-		g.driver.awaited.Store(vm.Stored{VM: g.id, Disk: spec.Disk()}, true)
-	}
 	label, err := readLabel(g.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -107,7 +104,7 @@ func (g *guest) claim(ctx context.Context, spec vm.Spec) error {
 	case blank && (!missing(g.path(consoleFile)) || spec.HasDisk && !label.Named() || label.Named() && missing(g.path(unusedFile))):
 		return errDiskMissing
 	}
-	if err := g.checkCopy(ctx, vm.Stored{VM: g.id, Disk: spec.Disk()}); err != nil || label.Named() {
+	if err := g.checkAtRest(ctx); err != nil || label.Named() {
 		return err
 	}
 	if err := g.label(spec.Disk(), blank); err != nil && blank {

@@ -128,17 +128,18 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	if err := g.prepareDisk(ctx, *spec.Image); err != nil {
 		return err
 	}
+	if err := g.checkWhole(ctx, *spec.Image); err != nil {
+		return err
+	}
 	if err := writeSeed(g.path(seedFile), spec); err != nil {
 		return err
 	}
-	diskBytes := g.diskBytes()
 	pid, err := g.launch(spec)
 	if err != nil {
 		return err
 	}
 	err = g.update(func(r *record) {
 		r.Boot, r.Addr, r.Size, r.PID, r.HostBoot = spec.Boot, spec.Addr, spec.Size(), pid, g.driver.hostBoot
-		r.DiskBytes = diskBytes
 	})
 	if err != nil {
 		return err
@@ -271,7 +272,7 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 		return err
 	}
 	if err := g.update(func(r *record) {
-		r.Phase, r.Reason, r.Stopping, r.PID, r.DiskBytes = phase, reason, false, 0, g.diskBytes()
+		r.Phase, r.Reason, r.Stopping, r.PID = phase, reason, false, 0
 	}); err != nil {
 		g.log.Warn("cannot save a guest's record", "err", err)
 	}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -39,11 +38,13 @@ const (
 var checksumPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 // imageCache holds images under their checksums. A file gets that name only
-// once it has been verified. Each guest holds a hard link to its image, so the
-// link count says whether an image is in use.
+// once it has been verified. Each guest holds a hard link to its image's spare,
+// whose link count says whether the image is in use.
 type imageCache struct {
 	ctx context.Context // downloads outlast the Start that began them
 	dir string
+
+	mending sync.Mutex // held while a spare is written
 
 	mu      sync.Mutex
 	fetches map[vm.Image]*fetch // under way, or failed less than retryAfter ago
@@ -62,19 +63,15 @@ func openImageCache(ctx context.Context, dir string) (*imageCache, error) {
 
 func (c *imageCache) partialDir() string { return filepath.Join(c.dir, "partial") }
 
-// link makes path a name of the image, which it fetches if need be.
+// link makes path a name of the image's spare, which it fetches if need be.
 func (c *imageCache) link(ctx context.Context, image vm.Image, path string) error {
 	if !checksumPattern.MatchString(image.SHA256) {
 		return fmt.Errorf("%.80q is not a SHA-256 checksum", image.SHA256)
 	}
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if c.spareIsSound(image.SHA256) {
+		return c.linkSpare(image.SHA256, path)
 	}
-	cached := filepath.Join(c.dir, image.SHA256)
-	if err := os.Link(cached, path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	f := c.begin(image, cached)
+	f := c.begin(image)
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
@@ -83,11 +80,11 @@ func (c *imageCache) link(ctx context.Context, image vm.Image, path string) erro
 	if f.err != nil {
 		return f.err
 	}
-	return os.Link(cached, path)
+	return c.linkSpare(image.SHA256, path)
 }
 
 // begin joins the download of an image, or starts it.
-func (c *imageCache) begin(image vm.Image, cached string) *fetch {
+func (c *imageCache) begin(image vm.Image) *fetch {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if f := c.fetches[image]; f != nil {
@@ -96,7 +93,7 @@ func (c *imageCache) begin(image vm.Image, cached string) *fetch {
 	f := &fetch{done: make(chan struct{})}
 	c.fetches[image] = f
 	go func() {
-		f.err = c.download(image, cached)
+		f.err = c.obtain(image)
 		close(f.done)
 		if f.err != nil {
 			_ = pause.For(c.ctx, retryAfter)
@@ -108,11 +105,25 @@ func (c *imageCache) begin(image vm.Image, cached string) *fetch {
 	return f
 }
 
-func (c *imageCache) download(image vm.Image, cached string) error {
+// obtain downloads an image only if the host has no sound original.
+func (c *imageCache) obtain(image vm.Image) error {
+	if missing(c.original(image.SHA256)) {
+		if err := c.download(image); err != nil {
+			return err
+		}
+	}
+	err := c.mendSpare(image.SHA256)
+	if errors.Is(err, errImageDamaged) && c.download(image) == nil {
+		return c.mendSpare(image.SHA256)
+	}
+	return err
+}
+
+func (c *imageCache) download(image vm.Image) error {
 	if err := os.MkdirAll(c.partialDir(), 0o700); err != nil {
 		return err
 	}
-	file, err := renameio.NewPendingFile(cached, renameio.WithTempDir(c.partialDir()), renameio.WithPermissions(0o400))
+	file, err := renameio.NewPendingFile(c.original(image.SHA256), renameio.WithTempDir(c.partialDir()), renameio.WithPermissions(0o400))
 	if err != nil {
 		return err
 	}
@@ -173,28 +184,33 @@ func withoutURL(err error) error {
 	return errors.New("the server hung up, gave a malformed answer, or a redirect that cannot be followed")
 }
 
-// keepPruned prunes at each tick, since an image falls due while no guest comes or goes.
-func (c *imageCache) keepPruned(ticks <-chan time.Time, log *slog.Logger) {
-	for {
+// keepTidy works at each tick, since an image falls due, or its spare is written to, while no guest comes or goes.
+func (c *imageCache) keepTidy(ticks <-chan time.Time, log *slog.Logger) {
+	for now := time.Now(); c.ctx.Err() == nil; {
+		if err := errors.Join(c.prune(now), c.tend()); err != nil && c.ctx.Err() == nil {
+			log.Warn("cannot tidy the cache of images", "err", err)
+		}
 		select {
-		case now := <-ticks:
-			if err := c.prune(now); err != nil {
-				log.Warn("cannot remove an unused image", "err", err)
-			}
+		case now = <-ticks:
 		case <-c.ctx.Done():
-			return
 		}
 	}
 }
 
 // prune removes the images that no guest has used for keepUnused. Making or removing a link sets a file's ctime.
 func (c *imageCache) prune(now time.Time) error {
-	entries, err := os.ReadDir(c.dir)
-	for _, e := range entries {
+	unused := func(path string) bool {
 		var st unix.Stat_t
-		path := filepath.Join(c.dir, e.Name())
-		if !e.IsDir() && unix.Stat(path, &st) == nil && st.Nlink == 1 && now.Sub(time.Unix(st.Ctim.Unix())) > keepUnused {
-			err = errors.Join(err, os.RemoveAll(path))
+		return missing(path) || unix.Stat(path, &st) == nil && st.Nlink == 1 && now.Sub(time.Unix(st.Ctim.Unix())) > keepUnused
+	}
+	sums, err := c.cached()
+	spares, _ := os.ReadDir(c.spare(""))
+	for _, e := range spares {
+		sums = append(sums, e.Name())
+	}
+	for _, sum := range sums {
+		if unused(c.spare(sum)) && unused(c.original(sum)) {
+			err = errors.Join(err, os.RemoveAll(c.spare(sum)), os.RemoveAll(c.original(sum)))
 		}
 	}
 	return err

@@ -121,7 +121,7 @@ func TestAnUnusedImageGoesWhileNothingElseHappens(t *testing.T) {
 	must(t, err)
 	image, ticks := filepath.Join(cache.dir, "image"), make(chan time.Time)
 	must(t, os.WriteFile(image, nil, 0o600))
-	go cache.keepPruned(ticks, slog.New(slog.DiscardHandler))
+	go cache.keepTidy(ticks, slog.New(slog.DiscardHandler))
 	for range 2 { // the second is taken once the first is done
 		ticks <- time.Now().Add(keepUnused + time.Hour)
 	}

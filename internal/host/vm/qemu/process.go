@@ -67,7 +67,8 @@ func arguments(spec vm.Spec, base imageFormat, accel accelerator) []string {
 
 // launch starts QEMU as the guest's own user, with no network but its tap, in a session that outlives the agent.
 func (g *guest) launch(spec vm.Spec) (pid int, err error) {
-	base, err := inspectImage(g.path(baseFile))
+	basePath := g.base()
+	base, err := inspectImage(basePath)
 	if err != nil {
 		return 0, err
 	}
@@ -87,7 +88,7 @@ func (g *guest) launch(spec vm.Spec) (pid int, err error) {
 	cmd.Stdout = keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	cmd.Stderr = keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
 	cmd.ExtraFiles = []*os.File{
-		baseFD - 3:    keep(os.Open(g.path(baseFile))),
+		baseFD - 3:    keep(os.Open(basePath)),
 		diskFD - 3:    keep(os.OpenFile(g.path(diskFile), os.O_RDWR, 0)),
 		seedFD - 3:    keep(os.Open(g.path(seedFile))),
 		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),

@@ -16,7 +16,7 @@ import (
 // The files in a guest's folder. Only root can open them: QEMU inherits descriptors.
 const (
 	recordFile  = "guest.json"
-	baseFile    = "base"       // a hard link to the cached image, never written
+	baseFile    = "base"       // the image, as a rule a hard link to its spare
 	diskFile    = "disk.qcow2" // what the guest has changed
 	seedFile    = "seed.iso"
 	consoleFile = "console.log"
@@ -42,8 +42,6 @@ type record struct {
 	PID      int         `json:"pid,omitempty"`
 	// HostBoot tells a reboot of the host, after which the guest is started again, from a crash of QEMU.
 	HostBoot string `json:"host_boot"`
-	// DiskBytes is how long the disk's file was when QEMU last started or ended. It never shrinks.
-	DiskBytes int64 `json:"disk_bytes,omitempty"`
 	// disk is what the folder's label says.
 	disk vm.Disk
 }
