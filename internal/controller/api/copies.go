@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -75,8 +76,11 @@ func (s *Server) checkHistoryCopied(ctx context.Context, member consensus.NodeID
 	switch lacks, err := s.opts.History.Lacks(ctx, s.opts.HistoryAt(other.APIAddr).Fetch, s.backend.Time()); {
 	case lacks:
 		return fail(client.CodeUnavailable, "", "controller %s has history that this one has yet to copy: try again once `palisade status` is healthy", other.Name)
-	case err != nil && <-runs:
+	case err == nil || !<-runs:
+		return nil
+	case errors.Is(err, history.ErrScrubbing):
+		return fail(client.CodeUnavailable, "", "this controller is reading all its history, to be sure that it needs none from %s: try again in a minute", other.Name)
+	default:
 		return fail(client.CodeUnavailable, "", "controller %s may have history that this one lacks, and did not say (%v): mend that, or stop it to do without", other.Name, err)
 	}
-	return nil
 }

@@ -180,8 +180,11 @@ func (s *Store) fillGaps(ctx context.Context, fetch Fetch, since state.Time) err
 	}
 }
 
-// Lacks reports whether another replica has any history that this one has yet to copy.
+// Lacks reports whether another replica has any history that this one has yet to copy. It first reads all of its own, to find any damage.
 func (s *Store) Lacks(ctx context.Context, fetch Fetch, now time.Time) (lacks bool, _ error) {
+	if err := s.awaitScrub(ctx); err != nil {
+		return false, err
+	}
 	since := state.TimeOf(now.Add(-s.keep.Period))
 	for _, gap := range s.wanted() {
 		body, err := fetch(ctx, gap.After, gap.Through, since)

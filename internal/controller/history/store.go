@@ -40,6 +40,7 @@ type Store struct {
 	// rewriting is held to replace or remove a sealed file. It comes before mu.
 	rewriting sync.Mutex
 	ages      ages
+	scrubber  scrubber
 
 	// mu is held while the open segment is written, and so for as long as the disk hangs.
 	mu     sync.Mutex
