@@ -8,4 +8,4 @@ Open. Found by a model tester of the fix for bug 28, which caused it.
 
 **Why it stays.** All that such controllers send is a list that lacks the VM. They send the same after a rollback (bug 28), and after moving a guest unasked (bug 27), so deleting would bring those back. Orders cannot be made up later: the state keeps no trace of a deleted VM, and a rolled-back log issues ids again. The manual now installs the package on hosts only after the controllers' turn, so no agent is early.
 
-**Test.** `TestADeleteBeforeTheControllersUpgradeRemovesTheDisk` in `agent`, expected to fail.
+**Test.** `TestKnownADeleteBeforeTheControllersUpgradeKeepsTheDisk` in `agent`, expected to fail.

@@ -16,7 +16,7 @@ At first that was 3 s, which outlasted a client's attempt: a model tester saw a 
 **Cost.** One kind of logged command. Revoking a witness takes about a quarter second, or 1 s if it is down or runs 0.3.0.
 
 **Not taken.** Letting the new machine answer for the old seat. The old one may be cut off and vouching still, and looks just like one that was erased.
-So a witness that is dead before it is revoked, or changes its address without a revocation, still counts as down. If most do, stop them and declare them off. `TestWitnessesThatMoveUnrevokedHoldNothingUp` shows that, as a known issue.
+So a witness that is dead before it is revoked, or changes its address without a revocation, still counts as down. If most do, stop them and declare them off. `TestKnownWitnessesThatMoveUnrevokedHoldChangesUp` shows that, as a known issue.
 
 No rule of the leader's can close that for a machine that has rebooted. Take two runs. In one, three witnesses reboot at new addresses. In the other, they are cut off together and keep running, and copies of their disks boot at new addresses.
 The controllers hear the same in both, and nothing from the old addresses. In the second the old machines vouch for each other for ever, so to confirm a revocation would be wrong. Only the operator can tell which it is.

@@ -12,4 +12,5 @@ An empty group alters no verdict, so its create waits for no host. A VM shows `s
 **Tests.** `TestWhatAnInterruptedApplyMadeIsInTheState`, `TestRulesThatAnInterruptedUpdateMovedAreFound`, `TestEnforcementStopsShortOfWhatHostsLack`.
 
 **Cost.** A second request for each create. If an unanswered create had not been committed, its repeat makes the object for a moment.
-An unanswered group with `create_before_destroy` still meets its own name, and the error says to import it.
+An unanswered group with `create_before_destroy` still meets its own name, and the error says to import it. Terraform gives a replacement's create nothing of the resource that it replaces,
+so it lacks the key, and to adopt a group by its name would take another workspace's ([bug 62](bug-terraform-took-what-was-not-its-own.md)).

@@ -9,8 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
-// everyHostHeard is how long it takes every working host to report to some replica, and that one to tell the others.
-const everyHostHeard = timing.Renew + 2*timing.Share
+// passedOn is how long it takes a replica that hears a host to tell the others.
+const passedOn = 2 * timing.Share
 
 // contact tracks how long this replica has been hearing from others. Whether hosts answer is not in the log,
 // so one that has just started, or was cut off or paused, is still behind on that after a linearizable read.
@@ -46,20 +46,20 @@ func (c *contact) hear(now time.Time) {
 	c.last = now
 }
 
-// left is how long it will be until the replica has heard of every working host.
-func (c *contact) left(now time.Time, leads bool) time.Duration {
+// left is how long it will be until the replica has heard of every host that is never silent for so long.
+func (c *contact) left(now time.Time, silence time.Duration, leads bool) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.replaying || !leads && now.Sub(c.last) > timing.Renew {
-		return everyHostHeard
+		return silence + passedOn
 	}
-	return c.since.Add(everyHostHeard).Sub(now)
+	return c.since.Add(silence + passedOn).Sub(now)
 }
 
-// AwaitFleet returns once Fleet tells of the hosts, and not of this replica's absence.
-func (c *controller) AwaitFleet(ctx context.Context) error {
+// AwaitFleet returns once so long a silence in Fleet is a host's, and not this replica's absence.
+func (c *controller) AwaitFleet(ctx context.Context, silence time.Duration) error {
 	for {
-		left := c.contact.left(c.Now(), c.leadership.Load().leader == c.Node.ID)
+		left := c.contact.left(c.Now(), silence, c.leadership.Load().leader == c.Node.ID)
 		if left <= 0 {
 			return nil
 		}

@@ -7,19 +7,21 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
+const everyHostHeard = timing.Renew + passedOn
+
 func TestAReplicaThatWasAwayListensBeforeItTellsOfHosts(t *testing.T) {
 	var c contact
 	now := time.Unix(100, 0)
 	for range 2 {
-		if c.left(now, false) <= 0 {
+		if c.left(now, timing.Renew, false) <= 0 {
 			t.Fatal("it has heard nobody, and is current")
 		}
 		for began := now; now.Sub(began) < time.Minute; now = now.Add(timing.Beat) {
-			if c.hear(now); (c.left(now, false) <= 0) != (now.Sub(began) >= everyHostHeard) {
-				t.Fatalf("after %v in contact, %v is left", now.Sub(began), c.left(now, false))
+			if c.hear(now); (c.left(now, timing.Renew, false) <= 0) != (now.Sub(began) >= everyHostHeard) {
+				t.Fatalf("after %v in contact, %v is left", now.Sub(began), c.left(now, timing.Renew, false))
 			}
 		}
-		if now = now.Add(time.Minute); c.left(now, true) > 0 {
+		if now = now.Add(time.Minute); c.left(now, timing.Renew, true) > 0 {
 			t.Fatal("a lone leader waits for others")
 		}
 	}
@@ -31,11 +33,11 @@ func TestWhatWasHeardBeforeTheHostsWereKnownDoesNotCount(t *testing.T) {
 		for began := now; now.Sub(began) < time.Minute; now = now.Add(timing.Beat) {
 			c.hear(now)
 		}
-		if c.replaying && c.left(now, true) <= 0 {
+		if c.replaying && c.left(now, timing.Renew, true) <= 0 {
 			t.Fatal("it lacks the state, and is current")
 		}
-		if loaded(now); c.left(now, false) != everyHostHeard {
-			t.Fatalf("%v is left as the state is loaded", c.left(now, false))
+		if loaded(now); c.left(now, timing.Renew, false) != everyHostHeard {
+			t.Fatalf("%v is left as the state is loaded", c.left(now, timing.Renew, false))
 		}
 	}
 }

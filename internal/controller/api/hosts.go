@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -106,7 +107,7 @@ func (s *Server) declareOff(ctx context.Context, h id.Host) (*state.Command, err
 	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil { // the host may have joined since this replica's version
 		return nil, err
 	}
-	fleet, err := s.currentFleet(ctx)
+	fleet, err := s.currentFleet(ctx, timing.Off)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +146,7 @@ func (s *Server) listHosts(ctx context.Context, in *Paged) (*reply[client.Page[c
 		return nil, err
 	}
 	hosts := found.Body
-	fleet, err := s.currentFleet(ctx)
+	fleet, err := s.currentFleet(ctx, timing.Renew)
 	if err != nil {
 		return nil, err
 	}
@@ -161,16 +162,16 @@ func (s *Server) getHost(ctx context.Context, ref client.HostID) (*reply[client.
 	if err != nil {
 		return nil, err
 	}
-	fleet, err := s.currentFleet(ctx)
+	fleet, err := s.currentFleet(ctx, timing.Renew)
 	return &reply[client.Host]{Body: describeHost(found.Body, fleet)}, err
 }
 
-// currentFleet must follow a linearizable read.
-func (s *Server) currentFleet(ctx context.Context) (rollout.Overview, error) {
+// currentFleet must follow a linearizable read. It knows of every host that was heard within so long.
+func (s *Server) currentFleet(ctx context.Context, within time.Duration) (rollout.Overview, error) {
 	callerOf(ctx).endTurn()
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	if s.backend.AwaitFleet(ctx) != nil {
+	if s.backend.AwaitFleet(ctx, within) != nil {
 		return rollout.Overview{}, noQuorum()
 	}
 	return s.backend.Fleet(), nil

@@ -50,8 +50,8 @@ type Backend interface {
 	AwaitEnforced(context.Context, id.Tenant, id.Version) error
 	Progress(id.Tenant, id.Version) rollout.Progress
 	Fleet() rollout.Overview
-	// AwaitFleet returns once Fleet is current, which after a start or a cut it is not.
-	AwaitFleet(context.Context) error
+	// AwaitFleet returns once Fleet has been current for so long, which after a start or a cut it has not.
+	AwaitFleet(context.Context, time.Duration) error
 	// Lag is how long the typical host takes over an update.
 	Lag() time.Duration
 	CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 func (s *Server) statusRoutes() {
@@ -55,7 +56,7 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 		return nil, err
 	}
 	if err == nil {
-		_, err = s.currentFleet(ctx) // or a replica that has just come back would blame the hosts that it has yet to hear of
+		_, err = s.currentFleet(ctx, timing.Renew) // or a replica that has just come back would blame the hosts that it has yet to hear of
 	}
 	checkup.Wait()
 	fleet, cluster := s.backend.Fleet(), s.backend.Consensus().Status()

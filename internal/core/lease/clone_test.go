@@ -97,7 +97,7 @@ func TestAResignationIsOfOneSeatAndVoidAfterAJoin(t *testing.T) {
 	}
 }
 
-func TestWitnessesThatMoveUnrevokedHoldNothingUp(t *testing.T) {
+func TestKnownWitnessesThatMoveUnrevokedHoldChangesUp(t *testing.T) {
 	w := newWorld(t, 3)
 	w.Revise()
 	w.place(1, 1)

@@ -237,7 +237,7 @@ func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
 	switch {
 	case v.FencedAt != 0:
 		status.State = HostFenced
-	case now.Sub(v.Heard) > timing.Late:
+	case status.HeardAgo == 0 || now.Sub(v.Heard) > timing.Late: // a replayed join says nothing of the lease
 		status.State = HostQuiet
 	case v.Leased && v.Dark(now) < timing.Renew: // a host that has merely asked too late is answered sooner
 		status.State = HostLeased

@@ -25,3 +25,15 @@ func TestCopiesOfOldRequestsDoNotMakeAHostDark(t *testing.T) {
 		t.Errorf("it renews every second, and has been dark for %v", dark)
 	}
 }
+
+func TestAHostWhoseJoinWasOnlyReplayedIsNotSaidToHaveNoLease(t *testing.T) {
+	l, now := NewLedger(), time.Unix(1e9, 0)
+	tracker := NewTracker(now, l)
+	l.Next()
+	l.AddHost(1, "")
+	l.Apply(&Command{Join: &Join{Host: 1, Token: 1, Lease: timing.Lease}})
+	tracker.Applied(now, l.Events())
+	if state := tracker.Overview(now.Add(timing.Renew)).Hosts[0].State; state != HostQuiet {
+		t.Errorf("it is %s", state)
+	}
+}

@@ -277,7 +277,7 @@ func TestADiskThatCameLateIsDeletedOrKept(t *testing.T) {
 }
 
 // Controllers of 0.3.0 give no orders, and this is also all that they say when they have been rolled back.
-func TestADeleteBeforeTheControllersUpgradeRemovesTheDisk(t *testing.T) {
+func TestKnownADeleteBeforeTheControllersUpgradeKeepsTheDisk(t *testing.T) {
 	var kept int
 	synctest.Test(t, func(t *testing.T) {
 		spec := vm.Spec{ID: 1, Tenant: 1, Boot: 1}

@@ -251,7 +251,7 @@ func (b *Backend) Fleet() rollout.Overview {
 }
 
 // AwaitFleet has nothing to wait for.
-func (b *Backend) AwaitFleet(context.Context) error { return nil }
+func (b *Backend) AwaitFleet(context.Context, time.Duration) error { return nil }
 
 // Time is this machine's.
 func (b *Backend) Time() time.Time { return time.Now() }
