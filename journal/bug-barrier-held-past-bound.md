@@ -13,11 +13,12 @@ A retired panel was taken to have vouched until the host's acknowledgement of th
   on time: when many hosts are late, or the witnesses have been out of reach. Fewer vouches cannot end a wait early.
 - The leader keeps the seats of the panel that was retired last. Most of them sit on the next, and their acknowledgement of a fence covers every vouch of theirs. The earlier of the two bounds counts.
   The lease model already allowed either.
+- To spread the panel over new racks, the leader unseats one witness at a time. It used to replace four at once, which left too few to acknowledge for the old panel.
 
-**Tests.** `TestAHostThatCannotPullHoldsABarrierNoLonger`, `TestHostsThatAllPullSlowlyKeepTheirLeases` and `TestAChangeOfWitnessesAddsToNoWait`.
+**Tests.** `TestAHostThatCannotPullHoldsABarrierNoLonger`, `TestHostsThatAllPullSlowlyKeepTheirLeases`, `TestAChangeOfWitnessesAddsToNoWait` and `TestSpreadingThePanelUnseatsOneWitnessAtATime`.
 The first replaces a test of the same fault that allowed 9.5 s.
 
-**Cost.** A lone host that needs over 4 s to pull what a barrier waits for goes dark when its lease ends, and not 4 s later. The bound cannot be kept otherwise.
+**Cost.** A lone host that needs over 4 s to pull what a barrier waits for goes dark when its lease ends, and not 4 s later. The bound cannot be kept otherwise. Spreading a panel can take four changes.
 
-**What is left.** If three witnesses lose their seats at once and are not declared off, they acknowledge no fence, and the wait still counts from the slow host's acknowledgement.
-`TestKnownUnseatingMostWitnessesHoldsABarrierPastTheBound` shows that. They would have to go on answering for a lease after they are unseated, which is not built.
+**What is left.** Three witnesses still lose their seats at once if all three were silent for a lease. They acknowledge no fence when they return, so for the next 5 s the wait for a slow host counts from its acknowledgement of the new panel.
+`TestKnownUnseatingMostWitnessesHoldsABarrierPastTheBound` shows that, with a panel that the test names. To keep them seated would leave the fleet with no witnesses if they never return.

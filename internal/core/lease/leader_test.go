@@ -147,6 +147,28 @@ func TestNoRackKeepsMoreSeatsThanItMust(t *testing.T) {
 	}
 }
 
+func TestSpreadingThePanelUnseatsOneWitnessAtATime(t *testing.T) {
+	w := newWorld(t, 0)
+	for i, rack := range "aaaaabcde" {
+		h := id.Host(i + 1)
+		w.do(func() { w.AddHost(h, string(rack)) })
+		w.join(h, id.Token(h))
+		if h == rollout.PanelSize {
+			w.run(10 * time.Second)
+		}
+	}
+	for range 1000 {
+		before := w.witnesses()
+		w.run(10 * time.Millisecond)
+		if gone := slices.DeleteFunc(before, w.Panel().Has); len(gone) > 1 {
+			t.Fatalf("%v lost their seats at once", gone)
+		}
+	}
+	if got := w.witnesses(); !slices.Equal(got, []id.Host{1, 6, 7, 8, 9}) {
+		t.Errorf("witnesses %v", got)
+	}
+}
+
 func TestAPanelIsNamedAndMendedDuringAHold(t *testing.T) {
 	w := newWorld(t, 12)
 	w.place(1, 1)

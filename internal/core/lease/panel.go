@@ -48,7 +48,7 @@ func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 	bySeniority := func(a, b *rollout.Host) int { return cmp.Compare(a.Latest, b.Latest) }
 	slices.SortFunc(sitting, bySeniority)
 	slices.SortFunc(others, bySeniority)
-	chosen := spread(append(slices.Clone(sitting), others...))
+	chosen := keeping(spread(append(slices.Clone(sitting), others...)), sitting, len(panel.Seats)-1)
 	unchanged := len(chosen) == len(panel.Seats) && !slices.ContainsFunc(chosen, func(h *rollout.Host) bool { return !slices.Contains(sitting, h) })
 	// With no one to take its seat, a witness keeps it until its lease is lost: it may be about to join again.
 	mayReturn := slices.ContainsFunc(panel.Seats, func(s rollout.Seat) bool {
@@ -78,6 +78,18 @@ func spread(hosts []*rollout.Host) []*rollout.Host {
 				seats[h.Rack]++
 				chosen = append(chosen, h)
 			}
+		}
+	}
+	return chosen
+}
+
+// keeping gives the last newcomers' seats back to witnesses that would lose theirs, until so many stay.
+// A fence is acknowledged for the old panel only by those that sit on the new one.
+func keeping(chosen, sitting []*rollout.Host, stay int) []*rollout.Host {
+	unseated := slices.DeleteFunc(slices.Clone(sitting), func(h *rollout.Host) bool { return slices.Contains(chosen, h) })
+	for i := len(chosen) - 1; len(unseated) > 0 && len(sitting)-len(unseated) < stay; i-- {
+		if !slices.Contains(sitting, chosen[i]) {
+			chosen[i], unseated = unseated[0], unseated[1:]
 		}
 	}
 	return chosen
