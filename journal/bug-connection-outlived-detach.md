@@ -12,6 +12,13 @@ The second half of bug 23. Found by a model tester of the connectors.
 
 **Cost.** A host whose VMs use floating addresses reads each update's edits once more.
 
-**Left.** A host that hears of neither change until both have left the window, and then loads a snapshot, sees no detachment. To tell it, a VM's entry would have to name the attachment, which agents of 0.3.0 could not read.
+**A host that missed both changes** saw no detachment, since a snapshot forgets what lies below its floor. Now the state notes the version that attached each address, and every answer with
+snapshots has those of the host's VMs. An attachment that is newer than the head at which the filter last held the tenant ends the older one's flows. Versions jump ahead at a restore, so that holds across epochs.
+`AMissedDetachmentEndsItsFlows` in the suite and `TestASnapshotEndsTheFlowsOfADetachmentThatItsHostMissed` in the simulation show it, and that other snapshots end nothing.
+It costs a field in the address's record, written once all controllers are upgraded, and one in the answer, which agents of 0.3.0 ignore.
+
+A missed quarantine, or a revocation and regrant, is not of this kind. Those promise that nothing passes while they hold, and not that connections end. Such a host is dark meanwhile, and on one that heard of both the connection goes on too.
+
+**Left.** A kernel agent knows the attachments of a tenant that it does not hold only from memory. If it restarts while a restore's hold keeps the tenant from it, and the address leaves and returns before the host has the tenant again, the flows stay. That was seen by reading, and has no test.
 
 **Rejected.** To put the attachment's version in the record: a snapshot forgets versions below its floor, so a reload would have ended every connection.

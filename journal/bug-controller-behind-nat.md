@@ -9,6 +9,12 @@ Bug 20. Found by a model tester that tried public reports here.
 **Fix.** A controller's record also has the addresses that it binds: for a wildcard, all that its machine has when it starts. It writes them once every controller is upgraded. Agents of 0.3.0 bar them too.
 
 **Not fixed.** Another host's addresses, but for its tunnel's, still count as the outside. Hosts would have to report all their addresses as those change. The manual says to close them in the firewall.
+`TestKnownAVMReachesAnotherHostAtItsSecondAddress` shows it. Both ends were weighed, and neither was built. This is no proof that no fix exists.
+
+- **The receiver refuses.** It knows only the others' tunnel addresses. A packet for a management network is masqueraded as the sender's address there, and one through a NAT gateway as the gateway's.
+  The port alone cannot tell: the masquerading ranges overlap other systems' ephemeral ports, so an operator's SSH would be refused at random.
+- **Hosts report.** The controllers' list goes whole in every profile and is searched in turn, so it cannot take thousands of addresses. The directory could, but agents of 0.3.0 cannot read a longer entry.
+  This is the likelier way: a new part of the update, barring what just one host has. A service address that fails over between hosts, or anycast with one host left, looks the same, and would be closed.
 
 **Tests.** `TestNoVMReachesAControllerWhereItListens` and `TestBoundAddresses`.
 

@@ -57,6 +57,9 @@ func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) 
 			out.Snapshots = append(out.Snapshots, wire.Snapshot{Tenant: t.tenant, Floor: t.floor, Facts: s.bytes, Since: since})
 		}
 	}
+	if out.Reset || len(out.Snapshots) > 0 {
+		out.Attached = r.state.Attached(host)
+	}
 	if out.Reset || p.Directory {
 		for other := range ledger.Hosts() {
 			if other.Latest != 0 { // one that has never joined has no route and no session

@@ -17,6 +17,8 @@ type Floating struct {
 	Addr   policy.Addr `cbor:"1,keyasint"`
 	Tenant id.Tenant   `cbor:"2,keyasint"`
 	Taken  Time        `cbor:"3,keyasint"`
+	// Attached is the version that last gave it to a VM, if the state was Revised by then.
+	Attached id.Version `cbor:"256,keyasint,omitempty"`
 }
 
 // Release is a floating address that has been given back. Some host may know it as the
@@ -191,6 +193,28 @@ func (w *write) storeTaken(ed *editor) {
 	for _, a := range ed.released {
 		w.releaseFloating(ed.tenant, a)
 	}
+}
+
+// noteAttachment follows a VM's diff. A host that missed a detachment tells by this that the address has come back.
+func (w *write) noteAttachment(was, now *VM) {
+	if w.Revised() && now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating) {
+		f := *w.FindFloating(now.Floating)
+		f.Attached = w.version
+		w.storeFloating(&f)
+	}
+}
+
+// Attached says since when a host's VMs have had their floating addresses.
+func (s *State) Attached(target id.Host) policy.Attached {
+	attached := policy.Attached{}
+	if h := s.hosts[target]; h != nil {
+		for _, v := range s.vmsOn(h) {
+			if v.Floating != 0 {
+				attached[v.Floating] = s.FindFloating(v.Floating).Attached
+			}
+		}
+	}
+	return attached
 }
 
 func (s *State) storeFloating(f *Floating) {

@@ -32,7 +32,8 @@ type Room struct {
 	records           records
 	partsIn, partsOut reassembler
 	// paidAt is when the VM will have paid for its costly verdicts.
-	paidAt time.Duration
+	paidAt  time.Duration
+	allowed allowed
 }
 
 // Passage is one packet between a Room's VM and a peer. The caller has checked the

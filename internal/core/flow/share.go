@@ -20,13 +20,17 @@ func (r *Room) judge(p *Passage, k key) policy.Verdict {
 	if k.way == outbound {
 		f.From, f.To = f.To, f.From
 	}
+	limit := policy.MaxEffort
 	if r.paidAt > p.Now+MostOwed {
-		v, _ := p.Policy.JudgeWithin(r.Tenant, f, freeEffort)
-		return v
+		limit = freeEffort
 	}
-	v, effort := p.Policy.JudgeWithin(r.Tenant, f, policy.MaxEffort)
-	if effort > freeEffort {
+	first := r.allowed.upTo(p.Policy.Table(r.Tenant), f)
+	v, effort := p.Policy.JudgeSince(first, r.Tenant, f, limit)
+	if effort > freeEffort && limit > freeEffort {
 		r.paidAt = max(r.paidAt, p.Now) + time.Duration(effort-freeEffort)*EffortPrice
+	}
+	if v == policy.Allow && (first != 0 || effort > notedEffort) {
+		r.allowed.note(p.Policy.Table(r.Tenant), f, p.Policy.Head, r.Size)
 	}
 	return v
 }

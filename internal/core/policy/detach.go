@@ -12,8 +12,11 @@ type Attachment struct {
 	Own, Floating Addr
 }
 
+// Attached has the version since which each floating address of a host's VMs has been its VM's.
+type Attached map[Addr]id.Version
+
 // Detached returns those of some attachments that an update would end, even if it made them again. Call it before Apply.
-// An update that leaves a tenant out says nothing of its attachments.
+// It must be given every update, with all the attachments that may have flows. That a tenant is left out ends none.
 func (s *Set) Detached(u *Update, attachments []Attachment) (ended []Attachment) {
 	if len(attachments) == 0 || s.Check(u) != nil {
 		return nil
@@ -22,9 +25,13 @@ func (s *Set) Detached(u *Update, attachments []Attachment) (ended []Attachment)
 	if u.Epoch != s.Epoch {
 		head = id.Forever - 1 // Only the outcome can be compared.
 	}
+	followed := map[id.Tenant]id.Version{}
 	for i, a := range attachments {
 		if slices.ContainsFunc(attachments[:i], func(b Attachment) bool { return b.Tenant == a.Tenant }) {
 			continue
+		}
+		if followed[a.Tenant] = s.Head; s.Table(a.Tenant) == nil {
+			followed[a.Tenant] = s.followed[a.Tenant]
 		}
 		watched := map[Addr][]*watch{}
 		for _, b := range attachments[i:] {
@@ -35,12 +42,13 @@ func (s *Set) Detached(u *Update, attachments []Attachment) (ended []Attachment)
 		u.replay(a.Tenant, watched)
 		for _, watches := range watched {
 			for _, w := range watches {
-				if w.lapsed || w.lacking {
+				if missed := u.Attached[w.Floating] > followed[a.Tenant]; missed || w.lapsed || w.lacking {
 					ended = append(ended, w.Attachment)
 				}
 			}
 		}
 	}
+	s.followed = followed
 	return ended
 }
 

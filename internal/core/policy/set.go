@@ -21,6 +21,8 @@ type Update struct {
 	Drops   []id.Tenant
 	Loads   []Load
 	Edits   []Edit
+	// Attached goes with Reset or Loads, since a table forgets what happened below its floor.
+	Attached Attached
 }
 
 // Load gives the host a tenant's whole window. The Set keeps the table.
@@ -54,6 +56,8 @@ type Set struct {
 
 	tables  flat.Map[id.Tenant, *Table]
 	decoder Decoder
+	// followed is the head at which each tenant with an attachment was last held.
+	followed map[id.Tenant]id.Version
 }
 
 // Check reports the error that Apply would return.
@@ -84,7 +88,7 @@ func (s *Set) Apply(u *Update) error {
 		return err
 	}
 	if u.Reset {
-		*s = Set{Epoch: u.Epoch}
+		*s = Set{Epoch: u.Epoch, followed: s.followed}
 	}
 	s.Head = u.To
 	if u.Network != nil {
@@ -118,12 +122,12 @@ func (s *Set) Tenants() []id.Tenant {
 
 // Judge is the verdict on a flow of one tenant. A pool address is never taken for the outside.
 func (s *Set) Judge(tenant id.Tenant, f Flow) Verdict {
-	v, _ := s.JudgeWithin(tenant, f, MaxEffort)
+	v, _ := s.JudgeSince(0, tenant, f, MaxEffort)
 	return v
 }
 
-// JudgeWithin is Judge with a limit on its effort, which it also returns.
-func (s *Set) JudgeWithin(tenant id.Tenant, f Flow, limit int) (Verdict, int) {
+// JudgeSince is Judge as Table.JudgeSince does it.
+func (s *Set) JudgeSince(first id.Version, tenant id.Tenant, f Flow, limit int) (Verdict, int) {
 	t := s.tables.Get(tenant)
 	if t == nil {
 		return UnknownTenant, 0
@@ -131,5 +135,5 @@ func (s *Set) JudgeWithin(tenant id.Tenant, f Flow, limit int) (Verdict, int) {
 	if v := s.Fleet.Judge(f); v != Allow {
 		return v, 0
 	}
-	return t.JudgeWithin(f, limit)
+	return t.JudgeSince(first, f, limit)
 }

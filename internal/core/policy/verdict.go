@@ -66,14 +66,17 @@ func (t *Table) Judge(f Flow) Verdict {
 //
 // It goes back from the newest version. A rule that allows the flow there answers for every version since it, and the memberships
 // that it needs, began. So a verdict takes a step for each time that one rule hands the flow to another, and none for other changes.
-func (t *Table) JudgeWithin(f Flow, limit int) (Verdict, int) {
+func (t *Table) JudgeWithin(f Flow, limit int) (Verdict, int) { return t.JudgeSince(0, f, limit) }
+
+// JudgeSince is JudgeWithin for a flow that the window's versions before first are known to allow.
+func (t *Table) JudgeSince(first id.Version, f Flow, limit int) (Verdict, int) {
 	from, to := t.newest(f.From.Addr), t.newest(f.To.Addr)
 	fromVM, _ := t.steady(from)
 	toVM, _ := t.steady(to)
 	if fromVM != f.From.VM || toVM != f.To.VM || fromVM|toVM == 0 {
 		return Unbound, 0
 	}
-	s := sweep{Table: t, proto: f.Proto, port: f.Port, limit: limit}
+	s := sweep{Table: t, floor: max(t.floor, first), proto: f.Proto, port: f.Port, limit: limit}
 	// Each side is allowed from its version on.
 	egress, ingress := id.Forever, id.Forever
 	if fromVM == 0 {
@@ -82,7 +85,7 @@ func (t *Table) JudgeWithin(f Flow, limit int) (Verdict, int) {
 	if toVM == 0 {
 		to, ingress = binding{}, 0
 	}
-	for reached := id.Forever; reached > t.floor; reached = max(egress, ingress) {
+	for reached := id.Forever; reached > s.floor; reached = max(egress, ingress) {
 		s.rewind(&from, reached)
 		s.rewind(&to, reached)
 		var stuck bool
@@ -107,6 +110,7 @@ func (t *Table) JudgeWithin(f Flow, limit int) (Verdict, int) {
 // sweep is one verdict's way back through the window.
 type sweep struct {
 	*Table
+	floor         id.Version // where the way ends
 	proto         Proto
 	port          uint16
 	effort, limit int

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -44,6 +45,8 @@ type Pulled struct {
 	Directory []byte       `cbor:"6,keyasint,omitempty"`
 	VMs       []vm.Spec    `cbor:"7,keyasint,omitempty"`  // unless the host knows them
 	Discards  []vm.Discard `cbor:"70,keyasint,omitempty"` // with VMs
+	// Attached goes with Snapshots, and with Reset.
+	Attached policy.Attached `cbor:"256,keyasint,omitempty"`
 	// RestoredAgo goes with Profile.Restoring. At least so long has passed since the restore.
 	RestoredAgo time.Duration `cbor:"60,keyasint,omitempty"`
 }

@@ -222,6 +222,7 @@ func (c *Core) boundLoads(head id.Version) {
 // addLoads adds the snapshots that the kept edits continue.
 func (c *Core) addLoads(pulled *Pulled, p *policy.Update) {
 	at := pulled.Update.To
+	p.Attached = pulled.Attached
 	for _, load := range pulled.Loads {
 		if l := c.findLoading(load.Tenant); l != nil && l.since <= at {
 			load.Ops, load.Floor = policy.After(l.ops, at), l.floor

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -21,6 +22,23 @@ var (
 func (g *guest) floats(a policy.Addr) policy.Op {
 	g.Floating = a
 	return g.in(g.Groups...)
+}
+
+// attached is what a controller sends with snapshots.
+func (w *world) attached() policy.Attached {
+	attached, has := policy.Attached{}, map[policy.Addr]policy.Addr{}
+	for i, c := range w.log {
+		for _, op := range c.ops {
+			switch vm := op.VM; {
+			case op.Kind == policy.DeleteVM:
+				delete(has, vm.Addr)
+			case op.Kind == policy.PutVM && has[vm.Addr] != vm.Floating:
+				has[vm.Addr], attached[vm.Floating] = vm.Floating, id.Version(i+1)
+			}
+		}
+	}
+	delete(attached, 0)
+	return attached
 }
 
 // via has the outside's end of a flow send to a floating address.
@@ -198,6 +216,43 @@ func aDetachedAddressComesBackWithNoFlows(w *world) {
 		flows[1].dropped()
 		flows[2].back.dropped()
 		own.passes()
+	}
+}
+
+// Both changes are below the floor of a snapshot, which is all that the host gets. Its head may have passed them while it lacked the tenant.
+func aMissedDetachmentEndsItsFlows(w *world) {
+	a, neighbour, out := w.boot(red, w.h1, clients), w.boot(red, w.h1, clients), outsider(w.h1, stranger)
+	w.enforce(red, add(clients, allEgress), add(clients, from(0, https)))
+	own := w.open(a, out, ssh)
+	w.enforce(red, a.floats(site), neighbour.floats(otherSite))
+	other := w.flow(out, neighbour, https).via(otherSite)
+	other.passesAs(otherSite)
+	withoutRed := func() {
+		u := w.snapshot(w.h1.floor)
+		u.Loads, u.Attached = u.Loads[1:], nil
+		w.net.Settle()
+		w.must(w.h1.Apply(u))
+	}
+	for _, away := range []func(){func() {}, withoutRed} {
+		flows := []conversation{w.flow(out, a, https).via(site), w.flow(a, out, ssh).via(site), w.flow(a, out, dns).via(site)}
+		for range 2 {
+			for _, f := range flows {
+				f.passesAs(site)
+			}
+			away()
+			w.h1.floor = w.change(red, a.in(clients, spare))
+			w.reset(w.h1)
+		}
+		away()
+		w.change(red, a.floats(0))
+		w.h1.floor = w.change(red, a.floats(site))
+		away()
+		w.reset(w.h1)
+		flows[0].dropped()
+		flows[1].dropped()
+		flows[2].back.dropped()
+		own.passes()
+		other.passesAs(otherSite)
 	}
 }
 

@@ -124,6 +124,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"NeighbourChurnDropsNothing", neighbourChurnDropsNothing},
 		{"RandomWindows", randomWindows},
 		{"LongWindowsDropNothingAllowed", longWindowsDropNothingAllowed},
+		{"AFlowThatIsHandedBetweenGroupsLosesNothing", aFlowThatIsHandedBetweenGroupsLosesNothing},
 
 		{"NothingPassesWithoutALease", nothingPassesWithoutALease},
 		{"LeaseEndsAtItsDeadline", leaseEndsAtItsDeadline},
@@ -144,6 +145,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ErrorsAndFragmentsAreTranslated", errorsAndFragmentsAreTranslated},
 		{"AFlowKeepsItsAddress", aFlowKeepsItsAddress},
 		{"ADetachedAddressComesBackWithNoFlows", aDetachedAddressComesBackWithNoFlows},
+		{"AMissedDetachmentEndsItsFlows", aMissedDetachmentEndsItsFlows},
 		{"AFloatingAddressMovesWithTheFloor", aFloatingAddressMovesWithTheFloor},
 		{"TheWallHoldsThroughFloatingAddresses", theWallHoldsThroughFloatingAddresses},
 	} {

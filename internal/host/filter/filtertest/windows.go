@@ -1,6 +1,8 @@
 package filtertest
 
 import (
+	"time"
+
 	"math/rand/v2"
 	"slices"
 
@@ -143,6 +145,52 @@ func longWindowsDropNothingAllowed(w *world) {
 		connection.back.passes()
 		w.raiseFloor(w.head(), w.hosts()...)
 	}
+}
+
+// handAround begins a window in which a rule moves round 16 full groups of the server's. It returns the next turn.
+func (w *world) handAround(server *guest, rule policy.Rule) (turn func()) {
+	var groups []id.Group
+	var others []policy.Op
+	for i := range id.Group(16) {
+		groups = append(groups, servers+i)
+		for port := range uint16(199) {
+			others = append(others, add(servers+i, from(clients, service{policy.UDP, 1000 + port})))
+		}
+	}
+	w.enforce(red, others...)
+	w.enforce(red, server.in(groups...), add(groups[0], rule))
+	turns := 0
+	return func() {
+		w.change(red, remove(groups[turns%16], rule), add(groups[(turns+1)%16], rule))
+		turns++
+	}
+}
+
+// The clock moves a millisecond for each packet, and the window goes on growing. At last one version lacks the rule.
+func aFlowThatIsHandedBetweenGroupsLosesNothing(w *world) {
+	a, b := w.pair(w.h2)
+	rule := from(clients, dns)
+	turn := w.handAround(b, rule)
+	f := w.open(a, b, dns)
+	for range 592 {
+		turn()
+	}
+	w.push(w.hosts()...)
+	for now, i := w.net.Now(), 0; i < 960 && !w.t.Failed(); i++ {
+		if i%20 == 0 {
+			turn()
+			w.push(w.hosts()...)
+		}
+		now = now.Add(time.Millisecond)
+		w.net.Sleep(now.Sub(w.net.Now()))
+		f.passes()
+	}
+	w.change(red, remove(servers, rule))
+	w.change(red, add(servers, rule))
+	w.push(w.hosts()...)
+	f.dropped()
+	w.reset(w.h2)
+	f.dropped()
 }
 
 func clearingEndsIngressAlone(w *world) {

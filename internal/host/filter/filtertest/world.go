@@ -156,13 +156,15 @@ func (w *world) reload(h *host, made, floor id.Version) {
 		Epoch: epoch, From: h.head, To: w.head(),
 		Loads: []policy.Load{{Tenant: red, Table: table, Ops: since, Floor: h.floor}},
 		Edits: []policy.Edit{{Tenant: blue, Floor: h.floor, Ops: w.opsAfter(blue, h.head)}},
+
+		Attached: w.attached(),
 	}))
 	h.head = w.head()
 }
 
 func (w *world) snapshot(floor id.Version) *policy.Update {
 	u := &policy.Update{
-		Epoch: epoch, To: w.head(), Reset: true,
+		Epoch: epoch, To: w.head(), Reset: true, Attached: w.attached(),
 		Network: &policy.Network{Pools: []policy.Prefix{Pool, FloatingPool}, Controllers: []policy.Addr{controller}},
 	}
 	for _, h := range w.hosts() {

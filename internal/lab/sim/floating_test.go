@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// A host is cut off twice, for longer than the controllers keep changes. Only the second time does its VM's address leave and come back.
+func TestASnapshotEndsTheFlowsOfADetachmentThatItsHostMissed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, nil)
+	ideal(w)
+	w.voters, w.fleet, w.latePool, w.history = 3, 8, 0, 2*time.Second
+	w.act(w.startControllers, w.found, func() {
+		w.pass(recovery + time.Second)
+		tenant, h := w.tenants[0], w.ordinary()
+		vm := state.VMRef{ID: w.vmsOf(tenant.id)[0].ID}
+		var allow draft
+		allow.addRule(tenant.groups[0], policy.Rule{Direction: policy.Egress, Proto: policy.UDP, Hi: 65535})
+		w.changeNow(tenant, append(allow.edits, state.Edit{Take: &state.Take{VM: &vm}})...)
+		a := w.truth.FindVM(vm.ID).Floating
+		g := h.guests[slices.IndexFunc(h.guests, func(g *guest) bool { return g.ID == vm.ID })]
+		call := packet.Header{Src: g.Addr, Dst: outside, Proto: packet.UDP, SrcPort: 40000, DstPort: 53}
+		answer := packet.Header{Src: outside, Dst: a, Proto: packet.UDP, SrcPort: 53, DstPort: 40000}
+		g.port.Send(call.Append(nil, nil))
+		answeredAfter := func(missed ...state.Edit) bool {
+			heal := w.net.sever([]*node{h.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
+			w.pass(2 * timing.Lease)
+			for _, e := range missed {
+				w.changeNow(tenant, e)
+			}
+			for range 4 {
+				w.expectConfirmed(timing.Lease)
+				w.pass(w.history)
+			}
+			w.outcome.Paths[FellBehind] = false
+			heal()
+			w.await(2*timing.Lease, "the host to come back", func() bool { return h.serves(tenant) })
+			if !w.outcome.Paths[FellBehind] {
+				w.fail(Progress, "the host needed no snapshot")
+			}
+			before, _ := h.filter.Drops(vm.ID)
+			h.filter.FromUplink(answer.Append(nil, nil))
+			after, _ := h.filter.Drops(vm.ID)
+			return before == after
+		}
+		if !answeredAfter() {
+			w.fail(Progress, "a snapshot ended a flow")
+		}
+		if answeredAfter(state.Edit{Detach: &a}, state.Edit{Attach: &state.Attach{Addr: a, VM: vm}}) {
+			w.fail(Progress, "a flow outlived the detachment")
+		}
+	})
+	for _, v := range w.outcome.Violations {
+		t.Error(v)
+	}
+}
