@@ -19,6 +19,10 @@ It costs a field in the address's record, written once all controllers are upgra
 
 A missed quarantine, or a revocation and regrant, is not of this kind. Those promise that nothing passes while they hold, and not that connections end. Such a host is dark meanwhile, and on one that heard of both the connection goes on too.
 
-**Left.** A kernel agent knows the attachments of a tenant that it does not hold only from memory. If it restarts while a restore's hold keeps the tenant from it, and the address leaves and returns before the host has the tenant again, the flows stay. That was seen by reading, and has no test.
+**A host that was still loading the tenant** missed both too, if they came after the snapshot was made: its head had passed them. A load's edits now count from the head at which the tenant was last held.
+`ADetachmentDuringALoadEndsItsFlows` shows it. Found by a model's review of the fix.
+
+**A new kernel agent** cannot know the attachments of a tenant that its filter does not hold, so it ends that tenant's flows under floating addresses. `TestADetachmentThatANewAgentMissedEndsItsFlows` shows it.
+That costs those connections if an agent restarts while it loads their tenant, or during a restore's hold. They pass nothing meanwhile in any case.
 
 **Rejected.** To put the attachment's version in the record: a snapshot forgets versions below its floor, so a reload would have ended every connection.

@@ -21,10 +21,6 @@ func (s *Set) Detached(u *Update, attachments []Attachment) (ended []Attachment)
 	if len(attachments) == 0 || s.Check(u) != nil {
 		return nil
 	}
-	head := s.Head
-	if u.Epoch != s.Epoch {
-		head = id.Forever - 1 // Only the outcome can be compared.
-	}
 	followed := map[id.Tenant]id.Version{}
 	for i, a := range attachments {
 		if slices.ContainsFunc(attachments[:i], func(b Attachment) bool { return b.Tenant == a.Tenant }) {
@@ -32,6 +28,10 @@ func (s *Set) Detached(u *Update, attachments []Attachment) (ended []Attachment)
 		}
 		if followed[a.Tenant] = s.Head; s.Table(a.Tenant) == nil {
 			followed[a.Tenant] = s.followed[a.Tenant]
+		}
+		head := followed[a.Tenant]
+		if u.Epoch != s.Epoch {
+			head = id.Forever - 1 // Only the outcome can be compared.
 		}
 		watched := map[Addr][]*watch{}
 		for _, b := range attachments[i:] {

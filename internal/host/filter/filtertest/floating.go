@@ -256,6 +256,25 @@ func aMissedDetachmentEndsItsFlows(w *world) {
 	}
 }
 
+// Both changes come after the snapshot was made, and the host's head passes them before it has loaded that.
+func aDetachmentDuringALoadEndsItsFlows(w *world) {
+	a, h := w.boot(red, w.h1, clients), w.h1
+	w.enforce(red, add(clients, allEgress), add(clients, from(0, https)), a.floats(site))
+	connection := w.flow(outsider(h, stranger), a, https).via(site)
+	connection.passesAs(site)
+	w.net.Settle()
+	made := w.snapshot(h.floor)
+	w.must(h.Apply(&policy.Update{Epoch: epoch, From: h.head, To: h.head, Drops: []id.Tenant{red}}))
+	w.change(red, a.floats(0))
+	head := w.change(red, a.floats(site))
+	w.must(h.Apply(&policy.Update{Epoch: epoch, From: h.head, To: head}))
+	load := made.Loads[0]
+	load.Ops, load.Floor = w.opsAfter(red, made.To), head
+	w.must(h.Apply(&policy.Update{Epoch: epoch, From: head, To: head, Loads: []policy.Load{load}, Attached: made.Attached}))
+	connection.dropped()
+	w.flow(outsider(h, stranger), a, https).via(site).passesAs(site)
+}
+
 func aFloatingAddressMovesWithTheFloor(w *world) {
 	w.enforce(red, add(servers, allIngress))
 	for _, h := range w.hosts() {

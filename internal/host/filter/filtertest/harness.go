@@ -146,6 +146,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"AFlowKeepsItsAddress", aFlowKeepsItsAddress},
 		{"ADetachedAddressComesBackWithNoFlows", aDetachedAddressComesBackWithNoFlows},
 		{"AMissedDetachmentEndsItsFlows", aMissedDetachmentEndsItsFlows},
+		{"ADetachmentDuringALoadEndsItsFlows", aDetachmentDuringALoadEndsItsFlows},
 		{"AFloatingAddressMovesWithTheFloor", aFloatingAddressMovesWithTheFloor},
 		{"TheWallHoldsThroughFloatingAddresses", theWallHoldsThroughFloatingAddresses},
 	} {

@@ -1,10 +1,9 @@
 package filtertest
 
 import (
-	"time"
-
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"

@@ -86,6 +86,16 @@ func (in *instance) endFlows(ended []policy.Attachment) error {
 	return nil
 }
 
+// endFlowsInDoubt is for a new agent. Only the last one knew the attachments of a tenant that is away, so this one could not tell if they had lapsed.
+func (in *instance) endFlowsInDoubt() (err error) {
+	for _, r := range in.rooms.byVM {
+		if in.tables.tenants[r.tenant] == nil {
+			err = errors.Join(err, in.rooms.sweeper.dropFlows(r))
+		}
+	}
+	return err
+}
+
 // announcement is what the host's routes should say.
 type announcement struct {
 	addrs []policy.Addr

@@ -8,6 +8,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
 )
@@ -50,6 +51,40 @@ func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
 	must(t, s.h1.wire(s.h1.look))
 	if left, err := s.h1.net.host.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Dst: dst}, netlink.RT_FILTER_DST); err != nil || len(left) > 0 {
 		t.Errorf("once the address has left, the host has %v: %v", left, err)
+	}
+}
+
+// The address leaves and returns while the host lacks the tenant, and the agent that knew of the attachment has gone.
+func TestADetachmentThatANewAgentMissedEndsItsFlows(t *testing.T) {
+	s := newSite(t)
+	floating := siteVMs[1]
+	floating.Floating = filtertest.FloatingPool.Addr + 1
+	must(t, s.hub.Do(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(floating.Floating.IP().AsSlice()), Gw: s.h1.config.Tunnel.Addr().AsSlice()})
+	}))
+	attachAt := func(v id.Version) {
+		table, err := policy.LoadTable(policy.AppendChange(nil, v, addRule(1, allEgress), policy.Op{Kind: policy.PutVM, VM: floating}), v)
+		must(t, err)
+		u := s.snapshot(s.h2.Tunnel())
+		u.To, u.Loads[0].Table, u.Attached = v, table, policy.Attached{floating.Floating: v}
+		must(t, s.h1.Apply(u))
+	}
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	masqueraded := s.udp(s.neighbour)
+	own := s.call(masqueraded, server)
+	attachAt(2)
+	seen := s.arrives(client, server, server.LocalAddr(), 1, patience)
+	if s.h1.restart(); s.arrives(server, client, seen, 1, patience) == nil {
+		t.Fatal("a restart ended a flow of a tenant that is held")
+	}
+	must(t, s.h1.Apply(&policy.Update{Epoch: 1, From: 2, To: 2, Drops: []id.Tenant{1}}))
+	s.h1.restart()
+	attachAt(4)
+	if s.arrives(server, client, seen, 1, brief) != nil {
+		t.Error("the flow outlived the detachment")
+	}
+	if s.arrives(server, masqueraded, own, 1, patience) == nil {
+		t.Error("a flow that had no floating address has ended")
 	}
 }
 

@@ -156,7 +156,10 @@ func (in *instance) open(host id.Host) error {
 		return err
 	}
 	in.rooms.shares = shares{nat: &in.nat, ticks: in.ticks}
-	return in.rooms.open(slots)
+	if err := in.rooms.open(slots); err != nil {
+		return err
+	}
+	return in.endFlowsInDoubt()
 }
 
 const ownLicence = "Apache-2.0"
