@@ -14,7 +14,7 @@ The second half of bug 23. Found by a model tester of the connectors.
 
 **A host that missed both changes** saw no detachment, since a snapshot forgets what lies below its floor. Now the state notes the version that attached each address, and every answer with
 snapshots has those of the host's VMs. An attachment that is newer than the head at which the filter last held the tenant ends the older one's flows. Versions jump ahead at a restore, so that holds across epochs.
-`AMissedDetachmentEndsItsFlows` in the suite and `TestASnapshotEndsTheFlowsOfADetachmentThatItsHostMissed` in the simulation show it, and that other snapshots end nothing.
+`AMissedDetachmentEndsItsFlows` in the suite and `TestASnapshotEndsTheFlowsOfADetachmentThatItsHostMissed` in the simulation show it, and that other snapshots end nothing. So do the real programs, with an agent that is paused for 90 s. The mutant `floating-detachment-missed`.
 It costs a field in the address's record, written once all controllers are upgraded, and one in the answer, which agents of 0.3.0 ignore.
 
 A missed quarantine, or a revocation and regrant, is not of this kind. Those promise that nothing passes while they hold, and not that connections end. Such a host is dark meanwhile, and on one that heard of both the connection goes on too.
