@@ -8,6 +8,8 @@ Found by a model tester of the operator's tools.
 
 **Fix.** The controller that serves a removal first checks every frame that it has. Damage becomes a gap, so the removal is refused until that is copied. The check goes on after a request has timed out, and serves the next one within five minutes.
 
+At first it left out the file's last block, which a start does check, and damage there cost the whole file. Another model tester found that. Both now index such a file again from its records. A start cannot do that for a thinned file.
+
 **Test.** `scrub_test.go` in `history`.
 
 **Cost.** A removal reads up to 16 GiB, and may have to be repeated meanwhile. That of a stopped controller waits at most 2 s for it. `status` still knows nothing of damage until something reads the file.

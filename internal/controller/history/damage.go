@@ -3,6 +3,7 @@ package history
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -30,6 +31,25 @@ func (s *Store) rebuild(segment *span) (span, error) {
 		return sealed[i], nil
 	}
 	return s.rewrite([]span{*segment}, segment)
+}
+
+// sealAgain gives a file a new index and trailer, if it has all the versions in its name.
+// Only its trailer says what a thinned file lacks, so that is not mended.
+func sealAgain(path string) (span, error) {
+	var named span
+	if _, err := fmt.Sscanf(filepath.Base(path), sealedName, &named.After, &named.Through); err != nil {
+		return span{}, errDamaged
+	}
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return span{}, err
+	}
+	defer file.Close()
+	w, err := readWriter(file, named.After)
+	if err != nil || w.Through != named.Through || w.records == 0 { // only a record can say that it is old
+		return span{}, cmp.Or(err, errDamaged)
+	}
+	return w.seal(filepath.Dir(path))
 }
 
 // rewrite replaces sealed segments with one that has those of their records that belong in want.

@@ -70,7 +70,12 @@ func (s *Store) readAll() error {
 			return ErrScrubbing
 		}
 		segment := &v.spans[i]
-		err := v.withFile(i, func(file *os.File) error { return checkFrames(segment.frames(file), segment.Frames) })
+		err := v.withFile(i, func(file *os.File) error {
+			if _, err := readSpan(file.Name()); !v.isOpen(i) && damaged(err) {
+				return errIndex
+			}
+			return checkFrames(segment.frames(file), segment.Frames)
+		})
 		// One that has changed is now a gap, or was checked as it was rewritten.
 		if err != nil && !errors.Is(err, ErrChanged) {
 			return err

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"os"
 	"testing"
 )
 
@@ -39,4 +40,20 @@ func TestAScrubOutlastsTheRequestThatBeganIt(t *testing.T) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	must(0, s.awaitScrub(t.Context()))
+}
+
+func TestADamagedTrailerCostsNoRecord(t *testing.T) {
+	for _, scrubbed := range []bool{true, false} {
+		dir := t.TempDir()
+		s := open(t, dir, 1<<20)
+		apply(s, 0, 4000)
+		path := s.sealed[1].path(dir)
+		flip(path, must(os.Stat(path)).Size()-10)
+		if scrubbed {
+			must(0, s.awaitScrub(t.Context()))
+			must(readSpan(path))
+		}
+		s.Close()
+		wantWhole(t, open(t, dir, 1<<20), 0, 4000)
+	}
 }

@@ -101,6 +101,9 @@ func openAfter(name string) (after id.Version, isOpen bool) {
 
 func (s *Store) adopt(path string) error {
 	found, err := readSpan(path)
+	if damaged(err) {
+		found, err = sealAgain(path)
+	}
 	if err != nil {
 		s.setAside(path, err)
 		return nil
