@@ -10,6 +10,7 @@ Found by a model tester of the operator's tools. Release 0.3.0 has it too.
 
 **Test.** `spares_test.go` in `qemu`.
 
-**Cost.** A second copy of each image on each host, written at its first use. A host with less than twice the image's size free keeps its old links, and logs that, until it has room.
+**Cost.** A second copy of each image on each host, written at its first use. A host that would be left with less than the image's size or 1 GiB keeps its old links until it has room, and new guests of that image fail there.
+At first only the relinking asked, and a model tester saw one create fill the disk and crash a neighbour (`TestASpareNeverFillsTheDisk`).
 
 **Rejected.** A copy for each guest: the upgrade could fill a host's disk. No `base` in the folder: a saved folder would need the image's URL to last. `chattr +i`: it forbids links and removal too.

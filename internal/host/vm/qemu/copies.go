@@ -17,7 +17,10 @@ import (
 
 // An operator may copy a guest's folder back in place, in any order of files, and the copy may break off.
 
-var errBeingCopied = errors.New("its folder on its host is still being written by another program")
+var (
+	errBeingCopied = errors.New("its folder on its host is still being written by another program")
+	errOtherImage  = errors.New("is not the image that its disk was made on, which has the checksum")
+)
 
 // closePatience is how long a QEMU that has dropped its lock may take to close its other files.
 const closePatience = time.Second
@@ -46,9 +49,20 @@ func (g *guest) checkWhole(ctx context.Context, image vm.Image) error {
 	return nil
 }
 
-// checkBase takes any whole image, since an operator may give a VM both files of another's disk.
+// checkBase takes the image that the disk is stamped with. With no stamp it takes any that is whole,
+// since an operator may give a VM both files of another's disk.
 func (g *guest) checkBase(ctx context.Context, image vm.Image) error {
 	path := g.base()
+	if want := stampOf(g.path(diskFile)); want != "" {
+		if sameFile(path, g.driver.images.original(want)) {
+			return nil
+		}
+		sum, err := checksum(ctx, path)
+		if err == nil && sum != want {
+			err = fmt.Errorf("%w %s", errOtherImage, want)
+		}
+		return err
+	}
 	disk, err := readHeader(g.path(diskFile))
 	if err != nil {
 		return err

@@ -51,6 +51,17 @@ func inspectImage(path string) (imageFormat, error) {
 
 // prepareDisk gives the guest a copy-on-write disk, unless it has one. Both its files survive a power cut before the guest runs.
 func (g *guest) prepareDisk(ctx context.Context, image vm.Image) error {
+	if sum := stampOf(g.path(diskFile)); sum != "" {
+		if sum != image.SHA256 { // an operator has given it another VM's disk
+			image = vm.Image{SHA256: sum}
+		}
+		if err := g.driver.images.unlinkOthers(sum, g.path(baseFile)); err != nil {
+			return err
+		}
+	}
+	if image.URL == "" && missing(g.path(baseFile)) && missing(g.driver.images.original(image.SHA256)) {
+		return fmt.Errorf("its file %s %w %s: the operator must copy that file to its folder on its host", baseFile, errOtherImage, image.SHA256)
+	}
 	// Before 0.3.1 a power cut could leave a disk without its base, which is only the image.
 	if missing(g.path(baseFile)) || missing(g.path(diskFile)) {
 		if err := g.driver.images.link(ctx, image, g.path(baseFile)); err != nil {
@@ -60,7 +71,7 @@ func (g *guest) prepareDisk(ctx context.Context, image vm.Image) error {
 		g.log.Warn("cannot part a guest's base from those of others", "err", err) // its next start tries again
 	}
 	if missing(g.path(diskFile)) {
-		if err := g.createDisk(ctx); err != nil {
+		if err := g.createDisk(ctx, image); err != nil {
 			return err
 		}
 	}
@@ -70,7 +81,7 @@ func (g *guest) prepareDisk(ctx context.Context, image vm.Image) error {
 // base is the file that QEMU reads beneath the guest's disk.
 func (g *guest) base() string { return g.driver.images.source(g.path(baseFile)) }
 
-func (g *guest) createDisk(ctx context.Context) error {
+func (g *guest) createDisk(ctx context.Context, image vm.Image) error {
 	base, err := inspectImage(g.base())
 	if err != nil {
 		return err
@@ -85,6 +96,9 @@ func (g *guest) createDisk(ctx context.Context) error {
 	create.ExtraFiles = []*os.File{disk.File}
 	if out, err := create.CombinedOutput(); err != nil {
 		return fmt.Errorf("creating the disk: %w: %s", err, bytes.TrimSpace(out))
+	}
+	if err := stamp(disk.File, image.SHA256); err != nil {
+		return fmt.Errorf("creating the disk: %w", err)
 	}
 	return disk.CloseAtomicallyReplace()
 }

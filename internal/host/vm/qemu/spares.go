@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,7 +22,12 @@ import (
 // A guest's folder has its image, so that a copy of the folder is the whole disk. To save room, that is a hard link.
 // Whoever copies a folder back may write through the link, so it leads to a spare of the image, which no QEMU reads.
 
-var errImageDamaged = errors.New("the host's copy of the image was damaged")
+var (
+	errImageDamaged = errors.New("the host's copy of the image was damaged")
+	errNoRoom       = errors.New("the host's disk has too little room for its second copy of the image")
+)
+
+const spareMargin = 1 << 30
 
 func (c *imageCache) original(sum string) string { return filepath.Join(c.dir, sum) }
 func (c *imageCache) spare(sum string) string    { return filepath.Join(c.dir, "spares", sum) }
@@ -54,6 +60,17 @@ func (c *imageCache) source(base string) string {
 	return base
 }
 
+// unlinkOthers removes a base that is a link to another image of the cache. What is copied there next is then a file of its own.
+func (c *imageCache) unlinkOthers(sum, base string) error {
+	sums, _ := c.cached()
+	if slices.ContainsFunc(sums, func(other string) bool {
+		return other != sum && (sameFile(base, c.spare(other)) || sameFile(base, c.original(other)))
+	}) {
+		return os.Remove(base)
+	}
+	return nil
+}
+
 // spareIsSound relies on copySpare, whose last step gives the spare the original's time. Any write changes that.
 func (c *imageCache) spareIsSound(sum string) bool {
 	original, errOriginal := os.Stat(c.original(sum))
@@ -68,6 +85,9 @@ func (c *imageCache) mendSpare(sum string) error {
 	if c.spareIsSound(sum) {
 		return nil
 	}
+	if err := c.checkRoom(sum); err != nil {
+		return err
+	}
 	if got, err := checksum(c.ctx, c.original(sum)); err != nil {
 		return err
 	} else if got != sum {
@@ -78,6 +98,20 @@ func (c *imageCache) mendSpare(sum string) error {
 		_ = os.Remove(c.spare(sum)) // it may have filled the disk
 	}
 	return err
+}
+
+// checkRoom refuses a spare that would leave less than its own size free, or than spareMargin. Guests crash if the disk fills.
+func (c *imageCache) checkRoom(sum string) error {
+	var image, spare unix.Stat_t
+	var disk unix.Statfs_t
+	if err := errors.Join(unix.Stat(c.original(sum), &image), unix.Statfs(c.dir, &disk)); err != nil {
+		return err
+	}
+	_ = unix.Stat(c.spare(sum), &spare)
+	if lacks := image.Size - spare.Size; lacks > 0 && disk.Bavail*uint64(disk.Bsize) < uint64(lacks+min(lacks, spareMargin)) {
+		return fmt.Errorf("%w %s", errNoRoom, sum)
+	}
+	return nil
 }
 
 // copySpare writes in place, which mends every folder at once.
@@ -123,15 +157,6 @@ func (c *imageCache) tend() error {
 }
 
 func (c *imageCache) relink(sum string) error {
-	var image unix.Stat_t
-	var disk unix.Statfs_t
-	if err := errors.Join(unix.Stat(c.original(sum), &image), unix.Statfs(c.dir, &disk)); err != nil {
-		return err
-	}
-	// Guests crash if the disk fills.
-	if missing(c.spare(sum)) && disk.Bavail*uint64(disk.Bsize) < 2*uint64(image.Size) {
-		return fmt.Errorf("the disk has too little room for a spare of the image %s", sum)
-	}
 	if err := c.mendSpare(sum); err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package qemu
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -83,4 +85,16 @@ func TestADamagedImageIsFetchedAgain(t *testing.T) {
 	must(t, os.WriteFile(d.images.original(image.SHA256), []byte("broken off"), 0o600))
 	must(t, d.find(1).prepareDisk(t.Context(), image))
 	holds(t, d.find(1).base(), rawImage)
+}
+
+func TestASpareNeverFillsTheDisk(t *testing.T) {
+	needGuest(t)
+	dir := t.TempDir()
+	must(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=10m"))
+	t.Cleanup(func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	image, _ := serve(t, make([]byte, 6<<20))
+	put(t, dir, 1, diskFile, "data")
+	if err := folderDriver(t, dir).find(1).prepareDisk(t.Context(), image); !errors.Is(err, errNoRoom) {
+		t.Errorf("it gave %v", err)
+	}
 }
