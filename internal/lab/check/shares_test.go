@@ -60,6 +60,32 @@ func TestAStallMakesARunInconclusiveAndExplainsOnlyItsOwnLength(t *testing.T) {
 	}
 }
 
+// The change is sent at 10 s, and a fault that begins at 11 s would have come too late to meet it.
+func TestOnlyAStallBeforeAFaultCarriesAChangeIntoIt(t *testing.T) {
+	for name, f := range map[string]struct {
+		begin   func(*script)
+		cleared int
+	}{
+		"the leader's": {func(s *script) { s.Outages = []record.Outage{{From: ms(11 * sec), To: ms(11 * sec)}} }, 19500},
+		"a host's":     {func(s *script) { s.fault("kill", 2, 11*sec, 60*sec) }, 16500},
+	} {
+		for _, c := range []struct {
+			from, length, over int
+			inconclusive       bool
+		}{
+			{10 * sec, 750, 750 + 250, true}, {10 * sec, 750, 750 + 251, false}, {10 * sec, 749, 0, false}, {9 * sec, sec, 0, false}, {11 * sec, sec, 0, false},
+		} {
+			s := newScript()
+			s.Timing, s.Strained = promised, []record.Span{{From: ms(c.from), To: ms(c.from + c.length)}}
+			f.begin(s)
+			s.change(10*sec, f.cleared+c.over, revoke(80))
+			if r := Run(&s.Record); r.Held() != c.inconclusive || c.inconclusive != (r.SlowUnderStrain == 1) {
+				t.Errorf("%s, %+v: %d under strain, and %v", name, c, r.SlowUnderStrain, r.Violations)
+			}
+		}
+	}
+}
+
 func TestADropAtALoadingHostNeedsAFault(t *testing.T) {
 	dropped := func(s *script) {
 		_, fate := s.packet(20*sec, 20*sec, 80, dropFar)

@@ -133,22 +133,20 @@ func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
 		return !slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM && (e.Host == z.Host || e.Host == 0) })
 	})
 	stages := append(slices.Repeat([][]hazard{hazards}, barriers), own)
-	// Outages count once, but at whichever stage they cost most: a later one may then meet a new fault.
-	due := began
-	for struck := range stages {
-		at := began
-		for i, stage := range stages {
-			if at = t.cleared(began, at, short, stage); i == struck {
-				at = t.afterOutages(began, at, short)
-			}
-		}
-		due = max(due, at)
+	limit := func(due record.Time) record.Time {
+		return max(due.Add(timing.Slack), began.Add(short)).Add(t.queued(c, ended))
 	}
-	limit := max(due.Add(timing.Slack), began.Add(short)).Add(t.queued(c, ended))
-	if ended <= limit {
+	due := t.due(began, stages, func(fault, due record.Time) bool { return fault <= due.Add(short) })
+	if ended <= limit(due) {
 		return
 	}
-	if ended <= limit.Add(t.hosts.stalled(began, ended)) {
+	// The stalls before a fault may have carried the change into it.
+	stalled := t.hosts.stalled(began, ended)
+	carried := t.due(began, stages, func(fault, due record.Time) bool {
+		after := fault.Sub(due) - short
+		return after <= 0 || after <= stalled && after <= t.hosts.stalled(began, fault)
+	})
+	if ended <= limit(carried).Add(stalled) {
 		t.update(func(r *Result) { r.SlowUnderStrain++ })
 		return
 	}
@@ -156,16 +154,35 @@ func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
 		describe(c), ended.Sub(c.Sent).Round(time.Millisecond), due.Sub(c.Sent).Round(time.Millisecond))
 }
 
+// An inTime reports whether a fault began early enough to meet a change that was otherwise due by some time.
+type inTime func(fault, due record.Time) bool
+
+// due is when a change must have passed all its stages.
+// Outages count once, but at whichever stage they cost most: a later one may then meet a new fault.
+func (c *checker) due(began record.Time, stages [][]hazard, meets inTime) record.Time {
+	due := began
+	for struck := range stages {
+		at := began
+		for i, stage := range stages {
+			if at = c.cleared(began, at, meets, stage); i == struck {
+				at = c.afterOutages(began, at, meets)
+			}
+		}
+		due = max(due, at)
+	}
+	return due
+}
+
 // reached is when a change's time starts to count. A client may lose two of its timeouts to a faulty controller, and no more.
 func (c *checker) reached(change *record.Change) record.Time {
 	return change.Sent.Add(min(change.Detour, 2*c.rec.Timing.Wait))
 }
 
-// cleared is when a barrier must be clear that began between two times, or up to a margin later.
-func (c *checker) cleared(earliest, latest record.Time, margin time.Duration, hazards []hazard) record.Time {
+// cleared is when a barrier must be clear that began between two times.
+func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []hazard) record.Time {
 	due := latest
 	for _, z := range hazards {
-		if z.From > latest.Add(margin) || z.To < earliest {
+		if !meets(z.From, latest) || z.To < earliest {
 			continue
 		}
 		since := max(latest, z.From)
@@ -176,7 +193,7 @@ func (c *checker) cleared(earliest, latest record.Time, margin time.Duration, ha
 		out := c.hosts.waitFrom(since)
 		out = max(out, c.hosts.waitFrom(c.hosts.lastVouch(z.Host, since, out)))
 		if z.silent && z.From < earliest {
-			out = c.afterOutagesUntil(z.From, earliest, out, margin)
+			out = c.afterOutagesUntil(z.From, earliest, out, meets)
 		}
 		due = max(due, out)
 	}
@@ -184,16 +201,16 @@ func (c *checker) cleared(earliest, latest record.Time, margin time.Duration, ha
 }
 
 // afterOutages puts off a time that is due by an election and one more wait, for each outage that comes between.
-func (c *checker) afterOutages(from, due record.Time, margin time.Duration) record.Time {
-	return c.afterOutagesUntil(from, record.Forever, due, margin)
+func (c *checker) afterOutages(from, due record.Time, meets inTime) record.Time {
+	return c.afterOutagesUntil(from, record.Forever, due, meets)
 }
 
 // afterOutagesUntil counts only the outages whose election was over by a time.
-func (c *checker) afterOutagesUntil(from, until, due record.Time, margin time.Duration) record.Time {
+func (c *checker) afterOutagesUntil(from, until, due record.Time, meets inTime) record.Time {
 	for _, o := range c.hosts.outages {
 		elected := o.To.Add(c.rec.Timing.Election)
 		switch {
-		case o.From > due.Add(margin) || elected >= until && until != record.Forever:
+		case !meets(o.From, due) || elected >= until && until != record.Forever:
 		case elected >= from:
 			due = c.hosts.waitFrom(max(due, o.To).Add(c.rec.Timing.Election))
 		default: // The new leader's own wait may not be over.
