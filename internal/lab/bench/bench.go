@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -75,15 +74,14 @@ type run struct {
 	start  record.Time   // of the first phase
 
 	// mu guards all below, and the world from the first phase on.
-	mu       sync.Mutex
-	world    *workload.World
-	names    names
-	changes  *workload.Generator
-	prober   *workload.Prober
-	log      changeLog
-	reads    []record.Read
-	faults   []injected
-	strained []record.Span
+	mu      sync.Mutex
+	world   *workload.World
+	names   names
+	changes *workload.Generator
+	prober  *workload.Prober
+	log     changeLog
+	reads   []record.Read
+	faults  []injected
 	// edited is the last change sent, for reads to aim at.
 	edited *workload.Change
 }
@@ -123,7 +121,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	if err := r.gather(ctx); err != nil {
 		return nil, nil, err
 	}
-	loadBegan := time.Now()
+	loadBegan, watch := time.Now(), fleet.WatchStalls(ctx)
 	for _, step := range []func(context.Context) error{r.startControllers, r.startHosts, r.load} {
 		if err := step(ctx); err != nil {
 			return nil, nil, err
@@ -147,7 +145,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 		return nil, nil, err
 	}
 	r.mu.Lock()
-	rec.Start, rec.End, rec.Reads, rec.Strained = r.start, fleet.Now(), r.reads, slices.Clone(r.strained)
+	rec.Start, rec.End, rec.Reads = r.start, fleet.Now(), r.reads
 	r.mu.Unlock()
 	outcomes := r.log.outcomes.TakeAll()
 	r.chargeDetours(outcomes)
@@ -158,7 +156,13 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	if err = errors.Join(err, r.readFinal(ctx, rec), r.readDigests(ctx, rec)); err != nil {
 		return nil, nil, err
 	}
+	stalls, err := r.collectStalls(ctx, watch)
+	if err != nil {
+		return nil, nil, err
+	}
 	r.recordFaults(rec, leases)
+	r.recordStalls(rec, stalls, leases)
+	report.setStalls(stalls, rec)
 	r.summarise(report, outcomes, leases)
 	if r.ColdStart {
 		err = r.coldStart(ctx, report)

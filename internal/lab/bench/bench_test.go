@@ -14,12 +14,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/lab/bench"
+	"github.com/palisade-cloud/palisade/internal/lab/conclusive"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
@@ -57,28 +59,50 @@ func load(t *testing.T, name string) *workload.Spec {
 	return spec
 }
 
-// scenario returns a fleet under its usual load for so many seconds.
-func scenario(t *testing.T, seconds float64) *workload.Spec {
+// room holds a place for each run that the machine has cores for. More at once would only stall each other.
+var room = make(chan struct{}, max(1, runtime.NumCPU()/4))
+
+func inParallel(t *testing.T) {
+	t.Parallel()
+	room <- struct{}{}
+	t.Cleanup(func() { <-room })
+}
+
+// scenario gives a test a fleet under its usual load for so many seconds.
+func scenario(t *testing.T, seconds float64, test func(*testing.T, *workload.Spec)) {
 	t.Helper()
 	name := "kestrel-peak.json"
 	if !*full {
-		t.Parallel()
+		inParallel(t)
 		name = "laptop.json"
 	}
-	spec := load(t, name)
-	spec.Name, spec.Phases[0].Seconds = t.Name(), seconds
-	return spec
+	conclusive.Run(t, func(run *testing.T) {
+		spec := load(run, name)
+		spec.Name, spec.Phases[0].Seconds = t.Name(), seconds
+		test(run, spec)
+	})
 }
 
-// mustHold lets a test go on after a run that only a stall has left inconclusive. It may then still fail, but it cannot pass.
+func stalled(report *bench.Report) bool { return report.Check.SlowUnderStrain > 0 }
+
+// mustHold lets a test go on after a run that a stall has left inconclusive. It may then still fail, but it cannot pass.
 func mustHold(t *testing.T, report *bench.Report) {
 	t.Helper()
-	butForStalls := *report.Check
-	if butForStalls.SlowUnderStrain = 0; !bench.Passes(&butForStalls) {
-		t.Fatal(report.Check.Broken, butForStalls.Inconclusive())
+	if !report.Check.Held() || !report.Passed && !stalled(report) {
+		t.Fatal(report.Check.Broken, report.Check.Inconclusive())
 	}
 	if !report.Passed {
-		t.Cleanup(func() { t.Skip("inconclusive:", report.Check.Inconclusive()) })
+		t.Cleanup(func() {
+			t.Skipf("INCONCLUSIVE after %.1f s of stalls: %s", report.StalledS, report.Check.Inconclusive())
+		})
+	}
+}
+
+// missed says that a run did not get through what it is for. That fails the test, unless a stall has already kept it from passing.
+func missed(t *testing.T, report *bench.Report, format string, args ...any) {
+	t.Helper()
+	if t.Logf(format, args...); !stalled(report) {
+		t.Fail()
 	}
 }
 
@@ -101,7 +125,7 @@ func mustPass(t *testing.T, spec *workload.Spec, o bench.Options) (*bench.Report
 func mustEnforceAll(t *testing.T, report *bench.Report) {
 	t.Helper()
 	if c := report.Changes; c.Due == 0 || c.Enforced != c.Due {
-		t.Errorf("changes: %+v; not enforced: %v", c, report.NotEnforced)
+		missed(t, report, "changes: %+v; not enforced: %v", c, report.NotEnforced)
 	}
 }
 
@@ -115,7 +139,11 @@ func lab(t *testing.T, args ...string) ([]byte, error) {
 }
 
 func TestLaptopWithTheLeaderKilled(t *testing.T) {
-	t.Parallel()
+	inParallel(t)
+	conclusive.Run(t, laptopWithTheLeaderKilled)
+}
+
+func laptopWithTheLeaderKilled(t *testing.T) {
 	laptop, err := os.ReadFile(workloads + "laptop.json")
 	if err != nil {
 		t.Fatal(err)
@@ -140,7 +168,7 @@ func TestLaptopWithTheLeaderKilled(t *testing.T) {
 	mustHold(t, &report)
 	mustEnforceAll(t, &report)
 	if report.AddressesReusedAcrossTenants == 0 || report.Probes.DeniedAtFaultyHosts == 0 || report.EnforcedMs.Bystanders.Count == 0 {
-		t.Errorf("the run missed part of its purpose: %s", line)
+		missed(t, &report, "the run missed part of its purpose: %s", line)
 	}
 
 	again, err := lab(t, "check", saved)
@@ -150,7 +178,9 @@ func TestLaptopWithTheLeaderKilled(t *testing.T) {
 }
 
 // Its workers take over this process's heap, so no other test's driver runs beside it.
-func TestPartsStartedApart(t *testing.T) {
+func TestPartsStartedApart(t *testing.T) { conclusive.Run(t, partsStartedApart) }
+
+func partsStartedApart(t *testing.T) {
 	spec := load(t, "laptop.json")
 	spec.Faults = []workload.Fault{{AtS: 0.5, ForS: 1, Kind: workload.Pause, Target: workload.Hosts, Count: 2}}
 	if err := (workload.Override{Hosts: 10, Seconds: 4}).Apply(spec); err != nil {

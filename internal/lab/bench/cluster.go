@@ -147,29 +147,13 @@ func (r *run) awaitControllers(ctx context.Context) error {
 	return nil
 }
 
-// watchParts ends the run if a controller or an agent ends by itself. It notes when a machine cannot keep time.
+// watchParts ends the run if a controller or an agent ends by itself.
 func (r *run) watchParts(ctx context.Context) {
-	const every = 500 * time.Millisecond
-	own := fleet.WatchLateness(ctx)
-	var before []fleet.Status
-	for since := fleet.Now(); sleep(ctx, every); {
-		asked := fleet.Now()
-		now, err := statuses(ctx, slices.Concat(r.kept(), r.workers))
-		if err != nil {
+	for sleep(ctx, 500*time.Millisecond) {
+		if _, err := statuses(ctx, slices.Concat(r.kept(), r.workers)); err != nil {
 			r.fail(err)
 			return
 		}
-		now = append(now, fleet.Status{Late: own.Total()})
-		for i := range before {
-			// A stall is counted when it ends, which may be in the next period.
-			if late := now[i].Late - before[i].Late; late > every/5 {
-				r.mu.Lock()
-				r.strained = append(r.strained, record.Span{From: since.Add(-late), To: fleet.Now().Add(every)})
-				r.mu.Unlock()
-				break
-			}
-		}
-		before, since = now, asked
 	}
 }
 

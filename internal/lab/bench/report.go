@@ -34,10 +34,12 @@ type Report struct {
 	AddressesReusedAcrossTenants int          `json:"addresses_reused_across_tenants"`
 	HealthyLeasesLost            int          `json:"healthy_leases_lost"`
 
-	// LongestStallS is the longest that a worker could not run, the load included, and TunnelOverflows counts the packets that found a
-	// host's socket full. They may explain a lost lease or a lost probe, but the checker knows nothing of them.
-	LongestStallS   float64 `json:"longest_stall_s"`
-	TunnelOverflows int     `json:"tunnel_overflows"`
+	// LongestStallS is the longest that a worker could not run, the load included.
+	LongestStallS float64 `json:"longest_stall_s"`
+	// StalledS is how long, from the first phase on, the driver or some part was waiting for a core or a disk.
+	StalledS float64 `json:"stalled_s"`
+	// TunnelOverflows counts the packets that found a host's socket full. It may explain a lost probe, but the checker knows nothing of it.
+	TunnelOverflows int `json:"tunnel_overflows"`
 
 	// UpdatesPerS is how many updates all hosts together received.
 	UpdatesPerS int `json:"updates_per_s"`
@@ -281,7 +283,7 @@ func (r *Report) setUsage(before, after usages) {
 	var updates, memory int64
 	for i, s := range after.workers {
 		updates, memory = updates+s.Updates-before.workers[i].Updates, memory+s.MaxRSS
-		r.LongestStallS, r.TunnelOverflows = max(r.LongestStallS, round(s.Stall.Seconds())), r.TunnelOverflows+s.Overflows
+		r.TunnelOverflows += s.Overflows
 	}
 	r.UpdatesPerS = int(float64(updates) / over.Seconds())
 	r.PerHost = PerHost{round(1000 * r.Workers.Cores / float64(r.Hosts)), round(float64(memory) / (1 << 20) / float64(r.Hosts))}

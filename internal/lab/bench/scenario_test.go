@@ -15,25 +15,27 @@ import (
 
 // Nearly every host allows a large tenant's addresses. One of those hosts is cut
 // off, while that tenant deletes VMs and others wait for their addresses.
-func TestAddressReuse(t *testing.T) {
-	spec := scenario(t, 14)
+func TestAddressReuse(t *testing.T) { scenario(t, 14, addressReuse) }
+
+func addressReuse(t *testing.T, spec *workload.Spec) {
 	spec.SpareAddresses = 0
 	spec.Phases[0].VMChurnPerMin = 900
 	spec.Faults = []workload.Fault{{AtS: 1, ForS: 9, Kind: workload.Cut, Target: workload.Hosts, Count: 1}}
-	_, rec := mustPass(t, spec, options(t))
+	report, rec := mustPass(t, spec, options(t))
 	cut, vms := rec.Faults[0], vmsOf(rec)
 	host := cut.Hosts[0]
 
 	// The host lost its lease, but until then its VMs took traffic.
 	i := slices.IndexFunc(rec.Lapses, func(s record.Span) bool { return s.Host == host })
 	if i < 0 {
-		t.Fatal("the host that was cut off never lost its lease")
+		missed(t, report, "the host that was cut off never lost its lease")
+		return
 	}
 	leaseLost := rec.Lapses[i].From
 	if !slices.ContainsFunc(rec.Fates, func(f record.Fate) bool {
 		return f.Host == host && f.Verdict == record.Delivered && f.At > cut.From.Add(time.Second)
 	}) {
-		t.Error("no packet reached the host while it was cut off")
+		missed(t, report, "no packet reached the host while it was cut off")
 	}
 
 	// Addresses that it still allowed went to other tenants, but only after that.
@@ -64,7 +66,7 @@ func TestAddressReuse(t *testing.T) {
 		}
 	}
 	if len(tried) == 0 {
-		t.Fatalf("%d such addresses changed tenant, and their new owners sent the old tenant nothing", len(heirs))
+		missed(t, report, "%d such addresses changed tenant, and their new owners sent the old tenant nothing", len(heirs))
 	}
 	for _, f := range rec.Fates {
 		if f.Verdict == record.Delivered && vms[f.VM].tenant == tried[f.Tag] {
@@ -76,8 +78,9 @@ func TestAddressReuse(t *testing.T) {
 
 // Half of all changes edit a group that is on every host, while some agents are
 // slow and others get their updates late, out of order and twice.
-func TestFanOutStorm(t *testing.T) {
-	spec := scenario(t, 8)
+func TestFanOutStorm(t *testing.T) { scenario(t, 8, fanOutStorm) }
+
+func fanOutStorm(t *testing.T, spec *workload.Spec) {
 	spec.Phases[0].LargeGroupShare = 0.5
 	spec.Faults = []workload.Fault{
 		{AtS: 1, ForS: 4, Kind: workload.Slow, Target: workload.Hosts, Count: max(2, spec.Fleet.Hosts/200), DelayMs: 200},
@@ -89,15 +92,16 @@ func TestFanOutStorm(t *testing.T) {
 	// No edit was confirmed past the slow hosts: it takes each 200 ms to hear,
 	// 200 ms to apply and 200 ms to answer.
 	if during := report.Faults[0].EnforcedMs.LargeGroup; during.Count < 50 || during.P50 < 600 {
-		t.Errorf("edits to the large groups while hosts were slow: %+v", during)
+		missed(t, report, "edits to the large groups while hosts were slow: %+v", during)
 	}
 }
 
 // Hosts return with empty and with stale disks and no tables. Then the leader is
 // frozen past an election, and wakes believing that it still leads; and the next
 // is cut off from its peers while hosts and clients still reach it.
-func TestRestartAndFailover(t *testing.T) {
-	spec := scenario(t, 20)
+func TestRestartAndFailover(t *testing.T) { scenario(t, 20, restartAndFailover) }
+
+func restartAndFailover(t *testing.T, spec *workload.Spec) {
 	some := max(1, spec.Fleet.Hosts/400)
 	spec.Faults = []workload.Fault{
 		{AtS: 1, ForS: 1, Kind: workload.Wipe, Target: workload.Hosts, Count: some},
@@ -110,7 +114,7 @@ func TestRestartAndFailover(t *testing.T) {
 	mustEnforceAll(t, report)
 
 	if first, second := report.Faults[3].Targets, report.Faults[4].Targets; first == second {
-		t.Errorf("%s still led after it had been frozen, so it never had a rival", first)
+		missed(t, report, "%s still led after it had been frozen, so it never had a rival", first)
 	}
 	// No version was given twice.
 	given := map[record.Version]bool{}

@@ -72,6 +72,9 @@ func (r *Report) WriteSummary(w io.Writer) {
 		r.Controllers.Cores, r.Controllers.MaxRSSMB, r.Workers.Cores, r.Workers.MaxRSSMB, r.Driver.Cores, r.Driver.MaxRSSMB)
 	fmt.Fprintf(w, "each host: %.2f millicores and %.2f MB; the busiest worker: %.2f cores; all hosts joined in %.1f s\n",
 		r.PerHost.Millicores, r.PerHost.RSSMB, r.Workers.BusiestCores, r.JoinS)
+	if r.StalledS > 0 {
+		fmt.Fprintf(w, "the driver or a part waited for a core or a disk for %.2f s\n", r.StalledS)
+	}
 	if r.LongestStallS >= 1 {
 		fmt.Fprintf(w, "a worker could not run for %.1f s; its hosts lose their leases from %v on\n", r.LongestStallS, timing.Lease-timing.Renew)
 	}

@@ -54,8 +54,8 @@ func NewKeeper(binary, dir, address string) (*Keeper, error) {
 	k := &Keeper{board: fault.NewBoard(), process: local.NewController(binary, dir), condition: fault.Condition{Down: true}}
 	k.description.Controller, k.description.InMemory = addrs.API, inMemory(dir)
 	k.ctx, k.stop = context.WithCancel(context.Background())
-	k.lateness = WatchLateness(k.ctx)
-	go k.lateness.watchDisk(k.ctx, dir)
+	k.watch = WatchStalls(k.ctx)
+	go k.watch.watchDisk(k.ctx, dir)
 	return k, nil
 }
 
@@ -206,7 +206,7 @@ func (k *Keeper) Checkpoint(None, *None) error {
 func (k *Keeper) Status(_ None, s *Status) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	s.Usage, s.Late = usageOf(syscall.RUSAGE_CHILDREN), k.lateness.Total()
+	s.Usage = usageOf(syscall.RUSAGE_CHILDREN)
 	if k.condition.Down {
 		return nil
 	}

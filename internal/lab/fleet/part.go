@@ -23,7 +23,7 @@ import (
 )
 
 // Protocol is the version of the calls between a driver and its parts.
-const Protocol = 2
+const Protocol = 3
 
 // Now reads the monotonic clock that all processes of a machine share.
 func Now() record.Time {
@@ -66,7 +66,7 @@ func OwnUsage() Usage { return usageOf(syscall.RUSAGE_SELF) }
 // common is the calls that every part takes.
 type common struct {
 	description Description
-	lateness    *Lateness
+	watch       *StallWatch
 }
 
 // Describe says what kind of part this is.
@@ -79,6 +79,12 @@ func (c *common) Describe(_ None, d *Description) error {
 // Clock reads the part's clock.
 func (*common) Clock(_ None, now *record.Time) error {
 	*now = Now()
+	return nil
+}
+
+// Stalls tells when the part could not run, on its own clock.
+func (c *common) Stalls(_ None, stalls *[]record.Span) error {
+	*stalls = c.watch.Stalls()
 	return nil
 }
 

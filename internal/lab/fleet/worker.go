@@ -64,7 +64,7 @@ func NewWorker(dir string, address netip.Addr, kernel bool, log *slog.Logger) *W
 	w := &Worker{address: address, dir: dir, log: log, board: fault.NewBoard(), hosts: map[record.Host]host{}}
 	w.description.Address, w.description.Kernel = address.String(), kernel
 	w.ctx, w.stop = context.WithCancel(context.Background())
-	w.lateness = WatchLateness(w.ctx)
+	w.watch = WatchStalls(w.ctx)
 	return w
 }
 
@@ -160,10 +160,7 @@ type Status struct {
 	Leased, VMs int
 	// Updates counts all that its hosts have received.
 	Updates int64
-	// Late is the part's Lateness so far.
-	Late time.Duration
-	// Stall is a worker's longest single wait, and Overflows the packets that its hosts' tunnels had no room for since they booted.
-	Stall     time.Duration
+	// Overflows counts the packets that its hosts' tunnels had no room for since they booted.
 	Overflows int
 }
 
@@ -171,7 +168,7 @@ type Status struct {
 func (w *Worker) Status(_ None, s *Status) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	s.Usage, s.Updates, s.Late, s.Stall = OwnUsage(), w.updates.Load(), w.lateness.Total(), w.lateness.Longest()
+	s.Usage, s.Updates = OwnUsage(), w.updates.Load()
 	for _, h := range w.hosts {
 		if err := h.status(s); err != nil {
 			return err

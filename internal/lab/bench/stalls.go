@@ -1,0 +1,118 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+)
+
+// stalls are the times at which the run's own processes could not run, on the driver's clock.
+type stalls struct {
+	workers [][]record.Span
+	others  []record.Span
+}
+
+func (s stalls) all() []record.Span {
+	return within(append(slices.Concat(s.workers...), s.others...), 0, record.Forever)
+}
+
+func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch) (stalls, error) {
+	parts := slices.Concat(r.workers, r.kept())
+	all := make([][]record.Span, len(parts))
+	err := forEach(ctx, len(parts), len(parts), func(ctx context.Context, i int) (err error) {
+		var clock remoteClock
+		if r.Listener != nil {
+			if err := clock.sample(ctx, parts[i]); err != nil {
+				return err
+			}
+		}
+		all[i], err = fleet.Call[[]record.Span](ctx, parts[i], "Stalls", fleet.None{})
+		for n, s := range all[i] {
+			all[i][n] = record.Span{From: conversion(clock.samples).local(s.From), To: conversion(clock.samples).local(s.To)}
+		}
+		return err
+	})
+	return stalls{all[:len(r.workers)], append(slices.Concat(all[len(r.workers):]...), own.Stalls()...)}, err
+}
+
+// recordStalls writes the stalls into the record. A host that lost its lease after the run's machines had kept its agent
+// away for longer than a healthy one may be gets a fault that says so, which leaves the run inconclusive.
+func (r *run) recordStalls(rec *record.Record, s stalls, leases [][]fleet.Lease) {
+	rec.Strained = withBacklogs(s.all(), rec.Timing.Slack)
+	for _, lapse := range rec.Lapses {
+		if slices.ContainsFunc(rec.Unhealthy, func(u record.Span) bool { return u.Host == lapse.Host && u.From <= lapse.From && lapse.From <= u.To }) {
+			continue
+		}
+		h := workload.HostIx(lapse.Host - 1)
+		away := r.absences(h, s.workers[r.workerOf(h)], rec.Timing.Slack)
+		before := within(away, lapse.From.Add(-rec.Timing.Lease), lapse.From)
+		if length(before) <= briefAbsence+rec.Timing.Slack {
+			continue
+		}
+		during := within(away, before[0].From, max(lapse.From, lapse.To))
+		from, to := during[0].From, during[len(during)-1].To
+		rec.Faults = append(rec.Faults, record.Fault{Kind: record.Stall, From: from, To: to, Hosts: []record.Host{lapse.Host}})
+		back := healthyAgain(max(to, lapse.From), quorumAfter(to, r.faults, r.spec.Fleet.Controllers), leases[h])
+		rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: lapse.Host, From: from, To: back})
+	}
+}
+
+// withBacklogs joins stalls that follow each other within a gap, as long as they fill a fifth of the time.
+// Such a machine lacks cores, and work then waits between its stalls too, behind the work that they held up.
+func withBacklogs(stalls []record.Span, gap time.Duration) (strained []record.Span) {
+	var filled time.Duration
+	for _, s := range stalls {
+		filled += s.To.Sub(s.From)
+		if last := len(strained) - 1; last >= 0 && s.From.Sub(strained[last].To) <= gap && 5*filled >= s.To.Sub(strained[last].From) {
+			strained[last].To = s.To
+		} else {
+			strained, filled = append(strained, s), s.To.Sub(s.From)
+		}
+	}
+	return strained
+}
+
+// absences are when a host's agent surely could not run: through its worker's stalls, but for the short ones that any
+// busy machine has, and through its kills and pauses, which a stalled driver ends late.
+func (r *run) absences(h workload.HostIx, ofWorker []record.Span, short time.Duration) []record.Span {
+	away := slices.DeleteFunc(slices.Clone(ofWorker), func(s record.Span) bool { return s.To.Sub(s.From) <= short })
+	for _, f := range r.faults {
+		if (f.Kind == workload.Kill || f.Kind == workload.Pause) && slices.Contains(f.hosts, h) {
+			away = append(away, record.Span{From: f.begun, To: f.undoing})
+		}
+	}
+	return away
+}
+
+// within is the union of some spans between two times, in order.
+func within(spans []record.Span, from, to record.Time) (union []record.Span) {
+	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b record.Span) int { return cmp.Compare(a.From, b.From) }) {
+		switch s.From, s.To = max(s.From, from), min(s.To, to); {
+		case s.From >= s.To:
+		case len(union) > 0 && s.From <= union[len(union)-1].To:
+			union[len(union)-1].To = max(union[len(union)-1].To, s.To)
+		default:
+			union = append(union, s)
+		}
+	}
+	return union
+}
+
+func length(spans []record.Span) (sum time.Duration) {
+	for _, s := range spans {
+		sum += s.To.Sub(s.From)
+	}
+	return sum
+}
+
+func (r *Report) setStalls(s stalls, rec *record.Record) {
+	for _, stall := range slices.Concat(s.workers...) {
+		r.LongestStallS = max(r.LongestStallS, round(stall.To.Sub(stall.From).Seconds()))
+	}
+	r.StalledS = round(length(within(s.all(), rec.Start, rec.End)).Seconds())
+}
