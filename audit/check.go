@@ -53,11 +53,10 @@ const (
 	oneWait, massWait = 5500 * time.Millisecond, 36 * time.Second // guarantees.md
 	healing           = 5 * time.Second                           // lab.md: a host is healthy this long after its fault, given a quorum
 	afterOutage       = 10 * time.Second                          // reference.md: no revocation gets a 429
-	// The manual gives no figure for the next four.
-	handingOver = 3 * time.Second        // for a leader that has become slow
-	electing    = 3 * time.Second        // for a majority that is up to become a quorum
-	slack       = 250 * time.Millisecond // for commits and messages, on top of any promised time
-	flight      = time.Second            // after which nothing more arrives
+	// The manual gives no figure for the next three.
+	electing = 3 * time.Second        // for a majority that is up to become a quorum
+	slack    = 250 * time.Millisecond // for commits and messages, on top of any promised time
+	flight   = time.Second            // after which nothing more arrives
 )
 
 type verdict struct {

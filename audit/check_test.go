@@ -84,8 +84,6 @@ func (r *record) powerCut(quorum instant) {
 	r.Sightings = []sighting{{0, 1, 1, "ctl0"}, {quorum - 1, quorum, 2, "ctl1"}}
 }
 
-var slowLeader = fault{Controllers: true, Leader: true, Slow: true}
-
 // revokedUnder has a revocation wait for two barriers of a fitful host, during a quarantine.
 func revokedUnder(target client.QuarantineTarget) func(*record) {
 	return func(r *record) {
@@ -250,12 +248,11 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"grant behind one dead host":             {func(r *record) { r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
 		"grant behind a fitful host":             {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 31*second }, nil},
 		"grant behind a third barrier":           {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 32*second }, []string{boundedWait}},
-		"load over a lossy link":                 {func(r *record) { r.Lossy, r.Changes[7].Confirmed = []span{{0, forever}}, 42*second }, nil},
+		"load over a lossy link":                 {func(r *record) { r.Lossy, r.Changes[7].Confirmed = []span{{0, forever}}, 42*second }, []string{prompt}},
 		"revocation over it":                     {func(r *record) { r.Lossy = []span{{0, forever}}; r.revoke(51*second, 51300*ms) }, []string{prompt}},
 		"wait with no fault on":                  {func(r *record) { r.Changes[7].Confirmed = 42 * second }, []string{prompt}},
 		"wait beside a follower's fault":         {func(r *record) { r.add(fault{Controllers: true}); r.revoke(51*second, 53*second) }, []string{prompt}},
-		"leader that has just become slow":       {func(r *record) { r.add(slowLeader); r.revoke(51*second, 52250*ms) }, nil},
-		"leader that stays slow":                 {func(r *record) { r.add(slowLeader); r.revoke(52100*ms, 52400*ms) }, []string{prompt}},
+		"slow leader that keeps its office":      {func(r *record) { r.add(fault{Controllers: true, Leader: true}); r.revoke(51*second, 51300*ms) }, []string{prompt}},
 		"revocation that a quarantine made void": {revokedUnder(client.QuarantineTarget{WholeTenant: true}), nil},
 		"revocation beside a VM's quarantine":    {revokedUnder(client.QuarantineTarget{VM: "web"}), []string{boundedWait}},
 		"grant that meets a later fault":         {grantAcrossAnOutage(72250 * ms), nil},

@@ -194,19 +194,14 @@ func (c *checker) waits() {
 		expect := func(promise, figure string, from, limit instant) {
 			c.longest("wait "+figure, confirmed-from)
 			c.expect(promise, confirmed <= limit, func() string {
-				return fmt.Sprintf("%v waited %v, and may for %v%s", ch, confirmed-from, limit-from, c.during(ch.Answered))
+				return fmt.Sprintf("%v waited %v (%s), and may for %v%s", ch, confirmed-from, figure, limit-from, c.during(ch.Answered))
 			})
 		}
-		slow := slices.IndexFunc(c.Faults, func(f *fault) bool {
-			return f.Slow && f.Leader && f.Start <= confirmed && ch.Answered <= f.Start+handingOver
-		})
 		switch {
 		case due > ch.Answered:
 			expect(boundedWait, figure, ch.Answered, due+slack)
-		case slow >= 0:
-			expect(boundedWait, "under a leader that has just become slow", ch.Answered, c.Faults[slow].Start+handingOver+slack)
-		case c.behindLoad(ch):
-			expect(boundedWait, "for a host that loads a tenant over a lossy link", ch.Answered, ch.Answered+oneWait+slack)
+		case c.behindLoad(ch): // a known issue, which gets a name and no more time
+			expect(prompt, "for a host that loads a tenant over a lossy link", ch.Answered, ch.Answered+slack)
 		case c.anyFault(func(f *fault) bool { return f.Overload && f.Start <= ch.Asked && ch.Asked <= f.End }) && c.onlyRevokes(ch):
 			// This one runs from the request, so it counts any time in a queue, and any 429.
 			expect(fairShare, "of a revocation beside a runaway", ch.Asked, ch.Asked+slack)

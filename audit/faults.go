@@ -131,7 +131,6 @@ var controllerFaults = []faultKind{
 	ofFollowers("followers-cut-in-turn", "", moveTheCut),
 	ofFollowers("follower-slow", "", func(s scene) error { return errors.Join(s.hold(0), crawl(s.followers(), long)) }),
 	ofLeader("leader-slow", func(s scene) error {
-		s.Slow = true
 		return errors.Join(crawl(s.minority, electing), s.hold(0), crawl(s.minority, long-electing))
 	}),
 	ofLeader("leader-paused", func(s scene) error { return s.frozen(s.minority, long) }),

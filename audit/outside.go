@@ -104,7 +104,7 @@ func (r *record) readFaults(path string) error {
 
 func (r *record) addTold(told toldFault) error {
 	at := func(unix float64) instant { return time.Unix(0, int64(unix*1e9)).Sub(r.Began) }
-	f := fault{Kind: told.Kind, Slow: told.Kind == "slow", Start: at(told.From), End: at(told.To)}
+	f := fault{Kind: told.Kind, Start: at(told.From), End: at(told.To)}
 	if told.Within == 0 {
 		told.Within = 1
 	}

@@ -157,7 +157,6 @@ type fault struct {
 	Overload          bool     // a tenant outside the record floods the API and its hosts
 	Controllers       bool
 	Leader            bool // it may cost the leader its office
-	Slow              bool // its controllers still answer, but late
 	Outage            bool // no host could reach a quorum
 }
 
