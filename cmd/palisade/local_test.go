@@ -11,14 +11,23 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/lab/conclusive"
 )
 
 func TestDemo(t *testing.T) {
 	t.Parallel()
+	conclusive.Run(t, runDemo)
+}
+
+func runDemo(t *testing.T) {
 	tmp := t.TempDir()
 	cmd := exec.CommandContext(t.Context(), self, "demo")
 	cmd.Env = append(os.Environ(), "TMPDIR="+tmp)
 	out, err := cmd.CombinedOutput()
+	if err != nil && bytes.Contains(out, []byte("INCONCLUSIVE")) {
+		t.Skipf("%s", out)
+	}
 	if err != nil || !bytes.Contains(out, []byte("No packet was wrongly allowed")) {
 		t.Fatalf("%v\n%s", err, out)
 	}

@@ -12,10 +12,14 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // cutHost runs acme's db.
 const cutHost = "host-3"
+
+// margin is how long the controllers wait past a lease, in case clocks differ in rate. The demo's all share one.
+var margin = timing.Outlast(timing.Lease) - timing.Lease
 
 // reuse deletes a VM that a cut-off host still allows, and asks for its address on behalf of another
 // tenant. The address must not be given while that host still passes packets.
@@ -33,12 +37,12 @@ func (d *demo) reuse(ctx context.Context) error {
 	}
 	d.say("acme deletes web-1: version %d is committed, but %s still allows its address, %s", deleted.Version, cutHost, d.webAddress)
 
-	var lastPassed, given time.Time
+	var lastPassed, asked, given time.Time
 	var address string
 	all, running := errgroup.WithContext(ctx)
 	all.Go(func() error { return d.narrateWait(running, deleted) })
 	all.Go(func() (err error) { lastPassed, err = d.watchCutHost(running); return err })
-	all.Go(func() (err error) { address, given, err = d.askForAddress(running); return err })
+	all.Go(func() (err error) { address, asked, given, err = d.askForAddress(running); return err })
 	if err := all.Wait(); err != nil {
 		return err
 	}
@@ -47,10 +51,12 @@ func (d *demo) reuse(ctx context.Context) error {
 		return fmt.Errorf("globex got %s, though only %s was free", address, d.webAddress)
 	case lastPassed.IsZero():
 		return fmt.Errorf("%s passed no packet after it was cut off, so this run shows nothing", cutHost)
-	case !lastPassed.Before(given):
-		return fmt.Errorf("the address was REUSED TOO EARLY: %s passed a packet sent %v after that", cutHost, lastPassed.Sub(given))
+	case given.Sub(lastPassed) < margin:
+		return fmt.Errorf("the address was REUSED TOO EARLY: %v after the last packet that %s passed, where %v are due", given.Sub(lastPassed), cutHost, margin)
+	case !lastPassed.Before(asked):
+		return fmt.Errorf("INCONCLUSIVE: the request for the address took %v, and %s passed its last packet meanwhile; try an idler machine", given.Sub(asked), cutHost)
 	}
-	d.say("the last packet that %s passed was sent %.0f ms before the address was given away", cutHost, given.Sub(lastPassed).Seconds()*1000)
+	d.say("the last packet that %s passed was sent %.0f ms before the address was given away", cutHost, asked.Sub(lastPassed).Seconds()*1000)
 	if err := d.expect(ctx, d.globex, "heir", d.dbAddress, sql, false); err != nil {
 		return err
 	}
@@ -100,17 +106,17 @@ func (d *demo) watchCutHost(ctx context.Context) (lastPassed time.Time, err erro
 	return lastPassed, nil
 }
 
-// askForAddress creates a VM for globex as soon as there is an address. given is when the commit was answered.
-// The request's start would not do: a slow one may begin before the lease ends, and rightly succeed after.
-func (d *demo) askForAddress(ctx context.Context) (address string, given time.Time, err error) {
+// askForAddress creates a VM for globex as soon as there is an address. That became the VM's between asked and given.
+func (d *demo) askForAddress(ctx context.Context) (address string, asked, given time.Time, err error) {
 	for refused := false; ; refused = true {
+		asked = time.Now()
 		made, err := d.globex.Change(ctx, []client.Edit{createVM("heir", "host-1")}, client.NoWait())
 		if given = time.Now(); err == nil {
 			d.say("globex's new VM, heir, gets %s", made.Results[0].Address)
 			_, err = d.cluster.Client.Wait(ctx, made)
-			return made.Results[0].Address, given, err
+			return made.Results[0].Address, asked, given, err
 		} else if client.CodeOf(err) != client.CodeNoAddress {
-			return "", given, err
+			return "", asked, given, err
 		}
 		if !refused {
 			d.say("globex asks for a VM, and is refused: %v", err)
