@@ -37,7 +37,7 @@ for to in "${address[guest]}" 192.0.2.100; do
 	inside web bash -c "until exec 3<>/dev/tcp/$to/5001; do sleep 0.1; done; while echo >&3 && read -rt 10 <&3; do sleep 0.05; done" &
 	connection[$to]=$!
 done
-await is_pinged vault
+is_pinged vault web || fail "no ping reaches the vault while a rule allows it"
 acme rule remove sealed ingress icmp from 0.0.0.0/0
 sealed_at=$(pinged inside vault)
 
@@ -48,7 +48,7 @@ unharmed() {
 	expect "pings on a revoked rule, $1" "$(pinged inside vault)" "$sealed_at"
 	expect "pings from another tenant, $1" "$(pinged inside stranger)" 0
 	expect "pings from VMs to a host, $1" "$(pinged ssh host-2)" 0
-	await states_agree # a command may be logged between two of its calls
+	states_agree
 }
 
 churned=0

@@ -34,16 +34,26 @@ all_flow() { for flow in "${allowed[@]}"; do await answered_since "$flow" "$EPOC
 gaps() { answers "$1" | sort -nk 2 | awk 'NR > 1 && $2 > seq + 1 { printf "%.2f\n", $1 - at } { at = $1; seq = $2 }'; }
 # pinged counts what has reached a VM or a machine, whether or not an answer could have gone back.
 pinged() { "$@" nstat -asz IcmpInEchos | awk 'NR == 2 { print $2 }'; }
+# is_pinged is true if one ping from the second VM reaches the first, and is counted there. There is no second try.
 is_pinged() {
 	local before
-	before=$(pinged inside "$1") && sleep 0.3 && [ "$(pinged inside "$1")" -gt "$before" ]
+	before=$(pinged inside "$1")
+	inside "$2" ping -nq -c 1 -W 10 "${address[$1]}" >/dev/null && [ "$(pinged inside "$1")" -gt "$before" ]
 }
 
 guest=guest
 times_said() { acme vm console-log $guest | grep -cF "$1"; }
 guest_says() { [ "$(times_said "$1")" -gt "${2:-0}" ]; }
 echoes() { inside web timeout 5 bash -c "exec 3<>/dev/tcp/${address[guest]}/5000; echo hello >&3; head -n 1 <&3"; }
-states_agree() { [ "$(for n in 1 2 3; do palisade --endpoint 192.0.2.$n:7443 api GET /v1/digest | jq -c .; done | uniq -c | awk '{ print $1 }')" = 3 ]; }
+# one_version notes the controllers' digests. It fails if a command was logged between two of its calls.
+one_version() {
+	for n in 1 2 3; do palisade --endpoint 192.0.2.$n:7443 api GET /v1/digest | jq -c .; done >"$work/digests"
+	[ "$(jq .version "$work/digests" | uniq -c | awk '{ print $1 }')" = 3 ]
+}
+states_agree() {
+	await one_version
+	expect "distinct states of the controllers" "$(uniq "$work/digests" | wc -l)" 1
+}
 
 # stored prints each field of all that the API lists, but for those that say how a host is at this instant.
 # Of the audit trail's summaries it keeps the verb, since they now say more. Of a VM's etag it keeps the version.

@@ -74,7 +74,7 @@ ping -nq -i 0.01 "${address[vault]}" >/dev/null &
 stream early "${address[late]}"
 inside web bash -c "exec 3<>/dev/tcp/${address[guest]}/5001; while echo >&3 && read -r <&3; do sleep 0.05; done" 2>connection &
 connection=$!
-await is_pinged vault
+is_pinged vault web || fail "no ping reaches the vault while a rule allows it"
 acme rule remove sealed ingress icmp from 0.0.0.0/0
 sealed_at=$(pinged inside vault)
 nothing_denied_arrived() {
@@ -101,7 +101,7 @@ revocation=$!
 sleep 12 # over two leases
 palisade status || true
 waits_for "host-1, host-2, host-3, host-4, host-5, and 3 more" || fail "the status does not name the hosts of 0.2.3"
-await is_pinged late # host-6 still passes what it has not heard is revoked
+is_pinged late early || fail "host-6 should still pass what it has not heard is revoked"
 [ ! -e confirmed ] || fail "a revocation was confirmed while its host still passed the traffic"
 all_flow
 for flow in "${allowed[@]}"; do expect "gaps in $flow before any agent has restarted" "$(gaps "$flow")" ""; done
@@ -134,7 +134,7 @@ expect "the guest's QEMU" "$(pgrep qemu-system)" "$qemu"
 for n in 1 2 3 4 5 6 8; do
 	expect "what 0.2.3 has left on host-$n" "$(ssh host-$n 'nft list tables; ip rule; ip route show table all; ip link' | grep -E 'palisade$|770[12]|pvm' || true)" ""
 done
-await states_agree # a command may be logged between two of its calls
+states_agree
 
 expect "VMs' states" "$(palisade --config child.json vm list -o json | jq -r '.[].state' | uniq)" running
 if palisade --config parent.json vm list; then fail "a token that 0.2.3 revoked works again"; fi
