@@ -21,6 +21,7 @@ test-race:
 # The bench allows a bystander's change 250 ms, which other tests' work can use up.
 test-alone:
 	go test $(BENCH)
+	go test -run '^TestLargest' ./internal/controller/api
 	go test $(SIMULATIONS)
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.

@@ -1,8 +1,6 @@
 package api_test
 
 import (
-	"encoding/json"
-	"fmt"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -53,25 +51,6 @@ func TestAReplayIsAboutTheTenantThatHadTheName(t *testing.T) {
 	if refusal(t, err, client.CodeAlreadyApplied); again.Tenant != first.ID {
 		t.Errorf("got %+v, and the deleted tenant was %s", again, first.ID)
 	}
-}
-
-func TestAnEditOfRulesAndNameCountsOnce(t *testing.T) {
-	c, acme := withWeb(t)
-	edits := make([]client.Edit, state.MaxEdits)
-	for i := range edits {
-		edits[i].UpdateGroup = &client.UpdateGroup{Group: "web", GroupPatch: client.GroupPatch{Rules: &[]client.Rule{}, Description: new(fmt.Sprint(i))}}
-	}
-	largeChange(t, c, acme, edits)
-}
-
-// largeChange goes round the client, which gives an attempt less time than the race detector may need for thousands of edits.
-func largeChange(t *testing.T, c *apitest.Cluster, by *apitest.Tenant, edits []client.Edit) (change client.Change) {
-	t.Helper()
-	got := send(t, c, by.Token.Secret, "POST /v1/tenants/self/changes", string(must(json.Marshal(map[string]any{"edits": edits}))))
-	if got.err.Code != "" || json.Unmarshal([]byte(got.body), &change) != nil || change.Stage != client.Enforced {
-		t.Fatalf("got %.300s", got.body)
-	}
-	return change
 }
 
 func TestAMembershipHeedsTheGroupsETagOrTheVMs(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
@@ -110,27 +109,4 @@ func fullPolicy(description string) string {
 		}
 	}
 	return file.String()
-}
-
-func TestWhatExportPrintsApplyTakes(t *testing.T) {
-	t.Parallel()
-	c, ctx := apitest.Start(t), t.Context()
-	// This is no test of speed, and under the race detector one apply may take a minute.
-	patient := must(client.New(client.Config{Endpoints: c.Access.Endpoints, HTTPClient: c.HTTP.Client(), AttemptTimeout: time.Hour, RetryFor: time.Hour}))
-	tenant := func(name string) *client.TenantClient {
-		return patient.WithToken(c.NewTenant(name).Token.Secret).Tenant(client.Self)
-	}
-	from, to := tenant("from"), tenant("to")
-	must(from.Apply(ctx, fullPolicy(strings.Repeat("<d", 40))))
-	file := must(from.Export(ctx))
-	if len(file.File) < 4<<20 || must(from.Export(ctx)).File != file.File {
-		t.Fatalf("two exports of %d bytes differ", len(file.File))
-	}
-	if must(from.Apply(ctx, file.File)); must(from.Export(ctx)).ETag != file.ETag {
-		t.Error("applying the export changed the tenant")
-	}
-	if must(to.Apply(ctx, file.File)); must(to.Export(ctx)).File != file.File {
-		t.Error("another tenant exports the same policy differently")
-	}
-	refusal(t, errOf(to.Apply(ctx, file.File+"  one-more:\n")), client.CodeQuota, "10001 groups")
 }

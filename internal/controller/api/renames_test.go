@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 func TestAListHasEachItemOnceWhateverIsRenamed(t *testing.T) {
@@ -51,23 +50,4 @@ func TestAListHasEachItemOnceWhateverIsRenamed(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAListThatTooManyRenamesOvertookIsRefused(t *testing.T) {
-	c, acme := withWeb(t)
-	ctx := t.Context()
-	edits := make([]client.Edit, state.MaxEdits)
-	for i := range edits {
-		edits[i].CreateGroup = &client.GroupSpec{Name: fmt.Sprint("g", i)}
-	}
-	groups := largeChange(t, c, acme, edits).Results
-	var first client.Page[client.Group]
-	must(0, acme.Client.Do(ctx, http.MethodGet, "/v1/tenants/self/groups", nil, &first))
-	for round := range 3 {
-		for i, g := range groups {
-			edits[i] = client.Edit{UpdateGroup: &client.UpdateGroup{Group: g.Group, GroupPatch: client.GroupPatch{Name: new(fmt.Sprint("g", i, "-", round))}}}
-		}
-		largeChange(t, c, acme, edits)
-	}
-	refusal(t, acme.Client.Do(ctx, http.MethodGet, "/v1/tenants/self/groups?cursor="+first.Next, nil, nil), client.CodeConflict, "start again")
 }
