@@ -118,13 +118,18 @@ func (m *machine) observe(d userspace.Drop) {
 
 // starting reports whether the host has yet to start a VM that it was given. Once it has, it has no excuse for a drop.
 func (m *machine) starting(target record.VM) bool {
-	return m.w.placed(target, m) && m.w.truth.FindVM(id.VM(target)).Reported == 0
+	return m.w.placed(target, m) && m.w.truth.FindVM(id.VM(target)).Reported == 0 &&
+		!slices.ContainsFunc(m.guests, func(g *guest) bool { return record.VM(g.ID) == target && m.wanted(g) })
 }
 
 // loading reports whether that is for want of the VM's tenant.
 func (m *machine) loading(target record.VM) bool {
-	v := m.w.truth.FindVM(id.VM(target))
-	return m.starting(target) && !m.holds(v.Tenant) && !slices.ContainsFunc(m.guests, func(g *guest) bool { return g.ID == v.ID && g.Boot == v.Boot })
+	return m.starting(target) && !m.holds(m.w.truth.FindVM(id.VM(target)).Tenant)
+}
+
+// wanted reports whether the log has this very boot of a VM on the host.
+func (m *machine) wanted(g *guest) bool {
+	return m.w.placed(record.VM(g.ID), m) && m.w.truth.FindVM(g.ID).Boot == g.Boot
 }
 
 func (m *machine) holds(t id.Tenant) bool {
@@ -308,6 +313,9 @@ func (p *process) Assign(a vm.Assignment) {
 	specs := a.Specs
 	p.guests = slices.DeleteFunc(p.guests, func(g *guest) bool {
 		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return g.ID == s.ID && g.Boot == s.Boot })
+		if gone && p.wanted(g) {
+			p.w.fail(StaysRunning, "%s stops VM %d, which it should run", p.name, g.ID)
+		}
 		if gone {
 			p.unplug(g)
 		}

@@ -172,6 +172,11 @@ func TestAPartitionedHostStaysCurrentThroughTheWitnesses(t *testing.T) {
 
 // A VM that is placed there before that is known must move on, unless the host has fetched it and runs it by then.
 func TestAPartitionedHostTakesNoNewVM(t *testing.T) {
+	t.Run("it fetches the one placed before the cut was known", func(t *testing.T) { placeAcrossACut(t, 0) })
+	t.Run("it is too slow to", func(t *testing.T) { placeAcrossACut(t, 3*time.Second) })
+}
+
+func placeAcrossACut(t *testing.T, pullTime time.Duration) {
 	scriptOn(t, func(w *world) { roomy(w); w.tenantCount = 1 }, func(w *world) {
 		h, tenant := w.ordinary(), w.tenants[0]
 		for _, vm := range w.vmsOf(tenant.id) {
@@ -188,6 +193,7 @@ func TestAPartitionedHostTakesNoNewVM(t *testing.T) {
 		cordon(true)
 		w.pass(time.Second)
 		w.cutOff(record.Partition, 20*time.Second, w.controllerNodes(nil), h)
+		h.pullTime = pullTime
 		create := func() *state.VM {
 			before := len(w.vmsOf(tenant.id))
 			w.createVM(tenant)
@@ -201,9 +207,17 @@ func TestAPartitionedHostTakesNoNewVM(t *testing.T) {
 		w.await(3*time.Second, "the VM to move or run", func() bool {
 			v := w.truth.FindVM(vm.ID)
 			status, _ := w.truth.Status(v)
-			return v.Host != h.id || status == state.StatusRunning
+			return v.Host != h.id || pullTime == 0 && status == state.StatusRunning
 		})
+		h.pullTime = 0
 		w.expectConfirmed(time.Second)
+		w.await(3*time.Second, "the cut to be known", func() bool { known, _ := w.truth.Host(h.id); return known.CutOff })
+		cordon(true)
+		w.createVM(tenant)
+		if w.pass(time.Second); len(w.vmsOf(tenant.id)) != 1 {
+			w.fail(Progress, "a VM was placed, though only %s was not cordoned", h.name)
+		}
+		cordon(false)
 		w.expectNoFence()
 		w.await(25*time.Second, "the host to take VMs again", func() bool {
 			known, _ := w.truth.Host(h.id)

@@ -30,6 +30,7 @@ const (
 	StaleLease      check.Promise = "No lease without what was confirmed"
 	FloorInForce    check.Promise = "The floor is the version in force"
 	RunningIsLoaded check.Promise = "No VM is reported before its tenant is loaded"
+	StaysRunning    check.Promise = "No VM is stopped unasked"
 	Progress        check.Promise = "Progress once healed"
 	Reconnected     check.Promise = "Served soon after an outage"
 	Spread          check.Promise = "A change passes a silent controller"
