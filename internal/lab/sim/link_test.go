@@ -340,8 +340,9 @@ func TestALostDatagramIsChasedSoonThoughMostHostsAreSlow(t *testing.T) {
 func TestABackOffEndsOnceAnyReplicaHasHeardTheHost(t *testing.T) {
 	scriptOn(t, ideal, func(w *world) {
 		h := w.ordinary()
-		for range 5 {
-			w.cutFor(350*time.Millisecond, h)
+		// The longer cut outlasts the early chases.
+		for _, cut := range slices.Repeat([]time.Duration{350 * time.Millisecond, 720 * time.Millisecond}, 5) {
+			w.cutFor(cut, h)
 			w.expectConfirmed(time.Second)
 			w.expectConfirmed(50 * time.Millisecond)
 			w.pass(time.Second)
