@@ -69,7 +69,9 @@ type connection struct {
 	*client.TenantClient
 	cluster *client.Client
 	// tenant tells the tenant from any other. Its id would not: every cluster issues the same ones.
-	tenant              string
+	tenant string
+	// role is the token's. Operators have idempotency keys of their own.
+	role                client.Role
 	groupNames, vmNames newNames
 	marks               marks
 }
@@ -93,9 +95,13 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	token, err := c.WhoAmI(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c = c.WithRetryFor(retryFor)
 	identity := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
-	return &connection{TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity}, nil
+	return &connection{TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, role: token.Role}, nil
 }
 
 func (palisade) DataSources(context.Context) []func() datasource.DataSource { return nil }

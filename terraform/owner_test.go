@@ -153,6 +153,22 @@ func TestAChangeThatArrivesAfterALaterApplyDoesNothing(t *testing.T) {
 	}
 }
 
+func TestOnlyATokenOfTheSameRoleSettlesAnUnansweredChange(t *testing.T) {
+	w := withGroups(t)
+	w.apply(rulesOf("r", "a"))
+	deliver := w.interruptHeld(rulesOf("r", "a", openRule))
+	w.write(rulesOf("r", "a"))
+	check(cluster.Save(filepath.Join(w.dir, "operator.json")))
+	asOperator := w.command("apply")
+	asOperator.Env = append(asOperator.Env, "PALISADE_CONFIG=operator.json", "PALISADE_TENANT="+string(must(w.Get(t.Context())).ID))
+	if out, err := asOperator.CombinedOutput(); err == nil || !strings.Contains(strings.Join(strings.Fields(string(out)), " "), "of the role tenant") {
+		t.Fatalf("the operator's apply gave %v:\n%s", err, out)
+	}
+	w.tofu("apply")
+	deliver()
+	w.tofu("plan", "-detailed-exitcode")
+}
+
 func TestRulesAreStillOwnedWhenARestoreBringsBackAnEarlierMark(t *testing.T) {
 	w := withGroups(t)
 	w.apply(rulesOf("r", "a", openRule))
