@@ -80,6 +80,8 @@ func (s *Server) checkHistoryCopied(ctx context.Context, member consensus.NodeID
 		return nil
 	case errors.Is(err, history.ErrScrubbing):
 		return fail(client.CodeUnavailable, "", "this controller is reading all its history, to be sure that it needs none from %s: try again in a minute", other.Name)
+	case errors.Is(err, history.ErrUnwritten):
+		return fail(client.CodeUnavailable, "", "this controller cannot write its history, and so may need that of %s: check the disk of its history folder", other.Name)
 	default:
 		return fail(client.CodeUnavailable, "", "controller %s may have history that this one lacks, and did not say (%v): mend that, or stop it to do without", other.Name, err)
 	}

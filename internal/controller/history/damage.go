@@ -67,29 +67,28 @@ func (s *Store) rewrite(sources []span, want *span) (span, error) {
 	return s.rewriteFrom(bufio.NewReader(io.MultiReader(frames...)), sources, want)
 }
 
-// rewriteInPlace is rewrite for a disk with no room for a copy. The sources' files go first, so a crash leaves a gap.
-func (s *Store) rewriteInPlace(sources []span, want *span) (span, error) {
+// rewriteInPlace is rewrite for a disk with no room for a copy. It writes over the source, since
+// whatever filled the disk would take any block that it freed. A crash meanwhile leaves a gap.
+func (s *Store) rewriteInPlace(source span, want *span) (span, error) {
+	file, err := s.openChecked(&source)
+	if err != nil {
+		return span{}, err
+	}
+	defer file.Close()
 	var frames bytes.Buffer
-	for _, source := range sources {
-		file, err := s.openChecked(&source)
-		if err != nil {
-			return span{}, err
-		}
-		_, err = frames.ReadFrom(source.frames(file))
-		if _ = file.Close(); err != nil {
-			return span{}, err
-		}
+	if _, err := frames.ReadFrom(source.frames(file)); err != nil {
+		return span{}, err
 	}
-	for _, source := range sources {
-		if err := os.Remove(source.path(s.dir)); err != nil {
-			return span{}, err
-		}
+	if err := os.Rename(file.Name(), filepath.Join(s.dir, rewrittenName)); err != nil {
+		return span{}, err
 	}
-	return s.rewriteFrom(&frames, sources, want)
+	return s.rewriteFrom(&frames, []span{source}, want)
 }
 
+const rewrittenName = "rewritten.part"
+
 func (s *Store) rewriteFrom(frames io.Reader, sources []span, want *span) (span, error) {
-	made, err := s.copySegment("rewritten.part", frames, want)
+	made, err := s.copySegment(rewrittenName, frames, want)
 	if err != nil {
 		return span{}, err
 	}

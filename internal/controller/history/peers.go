@@ -180,11 +180,20 @@ func (s *Store) fillGaps(ctx context.Context, fetch Fetch, since state.Time) err
 	}
 }
 
+// ErrUnwritten says that a replica cannot tell what it lacks.
+var ErrUnwritten = errors.New("it cannot write its own history")
+
 // Lacks reports whether another replica has any history that this one has yet to copy. It first reads all of its own, to find any damage.
 func (s *Store) Lacks(ctx context.Context, fetch Fetch, now time.Time) (lacks bool, _ error) {
 	if err := s.awaitScrub(ctx); err != nil {
 		return false, err
 	}
+	// What it has given up is a gap only once something later is written.
+	v, err := s.View(ctx, s.queue.newest())
+	if err != nil {
+		return false, ErrUnwritten
+	}
+	v.Close()
 	since := state.TimeOf(now.Add(-s.keep.Period))
 	for _, gap := range s.wanted() {
 		body, err := fetch(ctx, gap.After, gap.Through, since)
@@ -196,7 +205,7 @@ func (s *Store) Lacks(ctx context.Context, fetch Fetch, now time.Time) (lacks bo
 			return err == nil, err
 		}
 	}
-	err := s.eachFuller(ctx, fetch, since, func(_, _ *span, _ io.Reader) (bool, error) { lacks = true; return false, nil })
+	err = s.eachFuller(ctx, fetch, since, func(_, _ *span, _ io.Reader) (bool, error) { lacks = true; return false, nil })
 	return lacks, err
 }
 

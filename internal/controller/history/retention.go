@@ -136,29 +136,34 @@ func crowded(sealed []span) (at int, losers []id.Tenant) {
 // thin replaces the last of some segments with one that lacks the losers. It joins that to a small
 // thinned one before it, so that the files do not grow in number.
 func (s *Store) thin(sealed []span, losers []id.Tenant) error {
-	sources := sealed[len(sealed)-1:]
-	want := sources[0]
-	var lacks []lack
+	last := sealed[len(sealed)-1]
+	alone := last
+	alone.lacks = nil
 	for _, t := range losers {
-		lacks = append(lacks, lack{t, want.Through, want.Latest})
+		alone.lacks = append(alone.lacks, lack{t, last.Through, last.Latest})
 	}
-	lacks = append(lacks, want.lacks...)
+	alone.lacks = furthest(alone.lacks, last.lacks)
+	sources, want := []span{last}, alone
 	if n := len(sealed); n > 1 {
 		if before := sealed[n-2]; before.Through == want.After && before.Old == want.Old && len(before.lacks) > 0 && before.size() < s.fullSegment()/4 {
-			sources, lacks = sealed[n-2:], append(lacks, before.lacks...)
+			sources, want.lacks = sealed[n-2:], furthest(want.lacks, before.lacks)
 			want.After, want.Frames = before.After, before.Frames+want.Frames
 			want.Earliest, want.Latest = min(cmp.Or(before.Earliest, want.Earliest), want.Earliest), max(before.Latest, want.Latest)
 		}
 	}
-	// Of a tenant's lacks, the first goes furthest.
-	slices.SortStableFunc(lacks, func(a, b lack) int { return cmp.Compare(a.Tenant, b.Tenant) })
-	want.lacks = slices.CompactFunc(lacks, func(a, b lack) bool { return a.Tenant == b.Tenant })
 	_, err := s.rewrite(sources, &want)
 	if diskFull(err) {
-		_, err = s.rewriteInPlace(sources, &want)
+		_, err = s.rewriteInPlace(last, &alone)
 	}
 	s.thinnings.Add(1)
 	return err
+}
+
+// furthest has one lack for each tenant, in their order.
+func furthest(newer, older []lack) []lack {
+	lacks := slices.Concat(newer, older)
+	slices.SortStableFunc(lacks, func(a, b lack) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	return slices.CompactFunc(lacks, func(a, b lack) bool { return a.Tenant == b.Tenant })
 }
 
 func (s *Store) removeOldest() {

@@ -43,10 +43,16 @@ func openWriter(path string, after id.Version) (*writer, error) {
 	return w, nil
 }
 
-// readWriter indexes what a file holds up to its last mark.
-func readWriter(file *os.File, after id.Version) (*writer, error) {
+// newWriter writes a file from its start.
+func newWriter(file *os.File, after id.Version) *writer {
 	w := &writer{file: file, newest: map[uint32]int32{}, weights: map[id.Tenant]int64{}}
 	w.head = head{After: after, Through: after, Format: format}
+	return w
+}
+
+// readWriter indexes what a file holds up to its last mark.
+func readWriter(file *os.File, after id.Version) (*writer, error) {
+	w := newWriter(file, after)
 	data, err := io.ReadAll(file)
 	if err != nil {
 		return nil, err

@@ -136,12 +136,16 @@ func (s *Store) Import(from io.Reader, gap Gap) (filled bool, _ error) {
 // copySegment reads want.Frames bytes of frames, and seals those that belong in want.
 func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, error) {
 	path := filepath.Join(s.dir, temporary)
-	w, err := s.create(path, want.After)
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return span{}, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600) // sealing cuts off what it held
 	if err != nil {
 		return span{}, err
 	}
 	defer os.Remove(path)
-	defer w.file.Close()
+	defer file.Close()
+	w := newWriter(file, want.After)
 	w.Through, w.Old, w.lacks = want.Through, want.Old, want.lacks
 	var records []state.Record
 	var frame bytes.Buffer
