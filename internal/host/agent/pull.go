@@ -51,8 +51,8 @@ func (c *Core) mustPull(i int) bool {
 		return false
 	case i == updateLane:
 		load := &c.pulls[loadLane]
-		// VMs come with a load, but do not wait to start or stop behind a long one.
-		return c.epoch != 0 && (c.pulls[i].wanted || c.lacksVMs() && load.heard.Sub(load.began) >= timing.Renew)
+		// VMs come with a load, but do not wait to start or stop behind one that is long, or fails: only this lane is sure to fetch.
+		return c.epoch != 0 && (c.pulls[i].wanted || c.lacksVMs() && (load.heard.Sub(load.began) >= timing.Renew || load.failures > 0))
 	}
 	return c.epoch == 0 || c.profile == nil || len(c.loading) > 0 || c.lacksVMs() || !c.witness.Informed()
 }

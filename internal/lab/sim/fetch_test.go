@@ -53,3 +53,15 @@ func TestAHostWhosePullsHangFollowsItsVMs(t *testing.T) {
 		end()
 	})
 }
+
+func TestAHostWhosePullsAreRefusedFollowsItsVMs(t *testing.T) {
+	scriptOn(t, roomy, func(w *world) {
+		h := w.ordinary()
+		w.await(timing.Lease, "its VMs to run", func() bool { return len(h.guests) > 0 })
+		end := w.begin("scripted", true, h)
+		h.refusesStreams = true
+		w.expectDeleted(h, 3*timing.Renew)
+		h.refusesStreams = false
+		end()
+	})
+}

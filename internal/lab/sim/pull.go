@@ -35,7 +35,7 @@ func (p *process) Pull(request *agent.Pull) {
 	}
 	p.pulling = cmp.Or(p.pulling, p.now)
 	c := p.w.controllerAt(request.From)
-	if c == nil {
+	if c == nil || p.refusesStreams {
 		p.after(0, func() { p.handle(func(now time.Time) { p.core.Pulled(now, request, nil, errRefused) }) })
 		return
 	}

@@ -114,6 +114,8 @@ type node struct {
 	noFragments bool
 	// noStreams leaves its connections open, and loses their answers.
 	noStreams bool
+	// refusesStreams fails its connections at once.
+	refusesStreams bool
 }
 
 func (n *node) clock() time.Time {
