@@ -27,9 +27,9 @@ Bug 75. It was a known gap, and a model tester that checked a record of requests
 
 **Tests.** `TestLargeChangesGoOneAtATimeAndAQuietTenantsFirst`, `TestNoFaultHoldsUpTheLine`, `TestOnlyLargeChangesWaitForATurn`, `TestARevocationGoesAheadOfANeighboursLargeChange`, `TestAStagedEditIsUsedOnlyAsItsTenantsNext`.
 
-**Cost.** Large changes have at most half of the log's time, pay a round trip to the leader, and get 429 after 3 s in line. Controllers have a new message, once all run this release. An update has a new last field, which an agent of 0.3.0 ignores.
+**Cost.** Large changes have at most half of the log's time, pay a round trip to the leader, and get 429 after 3 s behind their own tenant's. Controllers have a new message, once all run this release. An update has a new last field, which an agent of 0.3.0 ignores.
 
-**What is left.** A command cannot be interrupted, so a revocation may wait for one large change in the log: 76 ms at the median on those three cores. Its confirmation still waits for the host's pull.
+**What is left.** The line at first [held up large revocations](bug-large-revocation-waited-in-line.md). A command cannot be interrupted, so a revocation may wait for one large change in the log: 76 ms at the median on those three cores. Its confirmation still waits for the host's pull.
 What goes ahead is 3.5 KB of at most 48 tenants, and none from before a change that the replicas have forgotten. For a tenant on over 100 hosts it goes with the next chase, up to 400 ms later.
 A quarantine of 24,000 VMs was not timed again. Its 1.4 s were [4,000 hosts sharing 32 cores](quarantine.md#figures), at 3 ms each.
 

@@ -126,8 +126,8 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 }
 
 // LargeTurn waits until no other large change is in the log.
-func (c *controller) LargeTurn(ctx context.Context, change spacing.Change) func() {
-	return c.large.Take(ctx, change)
+func (c *controller) LargeTurn(ctx context.Context, change spacing.Change, patience time.Duration) func() {
+	return c.large.Take(ctx, change, patience)
 }
 
 // keeperOfTurns is the leader, once the log is open and it cannot be of release 0.3.0.

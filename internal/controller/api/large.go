@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 
 	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -21,14 +22,25 @@ func (s *Server) largeTurn(ctx context.Context, cmd *state.Command) (end func(),
 	if cmd.Change == nil || cmd.Change.Extent(c.rules, c.rulesPerGroup) < largeChange {
 		return func() {}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, largePatience)
-	defer cancel()
-	change := spacing.Change{Tenant: c.account(), Urgent: cmd.Change.OnlyRevokes()}
-	switch end := s.backend.LargeTurn(ctx, change); {
+	change, patience := spacing.Change{Tenant: c.account(), Urgent: s.onlyRevokes(cmd.Change)}, largePatience
+	if change.Urgent {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, largePatience)
+		defer cancel()
+	} else if c.inDoubt() {
+		patience = math.MaxInt64
+	}
+	switch end := s.backend.LargeTurn(ctx, change, patience); {
 	case end != nil:
 		return end, nil
 	case change.Urgent:
 		return func() {}, nil
 	}
 	return nil, overloaded()
+}
+
+// onlyRevokes goes by this replica's state, however old, since only time rests on it.
+func (s *Server) onlyRevokes(change *state.Change) (only bool) {
+	s.backend.Peek(func(st *state.State) { only = st.OnlyRevokes(change) })
+	return only
 }

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
@@ -21,7 +22,7 @@ type noLargeTurns struct {
 	asked *int
 }
 
-func (b noLargeTurns) LargeTurn(context.Context, spacing.Change) func() {
+func (b noLargeTurns) LargeTurn(context.Context, spacing.Change, time.Duration) func() {
 	*b.asked++
 	return nil
 }
@@ -48,6 +49,8 @@ func TestOnlyLargeChangesWaitForATurn(t *testing.T) {
 	}{
 		{"a new policy", http.MethodPut, "policy", apply(file(443)), 1, http.StatusTooManyRequests},
 		{"one line of it", http.MethodPut, "policy", apply(strings.Replace(file(80), "tcp/80", "tcp/81", 1)), 0, http.StatusOK},
+		{"a rule fewer in each group", http.MethodPut, "policy", apply(strings.ReplaceAll(file(80), "      - egress tcp/80 to 192.0.2.0/32\n", "")), 1, http.StatusOK},
+		{"those rules again", http.MethodPut, "policy", apply(file(80)), 1, http.StatusTooManyRequests},
 		{"a quarantine", http.MethodPost, "changes", `{"edits": [{"quarantine": {"whole_tenant": true}}]}`, 1, http.StatusOK},
 		{"its end", http.MethodPost, "changes", `{"edits": [{"lift_quarantine": {"whole_tenant": true}}]}`, 1, http.StatusTooManyRequests},
 		{"an empty policy", http.MethodPut, "policy", apply("groups: {}"), 1, http.StatusOK},

@@ -38,7 +38,7 @@ type Backend interface {
 	// After an error the command may still commit.
 	Submit(context.Context, *state.Command) (state.Result, error)
 	// LargeTurn is spacing.Turns.Take.
-	LargeTurn(context.Context, spacing.Change) (end func())
+	LargeTurn(context.Context, spacing.Change, time.Duration) (end func())
 	// Time is the time of day that the controllers agree on. It may be called under the lock.
 	Time() time.Time
 	// Read shows a state that holds everything committed before the call.

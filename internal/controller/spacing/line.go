@@ -5,14 +5,19 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// line is the leader's. The next turn goes to the tenant whose last was longest ago, so a quiet one waits only for the turn in hand.
+// urgentInARow is how many urgent changes may pass the others, which any tenant could otherwise shut out.
+const urgentInARow = 2
+
+// line is the leader's. Urgent changes go first. Within a kind, the next turn goes to the tenant whose
+// last of that kind was longest ago, so a quiet one waits only for the turn in hand.
 type line struct {
 	places []place // in the order of arrival
 	turns  uint64
-	last   map[id.Tenant]uint64
+	last   map[Change]uint64
+	// passed counts the urgent turns since the last other.
+	passed int
 }
 
 type place struct {
@@ -33,11 +38,14 @@ func (l *line) hear(now time.Time, from consensus.NodeID, m message) (answers []
 	}
 	l.places = slices.DeleteFunc(l.places, func(p place) bool { return p.Stage == done || now.Sub(p.heardAt) >= silence })
 	if len(l.places) == 0 || l.last == nil {
-		l.last = map[id.Tenant]uint64{}
+		l.last, l.passed = map[Change]uint64{}, 0
 	}
 	if next := l.next(); next != nil {
 		l.turns++
-		next.Stage, l.last[next.Change.Tenant] = holding, l.turns
+		next.Stage, l.last[next.Change] = holding, l.turns
+		if l.passed++; !next.Change.Urgent {
+			l.passed = 0
+		}
 		answers = append(answers, *next)
 	}
 	return answers
@@ -49,10 +57,16 @@ func (l *line) next() (best *place) {
 		switch p := &l.places[i]; {
 		case p.Stage == holding:
 			return nil
-		case best == nil, l.last[p.Change.Tenant] < l.last[best.Change.Tenant],
-			p.Change.Tenant == best.Change.Tenant && p.Change.Urgent && !best.Change.Urgent:
+		case best == nil || l.before(p.Change, best.Change):
 			best = p
 		}
 	}
 	return best
+}
+
+func (l *line) before(a, b Change) bool {
+	if a.Urgent != b.Urgent {
+		return a.Urgent == (l.passed < urgentInARow)
+	}
+	return l.last[a] < l.last[b]
 }

@@ -30,7 +30,7 @@ const (
 // Change is what the order of turns depends on.
 type Change struct {
 	Tenant id.Tenant `cbor:"1,keyasint"`
-	// Urgent goes before its tenant's others.
+	// Urgent only takes access away.
 	Urgent bool `cbor:"2,keyasint,omitempty"`
 }
 
@@ -72,9 +72,12 @@ func New(leader func() consensus.NodeID, send func(to consensus.NodeID, payload 
 	return &Turns{leader: leader, send: send, claims: map[Change]*claim{}}
 }
 
-// Take waits for a turn, and returns what to call once the change has been applied, or nil if ctx ends first.
-func (t *Turns) Take(ctx context.Context, change Change) (end func()) {
-	c := t.claim(ctx, change)
+// Take waits for a turn, and returns what to call once the change has been applied. It returns nil if ctx ends first,
+// or if its own tenant's changes hold it up for longer than patience. Other tenants' never cost it its turn.
+func (t *Turns) Take(ctx context.Context, change Change, patience time.Duration) (end func()) {
+	behindOwn, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	c := t.claim(behindOwn, change)
 	if c == nil {
 		return nil
 	}

@@ -2,6 +2,7 @@ package spacing
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -48,7 +49,7 @@ func TestLargeChangesGoOneAtATimeAndAQuietTenantsFirst(t *testing.T) {
 			mu.Lock()
 			before = -turns[0]
 			mu.Unlock()
-			end := c.nodes[node].Take(flood, ch)
+			end := c.nodes[node].Take(flood, ch, time.Hour)
 			if end == nil {
 				return 0
 			}
@@ -78,7 +79,7 @@ func TestLargeChangesGoOneAtATimeAndAQuietTenantsFirst(t *testing.T) {
 				t.Errorf("a quiet tenant waited for %d turns", before)
 			}
 		}
-		if before := change(1, Change{Tenant: 6, Urgent: true}); before > 7 {
+		if before := change(1, Change{Tenant: 6, Urgent: true}); before > 1 {
 			t.Errorf("a flooding tenant's quarantine waited for %d turns", before)
 		}
 		all.Wait()
@@ -101,13 +102,57 @@ func TestNoFaultHoldsUpTheLine(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster()
-			c.nodes[2].Take(t.Context(), Change{Tenant: 1})
+			c.nodes[2].Take(t.Context(), Change{Tenant: 1}, time.Hour)
 			try.fault(c)
 			began := time.Now()
-			if c.nodes[3].Take(t.Context(), Change{Tenant: 2})(); time.Since(began) > try.limit {
+			if c.nodes[3].Take(t.Context(), Change{Tenant: 2}, time.Hour)(); time.Since(began) > try.limit {
 				t.Errorf("%s: the next waited %v", name, time.Since(began))
 			}
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+func TestUrgentChangesGoFirstButShutNoOthersOut(t *testing.T) {
+	var l line
+	now, claims := time.Now(), uint64(0)
+	join := func(c Change) {
+		claims++
+		l.hear(now, 1, message{Claim: claims, Change: c})
+	}
+	for _, c := range []Change{{1, false}, {2, false}, {3, false}, {1, true}, {4, true}, {5, true}, {6, true}} {
+		join(c)
+	}
+	var order []Change
+	for len(l.places) > 0 {
+		p := l.places[slices.IndexFunc(l.places, func(p place) bool { return p.Stage == holding })]
+		order = append(order, p.Change)
+		l.hear(now, 1, message{Claim: p.Claim, Stage: done})
+	}
+	if want := []Change{{1, false}, {1, true}, {4, true}, {2, false}, {5, true}, {6, true}, {3, false}}; !slices.Equal(order, want) {
+		t.Errorf("the order was %v", order)
+	}
+}
+
+func TestOnlyItsOwnTenantCostsAChangeItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster()
+		var all sync.WaitGroup
+		var refused [2]atomic.Int64
+		for i := range 100 {
+			all.Go(func() { // half are one tenant's
+				end := c.nodes[2].Take(t.Context(), Change{Tenant: id.Tenant(1 + i%2*i)}, time.Second)
+				if end == nil {
+					refused[i%2].Add(1)
+					return
+				}
+				time.Sleep(apply)
+				end()
+			})
+		}
+		all.Wait()
+		if time.Sleep(time.Minute); refused[0].Load() < 40 || refused[1].Load() > 0 {
+			t.Errorf("%d of one tenant's 50 changes lost their turns, and %d of 50 tenants' only ones", refused[0].Load(), refused[1].Load())
+		}
+	})
 }

@@ -260,7 +260,7 @@ func (b *Backend) Time() time.Time { return time.Now() }
 func (b *Backend) Lag() time.Duration { return 0 }
 
 // LargeTurn is always free.
-func (b *Backend) LargeTurn(context.Context, spacing.Change) func() { return func() {} }
+func (b *Backend) LargeTurn(context.Context, spacing.Change, time.Duration) func() { return func() {} }
 
 // CallHost answers with the console.
 func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {
