@@ -35,7 +35,7 @@ The new measure of lag first made `fanout-storm` worse: it saw the relays' wait 
 
 What is left: hosts that are under a tenth of the fleet, and have too little CPU for the rate that the rest can take, are treated as slow. They are fenced, and can lose their leases.
 One worker of the bench on a slower core is 3% of the fleet, and `bulk-rules` lost 76 leases that way with its busiest worker at 0.83 cores on average. To slow everyone for them would break the promise that a slow host holds up only its own tenants.
-Charging only the tenants that those hosts hold would keep both, and was not built.
+Charging only the tenants that those hosts hold keeps both, and [was built later](bug-tenant-swamps-slow-host.md).
 
 ## Why a few slow hosts collapsed
 

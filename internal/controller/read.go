@@ -33,6 +33,9 @@ func (c *controller) Fleet() rollout.Overview { return c.replica.Overview(c.Now(
 // Lag is how long the typical host of this controller takes over an update, or the leader to catch up, if that is longer.
 func (c *controller) Lag() time.Duration { return c.replica.Lag() }
 
+// Admits is replica.Replica.Admits.
+func (c *controller) Admits(t id.Tenant, edits int) bool { return c.replica.Admits(c.Now(), t, edits) }
+
 // Backup writes an archive that holds every command committed before the call.
 func (c *controller) Backup(ctx context.Context, w io.Writer) error {
 	taken := c.Time()

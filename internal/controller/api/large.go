@@ -31,6 +31,8 @@ func (s *Server) largeTurn(ctx context.Context, cmd *state.Command) (end func(),
 		patience = math.MaxInt64
 	}
 	switch end := s.backend.LargeTurn(ctx, change, patience); {
+	case end != nil && !s.hostsAdmit(c, cmd): // those ahead of it in the line have swamped one
+		end()
 	case end != nil:
 		return end, nil
 	case change.Urgent:

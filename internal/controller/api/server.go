@@ -54,6 +54,8 @@ type Backend interface {
 	AwaitFleet(context.Context, time.Duration) error
 	// Lag is how long the typical host takes over an update.
 	Lag() time.Duration
+	// Admits reports whether a tenant's hosts can take some more of its edits, and counts them if so.
+	Admits(tenant id.Tenant, edits int) bool
 	CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
 	Backup(context.Context, io.Writer) error
 	Consensus() *consensus.Node

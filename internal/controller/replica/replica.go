@@ -75,6 +75,7 @@ type Replica struct {
 	inbox     inbox
 	begun     chan *Fetch
 	gauges    gauges
+	swampers  swampers
 }
 
 // New returns a replica that has applied nothing.
@@ -93,6 +94,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, ledger), stepper{}, renewals{count: r.renewals.count}
 	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
 	r.revoked, r.fetches.open = revocations{channels: map[id.Host][]wire.Channel{}}, nil
+	r.swampers.tenants.Clear()
 	r.profiles.copyCommon(s)
 	r.noteStart()
 	for h := range ledger.Hosts() {

@@ -22,21 +22,26 @@ type sole struct {
 	up  []id.Host
 }
 
-func (s *sole) apply(c *state.Command) {
+func (s *sole) apply(c *state.Command) state.Result {
 	s.t.Helper()
 	results, err := s.Apply(s.now, [][]byte{c.Encode()})
 	if err != nil || results[0].Err != nil {
 		s.t.Fatal(err, results)
 	}
+	return results[0].Result
+}
+
+func (s *sole) acknowledge(host id.Host, head id.Version) {
+	h := s.state.Ledger().Host(host)
+	ack := &wire.Ack{Token: h.Token, Head: head, Request: &wire.Request{ID: wire.RequestID{At: s.now.UnixNano()}, Session: h.Latest}}
+	channel, _ := s.channel(host)
+	s.Receive(s.now, []Datagram{{Data: channel.Seal(nil, ack)}})
 }
 
 func (s *sole) run(d time.Duration) {
 	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(timing.Beat) {
 		for _, host := range s.up {
-			h := s.state.Ledger().Host(host)
-			ack := &wire.Ack{Token: h.Token, Head: s.state.Ledger().Version(), Request: &wire.Request{ID: wire.RequestID{At: s.now.UnixNano()}, Session: h.Latest}}
-			channel, _ := s.channel(host)
-			s.Receive(s.now, []Datagram{{Data: channel.Seal(nil, ack)}})
+			s.acknowledge(host, s.state.Ledger().Version())
 		}
 		if out := s.Step(func() time.Time { return s.now }, 1, 1); out.Lead != nil {
 			s.apply(out.Lead)

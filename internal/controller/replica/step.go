@@ -229,6 +229,7 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 		r.rounds.setLive(b.Live)
 	}
 	r.gauges.hosts.Store(int64(r.rounds.hostLag(now)))
+	r.findSwampers(now)
 	r.rounds.stepIn(b.Stuck, uint64(b.At/int64(timing.StepIn)))
 	return true
 }

@@ -18,11 +18,8 @@ type scratch struct {
 // It omits changes that are over a limit, and leaves out wide tenants if their edits are shared.
 func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Version, limit int, shared bool) {
 	l, to := &r.rounds.links[slot], r.tracker.Version()
-	if l.tenants == nil {
-		l.tenants = r.feedsOf(r.profiles.hosts[slot].Host)
-	}
 	*u = wire.Update{Token: token, From: min(from, to), To: to, Edits: u.Edits[:0]}
-	if !r.addChanges(u, slot, l.tenants, limit, shared) {
+	if !r.addChanges(u, slot, r.feedsAt(slot), limit, shared) {
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
 	} else if max(l.profileAt, r.profiles.at) > from {
 		// A few thousand tenants on one host, or as many pools, would not fit.
@@ -69,6 +66,15 @@ func (r *Replica) sharedEdits(slots []int32) []byte {
 		return nil
 	}
 	return edits
+}
+
+// feedsAt is feedsOf, kept in the host's link.
+func (r *Replica) feedsAt(slot int32) []int32 {
+	l := &r.rounds.links[slot]
+	if l.tenants == nil {
+		l.tenants = r.feedsOf(r.profiles.hosts[slot].Host)
+	}
+	return l.tenants
 }
 
 // feedsOf lists the indexes of a host's tenants.

@@ -39,11 +39,27 @@ func (l *Local) Hosts(yield func(int32) bool) {
 
 // Append adds a host's ops, as policy.AppendChange writes them.
 func (l *Local) Append(b []byte, host int32) []byte {
-	first := sort.Search(len(l.parts), func(i int) bool { return l.parts[i].host >= host })
-	for i := first; i < len(l.parts) && l.parts[i].host == host; i++ {
-		b = append(b, l.ops[l.parts[i].from:l.parts[i].to]...)
+	for _, p := range l.partsOf(host) {
+		b = append(b, l.ops[p.from:p.to]...)
 	}
 	return b
+}
+
+// SizeFor is how much Append adds.
+func (l *Local) SizeFor(host int32) (size int) {
+	for _, p := range l.partsOf(host) {
+		size += int(p.to - p.from)
+	}
+	return size
+}
+
+func (l *Local) partsOf(host slot) []part {
+	first := sort.Search(len(l.parts), func(i int) bool { return l.parts[i].host >= host })
+	end := first
+	for end < len(l.parts) && l.parts[end].host == host {
+		end++
+	}
+	return l.parts[first:end]
 }
 
 func (l *Local) add(v id.Version, hosts []slot, ops ...policy.Op) {

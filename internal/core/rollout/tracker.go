@@ -13,7 +13,7 @@ import (
 // Tracker is one replica's knowledge of how far hosts have got. All that it holds
 // stays true whoever leads, so every replica keeps one, and a new leader starts informed.
 //
-// SlotOf, Hear, HearCountdowns, HeardSince, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
+// SlotOf, Hear, HearCountdowns, Heard, HeardSince, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
 type Tracker struct {
 	Timeline
 	ledger *Ledger
@@ -270,6 +270,9 @@ func (t *Tracker) Latest(s int32) *View {
 func (t *Tracker) Head(s int32) (id.Token, id.Version) {
 	return t.contacts[s].token, t.contacts[s].head
 }
+
+// Heard is when a host was last heard, or else when the Tracker began.
+func (t *Tracker) Heard(s int32) time.Time { return t.began.Add(t.contacts[s].heard) }
 
 // HeardSince reports whether a host has been heard after a time.
 func (t *Tracker) HeardSince(s int32, since time.Time) bool {

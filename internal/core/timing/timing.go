@@ -42,6 +42,8 @@ const (
 	Beat = Retry / 4
 	// Share is how often every replica hears all acknowledgements, which readies the next leader.
 	Share = 2 * Retry
+	// Behind is how long a host may lack a change before any replica can be sure that it is slow with it.
+	Behind = Share + Retry
 	// StepIn is how often the leader names the hosts that hold barriers, for the next replica in turn to try.
 	StepIn = Retry / 2
 	// Batch is the least time between a replica's batches of requests, each of which costs the leader a read.

@@ -259,6 +259,9 @@ func (b *Backend) Time() time.Time { return time.Now() }
 // Lag is zero, since the played hosts take no time.
 func (b *Backend) Lag() time.Duration { return 0 }
 
+// Admits anything, for the same reason.
+func (b *Backend) Admits(id.Tenant, int) bool { return true }
+
 // LargeTurn is always free.
 func (b *Backend) LargeTurn(context.Context, spacing.Change, time.Duration) func() { return func() {} }
 

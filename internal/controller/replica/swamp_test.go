@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// floods is a fleet of quick hosts and one other, which a loud and a quiet tenant share. A far tenant is as loud, elsewhere.
+type floods struct {
+	*sole
+	slow             id.Host
+	loud, quiet, far *sender
+}
+
+type sender struct {
+	tenant        id.Tenant
+	rules         int // in each change
+	made, refused int
+}
+
+func newFloods(t *testing.T) *floods {
+	s := &sole{t: t, now: time.Unix(1e9, 0)}
+	s.Replica = New(s.now, Config{Self: 1, Salt: 1, WantStep: func() {}, WantSend: func() {}})
+	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revised: true}})
+	s.apply(&state.Command{Rollout: &rollout.Command{Upgrade: true}})
+	s.apply(&state.Command{Rollout: &rollout.Command{Start: 1}})
+	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	for i := range 8 {
+		name, at := fmt.Sprint("host-", i), policy.Endpoint{Addr: 11<<24 + policy.Addr(i), Port: 1}
+		host := s.apply(&state.Command{Actor: s.operator(), EnrolHost: &state.EnrolHost{Name: name, Key: state.HashToken(name), Capacity: state.Size{CPUs: 8, MemoryMiB: 8192}}}).Host
+		s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 77, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+		s.up = append(s.up, host)
+	}
+	s.run(2 * timing.Lease)
+	on := func(name string, host id.Host, rules int) *sender {
+		tenant := s.apply(&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: name}}).Tenant
+		s.apply(&state.Command{Actor: s.operator(), Change: &state.Change{Tenant: tenant, Edits: []state.Edit{{CreateVM: &state.CreateVM{Host: host}}}}})
+		return &sender{tenant: tenant, rules: rules}
+	}
+	f := &floods{s, s.up[0], on("loud", s.up[0], 200), on("quiet", s.up[0], 5), on("far", s.up[1], 200)}
+	s.run(timing.Renew)
+	s.up = s.up[1:]
+	return f
+}
+
+// beat has each tenant replace some rules, if it may.
+func (f *floods) beat(direction policy.Direction) {
+	for _, s := range []*sender{f.loud, f.quiet, f.far} {
+		if !f.Admits(f.now, s.tenant, 2*s.rules) {
+			s.refused++
+			continue
+		}
+		s.made++
+		set := &state.SetRules{Group: state.GroupRef{Name: state.DefaultGroupName}}
+		for i := range s.rules {
+			port := uint16(1 + i + s.made%2*s.rules)
+			set.Rules = append(set.Rules, state.RuleSpec{Rule: policy.Rule{Direction: direction, Proto: policy.TCP, Lo: port, Hi: port}})
+		}
+		f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: s.tenant, Edits: []state.Edit{{SetRules: set}}}})
+	}
+	f.run(timing.Beat)
+}
+
+// pull is what the slow host lacks.
+func (f *floods) pull(head id.Version) *wire.Update {
+	pulled, err := f.Pull(f.now, f.slow, state.HashToken("host-0"), &wire.Pull{Token: 77, Epoch: 1, Head: head})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return &pulled.Update
+}
+
+// longestLag floods a host that can apply one part in so many of what the loud tenant asks for. It takes all that it lacks at once.
+func (f *floods) longestLag(direction policy.Direction, parts int, answersMeanwhile bool) (longest time.Duration) {
+	f.beat(direction) // the first has less to remove
+	head := f.state.Ledger().Version()
+	f.acknowledge(f.slow, head)
+	f.beat(direction)
+	f.beat(direction)
+	perByte := time.Duration(parts) * 2 * timing.Beat / time.Duration(len(f.pull(head).Edits))
+	for end := f.now.Add(3 * timing.Recovery); f.now.Before(end) && longest < timing.Fence; {
+		u := f.pull(head)
+		for done := f.now.Add(perByte * time.Duration(len(u.Edits))); !f.now.After(done) && longest < timing.Fence; {
+			if f.beat(direction); answersMeanwhile {
+				f.acknowledge(f.slow, head)
+			}
+			longest = max(longest, f.tracker.Age(f.now, head+1))
+		}
+		head = u.To
+		f.acknowledge(f.slow, head)
+	}
+	return longest
+}
+
+func TestATenantThatSwampsAHostIsHeldToItsPace(t *testing.T) {
+	for name, try := range map[string]struct {
+		direction policy.Direction
+		parts     int
+		answers   bool
+	}{
+		"edits for all its hosts":   {policy.Egress, 8, true},
+		"edits for that host alone": {policy.Ingress, 8, true},
+		"a host that is silent":     {policy.Egress, 3, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, direction := newFloods(t), try.direction
+			if f.longestLag(direction, try.parts, try.answers) >= timing.Fence {
+				t.Fatalf("the host is due a fence, after %d of the loud tenant's changes", f.loud.made)
+			}
+			if f.quiet.refused+f.far.refused > 0 || 2*try.parts*f.loud.made < f.loud.made+f.loud.refused {
+				t.Errorf("loud %+v, quiet %+v, far %+v", *f.loud, *f.quiet, *f.far)
+			}
+			f.up = append(f.up, f.slow)
+			f.run(timing.Beat)
+			f.loud.refused = 0
+			for range timing.Renew / timing.Beat {
+				f.beat(direction)
+			}
+			if f.loud.refused > 0 {
+				t.Errorf("%d changes were refused once the host was quick", f.loud.refused)
+			}
+		})
+	}
+}
+
+func TestADeadHostCostsNoTenantARefusal(t *testing.T) {
+	f := newFloods(t)
+	for range timing.Lease / timing.Beat {
+		f.beat(policy.Egress)
+	}
+	if f.loud.refused+f.quiet.refused+f.far.refused > 0 {
+		t.Errorf("loud %+v, quiet %+v, far %+v", *f.loud, *f.quiet, *f.far)
+	}
+}
+
+// Bug 78. Until a host has answered late, it cannot be told from a dead one, and what comes meanwhile may be too much.
+func TestKnownTheStartOfAFloodCanCostAFarSlowerHostItsLease(t *testing.T) {
+	known.Issue(t, newFloods(t).longestLag(policy.Egress, 5, false) >= timing.Fence)
+}

@@ -1,0 +1,40 @@
+# One tenant's edits darkened a host that was short of CPU
+
+Part of bug 78. The bench showed it at 4,000 hosts ([host-lag.md](host-lag.md#which-hosts-count)).
+
+**How it showed.** On three controllers and three kernel hosts, one agent shared its core with 40 busy loops. A tenant there added and removed 200 rules, up to 200 times a second, for 25 s.
+The host went dark, and another tenant's flow lost 1,782 of 2,264 packets. Without the flood it lost none.
+
+**Cause.** A host that holds a barrier for 4 s must be fenced. Admission slows down only for a tenth of the hosts, so that a few do not hold up everybody. Nothing bounded what those few were sent.
+
+**Fix.** Every replica looks for hosts that, when last heard, were 300 ms late and lacked over 56 KB of edits. It shares that room out among their tenants, max-min fairly.
+A tenant with more than its share gets that share as a window, which the host's acknowledgements open. It keeps it until the host has kept up for 10 s.
+Past the window it may still make 256 edits a second, 64 at once, at each controller, and whatever only takes access away. The rest is asked about again after 300 ms, since another replica's hosts are heard late, and then gets 429.
+Replicas need no new message for this. Other hosts' tenants pay nothing, and a host that dies charges no one.
+
+All runs had five cores that other work was also using, at a load of 50 to 150 on 32.
+
+| the flood above | runs | the other tenant's packets lost, of about 2,300 | flood's changes taken |
+| --- | --- | --- | --- |
+| before | 1 | 1,782 | 4,149 |
+| Refuse for as long as the host is late | 4 | 0; 1,191; 94; 36 | 952 to 1,476 |
+| A window | 3 | 0; 0; 0 | 508 to 888 |
+
+The first try failed because each release let in half a second or more of the whole flood, before the host's lateness showed again.
+
+| `bulk-members` on 100 hosts, with 16,000 VMs, two groups of 5,000 and 1,000 probes a second; seed 25480 | leases lost | packets wrongly denied | refused | slowest, s |
+| --- | --- | --- | --- | --- |
+| Five hosts held to a third of the CPU that they use, for 20 s | 9 | 257 | 0 | 13.8 |
+| The same, with the window | 0 | 0 | 39% | 3.6 |
+
+**Tests.** `TestATenantThatSwampsAHostIsHeldToItsPace`, `TestADeadHostCostsNoTenantARefusal`, `TestATenantThatSwampsAHostCanStillTakeAccessAway`.
+
+**Cost.** A tenant's bulk changes go at the pace of its slowest host that answers, whatever makes that slow. If the host then dies, they are refused for up to 4 s more.
+While one tenant's backlog stalls a host, another that piles up 28 KB there is held back too. Each replica reads every host's head five times a second.
+
+## What is left
+
+- **The start of a flood.** All that comes before the host has answered late is let in. A host that answers while it works, as a kernel host does with a pull, survives eight times its rate in the test, and one that is silent three times.
+  `TestKnownTheStartOfAFloodCanCostAFarSlowerHostItsLease` shows five. To count silence would make a dead host a cause of 429s.
+- **One change, or a run of revocations,** that takes a host over 4 s. A tenant can revoke only what it was granted, but that may be much.
+- **A host with too little CPU for its packets.** With `bulk-members --hosts 100` and all its 20,000 probes a second, the five starved ones stood still for up to 5.4 s, and lost two leases with the window and six without.
