@@ -77,6 +77,10 @@ const (
 	markAnswer = 0x13
 )
 
+// awaitsRules is the type of a frame that still has its VM's address. Linux forwards none of that type, and the host's rules change it.
+// So while those are gone nothing leaves that they should have masqueraded.
+const awaitsRules = unix.PACKET_BROADCAST
+
 // A natPlace is a room's slot above a place in it.
 type natPlace = bpf.BE32
 

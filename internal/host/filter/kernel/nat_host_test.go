@@ -299,3 +299,21 @@ func TestAVMsErrorQuotesTheHeaderThatWasSent(t *testing.T) {
 		t.Errorf("the quoted header %x has a wrong checksum", message[icmpLen:][:ipLen])
 	}
 }
+
+func TestNoPrivateAddressLeavesWhileTheRulesAreGone(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	s.call(client, server)
+	must(t, s.h1.Close())
+	s.h1.do(flushRuleset)
+	for _, size := range []int{1, 3000} {
+		for _, c := range []*net.UDPConn{client, s.udp(s.neighbour)} {
+			if from := s.arrives(c, server, server.LocalAddr(), size, brief); from != nil {
+				t.Errorf("%d bytes left from %s", size, from)
+			}
+		}
+	}
+	must(t, download(s.connect(s.world, s.near)))
+	s.h1.open()
+	s.call(client, server)
+}

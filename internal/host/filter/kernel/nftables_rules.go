@@ -36,7 +36,8 @@ func (r *natRules) buildChains() (chains []chain) {
 	forHost := steps(inDevice.isNot([]byte("lo\x00")...), addressKind.is(native(unix.RTN_LOCAL)...))
 	portless := answers[3]
 	for _, table = range bothTables {
-		hook("arrive", nftables.ChainHookPrerouting, beforeTracking, steps(isTunnel, accept), steps(forHost, goTo("sort")))
+		hook("arrive", nftables.ChainHookPrerouting, beforeTracking, steps(isTunnel, accept),
+			steps(fromGate, meta(expr.MetaKeyPKTTYPE).is(awaitsRules), setMeta(expr.MetaKeyPKTTYPE, unix.PACKET_HOST), accept), steps(forHost, goTo("sort")))
 		plain("sort", r.sortRules()...)
 		plain("sort_error", r.steerRules(quotedCalls)...)
 		plain("steer", steps(hasSocket, accept), goTo("take"))
@@ -64,7 +65,7 @@ func (r *natRules) buildChains() (chains []chain) {
 		steps(isLater, datagramID.in(passingSet), goTo("alias")), steps(isLater, datagramID.keepIn(waitingSet, noteLife)), steps(isLater, accept),
 		datagramID.removeFrom(passingSet), steps(datagramID.in(waitingSet), accept), goTo("sort"))
 	priority := meta(expr.MetaKeyPRIORITY)
-	tunnelled := steps(rule{literal(native(0)...)(reg), &expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: reg}}, untracked)
+	tunnelled := steps(setMeta(expr.MetaKeyPRIORITY, native(0)...), untracked)
 	hook("tunnel", nftables.ChainHookOutput, beforeReassembly,
 		// Most fleets have one port, which the tunnel has already written.
 		steps(priority.is(native(tunnelPriority|uint32(bits.ReverseBytes16(r.tunnel.Port)))...), tunnelled),

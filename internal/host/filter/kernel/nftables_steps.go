@@ -29,6 +29,10 @@ func meta(key expr.MetaKey) value {
 	return func(r uint32) expr.Any { return &expr.Meta{Key: key, Register: r} }
 }
 
+func setMeta(key expr.MetaKey, data ...byte) rule {
+	return rule{literal(data...)(reg), &expr.Meta{Key: key, SourceRegister: true, Register: reg}}
+}
+
 func literal(data ...byte) value {
 	return func(r uint32) expr.Any { return &expr.Immediate{Register: r, Data: data} }
 }

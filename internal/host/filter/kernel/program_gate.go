@@ -40,7 +40,9 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 				g.Return(bpf.Drop)
 			})
 		})
+		kind := g.Var(unix.PACKET_HOST)
 		g.If(all(named, eq(&g.eth.from.mark, markMasquerade)), func() {
+			g.Set(kind, awaitsRules)
 			g.measure()
 			g.Set(&g.own.source, 0)
 			g.If(g.isFragment(), g.masqueradePiece, func() { g.Set(&g.eth.from.mark, g.masquerade()) })
@@ -52,7 +54,7 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 			})
 			g.write(0, &g.eth, ethLen)
 		})
-		g.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
+		g.Helper(asm.FnSkbChangeType, bpf.Packet, kind)
 		g.Return(pass)
 	})
 }
