@@ -129,22 +129,34 @@ func (s *site) reaches(from, to machine, wait time.Duration) bool {
 
 const brief = 100 * time.Millisecond
 
-func (s *site) connect(from, to machine) (client, server net.Conn) {
+func (s *site) listen(m machine) (listener *net.TCPListener) {
+	must(s, m.Do(func() (err error) {
+		listener, err = net.ListenTCP("tcp4", &net.TCPAddr{IP: m.addr.AsSlice()})
+		return err
+	}))
+	s.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// dial calls from a port, or from any if that is zero.
+func (s *site) dial(from machine, port int, to *net.TCPListener) (client, server *net.TCPConn) {
 	s.Helper()
-	var listener net.Listener
-	must(s, to.Do(func() (err error) {
-		listener, err = net.Listen("tcp4", netip.AddrPortFrom(to.addr, 0).String())
+	must(s, from.Do(func() error {
+		c, err := (&net.Dialer{LocalAddr: &net.TCPAddr{Port: port}, Timeout: patience}).Dial("tcp4", to.Addr().String())
+		client, _ = c.(*net.TCPConn)
 		return err
 	}))
-	defer listener.Close()
-	must(s, from.Do(func() (err error) {
-		client, err = net.DialTimeout("tcp4", listener.Addr().String(), patience)
-		return err
-	}))
-	server, err := listener.Accept()
+	server, err := to.AcceptTCP()
 	must(s, err)
 	s.Cleanup(func() { client.Close(); server.Close() })
 	return client, server
+}
+
+func (s *site) connect(from, to machine) (client, server net.Conn) {
+	s.Helper()
+	listener := s.listen(to)
+	defer listener.Close()
+	return s.dial(from, 0, listener)
 }
 
 func download(client, server net.Conn) error {

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -146,6 +147,51 @@ func TestAReusedPortMeetsNoTimeWait(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// The tenant has no allowance, so it has only its private ports, and each has had a connection.
+func TestADeadConnectionGivesUpItsPort(t *testing.T) {
+	for name, end := range map[string]func(s *site, client, server *net.TCPConn){
+		"the server never closes": func(s *site, client, _ *net.TCPConn) { must(s, client.CloseWrite()) },
+		"the VM never closes":     func(s *site, _, server *net.TCPConn) { must(s, server.CloseWrite()) },
+		"a retry gets no answer": func(s *site, client, server *net.TCPConn) {
+			const ttlAt = 8
+			h := datagramOf(s.neighbour, int(endOf(client).Port()), endOf(server))
+			h.Proto, h.Flags = packet.TCP, packet.SYN
+			must(s, errors.Join(client.SetLinger(0), client.Close()))
+			retry := h.Append(nil, nil)
+			retry[ttlAt] = 1
+			s.inject(s.neighbour, retry)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			must(t, s.h1.instance.nat.Charges.Put(unsafe.Pointer(&tenantRef{tenantRefBits, 1}), uint64(1<<29)))
+			listener := s.listen(s.world)
+			for range mostPrivate {
+				client, server := s.dial(s.neighbour, 0, listener)
+				end(s, client, server)
+			}
+			s.call(s.udp(s.neighbour), s.udp(s.world)) // Meanwhile the last of that arrives.
+			s.Sleep(flow.DatagramIdle + time.Second)
+			must(t, download(s.dial(s.near, 0, listener)))
+		})
+	}
+}
+
+// The VM's stream can no longer be answered at its port, and must not stay there.
+func TestAFlowLeavesAPortThatItsHostHasBound(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	port, second := s.call(client, server).Port, netip.MustParseAddr("192.0.2.9")
+	s.addAddress("lo", second.String()+"/32")
+	s.udpAt(machine{s.h1.netns, second}, port)
+	if s.Sleep(time.Second); s.call(client, server).Port != port {
+		t.Error("a socket at another address has moved the flow")
+	}
+	s.udpAt(s.host(), port)
+	s.Sleep(time.Second)
+	s.call(client, server)
 }
 
 func TestCPUsReusePortsTogether(t *testing.T) {

@@ -114,6 +114,8 @@ func (g *gateProgram) recall() *uint64 {
 			g.Set(&g.key.port, &k.port)
 			g.ifMapped(&g.key, func(m *mapping) {
 				g.ReturnIf(either(ne(&m.place, &g.at.place), ne(&m.vm, &g.own.vm), ne(&m.caller, &g.own.caller)), 0)
+				// A socket that the host has bound since would get all the answers, so the flow moves. That is asked once in a tick.
+				g.If(all(g.is(packet.UDP), ne(g.idle(m), lag)), func() { g.ReturnIf(ne(g.hostUsesPortAt(&m.source), 0), 0) })
 				g.Set(&g.own.source, &m.source)
 				g.note(m, &m.sentFIN)
 				g.If(ne(and(&g.tcpFlags, packet.FIN), 0), func() { g.readPosition(&m.closedAt) })
@@ -134,6 +136,8 @@ func (g *gateProgram) note(m *mapping, ownFIN *uint8) {
 			g.SetIf(eq(&m.answered, 0), &m.answered, 1)
 		}
 		g.If(g.isSYN(), func() {
+			// The ports are used again, and that is no connection until the peer answers. It also answers a late copy.
+			g.SetIf(ne(or(&m.sentFIN, &m.gotFIN, &m.reset), 0), &m.answered, 0)
 			g.Set(&m.sentFIN, 0)
 			g.Set(&m.gotFIN, 0)
 		})

@@ -125,13 +125,14 @@ func (g *gateProgram) ifHeld(then func(*mapping)) {
 	g.If(all(ne(found, 0), g.holdsPort(holder)), func() { then(holder) })
 }
 
-// mayFollow says whether the packet's flow can have the port of another of its tenant's.
+// mayFollow says whether the packet's flow can have the port of another of its tenant's. One end may never close, so a half-closed connection that is long idle counts as ended.
 // A peer that is in TIME_WAIT takes a SYN only if it is ahead of the old connection in both of its numbers, as about one in four is.
 func (g *gateProgram) mayFollow(m *mapping) bpf.Cond {
 	ahead := func(now, was *uint32) bpf.Cond { return lt(and(sub(now, was, 1), math.MaxUint32), 1<<31-1<<24) }
 	now, was := &g.opening, &m.closedAt
-	return all(not(isConnection(m)), either(eq(&m.sentFIN, 0),
-		all(ahead(&now.seq, &was.seq), either(eq(&now.stamp, 0), eq(&was.stamp, 0), ahead(&now.stamp, &was.stamp)))))
+	abandoned := all(ne(or(&m.sentFIN, &m.gotFIN), 0), ge(g.idle(m), lag+restTicks))
+	return either(abandoned, all(not(isConnection(m)), either(eq(&m.sentFIN, 0),
+		all(ahead(&now.seq, &was.seq), either(eq(&now.stamp, 0), eq(&was.stamp, 0), ahead(&now.stamp, &was.stamp))))))
 }
 
 // readPosition is for a TCP segment.
@@ -180,23 +181,27 @@ func (g *gateProgram) take(idle any) *uint64 {
 	}, idle)
 }
 
-// hostUsesPort gives one if a socket of the host's would get the answers.
+// hostUsesPort gives one if a socket of the host's would get the answers, at any of its addresses.
 func (g *gateProgram) hostUsesPort() *uint64 {
+	found := g.Var(0)
+	g.eachUplink(func(u *gateUplink) { g.SetIf(ne(g.hostUsesPortAt(&u.addr), 0), found, 1) })
+	return found
+}
+
+func (g *gateProgram) hostUsesPortAt(addr any) *uint64 {
 	const ownNamespace = uint64(math.MaxUint64) // BPF_F_CURRENT_NETNS
 	answer, found := bpf.New[socketQuery](g.Builder), g.Var(0)
 	g.Set(&answer.src, &g.key.peer)
 	g.Set(&answer.srcPort, &g.key.service)
+	g.Set(&answer.dst, addr)
 	g.Set(&answer.dstPort, &g.key.port)
-	g.eachUplink(func(u *gateUplink) {
-		g.Set(&answer.dst, &u.addr)
-		ask := func(proto uint8, lookup asm.BuiltinFunc) {
-			g.If(eq(&g.key.proto, proto), func() {
-				g.IfSocket(func() { g.Set(found, 1) }, lookup, bpf.Packet, bpf.Address(answer), sizeOf[socketQuery](), ownNamespace, 0)
-			})
-		}
-		ask(packet.TCP, asm.FnSkcLookupTcp)
-		ask(packet.UDP, asm.FnSkLookupUdp)
-	})
+	ask := func(proto uint8, lookup asm.BuiltinFunc) {
+		g.If(eq(&g.key.proto, proto), func() {
+			g.IfSocket(func() { g.Set(found, 1) }, lookup, bpf.Packet, bpf.Address(answer), sizeOf[socketQuery](), ownNamespace, 0)
+		})
+	}
+	ask(packet.TCP, asm.FnSkcLookupTcp)
+	ask(packet.UDP, asm.FnSkLookupUdp)
 	return found
 }
 
