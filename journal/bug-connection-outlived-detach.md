@@ -22,7 +22,8 @@ A missed quarantine, or a revocation and regrant, is not of this kind. Those pro
 **A host that was still loading the tenant** missed both too, if they came after the snapshot was made: its head had passed them. A load's edits now count from the head at which the tenant was last held.
 `ADetachmentDuringALoadEndsItsFlows` shows it. Found by a model's review of the fix.
 
-**A new kernel agent** cannot know the attachments of a tenant that its filter does not hold, so it ends that tenant's flows under floating addresses. `TestADetachmentThatANewAgentMissedEndsItsFlows` shows it.
+**A new kernel agent** cannot know the attachments of a tenant that its filter does not hold, nor what 0.3.0 had detached, as a model tester of the packet path found.
+So it ends the floating flows of each VM that has no such address in force. `TestADetachmentThatANewAgentMissedEndsItsFlows` shows it.
 That costs those connections if an agent restarts while it loads their tenant, or during a restore's hold. They pass nothing meanwhile in any case.
 
 **Rejected.** To put the attachment's version in the record: a snapshot forgets versions below its floor, so a reload would have ended every connection.

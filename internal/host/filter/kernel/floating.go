@@ -86,10 +86,14 @@ func (in *instance) endFlows(ended []policy.Attachment) error {
 	return nil
 }
 
-// endFlowsInDoubt is for a new agent. Only the last one knew the attachments of a tenant that is away, so this one could not tell if they had lapsed.
+// endFlowsInDoubt is for a new agent, and ends the floating flows of each VM that has no such address in force.
+// Release 0.3.0 left those in place, and only the last agent knew the attachments of a tenant that is away.
 func (in *instance) endFlowsInDoubt() (err error) {
+	_, inForce := in.tables.floatingHere()
+	in.noteAttached(inForce)
+	attached := slices.Collect(maps.Values(in.attached))
 	for _, r := range in.rooms.byVM {
-		if in.tables.tenants[r.tenant] == nil {
+		if !slices.Contains(attached, r.vm) {
 			err = errors.Join(err, in.rooms.sweeper.dropFlows(r))
 		}
 	}

@@ -54,37 +54,44 @@ func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
 	}
 }
 
-// The address leaves and returns while the host lacks the tenant, and the agent that knew of the attachment has gone.
+// The address leaves and returns, and no agent that could end its flows sees it leave.
 func TestADetachmentThatANewAgentMissedEndsItsFlows(t *testing.T) {
-	s := newSite(t)
-	floating := siteVMs[1]
-	floating.Floating = filtertest.FloatingPool.Addr + 1
-	must(t, s.hub.Do(func() error {
-		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(floating.Floating.IP().AsSlice()), Gw: s.h1.config.Tunnel.Addr().AsSlice()})
-	}))
-	attachAt := func(v id.Version) {
-		table, err := policy.LoadTable(policy.AppendChange(nil, v, addRule(1, allEgress), policy.Op{Kind: policy.PutVM, VM: floating}), v)
-		must(t, err)
-		u := s.snapshot(s.h2.Tunnel())
-		u.To, u.Loads[0].Table, u.Attached = v, table, policy.Attached{floating.Floating: v}
-		must(t, s.h1.Apply(u))
-	}
-	client, server := s.udp(s.neighbour), s.udp(s.world)
-	masqueraded := s.udp(s.neighbour)
-	own := s.call(masqueraded, server)
-	attachAt(2)
-	seen := s.arrives(client, server, server.LocalAddr(), 1, patience)
-	if s.h1.restart(); s.arrives(server, client, seen, 1, patience) == nil {
-		t.Fatal("a restart ended a flow of a tenant that is held")
-	}
-	must(t, s.h1.Apply(&policy.Update{Epoch: 1, From: 2, To: 2, Drops: []id.Tenant{1}}))
-	s.h1.restart()
-	attachAt(4)
-	if s.arrives(server, client, seen, 1, brief) != nil {
-		t.Error("the flow outlived the detachment")
-	}
-	if s.arrives(server, masqueraded, own, 1, patience) == nil {
-		t.Error("a flow that had no floating address has ended")
+	for name, unseen := range map[string]*policy.Update{
+		"the tenant is away":        {Drops: []id.Tenant{1}},
+		"release 0.3.0 detached it": {Edits: []policy.Edit{{Tenant: 1, Floor: 3, Ops: policy.AppendChange(nil, 3, policy.Op{Kind: policy.PutVM, VM: siteVMs[1]})}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			floating := siteVMs[1]
+			floating.Floating = filtertest.FloatingPool.Addr + 1
+			must(t, s.hub.Do(func() error {
+				return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(floating.Floating.IP().AsSlice()), Gw: s.h1.config.Tunnel.Addr().AsSlice()})
+			}))
+			attachAt := func(v id.Version) {
+				table, err := policy.LoadTable(policy.AppendChange(nil, v, addRule(1, allEgress), policy.Op{Kind: policy.PutVM, VM: floating}), v)
+				must(t, err)
+				u := s.snapshot(s.h2.Tunnel())
+				u.To, u.Loads[0].Table, u.Attached = v, table, policy.Attached{floating.Floating: v}
+				must(t, s.h1.Apply(u))
+			}
+			client, masqueraded, server := s.udp(s.neighbour), s.udp(s.neighbour), s.udp(s.world)
+			own := s.call(masqueraded, server)
+			attachAt(2)
+			seen := s.arrives(client, server, server.LocalAddr(), 1, patience)
+			if s.h1.restart(); s.arrives(server, client, seen, 1, patience) == nil {
+				t.Fatal("a restart ended a flow under an address that is attached")
+			}
+			unseen.Epoch, unseen.From, unseen.To = 1, 2, 3
+			must(t, s.h1.instance.tables.apply(unseen))
+			s.h1.restart()
+			attachAt(4)
+			if s.arrives(server, client, seen, 1, brief) != nil {
+				t.Error("the flow outlived the detachment")
+			}
+			if s.arrives(server, masqueraded, own, 1, patience) == nil {
+				t.Error("a flow that had no floating address has ended")
+			}
+		})
 	}
 }
 
