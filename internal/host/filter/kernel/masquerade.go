@@ -170,6 +170,9 @@ type pieceNote struct {
 // noteLife is short, since a sender soon uses a datagram's identifier again.
 const noteLife = 2 * time.Second
 
+// stragglerWait is what is left of that for the host's rules once the last piece has come, since they cannot count the others.
+const stragglerWait = 100 * time.Millisecond
+
 // natMaps are pinned with the rest, but an instance that release 0.3.0 began has none yet.
 type natMaps struct {
 	Mappings *ebpf.Map `ebpf:"nat_mappings"`

@@ -317,3 +317,25 @@ func TestNoPrivateAddressLeavesWhileTheRulesAreGone(t *testing.T) {
 	s.h1.open()
 	s.call(client, server)
 }
+
+// A server's sockets each have their own identifiers, so it may soon use one again.
+func TestAnAnswerOutOfOrderFollowsNoFinishedDatagram(t *testing.T) {
+	s := newSite(t)
+	server := s.udp(s.world)
+	for _, m := range []machine{s.near, s.neighbour} {
+		client := s.udp(m)
+		h := datagramOf(s.world, int(endOf(server).Port()), s.call(client, server).AddrPort())
+		h.IPID = 7
+		whole, err := packet.Parse(h.Append(nil, fmt.Appendf(nil, "%2000s", "answer")))
+		must(t, err)
+		pieces := whole.Split(1200)
+		if m == s.neighbour {
+			slices.Reverse(pieces)
+			time.Sleep(noteLife / 4)
+		}
+		s.inject(s.world, pieces...)
+		if from, _ := hears(client, "answer", patience); from == nil {
+			t.Errorf("%s has no answer", m.addr)
+		}
+	}
+}

@@ -60,8 +60,9 @@ func (r *natRules) buildChains() (chains []chain) {
 	toGate := value(func(r uint32) expr.Any { return &expr.Fib{Register: r, FlagDADDR: true, ResultOIFNAME: true} }).is(gateBytes...)
 	hook("untrack", nftables.ChainHookPrerouting, beforeReassembly,
 		steps(isTunnel, untracked), steps(fromGate, frameMark.isNot(markMasquerade), untracked), steps(toGate, untracked), steps(isFragment, forHost, goTo("piece")))
-	isLater := inIP(fragmentAt, 2).hasAnyOf(0x1f, 0xff)
+	isLater, isLast := inIP(fragmentAt, 2).hasAnyOf(0x1f, 0xff), inIP(fragmentAt, 1).bitsAre([]byte{0x20}, []byte{0})
 	plain("piece",
+		steps(isLast, datagramID.in(passingSet), datagramID.keepIn(passingSet, stragglerWait)),
 		steps(isLater, datagramID.in(passingSet), goTo("alias")), steps(isLater, datagramID.keepIn(waitingSet, noteLife)), steps(isLater, accept),
 		datagramID.removeFrom(passingSet), steps(datagramID.in(waitingSet), accept), goTo("sort"))
 	priority := meta(expr.MetaKeyPRIORITY)
