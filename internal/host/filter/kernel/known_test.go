@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -90,6 +94,25 @@ func TestKnownAHostsNewSocketTakesAMasqueradedFlowsAnswers(t *testing.T) {
 	server := s.udp(s.world)
 	seen := s.call(s.udp(s.neighbour), server)
 	known.Issue(t, s.arrives(server, s.udpAt(s.host(), seen.Port), seen, 1, patience) != nil)
+}
+
+// Two VMs had connections to one server, from one port of two of the host's addresses.
+func TestKnownTheUpgradeEndsTwinConnections(t *testing.T) {
+	client, server := newSite(t).twinOfAnOldConnection(nl.TCP_CONNTRACK_ESTABLISHED)
+	_, err := client.Write([]byte{0})
+	known.Issue(t, errors.Join(err, download(client, server)) != nil)
+}
+
+func TestKnownOnlyOneVMOfAHostSpeaksSCTPToAPeer(t *testing.T) {
+	s := newSite(t)
+	peer := s.raw(s.world, unix.IPPROTO_SCTP)
+	arrives := func(from machine, ports string, wait time.Duration) bool {
+		s.call(s.udp(from), s.udp(s.world))
+		s.inject(from, packet.Header{Src: policy.AddrFrom(from.addr), Dst: policy.AddrFrom(s.world.addr), Proto: unix.IPPROTO_SCTP}.Append(nil, fmt.Appendf(nil, "%-12s", ports)))
+		sender, _ := hears(peer, ports, wait)
+		return sender != nil
+	}
+	known.Issue(t, arrives(s.near, "aazz", patience) && !arrives(s.neighbour, "bbzz", brief))
 }
 
 // Nothing in the peer's packet says whether it is for the host or answers the VM.

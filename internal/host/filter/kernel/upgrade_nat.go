@@ -105,18 +105,31 @@ func (f *Filter) adoptTracked(ctx context.Context, h *netlink.Handle, ofVM map[p
 	if err := f.net.rules.addToBoth(besideSet, connectionsBeside(tracked)); err != nil {
 		return err
 	}
-	bySource := map[policy.Addr][]*netlink.ConntrackFlow{}
-	for _, t := range tracked {
-		if wasTranslated(t) {
-			bySource[addrOf(t.Forward.SrcIP)] = append(bySource[addrOf(t.Forward.SrcIP)], t)
+	sole, contested := sortTracked(tracked)
+	if err := f.wire(func() (err error) {
+		for _, r := range f.instance.rooms.byVM {
+			ofVM[r.addr] = true
 		}
+		for _, k := range contested {
+			err = errors.Join(err, f.instance.withhold(k))
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	bySource := map[policy.Addr][]*netlink.ConntrackFlow{}
+	for _, t := range sole {
+		bySource[addrOf(t.Forward.SrcIP)] = append(bySource[addrOf(t.Forward.SrcIP)], t)
 	}
 	for addr, flows := range bySource {
+		if !ofVM[addr] {
+			continue
+		}
+		flows = slices.DeleteFunc(flows, func(t *netlink.ConntrackFlow) bool { return ctx.Err() != nil || !keepTracked(h, *t) })
 		var listed []mappingKey
 		err := f.wire(func() (err error) {
 			for _, r := range f.instance.rooms.byVM {
 				if r.addr == addr && err == nil {
-					ofVM[addr] = true
 					listed, err = f.instance.adoptFlows(r, flows, listed)
 				}
 			}
@@ -166,10 +179,8 @@ func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []ma
 	byKey := map[flowKey]*netlink.ConntrackFlow{}
 	for _, t := range flows {
 		k := flowKey{who: outsideFlag | outboundFlag | uint64(t.Forward.Protocol), where: uint64(addrOf(t.Forward.DstIP)) << 32}
-		if t.Forward.Protocol == packet.TCP || t.Forward.Protocol == packet.UDP {
+		if hasPorts(t.Forward) {
 			k.where |= uint64(t.Forward.SrcPort)<<16 | uint64(t.Forward.DstPort)
-		} else {
-			t.Reverse.DstPort = 0
 		}
 		if t.Forward.Protocol != packet.ICMP { // Each echo is a flow that can begin again.
 			byKey[k] = t
@@ -193,10 +204,7 @@ func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []ma
 			continue
 		}
 		at := placeKey{placeKeyBits, bpf.NewBE32(r.slot<<placeBits | place)}
-		k := mappingKey{
-			bits: mappingKeyBits, peer: bpf.NewBE32(uint32(record.where >> 32)), proto: bpf.NewBE16(uint16(t.Forward.Protocol)),
-			service: bpf.NewBE16(uint16(record.where)), port: bpf.NewBE16(t.Reverse.DstPort),
-		}
+		k := keyOfAnswers(t.Reverse)
 		m := mapping{
 			receiver: receiver{vm: r.vm, addr: r.addr, source: addrOf(t.Reverse.DstIP)}, tenant: r.tenant, place: at.place, caller: uint16(record.where >> 16),
 			seen: in.ticks(),

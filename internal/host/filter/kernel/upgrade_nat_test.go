@@ -2,8 +2,10 @@ package kernel
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,9 +15,12 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
@@ -55,6 +60,120 @@ func (s *site) upgrade() {
 	for start := time.Now(); s.h1.trackedFrom(s.neighbour.addr) > 0; time.Sleep(brief) {
 		if time.Since(start) > patience {
 			s.Fatal("the host still tracks the flows")
+		}
+	}
+}
+
+// holdTakeover puts the first host in one round of a takeover, and lets it go no further.
+func (s *site) holdTakeover(stage takeover) {
+	s.h1.stop()
+	s.h1.repairs.Wait()
+	must(s, s.h1.wire(func() error {
+		s.h1.net.takeover, s.h1.net.rules.takingOver, s.h1.net.rules.installed = stage, true, nil
+		return s.h1.openOutside()
+	}))
+}
+
+// No round that could find the second connection is left.
+func TestAConnectionOnAClosedOnesPortsOutlivesTheUpgrade(t *testing.T) {
+	s := newSite(t)
+	listener := s.listen(s.world)
+	s.holdTakeover(leaveAll)
+	first, _ := s.dial(s.neighbour, 7000, listener)
+	must(t, errors.Join(first.SetLinger(0), first.Close()))
+	s.holdTakeover(leaveOpen)
+	client, server := s.dial(s.neighbour, 7000, listener)
+	s.holdTakeover(leaveNone)
+	must(t, download(server, client))
+}
+
+// Earlier flows have left a mapping in nearly every place.
+func TestABusyVMsNewConnectionsOutliveTheUpgrade(t *testing.T) {
+	s := newSite(t)
+	s.call(s.udp(s.neighbour), s.udp(s.world))
+	var flood [][]byte
+	for port := range 3 * flow.MinRoom {
+		flood = append(flood, datagramOf(s.neighbour, 1, netip.AddrPortFrom(s.world.addr, uint16(1+port))).Append(nil, nil))
+	}
+	s.inject(s.neighbour, flood...)
+	s.holdTakeover(leaveAll)
+	listener, idle := s.listen(s.world), map[net.Conn]net.Conn{}
+	for range 5 {
+		client, server := s.dial(s.neighbour, 0, listener)
+		idle[client] = server
+	}
+	must(t, s.h1.takeOverFlows(t.Context()))
+	for client, server := range idle {
+		must(t, download(server, client))
+	}
+}
+
+// Linux would forget the first flow after the first round has mapped it, and give its port to the second.
+func TestNoNewFlowTakesAMappedOnesPortInTheUpgrade(t *testing.T) {
+	const life = 2 * time.Second
+	s := newSite(t)
+	s.holdTakeover(leaveAll)
+	s.h1.do(func() error {
+		return os.WriteFile("/proc/sys/net/netfilter/nf_conntrack_udp_timeout", fmt.Append(nil, life.Seconds()), 0)
+	})
+	server := s.udp(s.world)
+	s.call(s.udpAt(s.neighbour, 50_000), server)
+	must(t, s.h1.adoptTracked(t.Context(), s.h1.net.host, map[policy.Addr]bool{}, map[mappingKey]bool{}))
+	time.Sleep(life + brief)
+	s.call(s.udpAt(s.near, 50_000), server)
+}
+
+// track has the first host believe that it masquerades a VM's connection as an address and a port.
+func (s *site) track(state uint8, from, to, as netip.AddrPort) {
+	tuple := func(from, to netip.AddrPort) netlink.IPTuple {
+		return netlink.IPTuple{Protocol: packet.TCP, SrcIP: from.Addr().AsSlice(), SrcPort: from.Port(), DstIP: to.Addr().AsSlice(), DstPort: to.Port()}
+	}
+	s.h1.do(func() error {
+		return netlink.ConntrackCreate(netlink.ConntrackTable, unix.AF_INET, &netlink.ConntrackFlow{
+			FamilyType: unix.AF_INET, TimeOut: 600, Forward: tuple(from, to), Reverse: tuple(to, as), ProtoInfo: &netlink.ProtoInfoTCP{State: state},
+		})
+	})
+}
+
+// twinOfAnOldConnection has neighbour open a connection under release 0.3.0. Another VM has one in some state, on the same port of another address.
+func (s *site) twinOfAnOldConnection(state uint8) (client, server net.Conn) {
+	s.leaveAsRelease030()
+	client, server = s.connect(s.neighbour, s.world)
+	port, second := uint16(server.RemoteAddr().(*net.TCPAddr).Port), netip.MustParseAddr("192.0.2.9")
+	s.track(state, netip.AddrPortFrom(s.near.addr, port), endOf(server), netip.AddrPortFrom(second, port))
+	s.upgrade()
+	return client, server
+}
+
+func TestTheUpgradeGivesNoVMAFlowThatLooksLikeAnothers(t *testing.T) {
+	s := newSite(t)
+	s.twinOfAnOldConnection(nl.TCP_CONNTRACK_ESTABLISHED)
+	if mapped, resting := s.h1.mappings(), entries(t, s.h1.instance.nat.Resting); mapped != 0 || resting != 1 {
+		t.Errorf("%d ports are mapped, and %d rest", mapped, resting)
+	}
+}
+
+func TestAClosedTwinCostsNoConnectionInTheUpgrade(t *testing.T) {
+	must(t, download(newSite(t).twinOfAnOldConnection(nl.TCP_CONNTRACK_TIME_WAIT)))
+}
+
+// Linux tells associations of SCTP apart by their ports, and the gate does not.
+func TestAssociationsWithOnePeerAreContested(t *testing.T) {
+	host, peer, a, b := net.IPv4(192, 0, 2, 1), net.IPv4(192, 0, 2, 2), net.IPv4(10, 64, 0, 1), net.IPv4(10, 64, 0, 2)
+	from := func(addr net.IP, port uint16) *netlink.ConntrackFlow {
+		return &netlink.ConntrackFlow{
+			Forward: netlink.IPTuple{Protocol: unix.IPPROTO_SCTP, SrcIP: addr, SrcPort: port, DstIP: peer, DstPort: 3868},
+			Reverse: netlink.IPTuple{Protocol: unix.IPPROTO_SCTP, SrcIP: peer, SrcPort: 3868, DstIP: host, DstPort: port},
+		}
+	}
+	called := from(host, 2)
+	called.Forward, called.Reverse = called.Reverse, called.Forward
+	for name, c := range map[string]struct {
+		second          *netlink.ConntrackFlow
+		sole, contested int
+	}{"the same VM's": {from(a, 2), 2, 0}, "another VM's": {from(b, 2), 0, 1}, "the host's": {from(host, 2), 0, 1}, "one to the host": {called, 0, 1}} {
+		if sole, contested := sortTracked([]*netlink.ConntrackFlow{from(a, 1), c.second}); len(sole) != c.sole || len(contested) != c.contested {
+			t.Errorf("beside %s, %d flows can be mapped and %d keys are contested", name, len(sole), len(contested))
 		}
 	}
 }
@@ -125,12 +244,7 @@ func TestNoDatagramIsLostInTheUpgrade(t *testing.T) {
 // The takeover is held in its first round, before it has mapped the old flows.
 func TestNoNewFlowTakesAnOldOnesPortInTheUpgrade(t *testing.T) {
 	s := newSite(t)
-	s.h1.stop()
-	s.h1.repairs.Wait()
-	must(t, s.h1.wire(func() error {
-		s.h1.net.takeover, s.h1.net.rules.takingOver, s.h1.net.rules.installed = leaveAll, true, nil
-		return s.h1.openOutside()
-	}))
+	s.holdTakeover(leaveAll)
 	client, server := s.connect(s.neighbour, s.world)
 	must(t, download(client, server))
 	for _, port := range []int{

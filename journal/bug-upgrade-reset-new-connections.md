@@ -1,0 +1,14 @@
+# Connections that opened during the upgrade were reset
+
+A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of the packet path.
+
+**How it showed.** Of 1,020 connections that a VM opened while its agent was upgraded, 15 were reset, if it had called that server often before. So were some of a VM whose room was full of closed connections.
+
+**Cause.** A connection on a closed one's ports has that one's record, so the gate did not see it open, and sent it the old way after the last round that could map it in time.
+In the second case the connection's place still had the mapping of an earlier flow, and the takeover leaves a mapped place alone.
+
+**Fix.** Any SYN counts as opening. A flow that takes a place, and goes the old way, vacates the place first.
+
+**Tests.** `TestAConnectionOnAClosedOnesPortsOutlivesTheUpgrade` and `TestABusyVMsNewConnectionsOutliveTheUpgrade`.
+
+**Cost.** None after the takeover.
