@@ -27,8 +27,8 @@ fall back from a private range of ports to a shared one, tracking refuses some I
 - A fixed block of ports for each VM: 300 VMs would have 54 connections each to one server.
 - A hash table of mappings: its buckets are allocated at its largest size. A trie takes only what it holds.
 
-**Tried and failed.** Linux 6.1 takes no map key from the scratch area, so keys are copied to the stack. Linux 7.3 lets a rule correct only a transport's own checksum, so an ICMP
-error that goes out about a masqueraded packet has a right checksum of its own, but a stale one in the IP header that it quotes.
+**Tried and failed.** Linux 6.1 takes no map key from the scratch area, so keys are copied to the stack. Linux 7.3 lets a rule correct only a transport's own checksum, and not that of
+an IP header that an ICMP error quotes. [That is done otherwise](bug-masquerading-leftovers.md).
 
 **Tests.** `TestAnAddressesNextOwnerGetsNoMasqueradedFlow`, `TestFlowsThatRelease030MasqueradedGoOn` and `TestTheUplinkChoosesTheAddress`, also on Debian's 6.1. The mutant `kernel-answer-for-any-vm`.
 

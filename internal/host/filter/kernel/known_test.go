@@ -31,25 +31,6 @@ func TestKnownAVMReachesAnotherHostAtItsSecondAddress(t *testing.T) {
 	known.Issue(t, s.reaches(s.neighbour, second, patience))
 }
 
-// The answer is too large for the VM, and the host says so.
-func TestKnownAHostsErrorAboutAMasqueradedPacketQuotesAStaleChecksum(t *testing.T) {
-	const icmpLen, ipLen, text = 8, 20, "too large"
-	s := newSite(t)
-	client, server, errs := s.udp(s.neighbour), s.udp(s.world), s.raw(s.world, int(packet.ICMP))
-	seen := s.call(client, server)
-	_, err := server.WriteTo(fmt.Appendf(nil, "%-1472s", text), seen)
-	must(t, err)
-	_, message := hears(errs, text, patience)
-	if message == nil {
-		t.Fatal("no error came")
-	}
-	sum := 0
-	for i := icmpLen; i < icmpLen+ipLen; i += 2 {
-		sum += int(message[i])<<8 | int(message[i+1])
-	}
-	known.Issue(t, sum%0xffff != 0)
-}
-
 // Bug 44. The outside fills the host's queue with the last pieces of datagrams that never become whole.
 func TestKnownAnAnswerOutOfOrderIsLostWhileTheHostsQueueIsFull(t *testing.T) {
 	s := newSite(t)

@@ -278,25 +278,27 @@ func TestTheHostsEchoesTakeNoIdentifierOfAVMs(t *testing.T) {
 	ping(s.neighbour, 500, 1)
 }
 
-// The VM has closed the port that the outside answers to.
-func TestAVMsErrorQuotesTheHeaderThatWasSent(t *testing.T) {
+// The VM has closed the port that the outside answers to. It says so, unless its host finds the answer too large.
+func TestAnErrorQuotesTheHeaderThatWasSent(t *testing.T) {
 	const icmpLen, ipLen, text = 8, 20, "too late"
 	s := newSite(t)
-	client, server, errs := s.udp(s.neighbour), s.udp(s.world), s.raw(s.world, int(packet.ICMP))
-	seen := s.call(client, server)
-	must(t, client.Close())
-	_, err := server.WriteTo([]byte(text), seen)
-	must(t, err)
-	_, message := hears(errs, text, patience)
-	if message == nil {
-		t.Fatal("no error came")
-	}
-	sum := 0
-	for i := icmpLen; i < icmpLen+ipLen; i += 2 {
-		sum += int(message[i])<<8 | int(message[i+1])
-	}
-	if sum%0xffff != 0 {
-		t.Errorf("the quoted header %x has a wrong checksum", message[icmpLen:][:ipLen])
+	for _, size := range []int{0, 1472} {
+		client, server, errs := s.udp(s.neighbour), s.udp(s.world), s.raw(s.world, int(packet.ICMP))
+		seen := s.call(client, server)
+		must(t, client.Close())
+		_, err := server.WriteTo(fmt.Appendf(nil, "%-*s", size, text), seen)
+		must(t, err)
+		_, message := hears(errs, text, patience)
+		if message == nil {
+			t.Fatal("no error came")
+		}
+		sum := 0
+		for i := icmpLen; i < icmpLen+ipLen; i += 2 {
+			sum += int(message[i])<<8 | int(message[i+1])
+		}
+		if sum%0xffff != 0 {
+			t.Errorf("the quoted header %x has a wrong checksum", message[icmpLen:][:ipLen])
+		}
 	}
 }
 

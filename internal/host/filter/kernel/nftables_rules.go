@@ -42,7 +42,8 @@ func (r *natRules) buildChains() (chains []chain) {
 		plain("sort_error", r.steerRules(quotedCalls)...)
 		plain("steer", steps(hasSocket, accept), goTo("take"))
 		plain("take", steps(isFragment, datagramID.keepIn(passingSet, noteLife), goTo("alias")), steps(isFragment, accept), goTo("alias"))
-		plain("alias", steps(setIPAddr(dstAt, natAlias), untracked))
+		// The header keeps the checksum that it came with, which an error of the host's must quote. The gate corrects it.
+		plain("alias", steps(keepingIPSum(setIPAddr(dstAt, natAlias)), untracked))
 		// This is after both tables have steered, since a new one does not yet list the VMs' flows.
 		hook("receive", nftables.ChainHookInput, afterNAT, steps(portless.is, forHost, portless.key.keepIn(receivedSet, portless.life)))
 		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).is(addrBytes(natAlias)...), goTo("answered")))...)
@@ -210,7 +211,7 @@ func quotesAlias(kind byte) rule {
 }
 
 // quoteRules put the sender's address in an error about what came to the alias.
-// A rule may correct only the error's own checksum, and not that of the header which it quotes.
+// A rule may correct only the error's own checksum, and not that of the header which it quotes, so the alias has left that alone.
 func quoteRules() (rules []rule) {
 	for _, kind := range errorTypes {
 		rules = append(rules, steps(quotesAlias(kind), rule{inIP(srcAt, 4)(reg), &expr.Payload{

@@ -95,6 +95,13 @@ func setIPAddr(offset uint32, to policy.Addr) rule {
 	}}
 }
 
+// keepingIPSum puts the IP header's checksum back after a write. The library cannot ask to correct only the transport's.
+func keepingIPSum(write rule) rule {
+	const saved = reg + 4
+	return steps(rule{inIP(ipSumAt, 2)(saved)}, write,
+		rule{&expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: saved, Base: expr.PayloadBaseNetworkHeader, Offset: ipSumAt, Len: 2}})
+}
+
 // moveToPort has the host's tracking give a flow another source port, or an echo another identifier.
 func moveToPort(r portRange) rule {
 	return append(r.load(), &expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegProtoMin: reg, RegProtoMax: reg + 1, Random: true})

@@ -159,6 +159,9 @@ func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 		})
 		g.ReturnIf(eq(&to.vm, 0), pass) // The switch has no VM at the alias.
 		g.If(aliased, func() {
+			g.Set(&g.ip.sum, 0)
+			g.Set(as[uint16](&g.ip.sum), g.checksumOf(&g.ip))
+			g.write(ethLen, &g.ip, ipLen)
 			quoted := &as[icmpError](&g.transport).ip
 			g.If(all(eq(&g.offset, 0), g.isICMPError(), ne(&quoted.src, natAlias)), func() { g.setAddr(&quoted.src, quoted, &to.addr) })
 			g.translate(&g.ip.dst, &quoted.src, &to.addr)
