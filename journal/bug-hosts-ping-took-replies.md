@@ -12,4 +12,9 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 
 **Cost.** The host needs `NFT_NAT`.
 
-**Left.** Echoes that the host does not track, or masquerades for another, still keep their identifiers from VMs.
+**Left.** Echoes that the host does not track, or masquerades for another, still keep their identifiers from VMs: `TestKnownAHostsUntrackedEchoTakesAVMsReplies`.
+One in about 16,000 of a VM's pings meets each such identifier, if both are to one peer. The host gets the replies, and no other tenant does. Nothing was built for it. These were rejected on paper:
+
+- To move the host's identifier by a fixed rule. It would then meet the host's other pings just as often.
+- To move the VM's. The gate cannot read the rules' sets, and a copy by the agent would come after most pings have ended.
+- To draw a new one after a lost reply. A peer that answers slowly would then never be heard.

@@ -13,4 +13,4 @@ The rules remember the host's own echoes, and its peers in protocols with no por
 
 **Cost.** A search for a socket for each masqueraded answer.
 
-**Left.** In a protocol with no ports, such as ESP, nothing shows that the host expects a peer until it has sent to it. Until then a VM that sends to that peer gets its packets, as before.
+**Left.** See [protocols with no ports](bug-vm-sent-first-got-hosts-tunnel.md), and [a socket that comes later](bug-hosts-new-socket-takes-answers.md).

@@ -12,4 +12,4 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 
 **Cost.** One more rule in each table for what the host receives. If a peer of a masqueraded VM's tunnel sends first, the VM gets nothing until the peer has been silent for 3 minutes. A floating address has no such limit.
 
-**Left.** A VM that sends before the stream begins, or while the set's 65,536 entries are taken, still gets it.
+**Left.** A VM that sent before the stream began still got it. [That has its own fix](bug-vm-sent-first-got-hosts-tunnel.md).

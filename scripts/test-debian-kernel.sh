@@ -14,7 +14,7 @@ modules=root/lib/modules/${kernel#linux-image-}
 mkdir -p root/{bin,sbin,dev,proc,sys,run,tmp} "$modules"
 cp "$(find debs -type f -name busybox -path '*bin/*')" root/bin/
 ln -s /bin/busybox root/sbin/modprobe
-find debs -name '*.ko*' | grep -E '/(nf_|nft_|nfnetlink|vxlan|veth|.*udp_tunnel|sch_ingress|cls_bpf|.*crc32c)[^/]*$' | xargs cp -t "$modules"
+find debs -name '*.ko*' | grep -E '/(nf_|nft_|nfnetlink|vxlan|veth|.*udp_tunnel|sch_ingress|cls_bpf|.*crc32c|gre|ip_gre|ip_tunnel|ipip|sit|tunnel4|xfrm_user|xfrm_algo)[^/]*$' | xargs cp -t "$modules"
 CGO_ENABLED=0 go -C "$repo" test -c -o "$work/root/tests" ./internal/host/filter/kernel
 cat >root/init <<END
 #!/bin/busybox sh

@@ -89,6 +89,7 @@ func Open(cfg Config) (*Filter, error) {
 		f.repairs.Go(func() { f.replaceRelease030(ctx) })
 	}
 	f.repairs.Go(func() { f.watch(ctx) })
+	f.repairs.Go(func() { f.followClaims(ctx) })
 	f.repairs.Go(func() { f.forgetRested(ctx) })
 	f.repairs.Go(func() { f.shareListed(ctx) })
 	return f, nil
@@ -110,6 +111,7 @@ func (f *Filter) open() (err error) {
 	if f.routes, err = announce.Open(); err != nil {
 		return err
 	}
+	f.noteClaims()
 	return f.begin()
 }
 

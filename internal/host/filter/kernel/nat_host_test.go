@@ -30,6 +30,19 @@ func (s *site) sendESP(from, to machine, text string) {
 	s.inject(from, packet.Header{Src: policy.AddrFrom(from.addr), Dst: policy.AddrFrom(to.addr), Proto: esp}.Append(nil, []byte(text)))
 }
 
+// watchESP gives a function that sends ESP to the first host, and reports whether the host itself got that.
+// The host has no socket, which would be a claim, so it answers with an error. The VM has one, and does not.
+func (s *site) watchESP() func(text string) bool {
+	s.raw(s.neighbour, esp)
+	s.h1.do(func() error { return os.WriteFile("/proc/sys/net/ipv4/icmp_ratemask", []byte("0"), 0) })
+	reports := s.raw(s.world, packet.ICMP)
+	return func(text string) bool {
+		s.sendESP(s.world, s.host(), text)
+		from, _ := hears(reports, text, patience)
+		return from != nil
+	}
+}
+
 // lifeInSet waits for a table to list a flow, and returns the time that is left of it.
 func (h *testHost) lifeInSet(table *nftables.Table) (left time.Duration) {
 	for start := time.Now(); left == 0; time.Sleep(time.Millisecond) {
@@ -61,15 +74,14 @@ func (h *testHost) loseEachTable(check func()) {
 
 func TestTheHostKeepsItsTunnelThroughARestart(t *testing.T) {
 	s := newSite(t)
-	own, peer := s.raw(s.host(), esp), s.raw(s.world, esp)
+	hostGets, peer := s.watchESP(), s.raw(s.world, esp)
 	s.sendESP(s.host(), s.world, "the host's")
 	s.sendESP(s.neighbour, s.world, "the VM's")
 	hears(peer, "the VM's", patience)
 	s.h1.loseEachTable(func() {
 		s.sendESP(s.neighbour, s.world, "the VM's")
 		hears(peer, "the VM's", patience)
-		s.sendESP(s.world, s.host(), "an answer")
-		if from, _ := hears(own, "an answer", patience); from == nil {
+		if !hostGets("an answer") {
 			t.Fatal("the host has lost its peer")
 		}
 	})

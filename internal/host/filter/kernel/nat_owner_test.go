@@ -46,10 +46,9 @@ func TestAnUnreachableGoesOnlyToWhomItQuotes(t *testing.T) {
 
 func TestTheHostKeepsAStreamThatItOnlyReceives(t *testing.T) {
 	s := newSite(t)
-	own, peer := s.raw(s.host(), esp), s.raw(s.world, esp)
+	hostGets, peer := s.watchESP(), s.raw(s.world, esp)
 	streams := func() {
-		s.sendESP(s.world, s.host(), "news")
-		if from, _ := hears(own, "news", patience); from == nil {
+		if !hostGets("news") {
 			t.Fatal("the host has lost its stream")
 		}
 	}

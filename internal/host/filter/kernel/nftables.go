@@ -27,6 +27,7 @@ type natRules struct {
 	conn    *nftables.Conn
 	tunnel  policy.Endpoint
 	uplinks []uplinkAddr
+	claims  claims
 	// takingOver says that the chains of release 0.3.0 still masquerade some flows.
 	takingOver bool
 	// installed is nil while the kernel's rules may be other than those that the fields above give.
@@ -90,7 +91,7 @@ func (r *natRules) install() (err error) {
 		}
 	}
 	// Either table steers by itself, so a new one must know the host's flows before it has a rule.
-	if err = errors.Join(err, r.conn.Flush()); err == nil {
+	if err = errors.Join(err, r.replaceClaims(), r.conn.Flush()); err == nil {
 		err = r.shareHostsFlows()
 	}
 	chains := r.buildChains()

@@ -13,8 +13,9 @@ import (
 
 // These are how the host's rules know packets and flows.
 
-// The sets. The last two have datagrams, and the others flows as mappingKey has them.
+// The sets. The first has claims, the last two datagrams, and the others flows as mappingKey has them.
 const (
+	claimedSet = "claimed"
 	// listedSet has the VMs' flows that no port in the range tells apart. The gate bounds each VM's part of it.
 	listedSet = "listed"
 	// hostsSet has the host's own flows that no socket tells apart.
@@ -34,6 +35,7 @@ func setsOf(table *nftables.Table) []*nftables.Set {
 	flowsAt := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService, nftables.TypeInetService, nftables.TypeIPAddr)
 	datagrams := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService)
 	sets := []*nftables.Set{
+		{Name: claimedSet, KeyType: nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto), Size: 1 << 20},
 		{Name: listedSet, KeyType: flows, Size: 1 << 30}, {Name: hostsSet, KeyType: flows, Size: 1 << 20}, {Name: receivedSet, KeyType: flows, Size: 1 << 16},
 		{Name: besideSet, KeyType: flowsAt, Size: 1 << 20}, {Name: askingSet, KeyType: flowsAt, Size: 1 << 18},
 		{Name: passingSet, KeyType: datagrams, Size: 1 << 18}, {Name: waitingSet, KeyType: datagrams, Size: 1 << 18},
@@ -84,6 +86,12 @@ type flowShape struct {
 
 // keyAt is the key with an address of the host's.
 func (s flowShape) keyAt(addr value) setKey { return slices.Concat(s.key, setKey{addr}) }
+
+// ifClaimed ends with a verdict for a packet of a flow with no ports that the host has a claim to.
+func (s flowShape) ifClaimed(verdict rule) []rule {
+	peer, proto := s.key[0], s.key[1]
+	return []rule{steps(s.is, setKey{peer, proto}.in(claimedSet), verdict), steps(s.is, setKey{literal(0, 0, 0, 0), proto}.in(claimedSet), verdict)}
+}
 
 // shapesOf gives those of the packets of one end of a flow, whose headers are read by ip and by next.
 func shapesOf(sender role, ip, next func(offset, size uint32) value) []flowShape {

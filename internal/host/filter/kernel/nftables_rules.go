@@ -97,7 +97,7 @@ func (r *natRules) steerRules(kinds []flowShape) (rules []rule) {
 			rules = append(rules, steps(s.is, s.key.in(hostsSet), accept))
 		}
 		if s.port == nil {
-			rules = append(rules, steps(s.is, s.key.in(receivedSet), accept))
+			rules = append(append(rules, s.ifClaimed(accept)...), steps(s.is, s.key.in(receivedSet), accept))
 		}
 		if s.port != nil && !r.takingOver {
 			for _, ports := range natPorts {
@@ -179,7 +179,8 @@ func (r *natRules) mappedRules() (rules []rule) {
 	if r.takingOver {
 		isListed = nil
 	}
-	rules = []rule{jump("source")}
+	// The peer would take it for the host's.
+	rules = append(calls[3].ifClaimed(discard), jump("source"))
 	for _, s := range calls {
 		rules = append(rules, steps(isListed, s.is, s.key.keepIn(listedSet, s.life)), steps(isAsking, s.is, s.keyAt(inIP(srcAt, 4)).keepIn(askingSet, askingLife)))
 	}
