@@ -13,10 +13,13 @@ On an idle cluster, two tenants' creates of 100 VMs waited for a dead host, and 
 | One large change filled the window, so all others got a few requests in between two of them. | Large requests have a window of their own. |
 | A large create kept its turn until its VMs ran, or for 5 s. | The turn ends when hosts have the change, or when no further host has taken it for 225 ms and the typical host keeps up. |
 | The wait for any turn (reads, history, files, creates) ended in 429 after 1.5 s, whoever held it. | Only the wait behind a tenant's own requests does. |
+| A request kept its tenant's place while it waited behind other tenants, so the tenant's next one counted that wait as its own. A model tester of the clients found this after the fixes above: behind ten neighbours' creates and a dead host, the second of two creates got 429. | The 1.5 s run only while one of the tenant's requests has a turn. |
 
 Afterwards none of the quiet tenant's 16,075 writes was refused, on the same 8 cores. Their median was 165 ms in place of 222, and the slowest took 808 in place of 1,213. The third tenant's create took 0.45 s.
 
-**Tests.** `admission`: `TestATenantUnderItsShareIsNeitherRefusedNorHeldUpByHugeChanges`. `api`: `TestLotsThatWaitForADeadHostHoldUpNoOthers`. `share`: `TestOnlyItsOwnTenantCostsARequestItsTurn`.
+**Tests.** `admission`: `TestATenantUnderItsShareIsNeitherRefusedNorHeldUpByHugeChanges`. `api`: `TestLotsThatWaitForADeadHostHoldUpNoOthers`. `share`: `TestOnlyItsOwnTenantCostsARequestItsTurn`, `TestAWaitForOtherTenantsDoesNotCountAgainstTheNextRequest`.
+Each fix was undone in turn, and its test failed, except the fair share: no test noticed that, so `admission` now has `TestALineThatOthersMadeLongRefusesNoTenantUnderItsShare`, in which 15 of 18 light writes are refused without it.
+The three cases that showed the bug pass on 4 cores, with and without their trigger.
 
 **Cost.** Up to two windows are in flight, which doubles the bound on the wait of the controllers' own commands. A request behind other tenants' turns waits for as long as its client does.
 A dead host can still delay another tenant's large create, by up to 450 ms for each two lots ahead of it. Lots leave sooner than before, and that was not tried with 20,000 hosts.

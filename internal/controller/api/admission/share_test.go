@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -20,6 +21,22 @@ func TestATenantUnderItsShareIsNeitherRefusedNorHeldUpByHugeChanges(t *testing.T
 		want(t, "the busy tenant", its, len(its.served) > 100 && len(its.refused) > 0)
 		want(t, "revocations", revocations, len(revocations.refused) == 0 && slices.Max(revocations.served) < timing.Retry)
 		want(t, "grants", grants, len(grants.refused) == 0)
+	})
+}
+
+func TestALineThatOthersMadeLongRefusesNoTenantUnderItsShare(t *testing.T) {
+	t.Parallel()
+	simulate(t, peak, func(t *testing.T, p *plant) {
+		var busy *tally
+		for tenant := range id.Tenant(100) { // each has a share of 7 a second
+			busy = p.offer(30, 8*time.Second, always(Request{Tenant: 1 + tenant, Edits: 1, Hosts: 1, Revokes: true}))
+			time.Sleep(300 * time.Microsecond)
+		}
+		time.Sleep(time.Second)
+		light := p.offer(3, 6*time.Second, always(Request{Tenant: 1000, Edits: 1, Hosts: 1, Revokes: true}))
+		p.all.Wait()
+		want(t, "a busy tenant", busy, len(busy.refused) > 0)
+		want(t, "the light one", light, len(light.refused) == 0)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,6 +84,29 @@ func TestOnlyItsOwnTenantCostsARequestItsTurn(t *testing.T) {
 		}
 		if turns.Take(t.Context(), Holder{7, 1}, time.Second) == nil {
 			t.Error("a third tenant was refused its first")
+		}
+	})
+}
+
+func TestAWaitForOtherTenantsDoesNotCountAgainstTheNextRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := NewTurns(2)
+		for tenant := range id.Tenant(2) {
+			time.AfterFunc(time.Minute, turns.Take(t.Context(), Holder{tenant, 1}, time.Second))
+		}
+		var all sync.WaitGroup
+		var served atomic.Int32
+		for range 10 {
+			all.Go(func() {
+				if end := turns.Take(t.Context(), Holder{7, 1}, time.Second); end != nil {
+					served.Add(1)
+					time.Sleep(700 * time.Millisecond)
+					end()
+				}
+			})
+		}
+		if all.Wait(); served.Load() < 2 || served.Load() > 3 {
+			t.Errorf("%d were served, where a second of the tenant's own work lets two or three in", served.Load())
 		}
 	})
 }
