@@ -23,13 +23,14 @@ func gogcFor(liveBytes uint64) int {
 	return min(max(int(100*heapGoal/float64(liveBytes+1))-100, leastGOGC), mostGOGC)
 }
 
-// memoryLimitFor counts what GOGC does not: stacks, and the holes that large requests leave in the heap. It leaves
-// those a quarter. It grows only past what a flooded controller of 4,000 hosts holds, which so stays under 1 GB.
+// memoryLimitFor counts what GOGC does not: stacks, and the holes that large requests leave in the heap. The runtime gives
+// holes back and maps more, up to half as much again, and that too must fit in 1 GiB above a controller's idle size.
+// The limit grows only past what a flooded controller of 4,000 hosts holds.
 //
 // Only what has stayed live earns ample room for garbage. A burst of requests is gone before that room would be filled.
 func memoryLimitFor(lastingBytes, liveBytes uint64) int64 {
-	const flooded = 570e6
-	return int64(max(1.25*(heapGoal+2.5*max(float64(lastingBytes)-flooded, 0)), 1.5*float64(liveBytes)))
+	const least, flooded = 750e6, 530e6
+	return int64(max(least+3.125*max(float64(lastingBytes)-flooded, 0), 1.5*float64(liveBytes)))
 }
 
 // paceCollector follows the live heap until ctx ends. An operator's GOGC or GOMEMLIMIT stands.

@@ -11,7 +11,7 @@ func TestTheHeapGoalIsSteadyBetweenItsBounds(t *testing.T) {
 }
 
 func TestTheMemoryLimitAlwaysLeavesRoomForGarbage(t *testing.T) {
-	for liveMB, wantMB := range map[uint64]int64{20: 875, 550: 875, 700: 1281, 1500: 3781} {
+	for liveMB, wantMB := range map[uint64]int64{20: 750, 500: 750, 570: 875, 700: 1281, 1500: 3781} {
 		if got := memoryLimitFor(liveMB*1e6, liveMB*1e6) / 1e6; got != wantMB {
 			t.Errorf("with %d MB live the limit is %d MB, want %d", liveMB, got, wantMB)
 		}

@@ -11,23 +11,23 @@ import (
 )
 
 // Go has no priorities. If a flood were read as fast as it comes, thousands of requests would stand in the scheduler's
-// queue before each step of a commit or a grant. So while writes wait, a few connections at a time
-// each take in a few requests, and only after all else that is ready has run.
+// queue before each step of a commit or a grant. So a few connections at a time each take in a few requests, or
+// send part of a long answer, and only after all else that is ready has run. Tenants share those turns.
 
 const (
 	maxConnections = 2048
 	intakeBytes    = 2 << 10
 )
 
-// Listen bounds the connections that the API's clients may hold, and what they bring in at a time.
+// Listen bounds the connections that the API's clients may hold, and what they move at a time.
 func (s *Server) Listen(l net.Listener) net.Listener {
-	return &intake{Listener: share.Listen(l, maxConnections, 4), server: s, turns: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	return &intake{Listener: share.Listen(l, maxConnections, 4), server: s, turns: share.NewTurns(max(2, runtime.GOMAXPROCS(0)))}
 }
 
 type intake struct {
 	net.Listener
 	server *Server
-	turns  chan struct{}
+	turns  *share.Turns
 }
 
 func (l *intake) Accept() (net.Conn, error) {
@@ -35,25 +35,43 @@ func (l *intake) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &intakeConn{Conn: coalesce.Conn{Conn: conn}, intake: l}, nil
+	return &intakeConn{Conn: coalesce.Conn{Conn: conn}, shared: conn.(*share.Conn), intake: l}, nil
 }
 
 type intakeConn struct {
 	coalesce.Conn
+	shared *share.Conn
 	intake *intake
 }
 
 func (c *intakeConn) Read(p []byte) (int, error) {
-	writes := c.intake.server.writes
-	if !writes.Busy() {
-		return c.Conn.Read(p)
-	}
 	n, err := c.Conn.Read(p[:min(len(p), intakeBytes)])
-	came := time.Now()
-	c.intake.turns <- struct{}{}
-	runtime.Gosched()
-	c.intake.server.backend.Peek(func(*state.State) {}) // those that wait for its lock are as good as ready
-	<-c.intake.turns
-	writes.Scheduled(time.Since(came))
-	return n, err
+	if err != nil {
+		return n, err
+	}
+	server, came := c.intake.server, time.Now()
+	busy := server.writes.Busy()
+	err = c.shared.InTurn(c.intake.turns, func() {
+		// Those that wait for the log's lock, or the state's, are as good as ready.
+		runtime.Gosched()
+		if server.backend.Consensus().Status(); busy {
+			server.backend.Peek(func(*state.State) {})
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	if busy {
+		server.writes.Scheduled(time.Since(came))
+	}
+	return n, nil
+}
+
+func (c *intakeConn) Write(p []byte) (int, error) {
+	if len(p) > smallAnswer {
+		if err := c.shared.InTurn(c.intake.turns, runtime.Gosched); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Write(p)
 }

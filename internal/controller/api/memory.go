@@ -37,7 +37,7 @@ type connKey struct{}
 func (c *caller) conn() net.Conn {
 	if conn, ok := c.request.Context().Value(connKey{}).(*tls.Conn); ok {
 		if accepted, ok := conn.NetConn().(*intakeConn); ok {
-			return accepted.Conn.Conn
+			return accepted.shared
 		}
 		return conn.NetConn()
 	}
@@ -114,20 +114,36 @@ var errAnswerRefused = errors.New("no memory for the answer")
 func (a *answer) WriteHeader(status int) { a.status = status }
 
 func (a *answer) Write(p []byte) (int, error) {
-	if len(p) >= smallAnswer {
+	if err := a.send(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (a *answer) send(parts ...[]byte) error {
+	size := 0
+	for _, p := range parts {
+		size += len(p)
+	}
+	if size >= smallAnswer {
 		// What a write has done must be told, and its body was charged for more than this.
 		if c := a.caller; !a.begun && c.request.Method == http.MethodGet && a.status == http.StatusOK {
-			if err := c.charge(2 * len(p)); err != nil {
+			if err := c.charge(2 * size); err != nil {
 				clear(c.header)
 				c.writeError(err)
-				return 0, errAnswerRefused
+				return errAnswerRefused
 			}
 		}
 		a.large = true
-		a.allow(answerTime + time.Duration(len(p))*time.Second/slowestReader)
+		a.allow(answerTime + time.Duration(size)*time.Second/slowestReader)
 	}
 	a.begin()
-	return a.ResponseWriter.Write(p)
+	for _, p := range parts {
+		if _, err := a.ResponseWriter.Write(p); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *answer) begin() {

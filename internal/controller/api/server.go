@@ -5,7 +5,6 @@ package api
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"io"
 	"log/slog"
 	"net"
@@ -204,10 +203,4 @@ func humaConfig() huma.Config {
 		Formats:       map[string]huma.Format{"application/json": {Marshal: marshal, Unmarshal: unmarshal}},
 		DefaultFormat: "application/json",
 	}
-}
-
-// marshal fails only if the client has gone or its answer was refused, and huma would panic at that.
-func marshal(w io.Writer, v any) error {
-	_ = json.NewEncoder(w).Encode(v)
-	return nil
 }

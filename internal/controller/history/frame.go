@@ -23,6 +23,8 @@ import (
 const (
 	frameHead = 8
 	maxFrame  = 1 << 30
+	// likelyFrame is the most room that is made on the word of a length, which may be damaged.
+	likelyFrame = 64 << 20
 )
 
 var (
@@ -54,6 +56,7 @@ func readFrame(from io.Reader, buf *bytes.Buffer) (r *state.Record, size int64, 
 	}
 	size = int64(binary.LittleEndian.Uint32(head[:]))
 	buf.Reset()
+	buf.Grow(int(min(size, likelyFrame)) + bytes.MinRead) // by doubling it would take up to four times as much
 	if _, err := buf.ReadFrom(io.LimitReader(from, min(size, maxFrame))); err != nil {
 		return nil, 0, err
 	}

@@ -2,6 +2,8 @@ package share
 
 import (
 	"container/list"
+	"context"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -34,6 +36,9 @@ type Conn struct {
 	claimed  atomic.Bool
 	holder   Holder
 	place    *list.Element // nil once closed
+
+	open context.Context
+	shut context.CancelFunc
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -42,6 +47,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &Conn{Conn: raw, listener: l}
+	c.open, c.shut = context.WithCancel(context.Background())
 	l.mu.Lock()
 	surplus := l.surplus()
 	c.add(Stranger(raw.RemoteAddr().String()))
@@ -78,8 +84,23 @@ func (c *Conn) Claim(who Holder) {
 	}
 }
 
+// InTurn waits for a turn of its holder's, and does some work in it. It gives up only if the connection is closed.
+func (c *Conn) InTurn(turns *Turns, work func()) error {
+	c.listener.mu.Lock()
+	who := c.holder
+	c.listener.mu.Unlock()
+	end := turns.Take(c.open, who, math.MaxInt64)
+	if end == nil {
+		return net.ErrClosed
+	}
+	defer end()
+	work()
+	return nil
+}
+
 // Close makes room for another.
 func (c *Conn) Close() error {
+	c.shut()
 	c.listener.mu.Lock()
 	c.remove()
 	c.listener.mu.Unlock()
