@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build test test-race test-alone test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade test-known clean
+.PHONY: build test test-race test-alone test-excess test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -23,6 +23,10 @@ test-alone:
 	go test $(BENCH)
 	go test -run '^TestLargest' ./internal/controller/api
 	go test $(SIMULATIONS)
+
+# Each kind of careless client, beside a controller whose memory is capped. They take many cores, and keep real time.
+test-excess:
+	go test -count 1 -parallel 4 -run '^TestACarelessClientStopsNoController$$' ./internal/controller/api -excess
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.

@@ -23,7 +23,7 @@ default quotas, and every controller holds them in memory. They now have a quota
 
 ## The trial
 
-`go test ./internal/controller/api -run xxx -bench CarelessClient -benchtime 1x`: one controller with `GOMAXPROCS=4`, whose `RLIMIT_DATA` is 1 GiB above its idle size, for 15 s.
+This is now `make test-excess`, and [bug 59](bug-careless-client.md) has its later figures. It has one controller with `GOMAXPROCS=4`, whose `RLIMIT_DATA` is 1 GiB above its idle size, for 15 s.
 Another tenant revokes a rule every 20 ms or so, and any error of its own fails the trial. Idle is 166 to 190 MiB, with a policy of 20,000 rules loaded.
 One run each at 1dd9cf5, on a 32-core EPYC at a load of 17 to 89.
 

@@ -8,10 +8,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -119,77 +122,127 @@ func listOf(item string, n int) string { return "[" + strings.Repeat(item+",", n
 
 func applying(file string) string { return string(must(json.Marshal(client.ApplyRequest{File: file}))) }
 
-// BenchmarkCarelessClient gives one controller, on four cores and with its memory capped at 1 GiB above its
-// idle size, ten times each kind of excess for 15 s, and times another tenant's revocations meanwhile.
-func BenchmarkCarelessClient(b *testing.B) {
-	binary := filepath.Join(b.TempDir(), "palisade")
-	must(exec.CommandContext(b.Context(), "go", "build", "-o", binary, "github.com/palisade-cloud/palisade/cmd/palisade").Output())
+func largestPolicy() string { return fullPolicy(strings.Repeat("d", 255)) }
+
+// excesses are each ten times what a controller allows.
+func excesses() map[string]func(*careless) func(context.Context) {
 	const rule = `{"direction":"ingress","protocol":"tcp","ports":"1","cidr":"10.0.0.0/8"}`
-	policy := fullPolicy(strings.Repeat("d", 255))
-	tries := []struct {
-		name string
-		load func(*careless) func(context.Context)
-	}{
-		{"nothing", func(*careless) func(context.Context) { return func(ctx context.Context) { <-ctx.Done() } }},
-		{"empty edits", func(c *careless) func(context.Context) {
+	return map[string]func(*careless) func(context.Context){
+		"nothing": func(*careless) func(context.Context) { return func(ctx context.Context) { <-ctx.Done() } },
+		"empty edits": func(c *careless) func(context.Context) {
 			return c.repeat(160, "POST /changes", `{"edits":`+listOf("{}", 1_390_000)+`}`)
-		}},
-		{"many rules", func(c *careless) func(context.Context) {
+		},
+		"many rules": func(c *careless) func(context.Context) {
 			return c.repeat(160, "POST /changes", `{"edits":`+listOf(`{"update_group":{"group":"default","rules":`+listOf(rule, 1000)+`}}`, 50)+`}`)
-		}},
-		{"user data", func(c *careless) func(context.Context) {
+		},
+		"user data": func(c *careless) func(context.Context) {
 			return c.repeat(160, "POST /vms", `{"user_data":"`+strings.Repeat("x", 4_000_000)+`"}`)
-		}},
-		{"stored text", func(c *careless) func(context.Context) {
+		},
+		"stored text": func(c *careless) func(context.Context) {
 			text := `"ssh_keys":` + listOf(`"`+strings.Repeat("k", 4096)+`"`, 16) + `,"user_data":"` + strings.Repeat("x", 32<<10) + `"`
 			return c.vary(160, "POST /changes?wait=committed", func() string {
 				return fmt.Sprintf(`{"edits":[{"create_vm":{"name":"%s",%s}},{"stop_vm":"%[1]s"}]}`, rand.Text(), text)
 			})
-		}},
-		{"dense file", func(c *careless) func(context.Context) {
+		},
+		"dense file": func(c *careless) func(context.Context) {
 			return c.repeat(160, "PUT /policy", applying(listOf("a", policyfile.MaxMarks-1)))
-		}},
-		{"long file", func(c *careless) func(context.Context) {
+		},
+		"long file": func(c *careless) func(context.Context) {
 			return c.repeat(160, "PUT /policy", applying(strings.Repeat("a", 60<<20)))
-		}},
-		{"plans", func(c *careless) func(context.Context) { return c.repeat(160, "POST /policy/plan", applying(policy)) }},
-		{"exports", func(c *careless) func(context.Context) { return c.repeat(160, "GET /policy", "") }},
-		{"history", func(c *careless) func(context.Context) { return c.repeat(160, "GET /audit", "") }},
-		{"probes", func(c *careless) func(context.Context) {
+		},
+		"plans": func(c *careless) func(context.Context) {
+			return c.repeat(160, "POST /policy/plan", applying(largestPolicy()))
+		},
+		"exports": func(c *careless) func(context.Context) { return c.repeat(160, "GET /policy", "") },
+		"history": func(c *careless) func(context.Context) { return c.repeat(160, "GET /audit", "") },
+		"probes": func(c *careless) func(context.Context) {
 			return c.repeat(640, "POST /probe", `{"from":"a","to":"192.0.2.1","traffic":"icmp","count":5,"interval_ms":1000}`)
-		}},
-		{"missing VM", func(c *careless) func(context.Context) { return c.repeat(30_000, "DELETE /vms/none", "") }},
-		{"unknown token", func(c *careless) func(context.Context) {
+		},
+		"missing VM": func(c *careless) func(context.Context) { return c.repeat(30_000, "DELETE /vms/none", "") },
+		"unknown token": func(c *careless) func(context.Context) {
 			c.token = "pal_guess"
 			return c.repeat(30_000, "GET /vms", "")
-		}},
-		{"idle connections", func(c *careless) func(context.Context) { return c.hold(15_000, func(net.Conn) {}) }},
-		{"unread pages", func(c *careless) func(context.Context) {
+		},
+		"idle connections": func(c *careless) func(context.Context) { return c.hold(15_000, func(net.Conn) {}) },
+		"unread pages": func(c *careless) func(context.Context) {
 			return c.hold(10_000, func(conn net.Conn) {
 				fmt.Fprintf(tls.Client(conn, c.tls), "GET /v1/tenants/self/groups?limit=1000 HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n", c.token)
 			})
-		}},
-		{"unfinished headers", func(c *careless) func(context.Context) {
+		},
+		"unfinished headers": func(c *careless) func(context.Context) {
 			return c.hold(10_000, func(conn net.Conn) {
 				fmt.Fprintf(tls.Client(conn, c.tls), "GET / HTTP/1.1\r\nX: %s", strings.Repeat("x", 120<<10))
 			})
-		}},
-		{"unread small answers", func(c *careless) func(context.Context) { return c.hold(64, c.askWithNoWindow) }},
+		},
+		"unread small answers": func(c *careless) func(context.Context) { return c.hold(64, c.askWithNoWindow) },
 	}
-	var dearest []func(*careless) func(context.Context)
-	for _, try := range tries {
-		b.Run(try.name, func(b *testing.B) { beside(b, binary, policy, try.load) })
-		if slices.Contains([]string{"stored text", "long file", "plans", "history", "missing VM", "unread pages", "unread small answers"}, try.name) {
-			dearest = append(dearest, try.load)
-		}
-	}
-	b.Run("seven at once", func(b *testing.B) { beside(b, binary, policy, dearest...) })
 }
 
-// beside gives each load a token of its own, all of one tenant.
-func beside(b *testing.B, binary, policy string, loads ...func(*careless) func(context.Context)) {
-	ctx := b.Context()
-	c := must(local.Start(ctx, local.Config{Dir: b.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 12, Pool: "10.64.0.0/16"}))
+var (
+	excess = flag.Bool("excess", false, "run TestACarelessClientStopsNoController, which takes minutes and many cores")
+	orders = flag.String("careless", "", "be the careless client of that test, with these orders")
+)
+
+const excessTime = 15 * time.Second
+
+type carelessOrders struct{ Excess, Addr, CA, Token string }
+
+// TestACarelessClientStopsNoController gives one controller, on four cores and with its memory capped at 1 GiB above its
+// idle size, each kind of excess, and times another tenant's revocations meanwhile.
+func TestACarelessClientStopsNoController(t *testing.T) {
+	if *orders != "" {
+		beCareless(t)
+		return
+	}
+	if !*excess {
+		t.Skip("make test-excess runs it")
+	}
+	binary := filepath.Join(t.TempDir(), "palisade")
+	must(exec.CommandContext(t.Context(), "go", "build", "-o", binary, "github.com/palisade-cloud/palisade/cmd/palisade").Output())
+	t.Run("seven at once", func(t *testing.T) {
+		beside(t, binary, "stored text", "long file", "plans", "history", "missing VM", "unread pages", "unread small answers")
+	})
+	for _, name := range slices.Sorted(maps.Keys(excesses())) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			beside(t, binary, name)
+		})
+	}
+}
+
+// beCareless runs in a process of its own, or the other tenant would wait behind its goroutines.
+func beCareless(t *testing.T) {
+	var o carelessOrders
+	must(0, json.Unmarshal([]byte(*orders), &o))
+	c := &careless{addr: o.Addr, token: o.Token, tls: trusting(o.CA, o.Addr), answers: map[int]int{}}
+	c.http = &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 64}}
+	run := excesses()[o.Excess](c)
+	ctx, stop := context.WithTimeout(t.Context(), excessTime)
+	defer stop()
+	run(ctx)
+	fmt.Println(o.Excess, "got", c.answers)
+}
+
+func trusting(ca, addr string) *tls.Config {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(ca))
+	host, _, _ := net.SplitHostPort(addr)
+	return &tls.Config{RootCAs: roots, ServerName: host}
+}
+
+// restartCapped restarts a controller, so that no garbage counts as its idle size. It begins under a cap that leaves
+// hugepages.Use nothing to map ahead, since a later cap would not count the use of what is mapped already.
+func restartCapped(controller *local.Process) {
+	must(0, controller.Stop())
+	controller.Args = append([]string{fmt.Sprintf("--data=%d:", 512<<20), controller.Binary}, controller.Args...)
+	controller.Binary = "prlimit"
+	must(0, controller.Start())
+}
+
+// beside gives each excess a token of its own, all of one tenant.
+func beside(t *testing.T, binary string, names ...string) {
+	ctx := t.Context()
+	c := must(local.Start(ctx, local.Config{Dir: t.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 12, Pool: "10.64.0.0/16"}))
 	defer func() { _ = c.Stop() }()
 	token := func(tenant client.TenantID) string {
 		return must(c.Client.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: tenant})).Secret
@@ -198,38 +251,35 @@ func beside(b *testing.B, binary, policy string, loads ...func(*careless) func(c
 		must(c.Client.CreateTenant(ctx, client.TenantSpec{Name: name}))
 		must(c.Client.Tenant(client.TenantID(name)).CreateVM(ctx, client.VMSpec{Name: "a", Host: "host-1"}))
 	}
-	must(c.Client.Tenant("loud").Apply(ctx, policy))
+	must(c.Client.Tenant("loud").Apply(ctx, largestPolicy()))
 
-	controller, roots := c.Controllers[0], x509.NewCertPool()
-	must(0, controller.Stop()) // so that the garbage of that apply does not count as idle
-	must(0, controller.Start())
+	controller := c.Controllers[0]
+	addr := controller.Listen.API
+	restartCapped(controller.Process)
 	must(c.Client.Tenant("quiet").AddRule(ctx, "default", rule("ingress tcp/2 from default")))
-	roots.AppendCertsFromPEM([]byte(c.Access.CA))
-	host, _, _ := net.SplitHostPort(controller.Listen.API)
-	secure := &tls.Config{RootCAs: roots, ServerName: host}
-	var runs []func(context.Context)
-	for _, load := range loads {
-		loud := &careless{addr: controller.Listen.API, token: token("loud"), tls: secure, answers: map[int]int{}}
-		loud.http = &http.Client{Transport: &http.Transport{TLSClientConfig: secure.Clone(), ForceAttemptHTTP2: true, MaxConnsPerHost: 64}}
-		runs = append(runs, load(loud))
-		defer b.Log("the careless client got", loud.answers)
+	var clients []*exec.Cmd
+	for _, name := range names {
+		orders := must(json.Marshal(carelessOrders{Excess: name, Addr: addr, CA: c.Access.CA, Token: token("loud")}))
+		clients = append(clients, exec.CommandContext(ctx, must(os.Executable()), "-test.run=^TestACarelessClientStopsNoController$", "-careless="+string(orders)))
 	}
-	quiet := must(client.New(client.Config{Endpoints: []string{controller.Listen.API}, Token: token("quiet"), TLS: secure, NoRetryOverloaded: true})).Tenant(client.Self)
+	quiet := must(client.New(client.Config{Endpoints: []string{addr}, Token: token("quiet"), TLS: trusting(c.Access.CA, addr), NoRetryOverloaded: true})).Tenant(client.Self)
 
 	process := must(procfs.NewProc(controller.PID()))
 	idle := must(process.NewStatus())
 	most := idle.VmData + 1<<30
-	if len(loads) > 1 {
-		most += 1 << 29 // this cap also counts the pages that are given back, and mixed sizes leave many
-	}
 	must(0, unix.Prlimit(process.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: most, Max: most}, nil))
-	during, stop := context.WithTimeout(ctx, 15*time.Second)
+	during, stop := context.WithCancel(ctx)
 	var all sync.WaitGroup
 	defer all.Wait()
-	defer stop()
-	for _, run := range runs {
-		all.Go(func() { run(during) })
+	for _, loud := range clients {
+		all.Go(func() {
+			said, err := loud.CombinedOutput()
+			if t.Logf("%s", bytes.TrimSuffix(said, []byte("\nPASS\n"))); err != nil {
+				t.Error("the careless client:", err)
+			}
+		})
 	}
+	go func() { all.Wait(); stop() }()
 	var took []time.Duration
 	for during.Err() == nil {
 		added, err := quiet.AddRule(ctx, "default", rule("ingress tcp/1 from default"))
@@ -238,18 +288,20 @@ func beside(b *testing.B, binary, policy string, loads ...func(*careless) func(c
 			_, err = quiet.RemoveRule(ctx, "default", added.Results[0].Rule)
 		}
 		if took = append(took, time.Since(began)); err != nil {
-			b.Fatalf("the other tenant got %v; the controller: %.300v", err, c.Err())
+			t.Fatalf("the other tenant got %v; the controller: %.300v", err, c.Err())
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
-	all.Wait()
 	slices.Sort(took)
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(idle.VmRSS>>20), "idle-MiB")
-	more := (must(process.NewStatus()).VmHWM - idle.VmRSS) >> 20
-	if b.ReportMetric(float64(more), "more-MiB"); more >= 1024 {
-		b.Errorf("the controller grew by %d MiB", more)
+	peak := must(process.NewStatus())
+	more := (peak.VmHWM - idle.VmRSS) >> 20
+	t.Logf("%d MiB resident and %d mapped above an idle %d and %d; revocations took %v at the median, %v at p95, and %v at most",
+		more, (peak.VmData-idle.VmData)>>20, idle.VmRSS>>20, idle.VmData>>20, took[len(took)/2], took[len(took)*95/100], took[len(took)-1])
+	if more >= 1024 {
+		t.Errorf("the controller grew by %d MiB", more)
 	}
-	b.ReportMetric(float64(took[len(took)/2].Milliseconds()), "p50-ms")
-	b.ReportMetric(float64(took[len(took)-1].Milliseconds()), "max-ms")
+	// The careless clients and the hosts may share the controller's cores, so this is well over what the bench allows.
+	if slowest := took[len(took)-1]; slowest > 2*time.Second {
+		t.Errorf("the other tenant's revocation took %v", slowest)
+	}
 }
