@@ -4,16 +4,29 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 
 **How it showed.** After an agent's upgrade from 0.3.0, a VM received another tenant's data, in three ways.
 
-| the two had | cause | now | test |
-| --- | --- | --- | --- |
-| questions to one resolver | Linux forgot a flow that the first round had mapped, and gave its port to a new one. | Each round prolongs a flow's tracking before it maps it, and maps none that has gone. | `TestNoNewFlowTakesAMappedOnesPortInTheUpgrade` |
-| connections to one server from one port of two uplinks | A mapping's key has no address of the host's. | Neither is mapped, and the port rests. A twin that is closed, or not yet open, does not count. | `TestTheUpgradeGivesNoVMAFlowThatLooksLikeAnothers`, `TestAClosedTwinCostsNoConnectionInTheUpgrade` |
-| SCTP with one peer | Tracking reads SCTP's ports, and the gate does not. | The same, also if the host is one of the two. | `TestAssociationsWithOnePeerAreContested` |
+| the two had | cause |
+| --- | --- |
+| questions to one resolver | Linux forgot a flow that the first round had mapped, and gave its port to a new one. |
+| connections to one server from one port of two uplinks | A mapping's key has no address of the host's. |
+| SCTP with one peer | Tracking reads SCTP's ports, and the gate does not. |
 
-**Cost.** One more request to the kernel for each short-lived flow of a VM's, once. Flows that clash are lost on both sides.
+**Fix.** A key is given only to a flow that can have no rival.
+
+- The takeover first reserves the keys of all the VMs' tracked flows. The rules reserve that of each flow which then begins the old way, and drop one whose key is reserved.
+  So the reading from which a flow is mapped has all its rivals. The gate maps no new flow without ports until the last round is over.
+- A key that two VMs have, or a VM and the host, goes to nobody, and rests. A twin that is closed does not count. A key that is found mapped to another VM goes the same way.
+- An old flow's port in the gate's ranges rests, in case the flow gets no mapping.
+- So that few are dropped, the old flows' tracking is prolonged, and new ones get random ports.
+
+**Tests.** `TestNoRivalOfAnOldFlowBeginsInTheUpgrade`, `TestTheUpgradeGivesNoVMAFlowThatLooksLikeAnothers`, `TestAssociationsWithOnePeerAreContested`, `TestAClosedTwinCostsNoConnectionInTheUpgrade`,
+`TestAnOldFlowThatGetsNoMappingLeavesItsPortAtRest` and `TestAnOldFlowStaysTrackedThroughTheUpgrade`.
+
+**Tried and failed.** Prolonged tracking alone passed the first case. It left a rival free to begin on another uplink between two rounds.
+
+**Cost.** One more reading of the host's table, and a request to the kernel for each short-lived flow. Flows that clash are lost on both sides: 17 of each tenant's 500 connections in the second case.
+During the takeover a new flow with no ports waits for the last round, and on a host with several uplinks a flow's first packet can be dropped.
 
 **Left.** That loss: `TestKnownTheUpgradeEndsTwinConnections`. From then on one VM of a host at a time speaks SCTP to a peer: `TestKnownOnlyOneVMOfAHostSpeaksSCTPToAPeer`.
-A clashing flow that begins on another uplink, or in SCTP, during the takeover can have its answers go to the other's VM until the next round. That was seen by reading.
 
 **Rejected, on paper.**
 - To keep one twin. The rules would have to know the other by its address for as long as its peer might send, and before every port in the range.

@@ -6,7 +6,7 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 
 **Cause.** Tracking was read once, though flows went on beginning the old way. The whole range of ports was steered to the gate before the old flows on it had mappings.
 
-**Fix.** Tracking is read three times: at first, once new flows get mappings, and once all do. Until the old chains go, the rules list every mapped flow, and steer only those.
+**Fix.** Flows are mapped from three readings of tracking: at first, once new flows get mappings, and once all do. Until the old chains go, the rules list every mapped flow, and steer only those.
 
 **Test.** `TestNoDatagramIsLostInTheUpgrade`.
 

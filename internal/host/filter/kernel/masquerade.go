@@ -152,6 +152,9 @@ type takeover uint32
 
 const (
 	leaveNone takeover = iota
+	// leaveNoneYet also refuses new flows with no ports, since one that has yet to be mapped may have their key.
+	leaveNoneYet
+	// leaveOpen leaves all those too.
 	leaveOpen
 	leaveAll
 )

@@ -24,6 +24,8 @@ const (
 	receivedSet = "received"
 	// besideSet has the host's own connections that only their address tells from a VM's of release 0.3.0, each with that address.
 	besideSet = "beside"
+	// takenSet has the flows that release 0.3.0's way has masqueraded, while they are being taken over.
+	takenSet = "taken"
 	// askingSet has the VMs' flows that wait for the host to find their next hop, each with the address that it leaves from.
 	askingSet = "asking"
 	// The pieces of a datagram whose first comes first go to the gate one by one. Any others wait in the host's queue.
@@ -37,6 +39,7 @@ func setsOf(table *nftables.Table) []*nftables.Set {
 	sets := []*nftables.Set{
 		{Name: claimedSet, KeyType: nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto), Size: 1 << 20},
 		{Name: listedSet, KeyType: flows, Size: 1 << 30}, {Name: hostsSet, KeyType: flows, Size: 1 << 20}, {Name: receivedSet, KeyType: flows, Size: 1 << 16},
+		{Name: takenSet, KeyType: flows, Size: 1 << 30},
 		{Name: besideSet, KeyType: flowsAt, Size: 1 << 20}, {Name: askingSet, KeyType: flowsAt, Size: 1 << 18},
 		{Name: passingSet, KeyType: datagrams, Size: 1 << 18}, {Name: waitingSet, KeyType: datagrams, Size: 1 << 18},
 	}
@@ -53,12 +56,13 @@ const ipIDAt, fragmentAt, protoAt, ipSumAt, srcAt, dstAt = 4, 6, 9, 10, 12, 16
 const tcpFlagsAt = 13
 
 var (
-	inDevice     = meta(expr.MetaKeyIIFNAME)
-	gateBytes    = []byte(gateName + "\x00")
-	fromGate     = inDevice.is(gateBytes...)
-	leavesByGate = meta(expr.MetaKeyOIFNAME).is(gateBytes...)
-	addressKind  = value(func(r uint32) expr.Any { return &expr.Fib{Register: r, FlagDADDR: true, ResultADDRTYPE: true} })
-	frameMark    = header(expr.PayloadBaseLLHeader, 6, 1)
+	inDevice      = meta(expr.MetaKeyIIFNAME)
+	gateBytes     = []byte(gateName + "\x00")
+	fromGate      = inDevice.is(gateBytes...)
+	leavesByGate  = meta(expr.MetaKeyOIFNAME).is(gateBytes...)
+	addressKind   = value(func(r uint32) expr.Any { return &expr.Fib{Register: r, FlagDADDR: true, ResultADDRTYPE: true} })
+	trackedStatus = value(func(r uint32) expr.Any { return &expr.Ct{Key: expr.CtKeySTATUS, Register: r} })
+	frameMark     = header(expr.PayloadBaseLLHeader, 6, 1)
 	// These are of a frame that the gate has mapped.
 	isAsking, frameSource = header(expr.PayloadBaseLLHeader, 7, 1).is(1), header(expr.PayloadBaseLLHeader, 8, 4)
 	isSYN                 = steps(ipProto.is(packet.TCP), afterIP(tcpFlagsAt, 1).bitsAre([]byte{handshakeFlags}, []byte{packet.SYN}))

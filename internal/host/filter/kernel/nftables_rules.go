@@ -48,7 +48,7 @@ func (r *natRules) buildChains() (chains []chain) {
 		hook("receive", nftables.ChainHookInput, afterNAT, steps(portless.is, forHost, portless.key.keepIn(receivedSet, portless.life)))
 		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).is(addrBytes(natAlias)...), goTo("answered")))...)
 		plain("answered", answeredRules()...)
-		hook("leave", nftables.ChainHookPostrouting, afterNAT, leaveRules()...)
+		hook("leave", nftables.ChainHookPostrouting, afterNAT, append(r.rivalRules(), leaveRules()...)...)
 		hookOf(nftables.ChainTypeNAT)("old_way", nftables.ChainHookPostrouting, firstNAT, r.oldWayRules()...)
 		hookOf(nftables.ChainTypeNAT)("step_aside", nftables.ChainHookPostrouting, lastNAT, stepAsideRules()...)
 		hookOf(nftables.ChainTypeRoute)("unreachable", nftables.ChainHookOutput, beforeTracking, unreachableRules()...)
@@ -148,7 +148,7 @@ func answeredRules() (rules []rule) {
 // trackedRules keep what the host once masqueraded by tracking from a VM. To ask has the host put fragments together, too.
 func (r *natRules) trackedRules() []rule {
 	const sourceChanged = 1 << 4 // IPS_SRC_NAT
-	wasChanged := value(func(r uint32) expr.Any { return &expr.Ct{Key: expr.CtKeySTATUS, Register: r} }).hasAnyOf(native(sourceChanged)...)
+	wasChanged := trackedStatus.hasAnyOf(native(sourceChanged)...)
 	if r.takingOver {
 		return []rule{wasChanged}
 	}

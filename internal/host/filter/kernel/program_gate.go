@@ -95,7 +95,7 @@ func (g *gateProgram) masquerade() *uint64 {
 		g.Set(&g.own.vm, vmOf(&g.eth.to))
 		portAt := g.readFlow(initiator, &g.own.caller)
 		g.If(eq(g.recall(), 0), func() {
-			g.If(ne(&g.key.proto, packet.ICMP), g.leaveToRelease030)
+			g.If(ne(&g.key.proto, packet.ICMP), func() { g.leaveToRelease030(ne(portAt, 0)) })
 			g.If(eq(g.addMapping(ne(portAt, 0)), 0), func() {
 				g.count(packet.FlowLimit)
 				g.Return(0)
@@ -113,12 +113,13 @@ func (g *gateProgram) masquerade() *uint64 {
 	})
 }
 
-// leaveToRelease030 returns the old mark, if a flow that has no mapping is still to go that way.
-func (g *gateProgram) leaveToRelease030() {
+// leaveToRelease030 returns the old mark if a flow that has no mapping is still to go that way, and zero if it must wait.
+func (g *gateProgram) leaveToRelease030(hasPort bpf.Cond) {
 	stage := g.Var(leaveNone)
 	bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) { g.Set(stage, &s.takeover) })
+	g.ReturnIf(all(eq(stage, leaveNoneYet), not(hasPort)), 0)
 	// A connection on a closed one's ports has that one's record.
-	opens := either(ne(&g.eth.from.high, 0), g.isSYN())
+	opens := all(hasPort, either(ne(&g.eth.from.high, 0), g.isSYN()))
 	g.If(either(eq(stage, leaveAll), all(eq(stage, leaveOpen), not(opens))), func() {
 		// The takeover maps a flow only if its place has no other's mapping.
 		g.If(ne(&g.eth.from.high, 0), func() { g.locked(g.placeLock(), func() { g.vacate() }) })

@@ -1,21 +1,67 @@
 package kernel
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
+	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
 // Tracking tells flows apart by the host's address too, and by ports in more protocols than the gate does.
 // So several owners' flows of release 0.3.0 may have one mappingKey. Whoever got that would get the others' answers.
+//
+// No flow is mapped before its key is in takenSet, and no flow can begin with a key that is there. So the reading
+// of the host's table from which a flow is mapped shows every rival that it will ever have, and then none gets the key.
+
+// rivalRules see the first packet of a flow that begins the old way, once it has its port.
+func (r *natRules) rivalRules() (rules []rule) {
+	const confirmed = 1 << 3 // IPS_CONFIRMED
+	if !r.takingOver {
+		return nil
+	}
+	begins := steps(marked(markMasquerade), trackedStatus.bitsAre(native(confirmed), native(0)))
+	for _, s := range []flowShape{calls[0], calls[1], calls[3]} {
+		rules = append(rules, steps(begins, s.is, s.key.in(takenSet), discard), steps(begins, s.is, s.key.in(listedSet), discard),
+			steps(begins, s.is, s.key.keepIn(takenSet, takenLife)))
+	}
+	return rules
+}
+
+// takenLife outlasts any takeover.
+const takenLife = flow.ConnectionIdle
+
+// reserveTracked does the same for the flows that began before those rules. It also rests their ports, in case they get no mapping.
+func (f *Filter) reserveTracked(ctx context.Context, h *netlink.Handle, ofVM map[policy.Addr]bool) error {
+	tracked, err := h.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
+	if err = errors.Join(err, f.wire(func() error { f.instance.noteVMs(ofVM); return nil })); err != nil {
+		return err
+	}
+	var taken []nftables.SetElement
+	for _, t := range tracked {
+		if !wasTranslated(t) || ctx.Err() != nil {
+			continue
+		}
+		k := keyOfAnswers(t.Reverse)
+		if ofVM[addrOf(t.Forward.SrcIP)] && keepTracked(h, *t) {
+			taken = append(taken, nftables.SetElement{Key: k.inSets(), Timeout: takenLife})
+		}
+		if port := t.Reverse.DstPort; hasPorts(t.Reverse) && slices.ContainsFunc(natPorts, func(r portRange) bool { return r.first <= port && port <= r.last }) {
+			err = errors.Join(err, f.wire(func() error { return f.instance.restUnowned(k) }))
+		}
+	}
+	return errors.Join(err, f.net.rules.addToBoth(takenSet, taken), ctx.Err())
+}
 
 // keyOfAnswers is that of the flow whose answers arrive so.
 func keyOfAnswers(in netlink.IPTuple) mappingKey {
@@ -40,7 +86,7 @@ func sortTracked(tracked []*netlink.ConntrackFlow) (sole []*netlink.ConntrackFlo
 	}
 	for k, flows := range byKey {
 		if len(flows) > 1 {
-			flows = slices.DeleteFunc(flows, carriesNoData)
+			flows = slices.DeleteFunc(flows, isClosed)
 		}
 		isRival := func(t *netlink.ConntrackFlow) bool { return !t.Forward.SrcIP.Equal(flows[0].Forward.SrcIP) }
 		// No echo is mapped, since each is a flow that can begin again.
@@ -53,14 +99,19 @@ func sortTracked(tracked []*netlink.ConntrackFlow) (sole []*netlink.ConntrackFlo
 	return sole, contested
 }
 
-func carriesNoData(t *netlink.ConntrackFlow) bool {
+func isClosed(t *netlink.ConntrackFlow) bool {
 	tcp, ok := t.ProtoInfo.(*netlink.ProtoInfoTCP)
-	return ok && (tcp.State == nl.TCP_CONNTRACK_SYN_SENT || tcp.State == nl.TCP_CONNTRACK_TIME_WAIT || tcp.State == nl.TCP_CONNTRACK_CLOSE)
+	return ok && (tcp.State == nl.TCP_CONNTRACK_TIME_WAIT || tcp.State == nl.TCP_CONNTRACK_CLOSE)
 }
 
-// withhold has a port rest in no tenant's name, even if an earlier round has mapped it.
+// restUnowned has a port rest in no tenant's name, so that the gate gives it to none.
+func (in *instance) restUnowned(k mappingKey) error {
+	return in.nat.Resting.Put(unsafe.Pointer(&k), unsafe.Pointer(&mapping{seen: in.ticks()}))
+}
+
+// withhold does so even if an earlier round has mapped it.
 func (in *instance) withhold(k mappingKey) error {
-	if err := in.nat.Resting.Put(unsafe.Pointer(&k), unsafe.Pointer(&mapping{seen: in.ticks()})); err != nil {
+	if err := in.restUnowned(k); err != nil {
 		return err
 	}
 	if err := in.nat.Mappings.Delete(unsafe.Pointer(&k)); !errors.Is(err, ebpf.ErrKeyNotExist) {
@@ -69,8 +120,8 @@ func (in *instance) withhold(k mappingKey) error {
 	return nil
 }
 
-// keepTracked has Linux keep a flow's port until the takeover ends, lest it give it to one that begins the old way.
-// It reports false if the flow has gone, since another may already have the port.
+// keepTracked has Linux keep a flow's port until the takeover ends, lest it choose that for a new flow, which would be dropped.
+// It reports false if the flow has gone.
 func keepTracked(h *netlink.Handle, t netlink.ConntrackFlow) bool {
 	const seconds = 600
 	if t.TimeOut >= seconds/2 || !hasPorts(t.Forward) || t.Zone != 0 { // The library cannot name a zone.

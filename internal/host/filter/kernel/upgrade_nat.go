@@ -43,7 +43,7 @@ func (r *natRules) oldWayRules() (rules []rule) {
 	// The library cannot give Linux's own masquerading a range of ports.
 	translate := func(addr policy.Addr) rule {
 		return append(otherPorts.load(), literal(addrBytes(addr)...)(reg+2),
-			&expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegProtoMin: reg, RegProtoMax: reg + 1, RegAddrMin: reg + 2})
+			&expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegProtoMin: reg, RegProtoMax: reg + 1, RegAddrMin: reg + 2, Random: true})
 	}
 	for _, source := range r.sourceRules(translate) {
 		rules = append(rules, steps(marked(markMasquerade), ipProto.is(packet.TCP), source), steps(marked(markMasquerade), ipProto.is(packet.UDP), source))
@@ -69,15 +69,18 @@ func (f *Filter) takeOverFlows(ctx context.Context) error {
 		return err
 	}
 	defer h.Close()
-	// Flows go on beginning the old way, so each round maps what came during the last, and leaves fewer to the next.
 	ofVM, adopted := map[policy.Addr]bool{}, map[mappingKey]bool{}
-	for _, stage := range []takeover{leaveAll, leaveOpen, leaveNone} {
-		err := f.wire(func() error {
-			f.net.takeover = min(f.net.takeover, stage)
-			return f.openOutside()
-		})
+	if err := f.reserveTracked(ctx, h, ofVM); err != nil {
+		return err
+	}
+	// Flows go on beginning the old way, so each round maps what came during the last, and leaves fewer to the next.
+	for _, next := range []takeover{leaveOpen, leaveNoneYet, leaveNone} {
+		err := f.adoptTracked(ctx, h, ofVM, adopted)
 		if err == nil {
-			err = f.adoptTracked(ctx, h, ofVM, adopted)
+			err = f.wire(func() error {
+				f.net.takeover = min(f.net.takeover, next)
+				return f.openOutside()
+			})
 		}
 		if err != nil {
 			return err
@@ -107,9 +110,7 @@ func (f *Filter) adoptTracked(ctx context.Context, h *netlink.Handle, ofVM map[p
 	}
 	sole, contested := sortTracked(tracked)
 	if err := f.wire(func() (err error) {
-		for _, r := range f.instance.rooms.byVM {
-			ofVM[r.addr] = true
-		}
+		f.instance.noteVMs(ofVM)
 		for _, k := range contested {
 			err = errors.Join(err, f.instance.withhold(k))
 		}
@@ -122,10 +123,6 @@ func (f *Filter) adoptTracked(ctx context.Context, h *netlink.Handle, ofVM map[p
 		bySource[addrOf(t.Forward.SrcIP)] = append(bySource[addrOf(t.Forward.SrcIP)], t)
 	}
 	for addr, flows := range bySource {
-		if !ofVM[addr] {
-			continue
-		}
-		flows = slices.DeleteFunc(flows, func(t *netlink.ConntrackFlow) bool { return ctx.Err() != nil || !keepTracked(h, *t) })
 		var listed []mappingKey
 		err := f.wire(func() (err error) {
 			for _, r := range f.instance.rooms.byVM {
@@ -139,11 +136,17 @@ func (f *Filter) adoptTracked(ctx context.Context, h *netlink.Handle, ofVM map[p
 		for _, k := range listed {
 			adopted[k] = true
 		}
-		if err = errors.Join(err, f.net.rules.list(listed), ctx.Err()); err != nil {
+		if err = errors.Join(err, f.net.rules.addToBoth(listedSet, elementsOf(listed)), ctx.Err()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (in *instance) noteVMs(ofVM map[policy.Addr]bool) {
+	for _, r := range in.rooms.byVM {
+		ofVM[r.addr] = true
+	}
 }
 
 // connectionsBeside gives the host's own connections that have the peer and the ports of a masqueraded one, at another address.
@@ -212,6 +215,13 @@ func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []ma
 		if state == answered || state == established {
 			m.answered = 1
 		}
+		var holder mapping
+		if in.nat.Mappings.Lookup(unsafe.Pointer(&k), unsafe.Pointer(&holder)) == nil && holder.vm != r.vm {
+			if err := in.withhold(k); err != nil {
+				return keys, err
+			}
+			continue
+		}
 		// What the gate has mapped meanwhile stays, and so does what an earlier attempt did.
 		var now mappingKey
 		if in.nat.Places.Lookup(unsafe.Pointer(&at), unsafe.Pointer(&now)) == nil && now != k {
@@ -226,17 +236,20 @@ func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []ma
 	return keys, nil
 }
 
-// list has the rules send the flows' answers to the gate, as they would once the VM had sent again.
-func (r *natRules) list(keys []mappingKey) error {
-	var elements []nftables.SetElement
+func (k mappingKey) inSets() []byte {
+	return slices.Concat(k.peer[:], []byte{k.proto[1], 0, 0, 0}, k.service[:], []byte{0, 0}, k.port[:], []byte{0, 0})
+}
+
+// elementsOf gives flows as the rules' sets have them, for as long as each may be idle.
+func elementsOf(keys []mappingKey) (elements []nftables.SetElement) {
 	for _, k := range keys {
-		e := nftables.SetElement{Key: slices.Concat(k.peer[:], []byte{k.proto[1], 0, 0, 0}, k.service[:], []byte{0, 0}, k.port[:], []byte{0, 0}), Timeout: flow.DatagramIdle}
+		e := nftables.SetElement{Key: k.inSets(), Timeout: flow.DatagramIdle}
 		if k.proto[1] == packet.TCP {
 			e.Timeout = flow.ConnectionIdle
 		}
 		elements = append(elements, e)
 	}
-	return r.addToBoth(listedSet, elements)
+	return elements
 }
 
 func (r *natRules) addToBoth(set string, elements []nftables.SetElement) (err error) {
@@ -259,5 +272,11 @@ func (r *natRules) deleteRelease030() error {
 		return err
 	}
 	r.takingOver = false
-	return r.install()
+	if err := r.install(); err != nil {
+		return err
+	}
+	for _, table := range bothTables {
+		r.conn.FlushSet(setOf(table, takenSet))
+	}
+	return r.conn.Flush()
 }

@@ -39,9 +39,13 @@ func (s *site) leaveAsRelease030() {
 		return errors.Join(err, attach(s.h1.net.host, gate, arriving(old)))
 	}))
 	must(s, s.h1.Close())
+	s.h1.do(flushRuleset)
+	s.addOldChains()
+}
+
+func (s *site) addOldChains() {
 	s.h1.do(func() error {
 		var conn nftables.Conn
-		conn.FlushRuleset()
 		conn.AddTable(rulesTable)
 		for i, name := range oldSets {
 			must(s, conn.AddSet(&nftables.Set{Table: rulesTable, ID: uint32(1 + i), Name: name, KeyType: nftables.TypeIPAddr}, nil))
@@ -108,9 +112,9 @@ func TestABusyVMsNewConnectionsOutliveTheUpgrade(t *testing.T) {
 	}
 }
 
-// Linux would forget the first flow after the first round has mapped it, and give its port to the second.
-func TestNoNewFlowTakesAMappedOnesPortInTheUpgrade(t *testing.T) {
-	const life = 2 * time.Second
+// Linux would forget the flow, and choose its port for a new one, which the rules would have to drop.
+func TestAnOldFlowStaysTrackedThroughTheUpgrade(t *testing.T) {
+	const life = 3 * time.Second
 	s := newSite(t)
 	s.holdTakeover(leaveAll)
 	s.h1.do(func() error {
@@ -118,9 +122,55 @@ func TestNoNewFlowTakesAMappedOnesPortInTheUpgrade(t *testing.T) {
 	})
 	server := s.udp(s.world)
 	s.call(s.udpAt(s.neighbour, 50_000), server)
-	must(t, s.h1.adoptTracked(t.Context(), s.h1.net.host, map[policy.Addr]bool{}, map[mappingKey]bool{}))
-	time.Sleep(life + brief)
-	s.call(s.udpAt(s.near, 50_000), server)
+	must(t, s.h1.reserveTracked(t.Context(), s.h1.net.host, map[policy.Addr]bool{}))
+	if time.Sleep(life + brief); s.h1.trackedFrom(s.neighbour.addr) != 1 {
+		t.Error("the host has forgotten the flow")
+	}
+}
+
+// speak has a VM send in a protocol with no ports, and reports whether that has left.
+func (s *site) speak(from machine, wait time.Duration) bool {
+	peer := s.raw(s.world, esp)
+	s.sendESP(from, s.world, "subscribe")
+	sender, _ := hears(peer, "subscribe", wait)
+	return sender != nil
+}
+
+// Tracking has lost the first VM's flow, or could tell it from the second's by something that the gate does not see.
+func TestNoRivalOfAnOldFlowBeginsInTheUpgrade(t *testing.T) {
+	for name, beforeTheRules := range map[string]bool{"it began before the rules": true, "it began under them": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.call(s.udp(s.near), s.udp(s.world))
+			s.holdTakeover(leaveAll)
+			if s.addOldChains(); !s.speak(s.neighbour, patience) {
+				t.Fatal("the old way is closed")
+			}
+			if conn := s.h1.net.rules.conn; beforeTheRules {
+				for _, table := range bothTables {
+					conn.FlushSet(setOf(table, takenSet))
+				}
+				must(t, errors.Join(conn.Flush(), s.h1.reserveTracked(t.Context(), s.h1.net.host, map[policy.Addr]bool{})))
+			}
+			must(t, s.h1.net.host.ConntrackTableFlush(netlink.ConntrackTable))
+			for _, stage := range []takeover{leaveAll, leaveOpen, leaveNoneYet} {
+				if s.holdTakeover(stage); s.speak(s.near, brief) {
+					t.Errorf("a rival began in stage %d", stage)
+				}
+			}
+		})
+	}
+}
+
+// The flow's record has gone, and its peer may go on sending.
+func TestAnOldFlowThatGetsNoMappingLeavesItsPortAtRest(t *testing.T) {
+	s := newSite(t)
+	s.leaveAsRelease030()
+	server := netip.AddrPortFrom(s.world.addr, 80)
+	s.track(nl.TCP_CONNTRACK_ESTABLISHED, netip.AddrPortFrom(s.neighbour.addr, 7000), server, netip.AddrPortFrom(s.host().addr, sharedPorts.first))
+	if s.upgrade(); len(s.holders(s.h1.instance.nat.Resting, server)) != 1 {
+		t.Error("the port is free")
+	}
 }
 
 // track has the first host believe that it masquerades a VM's connection as an address and a port.
@@ -147,7 +197,7 @@ func (s *site) twinOfAnOldConnection(state uint8) (client, server net.Conn) {
 
 func TestTheUpgradeGivesNoVMAFlowThatLooksLikeAnothers(t *testing.T) {
 	s := newSite(t)
-	s.twinOfAnOldConnection(nl.TCP_CONNTRACK_ESTABLISHED)
+	s.twinOfAnOldConnection(nl.TCP_CONNTRACK_SYN_SENT) // which may open at any moment
 	if mapped, resting := s.h1.mappings(), entries(t, s.h1.instance.nat.Resting); mapped != 0 || resting != 1 {
 		t.Errorf("%d ports are mapped, and %d rest", mapped, resting)
 	}
