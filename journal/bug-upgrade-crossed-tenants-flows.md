@@ -24,6 +24,7 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 **Tried and failed.** Prolonged tracking alone passed the first case. It left a rival free to begin on another uplink between two rounds.
 
 **Cost.** One more reading of the host's table, and a request to the kernel for each short-lived flow. Flows that clash are lost on both sides: 17 of each tenant's 500 connections in the second case.
+On Debian's 6.1, emulated, the test of a takeover of 5,000 flows took 12 to 16 s, against 9 to 12.
 During the takeover a new flow with no ports waits for the last round, and on a host with several uplinks a flow's first packet can be dropped.
 
 **Left.** That loss: `TestKnownTheUpgradeEndsTwinConnections`. From then on one VM of a host at a time speaks SCTP to a peer: `TestKnownOnlyOneVMOfAHostSpeaksSCTPToAPeer`.
