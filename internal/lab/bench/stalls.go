@@ -13,12 +13,15 @@ import (
 
 // stalls are the times at which the run's own processes could not run, on the driver's clock.
 type stalls struct {
-	workers [][]record.Span
-	others  []record.Span
+	workers         [][]record.Span
+	keepers, driver []record.Span
 }
 
+// deposing is the shortest timeout for an election, less a heartbeat. A longer stall may cost a leader its office.
+const deposing = 250 * time.Millisecond
+
 func (s stalls) all() []record.Span {
-	return within(append(slices.Concat(s.workers...), s.others...), 0, record.Forever)
+	return within(slices.Concat(slices.Concat(s.workers...), s.keepers, s.driver), 0, record.Forever)
 }
 
 func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch) (stalls, error) {
@@ -37,13 +40,19 @@ func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch) (stalls,
 		}
 		return err
 	})
-	return stalls{all[:len(r.workers)], append(slices.Concat(all[len(r.workers):]...), own.Stalls()...)}, err
+	return stalls{all[:len(r.workers)], slices.Concat(all[len(r.workers):]...), own.Stalls()}, err
 }
 
-// recordStalls writes the stalls into the record. A host that lost its lease after the run's machines had kept its agent
-// away for longer than a healthy one may be gets a fault that says so, which leaves the run inconclusive.
+// recordStalls writes the stalls into the record. Two kinds are faults, which leave the run inconclusive: one that may have
+// deposed the leader, and one that kept an agent away for longer than a healthy one may be, if its host then lost its lease.
 func (r *run) recordStalls(rec *record.Record, s stalls, leases [][]fleet.Lease) {
 	rec.Strained = withBacklogs(s.all(), rec.Timing.Slack)
+	for _, stall := range within(s.keepers, 0, rec.End) {
+		if stall.To.Sub(stall.From) > deposing && stall.To > rec.Start {
+			rec.Faults = append(rec.Faults, record.Fault{Kind: record.Stall, From: stall.From, To: stall.To, Control: true})
+			rec.Outages = append(rec.Outages, record.Outage{From: stall.From, To: stall.To})
+		}
+	}
 	for _, lapse := range rec.Lapses {
 		if slices.ContainsFunc(rec.Unhealthy, func(u record.Span) bool { return u.Host == lapse.Host && u.From <= lapse.From && lapse.From <= u.To }) {
 			continue

@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
@@ -29,6 +31,25 @@ func TestOnlyDenseStallsCountForMoreThanTheirLength(t *testing.T) {
 	}
 }
 
+func TestOnlyAKeepersLongStallInTheRunIsAnOutage(t *testing.T) {
+	long := every(5*second, 251*ms)
+	for name, c := range map[string]struct {
+		stalls
+		outages int
+	}{
+		"one that all keepers met": {stalls{keepers: slices.Repeat(long, 3)}, 1},
+		"shorter ones":             {stalls{keepers: every(second, 250*ms)}, 0},
+		"one during the load":      {stalls{keepers: []record.Span{{From: second, To: 3 * second}}}, 0},
+		"other parts'":             {stalls{workers: [][]record.Span{long}, driver: long}, 0},
+	} {
+		rec := &record.Record{Start: 4 * second, End: 20 * second, Timing: record.Promised(2)}
+		new(run).recordStalls(rec, c.stalls, nil)
+		if len(rec.Outages) != c.outages || check.Run(rec).SlowUnderStrain != c.outages {
+			t.Errorf("%s: outages %v, faults %v", name, rec.Outages, rec.Faults)
+		}
+	}
+}
+
 func TestOnlyItsOwnAgentsLongAbsenceExplainsALostLease(t *testing.T) {
 	killed := func(until record.Time) []injected {
 		return []injected{{Fault: workload.Fault{Kind: workload.Kill, ForS: 2}, hosts: []workload.HostIx{0}, begun: 6 * second, undoing: until}}
@@ -50,7 +71,7 @@ func TestOnlyItsOwnAgentsLongAbsenceExplainsALostLease(t *testing.T) {
 	} {
 		r := &run{spec: &workload.Spec{}, parts: parts{workers: make([]*fleet.Remote, 2)}, faults: c.faults}
 		rec := &record.Record{Timing: record.Promised(2), Lapses: []record.Span{{Host: 1, From: 10 * second, To: 13 * second}}}
-		r.recordStalls(rec, stalls{[][]record.Span{c.own, c.others}, c.others}, make([][]fleet.Lease, 2))
+		r.recordStalls(rec, stalls{[][]record.Span{c.own, c.others}, nil, c.others}, make([][]fleet.Lease, 2))
 		if (len(rec.Faults) == 1) != c.explained || len(rec.Unhealthy) != len(rec.Faults) {
 			t.Errorf("%s: faults %v, unhealthy %v", name, rec.Faults, rec.Unhealthy)
 		}

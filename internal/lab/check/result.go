@@ -78,7 +78,7 @@ type Result struct {
 	// UnknownChanges counts changes whose facts could be judged only one way.
 	UnknownChanges int `json:"unknown_changes"`
 	// SlowUnderStrain counts the changes and packets that were refused, or late by no more than a machine of the run
-	// had stalled meanwhile, and the hosts that a record.Stall hit. They prove nothing either way, so the run is inconclusive.
+	// had stalled meanwhile, and the hosts and leaders that a record.Stall hit. They prove nothing either way, so the run is inconclusive.
 	SlowUnderStrain int `json:"slow_under_strain"`
 	// InMemory names the controllers that had no real disk.
 	InMemory []string `json:"in_memory,omitempty"`

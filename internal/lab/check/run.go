@@ -26,7 +26,7 @@ func Run(rec *record.Record) *Result {
 
 	for _, f := range rec.Faults {
 		if f.Kind == record.Stall {
-			c.result.SlowUnderStrain += len(f.Hosts)
+			c.result.SlowUnderStrain += max(1, len(f.Hosts))
 		}
 	}
 	c.splitChanges()

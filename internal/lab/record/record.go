@@ -104,7 +104,8 @@ const (
 	Cut       FaultKind = "cut"
 	Isolate   FaultKind = "isolate"
 	Clock     FaultKind = "clock"
-	// Stall is no injected fault: the run's own machine held these hosts up for longer than a healthy host pauses.
+	// Stall is no injected fault: the run's own machine held these hosts up for longer than a healthy host pauses,
+	// or a controller for long enough to start an election.
 	Stall FaultKind = "stall"
 )
 
