@@ -62,7 +62,7 @@ type pool struct {
 	endpoints  []*endpoint
 	turn       atomic.Uint64
 	scouts     chan struct{}
-	parked     atomic.Int32 // calls that wait for the scouts. Behind a few, a new one does not try first.
+	parked     atomic.Int32 // calls that wait for the scouts. Behind any, a new one does not try first.
 	comparing  atomic.Bool
 	comparedAt atomic.Int64 // as a time.Duration since began
 	compareGap atomic.Int64 // the least time.Duration until the next

@@ -351,15 +351,11 @@ func TestAnOutagesBacklogWaitsQuietly(t *testing.T) {
 
 func TestAnOutagesBacklogGoesOnlyToTheControllerThatIsBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const calls, onset = 2000, 200 * time.Millisecond // until a backlog stands, new calls try for themselves
+		const calls = 2000
 		began := time.Now()
-		var early, late atomic.Int32
+		var futile atomic.Int32
 		down := func(w http.ResponseWriter, r *http.Request) {
-			if time.Since(began) > onset {
-				late.Add(1)
-			} else {
-				early.Add(1)
-			}
+			futile.Add(1)
 			noQuorum(w, r)
 		}
 		back := func(w http.ResponseWriter, r *http.Request) {
@@ -379,8 +375,8 @@ func TestAnOutagesBacklogGoesOnlyToTheControllerThatIsBack(t *testing.T) {
 			})
 			time.Sleep(time.Millisecond)
 		}
-		if all.Wait(); early.Load() > 200 || late.Load() > 140 {
-			t.Errorf("%d requests went to controllers that were down in the first %v, and %d later", early.Load(), onset, late.Load())
+		if all.Wait(); futile.Load() > calls/10 {
+			t.Errorf("%d requests went to controllers that were down", futile.Load())
 		}
 	})
 }

@@ -104,7 +104,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 	}()
 	for attempt := 0; ; attempt++ {
-		if !scouting && (len(failures) >= len(c.endpoints) || c.parked.Load() >= maxScouts) && !c.anyWorks() {
+		if !scouting && (len(failures) >= len(c.endpoints) || c.parked.Load() > 0) && !c.anyWorks() {
 			// An endpoint that works by then has a connection. To any other, each call would open its own.
 			if scouting = c.scout(ctx, giveUp); !scouting {
 				failures = nil
@@ -166,7 +166,8 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 		// A few silent controllers must not use up the time before one that works is asked.
 		untried := err.Code == CodeUnavailable && attempt+1 < len(c.endpoints)
-		if now = now.Add(pause); now.After(giveUp) && !untried || !c.stayAway(ctx, pause, err) {
+		parks := !scouting && len(failures) >= len(c.endpoints)
+		if now = now.Add(pause); now.After(giveUp) && !untried || !c.stayAway(ctx, pause, err, parks) {
 			err.InDoubt = r.inDoubt || callersKey
 			impostors.mention(err)
 			if ctx.Err() != nil {
@@ -185,8 +186,12 @@ func backOff(refusal *Error, earlier int) time.Duration {
 	return refusal.RetryAfter + jitter(250*time.Millisecond<<min(earlier, 3))
 }
 
-// stayAway reports whether ctx outlived the pause after a failure.
-func (c *Client) stayAway(ctx context.Context, pause time.Duration, after *Error) bool {
+// stayAway reports whether ctx outlived the pause after a failure. A call that then parks is part of the backlog already.
+func (c *Client) stayAway(ctx context.Context, pause time.Duration, after *Error, parks bool) bool {
+	if parks {
+		c.parked.Add(1)
+		defer c.parked.Add(-1)
+	}
 	if after.Status == http.StatusTooManyRequests {
 		c.backingOff.Add(1)
 		defer c.backingOff.Add(-1)
