@@ -182,6 +182,11 @@ func TestNoHalfDatagramLeavesWhileTheRingComesRound(t *testing.T) {
 	if held := s.statistics(s.world, "sockstat"); !strings.Contains(held, "FRAG: inuse 0 ") {
 		t.Errorf("the server has %s", held)
 	}
+	for _, vm := range []machine{s.neighbour, s.near} {
+		if to := s.udp(s.world); s.arrives(s.udp(vm), to, to.LocalAddr(), 3000, patience) == nil {
+			t.Errorf("a datagram in pieces from %s is lost afterwards", vm.addr)
+		}
+	}
 }
 
 // addAddress gives a device of the first host's one more, and no route.
