@@ -56,7 +56,7 @@ The model replays each tenant's accepted changes in the order of their versions.
 | Revocations never queue | No host passes what was revoked 250 ms ago, from 2 s after a quorum is back or its own fault has ended. |
 | No 429 after an outage | No revocation gets one in an outage, or in the 10 s after it. The client repeats a write that is in doubt by itself, so its 429s go unseen. |
 | Bounded wait | 5.5 s for a barrier, or 36 s behind three hosts. A silent host holds only one. A change of leader adds the election and one wait. A follower's fault adds nothing, and no vouch is taken as an excuse. |
-| …and only for the host's tenants | Any other change is confirmed within the slack. A leader that becomes slow has 3 s to hand over. |
+| …and only for the host's tenants | Any other change is confirmed within the slack. That includes a grant behind a load on a lossy link, which [can fail](bug-limits-loosened.md). |
 | Good neighbours | Beside the runaway, no other tenant loses a packet or gets a 429, and its revocations take 250 ms from the request. |
 | Nothing lost | No version is given twice, and they follow real time. Every read equals the model at the version that it names, which is no older than any that had returned. Controllers' digests agree. |
 | A refusal or a 429 changes nothing; idempotent retries | One write in eight is repeated up to 10 s later. Attempts are left in a frozen follower while their retries are refused. |
@@ -177,7 +177,7 @@ That could fail a sound run, and cannot pass a faulty one.
 These checks were altered after they failed. [reviews.md](reviews.md) has the same for others' tests.
 
 - (a) It held changes to 250 ms from the instant at which it began to pause the leader for 250 ms. The target gives a slow leader 3 s. Changes of those 3 s must now be confirmed by their end, and later ones as before.
-  The simulation's author read the change, and agreed.
+  The allowance has [since been removed](bug-limits-loosened.md).
 - (b) It held the removal of a rule or a member under a quarantine to one barrier, and reported waits of up to 7.4 s. We first blamed vouches, wrongly. Such a removal alters nothing that a host enforces, so it waits
   like a grant, for every change before it. Only removals that a quarantine has made void get the second barrier.
 - (c) It counted an election only after both of a grant's barriers. In seed 908452 an outage delayed the first, and the next round's deaf host then held the second, each within the promise.
@@ -189,5 +189,5 @@ These checks were altered after they failed. [reviews.md](reviews.md) has the sa
   the create was committed, and 14 ms before the audit had sockets in the new VM. At 34.407 s the new VM sent back on just those ports, which no rule allowed, and that arrived: an answer, by the definition of flows.
   The same datagram was dropped at 34.999 s, once the first direction had been revoked. That the first datagram reached the new VM is inferred from this, since nothing there could see it.
   For a time, an allowed datagram counted as opening its flow if it left within 250 ms before its receiver's sockets opened. The audit [no longer sends such a datagram](#the-two-datagrams), so that allowance is gone, and the check of One firewall is as it first was.
-- It gave 250 ms to a grant behind a tenant's load over a lossy link. A load goes by TCP, where two lost packets cost 400 ms. That case is now held to Bounded wait (4b67973).
+- It gave 250 ms to a grant behind a tenant's load over a lossy link. A load goes by TCP, where two lost packets cost 400 ms. That case was held to Bounded wait (4b67973), and [has its 250 ms again](bug-limits-loosened.md).
 - It expected a VM's first packet through a quarantine that was not yet confirmed (aebbf3d).

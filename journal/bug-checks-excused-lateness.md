@@ -16,6 +16,7 @@ Bugs 81 and 82. Found by a reading of the checker, the simulation and their hist
 **One rule was too strict.** A witness whose agent lost its files in a brief kill counted as able to vouch, though it has no roster (seeds 7108095 and 7109054 at d6dcc88). It now counts once a replica has served it.
 
 **What the checks still miss.** The record shows no capacity, so a 429 is judged only under a third of an equal share of the run's best second. Good neighbours' packets are judged only as No needless drop judges them.
-A packet for a VM that is loaded but has yet to start still counts as lost.
+A packet for a VM that is loaded but has yet to start counts as lost, in the simulation alone. No promise covers it: a create returns only once the VM runs. That ends when the VM starts, and not when it is reported.
+A stop ends flows only if the log asked for it. Any other fails the seed. [The other loosened limits](bug-limits-loosened.md) have their own page.
 
 **Cost.** On busy machines the bench is often inconclusive, where it passed.

@@ -28,7 +28,7 @@ The failed `test` stages of the third and fourth runs stopped before the bench a
 | A write after `Close` gave another error. | A late flush replaced it. 400 runs did not repeat this. | `Close` forgets what waits. |
 | A bystander's change took 289 ms, where 250 are allowed. | Four drivers shared one process under the race detector. | Above. No limit, workload or seed changed. |
 | Three mutants were not caught as their files said. | The files had fallen behind the code. | They were fitted again. |
-| At a load of 250, `TestPartsStartedApart` lost six healthy leases and `TestAddressReuse` waited 8.7 s. | **Not traced.** Its hosts ran under the race detector, and controllers had lost their majority for a while in the second. | None. The bench's tests can still fail on a machine that is so far overloaded. |
+| At a load of 250, `TestPartsStartedApart` lost six healthy leases and `TestAddressReuse` waited 8.7 s. | Its hosts ran under the race detector, and controllers had lost their majority for a while in the second. | [The bench measures its stalls](bug-bench-failed-when-busy.md). |
 
 ## A search for other flaky tests
 
