@@ -85,7 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c := &controller{Config: cfg, stepWanted: newSignal(), sendWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	c.leadership.Store(new(leadership))
-	c.large = spacing.New(c.keeperOfTurns, func(to consensus.NodeID, payload []byte) { c.log.Send(to, payload) })
+	c.large = spacing.New(c.keeperOfTurns, func() bool { return c.log.Status().Outpaced }, func(to consensus.NodeID, payload []byte) { c.log.Send(to, payload) })
 	c.contact.replaying = true
 	c.contact.hear(c.Now())
 	c.replica = replica.New(c.Now(), replica.Config{

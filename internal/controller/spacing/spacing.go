@@ -25,6 +25,8 @@ const (
 	silence = 6 * repeat
 	// longestTurn keeps a change that is slow for reasons of its own from holding up the line.
 	longestTurn = timing.Turn
+	// usualTurn is that of a controller whose own time says nothing of the others'.
+	usualTurn = timing.SlowCommit
 )
 
 // Change is what the order of turns depends on.
@@ -52,8 +54,9 @@ type message struct {
 
 // Turns is one controller's part. It is safe for concurrent use.
 type Turns struct {
-	leader func() consensus.NodeID
-	send   func(consensus.NodeID, []byte)
+	leader   func() consensus.NodeID
+	outpaced func() bool
+	send     func(consensus.NodeID, []byte)
 
 	mu sync.Mutex
 	// claims has one for each kind of change. The rest wait for its end.
@@ -68,8 +71,9 @@ type claim struct {
 }
 
 // New takes a leader that is zero while nothing may be sent, and a send that does not wait.
-func New(leader func() consensus.NodeID, send func(to consensus.NodeID, payload []byte)) *Turns {
-	return &Turns{leader: leader, send: send, claims: map[Change]*claim{}}
+// outpaced reports whether this controller is slow by a fault that others do not have.
+func New(leader func() consensus.NodeID, outpaced func() bool, send func(to consensus.NodeID, payload []byte)) *Turns {
+	return &Turns{leader: leader, outpaced: outpaced, send: send, claims: map[Change]*claim{}}
 }
 
 // Take waits for a turn, and returns what to call once the change has been applied. It returns nil if ctx ends first,
@@ -85,8 +89,11 @@ func (t *Turns) Take(ctx context.Context, change Change, patience time.Duration)
 		t.release(change, c)
 		return nil
 	}
-	began := time.Now()
-	turn, cancel := context.WithTimeout(context.Background(), longestTurn)
+	began, longest := time.Now(), longestTurn
+	if t.outpaced() {
+		longest = usualTurn
+	}
+	turn, cancel := context.WithTimeout(context.Background(), longest)
 	go func() {
 		defer t.release(change, c)
 		for turn.Err() == nil {

@@ -17,9 +17,9 @@ const trip, apply = 2 * time.Millisecond, 50 * time.Millisecond
 
 // cluster is controllers 1 to 3. Every fifth message is lost, unless it is a repeat.
 type cluster struct {
-	nodes              [4]*Turns
-	leader, dead, sent atomic.Uint64
-	seen               sync.Map
+	nodes                    [4]*Turns
+	leader, dead, slow, sent atomic.Uint64
+	seen                     sync.Map
 }
 
 func newCluster() *cluster {
@@ -27,7 +27,8 @@ func newCluster() *cluster {
 	c.leader.Store(1)
 	for i := range c.nodes {
 		from := consensus.NodeID(i)
-		c.nodes[i] = New(func() consensus.NodeID { return consensus.NodeID(c.leader.Load()) }, func(to consensus.NodeID, b []byte) {
+		outpaced := func() bool { return c.slow.Load() == uint64(from) }
+		c.nodes[i] = New(func() consensus.NodeID { return consensus.NodeID(c.leader.Load()) }, outpaced, func(to consensus.NodeID, b []byte) {
 			_, repeated := c.seen.LoadOrStore(string(b), true)
 			if dead := consensus.NodeID(c.dead.Load()); (repeated || c.sent.Add(1)%5 != 0) && from != dead && to != dead {
 				time.AfterFunc(trip/2, func() { c.nodes[to].Hear(from, b) })
@@ -154,5 +155,18 @@ func TestOnlyItsOwnTenantCostsAChangeItsTurn(t *testing.T) {
 		if time.Sleep(time.Minute); refused[0].Load() < 40 || refused[1].Load() > 0 {
 			t.Errorf("%d of one tenant's 50 changes lost their turns, and %d of 50 tenants' only ones", refused[0].Load(), refused[1].Load())
 		}
+	})
+}
+
+func TestASlowControllerDoesNotSetThePace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster()
+		c.slow.Store(2)
+		c.nodes[2].Take(t.Context(), Change{Tenant: 1}, time.Hour)
+		began := time.Now()
+		if c.nodes[1].Take(t.Context(), Change{Tenant: 2}, time.Hour)(); time.Since(began) > usualTurn+silence+repeat {
+			t.Errorf("the next waited %v", time.Since(began))
+		}
+		time.Sleep(time.Minute)
 	})
 }
