@@ -9,7 +9,7 @@ Four tenants that applied through a follower with syncs of 500 ms delayed a quar
 | --- | --- |
 | A change that only takes access away passed only its own tenant's others. | It passes every tenant's. After two such turns comes one of the other kind, or any tenant could shut those out. |
 | A list of rules or groups counted as a grant unless it was empty. | It is compared with the present one. |
-| Any wait of 3 s ended in 429. | Only the wait behind a tenant's own changes does, and not that of a retry in doubt. |
+| Any wait of 3 s ended in 429. | Only the wait through a tenant's own turns does, and not that of a retry in doubt. |
 | A turn lasted until the controller that took the change had applied it, and as long again. | That of a controller which another would outpace ends after 200 ms. |
 
 On five shared cores the six quarantines then bit within 156 ms, and the three applies were confirmed in 0.1 to 0.9 s. Beside the slow follower, quarantines bit within 128 ms.
@@ -20,4 +20,3 @@ On five shared cores the six quarantines then bit within 156 ms, and the three a
 
 **What is left.** A large change that also adds something, even a narrower rule, waits for a turn of each tenant that has waited longer. Were it urgent, any file could be made so.
 Large revocations of many tenants still take turns with each other, for 3 s at most. A controller that is only far away still lengthens its turns by its round trips.
-A tenant's second large change counts the first's wait for others as its own, so it can get 429 though neither has been served.

@@ -68,6 +68,8 @@ type claim struct {
 	id             uint64
 	answeredAt     time.Time
 	granted, ended chan struct{}
+	// lasted is how long its turn did, if it had one. Read it only once it has ended.
+	lasted time.Duration
 }
 
 // New takes a leader that is zero while nothing may be sent, and a send that does not wait.
@@ -77,11 +79,9 @@ func New(leader func() consensus.NodeID, outpaced func() bool, send func(to cons
 }
 
 // Take waits for a turn, and returns what to call once the change has been applied. It returns nil if ctx ends first,
-// or if its own tenant's changes hold it up for longer than patience. Other tenants' never cost it its turn.
+// or once it has waited through its own tenant's turns for longer than patience. Other tenants' never cost it its turn.
 func (t *Turns) Take(ctx context.Context, change Change, patience time.Duration) (end func()) {
-	behindOwn, stop := context.WithTimeout(ctx, patience)
-	defer stop()
-	c := t.claim(behindOwn, change)
+	c := t.claim(ctx, change, patience)
 	if c == nil {
 		return nil
 	}
@@ -95,7 +95,6 @@ func (t *Turns) Take(ctx context.Context, change Change, patience time.Duration)
 	}
 	turn, cancel := context.WithTimeout(context.Background(), longest)
 	go func() {
-		defer t.release(change, c)
 		for turn.Err() == nil {
 			t.tell(t.leader(), message{Claim: c.id, Stage: holding, Change: change})
 			select {
@@ -103,13 +102,15 @@ func (t *Turns) Take(ctx context.Context, change Change, patience time.Duration)
 			case <-time.After(repeat):
 			}
 		}
+		c.lasted = time.Since(began)
+		t.release(change, c)
 	}()
 	// The gap is as long again, so replicas that take twice as long over the change keep up.
 	return func() { time.AfterFunc(time.Since(began), cancel) }
 }
 
-func (t *Turns) claim(ctx context.Context, change Change) *claim {
-	for {
+func (t *Turns) claim(ctx context.Context, change Change, patience time.Duration) *claim {
+	for patience >= 0 {
 		t.mu.Lock()
 		c, taken := t.claims[change]
 		if !taken {
@@ -121,10 +122,12 @@ func (t *Turns) claim(ctx context.Context, change Change) *claim {
 		}
 		select {
 		case <-c.ended:
+			patience -= c.lasted
 		case <-ctx.Done():
 			return nil
 		}
 	}
+	return nil
 }
 
 func (t *Turns) await(ctx context.Context, change Change, c *claim) bool {

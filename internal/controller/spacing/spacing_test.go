@@ -141,8 +141,8 @@ func TestOnlyItsOwnTenantCostsAChangeItsTurn(t *testing.T) {
 		var all sync.WaitGroup
 		var refused [2]atomic.Int64
 		for i := range 100 {
-			all.Go(func() { // half are one tenant's
-				end := c.nodes[2].Take(t.Context(), Change{Tenant: id.Tenant(1 + i%2*i)}, time.Second)
+			all.Go(func() { // half are one tenant's, and the others have two each
+				end := c.nodes[2].Take(t.Context(), Change{Tenant: id.Tenant(1 + i%2*(1+i/4))}, time.Second)
 				if end == nil {
 					refused[i%2].Add(1)
 					return
@@ -152,8 +152,8 @@ func TestOnlyItsOwnTenantCostsAChangeItsTurn(t *testing.T) {
 			})
 		}
 		all.Wait()
-		if time.Sleep(time.Minute); refused[0].Load() < 40 || refused[1].Load() > 0 {
-			t.Errorf("%d of one tenant's 50 changes lost their turns, and %d of 50 tenants' only ones", refused[0].Load(), refused[1].Load())
+		if time.Sleep(time.Minute); refused[0].Load() < 35 || refused[1].Load() > 0 {
+			t.Errorf("%d of one tenant's 50 changes lost their turns, and %d of the others' 50", refused[0].Load(), refused[1].Load())
 		}
 	})
 }
