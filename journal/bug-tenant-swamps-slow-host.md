@@ -27,6 +27,9 @@ The first try failed because each release let in half a second or more of the wh
 | Five hosts held to a third of the CPU that they use, for 20 s | 9 | 257 | 0 | 13.8 |
 | The same, with the window | 0 | 0 | 39% | 3.6 |
 
+A model tester of the core then showed the same with no lack of CPU: a host 40 ms away that reached only witnesses, beside a tenant that applied 19,800 rules again and again.
+Another tenant lost 1,952 of 2,810 packets there. With the window it lost none, and 40 of 103 applies got 429.
+
 **Tests.** `TestATenantThatSwampsAHostIsHeldToItsPace`, `TestADeadHostCostsNoTenantARefusal`, `TestATenantThatSwampsAHostCanStillTakeAccessAway`.
 
 **Cost.** A tenant's bulk changes go at the pace of its slowest host that answers, whatever makes that slow. If the host then dies, they are refused for up to 4 s more.
