@@ -104,10 +104,17 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 	}()
 	for attempt := 0; ; attempt++ {
+		tried := func() {}
 		if !scouting && (len(failures) >= len(c.endpoints) || c.parked.Load() > 0) && !c.anyWorks() {
+			revokes := r.revokes()
+			if revokes {
+				tried = c.backlog.hold()
+			}
 			// An endpoint that works by then has a connection. To any other, each call would open its own.
 			if scouting = c.scout(ctx, giveUp); !scouting {
-				failures = nil
+				if failures = nil; !revokes {
+					c.backlog.yield(ctx, min(c.cfg.AttemptTimeout, time.Until(giveUp)))
+				}
 			}
 		}
 		to := r.thread.at
@@ -116,6 +123,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 		r.thread.at = to
 		err := c.attempt(ctx, to, &r, body, attempt == 0)
+		tried()
 		if err != nil && err.Code == CodeUntrusted && !impostors.add(to, err, len(c.endpoints)) {
 			err = &Error{Code: CodeUnavailable, Message: err.Message, cause: err.cause, unsent: true}
 		}

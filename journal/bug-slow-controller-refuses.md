@@ -10,7 +10,8 @@ Clients had given it 700 before they left it. Those waited for 3 or 4 s and then
 **Fix.** Voters already time each other, to decide who should lead. One that needs 200 ms or more for a commit, and hears of another that needs under half its time, is *outpaced*.
 It answers 503 `unavailable` to a write that has waited 100 ms in its line, or that it would refuse. Clients take that to another controller. It still serves what need not wait.
 
-**Tests.** `admission`: `TestASlowControllerSendsItsLineToTheOthers`. `consensus/core`: `TestOnlyASlowVoterIsOutpaced`.
+**Tests.** `admission`: `TestASlowControllerSendsItsLineToTheOthers`. `consensus/core`: `TestOnlyASlowVoterIsOutpaced`. Each fails with its fix undone.
+The workload `slow-controllers`, cut to 100 hosts, 700 changes a second and faults of 7 s, kept every promise on 4 cores and refused none of 32,508 changes. It has not been run at full size since the fix.
 
 **Cost.** Such a write is in doubt to its client, though it was not applied. A client that knows only the slow controller gets 503 where it got 429, and sooner.
 

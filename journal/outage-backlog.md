@@ -48,7 +48,7 @@ The first did nothing, since the queue was nearly empty: the backlog stood in th
 **The workload still breaks both promises about time in most runs.** The remaining costs, in order:
 
 - Replaying the log takes up to 2.4 s. Two fifths of that is first touches of memory, which are dear in this virtual machine. Snapshots could come more often, at a price in the tail at the peak.
-- A client could send its waiting revocations before its grants. They would be read in three fifths of the time. That needs the client to know which edits revoke.
+- Revocations stood among the grants. The Go client [now holds its grants back](bug-backlog-and-short-cpu.md), which was not measured at this size.
 - A request costs [ten times its roofline](write-path.md).
 
 f89a65b lifted a tenant's limit in the log too. `TestARunawayTokenShutsNoOtherOut` then had another token wait 1.4 s, so that limit is back. For those 10 s a runaway may still fill the window with its cost to hosts. On the simulated clock other tenants' p99 is then 72 ms in place of 6, and none is refused.
