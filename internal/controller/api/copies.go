@@ -21,7 +21,8 @@ type historyStanding struct {
 	err error
 }
 
-func (s *Server) historyStandings(ctx context.Context) []historyStanding {
+// historyStandings must follow the roll call. A controller that has yet to catch up does not know what history it lacks.
+func (s *Server) historyStandings(ctx context.Context, rollCall []consensus.Peer) []historyStanding {
 	ctx, cancel := context.WithTimeout(ctx, consensus.LagAllowed)
 	defer cancel()
 	var controllers []*state.Controller
@@ -29,9 +30,11 @@ func (s *Server) historyStandings(ctx context.Context) []historyStanding {
 	standings, self := make([]historyStanding, len(controllers)), s.backend.Consensus().Status().ID
 	var asking sync.WaitGroup
 	for i, c := range controllers {
+		peer := answered(rollCall, c)
+		down := peer.ID != 0 && !peer.Reachable
 		if standings[i].of = c; consensus.NodeID(c.Node) == self {
 			standings[i].is = s.opts.History.Standing()
-		} else if s.opts.HistoryAt != nil {
+		} else if s.opts.HistoryAt != nil && !down {
 			asking.Go(func() { standings[i].is, standings[i].err = s.opts.HistoryAt(c.APIAddr).Standing(ctx) })
 		}
 	}

@@ -48,8 +48,6 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 	var rollCalled []consensus.Peer
 	var checkup sync.WaitGroup
 	checkup.Go(func() { commits, rollCalled = s.backend.Consensus().Checkup(ctx) })
-	histories := make(chan []historyStanding, 1)
-	go func() { histories <- s.historyStandings(ctx) }()
 	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
 	err := s.read(ctx, func(*state.State) error { return nil })
 	if err != nil && client.CodeOf(err) != client.CodeUnavailable {
@@ -106,7 +104,7 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 		}
 	})
 	if out.Quorum {
-		out.Problems = append(out.Problems, historyProblems(<-histories, rollCalled)...)
+		out.Problems = append(out.Problems, historyProblems(s.historyStandings(ctx, rollCalled), rollCalled)...)
 	}
 	slices.Sort(out.Witnesses)
 	if out.Healthy = len(out.Problems) == 0; out.Healthy {

@@ -102,6 +102,15 @@ func TestAFolderDeletedUnderARunningStoreIsFetchedAgain(t *testing.T) {
 	}
 }
 
+func TestASnapshotsGapCountsBeforeItIsWritten(t *testing.T) {
+	s := open(t, t.TempDir(), 1<<20)
+	s.mu.Lock() // as while the disk is slow
+	defer s.mu.Unlock()
+	if s.Loaded(4000, nil); s.Standing() != Copying {
+		t.Errorf("it stands as %q", s.Standing())
+	}
+}
+
 // badSector makes reads of a file fail with EIO, as those of a process's first page do.
 func badSector(path string) {
 	must(0, errors.Join(os.Remove(path), os.Symlink("/proc/self/mem", path)))

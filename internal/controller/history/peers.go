@@ -45,7 +45,7 @@ func (s *Store) Standing() Standing {
 	if s.queue.stalled() {
 		return Stalled
 	}
-	if s.unsought() {
+	if s.summary.Load().reached < s.queue.lastLoaded() || s.unsought() {
 		return Copying
 	}
 	return Sound

@@ -36,6 +36,8 @@ type queue struct {
 	runs    []run
 	bytes   int
 	applied id.Version
+	// loaded is the version of the last snapshot. Until that is written, the gap before it is not known.
+	loaded id.Version
 	// Sync waits for settled, up to which records are durable or given up, to reach wanted.
 	settled, wanted id.Version
 	// waiting is since when the disk has owed some records.
@@ -62,6 +64,12 @@ func (q *queue) newest() id.Version {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.applied
+}
+
+func (q *queue) lastLoaded() id.Version {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.loaded
 }
 
 func (q *queue) stalled() bool {
@@ -99,7 +107,7 @@ func (s *Store) Loaded(version id.Version, oldTrail []state.Record) {
 	if len(oldTrail) > 0 {
 		q.runs = append(q.runs, run{through: version, records: oldTrail, old: true})
 	}
-	q.runs, q.applied = append(q.runs, run{after: version, through: version}), version
+	q.runs, q.applied, q.loaded = append(q.runs, run{after: version, through: version}), version, version
 	s.flushSoon()
 }
 

@@ -61,6 +61,7 @@ type summary struct {
 	thinned []span
 	bytes   int64
 	pruned  id.Version
+	reached id.Version
 }
 
 // Open opens or makes the history in a folder.
@@ -146,7 +147,7 @@ func (s *Store) unlock() {
 			thinned = append(thinned, s.sealed[i])
 		}
 	}
-	s.summary.Store(&summary{gapsIn(s.spans(), s.reached), thinned, s.bytes(), s.pruned})
+	s.summary.Store(&summary{gapsIn(s.spans(), s.reached), thinned, s.bytes(), s.pruned, s.reached})
 	s.mu.Unlock()
 }
 
