@@ -8,6 +8,8 @@ Found by a model tester of the operator's tools. Release 0.3.0 has it too.
 
 **Fix.** Folders link to a spare copy in `images/spares/`, and QEMU reads the original, to which no folder leads. A spare that was written to is mended from the original, within a minute or before it is next linked. The original's checksum is checked first, and a damaged one is fetched again. A new agent relinks the folders of 0.3.0 while their guests run. Folders that come back linked to each other get the spare at their next boot.
 
+A copy into a spare at first kept every guest of that image from starting, since its folder seemed to be under way. A model tester found that, and a spare no longer counts.
+
 **Test.** `spares_test.go` in `qemu`.
 
 **Cost.** A second copy of each image on each host, written at its first use. A host that would be left with less than the image's size or 1 GiB keeps its old links until it has room, and new guests of that image fail there.

@@ -27,7 +27,7 @@ const closePatience = time.Second
 
 // checkAtRest refuses a folder whose copy is under way.
 func (g *guest) checkAtRest(ctx context.Context) error {
-	for start := time.Now(); !g.alive() && beingWritten(g.dir); {
+	for start := time.Now(); !g.alive() && g.beingWritten(); {
 		if time.Since(start) > closePatience {
 			return errBeingCopied
 		}
@@ -84,14 +84,24 @@ func (g *guest) checkBase(ctx context.Context, image vm.Image) error {
 	return err
 }
 
+// diskUnlinked reports whether QEMU writes to a disk that has left its folder, as when a tar is unpacked there.
+func (g *guest) diskUnlinked() bool {
+	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", g.record.Load().PID))
+	return slices.ContainsFunc(open, func(fd string) bool {
+		path, _ := os.Readlink(fd)
+		return filepath.Base(path) == diskFile+" (deleted)"
+	})
+}
+
 // beingWritten reports whether any process has a file of the folder open for writing. The kernel refuses a read lease on such a file.
-func beingWritten(dir string) bool {
-	entries, _ := os.ReadDir(dir)
+// A spare is every folder's, and no guest reads it.
+func (g *guest) beingWritten() bool {
+	entries, _ := os.ReadDir(g.dir)
 	return slices.ContainsFunc(entries, func(e os.DirEntry) bool {
-		if !e.Type().IsRegular() {
+		if !e.Type().IsRegular() || e.Name() == baseFile && g.base() != g.path(baseFile) {
 			return false
 		}
-		f, err := os.Open(filepath.Join(dir, e.Name()))
+		f, err := os.Open(g.path(e.Name()))
 		if err != nil {
 			return false
 		}

@@ -62,7 +62,7 @@ func (d *Driver) Rescan() error {
 		}
 		g := newGuest(d, vmID)
 		label, err := readLabel(g.dir)
-		if err != nil || !label.Named() && missing(g.path(diskFile)) || beingWritten(g.dir) {
+		if err != nil || !label.Named() && missing(g.path(diskFile)) || g.beingWritten() {
 			continue
 		}
 		g.note(func(r *record) { r.disk = label })

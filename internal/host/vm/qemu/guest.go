@@ -58,6 +58,7 @@ func (g *guest) step(ctx context.Context, do func() error) error {
 const (
 	reasonDied        = "QEMU ended unexpectedly"
 	reasonUnplugged   = "its network device is gone"
+	reasonUnlinked    = "its disk was removed or replaced on its host while it ran"
 	reasonInterrupted = "its start was interrupted"
 )
 
@@ -202,6 +203,9 @@ func (g *guest) check(ctx context.Context) error {
 	reason := endings[status]
 	if status == "running" && unplugged && !g.record.Load().Stopping {
 		reason = reasonUnplugged
+	}
+	if status == "running" && g.diskUnlinked() {
+		reason = reasonUnlinked
 	}
 	if err != nil && !g.alive() {
 		reason = reasonDied

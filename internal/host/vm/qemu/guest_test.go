@@ -352,6 +352,16 @@ func TestAGuestThatLosesItsFolderFailsUntilItIsBack(t *testing.T) {
 	h.awaitConsole(spec.ID, "boot 2 is up")
 }
 
+func TestAGuestDoesNotRunOnADiskThatWasReplaced(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x76, image, "")
+	must(t, h.Start(t.Context(), spec))
+	disk := h.find(spec.ID).path(diskFile)
+	must(t, os.WriteFile(disk+".new", nil, 0o600))
+	must(t, os.Rename(disk+".new", disk))
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonUnlinked})
+}
+
 func TestAGuestsTapIsDownedAndThenDeleted(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	spec := specOf(0x74, image, "")

@@ -25,6 +25,9 @@ func TestACopyIntoOneFolderReachesNoOtherGuest(t *testing.T) {
 
 	put(t, dir, 1, baseFile, "broken off") // in place, as cp does
 	holds(t, d.find(2).base(), rawImage)
+	copying, err := os.OpenFile(d.find(1).path(baseFile), os.O_WRONLY, 0)
+	must(t, err)
+	must(t, errors.Join(d.find(2).checkAtRest(t.Context()), copying.Close()))
 	must(t, d.images.tend())
 	holds(t, d.find(2).path(baseFile), rawImage)
 
