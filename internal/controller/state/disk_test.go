@@ -86,6 +86,13 @@ func TestAClaimIsLeaveToRun(t *testing.T) {
 	equal(t, "status", f.status("db"), StatusStarting)
 }
 
+func TestAGuestThatABackupHasAsUnclaimedGetsNoBlankDisk(t *testing.T) {
+	f := guestFixture(t, release.Number)
+	f.change(createGuest("db"))
+	f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+	equal(t, "it may have a disk", f.spec("db").HasDisk, true)
+}
+
 func TestAnOrderToDeleteADiskLastsUntilItIsCarriedOut(t *testing.T) {
 	f := guestFixture(t, release.Number)
 	host := f.hostIDs[0]
