@@ -35,7 +35,7 @@ type Edit struct {
 	DetachAddress  string          `json:"detach_address,omitempty"`
 	ReleaseAddress string          `json:"release_address,omitempty"`
 
-	IfTaken time.Time `json:"if_taken,omitzero" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
+	IfTaken *time.Time `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
 }
 
 // spelledOut returns the edits with each replacement by a nil slice or map made an empty one, which JSON would write as null.

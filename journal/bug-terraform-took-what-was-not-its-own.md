@@ -11,4 +11,4 @@ The tenant is an attribute that the plan sets, so Terraform itself refuses a sav
 
 **Tests.** `TestOtherWordsForTheSameKeysKeepTheVM`, `TestAnAddressThatWasTakenAgainIsLeftAlone`, `TestASavedPlanIsRefusedInAnotherTenant`.
 
-**Cost.** A read before each write to an address. A release and a new take between the two went unseen, so the write now repeats that time as `if_taken`, which the state machine checks (`TestAnAddressThatIsTakenAgainAfterTheCheckStays`). A state of 0.3.0 learns the time at its first refresh.
+**Cost.** A read before each write to an address. A release and a new take between the two went unseen, so the write now repeats that time as `if_taken`, which the state machine checks (`TestAnAddressThatIsTakenAgainAfterTheCheckStays`). At first the zero time passed for no condition, as a model tester found (`TestTheZeroTimeIsAConditionToo`). A state of 0.3.0 learns the time at its first refresh.

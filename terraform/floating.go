@@ -123,14 +123,14 @@ func (f *floatingAddress) update(ctx context.Context, c *connection, was *floati
 	if err != nil {
 		return err
 	}
-	edit := client.Edit{DetachAddress: held.Address, IfTaken: held.Taken}
+	edit := client.Edit{DetachAddress: held.Address, IfTaken: &held.Taken}
 	if f.VMID = types.StringNull(); f.VM.ValueString() != "" {
 		vm, err := c.VM(ctx, client.VMID(f.VM.ValueString()))
 		if err != nil {
 			return err
 		}
 		f.VMID = types.StringValue(string(vm.ID))
-		edit = client.Edit{AttachAddress: &client.AttachAddress{Address: held.Address, VM: vm.ID}, IfTaken: held.Taken}
+		edit = client.Edit{AttachAddress: &client.AttachAddress{Address: held.Address, VM: vm.ID}, IfTaken: &held.Taken}
 	}
 	// A state of release 0.3.0 has no vm_id until it is refreshed.
 	if f.VMID.Equal(was.VMID) && was.VMID.IsNull() == (was.VM.ValueString() == "") {
@@ -151,5 +151,5 @@ func (f *floatingAddress) delete(ctx context.Context, c *connection) error {
 	if err != nil {
 		return err
 	}
-	return c.change(ctx, client.Edit{DetachAddress: held.Address, IfTaken: held.Taken}, client.Edit{ReleaseAddress: held.Address})
+	return c.change(ctx, client.Edit{DetachAddress: held.Address, IfTaken: &held.Taken}, client.Edit{ReleaseAddress: held.Address})
 }

@@ -52,11 +52,11 @@ func (c compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, err
 		return "", err
 	}
 	var out state.Edit
-	if !e.IfTaken.IsZero() {
+	if e.IfTaken != nil {
 		if e.AttachAddress == nil && e.DetachAddress == "" && e.ReleaseAddress == "" {
 			return kind, fail(client.CodeInvalid, "", "if_taken goes only with attach_address, detach_address or release_address")
 		}
-		out.IfTaken = new(state.TimeOf(e.IfTaken))
+		out.IfTaken = new(state.TimeOf(*e.IfTaken))
 	}
 	switch {
 	case e.CreateGroup != nil:

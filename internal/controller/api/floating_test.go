@@ -3,6 +3,7 @@ package api_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
@@ -126,4 +127,13 @@ func TestAPoolIsRemovedOnlyOnceHostsHaveDroppedItsAddresses(t *testing.T) {
 		t.Errorf("a new VM got %s", got)
 	}
 	refusal(t, errOf(next.CreateVM(ctx, client.VMSpec{})), client.CodeNoAddress)
+}
+
+func TestTheZeroTimeIsAConditionToo(t *testing.T) {
+	t.Parallel()
+	c, ctx := apitest.Start(t), t.Context()
+	acme := openTenant(t, c, "acme")
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "203.0.113.0/24", Floating: true}))
+	address := must(acme.TakeAddress(ctx, client.FloatingSpec{})).Results[0].Address
+	refusal(t, errOf(acme.Change(ctx, []client.Edit{{ReleaseAddress: address, IfTaken: new(time.Time)}})), client.CodeNotFound)
 }
