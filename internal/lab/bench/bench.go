@@ -141,6 +141,10 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	if err := r.checkpoint(ctx); err != nil {
 		return nil, nil, err
 	}
+	firstTerm, err := r.term(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	if err := r.phases(ctx, report); err != nil {
 		return nil, nil, err
 	}
@@ -156,7 +160,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	if err = errors.Join(err, r.readFinal(ctx, rec), r.readDigests(ctx, rec)); err != nil {
 		return nil, nil, err
 	}
-	stalls, err := r.collectStalls(ctx, watch)
+	stalls, err := r.collectStalls(ctx, watch, firstTerm)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -122,8 +123,16 @@ func mustPass(t *testing.T, spec *workload.Spec, o bench.Options) (*bench.Report
 	return report, rec
 }
 
+// shortage matches the causes of a refusal that work which a stall held up can bring about.
+var shortage = regexp.MustCompile(`overloaded|window_full|no_address|changes in flight`)
+
 func mustEnforceAll(t *testing.T, report *bench.Report) {
 	t.Helper()
+	for cause, n := range report.NotEnforced {
+		if !shortage.MatchString(cause) {
+			t.Errorf("%d changes were not enforced: %s", n, cause)
+		}
+	}
 	if c := report.Changes; c.Due == 0 || c.Enforced != c.Due {
 		missed(t, report, "changes: %+v; not enforced: %v", c, report.NotEnforced)
 	}

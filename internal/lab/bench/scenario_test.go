@@ -27,8 +27,10 @@ func addressReuse(t *testing.T, spec *workload.Spec) {
 
 	// The host lost its lease, but until then its VMs took traffic.
 	i := slices.IndexFunc(rec.Lapses, func(s record.Span) bool { return s.Host == host })
-	if i < 0 {
-		missed(t, report, "the host that was cut off never lost its lease")
+	if lasted := cut.To.Sub(cut.From); i < 0 && lasted > rec.Timing.Lease+time.Second {
+		t.Fatalf("a host kept its lease through a cut of %v", lasted)
+	} else if i < 0 {
+		missed(t, report, "the cut lasted only %v", lasted)
 		return
 	}
 	leaseLost := rec.Lapses[i].From
@@ -91,7 +93,10 @@ func fanOutStorm(t *testing.T, spec *workload.Spec) {
 
 	// No edit was confirmed past the slow hosts: it takes each 200 ms to hear,
 	// 200 ms to apply and 200 ms to answer.
-	if during := report.Faults[0].EnforcedMs.LargeGroup; during.Count < 50 || during.P50 < 600 {
+	// A stall can make them quicker only by cutting the fault short, which leaves fewer than the 200 that are due.
+	if during := report.Faults[0].EnforcedMs.LargeGroup; during.Count >= 150 && during.P50 < 600 {
+		t.Errorf("edits to the large groups were confirmed past the slow hosts: %+v", during)
+	} else if during.Count < 50 || during.P50 < 600 {
 		missed(t, report, "edits to the large groups while hosts were slow: %+v", during)
 	}
 }

@@ -1,10 +1,16 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"fmt"
+	"net/http"
 	"slices"
 	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -15,6 +21,8 @@ import (
 type stalls struct {
 	workers         [][]record.Span
 	keepers, driver []record.Span
+	// elected says that there was an election after the load. If not, no stall deposed anyone.
+	elected bool
 }
 
 // deposing is the shortest timeout for an election, less a heartbeat. A longer stall may cost a leader its office.
@@ -24,10 +32,33 @@ func (s stalls) all() []record.Span {
 	return within(slices.Concat(slices.Concat(s.workers...), s.keepers, s.driver), 0, record.Forever)
 }
 
-func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch) (stalls, error) {
+// term is the newest that any controller knows.
+func (r *run) term(ctx context.Context) (newest float64, err error) {
+	for i, replica := range r.replicas {
+		var text []byte
+		if err := replica.Do(ctx, http.MethodGet, "/metrics", nil, &text); err != nil {
+			return 0, fmt.Errorf("ask %s for its term: %w", controllerName(i), err)
+		}
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
+		if err != nil {
+			return 0, fmt.Errorf("read %s's metrics: %w", controllerName(i), err)
+		}
+		for _, m := range families["palisade_term"].GetMetric() {
+			newest = max(newest, m.GetGauge().GetValue())
+		}
+	}
+	return newest, nil
+}
+
+func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch, firstTerm float64) (stalls, error) {
+	lastTerm, err := r.term(ctx)
+	if err != nil {
+		return stalls{}, err
+	}
 	parts := slices.Concat(r.workers, r.kept())
 	all := make([][]record.Span, len(parts))
-	err := forEach(ctx, len(parts), len(parts), func(ctx context.Context, i int) (err error) {
+	err = forEach(ctx, len(parts), len(parts), func(ctx context.Context, i int) (err error) {
 		var clock remoteClock
 		if r.Listener != nil {
 			if err := clock.sample(ctx, parts[i]); err != nil {
@@ -40,7 +71,7 @@ func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch) (stalls,
 		}
 		return err
 	})
-	return stalls{all[:len(r.workers)], slices.Concat(all[len(r.workers):]...), own.Stalls()}, err
+	return stalls{all[:len(r.workers)], slices.Concat(all[len(r.workers):]...), own.Stalls(), lastTerm > firstTerm}, err
 }
 
 // recordStalls writes the stalls into the record. Two kinds are faults, which leave the run inconclusive: one that may have
@@ -48,7 +79,7 @@ func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch) (stalls,
 func (r *run) recordStalls(rec *record.Record, s stalls, leases [][]fleet.Lease) {
 	rec.Strained = withBacklogs(s.all(), rec.Timing.Slack)
 	for _, stall := range within(s.keepers, 0, rec.End) {
-		if stall.To.Sub(stall.From) > deposing && stall.To > rec.Start {
+		if s.elected && stall.To.Sub(stall.From) > deposing && stall.To > rec.Start {
 			rec.Faults = append(rec.Faults, record.Fault{Kind: record.Stall, From: stall.From, To: stall.To, Control: true})
 			rec.Outages = append(rec.Outages, record.Outage{From: stall.From, To: stall.To})
 		}

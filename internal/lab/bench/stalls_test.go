@@ -37,10 +37,11 @@ func TestOnlyAKeepersLongStallInTheRunIsAnOutage(t *testing.T) {
 		stalls
 		outages int
 	}{
-		"one that all keepers met": {stalls{keepers: slices.Repeat(long, 3)}, 1},
-		"shorter ones":             {stalls{keepers: every(second, 250*ms)}, 0},
-		"one during the load":      {stalls{keepers: []record.Span{{From: second, To: 3 * second}}}, 0},
-		"other parts'":             {stalls{workers: [][]record.Span{long}, driver: long}, 0},
+		"one that all keepers met": {stalls{keepers: slices.Repeat(long, 3), elected: true}, 1},
+		"one with no election":     {stalls{keepers: long}, 0},
+		"shorter ones":             {stalls{keepers: every(second, 250*ms), elected: true}, 0},
+		"one during the load":      {stalls{keepers: []record.Span{{From: second, To: 3 * second}}, elected: true}, 0},
+		"other parts'":             {stalls{workers: [][]record.Span{long}, driver: long, elected: true}, 0},
 	} {
 		rec := &record.Record{Start: 4 * second, End: 20 * second, Timing: record.Promised(2)}
 		new(run).recordStalls(rec, c.stalls, nil)
@@ -71,7 +72,7 @@ func TestOnlyItsOwnAgentsLongAbsenceExplainsALostLease(t *testing.T) {
 	} {
 		r := &run{spec: &workload.Spec{}, parts: parts{workers: make([]*fleet.Remote, 2)}, faults: c.faults}
 		rec := &record.Record{Timing: record.Promised(2), Lapses: []record.Span{{Host: 1, From: 10 * second, To: 13 * second}}}
-		r.recordStalls(rec, stalls{[][]record.Span{c.own, c.others}, nil, c.others}, make([][]fleet.Lease, 2))
+		r.recordStalls(rec, stalls{[][]record.Span{c.own, c.others}, nil, c.others, true}, make([][]fleet.Lease, 2))
 		if (len(rec.Faults) == 1) != c.explained || len(rec.Unhealthy) != len(rec.Faults) {
 			t.Errorf("%s: faults %v, unhealthy %v", name, rec.Faults, rec.Unhealthy)
 		}

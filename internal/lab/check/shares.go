@@ -91,6 +91,9 @@ func (c *checker) loads() (asked map[lane]map[record.Tenant]load, capacity load)
 	return asked, capacity
 }
 
+// refusing is the shortest wait in line that earns a 429. Stalls that add up to less cannot explain one.
+const refusing = 100 * time.Millisecond
+
 // checkRefusals holds each 429 to Good neighbours, or that of a revocation to Revocations never queue.
 func (c *checker) checkRefusals() {
 	if len(c.overloads) == 0 {
@@ -116,7 +119,7 @@ func (c *checker) checkRefusals() {
 		if isRevocation(change) {
 			broken = NeverQueue
 		}
-		if c.hosts.stalled(change.Sent, change.Answered) > 0 {
+		if c.hosts.stalled(change.Sent, change.Answered) > 0 && c.hosts.stalled(change.Sent.Add(-time.Second), change.Answered) >= refusing {
 			c.result.SlowUnderStrain++
 		} else {
 			c.report(broken, change.Tenant, change.Sent, "%v got a 429, and its tenant was under its fair share", change.Edits[:min(len(change.Edits), 2)])

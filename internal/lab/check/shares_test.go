@@ -60,6 +60,18 @@ func TestAStallMakesARunInconclusiveAndExplainsOnlyItsOwnLength(t *testing.T) {
 	}
 }
 
+func TestABriefStallExplainsNoRefusal(t *testing.T) {
+	for stall, explains := range map[int]bool{1: false, 99: false, 100: true} {
+		s := newScript()
+		s.Timing, s.Strained = promised, []record.Span{{From: ms(12*sec + 1 - stall), To: ms(12*sec + 1)}}
+		s.flood(allow(90))
+		s.overloaded(12*sec, 1, revoke(80))
+		if r := Run(&s.Record); r.Held() != explains || explains != (r.SlowUnderStrain == 1) {
+			t.Errorf("a stall of %d ms: %d under strain, and %v", stall, r.SlowUnderStrain, r.Violations)
+		}
+	}
+}
+
 // The change is sent at 10 s, and a fault that begins at 11 s would have come too late to meet it.
 func TestOnlyAStallBeforeAFaultCarriesAChangeIntoIt(t *testing.T) {
 	for name, f := range map[string]struct {
