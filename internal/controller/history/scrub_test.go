@@ -57,3 +57,20 @@ func TestADamagedTrailerCostsNoRecord(t *testing.T) {
 		wantWhole(t, open(t, dir, 1<<20), 0, 4000)
 	}
 }
+
+func TestACopiedFileThatLostItsEndIsAGap(t *testing.T) {
+	dir := t.TempDir()
+	whole, s := open(t, t.TempDir(), 1<<26), open(t, dir, 1<<26)
+	apply(whole, 0, 4000)
+	s.Loaded(4000, nil)
+	s.Flush()
+	must(0, s.Fill(t.Context(), fetchFrom(whole), began))
+	copied := s.sealed[0]
+	must(0, s.Close())
+	must(0, os.Truncate(copied.path(dir), copied.Frames*3/4))
+	s = open(t, dir, 1<<26)
+	s.Loaded(4000, nil)
+	if s.Flush(); !must(s.Lacks(t.Context(), fetchFrom(whole), began)) {
+		t.Error("it lacks nothing")
+	}
+}

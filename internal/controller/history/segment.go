@@ -126,11 +126,7 @@ func (w *writer) lookUp(hash uint32) (offsets []uint32) {
 
 // seal makes the segment durable, and gives it its final name. After an error it is still open.
 func (w *writer) seal(dir string) (span, error) {
-	sealed := w.span
-	for _, t := range slices.Sorted(maps.Keys(w.weights)) {
-		sealed.shares = append(sealed.shares, share{t, uint32(min(w.weights[t], math.MaxUint32))})
-	}
-	tail := append(packIndex(w.postings, w.blocks), sealed.trailer()...)
+	sealed, tail := w.tail()
 	if _, err := w.file.WriteAt(tail, w.Frames); err != nil {
 		return span{}, err
 	}
@@ -138,4 +134,13 @@ func (w *writer) seal(dir string) (span, error) {
 		return span{}, err
 	}
 	return sealed, os.Rename(w.file.Name(), sealed.path(dir))
+}
+
+// tail is what sealing puts after the frames.
+func (w *writer) tail() (span, []byte) {
+	sealed := w.span
+	for _, t := range slices.Sorted(maps.Keys(w.weights)) {
+		sealed.shares = append(sealed.shares, share{t, uint32(min(w.weights[t], math.MaxUint32))})
+	}
+	return sealed, append(packIndex(w.postings, w.blocks), sealed.trailer()...)
 }
