@@ -7,7 +7,8 @@ Found by a model tester of the operator's tools.
 **Cause.** Nothing compared the file that QEMU has open with the one in the folder.
 
 **Fix.** Each poll of a guest looks for an unlinked disk among QEMU's files. Such a guest is ended as `crashed`, with that reason.
+Another model tester repeated the copy with `cp -r`, which writes in place, and got a disk that was a mix of both. That also replaces the monitor's socket, so the poll looks for that too.
 
 **Test.** `TestAGuestDoesNotRunOnADiskThatWasReplaced`.
 
-**Cost.** About 30 reads of `/proc` for each guest, twice a second. What the guest wrote until then goes with the file that the operator replaced.
+**Cost.** About 30 reads of `/proc` for each guest, twice a second. What the guest wrote until then goes with the file that the operator replaced, or after a `cp` may be mixed into it, so that copy must be made again. A `cp` of the disk alone is not seen.

@@ -84,8 +84,12 @@ func (g *guest) checkBase(ctx context.Context, image vm.Image) error {
 	return err
 }
 
-// diskUnlinked reports whether QEMU writes to a disk that has left its folder, as when a tar is unpacked there.
-func (g *guest) diskUnlinked() bool {
+// copiedOver reports whether a folder has been put back under its QEMU.
+// A tar unlinks the disk. A cp writes in place, but replaces the monitor's socket.
+func (g *guest) copiedOver() bool {
+	if now, err := os.Stat(g.path(monitorFile)); err == nil && g.socket != nil && !os.SameFile(now, g.socket) {
+		return true
+	}
 	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", g.record.Load().PID))
 	return slices.ContainsFunc(open, func(fd string) bool {
 		path, _ := os.Readlink(fd)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ type guest struct {
 	turn    *semaphore.Weighted // held over each step of the guest's life
 	unwatch context.CancelFunc
 	dhcp    *dhcpServer // of a running guest
+	socket  os.FileInfo // of the monitor, as its watch began
 	// stopBy is when the latest stop's grace ends. Until then the guest may yet obey it, even if it was called off.
 	stopBy time.Time
 }
@@ -58,7 +60,7 @@ func (g *guest) step(ctx context.Context, do func() error) error {
 const (
 	reasonDied        = "QEMU ended unexpectedly"
 	reasonUnplugged   = "its network device is gone"
-	reasonUnlinked    = "its disk was removed or replaced on its host while it ran"
+	reasonReplaced    = "its disk was removed or replaced on its host while it ran"
 	reasonInterrupted = "its start was interrupted"
 )
 
@@ -168,6 +170,7 @@ func (g *guest) watch() error {
 	}
 	ctx, cancel := context.WithCancel(g.driver.ctx)
 	g.unwatch, g.dhcp = cancel, dhcp
+	g.socket, _ = os.Stat(g.path(monitorFile))
 	g.driver.watches.Go(func() { dhcp.serve(ctx) })
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {
@@ -204,8 +207,8 @@ func (g *guest) check(ctx context.Context) error {
 	if status == "running" && unplugged && !g.record.Load().Stopping {
 		reason = reasonUnplugged
 	}
-	if status == "running" && g.diskUnlinked() {
-		reason = reasonUnlinked
+	if reason == "" && g.copiedOver() {
+		reason = reasonReplaced
 	}
 	if err != nil && !g.alive() {
 		reason = reasonDied

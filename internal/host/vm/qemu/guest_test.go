@@ -353,13 +353,15 @@ func TestAGuestThatLosesItsFolderFailsUntilItIsBack(t *testing.T) {
 }
 
 func TestAGuestDoesNotRunOnADiskThatWasReplaced(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x76, image, "")
-	must(t, h.Start(t.Context(), spec))
-	disk := h.find(spec.ID).path(diskFile)
-	must(t, os.WriteFile(disk+".new", nil, 0o600))
-	must(t, os.Rename(disk+".new", disk))
-	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonUnlinked})
+	for _, putBack := range []string{"tar -C $0 -c disk.qcow2 | tar -C $1 -x", "cp -r $0/. $1"} {
+		t.Run(putBack[:3], func(t *testing.T) {
+			image, h := needGuest(t), newHost(t)
+			spec, saved := specOf(0x76, image, ""), t.TempDir()
+			must(t, h.Start(t.Context(), spec))
+			must(t, exec.CommandContext(t.Context(), "sh", "-c", "cp -r $1/. $0 && "+putBack, saved, h.find(spec.ID).dir).Run())
+			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonReplaced})
+		})
+	}
 }
 
 func TestAGuestsTapIsDownedAndThenDeleted(t *testing.T) {
