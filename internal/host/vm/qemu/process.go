@@ -144,16 +144,16 @@ func (g *guest) kill(ctx context.Context) error {
 		process, _ = os.FindProcess(pid) // never fails on Linux
 		defer func() { _ = process.Release() }()
 	}
-	for start, asked := time.Now(), false; g.alive(); time.Sleep(10 * time.Millisecond) {
+	for start, asked, deaf := time.Now(), false, false; g.alive(); time.Sleep(10 * time.Millisecond) {
 		switch waited := time.Since(start); {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case !asked:
-			_, _ = g.monitor(ctx, monitorTimeout, "quit")
-			asked = true
+			_, err := g.monitor(ctx, monitorTimeout, "quit")
+			asked, deaf = true, errors.Is(err, syscall.ECONNREFUSED)
 		case waited > 2*killTimeout:
 			return errors.New("QEMU does not end")
-		case waited > killTimeout && process != nil:
+		case (deaf || waited > killTimeout) && process != nil:
 			_ = process.Kill() // fails only if it has ended
 		}
 	}
