@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"net/url"
@@ -40,6 +41,14 @@ type AuditPage struct {
 	Page[AuditEntry]
 	Missing   []HistoryGap `json:"missing,omitempty" doc:"The parts of the range asked for that this controller lacks, oldest first. Each page repeats them."`
 	Namesakes []string     `json:"namesakes,omitempty" doc:"The ids of the latest other groups and VMs that once had a name in the filter. Their entries are left out."`
+	Filter    AuditFilter  `json:"filter,omitzero" doc:"The ids that the filter stands for. Give them in place of names when you ask for more, since a name can pass on meanwhile."`
+}
+
+// AuditFilter has the ids that a query's names stood for.
+type AuditFilter struct {
+	Group GroupID `json:"group,omitempty"`
+	VM    VMID    `json:"vm,omitempty"`
+	Token TokenID `json:"token,omitempty"`
 }
 
 // HistoryGap is a range of versions that was pruned, lost, or has yet to be copied from another controller.
@@ -50,7 +59,7 @@ type HistoryGap struct {
 	SummariesOnly bool       `json:"summaries_only,omitempty" doc:"It is from before release 0.3.0: its latest entries are there, with no details."`
 }
 
-// AuditQuery says which part of the history to read. Filters add up.
+// AuditQuery says which part of the history to read. Filters add up. A name is resolved once, at the first page.
 type AuditQuery struct {
 	After        Version // only newer entries
 	Since, Until time.Time
@@ -107,6 +116,9 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 					return
 				}
 			}
+			query.Set("group", cmp.Or(string(page.Filter.Group), query.Get("group")))
+			query.Set("vm", cmp.Or(string(page.Filter.VM), query.Get("vm")))
+			query.Set("token", cmp.Or(string(page.Filter.Token), query.Get("token")))
 			if query.Set("cursor", page.Next); page.Next != "" {
 				continue
 			}

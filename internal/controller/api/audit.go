@@ -110,6 +110,7 @@ func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*
 			return err
 		}
 		q.Keys, q.Through, out.Body.Namesakes = f.keys, newest, f.namesakes
+		out.Body.Filter = client.AuditFilter{Group: f.want.Group, VM: f.want.VM, Token: f.token}
 		out.Body.Items, out.Body.Version = []client.AuditEntry{}, client.Version(newest)
 		for _, gap := range v.Gaps(q) {
 			if gap.Until == 0 || gap.Until >= f.created {
@@ -211,6 +212,7 @@ type filter struct {
 	keys      []history.Key
 	created   state.Time // the tenant's, if known
 	want      client.AuditDetail
+	token     client.TokenID
 	namesakes []string
 }
 
@@ -253,7 +255,7 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 		}
 	}
 	if token != 0 {
-		f.keys = slices.Insert(f.keys, 0, history.Token(token))
+		f.keys, f.token = slices.Insert(f.keys, 0, history.Token(token)), client.TokenID(token.String())
 	}
 	if groupText != "" {
 		if group.Name != "" || group.ID == 0 {

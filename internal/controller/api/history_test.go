@@ -329,3 +329,24 @@ func TestThePastAnswersAsThePresentDid(t *testing.T) {
 		t.Errorf("the questions were too easy: %v", outcomes)
 	}
 }
+
+func TestAFollowedNameStaysWithItsFirstHolder(t *testing.T) {
+	t.Parallel()
+	for deletion, q := range map[string]client.AuditQuery{"delete_vm": {VM: "a"}, "delete_group": {Group: "a"}} {
+		acme, ctx := apitest.Start(t).NewTenant("acme"), t.Context()
+		create := []client.Edit{{CreateVM: &client.VMSpec{Name: "a"}}, {CreateGroup: &client.GroupSpec{Name: "a"}}}
+		first := must(acme.Change(ctx, create)).Version
+		q.Follow = true
+		for e, err := range acme.Audit(ctx, q) {
+			if must(0, err); e.Version == first {
+				must(acme.Change(ctx, []client.Edit{{DeleteVM: "a"}, {DeleteGroup: "a"}}))
+				must(acme.Change(ctx, create))
+				continue
+			}
+			if !slices.ContainsFunc(e.Details, func(d client.AuditDetail) bool { return d.Action == deletion }) {
+				t.Errorf("%s was missed, for %q", deletion, e.Summary)
+			}
+			break
+		}
+	}
+}
