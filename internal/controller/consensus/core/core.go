@@ -374,7 +374,7 @@ type Status struct {
 	Commit uint64 // log index
 	// Writing is how long its disk has been at its oldest unfinished write.
 	Writing time.Duration
-	// Outpaced says that it is slow by a fault of its own: another voter would commit in under half the time.
+	// Outpaced says that it is slow by a fault of its own: some voter would commit in under half the time.
 	Outpaced bool
 	Membership
 	Peers []Peer // the other members; only the leader knows

@@ -8,7 +8,8 @@ import (
 )
 
 // Voters time their disks, their own pauses and their round trips, so each knows how long a commit would take if it led.
-// A leader hands over when another would be much quicker. Safety rests on none of this.
+// A leader hands over when another would be much quicker. A replica with no vote times itself against the voters
+// too, only to learn whether it is outpaced. Safety rests on none of this.
 const (
 	probeTicks = 2 * heartbeatTicks
 	// slowTime is how long a leader must have been slow, which is longer than a leader may be silent.
@@ -20,7 +21,7 @@ const (
 	stuckTime = time.Second
 )
 
-// Probe is what voters tell each other of their speed.
+// Probe is what a voter and any other replica tell each other of their speed.
 type Probe struct {
 	_ struct{} `cbor:",toarray"`
 	// Echo is the Sent of the receiver's last probe, plus the time since that arrived. It is 0 before the first.
@@ -53,7 +54,7 @@ func (p *pauses) tick(uptime time.Duration) {
 	}
 }
 
-// timed is another voter's last probe.
+// timed is another replica's last probe.
 type timed struct {
 	Probe
 	sure                     bool
@@ -79,12 +80,9 @@ func (c *Core) probed(uptime time.Duration, m Message) {
 }
 
 func (c *Core) probe() {
-	if !c.members.isVoter(c.cfg.ID) {
-		return
-	}
-	disk, commit := c.diskTime(), c.commitTime()
+	disk, commit, votes := c.diskTime(), c.commitTime(), c.members.isVoter(c.cfg.ID)
 	for _, member := range c.members.Members {
-		if member.Voter && member.ID != c.cfg.ID {
+		if (votes || member.Voter) && member.ID != c.cfg.ID {
 			p := &Probe{Disk: disk, Commit: commit}
 			if v, heard := c.speed.voters[member.ID]; heard {
 				p.Echo = v.sent + c.uptime - v.arrived
@@ -138,7 +136,7 @@ func (c *Core) quorumTime() time.Duration {
 // outpaced leaves out times that distance alone explains, since clients may be nearer to this replica than to a quicker one.
 func (c *Core) outpaced() bool {
 	own := c.commitTime()
-	return own >= timing.SlowCommit && c.members.isVoter(c.cfg.ID) && slices.ContainsFunc(c.members.Members, func(m Member) bool {
+	return own >= timing.SlowCommit && slices.ContainsFunc(c.members.Members, func(m Member) bool {
 		v, heard := c.speed.voters[m.ID]
 		return heard && m.Voter && v.Commit < own/2 && c.overdue(v) < stuckTime
 	})

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 )
 
 // busy keeps a node proposing and reading for a time, and returns the longest that a command or a read took there.
@@ -107,6 +109,24 @@ func TestOnlyASlowVoterIsOutpaced(t *testing.T) {
 	for i, n := range nodes {
 		if got := n.Status().Outpaced; got != (i == 2) {
 			t.Errorf("voter %d: outpaced is %v", i, got)
+		}
+	}
+}
+
+func TestAReplicaWithNoVoteIsOutpacedOnlyWhileItIsSlow(t *testing.T) {
+	w := newWorld(1, 3)
+	w.ordered, w.timely = true, true
+	leader := w.settle(w.nodes...)[0]
+	joiner := w.add(leader.members)
+	next, _ := leader.Status().With(core.Member{ID: joiner.id})
+	leader.Change(next)
+	for _, delay := range []time.Duration{0, 300 * time.Millisecond, 0} {
+		joiner.slowLink = delay
+		w.busy(leader, 3*time.Second)
+		for _, n := range w.nodes {
+			if got := n.Status().Outpaced; got != (n == joiner && delay > 0) {
+				t.Errorf("with a delay of %v, replica %d: outpaced is %v", delay, n.id, got)
+			}
 		}
 	}
 }
