@@ -28,7 +28,7 @@ func (c *controller) Progress(t id.Tenant, v id.Version) rollout.Progress {
 }
 
 // Fleet reports on every host.
-func (c *controller) Fleet() rollout.Overview { return c.replica.Overview(c.Now()) }
+func (c *controller) Fleet() rollout.Overview { return c.replica.Overview(c.Now()).AgedAt(c.Time()) }
 
 // Lag is how long the typical host of this controller takes over an update, or the leader to catch up, if that is longer.
 func (c *controller) Lag() time.Duration { return c.replica.Lag() }

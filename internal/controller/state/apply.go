@@ -11,6 +11,7 @@ func (s *State) Apply(c *Command) Result {
 	w := &s.writing
 	*w = write{State: s, at: c.At, nonce: c.Request.Nonce, version: s.ledger.Next()}
 	w.result.Version = w.version
+	s.ledger.Date(int64(c.At))
 	if err := w.run(c); err != nil {
 		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
 	}

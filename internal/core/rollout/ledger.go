@@ -43,6 +43,7 @@ type Ledger struct {
 	// Derived, and local to this replica.
 	slots     []*Host // nil where a host was removed
 	rolling   map[id.Tenant]*window
+	dateMS    int64 // of the present command
 	events    Events
 	scoper    scoper
 	crossings []crossing
@@ -91,6 +92,17 @@ func (l *Ledger) Next() id.Version {
 	return l.version
 }
 
+// Date gives the present command's time of day, in Unix milliseconds.
+func (l *Ledger) Date(ms int64) { l.dateMS = ms }
+
+// date is zero for a ledger that must stay as release 0.3.0 would have it.
+func (l *Ledger) date() int64 {
+	if !l.revised {
+		return 0
+	}
+	return l.dateMS
+}
+
 // Epoch names the present history of versions.
 func (l *Ledger) Epoch() id.Epoch { return l.epoch }
 
@@ -129,7 +141,7 @@ func (l *Ledger) fleetBarrier() {
 		return
 	}
 	w.own()
-	w.pending = append(w.pending, pending{Version: l.version, Effect: policy.Effect{Revokes: true}, scope: &scope{all: true}})
+	w.pending = append(w.pending, pending{Version: l.version, DateMS: l.date(), Effect: policy.Effect{Revokes: true}, scope: &scope{all: true}})
 	l.wake(w, &w.pending[len(w.pending)-1])
 	l.rolling[id.Fleet] = w
 }

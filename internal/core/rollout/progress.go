@@ -61,6 +61,7 @@ type Rollout struct {
 	Tenant  id.Tenant
 	Version id.Version
 	Age     time.Duration
+	dateMS  int64
 	// Pending counts all of the tenant's unconfirmed changes.
 	Pending  int
 	Progress Progress
@@ -175,7 +176,7 @@ func (t *Tracker) Overview(now time.Time) Overview {
 	for _, w := range t.ledger.rolling {
 		first := w.pending[0].Version
 		o.Pending += len(w.pending)
-		o.Rollouts = append(o.Rollouts, Rollout{Tenant: w.tenant, Version: first, Age: t.Age(now, first), Pending: len(w.pending)})
+		o.Rollouts = append(o.Rollouts, Rollout{Tenant: w.tenant, Version: first, Age: t.Age(now, first), dateMS: w.pending[0].DateMS, Pending: len(w.pending)})
 	}
 	slices.SortFunc(o.Rollouts, func(a, b Rollout) int { return cmp.Compare(a.Version, b.Version) })
 	o.Rollouts = o.Rollouts[:min(len(o.Rollouts), MaxRollouts)]
@@ -187,6 +188,17 @@ func (t *Tracker) Overview(now time.Time) Overview {
 		o.Hosts = append(o.Hosts, t.hostStatus(now, h))
 	}
 	slices.SortFunc(o.Hosts, func(a, b HostStatus) int { return cmp.Compare(a.Host, b.Host) })
+	return o
+}
+
+// AgedAt counts each rollout's age from its date in the log, up to the time of day that the controllers agree on.
+// A replica's own Timeline begins again at each start, and reaches back only a minute or two.
+func (o Overview) AgedAt(agreed time.Time) Overview {
+	for i := range o.Rollouts {
+		if r := &o.Rollouts[i]; r.dateMS != 0 {
+			r.Age = max(r.Age, agreed.Sub(time.UnixMilli(r.dateMS)))
+		}
+	}
 	return o
 }
 

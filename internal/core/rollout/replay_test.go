@@ -37,3 +37,25 @@ func TestAHostWhoseJoinWasOnlyReplayedIsNotSaidToHaveNoLease(t *testing.T) {
 		t.Errorf("it is %s", state)
 	}
 }
+
+func TestARolloutsAgeOutlastsASnapshotButNotARestore(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for revised, want := range map[bool]time.Duration{false: 0, true: time.Hour} {
+		l := NewLedger()
+		age := func() time.Duration {
+			return NewTracker(now, must(LoadLedger(l.Snapshot()()))).Overview(now).AgedAt(now).Rollouts[0].Age
+		}
+		if l.Next(); revised {
+			l.Revise()
+		}
+		l.Date(now.Add(-time.Hour).UnixMilli())
+		if l.SetPools(nil); age() != want {
+			t.Errorf("revised %v: its age is %v", revised, age())
+		}
+		l.Next()
+		l.Date(now.UnixMilli())
+		if l.Restore(2, 0); age() != 0 {
+			t.Errorf("revised %v: after a restore its age is %v", revised, age())
+		}
+	}
+}

@@ -28,6 +28,12 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 		return
 	}
 	l.restorations = append(l.restorations, restoration{Backup: backup, At: l.version})
+	for _, w := range l.rolling { // their waits begin again, however old the backup
+		w.own()
+		for i := range w.pending {
+			w.pending[i].DateMS = l.date()
+		}
+	}
 	// To its hosts a tenant's backup is one more change, which may grant anything.
 	for _, t := range l.Tenants() {
 		l.open(l.windows[t])

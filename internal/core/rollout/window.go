@@ -46,7 +46,9 @@ type pending struct {
 	// FloorAt is the version of the command that moved the floor past this one, or zero.
 	// A grant is confirmed once the tenant's hosts have acknowledged it.
 	FloorAt id.Version `cbor:"4,keyasint,omitempty"`
-	scope   *scope
+	// DateMS is the Unix time of its command, or zero. It is only shown, and no wait rests on it.
+	DateMS int64 `cbor:"360,keyasint,omitempty"`
+	scope  *scope
 }
 
 func newWindow(t id.Tenant, table *policy.Table) *window {
@@ -122,7 +124,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 			}
 		}
 	}
-	w.pending = append(w.pending, pending{Version: l.version, Effect: effect, Edits: len(ops), scope: l.scoper.end()})
+	w.pending = append(w.pending, pending{Version: l.version, DateMS: l.date(), Effect: effect, Edits: len(ops), scope: l.scoper.end()})
 	w.edits += len(ops)
 	l.rolling[t] = w
 	// With no revocation in the way, the floor moves with a grant. That ends no binding.
@@ -135,7 +137,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 // open makes this version a grant with no edits, for what lets a tenant's packets pass and is not among its facts.
 func (l *Ledger) open(w *window) {
 	w.own()
-	w.pending = append(w.pending, pending{Version: l.version, Effect: policy.Effect{Grants: true}, scope: &scope{all: true}})
+	w.pending = append(w.pending, pending{Version: l.version, DateMS: l.date(), Effect: policy.Effect{Grants: true}, scope: &scope{all: true}})
 	l.rolling[w.tenant] = w
 	l.raise(w, 0)
 	l.wake(w, &w.pending[len(w.pending)-1])
