@@ -107,7 +107,7 @@ func (c *checker) holders(ch *change, confirmed instant) (faults []*fault) {
 	return faults
 }
 
-// behindLoad reports whether a grant had to wait for a host to fetch its tenant, which it does by TCP, while packets were being lost.
+// behindLoad reports whether a grant had to wait for a host to fetch its tenant, which if that is large it does by TCP alone, while packets were being lost.
 func (c *checker) behindLoad(ch *change) bool {
 	if !touch(c.Lossy, ch.Asked, ch.Confirmed) || c.onlyRevokes(ch) {
 		return false

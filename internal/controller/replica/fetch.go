@@ -13,6 +13,9 @@ import (
 // All together have no more on its link at once than pulls over TLS do.
 const mostFetches, fetchMemory = 128, 128 << 20
 
+// hedgeRoom is how many fetches may be open for a hedge to begin. The rest is for hosts that have no other way.
+const hedgeRoom = mostFetches / 4
+
 // fetches are the pulls that a replica serves in datagrams.
 type fetches struct {
 	open  []*Fetch
@@ -21,10 +24,11 @@ type fetches struct {
 
 // Fetch is one host's. A host has at most one of updates and one of loads.
 type Fetch struct {
-	host id.Host
-	key  [32]byte
-	id   wire.RequestID
-	pull *wire.Pull
+	host  id.Host
+	key   [32]byte
+	id    wire.RequestID
+	pull  *wire.Pull
+	hedge bool
 	// answer is nil until AnswerFetch.
 	answer []byte
 	name   uint64
@@ -46,7 +50,7 @@ func (r *Replica) fetch(now time.Time, from route, host id.Host, slot int32, q *
 	}
 	i := slices.IndexFunc(g.open, func(f *Fetch) bool { return f.host == host && f.id == q.ID })
 	if i < 0 {
-		if q.Pull == nil || !r.beginFetch(&Fetch{host: host, key: r.profiles.hosts[slot].key, id: q.ID, pull: q.Pull}) {
+		if q.Pull == nil || !r.beginFetch(&Fetch{host: host, key: r.profiles.hosts[slot].key, id: q.ID, pull: q.Pull, hedge: q.Hedge}) {
 			return
 		}
 		i = len(g.open) - 1
@@ -63,7 +67,7 @@ func (r *Replica) beginFetch(f *Fetch) bool {
 		}
 		g.open = slices.Delete(g.open, i, i+1)
 	}
-	if len(g.open) == mostFetches {
+	if len(g.open) == mostFetches || f.hedge && len(g.open) >= hedgeRoom {
 		return false
 	}
 	select {
@@ -88,6 +92,9 @@ func (r *Replica) AnswerFetch(now time.Time, f *Fetch) {
 		return
 	}
 	answer := wire.Marshal(pulled)
+	if f.hedge && len(answer) > wire.PartsAtOnce*wire.PartSize {
+		return
+	}
 	r.soft.Lock()
 	defer r.soft.Unlock()
 	r.fetches.count++

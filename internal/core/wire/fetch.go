@@ -12,6 +12,8 @@ type Fetch struct {
 	// Pull is nil once a part has come.
 	Pull  *Pull `cbor:"192,keyasint,omitempty"`
 	Parts []int `cbor:"193,keyasint"`
+	// Hedge says that the pull over TLS may only be slow. A replica then answers only if it has little to fetch, and all parts go at once.
+	Hedge bool `cbor:"361,keyasint,omitempty"`
 }
 
 // Part is one of the Count that make up an encoded Pulled.

@@ -15,6 +15,8 @@ type fetch struct {
 	id   wire.RequestID
 	// fruitless counts the lane's earlier fetches, and repeats the requests since the last part.
 	fruitless, repeats int
+	// hedge is for a fetch that is asked for only by hedgeLoad. A real one takes its place.
+	hedge bool
 	// relay is the witness that requests go through, or zero.
 	relay policy.Endpoint
 
@@ -26,33 +28,51 @@ type fetch struct {
 	heard, due time.Time
 }
 
-// running is false once all parts have come.
-func (f *fetch) running() bool { return len(f.asked) > 0 }
+// lacksParts is false once all have come.
+func (f *fetch) lacksParts() bool { return len(f.asked) > 0 }
+
+// running reports whether to ask again when it is due.
+func (f *fetch) running() bool { return f.lacksParts() && !f.hedge }
 
 // tickFetch is for a lane that has work. A load may rightly take long, so only a cut has that fetched.
 func (c *Core) tickFetch(now time.Time, i int) {
 	l := &c.pulls[i]
 	switch f := &l.fetch; {
 	case f.due.After(now) || c.memo.Epoch == 0: // with no epoch it has no keys
-	case f.pull == nil:
+	case f.pull == nil, f.hedge && f.lacksParts():
 		if c.route.cutOff || i == updateLane && now.Sub(l.waiting) >= timing.Renew {
-			c.beginFetch(now, i)
+			c.beginFetch(now, i, false)
 		}
 	case !f.running():
 	case now.Sub(f.heard) >= timing.Backoff(timing.Renew, f.fruitless/max(c.present, 1), timing.MassFence):
 		f.fruitless++
-		c.beginFetch(now, i)
+		c.beginFetch(now, i, false)
 	default:
 		f.repeats++
 		c.askForParts(now, f)
 	}
 }
 
-func (c *Core) beginFetch(now time.Time, i int) {
+// hedgeLoad races a load that TCP has not brought at once, since two lost packets stop that for 400 ms, and grants wait.
+// It follows only a quick answer to the load's ping, so it adds nothing to a link that is full, or to a replica that is behind.
+func (c *Core) hedgeLoad(now time.Time, answered policy.Endpoint) {
+	l := &c.pulls[loadLane]
+	switch f := &l.fetch; {
+	case c.epoch == 0 || len(c.loading) == 0 || c.route.cutOff || l.open == nil || answered != l.from:
+	case l.slow || now.Sub(l.missed) >= timing.Retry/2 || now.Sub(l.waiting) >= timing.Renew/2:
+		l.slow = true // pings have no numbers, so a later answer could pass for that to a newer one
+	case f.pull == nil && f.fruitless == 0:
+		c.beginFetch(now, loadLane, true)
+	case f.hedge && f.lacksParts():
+		c.askForParts(now, f)
+	}
+}
+
+func (c *Core) beginFetch(now time.Time, i int, hedge bool) {
 	f := &c.pulls[i].fetch
 	*f = fetch{
 		pull: c.newPull(i, c.nthReplica(f.fruitless)), id: wire.RequestID{Salt: c.sealer.Salt, At: now.UnixNano()},
-		fruitless: f.fruitless, heard: now,
+		fruitless: f.fruitless, heard: now, hedge: hedge,
 	}
 	f.advance(wire.PartsAtOnce)
 	c.askForParts(now, f)
@@ -74,10 +94,12 @@ func (c *Core) askForParts(now time.Time, f *fetch) {
 		f.relay = c.route.witness
 	}
 	a := c.acknowledgement(now, 0)
-	if a.Fetch = (&wire.Fetch{ID: f.id, Addr: c.Addr, Parts: f.asked}); f.parts == nil {
+	if a.Fetch = (&wire.Fetch{ID: f.id, Addr: c.Addr, Parts: f.asked, Hedge: f.hedge}); f.parts == nil {
 		a.Fetch.Pull = &f.pull.Pull
 	}
-	c.sendAck(f.pull.From, f.relay, a)
+	if c.sendAck(f.pull.From, f.relay, a); f.hedge {
+		return
+	}
 	if f.due = now.Add(timing.Backoff(timing.Retry, f.fruitless+f.repeats/4, timing.MaxRetry)); f.parts == nil && !c.route.cutOff {
 		f.due = now.Add(timing.MaxRetry) // a busy replica may be keeping thousands of pulls waiting
 	}
@@ -102,10 +124,10 @@ func (c *Core) takePart(now time.Time, p *wire.Part) {
 			f.answer, f.parts = p.Answer, make([][]byte, p.Count)
 		}
 		f.parts[p.Index], f.heard, f.repeats = p.Bytes, now, 0
-		if f.asked = slices.DeleteFunc(f.asked, func(i int) bool { return i == p.Index || i >= p.Count }); f.running() {
+		if f.asked = slices.DeleteFunc(f.asked, func(i int) bool { return i == p.Index || i >= p.Count }); f.lacksParts() {
 			continue
 		}
-		if f.advance(p.Count); f.running() {
+		if f.advance(p.Count); f.lacksParts() {
 			c.askForParts(now, f)
 		} else {
 			c.Env.Fetched(f.pull, f.parts)

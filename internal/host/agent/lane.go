@@ -38,6 +38,8 @@ type try struct {
 	began, heard time.Time
 	// missed is when the first ping since then left, and rivalled when another replica first answered. Either may be zero.
 	missed, rivalled time.Time
+	// slow says that it is too late for hedgeLoad.
+	slow bool
 }
 
 func (l *lane) trying() bool { return !l.began.IsZero() }
@@ -91,6 +93,7 @@ var errSilent = errors.New("it has stopped answering")
 
 // pinged takes a replica's answer to a ping, and moves to that replica each try that is getting nowhere.
 func (c *Core) pinged(now time.Time, from policy.Endpoint) {
+	c.hedgeLoad(now, from)
 	for i := range c.pulls {
 		l := &c.pulls[i]
 		if !l.trying() || !l.movesTo(now, from) {
