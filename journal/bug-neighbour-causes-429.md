@@ -24,6 +24,26 @@ The three cases that showed the bug pass on 4 cores, with and without their trig
 **Cost.** Up to two windows are in flight, which doubles the bound on the wait of the controllers' own commands. A request behind other tenants' turns waits for as long as its client does.
 A dead host can still delay another tenant's large create, by up to 450 ms for each two lots ahead of it. Lots leave sooner than before, and that was not tried with 20,000 hosts.
 
-**What is left.** When thousands of tenants together ask for twice what the log takes, the share is about one request a second, and a tenant that sends two a second had 1 of 16 refused on the simulated clock
+## A neighbour on other controllers
+
+A model tester of the core then sent the same flood to two controllers, and the quiet tenant to the third.
+Alone there, it had all that was served, so it was never under its share. And it could have only 16 requests in flight, since that limit grows with others' work on the same controller.
+
+Each controller now counts, from the log, what tenants have had through the others. The heaviest of them counts as if it were served here, for the fair share and for the room in flight.
+The rest are left out: all under their share may wait, and that line would otherwise grow with the number of controllers.
+
+| the quiet tenant, on 5 cores | served | refused | median | slowest |
+| --- | --- | --- | --- | --- |
+| before | 6,148 | 157 | 343 ms | 1,105 ms |
+| after | 11,390 | 0 | 142 ms | 677 ms |
+
+**Tests.** `TestAFloodThroughOtherControllersCostsALoneTenantNoRefusal`, `TestALoneTenantThatMustWaitForAFloodElsewhereIsStillUnderItsShare`. A tenant that floods the others itself is still refused.
+
+**Cost.** The applier takes the queue's lock once for each batch that has another controller's changes, and the share is worked out twice. Neither was timed at full size.
+
+## What is left
+
+A flood elsewhere from many tenants, each lighter than the one that is alone here, is not seen. The lone one is then over an equal share.
+When thousands of tenants together ask for twice what the log takes, the share is about one request a second, and a tenant that sends two a second had 1 of 16 refused on the simulated clock
 (`TestKnownAFloodFromThousandsOfTenantsCostsALightOneARefusal`). We tried a share for each lane, which leaves waiting grants out of the revocations' share. That tenant was then spared,
 but accepted revocations took 620 ms at p99 in place of 170, so it was undone.

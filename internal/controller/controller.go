@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/clock"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -188,12 +189,15 @@ func (m machine) Apply(commands [][]byte) {
 		// To return would be to skip commands, and then to answer from and save a wrong state.
 		panic(fmt.Errorf("cannot apply the log: %w", err))
 	}
-	m.submissions.resolve(results)
+	others := m.submissions.resolve(results)
 	m.replica.View(func(s *state.State) {
 		m.submissions.date(s)
 		m.waiters.check(s, results)
 	})
-	m.noteOutcomes(results)
+	if m.submissions.current.Load() { // or else an old log is being replayed
+		m.noteOutcomes(results)
+		m.noteWork(commands, results, others)
+	}
 	m.history.applied(m.replica, results)
 }
 
@@ -220,10 +224,20 @@ func (c *controller) catchUp(ctx context.Context) {
 	}
 }
 
-func (c *controller) noteOutcomes(results []replica.Applied) {
-	if !c.submissions.current.Load() {
-		return // an old log is being replayed
+// noteWork shows the queue of writes how much of the log each tenant uses through other controllers.
+func (c *controller) noteWork(commands [][]byte, results []replica.Applied, places []int) {
+	if len(places) == 0 {
+		return
 	}
+	changes := make([]admission.Request, len(places))
+	for n, i := range places {
+		w := results[i].Work
+		changes[n] = admission.Request{Tenant: w.Tenant, Edits: w.Edits, Hosts: w.Hosts, Bytes: len(commands[i])}
+	}
+	c.api.Elsewhere(changes)
+}
+
+func (c *controller) noteOutcomes(results []replica.Applied) {
 	for i := range results {
 		r := &results[i]
 		c.api.Count(&r.Outcome)

@@ -61,16 +61,19 @@ func (s *submissions) result(sub *submission) *state.Result {
 	return sub.result
 }
 
-// resolve hands each submission the result of its first copy in the log.
-func (s *submissions) resolve(results []replica.Applied) {
+// resolve hands each submission the result of its first copy in the log. It returns the places of tenants' changes that are nobody's here.
+func (s *submissions) resolve(results []replica.Applied) (others []int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range results {
 		if sub := s.open[results[i].Request]; sub != nil && sub.result == nil {
 			sub.result = new(results[i].Result)
 			sub.wake.raise()
+		} else if sub == nil && results[i].Work.Edits > 0 {
+			others = append(others, i)
 		}
 	}
+	return others
 }
 
 func (s *submissions) retryAll() {

@@ -63,6 +63,9 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	return result, result.Err
 }
 
+// Elsewhere is admission.Queue.Elsewhere.
+func (s *Server) Elsewhere(changes []admission.Request) { s.writes.Elsewhere(changes) }
+
 // weigh says what a command costs, and whether it may take access away.
 func (c *caller) weigh(cmd *state.Command) admission.Request {
 	r := admission.Request{Tenant: c.account(), Token: uint64(c.token.ID), Bytes: int(c.request.ContentLength), Patient: c.inDoubt()}
@@ -73,15 +76,10 @@ func (c *caller) weigh(cmd *state.Command) admission.Request {
 		r.Revokes = cmd.RevokeToken != nil || cmd.RevokeHost != nil || cmd.DeleteTenant != nil || cmd.DeclareHostOff != nil
 		return r
 	}
-	r.Edits, r.Hosts = len(cmd.Change.Edits), c.hosts
+	r.Edits, r.Hosts = cmd.Change.Size(), c.hosts
 	for i := range cmd.Change.Edits {
 		switch e := &cmd.Change.Edits[i]; {
-		case e.CreateGroup != nil:
-			r.Edits += len(e.CreateGroup.Rules)
-		case e.SetRules != nil:
-			r.Edits += len(e.SetRules.Rules)
-			r.Revokes = true
-		case e.RemoveRule != nil, e.RemoveMember != nil, e.DeleteGroup != nil, e.DeleteVM != nil, e.StopVM != nil, e.Cut != nil, e.Detach != nil,
+		case e.SetRules != nil, e.RemoveRule != nil, e.RemoveMember != nil, e.DeleteGroup != nil, e.DeleteVM != nil, e.StopVM != nil, e.Cut != nil, e.Detach != nil,
 			e.UpdateVM != nil && e.UpdateVM.Groups != nil:
 			r.Revokes = true
 		}

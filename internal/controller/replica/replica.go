@@ -109,6 +109,20 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 type Applied struct {
 	Request state.RequestID
 	state.Result
+	Work Work
+}
+
+// Work is the extent of a tenant's change. It is zero for any other command.
+type Work struct {
+	Tenant       id.Tenant
+	Edits, Hosts int
+}
+
+func (r *Replica) workOf(c *state.Command) Work {
+	if c.Change == nil {
+		return Work{}
+	}
+	return Work{Tenant: c.Change.Tenant, Edits: c.Change.Size(), Hosts: len(r.state.Ledger().Members(c.Change.Tenant))}
 }
 
 // applyRun is how many commands are applied in one hold of the lock.
@@ -144,7 +158,8 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 	for _, c := range commands {
 		ledger := r.state.Ledger()
 		epoch, served := ledger.Epoch(), ledger.Serves()
-		results = append(results, Applied{c.Request, r.state.Apply(c)})
+		work := r.workOf(c)
+		results = append(results, Applied{c.Request, r.state.Apply(c), work})
 		if r.events.Add(ledger.Events()); ledger.Epoch() != epoch || ledger.Serves() != served {
 			r.soft.Lock()
 			r.adopt(now, r.state)

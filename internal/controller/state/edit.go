@@ -22,6 +22,20 @@ type Change struct {
 	BoundText bool `cbor:"5,keyasint,omitempty"`
 }
 
+// Size counts its edits, and the rules within them.
+func (c *Change) Size() int {
+	n := len(c.Edits)
+	for i := range c.Edits {
+		switch e := &c.Edits[i]; {
+		case e.CreateGroup != nil:
+			n += len(e.CreateGroup.Rules)
+		case e.SetRules != nil:
+			n += len(e.SetRules.Rules)
+		}
+	}
+	return n
+}
+
 // GroupRef names a group by id or, if the id is zero, by the name that it has
 // at that point of the change.
 type GroupRef struct {

@@ -131,6 +131,16 @@ func (q *Queue) Leave(t *Ticket, applied bool, lag time.Duration) {
 	q.advance(now)
 }
 
+// Elsewhere reports changes that other controllers took, as they are applied.
+func (q *Queue) Elsewhere(changes []Request) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	for i := range changes {
+		q.schedule.usage.addElsewhere(now, &changes[i])
+	}
+}
+
 // Busy reports whether a request has lately had to wait.
 func (q *Queue) Busy() bool { return time.Since(q.began) < time.Duration(q.busyUntil.Load()) }
 

@@ -130,7 +130,7 @@ func (s *schedule) mayStart(now time.Time, tenant *class) bool {
 	if tenant.next.large() && s.large >= s.window {
 		return false
 	}
-	others := s.load() - s.revocations.load(tenant.name) - s.grants.load(tenant.name)
+	others := s.load() - s.revocations.load(tenant.name) - s.grants.load(tenant.name) + s.rivalsLoad(id.Tenant(tenant.name))
 	if now.Sub(tenant.since) > timing.SlowCommit+s.commit {
 		return tenant.load < ownWindow+others/16
 	}
@@ -156,7 +156,7 @@ func (s *schedule) start(now time.Time) *Ticket {
 	}
 	t.started, t.unhindered = now, s.load() < slowWindow
 	s.lane(&t.Request).charge(t)
-	s.usage.add(t)
+	s.usage.served.add(&t.Request)
 	s.carry(t, t.token, t.logCost())
 	if s.lag > 0 {
 		// A wide tenant's backlog would pass only two changes at a time, and outlast all others.
@@ -240,7 +240,7 @@ func (s *schedule) work(at time.Time) {
 		return
 	}
 	s.workedAt = at
-	s.usage.tick(gap)
+	s.usage.tick(at, gap)
 	s.revocations.tick(gap, s.load())
 	s.grants.tick(gap, s.load())
 }

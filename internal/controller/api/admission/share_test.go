@@ -64,3 +64,39 @@ func TestASlowControllerSendsItsLineToTheOthers(t *testing.T) {
 		want(t, "all", all, len(all.refused) == 0 && len(all.sentOn) > 0 && p99(all.sentOn) <= timing.Retry)
 	})
 }
+
+// flood is a tenant whose changes come through other controllers, 20 a second.
+func (p *plant) flood(length time.Duration, r Request) {
+	p.all.Go(func() {
+		for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			p.Elsewhere([]Request{r})
+		}
+	})
+}
+
+func TestAFloodThroughOtherControllersCostsALoneTenantNoRefusal(t *testing.T) {
+	t.Parallel()
+	for _, flooder := range []id.Tenant{1, 2} {
+		simulate(t, 50*peak, func(t *testing.T, p *plant) {
+			p.commit.Store(int64(150 * time.Millisecond))
+			p.flood(10*time.Second, Request{Tenant: flooder, Edits: 4000, Bytes: 160_000, Hosts: 1, Revokes: true})
+			lone := p.offer(200, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
+			if p.all.Wait(); flooder == 2 {
+				want(t, "the tenant that floods the others itself", lone, len(lone.refused) > 0)
+			} else {
+				want(t, "the lone tenant", lone, len(lone.refused) == 0 && p99(lone.served) < 3*timing.Retry)
+			}
+		})
+	}
+}
+
+func TestALoneTenantThatMustWaitForAFloodElsewhereIsStillUnderItsShare(t *testing.T) {
+	t.Parallel()
+	simulate(t, 50*peak, func(t *testing.T, p *plant) {
+		p.commit.Store(int64(300 * time.Millisecond))
+		p.flood(10*time.Second, Request{Tenant: 1, Edits: 4000, Bytes: 160_000, Hosts: 1, Revokes: true})
+		lone := p.offer(200, 5*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
+		p.all.Wait()
+		want(t, "the lone tenant", lone, len(lone.refused) == 0 && p99(lone.served) > timing.Turn)
+	})
+}
