@@ -39,7 +39,8 @@ func TestARestartedAgentDoesNotCallALoadDone(t *testing.T) {
 		h.tap = func(b []byte) {
 			var a wire.Ack
 			if body, ok := channel.Open(slices.Clone(b)); ok && wire.KindOf(b) == wire.KindAck && a.Parse(body) == nil {
-				if acks++; len(a.Loading) == 0 && !h.holds(tenant.id) {
+				hasVM := slices.Contains(w.truth.Ledger().Host(h.id).Tenants(), tenant.id) // the run's last change may delete it
+				if acks++; hasVM && len(a.Loading) == 0 && !h.holds(tenant.id) {
 					w.fail(RunningIsLoaded, "%s acknowledges a tenant that it lacks", h.name)
 				}
 			}
