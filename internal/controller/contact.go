@@ -17,6 +17,7 @@ const passedOn = 2 * timing.Share
 type contact struct {
 	mu          sync.Mutex
 	since, last time.Time
+	ranAt       time.Time // a lone leader hears no other, so only this shows that it stood still
 	// replaying is set from a start until the state is current. What is heard of a host that it lacks is dropped.
 	replaying bool
 }
@@ -37,20 +38,25 @@ func (c *contact) replayed(now time.Time) {
 	}
 }
 
-func (c *contact) hear(now time.Time) {
+func (c *contact) hear(now time.Time) { c.renew(now, &c.last) }
+
+// run must be called at least once in each timing.Renew.
+func (c *contact) run(now time.Time) { c.renew(now, &c.ranAt) }
+
+func (c *contact) renew(now time.Time, latest *time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now.Sub(c.last) > timing.Renew {
+	if now.Sub(*latest) > timing.Renew {
 		c.since = now
 	}
-	c.last = now
+	*latest = now
 }
 
 // left is how long it will be until the replica has heard of every host that is never silent for so long.
 func (c *contact) left(now time.Time, silence time.Duration, leads bool) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.replaying || !leads && now.Sub(c.last) > timing.Renew {
+	if c.replaying || leads && now.Sub(c.ranAt) > timing.Renew || !leads && now.Sub(c.last) > timing.Renew {
 		return silence + passedOn
 	}
 	return c.since.Add(silence + passedOn).Sub(now)

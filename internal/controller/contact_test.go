@@ -21,9 +21,28 @@ func TestAReplicaThatWasAwayListensBeforeItTellsOfHosts(t *testing.T) {
 				t.Fatalf("after %v in contact, %v is left", now.Sub(began), c.left(now, timing.Renew, false))
 			}
 		}
-		if now = now.Add(time.Minute); c.left(now, timing.Renew, true) > 0 {
+		for began := now; now.Sub(began) < time.Minute; now = now.Add(timing.Beat) {
+			c.run(now)
+		}
+		if c.left(now, timing.Renew, true) > 0 {
 			t.Fatal("a lone leader waits for others")
 		}
+	}
+}
+
+func TestALoneLeaderThatStoodStillListensAgain(t *testing.T) {
+	var c contact
+	now := time.Unix(100, 0)
+	for range 2 {
+		if c.left(now, timing.Renew, true) <= 0 {
+			t.Fatal("it has yet to run, and is current")
+		}
+		for began := now; now.Sub(began) < time.Minute; now = now.Add(timing.Beat) {
+			if c.run(now); (c.left(now, timing.Renew, true) <= 0) != (now.Sub(began) >= everyHostHeard) {
+				t.Fatalf("after %v of running, %v is left", now.Sub(began), c.left(now, timing.Renew, true))
+			}
+		}
+		now = now.Add(timing.Off)
 	}
 }
 

@@ -29,6 +29,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		c.contact.run(c.Now())
 		is := c.leadership.Load()
 		out := c.replica.Step(c.Now, replica.Peer(is.leader), is.term)
 		if out.Lead != nil {
