@@ -35,6 +35,20 @@ Another tenant lost 1,952 of 2,810 packets there. With the window it lost none, 
 **Cost.** A tenant's bulk changes go at the pace of its slowest host that answers, whatever makes that slow. If the host then dies, they are refused for up to 4 s more.
 While one tenant's backlog stalls a host, another that piles up 28 KB there is held back too. Each replica reads every host's head five times a second.
 
+## The window refused too much
+
+A model tester of these fixes found three faults in it.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| An apply that only narrowed a rule got 429, and the flow went on. | Any rule that was not there already counted as a grant. | A rule that lies within one that the change takes from the same group is none, here and in the line of large changes. |
+| An apply of one rule never got the 256 edits a second. | A list of rules was charged the most that it could alter, which is over the burst. | If that is refused, the rules that come and go are counted. |
+| A host that heard nothing, but was heard, cost its tenant 429s for 9 s. | It counted as slow until its session was lost. | It counts no more once it is fenced. Until then it cannot be told from a slow one. |
+
+**Tests.** `TestATenantThatSwampsAHostCanNarrowARuleAndHasItsAllowance`, `TestAHostThatHearsNothingCostsNoRefusalOnceItIsFenced`.
+
+**Cost.** A tenant can narrow the same rules thousands of times, and no window holds that.
+
 ## What is left
 
 - **The start of a flood.** All that comes before the host has answered late is let in. A host that answers while it works, as a kernel host does with a pull, survives eight times its rate in the test, and one that is silent three times.

@@ -10,7 +10,16 @@ import (
 
 // hostsAdmit is false while one of the tenant's hosts is swamped by its earlier changes, unless this one only takes access away.
 func (s *Server) hostsAdmit(c *caller, cmd *state.Command) bool {
-	return cmd.Change == nil || s.backend.Admits(c.tenant, max(cmd.Change.Extent(c.rules, c.rulesPerGroup), newVMs(cmd))) || s.onlyRevokes(cmd.Change)
+	if cmd.Change == nil {
+		return true
+	}
+	most := max(cmd.Change.Extent(c.rules, c.rulesPerGroup), newVMs(cmd))
+	if s.backend.Admits(c.tenant, most) || s.onlyRevokes(cmd.Change) {
+		return true
+	}
+	var edits int // only now is it worth the count
+	s.backend.Peek(func(st *state.State) { edits = max(st.Alters(cmd.Change, c.rules, c.rulesPerGroup), newVMs(cmd)) })
+	return edits < most && s.backend.Admits(c.tenant, edits)
 }
 
 // spareHosts asks twice, since this replica may not yet have heard that a host has caught up.

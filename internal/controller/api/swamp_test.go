@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -54,6 +55,52 @@ func TestATenantThatSwampsAHostCanStillTakeAccessAway(t *testing.T) {
 			}
 			w := httptest.NewRecorder()
 			if api.New(swamped{c.Backend, time.Now().Add(try.lasts)}, api.Options{}).ServeHTTP(w, r); w.Code != try.status {
+				t.Errorf("%s got %d %s", try.what, w.Code, w.Body)
+			}
+		}
+	})
+}
+
+// windowed is a cluster whose hosts take so many edits at once.
+type windowed struct {
+	api.Backend
+	burst int
+}
+
+func (b windowed) Admits(_ id.Tenant, edits int) bool { return edits <= b.burst }
+
+func TestATenantThatSwampsAHostCanNarrowARuleAndHasItsAllowance(t *testing.T) {
+	c := apitest.Start(t)
+	acme := c.NewTenant("acme")
+	file := func(rules ...string) string {
+		for port := range 100 {
+			rules = append(rules, fmt.Sprintf("egress tcp/%d to 11.0.0.0/8", 1+port))
+		}
+		return "groups: {web: {rules: [" + strings.Join(rules, ", ") + "]}}"
+	}
+	must(acme.Apply(t.Context(), file("ingress udp/10-20 from web")))
+	edit := func(op, group, ports string) string {
+		return fmt.Sprintf(`{%q: {"group": %q, "rule": {"direction": "ingress", "protocol": "udp", "ports": %q, "peer_group": "web"}}}`, op, group, ports)
+	}
+	edits := func(all ...string) string { return `{"edits": [` + strings.Join(all, ", ") + "]}" }
+	synctest.Test(t, func(t *testing.T) {
+		for _, try := range []struct {
+			what, request, body string
+			burst, status       int
+		}{
+			{"a wider rule", "PUT policy", applying(file("ingress udp/9-20 from web")), 0, http.StatusTooManyRequests},
+			{"one within a rule that stays", "PUT policy", applying(file("ingress udp/10-20 from web", "ingress udp/11 from web")), 0, http.StatusTooManyRequests},
+			{"a narrower rule", "PUT policy", applying(file("ingress udp/11-20 from web")), 0, http.StatusOK},
+			{"a narrower one, by edits", "POST changes", edits(edit("add_rule", "web", "12-20"), edit("remove_rule", "web", "11-20")), 0, http.StatusOK},
+			{"one in another group", "POST changes", edits(edit("add_rule", "default", "13-20"), edit("remove_rule", "web", "12-20")), 0, http.StatusTooManyRequests},
+			{"two edits with room for one", "PUT policy", applying(file("ingress udp/30 from web")), 1, http.StatusTooManyRequests},
+			{"two edits with room for two", "PUT policy", applying(file("ingress udp/30 from web")), 2, http.StatusOK},
+		} {
+			method, path, _ := strings.Cut(try.request, " ")
+			r := httptest.NewRequestWithContext(t.Context(), method, "/v1/tenants/self/"+path+"?wait=committed", strings.NewReader(try.body))
+			r.Header.Set("Authorization", "Bearer "+acme.Token.Secret)
+			w := httptest.NewRecorder()
+			if api.New(windowed{c.Backend, try.burst}, api.Options{}).ServeHTTP(w, r); w.Code != try.status {
 				t.Errorf("%s got %d %s", try.what, w.Code, w.Body)
 			}
 		}

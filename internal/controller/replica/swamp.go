@@ -67,9 +67,10 @@ func (s *swampers) find(tenant id.Tenant) *swamper {
 }
 
 // answering returns a host's head, and whether it has a session and may be at work. One that applies much is silent meanwhile.
+// One that is fenced has no lease left to save, and joins again at once unless it hears nothing.
 func (r *Replica) answering(now time.Time, slot int32) (id.Version, bool) {
 	token, head := r.tracker.Head(slot)
-	return head, token != 0 && r.tracker.HeardSince(slot, now.Add(-timing.Fence))
+	return head, token != 0 && r.tracker.HeardSince(slot, now.Add(-timing.Fence)) && !r.tracker.LatestIsFenced(slot)
 }
 
 // findSwampers looks at the next beat's part of the hosts.

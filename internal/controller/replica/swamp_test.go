@@ -142,6 +142,29 @@ func TestADeadHostCostsNoTenantARefusal(t *testing.T) {
 	}
 }
 
+func TestAHostThatHearsNothingCostsNoRefusalOnceItIsFenced(t *testing.T) {
+	f := newFloods(t)
+	head, host := f.state.Ledger().Version(), f.state.Ledger().Host(f.slow)
+	deaf := func() {
+		f.acknowledge(f.slow, head)
+		f.beat(policy.Egress)
+	}
+	for range timing.Renew / timing.Beat {
+		deaf()
+	}
+	if f.loud.refused == 0 {
+		t.Fatal("it was not taken for a slow host")
+	}
+	f.apply(&state.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: f.slow, Session: host.Latest}}}})
+	f.loud.refused = 0
+	for range timing.Renew / timing.Beat {
+		deaf()
+	}
+	if f.loud.refused > 0 {
+		t.Errorf("%d changes were refused", f.loud.refused)
+	}
+}
+
 // Bug 78. Until a host has answered late, it cannot be told from a dead one, and what comes meanwhile may be too much.
 func TestKnownTheStartOfAFloodCanCostAFarSlowerHostItsLease(t *testing.T) {
 	known.Issue(t, newFloods(t).longestLag(policy.Egress, 5, false) >= timing.Fence)
