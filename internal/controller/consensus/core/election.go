@@ -13,7 +13,7 @@ type election struct {
 	quiet, timeout int           // ticks since the leader was heard, and at which to campaign
 	matched        uint64        // the log agrees with this term's leader's up to here
 	echo           time.Duration // when that leader sent its latest message, by its clock
-	underWay       bool          // it has campaigned or met a new term since it heard a leader
+	underWay       bool          // it has met a new term since it last heard a leader or campaigned
 	ballot         *ballot
 }
 
@@ -69,8 +69,8 @@ func (c *Core) electionDelay() int {
 
 func (c *Core) campaign() {
 	c.resetElectionTimer()
-	c.election.underWay = true
-	_ = c.raft.Campaign() // cannot fail
+	c.election.underWay = false // a pre-vote that fails disturbs nobody, and only a new term needs time
+	_ = c.raft.Campaign()       // cannot fail
 	c.observe()
 }
 

@@ -93,3 +93,27 @@ func TestRandomFaultsAmongSlowVoters(t *testing.T) {
 		}
 	}
 }
+
+// Nothing is written without a leader, so a disk that was slow still seems so. That must not space out the pre-votes.
+func TestAnElectionFollowsTheEndOfACutAtOnce(t *testing.T) {
+	for seed := range uint64(10) {
+		promise := scenario(func(w *world, a, _, _ *node) {
+			for _, n := range w.nodes {
+				n.slowDisk = 1500 * time.Millisecond
+			}
+			w.write(a, 3)
+			w.drops = func(m core.Message) bool { return m.Probe == nil }
+			w.run(20 * time.Second)
+			for _, n := range w.nodes {
+				n.slowDisk = 0
+			}
+			w.drops = nil
+			healed := w.now
+			w.await("a leader", func() bool { return slices.ContainsFunc(w.nodes, (*node).leads) })
+			require(w.now-healed < 1500*time.Millisecond, fmt.Sprint("the election took ", w.now-healed))
+		}).play(seed)
+		if promise != nil {
+			t.Errorf("seed %d: %v", seed, promise)
+		}
+	}
+}

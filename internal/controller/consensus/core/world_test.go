@@ -24,6 +24,7 @@ type world struct {
 	flights  []flight
 	cut      map[[2]core.NodeID]bool // from, to
 	loss     float64                 // the share of packets lost, and also of those doubled and of those held long
+	drops    func(core.Message) bool // unless nil, picks further ones to lose
 	ordered  bool                    // as on TCP
 	timely   bool                    // no sync takes over four quanta by chance
 	history  []uint64                // every command that any machine has applied, in order
@@ -171,7 +172,7 @@ func (w *world) send(p memory.Packet) {
 	if _, ok := p.Snapshot(); ok {
 		w.seen["snapshot sent"]++
 	}
-	if w.cut[[2]core.NodeID{p.From, p.To}] || w.rand.Float64() < w.loss {
+	if w.cut[[2]core.NodeID{p.From, p.To}] || w.rand.Float64() < w.loss || w.drops != nil && w.drops(p.Message) {
 		return
 	}
 	delay := w.nodes[p.From-1].slowLink + w.nodes[p.To-1].slowLink
