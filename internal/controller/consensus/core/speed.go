@@ -80,7 +80,8 @@ func (c *Core) probed(uptime time.Duration, m Message) {
 }
 
 func (c *Core) probe() {
-	disk, commit, votes := c.diskTime(), c.commitTime(), c.members.isVoter(c.cfg.ID)
+	// One slow write of the last two is no reason to give up the lead, but reason enough not to be offered it.
+	disk, commit, votes := c.diskTime(), max(c.commitTime(), c.speed.writes[0], c.speed.writes[1]), c.members.isVoter(c.cfg.ID)
 	for _, member := range c.members.Members {
 		if (votes || member.Voter) && member.ID != c.cfg.ID {
 			p := &Probe{Disk: disk, Commit: commit}
