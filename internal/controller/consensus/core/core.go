@@ -41,7 +41,7 @@ const (
 	loyalTicks       = 11 // a follower refuses other candidates for this long after it heard its leader
 	minElectionTicks = 12
 	maxElectionTicks = 20
-	retryTicks       = 6 // for reads and markers
+	retryTicks       = 6 // for markers and member lists
 	voteLifetime     = maxElectionTicks * TickInterval
 )
 

@@ -49,7 +49,8 @@ func (c *Core) sendRead() {
 		return
 	}
 	r.sent++
-	r.retryAt = c.ticks + retryTicks
+	// Revocations wait for reads, so a lost one may cost only a tick. A late answer to an earlier try still counts.
+	r.retryAt = c.ticks + 1
 	// The boot keeps a late answer to an earlier run from being taken for this one's.
 	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(c.boot)), uint64(r.sent)))
 }
