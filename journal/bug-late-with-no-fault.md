@@ -25,3 +25,18 @@ Bug 76. Found by the simulation before release 0.3.0, and left untraced.
 **What is left.** Each loss in a row still costs a chase, so enough of them can make any change late. While over 16 of a replica's hosts owe an answer, the back-off is as it was, to spare a slow fleet.
 
 **Cost.** A host may keep four unfinished sets of edits, 1 MiB. A dead host gets a few more datagrams. The protocol is the same.
+
+## Messages lost between controllers
+
+Ten of 20,000 seeds at ee07058 had a change that waited 290 to 480 ms. In each, two or three messages between controllers were lost.
+
+| seeds | cause | fix | test |
+| --- | --- | --- | --- |
+| 270107966, 270111855, 270113431, 270115964, 270116401, 270120507, 270121021, 270121479, 270122243 | A host's pull waits for a linearizable read. A follower asked again only after 150 ms, and all later reads waited behind the lost one. | It asks again at each tick, 25 ms. | `TestALostReadCostsATick` |
+| 270114236 | A follower passed an acknowledgement on, and shared it later. Both were lost. The leader had others step in, but the host's answers were no news to them, so the leader waited for the next share. | When the leader names a host as stuck, a follower that knows better says so in its reply. | `TestTheLeaderIsToldAgainOfAnAcknowledgementThatItMissed` |
+
+The checker is unchanged, and allows no time for a lost message.
+
+**What is left.** The leader does not name a host that is only loading a tenant. If the word that a load has ended is lost on its way to the leader, a grant waits for the next share, up to 200 ms.
+
+**Cost.** A replica whose read is unanswered sends 40 small messages a second, and each costs the leader a round of heartbeats. A beat's reply may hold up to 256 more acknowledgements. The protocol is the same.

@@ -201,6 +201,9 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 		r.tracker.HearCountdowns(now, m.Beat.Countdowns)
 		r.gauges.leader.Store(int64(r.tracker.Age(now, m.Beat.Version+1)))
 		toLeader.Echo = &heartbeatReply{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now)}
+		if leading == nil {
+			toLeader.Acks = r.appendMissed(toLeader.Acks, now, m.Beat.Stuck)
+		}
 	}
 	if leading == nil {
 		return
@@ -232,6 +235,19 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 	r.findSwampers(now)
 	r.rounds.stepIn(b.Stuck, uint64(b.At/int64(timing.StepIn)))
 	return true
+}
+
+// appendMissed repeats what the leader has missed of the hosts that it calls stuck. To step in would not tell it, since only news is passed on.
+// The leader takes each for a sign of life, so a host that has fallen silent is left out.
+func (r *Replica) appendMissed(acks []byte, now time.Time, stuck []id.Host) []byte {
+	for _, host := range stuck {
+		slot, ok := r.tracker.SlotOf(host)
+		if ok && r.tracker.HeardSince(slot, now.Add(-timing.Share)) && r.tracker.Owes(slot) > r.tracker.VersionAt(now.Add(-timing.Retry)) {
+			a := r.tracker.Ack(slot)
+			acks = wire.AppendAck(acks, host, &a)
+		}
+	}
+	return acks
 }
 
 // share has the next step tell the other replicas all that is known of a host.

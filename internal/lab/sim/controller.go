@@ -29,6 +29,8 @@ type controller struct {
 	stops           int
 	// silent says that, while it is down, its machine does not even refuse a connection.
 	silent bool
+	// loses, unless nil, picks messages for a peer's replica to lose.
+	loses func(to *controller, payload []byte) bool
 
 	// The rest belongs to one run of the process.
 	raft                       *memory.Replica // nil while it is down
@@ -205,7 +207,7 @@ func (c *controller) receive(from policy.Endpoint, b []byte) {
 }
 
 func (c *controller) tell(peer *controller, payload []byte) {
-	if payload != nil {
+	if payload != nil && (c.loses == nil || !c.loses(peer, payload)) {
 		c.send(peer, func() { c.w.must(peer.replica.Hear(peer.clock(), replica.Peer(c.id), payload)) })
 	}
 }
