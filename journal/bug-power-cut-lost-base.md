@@ -8,6 +8,6 @@ Bug 40. Found by a model tester of the code against its libraries.
 
 **Fix.** The guest's folder and those above it are synced before it runs, and `agent.json` is written as settings are. A missing base is linked again from the image, which also mends guests that 0.3.0 left so.
 
-**Test.** `TestADisksBaseIsSyncedAndComesBack` in `qemu`. No test covers the sync of `agent.json`.
+**Test.** `TestADisksBaseIsSyncedAndComesBack` in `qemu`, and `TestTheFolderOfTheEpochsIsSyncedAfterTheirFile` in `agent`, which sees only that the folder is opened last.
 
 **Cost.** Four syncs of folders for a new guest, and one at each start.

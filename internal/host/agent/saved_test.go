@@ -2,12 +2,15 @@ package agent
 
 import (
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -33,4 +36,29 @@ func TestASaveThatFailedIsTriedAgain(t *testing.T) {
 			t.Errorf("a second after the disk was mended it has %+v: %v", saved, err)
 		}
 	})
+}
+
+// The kernel reports no sync, but a folder must be opened for one.
+func TestTheFolderOfTheEpochsIsSyncedAfterTheirFile(t *testing.T) {
+	dir := t.TempDir()
+	watch, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(watch)
+	if _, err := unix.InotifyAddWatch(watch, dir, unix.IN_MOVED_TO|unix.IN_OPEN); err != nil {
+		t.Fatal(err)
+	}
+	if err := save(dir, Saved{Epochs: []id.Epoch{1}}); err != nil {
+		t.Fatal(err)
+	}
+	events := make([]byte, 4096)
+	n, err := unix.Read(watch, events)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var last unix.InotifyEvent // one about the folder itself has no name after it
+	if _, err := binary.Decode(events[n-unix.SizeofInotifyEvent:n], binary.NativeEndian, &last); err != nil || last.Mask != unix.IN_OPEN|unix.IN_ISDIR {
+		t.Errorf("the last event is %+v (%v)", last, err)
+	}
 }

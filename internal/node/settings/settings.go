@@ -15,6 +15,8 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
 // ReadText reads text that an editor may have saved with a byte order mark, or as UTF-16, and returns UTF-8.
@@ -76,12 +78,7 @@ func WriteFile(path string, data []byte) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return fsync.Dir(filepath.Dir(path))
 }
 
 // follow returns the ordinary file that a path stands for, which need not exist.
