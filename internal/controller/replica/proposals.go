@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -13,15 +14,17 @@ import (
 type proposals struct {
 	commands []state.Command
 	reports  []state.VMReport
-	// booted counts the joins of new filters since a time.
-	booted int
-	since  time.Time
+	// booted counts the joins of new filters since a time, and readdressed the changes of hosts' other addresses.
+	booted, readdressed int
+	since               time.Time
 }
 
 const (
 	// Every host is told of every join, so a fleet that starts all at once makes work by the square of its size.
 	// The replicas together take this many new filters in a timing.Retry, and fewer while hosts are slow.
 	bootsPerRetry = 400
+	// Every host is told of other addresses too, in entries that may be this many times as long.
+	bootsPerReaddress = 1 + policy.MaxOthers
 	// reportsPerCommand keeps the start of a whole fleet from making one huge command.
 	reportsPerCommand = 2000
 )
@@ -41,7 +44,8 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 		return
 	}
 	sent := state.Sent{Session: q.Session, At: q.ID.At}
-	if note := (&state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kept: q.Kept, Sent: sent}); s.NoteChanges(note) {
+	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kept: q.Kept, Others: q.Others, Sent: sent}
+	if s.NoteChanges(note) || s.NoteReaddresses(note) && p.admitsReaddress(now, boots) {
 		p.commands = append(p.commands, state.Command{Note: note})
 	}
 	q.reported = s.Ledger().Version() >= q.head // a replica that is behind may not know the VMs
@@ -62,10 +66,21 @@ func (s *rounds) boots() int {
 	return int(bootsPerRetry*timing.Beat/max(s.trip, timing.Beat)) / max(1, len(s.live))
 }
 
-func (p *proposals) admitsBoot(now time.Time, ledger *rollout.Ledger, h *rollout.Host, boots int) bool {
+func (p *proposals) countAnew(now time.Time) {
 	if now.Sub(p.since) >= timing.Retry {
-		p.since, p.booted = now, 0
+		p.since, p.booted, p.readdressed = now, 0, 0
 	}
+}
+
+// admitsReaddress has a count of its own, so that no host's addresses keep another from joining.
+func (p *proposals) admitsReaddress(now time.Time, boots int) bool {
+	p.countAnew(now)
+	p.readdressed++
+	return p.readdressed <= max(1, boots/bootsPerReaddress)
+}
+
+func (p *proposals) admitsBoot(now time.Time, ledger *rollout.Ledger, h *rollout.Host, boots int) bool {
+	p.countAnew(now)
 	p.booted++
 	// No fenced lease is lost without the witnesses.
 	return p.booted <= boots || ledger.Panel().Has(h.ID) || ledger.PreviousPanel().Has(h.ID)

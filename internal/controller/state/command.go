@@ -128,11 +128,12 @@ type VMReport struct {
 
 // HostNote is what a host's agent says of itself.
 type HostNote struct {
-	Host    id.Host `cbor:"1,keyasint"`
-	Release string  `cbor:"2,keyasint"`
-	CutOff  bool    `cbor:"3,keyasint,omitempty"`
-	Sent    Sent    `cbor:"70,keyasint,omitzero"`
-	Kept    *int    `cbor:"71,keyasint,omitzero"` // nil leaves the number as it is
+	Host    id.Host       `cbor:"1,keyasint"`
+	Release string        `cbor:"2,keyasint"`
+	CutOff  bool          `cbor:"3,keyasint,omitempty"`
+	Sent    Sent          `cbor:"70,keyasint,omitzero"`
+	Kept    *int          `cbor:"71,keyasint,omitzero"` // nil leaves the number as it is
+	Others  policy.Others `cbor:"340,keyasint,omitzero"`
 }
 
 // CreateTenant makes a tenant and its default group.

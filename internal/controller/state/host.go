@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // Admits reports whether the host is enrolled with that key, and not revoked.
@@ -175,6 +176,7 @@ func (w *write) declareHostOff(h *host) *Error {
 		w.record(id.Fleet, "declare host "+h.Name+" off")
 	}
 	w.ledger.DeclareOff(h.ID)
+	w.setOthers(h.ID, policy.Others{}) // a service's address may have moved to another machine
 	w.followLease(h)
 	w.rescue([]id.Host{h.ID})
 	return nil
@@ -184,7 +186,7 @@ func (w *write) removeHost(h *host) *Error {
 	if h.VMs > 0 {
 		return refuse(CodeInUse, "host", "host %s still has %d VMs; drain it first", h.Name, h.VMs)
 	}
-	tunnel := w.tunnelOf(h.ID)
+	addrs := append(w.tunnelOf(h.ID), w.othersOf(h.ID)...)
 	if err := w.ledger.RemoveHost(h.ID); err != nil {
 		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
 	}
@@ -192,7 +194,7 @@ func (w *write) removeHost(h *host) *Error {
 	w.hostNames.Delete(fold.Text(h.Name))
 	delete(w.hosts, h.ID)
 	w.record(id.Fleet, fmt.Sprintf("remove host %s (%s)", h.Name, h.ID))
-	w.recordMachines(tunnel, nil)
+	w.recordMachines(addrs, nil)
 	return nil
 }
 

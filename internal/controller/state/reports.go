@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -75,11 +76,17 @@ func (w *write) reassign(h *host) {
 	w.result.Reassigned = append(w.result.Reassigned, h.ID)
 }
 
-// NoteChanges reports whether applying the note would change anything.
+// NoteChanges reports whether applying the note would change anything but the host's other addresses.
 func (s *State) NoteChanges(n *HostNote) bool {
 	h := s.hosts[n.Host]
 	return h != nil && !s.outdated(h.ID, n.Sent, h.Heard) &&
 		(h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.Revised() && n.Kept != nil && *n.Kept != h.Kept)
+}
+
+// NoteReaddresses reports whether it would change those.
+func (s *State) NoteReaddresses(n *HostNote) bool {
+	h := s.hosts[n.Host]
+	return h != nil && s.Revised() && !s.outdated(h.ID, n.Sent, h.Heard) && s.ledger.Host(h.ID).Others != n.Others
 }
 
 func (w *write) note(n *HostNote) {
@@ -87,6 +94,7 @@ func (w *write) note(n *HostNote) {
 	if h == nil || w.outdated(h.ID, n.Sent, h.Heard) {
 		return
 	}
+	w.setOthers(h.ID, n.Others)
 	if h.Heard = n.Sent; n.Kept != nil {
 		h.Kept = *n.Kept
 	}
@@ -112,6 +120,6 @@ func (c *Command) unreviseReports() {
 		c.Reports[i] = VMReport{Host: r.Host, Status: vm.Status{ID: r.Status.ID, Boot: r.Status.Boot, Phase: r.Status.Phase, Reason: r.Status.Reason}}
 	}
 	if c.Note != nil {
-		c.Note.Sent, c.Note.Kept = Sent{}, nil
+		c.Note.Sent, c.Note.Kept, c.Note.Others = Sent{}, nil, policy.Others{}
 	}
 }

@@ -17,13 +17,15 @@ type Network struct {
 type Route struct {
 	Host   id.Host
 	Tunnel Endpoint
+	Others Others
 }
 
 // Fleet is what every host knows of the network, whatever its tenants.
 type Fleet struct {
 	Network
 	tunnels flat.Map[id.Host, Endpoint]
-	// hostAddrs and hostPorts count the tunnels that have each address, and each port.
+	others  flat.Map[id.Host, Others]
+	// hostAddrs and hostPorts count the routes that have each address, and each port.
 	hostAddrs, hostPorts tally
 }
 
@@ -79,17 +81,23 @@ func (f *Fleet) Judge(flow Flow) Verdict {
 
 // Route adds, changes or removes a host.
 func (f *Fleet) Route(r Route) {
-	count := func(e Endpoint, by int32) {
+	count := func(e Endpoint, others Others, by int32) {
+		for a := range others.All {
+			f.hostAddrs.add(uint32(a), by)
+		}
 		f.hostAddrs.add(uint32(e.Addr), by)
 		f.hostPorts.add(uint32(e.Port), by)
 	}
 	if old, ok := f.Tunnel(r.Host); ok {
 		f.tunnels.Remove(r.Host)
-		count(old, -1)
+		count(old, f.others.Get(r.Host), -1)
+		f.others.Remove(r.Host)
 	}
 	if r.Tunnel != (Endpoint{}) {
 		*f.tunnels.At(r.Host) = r.Tunnel
-		count(r.Tunnel, 1)
+		if count(r.Tunnel, r.Others, 1); r.Others != (Others{}) {
+			*f.others.At(r.Host) = r.Others
+		}
 	}
 }
 

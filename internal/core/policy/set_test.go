@@ -27,7 +27,7 @@ func openSet(t *testing.T) *Set {
 	err := s.Apply(&Update{
 		Epoch: 1, To: 5, Reset: true, Loads: []Load{{Tenant: tenant, Table: load(t, openings, 1)}},
 		Network: &Network{Pools: []Prefix{{0x0a000000, 24}}, Controllers: []Addr{0xc0000201}},
-		Routes:  []Route{{1, Endpoint{0xc0000202, 4789}}},
+		Routes:  []Route{{Host: 1, Tunnel: Endpoint{0xc0000202, 4789}}},
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -10,7 +10,7 @@ import (
 type Events struct {
 	Edits    []Edit
 	Barriers []Barrier
-	// Hosts lists those whose sessions or tunnel changed, or that were added or removed.
+	// Hosts lists those whose sessions or addresses changed, or that were added or removed.
 	Hosts []id.Host
 	// Off lists those that were declared off or have resigned, whatever has become of them since.
 	Off []id.Host

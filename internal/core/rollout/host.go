@@ -37,6 +37,8 @@ type Host struct {
 	Awaited bool `cbor:"10,keyasint,omitempty"`
 	// RoutedAt is the join that gave it Tunnel. Its VMs' peers drop their packets until they have that version.
 	RoutedAt id.Version `cbor:"60,keyasint,omitempty"`
+	// Others are as the host last reported them.
+	Others policy.Others `cbor:"340,keyasint,omitzero"`
 
 	slot    slot
 	tenants []id.Tenant // sorted
@@ -117,6 +119,14 @@ func (l *Ledger) AddHost(h id.Host, rack string) {
 	}
 	l.hosts[h].Rack = rack
 	l.changed(l.hosts[h])
+}
+
+// SetOthers replaces a host's other addresses. Nothing waits for that: hosts hear of it with their next update.
+func (l *Ledger) SetOthers(host id.Host, others policy.Others) {
+	if h := l.hosts[host]; h.Others != others {
+		h.Others = others
+		l.changed(h)
+	}
 }
 
 func (l *Ledger) insert(h *Host) {

@@ -60,7 +60,8 @@ type Request struct {
 	// Kept is how many disks the host has set aside, once it knows.
 	Kept *int `cbor:"70,keyasint,omitzero"`
 	// Dark says that the session has had a lease, and that it has run out.
-	Dark bool `cbor:"120,keyasint,omitempty"`
+	Dark   bool          `cbor:"120,keyasint,omitempty"`
+	Others policy.Others `cbor:"340,keyasint,omitzero"`
 }
 
 // Join asks for a session, unless the host has had one since After.

@@ -156,8 +156,12 @@ type Entry struct {
 	Session id.Session
 }
 
-// AppendEntry adds an entry to Update.Directory.
+// AppendEntry adds an entry to Update.Directory. Each of its other addresses goes before it, as an entry
+// of the same host and session with no port. To an agent of release 0.3.0, the last replaces those.
 func AppendEntry(b []byte, e Entry) []byte {
+	for a := range e.Others.All {
+		b = AppendEntry(b, Entry{policy.Route{Host: e.Host, Tunnel: policy.Endpoint{Addr: a}}, e.Session})
+	}
 	return binary.AppendUvarint(appendEndpoint(le.AppendUint32(b, uint32(e.Host)), e.Tunnel), uint64(e.Session))
 }
 
@@ -165,7 +169,13 @@ func AppendEntry(b []byte, e Entry) []byte {
 func ParseEntries(b []byte) (list []Entry, err error) {
 	r := reader{rest: b}
 	for len(r.rest) > 0 {
-		list = append(list, Entry{policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint()}, id.Session(r.varint())})
+		e := Entry{policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint()}, id.Session(r.varint())}
+		if n := len(list) - 1; n >= 0 && list[n].Host == e.Host && list[n].Tunnel.Port == 0 && list[n].Tunnel.Addr != 0 {
+			e.Others = list[n].Others
+			e.Others.Add(list[n].Tunnel.Addr)
+			list = list[:n]
+		}
+		list = append(list, e)
 	}
 	return list, r.err()
 }

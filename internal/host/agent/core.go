@@ -126,6 +126,7 @@ type Core struct {
 	relay    relay
 	assembly wire.Assembly
 	reports  reports
+	others   others
 
 	// These are used again for each datagram.
 	update wire.Update
@@ -148,8 +149,11 @@ func NewCore(now time.Time, cfg CoreConfig) (*Core, error) {
 func (c *Core) checkFilter(now time.Time) error {
 	c.checkedAt = now
 	s, err := c.Filter.State()
-	if err != nil || s.Token == c.token {
+	if err != nil {
 		return err
+	}
+	if c.followOthers(now, s.Others); s.Token == c.token {
+		return nil
 	}
 	if c.token != 0 {
 		c.Log.Warn("the filter lost its tables; loading them again")

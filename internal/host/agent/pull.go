@@ -138,11 +138,9 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 		}
 	}
 	if p.Directory && !c.witness.Informed() {
-		entries, err := wire.ParseEntries(answer.Directory)
-		if err != nil {
+		if err := c.inform(answer.Directory); err != nil {
 			return err
 		}
-		c.witness.Inform(entries)
 	}
 	if at := u.Profile.VMsAt; answer.Reset || at > c.reports.vmsAt {
 		c.assign(now, at, vm.Assignment{Specs: answer.VMs, Discards: answer.Discards})

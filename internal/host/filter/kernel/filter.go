@@ -61,6 +61,9 @@ type Filter struct {
 	forwarding sync.Mutex
 	forwarded  []policy.Addr
 
+	// others is for State, as of the last look.
+	others atomic.Pointer[[]policy.Addr]
+
 	routes          *announce.Routes
 	announcement    atomic.Pointer[announcement]
 	announcementDue chan struct{}
@@ -192,6 +195,9 @@ func (f *Filter) State() (filter.State, error) {
 	}
 	in, held := f.instance, &f.instance.tables.held
 	s := filter.State{Token: in.state.token, Epoch: held.Epoch, Head: held.Head, Memo: bytes.Clone(in.memo), Tenants: held.Tenants()}
+	if others := f.others.Load(); others != nil {
+		s.Others = *others
+	}
 	if in.state.lease != 0 {
 		s.LeasedUntil = time.Unix(0, int64(in.state.lease))
 	}

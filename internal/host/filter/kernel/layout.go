@@ -87,8 +87,8 @@ const (
 	headKey       key = (iota + 5) << 32 // the epoch and the head
 	tenantKey                            // by tenant: its storeRef, its floor and a checkpoint
 	localKey                             // by address of a VM on this host: its tenant and, if that is a floating address, its own
-	routeKey                             // by host: its tunnel's address and port
-	tunnelAddrKey                        // by address: how many tunnels have it
+	routeKey                             // by host: a route
+	tunnelAddrKey                        // by address: how many routes have it
 	tunnelPortKey                        // by port: the same
 	poolsKey                             // a tree
 	reservedKey                          // a tree of the controllers, and of the blocks that are not unicast
@@ -105,6 +105,12 @@ type record struct {
 type fact struct {
 	record
 	values [6]uint64
+}
+
+// route is the values of a host's fact.
+type route struct {
+	addr, port uint64 // of its tunnel
+	others     policy.Others
 }
 
 // binding is one form of the VM at an address.

@@ -52,7 +52,7 @@ func (f *Filter) openOutside() error {
 	for i, a := range uplinks[:min(len(uplinks), len(settings.uplinks))] {
 		settings.uplinks[i] = gateUplink{a.addr, a.network.Addr, ^uint32(0) << (32 - a.network.Bits), uint32(a.device)}
 	}
-	return errors.Join(f.instance.nat.Settings.Put(uint32(0), unsafe.Pointer(&settings)), f.net.rules.repair(uplinks), f.net.hostNet.Do(func() error {
+	return errors.Join(f.noteOthers(addrs), f.instance.nat.Settings.Put(uint32(0), unsafe.Pointer(&settings)), f.net.rules.repair(uplinks), f.net.hostNet.Do(func() error {
 		err := errors.Join(reservePorts(), raiseSetting("ipv4/ip_forward", 1))
 		// A device may have gone, and a namespace that only stands for a host lacks the machine's limit on neighbours.
 		least := map[string]int{"ipv4/neigh/default/gc_thresh3": hostsNeighbours + neighboursOfAVM*len(f.instance.rooms.byVM)}

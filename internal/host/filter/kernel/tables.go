@@ -165,17 +165,20 @@ func (t *tables) editFleet(u *policy.Update) error {
 		setBlocks(poolsKey, network.Pools)
 		setBlocks(reservedKey, reserved)
 	}
-	count := func(route key, by uint64) {
-		if f := s.fact(route); f[0] != 0 {
-			for _, k := range []key{tunnelAddrKey | key(f[0]), tunnelPortKey | key(f[1])} {
-				err = errors.Join(err, s.setFact(k, s.fact(k)[0]+by))
+	count := func(k key, by uint64) {
+		add := func(k key) { err = errors.Join(err, s.setFact(k, s.fact(k)[0]+by)) }
+		if r := as[route](new(s.fact(k))); r.addr != 0 {
+			add(tunnelAddrKey | key(r.addr))
+			add(tunnelPortKey | key(r.port))
+			for a := range r.others.All {
+				add(tunnelAddrKey | key(a))
 			}
 		}
 	}
 	for _, r := range u.Routes {
 		k := routeKey | key(r.Host)
 		count(k, ^uint64(0))
-		err = errors.Join(err, s.setFact(k, uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port)))
+		err = errors.Join(err, s.setFact(k, as[[6]uint64](&route{uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port), r.Others})[:]...))
 		count(k, 1)
 	}
 	return err
