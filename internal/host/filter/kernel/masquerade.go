@@ -15,11 +15,18 @@ import (
 // Masquerading has two halves, and the host tracks nothing for either.
 //
 // The gate's programs change the port. A mapping belongs to a place in its VM's room, so a VM has no more of them than it has places.
-// The host's rules change the address: to the uplink's on the way out, and to natAlias on the way in, which leads to the gate.
+// The host's rules change the address: to the uplink's on the way out, and to an alias on the way in, which leads to the gate.
 // What comes in that way is marked with its VM, and can only answer a flow that the VM has a record of.
 
-// natAlias stands for all masqueraded VMs between the host's rules and the gate.
-const natAlias policy.Addr = 169<<24 | 254<<16 | 1<<8 | 2
+// The aliases, from natAlias on, stand for all masqueraded VMs between the host's rules and the gate. Each address that the host
+// masquerades as has its own, since a sender numbers its datagrams to each apart. The first is for any other.
+const (
+	natAlias   policy.Addr = 169<<24 | 254<<16 | 2<<8
+	aliasBits              = 24
+	aliasCount             = 1 << (32 - aliasBits)
+)
+
+func isAlias(addr any) bpf.Cond { return all(ge(addr, natAlias), lt(addr, natAlias+aliasCount)) }
 
 // A portRange includes both of its ends. It is of echo identifiers too.
 type portRange struct{ first, last uint16 }
@@ -159,7 +166,7 @@ const (
 	leaveAll
 )
 
-// natLocks has a word for each of a few classes of places, and then of ports.
+// natLocks has a word for each of a few classes of places, and then of ports and datagrams.
 type natLocks [2 * lockClasses]uint64
 
 const lockClasses = 1 << 10
@@ -168,12 +175,15 @@ const lockClasses = 1 << 10
 type pieceNote struct {
 	receiver
 	time, mark uint64
+	// got counts the bytes that have come of an answer, and size is zero until its last piece has.
+	got, size uint32
 }
 
 // noteLife is short, since a sender soon uses a datagram's identifier again.
 const noteLife = 2 * time.Second
 
 // stragglerWait is what is left of that for the host's rules once the last piece has come, since they cannot count the others.
+// It is also how long an identifier stays contested.
 const stragglerWait = 100 * time.Millisecond
 
 // natMaps are pinned with the rest, but an instance that release 0.3.0 began has none yet.

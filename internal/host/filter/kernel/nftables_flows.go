@@ -35,7 +35,7 @@ const (
 func setsOf(table *nftables.Table) []*nftables.Set {
 	flows := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService, nftables.TypeInetService)
 	flowsAt := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService, nftables.TypeInetService, nftables.TypeIPAddr)
-	datagrams := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService)
+	datagrams := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService)
 	sets := []*nftables.Set{
 		{Name: claimedSet, KeyType: nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto), Size: 1 << 20},
 		{Name: listedSet, KeyType: flows, Size: 1 << 30}, {Name: hostsSet, KeyType: flows, Size: 1 << 20}, {Name: receivedSet, KeyType: flows, Size: 1 << 16},
@@ -68,7 +68,7 @@ var (
 	isSYN                 = steps(ipProto.is(packet.TCP), afterIP(tcpFlagsAt, 1).bitsAre([]byte{handshakeFlags}, []byte{packet.SYN}))
 	ipProto               = inIP(protoAt, 1)
 	isFragment            = inIP(fragmentAt, 2).hasAnyOf(0x3f, 0xff)
-	datagramID            = setKey{inIP(srcAt, 4), ipProto, inIP(ipIDAt, 2)}
+	datagramID            = setKey{inIP(srcAt, 4), inIP(dstAt, 4), ipProto, inIP(ipIDAt, 2)}
 	// This holds for any socket, and ends the rule if there is none.
 	hasSocket  = rule{&expr.Socket{Key: expr.SocketKeyTransparent, Register: reg}, &expr.Cmp{Op: expr.CmpOpLte, Register: reg, Data: []byte{1}}}
 	errorTypes = []byte{3, 11, 12}

@@ -42,11 +42,10 @@ func (r *natRules) buildChains() (chains []chain) {
 		plain("sort_error", r.steerRules(quotedCalls)...)
 		plain("steer", steps(hasSocket, accept), goTo("take"))
 		plain("take", steps(isFragment, datagramID.keepIn(passingSet, noteLife), goTo("alias")), steps(isFragment, accept), goTo("alias"))
-		// The header keeps the checksum that it came with, which an error of the host's must quote. The gate corrects it.
-		plain("alias", steps(keepingIPSum(setIPAddr(dstAt, natAlias)), untracked))
+		plain("alias", r.aliasRules()...)
 		// This is after both tables have steered, since a new one does not yet list the VMs' flows.
 		hook("receive", nftables.ChainHookInput, afterNAT, steps(portless.is, forHost, portless.key.keepIn(receivedSet, portless.life)))
-		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).is(addrBytes(natAlias)...), goTo("answered")))...)
+		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).isAlias(), goTo("answered")))...)
 		plain("answered", answeredRules()...)
 		hook("leave", nftables.ChainHookPostrouting, afterNAT, append(r.rivalRules(), leaveRules()...)...)
 		hookOf(nftables.ChainTypeNAT)("old_way", nftables.ChainHookPostrouting, firstNAT, r.oldWayRules()...)
@@ -62,10 +61,13 @@ func (r *natRules) buildChains() (chains []chain) {
 	hook("untrack", nftables.ChainHookPrerouting, beforeReassembly,
 		steps(isTunnel, untracked), steps(fromGate, frameMark.isNot(markMasquerade), untracked), steps(toGate, untracked), steps(isFragment, forHost, goTo("piece")))
 	isLater, isLast := inIP(fragmentAt, 2).hasAnyOf(0x1f, 0xff), inIP(fragmentAt, 1).bitsAre([]byte{0x20}, []byte{0})
+	isFirst := inIP(fragmentAt, 2).bitsAre([]byte{0x3f, 0xff}, []byte{0x20, 0})
 	plain("piece",
 		steps(isLast, datagramID.in(passingSet), datagramID.keepIn(passingSet, stragglerWait)),
-		steps(isLater, datagramID.in(passingSet), goTo("alias")), steps(isLater, datagramID.keepIn(waitingSet, noteLife)), steps(isLater, accept),
-		datagramID.removeFrom(passingSet), steps(datagramID.in(waitingSet), accept), goTo("sort"))
+		steps(isLater, datagramID.in(passingSet), goTo("alias")), steps(isLater, accept), steps(datagramID.in(waitingSet), accept), goTo("sort"))
+	// This sees the pieces that the last has left for the host's queue. All others with their identifier must go there too.
+	hook("queue", nftables.ChainHookPrerouting, beforeReassembly+1,
+		steps(isFragment, forHost, datagramID.keepIn(waitingSet, noteLife)), steps(isFirst, forHost, datagramID.removeFrom(passingSet)))
 	priority := meta(expr.MetaKeyPRIORITY)
 	tunnelled := steps(setMeta(expr.MetaKeyPRIORITY, native(0)...), untracked)
 	hook("tunnel", nftables.ChainHookOutput, beforeReassembly,
@@ -75,6 +77,18 @@ func (r *natRules) buildChains() (chains []chain) {
 			priority(reg), &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
 		}, tunnelled))
 	return chains
+}
+
+// aliasRules leave the header the checksum that it came with, which an error of the host's must quote. The gate corrects it.
+func (r *natRules) aliasRules() (rules []rule) {
+	become := func(when rule, alias policy.Addr) {
+		rules = append(rules, steps(when, keepingIPSum(setIPAddr(dstAt, alias)), untracked))
+	}
+	for i, a := range r.uplinks[:min(len(r.uplinks), aliasCount-1)] {
+		become(inIP(dstAt, 4).is(addrBytes(a.addr)...), natAlias+1+policy.Addr(i))
+	}
+	become(nil, natAlias)
+	return rules
 }
 
 // sortRules take what has come to one of the host's addresses. No SYN is an answer.
@@ -208,7 +222,7 @@ func (r *natRules) sourceRules(use func(policy.Addr) rule) []rule {
 }
 
 func quotesAlias(kind byte) rule {
-	return steps(isICMP(kind), inQuote(dstAt, 4).is(addrBytes(natAlias)...))
+	return steps(isICMP(kind), inQuote(dstAt, 4).isAlias())
 }
 
 // quoteRules put the sender's address in an error about what came to the alias.

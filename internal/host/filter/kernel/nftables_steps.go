@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"encoding/binary"
+	"net"
 	"slices"
 	"time"
 
@@ -50,6 +51,8 @@ func (v value) isNot(data ...byte) rule {
 func (v value) within(r portRange) rule {
 	return rule{v(reg), &expr.Range{Op: expr.CmpOpEq, Register: reg, FromData: portBytes(r.first), ToData: portBytes(r.last)}}
 }
+
+func (v value) isAlias() rule { return v.bitsAre(net.CIDRMask(aliasBits, 32), addrBytes(natAlias)) }
 
 func (v value) masked(mask []byte, op expr.CmpOp, data []byte) rule {
 	return rule{

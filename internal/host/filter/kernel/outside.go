@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"slices"
 	"strconv"
@@ -148,7 +149,11 @@ func (f *Filter) closeRoute(route *netlink.Route) error {
 }
 
 func routeTo(gate netlink.Link, addr policy.Addr) *netlink.Route {
-	return &netlink.Route{LinkIndex: gate.Attrs().Index, Dst: netlink.NewIPNet(addr.IP().AsSlice()), Scope: netlink.SCOPE_LINK, Protocol: routeProtocol}
+	block := netlink.NewIPNet(addr.IP().AsSlice())
+	if addr == natAlias {
+		block.Mask = net.CIDRMask(aliasBits, 32)
+	}
+	return &netlink.Route{LinkIndex: gate.Attrs().Index, Dst: block, Scope: netlink.SCOPE_LINK, Protocol: routeProtocol}
 }
 
 const routeProtocol = unix.RTPROT_STATIC

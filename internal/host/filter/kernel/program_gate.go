@@ -83,6 +83,7 @@ func (g *gateProgram) masqueradePiece() {
 	g.do(asm.FnSkbStoreBytes, bpf.Packet, offsetIn(&g.frame, &g.ip.id), bpf.Address(shifted), len(shifted), 0)
 }
 
+// datagramWith leaves bits 24 to 31 free, for an alias.
 func (g *gateProgram) datagramWith(peer *bpf.BE32) bpf.Expr {
 	return or(shl(peer, 32), shl(&g.ip.id, 8), &g.ip.proto)
 }
@@ -132,18 +133,15 @@ func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.begin()
-		aliased := eq(&g.ip.dst, natAlias)
+		aliased := isAlias(&g.ip.dst)
 		// The host reports on a packet that it cannot forward before it has changed the address.
 		hostsError := all(eq(&g.skb.cameBy, 0), g.isICMPError())
 		g.ReturnIf(either(ne(&g.eth.kind, unix.ETH_P_IP), ne(&g.ip.version, plainIPv4), not(either(aliased, hostsError))), pass)
 		g.measure()
-		note, datagram := bpf.New[pieceNote](b), g.Var(g.datagramWith(&g.ip.src))
-		to := &note.receiver
+		to := bpf.New[receiver](b)
 		g.Set(&to.vm, 0)
 		g.If(ne(&g.offset, 0), func() {
-			bpf.IfFound(b, nat.Notes, datagram, func(n *pieceNote) {
-				g.If(all(aliased, gt(add(&n.time, noteLife), &g.now)), func() { bpf.Copy(b, to, &n.receiver) })
-			})
+			g.If(aliased, func() { g.followFirstPiece(to) })
 		}, func() {
 			portAt := g.readFlow(responder, &g.key.port)
 			g.ifMapped(&g.key, func(m *mapping) {
@@ -153,10 +151,7 @@ func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 				g.setPort(portAt, &g.key.port, &m.caller)
 			})
 			g.If(all(aliased, eq(&to.vm, 0)), g.prolongRest)
-			g.If(all(aliased, ne(&g.more, 0)), func() {
-				g.Set(&note.time, &g.now)
-				g.If(ne(g.Put(nat.Notes, datagram, note), 0), g.Abort)
-			})
+			g.If(all(aliased, ne(&g.more, 0)), func() { g.noteFirstPiece(to) })
 		})
 		g.ReturnIf(eq(&to.vm, 0), pass) // The switch has no VM at the alias.
 		g.If(aliased, func() {
@@ -164,7 +159,7 @@ func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 			g.Set(as[uint16](&g.ip.sum), g.checksumOf(&g.ip))
 			g.write(ethLen, &g.ip, ipLen)
 			quoted := &as[icmpError](&g.transport).ip
-			g.If(all(eq(&g.offset, 0), g.isICMPError(), ne(&quoted.src, natAlias)), func() { g.setAddr(&quoted.src, quoted, &to.addr) })
+			g.If(all(eq(&g.offset, 0), g.isICMPError(), ne(&quoted.src, &g.ip.dst)), func() { g.setAddr(&quoted.src, quoted, &to.addr) })
 			g.translate(&g.ip.dst, &quoted.src, &to.addr)
 		})
 		g.setMAC(&g.eth.to, vmMark, &to.vm)

@@ -1,0 +1,103 @@
+package kernel
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+)
+
+// answerInPieces gives three, which are full of a letter. All such answers have one identifier.
+func (s *site) answerInPieces(client, server *net.UDPConn, letter byte) [][]byte {
+	seen, _ := s.arrives(client, server, server.LocalAddr(), 1, patience).(*net.UDPAddr)
+	if seen == nil {
+		s.Fatal("the call was lost")
+	}
+	h := datagramOf(s.world, int(endOf(server).Port()), seen.AddrPort())
+	h.IPID = 7
+	whole, err := packet.Parse(h.Append(nil, bytes.Repeat([]byte{letter}, 3000)))
+	must(s, err)
+	return whole.Split(1200)
+}
+
+// piecesAt counts those that a VM has had, once a datagram that was sent after them has come.
+func (s *site) piecesAt(m machine) (n int) {
+	s.call(s.udp(m), s.udp(s.world))
+	must(s, m.Do(func() error {
+		table, err := os.ReadFile("/proc/thread-self/net/snmp")
+		lines := bytes.Split(table, []byte("\n"))
+		for i, name := range bytes.Fields(lines[0]) {
+			if string(name) == "ReasmReqds" {
+				_, err = fmt.Sscan(string(bytes.Fields(lines[1])[i]), &n)
+			}
+		}
+		return err
+	}))
+	return n
+}
+
+// A sender numbers its datagrams to each address apart.
+func TestPiecesForTwoOfTheHostsAddressesKeepToTheirVMs(t *testing.T) {
+	s := newSite(t)
+	server, first, second := s.udp(s.world), s.udp(s.near), s.udp(s.neighbour)
+	a := s.answerInPieces(first, server, 'a')
+	// The host prefers an address on its next hop's network.
+	other := namespace.MachineAddr(100)
+	s.addAddress(namespace.Uplink, netip.PrefixFrom(other, 16).String())
+	s.routeToHost(other, s.h1)
+	b := s.answerInPieces(second, server, 'b')
+	s.inject(s.world, a[0], b[0], a[1], b[1], b[2], a[2])
+	for letter, client := range map[string]*net.UDPConn{"a": first, "b": second} {
+		if _, got := hears(client, letter, patience); bytes.Count(got, []byte(letter)) != 3000 {
+			t.Errorf("the answer %s is lost or mixed", letter)
+		}
+	}
+}
+
+func (s *site) routeToHost(addr netip.Addr, h *testHost) {
+	must(s, s.hub.Do(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(addr.AsSlice()), Gw: h.config.Tunnel.Addr().AsSlice()})
+	}))
+}
+
+// Each connected socket numbers its own datagrams, so two that are under way may have one identifier.
+func TestPiecesThatMayBeAnothersGoToNoVM(t *testing.T) {
+	for _, rival := range []string{"a VM", "the host"} {
+		t.Run(rival, func(t *testing.T) {
+			s := newSite(t)
+			server, rivals := s.udp(s.world), s.udp(map[string]machine{"a VM": s.near, "the host": s.host()}[rival])
+			a, b := s.answerInPieces(rivals, server, 'a'), s.answerInPieces(s.udp(s.neighbour), server, 'b')
+			s.inject(s.world, a[0], b[0], a[1], a[2])
+			if n := s.piecesAt(s.neighbour); n > 1 {
+				t.Errorf("the VM has had %d pieces, of which one was its own", n)
+			}
+		})
+	}
+}
+
+func TestAnIdentifierIsFreeOnceItsDatagramIsWholeOrItsContestIsOver(t *testing.T) {
+	s := newSite(t)
+	server, first, second := s.udp(s.world), s.udp(s.near), s.udp(s.neighbour)
+	a, b := s.answerInPieces(first, server, 'a'), s.answerInPieces(second, server, 'b')
+	arrives := func(client *net.UDPConn, letter string, pieces ...[]byte) {
+		t.Helper()
+		s.inject(s.world, pieces...)
+		if from, _ := hears(client, letter, patience); from == nil {
+			t.Fatalf("the answer %s is lost", letter)
+		}
+	}
+	arrives(first, "a", a...)
+	arrives(second, "b", b...)
+	s.inject(s.world, a[0], b[0])
+	s.piecesAt(s.neighbour)
+	time.Sleep(2 * stragglerWait)
+	arrives(second, "b", b...)
+}
