@@ -185,7 +185,8 @@ func (in *instance) adoptFlows(r room, flows []*netlink.ConntrackFlow, keys []ma
 		if hasPorts(t.Forward) {
 			k.where |= uint64(t.Forward.SrcPort)<<16 | uint64(t.Forward.DstPort)
 		}
-		if t.Forward.Protocol != packet.ICMP { // Each echo is a flow that can begin again.
+		// Each echo is a flow that can begin again. A closed connection's ports and record may be a new one's by now, which has another port outside.
+		if t.Forward.Protocol != packet.ICMP && !isClosed(t) {
 			byKey[k] = t
 		}
 	}

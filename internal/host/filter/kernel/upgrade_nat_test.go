@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -346,4 +347,29 @@ func (h *testHost) trackedFrom(addr netip.Addr) (n int) {
 		}
 	}
 	return n
+}
+
+// The second connection begins between the reading of the host's table and the mapping of its flows.
+func TestNoConnectionGetsAClosedOnesPortInTheUpgrade(t *testing.T) {
+	s := newSite(t)
+	listener := s.listen(s.world)
+	s.holdTakeover(leaveAll)
+	first, _ := s.dial(s.neighbour, 7000, listener)
+	must(t, errors.Join(first.SetLinger(0), first.Close()))
+	var tracked []*netlink.ConntrackFlow
+	for start := time.Now(); !slices.ContainsFunc(tracked, isClosed) && time.Since(start) < patience; {
+		s.h1.do(func() (err error) {
+			tracked, err = netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
+			return err
+		})
+	}
+	client, server := s.dial(s.neighbour, 7000, listener)
+	must(t, s.h1.wire(func() (err error) {
+		for _, r := range s.h1.instance.rooms.byVM {
+			_, failed := s.h1.instance.adoptFlows(r, tracked, nil)
+			err = errors.Join(err, failed)
+		}
+		return err
+	}))
+	must(t, download(server, client))
 }
