@@ -94,3 +94,26 @@ func TestAClaimEndsWithItsSocket(t *testing.T) {
 		}
 	}
 }
+
+func TestAVMsTunnelOutlivesAPassingClaim(t *testing.T) {
+	s := newSite(t)
+	s.call(s.udp(s.neighbour), s.udp(s.world))
+	vms := s.raw(s.neighbour, esp)
+	peer := s.raw(s.world, esp)
+	s.sendESP(s.neighbour, s.world, "the VM's")
+	hears(peer, "the VM's", patience)
+	own := s.raw(s.host(), esp)
+	s.h1.noteClaims()
+	s.sendESP(s.world, s.host(), "during")
+	if from, _ := hears(own, "during", patience); from == nil {
+		t.Fatal("the host lacks what it has claimed")
+	}
+	s.h1.stop()
+	s.h1.repairs.Wait()
+	must(t, own.Close())
+	s.h1.noteClaims()
+	s.sendESP(s.world, s.host(), "after")
+	if from, _ := hears(vms, "after", patience); from == nil {
+		t.Error("the VM no longer hears its peer")
+	}
+}

@@ -358,3 +358,28 @@ func TestAnAnswerOutOfOrderFollowsNoFinishedDatagram(t *testing.T) {
 		}
 	}
 }
+
+// With br_netfilter, the rules see an answer before the host has checked its header.
+func TestAnswersComeBackThroughABridge(t *testing.T) {
+	s := newSite(t)
+	if _, err := os.Stat("/proc/sys/net/bridge/bridge-nf-call-iptables"); err != nil {
+		t.Skip("this kernel has no br_netfilter loaded")
+	}
+	s.h1.do(func() error {
+		bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "br0", HardwareAddr: namespace.UplinkMAC}}
+		uplink, err := netlink.LinkByName(namespace.Uplink)
+		if err = errors.Join(err, netlink.LinkAdd(bridge)); err != nil {
+			return err
+		}
+		return errors.Join(
+			netlink.AddrDel(uplink, &netlink.Addr{IPNet: netlink.NewIPNet(s.host().addr.AsSlice())}), netlink.LinkSetMaster(uplink, bridge),
+			namespace.Configure(bridge.Name, s.host().addr, namespace.HubAddr(1), namespace.HubMAC), namespace.AwaitCarrier(bridge.Name),
+			os.WriteFile("/proc/sys/net/bridge/bridge-nf-call-iptables", []byte("1"), 0),
+		)
+	})
+	must(t, s.h1.wire(s.h1.look))
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	if s.arrives(server, client, s.call(client, server), 3000, patience) == nil {
+		t.Error("an answer in pieces is lost")
+	}
+}

@@ -55,10 +55,13 @@ const ipIDAt, fragmentAt, protoAt, ipSumAt, srcAt, dstAt = 4, 6, 9, 10, 12, 16
 
 const tcpFlagsAt = 13
 
+const inDeviceKind expr.MetaKey = 26 // NFT_META_IIFKIND
+
 var (
 	inDevice      = meta(expr.MetaKeyIIFNAME)
 	gateBytes     = []byte(gateName + "\x00")
 	fromGate      = inDevice.is(gateBytes...)
+	fromBridge    = meta(inDeviceKind).is([]byte("bridge\x00")...)
 	leavesByGate  = meta(expr.MetaKeyOIFNAME).is(gateBytes...)
 	addressKind   = value(func(r uint32) expr.Any { return &expr.Fib{Register: r, FlagDADDR: true, ResultADDRTYPE: true} })
 	trackedStatus = value(func(r uint32) expr.Any { return &expr.Ct{Key: expr.CtKeySTATUS, Register: r} })

@@ -42,9 +42,14 @@ func (r *natRules) buildChains() (chains []chain) {
 		plain("sort_error", r.steerRules(quotedCalls)...)
 		plain("steer", steps(hasSocket, accept), goTo("take"))
 		plain("take", steps(isFragment, datagramID.keepIn(passingSet, noteLife), goTo("alias")), steps(isFragment, accept), goTo("alias"))
-		plain("alias", r.aliasRules()...)
+		// The header keeps the checksum that it came with, which an error of the host's must quote. The gate corrects it.
+		// But a bridge may show a packet to these rules before the host checks that sum.
+		plain("alias", append([]rule{steps(fromBridge, goTo("bridged"))}, r.aliasRules(keepingIPSum)...)...)
+		plain("bridged", r.aliasRules(func(write rule) rule { return write })...)
 		// This is after both tables have steered, since a new one does not yet list the VMs' flows.
-		hook("receive", nftables.ChainHookInput, afterNAT, steps(portless.is, forHost, portless.key.keepIn(receivedSet, portless.life)))
+		// A flow that a VM had before the host's claim goes back to the VM after it.
+		hook("receive", nftables.ChainHookInput, afterNAT, append(portless.ifClaimed(steps(portless.key.in(listedSet), accept)),
+			steps(portless.is, forHost, portless.key.keepIn(receivedSet, portless.life)))...)
 		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).isAlias(), goTo("answered")))...)
 		plain("answered", answeredRules()...)
 		hook("leave", nftables.ChainHookPostrouting, afterNAT, append(r.rivalRules(), leaveRules()...)...)
@@ -79,10 +84,10 @@ func (r *natRules) buildChains() (chains []chain) {
 	return chains
 }
 
-// aliasRules leave the header the checksum that it came with, which an error of the host's must quote. The gate corrects it.
-func (r *natRules) aliasRules() (rules []rule) {
+// aliasRules lead an answer to the gate.
+func (r *natRules) aliasRules(wrap func(write rule) rule) (rules []rule) {
 	become := func(when rule, alias policy.Addr) {
-		rules = append(rules, steps(when, keepingIPSum(setIPAddr(dstAt, alias)), untracked))
+		rules = append(rules, steps(when, wrap(setIPAddr(dstAt, alias)), untracked))
 	}
 	for i, a := range r.uplinks[:min(len(r.uplinks), aliasCount-1)] {
 		become(inIP(dstAt, 4).is(addrBytes(a.addr)...), natAlias+1+policy.Addr(i))
