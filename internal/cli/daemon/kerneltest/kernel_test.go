@@ -3,6 +3,7 @@ package kerneltest
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -179,7 +180,7 @@ const (
 )
 
 func TestCluster(t *testing.T) {
-	namespacetest.Needs(t, "nsenter", "ping", "curl", "iperf3", "awk", "nft")
+	namespacetest.Needs(t, "nsenter", "ping", "curl", "iperf3", "awk", "nft", "ip")
 	t.Parallel()
 	u := newUser(t)
 	cluster, err := local.Start(u.ctx, local.Config{Dir: u.dir, Binary: self, Voters: 1, Hosts: 3, Pool: "10.64.0.0/24", Kernel: true})
@@ -218,6 +219,31 @@ func TestCluster(t *testing.T) {
 		for _, addr := range []any{cluster.Hosts[0].Address, cluster.Hosts[1].Address, namespace.HubAddr(1)} {
 			u.fails(allLost, noEcho, "web", addr)
 		}
+	})
+
+	step("AHostsSecondAddress", func(u user) {
+		second, host := namespace.MachineAddr(100).String(), cluster.Hosts[1]
+		ip := func(format string, args ...any) func() error {
+			return exec.Command("ip", strings.Fields(fmt.Sprintf(format, args...))...).Run
+		}
+		await := func(what string, command string, succeeds bool) {
+			for (u.command(command, "web", second).Run() == nil) != succeeds {
+				if u.ctx.Err() != nil {
+					u.Fatal("the address is not", what)
+				}
+			}
+		}
+		u.ok(ip("route add %s via %s", second, host.Address)())
+		u.ok(host.Net.Do(ip("address add %s dev lo scope host", second)))
+		u.run(oneEcho, "web", second)
+		u.ok(errors.Join(host.Net.Do(ip("address del %s/32 dev lo", second)), host.Net.Do(ip("address add %s dev lo", second))))
+		await("closed", noEcho, false)
+		u.fails(allLost, noEcho, "web", second)
+		if out := u.run("explain web %s icmp", second); !strings.Contains(out, "is the operator's") {
+			u.Errorf("explain says %q", out)
+		}
+		u.ok(errors.Join(host.Net.Do(ip("address del %s/32 dev lo", second)), host.Net.Do(ip("address add %s dev lo scope host", second))))
+		await("open again", noEcho, true)
 	})
 
 	step("TheWall", func(u user) {

@@ -83,6 +83,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		run  func(*world)
 	}{
 		{"AllowedFlowsPassBothWays", allowedFlowsPassBothWays},
+		{"OtherAddressesAreClosedWhileAnyHostHasThem", otherAddressesAreClosedWhileAnyHostHasThem},
 		{"BothEndsNeedARule", bothEndsNeedARule},
 		{"RepliesNeedTheirFlow", repliesNeedTheirFlow},
 		{"RevocationCutsOpenFlows", revocationCutsOpenFlows},

@@ -9,28 +9,21 @@ import (
 	"time"
 
 	"github.com/google/nftables"
-	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
-// Bug 20.
-func TestKnownAVMReachesAnotherHostAtItsSecondAddress(t *testing.T) {
+// The piece could be either datagram's, and the host's own queue would mix them too.
+func TestKnownAPieceThatLacksItsFirstFollowsAnotherVMsDatagram(t *testing.T) {
 	s := newSite(t)
-	second := machine{s.h2.netns, namespace.MachineAddr(100)}
-	must(t, s.hub.Do(func() error {
-		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(second.addr.AsSlice()), Gw: s.h2.config.Tunnel.Addr().AsSlice()})
-	}))
-	s.h2.do(func() error {
-		link, err := namespace.Up("lo")
-		return errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: netlink.NewIPNet(second.addr.AsSlice())}))
-	})
-	known.Issue(t, s.reaches(s.neighbour, second, patience))
+	server := s.udp(s.world)
+	a, b := s.answerInPieces(s.udp(s.near), server, 'a'), s.answerInPieces(s.udp(s.neighbour), server, 'b')
+	s.inject(s.world, b[0], a[1])
+	known.Issue(t, s.piecesAt(s.neighbour) > 1)
 }
 
 // Bug 44. The outside fills the host's queue with the last pieces of datagrams that never become whole.
