@@ -32,3 +32,7 @@ During the takeover a new flow with no ports waits for the last round, and on a 
 **Rejected, on paper.**
 - To keep one twin. The rules would have to know the other by its address for as long as its peer might send, and before every port in the range.
 - To give SCTP ports. Its checksum cannot be corrected in part, and a record has no ports for it, so one place would need many mappings.
+
+**Its test timed out in CI.** `TestNoDatagramIsLostInTheUpgrade` allows the takeover 20 s. With 32 of the package's tests on five cores under the race detector, it failed again.
+Timed there, the takeover made no error and no retry, and its readings of 5,400 flows took 7.6, 5.5, 5.8 and 3.0 s, with 1.2 s of CPU needed in all. So it converges, and was starved.
+The product is unchanged. The test keeps its limit and its load, but runs before the parallel ones, and no longer reads the whole table ten times a second. Beside 20 busy loops on those cores the takeover then took 5.9 s.

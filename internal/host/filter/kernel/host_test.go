@@ -69,6 +69,11 @@ var siteVMs = []policy.VM{
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
+	return newLoneSite(t)
+}
+
+// newLoneSite is for a test that no other of this package may run beside.
+func newLoneSite(t *testing.T) *site {
 	s := &site{T: t, testNetwork: newTestNetwork(t, nil)}
 	s.h1, s.h2 = s.addHost(1), s.addHost(2)
 	for i, m := range []*machine{&s.near, &s.neighbour, &s.far} {

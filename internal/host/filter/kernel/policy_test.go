@@ -135,8 +135,8 @@ func hostile(c *crowd, r *policy.Rule) {
 	}
 }
 
+// It runs alone, since a stall between the setting of the clock and a packet counts against the share.
 func TestCostlyVerdictsHaveOnlyTheirVMsShareOfACPU(t *testing.T) {
-	t.Parallel()
 	n, c := newTestNetwork(t, nil), newCrowd()
 	h, from, to := n.addHost(1), &c.vms[0][0], &c.vms[0][crowdHosts]
 	from.Groups, to.Groups = groupsFrom(large-15, 16), groupsFrom(large-15, 16)

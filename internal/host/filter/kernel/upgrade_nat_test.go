@@ -62,7 +62,13 @@ func (s *site) addOldChains() {
 // upgrade starts the agent, and waits until the host tracks none of neighbour's flows.
 func (s *site) upgrade() {
 	s.h1.open()
-	for start := time.Now(); s.h1.trackedFrom(s.neighbour.addr) > 0; time.Sleep(brief) {
+	// To read the host's table costs as much as a round of the takeover.
+	takingOver := func() bool {
+		s.h1.net.rules.mu.Lock()
+		defer s.h1.net.rules.mu.Unlock()
+		return s.h1.net.rules.takingOver
+	}
+	for start := time.Now(); takingOver() || s.h1.trackedFrom(s.neighbour.addr) > 0; time.Sleep(brief) {
 		if time.Since(start) > patience {
 			s.Fatal("the host still tracks the flows")
 		}
@@ -253,7 +259,7 @@ func TestTheHostsConnectionStepsAsideForAnOlderOne(t *testing.T) {
 }
 
 func TestNoDatagramIsLostInTheUpgrade(t *testing.T) {
-	s := newSite(t)
+	s := newLoneSite(t) // The takeover needs over a second of CPU under the race detector, and the others' floods leave it a fifteenth.
 	s.leaveAsRelease030()
 	server, streamer, subscriber := s.udp(s.world), s.udp(s.world), s.udpAt(s.neighbour, int(sharedPorts.first))
 	stream := s.call(subscriber, streamer)
