@@ -12,3 +12,6 @@ In the second case the connection's place still had the mapping of an earlier fl
 **Tests.** `TestAConnectionOnAClosedOnesPortsOutlivesTheUpgrade` and `TestABusyVMsNewConnectionsOutliveTheUpgrade`.
 
 **Cost.** None after the takeover.
+
+**Found again,** by the next model tester, while the host still tracked the closed connections: about 45 of 2,100 calls. A round read a closed one, a new one took its record, and the round mapped that to the old port.
+Closed connections are no longer mapped: `TestNoConnectionGetsAClosedOnesPortInTheUpgrade`. One that closes and has its ports used again within a single round could still be hit.
