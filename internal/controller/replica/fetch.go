@@ -22,7 +22,7 @@ type fetches struct {
 	count uint64 // of answers
 }
 
-// Fetch is one host's. A host has at most one of updates and one of loads.
+// Fetch is one host's. A host has at most one each of updates, of loads and of VMs.
 type Fetch struct {
 	host  id.Host
 	key   [32]byte
@@ -59,9 +59,13 @@ func (r *Replica) fetch(now time.Time, from route, host id.Host, slot int32, q *
 	f.asked, f.to, f.relay, f.parts = now, to, relay, q.Parts[:min(len(q.Parts), wire.PartsAtOnce)]
 }
 
+func (f *Fetch) replaces(old *Fetch) bool {
+	return old.host == f.host && old.pull.Tenants == f.pull.Tenants && old.pull.NoVMs == f.pull.NoVMs
+}
+
 func (r *Replica) beginFetch(f *Fetch) bool {
 	g := &r.fetches
-	if i := slices.IndexFunc(g.open, func(old *Fetch) bool { return old.host == f.host && old.pull.Tenants == f.pull.Tenants }); i >= 0 {
+	if i := slices.IndexFunc(g.open, f.replaces); i >= 0 {
 		if old := g.open[i].id; old.Salt == f.id.Salt && old.At > f.id.At {
 			return false
 		}

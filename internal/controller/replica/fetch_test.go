@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -18,5 +19,19 @@ func TestHedgesLeaveRoomForHostsThatHaveNoOtherWay(t *testing.T) {
 	}
 	if begun[true] == 0 || begun[false] < 3*begun[true] {
 		t.Errorf("%d hedges began, and %d other fetches", begun[true], begun[false])
+	}
+}
+
+func TestAnUpdateIsFetchedWithoutTheVMsAndBesideThem(t *testing.T) {
+	f := newFloods(t)
+	for _, noVMs := range []bool{false, true} {
+		pull := &wire.Pull{Token: 77, Epoch: 1, Head: f.state.Ledger().Version(), NoVMs: noVMs}
+		if pulled, err := f.Pull(f.now, f.slow, state.HashToken("host-0"), pull); err != nil || (len(pulled.VMs) == 0) != noVMs {
+			t.Errorf("NoVMs is %v, and the answer %+v, %v", noVMs, pulled, err)
+		}
+		f.beginFetch(&Fetch{host: f.slow, pull: pull})
+	}
+	if len(f.fetches.open) != 2 {
+		t.Errorf("%d fetches are open", len(f.fetches.open))
 	}
 }

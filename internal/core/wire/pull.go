@@ -32,6 +32,8 @@ type Pull struct {
 	Start Start      `cbor:"8,keyasint,omitzero"` // as in an Ack
 	// Bare asks that a reset come without snapshots. The host then loads its tenants while it follows their changes, however long that takes.
 	Bare bool `cbor:"230,keyasint,omitempty"`
+	// NoVMs leaves the host's VMs out of all but a reset. With their user data they can be megabytes, which no update should wait for.
+	NoVMs bool `cbor:"362,keyasint,omitempty"`
 }
 
 // Pulled is all as of Update.To, which is at least what was committed when the host asked.

@@ -122,7 +122,7 @@ type Core struct {
 	served      bool
 	route       route
 
-	pulls    [2]lane
+	pulls    [lanes]lane
 	relay    relay
 	assembly wire.Assembly
 	reports  reports

@@ -40,7 +40,7 @@ func (c *Core) tickFetch(now time.Time, i int) {
 	switch f := &l.fetch; {
 	case f.due.After(now) || c.memo.Epoch == 0: // with no epoch it has no keys
 	case f.pull == nil, f.hedge && f.lacksParts():
-		if c.route.cutOff || i == updateLane && now.Sub(l.waiting) >= timing.Renew {
+		if c.route.cutOff || i != loadLane && now.Sub(l.waiting) >= timing.Renew {
 			c.beginFetch(now, i, false)
 		}
 	case !f.running():

@@ -9,10 +9,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// A host has up to two pulls open, so that a revocation too large for a datagram waits for no snapshot.
+// A host has up to three pulls open, so that a revocation too large for a datagram waits for no snapshot and no list of VMs.
 const (
 	updateLane = iota
 	loadLane
+	vmLane
+	lanes
 )
 
 // lane runs one pull at a time. A pull has no deadline, since to begin again would only add to the load that made

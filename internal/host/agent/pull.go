@@ -50,9 +50,11 @@ func (c *Core) mustPull(i int) bool {
 	case c.replica == policy.Endpoint{}:
 		return false
 	case i == updateLane:
+		return c.epoch != 0 && c.pulls[i].wanted
+	case i == vmLane:
 		load := &c.pulls[loadLane]
-		// VMs come with a load, but do not wait to start or stop behind one that is long, or fails: only this lane is sure to fetch.
-		return c.epoch != 0 && (c.pulls[i].wanted || c.lacksVMs() && (load.heard.Sub(load.began) >= timing.Renew || load.failures > 0))
+		// VMs come with a load, but do not wait to start or stop behind one that is long, or fails: a load is not sure to be fetched.
+		return c.epoch != 0 && c.lacksVMs() && (load.heard.Sub(load.began) >= timing.Renew || load.failures > 0)
 	}
 	return c.epoch == 0 || c.profile == nil || len(c.loading) > 0 || c.lacksVMs() || !c.witness.Informed()
 }
@@ -60,7 +62,7 @@ func (c *Core) mustPull(i int) bool {
 func (c *Core) lacksVMs() bool { return c.profile != nil && c.profile.VMsAt > c.reports.vmsAt }
 
 func (c *Core) newPull(i int, from policy.Endpoint) *Pull {
-	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, Start: c.start()}, From: from, lane: i}
+	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, NoVMs: i == updateLane, Start: c.start()}, From: from, lane: i}
 	// If no changes continue its last reset, the same would befall the next. A dark host loses nothing by denying its tenants.
 	p.Bare = c.epoch != 0 && c.head == c.resetTo && c.checkedAt.After(c.leasedUntil)
 	if i == loadLane {
@@ -142,7 +144,7 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 			return err
 		}
 	}
-	if at := u.Profile.VMsAt; answer.Reset || at > c.reports.vmsAt {
+	if at := u.Profile.VMsAt; answer.Reset || !p.NoVMs && at > c.reports.vmsAt {
 		c.assign(now, at, vm.Assignment{Specs: answer.VMs, Discards: answer.Discards})
 	}
 	return nil

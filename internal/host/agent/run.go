@@ -69,7 +69,7 @@ type daemon struct {
 	status Status
 	timer  *time.Timer
 	due    time.Time
-	pulls  [2]context.CancelFunc // by lane
+	pulls  [lanes]context.CancelFunc
 }
 
 // stage is goroutines that end together.

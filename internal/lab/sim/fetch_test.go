@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -62,6 +63,23 @@ func TestAHostWhosePullsAreRefusedFollowsItsVMs(t *testing.T) {
 		h.refusesStreams = true
 		w.expectDeleted(h, 3*timing.Renew)
 		h.refusesStreams = false
+		end()
+	})
+}
+
+// With their user data, a host's VMs can take that long to fetch.
+func TestAnUpdateWaitsForNoListOfVMs(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 256 }, func(w *world) {
+		h, tenant := w.ordinary(), w.tenants[0]
+		end := w.begin("scripted", true, h)
+		h.pullTime = 10 * time.Second
+		w.send(tenant, draft{edits: []state.Edit{{RebootVM: &state.VMRef{ID: w.vmsOf(tenant.id)[0].ID}}}})
+		w.pass(3 * timing.Renew)
+		h.pullTime = 0
+		w.send(tenant, bulk(tenant, 150, true))
+		w.pass(timing.Retry)
+		w.expectSpread(h)
+		w.pass(10 * time.Second)
 		end()
 	})
 }
