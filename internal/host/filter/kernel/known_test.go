@@ -2,13 +2,11 @@ package kernel
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/google/nftables"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
@@ -102,31 +100,5 @@ func TestKnownAVMThatSendsFirstGetsTheStartOfItsHostsNewTunnel(t *testing.T) {
 	s.raw(s.host(), esp)
 	s.sendESP(s.world, s.host(), "for the host")
 	from, _ := hears(vms, "for the host", patience)
-	known.Issue(t, from != nil)
-}
-
-// The gate cannot see which identifiers the host uses, and only tracking can move the host's.
-func TestKnownAHostsUntrackedEchoTakesAVMsReplies(t *testing.T) {
-	s := newSite(t)
-	s.h1.do(func() error {
-		var conn nftables.Conn
-		table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "operators"})
-		conn.AddRule(&nftables.Rule{Table: table, Exprs: untracked, Chain: conn.AddChain(&nftables.Chain{
-			Table: table, Name: "out", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityRaw,
-		})})
-		return conn.Flush()
-	})
-	requests, hosts := s.raw(s.world, packet.ICMP), s.raw(s.host(), packet.ICMP)
-	ping := func(from machine, identifier uint16, text string) (seen uint16) {
-		s.inject(from, packet.Header{Src: policy.AddrFrom(from.addr), Dst: policy.AddrFrom(s.world.addr), Proto: packet.ICMP, Type: packet.EchoRequest, EchoID: identifier}.Append(nil, []byte(text)))
-		_, request := hears(requests, text, patience)
-		if request == nil {
-			t.Fatal("an echo was lost")
-		}
-		return binary.BigEndian.Uint16(request[4:])
-	}
-	ping(s.host(), ping(s.neighbour, 1, "first"), "the host's")
-	ping(s.neighbour, 1, "second")
-	from, _ := hears(hosts, "second", patience)
 	known.Issue(t, from != nil)
 }

@@ -22,6 +22,8 @@ const (
 	hostsSet = "hosts"
 	// receivedSet has the flows with no ports that have come to the host itself. Anyone can fill it, so it is apart from hostsSet.
 	receivedSet = "received"
+	// flippedSet has the host's echoes whose identifiers the rules have changed.
+	flippedSet = "flipped"
 	// besideSet has the host's own connections that only their address tells from a VM's of release 0.3.0, each with that address.
 	besideSet = "beside"
 	// takenSet has the flows that release 0.3.0's way has masqueraded, while they are being taken over.
@@ -39,7 +41,7 @@ func setsOf(table *nftables.Table) []*nftables.Set {
 	sets := []*nftables.Set{
 		{Name: claimedSet, KeyType: nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto), Size: 1 << 20},
 		{Name: listedSet, KeyType: flows, Size: 1 << 30}, {Name: hostsSet, KeyType: flows, Size: 1 << 20}, {Name: receivedSet, KeyType: flows, Size: 1 << 16},
-		{Name: takenSet, KeyType: flows, Size: 1 << 30},
+		{Name: takenSet, KeyType: flows, Size: 1 << 30}, {Name: flippedSet, KeyType: flows, Size: 1 << 20},
 		{Name: besideSet, KeyType: flowsAt, Size: 1 << 20}, {Name: askingSet, KeyType: flowsAt, Size: 1 << 18},
 		{Name: passingSet, KeyType: datagrams, Size: 1 << 18}, {Name: waitingSet, KeyType: datagrams, Size: 1 << 18},
 	}

@@ -38,6 +38,8 @@ func (r *natRules) buildChains() (chains []chain) {
 	for _, table = range bothTables {
 		hook("arrive", nftables.ChainHookPrerouting, beforeTracking, steps(isTunnel, accept),
 			steps(fromGate, meta(expr.MetaKeyPKTTYPE).is(awaitsRules), setMeta(expr.MetaKeyPKTTYPE, unix.PACKET_HOST), accept), steps(forHost, goTo("sort")))
+		hook("unflip", nftables.ChainHookPrerouting, beforeTracking+1, unflipRules()...)
+		plain("flip", flipRules()...)
 		plain("sort", r.sortRules()...)
 		plain("sort_error", r.steerRules(quotedCalls)...)
 		plain("steer", steps(hasSocket, accept), goTo("take"))
@@ -179,6 +181,7 @@ func leaveRules() []rule {
 		steps(marked(markMapped), goTo("mapped")), steps(marked(markListed), goTo("mapped")), steps(fromGate, accept),
 		steps(isSYN, calls[0].key.in(listedSet), discard), // It has not stepped aside, or has met another. The next draws again.
 		steps(ipProto.is(packet.UDP), accept), steps(ipProto.is(packet.TCP), accept), steps(leavesByGate, accept),
+		steps(calls[2].is, jump("flip")),
 	}
 	for _, s := range calls {
 		if s.hostsLife != 0 {
