@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +25,9 @@ func TestADeadConnectionEndsAndASlowOneDoesNot(t *testing.T) {
 		"slow":                 {nil, false, io.EOF},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if test.dead && os.Geteuid() != 0 {
+				t.Skip("only root may filter a TCP socket")
+			}
 			t.Parallel()
 			ok := func(err error) {
 				t.Helper()
