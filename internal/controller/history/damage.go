@@ -49,10 +49,10 @@ func sealAgain(path string) (span, error) {
 	if err != nil || w.Through != named.Through || w.records == 0 { // only a record can say that it is old
 		return span{}, cmp.Or(err, errDamaged)
 	}
-	// Every mark of a copied file has its last version. Only an index that fits its records shows that they are all there.
+	// Every mark of a copied file has its last version. Only an index right after the records shows that they are all there.
 	_, want := w.tail()
-	const posting = 8
-	if has, err := io.ReadAll(io.NewSectionReader(file, w.Frames, int64(len(want))+1)); len(has) != len(want) || !bytes.HasPrefix(has, want[:posting]) {
+	var firstPosting [8]byte
+	if _, err := file.ReadAt(firstPosting[:], w.Frames); !bytes.HasPrefix(want, firstPosting[:]) {
 		return span{}, cmp.Or(err, errDamaged)
 	}
 	return w.seal(filepath.Dir(path))

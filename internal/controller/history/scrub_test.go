@@ -54,6 +54,8 @@ func TestADamagedTrailerCostsNoRecord(t *testing.T) {
 			must(readSpan(path))
 		}
 		s.Close()
+		cut := s.sealed[2].path(dir)
+		must(0, os.Truncate(cut, must(os.Stat(cut)).Size()-200))
 		wantWhole(t, open(t, dir, 1<<20), 0, 4000)
 	}
 }
