@@ -61,7 +61,7 @@ func (w *write) restoreVMs(h *host) {
 	h.Discards = nil // an earlier restore may have put their disks back in use
 	for _, v := range w.vmsOn(h) {
 		restored := *v
-		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.Unclaimed, false
+		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.Image != "", false
 		w.setPhase(restored, 0, "")
 	}
 }

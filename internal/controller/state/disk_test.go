@@ -87,10 +87,12 @@ func TestAClaimIsLeaveToRun(t *testing.T) {
 }
 
 func TestAGuestThatABackupHasAsUnclaimedGetsNoBlankDisk(t *testing.T) {
-	f := guestFixture(t, release.Number)
-	f.change(createGuest("db"))
-	f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
-	equal(t, "it may have a disk", f.spec("db").HasDisk, true)
+	for _, agent := range []string{release.Number, "0.3.0"} {
+		f := guestFixture(t, agent)
+		f.change(createGuest("db"))
+		f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+		equal(t, "it may have a disk on "+agent, f.spec("db").HasDisk, true)
+	}
 }
 
 func TestAnOrderToDeleteADiskLastsUntilItIsCarriedOut(t *testing.T) {
