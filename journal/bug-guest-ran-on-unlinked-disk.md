@@ -7,7 +7,8 @@ Found by a model tester of the operator's tools.
 **Cause.** Nothing compared the file that QEMU has open with the one in the folder.
 
 **Fix.** Each poll of a guest looks for an unlinked disk among QEMU's files. Such a guest is ended as `crashed`, with that reason.
-Another model tester repeated the copy with `cp -r`, which writes in place, and got a disk that was a mix of both. That also replaces the monitor's socket, so the poll looks for that too.
+Another model tester repeated the copy with `cp -r`, which writes in place, and got a disk that was a mix of both. That also replaces the monitor's socket, or with a copy that has none at least rewrites `seed.iso`, so the poll looks at those too.
+A third saw a guest boot in the middle of a repeated copy, since a failed start had linked its `base` to a spare. Half a disk now gets no such link.
 
 **Test.** `TestAGuestDoesNotRunOnADiskThatWasReplaced`.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,10 +39,14 @@ func (g *guest) checkAtRest(ctx context.Context) error {
 	return nil
 }
 
-// checkWhole refuses a disk that lacks the end of either of its files. It goes by them alone, so it holds whatever became of the folder.
-func (g *guest) checkWhole(ctx context.Context, image vm.Image) error {
-	if err := checkQcow2(g.path(diskFile)); err != nil {
+// wholeDisk prepares a disk, and refuses one that lacks the end of either of its files. It goes by them alone, so it holds whatever became of the folder.
+func (g *guest) wholeDisk(ctx context.Context, image vm.Image) error {
+	// Half a disk gets no link to a spare, through which the next copy's base would be written unseen.
+	if err := checkQcow2(g.path(diskFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("its file %s %w: the operator must put the whole file back on its host", diskFile, err)
+	}
+	if err := g.prepareDisk(ctx, image); err != nil {
+		return err
 	}
 	if err := g.checkBase(ctx, image); err != nil {
 		return fmt.Errorf("its file %s %w: the operator must put the whole file back on its host, or remove it if it is the VM's own image", baseFile, err)
@@ -84,11 +89,22 @@ func (g *guest) checkBase(ctx context.Context, image vm.Image) error {
 	return err
 }
 
+func (g *guest) noteFixedFiles() {
+	g.fixedFiles = nil
+	for _, name := range []string{monitorFile, seedFile} {
+		if info, err := os.Stat(g.path(name)); err == nil {
+			g.fixedFiles = append(g.fixedFiles, info)
+		}
+	}
+}
+
 // copiedOver reports whether a folder has been put back under its QEMU.
-// A tar unlinks the disk. A cp writes in place, but replaces the monitor's socket.
+// A tar unlinks the disk. A cp writes in place, but also alters files that nothing else does while a guest runs.
 func (g *guest) copiedOver() bool {
-	if now, err := os.Stat(g.path(monitorFile)); err == nil && g.socket != nil && !os.SameFile(now, g.socket) {
-		return true
+	for _, was := range g.fixedFiles {
+		if now, err := os.Stat(g.path(was.Name())); err == nil && (!os.SameFile(now, was) || !now.ModTime().Equal(was.ModTime())) {
+			return true
+		}
 	}
 	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", g.record.Load().PID))
 	return slices.ContainsFunc(open, func(fd string) bool {

@@ -51,12 +51,15 @@ func TestAFolderIsNotUsedUntilItsCopyIsWhole(t *testing.T) {
 					t.Errorf("agent %d's start gave %v, want %v", agent+1, err, test.want)
 				}
 			}
+			if _, arrived := test.arrived[baseFile]; !arrived && !missing(filepath.Join(GuestsDir(dir), spec.ID.String(), baseFile)) {
+				t.Error("half a folder was given a base")
+			}
 			writer.Close()
 			for file, text := range whole {
 				put(t, dir, 1, file, text)
 			}
 			must(t, d.Claim(t.Context(), spec))
-			must(t, d.find(1).checkWhole(t.Context(), image))
+			must(t, d.find(1).wholeDisk(t.Context(), image))
 		})
 	}
 }
@@ -68,7 +71,7 @@ func TestABaseMayBeAnotherImageOrSmallerThanItsDisk(t *testing.T) {
 		dir := t.TempDir()
 		put(t, dir, 1, diskFile, smallDisk(t))
 		put(t, dir, 1, baseFile, base)
-		must(t, folderDriver(t, dir).find(1).checkWhole(t.Context(), image))
+		must(t, folderDriver(t, dir).find(1).wholeDisk(t.Context(), image))
 	}
 }
 

@@ -30,7 +30,8 @@ type guest struct {
 	turn    *semaphore.Weighted // held over each step of the guest's life
 	unwatch context.CancelFunc
 	dhcp    *dhcpServer // of a running guest
-	socket  os.FileInfo // of the monitor, as its watch began
+	// fixedFiles are as they were when its watch began.
+	fixedFiles []os.FileInfo
 	// stopBy is when the latest stop's grace ends. Until then the guest may yet obey it, even if it was called off.
 	stopBy time.Time
 }
@@ -128,10 +129,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 		}
 	}
 	g.note(func(r *record) { r.Phase, r.Reason, r.Stopping = vm.Failed, reasonInterrupted, false })
-	if err := g.prepareDisk(ctx, *spec.Image); err != nil {
-		return err
-	}
-	if err := g.checkWhole(ctx, *spec.Image); err != nil {
+	if err := g.wholeDisk(ctx, *spec.Image); err != nil {
 		return err
 	}
 	if err := writeSeed(g.path(seedFile), spec); err != nil {
@@ -170,7 +168,7 @@ func (g *guest) watch() error {
 	}
 	ctx, cancel := context.WithCancel(g.driver.ctx)
 	g.unwatch, g.dhcp = cancel, dhcp
-	g.socket, _ = os.Stat(g.path(monitorFile))
+	g.noteFixedFiles()
 	g.driver.watches.Go(func() { dhcp.serve(ctx) })
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {

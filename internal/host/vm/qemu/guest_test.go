@@ -353,8 +353,10 @@ func TestAGuestThatLosesItsFolderFailsUntilItIsBack(t *testing.T) {
 }
 
 func TestAGuestDoesNotRunOnADiskThatWasReplaced(t *testing.T) {
-	for _, putBack := range []string{"tar -C $0 -c disk.qcow2 | tar -C $1 -x", "cp -r $0/. $1"} {
-		t.Run(putBack[:3], func(t *testing.T) {
+	for name, putBack := range map[string]string{
+		"tar": "tar -C $0 -c disk.qcow2 | tar -C $1 -x", "the socket": "cp -r $0/qmp.sock $1", "no socket": "rm $0/qmp.sock && cp -r $0/. $1",
+	} {
+		t.Run(name, func(t *testing.T) {
 			image, h := needGuest(t), newHost(t)
 			spec, saved := specOf(0x76, image, ""), t.TempDir()
 			must(t, h.Start(t.Context(), spec))

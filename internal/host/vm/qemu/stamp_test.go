@@ -17,10 +17,7 @@ func TestADiskBootsOnlyOnTheImageThatItWasMadeOn(t *testing.T) {
 	other, _ := serve(t, []byte(otherImage))
 	ready := func(g *guest, image vm.Image) error {
 		must(t, os.MkdirAll(g.dir, 0o700))
-		if err := g.prepareDisk(t.Context(), image); err != nil {
-			return err
-		}
-		return g.checkWhole(t.Context(), image)
+		return g.wholeDisk(t.Context(), image)
 	}
 	guestOn := func(image vm.Image) *guest {
 		dir := t.TempDir()
