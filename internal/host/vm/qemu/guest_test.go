@@ -366,6 +366,21 @@ func TestAGuestDoesNotRunOnADiskThatWasReplaced(t *testing.T) {
 	}
 }
 
+func TestAGuestWhoseFolderWasCopiedOverWithNoAgentIsEnded(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec, saved := specOf(0x77, image, ""), t.TempDir()
+	must(t, h.Start(t.Context(), spec))
+	g := h.find(spec.ID)
+	must(t, g.step(t.Context(), func() error { return g.end(t.Context(), vm.Stopped, "") }))
+	must(t, exec.CommandContext(t.Context(), "cp", "-a", g.dir+"/.", saved).Run())
+	spec.Boot++
+	must(t, h.Start(t.Context(), spec))
+	h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "cp", "-a", saved+"/.", g.dir).Run()) })
+	if must(t, h.Stop(t.Context(), spec.ID)); g.alive() {
+		t.Error("its QEMU runs on")
+	}
+}
+
 func TestAGuestsTapIsDownedAndThenDeleted(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	spec := specOf(0x74, image, "")

@@ -8,7 +8,9 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -135,15 +137,8 @@ func (g *guest) alive() bool {
 	return unix.Flock(int(f.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil || unix.Flock(int(f.Fd()), unix.LOCK_UN) != nil
 }
 
-// kill returns once the guest has no QEMU. It first asks QEMU to quit, which
-// flushes the disk, and also reaches one whose process id was never saved.
+// kill returns once the guest has no QEMU. It first asks QEMU to quit, which flushes the disk.
 func (g *guest) kill(ctx context.Context) error {
-	var process *os.Process
-	if pid := g.record.Load().PID; pid != 0 {
-		// This holds a pidfd, so if QEMU is alive after it, it names QEMU for good.
-		process, _ = os.FindProcess(pid) // never fails on Linux
-		defer func() { _ = process.Release() }()
-	}
 	for start, asked, deaf := time.Now(), false, false; g.alive(); time.Sleep(10 * time.Millisecond) {
 		switch waited := time.Since(start); {
 		case ctx.Err() != nil:
@@ -153,11 +148,25 @@ func (g *guest) kill(ctx context.Context) error {
 			asked, deaf = true, errors.Is(err, syscall.ECONNREFUSED)
 		case waited > 2*killTimeout:
 			return errors.New("QEMU does not end")
-		case (deaf || waited > killTimeout) && process != nil:
-			_ = process.Kill() // fails only if it has ended
+		case deaf || waited > killTimeout:
+			g.killLockHolder()
 		}
 	}
 	return nil
+}
+
+// killLockHolder trusts no saved process id, since the record may be a copy from another boot.
+func (g *guest) killLockHolder() {
+	locks, _ := filepath.Glob(fmt.Sprintf("/proc/[0-9]*/fd/%d", aliveFD))
+	for _, lock := range locks {
+		pid, _ := strconv.Atoi(strings.Split(lock, "/")[2])
+		// This holds a pidfd, so if the lock is there after it, it names QEMU for good.
+		process, _ := os.FindProcess(pid) // never fails on Linux
+		if pid != os.Getpid() && sameFile(lock, g.path(aliveFile)) {
+			_ = process.Kill() // fails only if it has ended
+		}
+		_ = process.Release()
+	}
 }
 
 // lastError is the last line of QEMU's own output, or else err.
