@@ -1,5 +1,8 @@
 about: A new leader does not take every host as granted at its election.
-sim: No lease outlives its session
+tests:
+  - package: internal/core/lease
+    run: TestANewLeaderWaitsOutGrantsThatItNeverSaw
+    says: lost while its last grant
 edits:
   - file: internal/core/lease/leader.go
     old: |
