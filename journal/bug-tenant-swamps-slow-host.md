@@ -41,17 +41,23 @@ A model tester of these fixes found three faults in it.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| An apply that only narrowed a rule got 429, and the flow went on. | Any rule that was not there already counted as a grant. | A rule that lies within one that the change takes from the same group is none, here and in the line of large changes. |
-| An apply of one rule never got the 256 edits a second. | A list of rules was charged the most that it could alter, which is over the burst. | If that is refused, the rules that come and go are counted. |
-| A host that heard nothing, but was heard, cost its tenant 429s for 9 s. | It counted as slow until its session was lost. | It counts no more once it is fenced. Until then it cannot be told from a slow one. |
+| An apply that only narrowed a rule got 429, and the flow went on. | Any rule that was not there already counted as a grant. | A rule that lies within one that the change takes from the same group is none in the line of large changes. One such change of any size passes the window, and the next once that is paid for at 256 edits a second. |
+| An apply of one rule never got the 256 edits a second. | A list of rules was charged the most that it could alter, which is over the burst. | While the window is shut, the rules that come and go are counted, and charged once. |
+| A host that heard nothing, but was heard, cost its tenant 429s for 9 s. | It counts as slow until its session is lost. | Small applies now pass, by the row above. Large ones are still refused. |
 
-**Tests.** `TestATenantThatSwampsAHostCanNarrowARuleAndHasItsAllowance`, `TestAHostThatHearsNothingCostsNoRefusalOnceItIsFenced`.
+**Tests.** `TestATenantThatSwampsAHostCanNarrowARuleAndHasItsAllowance`, `TestNarrowingPastTheWindowMustBePaidFor`, `TestASmallApplyOverManyGroupsPaysOnceThoughItNarrows`.
 
-**Cost.** A tenant can narrow the same rules thousands of times, and no window holds that.
+**What failed.** Another model tester broke two first tries.
+
+- All narrowing passed. A tenant that shortened 19,800 ranges again and again then darkened the host for its neighbours.
+- A fenced host held nobody back. A slow one then stayed dark for 15 s under the flood, in place of 4.7 s, so that was undone.
+
+**Cost.** A second large narrowing waits for the host, and may get 429.
 
 ## What is left
 
 - **The start of a flood.** All that comes before the host has answered late is let in. A host that answers while it works, as a kernel host does with a pull, survives eight times its rate in the test, and one that is silent three times.
   `TestKnownTheStartOfAFloodCanCostAFarSlowerHostItsLease` shows five. To count silence would make a dead host a cause of 429s.
+- **A host that is heard but hears nothing** costs its tenants' large changes 429 until its session is lost, about 9 s (`TestKnownAHostThatHearsNothingCostsRefusalsThoughItIsFenced`).
 - **One change, or a run of revocations,** that takes a host over 4 s. A tenant can revoke only what it was granted, but that may be much.
 - **A host with too little CPU for its packets.** With `bulk-members --hosts 100` and all its 20,000 probes a second, the five starved ones stood still for up to 5.4 s, and lost two leases with the window and six without.

@@ -36,6 +36,11 @@ func (c *controller) Lag() time.Duration { return c.replica.Lag() }
 // Admits is replica.Replica.Admits.
 func (c *controller) Admits(t id.Tenant, edits int) bool { return c.replica.Admits(c.Now(), t, edits) }
 
+// AdmitsNarrowing is replica.Replica.AdmitsNarrowing.
+func (c *controller) AdmitsNarrowing(t id.Tenant, edits int) bool {
+	return c.replica.AdmitsNarrowing(c.Now(), t, edits)
+}
+
 // Backup writes an archive that holds every command committed before the call.
 func (c *controller) Backup(ctx context.Context, w io.Writer) error {
 	taken := c.Time()

@@ -16,8 +16,8 @@ const (
 	largePatience = 3 * timing.Turn
 )
 
-// largeTurn returns what to call once the command has been applied. One that only takes access away is never refused.
-func (s *Server) largeTurn(ctx context.Context, cmd *state.Command) (end func(), _ error) {
+// largeTurn returns what to call once the command has been applied. One that only takes access away is never refused for its wait.
+func (s *Server) largeTurn(ctx context.Context, cmd *state.Command, paid bool) (end func(), _ error) {
 	c := callerOf(ctx)
 	if cmd.Change == nil || cmd.Change.Extent(c.rules, c.rulesPerGroup) < largeChange {
 		return func() {}, nil
@@ -30,15 +30,19 @@ func (s *Server) largeTurn(ctx context.Context, cmd *state.Command) (end func(),
 	} else if c.inDoubt() {
 		patience = math.MaxInt64
 	}
-	switch end := s.backend.LargeTurn(ctx, change, patience); {
-	case end != nil && !s.hostsAdmit(c, cmd): // those ahead of it in the line have swamped one
-		end()
-	case end != nil:
-		return end, nil
-	case change.Urgent:
-		return func() {}, nil
+	if end = s.backend.LargeTurn(ctx, change, patience); end == nil {
+		if !change.Urgent {
+			return nil, overloaded()
+		}
+		end = func() {}
 	}
-	return nil, overloaded()
+	if !paid {
+		if admitted, _ := s.hostsAdmit(c, cmd); !admitted { // those ahead of it in the line have swamped one
+			end()
+			return nil, overloaded()
+		}
+	}
+	return end, nil
 }
 
 // onlyRevokes goes by this replica's state, however old, since only time rests on it.

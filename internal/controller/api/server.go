@@ -55,6 +55,8 @@ type Backend interface {
 	Lag() time.Duration
 	// Admits reports whether a tenant's hosts can take some more of its edits, and counts them if so.
 	Admits(tenant id.Tenant, edits int) bool
+	// AdmitsNarrowing is a second chance for edits that only narrow rules.
+	AdmitsNarrowing(tenant id.Tenant, edits int) bool
 	CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
 	Backup(context.Context, io.Writer) error
 	Consensus() *consensus.Node

@@ -22,10 +22,11 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		c.attempt.label(cmd)
 	}
 	arrived := time.Now()
-	if err := s.spareHosts(ctx, cmd); err != nil {
+	paid, err := s.spareHosts(ctx, cmd)
+	if err != nil {
 		return state.Result{}, err
 	}
-	endTurn, err := s.largeTurn(ctx, cmd)
+	endTurn, err := s.largeTurn(ctx, cmd, paid)
 	if err != nil {
 		return state.Result{}, err
 	}

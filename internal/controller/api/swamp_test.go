@@ -106,3 +106,47 @@ func TestATenantThatSwampsAHostCanNarrowARuleAndHasItsAllowance(t *testing.T) {
 		}
 	})
 }
+
+// allowance is a cluster whose hosts take so many edits in all.
+type allowance struct {
+	api.Backend
+	left *int
+}
+
+func (b allowance) Admits(_ id.Tenant, edits int) bool {
+	if edits > *b.left {
+		return false
+	}
+	*b.left -= edits
+	return true
+}
+
+func (allowance) AdmitsNarrowing(id.Tenant, int) bool { return false }
+
+func TestASmallApplyOverManyGroupsPaysOnceThoughItNarrows(t *testing.T) {
+	c := apitest.Start(t)
+	acme := c.NewTenant("acme")
+	file := func(last int) string {
+		var b strings.Builder
+		for g := range 12 {
+			fmt.Fprintf(&b, "g%d: {rules: [egress udp/1-%d to 11.0.0.0/8", g, last)
+			for port := range 199 {
+				fmt.Fprintf(&b, ", egress tcp/%d to 11.0.0.0/8", 1+port)
+			}
+			b.WriteString("]}, ")
+		}
+		return "groups: {" + b.String() + "}"
+	}
+	must(acme.Apply(t.Context(), file(100)))
+	synctest.Test(t, func(t *testing.T) {
+		server := api.New(allowance{c.Backend, new(2 * 12)}, api.Options{})
+		for i, want := range []int{http.StatusOK, http.StatusTooManyRequests} {
+			r := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/tenants/self/policy?wait=committed", strings.NewReader(applying(file(99-i))))
+			r.Header.Set("Authorization", "Bearer "+acme.Token.Secret)
+			w := httptest.NewRecorder()
+			if server.ServeHTTP(w, r); w.Code != want {
+				t.Errorf("apply %d got %d %s", i, w.Code, w.Body)
+			}
+		}
+	})
+}

@@ -36,6 +36,8 @@ type swamper struct {
 	host   int32
 	window int
 	beyond *rate.Limiter
+	// narrowsAt is when what it last narrowed past the window will have been paid for, at swampedRate.
+	narrowsAt time.Time
 }
 
 // Admits reports whether a tenant may add some edits to what its hosts must apply.
@@ -59,6 +61,22 @@ func (r *Replica) Admits(now time.Time, tenant id.Tenant, edits int) bool {
 	return s.beyond.AllowN(now, edits)
 }
 
+// AdmitsNarrowing lets in one change that only narrows rules, of any size, and the next once that is paid for.
+// Unlike removal, narrowing can go on for ever.
+func (r *Replica) AdmitsNarrowing(now time.Time, tenant id.Tenant, edits int) bool {
+	r.soft.Lock()
+	defer r.soft.Unlock()
+	s := r.swampers.find(tenant)
+	if s == nil {
+		return true
+	}
+	if now.Before(s.narrowsAt) {
+		return false
+	}
+	s.narrowsAt = now.Add(time.Duration(edits) * time.Second / swampedRate)
+	return true
+}
+
 func (s *swampers) find(tenant id.Tenant) *swamper {
 	if found, ok := s.tenants.Load(tenant); ok {
 		return found.(*swamper)
@@ -67,10 +85,10 @@ func (s *swampers) find(tenant id.Tenant) *swamper {
 }
 
 // answering returns a host's head, and whether it has a session and may be at work. One that applies much is silent meanwhile.
-// One that is fenced has no lease left to save, and joins again at once unless it hears nothing.
+// One that is fenced still counts, since it must catch up before it can have a lease again.
 func (r *Replica) answering(now time.Time, slot int32) (id.Version, bool) {
 	token, head := r.tracker.Head(slot)
-	return head, token != 0 && r.tracker.HeardSince(slot, now.Add(-timing.Fence)) && !r.tracker.LatestIsFenced(slot)
+	return head, token != 0 && r.tracker.HeardSince(slot, now.Add(-timing.Fence))
 }
 
 // findSwampers looks at the next beat's part of the hosts.

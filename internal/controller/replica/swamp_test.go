@@ -142,7 +142,8 @@ func TestADeadHostCostsNoTenantARefusal(t *testing.T) {
 	}
 }
 
-func TestAHostThatHearsNothingCostsNoRefusalOnceItIsFenced(t *testing.T) {
+// It cannot be told from a slow host, which would stay dark if the flood were let in.
+func TestKnownAHostThatHearsNothingCostsRefusalsThoughItIsFenced(t *testing.T) {
 	f := newFloods(t)
 	head, host := f.state.Ledger().Version(), f.state.Ledger().Host(f.slow)
 	deaf := func() {
@@ -160,8 +161,23 @@ func TestAHostThatHearsNothingCostsNoRefusalOnceItIsFenced(t *testing.T) {
 	for range timing.Renew / timing.Beat {
 		deaf()
 	}
-	if f.loud.refused > 0 {
-		t.Errorf("%d changes were refused", f.loud.refused)
+	known.Issue(t, f.loud.refused > 0)
+}
+
+func TestNarrowingPastTheWindowMustBePaidFor(t *testing.T) {
+	f := newFloods(t)
+	head := f.state.Ledger().Version()
+	for range timing.Renew / timing.Beat {
+		f.acknowledge(f.slow, head)
+		f.beat(policy.Egress)
+	}
+	for _, try := range []struct {
+		after time.Duration
+		want  bool
+	}{{0, true}, {0, false}, {99 * time.Second, false}, {100 * time.Second, true}} {
+		if f.AdmitsNarrowing(f.now.Add(try.after), f.loud.tenant, 100*swampedRate) != try.want {
+			t.Errorf("after %v, it is not %v", try.after, try.want)
+		}
 	}
 }
 

@@ -39,18 +39,24 @@ func (s *State) Alters(c *Change, rules, rulesPerGroup int) int {
 	return n + rest.Extent(rules, rulesPerGroup)
 }
 
-// OnlyRevokes reports whether a change adds nothing but rules that lie within others, which it takes from the same groups.
-// A list of rules or of groups may keep some that are there now.
-func (s *State) OnlyRevokes(c *Change) bool {
+// OnlyRemoves reports whether a change adds nothing. A list of rules or of groups may keep some that are there now.
+func (s *State) OnlyRemoves(c *Change) bool {
+	return s.addsOnly(c, func([]policy.Rule, policy.Rule) bool { return false })
+}
+
+// OnlyRevokes also accepts rules that lie within others, which the change takes from the same groups.
+func (s *State) OnlyRevokes(c *Change) bool { return s.addsOnly(c, anyCovers) }
+
+func (s *State) addsOnly(c *Change, accepts func(removed []policy.Rule, added policy.Rule) bool) bool {
 	removals := sync.OnceValue(func() map[*Group][]policy.Rule { return s.removals(c) })
 	return !slices.ContainsFunc(c.Edits, func(e Edit) bool {
 		switch {
 		case e.SetRules != nil:
 			added, removed, ok := s.listChanges(c.Tenant, e.SetRules)
-			return !ok || slices.ContainsFunc(added, func(r policy.Rule) bool { return !anyCovers(removed, r) })
+			return !ok || slices.ContainsFunc(added, func(r policy.Rule) bool { return !accepts(removed, r) })
 		case e.AddRule != nil:
 			r, ok := s.resolveRule(c.Tenant, e.AddRule.Rule)
-			return !ok || !anyCovers(removals()[s.Group(c.Tenant, e.AddRule.Group)], r)
+			return !ok || !accepts(removals()[s.Group(c.Tenant, e.AddRule.Group)], r)
 		case e.UpdateVM != nil && e.UpdateVM.Groups != nil:
 			return !s.hasGroups(c.Tenant, e.UpdateVM)
 		}

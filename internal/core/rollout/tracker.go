@@ -13,7 +13,7 @@ import (
 // Tracker is one replica's knowledge of how far hosts have got. All that it holds
 // stays true whoever leads, so every replica keeps one, and a new leader starts informed.
 //
-// SlotOf, Hear, HearCountdowns, Heard, HeardSince, Head, LatestIsFenced, Owes and Ack do not read the ledger, and so may run beside its commands.
+// SlotOf, Hear, HearCountdowns, Heard, HeardSince, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
 type Tracker struct {
 	Timeline
 	ledger *Ledger
@@ -281,12 +281,6 @@ func (t *Tracker) HeardSince(s int32, since time.Time) bool {
 
 // Fenced lists, in order, the hosts that have a fenced session.
 func (t *Tracker) Fenced() []int32 { return slices.Sorted(maps.Keys(t.fenced)) }
-
-// LatestIsFenced reports whether a host has been fenced, and has not joined again.
-func (t *Tracker) LatestIsFenced(s int32) bool {
-	_, some := t.fenced[s]
-	return some && t.Latest(s).FencedAt != 0
-}
 
 // Ack is all that has been heard of a host's latest session, for another replica.
 func (t *Tracker) Ack(s int32) wire.Ack {

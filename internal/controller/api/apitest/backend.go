@@ -262,6 +262,9 @@ func (b *Backend) Lag() time.Duration { return 0 }
 // Admits anything, for the same reason.
 func (b *Backend) Admits(id.Tenant, int) bool { return true }
 
+// AdmitsNarrowing always does.
+func (b *Backend) AdmitsNarrowing(id.Tenant, int) bool { return true }
+
 // LargeTurn is always free.
 func (b *Backend) LargeTurn(context.Context, spacing.Change, time.Duration) func() { return func() {} }
 
