@@ -240,12 +240,16 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 		if ack := c.receive(now, from, b, nil, c.out[:0]); ack != nil {
 			c.send(from, ack)
 			c.route.answered(c.update.Answer, policy.Endpoint{})
+			c.route.prompter = policy.Endpoint{}
 		}
 	case wire.KindVia:
 		via, shared, inner := wire.ParseVia(b)
 		if wire.KindOf(inner) == wire.KindAck {
 			c.gather(now, via, inner)
 		} else if ack := c.receive(now, via.Replica, inner, shared, via.Append(c.out[:0], nil)); ack != nil {
+			if c.update.Omitted {
+				c.route.prompter = from
+			}
 			if c.send(from, ack); c.route.answered(c.update.Answer, from) {
 				c.holder.Hurry()
 			}

@@ -86,8 +86,10 @@ func (f *fetch) advance(count int) {
 
 func (c *Core) askForParts(now time.Time, f *fetch) {
 	switch seats := c.memo.Panel.Seats; {
-	case !c.route.cutOff || len(seats) == 0:
+	case f.hedge:
 		f.relay = policy.Endpoint{}
+	case !c.route.cutOff || len(seats) == 0:
+		f.relay = c.route.prompter
 	case f.repeats > 0:
 		f.relay = seats[c.Rand.IntN(len(seats))].Addr
 	case f.relay == policy.Endpoint{}:

@@ -32,6 +32,8 @@ type route struct {
 	cutOff bool
 	// witness relayed the latest.
 	witness policy.Endpoint
+	// prompter relayed the latest word to pull, unless an update has come direct since. It may be a witness that only that pull will name.
+	prompter policy.Endpoint
 }
 
 // answered reports whether an answer, which may be nil, has just shown that the host is cut off. witness is zero if it came direct.
