@@ -50,7 +50,7 @@ A model tester of these fixes found three faults in it.
 **What failed.** Another model tester broke two first tries.
 
 - All narrowing passed. A tenant that shortened 19,800 ranges again and again then darkened the host for its neighbours.
-- A fenced host held nobody back. A slow one then stayed dark for 15 s under the flood, in place of 4.7 s, so that was undone.
+- A fenced host held nobody back. A slow one then stayed dark for 15 s under the flood, in place of 3 to 8 s, so that was undone.
 
 **Cost.** A second large narrowing waits for the host, and may get 429.
 
@@ -59,5 +59,6 @@ A model tester of these fixes found three faults in it.
 - **The start of a flood.** All that comes before the host has answered late is let in. A host that answers while it works, as a kernel host does with a pull, survives eight times its rate in the test, and one that is silent three times.
   `TestKnownTheStartOfAFloodCanCostAFarSlowerHostItsLease` shows five. To count silence would make a dead host a cause of 429s.
 - **A host that is heard but hears nothing** costs its tenants' large changes 429 until its session is lost, about 9 s (`TestKnownAHostThatHearsNothingCostsRefusalsThoughItIsFenced`).
+- **A relayed host that is fenced under a flood** was dark for 3 to 8 s after its own fault had ended, in five runs. That was not traced.
 - **One change, or a run of revocations,** that takes a host over 4 s. A tenant can revoke only what it was granted, but that may be much.
 - **A host with too little CPU for its packets.** With `bulk-members --hosts 100` and all its 20,000 probes a second, the five starved ones stood still for up to 5.4 s, and lost two leases with the window and six without.
