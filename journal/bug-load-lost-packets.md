@@ -15,6 +15,7 @@ On real programs, with a host's TCP dropped for 350 ms, a grant took about 95 ms
 **Tests.** `TestAGrantDoesNotWaitForALoadThatLostPackets`, `TestALoadOnASlowLinkIsNotFetchedToo`, `TestHedgesLeaveRoomForHostsThatHaveNoOtherWay`.
 
 **What failed.** At first any quick answer began a hedge. Pings have no numbers, so on a link of 120 ms the answer to one passed for a quick answer to the next. One slow answer now ends it.
+A hedge also asked for the host's VMs, so a neighbour's user data made it too large, as a model tester showed. It now leaves them out (`TestUserDataDoesNotMakeALoadTooLargeToHedge`).
 
 **Cost.** A small load that is merely slow may be sent twice. A replica may encode a large one and drop it, 32 times in 2 s at most. A fetch has one more field.
 

@@ -22,7 +22,7 @@ type fetches struct {
 	count uint64 // of answers
 }
 
-// Fetch is one host's. A host has at most one each of updates, of loads and of VMs.
+// Fetch is one host's. A host has at most one each of updates, of loads and of VMs, and a hedge.
 type Fetch struct {
 	host  id.Host
 	key   [32]byte

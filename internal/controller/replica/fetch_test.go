@@ -26,7 +26,7 @@ func TestAnUpdateIsFetchedWithoutTheVMsAndBesideThem(t *testing.T) {
 	f := newFloods(t)
 	for _, noVMs := range []bool{false, true} {
 		pull := &wire.Pull{Token: 77, Epoch: 1, Head: f.state.Ledger().Version(), NoVMs: noVMs}
-		if pulled, err := f.Pull(f.now, f.slow, state.HashToken("host-0"), pull); err != nil || (len(pulled.VMs) == 0) != noVMs {
+		if pulled, err := f.Pull(f.now, f.slow, state.HashToken("host-0"), pull); err != nil || (len(pulled.VMs) == 0) != noVMs || pulled.NoVMs != noVMs {
 			t.Errorf("NoVMs is %v, and the answer %+v, %v", noVMs, pulled, err)
 		}
 		f.beginFetch(&Fetch{host: f.slow, pull: pull})

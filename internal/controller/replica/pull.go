@@ -67,7 +67,7 @@ func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) 
 			}
 		}
 	}
-	if out.Reset || !p.NoVMs && p.VMsAt != out.Update.Profile.VMsAt {
+	if out.NoVMs = !out.Reset && (p.NoVMs || p.VMsAt == out.Update.Profile.VMsAt); !out.NoVMs {
 		out.VMs, _ = r.state.Assignments(host)
 		out.Discards = r.state.Discards(host)
 	}

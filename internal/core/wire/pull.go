@@ -47,6 +47,8 @@ type Pulled struct {
 	Directory []byte       `cbor:"6,keyasint,omitempty"`
 	VMs       []vm.Spec    `cbor:"7,keyasint,omitempty"`  // unless the host knows them
 	Discards  []vm.Discard `cbor:"70,keyasint,omitempty"` // with VMs
+	// NoVMs says that they were left out, which must never be taken for an empty list.
+	NoVMs bool `cbor:"363,keyasint,omitempty"`
 	// Attached goes with Snapshots, and with Reset.
 	Attached policy.Attached `cbor:"256,keyasint,omitempty"`
 	// RestoredAgo goes with Profile.Restoring. At least so long has passed since the restore.

@@ -70,9 +70,13 @@ func (c *Core) hedgeLoad(now time.Time, answered policy.Endpoint) {
 
 func (c *Core) beginFetch(now time.Time, i int, hedge bool) {
 	f := &c.pulls[i].fetch
+	at := now.UnixNano()/lanes*lanes + int64(i) // several lanes may begin in one tick
 	*f = fetch{
-		pull: c.newPull(i, c.nthReplica(f.fruitless)), id: wire.RequestID{Salt: c.sealer.Salt, At: now.UnixNano()},
+		pull: c.newPull(i, c.nthReplica(f.fruitless)), id: wire.RequestID{Salt: c.sealer.Salt, At: at},
 		fruitless: f.fruitless, heard: now, hedge: hedge,
+	}
+	if hedge {
+		f.pull.NoVMs = true // no grant waits for them, and they might not fit
 	}
 	f.advance(wire.PartsAtOnce)
 	c.askForParts(now, f)

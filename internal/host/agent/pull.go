@@ -144,7 +144,7 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 			return err
 		}
 	}
-	if at := u.Profile.VMsAt; answer.Reset || !p.NoVMs && at > c.reports.vmsAt {
+	if at := u.Profile.VMsAt; answer.Reset || !answer.NoVMs && at > c.reports.vmsAt {
 		c.assign(now, at, vm.Assignment{Specs: answer.VMs, Discards: answer.Discards})
 	}
 	return nil

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,20 @@ func TestALoadOnASlowLinkIsNotFetchedToo(t *testing.T) {
 			w.fail(Progress, "it was fetched")
 		}
 		h.noStreams, h.lag = false, 0
+		end()
+	})
+}
+
+func TestUserDataDoesNotMakeALoadTooLargeToHedge(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.alone()
+		w.evict(tenant, h)
+		end := w.begin("scripted", true, h)
+		h.noStreams = true
+		create := &state.CreateVM{Host: h.id, Groups: []state.GroupRef{{ID: tenant.groups[0]}}, UserData: strings.Repeat("x", state.MaxUserData)}
+		w.send(tenant, draft{edits: []state.Edit{{CreateVM: create}}})
+		w.await(250*time.Millisecond, "the tenant to be loaded", func() bool { return h.holds(tenant.id) })
+		h.noStreams = false
 		end()
 	})
 }
