@@ -13,4 +13,7 @@ A restore dates all of them anew. The history has the same dates, but metrics mu
 
 **Cost.** 12 bytes in a snapshot for each unconfirmed change. If most controllers' clocks step forward, a change that is open just then looks older by as much.
 
+**The fix fired the alert on a healthy fleet**, as another model tester found. A lone controller leads while it replays its log, and it aged changes whose confirmation it had yet to replay.
+The dates now count only once it has applied all that was committed before its start. The test is `TestAChangeIsNotAgedWhileTheLogIsReplayed`.
+
 **What is left.** A change from before every controller ran 0.3.1 has no date. A host's lag still counts from the controller's start, and no alert reads it.

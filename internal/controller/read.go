@@ -28,7 +28,12 @@ func (c *controller) Progress(t id.Tenant, v id.Version) rollout.Progress {
 }
 
 // Fleet reports on every host.
-func (c *controller) Fleet() rollout.Overview { return c.replica.Overview(c.Now()).AgedAt(c.Time()) }
+func (c *controller) Fleet() rollout.Overview {
+	if !c.submissions.current.Load() { // what is pending in an old log may have been enforced long ago
+		return c.replica.Overview(c.Now())
+	}
+	return c.replica.Overview(c.Now()).AgedAt(c.Time())
+}
 
 // Lag is how long the typical host of this controller takes over an update, or the leader to catch up, if that is longer.
 func (c *controller) Lag() time.Duration { return c.replica.Lag() }
