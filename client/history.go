@@ -46,9 +46,10 @@ type AuditPage struct {
 
 // AuditFilter has the ids that a query's names stood for.
 type AuditFilter struct {
-	Group GroupID `json:"group,omitempty"`
-	VM    VMID    `json:"vm,omitempty"`
-	Token TokenID `json:"token,omitempty"`
+	Tenant TenantID `json:"tenant,omitempty" doc:"The one in the path."`
+	Group  GroupID  `json:"group,omitempty"`
+	VM     VMID     `json:"vm,omitempty"`
+	Token  TokenID  `json:"token,omitempty"`
 }
 
 // HistoryGap is a range of versions that was pruned, lost, or has yet to be copied from another controller.
@@ -94,7 +95,7 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 		if q.NewestFirst {
 			query.Set("order", "newest")
 		}
-		told, onNamesakes := map[Version]bool{}, q.OnNamesakes
+		path, told, onNamesakes := path, map[Version]bool{}, q.OnNamesakes
 		for {
 			page, err := get[AuditPage](ctx, c, withQuery(path, query))
 			if err != nil {
@@ -115,6 +116,9 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 				if !yield(entry, nil) {
 					return
 				}
+			}
+			if page.Filter.Tenant != "" {
+				path = c.Tenant(page.Filter.Tenant).path + "/audit"
 			}
 			query.Set("group", cmp.Or(string(page.Filter.Group), query.Get("group")))
 			query.Set("vm", cmp.Or(string(page.Filter.VM), query.Get("vm")))

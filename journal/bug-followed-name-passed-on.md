@@ -11,3 +11,5 @@ Found by a model tester.
 **Test.** `TestAFollowedNameStaysWithItsFirstHolder`.
 
 **Cost.** A follower does not go on to the name's next holder. One that asks a controller of 0.3.0 behaves as before.
+
+**The tenant's name had the same fault**, as a second model tester found: the path kept it. A page now gives the tenant's id too. The test is `TestAFollowerStaysWithTheFirstTenantOfAName`.

@@ -111,6 +111,9 @@ func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*
 		}
 		q.Keys, q.Through, out.Body.Namesakes = f.keys, newest, f.namesakes
 		out.Body.Filter = client.AuditFilter{Group: f.want.Group, VM: f.want.VM, Token: f.token}
+		if c.tenant != id.Fleet {
+			out.Body.Filter.Tenant = client.TenantID(c.tenant.String())
+		}
 		out.Body.Items, out.Body.Version = []client.AuditEntry{}, client.Version(newest)
 		for _, gap := range v.Gaps(q) {
 			if gap.Until == 0 || gap.Until >= f.created {

@@ -350,3 +350,26 @@ func TestAFollowedNameStaysWithItsFirstHolder(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerStaysWithTheFirstTenantOfAName(t *testing.T) {
+	t.Parallel()
+	c, ctx := apitest.Start(t), t.Context()
+	acme := c.Operator.Tenant("acme")
+	create := func() client.Version {
+		c.NewTenant("acme")
+		return must(acme.Change(ctx, []client.Edit{{CreateVM: &client.VMSpec{Name: "a"}}})).Version
+	}
+	created := create()
+	first := must(acme.Get(ctx)).ID
+	for e, err := range acme.Audit(ctx, client.AuditQuery{After: created - 1, Follow: true}) {
+		if must(0, err); e.Version == created {
+			must(acme.Delete(ctx))
+			create()
+			continue
+		}
+		if e.Tenant != first || !strings.Contains(e.Summary, "delete") {
+			t.Errorf("the deletion of %s was missed, for %q of %s", first, e.Summary, e.Tenant)
+		}
+		break
+	}
+}
