@@ -11,3 +11,7 @@ What was left of [bug 36](bug-replacing-loses-history.md). Found by a model test
 **Test.** `TestASnapshotsGapCountsBeforeItIsWritten`. The order has no test of its own: the question takes the roll call as an argument.
 
 **Cost.** `status` takes one more round trip.
+
+**The fix made `status` too slow**, as another model tester found. With one voter paused and another's API port closed, the two waits added up to 3 s, and the client gives up after 2.5 s.
+The question now ends 2 s after the request began. A deadline alone would call a distant API closed, so a first look runs beside the roll call: one that answered then, and not afterwards, is only said to be late.
+That costs one more request to each controller. The test is `TestStatusAnswersInTimeAfterASlowRollCall`.

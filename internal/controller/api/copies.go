@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -19,9 +20,29 @@ type historyStanding struct {
 	of  *state.Controller
 	is  history.Standing
 	err error
+	// late is set if its API answered beside the roll call, and not in the time that was left after it.
+	late bool
 }
 
-// historyStandings must follow the roll call. A controller that has yet to catch up does not know what history it lacks.
+// sightHistories returns the question about histories, which must follow the roll call: a controller that has yet to
+// catch up does not know what history it lacks. Little time may be left by then, so a first look, beside the roll call,
+// opens the connections, and tells an API that is closed from one that is far away.
+func (s *Server) sightHistories(ctx context.Context, answerBy time.Time) (ask func(rollCall []consensus.Peer) []historyStanding) {
+	first := sync.OnceValue(func() []historyStanding { return s.historyStandings(ctx, nil) })
+	go first()
+	return func(rollCall []consensus.Peer) []historyStanding {
+		ctx, cancel := context.WithDeadline(ctx, answerBy)
+		defer cancel()
+		standings := s.historyStandings(ctx, rollCall)
+		for i, h := range standings {
+			standings[i].late = errors.Is(h.err, context.DeadlineExceeded) &&
+				slices.ContainsFunc(first(), func(f historyStanding) bool { return f.of.Node == h.of.Node && f.err == nil })
+		}
+		return standings
+	}
+}
+
+// historyStandings does not ask those that a roll call has found to be down.
 func (s *Server) historyStandings(ctx context.Context, rollCall []consensus.Peer) []historyStanding {
 	ctx, cancel := context.WithTimeout(ctx, consensus.LagAllowed)
 	defer cancel()
@@ -46,6 +67,8 @@ func (s *Server) historyStandings(ctx context.Context, rollCall []consensus.Peer
 func historyProblems(standings []historyStanding, rollCall []consensus.Peer) (problems []string) {
 	for _, h := range standings {
 		switch {
+		case h.late:
+			problems = append(problems, fmt.Sprintf("controller %s did not say in time how its history stands: ask again", h.of.Name))
 		case h.err != nil && answered(rollCall, h.of).Release == release.Number:
 			problems = append(problems, fmt.Sprintf("controller %s runs, but its API at %s does not answer the other controllers, which copy history there", h.of.Name, h.of.APIAddr))
 		case h.is == history.Stalled:

@@ -1,15 +1,20 @@
 package api_test
 
 import (
+	"context"
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
@@ -80,4 +85,45 @@ func serveAsOperator(t *testing.T, c *apitest.Cluster, server http.Handler, meth
 	r.Header.Set("Authorization", "Bearer "+c.Access.Token)
 	server.ServeHTTP(w, r)
 	return w
+}
+
+// slowCheckup holds the status up for as long as a roll call waits for a paused controller.
+type slowCheckup struct {
+	*apitest.Backend
+	over atomic.Bool
+}
+
+func (b *slowCheckup) AwaitFleet(context.Context, time.Duration) error {
+	time.Sleep(consensus.LagAllowed)
+	b.over.Store(true)
+	return nil
+}
+
+func TestStatusAnswersInTimeAfterASlowRollCall(t *testing.T) {
+	c, ctx := apitest.Start(t), t.Context()
+	closed := must(new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0"))
+	defer closed.Close()
+	slow := &slowCheckup{Backend: c.Backend}
+	far := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if slow.over.Load() {
+			<-r.Context().Done()
+		}
+	}))
+	defer far.Close()
+	addr := far.Listener.Addr().String()
+	for name, at := range map[string]string{"far": addr, "closed": closed.Addr().String()} {
+		record := &state.Controller{Node: uint64(80 + len(name)), Name: name, APIAddr: at, HostsAddr: at, PeerAddr: at}
+		if refused := must(c.Submit(ctx, &state.Command{PutController: record})).Err; refused != nil {
+			t.Fatal(refused)
+		}
+	}
+	server := api.New(slow, api.Options{History: c.History, HistoryAt: func(addr string) history.Peer { return history.Peer{Client: far.Client(), Addr: addr} }})
+	began := time.Now()
+	got := serveAsOperator(t, c, server, http.MethodGet, "/v1/status").Body.String()
+	if took := time.Since(began); took >= 2*consensus.LagAllowed {
+		t.Errorf("it took %v", took)
+	}
+	if !strings.Contains(got, "controller far did not say in time") || strings.Contains(got, "controller closed did not say in time") {
+		t.Errorf("it says %s", got)
+	}
 }

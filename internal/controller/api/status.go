@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -44,10 +45,12 @@ func (s *Server) ready(ctx context.Context, _ *struct{}) (*struct{}, error) {
 }
 
 func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status], error) {
+	answerBy := time.Now().Add(quorumTimeout)
 	var commits bool
 	var rollCalled []consensus.Peer
 	var checkup sync.WaitGroup
 	checkup.Go(func() { commits, rollCalled = s.backend.Consensus().Checkup(ctx) })
+	askHistories := s.sightHistories(ctx, answerBy)
 	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
 	err := s.read(ctx, func(*state.State) error { return nil })
 	if err != nil && client.CodeOf(err) != client.CodeUnavailable {
@@ -104,7 +107,7 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 		}
 	})
 	if out.Quorum {
-		out.Problems = append(out.Problems, historyProblems(s.historyStandings(ctx, rollCalled), rollCalled)...)
+		out.Problems = append(out.Problems, historyProblems(askHistories(rollCalled), rollCalled)...)
 	}
 	slices.Sort(out.Witnesses)
 	if out.Healthy = len(out.Problems) == 0; out.Healthy {
