@@ -39,7 +39,7 @@ type AddressCounts struct {
 // Rollout is a tenant's oldest change that is not yet enforced.
 type Rollout struct {
 	Tenant   TenantID `json:"tenant,omitempty" doc:"Absent for a change to the fleet."`
-	Name     string   `json:"name"`
+	Name     string   `json:"name" doc:"The tenant's name or, once it is deleted, its id."`
 	Version  Version  `json:"version"`
 	AgeMS    int64    `json:"age_ms"`
 	Pending  int      `json:"pending" doc:"How many of the tenant's changes are not yet enforced."`

@@ -99,7 +99,7 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 			out.Rollouts[i].Name = "the fleet"
 			if r.Tenant != id.Fleet {
 				t, _ := st.Tenant(r.Tenant)
-				out.Rollouts[i].Tenant, out.Rollouts[i].Name = client.TenantID(r.Tenant.String()), t.Name
+				out.Rollouts[i].Tenant, out.Rollouts[i].Name = client.TenantID(r.Tenant.String()), cmp.Or(t.Name, r.Tenant.String())
 			}
 		}
 		if out.Problems = controllerProblems(st, cluster, rollCalled, out.Quorum, commits); out.Quorum {

@@ -2,9 +2,11 @@ package api_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
@@ -29,5 +31,21 @@ func TestStatusNamesAHostThatCannotPull(t *testing.T) {
 	must(c.Submit(t.Context(), &state.Command{Note: &state.HostNote{Host: h.ID, CutOff: true}}))
 	if p := must(c.Operator.Status(t.Context())).Problems; len(p) != 1 || !strings.Contains(p[0], "cannot pull") || !strings.HasSuffix(p[0], ": host-2") {
 		t.Errorf("the problems are %q", p)
+	}
+}
+
+func TestStatusNamesADeletedTenantByItsID(t *testing.T) {
+	c, ctx := startCluster(t, 3), t.Context()
+	must(c.Client.CreateTenant(ctx, client.TenantSpec{Name: "gone"}))
+	gone := c.Client.Tenant("gone")
+	must(gone.Change(ctx, []client.Edit{{CreateVM: &client.VMSpec{Name: "a"}}}))
+	tenant := must(gone.Get(ctx)).ID
+	for _, h := range c.Hosts {
+		must(0, h.Stop())
+	}
+	must(gone.Delete(ctx, client.NoWait()))
+	rollouts := must(c.Client.Status(ctx)).Rollouts
+	if !slices.ContainsFunc(rollouts, func(r client.Rollout) bool { return r.Name == string(tenant) }) {
+		t.Errorf("the rollouts are %+v", rollouts)
 	}
 }
