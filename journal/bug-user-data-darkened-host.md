@@ -13,7 +13,7 @@ Another tenant's change of 2,150 rules then took 9 s, the host was fenced, and t
 
 **The first fix destroyed VMs.** Another model tester showed it, and so did the simulation's seeds. As a host was cut off, two lanes began to fetch in one tick, and so with one id.
 The lane of loads took the answer to the lane of updates, read the missing VMs as an empty list, and removed them all.
-Each lane's ids are now its own, and the answer itself says that the VMs were left out. Either alone prevents it (`TestFetchesThatBeginTogetherStopNoVM`).
+Each lane's ids are now its own, and the answer itself says that the VMs were left out. The tests are `TestFetchesThatBeginInOneTickHaveTheirOwnIDs` and `TestAnAnswerThatLeavesTheVMsOutRemovesNone`. A scripted cut in the simulation never met that tick.
 
 **Cost.** A host may have three pulls open, and three fetches at a replica. A pull has one more field, which a controller of 0.3.0 ignores.
 

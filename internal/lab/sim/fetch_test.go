@@ -83,21 +83,3 @@ func TestAnUpdateWaitsForNoListOfVMs(t *testing.T) {
 		end()
 	})
 }
-
-func TestFetchesThatBeginTogetherStopNoVM(t *testing.T) {
-	for after := 250 * time.Millisecond; after <= 2*time.Second; after += 250 * time.Millisecond {
-		t.Run(after.String(), func(t *testing.T) {
-			scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 256 }, func(w *world) {
-				h, tenant := w.ordinary(), w.tenants[0]
-				w.cutOff(record.Partition, 10*time.Second, w.controllerNodes(nil), h)
-				w.pass(after)
-				w.send(tenant, draft{edits: []state.Edit{{RebootVM: &state.VMRef{ID: w.vmsOf(tenant.id)[0].ID}}}})
-				w.send(tenant, bulk(tenant, 150, true))
-				w.pass(5 * time.Second)
-				if !slices.ContainsFunc(h.guests, func(g *guest) bool { return g.ID == w.vmsOf(tenant.id)[0].ID }) {
-					w.fail(Progress, "%s has lost its VM", h.name)
-				}
-			})
-		})
-	}
-}

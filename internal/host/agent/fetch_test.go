@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
+)
+
+// withOneVM calls play on the core of a running agent.
+func withOneVM(t *testing.T, play func(*testing.T, time.Time, *Core)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := userspace.NewCore(userspace.Config{Host: 1, Token: 1, Now: boottime.Now})
+		d := serve(t, f, &fateDriver{fates: fates{}}, 1).agent
+		d.do(func(now time.Time) { play(t, now, d.core) })
+	})
+}
+
+func TestFetchesThatBeginInOneTickHaveTheirOwnIDs(t *testing.T) {
+	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
+		ids := map[wire.RequestID]bool{}
+		for i := range lanes {
+			c.beginFetch(now, i, false)
+			ids[c.pulls[i].fetch.id] = true
+		}
+		if len(ids) != lanes {
+			t.Errorf("the ids are %v", ids)
+		}
+	})
+}
+
+func TestAnAnswerThatLeavesTheVMsOutRemovesNone(t *testing.T) {
+	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
+		profile := *c.profile
+		profile.VMsAt = 2
+		answer := &wire.Pulled{Epoch: 1, Keys: c.memo.Keys, NoVMs: true, Update: wire.Update{From: 1, To: 2, Profile: &profile}}
+		err := c.pulled(now, &Pull{lane: loadLane}, &Pulled{Pulled: answer})
+		if specs := c.reports.assignment.Specs; err != nil || len(specs) != 1 || !c.lacksVMs() {
+			t.Errorf("it has %v, as of version %d: %v", specs, c.reports.vmsAt, err)
+		}
+	})
+}
