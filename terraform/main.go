@@ -70,8 +70,8 @@ type connection struct {
 	cluster *client.Client
 	// tenant tells the tenant from any other. Its id would not: every cluster issues the same ones.
 	tenant string
-	// role is the token's. Operators have idempotency keys of their own.
-	role                client.Role
+	// token says whose idempotency keys it has: operators have their own, and a read-only token has none.
+	token               *client.Token
 	groupNames, vmNames newNames
 	marks               marks
 }
@@ -101,7 +101,7 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	}
 	c = c.WithRetryFor(retryFor)
 	identity := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
-	return &connection{TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, role: token.Role}, nil
+	return &connection{TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token}, nil
 }
 
 func (palisade) DataSources(context.Context) []func() datasource.DataSource { return nil }

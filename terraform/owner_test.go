@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -153,16 +154,32 @@ func TestAChangeThatArrivesAfterALaterApplyDoesNothing(t *testing.T) {
 	}
 }
 
+func (w *workspace) commandAs(spec client.TokenSpec, args ...string) *exec.Cmd {
+	tenant := must(w.Get(w.t.Context())).ID
+	if spec.Role == client.RoleTenant {
+		spec.Tenant = tenant
+	}
+	cmd := w.command(args...)
+	cmd.Env = append(cmd.Env, "PALISADE_TOKEN="+must(operator.CreateToken(w.t.Context(), spec)).Secret, "PALISADE_TENANT="+string(tenant))
+	return cmd
+}
+
+func TestARefusalUnderAnUnansweredCreatesKeyIsFinal(t *testing.T) {
+	w := withGroups(t)
+	w.interruptHeld(vmWith("v", `groups = ["b"]`))
+	_ = w.commandAs(client.TokenSpec{Role: client.RoleTenant, Groups: []client.GroupID{"a"}}, "apply").Run() // it may make no such VM
+	w.tofu("apply")
+}
+
 func TestOnlyATokenOfTheSameRoleSettlesAnUnansweredChange(t *testing.T) {
 	w := withGroups(t)
 	w.apply(rulesOf("r", "a"))
 	deliver := w.interruptHeld(rulesOf("r", "a", openRule))
 	w.write(rulesOf("r", "a"))
-	check(cluster.Save(filepath.Join(w.dir, "operator.json")))
-	asOperator := w.command("apply")
-	asOperator.Env = append(asOperator.Env, "PALISADE_CONFIG=operator.json", "PALISADE_TENANT="+string(must(w.Get(t.Context())).ID))
-	if out, err := asOperator.CombinedOutput(); err == nil || !strings.Contains(strings.Join(strings.Fields(string(out)), " "), "of the role tenant") {
-		t.Fatalf("the operator's apply gave %v:\n%s", err, out)
+	for _, spec := range []client.TokenSpec{{Role: client.RoleOperator}, {Role: client.RoleTenant, ReadOnly: true}} {
+		if out, err := w.commandAs(spec, "plan").CombinedOutput(); err == nil || !strings.Contains(strings.Join(strings.Fields(string(out)), " "), "of the role tenant") {
+			t.Fatalf("with %+v, a plan gave %v:\n%s", spec, err, out)
+		}
 	}
 	w.tofu("apply")
 	deliver()

@@ -7,8 +7,6 @@ import (
 	"strconv"
 
 	"github.com/hashicorp/terraform-plugin-framework/diag"
-
-	"github.com/palisade-cloud/palisade/client"
 )
 
 // unansweredKey holds, in a resource's private state, the stand-in of an update or a delete that got no answer.
@@ -34,8 +32,6 @@ func (c *connection) settleUnanswered(ctx context.Context, private privateState)
 	if err == nil {
 		return private.SetKey(ctx, unansweredKey, nil)
 	}
-	if client.CodeOf(err) != client.CodeForbidden { // a read-only token may plan, and the note stays for one that can spend it
-		report(&diagnostics, "Cannot settle a change that got no answer", err)
-	}
+	report(&diagnostics, "Cannot settle a change that got no answer", err)
 	return diagnostics
 }

@@ -29,7 +29,7 @@ func (c *connection) commit(ctx context.Context, edits []client.Edit) (_ *client
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(answerGrace, cancel) })()
 	for giveUp := time.Now().Add(retryFor); ; {
-		key := string(c.role) + "-" + rand.Text()
+		key := string(c.token.Role) + "-" + rand.Text()
 		change, err := c.Change(patient, edits, client.NoWait(), client.IdempotencyKey(key))
 		if inDoubt(err) || client.CodeOf(err) == client.CodeAlreadyApplied {
 			return nil, unanswered + key, err
@@ -43,14 +43,14 @@ func (c *connection) commit(ctx context.Context, edits []client.Edit) (_ *client
 // recall repeats an unanswered create under its key. That tells what it made, and leaves no attempt that could still take effect.
 func (c *connection) recall(ctx context.Context, standIn string, edits []client.Edit) (_ client.EditResult, made bool, _ error) {
 	key := strings.TrimPrefix(standIn, unanswered)
-	if role, _, _ := strings.Cut(key, "-"); role != string(c.role) {
-		return client.EditResult{}, false, fmt.Errorf("a change of this resource got no answer, and only a token of the same role can learn what became of it: run this once with a token of the role %s", role)
+	if role, _, _ := strings.Cut(key, "-"); role != string(c.token.Role) || c.token.ReadOnly {
+		return client.EditResult{}, false, fmt.Errorf("a change of this resource got no answer, and this token cannot learn what became of it: run this once with a token of the role %s that may write", role)
 	}
 	change, err := c.Change(ctx, edits, client.NoWait(), client.IdempotencyKey(key))
 	switch code := client.CodeOf(err); {
 	case err == nil:
 		return change.Results[0], true, nil
-	case inDoubt(err), code == client.CodeForbidden, code == client.CodeKeyReused, code == client.CodeAlreadyApplied:
+	case inDoubt(err), !code.Settles(), code == client.CodeKeyReused, code == client.CodeAlreadyApplied:
 		return client.EditResult{}, false, err
 	}
 	return client.EditResult{}, false, nil
