@@ -177,3 +177,24 @@ func TestRollingRestartOfControllersDropsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestWhileAControllerIsOutOfReachOnlyTheLeaderDeclaresAHostOff(t *testing.T) {
+	r := newRig(t, 3, 2)
+	operator, err := access.Load(local.AccessPath(r.dir))
+	r.ok(err)
+	r.Hosts[1].Kill()
+	r.Controllers[2].Kill()
+	declare := func(at int) error {
+		one := operator
+		one.Endpoints = operator.Endpoints[at : at+1]
+		c, err := one.Client()
+		r.ok(err)
+		defer c.Close()
+		_, err = c.WithRetryFor(time.Second).DeclareHostOff(r.ctx, "host-2")
+		return err
+	}
+	r.eventually("one accepts, and the other sends the caller there", func() bool {
+		first, second := declare(0), declare(1)
+		return (first == nil || second == nil) && strings.Contains(fmt.Sprint(first, second), "ask the leader")
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -115,7 +116,21 @@ func (s *Server) declareOff(ctx context.Context, h id.Host) (*state.Command, err
 	if status.State == rollout.HostLeased || status.State != rollout.HostOff && 0 < status.HeardAgo && status.HeardAgo < timing.Off {
 		return nil, fail(client.CodeConflict, "host", "the host was heard from just now, so it is not off: power it off, wait %v, and try again", timing.Off)
 	}
+	if !s.hearsEveryHost(ctx) {
+		return nil, fail(client.CodeUnavailable, "", "this controller cannot reach another, which may be hearing the host: ask the leader, which `palisade status` names")
+	}
 	return &state.Command{DeclareHostOff: &state.HostCommand{Host: h}}, nil
+}
+
+// hearsEveryHost holds for the leader, since no replica serves hosts without it. Others learn of a host only from the replica that serves it.
+func (s *Server) hearsEveryHost(ctx context.Context) bool {
+	log := s.backend.Consensus()
+	if now := log.Status(); now.Leader == now.ID {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Renew)
+	defer cancel()
+	return !slices.ContainsFunc(log.RollCall(ctx), func(p consensus.Peer) bool { return !p.Reachable })
 }
 
 func (s *Server) drainHost(ctx context.Context, in *struct {
