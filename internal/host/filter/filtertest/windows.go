@@ -183,6 +183,10 @@ func aFlowThatIsHandedBetweenGroupsLosesNothing(w *world) {
 		now = now.Add(time.Millisecond)
 		w.net.Sleep(now.Sub(w.net.Now()))
 		f.passes()
+		// The filter may have seen the end of a stall. To wind that back would overdraw the VM's share.
+		if after := w.net.Now(); after.Sub(now) > 100*time.Millisecond {
+			now = after
+		}
 	}
 	w.change(red, remove(servers, rule))
 	w.change(red, add(servers, rule))
