@@ -7,7 +7,7 @@ Bug 37. Found by model testers of the libraries and of the store; two flooders w
 **Cause.** Age was judged by the wall clock alone. A thinned segment was charged a least size, to bound the number of files, so the flooder came to hold under half. A segment could lack only one tenant.
 
 **Fix.** `ages.json` notes how long the controller has run since it reached each version, and a segment goes only if it is old by that too. Sealing goes by that alone. A segment lists every tenant's share and what each lacks. Those who have most lose, and small thinned segments are joined. A newcomer copies however full it is, since the oldest may be all that a quiet tenant has.
-On a disk with no room for a copy, the oldest segment still went whole. It is now read into memory, removed, and written back thinned. A crash in between loses what was lost before, and the other controllers fill that gap.
+On a disk with no room for a copy, the oldest segment still went whole. It is now thinned into [a reserve](bug-thinning-lost-whole-files.md).
 
 **Tests.** `TestAWrongClockDeletesNothing`, `TestNoFloodsEraseAQuietTenant`, `TestAFloodOnAFullDiskErasesNoQuietTenant`, `TestACrashWhileJoiningSegmentsLosesNothing`. `TestRetentionTakesTheOldestAndDoesNotFetchItBack` now finds its gap in a query, as it is the tenants' and not everyone's.
 

@@ -70,37 +70,16 @@ func (s *Store) rewrite(sources []span, want *span) (span, error) {
 		defer file.Close()
 		frames = append(frames, source.frames(file))
 	}
-	return s.rewriteFrom(bufio.NewReader(io.MultiReader(frames...)), sources, want)
-}
-
-// rewriteInPlace is rewrite for a disk with no room for a copy. It writes over the source, since
-// whatever filled the disk would take any block that it freed. A crash meanwhile leaves a gap.
-func (s *Store) rewriteInPlace(source span, want *span) (span, error) {
-	file, err := s.openChecked(&source)
-	if err != nil {
-		return span{}, err
-	}
-	defer file.Close()
-	var frames bytes.Buffer
-	if _, err := frames.ReadFrom(source.frames(file)); err != nil {
-		return span{}, err
-	}
-	if err := os.Rename(file.Name(), filepath.Join(s.dir, rewrittenName)); err != nil {
-		return span{}, err
-	}
-	return s.rewriteFrom(&frames, []span{source}, want)
-}
-
-const rewrittenName = "rewritten.part"
-
-func (s *Store) rewriteFrom(frames io.Reader, sources []span, want *span) (span, error) {
-	made, err := s.copySegment(rewrittenName, frames, want)
-	if err != nil {
+	made, err := s.copySegment(rewrittenName, bufio.NewReader(io.MultiReader(frames...)), want)
+	// One that has taken its source's name has replaced it, even if the folder could not be synced.
+	if err != nil && made.path(s.dir) != sources[0].path(s.dir) {
 		return span{}, err
 	}
 	s.replace(sources, made)
 	return made, nil
 }
+
+const rewrittenName = "rewritten.part"
 
 // openChecked opens a sealed segment whose frames are sound, and sets aside one that is damaged.
 func (s *Store) openChecked(segment *span) (*os.File, error) {

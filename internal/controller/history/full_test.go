@@ -1,9 +1,11 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -18,13 +20,28 @@ import (
 
 // smallDisk mounts a file system that only this goroutine sees. Its thread ends with the test.
 func smallDisk(t *testing.T, bytes int) (dir string) {
+	return mounted(t, func(dir string) { must(0, unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprint("size=", bytes))) })
+}
+
+// smallBtrfs is smallDisk for a file system that never writes over data.
+func smallBtrfs(t *testing.T) (dir string) {
+	return mounted(t, func(dir string) {
+		image := filepath.Join(t.TempDir(), "image")
+		const script = "truncate -s 128M $0 && mkfs.btrfs -q $0 && mount -o loop $0 $1"
+		if out, err := exec.CommandContext(t.Context(), "sh", "-c", script, image, dir).CombinedOutput(); err != nil {
+			t.Skipf("this test needs btrfs and a loop device: %s", out)
+		}
+	})
+}
+
+func mounted(t *testing.T, mount func(dir string)) (dir string) {
 	runtime.LockOSThread()
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		t.Skip("this test needs a mount namespace: ", err)
 	}
 	dir = t.TempDir()
 	must(0, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
-	must(0, unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprint("size=", bytes)))
+	mount(dir)
 	t.Cleanup(func() { must(0, unix.Unmount(dir, unix.MNT_DETACH)) })
 	return dir
 }
@@ -55,21 +72,69 @@ func TestAFloodOnAFullDiskErasesNoQuietTenant(t *testing.T) {
 func fillDisk(t *testing.T, dir string) *os.File {
 	filler := must(os.Create(filepath.Join(dir, "other")))
 	t.Cleanup(func() { _ = filler.Close() })
-	if _, err := filler.Write(make([]byte, 5<<20)); !diskFull(err) {
-		t.Fatalf("filling the disk gave %v", err)
+	for size := 1 << 20; size >= 4096; {
+		if _, err := filler.Write(make([]byte, size)); diskFull(err) {
+			size /= 16
+		} else {
+			must(0, err)
+		}
 	}
 	return filler
 }
 
-func TestThinningLosesNothingToAProgramThatKeepsTheDiskFull(t *testing.T) {
-	dir := smallDisk(t, 4<<20)
+// flooded has 500 entries of tenant 1 among 1,500 of tenant 2.
+func flooded(t *testing.T, dir string) *Store {
 	s := open(t, filepath.Join(dir, "history"), 1<<20)
 	for v := id.Version(1); v <= 2000; v++ {
 		if s.Add(v, []state.Record{{Version: v, At: recordAt(v).At, Tenant: id.Tenant(min(1+v%4, 2)), What: strings.Repeat("x", 500)}}); v%40 == 0 {
 			s.Flush()
 		}
 	}
-	filler := fillDisk(t, dir)
+	return s
+}
+
+func TestThinningLosesNothingToAProgramThatKeepsTheDiskFull(t *testing.T) {
+	dir := smallDisk(t, 4<<20)
+	s := flooded(t, dir)
+	thinBeside(t, s, fillDisk(t, dir))
+	wantQuietWhole(t, s)
+	wantThinned(t, s)
+}
+
+// There the program may take the reserve's blocks before the copy can, and then nothing is thinned.
+func TestThinningOnBtrfsLosesNothingToAProgramThatKeepsTheDiskFull(t *testing.T) {
+	dir := smallBtrfs(t)
+	s := flooded(t, dir)
+	thinBeside(t, s, fillDisk(t, dir))
+	wantQuietWhole(t, s)
+}
+
+func TestHistoryShrinksOnAFullBtrfs(t *testing.T) {
+	dir := smallBtrfs(t)
+	s := flooded(t, dir)
+	fillDisk(t, dir)
+	for range len(s.sealed) / 2 {
+		s.makeRoom()
+	}
+	wantQuietWhole(t, s)
+	wantThinned(t, s)
+}
+
+func wantQuietWhole(t *testing.T, s *Store) {
+	t.Helper()
+	if found, _, err := scan(s, Query{Keys: []Key{Tenant(1)}, Through: id.Forever}); len(found) != 500 {
+		t.Errorf("the quiet tenant keeps %d entries (%v)", len(found), err)
+	}
+}
+
+func wantThinned(t *testing.T, s *Store) {
+	t.Helper()
+	if len(s.sealed[0].lacks) != 1 {
+		t.Errorf("the first file lacks %v", s.sealed[0].lacks)
+	}
+}
+
+func thinBeside(t *testing.T, s *Store, filler *os.File) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	go func() {
@@ -80,8 +145,28 @@ func TestThinningLosesNothingToAProgramThatKeepsTheDiskFull(t *testing.T) {
 	for range len(s.sealed) / 2 {
 		s.makeRoom()
 	}
-	if found, _, err := scan(s, Query{Keys: []Key{Tenant(1)}, Through: id.Forever}); len(found) != 500 || len(s.sealed[0].lacks) != 1 {
-		t.Errorf("the quiet tenant keeps %d entries (%v), and the first file lacks %v", len(found), err, s.sealed[0].lacks)
+}
+
+func TestAFileStaysWholeUntilItsThinnedCopyIs(t *testing.T) {
+	for _, reserved := range []bool{true, false} {
+		dir := smallDisk(t, 4<<20)
+		s := flooded(t, dir)
+		if !reserved {
+			must(0, os.Remove(filepath.Join(s.dir, reserveName)))
+		}
+		// As a snapshot would, this keeps the file's blocks from being freed.
+		first, snapshot := s.sealed[0].path(s.dir), filepath.Join(dir, "snapshot")
+		must(0, os.Link(first, snapshot))
+		was := must(os.ReadFile(first))
+		fillDisk(t, dir)
+		if thinned := s.makeRoom(); thinned != reserved {
+			t.Errorf("reserved: %t, but thinned: %t", reserved, thinned)
+		}
+		if !bytes.Equal(must(os.ReadFile(snapshot)), was) {
+			t.Error("the only copy was written over")
+		}
+		must(0, s.Close())
+		wantQuietWhole(t, open(t, s.dir, 1<<20))
 	}
 }
 

@@ -151,6 +151,7 @@ func (s *Store) flush() (err error) {
 	if err := s.writeRuns(); err != nil {
 		return err
 	}
+	s.keepReserve()
 	if durably && s.open != nil {
 		if err := s.open.file.Sync(); err != nil {
 			return err
@@ -208,9 +209,13 @@ func (s *Store) nextOf(r *run) ([]state.Record, id.Version) {
 	return records, r.through
 }
 
-func (s *Store) write(records []state.Record, through id.Version) (err error) {
+func (s *Store) write(records []state.Record, through id.Version) error {
 	if s.open == nil {
-		if s.open, err = s.create(filepath.Join(s.dir, fmt.Sprintf(openName, s.reached)), s.reached); err != nil {
+		file, err := s.create(fmt.Sprintf(openName, s.reached))
+		if err != nil {
+			return err
+		}
+		if s.open, err = openWriter(file, s.reached); err != nil {
 			return err
 		}
 		if err := fsync.Dir(s.dir); err != nil {
@@ -224,12 +229,12 @@ func (s *Store) write(records []state.Record, through id.Version) (err error) {
 	return nil
 }
 
-// create makes the folder too, which may have been deleted for room.
-func (s *Store) create(path string, after id.Version) (*writer, error) {
+// create keeps what a file holds. It makes the folder too, which may have been deleted for room.
+func (s *Store) create(name string) (*os.File, error) {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
-	return openWriter(path, after)
+	return os.OpenFile(filepath.Join(s.dir, name), os.O_RDWR|os.O_CREATE, 0o600)
 }
 
 // Sync returns once all that has been added is durable, or has been given up. It must come before the log

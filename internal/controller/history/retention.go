@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -153,7 +152,8 @@ func (s *Store) thin(sealed []span, losers []id.Tenant) error {
 	}
 	_, err := s.rewrite(sources, &want)
 	if diskFull(err) {
-		_, err = s.rewriteInPlace(last, &alone)
+		s.spendReserve()
+		_, err = s.rewrite([]span{last}, &alone)
 	}
 	s.thinnings.Add(1)
 	return err
@@ -181,9 +181,8 @@ func (s *Store) remove(segment *span) {
 // room is how many more bytes may be kept. It notes that in spare.
 func (s *Store) room() int64 {
 	used, most := s.summary.Load().bytes, s.keep.Bytes
-	var disk syscall.Statfs_t
-	if syscall.Statfs(s.dir, &disk) == nil {
-		most = min(most, max(used+int64(disk.Bavail)*int64(disk.Bsize)-spareBytes, leastBytes)) //nolint:unconvert // its type varies
+	if free, err := s.freeBytes(); err == nil {
+		most = min(most, max(used+free-spareBytes, leastBytes))
 	}
 	s.spare.Store(most - used)
 	return most - used

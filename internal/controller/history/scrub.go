@@ -71,8 +71,10 @@ func (s *Store) readAll() error {
 		}
 		segment := &v.spans[i]
 		err := v.withFile(i, func(file *os.File) error {
-			if _, err := readSpan(file.Name()); !v.isOpen(i) && damaged(err) {
-				return errIndex
+			if !v.isOpen(i) {
+				if _, err := readSpan(file.Name()); damaged(err) {
+					return errIndex
+				}
 			}
 			return checkFrames(segment.frames(file), segment.Frames)
 		})

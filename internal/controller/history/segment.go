@@ -27,12 +27,8 @@ type writer struct {
 	scratch  []byte
 }
 
-// openWriter keeps what a file holds up to its last mark.
-func openWriter(path string, after id.Version) (*writer, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
+// openWriter keeps what a file holds up to its last mark. It closes the file if it fails.
+func openWriter(file *os.File, after id.Version) (*writer, error) {
 	w, err := readWriter(file, after)
 	if err == nil {
 		err = file.Truncate(w.Frames)

@@ -123,12 +123,16 @@ func (s *Store) adopt(path string) error {
 	return nil
 }
 
-func (s *Store) reopen(path string, after id.Version) (err error) {
+func (s *Store) reopen(path string, after id.Version) error {
 	if after < s.reached {
 		return os.Remove(path)
 	}
 	s.closeOpen()
-	if s.open, err = openWriter(path, after); err == nil {
+	file, err := s.create(filepath.Base(path))
+	if err != nil {
+		return err
+	}
+	if s.open, err = openWriter(file, after); err == nil {
 		if s.reached = s.open.Through; s.open.Old {
 			s.closeOpen()
 		}

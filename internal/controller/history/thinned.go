@@ -110,7 +110,7 @@ func (s *Store) copyBack(ours, theirs *span, frames io.Reader) error {
 			continue
 		}
 		want.Frames = int64(all.Len())
-		one, err := s.copySegment("rewritten.part", bytes.NewReader(all.Bytes()), want)
+		one, err := s.copySegment(rewrittenName, bytes.NewReader(all.Bytes()), want)
 		if err != nil {
 			for i := range made {
 				_ = os.Remove(made[i].path(s.dir))

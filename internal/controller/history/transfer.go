@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -135,15 +134,11 @@ func (s *Store) Import(from io.Reader, gap Gap) (filled bool, _ error) {
 
 // copySegment reads want.Frames bytes of frames, and seals those that belong in want.
 func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, error) {
-	path := filepath.Join(s.dir, temporary)
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
-		return span{}, err
-	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600) // sealing cuts off what it held
+	file, err := s.create(temporary) // sealing cuts off what it held
 	if err != nil {
 		return span{}, err
 	}
-	defer os.Remove(path)
+	defer os.Remove(file.Name())
 	defer file.Close()
 	w := newWriter(file, want.After)
 	w.Through, w.Old, w.lacks = want.Through, want.Old, want.lacks
