@@ -35,6 +35,8 @@ type transport struct {
 	window, sum, urgent bpf.BE16
 }
 
+type udpHeader struct{ _, _, _, sum bpf.BE16 }
+
 // tcpOption is the start of one that is as long as a timestamp's.
 type tcpOption struct {
 	kind, length uint8

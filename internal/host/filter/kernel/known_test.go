@@ -15,13 +15,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// The piece could be either datagram's, and the host's own queue would mix them too.
-func TestKnownAPieceThatLacksItsFirstFollowsAnotherVMsDatagram(t *testing.T) {
+// The pieces could be either datagram's, and Linux's own masquerading mixes them too.
+func TestKnownAnswersWithNoChecksumCanBeMixed(t *testing.T) {
 	s := newSite(t)
-	server := s.udp(s.world)
-	a, b := s.answerInPieces(s.udp(s.near), server, 'a'), s.answerInPieces(s.udp(s.neighbour), server, 'b')
-	s.inject(s.world, b[0], a[1])
-	known.Issue(t, s.piecesAt(s.neighbour) > 1)
+	server, client := s.udp(s.world), s.udp(s.neighbour)
+	a, b := s.answerInPieces(s.udp(s.near), server, 'a'), withNoChecksum(s.answerInPieces(client, server, 'b'))
+	s.inject(s.world, b[0], a[1], a[2])
+	from, _ := hears(client, "a", patience)
+	known.Issue(t, from != nil)
 }
 
 // Bug 44. The outside fills the host's queue with the last pieces of datagrams that never become whole.

@@ -6,12 +6,14 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/vishvananda/netlink"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -26,6 +28,11 @@ func (s *site) answerInPieces(client, server *net.UDPConn, letter byte) [][]byte
 	whole, err := packet.Parse(h.Append(nil, bytes.Repeat([]byte{letter}, 3000)))
 	must(s, err)
 	return whole.Split(1200)
+}
+
+func withNoChecksum(pieces [][]byte) [][]byte {
+	clear(pieces[0][udpSumAt-ethLen:][:2])
+	return pieces
 }
 
 // piecesAt counts those that a VM has had, once a datagram that was sent after them has come.
@@ -76,10 +83,79 @@ func TestPiecesThatMayBeAnothersGoToNoVM(t *testing.T) {
 			server, rivals := s.udp(s.world), s.udp(map[string]machine{"a VM": s.near, "the host": s.host()}[rival])
 			a, b := s.answerInPieces(rivals, server, 'a'), s.answerInPieces(s.udp(s.neighbour), server, 'b')
 			s.inject(s.world, a[0], b[0], a[1], a[2])
-			if n := s.piecesAt(s.neighbour); n > 1 {
-				t.Errorf("the VM has had %d pieces, of which one was its own", n)
+			if n := s.piecesAt(s.neighbour); n > 0 {
+				t.Errorf("the VM has had %d pieces", n)
 			}
 		})
+	}
+}
+
+// The first piece of one answer is lost, and the rest of the other is lost or late.
+func TestAPieceThatLacksItsFirstReachesNoOtherVM(t *testing.T) {
+	for name, mix := range map[string]func(a, b [][]byte) [][]byte{
+		"a part":           func(a, b [][]byte) [][]byte { return [][]byte{b[0], a[1]} },
+		"a whole":          func(a, b [][]byte) [][]byte { return [][]byte{b[0], a[1], a[2]} },
+		"the middle":       func(a, b [][]byte) [][]byte { return [][]byte{b[0], a[1], b[1], b[2]} },
+		"the end":          func(a, b [][]byte) [][]byte { return [][]byte{b[0], b[1], a[2]} },
+		"the host's queue": func(a, b [][]byte) [][]byte { return [][]byte{a[2], a[1], b[0]} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			server, client := s.udp(s.world), s.udp(s.neighbour)
+			a, b := s.answerInPieces(s.udp(s.near), server, 'a'), s.answerInPieces(client, server, 'b')
+			s.inject(s.world, mix(a, b)...)
+			if n := s.piecesAt(s.neighbour); n > 0 {
+				t.Errorf("the VM has had %d pieces", n)
+			}
+		})
+	}
+}
+
+// Linux gives up on a datagram once 64 other pieces have come from its sender.
+func TestAnAnswerWithNoChecksumIsPutTogetherByTheHost(t *testing.T) {
+	s := newSite(t)
+	server, first, second := s.udp(s.world), s.udp(s.near), s.udp(s.neighbour)
+	a, b := withNoChecksum(s.answerInPieces(first, server, 'a')), withNoChecksum(s.answerInPieces(second, server, 'b'))
+	other := slices.Clone(a[1])
+	other[ipIDAt]++
+	s.inject(s.world, slices.Concat(b[:1], slices.Repeat([][]byte{other}, 70), a[1:], a[:1])...)
+	if n := s.piecesAt(s.neighbour); n > 0 {
+		t.Errorf("the VM has had %d pieces", n)
+	}
+	if _, got := hears(first, "a", patience); bytes.Count(got, []byte("a")) != 3000 {
+		t.Error("the answer is lost or mixed")
+	}
+}
+
+func TestAnswersInPiecesOfAnySizeAndProtocolArrive(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	seen := s.call(client, server)
+	for _, size := range []int{1473, 1474, 1475, 1476, 2953, 65507} {
+		if s.arrives(server, client, seen, size, patience) == nil {
+			t.Errorf("%d bytes are lost", size)
+		}
+	}
+	send := func(from machine, h packet.Header) {
+		whole, err := packet.Parse(h.Append(nil, fmt.Appendf(nil, "%3001s", "large")))
+		must(t, err)
+		s.inject(from, whole.Split(1200)...)
+	}
+	vm, host, world := policy.AddrFrom(s.neighbour.addr), policy.AddrFrom(s.host().addr), policy.AddrFrom(s.world.addr)
+	_, served := s.connect(s.neighbour, s.world)
+	peer := s.raw(s.world, esp)
+	s.sendESP(s.neighbour, s.world, "subscribe")
+	hears(peer, "subscribe", patience)
+	for _, h := range []packet.Header{
+		{Src: vm, Dst: world, Proto: packet.ICMP, Type: packet.EchoRequest, EchoID: 7, IPID: 1},
+		{Src: world, Dst: host, Proto: packet.TCP, SrcPort: endOf(served).Port(), DstPort: uint16(served.RemoteAddr().(*net.TCPAddr).Port), Flags: packet.ACK, IPID: 2},
+		{Src: world, Dst: host, Proto: esp, IPID: 3},
+	} {
+		sink := s.raw(s.neighbour, int(h.Proto))
+		send(map[policy.Addr]machine{vm: s.neighbour, world: s.world}[h.Src], h)
+		if from, _ := hears(sink, "large", patience); from == nil {
+			t.Errorf("the answer in protocol %d is lost", h.Proto)
+		}
 	}
 }
 

@@ -71,7 +71,9 @@ func (r *natRules) buildChains() (chains []chain) {
 	isFirst := inIP(fragmentAt, 2).bitsAre([]byte{0x3f, 0xff}, []byte{0x20, 0})
 	plain("piece",
 		steps(isLast, datagramID.in(passingSet), datagramID.keepIn(passingSet, stragglerWait)),
-		steps(isLater, datagramID.in(passingSet), goTo("alias")), steps(isLater, accept), steps(datagramID.in(waitingSet), accept), goTo("sort"))
+		steps(isLater, datagramID.in(passingSet), goTo("alias")), steps(isLater, accept), steps(datagramID.in(waitingSet), accept),
+		// With no checksum, nothing later could tell its pieces from another's.
+		steps(ipProto.is(packet.UDP), afterIP(udpSumAt-ethLen-ipLen, 2).is(0, 0), accept), goTo("sort"))
 	// This sees the pieces that the last has left for the host's queue. All others with their identifier must go there too.
 	hook("queue", nftables.ChainHookPrerouting, beforeReassembly+1,
 		steps(isFragment, forHost, datagramID.keepIn(waitingSet, noteLife)), steps(isFirst, forHost, datagramID.removeFrom(passingSet)))

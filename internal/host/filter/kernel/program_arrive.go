@@ -172,8 +172,12 @@ func (p *program) isICMPError() bpf.Cond {
 // checksumOf is zero for a header that holds its own, and is in the machine's byte order.
 func (p *program) checksumOf(ip *ipHeader) bpf.Expr {
 	words := as[[ipLen / 4]uint32](ip)
-	sum := p.Var(add(&words[0], &words[1], &words[2], &words[3], &words[4]))
-	for range 3 {
+	return p.fold(p.Var(add(&words[0], &words[1], &words[2], &words[3], &words[4])))
+}
+
+// fold makes a checksum of a sum of up to 48 bits.
+func (p *program) fold(sum *uint64) bpf.Expr {
+	for range 4 {
 		p.Set(sum, add(and(sum, 0xffff), shr(sum, 16)))
 	}
 	return xor(sum, 0xffff)

@@ -13,6 +13,7 @@ import (
 // A program cannot build a datagram of 64 KiB, so it sends the pieces on in their order, each judged
 // under the first one's header. A piece that comes early waits in the ring of its VM's room.
 // So does each piece for the outside, until all have come: a part of a datagram would lie in a queue that its receiver keeps for everyone.
+// And so does each piece of a masqueraded answer, which may be another VM's until the datagram's checksum shows otherwise.
 
 const (
 	pieceLife = 30 * time.Second
@@ -23,10 +24,11 @@ const (
 )
 
 // datagramKey names the peer by identity too, so that an address's next owner completes nothing.
+// Nor can a piece that was sent to the VM's own address release those of a masqueraded answer.
 func (p *program) datagramKey() [2]bpf.Expr {
 	return [2]bpf.Expr{
 		or(shl(xor(&p.from.vm, &p.to.vm), 24), shl(&p.ip.id, 8), &p.ip.proto),
-		or(shl(&p.from.addr, 32), &p.to.addr),
+		or(shl(&p.from.addr, 32), &p.sentTo),
 	}
 }
 
@@ -35,9 +37,9 @@ func (p *program) isOfDatagram(q *piece) bpf.Cond {
 	return all(eq(&q.datagram[0], k[0]), eq(&q.datagram[1], k[1]))
 }
 
-func (p *program) piece(room, n any) *piece {
-	return pageOf[piece](p, room, add(1, and(n, ringSize-1)))
-}
+func ringPage(n any) bpf.Expr { return add(1, and(n, ringSize-1)) }
+
+func (p *program) piece(room, n any) *piece { return pageOf[piece](p, room, ringPage(n)) }
 
 // eachPiece visits the pieces of the packet's datagram, newest first.
 func (p *program) eachPiece(room any, visit func(q *piece, n *uint64)) {
@@ -74,6 +76,8 @@ func (p *program) sequence() *uint64 {
 	return p.function("sequence", func() {
 		from, to, next, overlaps := p.Var(&p.offset), p.Var(add(&p.offset, &p.size)), p.Var(0), p.Var(0)
 		p.SetIf(eq(&p.more, 0), to, pastTheEnd)
+		p.Set(&p.sentTo, &p.to.addr)
+		p.SetIf(p.wasMasqueraded(), &p.sentTo, natAlias)
 		p.eachPiece(&p.room, func(q *piece, _ *uint64) {
 			p.ReturnIf(all(eq(&q.from, from), eq(&q.to, to), eq(&q.size, &p.size)), 0) // a copy
 			p.SetIf(all(lt(&q.from, to), lt(from, &q.to)), overlaps, 1)
@@ -106,7 +110,7 @@ func (p *program) sequence() *uint64 {
 		p.letGo(q)
 
 		p.ReturnIf(ne(overlaps, 0), packet.BadFragment)
-		p.If(eq(&p.to.vm, 0), p.rewindIfWhole, func() { p.SetIf(eq(from, next), &p.ring, &p.room) })
+		p.If(either(eq(&p.to.vm, 0), p.wasMasqueraded()), p.rewindIfWhole, func() { p.SetIf(eq(from, next), &p.ring, &p.room) })
 		p.readTCP()
 	})
 }
@@ -127,15 +131,17 @@ func (p *program) rewindIfWhole() {
 	p.eachPiece(&p.room, func(q *piece, n *uint64) {
 		p.If(ne(&q.from, 0), func() { p.SetIf(ne(p.holdOfDatagram(n), 0), size, add(size, &q.size)) })
 	})
-	p.If(ne(size, end), func() {
+	giveUp := func(reason any) {
 		p.forgetPieces(&p.room)
-		p.Return(0)
-	})
+		p.Return(reason)
+	}
+	p.If(ne(size, end), func() { giveUp(0) })
+	bpf.Copy(p.Builder, &p.transport, &q.transport)
+	p.If(p.wasMasqueraded(), func() { p.If(ne(p.isMixed(size), 0), func() { giveUp(packet.BadFragment) }) })
 	p.Set(&p.ip.length, &q.ip.length)
 	p.Set(&p.ip.fragment, &q.ip.fragment)
 	p.Set(&p.ip.ttl, &q.ip.ttl)
 	p.Set(&p.ip.tos, &q.ip.tos)
-	bpf.Copy(p.Builder, &p.transport, &q.transport)
 	p.readPlace()
 	p.become(q)
 	p.Set(&p.ring, &p.room)

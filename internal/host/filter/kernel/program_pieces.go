@@ -1,11 +1,15 @@
 package kernel
 
 import (
+	"unsafe"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
 // Only an answer's first piece has a port. The others follow a note, which lasts until all have come.
 // A sender may have two datagrams with one identifier under way. Nothing then tells whose a piece is, so it goes to nobody.
+// If one of the two lacks its first piece, the rest follow the other's note. So a note leads only as far as a VM's ring.
 
 // lockedDatagram gives body the key of the note of a packet that has an alias.
 func (g *gateProgram) lockedDatagram(body func(datagram *uint64)) {
@@ -50,4 +54,29 @@ func (g *gateProgram) followFirstPiece(to *receiver) {
 			g.If(eq(&n.got, &n.size), func() { g.Delete(g.nat.Notes, datagram) })
 		})
 	})
+}
+
+// isMixed gives one if the held pieces of a whole answer fail its checksum. Linux's own masquerading has the same test.
+// The host's rules leave UDP that has no checksum to the host's queue, and only one VM speaks any other protocol to a peer.
+func (p *program) isMixed(size any) *uint64 {
+	const wordLen = 4
+	return p.Call("is_mixed", func(params []*uint64) {
+		p.ReturnIf(not(either(p.is(packet.TCP), p.is(packet.ICMP), all(p.is(packet.UDP), ne(&as[udpHeader](&p.transport).sum, 0)))), 0)
+		sum := p.Var(0) // in the machine's byte order
+		p.If(not(p.is(packet.ICMP)), func() {
+			p.Set(sum, shl(add(params[0], &p.ip.proto), 8))
+			p.Set(sum, add(sum, as[uint32](&p.ip.src), as[uint32](&p.ip.dst)))
+		})
+		p.eachPiece(&p.room, func(q *piece, n *uint64) {
+			left := p.Var(&q.size)
+			p.Loop(bpf.Div(add(left, wordLen-1), wordLen), func(i *uint64) {
+				words := pageOf[[pageSize / wordLen]uint32](p, &p.room, ringPage(n))
+				word := p.Var(bpf.Element(p.Builder, words[:], add(i, unsafe.Offsetof(q.transport)/wordLen)))
+				p.SetIf(lt(left, wordLen), word, and(word, sub(shl(1, mul(left, 8)), 1)))
+				p.Set(sum, add(sum, word))
+				p.Set(left, sub(left, wordLen))
+			})
+		})
+		p.ReturnIf(ne(p.fold(sum), 0), 1)
+	}, size)
 }
