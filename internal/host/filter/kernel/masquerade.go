@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cilium/ebpf"
@@ -47,6 +48,10 @@ var (
 	// otherPorts are those between.
 	otherPorts = portRange{sharedPorts.last + 1, privatePorts.first - 1}
 )
+
+func isNATPort(port uint16) bool {
+	return slices.ContainsFunc(natPorts, func(r portRange) bool { return r.first <= port && port <= r.last })
+}
 
 // Private ports are dealt in blocks of this many.
 const blockSize = 8

@@ -56,7 +56,7 @@ func (f *Filter) reserveTracked(ctx context.Context, h *netlink.Handle, ofVM map
 		if ofVM[addrOf(t.Forward.SrcIP)] && keepTracked(h, *t) {
 			taken = append(taken, nftables.SetElement{Key: k.inSets(), Timeout: takenLife})
 		}
-		if port := t.Reverse.DstPort; hasPorts(t.Reverse) && slices.ContainsFunc(natPorts, func(r portRange) bool { return r.first <= port && port <= r.last }) {
+		if hasPorts(t.Reverse) && isNATPort(t.Reverse.DstPort) {
 			err = errors.Join(err, f.wire(func() error { return f.instance.restUnowned(k) }))
 		}
 	}

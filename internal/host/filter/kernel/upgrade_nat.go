@@ -75,7 +75,10 @@ func (f *Filter) takeOverFlows(ctx context.Context) error {
 	}
 	// Flows go on beginning the old way, so each round maps what came during the last, and leaves fewer to the next.
 	for _, next := range []takeover{leaveOpen, leaveNoneYet, leaveNone} {
-		err := f.adoptTracked(ctx, h, ofVM, adopted)
+		tracked, err := h.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
+		if err == nil {
+			err = f.adoptTracked(ctx, tracked, ofVM, adopted)
+		}
 		if err == nil {
 			err = f.wire(func() error {
 				f.net.takeover = min(f.net.takeover, next)
@@ -100,17 +103,16 @@ func (f *Filter) takeOverFlows(ctx context.Context) error {
 }
 
 // adoptTracked maps the flows that the host tracks, and notes them, and which addresses are those of VMs.
-func (f *Filter) adoptTracked(ctx context.Context, h *netlink.Handle, ofVM map[policy.Addr]bool, adopted map[mappingKey]bool) error {
-	tracked, err := h.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
-	if err != nil {
-		return err
-	}
+func (f *Filter) adoptTracked(ctx context.Context, tracked []*netlink.ConntrackFlow, ofVM map[policy.Addr]bool, adopted map[mappingKey]bool) error {
 	if err := f.net.rules.addToBoth(besideSet, connectionsBeside(tracked)); err != nil {
 		return err
 	}
 	sole, contested := sortTracked(tracked)
 	if err := f.wire(func() (err error) {
 		f.instance.noteVMs(ofVM)
+		if f.net.takeover == leaveAll {
+			sole = slices.DeleteFunc(sole, canWait)
+		}
 		for _, k := range contested {
 			err = errors.Join(err, f.instance.withhold(k))
 		}
@@ -141,6 +143,12 @@ func (f *Filter) adoptTracked(ctx context.Context, h *netlink.Handle, ofVM map[p
 		}
 	}
 	return nil
+}
+
+// canWait holds for a connection whose port the gate would never give out. While connections begin the old way,
+// one may close after the reading and leave its record to a new one, which has another port outside.
+func canWait(t *netlink.ConntrackFlow) bool {
+	return t.Forward.Protocol == packet.TCP && !isNATPort(t.Reverse.DstPort)
 }
 
 func (in *instance) noteVMs(ofVM map[policy.Addr]bool) {

@@ -379,3 +379,28 @@ func TestNoConnectionGetsAClosedOnesPortInTheUpgrade(t *testing.T) {
 	}))
 	must(t, download(server, client))
 }
+
+// reopenInTheFirstRound gives a connection that took the ports of one of release 0.3.0's, which was open when that round read the host's table.
+func (s *site) reopenInTheFirstRound(port uint16) (client, server net.Conn) {
+	listener := s.listen(s.world)
+	s.holdTakeover(leaveAll)
+	s.addOldChains()
+	conn := s.h1.net.rules.conn
+	for _, table := range bothTables {
+		conn.FlushChain(&nftables.Chain{Table: table, Name: "old_way"}) // That release keeps the VM's port.
+	}
+	must(s, conn.Flush())
+	first, served := s.dial(s.neighbour, int(port), listener)
+	s.holdTakeover(leaveAll)
+	tracked, err := s.h1.net.host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
+	must(s, errors.Join(err, first.SetLinger(0), first.Close()))
+	_, _ = served.Read(make([]byte, 1)) // The reset has passed the host.
+	client, server = s.dial(s.neighbour, int(port), listener)
+	must(s, errors.Join(s.h1.adoptTracked(s.Context(), tracked, map[policy.Addr]bool{}, map[mappingKey]bool{}), s.h1.takeOverFlows(s.Context())))
+	return client, server
+}
+
+func TestAConnectionThatReopensInTheFirstRoundOutlivesTheUpgrade(t *testing.T) {
+	client, server := newSite(t).reopenInTheFirstRound(7000)
+	must(t, download(server, client))
+}
