@@ -4,15 +4,24 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
 // The pieces could be either datagram's, and Linux's own masquerading mixes them too.
@@ -102,4 +111,135 @@ func TestKnownAVMThatSendsFirstGetsTheStartOfItsHostsNewTunnel(t *testing.T) {
 	s.sendESP(s.world, s.host(), "for the host")
 	from, _ := hears(vms, "for the host", patience)
 	known.Issue(t, from != nil)
+}
+
+func TestKnownTheUpgradeResetsAConnectionThatReopensOnAPortInTheGatesRange(t *testing.T) {
+	client, server := newSite(t).reopenInTheFirstRound(sharedPorts.first)
+	_, err := client.Write([]byte{0})
+	must(t, errors.Join(err, client.SetReadDeadline(time.Now().Add(patience))))
+	defer server.Close()
+	_, err = client.Read(make([]byte, 1))
+	known.Issue(t, errors.Is(err, unix.ECONNRESET))
+}
+
+// The second answer's last piece comes first, and is taken for a straggler of the first answer's.
+func TestKnownASwappedAnswerIsLostJustAfterAnotherWithItsIdentifier(t *testing.T) {
+	s := newSite(t)
+	server, client := s.udp(s.world), s.udp(s.neighbour)
+	a, b := s.answerInPieces(s.udp(s.near), server, 'a'), s.answerInPieces(client, server, 'b')
+	s.inject(s.world, a[0], a[1], a[2], b[2], b[0], b[1])
+	known.Race(t, s.piecesAt(s.neighbour) < len(b))
+}
+
+func TestKnownAVMsTunnelStaysTheHostsAfterALongClaim(t *testing.T) {
+	s := newSite(t)
+	hostGets := s.watchESP()
+	s.h1.stop()
+	s.h1.repairs.Wait()
+	s.speak(s.neighbour, patience)
+	own := s.raw(s.host(), esp)
+	s.h1.noteClaims()
+	conn := s.h1.net.rules.conn
+	for _, table := range bothTables {
+		conn.FlushSet(setOf(table, listedSet)) // as 3 minutes do
+	}
+	must(t, conn.Flush())
+	s.sendESP(s.world, s.host(), "during")
+	hears(own, "during", patience)
+	must(t, own.Close())
+	s.h1.noteClaims()
+	known.Issue(t, s.speak(s.neighbour, patience) && hostGets("after"))
+}
+
+// addFirewall gives the first host a table of its operator's, with one chain.
+func (s *site) addFirewall(at *nftables.ChainHook, rules ...rule) {
+	s.h1.do(func() error {
+		conn, err := nftables.New(nftables.WithSockOptions(widenBuffers))
+		if err != nil {
+			return err
+		}
+		table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "firewall"})
+		chain := conn.AddChain(&nftables.Chain{Table: table, Name: "own", Type: nftables.ChainTypeFilter, Hooknum: at, Priority: nftables.ChainPriorityMangle})
+		for _, each := range rules {
+			conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: each})
+		}
+		return conn.Flush()
+	})
+}
+
+// A long firewall keeps each packet between the host's two hooks for most of its time.
+func TestKnownAPacketInsideTheHostAtAFlushKeepsItsVMsAddress(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	s.call(client, server)
+	s.addFirewall(nftables.ChainHookForward, slices.Repeat([]rule{steps(addressKind.is(native(unix.RTN_LOCAL)...), discard)}, 2000)...)
+	must(t, s.h1.Close())
+	var flushed, left atomic.Bool
+	var traffic sync.WaitGroup
+	flowing := make(chan struct{})
+	traffic.Go(func() {
+		for n := 0; !flushed.Load(); n++ {
+			_, err := client.WriteTo([]byte("call"), server.LocalAddr())
+			if from, _ := hears(server, "call", brief); err == nil && from != nil && from.(*net.UDPAddr).IP.Equal(s.neighbour.addr.AsSlice()) {
+				left.Store(true)
+			}
+			if n == 0 {
+				close(flowing)
+			}
+		}
+	})
+	<-flowing
+	err := s.h1.netns.Do(flushRuleset)
+	flushed.Store(true)
+	traffic.Wait()
+	must(t, err)
+	s.h1.open()
+	known.Race(t, left.Load())
+}
+
+// movesToANewAddress reports whether an open flow to the peer does, once a device has one on the peer's network.
+func (s *site) movesToANewAddress(peer machine, device, prefix string) bool {
+	client, server := s.udp(s.neighbour), s.udp(peer)
+	before := s.arrives(client, server, server.LocalAddr(), 1, patience)
+	s.addAddress(device, prefix)
+	after := s.arrives(client, server, server.LocalAddr(), 1, patience)
+	if before == nil || after == nil {
+		s.Fatalf("the flow came from %v, and then from %v", before, after)
+	}
+	return before.String() != after.String()
+}
+
+// The gate chooses an address of the uplink that an unmarked packet would take.
+func TestKnownAFlowsAddressChangesIfAMarkPicksItsUplink(t *testing.T) {
+	const mark, routes = 7, 100
+	s := newSite(t)
+	peer := machine{newNet(t), netip.MustParseAddr("192.0.2.1")}
+	s.h1.do(func() error {
+		return namespace.Link(namespace.End{Name: "eth1"}, namespace.End{Name: "other"}, peer.Net, 1500)
+	})
+	must(t, peer.Do(func() error {
+		link, err := namespace.Up("other")
+		return errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: peer.addr.AsSlice(), Mask: net.CIDRMask(16, 32)}}))
+	}))
+	s.addAddress("eth1", "192.0.3.2/24")
+	s.h1.do(func() error {
+		link, err := netlink.LinkByName("eth1")
+		if err != nil {
+			return err
+		}
+		byMark := netlink.NewRule()
+		byMark.Mark, byMark.Table = mark, routes
+		return errors.Join(namespace.AwaitCarrier("eth1"), netlink.RuleAdd(byMark),
+			netlink.RouteAdd(&netlink.Route{Table: routes, LinkIndex: link.Attrs().Index, Dst: netlink.NewIPNet(peer.addr.AsSlice()), Scope: netlink.SCOPE_LINK}))
+	})
+	s.addFirewall(nftables.ChainHookPrerouting, steps(fromGate, setMeta(expr.MetaKeyMARK, native(mark)...)))
+	known.Issue(t, s.movesToANewAddress(peer, "eth1", "192.0.2.2/24"))
+}
+
+func TestKnownAFlowsAddressChangesOnAHostWithTooManyAddresses(t *testing.T) {
+	s := newSite(t)
+	for i := range len(natSettings{}.uplinks) {
+		s.addAddress("lo", fmt.Sprintf("192.0.2.%d/32", 1+i))
+	}
+	known.Issue(t, s.movesToANewAddress(s.world, namespace.Uplink, netip.PrefixFrom(namespace.HubAddr(77), 24).String()))
 }
