@@ -12,7 +12,11 @@ What was left of [bug 18](bug-private-address-left-host.md). Found by a model te
 
 **Cost.** One more rule in each table for each packet that is not the tunnel's.
 
-**Left.** A packet that is between two of the host's hooks at the instant of the flush can still leave. And masqueraded flows stop until an agent starts, as the manual says: `TestKnownAFlushWhileTheAgentIsAwayStopsMasquerading`.
+**Left.** A packet that is between two of the host's hooks at the instant of the flush can still leave, for the peer that it was allowed to reach: `TestKnownAPacketInsideTheHostAtAFlushKeepsItsVMsAddress`.
+That showed in 5 of 8 flushes, behind a firewall of 2,000 rules. Linux tests the frame's type before it picks the uplink, and the address can be written only after, so they are two steps and a flush can come between.
+After it only a hook on each uplink could stop the packet. To spoil the header in the first step and mend it in the second would still put it on the wire, and in the host's errors.
+
+And masqueraded flows stop until an agent starts, as the manual says: `TestKnownAFlushWhileTheAgentIsAwayStopsMasquerading`.
 Their answers go to the host, which resets connections. These ways to keep them were rejected on paper:
 
 - A table that outlasts its owner needs Linux 6.9, and a flush spares it only while it has one.

@@ -12,4 +12,8 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 
 **Cost.** One more rule for each of the host's addresses.
 
-**Left.** The choice is still made for each packet if the uplink has no address of its own, or none among the host's first 32, or if a firewall's mark picks the uplink.
+**Left.** The choice is still made for each packet if a firewall's mark picks the uplink, or the uplink has no address among the host's first 32. A flow then moves when its uplink gains an address on the next hop's network:
+`TestKnownAFlowsAddressChangesIfAMarkPicksItsUplink` and `TestKnownAFlowsAddressChangesOnAHostWithTooManyAddresses`.
+
+**Rejected, on paper.** The gate runs before the firewall, so it cannot know the mark. The rules could remember each flow's address, but that is [the table that one VM could fill](bug-vm-filled-hosts-nat.md).
+A longer list only moves the limit, and each new flow searches for a socket at every address in it.

@@ -12,4 +12,5 @@ A regression from [the host's claims](bug-vm-sent-first-got-hosts-tunnel.md), ne
 
 **Cost.** Two rules. If the host only receives, and its claim lapses within 3 minutes of a VM's last packet to that peer, the VM gets the flow.
 
-**Left.** After a longer claim the flow is the host's until the peer has been silent for 3 minutes. It cannot be told from a tunnel of the host's whose program is restarting.
+**Left.** After a longer claim the flow is the host's until the peer has been silent for 3 minutes: `TestKnownAVMsTunnelStaysTheHostsAfterALongClaim`.
+It cannot be told from a tunnel of the host's whose program is restarting. Both have a claim that ends, a peer that goes on sending, and a VM that sends too. Whatever gave the VM the first would give it the host's packets in the second.

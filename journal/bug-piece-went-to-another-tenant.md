@@ -15,5 +15,23 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 
 **Cost.** The agent routes 169.254.2.0/24 in place of one address. An answer passes a rule for each earlier address of the host's, and each piece takes a lock. Two datagrams that meet are both lost, as is one that takes the identifier of another VM's that lost a piece in the last 2 s.
 
-**Left.** If a datagram's first piece is lost or late while another VM's with the same addresses and identifier is under way, its later pieces go to that VM: `TestKnownAPieceThatLacksItsFirstFollowsAnotherVMsDatagram`.
-Nothing in such a piece says whose it is. To put datagrams together in the host, as 0.3.0 did, mixes them too when the sizes fit, and was [bug 44](bug-fragments-darkened-host.md).
+## A piece that lacked its first
+
+**How it showed.** A datagram's first piece was lost or late while another VM's with the same addresses and identifier was under way. Its later pieces went to that VM.
+On the real programs five of six orders showed it, and none did with 0.3.0.
+
+**Cause.** Nothing in such a piece says whose it is. Linux's queue mixes them too, but its tracking then finds the checksum wrong, and translates nothing. The gate made no such test.
+
+**Fix.** An answer's pieces wait in the ring of the VM that the note names. They go on only once the datagram is whole and its TCP, UDP or ICMP checksum holds, and are otherwise counted as bad fragments.
+A piece that is sent to the VM's own address cannot complete them. UDP with no checksum is left to the host's queue, which gives up on a datagram after 64 other pieces from its sender.
+Only one VM of a host speaks any other protocol to a peer. The same six orders now give what 0.3.0 gives.
+
+**Tests.** `TestAPieceThatLacksItsFirstReachesNoOtherVM`, `TestAnAnswerWithNoChecksumIsPutTogetherByTheHost` and `TestAnswersInPiecesOfAnySizeAndProtocolArrive`.
+
+**Cost.** The program reads each byte of a fragmented answer once more. Fragmented UDP with no checksum is lost while the host's queue is full, as in 0.3.0.
+
+**Rejected.** To have the host put every answer together. With no tracking nothing tests the checksum: the test's case "the host's queue" goes that way, and was mixed.
+And one tenant's lossy stream would fill the queue for all, which was [bug 44](bug-fragments-darkened-host.md).
+
+**Left.** What 0.3.0 mixed too: UDP with no checksum whose pieces fit, as `TestKnownAnswersWithNoChecksumCanBeMixed` shows, and the one mixture in 65,536 whose checksum holds.
+Those packets are, byte for byte, a sound answer to the VM that gets them. So only to refuse every such answer would help, and IPsec over UDP and VXLAN send no checksum.

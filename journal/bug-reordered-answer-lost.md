@@ -12,7 +12,10 @@ Found by model testers of the packet path. Partly fixed.
 
 **Cost.** One more rule for fragments. A middle piece that comes over 100 ms after the last is lost.
 
-**Left.** An identifier that comes again within those 100 ms. And the full queue: `TestKnownAnAnswerOutOfOrderIsLostWhileTheHostsQueueIsFull`.
+**Left.** An identifier that comes again within those 100 ms: `TestKnownASwappedAnswerIsLostJustAfterAnotherWithItsIdentifier`. The rules cannot count, so to them an early piece of the next datagram is a straggler of the last.
+With no wait, a middle piece that comes after the last is lost instead. To send every answer through the host's queue would end both, but [lets one tenant starve the rest](bug-piece-went-to-another-tenant.md).
+
+And the full queue: `TestKnownAnAnswerOutOfOrderIsLostWhileTheHostsQueueIsFull`.
 No fix of that is whole. A piece that comes early says nothing of whose it is, so it cannot be charged to a VM, and whoever can send from the peer's address can fill any store of bounded size with pieces that look the same.
 Linux's own masquerading, and so 0.3.0, loses every fragmented answer then. A floating address names its VM in each piece.
 

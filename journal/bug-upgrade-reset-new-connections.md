@@ -14,4 +14,10 @@ In the second case the connection's place still had the mapping of an earlier fl
 **Cost.** None after the takeover.
 
 **Found again,** by the next model tester, while the host still tracked the closed connections: about 45 of 2,100 calls. A round read a closed one, a new one took its record, and the round mapped that to the old port.
-Closed connections are no longer mapped: `TestNoConnectionGetsAClosedOnesPortInTheUpgrade`. One that closes and has its ports used again within a single round could still be hit.
+Closed connections are no longer mapped: `TestNoConnectionGetsAClosedOnesPortInTheUpgrade`.
+
+**And once more,** by reading, and then in three of eight upgrades of the real programs: a connection that was open at the first round's reading closed, and had its ports used again before that round mapped it. In later rounds the gate maps the new one itself.
+So the first round now leaves TCP to the second, unless its port is one that the gate gives out: `TestAConnectionThatReopensInTheFirstRoundOutlivesTheUpgrade`. Linux guests call from other ports.
+
+**Left.** Those from 16384 to 32767 and from 61440 up: `TestKnownTheUpgradeResetsAConnectionThatReopensOnAPortInTheGatesRange`. If they waited too, only a rest of 3 minutes would keep their ports from other tenants,
+and a slow takeover would give away a stream to save a reset. By reading, the agent can also overwrite a place that the gate maps between two of the agent's system calls.

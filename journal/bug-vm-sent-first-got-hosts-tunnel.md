@@ -17,5 +17,6 @@ What is claimed is never steered to a VM, and a masqueraded VM's packets of it a
 **Left.** The time until the agent next reads: `TestKnownAVMThatSendsFirstGetsTheStartOfItsHostsNewTunnel`. And receivers of other kinds, until the host sends or receives:
 SCTP and L2TP sockets, `erspan`, a device that was moved to another namespace, or a tunnel that the host forwards.
 Nothing in the packet can close that: `TestAListedStreamOutlivesEitherTable` sends the same two packets, and the VM must get the second.
+Only the host's state differs. No rule and no program on a device can look up a raw socket, and Linux announces none. It does announce devices and associations, but only once they work, so to listen would shorten the time and not end it.
 
 **Rejected.** To refuse such protocols to masqueraded VMs would close it all. The manual of 0.3.0 promises them ESP.
