@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -87,30 +86,6 @@ func (g *guest) checkBase(ctx context.Context, image vm.Image) error {
 		}
 	}
 	return err
-}
-
-func (g *guest) noteFixedFiles() {
-	g.fixedFiles = nil
-	for _, name := range []string{monitorFile, seedFile} {
-		if info, err := os.Stat(g.path(name)); err == nil {
-			g.fixedFiles = append(g.fixedFiles, info)
-		}
-	}
-}
-
-// copiedOver reports whether a folder has been put back under its QEMU.
-// A tar unlinks the disk. A cp writes in place, but also alters files that nothing else does while a guest runs.
-func (g *guest) copiedOver() bool {
-	for _, was := range g.fixedFiles {
-		if now, err := os.Stat(g.path(was.Name())); err == nil && (!os.SameFile(now, was) || !now.ModTime().Equal(was.ModTime())) {
-			return true
-		}
-	}
-	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", g.record.Load().PID))
-	return slices.ContainsFunc(open, func(fd string) bool {
-		path, _ := os.Readlink(fd)
-		return filepath.Base(path) == diskFile+" (deleted)"
-	})
 }
 
 // beingWritten reports whether any process has a file of the folder open for writing. The kernel refuses a read lease on such a file.

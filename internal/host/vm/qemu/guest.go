@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -30,8 +29,7 @@ type guest struct {
 	turn    *semaphore.Weighted // held over each step of the guest's life
 	unwatch context.CancelFunc
 	dhcp    *dhcpServer // of a running guest
-	// fixedFiles are as they were when its watch began.
-	fixedFiles []os.FileInfo
+	held    heldFiles
 	// stopBy is when the latest stop's grace ends. Until then the guest may yet obey it, even if it was called off.
 	stopBy time.Time
 }
@@ -168,7 +166,7 @@ func (g *guest) watch() error {
 	}
 	ctx, cancel := context.WithCancel(g.driver.ctx)
 	g.unwatch, g.dhcp = cancel, dhcp
-	g.noteFixedFiles()
+	g.holdFiles()
 	g.driver.watches.Go(func() { dhcp.serve(ctx) })
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {
@@ -295,5 +293,6 @@ func (g *guest) cutPower(ctx context.Context) error {
 		return err
 	}
 	g.unwatch()
+	g.releaseFiles()
 	return nil
 }

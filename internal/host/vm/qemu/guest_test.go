@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -355,6 +356,7 @@ func TestAGuestThatLosesItsFolderFailsUntilItIsBack(t *testing.T) {
 func TestAGuestDoesNotRunOnADiskThatWasReplaced(t *testing.T) {
 	for name, putBack := range map[string]string{
 		"tar": "tar -C $0 -c disk.qcow2 | tar -C $1 -x", "the socket": "cp -r $0/qmp.sock $1", "no socket": "rm $0/qmp.sock && cp -r $0/. $1",
+		"the disk alone": "cp $0/disk.qcow2 $1", "moved away": "mv $1/disk.qcow2 $0/old && cp $0/disk.qcow2 $1",
 	} {
 		t.Run(name, func(t *testing.T) {
 			image, h := needGuest(t), newHost(t)
@@ -363,6 +365,54 @@ func TestAGuestDoesNotRunOnADiskThatWasReplaced(t *testing.T) {
 			must(t, exec.CommandContext(t.Context(), "sh", "-c", "cp -r $1/. $0 && "+putBack, saved, h.find(spec.ID).dir).Run())
 			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonReplaced})
 		})
+	}
+}
+
+func TestACopyOfARunningGuestIsSeenByTheNextAgent(t *testing.T) {
+	for name, putBack := range map[string]string{"cp": "cp -a $0/. $1", "the disk alone": "cp -a $0/disk.qcow2 $1", "tar": "tar -C $0 -c disk.qcow2 guest.json | tar -C $1 -x"} {
+		t.Run(name, func(t *testing.T) {
+			image, h := needGuest(t), newHost(t)
+			spec, saved := specOf(0x78, image, ""), t.TempDir()
+			must(t, h.Start(t.Context(), spec))
+			g := h.find(spec.ID)
+			must(t, exec.CommandContext(t.Context(), "cp", "-a", g.dir+"/.", saved).Run())
+			must(t, h.Start(t.Context(), spec)) // so the copy has another process id
+			h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "sh", "-c", putBack, saved, g.dir).Run()) })
+			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonReplaced})
+		})
+	}
+}
+
+func TestAGuestRunsOnWhileOnlyItWritesItsDisk(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x79, image, "echo text >/disk/note; sync; echo it has written")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "it has written")
+	const harmless = "cp -a $0 $1; touch $0; touch $0; chmod 600 $0; ln $0 $1/link; ! qemu-img check -r all $0"
+	must(t, exec.CommandContext(t.Context(), "sh", "-c", harmless, h.find(spec.ID).path(diskFile), t.TempDir()).Run())
+	for range 2 {
+		g := h.find(spec.ID)
+		must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
+		if !g.running() {
+			t.Fatalf("it is %+v", h.List())
+		}
+		h.restartAround(nil)
+	}
+}
+
+func TestGuestsUseUpNoWatchesOfTheAgentsUser(t *testing.T) {
+	needGuest(t)
+	limit, err := os.ReadFile("/proc/sys/fs/inotify/max_user_instances")
+	must(t, err)
+	guests, err := strconv.Atoi(strings.TrimSpace(string(limit)))
+	must(t, err)
+	disk, err := os.Create(filepath.Join(t.TempDir(), diskFile))
+	must(t, err)
+	defer disk.Close()
+	for n := range uint32(min(guests, 1024) + 1) {
+		watch, err := watchWrites(disk, firstUID+n)
+		must(t, err)
+		defer watch.Close()
 	}
 }
 

@@ -8,9 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -28,6 +26,7 @@ const (
 	tapFD
 	monitorFD
 	aliveFD
+	writesFD
 )
 
 const killTimeout = 10 * time.Second
@@ -89,18 +88,19 @@ func (g *guest) launch(spec vm.Spec) (pid int, err error) {
 	cmd.Dir, cmd.Env = "/", []string{}
 	cmd.Stdout = keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	cmd.Stderr = keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
+	disk, uid := keep(openUnseen(g.path(diskFile), "running")), g.record.Load().UID
 	cmd.ExtraFiles = []*os.File{
 		baseFD - 3:    keep(os.Open(basePath)),
-		diskFD - 3:    keep(os.OpenFile(g.path(diskFile), os.O_RDWR, 0)),
+		diskFD - 3:    disk,
 		seedFD - 3:    keep(os.Open(g.path(seedFile))),
 		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),
 		monitorFD - 3: keep(g.listenMonitor()),
 		aliveFD - 3:   keep(g.lockAlive()),
+		writesFD - 3:  keep(watchWrites(disk, uid)),
 	}
 	if err != nil {
 		return 0, err
 	}
-	uid := g.record.Load().UID
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Setsid:     true,
 		Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWIPC,
@@ -149,25 +149,18 @@ func (g *guest) kill(ctx context.Context) error {
 		case waited > 2*killTimeout:
 			return errors.New("QEMU does not end")
 		case deaf || waited > killTimeout:
-			g.killLockHolder()
+			if qemu := g.lockHolder(); qemu != nil {
+				qemu.signal(unix.SIGKILL)
+				qemu.close()
+			}
 		}
 	}
 	return nil
 }
 
-// killLockHolder trusts no saved process id, since the record may be a copy from another boot.
-func (g *guest) killLockHolder() {
-	locks, _ := filepath.Glob(fmt.Sprintf("/proc/[0-9]*/fd/%d", aliveFD))
-	for _, lock := range locks {
-		pid, _ := strconv.Atoi(strings.Split(lock, "/")[2])
-		// This holds a pidfd, so if the lock is there after it, it names QEMU for good.
-		process, _ := os.FindProcess(pid) // never fails on Linux
-		if pid != os.Getpid() && sameFile(lock, g.path(aliveFile)) {
-			_ = process.Kill() // fails only if it has ended
-		}
-		_ = process.Release()
-	}
-}
+func (g *guest) lockHolder() *holder { return findHolder(aliveFD, g.holdsLock) }
+
+func (g *guest) holdsLock(h *holder) bool { return sameFile(h.fdPath(aliveFD), g.path(aliveFile)) }
 
 // lastError is the last line of QEMU's own output, or else err.
 func (g *guest) lastError(err error) string {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -39,25 +37,25 @@ func createTap(n driver.Network, spec vm.Spec) (file *os.File, err error) {
 
 // killTapHolder ends a QEMU whose folder has gone from under it, with its lock and its monitor. Only its tap still tells it.
 func (g *guest) killTapHolder(ctx context.Context) error {
-	holder := -1
+	var qemu *holder
 	err := g.driver.cfg.Network.AtPort(g.id, func(name string) (err error) {
 		if _, err = netlink.LinkByName(name); errors.As(err, new(netlink.LinkNotFoundError)) {
 			return nil
 		} else if err == nil {
-			holder, err = tapHolder(name)
+			qemu, err = tapHolder(name)
 		}
 		return err
 	})
-	if holder < 0 {
+	if qemu == nil {
 		return err
 	}
-	defer unix.Close(holder)
+	defer qemu.close()
 	g.log.Warn("ending a QEMU that has lost its folder")
 	// The first signal lets it flush the disk, which may only have been moved.
 	for _, signal := range []unix.Signal{unix.SIGTERM, unix.SIGKILL} {
-		_ = unix.PidfdSendSignal(holder, signal, nil, 0) // fails only if it has ended
+		qemu.signal(signal)
 		for start := time.Now(); time.Since(start) < killTimeout; {
-			if ended, _ := unix.Poll([]unix.PollFd{{Fd: int32(holder), Events: unix.POLLIN}}, 0); ended > 0 {
+			if qemu.ended() {
 				return nil
 			}
 			if err := pause.For(ctx, 10*time.Millisecond); err != nil {
@@ -68,27 +66,19 @@ func (g *guest) killTapHolder(ctx context.Context) error {
 	return errors.New("QEMU does not end")
 }
 
-// tapHolder returns a pidfd of the QEMU that has the tap of that name in the calling thread's network namespace, or -1.
-func tapHolder(name string) (int, error) {
+// tapHolder returns the QEMU that has the tap of that name in the calling thread's network namespace, or nil.
+func tapHolder(name string) (*holder, error) {
 	here, err := os.Stat("/proc/thread-self/ns/net")
 	if err != nil {
-		return -1, err
+		return nil, err
 	}
-	infos, err := filepath.Glob(fmt.Sprintf("/proc/[0-9]*/fdinfo/%d", tapFD))
-	for _, path := range infos {
-		pid, _ := strconv.Atoi(strings.Split(path, "/")[2])
-		if info, _ := os.ReadFile(path); pid == os.Getpid() || !strings.Contains(string(info), "iff:\t"+name+"\n") {
-			continue
+	return findHolder(tapFD, func(h *holder) bool {
+		if info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", h.pid, tapFD)); !strings.Contains(string(info), "iff:\t"+name+"\n") {
+			return false
 		}
-		// An error here means that the process has just ended.
-		if holder, err := unix.PidfdOpen(pid, 0); err == nil {
-			if there, err := tapNamespace(holder); err == nil && os.SameFile(here, there) {
-				return holder, nil
-			}
-			unix.Close(holder)
-		}
-	}
-	return -1, err
+		there, err := tapNamespace(h.pidfd)
+		return err == nil && os.SameFile(here, there)
+	}), nil
 }
 
 func tapNamespace(pidfd int) (os.FileInfo, error) {

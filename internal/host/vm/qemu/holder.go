@@ -1,0 +1,45 @@
+package qemu
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// holder is a QEMU that was found by a file that it inherited. No saved process id is trusted, since the record may be a copy from another boot.
+type holder struct{ pid, pidfd int }
+
+// findHolder returns another process that has the descriptor and passes the test, or nil. The caller closes it.
+func findHolder(fd int, test func(*holder) bool) *holder {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/[0-9]*/fd/%d", fd))
+	for _, path := range paths {
+		pid, _ := strconv.Atoi(strings.Split(path, "/")[2])
+		// The test comes after the pidfd, which then names that process for good. An error means that it has just ended.
+		if pidfd, err := unix.PidfdOpen(pid, 0); err == nil {
+			h := &holder{pid, pidfd}
+			if pid != os.Getpid() && test(h) {
+				return h
+			}
+			h.close()
+		}
+	}
+	return nil
+}
+
+func (h *holder) close() { _ = unix.Close(h.pidfd) }
+
+// signal fails only if the process has ended.
+func (h *holder) signal(s unix.Signal) { _ = unix.PidfdSendSignal(h.pidfd, s, nil, 0) }
+
+func (h *holder) ended() bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(h.pidfd), Events: unix.POLLIN}}, 0)
+	return n > 0
+}
+
+func (h *holder) fdDir() string { return fmt.Sprintf("/proc/%d/fd", h.pid) }
+
+func (h *holder) fdPath(fd int) string { return filepath.Join(h.fdDir(), strconv.Itoa(fd)) }
