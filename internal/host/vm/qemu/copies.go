@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 var (
 	errBeingCopied = errors.New("its folder on its host is still being written by another program")
 	errOtherImage  = errors.New("is not the image that its disk was made on, which has the checksum")
+	errOthersLink  = errors.New("is the host's link for another disk, so what was copied into it is not used")
 )
 
 // closePatience is how long a QEMU that has dropped its lock may take to close its other files.
@@ -44,20 +46,44 @@ func (g *guest) wholeDisk(ctx context.Context, image vm.Image) error {
 	if err := checkQcow2(g.path(diskFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("its file %s %w: the operator must put the whole file back on its host", diskFile, err)
 	}
+	stamp, note := image.SHA256, ""
+	if !missing(g.path(diskFile)) {
+		if stamp = stampExtension.of(g.path(diskFile)); stamp == "" {
+			note = noteExtension.of(g.path(diskFile))
+		}
+	}
+	if sum := cmp.Or(stamp, note, image.SHA256); sum != image.SHA256 { // an operator has given it another VM's disk
+		image = vm.Image{SHA256: sum}
+	}
+	if err := g.checkLink(stamp, note); err != nil {
+		return err
+	}
 	if err := g.prepareDisk(ctx, image); err != nil {
 		return err
 	}
-	if err := g.checkBase(ctx, image); err != nil {
+	if err := g.checkBase(ctx, image, stamp); err != nil {
 		return fmt.Errorf("its file %s %w: the operator must put the whole file back on its host, or remove it if it is the VM's own image", baseFile, err)
+	}
+	return nil
+}
+
+// checkLink lets no disk boot on a link to the cache that was made for another. A stamp says which image is right,
+// so that link is removed, and what is copied there next is a file of its own. With no stamp, only the operator knows.
+func (g *guest) checkLink(stamp, note string) error {
+	switch linked, spare := g.driver.images.linkedTo(g.path(baseFile)); {
+	case stamp != "" && linked != "" && linked != stamp:
+		return os.Remove(g.path(baseFile))
+	case stamp == "" && spare && note != linked:
+		return fmt.Errorf("its file %s %w: the operator must put the disk's own there on its host, with cp --remove-destination", baseFile, errOthersLink)
 	}
 	return nil
 }
 
 // checkBase takes the image that the disk is stamped with. With no stamp it takes any that is whole,
 // since an operator may give a VM both files of another's disk.
-func (g *guest) checkBase(ctx context.Context, image vm.Image) error {
+func (g *guest) checkBase(ctx context.Context, image vm.Image, want string) error {
 	path := g.base()
-	if want := stampOf(g.path(diskFile)); want != "" {
+	if want != "" {
 		if sameFile(path, g.driver.images.original(want)) {
 			return nil
 		}

@@ -51,14 +51,6 @@ func inspectImage(path string) (imageFormat, error) {
 
 // prepareDisk gives the guest a copy-on-write disk, unless it has one. Both its files survive a power cut before the guest runs.
 func (g *guest) prepareDisk(ctx context.Context, image vm.Image) error {
-	if sum := stampOf(g.path(diskFile)); sum != "" {
-		if sum != image.SHA256 { // an operator has given it another VM's disk
-			image = vm.Image{SHA256: sum}
-		}
-		if err := g.driver.images.unlinkOthers(sum, g.path(baseFile)); err != nil {
-			return err
-		}
-	}
 	if image.URL == "" && missing(g.path(baseFile)) && missing(g.driver.images.original(image.SHA256)) {
 		return fmt.Errorf("its file %s %w %s: the operator must copy that file to its folder on its host", baseFile, errOtherImage, image.SHA256)
 	}
@@ -97,7 +89,7 @@ func (g *guest) createDisk(ctx context.Context, image vm.Image) error {
 	if out, err := create.CombinedOutput(); err != nil {
 		return fmt.Errorf("creating the disk: %w: %s", err, bytes.TrimSpace(out))
 	}
-	if err := stamp(disk.File, image.SHA256); err != nil {
+	if err := stampExtension.write(disk.File, image.SHA256); err != nil {
 		return fmt.Errorf("creating the disk: %w", err)
 	}
 	return disk.CloseAtomicallyReplace()

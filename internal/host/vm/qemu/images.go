@@ -45,6 +45,7 @@ type imageCache struct {
 	dir string
 
 	mending sync.Mutex // held while a spare is written
+	noting  sync.Mutex // held while a disk gets its note
 
 	mu      sync.Mutex
 	fetches map[vm.Image]*fetch // under way, or failed less than retryAfter ago

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -49,26 +48,23 @@ func sameFile(a, b string) bool {
 	return errX == nil && errY == nil && os.SameFile(x, y)
 }
 
-// source returns the file that QEMU reads for a folder's base: the original of a spare, or else the base itself.
-func (c *imageCache) source(base string) string {
+// linkedTo returns the image of the cache that a base is a link to, if any, and whether that is to its spare.
+func (c *imageCache) linkedTo(base string) (sum string, spare bool) {
 	sums, _ := c.cached()
 	for _, sum := range sums {
-		if sameFile(base, c.spare(sum)) {
-			return c.original(sum)
+		if spare := sameFile(base, c.spare(sum)); spare || sameFile(base, c.original(sum)) {
+			return sum, spare
 		}
 	}
-	return base
+	return "", false
 }
 
-// unlinkOthers removes a base that is a link to another image of the cache. What is copied there next is then a file of its own.
-func (c *imageCache) unlinkOthers(sum, base string) error {
-	sums, _ := c.cached()
-	if slices.ContainsFunc(sums, func(other string) bool {
-		return other != sum && (sameFile(base, c.spare(other)) || sameFile(base, c.original(other)))
-	}) {
-		return os.Remove(base)
+// source returns the file that QEMU reads for a folder's base: the original of a spare, or else the base itself.
+func (c *imageCache) source(base string) string {
+	if sum, spare := c.linkedTo(base); spare {
+		return c.original(sum)
 	}
-	return nil
+	return base
 }
 
 // spareIsSound relies on copySpare, whose last step gives the spare the original's time. Any write changes that.
@@ -193,8 +189,13 @@ func (c *imageCache) takeIn(ctx context.Context, sum, base string) error {
 	return c.linkSpare(sum, base)
 }
 
-// linkSpare replaces path in one step.
+// linkSpare replaces a folder's base in one step.
 func (c *imageCache) linkSpare(sum, path string) error {
+	c.noting.Lock()
+	err := noteLink(filepath.Join(filepath.Dir(path), diskFile), sum)
+	if c.noting.Unlock(); err != nil {
+		return err
+	}
 	link := filepath.Join(c.partialDir(), rand.Text())
 	if err := errors.Join(os.MkdirAll(c.partialDir(), 0o700), os.Link(c.spare(sum), link)); err != nil {
 		return err
