@@ -14,10 +14,11 @@ It also copied a folder over while the agent was down, which left neither a moni
 
 A `cp` of the disk alone was still not seen, nor one of a running guest's copy while the agent was down. QEMU now inherits an inotify watch of its disk, and never reads it, so the events wait for any agent.
 QEMU's own writes are left out (`IN_EXCL_UNLINK`), since it has the disk by a name that has been removed. The guest is ended once another program has both written and closed the file.
+A copy from an earlier boot also brings back that boot's number, so the next agent started the guest again at once, on the mixed disk. QEMU now has the number in its environment, and the guest stays `crashed`.
 
-**Tests.** `TestAGuestDoesNotRunOnADiskThatWasReplaced`, `TestAGuestWhoseFolderWasCopiedOverWithNoAgentIsEnded`, `TestACopyOfARunningGuestIsSeenByTheNextAgent`, `TestAGuestRunsOnWhileOnlyItWritesItsDisk`, `TestGuestsUseUpNoWatchesOfTheAgentsUser`.
+**Tests.** `TestAGuestDoesNotRunOnADiskThatWasReplaced`, `TestAGuestWhoseFolderWasCopiedOverWithNoAgentIsEnded`, `TestACopyOverARunningGuestIsSeenByTheNextAgent`, `TestAGuestRunsOnWhileOnlyItWritesItsDisk`, `TestGuestsUseUpNoWatchesOfTheAgentsUser`.
 
-**Cost.** One search of `/proc` for each boot or takeover. `/proc` shows the disk as `disk.qcow2.running (deleted)`. What the guest wrote until it is ended goes with the file that the operator replaced, or after a `cp` may be mixed into it, so that copy must be made again.
+**Cost.** `/proc` shows the disk as `disk.qcow2.running (deleted)`. What the guest wrote until it is ended goes with the file that the operator replaced, or after a `cp` may be mixed into it, so that copy must be made again.
 
 **What is left.** Only an agent ends a guest. A QEMU that 0.3.0 started has no watch until its next boot, and none can be given to it.
 

@@ -71,8 +71,15 @@ func (g *guest) adopt(hasPort bool) {
 	}
 	g.loadRecord()
 	saved, alive := *g.record.Load(), g.alive()
+	var boot uint32
+	var underCopy bool
+	if alive {
+		boot, underCopy = g.bootUnderCopy()
+	}
 	r := g.note(func(r *record) {
 		switch {
+		case underCopy:
+			r.Boot, r.Phase, r.Reason = boot, vm.Crashed, reasonReplaced
 		case r.Phase == vm.Running && alive:
 		case alive || hasPort && r.Phase == vm.Stopped || r.Phase == vm.Crashed && r.PID != 0: // 0.3.0 kept the last phase during a start
 			r.Phase, r.Reason = vm.Failed, reasonInterrupted

@@ -368,17 +368,35 @@ func TestAGuestDoesNotRunOnADiskThatWasReplaced(t *testing.T) {
 	}
 }
 
-func TestACopyOfARunningGuestIsSeenByTheNextAgent(t *testing.T) {
-	for name, putBack := range map[string]string{"cp": "cp -a $0/. $1", "the disk alone": "cp -a $0/disk.qcow2 $1", "tar": "tar -C $0 -c disk.qcow2 guest.json | tar -C $1 -x"} {
+func TestACopyOverARunningGuestIsSeenByTheNextAgent(t *testing.T) {
+	const cp, tar = "cp -a $0/. $1", "tar -C $0 -c disk.qcow2 guest.json | tar -C $1 -x"
+	for name, c := range map[string]struct {
+		putBack string
+		stopped bool
+		boot    uint32
+	}{
+		"cp": {cp, false, 1}, "tar": {tar, false, 1}, "the disk alone": {"cp -a $0/disk.qcow2 $1", false, 1},
+		"cp of an earlier boot": {cp, false, 2}, "tar of an earlier boot": {tar, false, 2}, "cp of a stopped guest": {cp, true, 2},
+	} {
 		t.Run(name, func(t *testing.T) {
 			image, h := needGuest(t), newHost(t)
 			spec, saved := specOf(0x78, image, ""), t.TempDir()
 			must(t, h.Start(t.Context(), spec))
 			g := h.find(spec.ID)
+			if c.stopped {
+				must(t, g.step(t.Context(), func() error { return g.end(t.Context(), vm.Stopped, "") }))
+			}
 			must(t, exec.CommandContext(t.Context(), "cp", "-a", g.dir+"/.", saved).Run())
-			must(t, h.Start(t.Context(), spec)) // so the copy has another process id
-			h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "sh", "-c", putBack, saved, g.dir).Run()) })
-			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonReplaced})
+			if c.boot != spec.Boot {
+				spec.Boot = c.boot
+				must(t, h.Start(t.Context(), spec))
+			}
+			h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "sh", "-c", c.putBack, saved, g.dir).Run()) })
+			if first := h.List()[0]; first.Boot != c.boot {
+				t.Errorf("it is listed as %+v, so an agent would start it again", first)
+			}
+			h.awaitStatus(vm.Status{ID: spec.ID, Boot: c.boot, Phase: vm.Crashed, Reason: reasonReplaced})
+			eventually(t, func() (bool, any) { return !g.alive(), "its QEMU" })
 		})
 	}
 }

@@ -18,15 +18,24 @@ func findHolder(fd int, test func(*holder) bool) *holder {
 	paths, _ := filepath.Glob(fmt.Sprintf("/proc/[0-9]*/fd/%d", fd))
 	for _, path := range paths {
 		pid, _ := strconv.Atoi(strings.Split(path, "/")[2])
-		// The test comes after the pidfd, which then names that process for good. An error means that it has just ended.
-		if pidfd, err := unix.PidfdOpen(pid, 0); err == nil {
-			h := &holder{pid, pidfd}
-			if pid != os.Getpid() && test(h) {
-				return h
-			}
-			h.close()
+		if h := holderAt(pid, test); h != nil {
+			return h
 		}
 	}
+	return nil
+}
+
+// holderAt takes the pidfd before the test, so that it names the process that passed.
+func holderAt(pid int, test func(*holder) bool) *holder {
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	if err != nil { // it has ended
+		return nil
+	}
+	h := &holder{pid, pidfd}
+	if pid != os.Getpid() && test(h) {
+		return h
+	}
+	h.close()
 	return nil
 }
 

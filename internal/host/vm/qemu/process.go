@@ -29,6 +29,9 @@ const (
 	writesFD
 )
 
+// bootVariable is QEMU's whole environment. It outlasts a copy over the record.
+const bootVariable = "PALISADE_BOOT=%d"
+
 const killTimeout = 10 * time.Second
 
 // arguments builds QEMU's command line from numbers alone: no text of a tenant's reaches it.
@@ -85,7 +88,7 @@ func (g *guest) launch(spec vm.Spec) (pid int, err error) {
 	}()
 	const logFlags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
 	cmd := exec.Command(emulator, arguments(spec, base, g.driver.accel)...)
-	cmd.Dir, cmd.Env = "/", []string{}
+	cmd.Dir, cmd.Env = "/", []string{fmt.Sprintf(bootVariable, spec.Boot)}
 	cmd.Stdout = keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	cmd.Stderr = keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
 	disk, uid := keep(openUnseen(g.path(diskFile), "running")), g.record.Load().UID
@@ -158,7 +161,13 @@ func (g *guest) kill(ctx context.Context) error {
 	return nil
 }
 
-func (g *guest) lockHolder() *holder { return findHolder(aliveFD, g.holdsLock) }
+// lockHolder tries the saved process id first, only to spare a search.
+func (g *guest) lockHolder() *holder {
+	if qemu := holderAt(g.record.Load().PID, g.holdsLock); qemu != nil {
+		return qemu
+	}
+	return findHolder(aliveFD, g.holdsLock)
+}
 
 func (g *guest) holdsLock(h *holder) bool { return sameFile(h.fdPath(aliveFD), g.path(aliveFile)) }
 

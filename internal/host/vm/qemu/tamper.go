@@ -93,6 +93,25 @@ func (g *guest) releaseFiles() {
 	}
 }
 
+// bootUnderCopy returns the boot of a QEMU whose folder was copied over with a record from before its launch.
+// An agent that believed that record would start the guest again, on a disk that may be a mix of both.
+func (g *guest) bootUnderCopy() (boot uint32, found bool) {
+	qemu := g.lockHolder()
+	if qemu == nil {
+		return 0, false
+	}
+	defer qemu.close()
+	if qemu.pid == g.record.Load().PID {
+		return 0, false
+	}
+	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", qemu.pid))
+	if _, err := fmt.Sscanf(string(environment), bootVariable, &boot); err != nil {
+		return 0, false
+	}
+	g.holdFiles()
+	return boot, g.copiedOver()
+}
+
 // copiedOver reports whether the disk or its whole folder has been put back under its QEMU.
 func (g *guest) copiedOver() bool {
 	for _, was := range g.held.fixed {
