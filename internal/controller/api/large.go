@@ -23,26 +23,36 @@ func (s *Server) largeTurn(ctx context.Context, cmd *state.Command, paid bool) (
 		return func() {}, nil
 	}
 	change, patience := spacing.Change{Tenant: c.account(), Urgent: s.onlyRevokes(cmd.Change)}, largePatience
+	inLine := ctx
 	if change.Urgent {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, largePatience)
+		inLine, cancel = context.WithTimeout(ctx, largePatience)
 		defer cancel()
 	} else if c.inDoubt() {
 		patience = math.MaxInt64
 	}
-	if end = s.backend.LargeTurn(ctx, change, patience); end == nil {
+	if end = s.backend.LargeTurn(inLine, change, patience); end == nil {
 		if !change.Urgent {
 			return nil, overloaded()
 		}
 		end = func() {}
 	}
-	if !paid {
-		if admitted, _ := s.hostsAdmit(c, cmd); !admitted { // those ahead of it in the line have swamped one
-			end()
-			return nil, overloaded()
-		}
+	if paid {
+		return end, nil
 	}
-	return end, nil
+	admitted, _, narrows := s.hostsAdmit(c, cmd)
+	if admitted {
+		return end, nil
+	}
+	// Those ahead of it in the line have swamped a host. Other tenants must not wait for that.
+	if end(); !narrows {
+		return nil, overloaded()
+	}
+	paid, err := s.spareHosts(ctx, cmd)
+	if err != nil {
+		return nil, err
+	}
+	return s.largeTurn(ctx, cmd, paid)
 }
 
 // onlyRevokes goes by this replica's state, however old, since only time rests on it.

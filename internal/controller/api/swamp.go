@@ -10,12 +10,12 @@ import (
 )
 
 // hostsAdmit is false while one of the tenant's hosts is swamped by its earlier changes, unless this one only removes, or fits an allowance.
-// paid says that it was taken from one, and so must not be asked about again.
-func (s *Server) hostsAdmit(c *caller, cmd *state.Command) (admitted, paid bool) {
+// paid says that it was taken from one, and so must not be asked about again. narrows, if it is not admitted, says that it grants nothing.
+func (s *Server) hostsAdmit(c *caller, cmd *state.Command) (admitted, paid, narrows bool) {
 	if cmd.Change == nil || s.backend.Admits(c.tenant, math.MaxInt) {
-		return true, false
+		return true, false, false
 	}
-	var removes, narrows bool
+	var removes bool
 	var edits int
 	s.backend.Peek(func(st *state.State) {
 		if removes = st.OnlyRemoves(cmd.Change); !removes {
@@ -23,21 +23,23 @@ func (s *Server) hostsAdmit(c *caller, cmd *state.Command) (admitted, paid bool)
 		}
 	})
 	paid = !removes && (s.backend.Admits(c.tenant, edits) || narrows && s.backend.AdmitsNarrowing(c.tenant, edits))
-	return removes || paid, paid
+	return removes || paid, paid, narrows
 }
 
 // spareHosts asks twice, since this replica may not yet have heard that a host has caught up.
 // A retry that is in doubt asks for longer. It must not simply pass, since any client may say so.
+// A change that only narrows is never refused: it asks for as long as its client waits.
 func (s *Server) spareHosts(ctx context.Context, cmd *state.Command) (paid bool, _ error) {
 	c, patience := callerOf(ctx), timing.Behind
 	if c.inDoubt() {
 		patience = largePatience
 	}
 	for waited := time.Duration(0); ; waited += timing.Behind {
-		if admitted, paid := s.hostsAdmit(c, cmd); admitted {
+		admitted, paid, narrows := s.hostsAdmit(c, cmd)
+		if admitted {
 			return paid, nil
 		}
-		if waited >= patience {
+		if waited >= patience && !narrows {
 			return false, overloaded()
 		}
 		select {

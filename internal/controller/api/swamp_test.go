@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,7 +13,9 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -123,30 +126,96 @@ func (b allowance) Admits(_ id.Tenant, edits int) bool {
 
 func (allowance) AdmitsNarrowing(id.Tenant, int) bool { return false }
 
+// overManyGroups is a large policy, of which twelve rules end at a port.
+func overManyGroups(last int) string {
+	var b strings.Builder
+	for g := range 12 {
+		fmt.Fprintf(&b, "g%d: {rules: [egress udp/1-%d to 11.0.0.0/8", g, last)
+		for port := range 199 {
+			fmt.Fprintf(&b, ", egress tcp/%d to 11.0.0.0/8", 1+port)
+		}
+		b.WriteString("]}, ")
+	}
+	return "groups: {" + b.String() + "}"
+}
+
+// applyWithin returns the status of an apply whose client gives up after a minute, and how long that took.
+func applyWithin(t *testing.T, server http.Handler, token, file string) (int, time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	r := httptest.NewRequestWithContext(ctx, http.MethodPut, "/v1/tenants/self/policy?wait=committed", strings.NewReader(applying(file)))
+	r.Header.Set("Authorization", "Bearer "+token)
+	w, began := httptest.NewRecorder(), time.Now()
+	server.ServeHTTP(w, r)
+	return w.Code, time.Since(began)
+}
+
 func TestASmallApplyOverManyGroupsPaysOnceThoughItNarrows(t *testing.T) {
 	c := apitest.Start(t)
 	acme := c.NewTenant("acme")
-	file := func(last int) string {
-		var b strings.Builder
-		for g := range 12 {
-			fmt.Fprintf(&b, "g%d: {rules: [egress udp/1-%d to 11.0.0.0/8", g, last)
-			for port := range 199 {
-				fmt.Fprintf(&b, ", egress tcp/%d to 11.0.0.0/8", 1+port)
-			}
-			b.WriteString("]}, ")
-		}
-		return "groups: {" + b.String() + "}"
-	}
-	must(acme.Apply(t.Context(), file(100)))
+	must(acme.Apply(t.Context(), overManyGroups(100)))
 	synctest.Test(t, func(t *testing.T) {
 		server := api.New(allowance{c.Backend, new(2 * 12)}, api.Options{})
-		for i, want := range []int{http.StatusOK, http.StatusTooManyRequests} {
-			r := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/tenants/self/policy?wait=committed", strings.NewReader(applying(file(99-i))))
-			r.Header.Set("Authorization", "Bearer "+acme.Token.Secret)
-			w := httptest.NewRecorder()
-			if server.ServeHTTP(w, r); w.Code != want {
-				t.Errorf("apply %d got %d %s", i, w.Code, w.Body)
+		for i, want := range []bool{true, false} {
+			if status, _ := applyWithin(t, server, acme.Token.Secret, overManyGroups(99-i)); (status == http.StatusOK) != want {
+				t.Errorf("apply %d got %d", i, status)
 			}
 		}
 	})
+}
+
+// spent is a cluster whose hosts take no edits, and no more narrowing, until a time. Each large turn adds to that what is in store.
+type spent struct {
+	api.Backend
+	until   time.Time
+	inStore time.Duration
+	turns   time.Duration // how long they were held
+}
+
+func (b *spent) Admits(id.Tenant, int) bool { return !time.Now().Before(b.until) }
+
+func (*spent) AdmitsNarrowing(id.Tenant, int) bool { return false }
+
+func (b *spent) LargeTurn(context.Context, spacing.Change, time.Duration) func() {
+	began := time.Now()
+	b.until, b.inStore = began.Add(b.inStore), 0
+	return func() { b.turns += time.Since(began) }
+}
+
+func TestNarrowingBehindASwampedHostIsNeverRefused(t *testing.T) {
+	c := apitest.Start(t)
+	acme := c.NewTenant("acme")
+	must(acme.Apply(t.Context(), overManyGroups(100)))
+	synctest.Test(t, func(t *testing.T) {
+		for _, try := range []struct {
+			what           string
+			last           int
+			before, inLine time.Duration
+			status         int
+		}{
+			{"narrowing, swamped as it comes", 99, timing.Recovery, 0, http.StatusOK},
+			{"narrowing, swamped in the line", 98, 0, timing.Recovery, http.StatusOK},
+			{"widening, swamped as it comes", 100, timing.Recovery, 0, http.StatusTooManyRequests},
+			{"widening, swamped in the line", 100, 0, timing.Recovery, http.StatusTooManyRequests},
+		} {
+			b := &spent{Backend: c.Backend, until: time.Now().Add(try.before), inStore: try.inLine}
+			status, took := applyWithin(t, api.New(b, api.Options{}), acme.Token.Secret, overManyGroups(try.last))
+			if status != try.status || status == http.StatusOK && took < timing.Recovery || b.turns > 0 {
+				t.Errorf("%s: %d after %v, of which it held the turn for %v", try.what, status, took, b.turns)
+			}
+		}
+	})
+}
+
+// To let all narrowing in at once darkens that host for its other tenants.
+func TestKnownASecondLargeNarrowingWaitsForASwampedHost(t *testing.T) {
+	c := apitest.Start(t)
+	acme := c.NewTenant("acme")
+	must(acme.Apply(t.Context(), overManyGroups(100)))
+	var took time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		b := &spent{Backend: c.Backend, until: time.Now().Add(timing.Late)}
+		_, took = applyWithin(t, api.New(b, api.Options{}), acme.Token.Secret, overManyGroups(99))
+	})
+	known.Issue(t, took > timing.Behind)
 }
