@@ -70,6 +70,18 @@ func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) 
 	if out.NoVMs = !out.Reset && (p.NoVMs || p.VMsAt == out.Update.Profile.VMsAt); !out.NoVMs {
 		out.VMs, _ = r.state.Assignments(host)
 		out.Discards = r.state.Discards(host)
+		if p.KeepsText && !out.Reset {
+			r.leaveOutText(out, p.VMsAt)
+		}
 	}
 	return out, nil
+}
+
+// leaveOutText spares the keys and user data of the VMs that have been on their host since a version.
+func (r *Replica) leaveOutText(out *wire.Pulled, since id.Version) {
+	for i := range out.VMs {
+		if s := &out.VMs[i]; len(s.SSHKeys)+len(s.UserData) > 0 && r.state.FindVM(s.ID).Placed <= since {
+			s.SSHKeys, s.UserData, out.TextKept = nil, "", append(out.TextKept, s.ID)
+		}
+	}
 }

@@ -34,6 +34,8 @@ type Pull struct {
 	Bare bool `cbor:"230,keyasint,omitempty"`
 	// NoVMs leaves the host's VMs out of all but a reset. With their user data they can be megabytes, which no update should wait for.
 	NoVMs bool `cbor:"362,keyasint,omitempty"`
+	// KeepsText says that the host has the keys and user data of the VMs of VMsAt. Those never change, so only a reset need repeat them.
+	KeepsText bool `cbor:"430,keyasint,omitempty"`
 }
 
 // Pulled is all as of Update.To, which is at least what was committed when the host asked.
@@ -45,10 +47,12 @@ type Pulled struct {
 	Update    Update       `cbor:"4,keyasint"` // always with a profile
 	Snapshots []Snapshot   `cbor:"5,keyasint,omitempty"`
 	Directory []byte       `cbor:"6,keyasint,omitempty"`
-	VMs       []vm.Spec    `cbor:"7,keyasint,omitempty"`  // unless the host knows them
+	VMs       []vm.Spec    `cbor:"7,keyasint,omitempty"`  // by id, unless the host knows them
 	Discards  []vm.Discard `cbor:"70,keyasint,omitempty"` // with VMs
 	// NoVMs says that they were left out, which must never be taken for an empty list.
 	NoVMs bool `cbor:"363,keyasint,omitempty"`
+	// TextKept names those of VMs whose keys and user data are left out.
+	TextKept []id.VM `cbor:"431,keyasint,omitempty"`
 	// Attached goes with Snapshots, and with Reset.
 	Attached policy.Attached `cbor:"256,keyasint,omitempty"`
 	// RestoredAgo goes with Profile.Restoring. At least so long has passed since the restore.

@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
@@ -39,6 +42,19 @@ func TestAnAnswerThatLeavesTheVMsOutRemovesNone(t *testing.T) {
 		answer := &wire.Pulled{Epoch: 1, Keys: c.memo.Keys, NoVMs: true, Update: wire.Update{From: 1, To: 2, Profile: &profile}}
 		err := c.pulled(now, &Pull{lane: loadLane}, &Pulled{Pulled: answer})
 		if specs := c.reports.assignment.Specs; err != nil || len(specs) != 1 || !c.lacksVMs() {
+			t.Errorf("it has %v, as of version %d: %v", specs, c.reports.vmsAt, err)
+		}
+	})
+}
+
+func TestAnAnswerThatLeavesOutTextWhichTheHostLacksIsNotUsed(t *testing.T) {
+	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
+		profile, had := *c.profile, c.reports.assignment.Specs[0]
+		profile.VMsAt = 2
+		answer := &wire.Pulled{Epoch: 1, Keys: c.memo.Keys, Update: wire.Update{From: 1, To: 2, Profile: &profile}}
+		answer.VMs, answer.TextKept = []vm.Spec{had, {ID: had.ID + 1}}, []id.VM{had.ID + 1}
+		err := c.pulled(now, &Pull{lane: loadLane}, &Pulled{Pulled: answer})
+		if specs := c.reports.assignment.Specs; !errors.Is(err, errTextGone) || len(specs) != 1 || !c.lacksVMs() {
 			t.Errorf("it has %v, as of version %d: %v", specs, c.reports.vmsAt, err)
 		}
 	})

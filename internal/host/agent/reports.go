@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -33,6 +34,27 @@ func (c *Core) assign(now time.Time, at id.Version, a vm.Assignment) {
 	}
 	c.reportAgain(now, false)
 	c.handOver(a)
+}
+
+var errTextGone = errors.New("its answer rests on a list of VMs that a reset has since replaced")
+
+// fillText gives some VMs of a new list the keys and user data that they have in the last.
+func (r *reports) fillText(specs []vm.Spec, kept []id.VM) error {
+	for _, v := range kept {
+		was, now := findSpec(r.assignment.Specs, v), findSpec(specs, v)
+		if was == nil || now == nil {
+			return errTextGone
+		}
+		now.SSHKeys, now.UserData = was.SSHKeys, was.UserData
+	}
+	return nil
+}
+
+func findSpec(sorted []vm.Spec, v id.VM) *vm.Spec {
+	if i, ok := slices.BinarySearchFunc(sorted, v, func(s vm.Spec, v id.VM) int { return cmp.Compare(s.ID, v) }); ok {
+		return &sorted[i]
+	}
+	return nil
 }
 
 // handOver passes an assignment on, with the tenants that its VMs must wait for.

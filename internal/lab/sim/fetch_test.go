@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -81,5 +84,83 @@ func TestAnUpdateWaitsForNoListOfVMs(t *testing.T) {
 		w.expectSpread(h)
 		w.pass(10 * time.Second)
 		end()
+	})
+}
+
+// withUserData gives a host so many VMs of the first tenant, each with a key and all the user data that it may have.
+// It returns a check that each of them that runs there has its own.
+func (w *world) withUserData(h *host, count int) (check func()) {
+	t := w.tenants[0]
+	for i := range count {
+		text := fmt.Sprint(len(w.rec.Changes), "-", i)
+		create := &state.CreateVM{Host: h.id, Groups: []state.GroupRef{{ID: t.groups[0]}}, SSHKeys: []string{"ssh-ed25519 " + text}}
+		create.UserData = text + strings.Repeat("x", state.MaxUserData-len(text))
+		w.send(t, draft{edits: []state.Edit{{CreateVM: create}}})
+		w.pass(timing.Retry)
+	}
+	w.pass(timing.Late)
+	return func() {
+		found := 0
+		for _, g := range h.guests {
+			if v := w.truth.FindVM(g.ID); g.UserData != v.UserData || !slices.Equal(g.SSHKeys, v.SSHKeys) {
+				w.fail(Progress, "VM %d has the keys %q, and %d bytes of user data", g.ID, g.SSHKeys, len(g.UserData))
+			} else if g.UserData != "" {
+				found++
+			}
+		}
+		if found < count {
+			w.fail(Progress, "only %d VMs have user data", found)
+		}
+	}
+}
+
+// emptyPool has room for VMs.
+func (w *world) emptyPool() {
+	for _, t := range w.tenants {
+		var d draft
+		for _, v := range w.vmsOf(t.id)[1:] {
+			d.deleteVM(v.ID)
+		}
+		w.send(t, d)
+	}
+	w.pass(timing.Late)
+}
+
+func TestARebootBringsAPartitionedHostNoUserDataAgain(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount, w.pool.Bits = 1, 26 }, func(w *world) {
+		h, tenant := w.ordinary(), w.tenants[0]
+		w.emptyPool()
+		check := w.withUserData(h, 40)
+		check()
+		w.cutOff(record.Partition, 20*time.Second, w.controllerNodes(nil), h)
+		h.lag = 40 * time.Millisecond
+		w.pass(3 * time.Second)
+		was := h.guests[len(h.guests)-1].Spec
+		w.send(tenant, draft{edits: []state.Edit{{RebootVM: &state.VMRef{ID: was.ID}}}})
+		w.await(1500*time.Millisecond, "the VM to boot again", func() bool {
+			return slices.ContainsFunc(h.guests, func(g *guest) bool { return g.ID == was.ID && g.Boot > was.Boot })
+		})
+		check()
+		h.lag = 0
+	})
+}
+
+func TestAVMThatComesBackToAHostHasItsUserData(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount, w.pool.Bits = 1, 28 }, func(w *world) {
+		h, tenant := w.ordinary(), w.tenants[0]
+		w.emptyPool()
+		check := w.withUserData(h, 3)
+		moved := h.guests[len(h.guests)-1].ID
+		for _, pause := range []time.Duration{timing.Step, timing.Beat, timing.Late} {
+			for _, to := range []id.Host{w.truth.Ledger().Panel().Seats[0].Host, h.id} {
+				var d draft
+				d.moveVM(moved, to)
+				w.send(tenant, d)
+				w.await(timing.Renew, "the move", func() bool { return w.truth.FindVM(moved).Host == to })
+				w.pass(pause)
+			}
+			w.pass(timing.Late)
+			check()
+		}
 	})
 }
