@@ -1,14 +1,20 @@
 package api_test
 
 import (
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // The played cluster answers reads without its log.
@@ -47,5 +53,33 @@ func TestStatusNamesADeletedTenantByItsID(t *testing.T) {
 	rollouts := must(c.Client.Status(ctx)).Rollouts
 	if !slices.ContainsFunc(rollouts, func(r client.Rollout) bool { return r.Name == string(tenant) }) {
 		t.Errorf("the rollouts are %+v", rollouts)
+	}
+}
+
+// justCommitted is a cluster with one change, which has waited for a host for so long.
+type justCommitted struct {
+	api.Backend
+	age time.Duration
+}
+
+func (b justCommitted) Fleet() rollout.Overview {
+	o := b.Backend.Fleet()
+	progress := rollout.Progress{Hosts: 1, Waiting: []rollout.Waiting{{Host: o.Hosts[0].Host}}}
+	o.Pending, o.Rollouts = 1, []rollout.Rollout{{Tenant: id.Fleet, Version: 7, Age: b.age, Pending: 1, Progress: progress}}
+	return o
+}
+
+// A busy cluster always has changes in flight, so only one that is overdue is a fault.
+func TestStatusNamesAChangesHostAtOnceAndFailsOnceItIsOverdue(t *testing.T) {
+	c := apitest.Start(t)
+	for age, healthy := range map[time.Duration]bool{time.Millisecond: true, time.Second: false} {
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/status", nil)
+		r.Header.Set("Authorization", "Bearer "+c.Access.Token)
+		w, status := httptest.NewRecorder(), client.Status{}
+		api.New(justCommitted{c.Backend, age}, api.Options{}).ServeHTTP(w, r)
+		must(0, json.Unmarshal(w.Body.Bytes(), &status))
+		if status.Healthy != healthy || len(status.Rollouts) != 1 || !strings.Contains(status.Rollouts[0].Progress.String(), "waiting for host-") {
+			t.Errorf("after %v: %s", age, w.Body)
+		}
 	}
 }

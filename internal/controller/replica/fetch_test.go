@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -33,5 +34,27 @@ func TestAnUpdateIsFetchedWithoutTheVMsAndBesideThem(t *testing.T) {
 	}
 	if len(f.fetches.open) != 2 {
 		t.Errorf("%d fetches are open", len(f.fetches.open))
+	}
+}
+
+func TestOnlyADarkHostGetsAResetInPlaceOfALongBacklog(t *testing.T) {
+	f := newFloods(t)
+	f.up = append(f.up, f.slow) // so that floors move, as they do once a lease is lost
+	head := f.state.Ledger().Version()
+	resets := func(dark bool) bool {
+		pulled, err := f.Pull(f.now, f.slow, state.HashToken("host-0"), &wire.Pull{Token: 77, Epoch: 1, Head: head, Dark: dark, Bare: dark})
+		if err != nil || pulled.Reset && len(pulled.Snapshots) != 2 {
+			t.Fatal(pulled, err)
+		}
+		return pulled.Reset
+	}
+	for len(f.pull(head).Edits) <= longBacklog*f.cfg.MaxUpdate {
+		if resets(true) {
+			t.Fatal("it is reset for a short backlog")
+		}
+		f.beat(policy.Egress)
+	}
+	if !resets(true) || resets(false) {
+		t.Errorf("it is reset if dark: %v; and if not: %v", resets(true), resets(false))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -31,13 +32,37 @@ func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) 
 	case p.Epoch == ledger.Epoch() && r.lacks(host, p.Start, p.Head, ledger.Version()):
 		return nil, errBehind
 	}
+	out := r.answerPull(now, host, key, p, p.Epoch != ledger.Epoch())
+	// Nothing holds a flood back for a host with no session, so it might never catch up edit by edit.
+	if edits := len(out.Update.Edits); p.Dark && edits > longBacklog*r.cfg.MaxUpdate {
+		full := *p
+		full.Bare = false
+		if whole := r.answerPull(now, host, key, &full, true); whole.Size()+textSize(whole.VMs) < edits {
+			return whole, nil
+		}
+	}
+	return out, nil
+}
+
+// longBacklog is how many full datagrams of edits make it worth the work to see whether a reset is smaller.
+const longBacklog = 8
+
+func textSize(specs []vm.Spec) (size int) {
+	for i := range specs {
+		size += specs[i].TextSize()
+	}
+	return size
+}
+
+func (r *Replica) answerPull(now time.Time, host id.Host, key [32]byte, p *wire.Pull, reset bool) *wire.Pulled {
+	ledger := r.state.Ledger()
 	h, to := ledger.Host(host), ledger.Version()
 	tenants := r.feedsOf(h)
 	out := &wire.Pulled{
 		Epoch: ledger.Epoch(), Keys: wire.Keys{Link: r.epochKey.ForHost(host, key), Witness: r.epochKey.ForWitness(host)},
 		Update: wire.Update{From: p.Head, To: to},
 	}
-	if p.Epoch != out.Epoch || !r.addChanges(&out.Update, h.Slot(), tenants, math.MaxInt, false) {
+	if reset || !r.addChanges(&out.Update, h.Slot(), tenants, math.MaxInt, false) {
 		out.Reset, out.Update = true, wire.Update{To: to}
 	}
 	out.Update.Token, out.Update.Profile = p.Token, r.profile(h.Slot(), p.Token)
@@ -70,17 +95,17 @@ func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) 
 	if out.NoVMs = !out.Reset && (p.NoVMs || p.VMsAt == out.Update.Profile.VMsAt); !out.NoVMs {
 		out.VMs, _ = r.state.Assignments(host)
 		out.Discards = r.state.Discards(host)
-		if p.KeepsText && !out.Reset {
+		if p.KeepsText && p.Epoch == out.Epoch {
 			r.leaveOutText(out, p.VMsAt)
 		}
 	}
-	return out, nil
+	return out
 }
 
 // leaveOutText spares the keys and user data of the VMs that have been on their host since a version.
 func (r *Replica) leaveOutText(out *wire.Pulled, since id.Version) {
 	for i := range out.VMs {
-		if s := &out.VMs[i]; len(s.SSHKeys)+len(s.UserData) > 0 && r.state.FindVM(s.ID).Placed <= since {
+		if s := &out.VMs[i]; s.TextSize() > 0 && r.state.FindVM(s.ID).Placed <= since {
 			s.SSHKeys, s.UserData, out.TextKept = nil, "", append(out.TextKept, s.ID)
 		}
 	}

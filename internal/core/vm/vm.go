@@ -41,6 +41,15 @@ type Size struct {
 // Size returns the VM's.
 func (s Spec) Size() Size { return Size{s.CPUs, s.MemoryMB} }
 
+// TextSize is the length of its keys and user data.
+func (s Spec) TextSize() int {
+	size := len(s.UserData)
+	for _, key := range s.SSHKeys {
+		size += len(key)
+	}
+	return size
+}
+
 // Image is a disk that guests boot from.
 type Image struct {
 	URL    string `cbor:"1,keyasint"`

@@ -34,8 +34,10 @@ type Pull struct {
 	Bare bool `cbor:"230,keyasint,omitempty"`
 	// NoVMs leaves the host's VMs out of all but a reset. With their user data they can be megabytes, which no update should wait for.
 	NoVMs bool `cbor:"362,keyasint,omitempty"`
-	// KeepsText says that the host has the keys and user data of the VMs of VMsAt. Those never change, so only a reset need repeat them.
+	// KeepsText says that the host has the keys and user data of the VMs of VMsAt. Within an epoch those never change.
 	KeepsText bool `cbor:"430,keyasint,omitempty"`
+	// Dark says that the host has no lease. It takes a reset with its snapshots in place of a longer backlog of edits.
+	Dark bool `cbor:"432,keyasint,omitempty"`
 }
 
 // Pulled is all as of Update.To, which is at least what was committed when the host asked.

@@ -63,8 +63,9 @@ func (c *Core) lacksVMs() bool { return c.profile != nil && c.profile.VMsAt > c.
 
 func (c *Core) newPull(i int, from policy.Endpoint) *Pull {
 	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, NoVMs: i == updateLane, KeepsText: true, Start: c.start()}, From: from, lane: i}
+	p.Dark = c.checkedAt.After(c.leasedUntil)
 	// If no changes continue its last reset, the same would befall the next. A dark host loses nothing by denying its tenants.
-	p.Bare = c.epoch != 0 && c.head == c.resetTo && c.checkedAt.After(c.leasedUntil)
+	p.Bare = c.epoch != 0 && c.head == c.resetTo && p.Dark
 	if i == loadLane {
 		p.Tenants, p.Held, p.Directory = true, slices.Clone(c.held), !c.witness.Informed()
 	}
