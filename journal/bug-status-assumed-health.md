@@ -19,3 +19,6 @@ Of the same kind: a controller that had just come back blamed the hosts that it 
 `status` waits up to 1.4 s after its controller starts. A request has one new field, which 0.3.0 ignores.
 
 **Limits.** An agent of 0.3.0 says neither that it is dark nor that its pulls fail. A host finds that it cannot pull only when it has something to pull.
+
+**Not a bug.** `status` fails for a held change only once that is a second old. It lists the change, and the hosts that it waits for, at once (`TestStatusNamesAChangesHostAtOnceAndFailsOnceItIsOverdue`).
+A younger one cannot be told from those that a busy cluster always has in flight.

@@ -52,13 +52,53 @@ A model tester of these fixes found three faults in it.
 - All narrowing passed. A tenant that shortened 19,800 ranges again and again then darkened the host for its neighbours.
 - A fenced host held nobody back. A slow one then stayed dark for 15 s under the flood, in place of 3 to 8 s, so that was undone.
 
-**Cost.** A second large narrowing waits for the host, and may get 429.
+## Narrowing got 429
+
+That bound refused a second large narrowing, though it is a revocation. It now waits until the host's window opens or the last is paid for, for as long as its client does. Meanwhile it holds no turn in the line of large changes.
+
+Ten applies in a row each narrowed 19,800 rules, behind a kernel host with round trips of 80 ms through its witnesses. Seven got 429 before. Now none did, and those seven took 2.0 to 5.1 s.
+
+**Test.** `TestNarrowingBehindASwampedHostIsNeverRefused`. `TestASmallApplyOverManyGroupsPaysOnceThoughItNarrows` expected that 429, and now expects that the apply is not taken.
+
+**Cost.** It holds its memory while it waits. It asks every 300 ms, so its own tenant's grants can take the window first.
+
+## A fenced host stayed dark under a flood
+
+**How it showed.** That host's agent was paused for 6.5 s, beside a tenant that replaced 19,800 rules again and again. It then stayed dark for 6 s, 23 s and over 25 s.
+
+**Cause.** Traced in the simulation. Nothing holds a flood back while a host is silent, or has no session. The host fetched every edit that it had missed, up to 5 MB for a tenant of 130 KB, and fell as far behind again meanwhile.
+It then joined, held barriers while it fetched those, and was fenced again.
+
+**Fix.** A pull says that its host is dark. If that lacks over eight full datagrams of edits, and a reset is smaller, it gets the reset. It was then dark for 4.8, 4.9 and 2.4 s.
+
+**What failed.** The first try reset only a host with no session, and not twice in a row. That was enough for the simulation's flood, but the real one kept the host dark for 5.9 s, 5.0 s and over 25 s.
+
+**Tests.** `TestARelayedHostThatIsFencedUnderAFloodSoonComesBack`, `TestOnlyADarkHostGetsAResetInPlaceOfALongBacklog`. With the threshold at one datagram, 2,500 seeds took the path 302 times, and none failed.
+
+**Cost.** A pull has one more field, which 0.3.0 ignores. For such a pull a replica makes both answers.
+
+## One change that takes 4 s
+
+No renewal waits for a pull: witnesses vouch for a host that holds no barrier, and in the simulation one kept its lease through a fetch of 6 s.
+But a barrier must end within 5.5 s. A host that has not applied the change by then must pass none of that tenant's packets, and a lease is for all its tenants.
+
+We built the other way out. After 2.5 s the host asked for the update without its heavy tenants, dropped those, acknowledged, and loaded them afresh. In the simulation, with round trips of 300 ms through witnesses:
+
+| rules replaced | the host is dark, as it is | with that: the other tenant | and the one that made the change |
+| --- | --- | --- | --- |
+| 8,000 | 0 | 0 | 0 |
+| 10,000 | 0 | 0 | 6.4 s |
+| 16,000 | 1.0 s | 0 | 10.0 s |
+
+The host must give up well before it knows that it would be late, and the snapshot, with both sets of rules, is larger than the change. So it denied for seconds flows that now lose nothing, and was not kept.
+It would also not help a filter that spends the time inside `Apply`.
 
 ## What is left
 
 - **The start of a flood.** All that comes before the host has answered late is let in. A host that answers while it works, as a kernel host does with a pull, survives eight times its rate in the test, and one that is silent three times.
   `TestKnownTheStartOfAFloodCanCostAFarSlowerHostItsLease` shows five. To count silence would make a dead host a cause of 429s.
 - **A host that is heard but hears nothing** costs its tenants' large changes 429 until its session is lost, about 9 s (`TestKnownAHostThatHearsNothingCostsRefusalsThoughItIsFenced`).
-- **A relayed host that is fenced under a flood** was dark for 3 to 8 s after its own fault had ended, in five runs. That was not traced.
-- **One change, or a run of revocations,** that takes a host over 4 s. A tenant can revoke only what it was granted, but that may be much.
+- **A second large narrowing waits** for the swamped host, and so is late on the tenant's other hosts too (`TestKnownASecondLargeNarrowingWaitsForASwampedHost`).
+- **A relayed host that is fenced under a flood** still needs up to two resets, which can take 5 s (`TestKnownAFloodKeepsAFencedHostThatIsFarAwayDarkForSeconds`). To hold the flood back for a host with no session would let a deaf one cause 429s for ever.
+- **One change, or a run of revocations,** that takes a host over 4 s (`TestKnownOneChangeThatTakesAHostFourSecondsCostsItsLease`). A tenant can revoke only what it was granted, but that may be much.
 - **A host with too little CPU for its packets.** With `bulk-members --hosts 100` and all its 20,000 probes a second, the five starved ones stood still for up to 5.4 s, and lost two leases with the window and six without.

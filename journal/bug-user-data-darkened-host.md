@@ -17,4 +17,17 @@ Each lane's ids are now its own, and the answer itself says that the VMs were le
 
 **Cost.** A host may have three pulls open, and three fetches at a replica. A pull has one more field, which a controller of 0.3.0 ignores.
 
-**What is left.** The whole list is still sent, so on such a host any VM's start or stop takes those 9 s, and so does a reset. To send only what changed was not built.
+## Each start or stop still took 9 s
+
+**Cause.** The list that followed any of them repeated every VM's keys and user data.
+
+**Fix.** Those never change, so a replica leaves them out for each VM that was placed no later than the list which the host names. The agent takes them from that list, and asks again if it has none.
+
+With 100 VMs of 32,000 bytes, on a kernel host with round trips of 80 ms through its witnesses, a stop, a start and a reboot took 0.6 to 0.7 s in place of 8.7 to 8.9.
+
+**Tests.** `TestARebootBringsAPartitionedHostNoUserDataAgain`, `TestAVMThatComesBackToAHostHasItsUserData`, `TestAnAnswerThatLeavesOutTextWhichTheHostLacksIsNotUsed`.
+In one trial of 2,500 seeds every VM had user data of its own, and every list that an agent handed on had the right text.
+
+**Cost.** A pull and its answer each have one more field. With 0.3.0 at either end, all is sent as before.
+
+**What is left.** An agent keeps the text only in memory, so its first list is whole. So is the one after a restore, or after its filter has lost its tables.
