@@ -20,6 +20,8 @@ type follower struct {
 	unanswered time.Duration
 	// fellBehind is when it last did.
 	fellBehind time.Time
+	// silentBeats have been sent since an answer last came. Neither its distance nor a stall of the leader adds to them.
+	silentBeats int
 }
 
 func (fs followers) hear(from Peer, e *heartbeatReply) {
@@ -29,14 +31,18 @@ func (fs followers) hear(from Peer, e *heartbeatReply) {
 		fs[from] = f
 	}
 	if at := time.Unix(0, e.At); at.After(f.echoed) {
-		f.echoed, f.version, f.unanswered = at, e.Version, e.Unanswered
+		f.echoed, f.version, f.unanswered, f.silentBeats = at, e.Version, e.Unanswered, 0
 	}
 }
 
 // leaderSendsUpTo is the most replicas among which the leader takes racks. It also hears every acknowledgement, and plans.
 const leaderSendsUpTo = 3
 
-// live leaves out a follower that is well behind the best, or far behind at all, until it has kept up for a while.
+// silentFor is as many beats as a dead follower keeps its racks when there is a sound one to compare it with.
+const silentFor = 3
+
+// live is called once for each beat. It leaves out a follower that is well behind the best, or far behind at all, until it has kept up for a while.
+// An only follower has no better, so it is also left out while it is silent.
 // When all are slow together, moving their work to the leader would only make it worse. Of those that
 // keep up, and the leader, it leaves out any that hosts do not answer while they answer another.
 func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *rollout.Tracker) []Peer {
@@ -51,9 +57,10 @@ func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *
 	}
 	keepUp := map[Peer]time.Duration{self: unanswered}
 	for peer, f := range fs {
-		if lag(f) > allowed {
+		silent := len(fs) == 1 && f.silentBeats >= silentFor
+		if f.silentBeats++; lag(f) > allowed {
 			f.fellBehind = now
-		} else if now.Sub(f.fellBehind) >= timing.Renew {
+		} else if !silent && now.Sub(f.fellBehind) >= timing.Renew {
 			keepUp[peer], unanswered = f.unanswered, min(unanswered, f.unanswered)
 		}
 	}

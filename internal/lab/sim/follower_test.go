@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// The leader leaves a dead follower its racks for 400 ms if it has no other, and each barrier then waits for it to step in.
-func TestKnownAChangeWaitsForTheOnlyFollowerWhenThatDies(t *testing.T) {
+// Were a dead follower left its racks, each barrier would wait for the leader to step in.
+func TestNoChangeWaitsForTheOnlyFollowerWhenThatDies(t *testing.T) {
 	lateWith := func(crash bool) bool {
 		return inAnySeed(t, func(w *world) { ideal(w); w.voters, w.nonVoters, w.racks = 1, 1, 8 }, func(w *world) (late bool) {
 			h, tenant := w.ordinary(), w.tenants[0]
@@ -35,5 +34,7 @@ func TestKnownAChangeWaitsForTheOnlyFollowerWhenThatDies(t *testing.T) {
 	if lateWith(false) {
 		t.Fatal("it is late with no crash too")
 	}
-	known.Issue(t, lateWith(true))
+	if lateWith(true) {
+		t.Error("a change was late after the crash")
+	}
 }
