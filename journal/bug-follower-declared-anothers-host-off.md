@@ -7,9 +7,12 @@ What was left of bug 68. Found by a model tester of the answers.
 **Cause.** A replica tells the others of its hosts directly, and contact with any one counted as contact with all.
 
 **Fix.** A follower that cannot reach every controller answers `declare-off` with 503, which sends clients on to the leader.
+For the list and `status`, each follower says five times a second which others it hears. The leader passes on what one has shared and another has missed,
+back to the start of the cut, so that no host is `quiet` even for a moment. It passes on only what a follower heard from hosts itself, or a dead host's last word could go round for ever.
 
-**Test.** `TestWhileAControllerIsOutOfReachOnlyTheLeaderDeclaresAHostOff`.
+**Tests.** `TestWhileAControllerIsOutOfReachOnlyTheLeaderDeclaresAHostOff`, and `TestFollowersThatAreCutFromEachOtherBlameOnlyADeadHost` in the simulation.
 
 **Cost.** While a controller is down, only the leader takes `declare-off`, and each follower that is asked first costs up to a second.
+A follower sends a few bytes to the others even when it is idle. During such a cut the leader sends those acknowledgements to every follower. Replicas of 0.3.0 ignore the new field, and take no part.
 
-**Still open.** The list and `status` at that follower, which `known-issues/api/cut-followers-blame-hosts.py` shows. The leader would have to pass on what it hears. That has not been tried.
+**Not taken.** A follower could say that it does not know. It would then name no dead host either, whenever any controller is down.

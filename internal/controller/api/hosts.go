@@ -122,7 +122,8 @@ func (s *Server) declareOff(ctx context.Context, h id.Host) (*state.Command, err
 	return &state.Command{DeclareHostOff: &state.HostCommand{Host: h}}, nil
 }
 
-// hearsEveryHost holds for the leader, since no replica serves hosts without it. Others learn of a host only from the replica that serves it.
+// hearsEveryHost holds for the leader, since no replica serves hosts without it. Others learn of a host from the replica that serves it,
+// or else from the leader, unless that is of release 0.3.0.
 func (s *Server) hearsEveryHost(ctx context.Context) bool {
 	log := s.backend.Consensus()
 	if now := log.Status(); now.Leader == now.ID {

@@ -20,6 +20,8 @@ type message struct {
 	Answers []renewalReply  `cbor:"4,keyasint,omitempty"`
 	Beat    *heartbeat      `cbor:"5,keyasint,omitempty"`
 	Echo    *heartbeatReply `cbor:"6,keyasint,omitempty"`
+	// Hears is set in what a follower sends to all. It lists that one, and the others that it has lately had the like from.
+	Hears []Peer `cbor:"410,keyasint,omitempty"`
 }
 
 // heartbeat is the leader's word on who sends to whom.

@@ -15,8 +15,9 @@ import (
 type stepper struct {
 	leading *leaderState // nil unless leading
 	// beat is the latest that this replica has followed.
-	beat  heartbeat
-	reach reach
+	beat    heartbeat
+	reach   reach
+	sharers sharers
 
 	// forLeader and forOthers have acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
 	forLeader, forOthers []byte
@@ -30,6 +31,7 @@ type leaderState struct {
 	leases    *lease.Leader
 	planner   rollout.Planner
 	followers followers
+	shared    []*message // by followers, lately, and not passed on
 	// beatAt is zero until the first beat, which only asks who is there.
 	beatAt, stuckAt time.Time
 }
@@ -151,7 +153,8 @@ func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *renewalBatc
 	s.forLeader = s.forLeader[:0]
 
 	// This also makes up for any that the leader missed.
-	if now.Sub(s.sharedAt) >= timing.Share {
+	sharing := now.Sub(s.sharedAt) >= timing.Share
+	if sharing {
 		for _, slot := range s.unshared {
 			r.share(slot)
 			r.rounds.marks[slot] &^= unshared
@@ -160,10 +163,14 @@ func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *renewalBatc
 	}
 	toOthers.Acks, s.forOthers = s.forOthers, s.forOthers[:0]
 	if out.Again = now.Add(timing.Beat); s.leading != nil {
-		out.Lead, toOthers.Beat = r.lead(now)
+		if out.Lead, toOthers.Beat = r.lead(now); toOthers.Beat != nil {
+			toOthers.Acks = s.appendHearsay(toOthers.Acks, now)
+		}
 		out.Again = s.leading.beatAt.Add(timing.Beat)
+	} else if sharing || len(toOthers.Acks) > 0 {
+		toOthers.Hears = s.sharers.hears(now, r.cfg.Self)
 	}
-	if len(toOthers.Acks) > 0 || toOthers.Beat != nil {
+	if len(toOthers.Acks) > 0 || toOthers.Beat != nil || toOthers.Hears != nil {
 		out.ToOthers = wire.Marshal(toOthers)
 	}
 	if next := r.renewals.sentAt.Add(timing.Batch); len(r.renewals.asked) > 0 && next.Before(out.Again) {
@@ -196,6 +203,9 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	leading := r.stepper.leading
 	for _, a := range m.Answers {
 		r.renewals.confirm(a)
+	}
+	if m.Hears != nil {
+		r.stepper.hearShared(m)
 	}
 	if m.Beat != nil && r.followBeat(now, m.Beat) {
 		r.tracker.HearCountdowns(now, m.Beat.Countdowns)

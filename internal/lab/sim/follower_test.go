@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // Were a dead follower left its racks, each barrier would wait for the leader to step in.
@@ -37,4 +40,28 @@ func TestNoChangeWaitsForTheOnlyFollowerWhenThatDies(t *testing.T) {
 	if lateWith(true) {
 		t.Error("a change was late after the crash")
 	}
+}
+
+func TestFollowersThatAreCutFromEachOtherBlameOnlyADeadHost(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.nonVoters, w.fleet, w.racks = 0, 14, 8 }, func(w *world) {
+		dead := w.ordinary()
+		followers := slices.DeleteFunc(slices.Clone(w.controllers), (*controller).leads)
+		a, b := []*node{followers[0].node}, []*node{followers[1].node}
+		w.lasting(3*timing.Lease, w.control("one-way-peer-cut", followers[0]), w.net.cut(a, b))
+		w.lasting(3*timing.Lease, w.control("one-way-peer-cut", followers[1]), w.net.cut(b, a))
+		for range 2 * timing.Lease / timing.Beat {
+			w.pass(timing.Beat)
+			for _, h := range w.hosts {
+				if !w.allShow(h, func(s rollout.HostStatus) bool { return s.State == rollout.HostLeased }) {
+					w.fail(Progress, "%s is sound, and is shown with no lease", h.name)
+					return
+				}
+			}
+		}
+		w.lasting(timing.Lease, w.begin("power-cut", true, dead), dead.powerOff())
+		w.barrier() // so that the leader asks after it
+		if w.pass(timing.Late + 2*timing.Share); !w.allShow(dead, func(s rollout.HostStatus) bool { return s.State != rollout.HostLeased }) {
+			w.fail(Progress, "%s is dead, and is shown with a lease", dead.name)
+		}
+	})
 }
