@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""T3, M1: a controller that missed a revocation serves /v1/status, /metrics and /v1/latency to the revoked operator's token, without end.
+"""T3, M1: a controller that missed a revocation serves /v1/status and /metrics to the revoked operator's token, without end.
 
 A follower is cut off from its peers, and the token is then revoked. Every other route answers 503 there.
 --control does not cut it off.

@@ -43,6 +43,17 @@ func TestALaggingReplicaResolvesAReusedName(t *testing.T) {
 	must(c.Operator.Tenant(second).CreateVM(ctx, client.VMSpec{Host: "spare"}))
 }
 
+func TestALaggingReplicaShowsARevokedTokenNoLatency(t *testing.T) {
+	c := apitest.Start(t)
+	token := must(c.Operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleOperator}))
+	lag := setBack(c)
+	send(t, c, c.Access.Token, "DELETE /v1/tokens/"+string(token.ID), "")
+	lag()
+	if got := send(t, c, token.Secret, "GET /v1/latency", ""); got.status != http.StatusUnauthorized {
+		t.Errorf("got %d %s", got.status, got.body)
+	}
+}
+
 func TestLeasesAreTakenAfterTheLinearizableRead(t *testing.T) {
 	c, _ := withWeb(t)
 	lag := setBack(c)

@@ -69,6 +69,9 @@ func (s *Server) Count(o *rollout.Outcome) {
 func (s *Server) metricsRoutes() {
 	route(s, op("get-latency", "GET /v1/latency", operators, "Time to enforced, second by second, of the writes that this controller served"),
 		func(ctx context.Context, _ *struct{}) (*reply[client.Latency], error) {
+			if err := s.read(ctx, func(*state.State) error { return nil }); err != nil { // the token may have been revoked
+				return nil, err
+			}
 			return &reply[client.Latency]{Body: s.metrics.recent.latency(time.Now())}, nil
 		})
 	// It makes no linearizable read, because a controller with no quorum is the one to be watched.
