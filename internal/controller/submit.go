@@ -112,7 +112,12 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 	again := time.NewTimer(timing.Repropose)
 	defer again.Stop()
 	for {
-		if err := c.log.Propose(data); err != nil && !errors.Is(err, consensus.ErrNoLeader) && !errors.Is(err, consensus.ErrBusy) {
+		switch err := c.log.Propose(data); {
+		case err == nil:
+			again.Reset(timing.Repropose + timing.Carry(len(data))) // a copy would hold up every tenant for as long again
+		case errors.Is(err, consensus.ErrNoLeader), errors.Is(err, consensus.ErrBusy):
+			again.Reset(timing.Repropose)
+		default:
 			return state.Result{}, err
 		}
 		select {
@@ -124,7 +129,6 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 		if result := c.submissions.result(sub); result != nil {
 			return *result, nil
 		}
-		again.Reset(timing.Repropose)
 	}
 }
 

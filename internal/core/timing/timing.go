@@ -68,6 +68,9 @@ const (
 // Outlast is how long to wait, on a clock up to 1% fast, for a lease on a clock up to 1% slow.
 func Outlast(lease time.Duration) time.Duration { return lease + lease*21/1000 }
 
+// Carry is how long a write of so many bytes may spend on slow links: to the leader, and from there to each other controller.
+func Carry(bytes int) time.Duration { return Repropose * time.Duration(bytes) >> 20 }
+
 // Backoff is first, doubled for each failure, up to a limit.
 func Backoff(first time.Duration, failures int, limit time.Duration) time.Duration {
 	return min(first<<min(failures, 16), limit)
