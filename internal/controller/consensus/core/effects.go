@@ -119,6 +119,7 @@ func (c *Core) route(now time.Time, m *pb.Message, ready *raft.Ready) {
 	case kind == pb.MsgSnap:
 		c.send(to, Message{Raft: m, Members: new(c.members)})
 	default:
+		c.lighten(m)
 		c.send(to, Message{Raft: m})
 	}
 }

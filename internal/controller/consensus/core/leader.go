@@ -357,11 +357,9 @@ func (c *Core) tellSuccessor() {
 	}
 }
 
-func (c *Core) sentAll(to NodeID) (sent bool) {
-	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		sent = sent || NodeID(id) == to && p.State == tracker.StateReplicate && p.Next > c.disk.last
-	})
-	return sent
+func (c *Core) sentAll(to NodeID) bool {
+	p := c.progress(to)
+	return p.State == tracker.StateReplicate && p.Next > c.disk.last
 }
 
 // asked notes a heartbeat addressed to the proxy, which carries the count of reads that await a quorum.

@@ -1,0 +1,53 @@
+package core_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
+)
+
+const large = 2 << 20
+
+func (w *world) proposeLarge(n *node) {
+	w.proposed++
+	_ = n.Propose(append(binary.BigEndian.AppendUint64(nil, w.proposed), make([]byte, large)...))
+}
+
+func isLarge(m core.Message) bool {
+	return slices.ContainsFunc(m.Raft.GetEntries(), func(e *pb.Entry) bool { return len(e.GetData()) > large })
+}
+
+// The follower misses a large entry and says so. For a second after that, only its answers to heartbeats arrive.
+func TestAFollowerThatIsBehindIsSentALargeEntryOnce(t *testing.T) {
+	promise := scenario(func(w *world, a, b, c *node) {
+		w.ordered = true
+		w.isolate(c)
+		w.proposeLarge(a)
+		w.run(100 * time.Millisecond)
+		clear(w.cut)
+		var copies int
+		var slowUntil time.Duration
+		w.drops = func(m core.Message) bool {
+			if isLarge(m) {
+				copies++
+			}
+			if slowUntil == 0 && m.Raft.GetReject() {
+				slowUntil = w.now + time.Second
+				return false
+			}
+			return m.From == c.id && !m.IsBeat() && w.now < slowUntil
+		}
+		w.run(2 * time.Second)
+		w.verify(a, b, c)
+		require(copies == 1, fmt.Sprint("it was sent ", copies, " times"))
+	}).play(0)
+	if promise != nil {
+		t.Error(promise)
+	}
+}
