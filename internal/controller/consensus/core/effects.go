@@ -132,8 +132,10 @@ func (c *Core) write(m *pb.Message, ready *raft.Ready) {
 		w.Snapshot, w.Replace = Position{meta.GetIndex(), meta.GetTerm()}, true
 		d.last, d.snapshot = w.Snapshot.Index, w.Snapshot.Index
 	}
-	if n := len(w.Entries); n > 0 {
-		d.last = w.Entries[n-1].GetIndex()
+	for _, e := range w.Entries {
+		if d.last = e.GetIndex(); len(e.GetData()) > maxBatchBytes {
+			c.lead.large = d.last
+		}
 	}
 	if ready.MustSync || w.Replace {
 		c.issue(w)

@@ -51,3 +51,28 @@ func TestAFollowerThatIsBehindIsSentALargeEntryOnce(t *testing.T) {
 		t.Error(promise)
 	}
 }
+
+// The entry takes two seconds, and the leader's other messages queue behind its packets.
+func TestALeaderStaysWhileALargeEntryFillsItsLink(t *testing.T) {
+	for queued, stays := range map[time.Duration]bool{60 * time.Millisecond: true, 150 * time.Millisecond: false} {
+		promise := scenario(func(w *world, a, b, _ *node) {
+			w.ordered, w.timely = true, true
+			w.busy(b, time.Second)
+			var asked bool
+			w.drops = func(m core.Message) bool { asked = asked || m.Raft.GetType() == pb.MsgTimeoutNow; return false }
+			a.slowLink = queued
+			w.proposeLarge(a)
+			for end := w.now + 2*time.Second; w.now < end; w.step() {
+				for i := range w.flights {
+					if f := &w.flights[i]; f.Raft.GetType() == pb.MsgApp {
+						f.due = end
+					}
+				}
+			}
+			require(asked != stays, fmt.Sprint("it hands over: ", asked))
+		}).play(0)
+		if promise != nil {
+			t.Errorf("with a queue of %v: %v", queued, promise)
+		}
+	}
+}

@@ -30,6 +30,7 @@ type leaderState struct {
 	urgent       bool          // a waiting command is the leader's own
 	beat         bool          // the heartbeats now queued are the timer's, not a read's
 	slow         time.Duration // for which another voter would have been quicker, less the rest
+	large        uint64        // the index of the last entry of over maxBatchBytes
 
 	trial *trial
 

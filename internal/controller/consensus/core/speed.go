@@ -146,6 +146,9 @@ func (c *Core) outpaced() bool {
 // yieldIfSlow hands over once another voter would have committed in under half the time for a while.
 func (c *Core) yieldIfSlow() {
 	lead, own := &c.lead, c.commitTime()
+	if c.hard.GetCommit() < lead.large && own < timing.SlowCommit {
+		return // the entry fills its link, and would fill any leader's
+	}
 	best, least := NodeID(0), (own-TickInterval)/2
 	for _, member := range c.members.Members {
 		if v, heard := c.speed.voters[member.ID]; heard && v.Commit < least && c.fitToLead(member.ID) {
