@@ -26,7 +26,7 @@ test-alone:
 
 # Each kind of careless client, beside a controller whose memory is capped. They take many cores, and keep real time.
 test-excess:
-	go test -count 1 -parallel 4 -run '^TestACarelessClientStopsNoController$$' ./internal/controller/api -excess
+	go test -count 1 -parallel 4 -run '^(TestACarelessClientStopsNoController|TestKnownAFloodThatFills.*)$$' ./internal/controller/api -excess
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.

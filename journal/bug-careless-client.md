@@ -39,3 +39,15 @@ By arithmetic, a controller of 4,000 hosts collects about a tenth more often. CI
 
 **What is left.** A flood still fills the cores, so the bench's 250 ms are not always kept. With three such clusters on the 4 cores, thousands of unread small answers held one revocation for 1.3 s.
 A new connection from the flood's own address waits behind the flood's handshakes.
+
+`TestKnownAFloodThatFillsAControllersCoresMakesARevocationLate` shows that. We tried to take the flood in more slowly, with seven at once on two cores of a busy machine, in three runs each:
+
+| | the slowest revocation, ms | p95, ms |
+| --- | --- | --- |
+| As it is | 262; 290; 494 | 170 to 196 |
+| Two turns at reading, not four, so that a tenant has one | 257; 264; 310 | 112 to 140 |
+| Four yields in each turn | 422; 423; 527 | 165 to 236 |
+| As it is, with the careless clients on a third core | 136; 238; 274 | 79 to 123 |
+
+Neither change brought any run under 250 ms, and both would slow every client's requests, so neither was kept. By the last row, part of the wait is for the clients' own use of the cores.
+The rest was not traced. Go cannot put a revocation's goroutines before those of requests that are already in.

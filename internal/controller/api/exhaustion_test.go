@@ -31,6 +31,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 // careless is one tenant's client that does as it likes.
@@ -194,20 +195,32 @@ func TestACarelessClientStopsNoController(t *testing.T) {
 		beCareless(t)
 		return
 	}
-	if !*excess {
-		t.Skip("make test-excess runs it")
-	}
-	binary := filepath.Join(t.TempDir(), "palisade")
-	must(exec.CommandContext(t.Context(), "go", "build", "-o", binary, "github.com/palisade-cloud/palisade/cmd/palisade").Output())
-	t.Run("seven at once", func(t *testing.T) {
-		beside(t, binary, "stored text", "long file", "plans", "history", "missing VM", "unread pages", "unread small answers")
-	})
+	binary := buildForExcess(t)
+	t.Run("seven at once", func(t *testing.T) { besideSeven(t, binary) })
 	for _, name := range slices.Sorted(maps.Keys(excesses())) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			beside(t, binary, name)
 		})
 	}
+}
+
+// On two cores it shows in nearly every run. The bench allows a revocation 250 ms.
+func TestKnownAFloodThatFillsAControllersCoresMakesARevocationLate(t *testing.T) {
+	known.Race(t, besideSeven(t, buildForExcess(t)) > 250*time.Millisecond)
+}
+
+func buildForExcess(t *testing.T) (binary string) {
+	if !*excess {
+		t.Skip("make test-excess runs it")
+	}
+	binary = filepath.Join(t.TempDir(), "palisade")
+	must(exec.CommandContext(t.Context(), "go", "build", "-o", binary, "github.com/palisade-cloud/palisade/cmd/palisade").Output())
+	return binary
+}
+
+func besideSeven(t *testing.T, binary string) time.Duration {
+	return beside(t, binary, "stored text", "long file", "plans", "history", "missing VM", "unread pages", "unread small answers")
 }
 
 // beCareless runs in a process of its own, or the other tenant would wait behind its goroutines.
@@ -239,8 +252,8 @@ func restartCapped(controller *local.Process) {
 	must(0, controller.Start())
 }
 
-// beside gives each excess a token of its own, all of one tenant.
-func beside(t *testing.T, binary string, names ...string) {
+// beside gives each excess a token of its own, all of one tenant. It returns the time of the other's slowest revocation.
+func beside(t *testing.T, binary string, names ...string) time.Duration {
 	ctx := t.Context()
 	c := must(local.Start(ctx, local.Config{Dir: t.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 12, Pool: "10.64.0.0/16"}))
 	defer func() { _ = c.Stop() }()
@@ -301,7 +314,9 @@ func beside(t *testing.T, binary string, names ...string) {
 		t.Errorf("the controller grew by %d MiB", more)
 	}
 	// The careless clients and the hosts may share the controller's cores, so this is well over what the bench allows.
-	if slowest := took[len(took)-1]; slowest > 2*time.Second {
+	slowest := took[len(took)-1]
+	if slowest > 2*time.Second {
 		t.Errorf("the other tenant's revocation took %v", slowest)
 	}
+	return slowest
 }
