@@ -139,6 +139,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 		now = time.Now()
 		var pause time.Duration
+		owed := false // the next attempt is made even if the time is up
 		// Each call that waits out a 429 comes back, so a caller that never slows down would multiply its own load.
 		mayRetry := patient && c.backingOff.Load() < maxBackingOff
 		switch {
@@ -149,6 +150,8 @@ func (c *Client) do(ctx context.Context, r call) error {
 			if failures = append(failures, to); ctx.Err() == nil {
 				to.standing.Store(failed)
 			}
+			// A few silent controllers must not use up the time before one that works is asked.
+			owed = attempt+1 < len(c.endpoints)
 			if rounds := (attempt + 1) / len(c.endpoints); rounds > 0 {
 				pause = jitter(20 * time.Millisecond << min(rounds, 4))
 			}
@@ -157,7 +160,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 			return err
 		case err.Code == CodeOutdated && !redated:
 			// A new client has no date until it is told one. That is no failure, so it stays on the connection that it has.
-			redated = true
+			redated, owed = true, true
 			attempt--
 		case err.Code == CodeOutdated:
 			pause = min(time.Duration(attempt)*time.Millisecond, time.Second)
@@ -172,10 +175,8 @@ func (c *Client) do(ctx context.Context, r call) error {
 			err.InDoubt = write && !verdict && (r.inDoubt || callersKey || err.Code == CodeInternal)
 			return err
 		}
-		// A few silent controllers must not use up the time before one that works is asked.
-		untried := err.Code == CodeUnavailable && attempt+1 < len(c.endpoints)
 		parks := !scouting && len(failures) >= len(c.endpoints)
-		if now = now.Add(pause); now.After(giveUp) && !untried || !c.stayAway(ctx, pause, err, parks) {
+		if now = now.Add(pause); now.After(giveUp) && !owed || !c.stayAway(ctx, pause, err, parks) {
 			err.InDoubt = r.inDoubt || callersKey
 			impostors.mention(err)
 			if ctx.Err() != nil {

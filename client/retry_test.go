@@ -83,3 +83,19 @@ func TestALargeChangeIsGivenTimeToUpload(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteThatLearnsItsDateLateIsSentOnceMore(t *testing.T) {
+	outdated := dated("5", answering(http.StatusPreconditionRequired, client.Error{Code: client.CodeOutdated}))
+	late := func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(50 * time.Millisecond)
+		outdated(w, r)
+	}
+	for succeeds, second := range map[bool]http.HandlerFunc{true: enforced, false: outdated} {
+		synctest.Test(t, func(t *testing.T) {
+			tenant, played := connect(t, client.Config{RetryFor: time.Millisecond}, inTurn(late, second, enforced))
+			if _, err := tenant.DeleteVM(t.Context(), "a"); (err == nil) != succeeds || len(played.requests) != 2 {
+				t.Errorf("%v, after %d requests", err, len(played.requests))
+			}
+		})
+	}
+}
