@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,17 +19,34 @@ func checkRecords(dir string) (last string, end int64, err error) {
 	if err != nil {
 		return "", 0, err
 	}
-	for _, name := range names {
+	for i, name := range names {
 		last = filepath.Join(dir, name)
-		if end, err = checkTypes(last); err != nil {
+		if end, err = checkSegment(last); err == nil && i < len(names)-1 {
+			err = checkWhole(last, end)
+		}
+		if err != nil {
 			return "", 0, err
 		}
 	}
 	return last, end, checkTail(last, end)
 }
 
-// checkTypes reads a segment as far as it can. A record's checksum leaves out its type, so its content must vouch for that.
-func checkTypes(path string) (end int64, err error) {
+// checkWhole fails if a finished segment has anything past its readable records. It was synced before the next one
+// began, so that is no torn tail, though the library takes it for one when it only reads.
+func checkWhole(path string, end int64) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if len(bytes.TrimLeft(content[end:], "\x00")) > 0 {
+		return fmt.Errorf("%s is unreadable at byte %d, and is not the last segment", filepath.Base(path), end)
+	}
+	return nil
+}
+
+// checkSegment reads a segment as far as it can. A record's checksum leaves out its type and the count of its padding,
+// so its content must vouch for the first, and its end, a multiple of 8, for the second.
+func checkSegment(path string) (end int64, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return 0, err
@@ -38,6 +56,9 @@ func checkTypes(path string) (end int64, err error) {
 	for record := new(walpb.Record); decoder.Decode(record) == nil; end = decoder.LastOffset() {
 		if record.GetType() == wal.CrcType {
 			decoder.UpdateCRC(record.GetCrc())
+		}
+		if decoder.LastOffset()%8 != 0 {
+			return 0, fmt.Errorf("the record at byte %d of %s has the wrong padding", end, filepath.Base(path))
 		}
 		if !fitsType(record) {
 			return 0, fmt.Errorf("the record at byte %d of %s is not of its type", end, filepath.Base(path))

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
@@ -49,6 +51,74 @@ func TestARecordWithAnotherTypeIsNeverServed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// checkRefused fails unless both a salvage and a start call the spoilt segment corrupt, and leave it as it is.
+func checkRefused(t *testing.T, dir, path string, spoilt []byte, damage string) {
+	t.Helper()
+	check(t, os.WriteFile(path, spoilt, 0o600))
+	if _, err := readStore(dir, "test"); !errors.Is(err, errCorrupt) {
+		t.Errorf("%s: a salvage gives %v", damage, err)
+	}
+	log, _, err := openStore(dir, "test")
+	if !errors.Is(err, errCorrupt) {
+		t.Errorf("%s: a start gives %v", damage, err)
+	}
+	if err == nil {
+		check(t, log.close())
+	}
+	if !bytes.Equal(ok(os.ReadFile(path))(t), spoilt) {
+		t.Errorf("%s: the segment was changed", damage)
+	}
+}
+
+// logOf writes a log with one committed entry of each size.
+func logOf(t *testing.T, sizes ...int) (dir string) {
+	t.Helper()
+	dir = t.TempDir()
+	log, _, err := openStore(dir, "test")
+	check(t, err)
+	for i, size := range sizes {
+		term, index := new(uint64(1)), new(uint64(i+1))
+		entry := &pb.Entry{Term: term, Index: index, Data: bytes.Repeat([]byte{'x'}, size)}
+		check(t, log.write([]core.Write{{Hard: &pb.HardState{Term: term, Commit: index}, Entries: []*pb.Entry{entry}}}))
+	}
+	check(t, log.close())
+	return dir
+}
+
+func TestABadPaddingCountIsNotATornTail(t *testing.T) {
+	t.Parallel()
+	dir := logOf(t, 1, 2, 3, 4, 5, 6, 7, 8)
+	path, ends := recordEnds(t, dir)
+	sound := ok(os.ReadFile(path))(t)[:ends[len(ends)-1]+sector]
+	for i, start := range ends[:len(ends)-1] {
+		const paddingAt = 7
+		if sound[start+paddingAt] == 0 { // without its top bit, the count is not read
+			continue
+		}
+		for _, bit := range []byte{1, 2, 4, 0x80} {
+			spoilt := bytes.Clone(sound)
+			spoilt[start+paddingAt] ^= bit
+			checkRefused(t, dir, path, spoilt, fmt.Sprintf("record %d, bit %#x", i+1, bit))
+		}
+	}
+}
+
+func TestDamageInAnEarlierSegmentIsNotATornTail(t *testing.T) {
+	t.Parallel()
+	dir := logOf(t, 1, int(wal.SegmentSizeBytes), 1, 1, 1)
+	paths := ok(filepath.Glob(dir + "/log/*.wal"))(t)
+	if saved := ok(readStore(dir, "test"))(t); len(paths) != 2 || len(saved.Entries) != 5 {
+		t.Fatalf("the sound log has %d segments and %d entries", len(paths), len(saved.Entries))
+	}
+	spoilt := ok(os.ReadFile(paths[0]))(t)
+	frame := 0
+	for range 5 { // the checksum, the label, the start, an entry and a state
+		frame += 8 + int(spoilt[frame]) + int(spoilt[frame+7]&7)
+	}
+	spoilt[frame+4] ^= 1
+	checkRefused(t, dir, paths[0], spoilt, "a length past the segment's end")
 }
 
 // It is not parallel, because the limit on file sizes holds for the whole process.
