@@ -40,6 +40,16 @@ func TestWhoCouldReachWhatAndWhoAllowedIt(t *testing.T) {
 	operator.sees("owner "+address+" --at "+opened, "acme .* db-1")
 }
 
+func TestTheTimeShownForAChangeTakesItIn(t *testing.T) {
+	_, _, acme := setUp(t)
+	acme.sees("vm create a b", "enforced")
+	acme.sees("rule add default ingress tcp/22 from default", "enforced")
+	row := strings.Fields(strings.Split(acme.sees("audit --last 1", "tcp/22"), "\n")[1])
+	shown := row[1] + "T" + row[2]
+	acme.sees("audit --since "+shown+" --until "+shown, "tcp/22")
+	acme.sees("explain a b tcp/22 --at "+shown, "^allowed")
+}
+
 func TestATrailByNameSaysWhatElseHadTheName(t *testing.T) {
 	_, _, acme := setUp(t)
 	for _, kind := range []string{"vm", "group"} {

@@ -20,12 +20,18 @@ type instant time.Time
 func (t *instant) Type() string   { return "time" }
 func (t *instant) String() string { return "" }
 
-func (t *instant) Set(text string) error {
+func (t *instant) Set(text string) error { return t.set(text, 0) }
+
+// set adds rest to a date or time that has no fraction of a second.
+func (t *instant) set(text string, rest time.Duration) error {
 	text = strings.TrimSpace(text)
 	var ago Lifetime
 	if ago.Set(strings.TrimPrefix(agoWord.ReplaceAllString(text, ""), "-")) == nil {
 		*t = instant(time.Now().Add(-time.Duration(ago)))
 		return nil
+	}
+	if strings.ContainsAny(text, ".,") {
+		rest = 0
 	}
 	text = strings.ToUpper(text)
 	for _, clock := range []string{"", "T15:04", "T15:04:05"} {
@@ -35,17 +41,22 @@ func (t *instant) Set(text string) error {
 				place = time.UTC
 			}
 			if parsed, err := time.ParseInLocation(time.DateOnly+clock+zone, strings.Replace(text, " ", "T", 1), place); err == nil {
-				*t = instant(parsed)
+				*t = instant(parsed.Add(rest))
 				return nil
 			}
 			if parsed, err := time.ParseInLocation(time.DateOnly+clock+zone, text, place); err == nil {
-				*t = instant(parsed)
+				*t = instant(parsed.Add(rest))
 				return nil
 			}
 		}
 	}
 	return errors.New("give " + timeForms)
 }
+
+// endInstant is a flag for a time that ends a range. Times are shown to the second, so it takes in the whole of that second.
+type endInstant struct{ *instant }
+
+func (t endInstant) Set(text string) error { return t.set(text, time.Second-time.Millisecond) }
 
 // moment is a flag for a time or a version.
 type moment client.Moment
@@ -57,7 +68,7 @@ func (m *moment) Set(text string) error {
 	var t instant
 	if v, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64); err == nil {
 		*m = moment(client.AtVersion(client.Version(v)))
-	} else if t.Set(text) == nil {
+	} else if (endInstant{&t}).Set(text) == nil {
 		*m = moment(client.AtTime(time.Time(t)))
 	} else {
 		return errors.New("give a version, " + timeForms)
