@@ -171,6 +171,29 @@ func TestARefusalUnderAnUnansweredCreatesKeyIsFinal(t *testing.T) {
 	w.tofu("apply")
 }
 
+func TestALimitedTokenForgetsNoUnansweredCreate(t *testing.T) {
+	for name, config := range map[string]string{
+		"a group":    `resource "palisade_group" "g" { name = "g" }`,
+		"an address": fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, floatingPool),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withGroups(t)
+			w.interruptHeld(config)()
+			out, err := w.commandAs(client.TokenSpec{Role: client.RoleTenant, Groups: []client.GroupID{"a"}}, "destroy").CombinedOutput()
+			if err == nil || !strings.Contains(strings.Join(strings.Fields(string(out)), " "), "not limited to groups") {
+				t.Fatalf("a limited token's destroy gave %v:\n%s", err, out)
+			}
+			w.says(w.tofu("destroy"), "1 destroyed")
+			if _, err := w.Group(t.Context(), "g"); !isMissing(err) {
+				t.Errorf("looking for the group gave %v", err)
+			}
+			for left, err := range w.FloatingAddresses(t.Context()) {
+				t.Errorf("an address is left: %v, %v", left, err)
+			}
+		})
+	}
+}
+
 func TestOnlyATokenOfTheSameRoleSettlesAnUnansweredChange(t *testing.T) {
 	w := withGroups(t)
 	w.apply(rulesOf("r", "a"))
