@@ -54,32 +54,37 @@ func salvageCommand() *cobra.Command {
 			"changes, and may hold some that were never acknowledged.",
 	}, func(cmd *cobra.Command, n *home.Controller, path string) error {
 		var file bytes.Buffer
-		if err := n.Salvage(&file); err != nil {
+		committed, err := n.Salvage(&file)
+		if err != nil {
 			return err
 		}
 		b, contents, err := inspect(file.Bytes())
 		if err != nil {
 			return err
 		}
-		if newer := versionIn(path, b); newer > contents.Version {
-			return fmt.Errorf("%s holds version %d, and this controller only %d: restore that file, or salvage to another", path, newer, contents.Version)
+		// Either log's end may be confirmed or overruled, so all of the file counts, and only what is committed here.
+		if held := versionIn(path, b); held > committed {
+			return fmt.Errorf("%s holds version %d and may be newer, since this controller knows only %d to be committed: salvage to another file", path, held, committed)
 		}
 		if err := settings.WriteFile(path, file.Bytes()); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with version %d and the state of %s. %s\n", path, contents.Version, wordTaken(b), keepSecret)
+		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with version %d and the state of %s. %s\n", path, committed, wordTaken(b), keepSecret)
+		if contents.Version > committed {
+			fmt.Fprintf(cmd.OutOrStdout(), "It also holds later changes, up to %d, which may never have been committed.\n", contents.Version)
+		}
 		fmt.Fprint(cmd.ErrOrStderr(), wordGaps(contents))
 		return nil
 	})
 }
 
-// versionIn returns the version in a file, if that is a good backup of the same cluster as another.
+// versionIn returns the version in a file, if that is a good backup of the same cluster as another, with a different state.
 func versionIn(path string, other *backup.Backup) id.Version {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // to read a pipe would wait
 		return 0
 	}
 	b, err := backup.Read(path)
-	if err != nil || !bytes.Equal(b.Authority.CertificatePEM(), other.Authority.CertificatePEM()) {
+	if err != nil || !bytes.Equal(b.Authority.CertificatePEM(), other.Authority.CertificatePEM()) || bytes.Equal(b.State, other.State) {
 		return 0
 	}
 	contents, _ := home.Inspect(b)

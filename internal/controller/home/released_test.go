@@ -21,7 +21,8 @@ func TestReleasedFoldersAndBackupsOpenWhole(t *testing.T) {
 	for name, tenants := range map[string]int{"logged": 28, "restored": 29} {
 		t.Run(name, func(t *testing.T) {
 			var salvaged bytes.Buffer
-			check(t, open(t, filepath.Join(dir, name)).Salvage(&salvaged))
+			_, err := open(t, filepath.Join(dir, name)).Salvage(&salvaged)
+			check(t, err)
 			path := filepath.Join(dir, name+".salvaged")
 			check(t, os.WriteFile(path, salvaged.Bytes(), 0o600))
 			got, want := stateIn(t, path), stateIn(t, filepath.Join(dir, name+".backup"))

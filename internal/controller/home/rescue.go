@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -56,16 +57,18 @@ func (c *Controller) returned(voter consensus.NodeID) error {
 }
 
 // Salvage writes all that the stopped controller's disk holds as a backup, and changes nothing there.
-func (c *Controller) Salvage(w io.Writer) error {
+// It returns the last version that is known to be committed. What follows it may be committed, or overruled.
+func (c *Controller) Salvage(w io.Writer) (id.Version, error) {
 	m := &salvaged{state: state.New(), history: history.Salvage{Dir: c.Path(historyDir)}}
 	committed, err := consensus.Salvage(c.DataDir(), c.Cluster.String(), m)
 	if err = cmp.Or(err, m.err); err != nil {
-		return err
+		return 0, err
 	}
 	// Commands that were never committed say nothing of what the others had done by then.
 	var at state.Time
-	for _, dated := range m.dates[:committed] {
-		at = cmp.Or(dated, at)
+	version := m.loaded
+	for _, command := range m.applied[:committed] {
+		at, version = cmp.Or(command.at, at), command.version
 	}
 	if at == 0 {
 		at = m.history.Dated()
@@ -74,15 +77,22 @@ func (c *Controller) Salvage(w io.Writer) error {
 	if at != 0 {
 		taken = at.Time()
 	}
-	return backup.Write(w, c.CA, taken, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) })
+	return version, backup.Write(w, c.CA, taken, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) })
 }
 
 // salvaged is the state machine with nobody listening.
 type salvaged struct {
 	state   *state.State
 	history history.Salvage
-	dates   []state.Time // of each command
+	loaded  id.Version // of the snapshot
+	applied []appliedCommand
 	err     error
+}
+
+// appliedCommand is a command's date, and the state's version after it.
+type appliedCommand struct {
+	at      state.Time
+	version id.Version
 }
 
 func (m *salvaged) Apply(commands [][]byte) {
@@ -93,7 +103,7 @@ func (m *salvaged) Apply(commands [][]byte) {
 		var command *state.Command
 		if command, m.err = state.Decode(data); m.err == nil {
 			result := m.state.Apply(command)
-			m.dates = append(m.dates, command.At)
+			m.applied = append(m.applied, appliedCommand{command.At, m.state.Ledger().Version()})
 			m.history.Add(m.state.Ledger().Version(), result.Records)
 		}
 	}
@@ -103,7 +113,8 @@ func (m *salvaged) Snapshot() func(io.Writer) error { return m.state.Snapshot() 
 
 func (m *salvaged) Restore(r io.Reader) (err error) {
 	if m.state, err = state.Load(r); err == nil {
-		m.history.Loaded(m.state.Ledger().Version(), m.state.TakeOldTrail())
+		m.loaded = m.state.Ledger().Version()
+		m.history.Loaded(m.loaded, m.state.TakeOldTrail())
 	}
 	return err
 }

@@ -40,7 +40,8 @@ func filesIn(t *testing.T, dir string) map[string]string {
 
 func salvage(t *testing.T, c *Controller) *backup.Backup {
 	var file bytes.Buffer
-	check(t, c.Salvage(&file))
+	_, err := c.Salvage(&file)
+	check(t, err)
 	b, err := backup.Parse(file.Bytes())
 	check(t, err)
 	return b
