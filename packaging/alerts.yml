@@ -31,7 +31,10 @@ groups:
         annotations:
           summary: "The controllers keep electing leaders. Look at their disks and their network."
       - alert: PalisadeRolloutStuck
-        expr: max(palisade_oldest_rollout_seconds and on (instance) palisade_is_leader == 1) > 45
+        # A leader that wakes from a freeze has aged changes that its successor confirmed.
+        expr: >-
+          max(palisade_oldest_rollout_seconds and on (instance) palisade_is_leader == 1
+            unless on (instance) palisade_term < scalar(max(palisade_term and on (instance) palisade_is_leader == 1))) > 45
         labels: {severity: critical}
         annotations:
           summary: "A change has waited longer than any dead host's lease. `palisade status` names what holds it up."

@@ -52,3 +52,16 @@ tests:
           - {labels: '{alertname="PalisadeRolloutStuck"}', value: 1}
           - {labels: '{alertname="PalisadeHostsWithoutLease"}', value: 1}
           - {labels: '{alertname="PalisadeRepeatedFencing"}', value: 1}
+  - name: a leader that wakes from a freeze, and has yet to hear of its successor
+    interval: 1m
+    input_series:
+      - {series: 'palisade_is_leader{instance="a"}', values: 1x5}
+      - {series: 'palisade_term{instance="a"}', values: 3x5}
+      - {series: 'palisade_oldest_rollout_seconds{instance="a"}', values: 50x5}
+      - {series: 'palisade_is_leader{instance="b"}', values: 1x5}
+      - {series: 'palisade_term{instance="b"}', values: 4x5}
+      - {series: 'palisade_oldest_rollout_seconds{instance="b"}', values: 0x5}
+    promql_expr_test:
+      - expr: ALERTS{alertname="PalisadeRolloutStuck"}
+        eval_time: 3m
+        exp_samples: []
