@@ -15,3 +15,6 @@ What was left of [bug 36](bug-replacing-loses-history.md). Found by a model test
 **The fix made `status` too slow**, as another model tester found. With one voter paused and another's API port closed, the two waits added up to 3 s, and the client gives up after 2.5 s.
 The question now ends 2 s after the request began. A deadline alone would call a distant API closed, so a first look runs beside the roll call: one that answered then, and not afterwards, is only said to be late.
 That costs one more request to each controller. The test is `TestStatusAnswersInTimeAfterASlowRollCall`.
+
+**After a restore.** A model tester of the operator's tools saw `status` pass in 3 of 49 joins, each with a restart just after the joiner had loaded a snapshot.
+By reading, a restore's snapshot lists no controller, so the joiner asked nobody and counted its gap as sought. It now seeks nothing until its state lists itself. The test is `TestAGapIsNotSoughtBeforeTheOtherReplicasAreKnown`.

@@ -74,15 +74,17 @@ func (c *controller) historyAt(addr string) history.Peer {
 func (c *controller) writeHistory(ctx context.Context) { c.history.Write(ctx, c.Time, c.Now) }
 
 func (c *controller) repairHistory(ctx context.Context) {
-	c.history.Repair(ctx, func() (peers []history.Fetch) {
+	c.history.Repair(ctx, func() (peers []history.Fetch, all bool) {
 		c.replica.View(func(s *state.State) {
 			for _, other := range s.Controllers() {
-				if other.Node != uint64(c.Node.ID) {
+				if other.Node == uint64(c.Node.ID) {
+					all = true // a state from before it joined may lack others too, and a restore's lists none
+				} else {
 					peers = append(peers, c.historyAt(other.APIAddr).Fetch)
 				}
 			}
 		})
-		return peers
+		return peers, all
 	}, c.Time)
 }
 

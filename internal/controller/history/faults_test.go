@@ -102,6 +102,19 @@ func TestAFolderDeletedUnderARunningStoreIsFetchedAgain(t *testing.T) {
 	}
 }
 
+func TestAGapIsNotSoughtBeforeTheOtherReplicasAreKnown(t *testing.T) {
+	s := open(t, t.TempDir(), 1<<20)
+	s.Loaded(3000, nil)
+	apply(s, 3000, 4000)
+	for all, want := range []Standing{Copying, Sound} {
+		ctx, cancel := context.WithCancel(t.Context())
+		s.Repair(ctx, func() ([]Fetch, bool) { cancel(); return nil, all == 1 }, func() time.Time { return began })
+		if cancel(); s.Standing() != want {
+			t.Errorf("it stands as %q, and not as %q", s.Standing(), want)
+		}
+	}
+}
+
 func TestASnapshotsGapCountsBeforeItIsWritten(t *testing.T) {
 	s := open(t, t.TempDir(), 1<<20)
 	s.mu.Lock() // as while the disk is slow

@@ -209,16 +209,20 @@ func (s *Store) Lacks(ctx context.Context, fetch Fetch, now time.Time) (lacks bo
 	return lacks, err
 }
 
-// Repair fills gaps from the other replicas until ctx ends.
-func (s *Store) Repair(ctx context.Context, peers func() []Fetch, now func() time.Time) {
+// Repair fills gaps from the other replicas until ctx ends. It waits until peers knows them all.
+func (s *Store) Repair(ctx context.Context, peers func() (others []Fetch, all bool), now func() time.Time) {
 	var last time.Time
 	for answered := true; pause.For(ctx, seekEvery) == nil; {
 		if time.Since(last) < fillEvery && (!answered || !s.unsought()) {
 			continue
 		}
 		gaps := s.missing()
+		others, all := peers()
+		if !all {
+			continue
+		}
 		answered = true
-		for _, fetch := range peers() {
+		for _, fetch := range others {
 			attempt, cancel := context.WithTimeout(ctx, fetchTime)
 			if err := s.Fill(attempt, fetch, now()); err != nil {
 				answered = false

@@ -58,6 +58,9 @@ func (g *guest) wholeDisk(ctx context.Context, image vm.Image) error {
 	if err := g.checkLink(stamp, note); err != nil {
 		return err
 	}
+	if err := g.driver.images.checkSource(g.path(baseFile)); err != nil {
+		return err
+	}
 	if err := g.prepareDisk(ctx, image); err != nil {
 		return err
 	}

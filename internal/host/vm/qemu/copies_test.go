@@ -94,3 +94,15 @@ func TestOnlyAnUnusedFolderGetsABlankDisk(t *testing.T) {
 		t.Errorf("once it was used, a claim gave %v", err)
 	}
 }
+
+func TestNoGuestBootsOnACachedImageThatIsCutShort(t *testing.T) {
+	needTools(t)
+	image, _ := serve(t, []byte(rawImage))
+	dir := t.TempDir()
+	put(t, dir, 1, recordFile, "{}")
+	g := folderDriver(t, dir).find(1)
+	must(t, g.wholeDisk(t.Context(), image))
+	must(t, os.Truncate(g.driver.images.original(image.SHA256), int64(len(rawImage)/2)))
+	must(t, g.wholeDisk(t.Context(), image))
+	holds(t, g.base(), rawImage)
+}

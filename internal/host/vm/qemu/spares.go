@@ -84,16 +84,35 @@ func (c *imageCache) mendSpare(sum string) error {
 	if err := c.checkRoom(sum); err != nil {
 		return err
 	}
-	if got, err := checksum(c.ctx, c.original(sum)); err != nil {
+	if err := c.checkOriginal(sum); err != nil {
 		return err
-	} else if got != sum {
-		return errors.Join(errImageDamaged, os.Remove(c.original(sum)))
 	}
 	err := c.copySpare(sum)
 	if err != nil && links(c.spare(sum)) == 1 {
 		_ = os.Remove(c.spare(sum)) // it may have filled the disk
 	}
 	return err
+}
+
+// checkOriginal drops an original that is damaged.
+func (c *imageCache) checkOriginal(sum string) error {
+	got, err := checksum(c.ctx, c.original(sum))
+	if err == nil && got != sum {
+		return errors.Join(errImageDamaged, os.Remove(c.original(sum)))
+	}
+	return err
+}
+
+// checkSource drops the original behind a base if it is damaged. It reads one only if that differs from its spare.
+func (c *imageCache) checkSource(base string) error {
+	sum, spare := c.linkedTo(base)
+	if !spare || c.spareIsSound(sum) {
+		return nil
+	}
+	if err := c.checkOriginal(sum); !errors.Is(err, errImageDamaged) || !missing(c.original(sum)) {
+		return err
+	}
+	return nil
 }
 
 // checkRoom refuses a spare that would leave less than its own size free, or than spareMargin. Guests crash if the disk fills.
