@@ -157,8 +157,8 @@ func TestASmallApplyOverManyGroupsPaysOnceThoughItNarrows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := api.New(allowance{c.Backend, new(2 * 12)}, api.Options{})
 		for i, want := range []bool{true, false} {
-			if status, _ := applyWithin(t, server, acme.Token.Secret, overManyGroups(99-i)); (status == http.StatusOK) != want {
-				t.Errorf("apply %d got %d", i, status)
+			if status, took := applyWithin(t, server, acme.Token.Secret, overManyGroups(99-i)); (status == http.StatusOK) != want || !want && took < time.Minute {
+				t.Errorf("apply %d got %d after %v", i, status, took)
 			}
 		}
 	})
