@@ -16,6 +16,6 @@ Disks of 0.3.0 have no checksum, and still booted on B after such a `cp`. Now th
 **Cost.** A `base` that is a file of its own is read whole at each boot. The upgrade writes 40 bytes to the header of each old disk, also under its QEMU.
 A copy from before the upgrade that `cp` writes over a link is refused even if its image is the same, until its `base` is copied with `--remove-destination`. So is an old disk that `qemu-img rebase` has given a backing file, which leaves no place for a note.
 
-**What is left.** A copy from before the upgrade that comes with no `base` says nothing of its image, and gets the VM's.
+**What is left.** A copy from before the upgrade that comes with no `base` says nothing of its image, and gets the VM's. `TestKnownACopyFromBeforeTheUpgradeWithNoBaseGetsTheVMsImage` shows that.
 
 **Rejected.** A binding stamp for old disks, which would make that guess permanent. A note in the folder, which `cp` would leave beside the wrong disk.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -121,4 +122,13 @@ func TestAGuestRunsOnAsItsDiskGetsANote(t *testing.T) {
 	must(t, h.Stop(t.Context(), spec.ID))
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 2 is up")
+}
+
+func TestKnownACopyFromBeforeTheUpgradeWithNoBaseGetsTheVMsImage(t *testing.T) {
+	needTools(t)
+	kept, _ := oldGuest(t, t.TempDir(), 1, strings.ToUpper(rawImage))
+	g, own := oldGuest(t, t.TempDir(), 1, rawImage)
+	must(t, errors.Join(g.driver.images.tend(), os.Remove(g.path(baseFile))))
+	must(t, exec.CommandContext(t.Context(), "cp", kept.path(diskFile), g.dir).Run())
+	known.Issue(t, g.wholeDisk(t.Context(), own) == nil)
 }
