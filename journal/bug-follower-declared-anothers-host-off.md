@@ -16,3 +16,8 @@ back to the start of the cut, so that no host is `quiet` even for a moment. It p
 A follower sends a few bytes to the others even when it is idle. During such a cut the leader sends those acknowledgements to every follower. Replicas of 0.3.0 ignore the new field, and take no part.
 
 **Not taken.** A follower could say that it does not know. It would then name no dead host either, whenever any controller is down.
+
+**The 503 alone was not enough.** Model testers of the core and of the clients got a follower to accept `declare-off` across a one-way cut, and just as a cut healed.
+The roll call shows whom a follower can dial now, while news of hosts comes on connections that the others dial.
+With the leader passing that news on, the follower answers 409 for each of 12 healthy hosts in both cases. With that undone, the one-way cut gives 200 again.
+A replica of 0.3.0 takes no part, so by reading the gap lasts until every controller is upgraded.
