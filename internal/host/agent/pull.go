@@ -56,10 +56,11 @@ func (c *Core) mustPull(i int) bool {
 		// VMs come with a load, but do not wait to start or stop behind one that is long, or fails: a load is not sure to be fetched.
 		return c.epoch != 0 && c.lacksVMs() && (load.heard.Sub(load.began) >= timing.Renew || load.failures > 0)
 	}
-	return c.epoch == 0 || c.profile == nil || len(c.loading) > 0 || c.lacksVMs() || !c.witness.Informed()
+	return c.epoch == 0 || len(c.loading) > 0 || c.lacksVMs() || !c.witness.Informed()
 }
 
-func (c *Core) lacksVMs() bool { return c.profile != nil && c.profile.VMsAt > c.reports.vmsAt }
+// lacksVMs is true of a new agent too, since no datagram repeats a profile that the last one had.
+func (c *Core) lacksVMs() bool { return c.profile == nil || c.profile.VMsAt > c.reports.vmsAt }
 
 func (c *Core) newPull(i int, from policy.Endpoint) *Pull {
 	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, NoVMs: i == updateLane, KeepsText: true, Start: c.start()}, From: from, lane: i}

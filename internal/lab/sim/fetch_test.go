@@ -164,3 +164,29 @@ func TestAVMThatComesBackToAHostHasItsUserData(t *testing.T) {
 		}
 	})
 }
+
+// The last agent took the profile that told of the deletion, so no datagram brings it again.
+func TestAnAgentThatRestartsWithoutTCPFollowsItsVMs(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		t.Run(fmt.Sprint("refused=", refused), func(t *testing.T) {
+			scriptOn(t, ideal, func(w *world) {
+				h, tenant := w.ordinary(), w.tenants[0]
+				gone := w.vmsOf(tenant.id)[0].ID
+				runs := func() bool { return slices.ContainsFunc(h.guests, func(g *guest) bool { return g.ID == gone }) }
+				w.await(timing.Lease, "the VM to run", runs)
+				end := w.begin("scripted", true, h)
+				h.noStreams, h.refusesStreams = !refused, refused
+				var d draft
+				d.deleteVM(gone)
+				w.send(tenant, d)
+				if w.pass(timing.Renew / 2); !runs() {
+					w.fail(Progress, "the VM was gone before the restart")
+				}
+				h.stopAgent()()
+				w.await(timing.Lease, "the VM to be gone", func() bool { return !runs() })
+				h.noStreams, h.refusesStreams = false, false
+				end()
+			})
+		})
+	}
+}
