@@ -66,9 +66,11 @@ func (w *write) restoreVMs(h *host) {
 	}
 }
 
-// discarded ends an order that its host has carried out.
+// discarded ends an order that its host has carried out. The host is told, or it would obey it again if the disk were put back.
+// There are no orders until the state is Revised.
 func (w *write) discarded(h *host, report vm.Status) {
 	h.Discards = slices.DeleteFunc(slices.Clone(h.Discards), answeredBy(report))
+	w.reassign(h)
 }
 
 func answeredBy(report vm.Status) func(vm.Discard) bool {

@@ -86,6 +86,20 @@ func TestAClaimIsLeaveToRun(t *testing.T) {
 	equal(t, "status", f.status("db"), StatusStarting)
 }
 
+func TestAHostIsToldThatAGuestWithNoClaimHasADisk(t *testing.T) {
+	f := guestFixture(t, "0.3.0")
+	f.change(createGuest("db"), createVM("plain"))
+	told := func(name string, phase vm.Phase) bool {
+		f.report(f.vm(name), phase, "")
+		_, changedAt := f.Assignments(f.hostIDs[0])
+		return changedAt == f.ledger.Version()
+	}
+	equal(t, "told at its first run", told("db", vm.Running), true)
+	equal(t, "it has a disk", f.spec("db").HasDisk, true)
+	equal(t, "told again", told("db", vm.Crashed), false)
+	equal(t, "told of a VM with no image", told("plain", vm.Running), false)
+}
+
 func TestAGuestThatABackupHasAsUnclaimedGetsNoBlankDisk(t *testing.T) {
 	for _, agent := range []string{release.Number, "0.3.0"} {
 		f := guestFixture(t, agent)
@@ -116,6 +130,8 @@ func TestAnOrderToDeleteADiskLastsUntilItIsCarriedOut(t *testing.T) {
 	equal(t, "after another host's word", len(f.Discards(host)), 3)
 	f.must(Command{Reports: []VMReport{{Host: host, Status: done}}})
 	equal(t, "orders left", fmt.Sprint(f.Discards(host)), fmt.Sprint(want[1:]))
+	_, changedAt := f.Assignments(host)
+	equal(t, "the host is told", changedAt, f.ledger.Version())
 }
 
 func TestARestoreOrdersNoDiskDeleted(t *testing.T) {

@@ -58,8 +58,9 @@ func (w *write) report(reports []VMReport) {
 			continue
 		}
 		v := *w.FindVM(r.Status.ID)
-		v.Heard, v.HasRun = r.Sent, v.HasRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Claimed
-		if v.Unclaimed && v.HasRun {
+		hadRun := v.HasRun
+		v.Heard, v.HasRun = r.Sent, hadRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Claimed
+		if v.HasRun && (v.Unclaimed || !hadRun && v.Image != "" && w.Revised()) { // its spec now says that it has a disk
 			v.Unclaimed = false
 			w.reassign(h)
 		}
