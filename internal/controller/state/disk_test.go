@@ -100,6 +100,24 @@ func TestAHostIsToldThatAGuestWithNoClaimHasADisk(t *testing.T) {
 	equal(t, "told of a VM with no image", told("plain", vm.Running), false)
 }
 
+func TestAHostIsToldOfAnEarlierFirstRunAtTheRevision(t *testing.T) {
+	f := &fixture{State: New(), t: t}
+	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator")}}).Token
+	f.join(f.enrol(Size{4, 4096}))
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("10.0.0.0/24")}})
+	f.must(Command{AddImage: &Image{"debian", "https://images.example/debian", HashToken("debian")}})
+	f.tenant = f.newTenant("acme")
+	f.clear(id.Fleet, f.tenant)
+	f.change(createGuest("db"))
+	_, placedAt := f.Assignments(f.hostIDs[0])
+	f.report(f.vm("db"), vm.Running, "")
+	_, changedAt := f.Assignments(f.hostIDs[0])
+	equal(t, "by the rules of 0.3.0", changedAt, placedAt)
+	f.must(Command{Revise: true})
+	_, changedAt = f.Assignments(f.hostIDs[0])
+	equal(t, "the host is told", changedAt, f.ledger.Version())
+}
+
 func TestAGuestThatABackupHasAsUnclaimedGetsNoBlankDisk(t *testing.T) {
 	for _, agent := range []string{release.Number, "0.3.0"} {
 		f := guestFixture(t, agent)

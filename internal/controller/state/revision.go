@@ -22,6 +22,9 @@ func (w *write) revise() {
 	}
 	for _, h := range w.hosts {
 		w.unbind(h)
+		if slices.ContainsFunc(w.vmsOn(h), func(v *VM) bool { return v.HasRun && v.Image != "" }) {
+			w.reassign(h) // until now, a guest's first run changed its spec and its host was not told
+		}
 	}
 }
 
