@@ -247,6 +247,25 @@ func TestAControllerThatAnswersOthersIsGivenLonger(t *testing.T) {
 	}
 }
 
+func TestStatusOutlastsAControllersWaitForAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, played := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+			select {
+			case <-time.After(2600 * time.Millisecond): // with three round trips of 200 ms
+				_, _ = io.WriteString(w, `{"tenants": 3}`)
+			case <-r.Context().Done():
+			}
+		})
+		c, err := client.New(client.Config{Endpoints: []string{"c0.test:7443"}, HTTPClient: &http.Client{Transport: played}, RetryFor: 5 * time.Second})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if status, err := c.Status(t.Context()); err != nil || status.Tenants != 3 {
+			t.Errorf("it got %v, %v", status, err)
+		}
+	})
+}
+
 func TestASilentControllerKeepsItsCallsInAnOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var delay atomic.Int64

@@ -46,9 +46,12 @@ type Rollout struct {
 	Progress Progress `json:"progress"`
 }
 
+// statusTime covers a controller's wait for a quorum, after which it answers without one.
+const statusTime = 2 * time.Second
+
 // Status reads the cluster's health. Operators only.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	return get[Status](ctx, c, "/v1/status")
+	return fetch[Status](ctx, c, call{method: http.MethodGet, path: "/v1/status", slow: statusTime})
 }
 
 // Latency is the recent time to enforced of the writes that one controller served.
