@@ -12,4 +12,4 @@ Found by a model tester of the clients. 3d0130e caused it.
 
 **Cost.** Such a run fails even if the create was never made.
 
-**Left.** The API is unchanged: a 403 from `Token.permits` neither reads nor uses up the key, so one key can get 403, 200 and 403 from two tokens. Sending that refusal through `once` would mend it, and has not been tried.
+**Left.** The API is unchanged: a 403 from `Token.permits` neither reads nor uses up the key, so one key can get 403, 200 and 403 from two tokens. Sending that refusal through `once` would mend it, and has not been tried. `TestKnownALimitedTokensRefusalLeavesItsKeyOpen` shows it.
