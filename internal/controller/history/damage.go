@@ -7,10 +7,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 func (s *Store) sealedNow() []span {
@@ -167,6 +171,23 @@ func (s *Store) blameOpen(w *writer, cause error) {
 func (s *Store) loseOpen(cause error) {
 	s.setAside(s.open.file.Name(), cause)
 	s.open, _ = nil, s.open.file.Close()
+}
+
+// keepEnd copies what follows the last mark that can be read, before that is cut off. It may be a torn write, which the
+// log makes again, or damage with good records after it, which may be nowhere else.
+func (w *writer) keepEnd(log *slog.Logger) error {
+	end, err := io.ReadAll(io.NewSectionReader(w.file, w.Frames, math.MaxUint32))
+	if err != nil || len(bytes.TrimLeft(end, "\x00")) == 0 {
+		return err
+	}
+	path := fmt.Sprintf("%s.from-%d.damaged", w.file.Name(), w.Frames)
+	switch err := settings.WriteFile(path, end); {
+	case err == nil:
+		log.Error("the end of a file of the history is torn or damaged; what the log lacks of it will be fetched again if another controller has it", "kept", path)
+	case holdsMark(end): // to set the whole file aside takes no room
+		return fmt.Errorf("%w, and what follows cannot be copied: %w", errDamaged, err)
+	}
+	return nil // a full disk tears writes, and that must not cost the file
 }
 
 // setAside takes a file out of use, so that its versions are fetched again.

@@ -215,7 +215,7 @@ func (s *Store) write(records []state.Record, through id.Version) error {
 		if err != nil {
 			return err
 		}
-		if s.open, err = openWriter(file, s.reached); err != nil {
+		if s.open, err = openWriter(file, s.reached, s.log); err != nil {
 			return err
 		}
 		if err := fsync.Dir(s.dir); err != nil {

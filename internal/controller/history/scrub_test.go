@@ -1,9 +1,12 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -74,5 +77,60 @@ func TestACopiedFileThatLostItsEndIsAGap(t *testing.T) {
 	s.Loaded(4000, nil)
 	if s.Flush(); !must(s.Lacks(t.Context(), fetchFrom(whole), began)) {
 		t.Error("it lacks nothing")
+	}
+}
+
+// stoppedWithDamage returns a folder whose open file has 300 versions and is then edited, and what that file holds.
+func stoppedWithDamage(t *testing.T, edit func([]byte) []byte) (dir, path string, content []byte) {
+	dir = t.TempDir()
+	s := open(t, dir, 1<<26)
+	apply(s, 0, 300)
+	path = s.open.file.Name()
+	must(0, s.Close())
+	content = edit(must(os.ReadFile(path)))
+	must(0, os.WriteFile(path, content, 0o600))
+	return dir, path, content
+}
+
+// gapsAfterStart loads a snapshot of all 300 versions, so that the log makes none of them again.
+func gapsAfterStart(t *testing.T, dir string) (*Store, []Gap) {
+	s := open(t, dir, 1<<26)
+	s.Loaded(300, nil)
+	s.Flush()
+	gaps, _ := s.Status()
+	return s, gaps
+}
+
+func TestDamageInTheOpenFileDestroysNothingAfterIt(t *testing.T) {
+	whole := open(t, t.TempDir(), 1<<26)
+	apply(whole, 0, 300)
+	size := int(whole.open.Frames)
+	for _, at := range []int{0, 3, 20, size / 2, size - 1} {
+		dir, _, content := stoppedWithDamage(t, func(b []byte) []byte { b[at] ^= 1; return b })
+		s, gaps := gapsAfterStart(t, dir)
+		if len(gaps) != 1 || gaps[0].Through != 300 || (gaps[0].After > 0) != (at >= size/2) {
+			t.Errorf("with byte %d damaged, the gaps are %+v", at, gaps)
+		}
+		if kept := must(filepath.Glob(dir + "/*.damaged")); len(kept) != 1 || !bytes.HasSuffix(must(os.ReadFile(kept[0])), content[at:]) {
+			t.Errorf("what follows byte %d is not in %q", at, kept)
+		}
+		must(0, s.Fill(t.Context(), fetchFrom(whole), began))
+		wantWhole(t, s, 0, 300)
+	}
+}
+
+func TestAnEndThatCannotBeCopiedIsCutOffOnlyIfItIsTorn(t *testing.T) {
+	for torn, edit := range map[bool]func([]byte) []byte{
+		true:  func(b []byte) []byte { return append(b, b[:100]...) },
+		false: func(b []byte) []byte { b[3] ^= 1; return b },
+	} {
+		dir, path, content := stoppedWithDamage(t, edit)
+		for _, at := range []int{0, len(content) - 100} {
+			must(0, os.Mkdir(fmt.Sprintf("%s.from-%d.damaged", path, at), 0o700)) // in the copy's way
+		}
+		_, gaps := gapsAfterStart(t, dir)
+		if kept, _ := os.ReadFile(path + ".damaged"); torn != (len(gaps) == 0) || torn == bytes.Equal(kept, content) {
+			t.Errorf("torn: %v; %d bytes are set aside, and the gaps are %+v", torn, len(kept), gaps)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"maps"
 	"math"
 	"os"
@@ -28,8 +29,11 @@ type writer struct {
 }
 
 // openWriter keeps what a file holds up to its last mark. It closes the file if it fails.
-func openWriter(file *os.File, after id.Version) (*writer, error) {
+func openWriter(file *os.File, after id.Version, log *slog.Logger) (*writer, error) {
 	w, err := readWriter(file, after)
+	if err == nil {
+		err = w.keepEnd(log)
+	}
 	if err == nil {
 		err = file.Truncate(w.Frames)
 	}

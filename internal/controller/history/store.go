@@ -132,7 +132,7 @@ func (s *Store) reopen(path string, after id.Version) error {
 	if err != nil {
 		return err
 	}
-	if s.open, err = openWriter(file, after); err == nil {
+	if s.open, err = openWriter(file, after, s.log); err == nil {
 		if s.reached = s.open.Through; s.open.Old {
 			s.closeOpen()
 		}
