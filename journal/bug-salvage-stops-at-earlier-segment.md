@@ -10,4 +10,4 @@ Found by a model tester of the operator's tools. A regression of the fix of bug 
 
 **Test.** `TestDamageInAnEarlierSegmentIsNotATornTail`.
 
-**Cost.** A start reads each earlier segment once more. `salvage` still does not compare the log's end with the file `applied`, so it does not notice a last segment that was deleted.
+**Cost.** A start reads each earlier segment once more. A last segment that is gone has [an entry of its own](bug-salvage-misses-lost-end.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -108,4 +109,24 @@ func TestSalvageKeepsWhatNoBackupHas(t *testing.T) {
 	r.ok(r.Controllers[1].Start())
 	r.join("second")
 	r.awaitMembers("new second")
+}
+
+func TestSalvageSaysThatTheLogHasLostItsEnd(t *testing.T) {
+	r := newRig(t, 1, 2)
+	controller := r.Controllers[0]
+	log := filepath.Join(controller.Dir, "data", "log")
+	r.ok(controller.Stop())
+	r.ok(os.CopyFS(r.path("short"), os.DirFS(log)))
+	r.ok(controller.Start())
+	r.run("-t", "acme", "rule", "remove", "default", "ingress tcp/5432 from default")
+	r.ok(controller.Stop())
+	const lost = "The log has lost its end"
+	if out := r.run("controller", "salvage", "--dir", controller.Dir, r.path("whole.backup")); strings.Contains(out, lost) {
+		t.Errorf("of a whole log it says:\n%s", out)
+	}
+	r.ok(os.RemoveAll(log))
+	r.ok(os.Rename(r.path("short"), log))
+	if out := r.run("controller", "salvage", "--dir", controller.Dir, r.path("short.backup")); !strings.Contains(out, lost) {
+		t.Errorf("of a short log it says:\n%s", out)
+	}
 }

@@ -54,7 +54,7 @@ func salvageCommand() *cobra.Command {
 			"changes, and may hold some that were never acknowledged.",
 	}, func(cmd *cobra.Command, n *home.Controller, path string) error {
 		var file bytes.Buffer
-		committed, err := n.Salvage(&file)
+		salvaged, err := n.Salvage(&file)
 		if err != nil {
 			return err
 		}
@@ -62,6 +62,7 @@ func salvageCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		committed := salvaged.Committed
 		// Either log's end may be confirmed or overruled, so all of the file counts, and only what is committed here.
 		if held := versionIn(path, b); held > committed {
 			return fmt.Errorf("%s holds version %d and may be newer, since this controller knows only %d to be committed: salvage to another file", path, held, committed)
@@ -74,6 +75,10 @@ func salvageCommand() *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "It also holds later changes, up to %d, which may never have been committed.\n", contents.Version)
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), wordGaps(contents))
+		if salvaged.Short {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The log has lost its end: this controller had applied entries past version %d, and the file lacks them. "+
+				"They may be confirmed changes, revocations included. Prefer another survivor's disk, or a later backup.\n", committed)
+		}
 		return nil
 	})
 }

@@ -23,21 +23,24 @@ func openApplied(path, cluster string) (*appliedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &appliedFile{File: file, cluster: cluster}
 	content, err := io.ReadAll(file)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	var at core.Position
-	if _, short := binary.Decode(content, binary.BigEndian, &at); short == nil && string(f.encode(at)) == string(content) {
-		f.last = at
-	}
-	return f, nil
+	return &appliedFile{file, cluster, decodeApplied(content, cluster)}, nil
 }
 
-func (f *appliedFile) encode(at core.Position) []byte {
+// decodeApplied returns zero for content that is damaged, or another cluster's.
+func decodeApplied(content []byte, cluster string) (at core.Position) {
+	if _, short := binary.Decode(content, binary.BigEndian, &at); short != nil || string(encodeApplied(at, cluster)) != string(content) {
+		return core.Position{}
+	}
+	return at
+}
+
+func encodeApplied(at core.Position, cluster string) []byte {
 	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, at.Index), at.Term)
-	return binary.BigEndian.AppendUint32(b, crc32.Update(crc32.Checksum(b, castagnoli), castagnoli, []byte(f.cluster)))
+	return binary.BigEndian.AppendUint32(b, crc32.Update(crc32.Checksum(b, castagnoli), castagnoli, []byte(cluster)))
 }
 
 // reach must come before anyone learns of a committed entry from this replica.
@@ -46,6 +49,6 @@ func (f *appliedFile) reach(at core.Position) error {
 		return nil
 	}
 	f.last = at
-	_, err := f.WriteAt(f.encode(at), 0)
+	_, err := f.WriteAt(encodeApplied(at, f.cluster), 0)
 	return err
 }

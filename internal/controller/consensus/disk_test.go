@@ -107,7 +107,7 @@ func TestUnwritableSnapshotFolderStopsTheReplica(t *testing.T) {
 func TestDataFolderHasOneOwner(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1).start(1)
-	_, inUse := Salvage(c.replicas[1].cfg.Dir, "test", &list{})
+	_, inUse := Salvage(c.replicas[1].cfg, &list{})
 	wantError(t, inUse, "in use by another process")
 }
 

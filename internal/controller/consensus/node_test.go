@@ -285,7 +285,7 @@ func TestRestoreStartsAClusterThatRefusesOldMembers(t *testing.T) {
 	c.write(1, 30)
 	c.crash(1, 2, 3)
 	salvaged := &list{}
-	_, unsalvaged := Salvage(c.replicas[1].cfg.Dir, "test", salvaged)
+	_, unsalvaged := Salvage(c.replicas[1].cfg, salvaged)
 	check(t, unsalvaged)
 	wantError(t, Seed(c.replicas[1].cfg.Dir, "restored", salvaged.Snapshot()), "not empty")
 

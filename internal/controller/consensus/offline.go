@@ -36,31 +36,41 @@ func Seed(dir, cluster string, snapshot func(io.Writer) error) (err error) {
 	return log.write([]core.Write{{Hard: &pb.HardState{Term: new(at.Term), Commit: new(at.Index)}, Snapshot: at, Replace: true}})
 }
 
+// Salvaged is what is known of the commands that Salvage has applied.
+type Salvaged struct {
+	// Committed is how many of them are known to be committed.
+	Committed int
+	// Short says that the replica had applied entries that its log no longer has.
+	Short bool
+}
+
 // Salvage loads all that a stopped replica holds into a fresh machine, to make a backup when most voters are lost.
-// It only reads. The result may lack acknowledged commands. Only so many of those that it applies are known to be committed.
-func Salvage(dir, cluster string, machine Machine) (committed int, _ error) {
-	saved, err := readStore(dir, cluster)
+// It only reads. The result may lack acknowledged commands.
+func Salvage(cfg Config, machine Machine) (found Salvaged, _ error) {
+	saved, err := readStore(cfg.Dir, cfg.Cluster)
 	if err != nil {
-		return 0, err
+		return found, err
 	}
 	if saved.Snapshot.Index > 0 {
-		if err := snapshotsOf(dir).restore(saved.Snapshot, machine); err != nil {
-			return 0, err
+		if err := snapshotsOf(cfg.Dir).restore(saved.Snapshot, machine); err != nil {
+			return found, err
 		}
 	}
 	for _, entry := range saved.Entries {
 		commands, err := core.Commands(entry)
 		if err != nil {
-			return 0, err
+			return found, err
 		}
 		if len(commands) > 0 {
 			machine.Apply(commands)
 		}
 		if entry.GetIndex() <= saved.Hard.GetCommit() {
-			committed += len(commands)
+			found.Committed += len(commands)
 		}
 	}
-	return committed, nil
+	applied, _ := os.ReadFile(cfg.AppliedFile) // a disk that has lost it is still worth salvaging
+	found.Short = !saved.Reaches(decodeApplied(applied, cfg.Cluster))
+	return found, nil
 }
 
 // readStore is openStore for a disk that must not change, and may be mounted so. It passes over a torn tail.

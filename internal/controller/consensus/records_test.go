@@ -139,3 +139,22 @@ func TestAFullDiskIsNotCalledCorrupt(t *testing.T) {
 		t.Errorf("the repair needed room for %v", copies)
 	}
 }
+
+func TestSalvageNoticesThatTheLastSegmentIsGone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1).start(1)
+	c.padding = strings.Repeat(".", int(wal.SegmentSizeBytes)/4)
+	c.write(1, 4)
+	c.padding = ""
+	c.write(1, 2)
+	c.crash(1)
+	cfg := c.replicas[1].cfg
+	paths := ok(filepath.Glob(cfg.Dir + "/log/*.wal"))(t)
+	if ok(Salvage(cfg, &list{}))(t).Short || len(paths) != 2 {
+		t.Fatalf("the sound log seems short, or is not of two segments: %q", paths)
+	}
+	check(t, os.Remove(paths[1]))
+	if !ok(Salvage(cfg, &list{}))(t).Short {
+		t.Error("it passes for whole")
+	}
+}

@@ -56,18 +56,25 @@ func (c *Controller) returned(voter consensus.NodeID) error {
 	return settings.Write(c.Path(controllerFile), c.controllerSettings)
 }
 
+// Salvaged says how far a salvaged backup can be trusted.
+type Salvaged struct {
+	// Committed is the last version that is known to be committed. What follows it may be committed, or overruled.
+	Committed id.Version
+	// Short says that the controller had applied more than its log now holds.
+	Short bool
+}
+
 // Salvage writes all that the stopped controller's disk holds as a backup, and changes nothing there.
-// It returns the last version that is known to be committed. What follows it may be committed, or overruled.
-func (c *Controller) Salvage(w io.Writer) (id.Version, error) {
+func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
 	m := &salvaged{state: state.New(), history: history.Salvage{Dir: c.Path(historyDir)}}
-	committed, err := consensus.Salvage(c.DataDir(), c.Cluster.String(), m)
+	log, err := consensus.Salvage(c.Consensus(nil), m)
 	if err = cmp.Or(err, m.err); err != nil {
-		return 0, err
+		return Salvaged{}, err
 	}
 	// Commands that were never committed say nothing of what the others had done by then.
 	var at state.Time
 	version := m.loaded
-	for _, command := range m.applied[:committed] {
+	for _, command := range m.applied[:log.Committed] {
 		at, version = cmp.Or(command.at, at), command.version
 	}
 	if at == 0 {
@@ -77,7 +84,7 @@ func (c *Controller) Salvage(w io.Writer) (id.Version, error) {
 	if at != 0 {
 		taken = at.Time()
 	}
-	return version, backup.Write(w, c.CA, taken, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) })
+	return Salvaged{version, log.Short}, backup.Write(w, c.CA, taken, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) })
 }
 
 // salvaged is the state machine with nobody listening.

@@ -86,6 +86,15 @@ type Saved struct {
 	Entries  []*pb.Entry
 }
 
+// Reaches reports whether the log has an entry that is known to be committed.
+func (s Saved) Reaches(committed Position) bool {
+	last := s.Snapshot
+	if n := len(s.Entries); n > 0 {
+		last = Position{s.Entries[n-1].GetIndex(), s.Entries[n-1].GetTerm()}
+	}
+	return last.covers(committed)
+}
+
 // Config is what a Core starts from.
 type Config struct {
 	ID      NodeID
