@@ -176,9 +176,9 @@ func printJSONList[T any](w io.Writer, items iter.Seq2[T, error]) error {
 	return out.Flush()
 }
 
-// printDone reports a write that has no answer but success.
+// printDone reports a write that has no answer but success, which a retry may learn of as already_applied.
 func (s *Session) printDone(err error, format string, args ...any) error {
-	if err != nil {
+	if err != nil && client.CodeOf(err) != client.CodeAlreadyApplied {
 		return err
 	}
 	return s.Print(struct{}{}, func(t Table) { t.Line(format, args...) })

@@ -116,14 +116,8 @@ func tenantDelete() *cobra.Command {
 		}
 		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			change, err := remove(ctx, opts...)
-			switch client.CodeOf(err) {
-			case client.CodeInUse:
+			if client.CodeOf(err) == client.CodeInUse {
 				err = fmt.Errorf("%w: add --with-vms to delete them and their disks too", err)
-			case client.CodeAlreadyApplied: // a retry no longer finds the name
-				if noWait, _ := s.Flags().GetBool("no-wait"); noWait {
-					return change, nil
-				}
-				return s.Client.Wait(ctx, change, opts...)
 			}
 			return change, err
 		})

@@ -47,7 +47,7 @@ func tokenRevoke() *cobra.Command {
 		}
 		done, err := s.Client.Revoke(s.Context(), token, opts)
 		if err != nil {
-			return err
+			return s.printDone(err, "revoked %s", token)
 		}
 		return s.Print(done, func(t Table) {
 			for _, gone := range done.Revoked {

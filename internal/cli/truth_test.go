@@ -137,3 +137,35 @@ func TestWithoutAQuorumNoHostIsBlamed(t *testing.T) {
 		t.Errorf("the status is:\n%s", out)
 	}
 }
+
+func TestARemovalWhoseAnswerIsLostSucceeds(t *testing.T) {
+	c, operator, _ := setUp(t)
+	operator.sees("image add debian https://example.com/debian "+strings.Repeat("a", 64), "registered")
+	operator.sees("pool add 10.65.0.0/24", "enforced")
+	c.Set(apitest.Faults{HostsSilent: true})
+	operator.sees("host declare-off host-3", "off")
+	for _, command := range []string{"host remove host-3", "image remove debian", "pool remove 10.65.0.0/24", "token revoke ci -t acme", "tenant delete acme"} {
+		c.Set(apitest.Faults{LoseAnswers: 1})
+		operator.sees(command, "removed|revoked|enforced")
+		operator.fails(command, "no ")
+	}
+}
+
+func TestAWriteThatWasAppliedEarlierIsWaitedFor(t *testing.T) {
+	c, operator, _ := setUp(t)
+	const drain, remove = "host drain host-1 --idempotency-key a", "tenant delete acme --with-vms --idempotency-key b"
+	operator.sees("vm create web --host host-1 -t acme", "enforced")
+	operator.sees(drain, "enforced")
+	c.Set(apitest.Faults{HostsSilent: true})
+	operator.sees("host declare-off host-1", "off")
+	operator.sees("host remove host-1", "removed")
+	c.Set(apitest.Faults{})
+	operator.sees(drain, `version \d+ enforced`)
+
+	c.Set(apitest.Faults{HostsSilent: true})
+	operator.sees(remove+" --no-wait", "not yet enforced")
+	operator.sees(remove+" --no-wait", "not yet enforced")
+	operator.fails(remove+" --timeout 300ms", "stopped waiting")
+	c.Set(apitest.Faults{})
+	operator.sees(remove, `version \d+ enforced`)
+}

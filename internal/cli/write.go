@@ -62,12 +62,19 @@ func (s *Session) write(do func(context.Context, []client.WriteOption) (*client.
 	line := newProgressLine(s)
 	key, _ := s.Flags().GetString("idempotency-key")
 	opts := []client.WriteOption{client.OnProgress(line.show), client.IdempotencyKey(key)}
-	if noWait, _ := s.Flags().GetBool("no-wait"); noWait {
+	noWait, _ := s.Flags().GetBool("no-wait")
+	if noWait {
 		opts = append(opts, client.NoWait())
 	}
 
 	began := time.Now()
 	change, err := do(ctx, opts)
+	if change != nil && client.CodeOf(err) == client.CodeAlreadyApplied {
+		fmt.Fprintln(s.ErrOrStderr(), "an earlier attempt made this change; the ids of anything that it created are no longer known")
+		if err = nil; !noWait {
+			change, err = s.waitForVersion(ctx, change.Tenant, change.Version, change.Epoch, opts)
+		}
+	}
 	line.clear()
 	if change == nil {
 		return err
@@ -145,24 +152,28 @@ func waitCommand() *cobra.Command {
 			return fmt.Errorf("%q is not a version: give the number that the write printed", args[0])
 		}
 		epoch, _ := s.Flags().GetString("epoch")
-		change := &client.Change{Version: client.Version(version), Stage: client.Committed}
 		me, err := s.Client.WhoAmI(s.Context())
 		if err != nil {
 			return err
 		}
-		change.Tenant = cmp.Or(tenantFlag(s.Command), me.Tenant) // either way, the wait is for whichever tenants the version changed
+		tenant := cmp.Or(tenantFlag(s.Command), me.Tenant) // either way, the wait is for whichever tenants the version changed
 		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
-			done, err := s.Client.Wait(ctx, change, opts...)
-			switch code := client.CodeOf(err); {
-			case err != nil && code != client.CodeWaitTimeout && code != client.CodeVMFailed:
-				return nil, err
-			case epoch != "" && done.Epoch != "" && !strings.EqualFold(epoch, string(done.Epoch)):
-				return nil, fmt.Errorf("the cluster is in epoch %s, and not %s, so it has been restored since: make the change again if it is missing", done.Epoch, epoch)
-			}
-			return done, err
+			return s.waitForVersion(ctx, tenant, client.Version(version), client.Epoch(epoch), opts)
 		})
 	})
 	cmd.Flags().String("epoch", "", "fail if the cluster has been restored since this epoch, which a write's JSON names")
 	timeoutFlag(cmd)
 	return cmd
+}
+
+// waitForVersion leaves it to the controller to find the change's VMs, which it does only if it is sent no epoch.
+func (s *Session) waitForVersion(ctx context.Context, tenant client.TenantID, version client.Version, epoch client.Epoch, opts []client.WriteOption) (*client.Change, error) {
+	done, err := s.Client.Wait(ctx, &client.Change{Tenant: tenant, Version: version, Stage: client.Committed}, opts...)
+	switch code := client.CodeOf(err); {
+	case err != nil && code != client.CodeWaitTimeout && code != client.CodeVMFailed:
+		return nil, err
+	case epoch != "" && done.Epoch != "" && !strings.EqualFold(string(epoch), string(done.Epoch)):
+		return nil, fmt.Errorf("the cluster is in epoch %s, and not %s, so it has been restored since: make the change again if it is missing", done.Epoch, epoch)
+	}
+	return done, err
 }

@@ -60,7 +60,7 @@ func saveEndpoints(s *cli.Session) error {
 
 func controllerRemoveCommand() *cobra.Command {
 	return cli.Command("remove CONTROLLER", "Take a controller out of the cluster, for good", func(s *cli.Session, args []string) error {
-		if err := s.Client.RemoveController(s.Context(), client.ControllerID(args[0])); err != nil {
+		if err := s.Client.RemoveController(s.Context(), client.ControllerID(args[0])); err != nil && client.CodeOf(err) != client.CodeAlreadyApplied {
 			return err
 		}
 		return s.Print(struct{}{}, func(t cli.Table) {
