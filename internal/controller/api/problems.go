@@ -50,6 +50,28 @@ func controllerProblems(st *state.State, cluster consensus.Status, rollCall []co
 	return problems
 }
 
+// linkProblems names the links that are down between controllers which the roll call has reached. It names any other itself.
+func linkProblems(st *state.State, links []consensus.Links, rollCall []consensus.Peer) (problems []string) {
+	reached := func(member consensus.NodeID) bool {
+		return slices.ContainsFunc(rollCall, func(p consensus.Peer) bool { return p.ID == member && p.Reachable })
+	}
+	anyDown := slices.ContainsFunc(rollCall, func(p consensus.Peer) bool { return !p.Reachable }) // the others may be waiting for it
+	for _, l := range links {
+		if !reached(l.Of) {
+			continue
+		}
+		if l.Unknown && !anyDown {
+			problems = append(problems, fmt.Sprintf("controller %s did not say in time whether it reaches the other controllers: ask again", controllerName(st, l.Of)))
+		}
+		for _, other := range l.Unreached {
+			if reached(other) {
+				problems = append(problems, fmt.Sprintf("controller %s cannot reach controller %s: check the network between them", controllerName(st, l.Of), controllerName(st, other)))
+			}
+		}
+	}
+	return problems
+}
+
 func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 	named := func(has func(rollout.HostStatus) bool) string {
 		var names []string

@@ -50,6 +50,12 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 	var rollCalled []consensus.Peer
 	var checkup sync.WaitGroup
 	checkup.Go(func() { commits, rollCalled = s.backend.Consensus().Checkup(ctx) })
+	othersLinks := make(chan []consensus.Links, 1) // awaited last, or a silent member would use up the histories' time
+	go func() {
+		ctx, cancel := context.WithDeadline(ctx, answerBy)
+		defer cancel()
+		othersLinks <- s.backend.Consensus().OthersLinks(ctx)
+	}()
 	askHistories := s.sightHistories(ctx, answerBy)
 	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
 	err := s.read(ctx, func(*state.State) error { return nil })
@@ -109,6 +115,8 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 	if out.Quorum {
 		out.Problems = append(out.Problems, historyProblems(askHistories(rollCalled), rollCalled)...)
 	}
+	links := <-othersLinks
+	s.backend.Peek(func(st *state.State) { out.Problems = append(out.Problems, linkProblems(st, links, rollCalled)...) })
 	slices.Sort(out.Witnesses)
 	if out.Healthy = len(out.Problems) == 0; out.Healthy {
 		out.Problems = []string{}

@@ -33,7 +33,8 @@ const (
 	raftLane lane = iota
 	sideLane
 	snapshotLane
-	beatLane // release 0.3.0 reads it as it does raftLane
+	beatLane  // release 0.3.0 reads it as it does raftLane
+	linksLane // the accepting end answers with the members that it cannot reach
 )
 
 // hello is the first frame in each direction.
@@ -45,9 +46,10 @@ type hello struct {
 	Sure     bool   `cbor:"5,keyasint"`
 	Commit   uint64 `cbor:"6,keyasint"`
 	Release  string `cbor:"7,keyasint"`
-	// Release 0.3.0 sends neither of these.
-	Applied   *uint64 `cbor:"120,keyasint"`
-	DiskStuck bool    `cbor:"121,keyasint,omitempty"`
+	// Release 0.3.0 sends none of these.
+	Applied    *uint64 `cbor:"120,keyasint"`
+	DiskStuck  bool    `cbor:"121,keyasint,omitempty"`
+	TellsLinks bool    `cbor:"470,keyasint,omitempty"`
 }
 
 // conn carries length-prefixed frames from the dialling end to the accepting end.
@@ -119,7 +121,9 @@ func (t *transport) dial(to NodeID, purpose lane) (*conn, error) {
 		c.close()
 		return nil, fmt.Errorf("%s is replica %d, not %d", addr, c.peer, to)
 	}
-	t.spawn(c.watchKeepalive)
+	if purpose != linksLane {
+		t.spawn(c.watchKeepalive)
+	}
 	return c, nil
 }
 

@@ -22,7 +22,7 @@ func (n *Node) standing(purpose lane) hello {
 	status := n.Status()
 	return hello{
 		Protocol: protocolVersion, Cluster: n.cfg.Cluster, Lane: purpose, Addr: n.transport.address(n.cfg.ID), Release: release.Number,
-		Sure: status.Sure, Commit: status.Commit, Applied: new(n.appliedIndex.Load()), DiskStuck: status.Writing >= stuckWrite,
+		Sure: status.Sure, Commit: status.Commit, Applied: new(n.appliedIndex.Load()), DiskStuck: status.Writing >= stuckWrite, TellsLinks: true,
 	}
 }
 
@@ -79,19 +79,30 @@ func (n *Node) ask(ctx context.Context, id NodeID) *hello {
 		}
 		return new(n.standing(sideLane))
 	}
-	answer := make(chan *hello, 1)
+	c := n.transport.dialWithin(ctx, id, sideLane)
+	if c == nil {
+		return nil
+	}
+	c.close()
+	return &c.said
+}
+
+// dialWithin returns a connection that ends with ctx, or nil.
+func (t *transport) dialWithin(ctx context.Context, id NodeID, purpose lane) *conn {
+	dialled := make(chan *conn, 1)
 	go func() { // dial gives up by itself
-		defer close(answer)
-		if c, err := n.transport.dial(id, sideLane); err == nil {
-			c.close()
-			answer <- &c.said
+		defer close(dialled)
+		if c, err := t.dial(id, purpose); err == nil {
+			stop := context.AfterFunc(ctx, c.close)
+			context.AfterFunc(c.ctx, func() { stop() }) // ctx may last for ever
+			dialled <- c
 		}
 	}()
 	select {
 	case <-ctx.Done():
 		return nil
-	case said := <-answer:
-		return said
+	case c := <-dialled:
+		return c
 	}
 }
 

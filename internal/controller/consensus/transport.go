@@ -208,6 +208,9 @@ func (t *transport) serve(secure *tls.Conn) error {
 		return err
 	}
 	defer c.close()
+	if c.said.Lane == linksLane {
+		return t.tellUnreached(c)
+	}
 	t.spawn(c.sendKeepalive)
 	t.peersMu.Lock()
 	if t.addrs[c.peer] == "" {
