@@ -21,3 +21,15 @@ A follower sends a few bytes to the others even when it is idle. During such a c
 The roll call shows whom a follower can dial now, while news of hosts comes on connections that the others dial.
 With the leader passing that news on, the follower answers 409 for each of 12 healthy hosts in both cases. With that undone, the one-way cut gives 200 again.
 A replica of 0.3.0 takes no part, so by reading the gap lasts until every controller is upgraded.
+
+## A replica that had been cut from the leader
+
+Found by a model's review. Of five controllers, one heard only another follower for 8 s. As the cut healed, it declared 3 of 10 healthy hosts off.
+
+**Cause.** A message from any replica counted as contact, but only the leader passes on the news of all hosts. A replica that was elected in that state had the same stale view, and skipped the roll call.
+
+**Fix.** `declare-off` waits until the replica has heard one term's leader, or been it, for the whole 3 s of silence.
+
+**Test.** `TestAHostIsDeclaredOffOnlyAfterAWholeSilenceUnderOneLeader`.
+
+**Cost.** For 3.4 s after an election, `declare-off` is held or gets 503, which clients retry. Lists of hosts do not wait, so by reading, for a second or so after such a cut they can show a healthy host as quiet.

@@ -20,6 +20,9 @@ type contact struct {
 	ranAt       time.Time // a lone leader hears no other, so only this shows that it stood still
 	// replaying is set from a start until the state is current. What is heard of a host that it lacks is dropped.
 	replaying bool
+	// Only a leader has, and passes on, the news of all hosts. This replica has heard that of term, or been it, from ledSince to ledAt.
+	term            uint64
+	ledSince, ledAt time.Time
 }
 
 // forget says that all that was heard until now is lost.
@@ -52,6 +55,26 @@ func (c *contact) renew(now time.Time, latest *time.Time) {
 	*latest = now
 }
 
+// follow says that the leader of a term was heard, or is this replica.
+func (c *contact) follow(now time.Time, term uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if term != c.term || now.Sub(c.ledAt) > timing.Renew {
+		c.term, c.ledSince = term, now
+	}
+	c.ledAt = now
+}
+
+// leftToBeSure is left for a silence that lets a host be declared off. To hear just any replica is too little for that.
+func (c *contact) leftToBeSure(now time.Time, term uint64) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if term != c.term || now.Sub(c.ledAt) > timing.Renew {
+		return timing.Off + passedOn
+	}
+	return c.ledSince.Add(timing.Off + passedOn).Sub(now)
+}
+
 // left is how long it will be until the replica has heard of every host that is never silent for so long.
 func (c *contact) left(now time.Time, silence time.Duration, leads bool) time.Duration {
 	c.mu.Lock()
@@ -65,7 +88,11 @@ func (c *contact) left(now time.Time, silence time.Duration, leads bool) time.Du
 // AwaitFleet returns once so long a silence in Fleet is a host's, and not this replica's absence.
 func (c *controller) AwaitFleet(ctx context.Context, silence time.Duration) error {
 	for {
-		left := c.contact.left(c.Now(), silence, c.leadership.Load().leader == c.Node.ID)
+		is := c.leadership.Load()
+		left := c.contact.left(c.Now(), silence, is.leader == c.Node.ID)
+		if silence >= timing.Off {
+			left = max(left, c.contact.leftToBeSure(c.Now(), is.term))
+		}
 		if left <= 0 {
 			return nil
 		}

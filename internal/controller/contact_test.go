@@ -1,9 +1,16 @@
 package controller
 
 import (
+	"context"
+	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -59,4 +66,42 @@ func TestWhatWasHeardBeforeTheHostsWereKnownDoesNotCount(t *testing.T) {
 			t.Fatalf("%v is left as the state is loaded", c.left(now, timing.Renew, false))
 		}
 	}
+}
+
+// Replica 1 hears replica 3 throughout, which tells it only of its own hosts.
+func TestAHostIsDeclaredOffOnlyAfterAWholeSilenceUnderOneLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &controller{Config: Config{Node: new(home.Controller), Now: time.Now, Log: slog.New(slog.DiscardHandler)}}
+		c.Node.ID = 1
+		c.large = spacing.New(func() consensus.NodeID { return 0 }, func() bool { return false }, func(consensus.NodeID, []byte) {})
+		c.replica = replica.New(c.Now(), replica.Config{Self: 1, WantStep: func() {}, WantSend: func() {}})
+		for _, step := range []struct {
+			what  string
+			is    leadership
+			hears consensus.NodeID
+			lasts time.Duration
+			sure  bool
+		}{
+			{"under a leader", leadership{2, 1}, 2, timing.Lease, true},
+			{"cut from it", leadership{2, 1}, 3, timing.Lease, false},
+			{"just healed", leadership{2, 1}, 2, timing.Off, false},
+			{"long healed", leadership{2, 1}, 2, timing.Renew, true},
+			{"under a new leader", leadership{4, 2}, 4, timing.Off, false},
+			{"long under it", leadership{4, 2}, 4, timing.Renew, true},
+			{"just elected", leadership{1, 3}, 3, timing.Beat, false},
+		} {
+			c.leadership.Store(&step.is)
+			for range step.lasts / timing.Beat {
+				time.Sleep(timing.Beat)
+				c.contact.run(c.Now())
+				c.onMessage(3, nil)
+				c.onMessage(step.hears, nil)
+			}
+			ended, cancel := context.WithCancel(t.Context())
+			cancel()
+			if sure := c.AwaitFleet(ended, timing.Off) == nil; sure != step.sure || c.AwaitFleet(ended, timing.Renew) != nil {
+				t.Errorf("%s, it is sure: %v; or it lists no hosts", step.what, sure)
+			}
+		}
+	})
 }

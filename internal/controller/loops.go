@@ -31,6 +31,9 @@ func (c *controller) stepLoop(ctx context.Context) {
 		}
 		c.contact.run(c.Now())
 		is := c.leadership.Load()
+		if is.leader == c.Node.ID {
+			c.contact.follow(c.Now(), is.term)
+		}
 		out := c.replica.Step(c.Now, replica.Peer(is.leader), is.term)
 		if out.Lead != nil {
 			c.propose(c.log.ProposeAsLeader, out.Lead)
@@ -83,6 +86,9 @@ func (c *controller) broadcast(payload []byte) {
 }
 
 func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
+	if is := c.leadership.Load(); from == is.leader {
+		c.contact.follow(c.Now(), is.term)
+	}
 	if c.contact.hear(c.Now()); c.hearClock(from, payload) || c.large.Hear(from, payload) {
 		return
 	}
