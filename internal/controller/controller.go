@@ -134,6 +134,7 @@ func (c *controller) run(ctx context.Context) error {
 	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.catchUp, c.takeSeat, c.pruneLoop, c.reviseLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
+	group.Go(func() error { c.api.WatchForPauses(ctx); return nil })
 	group.Go(func() error { c.sendLoop(ctx, socket); return nil })
 	group.Go(func() error { return c.receiveLoop(ctx, socket) })
 	group.Go(func() error { return c.serveHosts(ctx, share.Listen(listeners[1], hostConnections, 2)) })

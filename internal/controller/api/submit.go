@@ -67,6 +67,9 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 // Elsewhere is admission.Queue.Elsewhere.
 func (s *Server) Elsewhere(changes []admission.Request) { s.writes.Elsewhere(changes) }
 
+// WatchForPauses is admission.Queue.WatchForPauses.
+func (s *Server) WatchForPauses(ctx context.Context) { s.writes.WatchForPauses(ctx) }
+
 // weigh says what a command costs, and whether it may take access away.
 func (c *caller) weigh(cmd *state.Command) admission.Request {
 	r := admission.Request{Tenant: c.account(), Token: uint64(c.token.ID), Bytes: int(c.request.ContentLength), Patient: c.inDoubt()}

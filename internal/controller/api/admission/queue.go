@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // Reasons why a request does not get its turn.
@@ -43,6 +44,16 @@ func New(outpaced func() bool) *Queue {
 		q.advance(time.Now())
 	})
 	return q
+}
+
+// WatchForPauses has a pause of this process count as an outage, until ctx ends. No write need time out in one.
+func (q *Queue) WatchForPauses(ctx context.Context) {
+	for pause.For(ctx, timing.Retry) == nil {
+		q.mu.Lock()
+		s, now := &q.schedule, time.Now()
+		s.down, s.ranAt = s.down || s.paused(now), now
+		q.mu.Unlock()
+	}
 }
 
 // Enter waits for the request's turn. Unless it fails, the caller must Leave.

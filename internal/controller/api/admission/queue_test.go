@@ -360,6 +360,25 @@ func TestAnOutageIsNoOverloadAndItsBacklogOfRevocationsIsServed(t *testing.T) {
 	})
 }
 
+func TestTheRevocationsThatPiledUpInAPauseAreServed(t *testing.T) {
+	t.Parallel()
+	for _, paused := range []bool{true, false} {
+		simulate(t, 7*peak, func(t *testing.T, p *plant) {
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			go p.WatchForPauses(ctx)
+			if time.Sleep(timing.Turn); paused {
+				stop()
+			}
+			time.Sleep(5 * time.Second)
+			go p.WatchForPauses(t.Context())
+			backlog := p.offer(30*peak, time.Second, p.kestrel)
+			p.all.Wait()
+			want(t, fmt.Sprint("paused: ", paused), backlog, backlog.stalled == 0 && (backlog.refusedRevocations == 0) == paused)
+		})
+	}
+}
+
 func TestACallerThatGivesUpLeavesItsPlace(t *testing.T) {
 	t.Parallel()
 	simulate(t, peak, func(t *testing.T, p *plant) {

@@ -73,4 +73,11 @@ func (s *schedule) slow(now time.Time) bool {
 func (s *schedule) crowded(now time.Time) bool { return now.Sub(s.crowdedAt) < timing.Turn }
 
 // recovering reports that the backlog of an outage may remain. All of it is late, so only the rate counts.
-func (s *schedule) recovering(now time.Time) bool { return s.down || now.Before(s.recovered) }
+func (s *schedule) recovering(now time.Time) bool {
+	return s.down || now.Before(s.recovered) || s.paused(now)
+}
+
+// paused reports that this process has just stood still, while its clients' requests piled up in its sockets.
+func (s *schedule) paused(now time.Time) bool {
+	return !s.ranAt.IsZero() && now.Sub(s.ranAt) > timing.Turn
+}

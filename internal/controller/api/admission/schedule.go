@@ -87,10 +87,12 @@ type schedule struct {
 	workedAt time.Time // when the log last finished anything
 	// slowAt is when the log was last slow but for no queue, crowdedAt when processors were last short, and narrowedAt when the window last shrank.
 	slowAt, crowdedAt, narrowedAt time.Time
-	// down says that no write has been applied since the start, or since one timed out in a log that stood still.
+	// down says that no write has been applied since the start or a pause, or since one timed out in a log that stood still.
 	down bool
 	// recovered is when the backlog of the last outage should be gone.
 	recovered time.Time
+	// ranAt is when this process was last seen to run, if that is watched.
+	ranAt time.Time
 }
 
 func (s *schedule) lane(r *Request) *lane {
