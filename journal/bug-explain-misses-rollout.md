@@ -12,3 +12,10 @@ A quarantine has `pending`, until the window holds nothing that could let a pack
 **Tests.** `TestExplainSaysInForceOnlyOfWhatIsConfirmed`, `TestAQuarantineIsPendingUntilItIsEnforced`.
 
 **Cost.** The window has forgotten which rule a grant added. So while it opens, `explain` also warns of flows that rest on another rule of that group.
+
+## A flow from a floating address that was moving
+
+Found by a model's review. Asked about a flow from such an address to the outside, `explain` judged the new holder and said in force, while the former one could still send.
+It looked for a former holder only when the address was called. Now it does in both directions. A pending detachment, deletion or loss of a group was already told.
+
+**Test.** `TestExplainCallsNothingInForceThatAPendingDetachmentChanges`.

@@ -175,6 +175,40 @@ func TestExplainSaysInForceOnlyOfWhatIsConfirmed(t *testing.T) {
 	}
 }
 
+// Hosts may enforce either version, so a verdict that a pending edit has changed is not in force.
+func TestExplainCallsNothingInForceThatAPendingDetachmentChanges(t *testing.T) {
+	const floating = "203.0.113.1"
+	for name, edits := range map[string][]client.Edit{
+		"detached":          {{DetachAddress: floating}},
+		"moved, shut":       {{AttachAddress: &client.AttachAddress{Address: floating, VM: "d"}}},
+		"its VM deleted":    {{DeleteVM: "a"}},
+		"out of its group":  {{RemoveMember: &client.Member{Group: "default", VM: "a"}}},
+		"in another group":  {{UpdateVM: &client.UpdateVM{VM: "a", VMPatch: client.VMPatch{Groups: &[]client.GroupID{"shut"}}}}},
+		"detached, and out": {{DetachAddress: floating}, {RemoveMember: &client.Member{Group: "default", VM: "a"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := apitest.Start(t), t.Context()
+			acme := openTenant(t, c, "acme")
+			must(acme.CreateGroup(ctx, group("shut")))
+			must(acme.CreateVM(ctx, client.VMSpec{Name: "d", Groups: []client.GroupID{"shut"}}))
+			must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: floating + "/32", Floating: true}))
+			must(acme.TakeAddress(ctx, client.FloatingSpec{VM: "a"}))
+			a := must(acme.VM(ctx, "a")).Address
+			flows := [][2]string{{outsider, floating}, {floating, outsider}, {a, "b"}, {"b", a}}
+			c.Set(apitest.Faults{HostsSilent: true})
+			must(acme.Change(ctx, edits, client.NoWait()))
+			for _, pending := range []bool{true, false} {
+				for _, f := range flows { // each was allowed
+					if e := must(acme.Explain(ctx, f[0], f[1], "tcp/80")); !e.Allowed && e.InForce == pending {
+						t.Errorf("%v, pending: %v: %+v", f, pending, e)
+					}
+				}
+				c.Set(apitest.Faults{})
+			}
+		})
+	}
+}
+
 func TestAQuarantineIsPendingUntilItIsEnforced(t *testing.T) {
 	for _, target := range []client.QuarantineTarget{{VM: "a"}, {WholeTenant: true}} {
 		t.Run(fmt.Sprint(target), func(t *testing.T) {

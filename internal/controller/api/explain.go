@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -109,7 +110,7 @@ type question struct {
 	traffic  string
 	// machines is, for a question about the past, what state.Machines gave then.
 	machines iter.Seq[policy.Endpoint]
-	via      policy.Addr // the floating address by which the outside calls to
+	via      policy.Addr // the floating address by which the one VM and the outside speak
 }
 
 // owns reports whether the address is one of the tenant's floating ones.
@@ -122,6 +123,9 @@ func (q *question) owns(addr policy.Addr) bool {
 // It reports whether either end is the tenant's.
 func (q *question) followFloating() bool {
 	if v := q.st.Holder(q.from.addr); v != nil && q.owns(q.from.addr) {
+		if q.to.vm == nil && !q.owns(q.to.addr) {
+			q.via = q.from.addr
+		}
 		q.from = end{v, v.Addr}
 	}
 	if v := q.st.Holder(q.to.addr); v != nil && q.owns(q.to.addr) && q.from.vm == nil {
@@ -151,16 +155,17 @@ func (q *question) answer() (out client.Explanation, holdUp string) {
 		return out, ""
 	}
 	table := q.st.Ledger().Table(q.tenant)
+	moving := func() bool { return q.via != 0 && table.Floating(cmp.Or(q.from.vm, q.to.vm).Addr) != q.via }
 	switch {
 	case !q.st.Enforced(q.tenant, 0):
 		holdUp = "since a restore or an upgrade, hosts may still enforce other rules"
 	case q.st.Settled(q.tenant):
 	case out.Allowed && table.Judge(policy.Flow{From: q.from.policyEnd(), To: q.to.policyEnd(), Proto: q.proto, Port: q.port}) != policy.Allow:
 		holdUp = "the grant stays shut until every host has applied the tenant's earlier revocations"
-	case out.Allowed && q.via != 0 && table.Floating(q.to.addr) != q.via:
+	case out.Allowed && moving():
 		holdUp = "the floating address opens once every host has applied the tenant's earlier revocations"
-	case q.via != 0 && table.Floating(q.to.addr) != q.via:
-		holdUp = "the floating address may still reach the VM that had it before"
+	case moving():
+		holdUp = "the floating address may still stand for the VM that had it before"
 	case out.Allowed && (q.opening(q.from, out.Egress) || q.opening(q.to, out.Ingress)):
 		holdUp = "a grant to these VMs or their groups is not yet enforced on every host, so the flow may still be dropped"
 	case !out.Allowed && q.lately(table, policy.Egress, q.from, q.to) && q.lately(table, policy.Ingress, q.to, q.from):
