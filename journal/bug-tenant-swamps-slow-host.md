@@ -62,6 +62,14 @@ Ten applies in a row each narrowed 19,800 rules, behind a kernel host with round
 
 **Cost.** It holds its memory while it waits. It asks every 300 ms, so its own tenant's grants can take the window first.
 
+## A small narrowing waited behind a large one
+
+Found by a model's review. While the tenant's grants used up its 256 edits a second, a narrowing of one rule waited until the last large one was paid for, which can take minutes.
+Narrowings of up to 64 edits now have 256 edits a second of their own. So a swamped host can be sent that much more. **Test.** `TestASmallNarrowingWaitsForNoLargeOneAndNoGrant`.
+
+A large one still waits past its `?timeout` (`TestKnownALargeNarrowingThatWaitsForAHostOutlastsItsTimeout`). By then it can only be refused or let in, and it is a revocation.
+To let it in is, with `timeout=0`, the first try above, which darkened the host for its neighbours. The Go client asks for a second, and such a host needed 2 to 5 s for each, so plain use would do so too.
+
 ## A fenced host stayed dark under a flood
 
 **How it showed.** That host's agent was paused for 6.5 s, beside a tenant that replaced 19,800 rules again and again. It then stayed dark for 6 s, 23 s and over 25 s.

@@ -17,42 +17,47 @@ const (
 )
 
 // largeTurn returns what to call once the command has been applied. One that only takes access away is never refused for its wait.
-func (s *Server) largeTurn(ctx context.Context, cmd *state.Command, paid bool) (end func(), _ error) {
+func (s *Server) largeTurn(ctx context.Context, cmd *state.Command, paid bool) (end func(), err error) {
 	c := callerOf(ctx)
 	if cmd.Change == nil || cmd.Change.Extent(c.rules, c.rulesPerGroup) < largeChange {
 		return func() {}, nil
 	}
-	change, patience := spacing.Change{Tenant: c.account(), Urgent: s.onlyRevokes(cmd.Change)}, largePatience
-	inLine := ctx
+	for {
+		if end = s.standInLine(ctx, cmd.Change); end == nil {
+			return nil, overloaded()
+		}
+		if paid {
+			return end, nil
+		}
+		admitted, _, narrows := s.hostsAdmit(c, cmd)
+		if admitted {
+			return end, nil
+		}
+		// Those ahead of it in the line have swamped a host. Other tenants must not wait for that.
+		if end(); !narrows {
+			return nil, overloaded()
+		}
+		if paid, err = s.spareHosts(ctx, cmd); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// standInLine returns what ends a large change's turn, or nil if it got none and may be refused.
+func (s *Server) standInLine(ctx context.Context, large *state.Change) (end func()) {
+	c := callerOf(ctx)
+	change, patience := spacing.Change{Tenant: c.account(), Urgent: s.onlyRevokes(large)}, largePatience
 	if change.Urgent {
 		var cancel context.CancelFunc
-		inLine, cancel = context.WithTimeout(ctx, largePatience)
+		ctx, cancel = context.WithTimeout(ctx, largePatience)
 		defer cancel()
 	} else if c.inDoubt() {
 		patience = math.MaxInt64
 	}
-	if end = s.backend.LargeTurn(inLine, change, patience); end == nil {
-		if !change.Urgent {
-			return nil, overloaded()
-		}
-		end = func() {}
+	if end = s.backend.LargeTurn(ctx, change, patience); end == nil && change.Urgent {
+		return func() {}
 	}
-	if paid {
-		return end, nil
-	}
-	admitted, _, narrows := s.hostsAdmit(c, cmd)
-	if admitted {
-		return end, nil
-	}
-	// Those ahead of it in the line have swamped a host. Other tenants must not wait for that.
-	if end(); !narrows {
-		return nil, overloaded()
-	}
-	paid, err := s.spareHosts(ctx, cmd)
-	if err != nil {
-		return nil, err
-	}
-	return s.largeTurn(ctx, cmd, paid)
+	return end
 }
 
 // onlyRevokes goes by this replica's state, however old, since only time rests on it.

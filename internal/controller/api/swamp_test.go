@@ -219,3 +219,19 @@ func TestKnownASecondLargeNarrowingWaitsForASwampedHost(t *testing.T) {
 	})
 	known.Issue(t, took > timing.Behind)
 }
+
+// It could answer sooner only by refusing a revocation, or by letting it in.
+func TestKnownALargeNarrowingThatWaitsForAHostOutlastsItsTimeout(t *testing.T) {
+	c := apitest.Start(t)
+	acme := c.NewTenant("acme")
+	must(acme.Apply(t.Context(), overManyGroups(100)))
+	var took time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/tenants/self/policy?wait=committed&timeout=1s", strings.NewReader(applying(overManyGroups(99))))
+		r.Header.Set("Authorization", "Bearer "+acme.Token.Secret)
+		began := time.Now()
+		api.New(&spent{Backend: c.Backend, until: began.Add(time.Minute)}, api.Options{}).ServeHTTP(httptest.NewRecorder(), r)
+		took = time.Since(began)
+	})
+	known.Issue(t, took > time.Second+timing.Behind)
+}

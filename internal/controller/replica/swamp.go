@@ -35,7 +35,8 @@ type swamper struct {
 	// host is the slot that is furthest behind, and window the bytes of the tenant's that it may lack.
 	host   int32
 	window int
-	beyond *rate.Limiter
+	// beyond is for any edits, and small for small changes that only narrow rules.
+	beyond, small *rate.Limiter
 	// narrowsAt is when what it last narrowed past the window will have been paid for, at swampedRate.
 	narrowsAt time.Time
 }
@@ -62,12 +63,12 @@ func (r *Replica) Admits(now time.Time, tenant id.Tenant, edits int) bool {
 }
 
 // AdmitsNarrowing lets in one change that only narrows rules, of any size, and the next once that is paid for.
-// Unlike removal, narrowing can go on for ever.
+// Unlike removal, narrowing can go on for ever. Small ones have an allowance of their own, so that they wait for no large one.
 func (r *Replica) AdmitsNarrowing(now time.Time, tenant id.Tenant, edits int) bool {
 	r.soft.Lock()
 	defer r.soft.Unlock()
 	s := r.swampers.find(tenant)
-	if s == nil {
+	if s == nil || s.small.AllowN(now, edits) {
 		return true
 	}
 	if now.Before(s.narrowsAt) {
@@ -127,7 +128,7 @@ func (r *Replica) chargeTenants(now time.Time, slot int32, head, upTo id.Version
 		tenant := r.feed.byIndex[index].tenant
 		s := r.swampers.find(tenant)
 		if s == nil {
-			s = &swamper{host: slot, beyond: rate.NewLimiter(swampedRate, swampedBurst)}
+			s = &swamper{host: slot, beyond: rate.NewLimiter(swampedRate, swampedBurst), small: rate.NewLimiter(swampedRate, swampedBurst)}
 			r.swampers.tenants.Store(tenant, s)
 		}
 		if other, answers := r.answering(now, s.host); !answers || head <= other {

@@ -27,10 +27,12 @@ type sender struct {
 	made, refused int
 }
 
-func newFloods(t *testing.T) *floods {
+func newFloods(t *testing.T) *floods { return floodsIn(t, state.Genesis{Epoch: 1, Revised: true}) }
+
+func floodsIn(t *testing.T, genesis state.Genesis) *floods {
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
 	s.Replica = New(s.now, Config{Self: 1, Salt: 1, WantStep: func() {}, WantSend: func() {}})
-	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revised: true}})
+	s.apply(&state.Command{Genesis: &genesis})
 	s.apply(&state.Command{Rollout: &rollout.Command{Upgrade: true}})
 	s.apply(&state.Command{Rollout: &rollout.Command{Start: 1}})
 	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
@@ -178,6 +180,27 @@ func TestNarrowingPastTheWindowMustBePaidFor(t *testing.T) {
 		if f.AdmitsNarrowing(f.now.Add(try.after), f.loud.tenant, 100*swampedRate) != try.want {
 			t.Errorf("after %v, it is not %v", try.after, try.want)
 		}
+	}
+}
+
+func TestASmallNarrowingWaitsForNoLargeOneAndNoGrant(t *testing.T) {
+	f := newFloods(t)
+	head := f.state.Ledger().Version()
+	for range timing.Renew / timing.Beat {
+		f.acknowledge(f.slow, head)
+		f.beat(policy.Egress)
+	}
+	admitted := func(admits func(time.Time, id.Tenant, int) bool) (edits int) {
+		for edits <= swampedRate && admits(f.now, f.loud.tenant, 2) {
+			edits += 2
+		}
+		return edits
+	}
+	if !f.AdmitsNarrowing(f.now, f.loud.tenant, 100*swampedRate) || admitted(f.Admits) != swampedBurst {
+		t.Fatal("the window is not shut")
+	}
+	if edits := admitted(f.AdmitsNarrowing); edits != swampedBurst {
+		t.Errorf("%d edits of one-rule narrowings pass at once", edits)
 	}
 }
 
