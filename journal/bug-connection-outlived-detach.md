@@ -17,6 +17,10 @@ snapshots has those of the host's VMs. An attachment that is newer than the head
 `AMissedDetachmentEndsItsFlows` in the suite and `TestASnapshotEndsTheFlowsOfADetachmentThatItsHostMissed` in the simulation show it, and that other snapshots end nothing. So do the real programs, with an agent that is paused for 90 s. The mutant `floating-detachment-missed`.
 It costs a field in the address's record, written once all controllers are upgraded, and one in the answer, which agents of 0.3.0 ignore.
 
+**Before the revision** no such version is noted, so a snapshot hid both changes, and a dark host may be given one in place of its backlog. Found by a model's review.
+For an address that has none, an answer now gives the version at which its VM last changed, if the host misses that tenant's edits. `TestAResetTellsOfADetachmentFromBeforeTheRevision` shows it.
+So any edit of that VM which a host misses ends the connections of an address that was attached under 0.3.0. A controller of 0.3.0 still tells nothing.
+
 A missed quarantine, or a revocation and regrant, is not of this kind. Those promise that nothing passes while they hold, and not that connections end. Such a host is dark meanwhile, and on one that heard of both the connection goes on too.
 
 **A host that was still loading the tenant** missed both too, if they came after the snapshot was made: its head had passed them. A load's edits now count from the head at which the tenant was last held.

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -56,5 +57,47 @@ func TestOnlyADarkHostGetsAResetInPlaceOfALongBacklog(t *testing.T) {
 	}
 	if !resets(true) || resets(false) {
 		t.Errorf("it is reset if dark: %v; and if not: %v", resets(true), resets(false))
+	}
+}
+
+// A host ends the flows of an address that is said to be attached since after its head.
+func TestAResetTellsOfADetachmentFromBeforeTheRevision(t *testing.T) {
+	for _, detaches := range []bool{false, true} {
+		f := floodsIn(t, state.Genesis{Epoch: 1})
+		f.up = append(f.up, f.slow)
+		a := policy.Addr(12<<24 + 1)
+		f.apply(&state.Command{Actor: f.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: a, Bits: 32}, Floating: true}})
+		f.run(timing.Renew)
+		change := func(e state.Edit) {
+			f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: f.quiet.tenant, Edits: []state.Edit{e}}})
+			f.run(timing.Renew)
+		}
+		change(state.Edit{CreateVM: &state.CreateVM{Name: "a", Host: f.slow}})
+		v := state.VMRef{Name: "a"}
+		change(state.Edit{Take: &state.Take{VM: &v}})
+		head := f.state.Ledger().Version()
+		if detaches {
+			change(state.Edit{Detach: &a})
+			change(state.Edit{Attach: &state.Attach{Addr: a, VM: v}})
+		}
+		for len(f.pull(head).Edits) <= longBacklog*f.cfg.MaxUpdate {
+			f.beat(policy.Egress)
+		}
+		ask := func(p wire.Pull) *wire.Pulled {
+			p.Token, p.Epoch, p.Head = 77, 1, head
+			pulled, err := f.Pull(f.now, f.slow, state.HashToken("host-0"), &p)
+			if err != nil || len(pulled.Attached) != 1 || pulled.Reset != p.Dark {
+				t.Fatal(err, pulled.Attached, pulled.Reset)
+			}
+			return pulled
+		}
+		for what, p := range map[string]wire.Pull{"a reset": {Dark: true}, "a load": {Tenants: true}} {
+			if at := ask(p).Attached[a]; at > head != detaches {
+				t.Errorf("detached: %v; yet %s says that it is attached since %d, to a host at %d", detaches, what, at, head)
+			}
+		}
+		if at := ask(wire.Pull{Tenants: true, Held: []id.Tenant{f.quiet.tenant}}).Attached[a]; at > head {
+			t.Errorf("a host that has the tenant's edits is given a guess, %d", at)
+		}
 	}
 }

@@ -83,7 +83,10 @@ func (r *Replica) answerPull(now time.Time, host id.Host, key [32]byte, p *wire.
 		}
 	}
 	if out.Reset || len(out.Snapshots) > 0 {
-		out.Attached = r.state.Attached(host)
+		out.Attached = r.state.Attached(host, func(t id.Tenant) bool {
+			_, held := slices.BinarySearch(p.Held, t)
+			return out.Reset || !held
+		})
 	}
 	if out.Reset || p.Directory {
 		for other := range ledger.Hosts() {

@@ -205,13 +205,19 @@ func (w *write) noteAttachment(was, now *VM) {
 }
 
 // Attached says since when a host's VMs have had their floating addresses.
-func (s *State) Attached(target id.Host) policy.Attached {
+// Before the revision that was not noted. So for a tenant whose edits the host misses, it gives the latest that it can have been.
+func (s *State) Attached(target id.Host, misses func(id.Tenant) bool) policy.Attached {
 	attached := policy.Attached{}
 	if h := s.hosts[target]; h != nil {
 		for _, v := range s.vmsOn(h) {
-			if v.Floating != 0 {
-				attached[v.Floating] = s.FindFloating(v.Floating).Attached
+			if v.Floating == 0 {
+				continue
 			}
+			at := s.FindFloating(v.Floating).Attached
+			if at == 0 && misses(v.Tenant) {
+				at = v.Version
+			}
+			attached[v.Floating] = at
 		}
 	}
 	return attached
