@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
@@ -58,4 +60,36 @@ func TestAnAnswerThatLeavesOutTextWhichTheHostLacksIsNotUsed(t *testing.T) {
 			t.Errorf("it has %v, as of version %d: %v", specs, c.reports.vmsAt, err)
 		}
 	})
+}
+
+// failing is a filter of which one call fails, though it has its effect.
+type failing struct {
+	filter.Filter
+	calls, at int
+}
+
+func (f *failing) then(err error) error {
+	if f.calls++; f.calls == f.at {
+		return errors.New("no memory")
+	}
+	return err
+}
+
+func (f *failing) Apply(u *policy.Update) error { return f.then(f.Filter.Apply(u)) }
+func (f *failing) Remember(memo []byte) error   { return f.then(f.Filter.Remember(memo)) }
+
+// The restored list of VMs is older than the host's, so nothing but a reset would bring it.
+func TestANewEpochsResetBringsItsVMsOrIsAskedForAgain(t *testing.T) {
+	for at, failed := 1, true; failed; at++ {
+		withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
+			c.Filter, c.reports.vmsAt = &failing{Filter: c.Filter, at: at}, 9
+			profile, keys := *c.profile, c.memo.Keys
+			keys.Link[0]++
+			answer := &wire.Pulled{Epoch: 2, Reset: true, Keys: keys, Update: wire.Update{To: 100, Profile: &profile}}
+			failed = c.pulled(now, &Pull{Pull: wire.Pull{Directory: true}, lane: loadLane}, &Pulled{Pulled: answer}) != nil
+			if failed && c.epoch != 0 || !failed && (at == 1 || c.reports.vmsAt != profile.VMsAt) {
+				t.Errorf("call %d failed: %v; it is in epoch %d, with the VMs of version %d", at, failed, c.epoch, c.reports.vmsAt)
+			}
+		})
+	}
 }
