@@ -1,12 +1,18 @@
-# Mounting `qemu/` late buries the guests that were made meanwhile
+# Mounting `qemu/` late buried the guests that were made meanwhile
 
-Open, and no fix has been tried. Found by a model tester of the operator's tools. 0.3.0 has it too.
+Found by a model tester of the operator's tools. 0.3.0 has it too.
 
-**How it shows.** A host boots without its `qemu/` mount. Its old guests fail, but it takes new ones, whose disks go into the bare mount point. Once the operator mounts it, each of those is ended as missing its disk.
-The bytes are still beneath the mount, but the message advises discarding the disk.
+**How it showed.** A host booted without its `qemu/` mount. Its old guests failed, but it took new ones, whose disks went into the bare mount point. Once the operator mounted it, each of those was ended as missing its disk.
+The bytes were still beneath the mount, but the message advised discarding the disk.
 
-**Cause.** The driver makes whatever folders it lacks. Nothing outside `qemu/` notes that the host has had a store.
+**Cause.** The driver made whatever folders it lacked. Nothing outside `qemu/` noted that it should be a mount.
 
-**To try.** A random mark in `qemu/` and beside it, with no new disk while they differ. A host whose store is really lost must have a way back.
+**Fix.** An agent that finds `qemu/` to be a mount notes that in `qemu.mounted`, beside it. With the note and no mount it makes no disk. The VM is `failed` with that reason, and starts within 5 s of the mount.
 
-**Test.** `known-issues/guests/late-mount-buries-new-guest.py`, which is expected to fail.
+**Test.** `TestNoDiskIsMadeBeneathAMount` in `qemu`.
+
+**Cost.** Placement still picks such a host, so creates fail there until it is mounted or cordoned. An operator who gives up the mount must remove the note. Two more system calls in each pass.
+
+**Limit.** A host on which no agent since 0.3.0 has seen the mount looks like one that has none.
+
+**Rejected.** A random mark both in `qemu/` and beside it. A copy that was left beneath the mount point has the mark too, and every host whose `qemu/` is wiped or replaced would need a step by hand.

@@ -104,6 +104,9 @@ func GuestsDir(dir string) string { return filepath.Join(dir, "guests") }
 
 // adoptAll finds every guest that has a folder or a port. It waits for none of them.
 func (d *Driver) adoptAll() error {
+	if err := d.checkMount(); err != nil {
+		d.cfg.Log.Error("cannot make new disks", "err", err)
+	}
 	ports, err := d.cfg.Network.Ports()
 	if err != nil {
 		return err

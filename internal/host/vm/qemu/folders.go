@@ -55,6 +55,7 @@ func (d *Driver) folders() (vms []id.VM, err error) {
 
 // Rescan implements driver.Disks. Such a guest is stopped, since one that ran would have had a port when the driver opened.
 func (d *Driver) Rescan() error {
+	_ = d.checkMount() // a claim says what is wrong
 	folders, err := d.folders()
 	for _, vmID := range folders {
 		if d.find(vmID) != nil {
@@ -103,6 +104,10 @@ func (g *guest) claim(ctx context.Context, spec vm.Spec) error {
 	// A console's log shows that the guest has had a disk. So may a label, in a folder that is only half copied.
 	case blank && (!missing(g.path(consoleFile)) || spec.HasDisk && !label.Named() || label.Named() && missing(g.path(unusedFile))):
 		return errDiskMissing
+	case blank:
+		if err := g.driver.checkMount(); err != nil {
+			return err
+		}
 	}
 	if err := g.checkAtRest(ctx); err != nil || label.Named() {
 		return err
