@@ -75,6 +75,8 @@ func (g *guest) adopt(hasPort bool) {
 	var underCopy bool
 	if alive {
 		boot, underCopy = g.bootUnderCopy()
+	} else {
+		boot, underCopy = g.crashedByCopy()
 	}
 	r := g.note(func(r *record) {
 		switch {
@@ -118,7 +120,9 @@ func (g *guest) start(ctx context.Context, spec vm.Spec) error {
 	return g.step(ctx, func() error {
 		g.driver.assignUID(g)
 		err := g.boot(ctx, spec)
-		if err != nil {
+		if errors.Is(err, errReplaced) {
+			return errors.Join(err, g.end(ctx, vm.Crashed, reasonReplaced))
+		} else if err != nil {
 			return errors.Join(err, g.end(ctx, vm.Failed, err.Error()))
 		}
 		return nil
@@ -134,6 +138,9 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 		}
 	}
 	g.note(func(r *record) { r.Phase, r.Reason, r.Stopping = vm.Failed, reasonInterrupted, false })
+	if err := g.checkCopy(spec); err != nil {
+		return err
+	}
 	if err := g.wholeDisk(ctx, *spec.Image); err != nil {
 		return err
 	}
@@ -281,6 +288,9 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 		}
 		return err
 	}
+	if reason == reasonReplaced {
+		g.saveReplaced(fmt.Sprint(g.record.Load().Boot))
+	}
 	if err := g.update(func(r *record) {
 		r.Phase, r.Reason, r.Stopping, r.PID = phase, reason, false, 0
 	}); err != nil {
@@ -300,6 +310,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 		return err
 	}
 	g.unwatch()
+	g.noteCopy()
 	g.releaseFiles()
 	return nil
 }

@@ -401,6 +401,66 @@ func TestACopyOverARunningGuestIsSeenByTheNextAgent(t *testing.T) {
 	}
 }
 
+func TestACopyOverAGuestThatShutsDownCrashesItsNextBoot(t *testing.T) {
+	for _, copyIs := range []string{"seen by a poll", "just before the power is cut", "still under way"} {
+		t.Run(copyIs, func(t *testing.T) {
+			image, h := needGuest(t), newHost(t)
+			spec := specOf(0x7a, image, "")
+			must(t, h.Start(t.Context(), spec))
+			g := h.find(spec.ID)
+			disk, err := os.OpenFile(g.path(diskFile), os.O_WRONLY, 0)
+			must(t, err)
+			defer disk.Close()
+			must(t, g.step(t.Context(), func() error {
+				must(t, g.pressPower(t.Context(), true))
+				_, err := disk.WriteString(qcow2Magic)
+				if must(t, err); copyIs != "still under way" {
+					must(t, disk.Close())
+				}
+				if copyIs == "seen by a poll" {
+					return g.check(t.Context())
+				}
+				g.stopBy = time.Time{}
+				return g.pressPower(t.Context(), false)
+			}))
+			disk.Close()
+			h.restartAround(nil)
+			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Stopped})
+
+			spec.Boot++
+			if err := h.Start(t.Context(), spec); !errors.Is(err, errReplaced) {
+				t.Fatalf("its next start gave %v", err)
+			}
+			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 2, Phase: vm.Crashed, Reason: reasonReplaced})
+			spec.Boot++
+			must(t, h.Start(t.Context(), spec))
+			h.restartAround(func() { must(t, h.find(spec.ID).cutPower(t.Context())) })
+			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 3, Phase: vm.Crashed, Reason: reasonDied})
+		})
+	}
+}
+
+func TestACrashByACopyOutlastsTheRestOfThatCopy(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x7b, image, "")
+	spec.Boot = 3
+	must(t, h.Start(t.Context(), spec))
+	copyDiskOver(t, h.find(spec.ID))
+	crashed := vm.Status{ID: spec.ID, Boot: 3, Phase: vm.Crashed, Reason: reasonReplaced}
+	h.awaitStatus(crashed)
+	h.restartAround(func() { put(t, h.cfg.Dir, spec.ID, recordFile, `{"format":1,"boot":1,"phase":2}`) })
+	got := h.List()[0]
+	if got.Size = (vm.Size{}); got != crashed {
+		t.Fatalf("it is listed as %+v, so an agent would start it again", got)
+	}
+	spec.Boot++
+	must(t, h.Start(t.Context(), spec))
+}
+
+func copyDiskOver(t *testing.T, g *guest) {
+	must(t, exec.CommandContext(t.Context(), "sh", "-c", "cp $0 $1/copy && cp $1/copy $0", g.path(diskFile), t.TempDir()).Run())
+}
+
 func TestAGuestRunsOnWhileOnlyItWritesItsDisk(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	spec := specOf(0x79, image, "echo text >/disk/note; sync; echo it has written")
@@ -416,6 +476,9 @@ func TestAGuestRunsOnWhileOnlyItWritesItsDisk(t *testing.T) {
 		}
 		h.restartAround(nil)
 	}
+	must(t, h.Stop(t.Context(), spec.ID))
+	spec.Boot++
+	must(t, h.Start(t.Context(), spec))
 }
 
 func TestGuestsUseUpNoWatchesOfTheAgentsUser(t *testing.T) {

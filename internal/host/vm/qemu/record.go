@@ -24,6 +24,9 @@ const (
 	monitorFile = "qmp.sock"
 	aliveFile   = "alive"  // locked for as long as QEMU lives
 	unusedFile  = "unused" // there from a new disk's claim until its first boot. No other folder gets a blank disk.
+	// replacedFile is there from a copy over the guest until its next boot. It holds the boot that crashed for that, if one has.
+	// It is no part of the record, which the rest of the copy may yet write over.
+	replacedFile = "replaced"
 )
 
 const recordFormat = 1

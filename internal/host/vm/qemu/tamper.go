@@ -1,20 +1,27 @@
 package qemu
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // A folder may be put back under its QEMU. A tar replaces the files, and a cp writes them in place.
 //
 // To show who wrote the disk, QEMU inherits an inotify watch of it and never reads that. So the events wait for any later agent.
 // The watch leaves out what is done through a name that has been removed, which is how QEMU has the disk.
+
+var errReplaced = errors.New(reasonReplaced)
 
 // openUnseen opens a disk for writes that its watch leaves out. The name shows in /proc, with the given purpose.
 func openUnseen(disk, purpose string) (*os.File, error) {
@@ -50,6 +57,7 @@ func watchWrites(disk *os.File, uid uint32) (*os.File, error) {
 
 // heldFiles is what the agent found of a running guest's files when it began to look after it.
 type heldFiles struct {
+	taken bool
 	// fixed are those that nothing alters while a guest runs.
 	fixed []os.FileInfo
 	// disk is nil if the folder's is not the one that QEMU has open.
@@ -60,7 +68,7 @@ type heldFiles struct {
 
 func (g *guest) holdFiles() {
 	g.releaseFiles()
-	g.held = heldFiles{}
+	g.held.taken = true
 	for _, name := range []string{monitorFile, seedFile} {
 		if info, err := os.Stat(g.path(name)); err == nil {
 			g.held.fixed = append(g.held.fixed, info)
@@ -89,8 +97,9 @@ func (g *guest) holdFiles() {
 
 func (g *guest) releaseFiles() {
 	if g.held.writes != nil {
-		g.held.writes, _ = nil, g.held.writes.Close()
+		g.held.writes.Close()
 	}
+	g.held = heldFiles{}
 }
 
 // bootUnderCopy returns the boot of a QEMU whose folder was copied over with a record from before its launch.
@@ -122,10 +131,53 @@ func (g *guest) copiedOver() bool {
 	if now, err := os.Stat(g.path(diskFile)); errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(now, g.held.disk) {
 		return true
 	}
-	if g.held.writes == nil {
-		return false
-	}
 	// Like events in a row are merged, so two are a write and a close. A program that only opens the disk for writing makes one.
-	queued, _ := unix.IoctlGetUint32(int(g.held.writes.Fd()), unix.TIOCINQ)
-	return queued >= 2*unix.SizeofInotifyEvent
+	return g.held.events() >= 2
+}
+
+func (h heldFiles) events() uint32 {
+	if h.writes == nil {
+		return 0
+	}
+	queued, _ := unix.IoctlGetUint32(int(h.writes.Fd()), unix.TIOCINQ)
+	return queued / unix.SizeofInotifyEvent
+}
+
+// copyBegun reports whether the watch's first event is a write. It uses that up, so it is only for a QEMU that has ended.
+func (h heldFiles) copyBegun() bool {
+	var first unix.InotifyEvent
+	return h.events() > 0 && binary.Read(h.writes, binary.NativeEndian, &first) == nil && first.Mask&unix.IN_MODIFY != 0
+}
+
+// noteCopy looks once more when QEMU has ended, for whatever reason, since it may have written into the copy until then.
+func (g *guest) noteCopy() {
+	if g.held.taken && (g.copiedOver() || g.held.copyBegun()) {
+		g.saveReplaced("")
+	}
+}
+
+func (g *guest) saveReplaced(boot string) {
+	err := renameio.WriteFile(g.path(replacedFile), []byte(boot), 0o600, renameio.WithTempDir(g.dir))
+	if err = errors.Join(err, g.driver.syncDir(g.dir)); err != nil && !missing(g.dir) {
+		g.log.Error("cannot note that a guest's disk was copied over", "err", err)
+	}
+}
+
+// crashedByCopy returns the boot that a copy has crashed, if the guest has had none since.
+func (g *guest) crashedByCopy() (boot uint32, found bool) {
+	text, _ := os.ReadFile(g.path(replacedFile))
+	n, err := strconv.ParseUint(string(text), 10, 32)
+	return uint32(n), err == nil
+}
+
+// checkCopy crashes a boot for a copy that has crashed none yet, as one that came while the guest shut down.
+func (g *guest) checkCopy(spec vm.Spec) error {
+	if missing(g.path(replacedFile)) {
+		return nil
+	}
+	if _, shown := g.crashedByCopy(); shown {
+		return os.Remove(g.path(replacedFile))
+	}
+	g.note(func(r *record) { r.Boot, r.Size = spec.Boot, spec.Size() })
+	return errReplaced
 }
