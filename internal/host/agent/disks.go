@@ -20,7 +20,7 @@ func (r *reconciler) isOf(spec vm.Spec, s vm.Status) bool {
 }
 
 func (r *reconciler) isDiscarded(s vm.Status) bool {
-	return slices.ContainsFunc(r.want.Discards, func(order vm.Discard) bool { return order.Covers(s) })
+	return slices.ContainsFunc(r.want.Discards, func(order vm.Discard) bool { return order.Covers(s) && !r.obeyed[order] })
 }
 
 // remove ends a VM that the assignment lacks.
@@ -55,15 +55,20 @@ func (r *reconciler) findDisks() {
 
 // discard deletes the kept disks that the log has ordered deleted, and returns a status for each order that is carried out.
 func (r *reconciler) discard(ctx context.Context, have map[id.VM]vm.Status) (done []vm.Status) {
+	obeyed := map[vm.Discard]bool{}
 	for _, order := range r.want.Discards {
 		w, busy := r.busy[order.VM]
 		switch {
+		case r.obeyed[order]:
 		case r.disksErr != nil, order.Covers(have[order.VM]), busy && w.Disk.Fits(order.Disk):
+			continue
 		case slices.Contains(r.kept, order.Stored):
 			r.begin(ctx, goal{Stored: order.Stored, task: toRemove}, func(context.Context) error { return r.disks.Discard(order.Stored) })
-		default:
-			done = append(done, vm.Status{ID: order.VM, Disk: order.Disk, Phase: vm.Discarded})
+			continue
 		}
+		obeyed[order] = true
+		done = append(done, vm.Status{ID: order.VM, Disk: order.Disk, Phase: vm.Discarded})
 	}
+	r.obeyed = obeyed
 	return done
 }

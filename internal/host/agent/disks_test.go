@@ -276,6 +276,23 @@ func TestADiskThatCameLateIsDeletedOrKept(t *testing.T) {
 	})
 }
 
+// The assignment keeps the order, as on a host that has lost the controllers.
+func TestADiskThatIsPutBackIsNotDeletedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		has := vm.Status{ID: 1, Phase: vm.Stopped, Disk: vm.Disk{Tenant: 1, Serial: 7}}
+		d := newDiskDriver(has)
+		time.AfterFunc(time.Minute, func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.late = []vm.Status{has}
+		})
+		says, _ := d.live(t, []vm.Assignment{{Discards: []vm.Discard{{Stored: vm.Stored{VM: 1, Disk: has.Disk}}}}})
+		if got := fmt.Sprint(d.did[1]); got != "[destroy 7 set aside 7]" || len(says) != 1 || says[0].Phase != vm.Discarded {
+			t.Errorf("did %s, and says %v", got, says)
+		}
+	})
+}
+
 // Controllers of 0.3.0 give no orders, and this is also all that they say when they have been rolled back.
 func TestKnownADeleteBeforeTheControllersUpgradeKeepsTheDisk(t *testing.T) {
 	var kept int

@@ -47,6 +47,8 @@ type reconciler struct {
 	// kept are the disks that are set aside. disksErr is why the disks could not be listed afresh.
 	kept     []vm.Stored
 	disksErr error
+	// obeyed are the orders that are carried out, though the controllers may not have heard. A disk that is put back is not deleted again.
+	obeyed map[vm.Discard]bool
 
 	reported     []vm.Status
 	reportedKept int // negative before the first report
