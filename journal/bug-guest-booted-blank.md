@@ -9,6 +9,7 @@ Bug 29, and the leads about a missing mount and an unreadable `guest.json`. Foun
 **Fix.** A spec names its disk, and says whether the host has had it. The host takes that disk back from `qemu/kept/`, or fails the VM and looks again every 5 s, so a late mount heals by itself. A QEMU that has lost its folder is found by its tap device, and ended. The manual and `agent join` now say to remove only the three files of the host's identity. A record that cannot be read restarts its own guest, on its disk.
 
 Another model tester then restored a backup from before a guest's claim, and it booted blank though it had run and moved since. Every guest of a backup now counts as having a disk, those that 0.3.0 placed included, so one that never ran fails too, and on a lone host must be made again (`TestAGuestThatABackupHasAsUnclaimedGetsNoBlankDisk`).
+That missed a host that had made the folder before it lost the guest, since an `unused` folder may get a blank disk. A restored VM now takes that mark from its folder (`TestAnUnusedFolderGetsNoBlankDiskAfterARestore`).
 
 **Test.** `TestAGuestWhoseDiskIsMissingGetsNoBlankOne`, `TestOneGuestsRecordStopsNoAgent` and `TestAGuestThatHasLostItsFolderIsEnded` in `qemu`; `TestWhatAnAssignmentDoesToADisk` in `agent`.
 

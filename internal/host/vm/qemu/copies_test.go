@@ -95,6 +95,21 @@ func TestOnlyAnUnusedFolderGetsABlankDisk(t *testing.T) {
 	}
 }
 
+func TestAnUnusedFolderGetsNoBlankDiskAfterARestore(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		d, spec := folderDriver(t, t.TempDir()), vm.Spec{ID: 1, Tenant: 1, Serial: 1}
+		if must(t, d.Claim(t.Context(), spec)); kept {
+			must(t, d.SetAside(t.Context(), spec.ID))
+		}
+		for _, restored := range []bool{true, false} { // a reboot ends Restored
+			spec.HasDisk, spec.Restored = true, restored
+			if err := d.Claim(t.Context(), spec); !errors.Is(err, errDiskMissing) {
+				t.Errorf("kept %v, restored %v: a claim gave %v", kept, restored, err)
+			}
+		}
+	}
+}
+
 func TestNoGuestBootsOnACachedImageThatIsCutShort(t *testing.T) {
 	needTools(t)
 	image, _ := serve(t, []byte(rawImage))

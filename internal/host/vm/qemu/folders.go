@@ -98,6 +98,11 @@ func (g *guest) claim(ctx context.Context, spec vm.Spec) error {
 	}
 	g.note(func(r *record) { r.disk = label })
 	blank := missing(g.path(diskFile))
+	if blank && spec.Restored && label == spec.Disk() { // it may have run on another host since the backup
+		if err := g.markUsed(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case !label.Fits(spec.Disk()):
 		return errors.New("its folder holds another VM's disk")
@@ -139,7 +144,7 @@ func (g *guest) label(disk vm.Disk, unused bool) error {
 	return errors.Join(d.syncDir(g.dir), d.syncDir(GuestsDir(dir)), d.syncDir(dir), d.syncDir(filepath.Dir(dir)))
 }
 
-// markUsed is the last step before a guest first runs.
+// markUsed ends a folder's right to a blank disk. It is the last step before a guest first runs.
 func (g *guest) markUsed() error {
 	if missing(g.path(unusedFile)) {
 		return nil
