@@ -14,3 +14,8 @@ That missed a host that had made the folder before it lost the guest, since an `
 **Test.** `TestAGuestWhoseDiskIsMissingGetsNoBlankOne`, `TestOneGuestsRecordStopsNoAgent` and `TestAGuestThatHasLostItsFolderIsEnded` in `qemu`; `TestWhatAnAssignmentDoesToADisk` in `agent`.
 
 **Cost.** A guest that was deleted after a backup is `failed` once that is restored, where it used to boot blank. So is one that lost its folder after its claim, though it never ran.
+
+**What is left.** Both have a test in `qemu` that is expected to fail.
+
+- Controllers of 0.3.0 send the same spec for a new guest as for one that has run, so an agent that is upgraded first gives a missing folder a blank disk, as 0.3.0 does. A list on the host would not do: under them a VM also leaves and returns with its disk discarded, and ids are issued again. The manual upgrades the controllers first (`TestKnownOldControllersLetAMissingDiskBootBlank`).
+- A spec says that it is restored only until the VM's next start, stop or reboot. If that comes before the host has looked at an `unused` folder, the spec is that of a claimed guest that was rebooted during its download, which must boot (`TestKnownAStartBeforeItsHostHearsOfARestoreBootsBlank`). Telling them apart takes a new mark in the state.

@@ -20,6 +20,7 @@ A copy from an earlier boot also brings back that boot's number, so the next age
 
 **Cost.** `/proc` shows the disk as `disk.qcow2.running (deleted)`. What the guest wrote until it is ended goes with the file that the operator replaced, or after a `cp` may be mixed into it, so that copy must be made again.
 
-**What is left.** Only an agent ends a guest. A QEMU that 0.3.0 started has no watch until its next boot, and none can be given to it.
+**What is left.** Only an agent ends a guest. A QEMU that 0.3.0 started has no watch until its next boot, and none can be given to it (`TestKnownAGuestThatAnOldReleaseStartedRunsOnUnderACopy`).
+A watch of the agent's own would not do: that QEMU has the disk by its only name, so its writes look like a copy's, and a close alone is rejected below. Making that name a removed one means unlinking the disk of a running guest.
 
 **Rejected.** Going by a close alone: `touch`, or a `qemu-img` that QEMU's lock refuses, would end the guest. Having the kernel kill QEMU at the first write: a file system that hides no write of QEMU's would run no guest. A mark in the disk: a copy has it too.

@@ -1,0 +1,58 @@
+package qemu
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func TestKnownAGuestThatAnOldReleaseStartedRunsOnUnderACopy(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x81, image, "")
+	must(t, h.Start(t.Context(), spec))
+	g := h.find(spec.ID)
+	must(t, g.step(t.Context(), func() error {
+		must(t, g.held.writes.Close())
+		g.held.writes = nil // as holdFiles leaves it for a QEMU of 0.3.0
+		copyDiskOver(t, g)
+		return g.check(t.Context())
+	}))
+	known.Issue(t, g.running())
+}
+
+func TestKnownARebootThatWaitedForTheAgentHidesACopy(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x82, image, "")
+	must(t, h.Start(t.Context(), spec))
+	h.restartAround(func() {
+		copyDiskOver(t, h.find(spec.ID))
+		spec.Boot++
+	})
+	known.Issue(t, errors.Join(h.Stop(t.Context(), spec.ID), h.Start(t.Context(), spec)) == nil)
+}
+
+func TestKnownOldControllersLetAMissingDiskBootBlank(t *testing.T) {
+	dir, spec := t.TempDir(), vm.Spec{ID: 1, Tenant: 1, Boot: 1} // all that they say, whether or not it has run
+	put(t, dir, 1, diskFile, "data")
+	must(t, folderDriver(t, dir).Claim(t.Context(), spec))
+	must(t, os.RemoveAll(GuestsDir(dir)))
+	known.Issue(t, folderDriver(t, dir).Claim(t.Context(), spec) == nil)
+}
+
+func TestKnownAKeptFolderWithNoLabelIsNotTakenBack(t *testing.T) {
+	dir := t.TempDir()
+	put(t, dir, 1, diskFile, "data")
+	d := folderDriver(t, dir)
+	must(t, d.SetAside(t.Context(), 1))
+	known.Issue(t, errors.Is(d.Claim(t.Context(), vm.Spec{ID: 1, Tenant: 1, Serial: 1, HasDisk: true}), errDiskMissing))
+}
+
+func TestKnownAStartBeforeItsHostHearsOfARestoreBootsBlank(t *testing.T) {
+	d, spec := folderDriver(t, t.TempDir()), vm.Spec{ID: 1, Tenant: 1, Serial: 1, Boot: 1}
+	must(t, d.Claim(t.Context(), spec))
+	spec.HasDisk, spec.Boot = true, 1000 // it ran elsewhere, was restored to this host, and was rebooted, which ends Restored
+	known.Issue(t, d.Claim(t.Context(), spec) == nil)
+}
