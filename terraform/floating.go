@@ -52,11 +52,11 @@ func samePool(a, b string) bool {
 	return errA == nil && errB == nil && first == second
 }
 
-func (f *floatingAddress) plan(c *connection, _ types.String) map[string]attr.Value {
+func (f *floatingAddress) plan(c *connection, _ types.String) (map[string]attr.Value, error) {
 	if c.vmNames.has(f.VM.ValueString()) {
-		return map[string]attr.Value{"vm_id": types.StringUnknown()}
+		return map[string]attr.Value{"vm_id": types.StringUnknown()}, nil
 	}
-	return nil
+	return nil, nil
 }
 
 func (f *floatingAddress) creation() []client.Edit {

@@ -31,9 +31,8 @@ func (*group) schema() schema.Schema {
 
 func (g *group) id() client.GroupID { return client.GroupID(g.ID.ValueString()) }
 
-func (g *group) plan(c *connection, name types.String) map[string]attr.Value {
-	c.groupNames.give(g.Name, name)
-	return nil
+func (g *group) plan(c *connection, name types.String) (map[string]attr.Value, error) {
+	return nil, c.groupNames.give(g.Name, name)
 }
 
 func (g *group) creation() []client.Edit {

@@ -101,7 +101,10 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	}
 	c = c.WithRetryFor(retryFor)
 	identity := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
-	return &connection{TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token}, nil
+	return &connection{
+		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token,
+		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"),
+	}, nil
 }
 
 func (palisade) DataSources(context.Context) []func() datasource.DataSource { return nil }

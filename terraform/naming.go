@@ -1,7 +1,14 @@
 package main
 
 import (
-	"sync"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
@@ -9,19 +16,69 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
-// newNames holds the names that the plan in hand gives to new or renamed objects. A reference to one reads as before and
-// means another object, which Terraform cannot see. It plans a resource after those that it refers to, in one process.
-type newNames struct{ given sync.Map }
+// newNames holds the names that the plan in hand gives to new or renamed objects of one kind. A reference to one reads as before and
+// means another object, which Terraform cannot see. It plans a resource after those that it refers to.
+// Each configuration of the provider is a process, which may end before the next plans. So each name is an empty file in a folder of the run's.
+type newNames struct{ folder string }
 
-func (n *newNames) give(was, now types.String) {
-	if name := fold.Text(now.ValueString()); name != fold.Text(was.ValueString()) {
-		n.given.Store(name, true)
-	}
+const (
+	namesPrefix = "palisade-new-names-"
+	// namesLife is when a run's folder is litter. No process of the provider can tell that it is the run's last.
+	namesLife = 24 * time.Hour
+)
+
+func newNamesOf(tenant, kind string) newNames {
+	return newNames{filepath.Join(os.TempDir(), namesPrefix+digest(thisRun()+"\n"+tenant+"\n"+kind))}
 }
 
-func (n *newNames) has(ref string) bool {
-	_, ok := n.given.Load(fold.Text(ref))
-	return ok && ref != ""
+// thisRun names the Terraform process that started the provider. Its time of birth, where /proc tells it, sets it apart from others that had its id.
+func thisRun() string {
+	const startTime = 19 // among the fields that follow the program's name
+	run := fmt.Sprint(os.Getuid(), os.Getppid())
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", os.Getppid()))
+	if fields := strings.Fields(string(stat)[strings.LastIndex(string(stat), ")")+1:]); len(fields) > startTime {
+		run += " " + fields[startTime]
+	}
+	return run
+}
+
+func digest(text string) string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(text))) }
+
+func (n newNames) file(name string) string { return filepath.Join(n.folder, digest(fold.Text(name))) }
+
+// give also takes back a name that stays with its object, since `tofu test` makes many plans in one run.
+func (n newNames) give(was, now types.String) error {
+	file := n.file(now.ValueString())
+	if file == n.file(was.ValueString()) {
+		if err := os.Remove(file); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	if err := os.Mkdir(n.folder, 0o700); err == nil {
+		sweepNames()
+	} else if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return os.WriteFile(file, nil, 0o600)
+}
+
+// has says yes if it cannot tell, which costs only an update.
+func (n newNames) has(ref string) bool {
+	if ref == "" {
+		return false
+	}
+	_, err := os.Stat(n.file(ref))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func sweepNames() {
+	folders, _ := filepath.Glob(filepath.Join(os.TempDir(), namesPrefix+"*"))
+	for _, folder := range folders {
+		if info, err := os.Lstat(folder); err == nil && time.Since(info.ModTime()) > namesLife {
+			_ = os.RemoveAll(folder) // it may be another user's
+		}
+	}
 }
 
 // names reports whether a reference, which may be an id or a name in any case, is to that object.

@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -82,6 +85,52 @@ func TestAReferenceFollowsANameThatChangesHands(t *testing.T) {
 	w.tofu("apply", "-replace=palisade_vm.new")
 	if must(w.VM(t.Context(), "new")).FloatingAddress == "" {
 		t.Error("the address has not followed the VM's name")
+	}
+}
+
+func TestAReferenceFollowsANameFromAnotherConfigurationOfTheProvider(t *testing.T) {
+	w := withGroups(t)
+	config := func(blue, current string) string {
+		return fmt.Sprintf(`
+provider "palisade" {}
+provider "palisade" { alias = "other" }
+resource "palisade_group" "blue" { name = %q }
+resource "palisade_rules" "a" {
+  provider = palisade.other
+  group    = "a"
+  rules    = { "ingress tcp/5432 from ${palisade_group.%s.name}" = "" }
+}
+resource "palisade_floating_address" "f" {
+  provider = palisade.other
+  pool     = %q
+  vm       = palisade_vm.v.name
+}`, blue, current, floatingPool) + vmWith("v", "") + vmWith("member", "provider = palisade.other\n groups = [palisade_group."+current+".name]")
+	}
+	w.apply(config("app", "blue"))
+	w.write(config("retired", "green") + "\nresource \"palisade_group\" \"green\" {\n name = \"app\"\n depends_on = [palisade_group.blue]\n}")
+	w.tofu("plan", "-replace=palisade_vm.v", "-out=saved")
+	w.tofu("apply", "saved")
+	w.hasRules("a", "ingress tcp/5432 from app")
+	if groups := must(w.VM(t.Context(), "member")).GroupNames; !slices.Equal(groups, []string{"app"}) {
+		t.Errorf("the member is in %v", groups)
+	}
+	if must(w.VM(t.Context(), "v")).FloatingAddress == "" {
+		t.Error("the address has not followed the VM's name")
+	}
+	w.tofu("plan", "-detailed-exitcode")
+}
+
+func TestANewNameIsKnownOnlyToItsTenantAndUntilAPlanKeepsIt(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	litter, ours, name := newNamesOf("old", "group"), newNamesOf("ours", "group"), types.StringValue("App")
+	check(litter.give(types.StringNull(), name))
+	check(os.Chtimes(litter.folder, time.Time{}, time.Now().Add(-2*namesLife)))
+	check(ours.give(types.StringNull(), name))
+	if !ours.has("app") || litter.has("app") || newNamesOf("ours", "vm").has("app") {
+		t.Error("the name is not known to its own tenant and kind alone")
+	}
+	if check(ours.give(name, name)); ours.has("app") {
+		t.Error("a name that stays is still new")
 	}
 }
 

@@ -38,7 +38,7 @@ type model[M any] interface {
 	schema() schema.Schema
 	// plan is called on the state before. It notes the name that the resource is to have. If a name that
 	// it uses changes hands, it returns the attributes that an update must work out again.
-	plan(c *connection, name types.String) (unknown map[string]attr.Value)
+	plan(c *connection, name types.String) (unknown map[string]attr.Value, _ error)
 	// create leaves the id unknown only if it certainly made nothing.
 	create(context.Context, *connection) error
 	// read keeps the user's spelling of whatever has not changed. After an import, only the id is set.
@@ -85,7 +85,9 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 	if _, named := in.Plan.Schema.GetAttributes()["name"]; named {
 		out.Diagnostics.Append(in.Plan.GetAttribute(ctx, path.Root("name"), &name)...)
 	}
-	for attribute, value := range P(&was).plan(r.connection, name) {
+	unknown, err := P(&was).plan(r.connection, name)
+	report(&out.Diagnostics, "Cannot plan palisade_"+r.name, err)
+	for attribute, value := range unknown {
 		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root(attribute), value)...)
 	}
 	if !out.Plan.Raw.Equal(in.State.Raw) {

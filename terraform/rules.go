@@ -82,7 +82,7 @@ func setRules(g *client.Group, rules []client.Rule, owner mark) client.Edit {
 
 func giveUp(g *client.Group) client.Edit { return setRules(g, nil, "") }
 
-func (s *ruleSet) plan(c *connection, _ types.String) map[string]attr.Value {
+func (s *ruleSet) plan(c *connection, _ types.String) (map[string]attr.Value, error) {
 	// The apply of an import block writes its mark, since it may also destroy the former owner.
 	outdated := s.mark() != s.mark().own() || c.groupNames.has(s.Group.ValueString())
 	for line := range s.Rules {
@@ -91,9 +91,9 @@ func (s *ruleSet) plan(c *connection, _ types.String) map[string]attr.Value {
 		}
 	}
 	if outdated {
-		return map[string]attr.Value{"id": types.StringUnknown(), "owner": types.StringUnknown()}
+		return map[string]attr.Value{"id": types.StringUnknown(), "owner": types.StringUnknown()}, nil
 	}
-	return nil
+	return nil, nil
 }
 
 func (s *ruleSet) create(ctx context.Context, c *connection) error {

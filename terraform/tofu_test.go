@@ -98,7 +98,7 @@ func (w *workspace) write(config string) {
 func (w *workspace) command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(w.t.Context(), "tofu", args...)
 	cmd.Dir, cmd.Env = w.dir, []string{
-		"HOME=" + w.dir, "PALISADE_CONFIG=config.json", "TF_CLI_CONFIG_FILE=" + filepath.Join(folder, "tofurc"),
+		"HOME=" + w.dir, "TMPDIR=" + folder, "PALISADE_CONFIG=config.json", "TF_CLI_CONFIG_FILE=" + filepath.Join(folder, "tofurc"),
 		"TF_CLI_ARGS=-no-color", "TF_INPUT=0", "TF_CLI_ARGS_apply=-auto-approve", "TF_CLI_ARGS_destroy=-auto-approve",
 	}
 	return cmd

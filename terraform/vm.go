@@ -93,13 +93,12 @@ func wasKnown(ctx context.Context, was attr.Value, private privateState) (bool, 
 
 func (v *vm) id() client.VMID { return client.VMID(v.ID.ValueString()) }
 
-func (v *vm) plan(c *connection, name types.String) map[string]attr.Value {
-	c.vmNames.give(v.Name, name)
+func (v *vm) plan(c *connection, name types.String) (map[string]attr.Value, error) {
 	planned := map[string]attr.Value{"unsettled_group_ids": types.SetNull(types.StringType)}
 	if !v.Unsettled.IsNull() || slices.ContainsFunc(v.Groups, func(ref client.GroupID) bool { return c.groupNames.has(string(ref)) }) {
 		planned["group_ids"] = types.SetUnknown(types.StringType)
 	}
-	return planned
+	return planned, c.vmNames.give(v.Name, name)
 }
 
 func (v *vm) creation() []client.Edit {
