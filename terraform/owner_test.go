@@ -194,6 +194,16 @@ func TestALimitedTokenForgetsNoUnansweredCreate(t *testing.T) {
 	}
 }
 
+func TestALimitedTokenSettlesACreateThatHasNotArrived(t *testing.T) {
+	w := withGroups(t)
+	deliver := w.interruptHeld(`resource "palisade_group" "g" { name = "g" }`)
+	w.says(string(must(w.commandAs(client.TokenSpec{Role: client.RoleTenant, Groups: []client.GroupID{"a"}}, "destroy").CombinedOutput())), "1 destroyed")
+	deliver()
+	if _, err := w.Group(t.Context(), "g"); !isMissing(err) {
+		t.Errorf("looking for the group gave %v", err)
+	}
+}
+
 func TestOnlyATokenOfTheSameRoleSettlesAnUnansweredChange(t *testing.T) {
 	w := withGroups(t)
 	w.apply(rulesOf("r", "a"))

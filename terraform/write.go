@@ -46,14 +46,12 @@ func (c *connection) recall(ctx context.Context, standIn string, edits []client.
 	if role, _, _ := strings.Cut(key, "-"); role != string(c.token.Role) || c.token.ReadOnly {
 		return client.EditResult{}, false, fmt.Errorf("a change of this resource got no answer, and this token cannot learn what became of it: run this once with a token of the role %s that may write", role)
 	}
-	// The cluster refuses these kinds before it looks at the key, so its 403 would say nothing of the first attempt.
-	if len(c.token.Groups) > 0 && (edits[0].CreateGroup != nil || edits[0].TakeAddress != nil) {
-		return client.EditResult{}, false, errors.New("the create of this resource got no answer, and this token cannot learn what became of it: run this once with a token that is not limited to groups")
-	}
 	change, err := c.Change(ctx, edits, client.NoWait(), client.IdempotencyKey(key))
 	switch code := client.CodeOf(err); {
 	case err == nil:
 		return change.Results[0], true, nil
+	case code == client.CodeAlreadyApplied && len(c.token.Groups) > 0:
+		return client.EditResult{}, false, fmt.Errorf("%w\n\nRun this once with a token that is not limited to groups", err)
 	case inDoubt(err), !code.Settles(), code == client.CodeKeyReused, code == client.CodeAlreadyApplied:
 		return client.EditResult{}, false, err
 	}

@@ -70,12 +70,13 @@ func (w *write) run(c *Command) *Error {
 	}
 
 	repeated := w.requests.admit(c.Request, w.version)
-	var err *Error
-	if w.actor, err = w.authorise(c); err != nil {
-		return err
+	var barred *Error
+	w.actor, barred = w.authorise(c)
+	if c.IdempotencyKey != "" && w.actor != nil && (barred == nil || w.Revised() && !w.actor.ReadOnly) {
+		return w.once(c, repeated, barred)
 	}
-	if c.IdempotencyKey != "" && w.actor != nil {
-		return w.once(c, repeated)
+	if barred != nil {
+		return barred
 	}
 	if repeated != nil {
 		return repeated

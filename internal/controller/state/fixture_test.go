@@ -89,7 +89,7 @@ func (f *fixture) refused(c Command, code Code, words ...string) Error {
 
 // skipRefused uses up all that a refused command may: its version, its request id and its key.
 func skipRefused(s *State, c Command, refusal *Error) {
-	if _, err := s.authorise(&c); err != nil {
+	if actor, _ := s.authorise(&c); actor == nil || actor.ReadOnly {
 		c.IdempotencyKey = ""
 	}
 	s.Apply(&Command{

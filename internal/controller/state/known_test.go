@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -29,16 +28,6 @@ func TestKnownATokenFromBefore030OutlivesItsMaker(t *testing.T) {
 	old := f.must(Command{Actor: leaked, CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("old")}}).Token
 	f.must(Command{RevokeToken: &RevokeToken{Token: leaked, Children: RevokeChildren}})
 	known.Issue(t, f.Token(old) != nil)
-}
-
-// See journal/bug-terraform-limited-token-orphan.md.
-func TestKnownALimitedTokensRefusalLeavesItsKeyOpen(t *testing.T) {
-	f := newFixture(t, 1, "10.0.0.0/24")
-	scope := Scope{Groups: []id.Group{f.tenants[f.tenant].DefaultGroup}}
-	limited := f.must(Command{CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("limited"), Scope: scope}}).Token
-	create := Edit{CreateGroup: &CreateGroup{Name: "new"}}
-	equal(t, "the first answer", f.Apply(f.keyed(limited, "key", create)).Err.Code, CodeForbidden)
-	known.Issue(t, f.Apply(f.keyed(f.tenantToken(f.tenant), "key", create)).Err == nil)
 }
 
 // Bug 54.

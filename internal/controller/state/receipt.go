@@ -28,7 +28,8 @@ type receipt struct {
 }
 
 // once runs a command unless its key has had an answer. repeated is set if this copy of the command must not run.
-func (w *write) once(c *Command, repeated *Error) *Error {
+// barred is set if the actor may make no such request, while others that share its keys may.
+func (w *write) once(c *Command, repeated, barred *Error) *Error {
 	if len(c.IdempotencyKey) > MaxTextLength {
 		return refuse(CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", MaxTextLength)
 	}
@@ -40,6 +41,9 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 		if old.Digest != w.digestOf(c) && old.Digest != c.Digest { // the latter, if it was answered before the revision
 			return refuse(CodeKeyReused, "idempotency_key", "this idempotency key was used for a different request; use a new one for each")
 		}
+		if barred != nil && old.Answer != cbor.ByteString(marshal(barred)) {
+			old.Answer = old.gist() // it learns only whether the request was applied, or the refusal's code
+		}
 		return old.replay(&w.result)
 	}
 	if repeated != nil {
@@ -48,7 +52,10 @@ func (w *write) once(c *Command, repeated *Error) *Error {
 	if err := w.Outdated(w.actor, c.IdempotencyKey, c.SentAfter); err != nil {
 		return err
 	}
-	err := w.dispatch(c)
+	err := barred
+	if err == nil {
+		err = w.dispatch(c)
+	}
 	fresh := receipt{Version: w.version, Key: key, Digest: w.digestOf(c)}
 	switch {
 	case c.LeavesKeyOpen(err):

@@ -83,3 +83,39 @@ func TestAHugeRefusalOfAnEarlierReleaseIsNotCopiedAgain(t *testing.T) {
 	equal(t, "the code", f.Apply(f.keyed(f.operator, "key", createVM(""))).Err.Code, CodeInvalid)
 	equal(t, "cut", len(f.receipts.lookUp(id.Fleet, key).Answer) < 2*MaxMessage, true)
 }
+
+func (f *fixture) limitedToken() TokenID {
+	scope := Scope{Groups: []id.Group{f.tenants[f.tenant].DefaultGroup}}
+	return f.must(Command{CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("limited"), Scope: scope}}).Token
+}
+
+func TestALimitedTokensRefusalIsItsKeysAnswer(t *testing.T) {
+	for _, revised := range []bool{true, false} {
+		f := &fixture{State: New(), t: t}
+		f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revised: revised}}).Token
+		f.tenant = f.newTenant("acme")
+		limited, full := f.limitedToken(), f.tenantToken(f.tenant)
+		first := f.Apply(f.keyed(limited, "key", createGroup("new"))).Err
+		equal(t, "the first answer", first.Code, CodeForbidden)
+		equal(t, "a retry has its words", strings.HasPrefix(f.Apply(f.keyed(limited, "key", createGroup("new"))).Err.Message, first.Message), true)
+		equal(t, "another token is refused", f.Apply(f.keyed(full, "key", createGroup("new"))).Err != nil, revised)
+	}
+}
+
+func TestALimitedTokenLearnsOnlyTheGistOfAnAnswerThatItMayNotAskFor(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	limited, full := f.limitedToken(), f.tenantToken(f.tenant)
+	send := func(actor TokenID, key string) Result { return f.Apply(f.keyed(actor, key, createGroup("secret"))) }
+	made, refused := send(full, "made"), send(full, "refused")
+
+	got := send(limited, "made")
+	equal(t, "a success", got.Err.Code, CodeAlreadyApplied)
+	equal(t, "what it shows", string(marshal(&got.Made)), string(marshal(&Made{})))
+	got = send(limited, "refused")
+	equal(t, "a refusal", got.Err.Code, refused.Err.Code)
+	equal(t, "it shows the words", strings.Contains(got.Err.Message, "secret"), false)
+
+	again := send(full, "made")
+	equal(t, "the success that is kept", string(marshal(&again.Made)), string(marshal(&made.Made)))
+	equal(t, "the refusal is kept", strings.Contains(send(full, "refused").Err.Message, "secret"), true)
+}
