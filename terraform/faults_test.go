@@ -13,10 +13,12 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -196,5 +198,38 @@ func TestAnAddressThatIsTakenAgainAfterTheCheckStays(t *testing.T) {
 	w.tofu("apply", "saved")
 	if held := must(w.Get(ctx)).Usage.Floating; armed.Load() || held != 1 {
 		t.Errorf("the tenant holds %d addresses; the provider never checked: %v", held, armed.Load())
+	}
+}
+
+// vmProcesses returns the simulated VMs that descend from a process.
+func vmProcesses(pid int) (found []int) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // the thread may have ended
+		for child := range strings.FieldsSeq(string(children)) {
+			if args, _ := os.ReadFile("/proc/" + child + "/cmdline"); strings.HasSuffix(string(args), "\x00vm-process\x00") {
+				found = append(found, must(strconv.Atoi(child)))
+			}
+			found = append(found, vmProcesses(must(strconv.Atoi(child)))...)
+		}
+	}
+	return found
+}
+
+func TestAnApplyStartsOrStopsAVMThatHasCrashed(t *testing.T) {
+	w := newWorkspace(struct{ testing.TB }{t}) // not in parallel, so the only new process is its VM's
+	others := vmProcesses(os.Getpid())
+	w.apply(vmWith("a", ""))
+	for _, want := range []client.VMState{client.VMRunning, client.VMStopped} {
+		own := slices.DeleteFunc(vmProcesses(os.Getpid()), func(pid int) bool { return slices.Contains(others, pid) })
+		if len(own) != 1 {
+			t.Fatalf("the VM's processes are %v", own)
+		}
+		check(syscall.Kill(own[0], syscall.SIGKILL))
+		check(await(t.Context(), "the VM has not crashed", func() (bool, error) { return must(w.VM(t.Context(), "a")).State == client.VMCrashed, nil }))
+		w.apply(vmWith("a", fmt.Sprint("stopped = ", want == client.VMStopped)), "0 added, 1 changed, 0 destroyed")
+		if got := must(w.VM(t.Context(), "a")).State; got != want {
+			t.Fatalf("the VM is %s, not %s", got, want)
+		}
 	}
 }
