@@ -104,6 +104,7 @@ type WriteOption func(*writeOptions)
 type writeOptions struct {
 	noWait, noRetry bool
 	key             string
+	sentAfter       []string
 	ifMatch         *string
 	onProgress      func(*Change)
 }
@@ -117,6 +118,12 @@ func NoRetryOverloaded() WriteOption { return func(o *writeOptions) { o.noRetry 
 // IdempotencyKey replaces the random key, so that even a new process can repeat the write safely.
 // A key has one answer for good, so a CodeWindowFull is returned and not retried.
 func IdempotencyKey(key string) WriteOption { return func(o *writeOptions) { o.key = key } }
+
+// SentAfter goes with the IdempotencyKey of an earlier call, and gives a version that was read before that call.
+// If the key may have been forgotten since, the write does not run again, and fails with CodeOutdated.
+func SentAfter(v Version) WriteOption {
+	return func(o *writeOptions) { o.sentAfter = []string{strconv.FormatUint(uint64(v), 10)} }
+}
 
 // IfMatch refuses the write unless the tenant's groups and rules are still as they were when etag was read.
 // An empty etag is an error.
@@ -150,6 +157,7 @@ const firstHold = time.Second
 func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change, error) {
 	o := optionsOf(opts)
 	r.key, r.ifMatch, r.noRetry, r.thread = o.key, o.ifMatch, o.noRetry, new(thread)
+	r.date, r.keepsDate = o.sentAfter, o.sentAfter != nil
 	next := "?"
 	if strings.Contains(r.path, "?") {
 		next = "&"

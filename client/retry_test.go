@@ -42,6 +42,14 @@ func TestAWriteInDoubtIsNotGivenANewerDate(t *testing.T) {
 	})
 }
 
+func TestACallersDateIsKept(t *testing.T) {
+	tenant, played := connect(t, client.Config{}, inTurn(dated("900", answering(http.StatusPreconditionRequired, client.Error{Code: client.CodeOutdated})), enforced))
+	_, err := tenant.DeleteVM(t.Context(), "a", client.IdempotencyKey("key"), client.SentAfter(5))
+	if e, _ := errors.AsType[*client.Error](err); e == nil || !e.InDoubt || len(played.requests) != 1 || played.requests[0].Header.Get(client.VersionHeader) != "5" {
+		t.Errorf("%v, after %d requests", err, len(played.requests))
+	}
+}
+
 func TestARedirectIsNotFollowed(t *testing.T) {
 	tenant, played := connect(t, client.Config{}, inTurn(http.RedirectHandler("/elsewhere", http.StatusFound).ServeHTTP, enforced))
 	if _, err := tenant.DeleteVM(t.Context(), "a"); err == nil || len(played.requests) != 1 {

@@ -64,7 +64,7 @@ func (f *floatingAddress) creation() []client.Edit {
 }
 
 func (f *floatingAddress) create(ctx context.Context, c *connection) error {
-	change, standIn, err := c.commit(ctx, f.creation())
+	change, standIn, err := c.commitCreation(ctx, f.creation())
 	f.Address, f.VMID, f.Taken = types.StringNull(), types.StringNull(), types.StringNull()
 	if f.Pool.IsUnknown() {
 		f.Pool = types.StringNull()

@@ -41,7 +41,7 @@ func (g *group) creation() []client.Edit {
 
 // create waits for no host. An empty group alters no verdict, and a failed wait would taint it.
 func (g *group) create(ctx context.Context, c *connection) error {
-	change, standIn, err := c.commit(ctx, g.creation())
+	change, standIn, err := c.commitCreation(ctx, g.creation())
 	switch {
 	case err == nil:
 		g.ID = types.StringValue(string(change.Results[0].Group))

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -201,6 +202,34 @@ func TestALimitedTokenSettlesACreateThatHasNotArrived(t *testing.T) {
 	deliver()
 	if _, err := w.Group(t.Context(), "g"); !isMissing(err) {
 		t.Errorf("looking for the group gave %v", err)
+	}
+}
+
+// The proxy stands in for the 400,000 writes after which a key can be forgotten: keys so far are unknown, and dates so far are outdated.
+func TestACreateWhoseKeyIsForgottenIsNotTakenForDestroyed(t *testing.T) {
+	for name, config := range map[string]string{
+		"a group":    `resource "palisade_group" "g" { name = "g" }`,
+		"a VM":       vmWith("v", ""),
+		"an address": fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, floatingPool),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			w.interruptHeld(config)()
+			forgotten := must(w.Enforcement(t.Context())).Committed
+			w.reroute(func(next http.RoundTripper) http.RoundTripper {
+				return roundTripper(func(r *http.Request) (*http.Response, error) {
+					if key := r.Header.Get("Idempotency-Key"); key != "" {
+						r.Header.Set("Idempotency-Key", "new-"+key)
+						if must(strconv.ParseUint(r.Header.Get(client.VersionHeader), 10, 64)) < uint64(forgotten) {
+							r.Header.Set(client.VersionHeader, "0")
+						}
+					}
+					return next.RoundTrip(r)
+				})
+			})
+			w.fails("destroy", config, "may have forgotten its key")
+			w.says(w.tofu("state", "list"), "palisade_")
+		})
 	}
 }
 

@@ -119,7 +119,7 @@ func (v *vm) create(ctx context.Context, c *connection) error {
 		return err
 	}
 	v.GroupIDs, v.Address = setOf(groups), types.StringNull()
-	change, standIn, err := c.commit(ctx, v.creation())
+	change, standIn, err := c.commitCreation(ctx, v.creation())
 	if standIn != "" {
 		v.ID = types.StringValue(standIn)
 	}

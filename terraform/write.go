@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +20,8 @@ const (
 	askEvery = 200 * time.Millisecond
 )
 
-// unanswered begins the id of an object whose create got no answer. The rest is the idempotency key, which finds it again.
+// unanswered begins the id of an object whose create got no answer. The rest is the idempotency key, which finds it again,
+// and after an @ a version from before the create, which tells when that key may be forgotten.
 const unanswered = "unanswered:"
 
 // commit makes a change, and does not wait for hosts.
@@ -40,16 +42,36 @@ func (c *connection) commit(ctx context.Context, edits []client.Edit) (_ *client
 	}
 }
 
+// commitCreation is commit for a create that only its key can find again.
+func (c *connection) commitCreation(ctx context.Context, edits []client.Edit) (_ *client.Change, standIn string, _ error) {
+	before, err := c.Enforcement(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	change, standIn, err := c.commit(ctx, edits)
+	if standIn != "" {
+		standIn = fmt.Sprintf("%s@%d", standIn, before.Committed)
+	}
+	return change, standIn, err
+}
+
 // recall repeats an unanswered create under its key. That tells what it made, and leaves no attempt that could still take effect.
 func (c *connection) recall(ctx context.Context, standIn string, edits []client.Edit) (_ client.EditResult, made bool, _ error) {
-	key := strings.TrimPrefix(standIn, unanswered)
+	key, date, _ := strings.Cut(strings.TrimPrefix(standIn, unanswered), "@")
 	if role, _, _ := strings.Cut(key, "-"); role != string(c.token.Role) || c.token.ReadOnly {
 		return client.EditResult{}, false, fmt.Errorf("a change of this resource got no answer, and this token cannot learn what became of it: run this once with a token of the role %s that may write", role)
 	}
-	change, err := c.Change(ctx, edits, client.NoWait(), client.IdempotencyKey(key))
+	options := []client.WriteOption{client.NoWait(), client.IdempotencyKey(key)}
+	if version, err := strconv.ParseUint(date, 10, 64); err == nil {
+		options = append(options, client.SentAfter(client.Version(version)))
+	}
+	change, err := c.Change(ctx, edits, options...)
 	switch code := client.CodeOf(err); {
 	case err == nil:
 		return change.Results[0], true, nil
+	case code == client.CodeOutdated && date != "":
+		return client.EditResult{}, false, errors.New("the create of this resource got no answer, and the cluster may have forgotten its key since: " +
+			"remove the resource from the state, and import or delete whatever it made")
 	case code == client.CodeAlreadyApplied && len(c.token.Groups) > 0:
 		return client.EditResult{}, false, fmt.Errorf("%w\n\nRun this once with a token that is not limited to groups", err)
 	case inDoubt(err), !code.Settles(), code == client.CodeKeyReused, code == client.CodeAlreadyApplied:
