@@ -33,3 +33,15 @@ func TestKnownRulesThatWereOnlyImportedGoWithTheirFormerOwner(t *testing.T) {
 	w.tofu("apply")
 	known.Issue(t, len(must(w.Group(t.Context(), "a")).Rules) == 0)
 }
+
+// See journal/bug-terraform-tainted-rules-cannot-revoke.md.
+func TestKnownTheReplacementOfUnansweredRulesCannotDropOne(t *testing.T) {
+	w := withGroups(t)
+	w.interruptHeld(rulesOf("r", "a", sshRule))()
+	w.write(rulesOf("r", "a", openRule))
+	out, err := w.command("apply").CombinedOutput()
+	w.write(strings.Replace(rulesOf("r", "a", openRule), "= true", "= false", 1))
+	w.tofu("apply")
+	w.areOpen("a")
+	known.Issue(t, err != nil && strings.Contains(strings.Join(strings.Fields(string(out)), " "), "does not list"))
+}

@@ -33,6 +33,14 @@ func (m mark) former() mark { return m[strings.LastIndex(string(m), handover)+1:
 
 func (m mark) after(former mark) mark { return m + handover + former }
 
+// failed stands between two marks once the first one's create has failed. Terraform will replace that resource,
+// and tells the replacement's create nothing of it.
+const failed = handover + "failed" + handover
+
+func (m mark) asFailed() mark { return m.own() + failed + m.former() }
+
+func (m mark) hasFailed() bool { return strings.Contains(string(m), failed) }
+
 func (m mark) name() string {
 	name, _, _ := strings.Cut(string(m.own()), "@")
 	return name

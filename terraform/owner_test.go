@@ -75,6 +75,49 @@ func TestRulesAreStillOwnedAfterAReplacementThatDiedWaiting(t *testing.T) {
 	w.areOpen()
 }
 
+// failingWaits returns a function that applies a configuration whose writes are committed, and whose waits for hosts fail.
+func (w *workspace) failingWaits() func(config string) {
+	var failing atomic.Bool
+	w.intercept(func(r *http.Response) {
+		switch {
+		case !failing.Load():
+		case r.Request.Method == http.MethodPost:
+			replace(r, strings.Replace(string(must(io.ReadAll(r.Body))), `"stage":"enforced"`, `"stage":"committed"`, 1))
+		case strings.Contains(r.Request.URL.Path, "/changes/"):
+			r.StatusCode = http.StatusInternalServerError
+			replace(r, `{"code": "internal", "message": "no wait"}`)
+		}
+	})
+	return func(config string) {
+		failing.Store(true)
+		defer failing.Store(false)
+		w.fails("apply", config, "no wait")
+	}
+}
+
+func TestTheReplacementOfAFailedCreateRevokesItsRules(t *testing.T) {
+	w := withGroups(t)
+	fail := w.failingWaits()
+	fail(rulesOf("r", "a", sshRule))
+	fail(rulesOf("r", "a", "ingress tcp/23 from default"))
+	w.write(rulesOf("r", "a", openRule))
+	w.tofu("plan", "-out=saved")
+	w.tofu("apply", "saved")
+	w.areOpen("a")
+	w.tofu("plan", "-detailed-exitcode")
+	w.tofu("destroy")
+	w.areOpen()
+}
+
+func TestUntaintedRulesAreGuardedAgain(t *testing.T) {
+	w := withGroups(t)
+	w.failingWaits()(rulesOf("r", "a", openRule))
+	w.tofu("untaint", "palisade_rules.r")
+	w.apply(rulesOf("r", "a", openRule), "0 added, 1 changed, 0 destroyed")
+	w.fails("apply", rulesOf("r", "a", openRule)+rulesOf("s", "a", sshRule), "does not list")
+	w.areOpen("a")
+}
+
 func TestImportedRulesOutlastTheirFormerOwner(t *testing.T) {
 	const importing = "\nimport {\n to = palisade_rules.s\n id = \"a\"\n}"
 	w := withGroups(t)
