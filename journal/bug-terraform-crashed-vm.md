@@ -1,6 +1,6 @@
 # Terraform said "No changes" of a crashed VM
 
-Suspected by a model tester of the clients from the code, and then shown by killing a VM's process.
+Suspected from the code, and then shown by killing a VM's process.
 
 **How it showed.** A VM had crashed or failed, its configuration asked for it to run, and an apply said "No changes".
 
