@@ -13,6 +13,6 @@ The bytes were still beneath the mount, but the message advised discarding the d
 
 **Cost.** Placement still picks such a host, so creates fail there until it is mounted or cordoned. An operator who gives up the mount must remove the note. Two more system calls in each pass.
 
-**Limit.** A host on which no agent since 0.3.0 has seen the mount looks like one that has none.
+**Limit.** A host on which no agent since 0.3.0 has seen the mount looks like one that has none. `TestKnownAMountThatNoAgentHasSeenHidesNewGuests` shows it.
 
 **Rejected.** A random mark both in `qemu/` and beside it. A copy that was left beneath the mount point has the mark too, and every host whose `qemu/` is wiped or replaced would need a step by hand.

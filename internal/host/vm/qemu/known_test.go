@@ -3,6 +3,7 @@ package qemu
 import (
 	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
@@ -55,4 +56,13 @@ func TestKnownAStartBeforeItsHostHearsOfARestoreBootsBlank(t *testing.T) {
 	must(t, d.Claim(t.Context(), spec))
 	spec.HasDisk, spec.Boot = true, 1000 // it ran elsewhere, was restored to this host, and was rebooted, which ends Restored
 	known.Issue(t, d.Claim(t.Context(), spec) == nil)
+}
+
+func TestKnownAMountThatNoAgentHasSeenHidesNewGuests(t *testing.T) {
+	guestImage(t) // for the right to mount
+	dir := t.TempDir()
+	must(t, folderDriver(t, dir).Claim(t.Context(), vm.Spec{ID: 1, Tenant: 1, Serial: 1}))
+	must(t, syscall.Mount(t.TempDir(), dir, "", syscall.MS_BIND, ""))
+	t.Cleanup(func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	known.Issue(t, missing(GuestsDir(dir)))
 }
