@@ -46,7 +46,7 @@ func survivor(t *testing.T, snapshot, committed, uncommitted, backedUp int) (dir
 		return s.Snapshot()
 	}
 	var good bytes.Buffer
-	check(backup.Write(&good, c.CA, time.Now(), after(backedUp), func(io.Writer) error { return nil }), os.WriteFile(path, good.Bytes(), 0o600),
+	check(backup.Write(&good, c.CA, time.Now(), 0, after(backedUp), func(io.Writer) error { return nil }), os.WriteFile(path, good.Bytes(), 0o600),
 		consensus.Seed(c.DataDir(), c.Cluster.String(), after(snapshot)))
 
 	first := uint64(1) // the seed's index and term
@@ -96,6 +96,32 @@ func TestSalvageGoesByTheCommittedVersion(t *testing.T) {
 	for _, replaces := range []string{"an older backup", "its own file"} {
 		if said, _, err := salvage(dir, path); err != nil || !strings.Contains(said, "with version 3 ") || !strings.Contains(said, "up to 8,") {
 			t.Errorf("over %s it said %q: %v", replaces, said, err)
+		}
+	}
+}
+
+func TestARestoreVouchesForNoVersionThatMayHaveBeenOverruled(t *testing.T) {
+	for _, uncommitted := range []int{0, 5} {
+		dir, path := survivor(t, 1, 2, uncommitted, 2)
+		_, _, unsalvaged := salvage(dir, path)
+		b, unread := backup.Read(path)
+		if err := errors.Join(unsalvaged, unread); err != nil {
+			t.Fatal(err)
+		}
+		at, _ := node.ParseAddresses("127.0.0.1")
+		to := home.Founder{Dir: t.TempDir(), ControllerSpec: home.ControllerSpec{Name: "new", Voter: true, Listen: at, Advertise: at}}
+		unrestored := home.Restore(func(access.Access) error { return nil }, to, b)
+		_, _, unsalvaged = salvage(to.Dir, path) // to read the new state
+		b, unread = backup.Read(path)
+		if err := errors.Join(unrestored, unsalvaged, unread); err != nil {
+			t.Fatal(err)
+		}
+		st, err := state.Load(bytes.NewReader(b.State))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if l := st.Ledger(); l.Undone(3) || !l.Undone(4) || !l.Undone(8) {
+			t.Errorf("with %d uncommitted after version 3, undone are 3: %v, 4: %v, 8: %v", uncommitted, l.Undone(3), l.Undone(4), l.Undone(8))
 		}
 	}
 }

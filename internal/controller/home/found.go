@@ -63,6 +63,9 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		if result.Err != nil {
 			return result.Err
 		}
+		if b.DoubtedFrom != 0 {
+			restored.Doubt(b.DoubtedFrom)
+		}
 		if err := restoreHistory(founder.Dir, b, version, restored.TakeOldTrail(), &result); err != nil {
 			return err
 		}

@@ -84,7 +84,11 @@ func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
 	if at != 0 {
 		taken = at.Time()
 	}
-	return Salvaged{version, log.Short}, backup.Write(w, c.CA, taken, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) })
+	var doubtedFrom id.Version
+	if version < m.state.Ledger().Version() {
+		doubtedFrom = version + 1
+	}
+	return Salvaged{version, log.Short}, backup.Write(w, c.CA, taken, doubtedFrom, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) })
 }
 
 // salvaged is the state machine with nobody listening.

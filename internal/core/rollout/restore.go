@@ -40,6 +40,13 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	}
 }
 
+// Doubt has the latest restore count as undone its backup's versions from one on.
+func (l *Ledger) Doubt(from id.Version) {
+	l.restorations = slices.Clone(l.restorations) // a snapshot may share it
+	latest := &l.restorations[len(l.restorations)-1]
+	latest.Backup = min(latest.Backup, from-1)
+}
+
 // leaveFormer notes which of a host's seats from before a restore vouch no more. A join from another address says nothing
 // of a seat, since the machine there may be running still. So the host stays awaited for as long as that panel has a majority left.
 func (l *Ledger) leaveFormer(host id.Host, left func(Seat) bool) {

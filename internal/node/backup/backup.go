@@ -14,6 +14,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
@@ -28,21 +29,24 @@ const (
 )
 
 type manifest struct {
-	Format int       `json:"format"`
-	Taken  time.Time `json:"taken"`
+	Format      int        `json:"format"`
+	Taken       time.Time  `json:"taken"`
+	DoubtedFrom id.Version `json:"doubted_from,omitempty"` // since release 0.3.1
 }
 
 // A Backup is a file that has been read whole and has passed its checksums.
 type Backup struct {
 	// Taken is a time by which nothing was done that the state lacks. It is zero if none is known.
-	Taken     time.Time
-	Authority *pki.Authority
-	State     []byte
-	History   []byte
+	Taken time.Time
+	// DoubtedFrom is zero, or the first of the state's versions that may never have been committed.
+	DoubtedFrom id.Version
+	Authority   *pki.Authority
+	State       []byte
+	History     []byte
 }
 
 // Write writes a backup whose contents come from snapshot and history. If one fails, what was written is not an archive.
-func Write(w io.Writer, authority *pki.Authority, taken time.Time, snapshot, history func(io.Writer) error) error {
+func Write(w io.Writer, authority *pki.Authority, taken time.Time, doubtedFrom id.Version, snapshot, history func(io.Writer) error) error {
 	now := time.Now().UTC()
 	archive := zip.NewWriter(w)
 	data := func(b []byte) func(io.Writer) error {
@@ -52,7 +56,7 @@ func Write(w io.Writer, authority *pki.Authority, taken time.Time, snapshot, his
 		name  string
 		write func(io.Writer) error
 	}{
-		{manifestEntry, func(w io.Writer) error { return json.NewEncoder(w).Encode(manifest{format, taken.UTC()}) }},
+		{manifestEntry, func(w io.Writer) error { return json.NewEncoder(w).Encode(manifest{format, taken.UTC(), doubtedFrom}) }},
 		{authorityEntry, data(authority.CertificatePEM())},
 		{keyEntry, data(authority.KeyPEM())},
 		{stateEntry, snapshot},
@@ -102,5 +106,5 @@ func Parse(data []byte) (*Backup, error) {
 		return nil, fmt.Errorf("it is in format %d, and this release reads format %d", m.Format, format)
 	}
 	authority, err := pki.LoadAuthority(entries[authorityEntry], entries[keyEntry])
-	return &Backup{Taken: m.Taken, Authority: authority, State: entries[stateEntry], History: entries[historyEntry]}, err
+	return &Backup{Taken: m.Taken, DoubtedFrom: m.DoubtedFrom, Authority: authority, State: entries[stateEntry], History: entries[historyEntry]}, err
 }
