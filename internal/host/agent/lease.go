@@ -105,7 +105,7 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 		c.holder.Rest(now, timing.MaxRetry)
 	case a.Granted == c.memo.Session:
 		c.holder.Time(now, asked)
-		c.reported(now, asked, a.Reported)
+		c.reported(asked, a.Reported)
 		c.grants = append(c.grants[:min(len(c.grants), grantsKept-1)], grant{asked, u.To})
 		if asked.Add(timing.Lease).After(c.leasedUntil) {
 			c.replica = replica
@@ -145,6 +145,7 @@ func (c *Core) useGrants(now time.Time) {
 	if asked.IsZero() || !c.extend(c.holder.Granted(asked), false) {
 		return
 	}
+	c.reportMore()
 	if m := c.memo; !m.Leased {
 		m.Leased = true
 		if err := c.remember(m); err != nil {
