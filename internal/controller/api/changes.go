@@ -177,20 +177,21 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 		if g.version == 0 || g.version > st.Ledger().Version() {
 			return fail(client.CodeNotFound, "version", "no change has the version %d: give the number that the write returned", in.Version)
 		}
-		var vms []*state.VM
+		visible := func(v *state.VM) bool { return v != nil && (c.isOperator() || v.Tenant == c.tenant) }
 		if in.Epoch == "" && len(in.PendingVMs) == 0 {
-			vms = st.AskedAt(g.version)
+			for _, v := range st.AskedAt(g.version) {
+				if visible(v) {
+					g.vms = append(g.vms, v.ID)
+				}
+			}
 		}
 		for _, text := range in.PendingVMs {
 			v, ok := id.ParseVM(text)
 			if !ok {
 				return fail(client.CodeInvalid, "pending_vms", "%.40q is not a VM's id: pass the list from the change's answer", text)
 			}
-			vms = append(vms, st.FindVM(v))
-		}
-		for _, v := range vms {
-			if v != nil && (c.isOperator() || v.Tenant == c.tenant) {
-				g.vms = append(g.vms, v.ID)
+			if g.vms = append(g.vms, v); !visible(st.FindVM(v)) { // another tenant's must look the same as a deleted one
+				g.miss(st, v)
 			}
 		}
 		if c.tenant == id.Fleet || st.Ledger().Enforced(c.tenant, g.version) { // the version may be another tenant's

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -51,6 +52,8 @@ type goal struct {
 	affected []id.Tenant // the other tenants that it changed
 	vms      []id.VM     // that it starts or stops
 	enforced bool        // known to be
+	// goneBy has, for each of vms that a later change has deleted, a version that is no older than that change.
+	goneBy map[id.VM]id.Version
 }
 
 // commit submits a command, and waits as the request asks. describe turns the
@@ -136,26 +139,42 @@ func (s *Server) awaitEnforced(ctx context.Context, g *goal) bool {
 // awaitVMs returns when no VM is starting or stopping, or ctx ends.
 func (s *Server) awaitVMs(ctx context.Context, g *goal) {
 	for _, v := range g.vms {
-		var record *state.VM
-		s.backend.Peek(func(st *state.State) { record = st.FindVM(v) })
-		if record == nil {
-			continue
-		}
+		tenant := g.tenant
+		s.backend.Peek(func(st *state.State) {
+			if record := st.FindVM(v); record != nil && g.goneBy[v] == 0 {
+				tenant = record.Tenant
+			}
+		})
 		settled := func(st *state.State) bool {
-			status, _ := statusOf(st, v)
+			status, _ := g.statusOf(st, v)
 			return !inTransit(status)
 		}
-		if s.backend.Await(ctx, record.Tenant, settled) != nil {
+		if s.backend.Await(ctx, tenant, settled) != nil {
 			return
 		}
 	}
 }
 
+// miss notes that a VM's deletion has overtaken the change.
+func (g *goal) miss(st *state.State, v id.VM) {
+	if g.goneBy == nil {
+		g.goneBy = map[id.VM]id.Version{}
+	}
+	g.goneBy[v] = cmp.Or(g.goneBy[v], st.Ledger().Version())
+}
+
 // statusOf is a VM's status as a wait sees it.
-func statusOf(st *state.State, v id.VM) (state.Status, string) {
+func (g *goal) statusOf(st *state.State, v id.VM) (state.Status, string) {
 	record := st.FindVM(v)
 	if record == nil {
-		return state.StatusStopped, "" // a later change has overtaken the one waited for
+		g.miss(st, v)
+	}
+	if by, gone := g.goneBy[v]; gone {
+		// It may send until its deletion is enforced. A drain asks only that it leave its host, which its own rollout sees to.
+		if g.tenant != id.Fleet && st.EnforcedUpTo(g.tenant) < by {
+			return state.StatusStopping, ""
+		}
+		return state.StatusStopped, ""
 	}
 	status, reason := st.Status(record)
 	if h := st.Ledger().Host(record.Host); status == state.StatusUnreachable && h != nil && len(h.Sessions) > 0 {
@@ -192,7 +211,7 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 			awaited = st.Ledger().Oldest(behind)
 		}
 		for _, v := range g.vms {
-			status, reason := statusOf(st, v)
+			status, reason := g.statusOf(st, v)
 			if status == state.StatusRunning || status == state.StatusStopped {
 				continue
 			}

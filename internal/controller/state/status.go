@@ -33,8 +33,11 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 
 // Status says how a VM is doing and, unless that is plain, why.
 func (s *State) Status(v *VM) (status Status, reason string) {
+	ended := v.Stopped && v.Reported != 0 && v.Reported != vm.Running
 	switch {
-	case v.Stopped && v.Reported != 0 && v.Reported != vm.Running:
+	case ended && !s.rolledOut(v.Tenant, v.Placed): // the report is its new host's, and a former one may still run it
+		return StatusStopping, "its placement is not yet enforced on every host"
+	case ended:
 		return StatusStopped, ""
 	case v.Reported == vm.Failed:
 		return StatusFailed, v.Reason

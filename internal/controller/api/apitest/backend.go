@@ -87,8 +87,19 @@ func (b *Backend) Fence(name string) {
 func (b *Backend) Report(target id.VM, reason string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.report(target, vm.Running, reason)
+}
+
+// ReportStopped has a VM's host say that it has stopped.
+func (b *Backend) ReportStopped(target id.VM) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.report(target, vm.Stopped, "")
+}
+
+func (b *Backend) report(target id.VM, phase vm.Phase, reason string) {
 	v := b.state.FindVM(target)
-	b.apply(&state.Command{Reports: []state.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running, Reason: reason}}}})
+	b.apply(&state.Command{Reports: []state.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: reason}}}})
 }
 
 // Set replaces the faults. Hosts that are no longer silent catch up.

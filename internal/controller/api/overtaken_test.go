@@ -1,0 +1,39 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+func TestAStopThatIsOvertakenWaitsForTheOldHost(t *testing.T) {
+	for _, by := range []string{"drain", "delete"} {
+		t.Run(by, func(t *testing.T) {
+			c, acme := withVM(t)
+			a := must(c.Operator.Tenant(acme.ID).VM(t.Context(), "a"))
+			c.Set(apitest.Faults{HostsSilent: true})
+			stop := must(acme.Change(t.Context(), []client.Edit{{StopVM: "a"}}, client.NoWait()))
+			if by == "delete" {
+				must(acme.Change(t.Context(), []client.Edit{{DeleteVM: "a"}}, client.NoWait()))
+			} else {
+				send(t, c, c.Access.Token, "POST /v1/hosts/"+a.HostName+"/drain?wait=committed", "")
+				v, _ := id.ParseVM(string(a.ID))
+				c.ReportStopped(v)
+				if got := must(acme.VM(t.Context(), "a")).State; got != client.VMStopping {
+					t.Errorf("on its new host's word alone, it is %s", got)
+				}
+			}
+			wait := fmt.Sprintf("GET /v1/tenants/self/changes/%d?timeout=1ms&pending_vms=%s", stop.Version, a.ID)
+			if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != client.CodeWaitTimeout {
+				t.Errorf("while its old host is silent, the wait got %s", got.body)
+			}
+			c.Set(apitest.Faults{})
+			if done := must(acme.Client.Wait(t.Context(), stop)); !done.Done() {
+				t.Errorf("the wait ended with %+v", done)
+			}
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# A waiting stop succeeded while the VM sent, if a drain, move or delete overtook it
+
+Found by a model tester of the core. 0.3.0 has it too.
+
+**How it showed.** A stop waited for a host that was cut off. The operator drained that host, and the stop at once succeeded. The old copy sent for 4.5 s more, or for as long as witnesses kept its host lit.
+
+**Cause.** The new host's report made the VM `stopped`, whatever the old host did. A wait took a deleted VM for stopped.
+
+**Fix.** A VM is `stopping` until its placement is enforced. A wait that misses a VM goes on until the tenant's changes up to that moment are enforced, and so does one that is resumed with `pending_vms`.
+
+**Test.** `TestAStopThatIsOvertakenWaitsForTheOldHost` in `api`.
+
+**Cost.** The state does not keep when a VM was deleted, so such a wait can also be for later changes of the tenant. For the same reason `palisade wait`, given only the stop's version, cannot find a VM that has since been deleted: wait for the delete.
