@@ -85,14 +85,20 @@ func (c *contact) left(now time.Time, silence time.Duration, leads bool) time.Du
 	return c.since.Add(silence + passedOn).Sub(now)
 }
 
+// leftToKnow is how long AwaitFleet would wait.
+func (c *controller) leftToKnow(silence time.Duration) time.Duration {
+	is := c.leadership.Load()
+	left := c.contact.left(c.Now(), silence, is.leader == c.Node.ID)
+	if silence >= timing.Off {
+		left = max(left, c.contact.leftToBeSure(c.Now(), is.term))
+	}
+	return left
+}
+
 // AwaitFleet returns once so long a silence in Fleet is a host's, and not this replica's absence.
 func (c *controller) AwaitFleet(ctx context.Context, silence time.Duration) error {
 	for {
-		is := c.leadership.Load()
-		left := c.contact.left(c.Now(), silence, is.leader == c.Node.ID)
-		if silence >= timing.Off {
-			left = max(left, c.contact.leftToBeSure(c.Now(), is.term))
-		}
+		left := c.leftToKnow(silence)
 		if left <= 0 {
 			return nil
 		}

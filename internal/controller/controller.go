@@ -48,6 +48,7 @@ type controller struct {
 	log        *consensus.Node
 	agreed     clock.Agreed
 	contact    contact
+	unheard    unheard
 	leadership atomic.Pointer[leadership]
 
 	stepWanted, sendWanted signal

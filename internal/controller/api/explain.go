@@ -50,7 +50,7 @@ func (s *Server) explain(ctx context.Context, in *struct {
 		if !q.followFloating() {
 			return out, fail(client.CodeInvalid, "from", "neither end is one of the tenant's VMs: name at least one")
 		}
-		out, holdUp = q.answer()
+		out, holdUp = q.answer(s)
 		oldest = min(st.Ledger().Oldest(c.tenant), st.Ledger().Version())
 		return out, nil
 	})
@@ -150,7 +150,7 @@ func (q *question) judge() (out client.Explanation) {
 }
 
 // answer judges the flow by the newest version, and says how a rollout, if any, keeps the hosts from agreeing.
-func (q *question) answer() (out client.Explanation, holdUp string) {
+func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 	if out = q.judge(); out.InForce {
 		return out, ""
 	}
@@ -179,7 +179,7 @@ func (q *question) answer() (out client.Explanation, holdUp string) {
 			if e.vm == nil {
 				continue
 			}
-			if status, reason := q.st.Status(e.vm); status != state.StatusRunning {
+			if status, reason := s.vmStatus(q.st, e.vm); status != state.StatusRunning {
 				out.Obstacles = append(out.Obstacles, strings.TrimSuffix(fmt.Sprintf("VM %s is %s: %s", e, status, reason), ": "))
 			} else if reason == vm.AtFlowLimit && (e == q.to || q.to.vm == nil) {
 				out.Obstacles = append(out.Obstacles, fmt.Sprintf("VM %s is %s, but %s", e, status, reason))

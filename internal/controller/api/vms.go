@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -87,7 +88,7 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 			if in.State == "" {
 				return true
 			}
-			status, _ := st.Status(v)
+			status, _ := s.vmStatus(st, v)
 			return string(status) == in.State
 		}
 		// The filter looks at one full page of VMs at most, however few match: a scan
@@ -138,8 +139,20 @@ func (c *caller) vmPage(st *state.State, p state.Page[*state.VM]) client.Page[cl
 	return page(c, st, p, func(v *state.VM) client.VM { return c.describeVM(st, v) })
 }
 
-func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
+const reasonUnheard = "the controllers do not hear its host, so it may or may not be running"
+
+// vmStatus is the state's, but calls no VM running on the word of a host that has since fallen silent.
+// Such a host is not fenced while most witnesses are silent too, since they may be keeping it lit.
+func (s *Server) vmStatus(st *state.State, v *state.VM) (state.Status, string) {
 	status, reason := st.Status(v)
+	if status == state.StatusRunning && s.backend.Unheard(rollout.SessionRef{Host: v.Host, Session: st.Ledger().Host(v.Host).Latest}) {
+		return state.StatusUnreachable, reasonUnheard
+	}
+	return status, reason
+}
+
+func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
+	status, reason := c.server.vmStatus(st, v)
 	out := client.VM{
 		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
 		State: client.VMState(status), Stopped: v.Stopped, Reason: reason, AtFlowLimit: reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),

@@ -12,6 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 const (
@@ -138,6 +140,14 @@ func (s *Server) awaitEnforced(ctx context.Context, g *goal) bool {
 
 // awaitVMs returns when no VM is starting or stopping, or ctx ends.
 func (s *Server) awaitVMs(ctx context.Context, g *goal) {
+	// That a host is back reaches this replica later than what it has had logged, and with no command to wake a wait.
+	if s.awaitSettled(ctx, g) && pause.For(ctx, timing.Renew) == nil {
+		s.awaitSettled(ctx, g)
+	}
+}
+
+// awaitSettled reports whether any VM was left with a host that is not heard.
+func (s *Server) awaitSettled(ctx context.Context, g *goal) (unheard bool) {
 	for _, v := range g.vms {
 		tenant := g.tenant
 		s.backend.Peek(func(st *state.State) {
@@ -146,13 +156,15 @@ func (s *Server) awaitVMs(ctx context.Context, g *goal) {
 			}
 		})
 		settled := func(st *state.State) bool {
-			status, _ := g.statusOf(st, v)
+			status, reason := s.statusOf(st, g, v)
+			unheard = unheard || reason == reasonUnheard
 			return !inTransit(status)
 		}
 		if s.backend.Await(ctx, tenant, settled) != nil {
-			return
+			return false
 		}
 	}
+	return unheard
 }
 
 // miss notes that a VM's deletion has overtaken the change.
@@ -164,7 +176,7 @@ func (g *goal) miss(st *state.State, v id.VM) {
 }
 
 // statusOf is a VM's status as a wait sees it.
-func (g *goal) statusOf(st *state.State, v id.VM) (state.Status, string) {
+func (s *Server) statusOf(st *state.State, g *goal, v id.VM) (state.Status, string) {
 	record := st.FindVM(v)
 	if record == nil {
 		g.miss(st, v)
@@ -176,8 +188,8 @@ func (g *goal) statusOf(st *state.State, v id.VM) (state.Status, string) {
 		}
 		return state.StatusStopped, ""
 	}
-	status, reason := st.Status(record)
-	if h := st.Ledger().Host(record.Host); status == state.StatusUnreachable && h != nil && len(h.Sessions) > 0 {
+	status, reason := s.vmStatus(st, record)
+	if h := st.Ledger().Host(record.Host); status == state.StatusUnreachable && reason != reasonUnheard && h != nil && len(h.Sessions) > 0 {
 		// The host is only fenced. Within a lease it joins again, or the VM is moved or fails.
 		return state.StatusStarting, reason
 	}
@@ -211,7 +223,7 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 			awaited = st.Ledger().Oldest(behind)
 		}
 		for _, v := range g.vms {
-			status, reason := g.statusOf(st, v)
+			status, reason := s.statusOf(st, g, v)
 			if status == state.StatusRunning || status == state.StatusStopped {
 				continue
 			}

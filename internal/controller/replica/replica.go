@@ -234,3 +234,9 @@ func (r *Replica) Overview(now time.Time) (o rollout.Overview) {
 	r.track(func() { o = r.tracker.Overview(now) })
 	return o
 }
+
+// Silent is rollout.Tracker.Silent.
+func (r *Replica) Silent(since time.Time) (sessions []rollout.SessionRef) {
+	r.track(func() { sessions = r.tracker.Silent(since) })
+	return sessions
+}

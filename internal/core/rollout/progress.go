@@ -202,6 +202,16 @@ func (o Overview) AgedAt(agreed time.Time) Overview {
 	return o
 }
 
+// Silent lists the live sessions that have been neither begun nor heard since a time.
+func (t *Tracker) Silent(since time.Time) (sessions []SessionRef) {
+	for s := range slot(len(t.views)) {
+		if v := t.Latest(s); v != nil && v.FencedAt == 0 && v.Heard.Before(since) {
+			sessions = append(sessions, SessionRef{Host: t.ledger.HostAt(s).ID, Session: v.ID})
+		}
+	}
+	return sessions
+}
+
 // WitnessesHeard reports whether enough of each panel to acknowledge a fence has been heard since a time.
 func (t *Tracker) WitnessesHeard(since time.Time) bool {
 	heard := func(seat Seat) bool { return t.seatHeard(seat, since) }

@@ -23,6 +23,8 @@ import (
 type Faults struct {
 	// HostsSilent leaves every change unacknowledged.
 	HostsSilent bool
+	// HostsUnheard says that no host has been heard for a whole lease, though none is fenced.
+	HostsUnheard bool
 	// NoQuorum fails every read and write.
 	NoQuorum bool
 	// LoseAnswers is how many of the next commands commit but seem to fail.
@@ -260,6 +262,9 @@ func (b *Backend) Fleet() rollout.Overview {
 	}
 	return o
 }
+
+// Unheard takes no lock, since its callers hold it.
+func (b *Backend) Unheard(rollout.SessionRef) bool { return b.faults.HostsUnheard }
 
 // AwaitFleet has nothing to wait for.
 func (b *Backend) AwaitFleet(context.Context, time.Duration) error { return nil }

@@ -1,0 +1,13 @@
+# With most witnesses down, a dead host's VMs showed `running` for good
+
+Found by a model tester of the core. 0.3.0 has it too.
+
+**How it showed.** Two of three hosts lost power, or the only one did. A minute later their VM showed `running`, `vm start` succeeded, and `explain` named nothing in the way.
+
+**Cause.** No host is fenced while most witnesses are silent, since they may be vouching for each other. A VM's status knew only whether its host was fenced.
+
+**Fix.** Each controller lists the live sessions that none has heard for a lease. Their running VMs show as `unreachable`, `start` answers `vm_failed`, and `explain` names them. Nothing is logged, fenced or moved. A session joins the list only once the controller has followed one leader for long enough to have heard every host, and leaves it only when it is heard or ends. So an election changes no VM's state.
+
+**Test.** `TestNoVMIsCalledRunningOnAHostThatIsNotHeard` in `api`, `TestAnElectionChangesNoHostsStanding` in `controller`, and `TestOnlyALiveSessionThatIsNotHeardIsSilent` in `rollout`.
+
+**Cost.** VMs that run on, cut off from all controllers, show as `unreachable` too. A wait gives a host that is back a second to be heard before it fails. A controller that has just started, or loaded a snapshot, shows the last report for its first 5 s. Placement can still choose a silent host, and that create waits.
