@@ -21,7 +21,7 @@ const (
 	VMStopped  VMState = "stopped"
 	VMFailed   VMState = "failed"
 	VMCrashed  VMState = "crashed"
-	// VMUnreachable means that the VM's host has no lease, and so passes no traffic.
+	// VMUnreachable means that the controllers do not hear the VM's host, or that it has no lease. The VM may still run.
 	VMUnreachable VMState = "unreachable"
 )
 
