@@ -10,4 +10,6 @@ Found by a model tester of the core. 0.3.0 has it too.
 
 **Test.** `TestAStopThatIsOvertakenWaitsForTheOldHost` in `api`.
 
-**Cost.** The state does not keep when a VM was deleted, so such a wait can also be for later changes of the tenant. For the same reason `palisade wait`, given only the stop's version, cannot find a VM that has since been deleted: wait for the delete.
+**Cost.** The state does not keep when a VM was deleted, so such a wait can also be for later changes of the tenant.
+
+**Still open.** A wait that is given only the stop's version, as `palisade wait` is, cannot find a VM that has since been deleted, and succeeds (`TestKnownAWaitByVersionMissesAStoppingVMThatWasDeleted`). A fix needs the state to keep what a deleted VM was asked until its deletion is enforced; it has not been tried. To wait for all later changes instead would hold a revocation's wait behind unrelated grants.

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 func TestAStopThatIsOvertakenWaitsForTheOldHost(t *testing.T) {
@@ -36,4 +37,13 @@ func TestAStopThatIsOvertakenWaitsForTheOldHost(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownAWaitByVersionMissesAStoppingVMThatWasDeleted(t *testing.T) {
+	c, acme := withVM(t)
+	c.Set(apitest.Faults{HostsSilent: true})
+	stop := must(acme.Change(t.Context(), []client.Edit{{StopVM: "a"}}, client.NoWait()))
+	must(acme.Change(t.Context(), []client.Edit{{DeleteVM: "a"}}, client.NoWait()))
+	got := send(t, c, acme.Token.Secret, fmt.Sprintf("GET /v1/tenants/self/changes/%d?timeout=1ms", stop.Version), "")
+	known.Issue(t, got.err.Code == "")
 }
