@@ -249,7 +249,8 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	if resp.StatusCode == http.StatusTooManyRequests {
 		c.overloadedUntil.Store(int64(time.Since(c.began) + c.cfg.AttemptTimeout))
 	}
-	if version := resp.Header[VersionHeader]; version != nil {
+	// A controller with no quorum may be far behind the others, which would refuse its date.
+	if version := resp.Header[VersionHeader]; version != nil && resp.StatusCode != http.StatusServiceUnavailable {
 		c.dated.Store(&dating{version, time.Now()})
 	}
 

@@ -107,3 +107,14 @@ func TestAWriteThatLearnsItsDateLateIsSentOnceMore(t *testing.T) {
 		})
 	}
 }
+
+func TestAControllerWithNoQuorumGivesNoDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cutOff := dated("5", answering(http.StatusServiceUnavailable, client.Error{Code: client.CodeUnavailable}))
+		outdated := dated("9", answering(http.StatusPreconditionRequired, client.Error{Code: client.CodeOutdated}))
+		tenant, _ := connect(t, client.Config{}, inTurn(cutOff, cutOff, outdated, enforced))
+		if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -74,7 +74,8 @@ func (c *caller) admit(who access, hasTenant bool) error {
 	identify := func(st *state.State) { err = c.identify(st, who, hasTenant) }
 	c.server.backend.Peek(identify)
 	// The token or the tenant may be too new for this replica, and a name may have passed to another tenant.
-	if err == nil && hasTenant && c.namesAnyTenant() || err != nil && err.Code != client.CodeForbidden && err.Code != client.CodeOutdated {
+	// Its version may also be too old to give as a date.
+	if err == nil && hasTenant && c.namesAnyTenant() || err != nil && err.Code != client.CodeForbidden {
 		if err := c.reserve(); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -142,5 +143,23 @@ func TestAChangeOfMembersThatTimesOutIsInDoubt(t *testing.T) {
 	})
 	if client.CodeOf(err) != client.CodeUnavailable {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestALaggingReplicaGivesNoOldDate(t *testing.T) {
+	c, acme := withWeb(t)
+	lag := setBack(c)
+	made := must(acme.CreateGroup(t.Context(), group("db")))
+	ask := func() answer {
+		return send(t, c, acme.Token.Secret, "POST /v1/tenants/self/vms", "{}", "Idempotency-Key", "k", client.VersionHeader, "0")
+	}
+	lag()
+	got := ask()
+	if date := must(strconv.ParseUint(got.header.Get(client.VersionHeader), 10, 64)); got.err.Code != client.CodeOutdated || date < uint64(made.Version) {
+		t.Errorf("after version %d, got the date %d, and %s", made.Version, date, got.body)
+	}
+	c.Set(apitest.Faults{NoQuorum: true})
+	if got := ask(); got.err.Code != client.CodeUnavailable {
+		t.Errorf("with no quorum, got %s", got.body)
 	}
 }
