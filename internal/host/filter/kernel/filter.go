@@ -47,6 +47,7 @@ type Filter struct {
 	lock    net.PacketConn
 	net     *plumbing
 	stop    context.CancelFunc
+	stopped <-chan struct{}
 	repairs sync.WaitGroup
 
 	// mu guards instance. Only State and Close replace it, so the methods of filter.Filter read it freely.
@@ -60,6 +61,11 @@ type Filter struct {
 	// forwarding guards forwarded, the floating addresses that are routed to the gate. Updates wait for it, so no slow work is done under it.
 	forwarding sync.Mutex
 	forwarded  []policy.Addr
+
+	// takenOver is closed once no flow that release 0.3.0 tracked can reach a VM.
+	takenOver chan struct{}
+	// routedInTakeover has the addresses that have had a VM until then. wiring guards it.
+	routedInTakeover map[policy.Addr]bool
 
 	// others is for State, as of the last look.
 	others atomic.Pointer[[]policy.Addr]
@@ -82,7 +88,7 @@ var (
 func Open(cfg Config) (*Filter, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	ctx, stop := context.WithCancel(context.Background())
-	f := &Filter{cfg: cfg, stop: stop, announcementDue: make(chan struct{}, 1)}
+	f := &Filter{cfg: cfg, stop: stop, stopped: ctx.Done(), announcementDue: make(chan struct{}, 1), takenOver: make(chan struct{}), routedInTakeover: map[policy.Addr]bool{}}
 	if err := f.open(); err != nil {
 		f.Close()
 		return nil, err
@@ -110,6 +116,9 @@ func (f *Filter) open() (err error) {
 	}
 	if f.net, err = openPlumbing(policy.EndpointFrom(f.cfg.Tunnel)); err != nil {
 		return err
+	}
+	if f.net.takeover == leaveNone {
+		close(f.takenOver)
 	}
 	if f.routes, err = announce.Open(); err != nil {
 		return err

@@ -92,10 +92,8 @@ func (f *Filter) routeVMs() error {
 	if err != nil {
 		return err
 	}
-	missing := map[policy.Addr]bool{natAlias: true}
-	for _, r := range f.instance.rooms.byVM {
-		missing[r.addr] = true
-	}
+	missing := f.vmAddrs()
+	missing[natAlias] = true
 	f.forwarding.Lock()
 	for _, a := range f.forwarded {
 		missing[a] = true

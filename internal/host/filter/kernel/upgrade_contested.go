@@ -3,6 +3,7 @@ package kernel
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"unsafe"
 
@@ -44,7 +45,7 @@ const takenLife = flow.ConnectionIdle
 // reserveTracked does the same for the flows that began before those rules. It also rests their ports, in case they get no mapping.
 func (f *Filter) reserveTracked(ctx context.Context, h *netlink.Handle, ofVM map[policy.Addr]bool) error {
 	tracked, err := h.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
-	if err = errors.Join(err, f.wire(func() error { f.instance.noteVMs(ofVM); return nil })); err != nil {
+	if err = errors.Join(err, f.wire(func() error { maps.Copy(ofVM, f.vmAddrs()); return nil })); err != nil {
 		return err
 	}
 	var taken []nftables.SetElement

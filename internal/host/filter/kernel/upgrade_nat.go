@@ -3,6 +3,7 @@ package kernel
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 	"unsafe"
@@ -55,12 +56,48 @@ func (r *natRules) oldWayRules() (rules []rule) {
 func (f *Filter) replaceRelease030(ctx context.Context) {
 	for {
 		err := f.takeOverFlows(ctx)
-		if err == nil || ctx.Err() != nil {
+		if ctx.Err() != nil {
+			return
+		}
+		if err == nil {
+			close(f.takenOver)
 			return
 		}
 		f.cfg.Log.Error("cannot take over the flows that release 0.3.0 masqueraded", "err", err)
 		_ = pause.For(ctx, time.Second) // The next round ends if this did.
 	}
+}
+
+// A tracked flow names its VM only by address. So until the takeover ends, no address gets a new VM here, or leads anywhere else.
+
+func (f *Filter) isTakenOver() bool {
+	select {
+	case <-f.takenOver:
+		return true
+	default:
+		return false
+	}
+}
+
+func (f *Filter) awaitTakeover() error {
+	select {
+	case <-f.takenOver:
+	case <-f.stopped:
+	}
+	if !f.isTakenOver() {
+		return errNoLife
+	}
+	return nil
+}
+
+// vmAddrs gives those of the host's VMs, and during the takeover those of any that have gone.
+func (f *Filter) vmAddrs() map[policy.Addr]bool {
+	addrs := map[policy.Addr]bool{}
+	if f.instance.noteVMs(addrs); !f.isTakenOver() {
+		maps.Copy(f.routedInTakeover, addrs)
+		maps.Copy(addrs, f.routedInTakeover)
+	}
+	return addrs
 }
 
 func (f *Filter) takeOverFlows(ctx context.Context) error {

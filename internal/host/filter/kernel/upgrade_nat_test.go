@@ -404,3 +404,29 @@ func TestAConnectionThatReopensInTheFirstRoundOutlivesTheUpgrade(t *testing.T) {
 	client, server := newSite(t).reopenInTheFirstRound(7000)
 	must(t, download(server, client))
 }
+
+// The takeover lasts a second at least, and the VM goes at its start.
+func TestAnAddressesNextOwnerGetsNoFlowOfRelease030(t *testing.T) {
+	s := newSite(t)
+	s.leaveAsRelease030()
+	server := s.udp(s.world)
+	old := s.call(s.udpAt(s.neighbour, 7000), server)
+	s.h1.open()
+	must(t, s.h1.Unplug(2))
+	routes, err := s.h1.net.host.RouteGet(s.neighbour.addr.AsSlice())
+	gate, gateErr := s.h1.net.host.LinkByName(gateName)
+	must(t, gateErr)
+	if (err != nil || routes[0].LinkIndex != gate.Attrs().Index) && s.h1.trackedFrom(s.neighbour.addr) > 0 {
+		t.Error("the old flow's answers go wherever the network has the address")
+	}
+	next := siteVMs[1]
+	next.ID = 9
+	s.enforce(1, policy.Op{Kind: policy.PutVM, VM: next})
+	heir := s.udpAt(machine{stackVM(t, s.h1.Filter, next), s.neighbour.addr}, 7000)
+	if s.h1.trackedFrom(s.neighbour.addr) > 0 || s.arrives(server, heir, old, 1, brief) != nil {
+		t.Error("the next owner has the old flow")
+	}
+	if s.call(heir, server); s.arrives(server, heir, old, 1, brief) != nil {
+		t.Error("it got the old flow's answer once it had a flow on the same ports")
+	}
+}
