@@ -62,6 +62,10 @@ func TestKnownAnAnswerOutOfOrderIsLostWhileTheHostsQueueIsFull(t *testing.T) {
 	known.Race(t, isLost())
 }
 
+func TestKnownThreeOfTheLargestAnswersAtOnceAreLost(t *testing.T) {
+	known.Issue(t, newSite(t).largeAnswersAtOnce(3) < 3)
+}
+
 func TestKnownAFlushWhileTheAgentIsAwayStopsMasquerading(t *testing.T) {
 	s := newSite(t)
 	client, server := s.udp(s.neighbour), s.udp(s.world)

@@ -148,13 +148,16 @@ type box struct {
 // span includes both of its ends.
 type span struct{ first, last uint32 }
 
-// A room is an array of pages: a roomHeader, a ring of pieces, and then buckets of flowRecords.
+// A room is an array of pages: a roomHeader, half a ring of pieces, buckets of flowRecords, and the other half. A room that release 0.3.0 made ends before that.
 type page [pageSize]byte
 
 const (
-	pageSize        = 2048
-	ringSize        = 128
-	firstBucketPage = 1 + ringSize
+	pageSize     = 2048
+	halfRingBits = 7
+	halfRing     = 1 << halfRingBits
+	// ringSize is twice the fragments that a room is sure to keep, since the host cuts each of 1,500 bytes in two.
+	ringSize        = 2 * halfRing
+	firstBucketPage = 1 + halfRing
 	bucketsPerPage  = pageSize / 256
 )
 
@@ -186,6 +189,8 @@ type roomHeader struct {
 	mappedUntil uint64
 	// detachments counts the times that the VM's flows under a floating address were ended. A record of such a flow lives only while it has this count.
 	detachments uint64
+	// ringGap is how many pages lie from the first half of the ring to the second, or zero if there is none.
+	ringGap uint64
 }
 
 const dropReasons = 32
@@ -256,6 +261,8 @@ type piece struct {
 	_ [maxPiece - unsafe.Sizeof(ipHeader{}) - unsafe.Sizeof(transport{})]byte
 	// heldUntil is in the future while a CPU writes the piece, or sends its datagram to the outside.
 	heldUntil uint64
+	// lossAt, unless it is zero, is which of the room's drops counts the piece if it is overwritten while it waits for the rest.
+	lossAt uint64
 }
 
 const maxPiece = 1500

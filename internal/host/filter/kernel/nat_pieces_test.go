@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/vishvananda/netlink"
 
@@ -155,6 +156,76 @@ func TestAnswersInPiecesOfAnySizeAndProtocolArrive(t *testing.T) {
 		send(map[policy.Addr]machine{vm: s.neighbour, world: s.world}[h.Src], h)
 		if from, _ := hears(sink, "large", patience); from == nil {
 			t.Errorf("the answer in protocol %d is lost", h.Proto)
+		}
+	}
+}
+
+// largeAnswersAtOnce has neighbour get answers of 65,000 bytes whose pieces take turns, and gives how many arrive.
+func (s *site) largeAnswersAtOnce(answers int) (arrived int) {
+	var clients []*net.UDPConn
+	var pieces [][][]byte
+	for i := range answers {
+		client, server := s.udp(s.neighbour), s.udp(s.world)
+		h := datagramOf(s.world, int(endOf(server).Port()), s.call(client, server).AddrPort())
+		h.IPID = uint16(100*answers + i)
+		whole, err := packet.Parse(h.Append(nil, fmt.Appendf(nil, "%65000s", "large")))
+		must(s, err)
+		clients, pieces = append(clients, client), append(pieces, whole.Split(1480))
+	}
+	var turns [][]byte
+	for n := range pieces[0] {
+		for _, of := range pieces {
+			turns = append(turns, of[n])
+		}
+	}
+	s.inject(s.world, turns...)
+	s.piecesAt(s.neighbour)
+	for _, client := range clients {
+		if from, _ := hears(client, "large", time.Second); from != nil {
+			arrived++
+		}
+	}
+	return arrived
+}
+
+func TestTwoOfTheLargestAnswersArriveAtOnce(t *testing.T) {
+	s := newSite(t)
+	for range 3 { // The ring comes round.
+		if n := s.largeAnswersAtOnce(2); n != 2 {
+			t.Fatalf("%d arrived", n)
+		}
+	}
+	if drops, err := s.h1.Drops(2); err != nil || drops.To[packet.FlowLimit] != 0 {
+		t.Errorf("the drops are %v: %v", drops, err)
+	}
+}
+
+func TestPiecesThatTheRingLosesAreCounted(t *testing.T) {
+	s := newSite(t)
+	arrived := s.largeAnswersAtOnce(4)
+	if drops, err := s.h1.Drops(2); err != nil || arrived == 4 || drops.To[packet.FlowLimit] == 0 || drops.From[packet.FlowLimit] != 0 {
+		t.Errorf("%d arrived, and the drops are %v: %v", arrived, drops, err)
+	}
+}
+
+// shortenRing leaves neighbour the ring that release 0.3.0 gave a room.
+func (s *site) shortenRing() {
+	rooms := &s.h1.instance.rooms
+	array, err := rooms.outerMap.get(rooms.byVM[2].slot)
+	must(s, err)
+	defer array.Close()
+	first := new([pageSize / 8]uint64)
+	must(s, array.Lookup(uint32(0), unsafe.Pointer(first)))
+	as[roomHeader](first).ringGap = 0
+	must(s, array.Put(uint32(0), unsafe.Pointer(first)))
+}
+
+func TestARoomOfRelease030TakesLargeAnswers(t *testing.T) {
+	s := newSite(t)
+	s.shortenRing()
+	for range 4 {
+		if s.largeAnswersAtOnce(1) != 1 {
+			t.Fatal("the answer is lost")
 		}
 	}
 }

@@ -59,6 +59,8 @@ type packetState struct {
 	detachments uint64
 	// ring is the room that has the packet as a piece, once its turn has come.
 	ring uint64
+	// ringGap, for a piece, is that room's, and ringSize the places in its ring.
+	ringGap, ringSize uint64
 	// sentTo, for a piece, is the receiver's address, or natAlias if it came to the host's.
 	sentTo uint64
 

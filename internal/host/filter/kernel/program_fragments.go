@@ -37,14 +37,16 @@ func (p *program) isOfDatagram(q *piece) bpf.Cond {
 	return all(eq(&q.datagram[0], k[0]), eq(&q.datagram[1], k[1]))
 }
 
-func ringPage(n any) bpf.Expr { return add(1, and(n, ringSize-1)) }
+func (p *program) ringPage(n any) bpf.Expr {
+	return add(mul(and(shr(n, halfRingBits), 1), &p.ringGap), and(n, halfRing-1), 1)
+}
 
-func (p *program) piece(room, n any) *piece { return pageOf[piece](p, room, ringPage(n)) }
+func (p *program) piece(room, n any) *piece { return pageOf[piece](p, room, p.ringPage(n)) }
 
 // eachPiece visits the pieces of the packet's datagram, newest first.
 func (p *program) eachPiece(room any, visit func(q *piece, n *uint64)) {
 	n := p.Var(&pageOf[roomHeader](p, room, 0).pieces)
-	p.Loop(ringSize, func(*uint64) {
+	p.Loop(&p.ringSize, func(*uint64) {
 		p.If(eq(n, 0), p.Break)
 		p.Set(n, sub(n, 1))
 		q := p.piece(room, n)
@@ -76,6 +78,9 @@ func (p *program) sequence() *uint64 {
 	return p.function("sequence", func() {
 		from, to, next, overlaps := p.Var(&p.offset), p.Var(add(&p.offset, &p.size)), p.Var(0), p.Var(0)
 		p.SetIf(eq(&p.more, 0), to, pastTheEnd)
+		p.Set(&p.ringGap, &pageOf[roomHeader](p, &p.room, 0).ringGap)
+		p.Set(&p.ringSize, ringSize)
+		p.SetIf(eq(&p.ringGap, 0), &p.ringSize, halfRing)
 		p.Set(&p.sentTo, &p.to.addr)
 		p.SetIf(p.wasMasqueraded(), &p.sentTo, natAlias)
 		p.eachPiece(&p.room, func(q *piece, _ *uint64) {
@@ -97,7 +102,8 @@ func (p *program) sequence() *uint64 {
 			p.If(ne(held, 0), p.Break)
 		})
 		p.ReturnIf(eq(held, 0), packet.FlowLimit)
-		q, k := p.piece(&p.room, n), p.datagramKey()
+		p.countOverwritten(n)
+		q, k, waits := p.piece(&p.room, n), p.datagramKey(), either(eq(&p.to.vm, 0), p.wasMasqueraded())
 		p.Atomic(asm.Xchg, &q.datagram[1], 0)
 		p.do(asm.FnSkbLoadBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(&p.ip.length, 1, maxPiece))
 		p.Set(&q.time, &p.now)
@@ -105,14 +111,22 @@ func (p *program) sequence() *uint64 {
 		p.Set(&q.to, to)
 		p.Set(&q.size, &p.size)
 		p.Set(&q.next, 0)
+		p.Set(&q.lossAt, 0)
+		p.SetIf(all(waits, eq(overlaps, 0)), &q.lossAt, p.dropAt(packet.FlowLimit))
 		p.Set(&q.datagram[0], k[0])
 		p.Atomic(asm.Xchg, &q.datagram[1], k[1])
 		p.letGo(q)
 
 		p.ReturnIf(ne(overlaps, 0), packet.BadFragment)
-		p.If(either(eq(&p.to.vm, 0), p.wasMasqueraded()), p.rewindIfWhole, func() { p.SetIf(eq(from, next), &p.ring, &p.room) })
+		p.If(waits, p.rewindIfWhole, func() { p.SetIf(eq(from, next), &p.ring, &p.room) })
 		p.readTCP()
 	})
+}
+
+// countOverwritten counts a held piece as dropped, if it still waits for the rest of its datagram.
+func (p *program) countOverwritten(n any) {
+	q := p.piece(&p.room, n)
+	p.If(all(ne(&q.datagram[1], 0), ne(&q.lossAt, 0), gt(add(&q.time, pieceLife), &p.now)), func() { p.countAt(p.Var(&q.lossAt)) })
 }
 
 // rewindIfWhole makes the packet its datagram's first piece, whose turn has come, if the ring has all of them.

@@ -82,9 +82,16 @@ func (p *program) send(device any) *uint64 {
 func (p *program) count(reason any) {
 	p.Call("count", func(params []*uint64) {
 		p.ReturnIf(eq(&p.room, 0), 0)
-		drops := pageOf[roomHeader](p, &p.room, 0).drops[:]
-		p.Atomic(asm.AddAtomic, bpf.Element(p.Builder, drops, add(params[0], mul(&p.inbound, dropReasons))), 1)
+		p.countAt(p.dropAt(params[0]))
 	}, reason)
+}
+
+// dropAt is the place of the packet's counter among its room's drops.
+func (p *program) dropAt(reason any) bpf.Expr { return add(reason, mul(&p.inbound, dropReasons)) }
+
+func (p *program) countAt(at any) {
+	drops := pageOf[roomHeader](p, &p.room, 0).drops[:]
+	p.Atomic(asm.AddAtomic, bpf.Element(p.Builder, drops, at), 1)
 }
 
 // drop gives the verdict for a packet that may not pass, which sends a reset in its place if one is due.

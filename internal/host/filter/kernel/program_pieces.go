@@ -70,7 +70,7 @@ func (p *program) isMixed(size any) *uint64 {
 		p.eachPiece(&p.room, func(q *piece, n *uint64) {
 			left := p.Var(&q.size)
 			p.Loop(bpf.Div(add(left, wordLen-1), wordLen), func(i *uint64) {
-				words := pageOf[[pageSize / wordLen]uint32](p, &p.room, ringPage(n))
+				words := pageOf[[pageSize / wordLen]uint32](p, &p.room, p.ringPage(n))
 				word := p.Var(bpf.Element(p.Builder, words[:], add(i, unsafe.Offsetof(q.transport)/wordLen)))
 				p.SetIf(lt(left, wordLen), word, and(word, sub(shl(1, mul(left, 8)), 1)))
 				p.Set(sum, add(sum, word))
