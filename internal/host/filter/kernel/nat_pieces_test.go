@@ -230,6 +230,17 @@ func TestARoomOfRelease030TakesLargeAnswers(t *testing.T) {
 	}
 }
 
+func TestADatagramThatHasLeftKeepsNoNote(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	if s.arrives(client, server, server.LocalAddr(), 3000, patience) == nil {
+		t.Fatal("the datagram is lost")
+	}
+	if n := entries(t, s.h1.instance.nat.Notes); n != 0 {
+		t.Errorf("%d notes are left", n)
+	}
+}
+
 func TestAnIdentifierIsFreeOnceItsDatagramIsWholeOrItsContestIsOver(t *testing.T) {
 	s := newSite(t)
 	server, first, second := s.udp(s.world), s.udp(s.near), s.udp(s.neighbour)

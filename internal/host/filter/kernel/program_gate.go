@@ -75,6 +75,8 @@ func (g *gateProgram) masqueradePiece() {
 			g.SetIf(gt(add(&n.time, noteLife), &g.now), &note.mark, &n.mark)
 			g.Set(&g.own.source, &n.source)
 		})
+		// The switch sends the pieces in their order. A note that stayed would push out those of others' answers.
+		g.If(eq(&g.more, 0), func() { g.Delete(g.nat.Notes, datagram) })
 	})
 	g.Set(&g.eth.from.mark, &note.mark)
 	shifted := bpf.New[bpf.BE16](g.Builder)
