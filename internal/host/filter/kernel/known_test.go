@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -64,6 +65,12 @@ func TestKnownAnAnswerOutOfOrderIsLostWhileTheHostsQueueIsFull(t *testing.T) {
 
 func TestKnownThreeOfTheLargestAnswersAtOnceAreLost(t *testing.T) {
 	known.Issue(t, newSite(t).largeAnswersAtOnce(3) < 3)
+}
+
+func TestKnownAContainerCannotCallFromAPortThatAVMHasKept(t *testing.T) {
+	s := newSite(t)
+	_, containers, server := s.containerOnAKeptPort()
+	known.Issue(t, s.arrives(containers, server, server.LocalAddr(), 1, time.Second) == nil)
 }
 
 func TestKnownAFlushWhileTheAgentIsAwayStopsMasquerading(t *testing.T) {
@@ -246,4 +253,91 @@ func TestKnownAFlowsAddressChangesOnAHostWithTooManyAddresses(t *testing.T) {
 		s.addAddress("lo", fmt.Sprintf("192.0.2.%d/32", 1+i))
 	}
 	known.Issue(t, s.movesToANewAddress(s.world, namespace.Uplink, netip.PrefixFrom(namespace.HubAddr(77), 24).String()))
+}
+
+// Each port has had a connection during the takeover, which Linux has forgotten.
+func TestKnownTheUpgradeDropsASYNThatDrawsAClosedConnectionsPort(t *testing.T) {
+	s := newSite(t)
+	listener := s.listen(s.world)
+	s.holdTakeover(leaveAll)
+	s.dial(s.neighbour, 0, listener)
+	var keys []mappingKey
+	for port := otherPorts.first; port <= otherPorts.last; port++ {
+		keys = append(keys, keyOfAnswers(netlink.IPTuple{Protocol: packet.TCP, SrcIP: s.world.addr.AsSlice(), SrcPort: uint16(listener.Addr().(*net.TCPAddr).Port), DstPort: port}))
+	}
+	must(t, s.h1.net.rules.addToBoth(takenSet, elementsOf(keys)))
+	known.Issue(t, s.neighbour.Do(func() error {
+		c, err := net.DialTimeout("tcp4", listener.Addr().String(), time.Second)
+		if err == nil {
+			c.Close()
+		}
+		return err
+	}) != nil)
+}
+
+// Each VM takes all of its TCP timestamps from one clock, and the busy one's is ahead.
+func TestKnownABusyVMKeepsItsTenantsOtherFromAServer(t *testing.T) {
+	s := newSite(t)
+	segment := func(from machine, port int, fin bool, seq, stamp uint32) []byte {
+		h := packet.Header{Src: policy.AddrFrom(from.addr), Dst: policy.AddrFrom(s.world.addr), Proto: packet.TCP, SrcPort: uint16(port), DstPort: 80, Flags: packet.SYN}
+		if fin {
+			h.Flags = packet.FIN | packet.ACK
+		}
+		b := h.Append(nil, binary.BigEndian.AppendUint64([]byte{1, 1, 8, 10}, uint64(stamp)<<32))
+		binary.BigEndian.PutUint32(b[ipLen+4:], seq)
+		b[ipLen+12] = 8 << 4 // The payload becomes an option.
+		return b
+	}
+	s.call(s.udp(s.near), s.udp(s.world))
+	s.call(s.udp(s.neighbour), s.udp(s.world))
+	var busy [][]byte
+	for n := range uint32(20_000) {
+		busy = append(busy, segment(s.neighbour, int(1+n), false, 10*n, 1e6+2*n), segment(s.neighbour, int(1+n), true, 10*n+1, 1e6+2*n+1))
+	}
+	s.inject(s.neighbour, busy...)
+	for port := range 40 {
+		s.inject(s.near, segment(s.near, 1+port, false, 1e6, 1))
+	}
+	s.call(s.udp(s.near), s.udp(s.world))
+	drops, err := s.h1.Drops(1)
+	must(t, err)
+	known.Issue(t, drops.From[packet.FlowLimit] > 0)
+}
+
+// The host's route has two uplinks and hashes on ports, which fragments lack.
+func TestKnownAFlowsLargeDatagramsLeaveFromAnotherUplinksAddress(t *testing.T) {
+	s := newSite(t)
+	peer := machine{newNet(t), netip.MustParseAddr("203.0.113.1")}
+	route := &netlink.Route{Dst: netlink.NewIPNet(peer.addr.AsSlice())}
+	for n := range 2 {
+		name := fmt.Sprint("up", n)
+		s.h1.do(func() error {
+			return namespace.Link(namespace.End{Name: name}, namespace.End{Name: name}, peer.Net, 1500)
+		})
+		must(t, peer.Do(func() error {
+			link, err := namespace.Up(name)
+			return errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: netlink.NewIPNet(peer.addr.AsSlice())}),
+				netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(net.IPv4(192, 0, 2, byte(1+n))), LinkIndex: link.Attrs().Index, Scope: netlink.SCOPE_LINK}))
+		}))
+		s.addAddress(name, fmt.Sprintf("192.0.2.%d/32", 1+n))
+		s.h1.do(func() error {
+			link, err := namespace.Up(name)
+			route.MultiPath = append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: link.Attrs().Index})
+			return errors.Join(err, namespace.AwaitCarrier(name))
+		})
+		must(t, peer.Do(func() error { return namespace.AwaitCarrier(name) }))
+	}
+	s.h1.do(func() error {
+		return errors.Join(raiseSetting("ipv4/fib_multipath_hash_policy", 1), netlink.RouteAdd(route))
+	})
+	server, split := s.udp(peer), false
+	for range 40 {
+		client := s.udp(s.neighbour)
+		small, large := s.arrives(client, server, server.LocalAddr(), 1, patience), s.arrives(client, server, server.LocalAddr(), 3000, patience)
+		if small == nil || large == nil {
+			t.Fatalf("the flow came from %v, and then from %v", small, large)
+		}
+		split = split || small.String() != large.String()
+	}
+	known.Issue(t, split)
 }

@@ -168,10 +168,12 @@ func answeredRules() (rules []rule) {
 	return rules
 }
 
+const sourceChanged = 1 << 4 // IPS_SRC_NAT
+
+var wasChanged = trackedStatus.hasAnyOf(native(sourceChanged)...)
+
 // trackedRules keep what the host once masqueraded by tracking from a VM. To ask has the host put fragments together, too.
 func (r *natRules) trackedRules() []rule {
-	const sourceChanged = 1 << 4 // IPS_SRC_NAT
-	wasChanged := trackedStatus.hasAnyOf(native(sourceChanged)...)
 	if r.takingOver {
 		return []rule{wasChanged}
 	}
@@ -182,6 +184,8 @@ func leaveRules() []rule {
 	rules := []rule{
 		steps(marked(markMapped), goTo("mapped")), steps(marked(markListed), goTo("mapped")), steps(fromGate, accept),
 		steps(isSYN, calls[0].key.in(listedSet), discard), // It has not stepped aside, or has met another. The next draws again.
+		// The host has masqueraded another's datagram from a port that a VM has kept, and no socket would keep the answer from that VM.
+		steps(calls[1].is, wasChanged, calls[1].key.in(listedSet), discard),
 		steps(ipProto.is(packet.UDP), accept), steps(ipProto.is(packet.TCP), accept), steps(leavesByGate, accept),
 		steps(calls[2].is, jump("flip")),
 	}
