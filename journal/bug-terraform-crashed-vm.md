@@ -2,15 +2,14 @@
 
 Suspected from the code, and then shown by killing a VM's process.
 
-**How it showed.** A VM had crashed or failed, its configuration asked for it to run, and an apply said "No changes".
+**How it showed.** A VM had crashed, its configuration asked for it to run, and an apply said "No changes".
 
 **Cause.** A refresh set `stopped` only for the state `stopped`, so a VM that was down in another way looked like one that runs.
 
-**Fix.** A VM that is down, and was not told to stop, has a null `stopped`. That differs from both values, so the apply starts or stops it, and fails if it does not come up.
+**Fix.** A crashed VM reads as `stopped = true`, so an apply starts it if it is to run, and fails if it does not come up.
 
-**Test.** `TestAnApplyStartsOrStopsAVMThatHasCrashed`.
+**Test.** `TestAnApplyStartsACrashedVMOnlyIfItIsToRun`.
 
-**Cost.** An apply boots a guest that powered itself off, and fails for as long as a VM does. `ignore_changes` cannot keep a null: set `stopped = true`.
+**Limit.** A VM that has failed, or whose host is away, shows no change. It is asked to run, and does as soon as it can. Read as stopped, it would escape a configuration's stop.
 
-**Rejected.** `stopped = true` for such a VM. A configuration that then asked for a stop would show no change, and a failed VM boots by itself when its disk is back.
-A VM whose host is away still shows no change: it may be running, and no request could start it.
+**What failed.** A null `stopped` for any VM that is down, which differs from both values. A model tester of the clients showed that `ignore_changes` then started the VM, since the default replaced the null.

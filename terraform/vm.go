@@ -155,10 +155,9 @@ func (v *vm) read(ctx context.Context, c *connection) error {
 	}
 	v.ID, v.Address, v.Name = types.StringValue(string(held.ID)), types.StringValue(held.Address), text(v.Name, held.Name)
 	v.CPUs, v.MemoryMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB))
-	v.Stopped, v.GroupIDs = types.BoolValue(held.Stopped), setOf(held.Groups)
-	if !held.Stopped && slices.Contains([]client.VMState{client.VMStopped, client.VMCrashed, client.VMFailed}, held.State) {
-		v.Stopped = types.BoolNull() // it does not run, and nothing keeps it from running, so either value needs an update
-	}
+	// These stay down until they are started. A failed VM does not: its host goes on trying.
+	down := held.Stopped || held.State == client.VMStopped || held.State == client.VMCrashed
+	v.Stopped, v.GroupIDs = types.BoolValue(down), setOf(held.Groups)
 	if fold.Text(v.Image.ValueString()) != fold.Text(held.Image) {
 		v.Image = text(v.Image, string(held.Image))
 	}
@@ -190,7 +189,7 @@ func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
 		edits = append(edits, client.Edit{StopVM: v.id()})
 	}
 	edits = append(edits, client.Edit{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: patch}})
-	if !v.Stopped.ValueBool() && (resized || !v.Stopped.Equal(was.Stopped)) {
+	if !v.Stopped.ValueBool() && (resized || was.Stopped.ValueBool()) {
 		edits = append(edits, client.Edit{StartVM: v.id()})
 	}
 	var touched []client.GroupID

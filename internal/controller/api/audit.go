@@ -129,7 +129,7 @@ func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*
 		if err != nil {
 			return err
 		}
-		out.Body.Items, err = s.describeRecords(ctx, records, f.matches)
+		out.Body.Items, err = s.describeRecords(ctx, records, &f)
 		return err
 	})
 }
@@ -169,10 +169,10 @@ func readPage(ctx context.Context, v *history.View, q history.Query, from place,
 	return records, next, cmp.Or(err, callerOf(ctx).charge(details*detailCost))
 }
 
-func (s *Server) describeRecords(ctx context.Context, records []*state.Record, keep func(*client.AuditDetail) bool) ([]client.AuditEntry, error) {
+func (s *Server) describeRecords(ctx context.Context, records []*state.Record, f *filter) ([]client.AuditEntry, error) {
 	entries := make([]client.AuditEntry, len(records))
 	for i, r := range records {
-		entries[i] = describeRecord(r, keep)
+		entries[i] = describeRecord(r, f)
 	}
 	times, err := s.enforcedAt(ctx, records)
 	for i, at := range times {
@@ -219,8 +219,18 @@ type filter struct {
 	namesakes []string
 }
 
-func (f *filter) matches(d *client.AuditDetail) bool {
-	return cmp.Or(f.want.Group, d.Group) == d.Group && cmp.Or(f.want.VM, d.VM) == d.VM && cmp.Or(f.want.Address, d.Address) == d.Address
+// choose keeps the details that are about all that is asked for. If the entry touches those only apart, it keeps the details about each.
+func (f *filter) choose(details []client.AuditDetail) []client.AuditDetail {
+	want := f.want
+	keep := func(d client.AuditDetail) bool {
+		return cmp.Or(want.Group, d.Group) == d.Group && cmp.Or(want.VM, d.VM) == d.VM && cmp.Or(want.Address, d.Address) == d.Address
+	}
+	if !slices.ContainsFunc(details, keep) {
+		keep = func(d client.AuditDetail) bool {
+			return d.Group != "" && d.Group == want.Group || d.VM != "" && d.VM == want.VM || d.Address != "" && d.Address == want.Address
+		}
+	}
+	return slices.DeleteFunc(details, func(d client.AuditDetail) bool { return !keep(d) })
 }
 
 func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {

@@ -29,7 +29,7 @@ func countDetails(r *state.Record) int {
 	return n
 }
 
-func describeRecord(r *state.Record, keep func(*client.AuditDetail) bool) client.AuditEntry {
+func describeRecord(r *state.Record, f *filter) client.AuditEntry {
 	out := client.AuditEntry{Version: client.Version(r.Version), At: r.At.Time(), ActorName: r.ActorName, ActorRole: roles[r.ActorRole], Summary: r.What, Note: r.What}
 	if r.Actor != 0 {
 		out.Actor = tokenID(r.Actor)
@@ -56,7 +56,7 @@ func describeRecord(r *state.Record, keep func(*client.AuditDetail) bool) client
 	if out.Summary == "" {
 		out.Summary = all.summary()
 	}
-	out.Details = slices.DeleteFunc(all, func(d client.AuditDetail) bool { return !keep(&d) })
+	out.Details = f.choose(all)
 	return out
 }
 
@@ -118,6 +118,9 @@ func (all *details) vm(c *state.VMChange) {
 	switch {
 	case c.Before == nil:
 		all.add(at(now.Addr), "create_vm", "create VM %s at %s", name, now.Addr)
+		if now.Stopped {
+			all.add(about, "stop_vm", "stop VM %s", name)
+		}
 	case c.After == nil:
 		all.add(at(was.Addr), "delete_vm", "delete VM %s at %s", name, was.Addr)
 	case was.Name != name:

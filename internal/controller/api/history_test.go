@@ -13,6 +13,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 func trail(t *testing.T, tenant *client.TenantClient, q client.AuditQuery) (texts []string) {
@@ -372,4 +374,32 @@ func TestAFollowerStaysWithTheFirstTenantOfAName(t *testing.T) {
 		}
 		break
 	}
+}
+
+func TestTheTrailShowsAGroupAndAVMThatOneChangeTouchedApart(t *testing.T) {
+	_, acme := withVM(t)
+	must(acme.Change(t.Context(), []client.Edit{{CreateGroup: &client.GroupSpec{Name: "db"}}, {CreateGroup: &client.GroupSpec{Name: "other"}}, {StopVM: "a"}}))
+	if got := trail(t, acme.TenantClient, client.AuditQuery{Group: "db", VM: "a"}); !slices.Equal(got, []string{"create group db", "stop VM a"}) {
+		t.Errorf("the trail is %q", got)
+	}
+}
+
+func TestTheTrailShowsThatANewVMWasStopped(t *testing.T) {
+	_, acme := withVM(t)
+	must(acme.Change(t.Context(), []client.Edit{{CreateVM: &client.VMSpec{Name: "spare"}}, {StopVM: "spare"}}))
+	if got := trail(t, acme.TenantClient, client.AuditQuery{VM: "spare"}); !slices.Contains(got, "stop VM spare") {
+		t.Errorf("the trail is %q", got)
+	}
+}
+
+func TestKnownARestoreEndsAnswersAboutEarlierMoments(t *testing.T) {
+	c, acme := withVM(t)
+	before := must(acme.CreateGroup(t.Context(), group("db"))).Version
+	explain := func() error {
+		return errOf(acme.ExplainAt(t.Context(), client.AtVersion(before), "a", "192.0.2.1", "tcp/1"))
+	}
+	must(0, explain())
+	c.History.Loaded(id.Version(before)+500, nil) // a restored history ends at the backup, and begins again at a far later version
+	c.Restore()
+	known.Issue(t, client.CodeOf(explain()) == client.CodeNoHistory)
 }

@@ -1,0 +1,13 @@
+# `audit` left out what a change did
+
+**Found by** a model tester of the clients. 0.3.0 has both.
+
+**How it showed.** With `--group` and `--vm`, a change that touched the two apart printed nothing, though `--last` counted it. A VM that was created and stopped in one change read as if it ran.
+
+**Cause.** Entries were chosen by each filter, and their details by all at once. A new VM's record has no verbs.
+
+**Fix.** If no detail is about all the filters, those about each are shown. A new VM that is stopped gets the line of a stop, in stored history too.
+
+**Tests.** `TestTheTrailShowsAGroupAndAVMThatOneChangeTouchedApart` and `TestTheTrailShowsThatANewVMWasStopped`.
+
+**Cost.** None.
