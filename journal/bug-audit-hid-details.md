@@ -6,8 +6,10 @@
 
 **Cause.** Entries were chosen by each filter, and their details by all at once. A new VM's record has no verbs.
 
-**Fix.** If no detail is about all the filters, those about each are shown. A new VM that is stopped gets the line of a stop, in stored history too.
+**Fix.** An entry with no detail about all the filters is left out of the page. A new VM that is stopped gets the line of a stop, in stored history too.
 
-**Tests.** `TestTheTrailShowsAGroupAndAVMThatOneChangeTouchedApart` and `TestTheTrailShowsThatANewVMWasStopped`.
+**Tests.** `TestTheTrailOfAMembershipLeavesOutAChangeThatTouchedItsEndsApart` and `TestTheTrailShowsThatANewVMWasStopped`.
 
-**Cost.** None.
+**Cost.** With several filters, each entry is worded twice.
+
+**What failed.** Showing the details about each filter. `--last 1` then gave an unrelated change, and not the membership's.

@@ -122,14 +122,14 @@ func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*
 				})
 			}
 		}
-		records, next, err := readPage(ctx, v, q, from, in.Limit)
+		records, next, err := readPage(ctx, v, q, f.shows, from, in.Limit)
 		if next.version != 0 {
 			out.Body.Next = c.cursor(fmt.Sprint(uint64(next.version), next.seen))
 		}
 		if err != nil {
 			return err
 		}
-		out.Body.Items, err = s.describeRecords(ctx, records, &f)
+		out.Body.Items, err = s.describeRecords(ctx, records, f.matches)
 		return err
 	})
 }
@@ -145,7 +145,7 @@ func (in *AuditRange) query() (q history.Query, err error) {
 	return q, err
 }
 
-func readPage(ctx context.Context, v *history.View, q history.Query, from place, limit int) (records []*state.Record, next place, _ error) {
+func readPage(ctx context.Context, v *history.View, q history.Query, shows func(*state.Record) bool, from place, limit int) (records []*state.Record, next place, _ error) {
 	if from.version != 0 && q.NewestFirst {
 		q.Through = min(q.Through, from.version)
 	} else if from.version != 0 {
@@ -161,7 +161,7 @@ func readPage(ctx context.Context, v *history.View, q history.Query, from place,
 			next = at
 			return false
 		}
-		if at.seen++; at.version != from.version || at.seen > from.seen {
+		if at.seen++; (at.version != from.version || at.seen > from.seen) && shows(r) {
 			records, details = append(records, r), details+countDetails(r)
 		}
 		return true
@@ -169,10 +169,10 @@ func readPage(ctx context.Context, v *history.View, q history.Query, from place,
 	return records, next, cmp.Or(err, callerOf(ctx).charge(details*detailCost))
 }
 
-func (s *Server) describeRecords(ctx context.Context, records []*state.Record, f *filter) ([]client.AuditEntry, error) {
+func (s *Server) describeRecords(ctx context.Context, records []*state.Record, keep func(*client.AuditDetail) bool) ([]client.AuditEntry, error) {
 	entries := make([]client.AuditEntry, len(records))
 	for i, r := range records {
-		entries[i] = describeRecord(r, f)
+		entries[i] = describeRecord(r, keep)
 	}
 	times, err := s.enforcedAt(ctx, records)
 	for i, at := range times {
@@ -219,18 +219,14 @@ type filter struct {
 	namesakes []string
 }
 
-// choose keeps the details that are about all that is asked for. If the entry touches those only apart, it keeps the details about each.
-func (f *filter) choose(details []client.AuditDetail) []client.AuditDetail {
-	want := f.want
-	keep := func(d client.AuditDetail) bool {
-		return cmp.Or(want.Group, d.Group) == d.Group && cmp.Or(want.VM, d.VM) == d.VM && cmp.Or(want.Address, d.Address) == d.Address
-	}
-	if !slices.ContainsFunc(details, keep) {
-		keep = func(d client.AuditDetail) bool {
-			return d.Group != "" && d.Group == want.Group || d.VM != "" && d.VM == want.VM || d.Address != "" && d.Address == want.Address
-		}
-	}
-	return slices.DeleteFunc(details, func(d client.AuditDetail) bool { return !keep(d) })
+func (f *filter) matches(d *client.AuditDetail) bool {
+	return cmp.Or(f.want.Group, d.Group) == d.Group && cmp.Or(f.want.VM, d.VM) == d.VM && cmp.Or(f.want.Address, d.Address) == d.Address
+}
+
+// shows leaves out a record that has each of several objects' keys, but says nothing of them together.
+func (f *filter) shows(r *state.Record) bool {
+	objects := slices.DeleteFunc([]string{string(f.want.Group), string(f.want.VM), f.want.Address}, func(ref string) bool { return ref == "" })
+	return len(objects) < 2 || len(describeRecord(r, f.matches).Details) > 0
 }
 
 func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {

@@ -29,7 +29,7 @@ func countDetails(r *state.Record) int {
 	return n
 }
 
-func describeRecord(r *state.Record, f *filter) client.AuditEntry {
+func describeRecord(r *state.Record, keep func(*client.AuditDetail) bool) client.AuditEntry {
 	out := client.AuditEntry{Version: client.Version(r.Version), At: r.At.Time(), ActorName: r.ActorName, ActorRole: roles[r.ActorRole], Summary: r.What, Note: r.What}
 	if r.Actor != 0 {
 		out.Actor = tokenID(r.Actor)
@@ -56,7 +56,7 @@ func describeRecord(r *state.Record, f *filter) client.AuditEntry {
 	if out.Summary == "" {
 		out.Summary = all.summary()
 	}
-	out.Details = f.choose(all)
+	out.Details = slices.DeleteFunc(all, func(d client.AuditDetail) bool { return !keep(&d) })
 	return out
 }
 

@@ -376,11 +376,12 @@ func TestAFollowerStaysWithTheFirstTenantOfAName(t *testing.T) {
 	}
 }
 
-func TestTheTrailShowsAGroupAndAVMThatOneChangeTouchedApart(t *testing.T) {
+func TestTheTrailOfAMembershipLeavesOutAChangeThatTouchedItsEndsApart(t *testing.T) {
 	_, acme := withVM(t)
-	must(acme.Change(t.Context(), []client.Edit{{CreateGroup: &client.GroupSpec{Name: "db"}}, {CreateGroup: &client.GroupSpec{Name: "other"}}, {StopVM: "a"}}))
-	if got := trail(t, acme.TenantClient, client.AuditQuery{Group: "db", VM: "a"}); !slices.Equal(got, []string{"create group db", "stop VM a"}) {
-		t.Errorf("the trail is %q", got)
+	joined := must(acme.Change(t.Context(), []client.Edit{{CreateGroup: &client.GroupSpec{Name: "db"}}, {AddMember: &client.Member{Group: "db", VM: "a"}}}))
+	must(acme.Change(t.Context(), []client.Edit{{AddRule: &client.AddRule{Group: "db", Rule: rule("ingress tcp/1 from db")}}, {StopVM: "a"}}))
+	if got := must(client.All(acme.Audit(t.Context(), client.AuditQuery{Group: "db", VM: "a"}))); len(got) != 1 || got[0].Version != joined.Version {
+		t.Errorf("the trail is %+v", got)
 	}
 }
 
