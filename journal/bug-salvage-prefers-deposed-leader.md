@@ -10,4 +10,7 @@ Found by a model tester of the operator's tools.
 
 **Tests.** `TestSalvageKeepsABetterBackup`, `TestSalvageGoesByTheCommittedVersion`.
 
-**Cost.** In doubt it refuses, so a better survivor may need another file name. A disk's commit index can lag: survivors that print the same version may still differ in what follows it.
+**Cost.** In doubt it refuses, so a better survivor may need another file name. A follower may not have heard of the last commit, so survivors that print the same version can still differ in what follows it.
+
+**A remainder.** The log's commit index is saved only with a later entry, so a quiet cluster's last write was always in doubt, and a deposed leader ranked above the survivor that had it.
+A model tester of the operator's tools showed that with five voters. `salvage` now also counts up to the entry that the file `applied` names. `TestSalvageCountsTheLastWriteAsCommitted` shows it.

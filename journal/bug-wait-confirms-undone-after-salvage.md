@@ -10,6 +10,6 @@ Found by a model tester of the operator's tools. A remainder of bug 11.
 
 **Tests.** `TestARestoreVouchesForNoVersionThatMayHaveBeenOverruled`, `TestAHostWhoseAddressesChangedInADoubtedVersionMatchesNoMemo`.
 
-**Cost.** A field in the manifest, which 0.3.0 ignores. A disk's commit index can lag, so `wait` may refuse a last change that did survive, and its host may withhold for no need.
+**Cost.** A field in the manifest, which 0.3.0 ignores. A follower may not have heard of the last commit, so `wait` may refuse a last change that did survive, and its host may withhold for no need.
 
 **Limits.** A file that 0.3.0 salvaged names no such version. Salvage the disk again.

@@ -56,6 +56,8 @@ func Salvage(cfg Config, machine Machine) (found Salvaged, _ error) {
 			return found, err
 		}
 	}
+	note, _ := os.ReadFile(cfg.AppliedFile) // a disk that has lost it is still worth salvaging
+	applied, count := decodeApplied(note, cfg.Cluster), 0
 	for _, entry := range saved.Entries {
 		commands, err := core.Commands(entry)
 		if err != nil {
@@ -64,12 +66,12 @@ func Salvage(cfg Config, machine Machine) (found Salvaged, _ error) {
 		if len(commands) > 0 {
 			machine.Apply(commands)
 		}
-		if entry.GetIndex() <= saved.Hard.GetCommit() {
-			found.Committed += len(commands)
+		// The log's own commit index is saved only with a later entry.
+		if count += len(commands); entry.GetIndex() <= saved.Hard.GetCommit() || applied == (core.Position{Index: entry.GetIndex(), Term: entry.GetTerm()}) {
+			found.Committed = count
 		}
 	}
-	applied, _ := os.ReadFile(cfg.AppliedFile) // a disk that has lost it is still worth salvaging
-	found.Short = !saved.Reaches(decodeApplied(applied, cfg.Cluster))
+	found.Short = !saved.Reaches(applied)
 	return found, nil
 }
 

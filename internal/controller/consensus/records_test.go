@@ -158,3 +158,13 @@ func TestSalvageNoticesThatTheLastSegmentIsGone(t *testing.T) {
 		t.Error("it passes for whole")
 	}
 }
+
+func TestSalvageCountsTheLastWriteAsCommitted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1).start(1)
+	c.write(1, 3)
+	c.crash(1)
+	if got := ok(Salvage(c.replicas[1].cfg, &list{}))(t).Committed; got != 3 {
+		t.Errorf("%d of 3 acknowledged commands count as committed", got)
+	}
+}
