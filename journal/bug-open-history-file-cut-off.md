@@ -6,11 +6,13 @@ Found by reading the fixes of the history.
 
 **Cause.** Any frame that could not be read was taken for a torn write.
 
-**Fix.** What is cut off is first copied to `*.from-OFFSET.damaged`, and that is logged. If the copy fails, as on a full disk, and a mark follows the damage, the whole file is set aside instead.
+**Fix.** What is cut off is first copied to `*.from-OFFSET.damaged`, and that is logged.
 
-**Tests.** `TestDamageInTheOpenFileDestroysNothingAfterIt`, `TestAnEndThatCannotBeCopiedIsCutOffOnlyIfItIsTorn`.
+**Tests.** `TestDamageInTheOpenFileDestroysNothingAfterIt`, `TestAnEndThatCannotBeCopiedCostsNothingBeforeIt`.
 
 **Cost.** A torn write also leaves such a file.
 
 **Limits.** As with a sealed file, the kept records are not served: with no other controller they stay a gap. Reading on past damage means guessing where a frame begins, and a tenant's text could imitate one.
-If the copy fails and the damage is in the last mark, the records of that one write are cut off.
+If the copy fails, as on a full disk, the end is cut off all the same.
+
+**What failed.** Setting the whole file aside when the copy fails. A model tester of the store showed that one bad bit near its end then cost every sound entry before it.

@@ -181,13 +181,11 @@ func (w *writer) keepEnd(log *slog.Logger) error {
 		return err
 	}
 	path := fmt.Sprintf("%s.from-%d.damaged", w.file.Name(), w.Frames)
-	switch err := settings.WriteFile(path, end); {
-	case err == nil:
-		log.Error("the end of a file of the history is torn or damaged; what the log lacks of it will be fetched again if another controller has it", "kept", path)
-	case holdsMark(end): // to set the whole file aside takes no room
-		return fmt.Errorf("%w, and what follows cannot be copied: %w", errDamaged, err)
+	if err := settings.WriteFile(path, end); err != nil { // a full disk must not cost the sound part of the file
+		path = fmt.Sprint("nowhere: ", err)
 	}
-	return nil // a full disk tears writes, and that must not cost the file
+	log.Error("the end of a file of the history is torn or damaged; what the log lacks of it will be fetched again if another controller has it", "kept", path)
+	return nil
 }
 
 // setAside takes a file out of use, so that its versions are fetched again.

@@ -96,19 +96,6 @@ func decodeFrames(data []byte) (records []*state.Record, offsets []int64) {
 	return records, offsets
 }
 
-// holdsMark reports whether there is a mark at any offset, since no length can be trusted after damage.
-func holdsMark(data []byte) bool {
-	const maxMark = 16
-	for ; len(data) > frameHead; data = data[1:] {
-		if size := binary.LittleEndian.Uint32(data); size > 0 && size <= maxMark && frameHead+int(size) <= len(data) {
-			if r := decodeFrame(data, data[frameHead:][:size]); r != nil && isMark(r) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // checkFrames fails unless so many bytes are whole frames.
 func checkFrames(from io.Reader, size int64) error {
 	in := bufio.NewReaderSize(from, 1<<16)

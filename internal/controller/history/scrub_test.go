@@ -119,18 +119,19 @@ func TestDamageInTheOpenFileDestroysNothingAfterIt(t *testing.T) {
 	}
 }
 
-func TestAnEndThatCannotBeCopiedIsCutOffOnlyIfItIsTorn(t *testing.T) {
-	for torn, edit := range map[bool]func([]byte) []byte{
-		true:  func(b []byte) []byte { return append(b, b[:100]...) },
-		false: func(b []byte) []byte { b[3] ^= 1; return b },
+func TestAnEndThatCannotBeCopiedCostsNothingBeforeIt(t *testing.T) {
+	for name, edit := range map[string]func([]byte) []byte{
+		"torn":    func(b []byte) []byte { return append(b, b[:100]...) },
+		"damaged": func(b []byte) []byte { b[len(b)/2] ^= 1; return b },
 	} {
 		dir, path, content := stoppedWithDamage(t, edit)
-		for _, at := range []int{0, len(content) - 100} {
-			must(0, os.Mkdir(fmt.Sprintf("%s.from-%d.damaged", path, at), 0o700)) // in the copy's way
-		}
+		file := must(os.Open(path))
+		sound := must(readWriter(file, 0))
+		must(0, file.Close())
+		must(0, os.Mkdir(fmt.Sprintf("%s.from-%d.damaged", path, sound.Frames), 0o700)) // in the copy's way
 		_, gaps := gapsAfterStart(t, dir)
-		if kept, _ := os.ReadFile(path + ".damaged"); torn != (len(gaps) == 0) || torn == bytes.Equal(kept, content) {
-			t.Errorf("torn: %v; %d bytes are set aside, and the gaps are %+v", torn, len(kept), gaps)
+		if whole := sound.Through == 300; whole != (name == "torn") || whole != (len(gaps) == 0) || !whole && gaps[0].After != sound.Through {
+			t.Errorf("%s: %d of %d bytes are sound, through version %d, and the gaps are %+v", name, sound.Frames, len(content), sound.Through, gaps)
 		}
 	}
 }
