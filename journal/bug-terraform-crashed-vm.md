@@ -6,10 +6,13 @@ Suspected from the code, and then shown by killing a VM's process.
 
 **Cause.** A refresh set `stopped` only for the state `stopped`, so a VM that was down in another way looked like one that runs.
 
-**Fix.** A crashed VM reads as `stopped = true`, so an apply starts it if it is to run, and fails if it does not come up.
+**Fix.** A crashed VM reads as `stopped = true`, with the computed `down` set. So an apply starts it, and fails if it does not come up, or else stops it for good.
 
-**Test.** `TestAnApplyStartsACrashedVMOnlyIfItIsToRun`.
+**Test.** `TestAnApplyStartsOrStopsAVMThatHasCrashed`.
 
 **Limit.** A VM that has failed, or whose host is away, shows no change. It is asked to run, and does as soon as it can. Read as stopped, it would escape a configuration's stop.
 
 **What failed.** A null `stopped` for any VM that is down, which differs from both values. A model tester of the clients showed that `ignore_changes` then started the VM, since the default replaced the null.
+Then `stopped = true` alone. The same tester showed that a configuration's stop sent nothing, and a drain started the VM again.
+
+**Cost.** Under `ignore_changes`, an apply stops a crashed VM for good.

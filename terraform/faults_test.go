@@ -216,27 +216,22 @@ func vmProcesses(pid int) (found []int) {
 	return found
 }
 
-func TestAnApplyStartsACrashedVMOnlyIfItIsToRun(t *testing.T) {
+func TestAnApplyStartsOrStopsAVMThatHasCrashed(t *testing.T) {
 	w := newWorkspace(struct{ testing.TB }{t}) // not in parallel, so the only new process is its VM's
 	others := vmProcesses(os.Getpid())
-	w.apply(vmWith("a", ""))
-	own := slices.DeleteFunc(vmProcesses(os.Getpid()), func(pid int) bool { return slices.Contains(others, pid) })
-	if len(own) != 1 {
-		t.Fatalf("the VM's processes are %v", own)
-	}
-	check(syscall.Kill(own[0], syscall.SIGKILL))
-	check(await(t.Context(), "the VM has not crashed", func() (bool, error) { return must(w.VM(t.Context(), "a")).State == client.VMCrashed, nil }))
-	for _, step := range []struct {
-		settings, changed string
-		want              client.VMState
-	}{
-		{"lifecycle { ignore_changes = [stopped] }", "0 changed", client.VMCrashed},
-		{"stopped = true", "0 changed", client.VMCrashed},
-		{"", "1 changed", client.VMRunning},
+	for settings, want := range map[string]client.VMState{
+		"stopped = false": client.VMRunning, "stopped = true": client.VMStopped, "lifecycle { ignore_changes = [stopped] }": client.VMStopped,
 	} {
-		w.apply(vmWith("a", step.settings), "0 added, "+step.changed+", 0 destroyed")
-		if got := must(w.VM(t.Context(), "a")).State; got != step.want {
-			t.Fatalf("with %q the VM is %s, not %s", step.settings, got, step.want)
+		w.apply(vmWith("a", ""))
+		own := slices.DeleteFunc(vmProcesses(os.Getpid()), func(pid int) bool { return slices.Contains(others, pid) })
+		if len(own) != 1 {
+			t.Fatalf("the VM's processes are %v", own)
+		}
+		check(syscall.Kill(own[0], syscall.SIGKILL))
+		check(await(t.Context(), "the VM has not crashed", func() (bool, error) { return must(w.VM(t.Context(), "a")).State == client.VMCrashed, nil }))
+		w.apply(vmWith("a", settings), "0 added, 1 changed, 0 destroyed")
+		if got := must(w.VM(t.Context(), "a")).State; got != want {
+			t.Fatalf("with %q the VM is %s, not %s", settings, got, want)
 		}
 	}
 }

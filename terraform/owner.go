@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 )
 
 // mark says which palisade_rules a group's rules belong to. Terraform may give a group to a second resource before it destroys the first.
@@ -33,13 +34,19 @@ func (m mark) former() mark { return m[strings.LastIndex(string(m), handover)+1:
 
 func (m mark) after(former mark) mark { return m + handover + former }
 
-// failed stands between two marks once the first one's create has failed. Terraform will replace that resource,
-// and tells the replacement's create nothing of it.
-const failed = handover + "failed" + handover
+// failedMark is a group's mark once its owner's create has failed. Terraform will replace that resource, and tells the replacement's create nothing of it.
+// It holds a digest of the rules, so that it says nothing of those that someone else writes later.
+func failedMark(g *client.Group) mark {
+	var lines []string
+	for _, r := range g.Rules {
+		lines = append(lines, ruletext.Format(r))
+	}
+	slices.Sort(lines)
+	held := mark(g.RulesOwner)
+	return held.own().after(mark("failed-" + digest(strings.Join(lines, "\n"))).after(held.former()))
+}
 
-func (m mark) asFailed() mark { return m.own() + failed + m.former() }
-
-func (m mark) hasFailed() bool { return strings.Contains(string(m), failed) }
+func hasFailed(g *client.Group) bool { return mark(g.RulesOwner) == failedMark(g) }
 
 func (m mark) name() string {
 	name, _, _ := strings.Cut(string(m.own()), "@")

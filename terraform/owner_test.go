@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 )
 
 const sshRule = "ingress tcp/22 from default"
@@ -107,6 +108,15 @@ func TestTheReplacementOfAFailedCreateRevokesItsRules(t *testing.T) {
 	w.tofu("plan", "-detailed-exitcode")
 	w.tofu("destroy")
 	w.areOpen()
+}
+
+func TestAFailedCreateExposesNoRuleThatIsWrittenLater(t *testing.T) {
+	w := withGroups(t)
+	w.failingWaits()(rulesOf("r", "a", sshRule))
+	w.tofu("state", "rm", "palisade_rules.r")
+	later, _ := ruletext.Parse(openRule)
+	must(w.AddRule(t.Context(), "a", later))
+	w.fails("apply", rulesOf("s", "a", sshRule), "does not list")
 }
 
 func TestUntaintedRulesAreGuardedAgain(t *testing.T) {

@@ -135,7 +135,7 @@ func (s *ruleSet) markFailed(ctx context.Context, c *connection) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerGrace)
 	defer cancel()
 	if g, err := c.Group(ctx, client.GroupID(s.ID.ValueString())); err == nil && mark(g.RulesOwner).name() == s.mark().name() {
-		_, _ = c.Change(ctx, []client.Edit{setRules(g, g.Rules, mark(g.RulesOwner).asFailed())}, client.NoWait())
+		_, _ = c.Change(ctx, []client.Edit{setRules(g, g.Rules, failedMark(g))}, client.NoWait())
 	}
 }
 
@@ -169,7 +169,7 @@ func (s *ruleSet) target(ctx context.Context, c *connection, name string, was *r
 		return nil, nil, err
 	}
 	s.ID = types.StringValue(string(g.ID))
-	if replaces := was.ID.IsNull() && mark(g.RulesOwner).hasFailed(); !replaces && !s.ID.Equal(was.ID) {
+	if replaces := was.ID.IsNull() && hasFailed(g); !replaces && !s.ID.Equal(was.ID) {
 		// The plan showed none of this group's rules, so it must lose none.
 		for _, held := range g.Rules {
 			if linesFor(held) == nil {
@@ -218,7 +218,7 @@ func (s *ruleSet) read(ctx context.Context, c *connection) error {
 	if s.Owner.IsNull() && s.hasMarked(c, g) { // its name must outlast the id
 		s.Owner = types.StringValue(string(s.mark()))
 	}
-	if held := mark(g.RulesOwner); held.hasFailed() && held.name() == s.mark().name() {
+	if held := mark(g.RulesOwner); hasFailed(g) && held.name() == s.mark().name() {
 		s.Owner = types.StringValue(string(held)) // if it has been untainted, that plans an update, which writes a plain mark
 	}
 	if s.ID = types.StringValue(string(g.ID)); !names(s.Group.ValueString(), g.ID, g.Name) {

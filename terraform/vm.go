@@ -34,6 +34,7 @@ type vm struct {
 	MemoryMiB types.Int64       `tfsdk:"memory_mib"`
 	Labels    map[string]string `tfsdk:"labels"`
 	Stopped   types.Bool        `tfsdk:"stopped"`
+	Down      types.Bool        `tfsdk:"down"`
 	Image     types.String      `tfsdk:"image"`
 	SSHKeys   types.List        `tfsdk:"ssh_keys"`
 	UserData  types.String      `tfsdk:"user_data"`
@@ -62,6 +63,7 @@ func (*vm) schema() schema.Schema {
 			"memory_mib": size(512),
 			"labels":     schema.MapAttribute{ElementType: types.StringType, Optional: true, Validators: []validator.Map{vmValidator{}}},
 			"stopped":    schema.BoolAttribute{Optional: true, Computed: true, Default: booldefault.StaticBool(false)},
+			"down":       schema.BoolAttribute{Computed: true, Description: "Set if it has crashed or powered itself off, until an apply starts it or stops it for good."},
 			"image": schema.StringAttribute{Optional: true, Description: replaces, PlanModifiers: []planmodifier.String{
 				stringplanmodifier.RequiresReplaceIf(func(_ context.Context, in planmodifier.StringRequest, out *stringplanmodifier.RequiresReplaceIfFuncResponse) {
 					out.RequiresReplace = in.PlanValue.IsUnknown() || fold.Text(in.PlanValue.ValueString()) != fold.Text(in.StateValue.ValueString())
@@ -94,7 +96,7 @@ func wasKnown(ctx context.Context, was attr.Value, private privateState) (bool, 
 func (v *vm) id() client.VMID { return client.VMID(v.ID.ValueString()) }
 
 func (v *vm) plan(c *connection, name types.String) (map[string]attr.Value, error) {
-	planned := map[string]attr.Value{"unsettled_group_ids": types.SetNull(types.StringType)}
+	planned := map[string]attr.Value{"unsettled_group_ids": types.SetNull(types.StringType), "down": types.BoolNull()}
 	if !v.Unsettled.IsNull() || slices.ContainsFunc(v.Groups, func(ref client.GroupID) bool { return c.groupNames.has(string(ref)) }) {
 		planned["group_ids"] = types.SetUnknown(types.StringType)
 	}
@@ -155,9 +157,10 @@ func (v *vm) read(ctx context.Context, c *connection) error {
 	}
 	v.ID, v.Address, v.Name = types.StringValue(string(held.ID)), types.StringValue(held.Address), text(v.Name, held.Name)
 	v.CPUs, v.MemoryMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB))
-	// These stay down until they are started. A failed VM does not: its host goes on trying.
-	down := held.Stopped || held.State == client.VMStopped || held.State == client.VMCrashed
-	v.Stopped, v.GroupIDs = types.BoolValue(down), setOf(held.Groups)
+	v.Stopped, v.Down, v.GroupIDs = types.BoolValue(held.Stopped), types.BoolNull(), setOf(held.Groups)
+	if !held.Stopped && (held.State == client.VMStopped || held.State == client.VMCrashed) {
+		v.Stopped, v.Down = types.BoolValue(true), types.BoolValue(true) // a move would start it, so either value needs an update
+	}
 	if fold.Text(v.Image.ValueString()) != fold.Text(held.Image) {
 		v.Image = text(v.Image, string(held.Image))
 	}
@@ -185,7 +188,7 @@ func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
 	var edits []client.Edit
 	patch := v.patch(was)
 	resized := patch.CPUs != 0 || patch.MemoryMiB != 0
-	if resized || v.Stopped.ValueBool() && !was.Stopped.ValueBool() {
+	if resized || v.Stopped.ValueBool() && (!was.Stopped.ValueBool() || was.Down.ValueBool()) {
 		edits = append(edits, client.Edit{StopVM: v.id()})
 	}
 	edits = append(edits, client.Edit{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: patch}})
