@@ -481,6 +481,47 @@ func TestAGuestRunsOnWhileOnlyItWritesItsDisk(t *testing.T) {
 	must(t, h.Start(t.Context(), spec))
 }
 
+func TestABackupThatPutsTimesBackCrashesNoGuest(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x7c, image, "")
+	must(t, h.Start(t.Context(), spec))
+	g := h.find(spec.ID)
+	runsOnAfter := func(script string) {
+		t.Helper()
+		must(t, g.step(t.Context(), func() error {
+			must(t, exec.CommandContext(t.Context(), "sh", "-c", script, g.dir).Run())
+			return g.check(t.Context())
+		}))
+		if !g.running() {
+			t.Fatalf("after %q it is %+v", script, h.List())
+		}
+	}
+	runsOnAfter("touch -d yesterday $0/seed.iso $0/qmp.sock")
+	must(t, g.step(t.Context(), func() error {
+		g.holdFiles()
+		defer func() { g.held.writes = nil }() // as for a QEMU of 0.3.0
+		return g.held.writes.Close()
+	}))
+	runsOnAfter("for f in $0/seed.iso $0/qmp.sock; do touch -d @$(stat -c %Y $f) $f; done")
+}
+
+// The link stands for any file system on which the watch would show QEMU's own writes.
+func TestAGuestWhoseDiskIsALinkIsNotCrashedForItsOwnWrites(t *testing.T) {
+	elsewhere := filepath.Join(t.TempDir(), diskFile)
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x7d, image, "")
+	must(t, h.Start(t.Context(), spec))
+	g := h.find(spec.ID)
+	must(t, g.step(t.Context(), func() error { return g.end(t.Context(), vm.Stopped, "") }))
+	must(t, errors.Join(os.Rename(g.path(diskFile), elsewhere), os.Symlink(elsewhere, g.path(diskFile))))
+	spec.Boot, spec.UserData = 2, "echo text >/disk/note; sync; echo it has written"
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "it has written")
+	must(t, h.Stop(t.Context(), spec.ID))
+	spec.Boot++
+	must(t, h.Start(t.Context(), spec))
+}
+
 func TestGuestsUseUpNoWatchesOfTheAgentsUser(t *testing.T) {
 	needGuest(t)
 	limit, err := os.ReadFile("/proc/sys/fs/inotify/max_user_instances")

@@ -3,6 +3,7 @@ package qemu
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -33,6 +34,21 @@ func TestKnownARebootThatWaitedForTheAgentHidesACopy(t *testing.T) {
 		spec.Boot++
 	})
 	known.Issue(t, errors.Join(h.Stop(t.Context(), spec.ID), h.Start(t.Context(), spec)) == nil)
+}
+
+func TestKnownAGuestWhoseDiskIsALinkRunsOnUnderACopy(t *testing.T) {
+	elsewhere := filepath.Join(t.TempDir(), diskFile)
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x83, image, "")
+	must(t, h.Start(t.Context(), spec))
+	g := h.find(spec.ID)
+	must(t, g.step(t.Context(), func() error { return g.end(t.Context(), vm.Stopped, "") }))
+	must(t, errors.Join(os.Rename(g.path(diskFile), elsewhere), os.Symlink(elsewhere, g.path(diskFile))))
+	spec.Boot++
+	must(t, h.Start(t.Context(), spec))
+	copyDiskOver(t, g)
+	must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
+	known.Issue(t, g.running())
 }
 
 func TestKnownOldControllersLetAMissingDiskBootBlank(t *testing.T) {

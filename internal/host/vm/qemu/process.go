@@ -99,7 +99,7 @@ func (g *guest) launch(spec vm.Spec) (pid int, err error) {
 		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),
 		monitorFD - 3: keep(g.listenMonitor()),
 		aliveFD - 3:   keep(g.lockAlive()),
-		writesFD - 3:  keep(watchWrites(disk, uid)),
+		writesFD - 3:  keep(watchOthers(disk, uid)),
 	}
 	if err != nil {
 		return 0, err

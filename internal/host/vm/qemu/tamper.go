@@ -55,6 +55,19 @@ func watchWrites(disk *os.File, uid uint32) (*os.File, error) {
 	return watch, nil
 }
 
+// watchOthers returns no watch if it would show QEMU's own writes: through a symbolic link, or where an open file keeps a name, as on NFS.
+// To find out, it writes the disk's first byte again.
+func watchOthers(disk *os.File, uid uint32) (*os.File, error) {
+	watch, err := watchWrites(disk, uid)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := disk.WriteAt([]byte(qcow2Magic[:1]), 0); err != nil || queuedEvents(watch) > 0 {
+		return nil, watch.Close()
+	}
+	return watch, nil
+}
+
 // heldFiles is what the agent found of a running guest's files when it began to look after it.
 type heldFiles struct {
 	taken bool
@@ -62,7 +75,7 @@ type heldFiles struct {
 	fixed []os.FileInfo
 	// disk is nil if the folder's is not the one that QEMU has open.
 	disk os.FileInfo
-	// writes is QEMU's watch. One that release 0.3.0 started has none.
+	// writes is QEMU's watch. One that release 0.3.0 started has none, nor one that watchOthers gave none.
 	writes *os.File
 }
 
@@ -124,7 +137,9 @@ func (g *guest) bootUnderCopy() (boot uint32, found bool) {
 // copiedOver reports whether the disk or its whole folder has been put back under its QEMU.
 func (g *guest) copiedOver() bool {
 	for _, was := range g.held.fixed {
-		if now, err := os.Stat(g.path(was.Name())); err == nil && (!os.SameFile(now, was) || !now.ModTime().Equal(was.ModTime())) {
+		// Times only stand in for a watch. A backup may put them back in whole seconds.
+		now, err := os.Stat(g.path(was.Name()))
+		if err == nil && (!os.SameFile(now, was) || g.held.writes == nil && now.ModTime().Unix() != was.ModTime().Unix()) {
 			return true
 		}
 	}
@@ -132,21 +147,21 @@ func (g *guest) copiedOver() bool {
 		return true
 	}
 	// Like events in a row are merged, so two are a write and a close. A program that only opens the disk for writing makes one.
-	return g.held.events() >= 2
+	return queuedEvents(g.held.writes) >= 2
 }
 
-func (h heldFiles) events() uint32 {
-	if h.writes == nil {
+func queuedEvents(watch *os.File) uint32 {
+	if watch == nil {
 		return 0
 	}
-	queued, _ := unix.IoctlGetUint32(int(h.writes.Fd()), unix.TIOCINQ)
+	queued, _ := unix.IoctlGetUint32(int(watch.Fd()), unix.TIOCINQ)
 	return queued / unix.SizeofInotifyEvent
 }
 
 // copyBegun reports whether the watch's first event is a write. It uses that up, so it is only for a QEMU that has ended.
 func (h heldFiles) copyBegun() bool {
 	var first unix.InotifyEvent
-	return h.events() > 0 && binary.Read(h.writes, binary.NativeEndian, &first) == nil && first.Mask&unix.IN_MODIFY != 0
+	return queuedEvents(h.writes) > 0 && binary.Read(h.writes, binary.NativeEndian, &first) == nil && first.Mask&unix.IN_MODIFY != 0
 }
 
 // noteCopy looks once more when QEMU has ended, for whatever reason, since it may have written into the copy until then.
