@@ -8,8 +8,9 @@ The bytes were still beneath the mount, but the message advised discarding the d
 **Cause.** The driver made whatever folders it lacked. Nothing outside `qemu/` noted that it should be a mount.
 
 **Fix.** An agent that finds `qemu/` to be a mount notes that in `qemu.mounted`, beside it. With the note and no mount it makes no disk. The VM is `failed` with that reason, and starts within 5 s of the mount.
+A model tester of guests' disks then copied `qemu/` to the volume instead of moving it. With no mount, the old copies beneath booted, since only a new disk was checked. Now every boot is.
 
-**Test.** `TestNoDiskIsMadeBeneathAMount` in `qemu`.
+**Tests.** `TestNoDiskIsMadeBeneathAMount` and `TestNoDiskBootsBeneathAMount` in `qemu`.
 
 **Cost.** Placement still picks such a host, so creates fail there until it is mounted or cordoned. An operator who gives up the mount must remove the note. Two more system calls in each pass.
 

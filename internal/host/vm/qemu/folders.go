@@ -109,10 +109,10 @@ func (g *guest) claim(ctx context.Context, spec vm.Spec) error {
 	// A console's log shows that the guest has had a disk. So may a label, in a folder that is only half copied.
 	case blank && (!missing(g.path(consoleFile)) || spec.HasDisk && !label.Named() || label.Named() && missing(g.path(unusedFile))):
 		return errDiskMissing
-	case blank:
-		if err := g.driver.checkMount(); err != nil {
-			return err
-		}
+	}
+	// A disk beneath a missing mount is an old copy. Only a new one needs the mount noted.
+	if err := g.driver.checkMount(); err != nil && (blank || errors.Is(err, errNotMounted)) {
+		return err
 	}
 	if err := g.checkAtRest(ctx); err != nil || label.Named() {
 		return err

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A disk that is made in a bare mount point is hidden once that is mounted.
+// A disk that is made in a bare mount point is hidden once that is mounted, and one that is found there is an old copy.
 // So a file beside the driver's folder notes that the folder has been a mount.
 
 var errNotMounted = errors.New("its host's qemu/ is not mounted: the operator must mount it, or remove qemu.mounted beside it if it is to be a plain folder")

@@ -46,3 +46,15 @@ func TestNoDiskIsMadeBeneathAMount(t *testing.T) {
 		must(t, d.Claim(t.Context(), spec))
 	}
 }
+
+func TestNoDiskBootsBeneathAMount(t *testing.T) {
+	dir, spec := filepath.Join(t.TempDir(), "qemu"), vm.Spec{ID: 1, Tenant: 1, Serial: 1, HasDisk: true}
+	put(t, dir, 1, diskFile, "an old copy")
+	d := folderDriver(t, dir)
+	must(t, errors.Join(d.Claim(t.Context(), spec), os.WriteFile(d.mountNote(), nil, 0o600)))
+	if err := d.Claim(t.Context(), spec); !errors.Is(err, errNotMounted) {
+		t.Fatalf("with no mount, a claim gave %v", err)
+	}
+	must(t, os.Remove(d.mountNote()))
+	must(t, d.Claim(t.Context(), spec))
+}
