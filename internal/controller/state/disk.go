@@ -45,7 +45,7 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 	}
 	if placed {
 		now.Serial = mix(now.Disk().Serial^random^uint64(now.ID)) | 1
-		now.Unclaimed = now.Image != "" && w.hosts[now.Host].claimsFirst()
+		now.Unclaimed, now.DiskRestored = now.Image != "" && w.hosts[now.Host].claimsFirst(), false
 	}
 	// The lost history has used the next numbers, and the VM may be running under any of them.
 	if was != nil && now != nil && was.Restored && now.Boot != was.Boot {
@@ -62,6 +62,7 @@ func (w *write) restoreVMs(h *host) {
 	for _, v := range w.vmsOn(h) {
 		restored := *v
 		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.Image != "", false
+		restored.DiskRestored = v.Image != ""
 		w.setPhase(restored, 0, "")
 	}
 }

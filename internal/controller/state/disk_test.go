@@ -172,6 +172,19 @@ func TestARebootAfterARestoreHasANumberOfItsOwn(t *testing.T) {
 	equal(t, "rebooted", fmt.Sprint(f.spec("db").Restored, f.spec("db").Boot > before.Boot+10), "false true")
 }
 
+func TestARestoredGuestGetsNoBlankDiskUntilItIsPlacedAgain(t *testing.T) {
+	f := guestFixture(t, release.Number)
+	f.change(createGuest("db"))
+	equal(t, "before", f.spec("db").DiskRestored, false)
+	f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+	f.change(Edit{RebootVM: &VMRef{Name: "db"}})
+	f.State = reload(t, f.State)
+	equal(t, "after a reboot", f.spec("db").DiskRestored, true)
+	f.join(f.enrol(Size{4, 4096}))
+	f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "db"}, LoseDisk: true}})
+	equal(t, "after a move", f.spec("db").DiskRestored, false)
+}
+
 func TestAnOldReportChangesNothing(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createVM("a"))

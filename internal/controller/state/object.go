@@ -131,6 +131,8 @@ type VM struct {
 	Unclaimed bool `cbor:"71,keyasint,omitempty"`
 	// Restored says that Boot has not changed since a restore.
 	Restored bool `cbor:"72,keyasint,omitempty"`
+	// DiskRestored says that Placed has not changed since a restore.
+	DiskRestored bool `cbor:"500,keyasint,omitempty"`
 	// Heard is of the last report that was applied.
 	Heard Sent `cbor:"73,keyasint,omitzero"`
 	// Asked lets a client that has only a version wait for the VM.

@@ -160,6 +160,7 @@ func (v *VM) pack(p *packer) {
 	packWord(p, &v.Serial)
 	p.flag(&v.Unclaimed)
 	p.flag(&v.Restored)
+	p.flag(&v.DiskRestored)
 	packNumber(p, &v.Heard.Session)
 	packNumber(p, &v.Heard.At)
 	packNumber(p, &v.Asked.First)

@@ -30,6 +30,8 @@ type Spec struct {
 	HasDisk bool `cbor:"72,keyasint,omitempty"`
 	// Restored says that Boot is a backup's. A VM that runs under a higher number has no restart to make up.
 	Restored bool `cbor:"73,keyasint,omitempty"`
+	// DiskRestored says that it was placed here before a restore. It may have run elsewhere since the backup, so it gets no blank disk.
+	DiskRestored bool `cbor:"500,keyasint,omitempty"`
 }
 
 // Size is what a VM runs with.

@@ -101,8 +101,8 @@ func TestAnUnusedFolderGetsNoBlankDiskAfterARestore(t *testing.T) {
 		if must(t, d.Claim(t.Context(), spec)); kept {
 			must(t, d.SetAside(t.Context(), spec.ID))
 		}
-		for _, restored := range []bool{true, false} { // a reboot ends Restored
-			spec.HasDisk, spec.Restored = true, restored
+		for _, restored := range []bool{false, true} { // a start ends Restored, perhaps before the host has seen it
+			spec.HasDisk, spec.DiskRestored, spec.Restored = true, true, restored
 			if err := d.Claim(t.Context(), spec); !errors.Is(err, errDiskMissing) {
 				t.Errorf("kept %v, restored %v: a claim gave %v", kept, restored, err)
 			}

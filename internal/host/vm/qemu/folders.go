@@ -98,14 +98,11 @@ func (g *guest) claim(ctx context.Context, spec vm.Spec) error {
 	}
 	g.note(func(r *record) { r.disk = label })
 	blank := missing(g.path(diskFile))
-	if blank && spec.Restored && label == spec.Disk() { // it may have run on another host since the backup
-		if err := g.markUsed(); err != nil {
-			return err
-		}
-	}
 	switch {
 	case !label.Fits(spec.Disk()):
 		return errors.New("its folder holds another VM's disk")
+	case blank && spec.DiskRestored:
+		return fmt.Errorf("%w. If it never had one, the backup that was restored cannot show that", errDiskMissing)
 	// A console's log shows that the guest has had a disk. So may a label, in a folder that is only half copied.
 	case blank && (!missing(g.path(consoleFile)) || spec.HasDisk && !label.Named() || label.Named() && missing(g.path(unusedFile))):
 		return errDiskMissing

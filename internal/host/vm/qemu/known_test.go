@@ -67,11 +67,9 @@ func TestKnownAKeptFolderWithNoLabelIsNotTakenBack(t *testing.T) {
 	known.Issue(t, errors.Is(d.Claim(t.Context(), vm.Spec{ID: 1, Tenant: 1, Serial: 1, HasDisk: true}), errDiskMissing))
 }
 
-func TestKnownAStartBeforeItsHostHearsOfARestoreBootsBlank(t *testing.T) {
-	d, spec := folderDriver(t, t.TempDir()), vm.Spec{ID: 1, Tenant: 1, Serial: 1, Boot: 1}
-	must(t, d.Claim(t.Context(), spec))
-	spec.HasDisk, spec.Boot = true, 1000 // it ran elsewhere, was restored to this host, and was rebooted, which ends Restored
-	known.Issue(t, d.Claim(t.Context(), spec) == nil)
+func TestKnownARestoreStrandsAGuestThatNeverHadADisk(t *testing.T) {
+	spec := vm.Spec{ID: 1, Tenant: 1, Serial: 1, HasDisk: true, DiskRestored: true} // whether or not it has run since the backup
+	known.Issue(t, errors.Is(folderDriver(t, t.TempDir()).Claim(t.Context(), spec), errDiskMissing))
 }
 
 func TestKnownAMountThatNoAgentHasSeenHidesNewGuests(t *testing.T) {
