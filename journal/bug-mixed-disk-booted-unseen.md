@@ -8,11 +8,15 @@ And a slow copy crashed a running guest, as it should, but brought an old `guest
 **Cause.** The crash was noted only in the record, which a copy writes over, and only by a poll of a guest that was not stopping.
 
 **Fix.** Whenever a QEMU ends, the agent looks once more, and counts a copy that is still under way too. It notes a copy in the file `replaced`, with the boot that crashed for it. An agent believes that file over the record.
-If no boot has crashed for the copy, the next one does, before QEMU starts. The start after that boots, as after any crash.
+If no crash has been shown for the copy, the next boot crashes, before QEMU starts. The start after that boots, as after any crash.
 
-**Tests.** `TestACopyOverAGuestThatShutsDownCrashesItsNextBoot` and `TestACrashByACopyOutlastsTheRestOfThatCopy`.
+At first a crash counted as shown once the host had noted it. Two model testers hid one behind a stop or a reboot, which outdates the report, and had a late mount start the crashed boot again.
+A host cannot know whether its report was logged. So the state keeps the last boot that it had as crashed, and the spec tells the host.
 
-**Cost.** That start crashes even if the copy has been made again meanwhile.
+**Tests.** `TestACopyOverAGuestThatShutsDownCrashesItsNextBoot`, `TestACrashByACopyOutlastsTheRestOfThatCopy` and `TestACopyCrashesEveryBootUntilOneCrashIsShown` in `qemu`; `TestAHostIsToldWhichCrashWasShown` in `state`.
 
-**What is left.** If the copy and a `vm reboot` both come while the agent is away, it crashes the old boot and at once starts the new one (`TestKnownARebootThatWaitedForTheAgentHidesACopy`). The driver cannot tell that start from one that answers the crash.
-Crashing one more boot after every such takeover would make an operator who has seen the crash start the VM twice. Refusing the disk until it is copied again needs a way to tell a new copy from the end of the old one, and the watch ends with QEMU.
+**Cost.** That start crashes even if the copy has been made again meanwhile. A restore may forget that a crash was shown, and one more start then crashes. A number more in each VM's record.
+
+**What is left.** Until the controllers' upgrade is finished, the state must stay that of 0.3.0, which keeps no such number. Any later boot then counts as an answer to the crash (`TestKnownOldControllersLetARebootHideACopy`).
+
+**Rejected.** Crashing one more boot after every copy would make an operator who has seen the crash start the VM twice. Refusing the disk until it is copied again needs a way to tell a new copy from the end of the old one, and the watch ends with QEMU.

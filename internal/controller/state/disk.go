@@ -29,6 +29,14 @@ func (w *write) mayHaveRun(v *VM) bool {
 	return v.HasRun || w.Revised() && v.Image != "" && (!v.Unclaimed || !w.hosts[v.Host].claimsFirst())
 }
 
+// unshown is that of the VM's spec. Only the log knows it: a host's report of a crash is dropped if a stop or a reboot overtakes it.
+func (s *State) unshown(v *VM) uint32 {
+	if !s.Revised() || v.Image == "" || v.Boot <= v.LastCrash {
+		return 0
+	}
+	return v.Boot - v.LastCrash - 1
+}
+
 // bootJump bounds the numbers that a VM's Boot skips after a restore.
 const bootJump = 1 << 20
 
@@ -46,6 +54,9 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 	if placed {
 		now.Serial = mix(now.Disk().Serial^random^uint64(now.ID)) | 1
 		now.Unclaimed, now.DiskRestored = now.Image != "" && w.hosts[now.Host].claimsFirst(), false
+	}
+	if was != nil && now != nil && was.Image != "" && was.Reported == vm.Crashed && now.Boot != was.Boot {
+		now.LastCrash = was.Boot
 	}
 	// The lost history has used the next numbers, and the VM may be running under any of them.
 	if was != nil && now != nil && was.Restored && now.Boot != was.Boot {

@@ -185,6 +185,25 @@ func TestARestoredGuestGetsNoBlankDiskUntilItIsPlacedAgain(t *testing.T) {
 	equal(t, "after a move", f.spec("db").DiskRestored, false)
 }
 
+func TestAHostIsToldWhichCrashWasShown(t *testing.T) {
+	f := guestFixture(t, release.Number)
+	f.change(createGuest("db"))
+	reboot := func(after vm.Phase) (boot uint32) {
+		boot = f.vm("db").Boot
+		f.report(f.vm("db"), after, "")
+		f.change(Edit{RebootVM: &VMRef{Name: "db"}})
+		f.State = reload(t, f.State)
+		return boot
+	}
+	overtaken := reboot(vm.Running)
+	equal(t, "a crash that a reboot overtook", f.spec("db").ShowedCrash(overtaken), false)
+	logged := reboot(vm.Crashed)
+	equal(t, "one that was logged", f.spec("db").ShowedCrash(logged), true)
+	overtaken = reboot(vm.Running)
+	equal(t, "a boot later", fmt.Sprint(f.spec("db").ShowedCrash(logged), f.spec("db").ShowedCrash(overtaken)), "true false")
+	equal(t, "the present boot", f.spec("db").ShowedCrash(f.spec("db").Boot), false)
+}
+
 func TestAnOldReportChangesNothing(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createVM("a"))

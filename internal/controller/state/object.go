@@ -133,6 +133,8 @@ type VM struct {
 	Restored bool `cbor:"72,keyasint,omitempty"`
 	// DiskRestored says that Placed has not changed since a restore.
 	DiskRestored bool `cbor:"500,keyasint,omitempty"`
+	// LastCrash is the last earlier Boot of a guest that ended with its crash in the log.
+	LastCrash uint32 `cbor:"501,keyasint,omitempty"`
 	// Heard is of the last report that was applied.
 	Heard Sent `cbor:"73,keyasint,omitzero"`
 	// Asked lets a client that has only a version wait for the VM.

@@ -161,6 +161,7 @@ func (v *VM) pack(p *packer) {
 	p.flag(&v.Unclaimed)
 	p.flag(&v.Restored)
 	p.flag(&v.DiskRestored)
+	packNumber(p, &v.LastCrash)
 	packNumber(p, &v.Heard.Session)
 	packNumber(p, &v.Heard.At)
 	packNumber(p, &v.Asked.First)

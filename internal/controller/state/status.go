@@ -22,6 +22,7 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 			ID: v.ID, Tenant: v.Tenant, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
 			Stopped: v.Stopped, Boot: v.Boot, SSHKeys: v.SSHKeys, UserData: v.UserData,
 			Serial: v.Disk().Serial, Unclaimed: v.Unclaimed, HasDisk: v.HasRun, Restored: v.Restored, DiskRestored: v.DiskRestored,
+			Unshown: s.unshown(v),
 		}
 		if image := s.Image(v.Image); image != nil {
 			spec.Image = &vm.Image{URL: image.URL, SHA256: hex.EncodeToString(image.SHA256[:])}

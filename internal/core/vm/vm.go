@@ -32,7 +32,13 @@ type Spec struct {
 	Restored bool `cbor:"73,keyasint,omitempty"`
 	// DiskRestored says that it was placed here before a restore. It may have run elsewhere since the backup, so it gets no blank disk.
 	DiskRestored bool `cbor:"500,keyasint,omitempty"`
+	// Unshown counts the numbers before Boot, back to the last that the log had as crashed. A crash under any of them was never shown.
+	// Controllers send it only once the state is revised.
+	Unshown uint32 `cbor:"501,keyasint,omitempty"`
 }
+
+// ShowedCrash reports whether a crash under that Boot has been shown, and the VM's owner has since asked for another.
+func (s Spec) ShowedCrash(boot uint32) bool { return boot < s.Boot-s.Unshown }
 
 // Size is what a VM runs with.
 type Size struct {

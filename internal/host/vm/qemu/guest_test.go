@@ -457,6 +457,23 @@ func TestACrashByACopyOutlastsTheRestOfThatCopy(t *testing.T) {
 	must(t, h.Start(t.Context(), spec))
 }
 
+func TestACopyCrashesEveryBootUntilOneCrashIsShown(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x7e, image, "")
+	must(t, h.Start(t.Context(), spec))
+	h.restartAround(func() { copyDiskOver(t, h.find(spec.ID)) })
+	for range 3 { // the same boot, as after a late mount, and then reboots that overtake each report
+		must(t, h.Stop(t.Context(), spec.ID))
+		if err := h.Start(t.Context(), spec); !errors.Is(err, errReplaced) {
+			t.Fatalf("boot %d gave %v", spec.Boot, err)
+		}
+		h.awaitStatus(vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Crashed, Reason: reasonReplaced})
+		spec.Boot, spec.Unshown = spec.Boot+1, spec.Unshown+1
+	}
+	spec.Boot, spec.Unshown = spec.Boot+1, 1 // the last crash was shown, and it was stopped and started
+	must(t, h.Start(t.Context(), spec))
+}
+
 func copyDiskOver(t *testing.T, g *guest) {
 	must(t, exec.CommandContext(t.Context(), "sh", "-c", "cp $0 $1/copy && cp $1/copy $0", g.path(diskFile), t.TempDir()).Run())
 }

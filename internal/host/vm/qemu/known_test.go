@@ -25,17 +25,6 @@ func TestKnownAGuestThatAnOldReleaseStartedRunsOnUnderACopy(t *testing.T) {
 	known.Issue(t, g.running())
 }
 
-func TestKnownARebootThatWaitedForTheAgentHidesACopy(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x82, image, "")
-	must(t, h.Start(t.Context(), spec))
-	h.restartAround(func() {
-		copyDiskOver(t, h.find(spec.ID))
-		spec.Boot++
-	})
-	known.Issue(t, errors.Join(h.Stop(t.Context(), spec.ID), h.Start(t.Context(), spec)) == nil)
-}
-
 func TestKnownAGuestWhoseDiskIsALinkRunsOnUnderACopy(t *testing.T) {
 	elsewhere := filepath.Join(t.TempDir(), diskFile)
 	image, h := needGuest(t), newHost(t)
@@ -49,6 +38,17 @@ func TestKnownAGuestWhoseDiskIsALinkRunsOnUnderACopy(t *testing.T) {
 	copyDiskOver(t, g)
 	must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
 	known.Issue(t, g.running())
+}
+
+func TestKnownOldControllersLetARebootHideACopy(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x82, image, "")
+	must(t, h.Start(t.Context(), spec))
+	h.restartAround(func() {
+		copyDiskOver(t, h.find(spec.ID))
+		spec.Boot++ // they send no Unshown
+	})
+	known.Issue(t, errors.Join(h.Stop(t.Context(), spec.ID), h.Start(t.Context(), spec)) == nil)
 }
 
 func TestKnownOldControllersLetAMissingDiskBootBlank(t *testing.T) {

@@ -185,12 +185,12 @@ func (g *guest) crashedByCopy() (boot uint32, found bool) {
 	return uint32(n), err == nil
 }
 
-// checkCopy crashes a boot for a copy that has crashed none yet, as one that came while the guest shut down.
+// checkCopy crashes a boot for a copy whose crash nobody has been shown, as one that came while the guest shut down.
 func (g *guest) checkCopy(spec vm.Spec) error {
 	if missing(g.path(replacedFile)) {
 		return nil
 	}
-	if _, shown := g.crashedByCopy(); shown {
+	if boot, crashed := g.crashedByCopy(); crashed && spec.ShowedCrash(boot) {
 		return os.Remove(g.path(replacedFile))
 	}
 	g.note(func(r *record) { r.Boot, r.Size = spec.Boot, spec.Size() })
