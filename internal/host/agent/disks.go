@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -69,6 +70,25 @@ func (r *reconciler) discard(ctx context.Context, have map[id.VM]vm.Status) (don
 		obeyed[order] = true
 		done = append(done, vm.Status{ID: order.VM, Disk: order.Disk, Phase: vm.Discarded})
 	}
+	if r.disks != nil && !maps.Equal(obeyed, r.obeyed) {
+		if err := r.disks.SaveObeyed(slices.Collect(maps.Keys(obeyed))); err != nil {
+			r.log.Error("cannot note which disks have been deleted", "err", err)
+		}
+	}
 	r.obeyed = obeyed
 	return done
+}
+
+func (r *reconciler) recallObeyed() {
+	if r.disks == nil {
+		return
+	}
+	orders, err := r.disks.Obeyed()
+	if err != nil {
+		r.log.Error("cannot read which disks have been deleted", "err", err)
+	}
+	r.obeyed = map[vm.Discard]bool{}
+	for _, order := range orders {
+		r.obeyed[order] = true
+	}
 }

@@ -27,6 +27,7 @@ type diskDriver struct {
 	vms      map[id.VM]vm.Status
 	late     []vm.Status // listed only after a rescan
 	kept     []vm.Stored
+	obeyed   []vm.Discard
 	did      map[id.VM][]string
 	download time.Duration
 	stuck    bool // nothing can be stopped or set aside
@@ -111,6 +112,13 @@ func (d *diskDriver) SetAside(_ context.Context, v id.VM) error {
 func (d *diskDriver) Discard(disk vm.Stored) error {
 	return d.do("discard", disk.VM, disk.Disk.Serial, func() { d.unkeep(disk) })
 }
+
+func (d *diskDriver) SaveObeyed(orders []vm.Discard) error {
+	d.obeyed = orders
+	return nil
+}
+
+func (d *diskDriver) Obeyed() ([]vm.Discard, error) { return d.obeyed, nil }
 
 func newDiskDriver(has ...vm.Status) *diskDriver {
 	d := &diskDriver{vms: map[id.VM]vm.Status{}, did: map[id.VM][]string{}}
@@ -289,6 +297,23 @@ func TestADiskThatIsPutBackIsNotDeletedAgain(t *testing.T) {
 		says, _ := d.live(t, []vm.Assignment{{Discards: []vm.Discard{{Stored: vm.Stored{VM: 1, Disk: has.Disk}}}}})
 		if got := fmt.Sprint(d.did[1]); got != "[destroy 7 set aside 7]" || len(says) != 1 || says[0].Phase != vm.Discarded {
 			t.Errorf("did %s, and says %v", got, says)
+		}
+	})
+}
+
+func TestADiskThatIsPutBackIsNotDeletedByTheNextAgent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		has := vm.Status{ID: 1, Phase: vm.Stopped, Disk: vm.Disk{Tenant: 1, Serial: 7}}
+		d, order := newDiskDriver(has), vm.Assignment{Discards: []vm.Discard{{Stored: vm.Stored{VM: 1, Disk: has.Disk}}}}
+		d.live(t, []vm.Assignment{order})
+		d.late = []vm.Status{has}
+		d.live(t, []vm.Assignment{order})
+		says, kept := d.live(t, []vm.Assignment{order})
+		if got := fmt.Sprint(d.did[1]); got != "[destroy 7 set aside 7]" || kept != 1 || len(says) != 1 || says[0].Phase != vm.Discarded {
+			t.Errorf("did %s, keeps %d, and says %v", got, kept, says)
+		}
+		if d.live(t, []vm.Assignment{{}}); len(d.obeyed) > 0 {
+			t.Errorf("an order that has ended is still noted: %v", d.obeyed)
 		}
 	})
 }

@@ -118,6 +118,7 @@ func (r *reconciler) run(ctx context.Context) {
 		return
 	}
 	r.firstAssigned = time.Now()
+	r.recallObeyed()
 	poll := time.NewTicker(vmPoll)
 	defer poll.Stop()
 	for {

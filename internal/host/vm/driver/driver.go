@@ -38,4 +38,7 @@ type Disks interface {
 	Kept() ([]vm.Stored, error)
 	// Discard deletes a disk that is set aside.
 	Discard(vm.Stored) error
+	// SaveObeyed leaves later agents the orders that have been carried out. Obeyed returns the last that were saved.
+	SaveObeyed([]vm.Discard) error
+	Obeyed() ([]vm.Discard, error)
 }

@@ -150,3 +150,13 @@ func TestADisksBaseIsSyncedAndComesBack(t *testing.T) {
 		t.Error("a power cut could lose the base")
 	}
 }
+
+func TestObeyedOrdersOutlastTheAgent(t *testing.T) {
+	dir := t.TempDir()
+	for _, want := range [][]vm.Discard{{{Stored: vm.Stored{VM: 1, Disk: vm.Disk{Tenant: 2, Serial: 1<<63 | 1}}, LastBoot: 3}}, nil} {
+		must(t, folderDriver(t, dir).SaveObeyed(want))
+		if got, err := folderDriver(t, dir).Obeyed(); err != nil || !slices.Equal(got, want) {
+			t.Errorf("got %v (%v), want %v", got, err, want)
+		}
+	}
+}
