@@ -139,14 +139,13 @@ func (in *instance) open(host id.Host) error {
 	if in.rooms.outerMap, slots, err = in.openOuterMap(in.Rooms, roomSpec, state[0].roomIDs[:]); err != nil {
 		return err
 	}
-	if in.program, err = in.load("palisade", ownLicence, assemble(&in.kernelMaps)); err != nil {
+	if in.program, err = in.load("palisade", dualLicence, assemble(&in.kernelMaps)); err != nil {
 		return err
 	}
 	if err := in.nat.open(in); err != nil {
 		return err
 	}
-	// The kernel lets only a program under a licence like its own look up a route.
-	if in.gateOut, err = in.load("palisade_gate", "Dual BSD/GPL", assembleGateOut(&in.kernelMaps, &in.nat)); err != nil {
+	if in.gateOut, err = in.load("palisade_gate", dualLicence, assembleGateOut(&in.kernelMaps, &in.nat)); err != nil {
 		return err
 	}
 	if in.gateIn, err = in.load("palisade_answer", ownLicence, assembleGateIn(&in.kernelMaps, &in.nat)); err != nil {
@@ -162,7 +161,11 @@ func (in *instance) open(host id.Host) error {
 	return in.endFlowsInDoubt()
 }
 
-const ownLicence = "Apache-2.0"
+const (
+	ownLicence = "Apache-2.0"
+	// The kernel lets only a program under a licence like its own look up a route, or read a packet's offloads.
+	dualLicence = "Dual BSD/GPL"
+)
 
 func (in *instance) load(name, licence string, code asm.Instructions) (*loaded, error) {
 	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS, License: licence, Instructions: code})

@@ -34,6 +34,8 @@ type packetState struct {
 	frame
 	host hostState
 	now  uint64
+	// sentBy is the device of the port, for a packet from a VM on this host.
+	sentBy uint64
 
 	// Of the IP payload: the packet's place in its datagram's, and its size.
 	offset, size, more uint64
@@ -91,6 +93,7 @@ func assemble(m *kernelMaps) asm.Instructions {
 
 		p.begin()
 		p.If(p.isARP(), func() { p.Return(p.answerARP()) })
+		p.finishFirst()
 		try(p.arrive())
 		p.If(p.isFragment(), func() {
 			try(p.sequence())

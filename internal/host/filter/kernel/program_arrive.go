@@ -24,7 +24,7 @@ func (p *program) arrive() *uint64 {
 }
 
 func (p *program) arriveFromPort() {
-	p.must(p.enter(or(deviceKey, &p.skb.device)))
+	p.must(p.enter(or(deviceKey, &p.sentBy)))
 	p.must(p.parse())
 	p.ReturnIf(either(ne(&p.ip.src, &p.port.addr), not(p.isOwnMAC(&p.eth.from))), packet.Spoofed)
 	p.must(p.openTenant())

@@ -69,7 +69,7 @@ func TestAGlanceSeesASharedDeviceGo(t *testing.T) {
 	t.Parallel()
 	h := newTestNetwork(t, nil).addHost(1)
 	must(t, h.wire(func() error {
-		for _, name := range []string{tunnelName, outsideName} {
+		for _, name := range []string{tunnelName, outsideName, plainInName} {
 			before := h.sharedDevicesWork()
 			must(t, h.net.switchNet.Do(func() error { return namespace.DeleteDevice(name) }))
 			if !before || h.sharedDevicesWork() {

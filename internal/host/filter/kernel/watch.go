@@ -33,11 +33,11 @@ func (f *Filter) watch(ctx context.Context) {
 	}
 }
 
-// sharedDevicesWork reports whether the tunnel and the way to the outside are there, and have their programs.
+// sharedDevicesWork reports whether the tunnel, the plain way and the way to the outside are there, and have their programs.
 func (f *Filter) sharedDevicesWork() bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	in, p := f.instance, f.net
 	return in == nil || isAttached(p.inside, tunnelName, arriving(in.program)) && isAttached(p.inside, outsideName, arriving(in.program)) &&
-		isAttached(p.host, gateName, arriving(in.gateOut))
+		isAttached(p.inside, plainOutName, arriving(in.program)) && isAttached(p.host, gateName, arriving(in.gateOut))
 }

@@ -1,0 +1,75 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"unsafe"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+)
+
+// The plain way is a veth pair within the switch that has no offloads, so the kernel finishes each packet that is sent into it.
+// Its indexes are fixed, far above any port's, since the pinned state has no place for them.
+const (
+	plainInName, plainOutName     = "plain-in", "plain-out"
+	plainInDevice, plainOutDevice = 1 << 30, 1<<30 + 1
+)
+
+// openPlainWay makes whatever is missing of the plain way.
+func (p *plumbing) openPlainWay(program *loaded) error {
+	return p.switchNet.Do(func() error {
+		if err := addPlainPair(); err != nil {
+			return fmt.Errorf("making the device %s: %w", plainInName, err)
+		}
+		in, inErr := p.inside.LinkByIndex(plainInDevice)
+		out, outErr := p.inside.LinkByIndex(plainOutDevice)
+		if err := errors.Join(inErr, outErr); err != nil {
+			return fmt.Errorf("finding the device %s: %w", plainInName, err)
+		}
+		return errors.Join(stopOffloads(in.Attrs().Name), attach(p.inside, out, arriving(program)), attach(p.inside, in))
+	})
+}
+
+// addPlainPair writes its own request, since package netlink cannot give a peer its index.
+func addPlainPair() error {
+	if _, err := netlink.LinkByIndex(plainInDevice); err == nil {
+		return nil
+	}
+	request := nl.NewNetlinkRequest(unix.RTM_NEWLINK, unix.NLM_F_CREATE|unix.NLM_F_EXCL|unix.NLM_F_ACK)
+	describe := func(add func(nl.NetlinkRequestData), name string, index int32) {
+		add(&nl.IfInfomsg{IfInfomsg: unix.IfInfomsg{Index: index}})
+		add(nl.NewRtAttr(unix.IFLA_IFNAME, nl.ZeroTerminated(name)))
+		add(nl.NewRtAttr(unix.IFLA_MTU, nl.Uint32Attr(packet.MTU)))
+	}
+	info := nl.NewRtAttr(unix.IFLA_LINKINFO, nil)
+	info.AddRtAttr(nl.IFLA_INFO_KIND, nl.NonZeroTerminated("veth"))
+	describe(request.AddData, plainInName, plainInDevice)
+	describe(info.AddRtAttr(nl.IFLA_INFO_DATA, nil).AddRtAttr(nl.VETH_INFO_PEER, nil).AddChild, plainOutName, plainOutDevice)
+	request.AddData(info)
+	_, err := request.Execute(unix.NETLINK_ROUTE, 0)
+	return err
+}
+
+// stopOffloads is "ethtool -K name tx off", in the calling thread's namespace. A device that makes no checksums is given nothing to segment either.
+func stopOffloads(name string) error {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("socket", err)
+	}
+	defer unix.Close(socket)
+	request := struct {
+		name    [unix.IFNAMSIZ]byte
+		command *[2]uint32
+		_       [16]byte
+	}{command: &[2]uint32{unix.ETHTOOL_STXCSUM, 0}}
+	copy(request.name[:], name)
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(socket), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return fmt.Errorf("turning off the offloads of %s: %w", name, errno)
+	}
+	return nil
+}
