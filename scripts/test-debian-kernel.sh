@@ -14,13 +14,13 @@ modules=root/lib/modules/${kernel#linux-image-}
 mkdir -p root/{bin,sbin,dev,proc,sys,run,tmp} "$modules"
 cp "$(find debs -type f -name busybox -path '*bin/*')" root/bin/
 ln -s /bin/busybox root/sbin/modprobe
-find debs -name '*.ko*' | grep -E '/(nf_|nft_|nfnetlink|vxlan|veth|.*udp_tunnel|sch_ingress|cls_bpf|.*crc32c|gre|ip_gre|ip_tunnel|ipip|sit|tunnel4|xfrm_user|xfrm_algo|bridge|br_netfilter|stp|llc)[^/]*$' | xargs cp -t "$modules"
+find debs -name '*.ko*' | grep -E '/(nf_|nft_|nfnetlink|vxlan|veth|tun\.|.*udp_tunnel|sch_ingress|cls_bpf|.*crc32c|gre|ip_gre|ip_tunnel|ipip|sit|tunnel4|xfrm_user|xfrm_algo|bridge|br_netfilter|stp|llc)[^/]*$' | xargs cp -t "$modules"
 CGO_ENABLED=0 go -C "$repo" test -c -o "$work/root/tests" ./internal/host/filter/kernel
 cat >root/init <<END
 #!/bin/busybox sh
 /bin/busybox --install -s /bin
 mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev
-depmod; modprobe veth; modprobe br_netfilter; uname -r
+depmod; modprobe veth; modprobe tun; modprobe br_netfilter; uname -r
 PALISADE_REQUIRE_KERNEL_TESTS=1 /tests ${*@Q}
 poweroff -f
 END

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
@@ -28,12 +30,28 @@ type offload struct {
 
 const transportAt = ethLen + ipLen
 
-// sendUnfinished has near send a packet with a request for offloads, as a guest does through its tap.
+// frame is a packet of near's, with the request.
+func (o offload) frame(ip []byte) []byte {
+	header, _ := binary.Append(nil, binary.LittleEndian, o) // Its size is fixed.
+	own := siteVMs[0].ID.MAC()
+	return slices.Concat(header, driver.GatewayMAC, own[:], []byte{8, 0}, ip)
+}
+
+// giveNearATap replaces its veth with what a guest has.
+func (s *site) giveNearATap() *os.File {
+	v, tap := siteVMs[0], &netlink.Tuntap{Mode: netlink.TUNTAP_MODE_TAP, Flags: netlink.TUNTAP_NO_PI | netlink.TUNTAP_VNET_HDR, NonPersist: true, Queues: 1}
+	must(s, s.h1.Unplug(v.ID))
+	must(s, s.h1.Filter.Plug(vm.Spec{ID: v.ID, Tenant: 1, Addr: v.Addr}, func(name string) error {
+		tap.Name = name
+		return netlink.LinkAdd(tap)
+	}))
+	s.Cleanup(func() { tap.Fds[0].Close() })
+	return tap.Fds[0]
+}
+
+// sendUnfinished sends through near's veth.
 func (s *site) sendUnfinished(o offload, ip []byte) {
 	s.Helper()
-	header, err := binary.Append(nil, binary.LittleEndian, o)
-	must(s, err)
-	own := siteVMs[0].ID.MAC()
 	must(s, s.near.Do(func() error {
 		link, err := netlink.LinkByName("eth0")
 		if err != nil {
@@ -42,7 +60,7 @@ func (s *site) sendUnfinished(o offload, ip []byte) {
 		socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
 		defer unix.Close(socket)
 		return errors.Join(err, unix.SetsockoptInt(socket, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
-			unix.Sendto(socket, slices.Concat(header, driver.GatewayMAC, own[:], []byte{8, 0}, ip), 0, &unix.SockaddrLinklayer{Protocol: 8, Ifindex: link.Attrs().Index}))
+			unix.Sendto(socket, o.frame(ip), 0, &unix.SockaddrLinklayer{Protocol: 8, Ifindex: link.Attrs().Index}))
 	}))
 }
 
@@ -104,8 +122,7 @@ func TestAnOffloadedChecksumMovesNoPacketPastItsVerdict(t *testing.T) {
 func TestPiecesThatAnOffloadCutsAreJudged(t *testing.T) {
 	eitherWay(t, func(s *site) {
 		s.finishAtUplink()
-		server := s.udp(s.world)
-		s.call(s.udpAt(s.near, 7000), server)
+		server, tap := s.udp(s.world), s.giveNearATap() // A veth would cut them before the filter.
 		send := func(text string, pieceSize uint16) {
 			o := offload{Flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, Kind: unix.VIRTIO_NET_HDR_GSO_UDP, SegmentSize: pieceSize, SumStart: transportAt, SumOffset: 6}
 			h := datagramOf(s.near, 7000, endOf(server))
@@ -116,14 +133,15 @@ func TestPiecesThatAnOffloadCutsAreJudged(t *testing.T) {
 				sum += int(binary.BigEndian.Uint16(word))
 			}
 			binary.BigEndian.PutUint16(b[udpSumAt-ethLen:], uint16(sum%0xffff))
-			s.sendUnfinished(o, b)
+			_, err := tap.Write(o.frame(b))
+			must(s, err)
 		}
 		piecesSeen := func() string {
 			lines := strings.Split(s.statistics(s.world, "snmp"), "\n")
 			return strings.Fields(lines[1])[slices.Index(strings.Fields(lines[0]), "ReasmReqds")]
 		}
-		// The second of these pieces would claim the place of the ports.
-		send("overlapping pieces", 4)
+		// Offsets count in eights, so these overlap. A VM may not send such pieces itself.
+		send("pieces that overlap each other", 12)
 		if time.Sleep(brief); piecesSeen() != "0" {
 			s.Errorf("%s overlapping pieces have left", piecesSeen())
 		}
