@@ -16,7 +16,8 @@ Where the kernel forbids such reads, every packet with an offload crosses the pa
 
 **Tests.** `TestAnOffloadedChecksumMovesNoPacketPastItsVerdict`, `TestPiecesThatAnOffloadCutsAreJudged`, `TestHonestOffloadsWork` and `TestUsualOffloadsAreLeftToTheCard`. No real card was tried.
 
-**Cost.** COST
+**Cost.** In one run on a busy machine, as a share of the plain hosts' rate, small packets went from 111% to 107% on one host and stayed at 93% between two. TCP went from 117% to 110%, and stayed at 95%.
+TCP that must cross the pair has 16% and 13%: that is all TCP under `lockdown=confidentiality`. A guest's own tunnels and UDP batches cross it too, and were not measured.
 
 **What failed.** `bpf_skb_change_tail` as a probe of the checksum's place, by reading: it changes the packet when it succeeds, and since a patch of September 2026 it no longer refuses.
 A tap with no virtio header would not cover veths or running guests, and would cost all of them TSO.
