@@ -288,6 +288,9 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 		}
 		return err
 	}
+	if phase == vm.Crashed && !missing(g.path(replacedFile)) { // a copy can also make QEMU seem dead, or its guest panic
+		reason = reasonReplaced
+	}
 	if reason == reasonReplaced {
 		g.saveReplaced(fmt.Sprint(g.record.Load().Boot))
 	}

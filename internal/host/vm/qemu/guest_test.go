@@ -474,6 +474,22 @@ func TestACopyCrashesEveryBootUntilOneCrashIsShown(t *testing.T) {
 	must(t, h.Start(t.Context(), spec))
 }
 
+func TestACopyThatReplacesEveryFileCrashesOneBoot(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x7f, image, "")
+	must(t, h.Start(t.Context(), spec))
+	g := h.find(spec.ID)
+	must(t, g.step(t.Context(), func() error {
+		must(t, exec.CommandContext(t.Context(), "sh", "-c", "cp -a $1/. $0 && cp -a --remove-destination $0/. $1", t.TempDir(), g.dir).Run())
+		return g.check(t.Context())
+	}))
+	if got := h.List()[0]; got.Phase != vm.Crashed || got.Reason != reasonReplaced {
+		t.Errorf("it is %+v", got)
+	}
+	spec.Boot++
+	must(t, h.Start(t.Context(), spec))
+}
+
 func copyDiskOver(t *testing.T, g *guest) {
 	must(t, exec.CommandContext(t.Context(), "sh", "-c", "cp $0 $1/copy && cp $1/copy $0", g.path(diskFile), t.TempDir()).Run())
 }
