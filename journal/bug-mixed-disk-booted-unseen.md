@@ -13,6 +13,7 @@ If no crash has been shown for the copy, the next boot crashes, before QEMU star
 At first a crash counted as shown once the host had noted it. Two model testers hid one behind a stop or a reboot, which outdates the report, and had a late mount start the crashed boot again.
 A host cannot know whether its report was logged. So the state keeps the last boot that it had as crashed, and the spec tells the host.
 A `cp --remove-destination` also replaces the file that QEMU locks, so the crash was put down to QEMU's death, and the next start crashed too. Any crash at which a copy is found now has the copy as its reason (`TestACopyThatReplacesEveryFileCrashesOneBoot`).
+With the agent away, such a copy showed no crash at all. The next agent now finds that QEMU by its port (`TestACopyOverARunningGuestIsSeenByTheNextAgent`).
 
 **Tests.** `TestACopyOverAGuestThatShutsDownCrashesItsNextBoot`, `TestACrashByACopyOutlastsTheRestOfThatCopy` and `TestACopyCrashesEveryBootUntilOneCrashIsShown` in `qemu`; `TestAHostIsToldWhichCrashWasShown` in `state`.
 

@@ -75,7 +75,10 @@ func (g *guest) adopt(hasPort bool) {
 	var underCopy bool
 	if alive {
 		boot, underCopy = g.bootUnderCopy()
-	} else {
+	} else if hasPort {
+		boot, underCopy = g.bootOnOldFolder()
+	}
+	if !alive && !underCopy {
 		boot, underCopy = g.crashedByCopy()
 	}
 	r := g.note(func(r *record) {

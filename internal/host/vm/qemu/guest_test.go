@@ -377,6 +377,7 @@ func TestACopyOverARunningGuestIsSeenByTheNextAgent(t *testing.T) {
 	}{
 		"cp": {cp, false, 1}, "tar": {tar, false, 1}, "the disk alone": {"cp -a $0/disk.qcow2 $1", false, 1},
 		"cp of an earlier boot": {cp, false, 2}, "tar of an earlier boot": {tar, false, 2}, "cp of a stopped guest": {cp, true, 2},
+		"every file replaced": {"cp -a --remove-destination $0/. $1", true, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			image, h := needGuest(t), newHost(t)

@@ -126,12 +126,31 @@ func (g *guest) bootUnderCopy() (boot uint32, found bool) {
 	if qemu.pid == g.record.Load().PID {
 		return 0, false
 	}
-	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", qemu.pid))
-	if _, err := fmt.Sscanf(string(environment), bootVariable, &boot); err != nil {
+	if boot, found = qemu.boot(); !found {
 		return 0, false
 	}
 	g.holdFiles()
 	return boot, g.copiedOver()
+}
+
+// bootOnOldFolder returns the boot of a QEMU that has the guest's port but not its lock, since a copy has replaced every file.
+func (g *guest) bootOnOldFolder() (boot uint32, found bool) {
+	if missing(g.path(diskFile)) || missing(g.path(aliveFile)) {
+		return 0, false
+	}
+	qemu, _ := g.portHolder()
+	if qemu == nil {
+		return 0, false
+	}
+	defer qemu.close()
+	return qemu.boot()
+}
+
+// boot finds none for a QEMU of 0.3.0, or one that is ending.
+func (h *holder) boot() (boot uint32, found bool) {
+	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", h.pid))
+	_, err := fmt.Sscanf(string(environment), bootVariable, &boot)
+	return boot, err == nil
 }
 
 // copiedOver reports whether the disk or its whole folder has been put back under its QEMU.

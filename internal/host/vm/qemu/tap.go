@@ -37,15 +37,7 @@ func createTap(n driver.Network, spec vm.Spec) (file *os.File, err error) {
 
 // killTapHolder ends a QEMU whose folder has gone from under it, with its lock and its monitor. Only its tap still tells it.
 func (g *guest) killTapHolder(ctx context.Context) error {
-	var qemu *holder
-	err := g.driver.cfg.Network.AtPort(g.id, func(name string) (err error) {
-		if _, err = netlink.LinkByName(name); errors.As(err, new(netlink.LinkNotFoundError)) {
-			return nil
-		} else if err == nil {
-			qemu, err = tapHolder(name)
-		}
-		return err
-	})
+	qemu, err := g.portHolder()
 	if qemu == nil {
 		return err
 	}
@@ -64,6 +56,20 @@ func (g *guest) killTapHolder(ctx context.Context) error {
 		}
 	}
 	return errors.New("QEMU does not end")
+}
+
+// portHolder returns the QEMU that has the guest's port, or nil.
+func (g *guest) portHolder() (*holder, error) {
+	var qemu *holder
+	err := g.driver.cfg.Network.AtPort(g.id, func(name string) (err error) {
+		if _, err = netlink.LinkByName(name); errors.As(err, new(netlink.LinkNotFoundError)) {
+			return nil
+		} else if err == nil {
+			qemu, err = tapHolder(name)
+		}
+		return err
+	})
+	return qemu, err
 }
 
 // tapHolder returns the QEMU that has the tap of that name in the calling thread's network namespace, or nil.
