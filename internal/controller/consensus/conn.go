@@ -105,7 +105,7 @@ func (t *transport) greet(secure *tls.Conn, purpose lane) (_ *conn, err error) {
 
 func (t *transport) dial(to NodeID, purpose lane) (*conn, error) {
 	addr := t.address(to)
-	plain, err := (&net.Dialer{Timeout: patience / 2}).DialContext(t.ctx, "tcp", addr)
+	plain, err := connect(t.ctx, addr)
 	if err != nil {
 		return nil, err
 	}
