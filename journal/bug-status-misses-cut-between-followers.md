@@ -13,6 +13,6 @@ A form of bug 64, found by a model tester of the clients. 0.3.0 has it too.
 **What failed.** Waiting for those roll calls before asking about histories. A silent member used up that time, and a sound one was blamed for lateness.
 
 **Cost.** A new lane, and a field in the greeting, which 0.3.0 ignores. A `status` makes a connection for each ordered pair of controllers, and takes six round trips where it took three.
-With a silent controller it takes 2 s. Controllers that are over 330 ms apart cannot answer within that, and `status` then fails and says so.
+With a silent controller it takes 2 s. Controllers that are 250 ms apart answer within that. At 300 ms some do not, and `status` then fails and says so.
 
 **Limits.** 0.3.0 cannot say whom it reaches, so a cut between two followers that both run it goes unseen.
