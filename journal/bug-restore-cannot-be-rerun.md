@@ -11,3 +11,7 @@ A lead under Data, from a model tester.
 **Tests.** `TestARestoreThatBrokeOffCanBeRunAgain`.
 
 **Cost.** A folder that holds another cluster's `history/` is now refused too.
+
+**The mark outlived its restore.** Found by a model tester of the operator's tools. Its removal was not synced, so a power cut brought it back, and a kill just before it left it too.
+If `controller.json` was later lost, `init`, `join` or `restore` deleted the folder's data instead of refusing. The removal is now synced, and opening a controller's folder removes the mark.
+`TestARestoresMarkDoesNotOutliveTheFirstStart` shows the second; no test covers the sync.

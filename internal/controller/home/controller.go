@@ -70,7 +70,8 @@ func OpenController(dir string) (*Controller, error) {
 	if c.Folder, err = node.OpenFolder(dir, controllerFile, "`palisade init` or `palisade controller join`", &c.controllerSettings); err != nil {
 		return nil, err
 	}
-	if err := c.loadCredentials(); err != nil {
+	// A restore that was cut off after it wrote the settings is whole, and its mark must not cover what is written from now on.
+	if err := errors.Join(endRestore(dir), c.loadCredentials()); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
@@ -45,7 +46,17 @@ func beginRestore(dir string) error {
 	return settings.WriteFile(filepath.Join(dir, restoringFile), nil)
 }
 
-func endRestore(dir string) error { return os.Remove(filepath.Join(dir, restoringFile)) }
+// endRestore takes the mark away for good, if it is there.
+func endRestore(dir string) error {
+	mark := filepath.Join(dir, restoringFile)
+	if _, err := os.Stat(mark); errors.Is(err, fs.ErrNotExist) { // on a read-only disk, Remove would fail even so
+		return nil
+	}
+	if err := os.Remove(mark); err != nil {
+		return err
+	}
+	return fsync.Dir(dir)
+}
 
 // undoRestore deletes what an unfinished restore has left in a claimed folder.
 func undoRestore(dir string) error {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/node/access"
+	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
 
 func TestANewControllerAdoptsNoHistory(t *testing.T) {
@@ -18,4 +19,17 @@ func TestANewControllerAdoptsNoHistory(t *testing.T) {
 	wantError(t, err, "history is not empty")
 	check(t, os.Remove(left))
 	check(t, Found(discard, f))
+}
+
+func TestARestoresMarkDoesNotOutliveTheFirstStart(t *testing.T) {
+	b, err := backup.Read(filepath.Join(released(t), "logged.backup"))
+	check(t, err)
+	f := founder(t, "127.0.0.1")
+	check(t, Restore(discard, f, b))
+	check(t, beginRestore(f.Dir)) // as a kill just before its last step leaves it
+	c, err := OpenController(f.Dir)
+	check(t, err)
+	check(t, c.Close())
+	check(t, os.Remove(filepath.Join(f.Dir, controllerFile)))
+	wantError(t, Found(discard, f), "not empty")
 }
