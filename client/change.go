@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,7 +157,7 @@ const firstHold = time.Second
 // the Change is returned even beside an error.
 func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change, error) {
 	o := optionsOf(opts)
-	r.key, r.ifMatch, r.noRetry, r.thread = o.key, o.ifMatch, o.noRetry, new(thread)
+	r.key, r.ifMatch, r.noRetry, r.thread = o.key, o.ifMatch, o.noRetry, cmp.Or(r.thread, new(thread))
 	r.date, r.keepsDate = o.sentAfter, o.sentAfter != nil
 	next := "?"
 	if strings.Contains(r.path, "?") {

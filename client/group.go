@@ -183,7 +183,7 @@ func (t *TenantClient) Export(ctx context.Context) (*Policy, error) {
 
 // Plan says what Apply would do, and changes nothing.
 func (t *TenantClient) Plan(ctx context.Context, file string) (*Plan, error) {
-	return fetch[Plan](ctx, t.c, call{method: http.MethodPost, path: t.path + "/policy/plan", in: ApplyRequest{File: file}, slow: policyTime})
+	return fetch[Plan](ctx, t.c, call{method: http.MethodPost, path: t.path + "/policy/plan", in: ApplyRequest{File: file}, onlyReads: true, slow: policyTime})
 }
 
 // Apply makes the tenant's groups and rules match a file, as one change.

@@ -37,5 +37,5 @@ type ProbeDrop struct {
 // Probe sends packets from a VM and reports their fate. It returns when all are
 // answered, or half a second after the last was sent.
 func (t *TenantClient) Probe(ctx context.Context, p ProbeRequest) (*Probe, error) {
-	return fetch[Probe](ctx, t.c, call{method: http.MethodPost, path: t.path + "/probe", in: p, slow: hostCallTime})
+	return fetch[Probe](ctx, t.c, call{method: http.MethodPost, path: t.path + "/probe", in: p, onlyReads: true, slow: hostCallTime})
 }

@@ -56,6 +56,7 @@ type call struct {
 	ifMatch      *string
 	slow         time.Duration // how much longer than usual the answer may take
 	thread       *thread       // optional
+	onlyReads    bool          // though it is a POST
 	noRetry      bool          // after a 429
 	inDoubt      bool          // an attempt under this key may have been applied
 	date         []string      // of the last attempt
@@ -65,7 +66,11 @@ type call struct {
 
 // thread keeps the calls for one change on the controller that last answered.
 // Taking turns would lead every slow change to a frozen one, sooner or later.
-type thread struct{ at *endpoint }
+type thread struct {
+	at *endpoint
+	// repeated says that an answer may be the replay of an earlier attempt's.
+	repeated bool
+}
 
 // Do sends any request, with the usual failover and retries. The body in is
 // encoded as JSON unless it is nil or a []byte; the answer is decoded into out
@@ -82,7 +87,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 			return fmt.Errorf("encode the request: %w", err)
 		}
 	}
-	write := r.method != http.MethodGet
+	write := r.method != http.MethodGet && !r.onlyReads
 	// A caller's key may have been sent by an earlier call.
 	callersKey := r.key != ""
 	if write && !callersKey {
@@ -91,6 +96,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 	if r.thread == nil {
 		r.thread = new(thread)
 	}
+	r.thread.repeated = r.thread.repeated || callersKey
 	var failures []*endpoint // since the last answer
 	var impostors distrust
 	refusals, redated := 0, false
@@ -214,8 +220,8 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	began, watchdog := time.Now(), c.watch(to, c.cfg.AttemptTimeout+max(r.slow, uploadTime(body)), first, cancel)
 	defer watchdog.stop()
 	// A transport may itself send a request again, and reports only its last try.
-	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	var tries atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { tries.Add(1) }})
 	unreachable := func(err error) *Error {
 		if u, ok := errors.AsType[*url.Error](err); ok {
 			err = u.Err
@@ -223,7 +229,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		if watchdog.stop() {
 			err = fmt.Errorf("no answer in %v", time.Since(began).Round(suspectAfter))
 		}
-		return &Error{Code: CodeUnavailable, Message: fmt.Sprintf("cannot reach %s: %v", to.base, err), cause: err, unsent: failedDial(err) && !connected.Load()}
+		return &Error{Code: CodeUnavailable, Message: fmt.Sprintf("cannot reach %s: %v", to.base, err), cause: err, unsent: failedDial(err) && tries.Load() == 0}
 	}
 
 	req, err := http.NewRequestWithContext(ctx, r.method, to.base+r.path, bytes.NewReader(body))
@@ -238,8 +244,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		req.Header[VersionHeader] = r.date
 	}
 	resp, err := c.http.Do(req)
+	r.thread.repeated = r.thread.repeated || r.inDoubt || tries.Load() > 1
 	if err != nil {
-		if e := untrusted(to, err); e != nil && !connected.Load() {
+		if e := untrusted(to, err); e != nil && tries.Load() == 0 {
 			return e
 		}
 		return unreachable(err)

@@ -118,3 +118,27 @@ func TestAControllerWithNoQuorumGivesNoDate(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplayedDeletionOfATenantIsNotTakenAtItsWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pending := answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: &client.Change{Version: 7, Stage: client.Committed}})
+		tenant, played := connect(t, client.Config{}, inTurn(noQuorum, enforced, pending, enforced))
+		change, err := tenant.Delete(t.Context())
+		if last := played.requests[len(played.requests)-1]; err != nil || !change.Done() || len(played.requests) != 4 || last.URL.Path != "/v1/changes/7" {
+			t.Errorf("%v, after %d requests, the last for %s", err, len(played.requests), last.URL)
+		}
+	})
+}
+
+func TestAPlanOrAProbeIsNeverInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, _ := connect(t, client.Config{}, noQuorum)
+		_, planned := tenant.Plan(t.Context(), "groups: {}")
+		_, probed := tenant.Probe(t.Context(), client.ProbeRequest{})
+		for _, err := range []error{planned, probed} {
+			if e, _ := errors.AsType[*client.Error](err); e == nil || e.InDoubt {
+				t.Errorf("got %#v", err)
+			}
+		}
+	})
+}

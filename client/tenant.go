@@ -81,13 +81,29 @@ func (t *TenantClient) SetQuota(ctx context.Context, q Quota) (*Tenant, error) {
 }
 
 // Delete deletes the tenant with its VMs, groups and tokens. Operators only.
+// After a retry, or under the caller's idempotency key, the Change names no tenant.
 func (t *TenantClient) Delete(ctx context.Context, opts ...WriteOption) (*Change, error) {
-	return t.c.write(ctx, call{method: http.MethodDelete, path: t.path}, opts)
+	return t.c.deleteTenant(ctx, t.path, opts)
 }
 
 // DeleteIfEmpty is Delete, but fails with CodeInUse if the tenant has a VM.
 func (t *TenantClient) DeleteIfEmpty(ctx context.Context, opts ...WriteOption) (*Change, error) {
-	return t.c.write(ctx, call{method: http.MethodDelete, path: t.path + "?if_empty=true"}, opts)
+	return t.c.deleteTenant(ctx, t.path+"?if_empty=true", opts)
+}
+
+// deleteTenant does not take a replay's word that the deletion is enforced. The name may be a new tenant's
+// by then, and a controller of release 0.3.0 answers for that one. So it waits for the version in every tenant.
+func (c *Client) deleteTenant(ctx context.Context, path string, opts []WriteOption) (*Change, error) {
+	t := new(thread)
+	change, err := c.write(ctx, call{method: http.MethodDelete, path: path, thread: t}, opts)
+	if change == nil || !t.repeated || err != nil && CodeOf(err) != CodeAlreadyApplied {
+		return change, err
+	}
+	deletion := &Change{Epoch: change.Epoch, Version: change.Version, Stage: Committed}
+	if o := optionsOf(opts); !o.noWait {
+		return c.wait(ctx, deletion, o, t)
+	}
+	return deletion, nil
 }
 
 // Change makes the edits as one atomic change, and waits until it is enforced

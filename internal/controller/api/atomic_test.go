@@ -47,9 +47,35 @@ func TestAReplayIsAboutTheTenantThatHadTheName(t *testing.T) {
 	ctx, acme := t.Context(), c.Operator.Tenant("acme")
 	must(acme.Delete(ctx, client.IdempotencyKey("k")))
 	must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
-	again, err := acme.Delete(ctx, client.IdempotencyKey("k"))
-	if refusal(t, err, client.CodeAlreadyApplied); again.Tenant != first.ID {
-		t.Errorf("got %+v, and the deleted tenant was %s", again, first.ID)
+	again := send(t, c, c.Access.Token, "DELETE /v1/tenants/acme", "", "Idempotency-Key", "k")
+	if again.err.Code != client.CodeAlreadyApplied || again.err.Change.Tenant != first.ID {
+		t.Errorf("got %s, and the deleted tenant was %s", again.body, first.ID)
+	}
+}
+
+func TestARepeatedDeletionOfATenantWaits(t *testing.T) {
+	for name, nameTaken := range map[string]bool{"name free": false, "name taken": true} {
+		t.Run(name, func(t *testing.T) {
+			c, acme := withVM(t)
+			ctx, byName, key := t.Context(), c.Operator.Tenant("acme"), client.IdempotencyKey("k")
+			c.Set(apitest.Faults{HostsSilent: true})
+			// The deletion then has nothing of its own for hosts to learn.
+			must(acme.Change(ctx, []client.Edit{{DeleteVM: "a"}}, client.NoWait()))
+			first := must(byName.Delete(ctx, key, client.NoWait()))
+			if nameTaken {
+				must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
+			}
+			heldUp := false
+			done := must(byName.Delete(ctx, key, client.OnProgress(func(change *client.Change) {
+				if change.Progress != nil {
+					heldUp = true
+					c.Set(apitest.Faults{})
+				}
+			})))
+			if !heldUp || !done.Done() || done.Version != first.Version {
+				t.Errorf("held up: %v; got %+v", heldUp, done)
+			}
+		})
 	}
 }
 
@@ -64,5 +90,17 @@ func TestAMembershipHeedsTheGroupsETagOrTheVMs(t *testing.T) {
 		if got := send(t, c, acme.Token.Secret, try[0]+" /v1/tenants/self/groups/cache/members/db", "", "If-Match", try[1]); string(got.err.Code) != try[2] {
 			t.Errorf("%d, %q: got %s", i, try, got.body)
 		}
+	}
+}
+
+func TestAReplayFromBeforeTheRevisionWaitsForTheTenantThatHadTheName(t *testing.T) {
+	c := apitest.StartUnrevised(t)
+	ctx := t.Context()
+	must(c.NewTenant("acme").Change(ctx, []client.Edit{{CreateVM: &client.VMSpec{Name: "a"}}}))
+	c.Set(apitest.Faults{HostsSilent: true})
+	must(c.Operator.Tenant("acme").Delete(ctx, client.IdempotencyKey("k"), client.NoWait()))
+	must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
+	if got := send(t, c, c.Access.Token, "DELETE /v1/tenants/acme?timeout=0", "", "Idempotency-Key", "k"); got.err.Code != client.CodeWaitTimeout {
+		t.Errorf("got %s", got.body)
 	}
 }

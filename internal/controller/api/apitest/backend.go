@@ -55,9 +55,9 @@ type Backend struct {
 	changed    chan struct{} // closed and replaced at each command
 }
 
-func newBackend(operatorSecret string, log *consensus.Node, h *history.Store) *Backend {
+func newBackend(operatorSecret string, revised bool, log *consensus.Node, h *history.Store) *Backend {
 	b := &Backend{History: h, log: log, state: state.New(), changed: make(chan struct{})}
-	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret), Revised: true}}).Token
+	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret), Revised: revised}}).Token
 	return b
 }
 
