@@ -393,6 +393,32 @@ func TestTheTrailShowsThatANewVMWasStopped(t *testing.T) {
 	}
 }
 
+func TestAnswersCrossARestoreOnlyUpToItsBackup(t *testing.T) {
+	for _, lacks := range []id.Version{0, 1} { // versions of the state, at the end of the history
+		t.Run(fmt.Sprint(lacks), func(t *testing.T) {
+			c, acme := withVM(t)
+			backup := state.BackupPoint{Taken: state.TimeOf(time.Now()) + 5}
+			c.Peek(func(st *state.State) { backup.Version = st.Ledger().Version() })
+			last := client.Version(backup.Version)
+			backup.Version += lacks
+			time.Sleep(10 * time.Millisecond)
+			c.RestoreAt(backup)
+			c.Resume()
+			must(acme.Change(t.Context(), []client.Edit{{DeleteVM: "a"}}))
+			for moment, answers := range map[client.Moment]bool{
+				client.AtVersion(last): lacks == 0, client.AtTime((backup.Taken - 1).Time()): lacks == 0,
+				client.AtVersion(last + 1): false, client.AtTime(backup.Taken.Time()): false,
+			} {
+				_, err := acme.ExplainAt(t.Context(), moment, "a", "a", "tcp/1")
+				if answers && err != nil || !answers && client.CodeOf(err) != client.CodeNoHistory {
+					t.Errorf("at %v, with a history that lacks %d versions: %v", moment, lacks, err)
+				}
+			}
+		})
+	}
+}
+
+// That is so of a restore that does not say where its backup stands.
 func TestKnownARestoreEndsAnswersAboutEarlierMoments(t *testing.T) {
 	c, acme := withVM(t)
 	before := must(acme.CreateGroup(t.Context(), group("db"))).Version

@@ -38,8 +38,9 @@ func (p *Past) since(ctx context.Context, key Key, present func(*state.State), v
 // sinceResting is since for an answer that is right if no record is missing of the key that restsOn then gives.
 func (p *Past) sinceResting(ctx context.Context, key Key, present func(*state.State), visit func(*state.Record) bool, restsOn func() Key) {
 	q := Query{Keys: []Key{key}, After: p.Version}
+	var unrecorded bool // a restore bars its controller's addresses before any record says so
 	p.Peek(func(st *state.State) {
-		q.Through = st.Ledger().Version()
+		q.Through, unrecorded = st.Ledger().Version(), key == Machines && len(st.Controllers()) == 0
 		present(st)
 	})
 	if p.Err != nil {
@@ -52,9 +53,26 @@ func (p *Past) sinceResting(ctx context.Context, key Key, present func(*state.St
 	defer v.Close()
 	p.Err = v.Scan(ctx, q, visit)
 	q.Keys = []Key{restsOn()}
-	if gaps := v.Gaps(q); len(gaps) > 0 {
-		p.Err = &MissingError{gaps[len(gaps)-1]}
+	for _, gap := range slices.Backward(v.Gaps(q)) {
+		if backup, err := v.resumedAcross(ctx, gap); backup == nil || p.Version > backup.Version || unrecorded {
+			p.Err = cmp.Or[error](err, &MissingError{gap})
+			return
+		}
 	}
+}
+
+// resumedAcross returns a backup, if the gap is exactly what its restore skipped. That hides nothing from a moment up to the backup.
+func (v *View) resumedAcross(ctx context.Context, gap Gap) (backup *state.BackupPoint, err error) {
+	if gap.thinned || gap.Old {
+		return nil, nil
+	}
+	err = v.Scan(ctx, Query{Keys: []Key{Tenant(id.Fleet)}, After: gap.Through, Through: gap.Through + 1}, func(r *state.Record) bool {
+		if r.Resumes != nil && r.Resumes.Version == gap.After {
+			backup = r.Resumes
+		}
+		return backup == nil
+	})
+	return backup, err
 }
 
 // UndatedError says that records near a time are not dated in the order of their versions.
@@ -94,8 +112,11 @@ func (v *View) lastBy(ctx context.Context, key Key, at state.Time) (id.Version, 
 			q.After = gap.Through
 			break
 		}
-		if !gap.thinned || key.kind != addressKey { // Holder judges whether another tenant's gap matters
-			return 0, &MissingError{gap}
+		if gap.thinned && key.kind == addressKey { // Holder judges whether another tenant's gap matters
+			continue
+		}
+		if backup, err := v.resumedAcross(ctx, gap); backup == nil || at >= backup.Taken {
+			return 0, cmp.Or[error](err, &MissingError{gap})
 		}
 	}
 	version := q.After

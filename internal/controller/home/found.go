@@ -59,6 +59,9 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		}
 		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token, Revised: true, Successor: &successor}
 		version := restored.Ledger().Version()
+		if restored.Revised() && b.DoubtedFrom == 0 { // release 0.3.0 does not say what it doubts
+			restore.Resumes = &state.BackupPoint{Version: version, Taken: state.TimeOf(b.Taken)}
+		}
 		result := restored.Apply(&state.Command{At: state.TimeOf(now), Restore: restore})
 		if result.Err != nil {
 			return result.Err

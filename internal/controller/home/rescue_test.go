@@ -118,3 +118,39 @@ func TestARestoreTakesAFreshlyFormattedDisk(t *testing.T) {
 	check(t, os.MkdirAll(filepath.Join(node.DataDir(f.Dir), "lost+found"), 0o700))
 	check(t, Restore(discard, f, salvage(t, old)))
 }
+
+func TestARestoreSaysWhereItsBackupStandsOnlyIfThatIsSure(t *testing.T) {
+	restore := func(b *backup.Backup) (*Controller, *state.BackupPoint) {
+		f := founder(t, "127.0.0.1")
+		check(t, Restore(discard, f, b))
+		c := open(t, f.Dir)
+		contents, err := Inspect(salvage(t, c))
+		check(t, err)
+		h, err := c.OpenHistory(history.Retention{}, nil)
+		check(t, err)
+		defer h.Close()
+		h.Loaded(contents.Version, nil)
+		v, err := h.View(t.Context(), contents.Version)
+		check(t, err)
+		defer v.Close()
+		last, err := v.Last(t.Context(), history.Tenant(id.Fleet))
+		check(t, err)
+		return c, last.Resumes
+	}
+	old, err := backup.Read(filepath.Join(released(t), "logged.backup"))
+	check(t, err)
+	c, got := restore(old)
+	if got != nil {
+		t.Errorf("a backup of release 0.3.0 stands at %v", got)
+	}
+	b := salvage(t, c)
+	contents, err := Inspect(b)
+	check(t, err)
+	if _, got = restore(b); got == nil || *got != (state.BackupPoint{Version: contents.Version, Taken: state.TimeOf(b.Taken)}) {
+		t.Errorf("a backup of version %d, taken at %v, stands at %v", contents.Version, b.Taken, got)
+	}
+	b.DoubtedFrom = contents.Version
+	if _, got = restore(b); got != nil {
+		t.Errorf("a doubted backup stands at %v", got)
+	}
+}

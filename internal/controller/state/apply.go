@@ -169,7 +169,9 @@ func (w *write) restore(r *Restore) *Error {
 		w.restoreVMs(w.hosts[h])
 	}
 	for _, t := range append(w.tenantNames.Values(), id.Fleet) {
-		w.record(t, "restore from a backup, which undid every change made since it was taken")
+		if record := w.record(t, "restore from a backup, which undid every change made since it was taken"); t == id.Fleet {
+			record.Resumes = r.Resumes
+		}
 	}
 	return nil
 }

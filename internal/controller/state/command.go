@@ -109,6 +109,8 @@ type Restore struct {
 	Revised       bool     `cbor:"4,keyasint,omitempty"` // see State.Revised
 	// Successor is the controller that will serve the state. Only its addresses are read.
 	Successor *Controller `cbor:"50,keyasint,omitzero"`
+	// Resumes is only passed on to the history.
+	Resumes *BackupPoint `cbor:"521,keyasint,omitempty"`
 }
 
 // Settle gives an idempotency key an answer that was reached outside the log,

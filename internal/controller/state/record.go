@@ -32,12 +32,21 @@ type Record struct {
 	// Machines is alone in its record, but for the first.
 	Machines *MachineChange `cbor:"90,keyasint,omitempty"`
 
+	// Resumes is in the fleet's record of a restore, if that is known.
+	Resumes *BackupPoint `cbor:"520,keyasint,omitempty"`
+
 	// Waits says that a later record Confirms this one. That has nothing else but a version, a time and a tenant.
 	Waits    bool         `cbor:"14,keyasint,omitempty"`
 	Confirms []id.Version `cbor:"15,keyasint,omitempty"`
 	// Old marks a record from the trail that releases before 0.3.0 kept. Only those have Enforced.
 	Old      bool `cbor:"17,keyasint,omitempty"`
 	Enforced Time `cbor:"16,keyasint,omitempty"`
+}
+
+// BackupPoint is where a backup stands in the history.
+type BackupPoint struct {
+	Version id.Version `cbor:"1,keyasint"` // of its state, all of which was committed
+	Taken   Time       `cbor:"2,keyasint"` // it has all that was done before then
 }
 
 // GroupChange is how a group changed. The empty name stands for not existing.

@@ -13,6 +13,16 @@ func (b *Backend) Restore() {
 	b.apply(&state.Command{Restore: &state.Restore{Epoch: ledger.Epoch() + 1, AtLeast: ledger.Version() + 1000, Revised: true}})
 }
 
+// RestoreAt is Restore for a backup that says where it stands. The history lacks the thousand versions.
+func (b *Backend) RestoreAt(backup state.BackupPoint) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	ledger := b.state.Ledger()
+	next := ledger.Version() + 1000
+	b.History.Loaded(next-1, nil)
+	b.apply(&state.Command{Restore: &state.Restore{Epoch: ledger.Epoch() + 1, AtLeast: next, Revised: true, Resumes: &backup}})
+}
+
 // Resume ends the hold.
 func (b *Backend) Resume() {
 	b.mu.Lock()
