@@ -100,7 +100,7 @@ func Open(cfg Config) (*Filter, error) {
 	f.repairs.Go(func() { f.watch(ctx) })
 	f.repairs.Go(func() { f.followClaims(ctx) })
 	f.repairs.Go(func() { f.forgetRested(ctx) })
-	f.repairs.Go(func() { f.shareListed(ctx) })
+	f.repairs.Go(func() { f.shareSets(ctx) })
 	return f, nil
 }
 

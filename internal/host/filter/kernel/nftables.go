@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
 var (
@@ -25,6 +26,7 @@ var (
 type natRules struct {
 	mu      sync.Mutex
 	conn    *nftables.Conn
+	host    *namespace.Net
 	tunnel  policy.Endpoint
 	uplinks []uplinkAddr
 	claims  claims
@@ -32,8 +34,10 @@ type natRules struct {
 	takingOver bool
 	// installed is nil while the kernel's rules may be other than those that the fields above give.
 	installed []chain
-	// written tells shareListed that a table may be new.
-	written chan struct{}
+	refill    refill
+	// written tells shareSets that a table may be new, and stopSharing ends the copy that it has under way.
+	written     chan struct{}
+	stopSharing func()
 }
 
 type chain struct {
@@ -43,12 +47,12 @@ type chain struct {
 
 type rule = []expr.Any
 
-func openNATRules(tunnel policy.Endpoint) (*natRules, error) {
+func openNATRules(host *namespace.Net, tunnel policy.Endpoint) (*natRules, error) {
 	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(widenBuffers, ownSpareTable))
 	if err != nil {
 		return nil, fmt.Errorf("the kernel filter needs nftables, for NAT: %w", err)
 	}
-	return &natRules{conn: conn, tunnel: tunnel, written: make(chan struct{}, 1)}, nil
+	return &natRules{conn: conn, host: host, tunnel: tunnel, written: make(chan struct{}, 1), stopSharing: func() {}}, nil
 }
 
 func (r *natRules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
@@ -90,10 +94,32 @@ func (r *natRules) install() (err error) {
 			err = errors.Join(err, r.conn.AddSet(set, nil))
 		}
 	}
-	// Either table steers by itself, so a new one must know the host's flows before it has a rule.
 	if err = errors.Join(err, r.replaceClaims(), r.conn.Flush()); err == nil {
-		err = r.shareHostsFlows()
+		err = r.findNewTable()
 	}
+	if err != nil {
+		return fmt.Errorf("making the tables for NAT: %w", err)
+	}
+	// Either table steers by itself, so a new one must know the host's flows first.
+	knows := r.refill.learning && r.shareFewHostsFlows()
+	if knows {
+		r.refill.learning = false
+	}
+	if err := r.writeChains(); err != nil {
+		return err
+	}
+	if knows {
+		r.shareFewHostsFlows() // Those that began meanwhile.
+	}
+	select {
+	case r.written <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (r *natRules) writeChains() error {
+	r.installed = nil
 	chains := r.buildChains()
 	for _, c := range chains {
 		r.conn.FlushChain(r.conn.AddChain(c.Chain))
@@ -103,25 +129,11 @@ func (r *natRules) install() (err error) {
 			r.conn.AddRule(&nftables.Rule{Table: c.Table, Chain: c.Chain, Exprs: each})
 		}
 	}
-	if err = errors.Join(err, r.conn.Flush()); err != nil {
+	if err := r.conn.Flush(); err != nil {
 		return fmt.Errorf("writing the rules for NAT, which need the kernel's NFT_CT, NFT_NAT, NFT_SOCKET and NFT_FIB_IPV4: %w", err)
 	}
-	if err := r.shareHostsFlows(); err != nil { // Those that began meanwhile.
-		return err
-	}
 	r.installed = chains
-	select {
-	case r.written <- struct{}{}:
-	default:
-	}
 	return nil
-}
-
-func (r *natRules) shareHostsFlows() (err error) {
-	for _, name := range []string{hostsSet, receivedSet, besideSet} {
-		err = errors.Join(err, shareSet(r.conn, name, r.addToSet))
-	}
-	return err
 }
 
 // repair writes the rules unless the kernel has them, and for these addresses.

@@ -40,8 +40,8 @@ func (r *natRules) buildChains() (chains []chain) {
 			steps(fromGate, meta(expr.MetaKeyPKTTYPE).is(awaitsRules), setMeta(expr.MetaKeyPKTTYPE, unix.PACKET_HOST), accept), steps(forHost, goTo("sort")))
 		hook("unflip", nftables.ChainHookPrerouting, beforeTracking+1, unflipRules()...)
 		plain("flip", flipRules()...)
-		plain("sort", r.sortRules()...)
-		plain("sort_error", r.steerRules(quotedCalls)...)
+		plain("sort", r.sortRules(table)...)
+		plain("sort_error", r.steerRules(table, quotedCalls)...)
 		plain("steer", steps(hasSocket, accept), goTo("take"))
 		plain("take", steps(isFragment, datagramID.keepIn(passingSet, noteLife), goTo("alias")), steps(isFragment, accept), goTo("alias"))
 		// The header keeps the checksum that it came with, which an error of the host's must quote. The gate corrects it.
@@ -57,7 +57,7 @@ func (r *natRules) buildChains() (chains []chain) {
 		hook("leave", nftables.ChainHookPostrouting, afterNAT, append(r.rivalRules(), leaveRules()...)...)
 		hookOf(nftables.ChainTypeNAT)("old_way", nftables.ChainHookPostrouting, firstNAT, r.oldWayRules()...)
 		hookOf(nftables.ChainTypeNAT)("step_aside", nftables.ChainHookPostrouting, lastNAT, stepAsideRules()...)
-		hookOf(nftables.ChainTypeRoute)("unreachable", nftables.ChainHookOutput, beforeTracking, unreachableRules()...)
+		hookOf(nftables.ChainTypeRoute)("unreachable", nftables.ChainHookOutput, beforeTracking, r.unreachableRules(table)...)
 		plain("mapped", r.mappedRules()...)
 		plain("source", r.sourceRules(func(addr policy.Addr) rule { return steps(setIPAddr(srcAt, addr), goBack) })...)
 		plain("quote", quoteRules()...)
@@ -101,23 +101,31 @@ func (r *natRules) aliasRules(wrap func(write rule) rule) (rules []rule) {
 }
 
 // sortRules take what has come to one of the host's addresses. No SYN is an answer.
-func (r *natRules) sortRules() []rule {
+func (r *natRules) sortRules(table *nftables.Table) []rule {
 	tcp := answers[0]
 	rules := []rule{steps(isSYN, tcp.key.in(listedSet), hasSocket, tcp.key.keepIn(hostsSet, tcp.life)), steps(isSYN, accept)}
-	rules = append(rules, r.steerRules(answers)...)
+	rules = append(rules, r.steerRules(table, answers)...)
 	for _, kind := range errorTypes {
 		rules = append(rules, steps(isICMP(kind), goTo("sort_error")))
 	}
 	return rules
 }
 
+// mayBeHosts holds for any flow in a table that is still learning the host's.
+func (r *natRules) mayBeHosts(table *nftables.Table, s flowShape) rule {
+	if r.refill.learning && table == r.refill.newer {
+		return nil
+	}
+	return s.key.in(hostsSet)
+}
+
 // steerRules choose what is for a VM, unless a socket of the host's wants it.
 // A connection that the host opens steps aside for a listed one, so there its socket does not count.
 // Until all of release 0.3.0's flows have mappings, a port in the range may be one of theirs, and every mapped flow is listed.
-func (r *natRules) steerRules(kinds []flowShape) (rules []rule) {
+func (r *natRules) steerRules(table *nftables.Table, kinds []flowShape) (rules []rule) {
 	for _, s := range kinds {
 		if s.hostsLife != 0 {
-			rules = append(rules, steps(s.is, s.key.in(hostsSet), accept))
+			rules = append(rules, steps(s.is, r.mayBeHosts(table, s), accept))
 		}
 		if s.port == nil {
 			rules = append(append(rules, s.ifClaimed(accept)...), steps(s.is, s.key.in(receivedSet), accept))
@@ -128,7 +136,7 @@ func (r *natRules) steerRules(kinds []flowShape) (rules []rule) {
 			}
 		}
 		if listed := steps(s.is, s.key.in(listedSet)); s.isTCP {
-			rules = append(rules, steps(listed, s.key.in(hostsSet), accept), steps(listed, s.keyAt(inIP(dstAt, 4)).in(besideSet), accept), steps(listed, goTo("take")))
+			rules = append(rules, steps(listed, r.mayBeHosts(table, s), accept), steps(listed, s.keyAt(inIP(dstAt, 4)).in(besideSet), accept), steps(listed, goTo("take")))
 		} else {
 			rules = append(rules, steps(listed, goTo("steer")))
 		}
@@ -150,12 +158,12 @@ func stepAsideRules() []rule {
 
 // unreachableRules steer the host's report that it found no next hop. By then the packet had the host's address, so the report is to itself.
 // A report on a packet from any other address, or on a flow that the host has too, is not the VM's.
-func unreachableRules() (rules []rule) {
+func (r *natRules) unreachableRules(table *nftables.Table) (rules []rule) {
 	const unreachable = 3
 	rules = []rule{steps(ipProto.isNot(packet.ICMP), accept)}
 	for _, s := range quotedCalls {
 		reports := steps(isICMP(unreachable), s.is)
-		rules = append(rules, steps(reports, s.key.in(hostsSet), accept), steps(reports, s.keyAt(inQuote(srcAt, 4)).in(askingSet), goTo("alias")))
+		rules = append(rules, steps(reports, r.mayBeHosts(table, s), accept), steps(reports, s.keyAt(inQuote(srcAt, 4)).in(askingSet), goTo("alias")))
 	}
 	return rules
 }

@@ -1,53 +1,131 @@
 package kernel
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+	"sync"
 	"time"
+	"unsafe"
 
+	"github.com/cilium/ebpf"
 	"github.com/google/nftables"
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // One table ends with the agent and the other with a flush, so each is filled again from the other.
+// Tenants and outsiders decide how large the sets are, so a start or a repair copies only a few elements, and an end waits for none.
+
+const mostInAMessage, mostInARepair = 1000, 2000
+
+var errTooMany = errors.New("it has too many elements to copy now")
+
+type adder func(*nftables.Set, []nftables.SetElement) error
+
+// A refill is the state of the table that was made last.
+type refill struct {
+	newer, older *nftables.Table
+	// learning says that the newer may lack some of the host's own flows. It then leaves to the older whatever could be one.
+	learning bool
+	// lacksListed says that no copy of the VMs' flows to it has begun.
+	lacksListed bool
+}
 
 func setOf(table *nftables.Table, name string) *nftables.Set {
 	sets := setsOf(table)
 	return sets[slices.IndexFunc(sets, func(s *nftables.Set) bool { return s.Name == name })]
 }
 
-// shareSet gives each table's set what only the other's has, for the time that is left of it.
-func shareSet(conn *nftables.Conn, name string, add func(*nftables.Set, []nftables.SetElement) error) error {
-	var held [2]map[string]time.Duration
-	for i, table := range bothTables {
-		elements, err := conn.GetSetElements(setOf(table, name))
-		if err != nil {
-			return fmt.Errorf("reading the set %s of %s: %w", name, table.Name, err)
-		}
-		held[i] = map[string]time.Duration{}
-		for _, e := range elements {
-			held[i][string(e.Key)] = e.Expires
-		}
-	}
-	for i, table := range bothTables {
-		var missing []nftables.SetElement
-		for key, left := range held[1-i] {
-			if left > 0 && held[i][key] == 0 {
-				missing = append(missing, nftables.SetElement{Key: []byte(key), Timeout: left})
+// findNewTable looks for one that has not been noting the host's flows.
+func (r *natRules) findNewTable() error {
+	var fresh []*nftables.Table
+	for _, table := range bothTables {
+		for _, name := range []string{"sort", "receive", "leave"} {
+			rules, err := r.conn.GetRules(table, &nftables.Chain{Name: name})
+			if err != nil && !errors.Is(err, unix.ENOENT) {
+				return err
+			}
+			if len(rules) == 0 {
+				fresh = append(fresh, table)
+				break
 			}
 		}
-		if err := inMessages(setOf(table, name), missing, add); err != nil {
-			return err
-		}
+	}
+	if len(fresh) > 0 {
+		r.stopSharing()
+		r.refill = refill{fresh[0], bothTables[1-slices.Index(bothTables, fresh[0])], len(fresh) == 1, true}
 	}
 	return nil
 }
 
-func inMessages(set *nftables.Set, elements []nftables.SetElement, add func(*nftables.Set, []nftables.SetElement) error) error {
-	const mostInAMessage = 1000
+// shareSet gives each table's set what only the other's has, for the time that is left of it. It gives up after reading most of either.
+func (r *natRules) shareSet(ctx context.Context, to refill, name string, most int, add adder) error {
+	newer, older := setOf(to.newer, name), setOf(to.older, name)
+	// A full set notes no more flows. But a table that is learning must not steer without one that the other knows.
+	fill := func(set *nftables.Set, elements []nftables.SetElement) error {
+		err := inMessages(set, elements, func(set *nftables.Set, some []nftables.SetElement) error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return add(set, some)
+		})
+		if errors.Is(err, unix.ENFILE) && (set == older || !to.learning) {
+			return nil
+		}
+		return err
+	}
+	return withSetReader(r.host, func(reader *setReader) error {
+		read := func(set *nftables.Set, visit func([]nftables.SetElement) error) error {
+			left := most
+			return reader.readAll(ctx, set, func(some []nftables.SetElement) error {
+				if left -= len(some); left < 0 {
+					return errTooMany
+				}
+				return visit(some)
+			})
+		}
+		onlyNewer := map[string]nftables.SetElement{}
+		if err := read(newer, func(some []nftables.SetElement) error {
+			for _, e := range some {
+				onlyNewer[string(e.Key)] = e
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		if err := read(older, func(some []nftables.SetElement) error {
+			return fill(newer, slices.DeleteFunc(some, func(e nftables.SetElement) bool {
+				_, has := onlyNewer[string(e.Key)]
+				delete(onlyNewer, string(e.Key))
+				return has
+			}))
+		}); err != nil {
+			return err
+		}
+		return fill(older, slices.Collect(maps.Values(onlyNewer)))
+	})
+}
+
+func (r *natRules) shareHostsFlows(ctx context.Context, to refill, most int, add adder) (err error) {
+	for _, name := range []string{besideSet, hostsSet, receivedSet} {
+		err = errors.Join(err, r.shareSet(ctx, to, name, most, add))
+	}
+	return err
+}
+
+// shareFewHostsFlows is for a caller that has the lock. If it fails, shareSets does the work, and reports any error.
+func (r *natRules) shareFewHostsFlows() bool {
+	return r.shareHostsFlows(context.Background(), r.refill, mostInARepair, r.addToSet) == nil
+}
+
+func inMessages(set *nftables.Set, elements []nftables.SetElement, add adder) error {
 	for some := range slices.Chunk(elements, mostInAMessage) {
 		if err := add(set, some); err != nil {
 			return fmt.Errorf("filling the set %s of %s: %w", set.Name, set.Table.Name, err)
@@ -67,18 +145,101 @@ func (r *natRules) lockAndAdd(set *nftables.Set, elements []nftables.SetElement)
 	return r.addToSet(set, elements)
 }
 
-// shareListed runs beside all other work, since the VMs may have many flows listed. Meanwhile the table that has one steers it.
-func (f *Filter) shareListed(ctx context.Context) {
-	rules := f.net.rules
-	share := func() error { return shareSet(new(nftables.Conn), listedSet, rules.lockAndAdd) }
+// shareSets runs beside all other work. Meanwhile the table that has a flow steers it.
+func (f *Filter) shareSets(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-rules.written:
-		}
-		for err := f.net.hostNet.Do(share); err != nil && pause.For(ctx, time.Second) == nil; err = f.net.hostNet.Do(share) {
-			f.cfg.Log.Error("cannot copy the masqueraded flows between the tables of rules", "err", err)
+		case <-f.net.rules.written:
+			f.shareOnce(ctx)
 		}
 	}
+}
+
+// shareOnce ends early if a table is made meanwhile.
+func (f *Filter) shareOnce(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r := f.net.rules
+	r.mu.Lock()
+	to := r.refill
+	r.stopSharing, r.refill.lacksListed = stop, false
+	r.mu.Unlock()
+	var copies sync.WaitGroup
+	defer copies.Wait()
+	start := func(share func() error) {
+		copies.Go(func() {
+			for err := share(); err != nil && pause.For(ctx, time.Second) == nil; err = share() {
+				f.cfg.Log.Error("cannot copy flows between the tables of rules", "err", err)
+			}
+		})
+	}
+	start(func() error { return r.learnHostsFlows(ctx, to) })
+	start(func() error { return r.shareSet(ctx, to, listedSet, math.MaxInt, r.lockAndAdd) })
+	if to.lacksListed {
+		start(func() error { return f.copyMapped(ctx, to) })
+	}
+}
+
+// learnHostsFlows copies them all, and then lets the newer table steer.
+func (r *natRules) learnHostsFlows(ctx context.Context, to refill) error {
+	for range 2 { // A reading skips some elements if others go meanwhile.
+		if err := r.shareHostsFlows(ctx, to, math.MaxInt, r.lockAndAdd); err != nil || !to.learning {
+			return err
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ctx.Err() != nil || !r.refill.learning || r.installed == nil { // In the last case a repair is due, and another copy after it.
+		return nil
+	}
+	r.refill.learning = false
+	return r.writeChains()
+}
+
+// copyMapped copies the listed flows that have mappings. Asking for each by its key is far quicker than reading a large set.
+func (f *Filter) copyMapped(ctx context.Context, to refill) error {
+	keys, err := f.mappedOutOfRange(ctx)
+	if err != nil {
+		return err
+	}
+	newer, older := setOf(to.newer, listedSet), setOf(to.older, listedSet)
+	return withSetReader(f.net.hostNet, func(reader *setReader) error {
+		for some := range slices.Chunk(keys, mostInAMessage) {
+			var elements []nftables.SetElement
+			for _, k := range some {
+				found, err := reader.find(older, k.inSets())
+				if err != nil {
+					return err
+				}
+				elements = append(elements, found...)
+			}
+			if err := errors.Join(inMessages(newer, elements, f.net.rules.lockAndAdd), ctx.Err()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// mappedOutOfRange gives the flows that no port in the range tells apart.
+func (f *Filter) mappedOutOfRange(ctx context.Context) (keys []mappingKey, err error) {
+	var mappings *ebpf.Map
+	if err := f.wire(func() error { mappings, err = f.instance.nat.Mappings.Clone(); return err }); err != nil {
+		return nil, err
+	}
+	defer mappings.Close()
+	var k mappingKey
+	var last []byte
+	for err = mappings.NextKey(nil, unsafe.Pointer(&k)); err == nil && ctx.Err() == nil; err = mappings.NextKey(unsafe.Pointer(&k), unsafe.Pointer(&k)) {
+		// A trie gives its keys in order, but starts again if the last has gone.
+		if !isNATPort(binary.BigEndian.Uint16(k.port[:])) && bytes.Compare(k.inSets(), last) > 0 {
+			keys, last = append(keys, k), k.inSets()
+		}
+	}
+	if errors.Is(err, ebpf.ErrKeyNotExist) {
+		err = nil
+	}
+	return keys, errors.Join(err, ctx.Err())
 }

@@ -94,7 +94,7 @@ func (p *plumbing) open() (err error) {
 	if err = p.replaceRelease023(); err != nil {
 		return err
 	}
-	if p.rules, err = openNATRules(p.tunnel); err != nil {
+	if p.rules, err = openNATRules(p.hostNet, p.tunnel); err != nil {
 		return err
 	}
 	err = p.rules.findRelease030()
