@@ -223,23 +223,30 @@ func (f *Filter) copyMapped(ctx context.Context, to refill) error {
 	})
 }
 
-// mappedOutOfRange gives the flows that no port in the range tells apart.
-func (f *Filter) mappedOutOfRange(ctx context.Context) (keys []mappingKey, err error) {
+// mappedOutOfRange gives the flows that no port in the range tells apart. Connections come first,
+// since the host resets one that no table lists, while any other flow is listed again when its VM next sends.
+func (f *Filter) mappedOutOfRange(ctx context.Context) (_ []mappingKey, err error) {
 	var mappings *ebpf.Map
 	if err := f.wire(func() error { mappings, err = f.instance.nat.Mappings.Clone(); return err }); err != nil {
 		return nil, err
 	}
 	defer mappings.Close()
 	var k mappingKey
+	var connections, others []mappingKey
 	var last []byte
 	for err = mappings.NextKey(nil, unsafe.Pointer(&k)); err == nil && ctx.Err() == nil; err = mappings.NextKey(unsafe.Pointer(&k), unsafe.Pointer(&k)) {
 		// A trie gives its keys in order, but starts again if the last has gone.
-		if !isNATPort(binary.BigEndian.Uint16(k.port[:])) && bytes.Compare(k.inSets(), last) > 0 {
-			keys, last = append(keys, k), k.inSets()
+		if isNATPort(binary.BigEndian.Uint16(k.port[:])) || bytes.Compare(k.inSets(), last) <= 0 {
+			continue
+		}
+		if last = k.inSets(); k.proto[1] == unix.IPPROTO_TCP {
+			connections = append(connections, k)
+		} else {
+			others = append(others, k)
 		}
 	}
 	if errors.Is(err, ebpf.ErrKeyNotExist) {
 		err = nil
 	}
-	return keys, errors.Join(err, ctx.Err())
+	return append(connections, others...), errors.Join(err, ctx.Err())
 }

@@ -145,3 +145,19 @@ func (s *site) exchange(own, peer *net.IPConn, proto uint8) {
 	send(s.neighbour, s.world, peer, "the call")
 	send(s.world, s.host(), own, "the answer")
 }
+
+// The flush comes before the spare table has had the VMs' flows.
+func TestKnownAFlushJustAfterAStartLosesListedFlows(t *testing.T) {
+	s := newSite(t)
+	own := s.raw(s.neighbour, esp)
+	s.exchange(own, s.raw(s.world, esp), esp)
+	s.h1.stop()
+	s.h1.repairs.Wait()
+	s.h1.net.rules.conn.FlushSet(setOf(spareTable, listedSet))
+	must(t, s.h1.net.rules.conn.Flush())
+	s.h1.Tamper()
+	must(t, s.h1.copyMapped(context.Background(), s.h1.net.rules.refill))
+	s.sendESP(s.world, s.host(), "news")
+	from, _ := hears(own, "news", brief)
+	known.Issue(t, from == nil)
+}
