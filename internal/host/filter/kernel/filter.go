@@ -64,8 +64,8 @@ type Filter struct {
 
 	// takenOver is closed once no flow that release 0.3.0 tracked can reach a VM.
 	takenOver chan struct{}
-	// routedInTakeover has the addresses that have had a VM until then. wiring guards it.
-	routedInTakeover map[policy.Addr]bool
+	// routedInTakeover has the addresses that have had a VM until then, each with that VM. wiring guards it.
+	routedInTakeover map[policy.Addr]id.VM
 
 	// others is for State, as of the last look.
 	others atomic.Pointer[[]policy.Addr]
@@ -88,7 +88,7 @@ var (
 func Open(cfg Config) (*Filter, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	ctx, stop := context.WithCancel(context.Background())
-	f := &Filter{cfg: cfg, stop: stop, stopped: ctx.Done(), announcementDue: make(chan struct{}, 1), takenOver: make(chan struct{}), routedInTakeover: map[policy.Addr]bool{}}
+	f := &Filter{cfg: cfg, stop: stop, stopped: ctx.Done(), announcementDue: make(chan struct{}, 1), takenOver: make(chan struct{}), routedInTakeover: map[policy.Addr]id.VM{}}
 	if err := f.open(); err != nil {
 		f.Close()
 		return nil, err

@@ -341,3 +341,22 @@ func TestKnownAFlowsLargeDatagramsLeaveFromAnotherUplinksAddress(t *testing.T) {
 	}
 	known.Issue(t, split)
 }
+
+// Pieces take their place in the ring before the verdict, which needs the first of them.
+func TestKnownDeniedPiecesPushOutThoseOfAnAnswer(t *testing.T) {
+	s := newSite(t)
+	server, client := s.udp(s.world), s.udp(s.near)
+	answer := s.answerInPieces(client, server, 'a')
+	s.inject(s.world, answer[0])
+	s.piecesAt(s.near)
+	stray := datagramOf(s.world, 9, netip.AddrPortFrom(s.near.addr, 9))
+	for stray.IPID = 100; stray.IPID < 100+2*ringSize; stray.IPID++ {
+		whole, err := packet.Parse(stray.Append(nil, make([]byte, 2000)))
+		must(t, err)
+		s.inject(s.world, whole.Split(1200)[1])
+	}
+	s.piecesAt(s.near)
+	s.inject(s.world, answer[1:]...)
+	from, _ := hears(client, "a", time.Second)
+	known.Issue(t, from == nil)
+}

@@ -51,7 +51,7 @@ func (f *Filter) AtPort(v id.VM, do func(name string) error) error {
 
 // Plug implements driver.Network.
 func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
-	if err := f.awaitTakeover(); err != nil {
+	if err := f.awaitTakeover(spec); err != nil {
 		return err
 	}
 	if err := f.AtPort(spec.ID, create); err != nil {

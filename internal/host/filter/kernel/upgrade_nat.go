@@ -3,7 +3,6 @@ package kernel
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 	"unsafe"
@@ -15,8 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -79,7 +80,15 @@ func (f *Filter) isTakenOver() bool {
 	}
 }
 
-func (f *Filter) awaitTakeover() error {
+// awaitTakeover does not hold up a VM that comes back to its own address, as in a reboot.
+func (f *Filter) awaitTakeover(spec vm.Spec) error {
+	if f.isTakenOver() {
+		return nil
+	}
+	var owner id.VM
+	if err := f.wireVM(func() error { owner = f.routedInTakeover[spec.Addr]; return nil }); err != nil || owner == spec.ID {
+		return err
+	}
 	select {
 	case <-f.takenOver:
 	case <-f.stopped:
@@ -94,8 +103,12 @@ func (f *Filter) awaitTakeover() error {
 func (f *Filter) vmAddrs() map[policy.Addr]bool {
 	addrs := map[policy.Addr]bool{}
 	if f.instance.noteVMs(addrs); !f.isTakenOver() {
-		maps.Copy(f.routedInTakeover, addrs)
-		maps.Copy(addrs, f.routedInTakeover)
+		for _, r := range f.instance.rooms.byVM {
+			f.routedInTakeover[r.addr] = r.vm
+		}
+		for addr := range f.routedInTakeover {
+			addrs[addr] = true
+		}
 	}
 	return addrs
 }

@@ -430,3 +430,18 @@ func TestAnAddressesNextOwnerGetsNoFlowOfRelease030(t *testing.T) {
 		t.Error("it got the old flow's answer once it had a flow on the same ports")
 	}
 }
+
+func TestARebootDoesNotWaitForTheTakeover(t *testing.T) {
+	s := newSite(t)
+	s.leaveAsRelease030()
+	server := s.udp(s.world)
+	s.call(s.udpAt(s.neighbour, 7000), server)
+	s.h1.open()
+	s.h1.stop()
+	if s.h1.repairs.Wait(); s.h1.isTakenOver() {
+		t.Skip("the takeover has ended already")
+	}
+	must(t, s.h1.Unplug(2))
+	rebooted := s.udpAt(machine{stackVM(t, s.h1.Filter, siteVMs[1]), s.neighbour.addr}, 7000)
+	s.call(rebooted, server)
+}
