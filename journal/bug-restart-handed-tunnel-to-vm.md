@@ -10,6 +10,6 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 
 **Test.** `TestTheHostKeepsItsTunnelThroughARestart`.
 
-**Cost.** Both sets are read twice whenever the rules are written.
+**Cost.** Both sets are read twice for a new table. [Large ones are copied later](bug-copy-of-sets-held-up-agent.md).
 
 **Left.** A flush while the agent is away loses both, until the host next sends to the peer.

@@ -10,6 +10,6 @@
 
 **Test.** `TestAnAddressesNextOwnerGetsNoFlowOfRelease030`.
 
-**Cost.** Once in a host's life, no VM starts or reboots there for the length of the takeover: 2 s with 4,000 tracked flows, and up to 25 s with 80,000 on a busy host.
+**Cost.** Once in a host's life, no new VM starts there for the length of the takeover: 2 s with 4,000 tracked flows, and up to 25 s with 80,000 on a busy host.
 
 **Rejected, on paper.** To delete the address's tracked flows. A reading of the table from before that could still be mapped to the next owner, and a deleted flow no longer shows as the rival of another's.
