@@ -21,3 +21,5 @@ So the first round now leaves TCP to the second, unless its port is one that the
 
 **Left.** Those from 16384 to 32767 and from 61440 up: `TestKnownTheUpgradeResetsAConnectionThatReopensOnAPortInTheGatesRange`. If they waited too, only a rest of 3 minutes would keep their ports from other tenants,
 and a slow takeover would give away a stream to save a reset. By reading, the agent can also overwrite a place that the gate maps between two of the agent's system calls.
+
+**Still open from other ports.** A model tester saw one reset in 10 of 39 upgrades, with two VMs that each made 150 connections a second from ports 40000 to 40999. Each had opened 0.7 to 2.2 s after the agent's start, which fits the first two rounds. It has not been traced, and no fix has been tried.
