@@ -10,6 +10,7 @@
 
 **Tests.** `TestTheTrailOfAMembershipLeavesOutAChangeThatTouchedItsEndsApart` and `TestTheTrailShowsThatANewVMWasStopped`.
 
-**Cost.** With several filters, each entry is worded twice.
+**Cost.** With several filters, each entry is worded twice, and a page may be empty though more follow.
 
 **What failed.** Showing the details about each filter. `--last 1` then gave an unrelated change, and not the membership's.
+Then entries that were left out ended no page, so a model tester of the clients got 503 for good behind many large ones. `TestEntriesThatAreLeftOutEndAPage` shows that.

@@ -161,8 +161,10 @@ func readPage(ctx context.Context, v *history.View, q history.Query, shows func(
 			next = at
 			return false
 		}
-		if at.seen++; (at.version != from.version || at.seen > from.seen) && shows(r) {
-			records, details = append(records, r), details+countDetails(r)
+		if at.seen++; at.version != from.version || at.seen > from.seen {
+			if details += countDetails(r); shows(r) { // one that is left out has cost as much
+				records = append(records, r)
+			}
 		}
 		return true
 	})

@@ -385,6 +385,23 @@ func TestTheTrailOfAMembershipLeavesOutAChangeThatTouchedItsEndsApart(t *testing
 	}
 }
 
+func TestEntriesThatAreLeftOutEndAPage(t *testing.T) {
+	c, acme := withVM(t)
+	must(acme.CreateGroup(t.Context(), group("db")))
+	for i := range 30 {
+		var rules []client.Rule
+		for port := range 200 {
+			rules = append(rules, rule(fmt.Sprintf("ingress tcp/%d from db", 1+i*200+port)))
+		}
+		must(acme.Change(t.Context(), []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "db", GroupPatch: client.GroupPatch{Rules: &rules}}}, {RebootVM: "a"}}))
+	}
+	var page client.AuditPage
+	must(0, json.Unmarshal([]byte(send(t, c, acme.Token.Secret, "GET /v1/tenants/self/audit?group=db&vm=a", "").body), &page))
+	if len(page.Items) > 0 || page.Next == "" {
+		t.Errorf("the page has %d entries, and the cursor %q", len(page.Items), page.Next)
+	}
+}
+
 func TestTheTrailShowsThatANewVMWasStopped(t *testing.T) {
 	_, acme := withVM(t)
 	must(acme.Change(t.Context(), []client.Edit{{CreateVM: &client.VMSpec{Name: "spare"}}, {StopVM: "spare"}}))
