@@ -15,4 +15,5 @@ Suspected from the code, and then shown by killing a VM's process.
 **What failed.** A null `stopped` for any VM that is down, which differs from both values. A model tester of the clients showed that `ignore_changes` then started the VM, since the default replaced the null.
 Then `stopped = true` alone. The same tester showed that a configuration's stop sent nothing, and a drain started the VM again.
 
-**Cost.** Under `ignore_changes`, an apply stops a crashed VM for good.
+**Cost.** Under `ignore_changes`, an apply stops a crashed VM for good, which counts as a change for `replace_triggered_by`.
+At first a saved plan also stopped one that had been started since, as another model tester showed. The update now reads the VM first: `TestAPlanForACrashedVMDoesNotStopItOnceItRunsAgain`.

@@ -6,9 +6,10 @@ A form of bug 63, found by a model tester of the connectors. Fixed for a create 
 
 **Cause.** The replacement's create comes first, and Terraform tells it nothing of the resource that it replaces. So it took that one's rules for another's.
 
-**Fix.** A create that fails after its commit says so in the group's mark, within the 5 s that an interrupt leaves it. A create may drop the rules under such a mark, while they match the digest in it. Without that digest, a model tester of the clients had it drop rules that were written later. If the resource is untainted, its next apply writes a plain mark.
+**Fix.** A create that fails after its commit says so in the group's mark, within the 5 s that an interrupt leaves it. A create may drop the rules under such a mark, while they match the digest in it. Without that digest, a model tester of the clients had it drop rules that were written later.
+Another showed that the digest changed with a peer's name, and took in rules that were added during the wait. It now has peers' ids, and a group with another's rule gets no mark. If the resource is untainted, its next apply writes a plain mark.
 
-**Tests.** `TestTheReplacementOfAFailedCreateRevokesItsRules`, `TestUntaintedRulesAreGuardedAgain`, `TestAFailedCreateExposesNoRuleThatIsWrittenLater`.
+**Tests.** `TestTheReplacementOfAFailedCreateRevokesItsRules`, `TestUntaintedRulesAreGuardedAgain`, `TestAFailedCreateExposesNoRuleThatIsWrittenLater`, `TestAFailedCreateExposesNoRuleThatIsWrittenWhileItWaits`, `TestAFailedCreatesMarkOutlastsAPeersName`.
 
 **Cost.** A failed create makes a second change, of the mark alone. Until the next apply, a new `palisade_rules` of any workspace can replace that group's rules with no import.
 

@@ -216,12 +216,11 @@ func vmProcesses(pid int) (found []int) {
 	return found
 }
 
-func TestAnApplyStartsOrStopsAVMThatHasCrashed(t *testing.T) {
-	w := newWorkspace(struct{ testing.TB }{t}) // not in parallel, so the only new process is its VM's
+// crashing returns a workspace, and a function that applies the VM a and kills it.
+func crashing(t *testing.T) (w *workspace, crash func()) {
+	w = newWorkspace(struct{ testing.TB }{t}) // not in parallel, so the only new process is its VM's
 	others := vmProcesses(os.Getpid())
-	for settings, want := range map[string]client.VMState{
-		"stopped = false": client.VMRunning, "stopped = true": client.VMStopped, "lifecycle { ignore_changes = [stopped] }": client.VMStopped,
-	} {
+	return w, func() {
 		w.apply(vmWith("a", ""))
 		own := slices.DeleteFunc(vmProcesses(os.Getpid()), func(pid int) bool { return slices.Contains(others, pid) })
 		if len(own) != 1 {
@@ -229,9 +228,30 @@ func TestAnApplyStartsOrStopsAVMThatHasCrashed(t *testing.T) {
 		}
 		check(syscall.Kill(own[0], syscall.SIGKILL))
 		check(await(t.Context(), "the VM has not crashed", func() (bool, error) { return must(w.VM(t.Context(), "a")).State == client.VMCrashed, nil }))
+	}
+}
+
+const ignoresStopped = "lifecycle { ignore_changes = [stopped] }"
+
+func TestAnApplyStartsOrStopsAVMThatHasCrashed(t *testing.T) {
+	w, crash := crashing(t)
+	for settings, want := range map[string]client.VMState{"stopped = false": client.VMRunning, "stopped = true": client.VMStopped, ignoresStopped: client.VMStopped} {
+		crash()
 		w.apply(vmWith("a", settings), "0 added, 1 changed, 0 destroyed")
 		if got := must(w.VM(t.Context(), "a")).State; got != want {
 			t.Fatalf("with %q the VM is %s, not %s", settings, got, want)
 		}
+	}
+}
+
+func TestAPlanForACrashedVMDoesNotStopItOnceItRunsAgain(t *testing.T) {
+	w, crash := crashing(t)
+	crash()
+	w.write(vmWith("a", ignoresStopped))
+	w.tofu("plan", "-out=saved")
+	must(w.Change(t.Context(), []client.Edit{{StartVM: "a"}}))
+	w.tofu("apply", "saved")
+	if got := must(w.VM(t.Context(), "a")).State; got != client.VMRunning {
+		t.Errorf("the VM is %s", got)
 	}
 }

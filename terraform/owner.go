@@ -39,6 +39,7 @@ func (m mark) after(former mark) mark { return m + handover + former }
 func failedMark(g *client.Group) mark {
 	var lines []string
 	for _, r := range g.Rules {
+		r.PeerName = "" // a peer may be renamed
 		lines = append(lines, ruletext.Format(r))
 	}
 	slices.Sort(lines)

@@ -77,7 +77,9 @@ func TestRulesAreStillOwnedAfterAReplacementThatDiedWaiting(t *testing.T) {
 }
 
 // failingWaits returns a function that applies a configuration whose writes are committed, and whose waits for hosts fail.
-func (w *workspace) failingWaits() func(config string) {
+func (w *workspace) failingWaits() func(config string) { return w.failingWaitsAfter(func() {}) }
+
+func (w *workspace) failingWaitsAfter(meanwhile func()) func(config string) {
 	var failing atomic.Bool
 	w.intercept(func(r *http.Response) {
 		switch {
@@ -85,6 +87,7 @@ func (w *workspace) failingWaits() func(config string) {
 		case r.Request.Method == http.MethodPost:
 			replace(r, strings.Replace(string(must(io.ReadAll(r.Body))), `"stage":"enforced"`, `"stage":"committed"`, 1))
 		case strings.Contains(r.Request.URL.Path, "/changes/"):
+			meanwhile()
 			r.StatusCode = http.StatusInternalServerError
 			replace(r, `{"code": "internal", "message": "no wait"}`)
 		}
@@ -117,6 +120,28 @@ func TestAFailedCreateExposesNoRuleThatIsWrittenLater(t *testing.T) {
 	later, _ := ruletext.Parse(openRule)
 	must(w.AddRule(t.Context(), "a", later))
 	w.fails("apply", rulesOf("s", "a", sshRule), "does not list")
+}
+
+func TestAFailedCreateExposesNoRuleThatIsWrittenWhileItWaits(t *testing.T) {
+	w := withGroups(t)
+	var adding atomic.Bool
+	adding.Store(true)
+	w.failingWaitsAfter(func() {
+		if adding.Swap(false) {
+			meanwhile, _ := ruletext.Parse(openRule)
+			must(w.AddRule(t.Context(), "a", meanwhile))
+		}
+	})(rulesOf("r", "a", sshRule))
+	w.tofu("state", "rm", "palisade_rules.r")
+	w.fails("apply", rulesOf("s", "a", sshRule), "does not list")
+}
+
+func TestAFailedCreatesMarkOutlastsAPeersName(t *testing.T) {
+	g := &client.Group{RulesOwner: "r@5", Rules: []client.Rule{{Direction: "ingress", Protocol: "tcp", PeerGroup: "g-1", PeerName: "old"}}}
+	g.RulesOwner = string(failedMark(g))
+	if g.Rules[0].PeerName = "new"; !hasFailed(g) {
+		t.Error("a rename has undone the mark")
+	}
 }
 
 func TestUntaintedRulesAreGuardedAgain(t *testing.T) {

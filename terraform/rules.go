@@ -134,7 +134,9 @@ func (s *ruleSet) create(ctx context.Context, c *connection) error {
 func (s *ruleSet) markFailed(ctx context.Context, c *connection) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerGrace)
 	defer cancel()
-	if g, err := c.Group(ctx, client.GroupID(s.ID.ValueString())); err == nil && mark(g.RulesOwner).name() == s.mark().name() {
+	_, linesFor, _ := s.parse() // the create has parsed them
+	foreign := func(held client.Rule) bool { return linesFor(held) == nil }
+	if g, err := c.Group(ctx, client.GroupID(s.ID.ValueString())); err == nil && mark(g.RulesOwner).name() == s.mark().name() && !slices.ContainsFunc(g.Rules, foreign) {
 		_, _ = c.Change(ctx, []client.Edit{setRules(g, g.Rules, failedMark(g))}, client.NoWait())
 	}
 }

@@ -158,7 +158,7 @@ func (v *vm) read(ctx context.Context, c *connection) error {
 	v.ID, v.Address, v.Name = types.StringValue(string(held.ID)), types.StringValue(held.Address), text(v.Name, held.Name)
 	v.CPUs, v.MemoryMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB))
 	v.Stopped, v.Down, v.GroupIDs = types.BoolValue(held.Stopped), types.BoolNull(), setOf(held.Groups)
-	if !held.Stopped && (held.State == client.VMStopped || held.State == client.VMCrashed) {
+	if isDown(held) {
 		v.Stopped, v.Down = types.BoolValue(true), types.BoolValue(true) // a move would start it, so either value needs an update
 	}
 	if fold.Text(v.Image.ValueString()) != fold.Text(held.Image) {
@@ -180,6 +180,11 @@ func (v *vm) read(ctx context.Context, c *connection) error {
 	return nil
 }
 
+// isDown reports whether a VM has ended with nobody asking it to.
+func isDown(v *client.VM) bool {
+	return !v.Stopped && (v.State == client.VMStopped || v.State == client.VMCrashed)
+}
+
 func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
 	memberships, err := v.regroup(ctx, c, was)
 	if err != nil {
@@ -188,7 +193,15 @@ func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
 	var edits []client.Edit
 	patch := v.patch(was)
 	resized := patch.CPUs != 0 || patch.MemoryMiB != 0
-	if resized || v.Stopped.ValueBool() && (!was.Stopped.ValueBool() || was.Down.ValueBool()) {
+	stops := v.Stopped.ValueBool() && !was.Stopped.ValueBool()
+	if v.Stopped.ValueBool() && was.Down.ValueBool() { // the plan showed no stop, so one that has been started since runs on
+		held, err := c.VM(ctx, v.id())
+		if err != nil {
+			return err
+		}
+		stops = isDown(held)
+	}
+	if resized || stops {
 		edits = append(edits, client.Edit{StopVM: v.id()})
 	}
 	edits = append(edits, client.Edit{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: patch}})
