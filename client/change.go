@@ -130,7 +130,8 @@ func SentAfter(v Version) WriteOption {
 // An empty etag is an error.
 func IfMatch(etag string) WriteOption { return func(o *writeOptions) { o.ifMatch = &etag } }
 
-// OnProgress calls f, on the caller's goroutine, a few times a second while a committed change is waited for.
+// OnProgress calls f, on the caller's goroutine, a few times a second until a committed change is enforced,
+// and then every few seconds while its VMs are waited for.
 func OnProgress(f func(*Change)) WriteOption { return func(o *writeOptions) { o.onProgress = f } }
 
 func optionsOf(opts []WriteOption) *writeOptions {
@@ -143,8 +144,9 @@ func optionsOf(opts []WriteOption) *writeOptions {
 
 // hold is how long one request waits, after so many earlier ones. It is short, so that a slow rollout can be told from a
 // controller that has stopped answering. It grows, so that the changes behind a dead host do not multiply the requests.
-func (o *writeOptions) hold(earlier int) time.Duration {
-	if o.onProgress != nil {
+// A wait for VMs is never cut into short ones, since each request begins anew to wait for a deleted VM or a host that is not heard.
+func (o *writeOptions) hold(earlier int, reached Stage) time.Duration {
+	if o.onProgress != nil && reached != Enforced {
 		return 200 * time.Millisecond
 	}
 	return firstHold << min(earlier, 2)
@@ -166,7 +168,7 @@ func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change
 	if o.noWait {
 		r.path += next + "wait=committed"
 	} else {
-		r.path += next + "timeout=" + o.hold(0).String()
+		r.path += next + "timeout=" + o.hold(0, Committed).String()
 	}
 	change, err := fetch[Change](ctx, c, r)
 	if e, ok := errors.AsType[*Error](err); ok && e.Change != nil {
@@ -195,7 +197,7 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions, t *t
 		if o.onProgress != nil {
 			o.onProgress(change)
 		}
-		hold := o.hold(asked)
+		hold := o.hold(asked, change.Stage)
 		query := url.Values{"timeout": {hold.String()}, "epoch": {string(change.Epoch)}, "pending_vms": {join(change.PendingVMs)}}
 		next, err := fetch[Change](ctx, c, call{method: http.MethodGet, path: withQuery(path, query), thread: t, slow: max(hold-firstHold, 0)})
 		e, _ := errors.AsType[*Error](err)

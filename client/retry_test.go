@@ -142,3 +142,19 @@ func TestAPlanOrAProbeIsNeverInDoubt(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitForVMsIsHeldLongEvenWithProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pending := &client.Change{Version: 7, Stage: client.Enforced, PendingVMs: []client.VMID{"vm-1"}}
+		stopping := answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: pending})
+		tenant, played := connect(t, client.Config{}, inTurn(stopping, stopping, enforced))
+		if _, err := tenant.Change(t.Context(), []client.Edit{{StopVM: "a"}}, client.OnProgress(func(*client.Change) {})); err != nil {
+			t.Fatal(err)
+		}
+		for i, want := range []string{"200ms", "2s", "4s"} {
+			if got := played.requests[i].URL.Query().Get("timeout"); got != want {
+				t.Errorf("request %d was held for %s, want %s", i, got, want)
+			}
+		}
+	})
+}

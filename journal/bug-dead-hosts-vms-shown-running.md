@@ -11,3 +11,7 @@ Found by a model tester of the core. 0.3.0 has it too.
 **Test.** `TestNoVMIsCalledRunningOnAHostThatIsNotHeard` in `api`, `TestAnElectionChangesNoHostsStanding` in `controller`, and `TestOnlyALiveSessionThatIsNotHeardIsSilent` in `rollout`.
 
 **Cost.** VMs that run on, cut off from all controllers, show as `unreachable` too. A wait gives a host that is back a second to be heard before it fails. A controller that has just started, or loaded a snapshot, shows the last report for its first 5 s. Placement can still choose a silent host, and that create waits.
+
+**A create failed just as its host came back.** Found by a model tester of the core. The list trails the logged report, and the command line's requests of 200 ms cut the second of grace short.
+A wait that has not given the whole second now answers `wait_timeout`, and the client holds its requests for 2 to 4 s once only VMs are left (`TestAWaitTooShortToHearAHostDoesNotFailItsVM`).
+So a caller that never waits over a second, as the command line of 0.3.0, gets a timeout for a dead host's VM, and not `vm_failed`.

@@ -14,4 +14,4 @@ so the client does the same after any deletion of a tenant that may be a replay.
 
 **Cost.** Such a replay also waits for other tenants' earlier changes. A deletion that is retried, or has the caller's key, takes one more request, and its `Change` names no tenant.
 
-**Left.** Over plain HTTP, and for other writes, the replay of an answer from before the revision carries the id of the tenant that has the name now: the old one was never stored.
+**Left.** Over plain HTTP, and for other writes, the replay of an answer from before the revision carries the id of the tenant that has the name now: the old one was never stored (`TestKnownAReplayFromBeforeTheRevisionNamesTheNewTenant`).

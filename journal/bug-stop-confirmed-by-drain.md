@@ -13,3 +13,9 @@ Found by a model tester of the core. 0.3.0 has it too.
 **Cost.** The state does not keep when a VM was deleted, so such a wait can also be for later changes of the tenant.
 
 **Still open.** A wait that is given only the stop's version, as `palisade wait` is, cannot find a VM that has since been deleted, and succeeds (`TestKnownAWaitByVersionMissesAStoppingVMThatWasDeleted`). A fix needs the state to keep what a deleted VM was asked until its deletion is enforced; it has not been tried. To wait for all later changes instead would hold a revocation's wait behind unrelated grants.
+
+**An overtaken stop never returned.** Found by a model tester of the core. Each resumed request takes the present version for the delete's, and the command line resumed every 200 ms.
+So the stop timed out while a busy tenant's changes each took longer than that. Once only VMs are left, the client now holds its requests for 2 to 4 s, and reports progress that seldom (`TestAWaitForVMsIsHeldLongEvenWithProgress`).
+
+**Left.** The stop still times out while the tenant always has a change that outlasts a request (`TestKnownAResumedWaitForADeletedVMWaitsForLaterChanges`).
+Carrying the first such version in the answer would end that. It needs a new field in the API, and was not tried.

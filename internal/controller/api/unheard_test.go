@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
@@ -23,4 +25,16 @@ func TestNoVMIsCalledRunningOnAHostThatIsNotHeard(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAWaitTooShortToHearAHostDoesNotFailItsVM(t *testing.T) {
+	c, acme := withVM(t)
+	c.Set(apitest.Faults{HostsUnheard: true})
+	if got := send(t, c, acme.Token.Secret, "POST /v1/tenants/self/vms/a/start?timeout=200ms", ""); got.err.Code != client.CodeWaitTimeout {
+		t.Errorf("got %s", got.body)
+	}
+	// A client that shows progress still learns of a host that stays silent.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	refusal(t, errOf(acme.Change(ctx, []client.Edit{{StartVM: "a"}}, client.OnProgress(func(*client.Change) {}))), client.CodeVMFailed)
 }

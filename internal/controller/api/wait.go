@@ -54,6 +54,7 @@ type goal struct {
 	affected []id.Tenant // the other tenants that it changed
 	vms      []id.VM     // that it starts or stops
 	enforced bool        // known to be
+	graced   bool        // hosts that are not heard have had their time to be
 	// goneBy has, for each of vms that a later change has deleted, a version that is no older than that change.
 	goneBy map[id.VM]id.Version
 }
@@ -146,6 +147,7 @@ func (s *Server) awaitEnforced(ctx context.Context, g *goal) bool {
 func (s *Server) awaitVMs(ctx context.Context, g *goal) {
 	// That a host is back reaches this replica later than what it has had logged, and with no command to wake a wait.
 	if s.awaitSettled(ctx, g) && pause.For(ctx, timing.Renew) == nil {
+		g.graced = true
 		s.awaitSettled(ctx, g)
 	}
 }
@@ -232,7 +234,7 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 				continue
 			}
 			change.PendingVMs = append(change.PendingVMs, client.VMID(v.String()))
-			if !inTransit(status) && failure == nil {
+			if !inTransit(status) && (reason != reasonUnheard || g.graced) && failure == nil {
 				failure = fail(client.CodeVMFailed, "", "the change is enforced, but VM %s is %s: %s", st.FindVM(v).Name, status, reason)
 			}
 		}
