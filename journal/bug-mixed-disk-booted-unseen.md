@@ -19,6 +19,9 @@ With the agent away, such a copy showed no crash at all. The next agent now find
 
 **Cost.** That start crashes even if the copy has been made again meanwhile. A restore may forget that a crash was shown, and one more start then crashes. A number more in each VM's record.
 
+**After a restore, it crashed twice.** Found by a model tester of disks. The guest ran under a boot of the lost history, and its crash was logged under the backup's lower number.
+A logged crash now covers every number before the next boot (`TestARestoredGuestsCrashIsShownWhateverBootItRanUnder`).
+
 **What is left.** Until the controllers' upgrade is finished, the state must stay that of 0.3.0, which keeps no such number. Any later boot then counts as an answer to the crash (`TestKnownOldControllersLetARebootHideACopy`).
 
 **Rejected.** Crashing one more boot after every copy would make an operator who has seen the crash start the VM twice. Refusing the disk until it is copied again needs a way to tell a new copy from the end of the old one, and the watch ends with QEMU.

@@ -55,12 +55,12 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 		now.Serial = mix(now.Disk().Serial^random^uint64(now.ID)) | 1
 		now.Unclaimed, now.DiskRestored = now.Image != "" && w.hosts[now.Host].claimsFirst(), false
 	}
-	if was != nil && now != nil && was.Image != "" && was.Reported == vm.Crashed && now.Boot != was.Boot {
-		now.LastCrash = was.Boot
-	}
 	// The lost history has used the next numbers, and the VM may be running under any of them.
 	if was != nil && now != nil && was.Restored && now.Boot != was.Boot {
 		now.Boot, now.Restored = now.Boot+uint32(random%bootJump), false
+	}
+	if was != nil && now != nil && was.Image != "" && was.Reported == vm.Crashed && now.Boot != was.Boot {
+		now.LastCrash = now.Boot - 1 // the crash of a restored VM may be under any number that was skipped
 	}
 }
 

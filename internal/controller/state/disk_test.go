@@ -204,6 +204,19 @@ func TestAHostIsToldWhichCrashWasShown(t *testing.T) {
 	equal(t, "the present boot", f.spec("db").ShowedCrash(f.spec("db").Boot), false)
 }
 
+func TestARestoredGuestsCrashIsShownWhateverBootItRanUnder(t *testing.T) {
+	for _, phase := range []vm.Phase{vm.Running, vm.Crashed} {
+		f := guestFixture(t, release.Number)
+		f.change(createGuest("db"))
+		lost := f.vm("db").Boot + 2 // of the history that the restore undoes
+		f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+		f.report(f.vm("db"), phase, "")
+		f.change(Edit{RebootVM: &VMRef{Name: "db"}})
+		spec := f.spec("db")
+		equal(t, fmt.Sprint("after ", phase), fmt.Sprint(spec.ShowedCrash(lost), spec.ShowedCrash(spec.Boot)), fmt.Sprint(phase == vm.Crashed, false))
+	}
+}
+
 func TestAnOldReportChangesNothing(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createVM("a"))
