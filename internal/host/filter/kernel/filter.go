@@ -64,7 +64,7 @@ type Filter struct {
 
 	// takenOver is closed once no flow that release 0.3.0 tracked can reach a VM.
 	takenOver chan struct{}
-	// routedInTakeover has the addresses that have had a VM until then, each with that VM. wiring guards it.
+	// routedInTakeover has the addresses that have had a VM until then, each with that VM if it is known. wiring guards it.
 	routedInTakeover map[policy.Addr]id.VM
 
 	// others is for State, as of the last look.
@@ -155,7 +155,10 @@ func (f *Filter) begin() error {
 	f.instance = in
 	f.announceSoon()
 	// Until every device has the new program, the old instance's may be passing packets.
-	if err := f.repair(); err != nil {
+	if err = f.recallGoneVMs(); err == nil {
+		err = f.repair()
+	}
+	if err != nil {
 		f.instance = nil
 		in.close()
 		return err

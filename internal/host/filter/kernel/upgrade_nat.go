@@ -113,6 +113,30 @@ func (f *Filter) vmAddrs() map[policy.Addr]bool {
 	return addrs
 }
 
+// recallGoneVMs is for a new agent, before its first repair. Only its route to the gate still shows that an address had a VM.
+func (f *Filter) recallGoneVMs() error {
+	if f.isTakenOver() {
+		return nil
+	}
+	gate, err := f.net.host.LinkByName(gateName)
+	if err != nil {
+		return unlessMissing(err)
+	}
+	routes, err := f.net.host.RouteList(gate, netlink.FAMILY_V4)
+	for errors.Is(err, netlink.ErrDumpInterrupted) {
+		routes, err = f.net.host.RouteList(gate, netlink.FAMILY_V4)
+	}
+	f.forwarding.Lock()
+	defer f.forwarding.Unlock()
+	for _, route := range routes {
+		addr := addrOf(route.Dst.IP)
+		if _, known := f.routedInTakeover[addr]; !known && route.Protocol == routeProtocol && addr != natAlias && !slices.Contains(f.forwarded, addr) {
+			f.routedInTakeover[addr] = 0
+		}
+	}
+	return err
+}
+
 func (f *Filter) takeOverFlows(ctx context.Context) error {
 	h, err := f.net.hostNet.Netlink()
 	if err != nil {
@@ -143,13 +167,23 @@ func (f *Filter) takeOverFlows(ctx context.Context) error {
 	if err := pause.For(ctx, time.Second); err != nil {
 		return err
 	}
-	if err := f.net.rules.deleteRelease030(); err != nil {
+	return f.endTakeover(ctx, h, ofVM)
+}
+
+// endTakeover keeps the old chains until the VMs' last tracked flow has gone, so that the next agent deletes any that this one leaves.
+func (f *Filter) endTakeover(ctx context.Context, h *netlink.Handle, ofVM map[policy.Addr]bool) error {
+	var cutShort error
+	_, err := h.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, flowFilter(func(t *netlink.ConntrackFlow) bool {
+		if !wasTranslated(t) || !ofVM[addrOf(t.Forward.SrcIP)] {
+			return false
+		}
+		cutShort = ctx.Err()
+		return cutShort == nil
+	}))
+	if err = errors.Join(err, cutShort); err != nil {
 		return err
 	}
-	_, err = h.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, flowFilter(func(t *netlink.ConntrackFlow) bool {
-		return ctx.Err() == nil && wasTranslated(t) && ofVM[addrOf(t.Forward.SrcIP)]
-	}))
-	return err
+	return f.net.rules.deleteRelease030()
 }
 
 // adoptTracked maps the flows that the host tracks, and notes them, and which addresses are those of VMs.

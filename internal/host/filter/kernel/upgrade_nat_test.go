@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -444,4 +445,40 @@ func TestARebootDoesNotWaitForTheTakeover(t *testing.T) {
 	must(t, s.h1.Unplug(2))
 	rebooted := s.udpAt(machine{stackVM(t, s.h1.Filter, siteVMs[1]), s.neighbour.addr}, 7000)
 	s.call(rebooted, server)
+}
+
+func TestTheNextAgentDeletesTheOldFlowsOfAVMThatHasGone(t *testing.T) {
+	for name, leave := range map[string]func(*site){
+		"it went under the last": func(s *site) {
+			s.h1.open()
+			s.holdTakeover(leaveAll)
+			must(s, errors.Join(s.h1.Unplug(2), s.h1.Close()))
+		},
+		"only its port went": func(s *site) {
+			s.h1.open()
+			s.holdTakeover(leaveAll)
+			must(s, errors.Join(s.h1.deletePort(2), s.h1.Close()))
+		},
+		"the last was stopped in its last step": func(s *site) {
+			s.h1.open()
+			s.holdTakeover(leaveNone)
+			must(s, s.h1.Unplug(2))
+			stopped, stop := context.WithCancel(s.Context())
+			stop()
+			_ = s.h1.endTakeover(stopped, s.h1.net.host, s.h1.vmAddrs()) // Only what it leaves matters.
+			must(s, s.h1.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.leaveAsRelease030()
+			server, container := s.udp(s.world), netip.MustParseAddrPort("172.17.0.2:7000")
+			s.call(s.udpAt(s.neighbour, 7000), server)
+			s.track(nl.TCP_CONNTRACK_ESTABLISHED, container, endOf(server), netip.AddrPortFrom(s.host().addr, 7001))
+			leave(s)
+			if s.upgrade(); s.h1.trackedFrom(container.Addr()) != 1 {
+				t.Error("a container's flow has gone too")
+			}
+		})
+	}
 }
