@@ -2,11 +2,13 @@ package kernel
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 	"unsafe"
@@ -258,4 +260,34 @@ func TestAnIdentifierIsFreeOnceItsDatagramIsWholeOrItsContestIsOver(t *testing.T
 	s.piecesAt(s.neighbour)
 	time.Sleep(2 * stragglerWait)
 	arrives(second, "b", b...)
+}
+
+// A tap takes a frame of any size from its guest, as this port does once its MTU is raised.
+func TestAPieceThatIsTooLargeToLeaveKeepsTheOthersIn(t *testing.T) {
+	s := newSite(t)
+	server := s.udp(s.world)
+	s.call(s.udp(s.neighbour), server)
+	widen := func(name string) error {
+		link, err := netlink.LinkByName(name)
+		if err != nil {
+			return err
+		}
+		return netlink.LinkSetMTU(link, maxPiece)
+	}
+	must(t, errors.Join(s.h1.AtPort(2, widen), s.neighbour.Do(func() error { return widen("eth0") })))
+	h := datagramOf(s.neighbour, 7000, endOf(server))
+	h.IPID = 7
+	whole, err := packet.Parse(h.Append(nil, make([]byte, 2*(maxPiece-ipLen))))
+	must(t, err)
+	// Only the last but one is too large.
+	small, large := whole.Split(ipLen+(maxPiece-ipLen)/5), whole.Split(maxPiece)
+	s.inject(s.neighbour, slices.Concat(small[:5], large[1:])...)
+	s.call(s.udp(s.neighbour), s.udp(s.world))
+	if held := s.statistics(s.world, "sockstat"); !strings.Contains(held, "FRAG: inuse 0 ") {
+		t.Errorf("the server has %s", held)
+	}
+	drops, err := s.h1.Drops(2)
+	if must(t, err); drops.From[packet.Malformed] != 1 {
+		t.Errorf("the VM's drops are %v", drops.From)
+	}
 }

@@ -76,6 +76,8 @@ func (p *program) forgetPieces(room any) {
 // sequence puts a fragment in the ring. If its turn has come, it sets ring and gives it the first one's header.
 func (p *program) sequence() *uint64 {
 	return p.function("sequence", func() {
+		// The way out would drop this piece, and carry the others.
+		p.ReturnIf(all(eq(&p.to.vm, 0), gt(&p.ip.length, packet.MTU)), packet.Malformed)
 		from, to, next, overlaps := p.Var(&p.offset), p.Var(add(&p.offset, &p.size)), p.Var(0), p.Var(0)
 		p.SetIf(eq(&p.more, 0), to, pastTheEnd)
 		p.Set(&p.ringGap, &pageOf[roomHeader](p, &p.room, 0).ringGap)
