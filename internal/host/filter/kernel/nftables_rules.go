@@ -51,7 +51,7 @@ func (r *natRules) buildChains() (chains []chain) {
 		// This is after both tables have steered, since a new one does not yet list the VMs' flows.
 		// A flow that a VM had before the host's claim goes back to the VM after it.
 		hook("receive", nftables.ChainHookInput, afterNAT, append(portless.ifClaimed(steps(portless.key.in(listedSet), accept)),
-			steps(portless.is, forHost, portless.key.keepIn(receivedSet, portless.life)))...)
+			steps(portless.is, forHost, r.mayNote(table, portless), portless.key.keepIn(receivedSet, portless.life)))...)
 		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).isAlias(), goTo("answered")))...)
 		plain("answered", answeredRules()...)
 		hook("leave", nftables.ChainHookPostrouting, afterNAT, append(r.rivalRules(), leaveRules()...)...)
@@ -117,6 +117,14 @@ func (r *natRules) mayBeHosts(table *nftables.Table, s flowShape) rule {
 		return nil
 	}
 	return s.key.in(hostsSet)
+}
+
+// mayNote keeps stray packets from taking the room that a table needs for the other's receivedSet.
+func (r *natRules) mayNote(table *nftables.Table, s flowShape) rule {
+	if r.refill.learning && r.refill.crowded && table == r.refill.newer {
+		return s.key.in(receivedSet)
+	}
+	return nil
 }
 
 // steerRules choose what is for a VM, unless a socket of the host's wants it.

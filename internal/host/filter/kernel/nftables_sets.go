@@ -36,6 +36,8 @@ type refill struct {
 	learning bool
 	// lacksListed says that no copy of the VMs' flows to it has begun.
 	lacksListed bool
+	// crowded says that the copy has not fitted. Until the newer has learnt, it then leaves new flows of receivedSet to the older.
+	crowded bool
 }
 
 func setOf(table *nftables.Table, name string) *nftables.Set {
@@ -60,7 +62,7 @@ func (r *natRules) findNewTable() error {
 	}
 	if len(fresh) > 0 {
 		r.stopSharing()
-		r.refill = refill{fresh[0], bothTables[1-slices.Index(bothTables, fresh[0])], len(fresh) == 1, true}
+		r.refill = refill{newer: fresh[0], older: bothTables[1-slices.Index(bothTables, fresh[0])], learning: len(fresh) == 1, lacksListed: true}
 	}
 	return nil
 }
@@ -185,7 +187,11 @@ func (f *Filter) shareOnce(ctx context.Context) {
 // learnHostsFlows copies them all, and then lets the newer table steer.
 func (r *natRules) learnHostsFlows(ctx context.Context, to refill) error {
 	for range 2 { // A reading skips some elements if others go meanwhile.
-		if err := r.shareHostsFlows(ctx, to, math.MaxInt, r.lockAndAdd); err != nil || !to.learning {
+		err := r.shareHostsFlows(ctx, to, math.MaxInt, r.lockAndAdd)
+		if errors.Is(err, unix.ENFILE) {
+			return errors.Join(err, r.makeRoom(ctx))
+		}
+		if err != nil || !to.learning {
 			return err
 		}
 	}
@@ -196,6 +202,23 @@ func (r *natRules) learnHostsFlows(ctx context.Context, to refill) error {
 	}
 	r.refill.learning = false
 	return r.writeChains()
+}
+
+// makeRoom empties the newer table's receivedSet for the next copy. The older has seen the same packets, so only what it had no room for is lost.
+func (r *natRules) makeRoom(ctx context.Context) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ctx.Err() != nil || !r.refill.learning || r.refill.crowded || r.installed == nil {
+		return nil
+	}
+	r.refill.crowded = true
+	err := r.writeChains()
+	if err == nil {
+		r.conn.FlushSet(setOf(r.refill.newer, receivedSet))
+		err = r.conn.Flush()
+	}
+	r.refill.crowded = err == nil
+	return err
 }
 
 // copyMapped copies the listed flows that have mappings. Asking for each by its key is far quicker than reading a large set.

@@ -98,6 +98,36 @@ func TestTheHostKeepsItsTunnelAmongManyFlows(t *testing.T) {
 	}
 }
 
+func TestATableLearnsThoughStrayPacketsHaveFilledTheOther(t *testing.T) {
+	s := newSite(t)
+	hostGets, peer, r := s.watchESP(), s.raw(s.world, esp), s.h1.net.rules
+	stray := func(proto uint8) {
+		s.inject(s.world, packet.Header{Src: policy.AddrFrom(s.world.addr), Dst: policy.AddrFrom(s.host().addr), Proto: proto}.Append(nil, []byte("stray")))
+		s.call(s.udp(s.neighbour), s.udp(s.world)) // It has arrived by now.
+	}
+	s.h1.stop()
+	s.h1.repairs.Wait()
+	if !hostGets("the first") {
+		t.Fatal("the host does not hear its peer")
+	}
+	s.h1.crowd(receivedSet, int(setOf(rulesTable, receivedSet).Size)-1)
+	s.h1.Tamper()
+	stray(esp + 1)
+	ctx := context.Background()
+	if err := r.learnHostsFlows(ctx, r.refill); err == nil || !s.h1.isLearning() {
+		t.Fatal("the table steers without all of the host's flows")
+	}
+	stray(esp + 2)
+	if must(t, r.learnHostsFlows(ctx, r.refill)); s.h1.isLearning() {
+		t.Fatal("the table is still learning")
+	}
+	s.sendESP(s.neighbour, s.world, "the VM's")
+	hears(peer, "the VM's", patience)
+	if !hostGets("the second") {
+		t.Error("the host has lost its peer")
+	}
+}
+
 func TestAMappedFlowIsCopiedByItsKey(t *testing.T) {
 	s := newSite(t)
 	s.exchange(s.raw(s.neighbour, esp), s.raw(s.world, esp), esp)
