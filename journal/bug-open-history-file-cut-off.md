@@ -13,6 +13,6 @@ Found by reading the fixes of the history.
 **Cost.** A torn write also leaves such a file.
 
 **Limits.** As with a sealed file, the kept records are not served: with no other controller they stay a gap. Reading on past damage means guessing where a frame begins, and a tenant's text could imitate one.
-If the copy fails, as on a full disk, the end is cut off all the same.
+If the copy fails, as on a full disk, the end is cut off all the same: `TestKnownOnAFullDiskAStartErasesWhatFollowsDamage`.
 
 **What failed.** Setting the whole file aside when the copy fails. A model tester of the store showed that one bad bit near its end then cost every sound entry before it.

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 func TestDamageThatNobodyHasReadIsALack(t *testing.T) {
@@ -120,6 +123,8 @@ func TestDamageInTheOpenFileDestroysNothingAfterIt(t *testing.T) {
 }
 
 func TestAnEndThatCannotBeCopiedCostsNothingBeforeIt(t *testing.T) {
+	other := open(t, t.TempDir(), 1<<26)
+	apply(other, 0, 300)
 	for name, edit := range map[string]func([]byte) []byte{
 		"torn":    func(b []byte) []byte { return append(b, b[:100]...) },
 		"damaged": func(b []byte) []byte { b[len(b)/2] ^= 1; return b },
@@ -129,9 +134,24 @@ func TestAnEndThatCannotBeCopiedCostsNothingBeforeIt(t *testing.T) {
 		sound := must(readWriter(file, 0))
 		must(0, file.Close())
 		must(0, os.Mkdir(fmt.Sprintf("%s.from-%d.damaged", path, sound.Frames), 0o700)) // in the copy's way
-		_, gaps := gapsAfterStart(t, dir)
+		s, gaps := gapsAfterStart(t, dir)
+		if copies := must(filepath.Glob(dir + "/*.damaged")); len(copies) != 1 {
+			t.Errorf("%s: something was kept in %q", name, copies)
+		}
 		if whole := sound.Through == 300; whole != (name == "torn") || whole != (len(gaps) == 0) || !whole && gaps[0].After != sound.Through {
 			t.Errorf("%s: %d of %d bytes are sound, through version %d, and the gaps are %+v", name, sound.Frames, len(content), sound.Through, gaps)
 		}
+		must(0, s.Fill(t.Context(), fetchFrom(other), began)) // only the gap
+		wantWhole(t, s, 0, 300)
 	}
+}
+
+func TestKnownOnAFullDiskAStartErasesWhatFollowsDamage(t *testing.T) {
+	dir, path, content := stoppedWithDamage(t, func(b []byte) []byte { b[3] ^= 1; return b })
+	must(0, os.Mkdir(path+".from-0.damaged", 0o700)) // in the copy's way
+	gapsAfterStart(t, dir)
+	known.Issue(t, !slices.ContainsFunc(must(filepath.Glob(dir+"/*")), func(file string) bool {
+		kept, _ := os.ReadFile(file)
+		return bytes.HasSuffix(kept, content[len(content)/2:])
+	}))
 }
