@@ -16,4 +16,4 @@ Suspected from the code, and then shown by killing a VM's process.
 Then `stopped = true` alone. The same tester showed that a configuration's stop sent nothing, and a drain started the VM again.
 
 **Cost.** Under `ignore_changes`, an apply stops a crashed VM for good, which counts as a change for `replace_triggered_by`.
-At first a saved plan also stopped one that had been started since, as another model tester showed. The update now reads the VM first: `TestAPlanForACrashedVMDoesNotStopItOnceItRunsAgain`.
+At first a saved plan also stopped one that had been started since, as another model tester showed. The update now reads the VM first, and stops one that runs only if the configuration says `stopped = true`: `TestAPlanForACrashedVMStopsItOnceItRunsAgainOnlyIfConfigured`.

@@ -244,14 +244,16 @@ func TestAnApplyStartsOrStopsAVMThatHasCrashed(t *testing.T) {
 	}
 }
 
-func TestAPlanForACrashedVMDoesNotStopItOnceItRunsAgain(t *testing.T) {
+func TestAPlanForACrashedVMStopsItOnceItRunsAgainOnlyIfConfigured(t *testing.T) {
 	w, crash := crashing(t)
-	crash()
-	w.write(vmWith("a", ignoresStopped))
-	w.tofu("plan", "-out=saved")
-	must(w.Change(t.Context(), []client.Edit{{StartVM: "a"}}))
-	w.tofu("apply", "saved")
-	if got := must(w.VM(t.Context(), "a")).State; got != client.VMRunning {
-		t.Errorf("the VM is %s", got)
+	for settings, want := range map[string]client.VMState{ignoresStopped: client.VMRunning, "stopped = true": client.VMStopped} {
+		crash()
+		w.write(vmWith("a", settings))
+		w.tofu("plan", "-out=saved")
+		must(w.Change(t.Context(), []client.Edit{{StartVM: "a"}}))
+		w.tofu("apply", "saved")
+		if got := must(w.VM(t.Context(), "a")).State; got != want {
+			t.Errorf("with %q the VM is %s", settings, got)
+		}
 	}
 }

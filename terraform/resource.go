@@ -132,6 +132,11 @@ func (r *managed[M, P]) Update(ctx context.Context, in resource.UpdateRequest, o
 	if out.Diagnostics = append(r.load(ctx, in.State, out.Private, &was), in.Plan.Get(ctx, &m)...); out.Diagnostics.HasError() {
 		return
 	}
+	if v, ok := any(&m).(*vm); ok {
+		if out.Diagnostics = in.Config.GetAttribute(ctx, path.Root("stopped"), &v.configuredStopped); out.Diagnostics.HasError() {
+			return
+		}
+	}
 	err := P(&m).update(ctx, r.connection, &was)
 	if err != nil {
 		m = was // the next read finds what was committed

@@ -38,6 +38,9 @@ type vm struct {
 	Image     types.String      `tfsdk:"image"`
 	SSHKeys   types.List        `tfsdk:"ssh_keys"`
 	UserData  types.String      `tfsdk:"user_data"`
+
+	// configuredStopped tells, in an update, a Stopped that is asked for from one that ignore_changes has kept.
+	configuredStopped types.Bool
 }
 
 func (*vm) schema() schema.Schema {
@@ -194,12 +197,12 @@ func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
 	patch := v.patch(was)
 	resized := patch.CPUs != 0 || patch.MemoryMiB != 0
 	stops := v.Stopped.ValueBool() && !was.Stopped.ValueBool()
-	if v.Stopped.ValueBool() && was.Down.ValueBool() { // the plan showed no stop, so one that has been started since runs on
+	if v.Stopped.ValueBool() && was.Down.ValueBool() { // the plan showed no stop, so one that runs again is stopped only if the configuration says so
 		held, err := c.VM(ctx, v.id())
 		if err != nil {
 			return err
 		}
-		stops = isDown(held)
+		stops = isDown(held) || v.configuredStopped.ValueBool()
 	}
 	if resized || stops {
 		edits = append(edits, client.Edit{StopVM: v.id()})
