@@ -6,7 +6,7 @@ A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), n
 
 **Cause.** Each piece [waits in its VM's ring](bug-piece-went-to-another-tenant.md) until the answer is whole. The host cuts a fragment of 1,500 bytes in two for the gate's MTU, so the ring of 128 held one and a half such answers.
 
-**Fix.** The ring has 256 places. The new half lies after the records, so the rooms of 0.3.0 are still taken over as they are. A piece that is overwritten while it waits for a whole datagram counts as `flow_limit`.
+**Fix.** The ring has 256 places. The new half lies after the records, so the rooms of 0.3.0 are still taken over as they are. A piece that is overwritten while it waits for a whole datagram counts as [`bad_fragment`](bug-lost-fragment-showed-flow-limit.md).
 
 **Tests.** `TestTwoOfTheLargestAnswersArriveAtOnce`, `TestPiecesThatTheRingLosesAreCounted` and `TestARoomOfRelease030TakesLargeAnswers`.
 

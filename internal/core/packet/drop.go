@@ -34,7 +34,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	Unbound:       {"unbound", policy.Unbound.String()},
 	NotRunning:    {"not_running", "the VM is not running on its host"},
 	Reserved:      {"reserved", "no rule reaches a host, a controller, the tunnel's port or an address that is not unicast"},
-	BadFragment:   {"bad_fragment", "fragments overlap or contradict each other"},
+	BadFragment:   {"bad_fragment", "fragments overlap, contradict each other or never became whole"},
 	NoEgressRule:  {"no_egress_rule", policy.NoEgressRule.String()},
 	NoIngressRule: {"no_ingress_rule", policy.NoIngressRule.String()},
 	NoFlow:        {"no_flow", "a TCP segment or an ICMP error belongs to no open flow"},

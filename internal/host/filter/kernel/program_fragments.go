@@ -114,7 +114,7 @@ func (p *program) sequence() *uint64 {
 		p.Set(&q.size, &p.size)
 		p.Set(&q.next, 0)
 		p.Set(&q.lossAt, 0)
-		p.SetIf(all(waits, eq(overlaps, 0)), &q.lossAt, p.dropAt(packet.FlowLimit))
+		p.SetIf(all(waits, eq(overlaps, 0)), &q.lossAt, p.dropAt(packet.BadFragment))
 		p.Set(&q.datagram[0], k[0])
 		p.Atomic(asm.Xchg, &q.datagram[1], k[1])
 		p.letGo(q)
