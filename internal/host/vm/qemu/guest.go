@@ -306,6 +306,9 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 }
 
 func (g *guest) cutPower(ctx context.Context) error {
+	if g.held.taken && g.copiedOver() { // the evidence ends with QEMU, and this agent may too
+		g.saveReplaced("")
+	}
 	if err := g.kill(ctx); err != nil {
 		return err
 	}

@@ -441,6 +441,27 @@ func TestACopyOverAGuestThatShutsDownCrashesItsNextBoot(t *testing.T) {
 	}
 }
 
+func TestACopyIsNotedBeforeItsQEMUIsEnded(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x84, image, "")
+	must(t, h.Start(t.Context(), spec))
+	h.restartAround(func() {
+		g := h.find(spec.ID)
+		g.holdFiles()
+		defer g.releaseFiles()
+		copyDiskOver(t, g)
+		ended, end := context.WithCancel(t.Context())
+		end()
+		if err := g.end(ended, vm.Crashed, reasonReplaced); !errors.Is(err, context.Canceled) {
+			t.Errorf("an agent that ends gave %v", err)
+		}
+		must(t, g.kill(t.Context()))
+	})
+	if err := h.Start(t.Context(), spec); !errors.Is(err, errReplaced) {
+		t.Errorf("the next agent's start gave %v", err)
+	}
+}
+
 func TestACrashByACopyOutlastsTheRestOfThatCopy(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	spec := specOf(0x7b, image, "")

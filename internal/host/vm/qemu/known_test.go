@@ -3,10 +3,12 @@ package qemu
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -25,19 +27,48 @@ func TestKnownAGuestThatAnOldReleaseStartedRunsOnUnderACopy(t *testing.T) {
 	known.Issue(t, g.running())
 }
 
-func TestKnownAGuestWhoseDiskIsALinkRunsOnUnderACopy(t *testing.T) {
+func guestOnALink(t *testing.T, v id.VM) (*host, *guest) {
 	elsewhere := filepath.Join(t.TempDir(), diskFile)
 	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x83, image, "")
+	spec := specOf(v, image, "")
 	must(t, h.Start(t.Context(), spec))
 	g := h.find(spec.ID)
 	must(t, g.step(t.Context(), func() error { return g.end(t.Context(), vm.Stopped, "") }))
 	must(t, errors.Join(os.Rename(g.path(diskFile), elsewhere), os.Symlink(elsewhere, g.path(diskFile))))
 	spec.Boot++
 	must(t, h.Start(t.Context(), spec))
+	return h, g
+}
+
+func TestKnownAGuestWhoseDiskIsALinkRunsOnUnderACopy(t *testing.T) {
+	_, g := guestOnALink(t, 0x83)
 	copyDiskOver(t, g)
 	must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
 	known.Issue(t, g.running())
+}
+
+func TestKnownAGuestWhoseDiskIsALinkRunsOnUnderACopyOfItsFolder(t *testing.T) {
+	h, g := guestOnALink(t, 0x85)
+	h.restartAround(func() {
+		const copyBack = "cp -a $1/. $0 && cp --remove-destination $1/disk.qcow2 $0 && cp -a $0/. $1"
+		must(t, exec.CommandContext(t.Context(), "sh", "-c", copyBack, t.TempDir(), g.dir).Run())
+	})
+	g = h.find(g.id)
+	must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
+	known.Issue(t, g.running())
+}
+
+func TestKnownAHostsRebootHidesACopyThatNoAgentSaw(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x86, image, "")
+	must(t, h.Start(t.Context(), spec))
+	h.restartAround(func() {
+		g := h.find(spec.ID)
+		copyDiskOver(t, g)
+		must(t, g.kill(t.Context()))
+		must(t, g.update(func(r *record) { r.HostBoot = "an earlier one" }))
+	})
+	known.Issue(t, h.Start(t.Context(), spec) == nil)
 }
 
 func TestKnownOldControllersLetARebootHideACopy(t *testing.T) {
