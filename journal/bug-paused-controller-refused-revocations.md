@@ -11,3 +11,6 @@ Found by a model tester.
 **Test.** `TestTheRevocationsThatPiledUpInAPauseAreServed`, which also requires that the same burst with no pause is shed.
 
 **Cost.** For 10 s after a pause, as after a start, a real flood of revocations waits and is not shed.
+
+**Still open: a pause of under a second.** Found by a model tester of the core. At 1,000 revocations a second, a follower that was stopped for 0.8 s refused 870. The refusals are true, and a retry is served.
+The queue sees only a gap between its notes, and an overloaded controller has short gaps too. Each would switch shedding off for 10 s, just when it is needed, so the limit was left at a second. A grace in proportion to the gap was not tried. `TestKnownAPauseOfUnderASecondCostsRevocationsARefusal` shows it.

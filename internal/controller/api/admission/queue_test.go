@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -377,6 +378,23 @@ func TestTheRevocationsThatPiledUpInAPauseAreServed(t *testing.T) {
 			want(t, fmt.Sprint("paused: ", paused), backlog, backlog.stalled == 0 && (backlog.refusedRevocations == 0) == paused)
 		})
 	}
+}
+
+func TestKnownAPauseOfUnderASecondCostsRevocationsARefusal(t *testing.T) {
+	t.Parallel()
+	var refused bool
+	simulate(t, 7*peak, func(t *testing.T, p *plant) {
+		ctx, stop := context.WithCancel(t.Context())
+		go p.WatchForPauses(ctx)
+		time.Sleep(5 * time.Second)
+		stop()
+		time.Sleep(timing.Turn * 7 / 10)
+		go p.WatchForPauses(t.Context())
+		backlog := p.offer(30*peak, time.Second, p.kestrel)
+		p.all.Wait()
+		refused = backlog.refusedRevocations > 0
+	})
+	known.Issue(t, refused)
 }
 
 func TestACallerThatGivesUpLeavesItsPlace(t *testing.T) {
