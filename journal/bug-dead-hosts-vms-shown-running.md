@@ -15,3 +15,7 @@ Found by a model tester of the core. 0.3.0 has it too.
 **A create failed just as its host came back.** Found by a model tester of the core. The list trails the logged report, and the command line's requests of 200 ms cut the second of grace short.
 A wait that has not given the whole second now answers `wait_timeout`, and the client holds its requests for 2 to 4 s once only VMs are left (`TestAWaitTooShortToHearAHostDoesNotFailItsVM`).
 So a caller that never waits over a second, as the command line of 0.3.0, gets a timeout for a dead host's VM, and not `vm_failed`.
+
+**A host that was heard, but heard nothing, still had its VMs shown `running`.** Found by a model tester of the core, with most witnesses down and a link cut one way.
+The list now also holds a session that has said for over a lease that it is dark, and has acknowledged no change meanwhile (`TestAHostThatIsHeardButStaysDarkIsSilent`). A host that is joining does not say so.
+**Still open:** a dark host that goes on taking changes (`TestKnownADarkHostThatTakesChangesIsNotSilent`). Only the end of its dark requests shows that a host is back, and that takes 2 s, which is more than a wait's grace. Listing it would fail healthy creates.

@@ -139,7 +139,7 @@ func (c *caller) vmPage(st *state.State, p state.Page[*state.VM]) client.Page[cl
 	return page(c, st, p, func(v *state.VM) client.VM { return c.describeVM(st, v) })
 }
 
-const reasonUnheard = "the controllers do not hear its host, so it may or may not be running"
+const reasonUnheard = "the controllers do not hear its host, or it them, so it may or may not be running"
 
 // vmStatus is the state's, but calls no VM running on the word of a host that has since fallen silent.
 // Such a host is not fenced while most witnesses are silent too, since they may be keeping it lit.

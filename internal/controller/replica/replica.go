@@ -236,7 +236,7 @@ func (r *Replica) Overview(now time.Time) (o rollout.Overview) {
 }
 
 // Silent is rollout.Tracker.Silent.
-func (r *Replica) Silent(since time.Time) (sessions []rollout.SessionRef) {
-	r.track(func() { sessions = r.tracker.Silent(since) })
+func (r *Replica) Silent(now time.Time) (sessions []rollout.SessionRef) {
+	r.track(func() { sessions = r.tracker.Silent(now) })
 	return sessions
 }

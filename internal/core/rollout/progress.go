@@ -202,10 +202,10 @@ func (o Overview) AgedAt(agreed time.Time) Overview {
 	return o
 }
 
-// Silent lists the live sessions that have been neither begun nor heard since a time.
-func (t *Tracker) Silent(since time.Time) (sessions []SessionRef) {
+// Silent lists the live sessions that have been neither begun nor heard for a lease, and those that are deaf.
+func (t *Tracker) Silent(now time.Time) (sessions []SessionRef) {
 	for s := range slot(len(t.views)) {
-		if v := t.Latest(s); v != nil && v.FencedAt == 0 && v.Heard.Before(since) {
+		if v := t.Latest(s); v != nil && v.FencedAt == 0 && (now.Sub(v.Heard) > timing.Lease || v.deaf(now)) {
 			sessions = append(sessions, SessionRef{Host: t.ledger.HostAt(s).ID, Session: v.ID})
 		}
 	}
