@@ -211,3 +211,25 @@ func TestCPUsReusePortsTogether(t *testing.T) {
 		t.Errorf("%d flows were refused: %v", drops.From[packet.FlowLimit], err)
 	}
 }
+
+// A busy machine can only lengthen the wait.
+func TestANewFlowWaitsLongForALockWhoseHolderStandsStill(t *testing.T) {
+	s := newSite(t)
+	server := s.udp(s.world)
+	s.call(s.udp(s.neighbour), server)
+	var held natLocks
+	for i := range held {
+		held[i] = 1
+	}
+	must(t, s.h1.instance.nat.Locks.Put(uint32(0), unsafe.Pointer(&held)))
+	shortest := time.Hour
+	for port := range 5 {
+		began := time.Now()
+		s.inject(s.neighbour, datagramOf(s.neighbour, 1+port, endOf(server)).Append(nil, nil))
+		shortest = min(shortest, time.Since(began))
+	}
+	if shortest < 20*time.Millisecond {
+		t.Errorf("it gave up after %v", shortest)
+	}
+	t.Log(shortest)
+}

@@ -10,8 +10,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
-// spins is how often a lock is tried. Its holder is running on another CPU, for some microseconds.
-const spins = 1 << 16
+// spins is how often a lock is tried, which is the most that the kernel lets a loop run. Its holder is on another CPU
+// for some microseconds, but a hypervisor may stop that CPU for many milliseconds.
+const spins = 1 << 23
 
 // gateProgram is a program that reads and writes mappings.
 type gateProgram struct {
