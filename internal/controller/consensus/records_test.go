@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -143,9 +144,12 @@ func TestAFullDiskIsNotCalledCorrupt(t *testing.T) {
 func TestSalvageNoticesThatTheLastSegmentIsGone(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1).start(1)
-	c.padding = strings.Repeat(".", int(wal.SegmentSizeBytes)/4)
-	c.write(1, 4)
-	c.padding = ""
+	c.write(1, 1)
+	for i := range 4 { // each only once, or a slow run would fill more segments
+		large, r := fmt.Sprint(i, strings.Repeat(".", int(wal.SegmentSizeBytes)/4)), c.replicas[1]
+		check(t, r.Propose([]byte(large)))
+		c.await("a large command is applied", func() bool { return slices.Contains(r.list.all(), large) })
+	}
 	c.write(1, 2)
 	c.crash(1)
 	cfg := c.replicas[1].cfg
