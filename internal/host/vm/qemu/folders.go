@@ -55,7 +55,9 @@ func (d *Driver) folders() (vms []id.VM, err error) {
 
 // Rescan implements driver.Disks. Such a guest is stopped, since one that ran would have had a port when the driver opened.
 func (d *Driver) Rescan() error {
-	_ = d.checkMount() // a claim says what is wrong
+	if err := d.checkMount(); errors.Is(err, errNotMounted) { // a disk that cannot be seen is not gone
+		return err
+	}
 	folders, err := d.folders()
 	for _, vmID := range folders {
 		if d.find(vmID) != nil {
@@ -98,6 +100,10 @@ func (g *guest) claim(ctx context.Context, spec vm.Spec) error {
 	}
 	g.note(func(r *record) { r.disk = label })
 	blank := missing(g.path(diskFile))
+	// A disk beneath a missing mount is an old copy, and none there is no sign of a loss. Only a new one needs the mount noted.
+	if err := g.driver.checkMount(); err != nil && (blank || errors.Is(err, errNotMounted)) {
+		return err
+	}
 	switch {
 	case !label.Fits(spec.Disk()):
 		return errors.New("its folder holds another VM's disk")
@@ -106,10 +112,6 @@ func (g *guest) claim(ctx context.Context, spec vm.Spec) error {
 	// A console's log shows that the guest has had a disk. So may a label, in a folder that is only half copied.
 	case blank && (!missing(g.path(consoleFile)) || spec.HasDisk && !label.Named() || label.Named() && missing(g.path(unusedFile))):
 		return errDiskMissing
-	}
-	// A disk beneath a missing mount is an old copy. Only a new one needs the mount noted.
-	if err := g.driver.checkMount(); err != nil && (blank || errors.Is(err, errNotMounted)) {
-		return err
 	}
 	if err := g.checkAtRest(ctx); err != nil || label.Named() {
 		return err

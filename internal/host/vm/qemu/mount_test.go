@@ -29,8 +29,10 @@ func TestNoDiskIsMadeBeneathAMount(t *testing.T) {
 		must(t, unmount())
 
 		d, spec := folderDriver(t, dir), vm.Spec{ID: 1, Tenant: 1, Serial: 1}
-		must(t, d.Rescan())
-		for _, spec := range []vm.Spec{spec, {ID: 2}} { // the second is from a controller of 0.3.0
+		if err := d.Rescan(); !errors.Is(err, errNotMounted) { // or an order to delete a disk would count as carried out
+			t.Errorf("with no mount, a scan gave %v", err)
+		}
+		for _, spec := range []vm.Spec{spec, {ID: 2}, {ID: 3, Tenant: 1, Serial: 3, HasDisk: true}} { // the second is from a controller of 0.3.0
 			if err := d.Claim(t.Context(), spec); !errors.Is(err, errNotMounted) || !missing(GuestsDir(dir)) || len(d.List()) > 0 {
 				t.Fatalf("with no mount, a claim gave %v, and left %+v", err, d.List())
 			}
