@@ -17,3 +17,8 @@ Then `stopped = true` alone. The same tester showed that a configuration's stop 
 
 **Cost.** Under `ignore_changes`, an apply stops a crashed VM for good, which counts as a change for `replace_triggered_by`.
 At first a saved plan also stopped one that had been started since, as another model tester showed. The update now reads the VM first, and stops one that runs only if the configuration says `stopped = true`: `TestAPlanForACrashedVMStopsItOnceItRunsAgainOnlyIfConfigured`.
+
+**A resize.** A model tester of those fixes showed that a saved resize stopped a VM that had been started since, and did not start it again. It now does, and the same test shows that.
+
+**Still open.** An update sees the configuration as written, so a `stopped = true` that is to be ignored stops such a VM: `TestKnownAnIgnoredStopInTheConfigurationStopsAVMThatRunsAgain`.
+Without that, a `stopped = true` that is meant was skipped, which is worse. A saved resize of a VM that was stopped by hand, and started since, also leaves it stopped, as in 0.3.0. That has no test.

@@ -16,5 +16,7 @@ Another showed that the digest changed with a peer's name, and took in rules tha
 **Still open.** The mark is not written if the create got no answer, the cluster is out of reach, or the user asks for the replacement with `taint` or `-replace`. An apply that drops a rule then fails as before. One apply without `create_before_destroy` ends it.
 `TestKnownTheReplacementOfUnansweredRulesCannotDropOne` shows it. In the apply of a saved plan, that create has the same inputs as a stranger's, so only the cluster could tell them apart.
 
+Nor is it written if a peer is renamed during the wait, since the rule then looks like another's: `TestKnownAPeersRenameInTheWaitLeavesAFailedCreateUnmarked`.
+
 **Rejected.** To mark every create as unfinished until its wait is over. That doubles each create, and lets a second workspace overwrite one that is only waiting.
 To write the mark in a refresh: a plan would alter groups, and may have a read-only token.

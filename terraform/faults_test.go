@@ -244,15 +244,22 @@ func TestAnApplyStartsOrStopsAVMThatHasCrashed(t *testing.T) {
 	}
 }
 
+// applyAfterAStart plans the VM a, starts it, applies that plan, and returns its state.
+func (w *workspace) applyAfterAStart(t *testing.T, settings string) client.VMState {
+	w.write(vmWith("a", settings))
+	w.tofu("plan", "-out=saved")
+	must(w.Change(t.Context(), []client.Edit{{StartVM: "a"}}))
+	w.tofu("apply", "saved")
+	return must(w.VM(t.Context(), "a")).State
+}
+
 func TestAPlanForACrashedVMStopsItOnceItRunsAgainOnlyIfConfigured(t *testing.T) {
 	w, crash := crashing(t)
-	for settings, want := range map[string]client.VMState{ignoresStopped: client.VMRunning, "stopped = true": client.VMStopped} {
+	for settings, want := range map[string]client.VMState{
+		ignoresStopped: client.VMRunning, "cpus = 2\n" + ignoresStopped: client.VMRunning, "stopped = true": client.VMStopped,
+	} {
 		crash()
-		w.write(vmWith("a", settings))
-		w.tofu("plan", "-out=saved")
-		must(w.Change(t.Context(), []client.Edit{{StartVM: "a"}}))
-		w.tofu("apply", "saved")
-		if got := must(w.VM(t.Context(), "a")).State; got != want {
+		if got := w.applyAfterAStart(t, settings); got != want {
 			t.Errorf("with %q the VM is %s", settings, got)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
@@ -44,4 +45,19 @@ func TestKnownTheReplacementOfUnansweredRulesCannotDropOne(t *testing.T) {
 	w.tofu("apply")
 	w.areOpen("a")
 	known.Issue(t, err != nil && strings.Contains(strings.Join(strings.Fields(string(out)), " "), "does not list"))
+}
+
+func TestKnownAnIgnoredStopInTheConfigurationStopsAVMThatRunsAgain(t *testing.T) {
+	w, crash := crashing(t)
+	crash()
+	known.Issue(t, w.applyAfterAStart(t, "stopped = true\n"+ignoresStopped) == client.VMStopped)
+}
+
+func TestKnownAPeersRenameInTheWaitLeavesAFailedCreateUnmarked(t *testing.T) {
+	w := withGroups(t)
+	w.failingWaitsAfter(func() {
+		_, _ = w.Change(t.Context(), []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "b", GroupPatch: client.GroupPatch{Name: new("renamed")}}}})
+	})(rulesOf("r", "a", "ingress tcp/1 from b"))
+	g := must(w.Group(t.Context(), "a"))
+	known.Issue(t, g.Rules[0].PeerName == "renamed" && !hasFailed(g))
 }

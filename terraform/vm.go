@@ -196,19 +196,20 @@ func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
 	var edits []client.Edit
 	patch := v.patch(was)
 	resized := patch.CPUs != 0 || patch.MemoryMiB != 0
-	stops := v.Stopped.ValueBool() && !was.Stopped.ValueBool()
+	stops, runs := v.Stopped.ValueBool() && !was.Stopped.ValueBool(), !v.Stopped.ValueBool()
 	if v.Stopped.ValueBool() && was.Down.ValueBool() { // the plan showed no stop, so one that runs again is stopped only if the configuration says so
 		held, err := c.VM(ctx, v.id())
 		if err != nil {
 			return err
 		}
 		stops = isDown(held) || v.configuredStopped.ValueBool()
+		runs = resized && !stops && !held.Stopped
 	}
 	if resized || stops {
 		edits = append(edits, client.Edit{StopVM: v.id()})
 	}
 	edits = append(edits, client.Edit{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: patch}})
-	if !v.Stopped.ValueBool() && (resized || was.Stopped.ValueBool()) {
+	if runs && (resized || was.Stopped.ValueBool()) {
 		edits = append(edits, client.Edit{StartVM: v.id()})
 	}
 	var touched []client.GroupID
