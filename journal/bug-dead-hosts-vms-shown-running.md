@@ -18,4 +18,4 @@ So a caller that never waits over a second, as the command line of 0.3.0, gets a
 
 **A host that was heard, but heard nothing, still had its VMs shown `running`.** Found by a model tester of the core, with most witnesses down and a link cut one way.
 The list now also holds a session that has said for over a lease that it is dark, and has acknowledged no change meanwhile (`TestAHostThatIsHeardButStaysDarkIsSilent`). A host that is joining does not say so.
-**Still open:** a dark host that goes on taking changes (`TestKnownADarkHostThatTakesChangesIsNotSilent`). Only the end of its dark requests shows that a host is back, and that takes 2 s, which is more than a wait's grace. Listing it would fail healthy creates.
+**Still open:** a dark host that has taken even one change since it went dark (`TestKnownADarkHostThatTakesChangesIsNotSilent`). Only the end of its dark requests shows that a host is back, and that takes 2 s, which is more than a wait's grace. Listing it would fail healthy creates.

@@ -14,4 +14,5 @@ A regression from [copying the sets beside the agent's work](bug-copy-of-sets-he
 
 **Rejected, on paper.** To steer without what did not fit: a VM could get a flow of the host's. To put the rest in `hosts`: that could shorten the life of the host's own flows.
 
-**Not tried.** A flood that keeps the set full for over 3 minutes. Expired elements take room until Linux collects them, so the copy may then need more tries.
+**Still open,** with no test, and no fix tried. Another model tester kept the set full for over 3 minutes, with up to 3,000 new flows a second, and every copy then failed. A flush and a restart reset all 20 connections from before the upgrade, in 2 of 3 runs.
+By reading, the older set gains flows during the copy, while the newer one's expired copies still take room.

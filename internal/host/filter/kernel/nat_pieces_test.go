@@ -205,7 +205,7 @@ func TestTwoOfTheLargestAnswersArriveAtOnce(t *testing.T) {
 func TestPiecesThatTheRingLosesAreCounted(t *testing.T) {
 	s := newSite(t)
 	arrived := s.largeAnswersAtOnce(4)
-	if drops, err := s.h1.Drops(2); err != nil || arrived == 4 || drops.To[packet.BadFragment] == 0 || drops.From[packet.BadFragment] != 0 || drops.To[packet.FlowLimit] != 0 {
+	if drops, err := s.h1.Drops(2); err != nil || arrived == 4 || drops.To[packet.BadFragment] == 0 || drops.From[packet.BadFragment]+drops.From[packet.FlowLimit]+drops.To[packet.FlowLimit] != 0 {
 		t.Errorf("%d arrived, and the drops are %v: %v", arrived, drops, err)
 	}
 }
