@@ -76,3 +76,21 @@ They were not repeated on separate machines, so the difference from the table ab
 | `follower-faults`, 10927 | 83541f4 | 25 | held |
 
 `mass-enrolment`, `starved-hosts`, `host-dead` and `moving-load` were not run. `starved-controllers` broke Revocations never queue 127 times in 12 s, on a draft of f89a65b.
+
+## Release 0.3.1, on one machine
+
+One run of each on seed 1, at 92de61f, on 32 cores with nothing else running. The machine's own host was busy: parts of the bench waited 6 to 20 s a run for a core or a disk, and up to 2.6 s at once.
+No run lost a change or a healthy lease, and none of 7.8 million probes was wrongly allowed or denied. Inconclusive runs were not repeated.
+
+| workload | refused | promises about time |
+| --- | --- | --- |
+| `agents-restarted` | 17 | held |
+| `host-dead` | 0 | held |
+| `address-reuse` | 0 | inconclusive: 4 late or refused in a stall |
+| `follower-faults` | 12 | inconclusive: 24 |
+| `leader-killed` | 121 | inconclusive: 96 |
+| `rack-dead` | 1 | inconclusive: 152 |
+| `control-outage` | 707 | inconclusive: 427 |
+
+The other workloads were not run at this size on the release. So it is not shown that 0.3.1 keeps those promises at 4,000 hosts.
+On a busy machine at 037b326, `leader-killed` broke Bounded wait four times, by up to 54 ms. That was not traced.
