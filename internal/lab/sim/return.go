@@ -21,6 +21,11 @@ func (w *world) checkReturn() {
 			waiting = append(waiting, h)
 		}
 	}
+	w.after(regrouping, func() {
+		if events == w.controlEvents && unread > 0 && !slices.ContainsFunc(w.controllers, func(c *controller) bool { return c.raft == nil }) {
+			w.fail(Reconnected, "%d controllers cannot read %v after the last fault of any", unread, regrouping)
+		}
+	})
 	w.after(0, func() {
 		if events != w.controlEvents || slices.ContainsFunc(w.controllers, func(c *controller) bool { return c.raft == nil }) {
 			return

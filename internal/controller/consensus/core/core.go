@@ -196,6 +196,9 @@ func New(cfg Config, now time.Time) (*Core, error) {
 	c.observe()
 	c.resetElectionTimer()
 	c.election.quiet = loyalTicks
+	// The stored term is no sign of an election. To wait for one could take many seconds, since the wait goes by
+	// the voters' last writes, which may have been slow long ago.
+	c.election.underWay = false
 	if alone {
 		c.campaign() // nobody else holds a vote of ours
 	} else {

@@ -117,3 +117,28 @@ func TestAnElectionFollowsTheEndOfACutAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// Only the voter that returns last has the newest log, so only it can win. The others' disks still seem slow to it.
+func TestARestartedVoterDoesNotWaitForDisksThatWereSlow(t *testing.T) {
+	for seed := range uint64(10) {
+		promise := scenario(func(w *world, newest, slow, behind *node) {
+			behind.paused, slow.slowDisk = true, 1500*time.Millisecond
+			w.write(newest, 3)
+			w.isolate(newest)
+			w.propose(newest)
+			w.run(100 * time.Millisecond)
+			newest.Replica, behind.Replica = nil, nil
+			w.run(5 * time.Second)
+			slow.slowDisk = 0
+			clear(w.cut)
+			w.restart(behind)
+			w.restart(newest)
+			restarted := w.now
+			w.await("a leader", newest.leads)
+			require(w.now-restarted < core.Silence+time.Second, fmt.Sprint("the election took ", w.now-restarted))
+		}).play(seed)
+		if promise != nil {
+			t.Errorf("seed %d: %v", seed, promise)
+		}
+	}
+}
