@@ -1,0 +1,83 @@
+package vm
+
+import "github.com/palisade-cloud/palisade/internal/core/id"
+
+// A disk is one copy of a VM's data, in one host's store. It never changes hosts, and its content is never replaced.
+// A reset, an import or a move makes another disk, and one command of the log then switches the VM to it.
+// So the only copy that may boot is the one that the VM's record names. docs/disks.md has the whole design.
+
+// DiskState is what the log has decided about a disk. The numbers are stored and sent, and never change.
+type DiskState uint8
+
+// The states of a disk.
+const (
+	// DiskNew holds no data, so its VM may still be given to another host. Its host reserves a place for it, and boots nothing.
+	DiskNew DiskState = 1
+	// DiskClaimed may be made from its image, once, in the place that its host has reserved. It may have run since.
+	DiskClaimed DiskState = 2
+	// DiskReady holds its VM's data. It is never made again.
+	DiskReady DiskState = 3
+	// DiskStaged is being filled from its Source. It boots only once the log has switched its VM to it.
+	DiskStaged DiskState = 4
+	// DiskKept belongs to no VM, and stays until the operator deletes it or gives it to one.
+	DiskKept DiskState = 5
+	// DiskDeleting is an order. The record ends when the host says that the disk is gone.
+	DiskDeleting DiskState = 6
+)
+
+// Generation counts a disk's or a store's uses. The host raises it in the files first, and the log keeps the highest that it
+// has heard. Files that are behind the log are therefore an old copy.
+type Generation uint64
+
+// DiskSpec is a disk as its host is told of it.
+type DiskSpec struct {
+	ID id.Disk `cbor:"1,keyasint"`
+	// Tenant and VM are those that it is for, or was last for.
+	Tenant     id.Tenant  `cbor:"2,keyasint,omitempty"`
+	VM         id.VM      `cbor:"3,keyasint,omitempty"`
+	State      DiskState  `cbor:"4,keyasint"`
+	Generation Generation `cbor:"5,keyasint,omitempty"`
+	// SizeMiB is what the guest sees. It only grows.
+	SizeMiB uint32 `cbor:"6,keyasint,omitempty"`
+	// RoomMiB is what the log has reserved for it in the store.
+	RoomMiB uint32 `cbor:"7,keyasint,omitempty"`
+	// Unmeasured says that no host has seen its image yet. The host fetches that before it reserves the disk, and reports its size.
+	Unmeasured bool `cbor:"8,keyasint,omitempty"`
+	// Refusal is why the log has not granted the host's reservation. The VM fails with it.
+	Refusal string `cbor:"9,keyasint,omitempty"`
+	// Source is set while it is DiskStaged.
+	Source *Source `cbor:"10,keyasint,omitempty"`
+}
+
+// DiskCondition is what a host finds of a disk. The numbers are stored and sent, and never change.
+type DiskCondition uint8
+
+// The conditions of a disk.
+const (
+	// DiskReserved has a folder and no data.
+	DiskReserved DiskCondition = 1
+	// DiskPresent is whole and synced.
+	DiskPresent DiskCondition = 2
+	// DiskUnusable has files that must not boot: an old copy, a damaged one, or one that the store did not make.
+	DiskUnusable DiskCondition = 3
+	// DiskAbsent is not in the store. A host says so only of a store that it knows to be the right one.
+	DiskAbsent DiskCondition = 4
+)
+
+// DiskStatus is a host's word on a disk.
+type DiskStatus struct {
+	ID         id.Disk       `cbor:"1,keyasint"`
+	Condition  DiskCondition `cbor:"2,keyasint"`
+	Generation Generation    `cbor:"3,keyasint,omitempty"`
+	// SizeMiB is what a guest would see. For a disk that is only reserved it is its image's, if the host has measured that.
+	SizeMiB uint32 `cbor:"4,keyasint,omitempty"`
+	// BaseMiB is the room that the image beneath it takes. It is zero for a disk that stands alone.
+	BaseMiB uint32 `cbor:"5,keyasint,omitempty"`
+	// Reason says why it is unusable, or why the last attempt to fill a staged disk failed.
+	Reason string `cbor:"6,keyasint,omitempty"`
+	// Stray says that the host was told of no such disk. Tenant and VM are then what its folder says, which proves
+	// nothing, since a log that is rolled back issues their ids again.
+	Stray  bool      `cbor:"7,keyasint,omitempty"`
+	Tenant id.Tenant `cbor:"8,keyasint,omitempty"`
+	VM     id.VM     `cbor:"9,keyasint,omitempty"`
+}

@@ -1,0 +1,49 @@
+package vm
+
+import "github.com/palisade-cloud/palisade/internal/core/id"
+
+// Kind is what a host runs VMs as. The numbers are stored and sent, and never change. Zero is a host that has yet to say.
+type Kind uint8
+
+// The kinds of host.
+const (
+	Processes  Kind = 1
+	Namespaces Kind = 2
+	// Guests are real machines under QEMU. Only they have an image and a disk.
+	Guests Kind = 3
+)
+
+// String gives the name by which an agent's flag and the API know the kind.
+func (k Kind) String() string {
+	return map[Kind]string{Processes: "process", Namespaces: "netns", Guests: "qemu"}[k]
+}
+
+// Adoption is the log's leave for a host to take what it finds as its store. The numbers are stored and sent, and never change.
+type Adoption uint8
+
+// The grounds of an adoption.
+const (
+	// AdoptEarlier is for the folder of a release that had no stores. The host refuses one that seems to lack its mount.
+	AdoptEarlier Adoption = 1
+	// AdoptAnything is the operator's word. The host makes a store if it finds none.
+	AdoptAnything Adoption = 2
+)
+
+// StoreSpec is a host's store as the log has it. A host that finds another, or an old copy, makes and boots nothing.
+type StoreSpec struct {
+	ID         id.Store   `cbor:"1,keyasint,omitempty"`
+	Generation Generation `cbor:"2,keyasint,omitempty"`
+	// Adopt stands until the host has reported a store.
+	Adopt Adoption `cbor:"3,keyasint,omitempty"`
+}
+
+// StoreStatus is a host's word on its store.
+type StoreStatus struct {
+	// ID and Generation are zero unless the store is the right one.
+	ID         id.Store   `cbor:"1,keyasint,omitempty"`
+	Generation Generation `cbor:"2,keyasint,omitempty"`
+	// HoldsMiB is what it has stored, and its free room. Guests' writes do not change that sum, but other programs' files do.
+	HoldsMiB uint64 `cbor:"3,keyasint,omitempty"`
+	// Problem is why the host cannot start a new guest.
+	Problem string `cbor:"4,keyasint,omitempty"`
+}
