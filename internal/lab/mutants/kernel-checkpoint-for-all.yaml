@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/filter/kernel/program_verdict.go
     old: |
-      ge(shr(&p.flow.control, stampShift), or(&c.update, uint64(stampMark))),
+      ge(shr(&p.flow.control, stampShift), &c.update),
     new: |
       

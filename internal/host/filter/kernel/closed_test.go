@@ -115,31 +115,6 @@ func TestAMissingSheetOpensNothing(t *testing.T) {
 	}
 }
 
-func TestNoStampOfRelease030IsTrusted(t *testing.T) {
-	t.Parallel()
-	c := newCouple(t)
-	c.passes(53)
-	c.change([]policy.Op{{Kind: policy.RemoveRule, Group: 2, Rule: ingress(1, policy.UDP, 53)}})
-	room, err := c.instance.rooms.outerMap.get(c.instance.rooms.byVM[c.server.ID].slot)
-	must(t, err)
-	defer room.Close()
-	stamped := 0
-	for n := uint32(firstBucketPage); n < room.MaxEntries(); n++ {
-		var records [bucketsPerPage * ways]flowRecord
-		must(t, room.Lookup(n, unsafe.Pointer(&records)))
-		for i := range records {
-			if r := &records[i]; r.control != 0 {
-				r.control = c.instance.tables.committed()<<stampShift | r.control&(1<<stampShift-1)
-				must(t, room.Put(n, unsafe.Pointer(&records)))
-				stamped++
-			}
-		}
-	}
-	if c.restart(); stamped != 1 || c.passes(53) {
-		t.Errorf("wrongly allowed, with %d records stamped", stamped)
-	}
-}
-
 // The server goes from group to group, and each admits it to port 53. A new flow's verdict has to follow all of that.
 func TestAnOpenFlowPaysForALongWindowOnce(t *testing.T) {
 	t.Parallel()

@@ -47,7 +47,6 @@ type Filter struct {
 	lock    net.PacketConn
 	net     *plumbing
 	stop    context.CancelFunc
-	stopped <-chan struct{}
 	repairs sync.WaitGroup
 
 	// mu guards instance. Only State and Close replace it, so the methods of filter.Filter read it freely.
@@ -62,11 +61,6 @@ type Filter struct {
 	forwarding sync.Mutex
 	forwarded  []policy.Addr
 
-	// takenOver is closed once no flow that release 0.3.0 tracked can reach a VM.
-	takenOver chan struct{}
-	// routedInTakeover has the addresses that have had a VM until then, each with that VM if it is known. wiring guards it.
-	routedInTakeover map[policy.Addr]id.VM
-
 	// others is for State, as of the last look.
 	others atomic.Pointer[[]policy.Addr]
 
@@ -78,7 +72,6 @@ type Filter struct {
 var (
 	_ filter.Filter   = (*Filter)(nil)
 	_ filter.Preparer = (*Filter)(nil)
-	_ filter.Adopter  = (*Filter)(nil)
 	_ filter.Meter    = (*Filter)(nil)
 	_ driver.Network  = (*Filter)(nil)
 )
@@ -88,15 +81,12 @@ var (
 func Open(cfg Config) (*Filter, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	ctx, stop := context.WithCancel(context.Background())
-	f := &Filter{cfg: cfg, stop: stop, stopped: ctx.Done(), announcementDue: make(chan struct{}, 1), takenOver: make(chan struct{}), routedInTakeover: map[policy.Addr]id.VM{}}
+	f := &Filter{cfg: cfg, stop: stop, announcementDue: make(chan struct{}, 1)}
 	if err := f.open(); err != nil {
 		f.Close()
 		return nil, err
 	}
 	f.repairs.Go(func() { f.announce(ctx) })
-	if f.net.takeover != leaveNone {
-		f.repairs.Go(func() { f.replaceRelease030(ctx) })
-	}
 	f.repairs.Go(func() { f.watch(ctx) })
 	f.repairs.Go(func() { f.followClaims(ctx) })
 	f.repairs.Go(func() { f.forgetRested(ctx) })
@@ -117,9 +107,6 @@ func (f *Filter) open() (err error) {
 	if f.net, err = openPlumbing(policy.EndpointFrom(f.cfg.Tunnel)); err != nil {
 		return err
 	}
-	if f.net.takeover == leaveNone {
-		close(f.takenOver)
-	}
 	if f.routes, err = announce.Open(); err != nil {
 		return err
 	}
@@ -129,7 +116,7 @@ func (f *Filter) open() (err error) {
 
 // lockHost takes an abstract socket's name, which belongs to the network namespace and is free again when its process ends.
 // It waits a little, since a child that the last holder was starting has a copy of the socket until it runs its program.
-// Release 0.2.3 takes the same name.
+// Every release takes the same name.
 func lockHost() (net.PacketConn, error) {
 	for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		if lock, err := net.ListenPacket("unixgram", "@palisade-nftables"); !errors.Is(err, unix.EADDRINUSE) {
@@ -155,10 +142,7 @@ func (f *Filter) begin() error {
 	f.instance = in
 	f.announceSoon()
 	// Until every device has the new program, the old instance's may be passing packets.
-	if err = f.recallGoneVMs(); err == nil {
-		err = f.repair()
-	}
-	if err != nil {
+	if err := f.repair(); err != nil {
 		f.instance = nil
 		in.close()
 		return err
@@ -201,7 +185,8 @@ func (f *Filter) State() (filter.State, error) {
 		f.mu.Lock()
 		f.end()
 		err := f.begin()
-		if f.mu.Unlock(); err != nil {
+		f.mu.Unlock()
+		if err != nil {
 			return filter.State{}, err
 		}
 	}
@@ -319,7 +304,8 @@ func (f *Filter) wireVM(work func() error) error {
 
 // look repairs everything. An instance whose maps are gone is not mended: State replaces it.
 func (f *Filter) look() error {
-	if f.instance.tables.forgetAbandoned(); !f.instance.pinned() {
+	f.instance.tables.forgetAbandoned()
+	if !f.instance.pinned() {
 		return nil
 	}
 	return f.repair()

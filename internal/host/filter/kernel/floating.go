@@ -87,7 +87,7 @@ func (in *instance) endFlows(ended []policy.Attachment) error {
 }
 
 // endFlowsInDoubt is for a new agent, and ends the floating flows of each VM that has no such address in force.
-// Release 0.3.0 left those in place, and only the last agent knew the attachments of a tenant that is away.
+// Only the last agent knew the attachments of a tenant that is away.
 func (in *instance) endFlowsInDoubt() (err error) {
 	_, inForce := in.tables.floatingHere()
 	in.noteAttached(inForce)

@@ -57,8 +57,8 @@ func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
 // The address leaves and returns, and no agent that could end its flows sees it leave.
 func TestADetachmentThatANewAgentMissedEndsItsFlows(t *testing.T) {
 	for name, unseen := range map[string]*policy.Update{
-		"the tenant is away":        {Drops: []id.Tenant{1}},
-		"release 0.3.0 detached it": {Edits: []policy.Edit{{Tenant: 1, Floor: 3, Ops: policy.AppendChange(nil, 3, policy.Op{Kind: policy.PutVM, VM: siteVMs[1]})}}},
+		"the tenant is away":                     {Drops: []id.Tenant{1}},
+		"the agent was killed as it detached it": {Edits: []policy.Edit{{Tenant: 1, Floor: 3, Ops: policy.AppendChange(nil, 3, policy.Op{Kind: policy.PutVM, VM: siteVMs[1]})}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)

@@ -411,7 +411,7 @@ func (n oldHost) Plug(spec vm.Spec, create func(string) error) error {
 	})
 }
 
-func TestPortsOfRelease023AreTakenOver(t *testing.T) {
+func TestGuestsOfRelease023KeepTheirPorts(t *testing.T) {
 	s := newSite(t)
 	must(t, s.h1.Close())
 	s.h1.do(func() error {
@@ -428,13 +428,7 @@ func TestPortsOfRelease023AreTakenOver(t *testing.T) {
 		t.Error("a packet passed before the filter had a policy")
 	}
 	s.load(s.h1)
-	if s.reaches(s.near, s.far, brief) || s.reaches(s.far, s.near, brief) {
-		t.Error("a packet passed before the port was adopted")
-	}
-	must(t, s.h1.Adopt([]vm.Spec{{ID: 1, Tenant: 1, Addr: siteVMs[0].Addr, MemoryMB: 2048}, {ID: 2}}))
-	if records := int(s.h1.instance.rooms.byVM[1].records); records != flow.RoomFor(2048) {
-		t.Errorf("the old port has room for %d records", records)
-	}
+	must(t, s.h1.wire(s.h1.look))
 	if client, server := s.connect(s.near, s.far); download(client, server) != nil || !s.reaches(s.far, s.near, patience) {
 		t.Error("the old port does not work")
 	}

@@ -21,7 +21,7 @@ import (
 type kernelMaps struct {
 	State       *ebpf.Map `ebpf:"state"`
 	Memo        *ebpf.Map `ebpf:"memo"`
-	Stores      *ebpf.Map `ebpf:"wide_stores"`
+	Stores      *ebpf.Map `ebpf:"stores"`
 	StoreIDs    *ebpf.Map `ebpf:"store_ids"`
 	Rooms       *ebpf.Map `ebpf:"rooms"`
 	Ports       *ebpf.Map `ebpf:"ports"`
@@ -48,12 +48,12 @@ var (
 
 func mapSpecs() *ebpf.CollectionSpec {
 	specs := map[string]*ebpf.MapSpec{
-		"state":       arraySpec[shared]("", unix.BPF_F_MMAPABLE),
-		"memo":        arraySpec[memo]("", 0),
-		"wide_stores": {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxStores, InnerMap: storeSpec},
-		"store_ids":   arraySpec[[maxStores]uint32]("", unix.BPF_F_MMAPABLE),
-		"rooms":       {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxRooms, InnerMap: roomSpec},
-		"ports":       {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 2 * maxRooms, Flags: unix.BPF_F_NO_PREALLOC},
+		"state":     arraySpec[shared]("", unix.BPF_F_MMAPABLE),
+		"memo":      arraySpec[memo]("", 0),
+		"stores":    {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxStores, InnerMap: storeSpec},
+		"store_ids": arraySpec[[maxStores]uint32]("", unix.BPF_F_MMAPABLE),
+		"rooms":     {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxRooms, InnerMap: roomSpec},
+		"ports":     {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 2 * maxRooms, Flags: unix.BPF_F_NO_PREALLOC},
 	}
 	for name, spec := range specs {
 		spec.Name, spec.Pinning = name, ebpf.PinByName
@@ -125,9 +125,6 @@ func (in *instance) open(host id.Host) error {
 		return err
 	}
 	in.closers = append(in.closers, func() { unshare(storeIDs) })
-	if err := in.widenStores(state[0].narrowIDs[:], storeIDs); err != nil {
-		return err
-	}
 	var slots []uint32
 	if in.tables.outerMap, slots, err = in.openOuterMap(in.Stores, storeSpec, storeIDs); err != nil {
 		return err
@@ -185,7 +182,7 @@ func (in *instance) load(name, licence string, code asm.Instructions) (*loaded, 
 func (in *instance) pinned() bool {
 	has := func(name string) bool { return unix.Access(filepath.Join(in.dir, name), unix.F_OK) == nil }
 	for name, spec := range mapSpecs().Maps {
-		if made := name == "wide_stores" || name == "store_ids"; spec.Pinning == ebpf.PinByName && !has(name) && (!made || !has(narrowStores)) {
+		if spec.Pinning == ebpf.PinByName && !has(name) {
 			return false
 		}
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
@@ -67,12 +66,6 @@ func TestKnownThreeOfTheLargestAnswersAtOnceAreLost(t *testing.T) {
 	known.Issue(t, newSite(t).largeAnswersAtOnce(3) < 3)
 }
 
-func TestKnownAContainerCannotCallFromAPortThatAVMHasKept(t *testing.T) {
-	s := newSite(t)
-	_, containers, server := s.containerOnAKeptPort()
-	known.Issue(t, s.arrives(containers, server, server.LocalAddr(), 1, time.Second) == nil)
-}
-
 func TestKnownAFlushWhileTheAgentIsAwayStopsMasquerading(t *testing.T) {
 	s := newSite(t)
 	client, server := s.udp(s.neighbour), s.udp(s.world)
@@ -89,13 +82,6 @@ func TestKnownAHostsNewSocketTakesAMasqueradedFlowsAnswers(t *testing.T) {
 	server := s.udp(s.world)
 	seen := s.call(s.udp(s.neighbour), server)
 	known.Issue(t, s.arrives(server, s.udpAt(s.host(), seen.Port), seen, 1, patience) != nil)
-}
-
-// Two VMs had connections to one server, from one port of two of the host's addresses.
-func TestKnownTheUpgradeEndsTwinConnections(t *testing.T) {
-	client, server := newSite(t).twinOfAnOldConnection(nl.TCP_CONNTRACK_ESTABLISHED)
-	_, err := client.Write([]byte{0})
-	known.Issue(t, errors.Join(err, download(client, server)) != nil)
 }
 
 func TestKnownOnlyOneVMOfAHostSpeaksSCTPToAPeer(t *testing.T) {
@@ -122,15 +108,6 @@ func TestKnownAVMThatSendsFirstGetsTheStartOfItsHostsNewTunnel(t *testing.T) {
 	s.sendESP(s.world, s.host(), "for the host")
 	from, _ := hears(vms, "for the host", patience)
 	known.Issue(t, from != nil)
-}
-
-func TestKnownTheUpgradeResetsAConnectionThatReopensOnAPortInTheGatesRange(t *testing.T) {
-	client, server := newSite(t).reopenInTheFirstRound(sharedPorts.first)
-	_, err := client.Write([]byte{0})
-	must(t, errors.Join(err, client.SetReadDeadline(time.Now().Add(patience))))
-	defer server.Close()
-	_, err = client.Read(make([]byte, 1))
-	known.Issue(t, errors.Is(err, unix.ECONNRESET))
 }
 
 // The second answer's last piece comes first, and is taken for a straggler of the first answer's.
@@ -253,26 +230,6 @@ func TestKnownAFlowsAddressChangesOnAHostWithTooManyAddresses(t *testing.T) {
 		s.addAddress("lo", fmt.Sprintf("192.0.2.%d/32", 1+i))
 	}
 	known.Issue(t, s.movesToANewAddress(s.world, namespace.Uplink, netip.PrefixFrom(namespace.HubAddr(77), 24).String()))
-}
-
-// Each port has had a connection during the takeover, which Linux has forgotten.
-func TestKnownTheUpgradeDropsASYNThatDrawsAClosedConnectionsPort(t *testing.T) {
-	s := newSite(t)
-	listener := s.listen(s.world)
-	s.holdTakeover(leaveAll)
-	s.dial(s.neighbour, 0, listener)
-	var keys []mappingKey
-	for port := otherPorts.first; port <= otherPorts.last; port++ {
-		keys = append(keys, keyOfAnswers(netlink.IPTuple{Protocol: packet.TCP, SrcIP: s.world.addr.AsSlice(), SrcPort: uint16(listener.Addr().(*net.TCPAddr).Port), DstPort: port}))
-	}
-	must(t, s.h1.net.rules.addToBoth(takenSet, elementsOf(keys)))
-	known.Issue(t, s.neighbour.Do(func() error {
-		c, err := net.DialTimeout("tcp4", listener.Addr().String(), time.Second)
-		if err == nil {
-			c.Close()
-		}
-		return err
-	}) != nil)
 }
 
 // Each VM takes all of its TCP timestamps from one clock, and the busy one's is ahead.

@@ -10,14 +10,12 @@ import (
 
 // format is the version of all that this file lays out. An agent takes over
 // maps of its own format with no drop, whatever their program, and replaces any others.
-const format = 1
+const format = 2
 
 // shared is the one value of the state map. The program reads only its start.
 type shared struct {
 	hostState
-	// narrowIDs are those of the stores that release 0.3.0 left.
-	narrowIDs [1 << lowSlotBits]uint32
-	roomIDs   [maxRooms]uint32
+	roomIDs [maxRooms]uint32
 }
 
 type hostState struct {
@@ -33,28 +31,26 @@ type hostState struct {
 	tunnelDevice, outsideDevice uint32
 }
 
-// A storeRef has, from its low bits up: most of a store's slot in its outer map, the number of bits in a hash of its index, and the rest of the slot.
+// A storeRef has the number of bits in a hash of a store's index, above the store's slot in its outer map.
 type storeRef uint32
 
 const (
-	lowSlotBits = 13
-	lowSlotMask = 1<<lowSlotBits - 1
-	hashMask    = 1<<5 - 1
-	highSlotAt  = lowSlotBits + 5
-	refBits     = 24
+	slotBits = 15
+	slotMask = 1<<slotBits - 1
+	refBits  = 24
 
 	// maxStores is enough for a snapshot of all that a host may hold, beside the one in force, and two that are on their way out.
-	maxStores = 1 << 15
+	maxStores = 1 << slotBits
 )
 
 var _ [maxStores - 4*policy.MaxTenants]struct{}
 
 func newStoreRef(slot uint32, hashBits int) storeRef {
-	return storeRef(slot>>lowSlotBits<<highSlotAt | uint32(hashBits)<<lowSlotBits | slot&lowSlotMask)
+	return storeRef(uint32(hashBits)<<slotBits | slot)
 }
 
-func (r storeRef) slot() uint32  { return uint32(r>>highSlotAt<<lowSlotBits | r&lowSlotMask) }
-func (r storeRef) hashBits() int { return int(r >> lowSlotBits & hashMask) }
+func (r storeRef) slot() uint32  { return uint32(r & slotMask) }
+func (r storeRef) hashBits() int { return int(r >> slotBits) }
 
 // A store is an array of cells: a storeHeader, the index, and then records.
 type cell [8]uint64
@@ -148,16 +144,14 @@ type box struct {
 // span includes both of its ends.
 type span struct{ first, last uint32 }
 
-// A room is an array of pages: a roomHeader, half a ring of pieces, buckets of flowRecords, and the other half. A room that release 0.3.0 made ends before that.
+// A room is an array of pages: a roomHeader, a ring of pieces, and buckets of flowRecords.
 type page [pageSize]byte
 
 const (
-	pageSize     = 2048
-	halfRingBits = 7
-	halfRing     = 1 << halfRingBits
+	pageSize = 2048
 	// ringSize is twice the fragments that a room is sure to keep, since the host cuts each of 1,500 bytes in two.
-	ringSize        = 2 * halfRing
-	firstBucketPage = 1 + halfRing
+	ringSize        = 256
+	firstBucketPage = 1 + ringSize
 	bucketsPerPage  = pageSize / 256
 )
 
@@ -189,8 +183,6 @@ type roomHeader struct {
 	mappedUntil uint64
 	// detachments counts the times that the VM's flows under a floating address were ended. A record of such a flow lives only while it has this count.
 	detachments uint64
-	// ringGap is how many pages lie from the first half of the ring to the second, or zero if there is none.
-	ringGap uint64
 }
 
 const dropReasons = 32
@@ -228,9 +220,6 @@ const (
 	stateMask  = 0xf
 	stampShift = 24
 	tickShift  = 24 // a tick is 17 ms
-	// stampMark is set in every stamp. Release 0.3.0 did not set it, and could stamp a flow that it had not judged.
-	// So neither program trusts the other's stamps, even while each has some of the devices.
-	stampMark = 1 << (63 - stampShift)
 )
 
 // The states of a flowRecord. Those of a flow mean what they do in package flow.

@@ -148,7 +148,6 @@ type receiver struct {
 
 // natSettings is what the agent tells the gate.
 type natSettings struct {
-	takeover takeover
 	// uplinks are the host's first addresses, and end at a zero.
 	uplinks [32]gateUplink
 }
@@ -158,18 +157,6 @@ type gateUplink struct {
 	addr, network policy.Addr
 	mask, device  uint32
 }
-
-// A takeover says which flows that have no mapping are left to the tracking that release 0.3.0 set up. No echo is.
-type takeover uint32
-
-const (
-	leaveNone takeover = iota
-	// leaveNoneYet also refuses new flows with no ports, since one that has yet to be mapped may have their key.
-	leaveNoneYet
-	// leaveOpen leaves all those too.
-	leaveOpen
-	leaveAll
-)
 
 // natLocks has a word for each of a few classes of places, and then of ports and datagrams.
 type natLocks [2 * lockClasses]uint64
@@ -191,7 +178,7 @@ const noteLife = 2 * time.Second
 // It is also how long an identifier stays contested.
 const stragglerWait = 100 * time.Millisecond
 
-// natMaps are pinned with the rest, but an instance that release 0.3.0 began has none yet.
+// natMaps are pinned with the rest.
 type natMaps struct {
 	Mappings *ebpf.Map `ebpf:"nat_mappings"`
 	Places   *ebpf.Map `ebpf:"nat_places"`

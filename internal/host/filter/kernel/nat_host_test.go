@@ -383,3 +383,11 @@ func TestAnswersComeBackThroughABridge(t *testing.T) {
 		t.Error("an answer in pieces is lost")
 	}
 }
+
+// speak reports whether a machine's ESP reaches the outside.
+func (s *site) speak(from machine, wait time.Duration) bool {
+	peer, text := s.raw(s.world, esp), "from "+from.addr.String()
+	s.sendESP(from, s.world, text)
+	sender, _ := hears(peer, text, wait)
+	return sender != nil
+}

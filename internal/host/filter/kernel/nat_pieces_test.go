@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/vishvananda/netlink"
 
@@ -207,28 +206,6 @@ func TestPiecesThatTheRingLosesAreCounted(t *testing.T) {
 	arrived := s.largeAnswersAtOnce(4)
 	if drops, err := s.h1.Drops(2); err != nil || arrived == 4 || drops.To[packet.BadFragment] == 0 || drops.From[packet.BadFragment]+drops.From[packet.FlowLimit]+drops.To[packet.FlowLimit] != 0 {
 		t.Errorf("%d arrived, and the drops are %v: %v", arrived, drops, err)
-	}
-}
-
-// shortenRing leaves neighbour the ring that release 0.3.0 gave a room.
-func (s *site) shortenRing() {
-	rooms := &s.h1.instance.rooms
-	array, err := rooms.outerMap.get(rooms.byVM[2].slot)
-	must(s, err)
-	defer array.Close()
-	first := new([pageSize / 8]uint64)
-	must(s, array.Lookup(uint32(0), unsafe.Pointer(first)))
-	as[roomHeader](first).ringGap = 0
-	must(s, array.Put(uint32(0), unsafe.Pointer(first)))
-}
-
-func TestARoomOfRelease030TakesLargeAnswers(t *testing.T) {
-	s := newSite(t)
-	s.shortenRing()
-	for range 4 {
-		if s.largeAnswersAtOnce(1) != 1 {
-			t.Fatal("the answer is lost")
-		}
 	}
 }
 

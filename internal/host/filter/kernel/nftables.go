@@ -30,8 +30,6 @@ type natRules struct {
 	tunnel  policy.Endpoint
 	uplinks []uplinkAddr
 	claims  claims
-	// takingOver says that the chains of release 0.3.0 still masquerade some flows.
-	takingOver bool
 	// installed is nil while the kernel's rules may be other than those that the fields above give.
 	installed []chain
 	refill    refill

@@ -24,10 +24,6 @@ const (
 	receivedSet = "received"
 	// flippedSet has the host's echoes whose identifiers the rules have changed.
 	flippedSet = "flipped"
-	// besideSet has the host's own connections that only their address tells from a VM's of release 0.3.0, each with that address.
-	besideSet = "beside"
-	// takenSet has the flows that release 0.3.0's way has masqueraded, while they are being taken over.
-	takenSet = "taken"
 	// askingSet has the VMs' flows that wait for the host to find their next hop, each with the address that it leaves from.
 	askingSet = "asking"
 	// The pieces of a datagram whose first comes first go to the gate one by one. Any others wait in the host's queue.
@@ -41,8 +37,8 @@ func setsOf(table *nftables.Table) []*nftables.Set {
 	sets := []*nftables.Set{
 		{Name: claimedSet, KeyType: nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto), Size: 1 << 20},
 		{Name: listedSet, KeyType: flows, Size: 1 << 30}, {Name: hostsSet, KeyType: flows, Size: 1 << 20}, {Name: receivedSet, KeyType: flows, Size: 1 << 16},
-		{Name: takenSet, KeyType: flows, Size: 1 << 30}, {Name: flippedSet, KeyType: flows, Size: 1 << 20},
-		{Name: besideSet, KeyType: flowsAt, Size: 1 << 20}, {Name: askingSet, KeyType: flowsAt, Size: 1 << 18},
+		{Name: flippedSet, KeyType: flows, Size: 1 << 20},
+		{Name: askingSet, KeyType: flowsAt, Size: 1 << 18},
 		{Name: passingSet, KeyType: datagrams, Size: 1 << 18}, {Name: waitingSet, KeyType: datagrams, Size: 1 << 18},
 	}
 	for i, s := range sets {

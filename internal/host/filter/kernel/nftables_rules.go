@@ -20,7 +20,7 @@ import (
 const tunnelPriority = 0x5041 << 16
 
 func (r *natRules) buildChains() (chains []chain) {
-	const beforeReassembly, beforeTracking, firstNAT, lastNAT, afterNAT = -450, -350, 90, 140, 150
+	const beforeReassembly, beforeTracking, lastNAT, afterNAT = -450, -350, 140, 150
 	var table *nftables.Table
 	plain := func(name string, rules ...rule) {
 		chains = append(chains, chain{&nftables.Chain{Table: table, Name: name}, rules})
@@ -54,8 +54,7 @@ func (r *natRules) buildChains() (chains []chain) {
 			steps(portless.is, forHost, r.mayNote(table, portless), portless.key.keepIn(receivedSet, portless.life)))...)
 		hook("tracked", nftables.ChainHookForward, 0, append(r.trackedRules(), steps(inIP(dstAt, 4).isAlias(), goTo("answered")))...)
 		plain("answered", answeredRules()...)
-		hook("leave", nftables.ChainHookPostrouting, afterNAT, append(r.rivalRules(), leaveRules()...)...)
-		hookOf(nftables.ChainTypeNAT)("old_way", nftables.ChainHookPostrouting, firstNAT, r.oldWayRules()...)
+		hook("leave", nftables.ChainHookPostrouting, afterNAT, leaveRules()...)
 		hookOf(nftables.ChainTypeNAT)("step_aside", nftables.ChainHookPostrouting, lastNAT, stepAsideRules()...)
 		hookOf(nftables.ChainTypeRoute)("unreachable", nftables.ChainHookOutput, beforeTracking, r.unreachableRules(table)...)
 		plain("mapped", r.mappedRules()...)
@@ -129,7 +128,6 @@ func (r *natRules) mayNote(table *nftables.Table, s flowShape) rule {
 
 // steerRules choose what is for a VM, unless a socket of the host's wants it.
 // A connection that the host opens steps aside for a listed one, so there its socket does not count.
-// Until all of release 0.3.0's flows have mappings, a port in the range may be one of theirs, and every mapped flow is listed.
 func (r *natRules) steerRules(table *nftables.Table, kinds []flowShape) (rules []rule) {
 	for _, s := range kinds {
 		if s.hostsLife != 0 {
@@ -138,13 +136,13 @@ func (r *natRules) steerRules(table *nftables.Table, kinds []flowShape) (rules [
 		if s.port == nil {
 			rules = append(append(rules, s.ifClaimed(accept)...), steps(s.is, s.key.in(receivedSet), accept))
 		}
-		if s.port != nil && !r.takingOver {
+		if s.port != nil {
 			for _, ports := range natPorts {
 				rules = append(rules, steps(s.is, s.port.within(ports), goTo("steer")))
 			}
 		}
 		if listed := steps(s.is, s.key.in(listedSet)); s.isTCP {
-			rules = append(rules, steps(listed, r.mayBeHosts(table, s), accept), steps(listed, s.keyAt(inIP(dstAt, 4)).in(besideSet), accept), steps(listed, goTo("take")))
+			rules = append(rules, steps(listed, r.mayBeHosts(table, s), accept), steps(listed, goTo("take")))
 		} else {
 			rules = append(rules, steps(listed, goTo("steer")))
 		}
@@ -152,14 +150,12 @@ func (r *natRules) steerRules(table *nftables.Table, kinds []flowShape) (rules [
 	return rules
 }
 
-// stepAsideRules move the host's own connections from ports that VMs have kept since release 0.3.0, and its echoes from the VMs' identifiers.
+// stepAsideRules move the host's own echoes from the VMs' identifiers.
 func stepAsideRules() []rule {
-	const firstUnprivileged = 1024
-	tcp, echo := calls[0], calls[2]
+	echo := calls[2]
 	return []rule{
 		// Tracking must see the answers too.
 		steps(meta(expr.MetaKeyIIF).isNot(native(0)...), accept), steps(leavesByGate, accept), steps(addressKind.isNot(native(unix.RTN_UNICAST)...), accept),
-		steps(tcp.is, tcp.key.in(listedSet), moveToPort(portRange{firstUnprivileged, sharedPorts.first - 1})),
 		steps(echo.is, echo.port.within(sharedPorts), moveToPort(otherPorts)), steps(echo.is, echo.port.within(privatePorts), moveToPort(otherPorts)),
 	}
 }
@@ -190,9 +186,6 @@ var wasChanged = trackedStatus.hasAnyOf(native(sourceChanged)...)
 
 // trackedRules keep what the host once masqueraded by tracking from a VM. To ask has the host put fragments together, too.
 func (r *natRules) trackedRules() []rule {
-	if r.takingOver {
-		return []rule{wasChanged}
-	}
 	return []rule{steps(marked(markMasquerade), discard), steps(wasChanged, leavesByGate, discard)}
 }
 
@@ -220,9 +213,6 @@ func leaveRules() []rule {
 func (r *natRules) mappedRules() (rules []rule) {
 	const askingLife = 10 * time.Second // Linux asks for 3.
 	isListed := frameMark.is(markListed)
-	if r.takingOver {
-		isListed = nil
-	}
 	// The peer would take it for the host's.
 	rules = append(calls[3].ifClaimed(discard), jump("source"))
 	for _, s := range calls {

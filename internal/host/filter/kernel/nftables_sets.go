@@ -116,7 +116,7 @@ func (r *natRules) shareSet(ctx context.Context, to refill, name string, most in
 }
 
 func (r *natRules) shareHostsFlows(ctx context.Context, to refill, most int, add adder) (err error) {
-	for _, name := range []string{besideSet, hostsSet, receivedSet} {
+	for _, name := range []string{hostsSet, receivedSet} {
 		err = errors.Join(err, r.shareSet(ctx, to, name, most, add))
 	}
 	return err
@@ -272,4 +272,8 @@ func (f *Filter) mappedOutOfRange(ctx context.Context) (_ []mappingKey, err erro
 		err = nil
 	}
 	return append(connections, others...), errors.Join(err, ctx.Err())
+}
+
+func (k mappingKey) inSets() []byte {
+	return slices.Concat(k.peer[:], []byte{k.proto[1], 0, 0, 0}, k.service[:], []byte{0, 0}, k.port[:], []byte{0, 0})
 }

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/google/nftables"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -190,4 +192,18 @@ func TestKnownAFlushJustAfterAStartLosesListedFlows(t *testing.T) {
 	s.sendESP(s.world, s.host(), "news")
 	from, _ := hears(own, "news", brief)
 	known.Issue(t, from == nil)
+}
+
+func (r *natRules) addToBoth(set string, elements []nftables.SetElement) (err error) {
+	for _, table := range bothTables {
+		err = errors.Join(err, inMessages(setOf(table, set), elements, r.lockAndAdd))
+	}
+	return err
+}
+
+func elementsOf(keys []mappingKey) (elements []nftables.SetElement) {
+	for _, k := range keys {
+		elements = append(elements, nftables.SetElement{Key: k.inSets(), Timeout: flow.DatagramIdle})
+	}
+	return elements
 }

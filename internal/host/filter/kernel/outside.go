@@ -49,7 +49,7 @@ func (f *Filter) openOutside() error {
 		}
 	}
 	slices.SortStableFunc(uplinks, func(a, b uplinkAddr) int { return cmp.Compare(a.device, b.device) })
-	settings := natSettings{takeover: f.net.takeover}
+	var settings natSettings
 	for i, a := range uplinks[:min(len(uplinks), len(settings.uplinks))] {
 		settings.uplinks[i] = gateUplink{a.addr, a.network.Addr, ^uint32(0) << (32 - a.network.Bits), uint32(a.device)}
 	}
@@ -92,8 +92,10 @@ func (f *Filter) routeVMs() error {
 	if err != nil {
 		return err
 	}
-	missing := f.vmAddrs()
-	missing[natAlias] = true
+	missing := map[policy.Addr]bool{natAlias: true}
+	for _, r := range f.instance.rooms.byVM {
+		missing[r.addr] = true
+	}
 	f.forwarding.Lock()
 	for _, a := range f.forwarded {
 		missing[a] = true

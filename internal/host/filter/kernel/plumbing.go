@@ -39,8 +39,6 @@ type plumbing struct {
 	hostNet, switchNet *namespace.Net
 	host, inside       *netlink.Handle
 	rules              *natRules
-	// takeover says which masqueraded flows may still be known only to the tracking that release 0.3.0 set up.
-	takeover takeover
 }
 
 // pinDir is the folder of the calling thread's network namespace.
@@ -91,16 +89,10 @@ func (p *plumbing) open() (err error) {
 		return err
 	}
 	// The rules name the gate, whose name the old tunnel has.
-	if err = p.replaceRelease023(); err != nil {
+	if err = p.clearRelease023(); err != nil {
 		return err
 	}
-	if p.rules, err = openNATRules(p.hostNet, p.tunnel); err != nil {
-		return err
-	}
-	err = p.rules.findRelease030()
-	if p.rules.takingOver {
-		p.takeover = leaveAll
-	}
+	p.rules, err = openNATRules(p.hostNet, p.tunnel)
 	return err
 }
 

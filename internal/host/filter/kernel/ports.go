@@ -51,9 +51,6 @@ func (f *Filter) AtPort(v id.VM, do func(name string) error) error {
 
 // Plug implements driver.Network.
 func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
-	if err := f.awaitTakeover(spec); err != nil {
-		return err
-	}
 	if err := f.AtPort(spec.ID, create); err != nil {
 		return err
 	}
@@ -123,6 +120,9 @@ func (f *Filter) repairPorts() error {
 	}
 	present := map[id.VM]bool{}
 	for _, link := range links {
+		if link.Attrs().Alias == unidentified {
+			err = errors.Join(err, f.identifyByPolicy(link))
+		}
 		if port, ok := identify(link); ok {
 			present[port.vm] = true
 			if failed := f.connect(link, port); !errors.Is(failed, unix.ENODEV) {

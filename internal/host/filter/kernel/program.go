@@ -61,8 +61,6 @@ type packetState struct {
 	detachments uint64
 	// ring is the room that has the packet as a piece, once its turn has come.
 	ring uint64
-	// ringGap, for a piece, is that room's, and ringSize the places in its ring.
-	ringGap, ringSize uint64
 	// sentTo, for a piece, is the receiver's address, or natAlias if it came to the host's.
 	sentTo uint64
 
@@ -155,8 +153,7 @@ func (p *program) do(helper asm.BuiltinFunc, args ...any) {
 }
 
 func (p *program) sheetOf(store, n any) *sheet {
-	slot := or(shl(shr(store, highSlotAt), lowSlotBits), and(store, lowSlotMask))
-	return bpf.Lookup[sheet](p.Builder, p.maps.Stores, p.Abort, slot, shr(n, sheetBits))
+	return bpf.Lookup[sheet](p.Builder, p.maps.Stores, p.Abort, and(store, slotMask), shr(n, sheetBits))
 }
 
 func cellOf[T any](p *program, store, n any) *T {

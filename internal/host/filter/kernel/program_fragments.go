@@ -38,7 +38,7 @@ func (p *program) isOfDatagram(q *piece) bpf.Cond {
 }
 
 func (p *program) ringPage(n any) bpf.Expr {
-	return add(mul(and(shr(n, halfRingBits), 1), &p.ringGap), and(n, halfRing-1), 1)
+	return add(and(n, ringSize-1), 1)
 }
 
 func (p *program) piece(room, n any) *piece { return pageOf[piece](p, room, p.ringPage(n)) }
@@ -46,7 +46,7 @@ func (p *program) piece(room, n any) *piece { return pageOf[piece](p, room, p.ri
 // eachPiece visits the pieces of the packet's datagram, newest first.
 func (p *program) eachPiece(room any, visit func(q *piece, n *uint64)) {
 	n := p.Var(&pageOf[roomHeader](p, room, 0).pieces)
-	p.Loop(&p.ringSize, func(*uint64) {
+	p.Loop(ringSize, func(*uint64) {
 		p.If(eq(n, 0), p.Break)
 		p.Set(n, sub(n, 1))
 		q := p.piece(room, n)
@@ -80,9 +80,6 @@ func (p *program) sequence() *uint64 {
 		p.ReturnIf(all(eq(&p.to.vm, 0), gt(&p.ip.length, packet.MTU)), packet.Malformed)
 		from, to, next, overlaps := p.Var(&p.offset), p.Var(add(&p.offset, &p.size)), p.Var(0), p.Var(0)
 		p.SetIf(eq(&p.more, 0), to, pastTheEnd)
-		p.Set(&p.ringGap, &pageOf[roomHeader](p, &p.room, 0).ringGap)
-		p.Set(&p.ringSize, ringSize)
-		p.SetIf(eq(&p.ringGap, 0), &p.ringSize, halfRing)
 		p.Set(&p.sentTo, &p.to.addr)
 		p.SetIf(p.wasMasqueraded(), &p.sentTo, natAlias)
 		p.eachPiece(&p.room, func(q *piece, _ *uint64) {

@@ -29,11 +29,9 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 		route := g.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
 		g.ReturnIf(all(ne(route, unix.BPF_FIB_LKUP_RET_SUCCESS), ne(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH),
 			ne(route, unix.BPF_FIB_LKUP_RET_FRAG_NEEDED), ne(route, unix.BPF_FIB_LKUP_RET_UNSUPP_LWT)), bpf.Drop)
-		// The program of release 0.3.0, which a port may have for a moment more, names no VM.
-		named := ne(vmOf(&g.eth.to), 0)
 		g.Set(&g.at.place, &g.eth.from.low)
 		g.Set(&g.room, shr(&g.at.place, placeBits))
-		g.If(all(named, eq(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH)), func() {
+		g.If(eq(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH), func() {
 			reason := g.askForNeighbour(&q.dst) // which has become the next hop
 			g.If(ne(reason, 0), func() {
 				g.count(reason)
@@ -41,7 +39,7 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 			})
 		})
 		kind := g.Var(unix.PACKET_HOST)
-		g.If(all(named, eq(&g.eth.from.mark, markMasquerade)), func() {
+		g.If(eq(&g.eth.from.mark, markMasquerade), func() {
 			g.Set(kind, awaitsRules)
 			g.measure()
 			g.Set(&g.own.source, 0)
@@ -98,7 +96,6 @@ func (g *gateProgram) masquerade() *uint64 {
 		g.Set(&g.own.vm, vmOf(&g.eth.to))
 		portAt := g.readFlow(initiator, &g.own.caller)
 		g.If(eq(g.recall(), 0), func() {
-			g.If(ne(&g.key.proto, packet.ICMP), func() { g.leaveToRelease030(ne(portAt, 0)) })
 			g.If(eq(g.addMapping(ne(portAt, 0)), 0), func() {
 				g.count(packet.FlowLimit)
 				g.Return(0)
@@ -113,20 +110,6 @@ func (g *gateProgram) masquerade() *uint64 {
 		})
 		g.ReturnIf(not(either(sharedPorts.has(&g.key.port), privatePorts.has(&g.key.port))), markListed)
 		g.Return(markMapped)
-	})
-}
-
-// leaveToRelease030 returns the old mark if a flow that has no mapping is still to go that way, and zero if it must wait.
-func (g *gateProgram) leaveToRelease030(hasPort bpf.Cond) {
-	stage := g.Var(leaveNone)
-	bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) { g.Set(stage, &s.takeover) })
-	g.ReturnIf(all(eq(stage, leaveNoneYet), not(hasPort)), 0)
-	// A connection on a closed one's ports has that one's record.
-	opens := all(hasPort, either(ne(&g.eth.from.high, 0), g.isSYN()))
-	g.If(either(eq(stage, leaveAll), all(eq(stage, leaveOpen), not(opens))), func() {
-		// The takeover maps a flow only if its place has no other's mapping.
-		g.If(ne(&g.eth.from.high, 0), func() { g.locked(g.placeLock(), func() { g.vacate() }) })
-		g.Return(markMasquerade)
 	})
 }
 

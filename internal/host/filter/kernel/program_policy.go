@@ -25,7 +25,7 @@ func (p *program) find(store, k any) *uint64 {
 		last := bpf.Element(p.Builder, bpf.New[[1 << findingBits]finding](p.Builder)[:], add(shr(hash, 64-findingBits), store))
 		p.ReturnIf(all(eq(&last.name, name), eq(&last.update, &p.update)), &last.cell)
 
-		bits, found := p.Var(and(shr(store, lowSlotBits), hashMask)), p.Var(0)
+		bits, found := p.Var(shr(store, slotBits)), p.Var(0)
 		home := p.Var(shr(hash, sub(64, bits)))
 		p.Repeat(forever, func(i *uint64) {
 			p.If(eq(found, 0), func() {
@@ -68,7 +68,7 @@ func (p *program) openTenant() *uint64 {
 		p.ReturnIf(eq(window[0], 0), packet.Unbound)
 		p.Set(&p.store, window[0])
 		p.Set(&p.floor, window[1])
-		p.Set(&p.stamp, or(window[2], uint64(stampMark)))
+		p.Set(&p.stamp, window[2])
 	})
 }
 

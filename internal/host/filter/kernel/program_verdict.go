@@ -69,7 +69,7 @@ func (p *program) firstUnjudged() *uint64 {
 	first, found := p.Var(&p.floor), p.find(&p.fleet, or(tenantKey, &p.tenant))
 	p.If(eq(found, 0), p.Abort)
 	c := as[checkpoint](&cellOf[fact](p, &p.fleet, found).values[2])
-	p.SetIf(all(ge(shr(&p.flow.control, stampShift), or(&c.update, uint64(stampMark))), gt(&c.version, first)), first, &c.version)
+	p.SetIf(all(ge(shr(&p.flow.control, stampShift), &c.update), gt(&c.version, first)), first, &c.version)
 	return first
 }
 

@@ -65,14 +65,13 @@ func (rs *rooms) provide(port identity) error {
 	if err := rs.release(port.vm); err != nil {
 		return err
 	}
-	secondHalf := firstBucketPage + 2*int(port.records)/(bucketsPerPage*ways)
-	array, err := rs.outerMap.newArray(secondHalf + halfRing)
+	array, err := rs.outerMap.newArray(firstBucketPage + 2*int(port.records)/(bucketsPerPage*ways))
 	if err != nil {
 		return err
 	}
 	defer array.Close()
 	first := new([pageSize / 8]uint64)
-	*as[roomHeader](first) = roomHeader{identity: port, seeds: [2]uint64{rand.Uint64(), rand.Uint64()}, ringGap: uint64(secondHalf - 1)}
+	*as[roomHeader](first) = roomHeader{identity: port, seeds: [2]uint64{rand.Uint64(), rand.Uint64()}}
 	if err := array.Put(uint32(0), unsafe.Pointer(first)); err != nil {
 		return err
 	}

@@ -1,12 +1,7 @@
 package kernel
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
 	"testing"
-
-	"github.com/cilium/ebpf"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -30,7 +25,7 @@ func TestAHostOfManyTenantsLoadsThemAgain(t *testing.T) {
 	for range 2 {
 		must(t, c.Apply(c.reload(4200)))
 	}
-	if slot := c.instance.tables.tenants[1].ref.slot(); slot <= lowSlotMask {
+	if slot := c.instance.tables.tenants[1].ref.slot(); slot < maxStores/4 {
 		t.Errorf("the last tenant has slot %d, which proves nothing of the high ones", slot)
 	}
 	if c.restart(); !c.passes(53) || c.passes(54) {
@@ -51,34 +46,5 @@ func TestSnapshotsThatFailKeepNoSlots(t *testing.T) {
 	}
 	if stores.waiting.Wait(); len(stores.taken) > 15 || !c.passes(53) {
 		t.Errorf("%d slots are taken, or the old version is gone", len(stores.taken))
-	}
-}
-
-func TestTheStoresOfRelease030AreTakenOver(t *testing.T) {
-	t.Parallel()
-	c := newCouple(t)
-	must(t, c.Apply(c.reload(30)))
-	in := c.instance
-	in.tables.outerMap.waiting.Wait()
-	narrow, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: 1 << lowSlotBits, InnerMap: storeSpec})
-	must(t, err)
-	defer narrow.Close()
-	for slot := range in.tables.outerMap.taken {
-		array, err := in.tables.outerMap.get(slot)
-		must(t, err)
-		must(t, errors.Join(narrow.Put(slot, array), array.Close()))
-		as[shared](in.state).narrowIDs[slot] = in.tables.outerMap.ids[slot]
-	}
-	token := in.state.token
-	must(t, c.Close())
-	c.do(func() error {
-		return errors.Join(narrow.Pin(filepath.Join(in.dir, narrowStores)), os.Remove(filepath.Join(in.dir, "wide_stores")), os.Remove(filepath.Join(in.dir, "store_ids")))
-	})
-	c.open()
-	for range 2 {
-		if c.instance.state.token != token || len(c.instance.tables.tenants) != 31 || !c.passes(53) || c.passes(54) {
-			t.Fatal("the policy is lost")
-		}
-		c.restart()
 	}
 }

@@ -225,6 +225,27 @@ func (t *tables) editTenant(e policy.Edit) error {
 	return err
 }
 
+// findLocal returns the tenant and the address of a VM that the head has on this host, or zeros.
+func (t *tables) findLocal(vm id.VM) (id.Tenant, policy.Addr) {
+	t.editing.Lock()
+	defer t.editing.Unlock()
+	if t.failed {
+		return 0, 0
+	}
+	for k := range t.fleet.all {
+		if k.kind() != localKey {
+			continue
+		}
+		owner := id.Tenant(t.fleet.fact(k)[0])
+		if tenant := t.tenants[owner]; tenant != nil {
+			if b, _ := tenant.binding(policy.Addr(k)); b.vm == vm && b.ended == 0 && b.host == tenant.host {
+				return owner, policy.Addr(k)
+			}
+		}
+	}
+	return 0, 0
+}
+
 // prepare builds a table's store ahead of its load. If it cannot, the load says why.
 func (t *tables) prepare(table *policy.Table) {
 	built, err := loadTenant(t.outerMap, t.state.host, table)
