@@ -44,7 +44,7 @@ func agentCommand() *cobra.Command {
 	plane.register(cmd)
 	cmd.Flags().BoolVar(&cuttable, demo.CutFlag, false, "let the demo cut this agent off")
 	cobra.CheckErr(cmd.Flags().MarkHidden(demo.CutFlag))
-	cmd.AddCommand(agentJoinCommand())
+	cmd.AddCommand(agentJoinCommand(), stopGuestsCommand(), resumeGuestsCommand())
 	return cmd
 }
 

@@ -17,7 +17,12 @@ type Spec struct {
 	// Stopped says that the VM should be off, and keep its disk.
 	Stopped bool `cbor:"7,keyasint,omitempty"`
 	// Boot rises with each start, stop, reboot and move. A VM running under another number is restarted.
-	Boot     uint32   `cbor:"8,keyasint,omitempty"`
+	Boot uint32 `cbor:"8,keyasint,omitempty"`
+	// Force says that a guest which runs under an earlier Boot has its power cut, and is not asked to shut down.
+	Force bool `cbor:"12,keyasint,omitempty"`
+	// Resumes says that Boot calls off a stop which the guest ignored, so the guest runs on under its earlier number.
+	Resumes bool `cbor:"13,keyasint,omitempty"`
+
 	Image    *Image   `cbor:"9,keyasint,omitempty"`
 	SSHKeys  []string `cbor:"10,keyasint,omitempty"`
 	UserData string   `cbor:"11,keyasint,omitempty"`
@@ -76,10 +81,15 @@ const (
 	// These two are said only by agents, and are steps in the life of a disk.
 	Claimed   Phase = 5 // the host has a place for its disk, and waits for leave to run it
 	Discarded Phase = 6 // the host has deleted the disk, as it was told to
+	// Ignored is said only by agents. The guest of an earlier boot has not obeyed its power button, and still runs.
+	Ignored Phase = 7
 )
 
 // AtFlowLimit is the Reason of a running VM for which its host has lately refused a flow. It is stored, and never changes.
 const AtFlowLimit = "it is at its limit of connections, and new ones are refused"
+
+// Unplugged is the Reason of a guest that has lost its network device. It is asked to shut down.
+const Unplugged = "its network device is gone"
 
 // Status is what became of one boot of a VM.
 type Status struct {

@@ -30,6 +30,7 @@ type diskDriver struct {
 	obeyed   []vm.Discard
 	did      map[id.VM][]string
 	download time.Duration
+	deaf     bool // guests ignore their power buttons
 	stuck    bool // nothing can be stopped or set aside
 }
 
@@ -91,6 +92,9 @@ func (d *diskDriver) Start(ctx context.Context, spec vm.Spec) error {
 func (d *diskDriver) Stop(_ context.Context, v id.VM) error {
 	if d.stuck {
 		return errors.New("stuck")
+	}
+	if d.deaf && d.find(v).Phase == vm.Running {
+		return errors.Join(d.do("press", v, 0, func() {}), driver.ErrIgnored)
 	}
 	s := d.find(v)
 	s.Phase = vm.Stopped

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -43,6 +44,7 @@ type reconciler struct {
 	want    vm.Assignment
 	busy    map[id.VM]work
 	failed  map[goal]outcome
+	ignored map[id.VM]goal      // of guests that did not shut down for it
 	waiting map[id.VM]time.Time // since when each start has been held up
 	// kept are the disks that are set aside. disksErr is why the disks could not be listed afresh.
 	kept     []vm.Stored
@@ -89,7 +91,7 @@ func newReconciler(d driver.Driver, report func([]vm.Status, int), log *slog.Log
 	r := &reconciler{
 		report: report, log: log, reportedKept: -1,
 		assigned: make(chan vm.Assignment, 1), finished: make(chan outcome),
-		busy: map[id.VM]work{}, failed: map[goal]outcome{},
+		busy: map[id.VM]work{}, failed: map[goal]outcome{}, ignored: map[id.VM]goal{},
 	}
 	r.use(d)
 	return r
@@ -149,7 +151,10 @@ func (r *reconciler) adopt() {
 func (r *reconciler) finish(o outcome) {
 	delete(r.busy, o.VM)
 	delete(r.failed, o.goal)
-	if o.err != nil {
+	delete(r.ignored, o.VM)
+	if o.task == toBoot && errors.Is(o.err, driver.ErrIgnored) {
+		r.ignored[o.VM] = o.goal
+	} else if o.err != nil {
 		r.log.Error("cannot bring a VM to its state", "vm", o.VM, "err", o.err)
 		r.failed[o.goal] = o
 	}
@@ -185,10 +190,13 @@ func (r *reconciler) reconcile(ctx context.Context) {
 		switch phase := r.reached(spec, s); {
 		case busy && w.task != toClaim, here && !r.isOf(spec, s):
 		case phase != 0:
-			if status.Phase = phase; phase == vm.Running || phase == vm.Crashed {
+			status.Phase = phase
+			if phase == vm.Running || phase == vm.Crashed || phase == vm.Failed {
 				status.Reason = s.Reason
 			}
 			r.claim(ctx, spec, s)
+		case r.ignored[spec.ID] == bootOf(spec) && s.Phase == vm.Running:
+			status.Phase = vm.Ignored // it is not asked again unless its owner asks
 		case r.want.Waits(spec):
 		default:
 			if since := cmp.Or(r.waiting[spec.ID], time.Now()); clearing && time.Since(since) < clearPatience {
@@ -200,6 +208,9 @@ func (r *reconciler) reconcile(ctx context.Context) {
 		// One that could not be stopped may still run, so it has no status but that it is stopping.
 		if o, ok := r.failed[bootOf(spec)]; ok && status.Phase == 0 && !spec.Stopped {
 			status.Phase, status.Reason = vm.Failed, o.err.Error()
+			if errors.Is(o.err, driver.ErrHostShutdown) {
+				status.Phase = vm.Stopped
+			}
 		}
 		if status.Phase != 0 {
 			statuses = append(statuses, status)
@@ -222,12 +233,16 @@ func (r *reconciler) reconcile(ctx context.Context) {
 
 // reached returns the phase to report if there is nothing more to do for a spec, and otherwise zero. s is zero if the VM is not here.
 func (r *reconciler) reached(spec vm.Spec, s vm.Status) vm.Phase {
-	booted := s.Boot == spec.Boot || spec.Restored && s.Boot > spec.Boot && s.Size == spec.Size()
+	booted := s.Boot == spec.Boot || (spec.Resumes || spec.Restored && s.Boot > spec.Boot) && s.Size == spec.Size()
 	switch {
 	case spec.Stopped && (s.Phase == 0 || s.Phase == vm.Stopped):
 		return vm.Stopped
+	case spec.Stopped && s.Phase == vm.Crashed && s.Boot == spec.Boot: // it is to be off because of this very crash
+		return vm.Crashed
 	case spec.Stopped:
 		return 0
+	case booted && s.Phase == vm.Running && s.Reason == vm.Unplugged:
+		return vm.Failed
 	case booted && (s.Phase == vm.Running || s.Phase == vm.Crashed):
 		return s.Phase
 	case spec.Unclaimed && (r.disks == nil || s.Disk == spec.Disk()):
@@ -238,7 +253,11 @@ func (r *reconciler) reached(spec vm.Spec, s vm.Status) vm.Phase {
 
 func (r *reconciler) boot(ctx context.Context, spec vm.Spec, phase vm.Phase) error {
 	if phase == vm.Running || spec.Stopped {
-		if err := r.driver.Stop(ctx, spec.ID); err != nil {
+		stop := r.driver.Stop
+		if spec.Force && r.disks != nil {
+			stop = r.disks.CutPower
+		}
+		if err := stop(ctx, spec.ID); err != nil {
 			return err
 		}
 	}

@@ -3,9 +3,17 @@ package driver
 
 import (
 	"context"
+	"errors"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+var (
+	// ErrIgnored is the answer to a Stop that the guest did not obey in time. It still runs.
+	ErrIgnored = errors.New("the guest has not obeyed its power button")
+	// ErrHostShutdown is the answer to a Start while the host shuts down.
+	ErrHostShutdown = errors.New("its host is shutting down, and will start it again when it is back")
 )
 
 // Driver runs VMs behind the host's filter. Calls may be slow, and run at the same time for different VMs.
@@ -27,6 +35,8 @@ type Driver interface {
 
 // Disks is a Driver whose VMs hold data.
 type Disks interface {
+	// CutPower is Stop without asking the guest, which loses what it has not yet written.
+	CutPower(ctx context.Context, vm id.VM) error
 	// Claim makes the host's place for a VM's disk the spec's, in a way that survives a power cut. It names a disk
 	// that an earlier release made, or takes back one that is kept, or else reserves a new one. Start claims too.
 	Claim(ctx context.Context, spec vm.Spec) error

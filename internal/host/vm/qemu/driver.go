@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -29,8 +28,6 @@ const (
 	emulator  = "qemu-system-x86_64"
 	diskTool  = "qemu-img"
 	pollEvery = 500 * time.Millisecond
-	// shutdownGrace is how long a guest has to shut down before its power is cut.
-	shutdownGrace = time.Minute
 )
 
 // Config describes a host. The driver needs root.
@@ -78,11 +75,11 @@ func Open(cfg Config) (*Driver, error) {
 			return nil, fmt.Errorf("%w (on Debian, install qemu-system-x86 and qemu-utils)", err)
 		}
 	}
-	hostBoot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	hostBoot, err := readHostBoot()
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{cfg: cfg, hostBoot: string(hostBoot), grace: shutdownGrace, syncDir: fsync.Dir, guests: map[id.VM]*guest{}}
+	d := &Driver{cfg: cfg, hostBoot: hostBoot, grace: shutdownGrace, syncDir: fsync.Dir, guests: map[id.VM]*guest{}}
 	if d.accel, err = kvm(); err != nil {
 		cfg.Log.Warn("guests will be emulated, which is slow", "because", err)
 		d.accel = emulation
@@ -163,18 +160,13 @@ func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	if spec.Image == nil {
 		return errors.New("this host runs real guests, so the VM needs an image")
 	}
+	if d.shuttingDown() {
+		return driver.ErrHostShutdown
+	}
 	if err := d.Claim(ctx, spec); err != nil {
 		return err
 	}
 	return d.guest(spec.ID).start(ctx, spec)
-}
-
-// Stop implements driver.Driver. It presses the power button, and cuts the power after shutdownGrace.
-func (d *Driver) Stop(ctx context.Context, vmID id.VM) error {
-	if g := d.find(vmID); g != nil {
-		return g.stop(ctx)
-	}
-	return nil
 }
 
 // Destroy implements driver.Driver.

@@ -176,13 +176,14 @@ func (d *Driver) move(from, to string) error {
 }
 
 // SetAside implements driver.Disks. The guest is cut off first, since its address may be another's before it has shut down.
+// One that ignores the button runs on without a network.
 func (d *Driver) SetAside(ctx context.Context, vmID id.VM) error {
 	g := d.find(vmID)
 	if g == nil {
 		return nil
 	}
 	// The button is pressed in the same step, or the loss of its tap would count as a crash.
-	if err := g.step(ctx, func() error { return errors.Join(d.cfg.Network.Unplug(vmID), g.pressPower(ctx, true)) }); err != nil {
+	if err := g.step(ctx, func() error { return errors.Join(d.cfg.Network.Unplug(vmID), g.askToStop(ctx)) }); err != nil {
 		return err
 	}
 	if err := g.stop(ctx); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -27,17 +29,16 @@ type guest struct {
 	record atomic.Pointer[record]
 
 	turn    *semaphore.Weighted // held over each step of the guest's life
-	unwatch context.CancelFunc
+	unwatch []context.CancelFunc
 	dhcp    *dhcpServer // of a running guest
 	held    heldFiles
-	// stopBy is when the latest stop's grace ends. Until then the guest may yet obey it, even if it was called off.
-	stopBy time.Time
+	button  *powerButton // of the request to shut down that is in hand, if any
 }
 
 func newGuest(d *Driver, vmID id.VM) *guest {
 	g := &guest{
 		driver: d, id: vmID, dir: filepath.Join(GuestsDir(d.cfg.Dir), vmID.String()), log: d.cfg.Log.With("vm", vmID),
-		turn: semaphore.NewWeighted(1), unwatch: func() {},
+		turn: semaphore.NewWeighted(1),
 	}
 	g.record.Store(&record{Format: recordFormat, Phase: vm.Stopped})
 	return g
@@ -58,7 +59,6 @@ func (g *guest) step(ctx context.Context, do func() error) error {
 
 const (
 	reasonDied        = "QEMU ended unexpectedly"
-	reasonUnplugged   = "its network device is gone"
 	reasonReplaced    = "its disk was removed or replaced on its host while it ran"
 	reasonInterrupted = "its start was interrupted"
 )
@@ -89,7 +89,7 @@ func (g *guest) adopt(hasPort bool) {
 		case alive || hasPort && r.Phase == vm.Stopped || r.Phase == vm.Crashed && r.PID != 0: // 0.3.0 kept the last phase during a start
 			r.Phase, r.Reason = vm.Failed, reasonInterrupted
 		case r.Phase != vm.Running:
-		case r.Stopping || r.HostBoot != g.driver.hostBoot:
+		case r.Stopping || g.halted() || r.HostBoot != g.driver.hostBoot:
 			r.Phase = vm.Stopped
 		default:
 			r.Phase, r.Reason = vm.Crashed, reasonDied
@@ -112,10 +112,13 @@ func (g *guest) resume(ctx context.Context) error {
 	if r := g.record.Load(); r.Phase != vm.Running {
 		return g.end(ctx, r.Phase, r.Reason)
 	}
-	g.stopBy = time.Now().Add(g.driver.grace) // in case it was Stopping
-	if err := g.watch(); err != nil {
-		return g.end(ctx, vm.Crashed, reasonUnplugged)
+	if g.record.Load().Stopping {
+		g.takeButton()
 	}
+	if err := g.serveDHCP(); err != nil {
+		g.log.Error("cannot serve a guest's DHCP", "err", err)
+	}
+	g.watch()
 	return g.check(ctx)
 }
 
@@ -123,12 +126,13 @@ func (g *guest) start(ctx context.Context, spec vm.Spec) error {
 	return g.step(ctx, func() error {
 		g.driver.assignUID(g)
 		err := g.boot(ctx, spec)
-		if errors.Is(err, errReplaced) {
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, errReplaced):
 			return errors.Join(err, g.end(ctx, vm.Crashed, reasonReplaced))
-		} else if err != nil {
-			return errors.Join(err, g.end(ctx, vm.Failed, err.Error()))
 		}
-		return nil
+		return errors.Join(err, g.end(ctx, vm.Failed, err.Error()))
 	})
 }
 
@@ -141,6 +145,9 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 		}
 	}
 	g.note(func(r *record) { r.Phase, r.Reason, r.Stopping = vm.Failed, reasonInterrupted, false })
+	if err := os.RemoveAll(g.path(haltedFile)); err != nil {
+		return err
+	}
 	if err := g.checkCopy(spec); err != nil {
 		return err
 	}
@@ -156,6 +163,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	}
 	err = g.update(func(r *record) {
 		r.Boot, r.Addr, r.Size, r.PID, r.HostBoot = spec.Boot, spec.Addr, spec.Size(), pid, g.driver.hostBoot
+		r.Started, r.Pressed = time.Now(), false
 	})
 	if err != nil {
 		return err
@@ -166,8 +174,13 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	if _, err := g.monitor(ctx, startTimeout, "query-status"); err != nil {
 		return fmt.Errorf("QEMU did not start: %s", g.lastError(err))
 	}
-	if err := cmp.Or(g.watch(), ctx.Err()); err != nil {
+	if err := cmp.Or(g.serveDHCP(), ctx.Err()); err != nil {
 		return err
+	}
+	g.watch()
+	// A shutdown of the host that begins after this check finds the guest's QEMU, and waits for it.
+	if g.driver.shuttingDown() {
+		return driver.ErrHostShutdown
 	}
 	if _, err := g.monitor(ctx, startTimeout, "cont"); err != nil {
 		return err
@@ -175,16 +188,29 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	return g.update(func(r *record) { r.Phase, r.Reason = vm.Running, "" })
 }
 
-// watch serves the guest's DHCP and notices its end, until it ends or the driver closes.
-func (g *guest) watch() error {
+// serveDHCP answers the guest until it ends or the driver closes. It fails if the guest has lost its tap.
+func (g *guest) serveDHCP() error {
 	dhcp, err := listenDHCP(g.driver.cfg.Network, g.id, g.record.Load().Addr, g.driver.cfg.DNS)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(g.driver.ctx)
-	g.unwatch, g.dhcp = cancel, dhcp
-	g.holdFiles()
+	ctx := g.whileItRuns()
+	g.dhcp = dhcp
 	g.driver.watches.Go(func() { dhcp.serve(ctx) })
+	return nil
+}
+
+// whileItRuns returns a context that ends with the guest's QEMU, or when the driver closes.
+func (g *guest) whileItRuns() context.Context {
+	ctx, cancel := context.WithCancel(g.driver.ctx)
+	g.unwatch = append(g.unwatch, cancel)
+	return ctx
+}
+
+// watch notices the guest's end.
+func (g *guest) watch() {
+	ctx := g.whileItRuns()
+	g.holdFiles()
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {
 			err := g.step(ctx, func() error {
@@ -198,14 +224,12 @@ func (g *guest) watch() error {
 			}
 		}
 	})
-	return nil
 }
 
 // endings are the states in which QEMU waits, instead of exiting, so that
 // whichever agent comes next can learn why the guest ended.
 var endings = map[string]string{
 	"shutdown":       "the guest powered itself off",
-	"suspended":      "the guest suspended itself",
 	"guest-panicked": "the guest's kernel panicked",
 	"internal-error": "the guest did something that QEMU cannot run",
 	"io-error":       "the host has no room for the guest's disk",
@@ -214,11 +238,14 @@ var endings = map[string]string{
 // check ends a running guest's life if it is over.
 func (g *guest) check(ctx context.Context) error {
 	// This comes first, since a QEMU that dies takes its tap along. A driver that closes only lets go of it.
-	unplugged := !g.dhcp.wire.Attached() && g.driver.ctx.Err() == nil
+	unplugged := (g.dhcp == nil || !g.dhcp.wire.Attached()) && g.driver.ctx.Err() == nil
 	status, err := g.monitor(ctx, monitorTimeout, "query-status")
 	reason := endings[status]
-	if status == "running" && unplugged && !g.record.Load().Stopping {
-		reason = reasonUnplugged
+	if status == "running" && unplugged {
+		g.shutDownUnplugged()
+	}
+	if status == "suspended" { // only a QEMU that an earlier release started offers that
+		_, _ = g.monitor(ctx, monitorTimeout, "system_wakeup")
 	}
 	if reason == "" && g.copiedOver() {
 		reason = reasonReplaced
@@ -228,49 +255,15 @@ func (g *guest) check(ctx context.Context) error {
 		g.log.Error(reason, "output", g.lastError(err))
 	}
 	switch {
-	case reason == "" && g.record.Load().Stopping && time.Now().After(g.stopBy):
-		return g.update(func(r *record) { r.Stopping = false })
 	case reason == "":
-		return nil
-	case g.record.Load().Stopping:
+		return g.tendButton(ctx)
+	case g.record.Load().Stopping || g.halted():
 		return g.end(ctx, vm.Stopped, "")
 	case missing(g.dir):
 		return g.end(ctx, vm.Failed, errDiskMissing.Error())
 	default:
-		return g.end(ctx, vm.Crashed, reason)
+		return g.end(ctx, vm.Crashed, cmp.Or(g.record.Load().Reason, reason))
 	}
-}
-
-// stop gives the guest the whole grace, whatever became of an earlier stop.
-func (g *guest) stop(ctx context.Context) error {
-	for first := true; ; first = false {
-		err := g.step(ctx, func() error { return g.pressPower(ctx, first) })
-		if err != nil || g.record.Load().Phase == vm.Stopped {
-			return err
-		}
-		if err := pause.For(ctx, pollEvery); err != nil {
-			return err
-		}
-	}
-}
-
-// pressPower is repeated, because a guest that is still booting misses it.
-func (g *guest) pressPower(ctx context.Context, first bool) error {
-	switch phase := g.record.Load().Phase; {
-	case phase == vm.Stopped:
-		return nil
-	case phase != vm.Running:
-		return g.end(ctx, vm.Stopped, "")
-	case first:
-		g.stopBy = time.Now().Add(g.driver.grace)
-		// A full disk must not keep a guest from being stopped, so the edit need not be saved.
-		_ = g.update(func(r *record) { r.Stopping = true })
-	case time.Now().After(g.stopBy):
-		g.log.Warn("cutting the power of a guest that did not shut down")
-		return g.end(ctx, vm.Stopped, "")
-	}
-	_, _ = g.monitor(ctx, monitorTimeout, "system_powerdown") // the deadline covers a QEMU that does not answer
-	return nil
 }
 
 func (g *guest) destroy(ctx context.Context) error {
@@ -298,7 +291,7 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 		g.saveReplaced(fmt.Sprint(g.record.Load().Boot))
 	}
 	if err := g.update(func(r *record) {
-		r.Phase, r.Reason, r.Stopping, r.PID = phase, reason, false, 0
+		r.Phase, r.Reason, r.Stopping, r.Pressed, r.PID = phase, reason, false, false, 0
 	}); err != nil {
 		g.log.Warn("cannot save a guest's record", "err", err)
 	}
@@ -318,7 +311,10 @@ func (g *guest) cutPower(ctx context.Context) error {
 	if err := g.driver.cfg.Network.Unplug(g.id); err != nil {
 		return err
 	}
-	g.unwatch()
+	for _, cancel := range g.unwatch {
+		cancel()
+	}
+	g.unwatch, g.dhcp, g.button = nil, nil, nil
 	g.noteCopy()
 	g.releaseFiles()
 	return nil

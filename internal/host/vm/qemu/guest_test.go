@@ -231,7 +231,6 @@ func TestAGuestThatEndsShowsWhy(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	for i, c := range []struct{ script, reason string }{
 		{"echo c >/proc/sysrq-trigger", "the guest's kernel panicked"},
-		{"echo mem >/sys/power/state", "the guest suspended itself"},
 		{"poweroff -f", "the guest powered itself off"},
 	} {
 		spec := specOf(0x21+id.VM(i), image, "sleep 1; "+c.script)
@@ -246,44 +245,6 @@ func TestAGuestThatEndsShowsWhy(t *testing.T) {
 			})
 		})
 		h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: c.reason})
-	}
-}
-
-func TestAGuestThatIgnoresThePowerButtonIsCutOff(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x31, image, "rm /etc/acpi/PWRF/*; echo deaf")
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "deaf")
-	h.grace = time.Second
-	must(t, h.Stop(t.Context(), spec.ID))
-	if h.find(spec.ID).alive() || h.List()[0].Phase != vm.Stopped {
-		t.Errorf("the guest is %+v", h.List())
-	}
-}
-
-func TestAStopThatIsCalledOffLeavesNoTrace(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x32, image, "rm /etc/acpi/PWRF/*; echo deaf")
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "deaf")
-	h.grace = 2 * time.Second
-	g := h.find(spec.ID)
-	callOff := func() {
-		must(t, g.step(t.Context(), func() error { return g.pressPower(t.Context(), true) }))
-		eventually(t, func() (bool, any) { return !g.record.Load().Stopping, g.record.Load() })
-	}
-	callOff()
-	must(t, syscall.Kill(h.pid(spec.ID), syscall.SIGKILL))
-	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonDied})
-
-	spec.Boot, spec.UserData = 2, "rm /etc/acpi/PWRF/*; echo still deaf"
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "still deaf")
-	callOff()
-	began := time.Now()
-	must(t, h.Stop(t.Context(), spec.ID))
-	if took := time.Since(began); took < h.grace {
-		t.Errorf("the next stop cut the power after %v", took)
 	}
 }
 
@@ -413,7 +374,7 @@ func TestACopyOverAGuestThatShutsDownCrashesItsNextBoot(t *testing.T) {
 			must(t, err)
 			defer disk.Close()
 			must(t, g.step(t.Context(), func() error {
-				must(t, g.pressPower(t.Context(), true))
+				must(t, g.askToStop(t.Context()))
 				_, err := disk.WriteString(qcow2Magic)
 				if must(t, err); copyIs != "still under way" {
 					must(t, disk.Close())
@@ -421,8 +382,7 @@ func TestACopyOverAGuestThatShutsDownCrashesItsNextBoot(t *testing.T) {
 				if copyIs == "seen by a poll" {
 					return g.check(t.Context())
 				}
-				g.stopBy = time.Time{}
-				return g.pressPower(t.Context(), false)
+				return g.end(t.Context(), vm.Stopped, "")
 			}))
 			disk.Close()
 			h.restartAround(nil)
@@ -620,8 +580,10 @@ func TestAGuestsTapIsDownedAndThenDeleted(t *testing.T) {
 	atTap(netlink.LinkSetDown)
 	atTap(netlink.LinkSetUp) // as the filter's repair does
 	h.awaitConsole(spec.ID, "address "+spec.Addr.String())
+	h.awaitConsole(spec.ID, "is up")
 	atTap(netlink.LinkDel)
-	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonUnplugged})
+	h.awaitConsole(spec.ID, "guest: shutting down")
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: vm.Unplugged})
 }
 
 func TestAStalledGuestHoldsUpNoAgent(t *testing.T) {

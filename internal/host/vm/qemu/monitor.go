@@ -48,9 +48,20 @@ func (g *guest) listenMonitor() (f *os.File, err error) {
 	return f, err
 }
 
-// monitor runs one QMP command on a connection of its own, and returns the "status" of its result, if any.
+// monitor runs a QMP command that takes no arguments, and returns the "status" of its result, if any.
 func (g *guest) monitor(ctx context.Context, timeout time.Duration, command string) (status string, err error) {
-	err = g.atMonitor(func(addr *net.UnixAddr) error {
+	var result struct{ Status string }
+	err = g.execute(ctx, timeout, command, struct{}{}, &result)
+	return result.Status, err
+}
+
+// execute runs one QMP command on a connection of its own.
+func (g *guest) execute(ctx context.Context, timeout time.Duration, command string, arguments, result any) error {
+	request, err := json.Marshal(map[string]any{"execute": command, "id": command, "arguments": arguments})
+	if err != nil {
+		return err
+	}
+	return g.atMonitor(func(addr *net.UnixAddr) error {
 		conn, err := net.DialUnix("unix", nil, addr)
 		if err != nil {
 			return err
@@ -60,13 +71,13 @@ func (g *guest) monitor(ctx context.Context, timeout time.Duration, command stri
 		if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 			return err
 		}
-		if _, err := fmt.Fprintf(conn, `{"execute":"qmp_capabilities"}{"execute":%q,"id":%[1]q}`, command); err != nil {
+		if _, err := fmt.Fprintf(conn, `{"execute":"qmp_capabilities"}%s`, request); err != nil {
 			return err
 		}
 		for replies := json.NewDecoder(io.LimitReader(conn, maxMonitorReply)); ; {
 			var reply struct {
 				ID     string
-				Return struct{ Status string }
+				Return json.RawMessage
 				Error  *struct{ Desc string }
 			}
 			switch err := replies.Decode(&reply); {
@@ -76,10 +87,8 @@ func (g *guest) monitor(ctx context.Context, timeout time.Duration, command stri
 			case reply.Error != nil:
 				return fmt.Errorf("QEMU refused %s: %s", command, reply.Error.Desc)
 			default:
-				status = reply.Return.Status
-				return nil
+				return json.Unmarshal(reply.Return, result)
 			}
 		}
 	})
-	return status, err
 }

@@ -53,6 +53,7 @@ func arguments(spec vm.Spec, base imageFormat, accel accelerator) []string {
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
 		"-machine", "q35,graphics=off", "-accel", accel.option, "-cpu", "max",
 		"-smp", strconv.Itoa(int(spec.CPUs)), "-m", strconv.Itoa(int(spec.MemoryMB)),
+		"-global", "ICH9-LPC.disable_s3=1", "-global", "ICH9-LPC.disable_s4=1", // nobody could wake a guest that suspended itself
 		"-action", "shutdown=pause,panic=pause", "-device", "pvpanic-pci", "-device", "virtio-rng-pci",
 		"-chardev", "stdio,id=console,signal=off", "-serial", "chardev:console",
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d,server=on,wait=off", monitorFD), "-mon", "monitor,mode=control",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -37,6 +38,9 @@ type record struct {
 	Boot   uint32   `json:"boot"`
 	Phase  vm.Phase `json:"phase"`
 	Reason string   `json:"reason,omitempty"`
+	// Started is when its QEMU was. Pressed says that its power button has been pressed for the shutdown in hand.
+	Started time.Time `json:"started,omitzero"`
+	Pressed bool      `json:"pressed,omitempty"`
 	// Stopping says that a running guest has been asked to shut down.
 	Stopping bool        `json:"stopping,omitempty"`
 	Addr     policy.Addr `json:"addr"`

@@ -1,0 +1,97 @@
+package qemu
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
+)
+
+// Stop implements driver.Driver. It presses the power button, and never cuts the power of a guest that runs.
+func (d *Driver) Stop(ctx context.Context, vmID id.VM) error {
+	if g := d.find(vmID); g != nil {
+		return g.stop(ctx)
+	}
+	return nil
+}
+
+// CutPower implements driver.Disks.
+func (d *Driver) CutPower(ctx context.Context, vmID id.VM) error {
+	if g := d.find(vmID); g != nil {
+		return g.step(ctx, func() error { return g.end(ctx, vm.Stopped, "") })
+	}
+	return nil
+}
+
+// stop returns once the guest is off, or has ignored the button.
+func (g *guest) stop(ctx context.Context) error {
+	err := g.step(ctx, func() error { return g.askToStop(ctx) })
+	for err == nil && g.record.Load().Phase != vm.Stopped {
+		if err = pause.For(ctx, pollEvery); err != nil {
+			break
+		}
+		err = g.step(ctx, func() error {
+			switch {
+			case !g.running():
+				return g.end(ctx, vm.Stopped, "")
+			case g.button == nil:
+				return driver.ErrIgnored
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// askToStop joins a shutdown that is under way, so that a stop which follows a reboot presses nothing again.
+func (g *guest) askToStop(ctx context.Context) error {
+	switch g.record.Load().Phase {
+	case vm.Stopped:
+		return nil
+	case vm.Running:
+		// A full disk must not keep a guest from being stopped, so the edit need not be saved.
+		_ = g.update(func(r *record) { r.Stopping = true })
+		g.takeButton()
+		return g.tendButton(ctx)
+	}
+	return g.end(ctx, vm.Stopped, "")
+}
+
+// takeButton begins a request to shut down, unless one is in hand. It goes on from an earlier agent's press.
+func (g *guest) takeButton() {
+	if g.button != nil {
+		return
+	}
+	now, r := time.Now(), g.record.Load()
+	g.button = newPowerButton(now, r.Started, g.driver.grace)
+	if r.Pressed {
+		g.button.press(now, func() bool { return true })
+	}
+}
+
+// tendButton carries the request in hand forward. Once the guest has ignored it, a later power-off is the guest's own doing.
+func (g *guest) tendButton(ctx context.Context) error {
+	switch {
+	case g.button == nil:
+	case g.button.ignored(time.Now()):
+		g.button = nil
+		return g.update(func(r *record) { r.Stopping, r.Pressed = false, false })
+	default:
+		g.operate(ctx, g.button)
+		if g.button.pressed && !g.record.Load().Pressed {
+			_ = g.update(func(r *record) { r.Pressed = true }) // at worst the next agent presses once more
+		}
+	}
+	return nil
+}
+
+// shutDownUnplugged asks a guest that has lost its tap to shut down, since only a new QEMU can give it another.
+func (g *guest) shutDownUnplugged() {
+	if r := g.record.Load(); !r.Stopping && r.Reason != vm.Unplugged {
+		_ = g.update(func(r *record) { r.Reason = vm.Unplugged })
+		g.takeButton()
+	}
+}

@@ -1,0 +1,142 @@
+package qemu
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+)
+
+func TestWhenTheButtonIsPressed(t *testing.T) {
+	for name, c := range map[string]struct {
+		age, enabledAfter time.Duration
+		want              []int
+	}{
+		"a guest that is up":            {time.Hour, 0, []int{0}},
+		"one that may still be booting": {time.Minute, 0, []int{0, 20}},
+		"one that has rebooted itself":  {time.Hour, 5 * time.Second, []int{6, 26}},
+		"one with no system":            {time.Hour, time.Hour, nil},
+	} {
+		start := time.Unix(1e9, 0)
+		b := newPowerButton(start, start.Add(-c.age), shutdownGrace)
+		var got []int
+		for second := range 600 {
+			since := time.Duration(second) * time.Second
+			if b.press(start.Add(since), func() bool { return since >= c.enabledAfter }) {
+				got = append(got, second)
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s is pressed at %v s, want %v", name, got, c.want)
+		}
+	}
+}
+
+const deaf = "rm /etc/acpi/PWRF/*; echo deaf"
+
+func TestAGuestThatIgnoresTheButtonRunsOnUntilItsPowerIsCut(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x31, image, deaf)
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "deaf")
+	h.grace = 2 * time.Second
+	for range 2 { // each stop gets the whole grace
+		began := time.Now()
+		if err := h.Stop(t.Context(), spec.ID); !errors.Is(err, driver.ErrIgnored) || time.Since(began) < h.grace {
+			t.Fatalf("after %v the stop gave %v", time.Since(began), err)
+		}
+	}
+	if err := h.SetAside(t.Context(), spec.ID); !errors.Is(err, driver.ErrIgnored) || !h.find(spec.ID).alive() {
+		t.Fatalf("setting it aside gave %v, and left %+v", err, h.List())
+	}
+	must(t, h.CutPower(t.Context(), spec.ID))
+	if h.find(spec.ID).alive() || h.List()[0].Phase != vm.Stopped {
+		t.Errorf("the guest is %+v", h.List())
+	}
+}
+
+func TestAStopThatIsCalledOffLeavesNoTrace(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x32, image, deaf)
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "deaf")
+	h.grace = 2 * time.Second
+	g := h.find(spec.ID)
+	must(t, g.step(t.Context(), func() error { return g.askToStop(t.Context()) }))
+	eventually(t, func() (bool, any) { return !g.record.Load().Stopping, g.record.Load() })
+	must(t, syscall.Kill(h.pid(spec.ID), syscall.SIGKILL))
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonDied})
+}
+
+func TestAGuestThatShutsDownIsLeftInPeace(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x33, image, `killall acpid; presses() { awk '{ print $1 }' /sys/firmware/acpi/interrupts/ff_pwr_btn; }
+echo ready; while [ $(presses) = 0 ]; do usleep 20000; done; echo pressed; sleep 4; echo "presses: $(presses) in all"; poweroff -f`)
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "ready")
+	g := h.find(spec.ID)
+	must(t, g.step(t.Context(), func() error {
+		g.note(func(r *record) { r.Started = time.Time{} }) // it has long been up
+		return g.askToStop(t.Context())
+	}))
+	h.awaitConsole(spec.ID, "pressed")
+	h.restartAround(nil)
+	must(t, h.Stop(t.Context(), spec.ID))
+	if text := h.awaitConsole(spec.ID, "in all"); !strings.Contains(text, "presses: 1 in all") {
+		t.Error(text)
+	}
+}
+
+func TestAGuestIsNotOfferedSuspend(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x34, image, `echo "offered: $(cat /sys/power/mem_sleep) only"`)
+	must(t, h.Start(t.Context(), spec))
+	if text := h.awaitConsole(spec.ID, " only"); !strings.Contains(text, "offered: [s2idle] only") {
+		t.Error(text)
+	}
+}
+
+func TestAHostsShutdownStopsItsGuestsFirst(t *testing.T) {
+	for name, withAgent := range map[string]bool{"with an agent": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			image, h := needGuest(t), newHost(t)
+			spec := specOf(0x35, image, "")
+			must(t, h.Start(t.Context(), spec))
+			h.awaitConsole(spec.ID, "boot 1 is up")
+			shutDown := func() { must(t, ShutDown(t.Context(), h.cfg.Dir, h.cfg.Log)) }
+			if withAgent {
+				shutDown()
+			} else {
+				h.restartAround(shutDown)
+			}
+			h.awaitConsole(spec.ID, "guest: shutting down")
+			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Stopped})
+			if err := h.Start(t.Context(), spec); !errors.Is(err, driver.ErrHostShutdown) {
+				t.Fatalf("during the shutdown a start gave %v", err)
+			}
+
+			must(t, Resume(h.cfg.Dir))
+			spec.UserData = "poweroff -f"
+			must(t, h.Start(t.Context(), spec))
+			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: endings["shutdown"]})
+		})
+	}
+}
+
+func TestAHostsShutdownNamesAGuestThatIgnoresIt(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x36, image, deaf)
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "deaf")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := ShutDown(ctx, h.cfg.Dir, h.cfg.Log); err == nil || !strings.Contains(err.Error(), spec.ID.String()) || !h.find(spec.ID).alive() {
+		t.Errorf("it gave %v, and left %+v", err, h.List())
+	}
+}

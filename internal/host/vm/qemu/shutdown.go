@@ -1,0 +1,91 @@
+package qemu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/node/pause"
+)
+
+// A host's shutdown needs no agent, since the operator may have stopped that first. It only presses buttons, and leaves
+// records to the agent, which it tells of itself by two marks. Both are empty files, which a full disk still has room for.
+
+// haltedFile is in a guest's folder from the host's request that it shut down until its next boot.
+// Such a guest has not powered itself off, so it is started again.
+const haltedFile = "halted"
+
+func (g *guest) halted() bool { return !missing(g.path(haltedFile)) }
+
+// shutdownMark keeps the agent from starting guests. Its name holds the host's boot id, so it ends with that boot.
+func (d *Driver) shutdownMark() string {
+	return filepath.Join(d.cfg.Dir, shutdownPrefix+strings.TrimSpace(d.hostBoot))
+}
+
+const shutdownPrefix = "shutting-down-"
+
+func (d *Driver) shuttingDown() bool { return !missing(d.shutdownMark()) }
+
+func readHostBoot() (string, error) {
+	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(text), err
+}
+
+// ShutDown asks all the guests in dir to shut down, and waits until they have or ctx ends. The error names those that still run.
+// No guest starts there until the host has rebooted, or Resume is called.
+func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
+	if missing(dir) {
+		return nil
+	}
+	hostBoot, err := readHostBoot()
+	if err != nil {
+		return err
+	}
+	d := &Driver{cfg: Config{Dir: dir, Log: log}, hostBoot: hostBoot, grace: math.MaxInt64} // ctx is the only deadline
+	markErr := os.WriteFile(d.shutdownMark(), nil, 0o600)                                   // the guests are better shut down even without it
+	folders, err := d.folders()
+	errs := make([]error, len(folders))
+	var guests sync.WaitGroup
+	for i, vmID := range folders {
+		guests.Go(func() { errs[i] = newGuest(d, vmID).halt(ctx) })
+	}
+	guests.Wait()
+	return errors.Join(append(errs, markErr, err)...)
+}
+
+// halt returns once the guest's QEMU has ended, or holds a guest that has. QEMU has flushed the disk by then.
+func (g *guest) halt(ctx context.Context) error {
+	g.loadRecord()
+	for g.alive() {
+		if status, _ := g.monitor(ctx, monitorTimeout, "query-status"); endings[status] != "" {
+			return nil
+		}
+		if g.button == nil {
+			if err := os.WriteFile(g.path(haltedFile), nil, 0o600); err != nil {
+				g.log.Warn("cannot mark a guest to be started again", "err", err)
+			}
+			g.takeButton()
+		}
+		g.operate(ctx, g.button)
+		if pause.For(ctx, pollEvery) != nil {
+			return fmt.Errorf("%s has not shut down", g.id)
+		}
+	}
+	return nil
+}
+
+// Resume lets the agent start the guests in dir again after ShutDown.
+func Resume(dir string) error {
+	marks, err := fs.Glob(os.DirFS(dir), shutdownPrefix+"*")
+	for _, mark := range marks {
+		err = errors.Join(err, os.Remove(filepath.Join(dir, mark)))
+	}
+	return err
+}
