@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
-	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -56,33 +54,19 @@ func (s *Server) vmRoutes() {
 	action("delete-vm", "DELETE "+one, "Delete a VM", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} })
 }
 
-// meets reads "tier=web,env" as two labels, and also as one whose value has a comma.
-func meets(v *state.VM, filter string) bool {
-	lacks := func(label string) bool { return !hasLabel(v, label) }
-	return hasLabel(v, filter) || strings.Contains(filter, ",") && !slices.ContainsFunc(strings.Split(filter, ","), lacks)
-}
-
-// hasLabel matches "key" or "key=value" as names are matched.
-func hasLabel(v *state.VM, label string) bool {
-	key, value, hasValue := strings.Cut(label, "=")
-	key, value = strings.TrimSpace(key), strings.TrimSpace(value)
-	for k, got := range v.Labels {
-		if strings.EqualFold(k, key) && (!hasValue || strings.EqualFold(got, value)) {
-			return true
-		}
-	}
-	return false
-}
-
 func (s *Server) listVMs(ctx context.Context, in *struct {
 	InTenant
 	Paged
-	Labels []string `query:"label,explode" maxItems:"32" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it, or put commas between them, to ask for several."`
+	Labels []string `query:"label,explode" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it, or put commas between them, to ask for up to 32."`
 	State  string   `query:"state" enum:"starting,running,stopping,stopped,failed,crashed,unreachable"`
 }) (*reply[client.Page[client.VM]], error) {
+	labels, err := parseLabelFilter(in.Labels)
+	if err != nil {
+		return nil, err
+	}
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 		keep := func(v *state.VM) bool {
-			if slices.ContainsFunc(in.Labels, func(label string) bool { return !meets(v, label) }) {
+			if !labels.keeps(v) {
 				return false
 			}
 			if in.State == "" {
@@ -91,8 +75,7 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 			status, _ := s.vmStatus(st, v)
 			return string(status) == in.State
 		}
-		// The filter looks at one full page of VMs at most, however few match: a scan
-		// of a large tenant under the state's lock would hold up everyone's changes.
+		// The filter looks at one full page of VMs at most, however few match, so a request costs the same in any tenant.
 		scanned := st.VMs(c.tenant, in.last, client.MaxPage, nil)
 		found := state.Page[*state.VM]{Next: scanned.Next}
 		for i, v := range scanned.Items {
