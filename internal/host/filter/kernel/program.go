@@ -80,7 +80,7 @@ type end struct {
 }
 
 func newProgram(b *bpf.Builder, m *kernelMaps) *program {
-	return &program{Builder: b, packetState: bpf.New[packetState](b), maps: m, skb: bpf.Context[skBuff](b)}
+	return &program{Builder: b, packetState: bpf.Persistent[packetState](b), maps: m, skb: bpf.Context[skBuff](b)}
 }
 
 // assemble writes the one program, which takes all that comes from ports, from the tunnel and from the outside.

@@ -34,7 +34,7 @@ type gateState struct {
 }
 
 func newGateProgram(b *bpf.Builder, m *kernelMaps, nat *natMaps) *gateProgram {
-	g := &gateProgram{newProgram(b, m), bpf.New[gateState](b), nat}
+	g := &gateProgram{newProgram(b, m), bpf.Persistent[gateState](b), nat}
 	bpf.Copy(b, &g.key, bpf.New[mappingKey](b))
 	g.Set(&g.at.bits, placeKeyBits)
 	g.Set(&g.key.bits, mappingKeyBits)

@@ -22,7 +22,7 @@ func (p *program) find(store, k any) *uint64 {
 	return p.Call("find", func(params []*uint64) {
 		store, k := params[0], params[1]
 		hash, name := p.Var(mul(k, uint64(hashFactor))), p.Var(or(shl(store, 64-refBits), k))
-		last := bpf.Element(p.Builder, bpf.New[[1 << findingBits]finding](p.Builder)[:], add(shr(hash, 64-findingBits), store))
+		last := bpf.Element(p.Builder, bpf.Persistent[[1 << findingBits]finding](p.Builder)[:], add(shr(hash, 64-findingBits), store))
 		p.ReturnIf(all(eq(&last.name, name), eq(&last.update, &p.update)), &last.cell)
 
 		bits, found := p.Var(shr(store, slotBits)), p.Var(0)

@@ -6,6 +6,9 @@
 //
 // All variables are in a scratch area for each CPU, where the verifier does not track them. It therefore
 // checks each function once, and an index must be masked in the expression that uses it.
+//
+// A variable or a view ends with the block that made it, as in Go, and its memory is then used again.
+// Whatever is used outside its block panics while the program is assembled.
 package bpf
 
 import (
@@ -35,17 +38,32 @@ const (
 
 // Builder collects one program.
 type Builder struct {
-	fn        *function // being written
-	functions []*function
-	views     []view
-	allocated uintptr // of the scratch area
-	aborted   *uint64
+	fn       *function // being written
+	routines []*routine
+	// views last until the end of their blocks, and persistent ones for the whole program.
+	views, persistent []view
+	allocated         uintptr // of the scratch area
+	aborted           *uint64
+	// checking is set while a routine is written again, to compare it with its definition.
+	checking bool
+	// captures counts the uses of one routine's variables by another.
+	captures int
+}
+
+// A routine is a named function and the bodies of its loops, each of which is a function to the kernel.
+// No two routines share memory, so any of them may call any other.
+type routine struct {
+	functions []*function // the named one first
+	params    []*variable
+	variables []*variable
+	// captures says that it, or a routine that it calls, uses a variable of its caller's.
+	captures bool
 }
 
 type function struct {
+	routine  *routine
 	name     string
 	callback bool
-	params   []*uint64
 	code     asm.Instructions
 	length   int   // of code, in the units of a jump
 	dead     bool  // nothing leads to the next instruction
@@ -59,18 +77,22 @@ type label []struct{ index, next int }
 
 // Program assembles body. It must end with Return.
 func Program(scratch *ebpf.Map, body func(*Builder)) asm.Instructions {
-	b := &Builder{}
-	b.define(&function{name: "palisade"}, func() {
+	entry := new(routine)
+	b := &Builder{routines: []*routine{entry}}
+	b.define(&function{routine: entry, name: "palisade"}, func() {
 		b.emit(asm.Mov.Reg(skbReg, asm.R1), asm.LoadMapPtr(asm.R1, scratch.FD()))
 		b.lookup(0, func() { b.Return(Drop) })
 		b.emit(asm.Mov.Reg(scratchReg, asm.R0))
-		b.aborted = b.Var(0)
+		b.aborted = Persistent[uint64](b)
+		b.Set(b.aborted, 0)
 		body(b)
 	})
 	var code asm.Instructions
-	for i, f := range b.functions {
-		f.code[0] = btf.WithFuncMetadata(f.code[0].WithSymbol(f.name), f.signature(i == 0))
-		code = append(code, f.code...)
+	for _, r := range b.routines {
+		for _, f := range r.functions {
+			f.code[0] = btf.WithFuncMetadata(f.code[0].WithSymbol(f.name), f.signature(len(code) == 0))
+			code = append(code, f.code...)
+		}
 	}
 	return code
 }
@@ -93,8 +115,8 @@ func (f *function) signature(entry bool) *btf.Func {
 
 func (b *Builder) define(f *function, body func()) {
 	caller := b.fn
-	b.fn, f.stack, b.functions = f, mapKey, append(b.functions, f)
-	body()
+	b.fn, f.stack, f.routine.functions = f, mapKey, append(f.routine.functions, f)
+	b.block(body)
 	b.exit(0)
 	b.fn = caller
 }
@@ -126,11 +148,16 @@ func (b *Builder) exit(result any) {
 	b.fn.dead = true
 }
 
-// block gives back the stack slots of the views that body makes.
+// block ends the variables and the views that body makes.
 func (b *Builder) block(body func()) {
-	stack := b.fn.stack
+	stack, outer := b.fn.stack, len(b.views)
 	body()
-	b.fn.stack = stack
+	for _, v := range b.views[outer:] {
+		if v.variable != nil {
+			v.variable.inUse = false
+		}
+	}
+	b.fn.stack, b.views = stack, b.views[:outer]
 }
 
 // If runs then or, if there is one, otherwise.
@@ -186,8 +213,9 @@ func (b *Builder) Repeat(limit int, body func(i *uint64)) {
 
 // loop gives the number of rounds that began.
 func (b *Builder) loop(limit any, body func(i *uint64)) *uint64 {
-	f := &function{name: fmt.Sprintf("%s_%d", b.fn.name, len(b.functions)), callback: true}
-	f.returned, f.result = b.Var(0), New[uint64](b)
+	r := b.fn.routine
+	f := &function{routine: r, name: fmt.Sprintf("%s_loop%d", r.name(), len(r.functions)), callback: true}
+	f.returned, f.result = b.Var(0), unset[uint64](b)
 	b.define(f, func() {
 		b.emit(asm.LoadMem(skbReg, asm.R2, 0, asm.DWord), asm.LoadMem(scratchReg, asm.R2, savedScratch-savedSKB, asm.DWord))
 		body(b.keep(asm.R1))
@@ -200,26 +228,61 @@ func (b *Builder) loop(limit any, body func(i *uint64)) *uint64 {
 }
 
 // Call calls a function, which its first call defines. Its result is zero unless it returns another.
+// It panics if a later call's body would write other code, since that code would silently never run.
 func (b *Builder) Call(name string, body func(params []*uint64), args ...any) *uint64 {
-	i := slices.IndexFunc(b.functions, func(f *function) bool { return f.name == name })
+	i := slices.IndexFunc(b.routines, func(r *routine) bool { return r.name() == name })
 	if i < 0 {
-		i = len(b.functions)
-		b.define(&function{name: name}, func() {
-			for range args {
-				b.fn.params = append(b.fn.params, New[uint64](b))
-			}
-			b.emit(asm.Mov.Reg(skbReg, asm.R1), asm.Mov.Reg(scratchReg, asm.R2))
-			b.ReturnIf(Eq(register(scratchReg), 0), 0) // It never is.
-			body(b.fn.params)
-		})
+		i, b.routines = len(b.routines), append(b.routines, new(routine))
+		b.writeRoutine(b.routines[i], name, body, len(args))
+	} else if !b.checking || b.routines[i].captures {
+		b.check(b.routines[i], body, len(args))
 	}
-	for j, param := range b.functions[i].params {
-		b.Set(param, args[j])
+	for j, param := range b.routines[i].params {
+		b.eval(args[j], asm.R1, asm.R2, asm.R3, asm.R4, asm.R5)
+		b.emit(asm.StoreMem(scratchReg, param.offset, asm.R1, asm.DWord))
 	}
 	b.emit(asm.Mov.Reg(asm.R1, skbReg), asm.Mov.Reg(asm.R2, scratchReg), asm.Call.Label(name))
 	result := b.keep(asm.R0)
 	b.ReturnIf(Ne(b.aborted, 0), Drop)
 	return result
+}
+
+func (r *routine) name() string { return r.functions[0].name }
+
+func (b *Builder) writeRoutine(r *routine, name string, body func(params []*uint64), params int) {
+	captures := b.captures
+	defer func() { r.captures = b.captures > captures }()
+	b.define(&function{routine: r, name: name}, func() {
+		views := make([]*uint64, params)
+		for i := range views {
+			views[i] = unset[uint64](b)
+		}
+		r.params = slices.Clone(r.variables[:params])
+		b.emit(asm.Mov.Reg(skbReg, asm.R1), asm.Mov.Reg(scratchReg, asm.R2))
+		b.ReturnIf(Eq(register(scratchReg), 0), 0) // It never is, but the verifier must be shown that.
+		body(views)
+	})
+}
+
+// check writes a routine again. The copy takes the same variables in the same order, so equal bodies give equal code.
+func (b *Builder) check(defined *routine, body func(params []*uint64), params int) {
+	again := new(routine)
+	for _, v := range defined.variables {
+		again.variables = append(again.variables, &variable{offset: v.offset, size: v.size, persistent: v.persistent})
+	}
+	checking := b.checking
+	b.checking = true
+	b.writeRoutine(again, defined.name(), body, params)
+	b.checking = checking
+	if params != len(defined.params) || !slices.EqualFunc(defined.functions, again.functions, sameCode) {
+		panic("bpf: two different functions are called " + defined.name())
+	}
+}
+
+func sameCode(f, g *function) bool {
+	return slices.EqualFunc(f.code, g.code, func(x, y asm.Instruction) bool {
+		return x.OpCode == y.OpCode && x.Dst == y.Dst && x.Src == y.Src && x.Offset == y.Offset && x.Constant == y.Constant && x.Reference() == y.Reference()
+	})
 }
 
 // Helper calls one of the kernel's functions.

@@ -21,36 +21,56 @@ func NewBE16(n uint16) BE16 { return BE16(binary.BigEndian.AppendUint16(nil, n))
 // NewBE32 lays a number out in network byte order.
 func NewBE32(n uint32) BE32 { return BE32(binary.BigEndian.AppendUint32(nil, n)) }
 
-// view ties a Go value to memory at an offset from a register, or else from a pointer on the stack.
+// view ties a Go value to memory at an offset from a register, or else from a pointer in a slot of its function's stack.
 type view struct {
 	value  reflect.Value
 	base   asm.Register
 	offset int16
-	owner  *function
 	slot   int16
+	// owner is the function that made it, unless the view is persistent.
+	owner    *function
+	variable *variable // unless it views something else
+}
+
+// A variable is a part of the scratch area that belongs to one routine.
+type variable struct {
+	offset            int16
+	size              uintptr
+	persistent, inUse bool
 }
 
 func newView[T any](b *Builder, v view) *T {
 	t := new(T)
 	v.value = reflect.ValueOf(t)
-	b.views = append(b.views, v)
+	if v.owner == nil {
+		b.persistent = append(b.persistent, v)
+	} else {
+		b.views = append(b.views, v)
+	}
 	return t
 }
 
 // place returns the register and the offset at which ptr's memory is. It may load the spare register.
 func (b *Builder) place(ptr any, spare asm.Register) (asm.Register, int16) {
-	for _, v := range b.views {
-		offset := reflect.ValueOf(ptr).Pointer() - v.value.Pointer()
-		switch {
-		case offset >= v.value.Type().Elem().Size():
-		case v.owner == nil:
-			return v.base, v.offset + int16(offset)
-		case v.owner == b.fn:
-			b.emit(asm.LoadMem(spare, asm.RFP, v.slot, asm.DWord))
-			return spare, int16(offset)
+	for _, views := range [][]view{b.persistent, b.views} {
+		for _, v := range views {
+			offset := reflect.ValueOf(ptr).Pointer() - v.value.Pointer()
+			switch {
+			case offset >= v.value.Type().Elem().Size():
+			case v.owner == nil:
+				return v.base, v.offset + int16(offset)
+			case v.variable != nil:
+				if v.owner.routine != b.fn.routine {
+					b.captures++
+				}
+				return v.base, v.offset + int16(offset)
+			case v.owner == b.fn:
+				b.emit(asm.LoadMem(spare, asm.RFP, v.slot, asm.DWord))
+				return spare, int16(offset)
+			}
 		}
 	}
-	panic("bpf: " + b.fn.name + " uses a pointer that is into none of its views")
+	panic("bpf: " + b.fn.name + " uses another function's view, or memory of a block that has ended")
 }
 
 var sizes = map[uintptr]asm.Size{1: asm.Byte, 2: asm.Half, 4: asm.Word, 8: asm.DWord}
@@ -119,18 +139,50 @@ func Address(ptr any) Expr {
 	}
 }
 
-// New makes a variable, which starts with whatever the last packet left in it.
+// New makes a variable that is zero, and lasts until the end of its block.
 func New[T any](b *Builder) *T {
-	t := newView[T](b, view{base: scratchReg, offset: int16(b.allocated)})
-	if b.allocated += (unsafe.Sizeof(*t) + 7) &^ 7; b.allocated > ScratchSize {
-		panic("bpf: the scratch area is full")
+	t := unset[T](b)
+	base, offset := b.place(t, asm.R2)
+	b.emit(asm.Mov.Imm(asm.R1, 0))
+	for i := int16(0); i < int16(unsafe.Sizeof(*t)); i += 8 {
+		b.emit(asm.StoreMem(base, offset+i, asm.R1, asm.DWord))
 	}
 	return t
 }
 
+// Persistent makes a variable that every function may use, and that shares its memory with no other.
+// It holds whatever the CPU's last packet left in it, and is zero until it is first written.
+func Persistent[T any](b *Builder) *T {
+	v := b.allocate(unsafe.Sizeof(*new(T)), true)
+	return newView[T](b, view{base: scratchReg, offset: v.offset})
+}
+
+// unset is New for a variable that is written before it is read.
+func unset[T any](b *Builder) *T {
+	v := b.allocate(unsafe.Sizeof(*new(T)), false)
+	return newView[T](b, view{base: scratchReg, offset: v.offset, owner: b.fn, variable: v})
+}
+
+// allocate takes the routine's first free variable of the kind, or else gives it another.
+func (b *Builder) allocate(size uintptr, persistent bool) *variable {
+	r, size := b.fn.routine, (size+7)&^7
+	for _, v := range r.variables {
+		if !v.inUse && v.size == size && v.persistent == persistent {
+			v.inUse = true
+			return v
+		}
+	}
+	v := &variable{offset: int16(b.allocated), size: size, persistent: persistent, inUse: true}
+	r.variables, b.allocated = append(r.variables, v), b.allocated+size
+	if b.allocated > ScratchSize {
+		panic("bpf: the scratch area is full")
+	}
+	return v
+}
+
 // Var makes a variable with a value.
 func (b *Builder) Var(x any) *uint64 {
-	v := New[uint64](b)
+	v := unset[uint64](b)
 	b.Set(v, x)
 	return v
 }
