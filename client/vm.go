@@ -57,8 +57,8 @@ type VMSpec struct {
 	MemoryMiB int               `json:"memory_mib,omitempty"`
 	Labels    map[string]string `json:"labels,omitempty"`
 	Image     ImageID           `json:"image,omitempty"`
-	SSHKeys   []string          `json:"ssh_keys,omitempty"`
-	UserData  string            `json:"user_data,omitempty" doc:"For cloud-init."`
+	SSHKeys   []string          `json:"ssh_keys,omitempty" doc:"Public keys, or whole files of them: OpenSSH, RFC 4716 or PEM."`
+	UserData  string            `json:"user_data,omitempty" doc:"For cloud-init: text, or base64 of text, bytes or gzip."`
 	Host      HostID            `json:"host,omitempty" doc:"Operators only: where to place it."`
 }
 

@@ -170,22 +170,28 @@ func explainError(err error) error {
 // maxInput is over the API's limit, so that the limit is stated in one place.
 const maxInput = 65 << 20
 
-// readText reads a text file, or standard input for "-", in whichever Unicode form it was saved.
-func (s *Session) readText(path string) (string, error) {
+// readInput reads a file, or standard input for "-". Text comes as UTF-8, in whichever Unicode form it was saved.
+func (s *Session) readInput(path string) ([]byte, error) {
 	in := s.InOrStdin()
 	if path != "-" {
 		f, err := os.Open(path)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		defer f.Close()
 		in = f
 	}
 	limited := &io.LimitedReader{R: in, N: maxInput}
-	text, err := settings.ReadText(limited)
+	data, err := settings.ReadText(limited)
 	if limited.N == 0 {
-		return "", fmt.Errorf("%s is over %d MiB, which is more than a request can hold", path, maxInput>>20)
+		return nil, fmt.Errorf("%s is over %d MiB, which is more than a request can hold", path, maxInput>>20)
 	}
+	return data, err
+}
+
+// readText is readInput for a file that must be text.
+func (s *Session) readText(path string) (string, error) {
+	text, err := s.readInput(path)
 	for i, line := range strings.Split(string(text), "\n") {
 		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
 			return "", fmt.Errorf("%s: line %d is not UTF-8 text: save the file as UTF-8", path, i+1)

@@ -58,15 +58,11 @@ func vmCreate() *cobra.Command {
 		if s.Flags().Changed("group") {
 			spec.Groups = groupIDs(groups)
 		}
-		for _, path := range keyFiles {
-			keys, err := s.readText(path)
-			if err != nil {
-				return nil, err
-			}
-			spec.SSHKeys = slices.AppendSeq(spec.SSHKeys, strings.Lines(keys))
+		if spec.SSHKeys, err = s.readKeys(keyFiles); err != nil {
+			return nil, err
 		}
 		if userDataFile != "" {
-			spec.UserData, err = s.readText(userDataFile)
+			spec.UserData, err = s.readUserData(userDataFile)
 		}
 		return each(names, func(name string) client.Edit {
 			named := spec
@@ -81,8 +77,8 @@ func vmCreate() *cobra.Command {
 	f.Var((*mebibytes)(&spec.MemoryMiB), "memory", "memory, in MiB or such as 8G (default 512)")
 	f.VarP(&labels, "label", "l", "labels, as key=value")
 	f.StringVar((*string)(&spec.Image), "image", "", "the image to boot")
-	f.StringArrayVar(&keyFiles, "ssh-key", nil, "a `file` of public keys")
-	f.StringVar(&userDataFile, "user-data", "", "a `file` for cloud-init")
+	f.StringArrayVar(&keyFiles, "ssh-key", nil, "a `file` of public keys: OpenSSH, RFC 4716 or PEM")
+	f.StringVar(&userDataFile, "user-data", "", "a `file` for cloud-init, which may be in gzip or base64")
 	f.StringVar((*string)(&spec.Host), "host", "", "the host to place it on (operators only)")
 	return cmd
 }

@@ -40,9 +40,7 @@ func (s *Server) changeRoutes() {
 			if err != nil {
 				return nil, err
 			}
-			return s.change(ctx, in.Waiting, &state.Change{IfPolicy: version}, in.Body.Edits, condition{}, func(i int, kind, field string) string {
-				return strings.Trim(fmt.Sprintf("edits[%d].%s.%s", i, kind, field), ".")
-			})
+			return s.change(ctx, in.Waiting, &state.Change{IfPolicy: version}, in.Body.Edits, condition{}, inEdits)
 		})
 	route(s, op("get-enforcement", "GET "+tenantPath+"/enforcement", members, "Say up to which version the tenant's changes are enforced"),
 		func(ctx context.Context, _ *InTenant) (*reply[client.Enforcement], error) {
@@ -94,9 +92,15 @@ func (s *Server) editOne(ctx context.Context, in *Editing, body string, edit cli
 	})
 }
 
-// change compiles edits into a change and commits it. locate gives the place in the request of an edit's field.
-func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, edits []client.Edit, when condition,
-	locate func(edit int, kind, field string) string) (*reply[client.Change], error) {
+// locator gives the place in the request of an edit's field.
+type locator func(edit int, kind, field string) string
+
+func inEdits(edit int, kind, field string) string {
+	return strings.Trim(fmt.Sprintf("edits[%d].%s.%s", edit, kind, field), ".")
+}
+
+// compileChange gives a change the request's edits. The function that it returns points a later refusal at the field that caused it.
+func (s *Server) compileChange(ctx context.Context, change *state.Change, edits []client.Edit, when condition, locate locator) (located func(error) error, _ error) {
 	if len(edits) == 0 || len(edits) > state.MaxEdits {
 		return nil, fail(client.CodeInvalid, "edits", "a change has from 1 to %d edits, and this one has %d", state.MaxEdits, len(edits))
 	}
@@ -118,15 +122,28 @@ func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, ed
 			origins = append(origins, origin{i, kind})
 		}
 	}
+	return func(err error) error {
+		e, ok := errors.AsType[*state.Error](err)
+		if !ok || e.Edit == 0 {
+			return err
+		}
+		refusal, at := fromState(e), origins[e.Edit-1]
+		refusal.Field = locate(at.edit, at.kind, refusal.Field)
+		return refusal
+	}, nil
+}
+
+// change compiles edits into a change and commits it.
+func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, edits []client.Edit, when condition, locate locator) (*reply[client.Change], error) {
+	located, err := s.compileChange(ctx, change, edits, when, locate)
+	if err != nil {
+		return nil, err
+	}
+	c := callerOf(ctx)
 	out, err := s.commit(ctx, w, &state.Command{Change: change}, func(r *state.Result) (goal, []client.EditResult) {
 		return outcome(c.tenant, edits, r.Made)
 	})
-	if e, ok := errors.AsType[*state.Error](err); ok && e.Edit > 0 {
-		refusal, at := fromState(e), origins[e.Edit-1]
-		refusal.Field = locate(at.edit, at.kind, refusal.Field)
-		return nil, refusal
-	}
-	return out, err
+	return out, located(err)
 }
 
 // origin is the request's edit that a compiled edit came from.

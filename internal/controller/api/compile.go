@@ -15,6 +15,7 @@ import (
 // only: whatever depends on the state is judged when the change applies.
 type compiler struct {
 	host func(client.HostID) (id.Host, error)
+	seeds seedChecker
 }
 
 // kindOf returns the JSON name of the field that an edit sets.
@@ -47,7 +48,7 @@ func kindOf(e *client.Edit) (string, error) {
 }
 
 // compile appends the edits that e stands for.
-func (c compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, err error) {
+func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, err error) {
 	if kind, err = kindOf(e); err != nil {
 		return "", err
 	}
@@ -77,7 +78,9 @@ func (c compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, err
 		out.RemoveMember = &state.Member{Group: groupRef(e.RemoveMember.Group), VM: vmRef(e.RemoveMember.VM)}
 	case e.CreateVM != nil:
 		out.CreateVM = compileVM(e.CreateVM)
-		out.CreateVM.Host, err = c.host(e.CreateVM.Host)
+		if err = c.seeds.clean(out.CreateVM); err == nil {
+			out.CreateVM.Host, err = c.host(e.CreateVM.Host)
+		}
 	case e.UpdateVM != nil:
 		out.UpdateVM = compileVMUpdate(e.UpdateVM)
 	case e.MoveVM != nil:

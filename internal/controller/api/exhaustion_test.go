@@ -140,7 +140,11 @@ func excesses() map[string]func(*careless) func(context.Context) {
 			return c.repeat(160, "POST /vms", `{"user_data":"`+strings.Repeat("x", 4_000_000)+`"}`)
 		},
 		"stored text": func(c *careless) func(context.Context) {
-			text := `"ssh_keys":` + listOf(`"`+strings.Repeat("k", 4096)+`"`, 16) + `,"user_data":"` + strings.Repeat("x", 32<<10) + `"`
+			var keys []string
+			for n := range 16 {
+				keys = append(keys, `"`+publicKey(n)+" "+strings.Repeat("k", 4000)+`"`)
+			}
+			text := `"ssh_keys":[` + strings.Join(keys, ",") + `],"user_data":"` + strings.Repeat("x", 32<<10) + `"`
 			return c.vary(160, "POST /changes?wait=committed", func() string {
 				return fmt.Sprintf(`{"edits":[{"create_vm":{"name":"%s",%s}},{"stop_vm":"%[1]s"}]}`, rand.Text(), text)
 			})

@@ -112,18 +112,12 @@ func (s *Server) planPolicy(ctx context.Context, in *struct {
 		return nil, err
 	}
 	if len(p.change.Edits) > 0 {
-		if refusal := (&state.Command{Change: &p.change}).Check(); refusal != nil {
-			return nil, p.locate(refusal)
-		}
 		// The state machine's own checks, such as quotas, so that a plan fails where the apply would.
 		p.change.IfPolicy = 0
-		err := s.readInTurn(ctx, func(st *state.State) error {
-			c := callerOf(ctx)
-			if _, refusal := st.DryRun(&state.Command{At: s.now(), Actor: c.token.ID, Change: &p.change}); refusal != nil {
-				return p.locate(refusal)
-			}
-			return nil
-		})
+		_, err := s.dryRun(ctx, &p.change)
+		if refusal, refused := errors.AsType[*state.Error](err); refused {
+			return nil, p.locate(refusal)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -267,7 +267,7 @@ func TestAQuotaBoundsTheTextOfATenantsVMs(t *testing.T) {
 	}
 	label := []client.Edit{{UpdateVM: &client.UpdateVM{VM: "v0", VMPatch: client.VMPatch{SetLabels: map[string]string{"a": "b"}}}}}
 	refusal(t, errOf(acme.Change(ctx, label)), client.CodeQuota, "2 MiB of labels, SSH keys and user data")
-	refusal(t, errOf(acme.CreateVM(ctx, client.VMSpec{SSHKeys: []string{"ssh-ed25519 AAAA"}})), client.CodeQuota)
+	refusal(t, errOf(acme.CreateVM(ctx, client.VMSpec{SSHKeys: []string{publicKey(0)}})), client.CodeQuota)
 	must(acme.CreateVM(ctx, client.VMSpec{}))
 	must(acme.DeleteVM(ctx, "v1"))
 	if must(acme.Change(ctx, label)); must(acme.Get(ctx)).Usage.TextMiB != 1 {

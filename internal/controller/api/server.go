@@ -142,6 +142,8 @@ func (s *Server) routes() {
 	s.tokenRoutes()
 	s.groupRoutes()
 	s.vmRoutes()
+	s.seedRoutes()
+	s.dryRunRoutes()
 	s.policyRoutes()
 	s.explainRoutes()
 	s.searchRoutes()

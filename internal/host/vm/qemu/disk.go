@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/kdomanski/iso9660"
 
+	"github.com/palisade-cloud/palisade/internal/core/seed"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -114,7 +115,7 @@ func writeSeed(path string, spec vm.Spec) error {
 	var image bytes.Buffer
 	if err := errors.Join(
 		iso.AddFile(bytes.NewReader(metaData), "meta-data"),
-		iso.AddFile(bytes.NewReader([]byte(spec.UserData)), "user-data"),
+		iso.AddFile(bytes.NewReader(seed.ForGuest(spec.UserData)), "user-data"),
 		iso.WriteTo(&image, "cidata"),
 	); err != nil {
 		return fmt.Errorf("making the NoCloud disk: %w", err)
