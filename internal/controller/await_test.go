@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -47,7 +48,7 @@ func TestWaitersThatTheFloorPassedBeforeAreNotTested(t *testing.T) {
 // The tenant has no facts, so no command touches it.
 func TestTheEndOfAHoldWakesEveryWaiter(t *testing.T) {
 	s := state.New()
-	s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revised: true}})
+	s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
 	v := s.Apply(&state.Command{Restore: &state.Restore{Epoch: 2}}).Version
 	var ws waiters
 	ws.add(1, &waiter{from: v, done: func(s *state.State) bool { return s.Enforced(1, v) }, met: make(chan struct{})})

@@ -132,7 +132,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.catchUp, c.takeSeat, c.pruneLoop, c.reviseLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.catchUp, c.takeSeat, c.pruneLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.api.WatchForPauses(ctx); return nil })

@@ -61,9 +61,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 // propose ignores errors: the replica, or the agent, asks again for whatever does not reach the log.
 func (c *controller) propose(to func([]byte) error, command *state.Command) {
 	command.At = state.TimeOf(c.Time())
-	if data, refusal := c.encode(command); refusal == nil {
-		_ = to(data)
-	}
+	_ = to(command.Encode())
 }
 
 // confirm answers the requests for leases that this replica has noted, if it still leads.

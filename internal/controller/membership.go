@@ -50,22 +50,12 @@ func (c *controller) trySeat(ctx context.Context) error {
 		return err
 	}
 	// The record comes last. Until it replaces the one that enrolment made, the join shows as unfinished.
-	if err := c.putRecord(ctx, record); err != nil || len(record.Bound) == 0 {
-		return err
-	}
-	// The log takes the bound addresses only once every controller has been upgraded.
-	if err := c.Await(ctx, id.Fleet, (*state.State).Revised); err != nil {
-		return err
-	}
 	return c.putRecord(ctx, record)
 }
 
 func (c *controller) putRecord(ctx context.Context, record state.Controller) error {
 	var recorded bool
 	c.Peek(func(s *state.State) {
-		if !s.Revised() {
-			record.Bound = nil
-		}
 		recorded = slices.ContainsFunc(s.Controllers(), record.Equal)
 	})
 	if recorded {

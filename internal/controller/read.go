@@ -12,11 +12,19 @@ import (
 
 // Read shows a state that holds every command committed before the call.
 func (c *controller) Read(ctx context.Context, read func(*state.State)) error {
-	if err := c.log.Read(ctx); err != nil {
+	if err := c.readLog(ctx); err != nil {
 		return err
 	}
 	c.replica.View(read)
 	return nil
+}
+
+// readLog returns once the state holds every command committed before the call, and an older release's records have been migrated.
+func (c *controller) readLog(ctx context.Context) error {
+	if err := c.log.Read(ctx); err != nil || !c.submissions.outdated.Load() {
+		return err
+	}
+	return c.awaitStart(ctx)
 }
 
 // Peek shows this replica's state, however old.
@@ -49,7 +57,7 @@ func (c *controller) AdmitsNarrowing(t id.Tenant, edits int) bool {
 // Backup writes an archive that holds every command committed before the call.
 func (c *controller) Backup(ctx context.Context, w io.Writer) error {
 	taken := c.Time()
-	if err := c.log.Read(ctx); err != nil {
+	if err := c.readLog(ctx); err != nil {
 		return err
 	}
 	return c.Node.Backup(ctx, w, taken, c.replica.Snapshot(), c.history.Store)

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 func TestAChangeIsNotAgedWhileTheLogIsReplayed(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAChangeIsNotAgedWhileTheLogIsReplayed(t *testing.T) {
 		}
 		return results[0]
 	}
-	operator := apply(state.Command{Genesis: &state.Genesis{Epoch: 1, Revised: true}}).Token
+	operator := apply(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
 	apply(state.Command{Actor: operator, AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	if age := c.Fleet().Rollouts[0].Age; age != 0 {
 		t.Errorf("during the replay its age is %v", age)

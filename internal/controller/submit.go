@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -24,12 +25,13 @@ type submissions struct {
 	current atomic.Bool
 	// version is the replica's, kept here so that a submission need not wait for the state's lock.
 	version atomic.Uint64
-	revised atomic.Bool
+	// outdated says that the log has yet to be raised to this release's revision.
+	outdated atomic.Bool
 }
 
 func (s *submissions) date(st *state.State) {
 	s.version.Store(uint64(st.Ledger().Version()))
-	s.revised.Store(st.Revised())
+	s.outdated.Store(st.Ledger().Revision() != revision.Current)
 }
 
 type submission struct {
@@ -94,19 +96,14 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 		}
 		c.submissions.current.Store(true)
 	}
-	if c.submissions.revised.Load() {
-		select {
-		case <-c.replica.Started():
-		case <-ctx.Done():
-			return state.Result{}, ctx.Err()
+	if command.Genesis == nil {
+		if err := c.awaitStart(ctx); err != nil {
+			return state.Result{}, err
 		}
 	}
 	command.At, command.Request.Nonce = state.TimeOf(c.Time()), rand.Uint64()|1
 	command.Request.After = id.Version(c.submissions.version.Load())
-	data, refusal := c.encode(command)
-	if refusal != nil {
-		return state.Result{Err: refusal}, nil
-	}
+	data := command.Encode()
 	sub := c.submissions.add(command.Request)
 	defer c.submissions.remove(command.Request)
 	again := time.NewTimer(timing.Repropose)
@@ -132,14 +129,24 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 	}
 }
 
+// awaitStart returns once this controller's first command has been applied.
+func (c *controller) awaitStart(ctx context.Context) error {
+	select {
+	case <-c.replica.Started():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // LargeTurn waits until no other large change is in the log.
 func (c *controller) LargeTurn(ctx context.Context, change spacing.Change, patience time.Duration) func() {
 	return c.large.Take(ctx, change, patience)
 }
 
-// keeperOfTurns is the leader, once the log is open and it cannot be of release 0.3.0.
+// keeperOfTurns is the leader, once the log is open.
 func (c *controller) keeperOfTurns() consensus.NodeID {
-	if !c.submissions.current.Load() || !c.submissions.revised.Load() {
+	if !c.submissions.current.Load() {
 		return 0
 	}
 	return c.leadership.Load().leader

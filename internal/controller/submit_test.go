@@ -13,7 +13,10 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // copies counts the commands in a log, and answers none, as if each were still on its way.
@@ -40,6 +43,9 @@ func TestALargeCommandIsNotSentAgainAsSoonAsASmallOne(t *testing.T) {
 		Members: []consensus.Member{{ID: 1, Addr: listener.Addr().String(), Voter: true}}, ServerTLS: &tls.Config{}, ClientTLS: &tls.Config{},
 	}))}
 	defer c.log.Close()
+	c.replica = replica.New(time.Now(), replica.Config{Salt: 1, WantStep: func() {}, WantSend: func() {}})
+	genesis, start := state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}, state.Command{Rollout: &rollout.Command{Start: 1}}
+	apitest.Must(c.replica.Apply(time.Now(), [][]byte{genesis.Encode(), start.Encode()}))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var submitting sync.WaitGroup
 	defer submitting.Wait()

@@ -23,7 +23,7 @@ const (
 // Time is the time of day that the controllers agree on.
 func (c *controller) Time() time.Time { return c.agreed.Now(c.Wall(), c.Now()) }
 
-// clockLoop has each voter tell the others its wall clock. Those of release 0.3.0 could not read that.
+// clockLoop has each voter tell the others its wall clock.
 func (c *controller) clockLoop(ctx context.Context) {
 	for pause.For(ctx, clockEvery) == nil {
 		var voters []uint64
@@ -33,7 +33,7 @@ func (c *controller) clockLoop(ctx context.Context) {
 			}
 		}
 		c.agreed.Keep(voters)
-		if c.submissions.revised.Load() && slices.Contains(voters, uint64(c.Node.ID)) {
+		if slices.Contains(voters, uint64(c.Node.ID)) {
 			c.broadcast(binary.BigEndian.AppendUint64([]byte{clockMark}, uint64(state.TimeOf(c.Wall()))))
 		}
 	}
@@ -56,7 +56,7 @@ func (c *controller) expireLoop(ctx context.Context) {
 		var tokens []*state.Token
 		c.Peek(func(s *state.State) { tokens = s.ExpiringTokens() })
 		ended := expiry.Sweep(tokens, c.Time(), c.Now())
-		if len(ended) > 0 && c.submissions.revised.Load() && c.leadership.Load().leader == c.Node.ID {
+		if len(ended) > 0 && c.leadership.Load().leader == c.Node.ID {
 			_, _ = c.Submit(ctx, &state.Command{Expired: ended[:min(len(ended), expiredAtOnce)]}) // else next time
 		}
 	}

@@ -92,15 +92,3 @@ func TestAMembershipHeedsTheGroupsETagOrTheVMs(t *testing.T) {
 		}
 	}
 }
-
-func TestAReplayFromBeforeTheRevisionWaitsForTheTenantThatHadTheName(t *testing.T) {
-	c := apitest.StartUnrevised(t)
-	ctx := t.Context()
-	must(c.NewTenant("acme").Change(ctx, []client.Edit{{CreateVM: &client.VMSpec{Name: "a"}}}))
-	c.Set(apitest.Faults{HostsSilent: true})
-	must(c.Operator.Tenant("acme").Delete(ctx, client.IdempotencyKey("k"), client.NoWait()))
-	must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
-	if got := send(t, c, c.Access.Token, "DELETE /v1/tenants/acme?timeout=0", "", "Idempotency-Key", "k"); got.err.Code != client.CodeWaitTimeout {
-		t.Errorf("got %s", got.body)
-	}
-}

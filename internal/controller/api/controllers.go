@@ -94,9 +94,8 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	// The leader may have forgotten the record first. Until the state is Revised, that is refused.
-	result, err := s.submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: uint64(target)}})
-	if err != nil && (result.Err == nil || result.Err.Code != state.CodeNotFound) {
+	// The leader may have forgotten the record first.
+	if _, err := s.submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: uint64(target)}}); err != nil {
 		return nil, fail(client.CodeUnavailable, "", "the controller is no longer a member, but that could not be recorded (%v): repeat the request", err)
 	}
 	return nil, nil

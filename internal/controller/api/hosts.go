@@ -100,7 +100,7 @@ func (s *Server) hostRoutes() {
 func (s *Server) awaitResignation(ctx context.Context, h id.Host) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Renew) // a witness asks four times in that, and a client waits little more than twice as long
 	defer cancel()
-	_ = s.backend.Await(ctx, id.Fleet, func(st *state.State) bool { return !st.Revised() || !st.Ledger().Sits(h) })
+	_ = s.backend.Await(ctx, id.Fleet, func(st *state.State) bool { return !st.Ledger().Sits(h) })
 }
 
 // declareOff refuses a host that is plainly alive: barriers would stop waiting for a filter that still passes traffic.
@@ -123,7 +123,7 @@ func (s *Server) declareOff(ctx context.Context, h id.Host) (*state.Command, err
 }
 
 // hearsEveryHost holds for the leader, since no replica serves hosts without it. Others learn of a host from the replica that serves it,
-// or else from the leader, unless that is of release 0.3.0.
+// or else from the leader.
 func (s *Server) hearsEveryHost(ctx context.Context) bool {
 	log := s.backend.Consensus()
 	if now := log.Status(); now.Leader == now.ID {

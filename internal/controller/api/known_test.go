@@ -9,21 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
-func TestKnownAReplayFromBeforeTheRevisionNamesTheNewTenant(t *testing.T) {
-	c := apitest.StartUnrevised(t)
-	ctx, byName, key := t.Context(), c.Operator.Tenant("acme"), client.IdempotencyKey("k")
-	c.NewTenant("acme")
-	edits := []client.Edit{{CreateGroup: &client.GroupSpec{Name: "web"}}}
-	first := must(byName.Change(ctx, edits, key))
-	must(byName.Delete(ctx))
-	successor := c.NewTenant("acme")
-	again := must(byName.Change(ctx, edits, key))
-	if again.Version != first.Version || successor.ID == first.Tenant {
-		t.Fatalf("%+v is no replay of %+v, or %s is no new tenant", again, first, successor.ID)
-	}
-	known.Issue(t, again.Tenant == successor.ID)
-}
-
 func TestKnownAResumedWaitForADeletedVMWaitsForLaterChanges(t *testing.T) {
 	c, acme := withVM(t)
 	ctx := t.Context()

@@ -48,8 +48,7 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		return result, noQuorum()
 	}
 	if c.attempt != nil {
-		logged := result.Version != 0 // see Command.Unrevise
-		c.attempt.settled = result.Replayed || logged && !cmd.LeavesKeyOpen(result.Err)
+		c.attempt.settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
 		c.setVersion(result.Version)
 	}
 	switch {

@@ -57,19 +57,11 @@ func (s *Server) setQuota(ctx context.Context, in *struct {
 	Keyed
 	Body client.Quota
 }) (*reply[client.Tenant], error) {
-	set, err := view(ctx, s, func(st *state.State, c *caller) (*state.SetQuotas, error) {
-		t, _ := st.Tenant(c.tenant)
-		patch := patchOf(in.Body)
-		return &state.SetQuotas{Tenant: t.ID, Patch: patch, Quotas: patch.Over(t.Quotas)}, nil // Quotas serves until the state is Revised
-	})
+	result, err := s.submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: callerOf(ctx).tenant, Patch: patchOf(in.Body)}})
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.submit(ctx, &state.Command{SetQuotas: set.Body})
-	if err != nil {
-		return nil, err
-	}
-	return s.tenantAfterWrite(ctx, set.Body.Tenant, result.Version)
+	return s.tenantAfterWrite(ctx, callerOf(ctx).tenant, result.Version)
 }
 
 func (s *Server) tenantAfterWrite(ctx context.Context, tenant id.Tenant, version id.Version) (*reply[client.Tenant], error) {

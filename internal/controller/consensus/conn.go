@@ -18,7 +18,7 @@ import (
 
 const (
 	// protocolVersion also changes when commands come to mean something else, so that such releases never share a log.
-	protocolVersion = 2
+	protocolVersion = 3
 	maxFrame        = 64 << 20
 	// The accepting end writes a byte every keepaliveGap, and the dialling end hangs up after patience without one.
 	// TCP alone would back off for a long time after a partition heals.
@@ -33,23 +33,21 @@ const (
 	raftLane lane = iota
 	sideLane
 	snapshotLane
-	beatLane  // release 0.3.0 reads it as it does raftLane
+	beatLane
 	linksLane // the accepting end answers with the members that it cannot reach
 )
 
 // hello is the first frame in each direction.
 type hello struct {
-	Protocol int    `cbor:"1,keyasint"`
-	Cluster  string `cbor:"2,keyasint"`
-	Lane     lane   `cbor:"3,keyasint"`
-	Addr     string `cbor:"4,keyasint"` // where the sender listens, for a receiver whose member list is behind
-	Sure     bool   `cbor:"5,keyasint"`
-	Commit   uint64 `cbor:"6,keyasint"`
-	Release  string `cbor:"7,keyasint"`
-	// Release 0.3.0 sends none of these.
-	Applied    *uint64 `cbor:"120,keyasint"`
-	DiskStuck  bool    `cbor:"121,keyasint,omitempty"`
-	TellsLinks bool    `cbor:"470,keyasint,omitempty"`
+	Protocol  int    `cbor:"1,keyasint"`
+	Cluster   string `cbor:"2,keyasint"`
+	Lane      lane   `cbor:"3,keyasint"`
+	Addr      string `cbor:"4,keyasint"` // where the sender listens, for a receiver whose member list is behind
+	Sure      bool   `cbor:"5,keyasint"`
+	Commit    uint64 `cbor:"6,keyasint"`
+	Release   string `cbor:"7,keyasint"`
+	Applied   uint64 `cbor:"8,keyasint"`
+	DiskStuck bool   `cbor:"9,keyasint,omitempty"`
 }
 
 // conn carries length-prefixed frames from the dialling end to the accepting end.

@@ -16,7 +16,6 @@ type Links struct {
 }
 
 // OthersLinks has every other member make a roll call, which takes as long as two, unless ctx ends first.
-// A member of release 0.3.0 cannot, and seems to reach all.
 func (n *Node) OthersLinks(ctx context.Context) []Links {
 	members := n.Status().Members
 	links := make([]Links, len(members))
@@ -37,10 +36,8 @@ func (t *transport) askLinks(ctx context.Context, id NodeID) Links {
 	}
 	defer c.close()
 	links := Links{Of: id}
-	if c.said.TellsLinks {
-		frame, err := c.read(nil)
-		links.Unknown = err != nil || cbor.Unmarshal(frame, &links.Unreached) != nil
-	}
+	frame, err := c.read(nil)
+	links.Unknown = err != nil || cbor.Unmarshal(frame, &links.Unreached) != nil
 	return links
 }
 

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -22,7 +21,7 @@ func (n *Node) standing(purpose lane) hello {
 	status := n.Status()
 	return hello{
 		Protocol: protocolVersion, Cluster: n.cfg.Cluster, Lane: purpose, Addr: n.transport.address(n.cfg.ID), Release: release.Number,
-		Sure: status.Sure, Commit: status.Commit, Applied: new(n.appliedIndex.Load()), DiskStuck: status.Writing >= stuckWrite, TellsLinks: true,
+		Sure: status.Sure, Commit: status.Commit, Applied: n.appliedIndex.Load(), DiskStuck: status.Writing >= stuckWrite,
 	}
 }
 
@@ -110,7 +109,7 @@ func peerOf(id NodeID, said *hello, commit uint64) Peer {
 	if said == nil {
 		return Peer{ID: id}
 	}
-	reached := *cmp.Or(said.Applied, &said.Commit)
+	reached := said.Applied
 	return Peer{ID: id, Reachable: true, Sure: said.Sure, Behind: commit - min(reached, commit), Release: said.Release, DiskStuck: said.DiskStuck}
 }
 

@@ -203,7 +203,7 @@ func (p *Past) Quarantines(ctx context.Context, t id.Tenant) (cut []state.Quaran
 func (p *Past) Machines(ctx context.Context) (machines []policy.Endpoint, known bool) {
 	count := map[policy.Endpoint]int{}
 	p.since(ctx, Machines, func(st *state.State) {
-		known = st.Revised()
+		known = true
 		for m := range st.Machines {
 			count[m]++
 		}

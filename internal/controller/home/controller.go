@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
@@ -125,7 +126,7 @@ func identify(conn tls.ConnectionState) (consensus.NodeID, error) {
 // later. The epoch is drawn afresh and never stored, so a cluster that has lost every disk cannot give
 // the old epoch's versions a second meaning.
 func (c *Controller) Genesis() *state.Command {
-	g := &state.Genesis{Epoch: id.Epoch(random()), Revised: true}
+	g := &state.Genesis{Epoch: id.Epoch(random()), Revision: revision.Current}
 	hash, err := hex.DecodeString(c.FirstToken)
 	if err != nil || copy(g.OperatorToken[:], hash) != len(g.OperatorToken) {
 		return nil

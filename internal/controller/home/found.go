@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
@@ -57,9 +58,9 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		if err != nil {
 			return err
 		}
-		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token, Revised: true, Successor: &successor}
+		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token, Revision: revision.Current, Successor: &successor}
 		version := restored.Ledger().Version()
-		if restored.Revised() && b.DoubtedFrom == 0 { // release 0.3.0 does not say what it doubts
+		if restored.Ledger().Revision().Has(revision.RestoresReopen) && b.DoubtedFrom == 0 { // release 0.3.0 does not say what it doubts
 			restore.Resumes = &state.BackupPoint{Version: version, Taken: state.TimeOf(b.Taken)}
 		}
 		result := restored.Apply(&state.Command{At: state.TimeOf(now), Restore: restore})

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -25,7 +26,7 @@ func churn(seed uint64) (log [][]byte) {
 		log = append(log, c.Encode())
 		return s.Apply(&c)
 	}
-	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revised: seed%2 == 0}}).Token
+	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
 	run(state.Command{Rollout: &rollout.Command{Upgrade: true}})
 	run(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	tenant, hosts := run(state.Command{CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant, []id.Host{0}

@@ -61,9 +61,9 @@ func TestOnlyADarkHostGetsAResetInPlaceOfALongBacklog(t *testing.T) {
 }
 
 // A host ends the flows of an address that is said to be attached since after its head.
-func TestAResetTellsOfADetachmentFromBeforeTheRevision(t *testing.T) {
+func TestAResetTellsOfADetachment(t *testing.T) {
 	for _, detaches := range []bool{false, true} {
-		f := floodsIn(t, state.Genesis{Epoch: 1})
+		f := newFloods(t)
 		f.up = append(f.up, f.slow)
 		a := policy.Addr(12<<24 + 1)
 		f.apply(&state.Command{Actor: f.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: a, Bits: 32}, Floating: true}})
@@ -95,9 +95,6 @@ func TestAResetTellsOfADetachmentFromBeforeTheRevision(t *testing.T) {
 			if at := ask(p).Attached[a]; at > head != detaches {
 				t.Errorf("detached: %v; yet %s says that it is attached since %d, to a host at %d", detaches, what, at, head)
 			}
-		}
-		if at := ask(wire.Pull{Tenants: true, Held: []id.Tenant{f.quiet.tenant}}).Attached[a]; at > head {
-			t.Errorf("a host that has the tenant's edits is given a guess, %d", at)
 		}
 	}
 }

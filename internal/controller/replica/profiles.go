@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -19,7 +17,7 @@ type profiles struct {
 	controllers     []string
 	restoring       bool
 	starts          rollout.Starts
-	revised         bool
+	begun           bool // the cluster has had its Genesis
 
 	hosts []hostCopy // by slot
 }
@@ -40,7 +38,7 @@ func (ps *profiles) copyCommon(s *state.State) {
 		ps.restoring, ps.at = ledger.Restoring(), ledger.Version()
 	}
 	ps.network, ps.panel, ps.previous = network, ledger.Panel(), ledger.PreviousPanel()
-	ps.starts, ps.revised = ledger.Starts(), ledger.Revised()
+	ps.starts, ps.begun = ledger.Starts(), ledger.Epoch() != 0
 	ps.at = max(ps.at, networkAt, ps.panel.ID, ps.starts.Latest().At)
 }
 
@@ -60,7 +58,7 @@ func (r *Replica) profile(slot int32, token id.Token) *wire.Profile {
 	ps := &r.profiles
 	h := ps.hosts[slot]
 	p := &wire.Profile{
-		Latest: h.Latest, Cloned: h.Cloned && (ps.revised || slices.Contains(h.Superseded, token)), Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
+		Latest: h.Latest, Cloned: h.Cloned, Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
 		Panel: wire.Panel{ID: ps.panel.ID}, Seated: ps.panel.Has(h.ID) || ps.previous.Has(h.ID), Network: ps.network, Controllers: ps.controllers,
 		Start: ps.starts.Latest(),
 	}

@@ -83,10 +83,7 @@ func (r *Replica) answerPull(now time.Time, host id.Host, key [32]byte, p *wire.
 		}
 	}
 	if out.Reset || len(out.Snapshots) > 0 {
-		out.Attached = r.state.Attached(host, func(t id.Tenant) bool {
-			_, held := slices.BinarySearch(p.Held, t)
-			return out.Reset || !held
-		})
+		out.Attached = r.state.Attached(host)
 	}
 	if out.Reset || p.Directory {
 		for other := range ledger.Hosts() {
@@ -98,7 +95,7 @@ func (r *Replica) answerPull(now time.Time, host id.Host, key [32]byte, p *wire.
 	if out.NoVMs = !out.Reset && (p.NoVMs || p.VMsAt == out.Update.Profile.VMsAt); !out.NoVMs {
 		out.VMs, _ = r.state.Assignments(host)
 		out.Discards = r.state.Discards(host)
-		if p.KeepsText && p.Epoch == out.Epoch {
+		if p.Epoch == out.Epoch {
 			r.leaveOutText(out, p.VMsAt)
 		}
 	}

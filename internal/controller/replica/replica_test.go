@@ -43,7 +43,11 @@ func (s *sole) run(d time.Duration) {
 		for _, host := range s.up {
 			s.acknowledge(host, s.state.Ledger().Version())
 		}
-		if out := s.Step(func() time.Time { return s.now }, 1, 1); out.Lead != nil {
+		out := s.Step(func() time.Time { return s.now }, 1, 1)
+		for i := range out.Propose {
+			s.apply(&out.Propose[i])
+		}
+		if out.Lead != nil {
 			s.apply(out.Lead)
 		}
 	}
@@ -57,7 +61,7 @@ func upgraded(t *testing.T) *sole {
 	}
 	defer snapshot.Close()
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
-	s.Replica = New(s.now, Config{Self: 1, WantStep: func() {}, WantSend: func() {}})
+	s.Replica = New(s.now, Config{Self: 1, Salt: 1, WantStep: func() {}, WantSend: func() {}})
 	if err := s.Restore(s.now, snapshot); err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -20,7 +21,7 @@ type ownStart struct {
 	proposedAt time.Time
 }
 
-// Started is closed once this replica's start is in the log. If the state is Revised, nothing else may be proposed before.
+// Started is closed once this replica's start is in the log. Only Genesis may be proposed before.
 func (r *Replica) Started() <-chan struct{} { return r.start.logged }
 
 // noteStart follows each change of the profiles.
@@ -32,12 +33,14 @@ func (r *Replica) noteStart() {
 }
 
 // startFirst puts the start, while that is due, in place of all that a step would propose.
+// The first start of a new release also raises the log's revision.
 func (r *Replica) startFirst(now time.Time, leader Peer, out *Effects) (due bool) {
-	if r.start.isLogged || !r.profiles.revised {
+	if r.start.isLogged || !r.profiles.begun {
 		return false
 	}
-	if out.Lead = nil; leader != 0 && now.Sub(r.start.proposedAt) >= timing.Retry {
-		r.start.proposedAt, out.Propose = now, []state.Command{{Rollout: &rollout.Command{Start: r.cfg.Salt}}}
+	out.Lead = nil
+	if leader != 0 && now.Sub(r.start.proposedAt) >= timing.Retry {
+		r.start.proposedAt, out.Propose = now, []state.Command{{Revision: revision.Current, Rollout: &rollout.Command{Start: r.cfg.Salt}}}
 	}
 	return true
 }

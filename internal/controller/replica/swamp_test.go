@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -27,12 +28,14 @@ type sender struct {
 	made, refused int
 }
 
-func newFloods(t *testing.T) *floods { return floodsIn(t, state.Genesis{Epoch: 1, Revised: true}) }
+func newFloods(t *testing.T) *floods {
+	return floodsIn(t, state.Genesis{Epoch: 1, Revision: revision.Current})
+}
 
 func floodsIn(t *testing.T, genesis state.Genesis) *floods {
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
 	s.Replica = New(s.now, Config{Self: 1, Salt: 1, WantStep: func() {}, WantSend: func() {}})
-	s.apply(&state.Command{Genesis: &genesis})
+	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
 	s.apply(&state.Command{Rollout: &rollout.Command{Upgrade: true}})
 	s.apply(&state.Command{Rollout: &rollout.Command{Start: 1}})
 	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // addresses hands out the longest-free address first: those never used, and
@@ -110,7 +111,7 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 	if i := slices.IndexFunc(w.controllerIPs(), p.Contains); i >= 0 {
 		return refuse(CodeConflict, "cidr", "%s holds %s, the address of a controller", p, w.controllerIPs()[i])
 	}
-	if floating || w.Revised() {
+	if floating || w.holds(revision.PoolsAvoidMachines) {
 		for _, h := range w.hostNames.Values() {
 			if a := w.ledger.Host(h).Tunnel.Addr; p.Contains(a) {
 				return refuse(CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.hosts[h].Name)

@@ -1,8 +1,11 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Apply runs the next command of the log. A refused command uses up its version,
@@ -52,7 +55,9 @@ func (w *write) run(c *Command) *Error {
 	case c.Restore != nil:
 		return w.restore(c.Restore)
 	case c.Rollout != nil:
-		w.result.Records, w.result.Touched = make([]Record, 0, len(c.Rollout.Advances)), make([]id.Tenant, 0, len(c.Rollout.Advances))
+		w.upgrade(c.Revision)
+		w.result.Records = slices.Grow(w.result.Records, len(c.Rollout.Advances))
+		w.result.Touched = slices.Grow(w.result.Touched, len(c.Rollout.Advances))
 		w.rollOut(c.Rollout)
 		return nil
 	case c.Reports != nil:
@@ -64,15 +69,15 @@ func (w *write) run(c *Command) *Error {
 	case c.Expired != nil:
 		w.expireTokens(c.Expired)
 		return nil
-	case c.Revise:
-		w.finishUpgrade()
+	case c.Revision != 0:
+		w.upgrade(c.Revision)
 		return nil
 	}
 
 	repeated := w.requests.admit(c.Request, w.version)
 	var barred *Error
 	w.actor, barred = w.authorise(c)
-	if c.IdempotencyKey != "" && w.actor != nil && (barred == nil || w.Revised() && !w.actor.ReadOnly) {
+	if c.IdempotencyKey != "" && w.actor != nil && (barred == nil || w.holds(revision.ReceiptsByToken) && !w.actor.ReadOnly) {
 		return w.once(c, repeated, barred)
 	}
 	if barred != nil {
@@ -135,9 +140,7 @@ func (w *write) genesis(g *Genesis) *Error {
 	if g.Epoch == 0 {
 		return refuse(CodeInvalid, "epoch", "the epoch cannot be zero")
 	}
-	if w.ledger.Begin(g.Epoch, g.Secret); g.Revised {
-		w.revise()
-	}
+	w.ledger.Begin(g.Epoch, g.Secret, g.Revision)
 	w.mintToken(Token{Name: "first-operator", Role: RoleOperator, Hash: g.OperatorToken})
 	w.record(id.Fleet, "start the cluster")
 	return nil
@@ -150,9 +153,7 @@ func (w *write) restore(r *Restore) *Error {
 	if r.Epoch == w.ledger.Epoch() {
 		return nil
 	}
-	if r.Revised && !w.Revised() {
-		w.revise()
-	}
+	w.raise(r.Revision)
 	w.ledger.Restore(r.Epoch, r.AtLeast)
 	w.version = w.ledger.Version()
 	w.result.Version = w.version

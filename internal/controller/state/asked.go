@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Asked is the writes that asked a VM to start or stop, with no report of it between.
@@ -38,7 +39,7 @@ func (a Asked) includes(v id.Version) bool {
 func (d *draft) ask(v *VM) {
 	a := &v.Asked
 	switch {
-	case !d.base.Revised():
+	case !d.base.holds(revision.AskedVersions):
 		return
 	case v.Reported != 0 || a.First == 0:
 		*a = Asked{First: d.version}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Scope narrows what a token's role lets it change. It can read all that the role can.
@@ -131,7 +132,7 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 	}
 	kept := children[t.ID]
 	keeps := c.Children == KeepChildren && len(kept) > 0
-	if keeps && w.Revised() {
+	if keeps && w.holds(revision.RetiredTokens) {
 		if len(w.retired[t.Tenant]) >= maxRetired && w.actor.Role != RoleOperator {
 			return refuse(CodeQuota, "", "%d tokens have been revoked with their children kept, which is the limit; ask the operator", maxRetired)
 		}

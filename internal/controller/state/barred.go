@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // MachineChange is how the list of Machines changed.
@@ -61,7 +62,7 @@ func (w *write) setOthers(host id.Host, others policy.Others) {
 
 // recordMachines leaves a record that no trail shows. Release 0.3.0 would show a copy of it as an empty entry.
 func (w *write) recordMachines(left, came []policy.Endpoint) {
-	if w.Revised() && !slices.Equal(left, came) {
+	if w.holds(revision.PoolsAvoidMachines) && !slices.Equal(left, came) {
 		w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Machines: &MachineChange{Came: came, Left: left}})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // editor turns a change into a draft.
@@ -23,7 +24,7 @@ type editor struct {
 	boundText          bool       // see Change.BoundText
 	ifVersion          id.Version // of the edit in hand
 	ifTaken            *Time      // likewise
-	regrants           bool       // an edit granted what was there; read only until the state is Revised
+	regrants           bool       // an edit granted what was there; read only before revision.FollowersWait
 	removedDescription string     // of the last rule that an edit removed
 	made               Made
 
@@ -67,7 +68,7 @@ func (w *write) change(c *Change) *Error {
 	w.storeAsked(ed.draft)
 	quarantines := ed.tenant.Quarantines
 	ed.tenant.Quarantines = ed.quarantines
-	if len(quarantines) > 0 && len(ed.quarantines) == 0 && w.Revised() {
+	if len(quarantines) > 0 && len(ed.quarantines) == 0 && w.holds(revision.FollowersWait) {
 		ed.tenant.Lifted = w.version
 	}
 	if follows {
@@ -115,7 +116,10 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 // countEdits counts as the API does, whose one edit may set a group's rules and then its name or description.
 func (s *State) countEdits(edits []Edit) int {
 	n := len(edits)
-	for i := 1; i < len(edits) && s.Revised(); i++ {
+	if !s.holds(revision.EditsCountedAsSent) {
+		return n
+	}
+	for i := 1; i < len(edits); i++ {
 		if rules, rest := edits[i-1].SetRules, edits[i].UpdateGroup; rules != nil && rest != nil && rules.Group == rest.Group {
 			n--
 		}

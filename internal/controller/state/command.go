@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -53,6 +54,8 @@ type Command struct {
 	SentAfter *id.Version `cbor:"27,keyasint,omitempty"`
 	// Replans says that the submitter meets a version mismatch with another command under the same key.
 	Replans bool `cbor:"28,keyasint,omitempty"`
+	// Revision, unless zero, is raised to before Rollout applies. It comes with each controller's first command.
+	Revision revision.Number `cbor:"42,keyasint,omitempty"`
 
 	// Controllers issue these themselves, with no actor.
 	Genesis *Genesis         `cbor:"5,keyasint,omitempty"`
@@ -60,7 +63,6 @@ type Command struct {
 	Rollout *rollout.Command `cbor:"7,keyasint,omitempty"`
 	Reports []VMReport       `cbor:"8,keyasint,omitempty"`
 	Note    *HostNote        `cbor:"40,keyasint,omitempty"`
-	Revise  bool             `cbor:"42,keyasint,omitempty"` // see State.Revised
 	Expired []TokenID        `cbor:"80,keyasint,omitempty"`
 
 	// Any token may issue this.
@@ -93,10 +95,10 @@ type Command struct {
 
 // Genesis starts a cluster. Every controller may propose it; only the first applies.
 type Genesis struct {
-	Epoch         id.Epoch `cbor:"1,keyasint"`
-	Secret        [32]byte `cbor:"2,keyasint"`
-	OperatorToken [32]byte `cbor:"3,keyasint"`           // from HashToken
-	Revised       bool     `cbor:"4,keyasint,omitempty"` // see State.Revised
+	Epoch         id.Epoch        `cbor:"1,keyasint"`
+	Secret        [32]byte        `cbor:"2,keyasint"`
+	OperatorToken [32]byte        `cbor:"3,keyasint"` // from HashToken
+	Revision      revision.Number `cbor:"4,keyasint,omitempty"`
 }
 
 // Restore starts a new epoch on a state that was loaded from a backup, and
@@ -105,8 +107,8 @@ type Restore struct {
 	Epoch   id.Epoch   `cbor:"1,keyasint"`
 	AtLeast id.Version `cbor:"2,keyasint,omitempty"`
 	// OperatorToken, unless zero, is added: whoever restores may hold no token that is in the backup.
-	OperatorToken [32]byte `cbor:"3,keyasint,omitzero"`
-	Revised       bool     `cbor:"4,keyasint,omitempty"` // see State.Revised
+	OperatorToken [32]byte        `cbor:"3,keyasint,omitzero"`
+	Revision      revision.Number `cbor:"4,keyasint,omitempty"`
 	// Successor is the controller that will serve the state. Only its addresses are read.
 	Successor *Controller `cbor:"50,keyasint,omitzero"`
 	// Resumes is only passed on to the history.

@@ -27,19 +27,6 @@ func TestAnOperatorsRemovalOfAControllerMayComeSecond(t *testing.T) {
 	f.must(Command{RemoveController: &RemoveController{Node: 1}})
 }
 
-func TestNoConditionIsLoggedWhileAnEarlierReleaseFollows(t *testing.T) {
-	quotas, plan := &Command{SetQuotas: &SetQuotas{Patch: new(QuotaPatch)}}, &Command{Change: &Change{IgnoreMembers: true}}
-	equal(t, "fitted", quotas.Unrevise() == nil && quotas.SetQuotas.Patch == nil && plan.Unrevise() == nil && !plan.Change.IgnoreMembers, true)
-	for _, c := range []*Command{
-		{Expired: []TokenID{1}},
-		{DeleteTenant: &DeleteTenant{IfEmpty: true}},
-		{Change: &Change{Edits: []Edit{{AddRule: &AddRule{KeepDescription: true}}}}},
-		{Change: &Change{Edits: []Edit{{RemoveMember: &Member{IfGroup: 1}}}}},
-	} {
-		equal(t, "refused", c.Unrevise() != nil, true)
-	}
-}
-
 func TestWhatIsNotPackedIsNotLost(t *testing.T) {
 	for _, c := range []*Command{
 		{Change: &Change{IgnoreMembers: true, Edits: []Edit{addRule("g", allowAll)}}},

@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -65,7 +66,7 @@ func (s *State) rolledOut(t id.Tenant, v id.Version) bool {
 // restatesPending reports whether a change may ask for a grant that is still rolling out, and that the ledger would not wait for.
 // It confirms grants in order, and a revocation after earlier revocations alone.
 func (w *write) restatesPending(c *Change, ed *editor, ops []policy.Op) bool {
-	if !w.Revised() {
+	if !w.holds(revision.FollowersWait) {
 		return ed.regrants
 	}
 	oldest := w.ledger.Oldest(c.Tenant)
@@ -88,7 +89,7 @@ func (e Edit) asksAccess() bool {
 // floor has passed and that some host still keeps shut. The tenant's window no longer shows those.
 func (s *State) Opening(t id.Tenant, changed id.Version) bool {
 	oldest := s.ledger.Oldest(t)
-	return oldest <= s.ledger.Floor(t) && (max(changed, s.tenants[t].Lifted) >= oldest || !s.Revised())
+	return oldest <= s.ledger.Floor(t) && max(changed, s.tenants[t].Lifted) >= oldest
 }
 
 func (w *write) follow(t id.Tenant) {

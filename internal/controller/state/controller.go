@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Controllers returns the replicas' records, by node id. The caller must not modify them.
@@ -62,7 +63,7 @@ func (w *write) putController(c Controller) *Error {
 		case old.Node == c.Node:
 		case fold.Text(old.Name) == fold.Text(c.Name):
 			return refuse(CodeNameTaken, "name", "there is a controller called %s already; choose another name, or remove that one first", c.Name)
-		case old.PeerAddr == c.PeerAddr && w.actor != nil && w.Revised():
+		case old.PeerAddr == c.PeerAddr && w.actor != nil && w.holds(revision.CheckedControllers):
 			return refuse(CodeConflict, "addresses", "the controller %s has that address; remove it first", old.Name)
 		default:
 			others = append(others, old)
@@ -79,7 +80,7 @@ func (w *write) putController(c Controller) *Error {
 
 func (w *write) removeController(node uint64) *Error {
 	i := slices.IndexFunc(w.controllers, func(c *Controller) bool { return c.Node == node })
-	if i < 0 && w.Revised() {
+	if i < 0 && w.holds(revision.CheckedControllers) {
 		return nil // the leader and the operator both see to it
 	}
 	if i < 0 {

@@ -5,10 +5,11 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// Disk names what the VM keeps on its host. One that was placed before the state was Revised has no Serial, and is told by when that was.
+// Disk names what the VM keeps on its host. One that was placed before revision.NamedDisks has no Serial, and is told by when that was.
 func (v *VM) Disk() vm.Disk {
 	return vm.Disk{Tenant: v.Tenant, Serial: cmp.Or(v.Serial, mix(mix(uint64(v.Created))^uint64(v.Placed))|1)}
 }
@@ -26,12 +27,12 @@ func (h *Host) claimsFirst() bool { return h.Release != "" && h.Release != "0.3.
 
 // mayHaveRun reports whether moving the VM could cost its tenant data. That no report says so proves nothing.
 func (w *write) mayHaveRun(v *VM) bool {
-	return v.HasRun || w.Revised() && v.Image != "" && (!v.Unclaimed || !w.hosts[v.Host].claimsFirst())
+	return v.HasRun || w.holds(revision.NamedDisks) && v.Image != "" && (!v.Unclaimed || !w.hosts[v.Host].claimsFirst())
 }
 
 // unshown is that of the VM's spec. Only the log knows it: a host's report of a crash is dropped if a stop or a reboot overtakes it.
 func (s *State) unshown(v *VM) uint32 {
-	if !s.Revised() || v.Image == "" || v.Boot <= v.LastCrash {
+	if v.Image == "" || v.Boot <= v.LastCrash {
 		return 0
 	}
 	return v.Boot - v.LastCrash - 1
@@ -42,7 +43,7 @@ const bootJump = 1 << 20
 
 // followDisk completes a VM's diff before it is stored: each placement is a new disk, and whoever asked to end one has its disk deleted.
 func (w *write) followDisk(d *draft, was, now *VM) {
-	if !w.Revised() {
+	if !w.holds(revision.NamedDisks) {
 		return
 	}
 	random := mix(w.nonce ^ mix(uint64(w.version)))
@@ -66,7 +67,7 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 
 // restoreVMs forgets what a backup cannot know: what has become of each VM since it was taken.
 func (w *write) restoreVMs(h *host) {
-	if !w.Revised() {
+	if !w.holds(revision.NamedDisks) {
 		return
 	}
 	h.Discards = nil // an earlier restore may have put their disks back in use
@@ -79,7 +80,6 @@ func (w *write) restoreVMs(h *host) {
 }
 
 // discarded ends an order that its host has carried out. The host is told, or it would obey it again if the disk were put back.
-// There are no orders until the state is Revised.
 func (w *write) discarded(h *host, report vm.Status) {
 	h.Discards = slices.DeleteFunc(slices.Clone(h.Discards), answeredBy(report))
 	w.reassign(h)

@@ -1,13 +1,13 @@
 package state
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/release"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -54,7 +54,7 @@ func TestOnlyAGuestThatCannotHaveRunIsMovedUnasked(t *testing.T) {
 		"on an earlier agent": {"0.3.0", nothing, false},
 		"placed on one":       {"0.3.0", func(f *fixture) { f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Release: release.Number}}) }, false},
 		"from a backup": {release.Number, func(f *fixture) {
-			f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+			f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
 			f.join(f.hostIDs[0])
 		}, false},
 	} {
@@ -113,7 +113,7 @@ func TestAHostIsToldOfAnEarlierFirstRunAtTheRevision(t *testing.T) {
 	f.report(f.vm("db"), vm.Running, "")
 	_, changedAt := f.Assignments(f.hostIDs[0])
 	equal(t, "by the rules of 0.3.0", changedAt, placedAt)
-	f.must(Command{Revise: true})
+	f.must(Command{Revision: revision.Release031})
 	_, changedAt = f.Assignments(f.hostIDs[0])
 	equal(t, "the host is told", changedAt, f.ledger.Version())
 }
@@ -122,7 +122,7 @@ func TestAGuestThatABackupHasAsUnclaimedGetsNoBlankDisk(t *testing.T) {
 	for _, agent := range []string{release.Number, "0.3.0"} {
 		f := guestFixture(t, agent)
 		f.change(createGuest("db"))
-		f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+		f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
 		equal(t, "it may have a disk on "+agent, f.spec("db").HasDisk, true)
 	}
 }
@@ -157,7 +157,7 @@ func TestARestoreOrdersNoDiskDeleted(t *testing.T) {
 	f.change(createGuest("db"))
 	f.change(deleteVM("db"))
 	equal(t, "orders in the backup", len(f.Discards(f.hostIDs[0])), 1)
-	f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
 	equal(t, "orders after it is restored", len(f.Discards(f.hostIDs[0])), 0)
 }
 
@@ -166,7 +166,7 @@ func TestARebootAfterARestoreHasANumberOfItsOwn(t *testing.T) {
 	f.change(createGuest("db"))
 	f.report(f.vm("db"), vm.Running, "")
 	before := f.spec("db")
-	f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
 	equal(t, "restored", fmt.Sprint(f.spec("db").Restored, f.spec("db").Boot, f.spec("db").Disk(), f.vm("db").Reported), fmt.Sprint(true, before.Boot, before.Disk(), 0))
 	f.change(Edit{RebootVM: &VMRef{Name: "db"}})
 	equal(t, "rebooted", fmt.Sprint(f.spec("db").Restored, f.spec("db").Boot > before.Boot+10), "false true")
@@ -176,7 +176,7 @@ func TestARestoredGuestGetsNoBlankDiskUntilItIsPlacedAgain(t *testing.T) {
 	f := guestFixture(t, release.Number)
 	f.change(createGuest("db"))
 	equal(t, "before", f.spec("db").DiskRestored, false)
-	f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
 	f.change(Edit{RebootVM: &VMRef{Name: "db"}})
 	f.State = reload(t, f.State)
 	equal(t, "after a reboot", f.spec("db").DiskRestored, true)
@@ -209,7 +209,7 @@ func TestARestoredGuestsCrashIsShownWhateverBootItRanUnder(t *testing.T) {
 		f := guestFixture(t, release.Number)
 		f.change(createGuest("db"))
 		lost := f.vm("db").Boot + 2 // of the history that the restore undoes
-		f.must(Command{Restore: &Restore{Epoch: 8, Revised: true}})
+		f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
 		f.report(f.vm("db"), phase, "")
 		f.change(Edit{RebootVM: &VMRef{Name: "db"}})
 		spec := f.spec("db")
@@ -251,14 +251,4 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 	f.join(v.Host)
 	after("a lost session", vm.Crashed, late)
 	after("a clock that began again", vm.Running, report(1, vm.Running, ""))
-}
-
-func TestUnrevisedReportsAreThoseOfTheLastRelease(t *testing.T) {
-	c := Command{
-		Reports: []VMReport{{1, vm.Status{ID: 2, Phase: vm.Running, Disk: vm.Disk{Tenant: 3, Serial: 4}, Since: 5}, Sent{6, 7}}},
-		Note:    &HostNote{Host: 1, Kept: new(1), Sent: Sent{6, 7}},
-	}
-	want := Command{Reports: []VMReport{{Host: 1, Status: vm.Status{ID: 2, Phase: vm.Running}}}, Note: &HostNote{Host: 1}}
-	equal(t, "refusal", c.Unrevise(), nil)
-	equal(t, "the same bytes", bytes.Equal(c.Encode(), want.Encode()), true)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// Doubt follows a revised Restore, before any log has the state. It says that the backup's versions from one on may have been
+// Doubt follows a Restore, before any log has the state. It says that the backup's versions from one on may have been
 // overruled, so that clients and hosts may know other changes by those numbers.
 func (s *State) Doubt(from id.Version) {
 	s.ledger.Doubt(from)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // draft holds edited copies of VMs and groups over a state that it only reads.
@@ -210,7 +211,8 @@ func (w *write) store(d *draft, e *effect) {
 	for _, diff := range e.groups {
 		w.storeGroup(diff)
 		t := w.tenants[diff.either().Tenant]
-		if t.PolicyVersion = w.version; w.Revised() {
+		t.PolicyVersion = w.version
+		if w.holds(revision.GroupsVersion) {
 			t.GroupsVersion = w.version
 		}
 	}
@@ -223,7 +225,7 @@ func (w *write) store(d *draft, e *effect) {
 			w.unbind(w.hosts[was.Host])
 		}
 		stays := was != nil && now != nil
-		if (stays || w.Revised()) && !slices.Equal(was.groups(), now.groups()) {
+		if (stays || w.holds(revision.GroupsVersion)) && !slices.Equal(was.groups(), now.groups()) {
 			w.tenants[diff.either().Tenant].PolicyVersion = w.version
 		}
 		if stays && sameSpec(was, now) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -30,7 +31,7 @@ type fixture struct {
 // newFixture starts a cluster with live hosts of 64 CPUs, an open pool and one tenant.
 func newFixture(t testing.TB, hosts int, pool string) *fixture {
 	f := &fixture{State: New(), t: t, now: 1_700_000_000_000}
-	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revised: true}}).Token
+	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revision: revision.Current}}).Token
 	for range hosts {
 		f.join(f.enrol(Size{64, 64 << 10}))
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Floating is an address that a tenant has taken. VM.Floating says where it is attached.
@@ -17,7 +18,7 @@ type Floating struct {
 	Addr   policy.Addr `cbor:"1,keyasint"`
 	Tenant id.Tenant   `cbor:"2,keyasint"`
 	Taken  Time        `cbor:"3,keyasint"`
-	// Attached is the version that last gave it to a VM, if the state was Revised by then.
+	// Attached is the version that last gave it to a VM, or zero if that was before revision.DatedAttachments.
 	Attached id.Version `cbor:"256,keyasint,omitempty"`
 }
 
@@ -56,7 +57,7 @@ func (ed *editor) take(t *Take) *Error {
 	}
 	ed.floating.add(a, Diff[Floating]{After: &Floating{Addr: a, Tenant: ed.tenant.ID, Taken: ed.at}})
 	ed.made.Floating = append(ed.made.Floating, a)
-	if ed.base.Revised() {
+	if ed.base.holds(revision.DatedAttachments) {
 		ed.made.Taken = ed.at
 	}
 	if t.VM == nil {
@@ -197,7 +198,7 @@ func (w *write) storeTaken(ed *editor) {
 
 // noteAttachment follows a VM's diff. A host that missed a detachment tells by this that the address has come back.
 func (w *write) noteAttachment(was, now *VM) {
-	if w.Revised() && now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating) {
+	if w.holds(revision.DatedAttachments) && now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating) {
 		f := *w.FindFloating(now.Floating)
 		f.Attached = w.version
 		w.storeFloating(&f)
@@ -205,19 +206,13 @@ func (w *write) noteAttachment(was, now *VM) {
 }
 
 // Attached says since when a host's VMs have had their floating addresses.
-// Before the revision that was not noted. So for a tenant whose edits the host misses, it gives the latest that it can have been.
-func (s *State) Attached(target id.Host, misses func(id.Tenant) bool) policy.Attached {
+func (s *State) Attached(target id.Host) policy.Attached {
 	attached := policy.Attached{}
 	if h := s.hosts[target]; h != nil {
 		for _, v := range s.vmsOn(h) {
-			if v.Floating == 0 {
-				continue
+			if v.Floating != 0 {
+				attached[v.Floating] = s.FindFloating(v.Floating).Attached
 			}
-			at := s.FindFloating(v.Floating).Attached
-			if at == 0 && misses(v.Tenant) {
-				at = v.Version
-			}
-			attached[v.Floating] = at
 		}
 	}
 	return attached

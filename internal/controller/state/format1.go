@@ -3,8 +3,6 @@ package state
 import "github.com/palisade-cloud/palisade/internal/core/id"
 
 // Format 1 of snapshots, which release 0.1.0 wrote, has in CBOR what format 2 packs. It is only read.
-const format1Magic = "palisade state, format 1\n"
-
 type format1Part struct {
 	Groups1   []*Group                 `cbor:"5,keyasint,omitempty"`
 	VMs1      []*VM                    `cbor:"6,keyasint,omitempty"`

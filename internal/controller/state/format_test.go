@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -94,14 +95,16 @@ func testPacking[T any](t *testing.T, r *rand.Rand, pack func(*T, *packer), clea
 	var want, got T
 	fill(r, reflect.ValueOf(&want).Elem())
 	clearUnpacked(&want)
-	var out packer
+	out := packer{format: formats[revision.Current]}
 	pack(&want, &out)
 	in := unpacker(out.bytes)
+	in.format = out.format
 	if pack(&got, in); in.damaged || len(in.bytes) > 0 || !reflect.DeepEqual(got, want) {
 		t.Fatalf("packed %+v, and unpacked %+v", want, got)
 	}
 	for n := range out.bytes {
 		short := unpacker(out.bytes[:n])
+		short.format = out.format
 		pack(new(T), short)
 		equal(t, "a record cut short is damaged", short.damaged, true)
 	}
@@ -111,6 +114,8 @@ func testPacking[T any](t *testing.T, r *rand.Rand, pack func(*T, *packer), clea
 func fill(r *rand.Rand, v reflect.Value) {
 	switch kind := v.Kind(); {
 	case !v.CanSet():
+	case v.Type() == reflect.TypeFor[revision.Number]():
+		v.SetUint(uint64(revision.Current))
 	case v.CanInt():
 		v.SetInt(int64(r.Uint64()))
 	case v.CanUint():

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Admits reports whether the host is enrolled with that key, and not revoked.
@@ -68,7 +69,7 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 // keysOfSeats returns the keys to keep as a revoked host is enrolled again. A machine that has a seat vouches until it
 // is told that it is revoked, which takes its key.
 func (w *write) keysOfSeats(h *host) [][32]byte {
-	if !w.Revised() || !w.ledger.Sits(h.ID) {
+	if !w.holds(revision.SeatsGivenUp) || !w.ledger.Sits(h.ID) {
 		return nil
 	}
 	return append(slices.Clone(h.FormerKeys), h.Key)
@@ -76,7 +77,7 @@ func (w *write) keysOfSeats(h *host) [][32]byte {
 
 // unbind notes that addresses may leave the host, which is told so in the same update.
 func (w *write) unbind(h *host) {
-	if w.Revised() {
+	if w.holds(revision.RestoresReopen) {
 		h.UnboundAt, w.result.Reassigned = w.version, append(w.result.Reassigned, h.ID)
 	}
 }
@@ -130,7 +131,7 @@ func (w *write) drainHost(h *host, loseDisks bool) *Error {
 // awaitDrain makes a drain wait for all that has left the host, by whichever command: until no old copy can
 // pass traffic, and the VMs of earlier drains have started.
 func (w *write) awaitDrain(h *host) {
-	if !w.Revised() {
+	if !w.holds(revision.DrainsWait) {
 		return
 	}
 	d, tenants := w.newDraft(), slices.Concat(w.ledger.Host(h.ID).Tenants())

@@ -20,26 +20,21 @@ import (
 
 // Load reads what Snapshot wrote, in this release or an earlier one.
 func Load(in io.Reader) (*State, error) {
-	magic := make([]byte, len(snapshotMagic))
-	if _, err := io.ReadFull(in, magic); err != nil {
-		return nil, fmt.Errorf("state: read the start of the snapshot: %w", err)
+	format, err := readFormat(in)
+	if err != nil {
+		return nil, err
 	}
-	if !slices.Contains([]string{snapshotMagic, format3Magic, format2Magic, format1Magic}, string(magic)) {
-		return nil, fmt.Errorf("state: not a snapshot that this release can read: it starts with %q, not %q", magic, snapshotMagic)
-	}
-	l := loader{State: New(), format2: string(magic) == format2Magic, revised: string(magic) == snapshotMagic}
+	l := loader{State: New(), format: format}
 	openHosts := l.openHosts
 	l.openHosts = nil
-	err := l.read(in)
+	err = l.read(in)
 	if err == nil {
 		err = l.index()
 	}
 	if err = errors.Join(err, l.background.Wait()); err != nil {
 		return nil, fmt.Errorf("state: the snapshot is damaged or cut short: %w", err)
 	}
-	if l.openHosts = openHosts; l.revised {
-		l.ledger.Revise()
-	}
+	l.openHosts = openHosts
 	for _, h := range l.hosts {
 		l.updateHost(h, func() {})
 	}
@@ -50,8 +45,7 @@ func Load(in io.Reader) (*State, error) {
 // loader builds the large parts of a state side by side.
 type loader struct {
 	*State
-	format2    bool
-	revised    bool
+	format     format
 	background errgroup.Group
 	// These wait, in order, for the end of the snapshot.
 	packed    []*part
@@ -85,7 +79,7 @@ func (l *loader) load(p *part) error {
 	s := l.State
 	if h := p.Header; h != nil {
 		l.background.Go(func() (err error) {
-			s.ledger, err = rollout.LoadLedger(h.Ledger)
+			s.ledger, err = rollout.LoadLedger(h.Ledger, l.format.revision())
 			return err
 		})
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}
@@ -118,7 +112,7 @@ func (l *loader) load(p *part) error {
 	return errors.Join(
 		unpackAll(p.Groups, func(p *packer) error {
 			g := new(Group)
-			p.format2, p.unrevised = l.format2, !l.revised
+			p.format = l.format
 			g.pack(p)
 			return s.loadGroup(g)
 		}),
@@ -146,7 +140,7 @@ func (l *loader) index() error {
 	parallel.For(len(l.packed), func(i int) {
 		errs[i] = unpackAll(l.packed[i].VMs, func(p *packer) error {
 			v := new(VM)
-			p.format2, p.unrevised = l.format2, !l.revised
+			p.format = l.format
 			v.pack(p)
 			vms[i] = append(vms[i], v)
 			return l.checkVM(v)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // No tenant is given the address of a host or a controller: its host, or the routers, would send that machine's traffic to the VM.
@@ -41,7 +42,7 @@ func (s *State) machinesInPools() map[policy.Addr]string {
 
 // withheld has the addresses of pools that a draw must pass over.
 func (s *State) withheld() map[policy.Addr]string {
-	if !s.Revised() {
+	if !s.holds(revision.PoolsAvoidMachines) {
 		return nil
 	}
 	return s.machinesInPools()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -62,7 +63,7 @@ func TestNoVMReachesAControllerDuringARestore(t *testing.T) {
 		return fmt.Sprint(network.Controllers)
 	}
 	f.must(Command{PutController: at("192.0.2.8")})
-	f.must(Command{Restore: &Restore{Epoch: 8, Revised: true, Successor: at("192.0.2.9")}})
+	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current, Successor: at("192.0.2.9")}})
 	equal(t, "barred at the restore", barred(), "[192.0.2.8 192.0.2.9]")
 	f.must(Command{PutController: at("192.0.2.9")})
 	equal(t, "barred once the controller has its record", barred(), "[192.0.2.9]")

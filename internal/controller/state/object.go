@@ -71,7 +71,7 @@ type Tenant struct {
 	Quotas       Quotas    `cbor:"4,keyasint"`
 	DefaultGroup id.Group  `cbor:"5,keyasint"`
 	// PolicyVersion is that of the last change to a group, a rule or a membership, and GroupsVersion to a group or a rule.
-	// Until the state is Revised, the first misses members that come or go with their VM, and the second is zero.
+	// See revision.GroupsVersion for what they were before it.
 	GroupsVersion id.Version   `cbor:"80,keyasint,omitempty"`
 	PolicyVersion id.Version   `cbor:"6,keyasint"`
 	Quarantines   []Quarantine `cbor:"7,keyasint,omitempty"`
@@ -186,7 +186,7 @@ type Host struct {
 	Release string `cbor:"11,keyasint,omitempty"`
 	// CutOff says that it reaches the controllers only through witnesses, and so cannot start a new VM.
 	CutOff bool `cbor:"12,keyasint,omitempty"`
-	// UnboundAt is a version since which no address has left its VMs. It is zero until the state is Revised.
+	// UnboundAt is a version since which no address has left its VMs.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	// Drained are the VMs that its latest drain waits for. It is replaced whole.
 	Drained []id.VM `cbor:"61,keyasint,omitempty"`

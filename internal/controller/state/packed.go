@@ -18,10 +18,8 @@ type packer struct {
 	bytes   []byte
 	reading bool
 	damaged bool
-	// format2 says that the bytes lack the fields that format 3 added.
-	format2 bool
-	// unrevised says that they lack those that format 4 added.
-	unrevised bool
+	// format is that of the snapshot that holds the bytes. Later formats add fields to the end of a record.
+	format format
 }
 
 func unpacker(b []byte) *packer { return &packer{bytes: b, reading: true} }
@@ -144,7 +142,7 @@ func (v *VM) pack(p *packer) {
 	p.flag(&v.HasRun)
 	packNumber(p, &v.Reported)
 	packText(p, &v.Reason)
-	if p.format2 {
+	if p.format < format3 {
 		return
 	}
 	packNumber(p, &v.Floating)
@@ -154,7 +152,7 @@ func (v *VM) pack(p *packer) {
 		packNumber(p, &q.Since)
 		packText(p, &q.Reason)
 	}
-	if p.unrevised {
+	if p.format < format4 {
 		return
 	}
 	packWord(p, &v.Serial)
@@ -179,14 +177,14 @@ func (g *Group) pack(p *packer) {
 	for i := range packList(p, &g.Rules) {
 		p.rule(&g.Rules[i])
 	}
-	if p.format2 {
+	if p.format < format3 {
 		return
 	}
 	for i := range packList(p, &g.RuleDescriptions) {
 		p.rule(&g.RuleDescriptions[i].Rule)
 		packText(p, &g.RuleDescriptions[i].Text)
 	}
-	if !p.unrevised {
+	if p.format >= format4 {
 		packText(p, &g.RulesOwner)
 	}
 }

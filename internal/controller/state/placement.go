@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // slot is a host as placement sees it.
@@ -69,7 +70,7 @@ func (p *placer) crowded(s slot) bool {
 	if !p.oneTenant {
 		tenants += max(0, s.vms-p.base.hosts[s.host].VMs)
 	}
-	return p.base.Revised() && tenants >= policy.MaxTenants
+	return p.base.holds(revision.TenantsPerHost) && tenants >= policy.MaxTenants
 }
 
 // choose gives a VM the least loaded open host with room, or returns zero. That

@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // MaxMessage bounds the message of a refusal, in bytes.
@@ -63,7 +64,7 @@ func (w *write) once(c *Command, repeated, barred *Error) *Error {
 	case err != nil:
 		fresh.Answer = cbor.ByteString(marshal(err))
 	default:
-		if owner == id.Fleet && w.Revised() { // by the time of a replay, the name in an operator's request may be another tenant's
+		if owner == id.Fleet && w.holds(revision.ReceiptsByToken) { // by the time of a replay, the name in an operator's request may be another tenant's
 			w.result.Tenant = cmp.Or(w.result.Tenant, c.tenant())
 		}
 		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(marshal(&w.result.Made))
@@ -86,7 +87,7 @@ func (c *Command) tenant() id.Tenant {
 }
 
 func (w *write) keep(owner id.Tenant, r *receipt) {
-	if !w.Revised() {
+	if !w.holds(revision.ReceiptsByToken) {
 		w.receipts.add(owner, r)
 		return
 	}
@@ -138,9 +139,9 @@ func scopedKey(actor *Token, key string) [16]byte {
 	return [16]byte(sum[:])
 }
 
-// digestOf is what a receipt keeps of a request. Once revised, it differs from Digest even with no query, so the two kinds are not confused.
+// digestOf is what a receipt keeps of a request. From revision.ReceiptsByToken on, it differs from Digest even with no query, so the two kinds are not confused.
 func (s *State) digestOf(c *Command) uint64 {
-	if !s.Revised() {
+	if !s.holds(revision.ReceiptsByToken) {
 		return c.Digest
 	}
 	return ^c.Digest ^ c.QueryDigest

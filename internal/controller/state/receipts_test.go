@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // flood sends keyed refusals as a token, without the fixture's checks.
@@ -90,15 +91,15 @@ func (f *fixture) limitedToken() TokenID {
 }
 
 func TestALimitedTokensRefusalIsItsKeysAnswer(t *testing.T) {
-	for _, revised := range []bool{true, false} {
+	for _, rules := range []revision.Number{revision.Current, revision.Release030} {
 		f := &fixture{State: New(), t: t}
-		f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revised: revised}}).Token
+		f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revision: rules}}).Token
 		f.tenant = f.newTenant("acme")
 		limited, full := f.limitedToken(), f.tenantToken(f.tenant)
 		first := f.Apply(f.keyed(limited, "key", createGroup("new"))).Err
 		equal(t, "the first answer", first.Code, CodeForbidden)
 		equal(t, "a retry has its words", strings.HasPrefix(f.Apply(f.keyed(limited, "key", createGroup("new"))).Err.Message, first.Message), true)
-		equal(t, "another token is refused", f.Apply(f.keyed(full, "key", createGroup("new"))).Err != nil, revised)
+		equal(t, "another token is refused", f.Apply(f.keyed(full, "key", createGroup("new"))).Err != nil, rules.Has(revision.ReceiptsByToken))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Record is what one command did to one tenant, or under id.Fleet to the rest. The state keeps none: they go
@@ -118,7 +119,7 @@ type awaited struct {
 
 func (s *State) enforced(t id.Tenant, a awaited) bool {
 	waits := func(t id.Tenant) bool {
-		if !s.Revised() {
+		if !s.holds(revision.RestoresReopen) {
 			return !s.rolledOut(t, a.Version)
 		}
 		return !s.Enforced(t, a.Version)

@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 const maxReasonLength = 512
 
-// Sent orders what a host says, which may reach the log late, or twice. It is zero until the state is Revised.
+// Sent orders what a host says, which may reach the log late, or twice. It is zero in logs from before revision.OrderedReports.
 type Sent struct {
 	Session id.Session `cbor:"1,keyasint"`
 	// At is on the host's clock, which runs on through a session, in nanoseconds.
@@ -43,7 +43,7 @@ func (s *State) ReportChanges(r VMReport) bool {
 		return false
 	}
 	// A VM that has come back to the logged status is logged again, or a report of what it did meanwhile could yet pass for news.
-	cameBack := s.Revised() && status.Since != 0 && r.Sent.Session != 0 && (v.Heard.Session != r.Sent.Session || v.Heard.At < status.Since)
+	cameBack := s.holds(revision.OrderedReports) && status.Since != 0 && r.Sent.Session != 0 && (v.Heard.Session != r.Sent.Session || v.Heard.At < status.Since)
 	return cameBack || v.Reported != status.Phase || v.Reason != cut(status.Reason, maxReasonLength)
 }
 
@@ -60,7 +60,7 @@ func (w *write) report(reports []VMReport) {
 		v := *w.FindVM(r.Status.ID)
 		hadRun := v.HasRun
 		v.Heard, v.HasRun = r.Sent, hadRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Claimed
-		if v.HasRun && (v.Unclaimed || !hadRun && v.Image != "" && w.Revised()) { // its spec now says that it has a disk
+		if v.HasRun && (v.Unclaimed || !hadRun && v.Image != "" && w.holds(revision.NamedDisks)) { // its spec now says that it has a disk
 			v.Unclaimed = false
 			w.reassign(h)
 		}
@@ -81,13 +81,13 @@ func (w *write) reassign(h *host) {
 func (s *State) NoteChanges(n *HostNote) bool {
 	h := s.hosts[n.Host]
 	return h != nil && !s.outdated(h.ID, n.Sent, h.Heard) &&
-		(h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.Revised() && n.Kept != nil && *n.Kept != h.Kept)
+		(h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.holds(revision.NamedDisks) && n.Kept != nil && *n.Kept != h.Kept)
 }
 
 // NoteReaddresses reports whether it would change those.
 func (s *State) NoteReaddresses(n *HostNote) bool {
 	h := s.hosts[n.Host]
-	return h != nil && s.Revised() && !s.outdated(h.ID, n.Sent, h.Heard) && s.ledger.Host(h.ID).Others != n.Others
+	return h != nil && s.holds(revision.OrderedReports) && !s.outdated(h.ID, n.Sent, h.Heard) && s.ledger.Host(h.ID).Others != n.Others
 }
 
 func (w *write) note(n *HostNote) {
@@ -113,14 +113,4 @@ func (w *write) note(n *HostNote) {
 		}
 	}
 	w.commitMoves(d, "the host was cut off from the controllers before it ran the VM")
-}
-
-// unreviseReports leaves what 0.3.0 knew of a host's word.
-func (c *Command) unreviseReports() {
-	for i, r := range c.Reports {
-		c.Reports[i] = VMReport{Host: r.Host, Status: vm.Status{ID: r.Status.ID, Boot: r.Status.Boot, Phase: r.Status.Phase, Reason: r.Status.Reason}}
-	}
-	if c.Note != nil {
-		c.Note.Sent, c.Note.Kept, c.Note.Others = Sent{}, nil, policy.Others{}
-	}
 }

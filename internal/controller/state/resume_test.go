@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -26,7 +27,7 @@ func TestAHostWhoseAddressesChangedInADoubtedVersionMatchesNoMemo(t *testing.T) 
 		f.clear(id.Fleet)
 		committed := f.change(createVM("web")).Version
 		from := f.change(doubted).Version
-		restored := f.must(Command{Restore: &Restore{Epoch: 9, AtLeast: 1000, Revised: true}}).Version
+		restored := f.must(Command{Restore: &Restore{Epoch: 9, AtLeast: 1000, Revision: revision.Current}}).Version
 		f.Doubt(from)
 		s := reload(t, f.State)
 		equal(t, "it withholds if it "+what, s.hosts[f.hostIDs[0]].UnboundAt == restored, doubted.CreateGroup == nil)

@@ -14,12 +14,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// A snapshot is snapshotMagic, then frames. Each frame holds one part and its
+// A snapshot is its format's heading, then frames. Each frame holds one part and its
 // checksum, so writing never holds all the records' bytes at once.
 const (
-	snapshotMagic  = "palisade state, format 4\n"
-	format3Magic   = "palisade state, format 3\n" // of release 0.3.0, and written until the state is Revised
-	format2Magic   = "palisade state, format 2\n" // of releases 0.2.x, and only read
 	recordsPerPart = 1024
 	packedPerPart  = 128 << 10 // bytes, after which no further record starts
 )
@@ -86,10 +83,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	for _, t := range s.tenants {
 		tenants = append(tenants, t.Tenant)
 	}
-	magic := format3Magic
-	if s.Revised() {
-		magic = snapshotMagic
-	}
+	format := formats[s.ledger.Revision()]
 	requests, receipts := s.requests.recent, s.receipts.capture()
 	recent, long := s.receipts.recent.capture(), s.receipts.long.capture()
 	head.Awaited = make(map[id.Tenant][]awaited, len(s.awaited))
@@ -100,8 +94,8 @@ func (s *State) Snapshot() func(io.Writer) error {
 	return func(out io.Writer) error {
 		slices.SortFunc(hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(tenants, func(a, b Tenant) int { return cmp.Compare(a.ID, b.ID) })
-		w := partWriter{out: encoding.NewEncoder(out), packer: packer{unrevised: magic != snapshotMagic}}
-		_, w.err = io.WriteString(out, magic)
+		w := partWriter{out: encoding.NewEncoder(out), packer: packer{format: format}}
+		_, w.err = io.WriteString(out, format.heading())
 		for piece := range slices.Chunk(ledger(), packedPerPart) {
 			w.write(part{Ledger: piece})
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -13,7 +14,7 @@ func TestStampChangesOnlyTheTime(t *testing.T) {
 		{Request: request, Actor: 4, Change: &Change{Tenant: 1}},
 		{Request: request, Actor: 4, CreateTenant: &CreateTenant{Name: "acme"}},
 		{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: 1}}}},
-		{Revise: true},
+		{Revision: revision.Current},
 	} {
 		c.At = 5
 		proposed := c.Encode()

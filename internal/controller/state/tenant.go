@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 func noTenant(t id.Tenant) *Error { return refuse(CodeNotFound, "tenant", "there is no tenant %s", t) }
@@ -103,7 +104,7 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 		d.groups.remove(g, w.findGroup(g))
 	}
 	e := w.commit(d)
-	if len(*e.of(target)) == 0 && w.Revised() {
+	if len(*e.of(target)) == 0 && w.holds(revision.FollowersWait) {
 		w.follow(target)
 	}
 	last := w.record(target, "delete the tenant")

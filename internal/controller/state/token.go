@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Authenticate returns the token whose secret has the hash, or nil if there is
@@ -69,7 +70,7 @@ func (t *Token) reaches(tenant id.Tenant) bool {
 func (w *write) createToken(c *CreateToken) *Error {
 	name, err := cleanText("name", c.Name, MaxNameLength)
 	expires := c.Expires
-	if c.Life != 0 && w.Revised() {
+	if c.Life != 0 && w.holds(revision.LoggedExpiry) {
 		expires = w.actor.Caps(w.at + Time(c.Life.Milliseconds()))
 	}
 	switch {
@@ -106,7 +107,7 @@ func (w *write) createToken(c *CreateToken) *Error {
 	if len(held)-len(expired) >= limit {
 		return refuse(CodeQuota, "", "there are %d tokens already, which is the limit; revoke one first", limit)
 	}
-	if !w.Revised() { // since then, one command's time deletes nothing: see expireTokens
+	if !w.holds(revision.LoggedExpiry) { // since then, one command's time deletes nothing: see expireTokens
 		for _, t := range expired {
 			w.dropToken(t)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -19,7 +20,6 @@ func (w *world) cloneHost(h id.Host) {
 
 func TestBothMachinesThatClaimAHostAreRefusedUntilItIsRevoked(t *testing.T) {
 	w := newWorld(t, 12)
-	w.Revise()
 	w.cloneHost(12)
 	for _, token := range []id.Token{12, 99, 100} {
 		if w.join(12, token); w.Live(12) || !w.Host(12).Cloned {
@@ -34,8 +34,9 @@ func TestBothMachinesThatClaimAHostAreRefusedUntilItIsRevoked(t *testing.T) {
 
 func TestAnOldReleasesMarkRefusesOnlyMachinesThatStillCompete(t *testing.T) {
 	w := newWorld(t, 12)
+	w.Begin(w.Epoch(), w.Secret(), revision.Release030)
 	w.cloneHost(12)
-	w.do(func() { w.Revise(); w.ForgetClones() })
+	w.do(func() { w.Revise(revision.Release031) })
 	if w.join(12, 12); !w.Live(12) || w.Host(12).Cloned {
 		t.Fatalf("with the clone gone: %+v", w.Host(12))
 	}
@@ -58,12 +59,10 @@ func TestClonesOfMostWitnessesDoNotEndAHold(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3)
-			w.Revise()
 			w.do(func() { w.Restore(2, 0) })
 			w.join(1, 1)
 			w.joinElsewhere(2)
 			w.failOver()
-			w.Revise()
 			w.joinElsewhere(3)
 			if w.run(time.Minute); !w.Held() {
 				t.Fatal("the hold ended while two of three witnesses could vouch for each other in the old epoch")
@@ -81,7 +80,6 @@ func TestClonesOfMostWitnessesDoNotEndAHold(t *testing.T) {
 
 func TestAResignationIsOfOneSeatAndVoidAfterAJoin(t *testing.T) {
 	w := newWorld(t, 3)
-	w.Revise()
 	word := rollout.Resignation{Host: 1, Addr: w.Host(1).Live().Witness, RevokedAt: w.do(func() { w.Shut(1) })}
 	clones := word
 	clones.Addr.Addr += 1000
@@ -99,7 +97,6 @@ func TestAResignationIsOfOneSeatAndVoidAfterAJoin(t *testing.T) {
 
 func TestKnownWitnessesThatMoveUnrevokedHoldChangesUp(t *testing.T) {
 	w := newWorld(t, 3)
-	w.Revise()
 	w.place(1, 1)
 	w.joinElsewhere(1)
 	w.joinElsewhere(2)

@@ -90,7 +90,6 @@ func later(a, b time.Time) time.Time {
 // It is called every timing.Beat, and adds the same again until that is applied.
 func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	if !l.ledger.Serves() {
-		cmd.Upgrade = l.ledger.Epoch() != 0
 		return
 	}
 	// A leader that was itself held up heard no one. And a fence that the witnesses cannot hear of frees no barrier.
@@ -112,10 +111,11 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	if scans {
 		l.scan(now)
 	}
-	if cmd.Fences = l.fences(now); l.ledger.Held() {
+	cmd.Fences = l.fences(now)
+	if l.ledger.Held() {
 		cmd.Resume = l.mayResume(now)
 	}
-	if scans && !l.massFault.Equal(now) && (!l.ledger.Held() || l.ledger.Revised()) {
+	if scans && !l.massFault.Equal(now) {
 		cmd.Panel = l.nextPanel(now)
 	}
 }

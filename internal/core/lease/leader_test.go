@@ -80,7 +80,7 @@ func TestALateJoinIsIgnoredAndAReturningTokenIsAClone(t *testing.T) {
 	if w.apply(late); w.Host(3).Live().Token != 51 {
 		t.Fatal("a late join superseded a newer boot")
 	}
-	if w.join(3, 3); !w.Host(3).Cloned || w.Host(3).Live().Token != 51 {
+	if w.join(3, 3); !w.Host(3).Cloned || w.Live(3) {
 		t.Errorf("after the first token came back: %+v", w.Host(3))
 	}
 }
@@ -172,7 +172,7 @@ func TestSpreadingThePanelUnseatsOneWitnessAtATime(t *testing.T) {
 func TestAPanelIsNamedAndMendedDuringAHold(t *testing.T) {
 	w := newWorld(t, 12)
 	w.place(1, 1)
-	w.do(func() { w.Revise(); w.Restore(2, 1000) })
+	w.do(func() { w.Restore(2, 1000) })
 	w.lead()
 	for h := id.Host(1); h < 12; h++ {
 		w.join(h, id.Token(h))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -32,7 +33,7 @@ type world struct {
 func newWorld(t *testing.T, n id.Host) *world {
 	w := &world{Ledger: rollout.NewLedger(), t: t, now: time.Unix(1e9, 0), silent: map[id.Host]bool{}, loading: map[id.Host][]id.Tenant{}}
 	w.vouched = map[id.Host]vouch{}
-	w.Begin(1, [32]byte{})
+	w.Begin(1, [32]byte{}, revision.Current)
 	w.lead()
 	w.run(step)
 	for h := id.Host(1); h <= n; h++ {
@@ -140,7 +141,7 @@ func (w *world) witnesses() []id.Host {
 func (w *world) failOver() {
 	w.t.Helper()
 	saved := w.Snapshot()()
-	l, err := rollout.LoadLedger(saved)
+	l, err := rollout.LoadLedger(saved, w.Revision())
 	if err != nil {
 		w.t.Fatal(err)
 	}

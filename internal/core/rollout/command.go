@@ -20,11 +20,11 @@ type Command struct {
 	Panel  *PanelChange `cbor:"5,keyasint,omitempty"`
 	// Resume ends the hold that follows a restore or an upgrade.
 	Resume bool `cbor:"6,keyasint,omitempty"`
-	// Upgrade is a leader's first command on a ledger that is not yet at Protocol.
+	// Upgrade is how releases 0.3.0 and 0.3.1 ended the sessions of earlier ones. It is only replayed.
 	Upgrade bool `cbor:"7,keyasint,omitempty"`
-	// Start is any replica's first command, once the ledger is Revised: see Starts.
+	// Start is any replica's first command: see Starts.
 	Start uint64 `cbor:"8,keyasint,omitempty"`
-	// Resignation is proposed by any replica, once the ledger is Revised.
+	// Resignation is proposed by any replica.
 	Resignation *Resignation `cbor:"140,keyasint,omitempty"`
 }
 
@@ -91,8 +91,9 @@ type Mark struct {
 // Apply runs a command at the present version.
 func (l *Ledger) Apply(c *Command) Outcome {
 	var out Outcome
-	if c.Upgrade && l.protocol != Protocol {
-		l.upgrade()
+	if c.Upgrade && l.protocol != protocol030 {
+		l.protocol = protocol030
+		l.endSessions()
 		out.Fenced = slices.Clone(l.events.Hosts)
 	}
 	if c.Start != 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // slot is a host's place in dense arrays. It differs between replicas, and is never stored.
@@ -185,15 +186,15 @@ func (l *Ledger) Shut(host id.Host) {
 		if h.Latest = id.Session(l.version); h.Live() != nil {
 			h.Live().FencedAt = l.version
 		}
-		if l.revised { // only the machine that is enrolled next will have the host's key
+		if l.revision.Has(revision.FencedClones) { // only the machine that is enrolled next will have the host's key
 			h.Superseded, h.Cloned = nil, false
 		}
 		l.changed(h)
 	}
 }
 
-// ForgetClones drops the marks of release 0.3.0, which outlasted their cause. Two machines that still claim a host are found again.
-func (l *Ledger) ForgetClones() {
+// forgetClones drops the marks of release 0.3.0, which outlasted their cause. Two machines that still claim a host are found again.
+func (l *Ledger) forgetClones() {
 	for h := range l.Hosts() {
 		if h.Cloned {
 			h.Superseded, h.Cloned = nil, false
@@ -206,13 +207,14 @@ func (l *Ledger) ForgetClones() {
 // A request that was held up could otherwise supersede the token of a later boot.
 func (l *Ledger) join(j *Join, out *Outcome) {
 	h := l.hosts[j.Host]
-	if h == nil || h.Latest != j.After || h.Cloned && l.revised {
+	if h == nil || h.Latest != j.After || h.Cloned && l.revision.Has(revision.FencedClones) {
 		return
 	}
 	l.changed(h)
 	if slices.Contains(h.Superseded, j.Token) {
 		// Nothing says which of the two is the real one.
-		if h.Cloned = true; l.revised {
+		h.Cloned = true
+		if l.revision.Has(revision.FencedClones) {
 			l.fence(SessionRef{h.ID, h.Latest}, out)
 		}
 		return
@@ -235,7 +237,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	if h.Tunnel != j.Tunnel && h.Tunnel != (policy.Endpoint{}) {
 		l.events.Fleet = true
 	}
-	if h.Tunnel != j.Tunnel && l.revised {
+	if h.Tunnel != j.Tunnel && l.revision.Has(revision.PoolsAvoidMachines) {
 		h.RoutedAt = l.version
 		for _, t := range h.tenants {
 			l.open(l.windows[t])

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Ledger is the replicated part of rollout. Its behaviour depends only on the calls made to it.
@@ -23,10 +24,10 @@ type Ledger struct {
 	held bool
 	// restorations is only appended to.
 	restorations []restoration
-	// protocol is the one that every session joined by. It is zero in data of releases before 0.3.0.
+	// revision says which rules hold. The format of the state's snapshot tells it.
+	revision revision.Number
+	// protocol is read only when a log from before revision.UpgradeHolds is replayed. See Command.Upgrade.
 	protocol int
-	// revised says that the rules of release 0.3.1 hold. The format of the state's snapshot tells it.
-	revised bool
 
 	starts Starts
 
@@ -52,38 +53,17 @@ type Ledger struct {
 // NewLedger returns the ledger of a cluster that has applied no command.
 func NewLedger() *Ledger {
 	return &Ledger{
-		hosts:   map[id.Host]*Host{},
-		windows: map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
-		rolling: map[id.Tenant]*window{},
+		revision: revision.Current,
+		hosts:    map[id.Host]*Host{},
+		windows:  map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
+		rolling:  map[id.Tenant]*window{},
 	}
 }
 
-// Begin starts the first epoch. Hosts' keys derive from the secret.
-func (l *Ledger) Begin(epoch id.Epoch, secret [32]byte) { l.epoch, l.secret = epoch, secret }
-
-// Protocol is the version of the host protocol, of the lease's rules and of the tunnel.
-const Protocol = 2
-
-// upgrade ends every session of an earlier protocol. No witness of this one can speak for those,
-// so as after a restore, nothing is confirmed until each host that has ever joined does so again.
-func (l *Ledger) upgrade() {
-	l.protocol, l.panel, l.previous = Protocol, Panel{}, Panel{}
-	for _, host := range slices.Sorted(maps.Keys(l.hosts)) {
-		if h := l.hosts[host]; h.Latest != 0 && !h.Off {
-			h.Sessions, h.Awaited, l.held = nil, true, true
-			l.changed(h)
-		}
-	}
+// Begin starts the first epoch, under a revision's rules. Hosts' keys derive from the secret.
+func (l *Ledger) Begin(epoch id.Epoch, secret [32]byte, rules revision.Number) {
+	l.epoch, l.secret, l.revision = epoch, secret, rules
 }
-
-// Revise brings in the rules of release 0.3.1. It is called again on a ledger that is loaded under them.
-func (l *Ledger) Revise() { l.revised = true }
-
-// Revised reports whether Revise has been called. Until then the ledger behaves as in release 0.3.0.
-func (l *Ledger) Revised() bool { return l.revised }
-
-// Serves reports whether the cluster has begun, and is ready for hosts of this release.
-func (l *Ledger) Serves() bool { return l.epoch != 0 && l.protocol == Protocol }
 
 // Next starts a command, and returns its version.
 func (l *Ledger) Next() id.Version {
@@ -95,9 +75,9 @@ func (l *Ledger) Next() id.Version {
 // Date gives the present command's time of day, in Unix milliseconds.
 func (l *Ledger) Date(ms int64) { l.dateMS = ms }
 
-// date is zero for a ledger that must stay as release 0.3.0 would have it.
+// date is zero for a ledger from before revision.DatedBarriers.
 func (l *Ledger) date() int64 {
-	if !l.revised {
+	if !l.revision.Has(revision.DatedBarriers) {
 		return 0
 	}
 	return l.dateMS

@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // PanelSize is how many witnesses a fleet of at least that many hosts has.
@@ -64,7 +65,7 @@ func (l *Ledger) PreviousPanel() Panel { return l.previous }
 
 // PanelChanging reports whether some host with a lease may not know the newest panel yet.
 func (l *Ledger) PanelChanging() bool {
-	if l.held && l.revised { // no floor moves, so the previous panel is retired by a command
+	if l.held && l.revision.Has(revision.SeatsGivenUp) { // no floor moves, so the previous panel is retired by a command
 		return l.previous.ID != 0
 	}
 	return l.Floor(id.Fleet) < l.panel.ID
@@ -87,7 +88,7 @@ func (l *Ledger) Sits(h id.Host) bool { return l.panel.sits(h) || l.previous.sit
 // Vacates reports whether a resignation would turn a seat off. One from before the host's latest join is void.
 func (l *Ledger) Vacates(r *Resignation) bool {
 	h, seat := l.hosts[r.Host], Seat{Host: r.Host, Addr: r.Addr}
-	return l.revised && h != nil && h.Latest.Joined() <= r.RevokedAt && (slices.Contains(l.panel.Seats, seat) || slices.Contains(l.previous.Seats, seat))
+	return l.revision.Has(revision.SeatsGivenUp) && h != nil && h.Latest.Joined() <= r.RevokedAt && (slices.Contains(l.panel.Seats, seat) || slices.Contains(l.previous.Seats, seat))
 }
 
 // resign keeps a revoked witness's word for later fences and leaders, since its machine may never answer at that address again.
@@ -110,7 +111,7 @@ func (l *Ledger) markSeats(host id.Host, mark func(*Seat)) {
 // changePanel names a new panel, unless the one that it was planned against has gone or is still being rolled out.
 // A change with no seats keeps the panel, and says that every host with a lease knows it.
 func (l *Ledger) changePanel(c *PanelChange) {
-	if len(c.Seats) == 0 && l.revised {
+	if len(c.Seats) == 0 && l.revision.Has(revision.SeatsGivenUp) {
 		if c.Replaces == l.panel.ID && l.previous.ID != 0 {
 			l.previous, l.events.PanelRetired = Panel{}, true
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -40,22 +41,21 @@ func TestAHostWhoseJoinWasOnlyReplayedIsNotSaidToHaveNoLease(t *testing.T) {
 
 func TestARolloutsAgeOutlastsASnapshotButNotARestore(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	for revised, want := range map[bool]time.Duration{false: 0, true: time.Hour} {
+	for rules, want := range map[revision.Number]time.Duration{revision.Release030: 0, revision.Current: time.Hour} {
 		l := NewLedger()
 		age := func() time.Duration {
-			return NewTracker(now, must(LoadLedger(l.Snapshot()()))).Overview(now).AgedAt(now).Rollouts[0].Age
+			return NewTracker(now, must(LoadLedger(l.Snapshot()(), rules))).Overview(now).AgedAt(now).Rollouts[0].Age
 		}
-		if l.Next(); revised {
-			l.Revise()
-		}
+		l.Begin(1, [32]byte{}, rules)
+		l.Next()
 		l.Date(now.Add(-time.Hour).UnixMilli())
 		if l.SetPools(nil); age() != want {
-			t.Errorf("revised %v: its age is %v", revised, age())
+			t.Errorf("revision %v: its age is %v", rules, age())
 		}
 		l.Next()
 		l.Date(now.UnixMilli())
 		if l.Restore(2, 0); age() != 0 {
-			t.Errorf("revised %v: after a restore its age is %v", revised, age())
+			t.Errorf("revision %v: after a restore its age is %v", rules, age())
 		}
 	}
 }

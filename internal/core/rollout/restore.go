@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // restoration is one restore: the version of its backup, and its own. It undid all between.
@@ -17,14 +18,14 @@ type restoration struct {
 func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	backup := l.version - 1
 	l.epoch, l.version, l.held = epoch, max(l.version, atLeast), true
-	if l.revised {
+	if l.revision.Has(revision.RestoresReopen) {
 		l.former = slices.DeleteFunc(slices.Concat(l.former, []Panel{l.panel, l.previous}), Panel.silenced)
 	}
 	l.panel, l.previous = Panel{}, Panel{}
 	for _, h := range l.hosts {
 		h.Sessions, h.Superseded, h.Cloned, h.Awaited = nil, nil, false, true
 	}
-	if !l.revised {
+	if !l.revision.Has(revision.RestoresReopen) {
 		return
 	}
 	l.restorations = append(l.restorations, restoration{Backup: backup, At: l.version})

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/parallel"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // storedFormat 1 differs only in that it has no Protocol.
@@ -85,8 +86,8 @@ func (l *Ledger) Snapshot() func() []byte {
 	}
 }
 
-// LoadLedger reads what Snapshot encoded.
-func LoadLedger(data []byte) (*Ledger, error) {
+// LoadLedger reads what Snapshot encoded under a revision's rules.
+func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
 	var s storedLedger
 	if err := storedDecoding.Unmarshal(data, &s); err != nil {
 		return nil, fmt.Errorf("reading the ledger: %w", err)
@@ -97,7 +98,7 @@ func LoadLedger(data []byte) (*Ledger, error) {
 	l := NewLedger()
 	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
 	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
-	l.former = s.Former
+	l.former, l.revision = s.Former, rules
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])
 	}

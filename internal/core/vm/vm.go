@@ -38,7 +38,6 @@ type Spec struct {
 	// DiskRestored says that it was placed here before a restore. It may have run elsewhere since the backup, so it gets no blank disk.
 	DiskRestored bool `cbor:"500,keyasint,omitempty"`
 	// Unshown counts the numbers before Boot, back to the last that the log had as crashed. A crash under any of them was never shown.
-	// Controllers send it only once the state is revised.
 	Unshown uint32 `cbor:"501,keyasint,omitempty"`
 }
 

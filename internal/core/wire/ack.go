@@ -79,7 +79,7 @@ type Vouches struct {
 	Others time.Duration `cbor:"3,keyasint,omitempty"`
 	// RevokedAt stands in for the Head of a witness that has been revoked. It vouches for no one unless it is enrolled again, which comes later.
 	RevokedAt id.Version `cbor:"4,keyasint,omitempty"`
-	// At is the witness's clock, as in a RequestID, that the ages count back from. Token is its filter's. Release 0.3.0 sends neither.
+	// At is the witness's clock, as in a RequestID, that the ages count back from. Token is its filter's.
 	At    int64    `cbor:"140,keyasint,omitempty"`
 	Token id.Token `cbor:"141,keyasint,omitempty"`
 }
@@ -93,10 +93,9 @@ type Vouched struct {
 
 func (*Ack) kind() Kind { return KindAck }
 
-// appendTo puts the start and any fetch last, where a replica of release 0.3.0 does not look.
 func (a *Ack) appendTo(b []byte) []byte {
 	b = le.AppendUint64(binary.AppendUvarint(a.appendListed(b), uint64(a.Start.At)), a.Start.Nonce)
-	return appendLast(b, a.Fetch)
+	return appendOptional(b, a.Fetch)
 }
 
 func (a *Ack) appendListed(b []byte) []byte {
@@ -120,10 +119,9 @@ func (a *Ack) read(r *reader) {
 // Parse reads an opened datagram, and keeps nothing of it.
 func (a *Ack) Parse(body []byte) error {
 	r := reader{rest: body}
-	if a.read(&r); len(r.rest) > 0 {
-		a.Start = Start{At: id.Version(r.varint()), Nonce: r.fixed(8)}
-	}
-	a.Fetch = readLast[Fetch](&r)
+	a.read(&r)
+	a.Start = Start{At: id.Version(r.varint()), Nonce: r.fixed(8)}
+	a.Fetch = readOptional[Fetch](&r)
 	return r.err()
 }
 

@@ -11,9 +11,9 @@ import (
 // These are the paths of a replica's HTTPS service to hosts. Each takes a POST. Bodies are CBOR, and
 // the client's certificate says which host asks.
 const (
-	PullPath   = "/2/pull"   // a Pull, for a Pulled
-	CallsPath  = "/2/calls"  // nothing, for a list of Call
-	ResultPath = "/2/result" // a Result, for nothing
+	PullPath   = "/3/pull"   // a Pull, for a Pulled
+	CallsPath  = "/3/calls"  // nothing, for a list of Call
+	ResultPath = "/3/result" // a Result, for nothing
 )
 
 // Pull asks for what a host lacks.
@@ -34,8 +34,6 @@ type Pull struct {
 	Bare bool `cbor:"230,keyasint,omitempty"`
 	// NoVMs leaves the host's VMs out of all but a reset. With their user data they can be megabytes, which no update should wait for.
 	NoVMs bool `cbor:"362,keyasint,omitempty"`
-	// KeepsText says that the host has the keys and user data of the VMs of VMsAt. Within an epoch those never change.
-	KeepsText bool `cbor:"430,keyasint,omitempty"`
 	// Dark says that the host has no lease. It takes a reset with its snapshots in place of a longer backlog of edits.
 	Dark bool `cbor:"432,keyasint,omitempty"`
 }

@@ -22,7 +22,7 @@ type Kind byte
 
 // The kinds of datagram. The last four are not sealed: they carry sealed ones, or nothing.
 const (
-	KindUpdate   Kind = 0x20 + iota // replica to host
+	KindUpdate   Kind = 0x30 + iota // replica to host
 	KindAck                         // host to replica
 	KindBundle                      // replica to relay
 	KindAsk                         // host to witness

@@ -63,7 +63,7 @@ func (c *Core) mustPull(i int) bool {
 func (c *Core) lacksVMs() bool { return c.profile == nil || c.profile.VMsAt > c.reports.vmsAt }
 
 func (c *Core) newPull(i int, from policy.Endpoint) *Pull {
-	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, NoVMs: i == updateLane, KeepsText: true, Start: c.start()}, From: from, lane: i}
+	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, NoVMs: i == updateLane, Start: c.start()}, From: from, lane: i}
 	p.Dark = c.checkedAt.After(c.leasedUntil)
 	// If no changes continue its last reset, the same would befall the next. A dark host loses nothing by denying its tenants.
 	p.Bare = c.epoch != 0 && c.head == c.resetTo && p.Dark

@@ -25,7 +25,7 @@ func (m *memo) followRestore(p *wire.Profile) {
 		m.UnboundAt, m.Withholds = p.UnboundAt, false
 		return
 	}
-	// A memo of release 0.3.0 knows nothing of its addresses. And the restore may have taken some that another backup has.
+	// A new memo knows nothing of its addresses. And the restore may have taken some that another backup has.
 	m.UnboundAt, m.Withholds = id.Forever, m.Withholds || m.UnboundAt == 0
 }
 

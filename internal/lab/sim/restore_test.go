@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -41,7 +42,7 @@ func restoreStory(t *testing.T, since, story func(w *world, first, second *host)
 		w.must(err)
 		w.must(c.Restore(&backup))
 		w.truth.State, w.truth.log = restored, w.truth.log[:restored.Ledger().Version()]
-		w.administer(state.Command{Restore: &state.Restore{Epoch: restored.Ledger().Epoch() + 2, Revised: true}})
+		w.administer(state.Command{Restore: &state.Restore{Epoch: restored.Ledger().Epoch() + 2, Revision: revision.Current}})
 		for _, h := range w.hosts {
 			h.owes = 0
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -199,7 +200,7 @@ func (w *world) administer(c state.Command) (result state.Result) {
 
 // found sets the cluster up through its log, with no faults.
 func (w *world) found() {
-	w.truth.operator = w.administer(state.Command{Genesis: &state.Genesis{Epoch: id.Epoch(w.rng.Uint64() | 1), Secret: [32]byte{1}, Revised: true}}).Token
+	w.truth.operator = w.administer(state.Command{Genesis: &state.Genesis{Epoch: id.Epoch(w.rng.Uint64() | 1), Secret: [32]byte{1}, Revision: revision.Current}}).Token
 	// The upper half of the pool may come later, under faults. Until a host knows it, it takes it for the outside.
 	half := policy.Prefix{Addr: w.pool.Addr, Bits: w.pool.Bits + 1}
 	w.administer(state.Command{AddPool: &state.AddPool{Prefix: half}})

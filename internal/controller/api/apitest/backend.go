@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -55,9 +56,9 @@ type Backend struct {
 	changed    chan struct{} // closed and replaced at each command
 }
 
-func newBackend(operatorSecret string, revised bool, log *consensus.Node, h *history.Store) *Backend {
+func newBackend(operatorSecret string, log *consensus.Node, h *history.Store) *Backend {
 	b := &Backend{History: h, log: log, state: state.New(), changed: make(chan struct{})}
-	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret), Revised: revised}}).Token
+	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret), Revision: revision.Current}}).Token
 	return b
 }
 

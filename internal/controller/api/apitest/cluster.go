@@ -36,21 +36,10 @@ type Cluster struct {
 // Start starts a cluster that ends with the test.
 func Start(t testing.TB) *Cluster {
 	t.Helper()
-	return start(t, true)
-}
-
-// StartUnrevised is Start for a cluster whose upgrade from release 0.3.0 is not finished.
-func StartUnrevised(t testing.TB) *Cluster {
-	t.Helper()
-	return start(t, false)
-}
-
-func start(t testing.TB, revised bool) *Cluster {
-	t.Helper()
 	secret := client.NewSecret()
 	h := Must(history.Open(t.TempDir(), history.Retention{Bytes: 1 << 18}, nil)) // small files, and nothing prunes them
 	t.Cleanup(func() { _ = h.Close() })
-	c := &Cluster{Backend: newBackend(secret, revised, openLog(t), h)}
+	c := &Cluster{Backend: newBackend(secret, openLog(t), h)}
 	for i := range 3 {
 		c.AddHost(fmt.Sprint("host-", i+1))
 	}

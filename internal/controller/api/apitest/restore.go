@@ -2,6 +2,7 @@ package apitest
 
 import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -10,7 +11,7 @@ func (b *Backend) Restore() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	ledger := b.state.Ledger()
-	b.apply(&state.Command{Restore: &state.Restore{Epoch: ledger.Epoch() + 1, AtLeast: ledger.Version() + 1000, Revised: true}})
+	b.apply(&state.Command{Restore: &state.Restore{Epoch: ledger.Epoch() + 1, AtLeast: ledger.Version() + 1000, Revision: revision.Current}})
 }
 
 // RestoreAt is Restore for a backup that says where it stands. The history lacks the thousand versions.
@@ -20,7 +21,7 @@ func (b *Backend) RestoreAt(backup state.BackupPoint) {
 	ledger := b.state.Ledger()
 	next := ledger.Version() + 1000
 	b.History.Loaded(next-1, nil)
-	b.apply(&state.Command{Restore: &state.Restore{Epoch: ledger.Epoch() + 1, AtLeast: next, Revised: true, Resumes: &backup}})
+	b.apply(&state.Command{Restore: &state.Restore{Epoch: ledger.Epoch() + 1, AtLeast: next, Revision: revision.Current, Resumes: &backup}})
 }
 
 // Resume ends the hold.

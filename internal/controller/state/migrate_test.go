@@ -7,22 +7,23 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 func TestTheRevisionIsLoggedOnceAndStored(t *testing.T) {
 	s := must(Load(bytes.NewReader(must(os.ReadFile(goldenSnapshot3)))))
-	equal(t, "revised as loaded", s.Revised(), false)
-	equal(t, "records of the first command", len(s.Apply(must(Decode((&Command{Revise: true}).Encode()))).Records), 1)
-	equal(t, "records of a second", len(s.Apply(&Command{Revise: true}).Records), 0)
+	equal(t, "the revision as loaded", s.ledger.Revision(), revision.Release030)
+	equal(t, "records of the first command", len(s.Apply(must(Decode((&Command{Revision: revision.Current}).Encode()))).Records), 1)
+	equal(t, "records of a second", len(s.Apply(&Command{Revision: revision.Current}).Records), 0)
 	stored := snapshot(t, s)
-	equal(t, "in format 4", bytes.HasPrefix(stored, []byte(snapshotMagic)), true)
-	equal(t, "revised after a restart", must(Load(bytes.NewReader(stored))).Revised(), true)
+	equal(t, "in the newest format", bytes.HasPrefix(stored, []byte(format5.heading())), true)
+	equal(t, "the revision after a restart", must(Load(bytes.NewReader(stored))).ledger.Revision(), revision.Current)
 }
 
 func TestALateGenesisRevisesNothing(t *testing.T) {
 	s := must(Load(bytes.NewReader(must(os.ReadFile(goldenSnapshot3)))))
-	s.Apply(&Command{Genesis: &Genesis{Epoch: 99, Revised: true}})
-	equal(t, "revised", s.Revised(), false)
+	s.Apply(&Command{Genesis: &Genesis{Epoch: 99, Revision: revision.Current}})
+	equal(t, "the revision", s.ledger.Revision(), revision.Release030)
 }
 
 func TestAKeyKeepsItsAnswerAcrossTheRevision(t *testing.T) {
@@ -31,13 +32,10 @@ func TestAKeyKeepsItsAnswerAcrossTheRevision(t *testing.T) {
 	operator := held[slices.IndexFunc(held, func(t *Token) bool { return t.Role == RoleOperator })]
 	send := func(key string, query uint64) Result {
 		c := &Command{Actor: operator.ID, IdempotencyKey: key, Digest: 7, QueryDigest: query, Settle: &Settle{Version: 1}}
-		if !s.Revised() {
-			equal(t, "refusal", c.Unrevise(), nil)
-		}
 		return s.Apply(must(Decode(c.Encode())))
 	}
-	equal(t, "the first answer", send("before", 1).Err, nil)
-	s.Apply(&Command{Revise: true})
+	equal(t, "the first answer", send("before", 0).Err, nil)
+	s.Apply(&Command{Revision: revision.Current})
 	equal(t, "replayed", send("before", 1).Replayed, true)
 	equal(t, "a later answer", send("after", 0).Err, nil)
 	equal(t, "with another query", send("after", 1).Err.Code, CodeKeyReused)

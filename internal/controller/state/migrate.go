@@ -1,0 +1,67 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+)
+
+// migration adapts the stored records to the rules of one revision.
+type migration struct {
+	release string
+	steps   []func(*write)
+}
+
+// migrations are run in order by the command that raises the revision, and by nothing else.
+var migrations = [revision.Current + 1]migration{
+	revision.Release031: {"0.3.1", []func(*write){(*write).migrateTo031}},
+	revision.Release040: {"0.4.0", []func(*write){
+		(*write).followLeases,
+	}},
+}
+
+// holds reports whether a rule applies to the present command. It is false only while an older release's log is replayed.
+func (s *State) holds(r revision.Rule) bool { return s.ledger.Revision().Has(r) }
+
+// raise brings the state to a revision, unless it is there already.
+func (w *write) raise(to revision.Number) {
+	for next := w.ledger.Revision() + 1; next <= to; next++ {
+		w.ledger.Revise(next)
+		for _, step := range migrations[next].steps {
+			step(w)
+		}
+	}
+}
+
+// upgrade is raise for a cluster that is running, whose trail then shows the step.
+func (w *write) upgrade(to revision.Number) {
+	from := w.ledger.Revision()
+	if from >= to {
+		return
+	}
+	w.raise(to)
+	record := w.record(id.Fleet, "finish the controllers' upgrade to release "+migrations[to].release)
+	if !from.Has(revision.PoolsAvoidMachines) {
+		record.Machines = &MachineChange{First: true}
+	}
+}
+
+func (w *write) migrateTo031() {
+	for _, t := range w.tenants {
+		t.GroupsVersion = t.PolicyVersion
+	}
+	for _, h := range w.hosts {
+		w.unbind(h)
+		if slices.ContainsFunc(w.vmsOn(h), func(v *VM) bool { return v.HasRun && v.Image != "" }) {
+			w.reassign(h) // until now, a guest's first run changed its spec and its host was not told
+		}
+	}
+}
+
+// followLeases notes that the upgrade has ended every host's session.
+func (w *write) followLeases() {
+	for _, h := range w.hostNames.Values() {
+		w.followLease(w.hosts[h])
+	}
+}

@@ -1,0 +1,52 @@
+package revision
+
+// Rule is a change in what the state machine does with a command. Its value is the revision from which it holds.
+type Rule Number
+
+// The rules that came with release 0.3.1.
+const (
+	// AskedVersions has a VM remember the versions that started and stopped it.
+	AskedVersions = Rule(Release031)
+	// CheckedControllers refuses a controller at another's address, and lets a removal be repeated.
+	CheckedControllers = Rule(Release031)
+	// DatedAttachments records when a floating address was taken and attached.
+	DatedAttachments = Rule(Release031)
+	// DatedBarriers records when each change began to wait for hosts.
+	DatedBarriers = Rule(Release031)
+	// DrainsWait makes a drain wait for everything that has left the host.
+	DrainsWait = Rule(Release031)
+	// EditsCountedAsSent counts a group's new rules and new name as the one edit that the API received.
+	EditsCountedAsSent = Rule(Release031)
+	// FencedClones refuses both machines that claim one host, until the host is revoked.
+	FencedClones = Rule(Release031)
+	// FollowersWait confirms a change that restates an earlier one only after that one.
+	FollowersWait = Rule(Release031)
+	// GroupsVersion dates a tenant's groups apart from its members.
+	GroupsVersion = Rule(Release031)
+	// LoggedExpiry deletes expired tokens by a command of their own, and counts a token's life from the log's time.
+	LoggedExpiry = Rule(Release031)
+	// NamedDisks gives each placement of a guest a disk, which only a logged order deletes.
+	NamedDisks = Rule(Release031)
+	// OrderedReports ignores a host's report or note that arrives after a later one.
+	OrderedReports = Rule(Release031)
+	// PoolsAvoidMachines keeps the addresses of hosts and controllers out of pools, and records them in the history.
+	PoolsAvoidMachines = Rule(Release031)
+	// ReceiptsByToken keeps the answers to keyed requests with their tenant and query, and shares the room for them.
+	ReceiptsByToken = Rule(Release031)
+	// RestoresReopen has a restore wait for the backup's witnesses, and roll every tenant out again.
+	RestoresReopen = Rule(Release031)
+	// RetiredTokens remembers a revoked token whose children were kept.
+	RetiredTokens = Rule(Release031)
+	// SeatsGivenUp lets a revoked witness resign, and a panel change during a hold.
+	SeatsGivenUp = Rule(Release031)
+	// TenantsPerHost keeps placement within the number of tenants that a filter holds.
+	TenantsPerHost = Rule(Release031)
+	// WindowTurns bounds the cost of a verdict, and lets a full window take a narrowing.
+	WindowTurns = Rule(Release031)
+)
+
+// The rules that came with release 0.4.0.
+const (
+	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
+	UpgradeHolds = Rule(Release040)
+)
