@@ -12,18 +12,9 @@ import (
 // what the network needs a minute for. So changes that create bulkVMs or more take turns, which last until hosts have them.
 const bulkVMs, bulkTurns = 100, 2
 
-func newVMs(cmd *state.Command) (vms int) {
-	for i := 0; cmd.Change != nil && i < len(cmd.Change.Edits); i++ {
-		if create := cmd.Change.Edits[i].CreateVM; create != nil {
-			vms += max(create.Count, 1)
-		}
-	}
-	return vms
-}
-
 // bulkTurn returns what ends the turn, if the command needs one. That is given the change's goal, or nil if it failed.
 func (s *Server) bulkTurn(ctx context.Context, cmd *state.Command) (func(*goal), error) {
-	if newVMs(cmd) < bulkVMs {
+	if cmd.Impact(callerOf(ctx).holdings).NewVMs < bulkVMs {
 		return func(*goal) {}, nil
 	}
 	end := s.bulk.Take(ctx, callerOf(ctx).payer, turnPatience)

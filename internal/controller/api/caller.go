@@ -32,7 +32,7 @@ type caller struct {
 	tenant  id.Tenant    // the one in the path; id.Fleet if there is none
 	hosts   int          // that hold that tenant
 
-	rules, rulesPerGroup int // that the tenant has, and its quota
+	holdings state.Holdings
 
 	// fresh says that this replica has caught up since the request came, so that Peek is as good as a read.
 	fresh bool
@@ -109,7 +109,7 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	}
 	c.tenant, c.hosts = tenant, len(st.Ledger().Members(tenant))
 	t, _ := st.Tenant(tenant)
-	c.rules, c.rulesPerGroup = t.Usage.Rules, t.Quotas.RulesPerGroup
+	c.holdings = state.Holdings{Rules: t.Usage.Rules, RulesPerGroup: t.Quotas.RulesPerGroup}
 	return nil
 }
 

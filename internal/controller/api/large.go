@@ -17,9 +17,9 @@ const (
 )
 
 // largeTurn returns what to call once the command has been applied. One that only takes access away is never refused for its wait.
-func (s *Server) largeTurn(ctx context.Context, cmd *state.Command, paid bool) (end func(), err error) {
+func (s *Server) largeTurn(ctx context.Context, cmd *state.Command, impact state.Impact, paid bool) (end func(), err error) {
 	c := callerOf(ctx)
-	if cmd.Change == nil || cmd.Change.Extent(c.rules, c.rulesPerGroup) < largeChange {
+	if impact.Work < largeChange {
 		return func() {}, nil
 	}
 	for {
@@ -46,7 +46,7 @@ func (s *Server) largeTurn(ctx context.Context, cmd *state.Command, paid bool) (
 // standInLine returns what ends a large change's turn, or nil if it got none and may be refused.
 func (s *Server) standInLine(ctx context.Context, large *state.Change) (end func()) {
 	c := callerOf(ctx)
-	change, patience := spacing.Change{Tenant: c.account(), Urgent: s.onlyRevokes(large)}, largePatience
+	change, patience := spacing.Change{Tenant: c.account(), Urgent: !s.impactOf(c, large).Grants}, largePatience
 	if change.Urgent {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, largePatience)
@@ -60,8 +60,8 @@ func (s *Server) standInLine(ctx context.Context, large *state.Change) (end func
 	return end
 }
 
-// onlyRevokes goes by this replica's state, however old, since only time rests on it.
-func (s *Server) onlyRevokes(change *state.Change) (only bool) {
-	s.backend.Peek(func(st *state.State) { only = st.OnlyRevokes(change) })
-	return only
+// impactOf goes by this replica's state, however old, since only time rests on it.
+func (s *Server) impactOf(c *caller, change *state.Change) (impact state.Impact) {
+	s.backend.Peek(func(st *state.State) { impact = st.Impact(change, c.holdings) })
+	return impact
 }

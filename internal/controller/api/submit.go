@@ -21,17 +21,17 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	if c.attempt != nil {
 		c.attempt.label(cmd)
 	}
-	arrived := time.Now()
+	arrived, impact := time.Now(), cmd.Impact(c.holdings)
 	paid, err := s.spareHosts(ctx, cmd)
 	if err != nil {
 		return state.Result{}, err
 	}
-	endTurn, err := s.largeTurn(ctx, cmd, paid)
+	endTurn, err := s.largeTurn(ctx, cmd, impact, paid)
 	if err != nil {
 		return state.Result{}, err
 	}
 	defer endTurn()
-	ticket, err := s.writes.Enter(ctx, c.weigh(cmd))
+	ticket, err := s.writes.Enter(ctx, c.weigh(cmd, impact))
 	if c.queued += time.Since(arrived); errors.Is(err, admission.ErrOverloaded) {
 		return state.Result{}, overloaded()
 	} else if errors.Is(err, admission.ErrOutpaced) {
@@ -69,23 +69,15 @@ func (s *Server) Elsewhere(changes []admission.Request) { s.writes.Elsewhere(cha
 // WatchForPauses is admission.Queue.WatchForPauses.
 func (s *Server) WatchForPauses(ctx context.Context) { s.writes.WatchForPauses(ctx) }
 
-// weigh says what a command costs, and whether it may take access away.
-func (c *caller) weigh(cmd *state.Command) admission.Request {
+// weigh describes a command to the queue of writes.
+func (c *caller) weigh(cmd *state.Command, impact state.Impact) admission.Request {
 	r := admission.Request{Tenant: c.account(), Token: uint64(c.token.ID), Bytes: int(c.request.ContentLength), Patient: c.inDoubt()}
 	if r.Bytes < 0 || r.Bytes > smallBody { // a whole policy file may come to one edit
 		r.Bytes = len(cmd.Encode())
 	}
-	if cmd.Change == nil {
-		r.Revokes = cmd.RevokeToken != nil || cmd.RevokeHost != nil || cmd.DeleteTenant != nil || cmd.DeclareHostOff != nil
-		return r
-	}
-	r.Edits, r.Hosts = cmd.Change.Size(), c.hosts
-	for i := range cmd.Change.Edits {
-		switch e := &cmd.Change.Edits[i]; {
-		case e.SetRules != nil, e.RemoveRule != nil, e.RemoveMember != nil, e.DeleteGroup != nil, e.DeleteVM != nil, e.StopVM != nil, e.Cut != nil, e.Detach != nil,
-			e.UpdateVM != nil && e.UpdateVM.Groups != nil:
-			r.Revokes = true
-		}
+	r.Revokes, r.Edits = impact.Revokes, impact.Edits
+	if cmd.Change != nil {
+		r.Hosts = c.hosts
 	}
 	return r
 }

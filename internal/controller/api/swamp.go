@@ -15,15 +15,13 @@ func (s *Server) hostsAdmit(c *caller, cmd *state.Command) (admitted, paid, narr
 	if cmd.Change == nil || s.backend.Admits(c.tenant, math.MaxInt) {
 		return true, false, false
 	}
-	var removes bool
-	var edits int
-	s.backend.Peek(func(st *state.State) {
-		if removes = st.OnlyRemoves(cmd.Change); !removes {
-			narrows, edits = st.OnlyRevokes(cmd.Change), max(st.Alters(cmd.Change, c.rules, c.rulesPerGroup), newVMs(cmd))
-		}
-	})
-	paid = !removes && (s.backend.Admits(c.tenant, edits) || narrows && s.backend.AdmitsNarrowing(c.tenant, edits))
-	return removes || paid, paid, narrows
+	impact := s.impactOf(c, cmd.Change)
+	if impact.OnlyRemoves() {
+		return true, false, false
+	}
+	narrows, ops := !impact.Grants, max(impact.Ops, impact.NewVMs)
+	paid = s.backend.Admits(c.tenant, ops) || narrows && s.backend.AdmitsNarrowing(c.tenant, ops)
+	return paid, paid, narrows
 }
 
 // spareHosts asks twice, since this replica may not yet have heard that a host has caught up.

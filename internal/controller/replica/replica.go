@@ -122,7 +122,7 @@ func (r *Replica) workOf(c *state.Command) Work {
 	if c.Change == nil {
 		return Work{}
 	}
-	return Work{Tenant: c.Change.Tenant, Edits: c.Change.Size(), Hosts: len(r.state.Ledger().Members(c.Change.Tenant))}
+	return Work{Tenant: c.Change.Tenant, Edits: c.Change.Impact(state.Holdings{}).Edits, Hosts: len(r.state.Ledger().Members(c.Change.Tenant))}
 }
 
 // applyRun is how many commands are applied in one hold of the lock.

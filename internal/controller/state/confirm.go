@@ -70,19 +70,13 @@ func (w *write) restatesPending(c *Change, ed *editor, ops []policy.Op) bool {
 		return ed.regrants
 	}
 	oldest := w.ledger.Oldest(c.Tenant)
-	if oldest == id.Forever || !c.WholePolicy && !slices.ContainsFunc(c.Edits, Edit.asksAccess) {
+	if oldest == id.Forever || !c.WholePolicy && !c.Impact(Holdings{}).asks {
 		return false
 	}
 	pending := max(ed.tenant.Lifted, w.ledger.RestoredAt()) >= oldest || c.WholePolicy && ed.tenant.PolicyVersion >= oldest ||
 		slices.ContainsFunc(ed.groups.diffs, func(d Diff[Group]) bool { return d.Before != nil && d.Before.Version >= oldest }) ||
 		slices.ContainsFunc(ed.vms.diffs, func(d Diff[VM]) bool { return d.Before != nil && d.Before.Version >= oldest })
 	return pending && !w.ledger.Grants(c.Tenant, ops)
-}
-
-// asksAccess reports whether the edit names anything that is to be allowed.
-func (e Edit) asksAccess() bool {
-	return e.AddRule != nil || e.AddMember != nil || e.Lift != nil || e.Attach != nil || e.MoveVM != nil ||
-		e.SetRules != nil && len(e.SetRules.Rules) > 0 || e.UpdateVM != nil && e.UpdateVM.Groups != nil && len(*e.UpdateVM.Groups) > 0
 }
 
 // Opening reports whether the facts of one of the tenant's records, last changed at a version, may include a grant that the
@@ -98,7 +92,7 @@ func (w *write) follow(t id.Tenant) {
 	}
 }
 
-func (s *State) followersFull(t id.Tenant) bool { return len(s.followers[t]) >= rollout.WindowCap }
+func (s *tenancy) followersFull(t id.Tenant) bool { return len(s.followers[t]) >= rollout.WindowCap }
 
 // confirm takes note that some of the tenant's changes have been confirmed.
 func (w *write) confirm(t id.Tenant) {

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -99,30 +98,12 @@ func (o *overlay[ID, T]) net(same func(a, b *T) bool) []Diff[T] {
 	return slices.DeleteFunc(slices.Clone(o.diffs), idle)
 }
 
-func sameGroup(a, b *Group) bool {
-	return a.Name == b.Name && a.Description == b.Description && a.RulesOwner == b.RulesOwner &&
-		slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions)
-}
-
-func sameVM(a, b *VM) bool {
-	return sameSpec(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels) &&
-		a.Floating == b.Floating && slices.Equal(a.Quarantines, b.Quarantines)
-}
-
-// sameSpec reports whether the VM's host has nothing new to learn of how to run it.
-func sameSpec(a, b *VM) bool {
-	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot
-}
-
 func (d *draft) newGroup(t id.Tenant, name string) *Group {
 	g := &Group{Tenant: t, Name: name, Created: d.at}
 	g.ID = issue(d.base, &d.issued.Groups, 32, func(g id.Group) bool { return d.base.findGroup(g) != nil })
 	d.groups.add(g.ID, Diff[Group]{After: g})
 	return g
 }
-
-// restart makes the host start or stop the VM anew, and outdates what it has reported.
-func (v *VM) restart() { v.Boot, v.Reported, v.Reason = v.Boot+1, 0, "" }
 
 // move gives a VM another host, or zero for one still to be chosen.
 func (d *draft) move(v *VM, to id.Host, pinned bool) {
@@ -181,20 +162,6 @@ func (d *draft) effect() *effect {
 		}
 	}
 	return e
-}
-
-func (g *Group) rules() []policy.Rule {
-	if g == nil {
-		return nil
-	}
-	return g.Rules
-}
-
-func (v *VM) groups() []id.Group {
-	if v == nil {
-		return nil
-	}
-	return v.Groups
 }
 
 // commit stores a draft that needs no further check.

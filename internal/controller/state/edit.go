@@ -22,20 +22,6 @@ type Change struct {
 	BoundText bool `cbor:"5,keyasint,omitempty"`
 }
 
-// Size counts its edits, and the rules within them.
-func (c *Change) Size() int {
-	n := len(c.Edits)
-	for i := range c.Edits {
-		switch e := &c.Edits[i]; {
-		case e.CreateGroup != nil:
-			n += len(e.CreateGroup.Rules)
-		case e.SetRules != nil:
-			n += len(e.SetRules.Rules)
-		}
-	}
-	return n
-}
-
 // GroupRef names a group by id or, if the id is zero, by the name that it has
 // at that point of the change.
 type GroupRef struct {
@@ -81,16 +67,80 @@ type Edit struct {
 	Release *policy.Addr `cbor:"22,keyasint,omitzero"`
 }
 
+// editKind is what each kind of edit provides, in a file of its own.
+type editKind interface {
+	// check makes the checks that need no state. See Command.Check.
+	check() *Error
+	// weigh adds the edit to its change's Impact.
+	weigh(*scale)
+	// apply makes the edit in a draft.
+	apply(*editor) *Error
+}
+
+// kind returns the one thing that the edit does.
+func (e *Edit) kind() (editKind, *Error) {
+	var k kindsSet
+	k.offer(e.CreateGroup != nil, e.CreateGroup)
+	k.offer(e.UpdateGroup != nil, e.UpdateGroup)
+	k.offer(e.DeleteGroup != nil, (*deleteGroupEdit)(e.DeleteGroup))
+	k.offer(e.AddRule != nil, e.AddRule)
+	k.offer(e.RemoveRule != nil, e.RemoveRule)
+	k.offer(e.SetRules != nil, e.SetRules)
+	k.offer(e.AddMember != nil, (*addMemberEdit)(e.AddMember))
+	k.offer(e.RemoveMember != nil, (*removeMemberEdit)(e.RemoveMember))
+	k.offer(e.CreateVM != nil, e.CreateVM)
+	k.offer(e.UpdateVM != nil, e.UpdateVM)
+	k.offer(e.StartVM != nil, (*startVMEdit)(e.StartVM))
+	k.offer(e.StopVM != nil, (*stopVMEdit)(e.StopVM))
+	k.offer(e.RebootVM != nil, (*rebootVMEdit)(e.RebootVM))
+	k.offer(e.MoveVM != nil, e.MoveVM)
+	k.offer(e.DeleteVM != nil, (*deleteVMEdit)(e.DeleteVM))
+	k.offer(e.Cut != nil, e.Cut)
+	k.offer(e.Lift != nil, e.Lift)
+	k.offer(e.Take != nil, e.Take)
+	k.offer(e.Attach != nil, e.Attach)
+	k.offer(e.Detach != nil, (*detachEdit)(e.Detach))
+	k.offer(e.Release != nil, (*releaseEdit)(e.Release))
+	if k.count != 1 {
+		return nil, refuse(CodeInvalid, "", "an edit must do one thing, and this does %d", k.count)
+	}
+	return k.last, nil
+}
+
+type kindsSet struct {
+	last  editKind
+	count int
+}
+
+func (k *kindsSet) offer(isSet bool, kind editKind) {
+	if isSet {
+		k.last, k.count = kind, k.count+1
+	}
+}
+
+func (e *Edit) check() *Error {
+	kind, err := e.kind()
+	if err != nil {
+		return err
+	}
+	return kind.check()
+}
+
+func (ed *editor) apply(e *Edit) *Error {
+	kind, err := e.kind()
+	if err != nil {
+		return err
+	}
+	ed.ifVersion, ed.ifTaken = e.IfVersion, e.IfTaken
+	return kind.apply(ed)
+}
+
 func (e Edit) checksMembersGroup() bool {
 	m := cmp.Or(e.AddMember, e.RemoveMember)
 	return m != nil && m.IfGroup != 0
 }
 
 func (e Edit) keepsDescription() bool { return e.AddRule != nil && e.AddRule.KeepDescription }
-
-func (e Edit) checksTaken() bool { return e.IfTaken != nil }
-
-func (e Edit) setsOwner() bool { return e.SetRules != nil && e.SetRules.Owner != nil }
 
 // RuleSpec is a rule whose peer group may still be a name.
 type RuleSpec struct {
@@ -99,86 +149,4 @@ type RuleSpec struct {
 	PeerName string `cbor:"2,keyasint,omitempty"`
 	// Description, if nil, lets AddRule keep the one that the rule has.
 	Description *string `cbor:"3,keyasint,omitzero"`
-}
-
-// CreateGroup makes a group. Its rules may name the group itself.
-type CreateGroup struct {
-	Name        string     `cbor:"1,keyasint"`
-	Description string     `cbor:"2,keyasint,omitempty"`
-	Rules       []RuleSpec `cbor:"3,keyasint,omitempty"`
-}
-
-// UpdateGroup sets the fields that are not nil.
-type UpdateGroup struct {
-	Group       GroupRef `cbor:"1,keyasint"`
-	Name        *string  `cbor:"2,keyasint,omitzero"`
-	Description *string  `cbor:"3,keyasint,omitzero"`
-}
-
-// AddRule adds a rule, unless the group has it.
-type AddRule struct {
-	Group GroupRef `cbor:"1,keyasint"`
-	Rule  RuleSpec `cbor:"2,keyasint"`
-	// KeepDescription gives a Rule that has none the description of the rule that the change last removed.
-	KeepDescription bool `cbor:"80,keyasint,omitempty"`
-}
-
-// RemoveRule removes a rule by id or, if Rule is set, by content. The group must have it.
-type RemoveRule struct {
-	Group GroupRef  `cbor:"1,keyasint"`
-	ID    id.Rule   `cbor:"2,keyasint,omitempty"`
-	Rule  *RuleSpec `cbor:"3,keyasint,omitempty"`
-}
-
-// SetRules replaces a group's rules. Those that stay are not interrupted.
-type SetRules struct {
-	Group GroupRef   `cbor:"1,keyasint"`
-	Rules []RuleSpec `cbor:"2,keyasint,omitempty"`
-	Owner *string    `cbor:"110,keyasint,omitzero"` // nil keeps Group.RulesOwner
-}
-
-// Member is a VM's place in a group. Adding one that exists, or removing one
-// that does not, changes nothing.
-type Member struct {
-	Group GroupRef `cbor:"1,keyasint"`
-	VM    VMRef    `cbor:"2,keyasint"`
-	// IfGroup is Edit.IfVersion for the group.
-	IfGroup id.Version `cbor:"80,keyasint,omitempty"`
-}
-
-// CreateVM makes one VM, or Count alike.
-type CreateVM struct {
-	// Name defaults to one made from the id. With a Count above 1 the VMs are
-	// called Name-1, Name-2 and so on.
-	Name   string            `cbor:"1,keyasint,omitempty"`
-	Count  int               `cbor:"2,keyasint,omitempty"`
-	Size   Size              `cbor:"3,keyasint,omitzero"` // a zero field takes DefaultSize's
-	Labels map[string]string `cbor:"4,keyasint,omitempty"`
-	// With no Groups the VM joins the default group, unless NoGroups is set.
-	Groups   []GroupRef `cbor:"5,keyasint,omitempty"`
-	NoGroups bool       `cbor:"6,keyasint,omitempty"`
-	Image    string     `cbor:"7,keyasint,omitempty"`
-	SSHKeys  []string   `cbor:"8,keyasint,omitempty"`
-	UserData string     `cbor:"9,keyasint,omitempty"`
-	// Host is for operators. The VM waits for that host even if it is down.
-	Host id.Host `cbor:"10,keyasint,omitempty"`
-}
-
-// UpdateVM sets the fields that are not nil. Only a stopped VM can change size.
-type UpdateVM struct {
-	VM     VMRef              `cbor:"1,keyasint"`
-	Name   *string            `cbor:"2,keyasint,omitzero"`
-	Labels *map[string]string `cbor:"3,keyasint,omitzero"`
-	Groups *[]GroupRef        `cbor:"4,keyasint,omitzero"`
-	Size   *Size              `cbor:"5,keyasint,omitzero"`
-	// These leave the other labels alone, and apply after Labels. Keys match in any letter case.
-	SetLabels    map[string]string `cbor:"6,keyasint,omitempty"`
-	RemoveLabels []string          `cbor:"7,keyasint,omitempty"`
-}
-
-// MoveVM restarts a VM on another host with its address. It is for operators.
-type MoveVM struct {
-	VM       VMRef   `cbor:"1,keyasint"`
-	Host     id.Host `cbor:"2,keyasint,omitempty"` // zero lets placement choose
-	LoseDisk bool    `cbor:"3,keyasint,omitempty"`
 }

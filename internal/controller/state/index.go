@@ -14,32 +14,7 @@ import (
 // The store methods are the only writers of indexes. Commands and Load both go
 // through them, so that a loaded replica cannot differ from one that applied the log.
 
-func (s *State) storeTenant(t Tenant) {
-	s.tenants[t.ID] = &tenant{Tenant: t}
-	s.tenantNames.Set(fold.Text(t.Name), t.ID)
-}
-
-func (s *State) storeHost(record Host) {
-	h := &host{Host: record}
-	s.hosts[h.ID] = h
-	s.hostNames.Set(fold.Text(h.Name), h.ID)
-	s.updateHost(h, func() {})
-}
-
-// updateHost keeps the host's place among the open hosts in step with an edit.
-func (s *State) updateHost(h *host, edit func()) {
-	if s.openHosts == nil { // Load places each host once, at its end
-		edit()
-		return
-	}
-	s.openHosts.Delete(h.slot())
-	edit()
-	if h.open() {
-		s.openHosts.Set(h.slot())
-	}
-}
-
-func (s *State) storeToken(t *Token) {
+func (s *fleet) storeToken(t *Token) {
 	s.tokens.set(t.ID, t)
 	if t.Expires != 0 {
 		s.expiring.set(t.ID, t)
@@ -51,7 +26,7 @@ func (s *State) storeToken(t *Token) {
 	s.tokensOf[t.Tenant].Set(t.ID, t)
 }
 
-func (s *State) dropToken(t *Token) {
+func (s *fleet) dropToken(t *Token) {
 	s.tokens.remove(t.ID)
 	s.expiring.remove(t.ID)
 	delete(s.tokenHashes, t.Hash)
@@ -61,7 +36,7 @@ func (s *State) dropToken(t *Token) {
 }
 
 // storeGroup makes one group's diff. Groups that refer to each other may come in any order.
-func (s *State) storeGroup(diff Diff[Group]) {
+func (s *tenancy) storeGroup(diff Diff[Group]) {
 	g := diff.either()
 	t := s.tenants[g.Tenant]
 	var was, now Group
@@ -130,7 +105,7 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 }
 
 // readdress is rename for one of a VM's addresses.
-func (s *State) readdress(v id.VM, was, now policy.Addr) {
+func (s *tenancy) readdress(v id.VM, was, now policy.Addr) {
 	if was == now {
 		return
 	}
@@ -157,7 +132,7 @@ func (s *State) countOnHost(v *VM, by int) {
 	}
 }
 
-func (s *State) updateUse(g id.Group, edit func(*groupUse)) {
+func (s *tenancy) updateUse(g id.Group, edit func(*groupUse)) {
 	u := s.groupUses[g]
 	if u == nil {
 		u = new(groupUse)

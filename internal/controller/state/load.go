@@ -169,7 +169,7 @@ func (l *loader) eachPart(load func(*part) error) error {
 	return nil
 }
 
-func (s *State) loadGroup(g *Group) error {
+func (s *tenancy) loadGroup(g *Group) error {
 	if s.tenants[g.Tenant] == nil {
 		return fmt.Errorf("%s has no tenant", g.ID)
 	}

@@ -49,43 +49,6 @@ func refusal[T any](_ T, err *Error) *Error { return err }
 
 func tooLong(name string) bool { return len(strings.TrimSpace(name)) > MaxNameLength }
 
-func (e *Edit) check() *Error {
-	switch {
-	case e.CreateGroup != nil:
-		g := e.CreateGroup
-		return cmp.Or(refusal(cleanEndName(g.Name, id.ParseGroup)), checkText("description", &g.Description), checkSpecs(g.Rules))
-	case e.UpdateGroup != nil:
-		u := e.UpdateGroup
-		return cmp.Or(u.Group.check("group"), checkText("description", u.Description), checkName(u.Name))
-	case e.DeleteGroup != nil:
-		return e.DeleteGroup.check("group")
-	case e.AddRule != nil:
-		return cmp.Or(e.AddRule.Group.check("group"), e.AddRule.Rule.check().within("rule"))
-	case e.RemoveRule != nil:
-		return cmp.Or(e.RemoveRule.Group.check("group"), e.RemoveRule.Rule.check().within("rule"))
-	case e.SetRules != nil:
-		return cmp.Or(e.SetRules.Group.check("group"), checkText("rules_owner", e.SetRules.Owner), checkSpecs(e.SetRules.Rules))
-	case e.AddMember != nil, e.RemoveMember != nil:
-		m := cmp.Or(e.AddMember, e.RemoveMember)
-		return cmp.Or(m.Group.check("group"), m.VM.check())
-	case e.CreateVM != nil:
-		return e.CreateVM.check()
-	case e.UpdateVM != nil:
-		return e.UpdateVM.check()
-	case e.MoveVM != nil:
-		return e.MoveVM.VM.check()
-	case e.Cut != nil:
-		return cmp.Or(e.Cut.VM.check(), checkText("reason", &e.Cut.Reason))
-	case e.Lift != nil:
-		return e.Lift.VM.check()
-	case e.Take != nil:
-		return e.Take.VM.check()
-	case e.Attach != nil:
-		return e.Attach.VM.check()
-	}
-	return cmp.Or(e.StartVM, e.StopVM, e.RebootVM, e.DeleteVM).check()
-}
-
 func (r GroupRef) check(field string) *Error {
 	if tooLong(r.Name) {
 		return missing(field, "group", r.ID, r.Name)
@@ -138,33 +101,6 @@ func checkGroups(refs []GroupRef) *Error {
 		}
 	}
 	return nil
-}
-
-func (c *CreateVM) check() *Error {
-	if strings.TrimSpace(c.Name) != "" {
-		if err := checkName(&c.Name); err != nil {
-			return err
-		}
-	}
-	if tooLong(c.Image) {
-		return noImage(c.Image)
-	}
-	return cmp.Or(refusal(cleanUserData(c.UserData)), checkLabels(c.Labels), refusal(cleanSSHKeys(c.SSHKeys)),
-		checkGroups(c.Groups), c.Size.or(DefaultSize()).check())
-}
-
-func (u *UpdateVM) check() *Error {
-	err := cmp.Or(u.VM.check(), checkName(u.Name), checkLabels(u.SetLabels))
-	if u.Labels != nil {
-		err = cmp.Or(err, checkLabels(*u.Labels))
-	}
-	if u.Groups != nil {
-		err = cmp.Or(err, checkGroups(*u.Groups))
-	}
-	if slices.ContainsFunc(u.RemoveLabels, tooLong) {
-		err = cmp.Or(err, refuse(CodeInvalid, "remove_labels", "a label's key has at most %d characters", MaxNameLength))
-	}
-	return err
 }
 
 // checkLabels compares keys as names are compared.

@@ -128,7 +128,7 @@ func (s *State) enforced(t id.Tenant, a awaited) bool {
 }
 
 // Awaits reports whether a record that Waits has yet to be confirmed.
-func (s *State) Awaits(t id.Tenant, v id.Version) bool {
+func (s *tenancy) Awaits(t id.Tenant, v id.Version) bool {
 	_, found := slices.BinarySearchFunc(s.awaited[t], v, func(a awaited, v id.Version) int { return cmp.Compare(a.Version, v) })
 	return found
 }

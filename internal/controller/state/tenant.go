@@ -5,11 +5,64 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/tidwall/btree"
+
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
+
+// Tenant owns VMs and groups.
+type Tenant struct {
+	ID           id.Tenant `cbor:"1,keyasint"`
+	Name         string    `cbor:"2,keyasint"`
+	Created      Time      `cbor:"3,keyasint"`
+	Quotas       Quotas    `cbor:"4,keyasint"`
+	DefaultGroup id.Group  `cbor:"5,keyasint"`
+	// PolicyVersion is that of the last change to a group, a rule or a membership, and GroupsVersion to a group or a rule.
+	// See revision.GroupsVersion for what they were before it.
+	GroupsVersion id.Version   `cbor:"80,keyasint,omitempty"`
+	PolicyVersion id.Version   `cbor:"6,keyasint"`
+	Quarantines   []Quarantine `cbor:"7,keyasint,omitempty"`
+	// Lifted is the version that last ended its quarantines, and so gave hosts its rules back.
+	Lifted id.Version `cbor:"60,keyasint,omitempty"`
+	Usage  Usage      `cbor:"-"`
+}
+
+type tenant struct {
+	Tenant
+	vmNames    btree.Map[string, id.VM]
+	groupNames btree.Map[string, id.Group]
+	floating   btree.Map[policy.Addr, *Floating]
+
+	vmRenames    renames[id.VM]
+	groupRenames renames[id.Group]
+}
+
+func (s *tenancy) storeTenant(t Tenant) {
+	s.tenants[t.ID] = &tenant{Tenant: t}
+	s.tenantNames.Set(fold.Text(t.Name), t.ID)
+}
+
+// Tenant returns a tenant by id.
+func (s *tenancy) Tenant(target id.Tenant) (Tenant, bool) {
+	if t := s.tenants[target]; t != nil {
+		return t.Tenant, true
+	}
+	return Tenant{}, false
+}
+
+// TenantNamed returns a tenant by name.
+func (s *tenancy) TenantNamed(name string) (Tenant, bool) {
+	t, _ := s.tenantNames.Get(fold.Text(name))
+	return s.Tenant(t)
+}
+
+// Tenants lists the tenants.
+func (s *tenancy) Tenants(cursor string, limit int) Page[Tenant] {
+	return page(&s.tenantNames, cursor, limit, fold.Text, func(_ string, t id.Tenant) (Tenant, bool) { return s.Tenant(t) })
+}
 
 func noTenant(t id.Tenant) *Error { return refuse(CodeNotFound, "tenant", "there is no tenant %s", t) }
 

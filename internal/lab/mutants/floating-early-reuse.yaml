@@ -1,7 +1,7 @@
 about: A released floating address goes to another tenant at once.
 tests: [{package: internal/controller/api, run: TestAFloatingAddressReachesAnotherTenant, says: want "no_address"}]
 edits:
-  - file: internal/controller/state/floating.go
+  - file: internal/controller/state/tenant_floating.go
     old: |
       s.ledger.Oldest(r.Tenant) > r.Version
     new: |

@@ -73,7 +73,7 @@ func (a askedVM) before(b askedVM) bool {
 	return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.vm, b.vm)) < 0
 }
 
-func (s *State) indexAsked(v, was, now *VM) {
+func (s *tenancy) indexAsked(v, was, now *VM) {
 	if was.Asked == now.Asked {
 		return
 	}
@@ -84,7 +84,7 @@ func (s *State) indexAsked(v, was, now *VM) {
 }
 
 // AskedAt lists the VMs that a write started or stopped, unless they have done so and been asked again.
-func (s *State) AskedAt(at id.Version) (vms []*VM) {
+func (s *tenancy) AskedAt(at id.Version) (vms []*VM) {
 	for _, from := range [...]askedVM{{first: at}, {again: true}} {
 		s.asked.Ascend(from, func(a askedVM) bool {
 			if a.again != from.again || a.first > at {

@@ -11,6 +11,28 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
+// Pool is a range of addresses for VMs.
+type Pool struct {
+	Prefix policy.Prefix `cbor:"1,keyasint"`
+	// Added is the version that must be enforced, for id.Fleet, before the pool is used.
+	Added id.Version `cbor:"2,keyasint"`
+	// Issued counts the addresses, from the lowest, that have ever been handed out.
+	Issued int `cbor:"3,keyasint,omitempty"`
+	// Floating pools serve only tenants that take an address. Released is oldest first, and its items are never written to.
+	Floating bool      `cbor:"4,keyasint,omitempty"`
+	Released []Release `cbor:"5,keyasint,omitempty"`
+}
+
+// formerPool is what questions about the past need of a pool that was removed.
+type formerPool struct {
+	_              struct{} `cbor:",toarray"`
+	Prefix         policy.Prefix
+	Added, Removed id.Version
+}
+
+// Pools returns the pools, oldest first.
+func (s *fleet) Pools() []Pool { return slices.Clone(s.addresses.pools) }
+
 // addresses hands out the longest-free address first: those never used, and
 // then freed ones in the order in which the ledger freed them.
 type addresses struct {
@@ -168,7 +190,7 @@ func (w *write) removePool(prefix policy.Prefix) *Error {
 }
 
 // owners gives the tenant of each wanted address that one has.
-func (s *State) owners(wanted func(policy.Addr) bool) map[policy.Addr]id.Tenant {
+func (s *tenancy) owners(wanted func(policy.Addr) bool) map[policy.Addr]id.Tenant {
 	owners := map[policy.Addr]id.Tenant{}
 	for _, v := range s.vms.list {
 		if wanted(v.record.Addr) {
@@ -184,7 +206,7 @@ func (s *State) owners(wanted func(policy.Addr) bool) map[policy.Addr]id.Tenant 
 }
 
 // heldIn counts the addresses of a block that tenants have, and names the lowest with their tenants.
-func (s *State) heldIn(prefix policy.Prefix) (n int, lowest []string) {
+func (s *tenancy) heldIn(prefix policy.Prefix) (n int, lowest []string) {
 	owners := s.owners(prefix.Contains)
 	for _, a := range slices.Sorted(maps.Keys(owners))[:min(len(owners), listed)] {
 		lowest = append(lowest, fmt.Sprintf("%s (tenant %s)", a, s.tenants[owners[a]].Name))
@@ -193,7 +215,7 @@ func (s *State) heldIn(prefix policy.Prefix) (n int, lowest []string) {
 }
 
 // PoolPrefixes returns the pools' blocks, oldest first.
-func (s *State) PoolPrefixes() (prefixes []policy.Prefix) {
+func (s *fleet) PoolPrefixes() (prefixes []policy.Prefix) {
 	for _, p := range s.addresses.pools {
 		prefixes = append(prefixes, p.Prefix)
 	}

@@ -13,11 +13,24 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
+// Controller is a replica's record. The addresses are host:port.
+type Controller struct {
+	Node      uint64 `cbor:"1,keyasint"`
+	Name      string `cbor:"2,keyasint"`
+	APIAddr   string `cbor:"3,keyasint"`
+	HostsAddr string `cbor:"4,keyasint"`
+	PeerAddr  string `cbor:"5,keyasint"`
+	// Key ties an enrolment to the request that made it. The controller clears it once it has its seat.
+	Key [32]byte `cbor:"6,keyasint"`
+	// Bound has the further addresses at which it listens, as it does behind NAT.
+	Bound []policy.Addr `cbor:"50,keyasint,omitempty"`
+}
+
 // Controllers returns the replicas' records, by node id. The caller must not modify them.
-func (s *State) Controllers() []*Controller { return s.controllers }
+func (s *fleet) Controllers() []*Controller { return s.controllers }
 
 // HostsAddrs returns where hosts can reach the replicas, or nil unless that has changed since a version.
-func (s *State) HostsAddrs(since id.Version) []string {
+func (s *fleet) HostsAddrs(since id.Version) []string {
 	if s.controllersChanged <= since {
 		return nil
 	}
@@ -105,7 +118,7 @@ func (w *write) setControllers(controllers []*Controller) {
 }
 
 // controllerIPs returns the addresses that VMs must not reach. A DNS name gives none.
-func (s *State) controllerIPs() (ips []policy.Addr) {
+func (s *fleet) controllerIPs() (ips []policy.Addr) {
 	for _, c := range s.controllers {
 		ips = append(ips, c.ips()...)
 	}

@@ -10,6 +10,20 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
+// Status is how a VM is doing, as its owner sees it.
+type Status string
+
+// The statuses of a VM.
+const (
+	StatusStarting    Status = "starting"
+	StatusRunning     Status = "running" // reported, enforced and on a live host: its first connection works
+	StatusStopping    Status = "stopping"
+	StatusStopped     Status = "stopped"
+	StatusFailed      Status = "failed"
+	StatusCrashed     Status = "crashed"
+	StatusUnreachable Status = "unreachable" // its host has no lease
+)
+
 // Assignments returns the VMs that a host should have, by id, and the version at which they last changed.
 func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Version) {
 	h := s.hosts[target]
@@ -61,7 +75,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 }
 
 // countLimit keeps the number of VMs that are at their limit of flows.
-func (s *State) countLimit(was, now *VM) {
+func (s *tenancy) countLimit(was, now *VM) {
 	if was.Reason == vm.AtFlowLimit {
 		s.atFlowLimit--
 	}

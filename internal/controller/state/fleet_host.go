@@ -4,14 +4,96 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
+// Host is an enrolled server. The ledger holds its sessions.
+type Host struct {
+	ID       id.Host  `cbor:"1,keyasint"`
+	Name     string   `cbor:"2,keyasint"`
+	Rack     string   `cbor:"3,keyasint,omitempty"`
+	Enrolled Time     `cbor:"4,keyasint"`
+	Capacity Size     `cbor:"5,keyasint"`
+	Key      [32]byte `cbor:"6,keyasint"`
+	Cordoned bool     `cbor:"7,keyasint,omitempty"`
+	Revoked  bool     `cbor:"8,keyasint,omitempty"`
+	// FormerKeys are revoked ones whose machines may still have sat as witnesses at the latest enrolment. It is replaced whole.
+	FormerKeys [][32]byte `cbor:"190,keyasint,omitempty"`
+	// Reassigned is the version at which its Assignments last changed.
+	Reassigned id.Version `cbor:"9,keyasint,omitempty"`
+	// Live follows the ledger: the host has a session that may hold a lease.
+	Live bool `cbor:"10,keyasint,omitempty"`
+	// Release is that of its agent. Agents before 0.3.0 did not say.
+	Release string `cbor:"11,keyasint,omitempty"`
+	// CutOff says that it reaches the controllers only through witnesses, and so cannot start a new VM.
+	CutOff bool `cbor:"12,keyasint,omitempty"`
+	// UnboundAt is a version since which no address has left its VMs.
+	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
+	// Drained are the VMs that its latest drain waits for. It is replaced whole.
+	Drained []id.VM `cbor:"61,keyasint,omitempty"`
+
+	// Discards are the disks that it must delete, and has yet to say that it has. Their items are never written to.
+	Discards []vm.Discard `cbor:"70,keyasint,omitempty"`
+	// Kept is how many disks it has set aside.
+	Kept int `cbor:"71,keyasint,omitempty"`
+	// Heard is of the last note that was applied.
+	Heard Sent `cbor:"72,keyasint,omitzero"`
+	Used  Size `cbor:"-"`
+	VMs   int  `cbor:"-"`
+}
+
+type host struct {
+	Host
+	vms btree.Map[id.VM, struct{}]
+}
+
+func (s *fleet) storeHost(record Host) {
+	h := &host{Host: record}
+	s.hosts[h.ID] = h
+	s.hostNames.Set(fold.Text(h.Name), h.ID)
+	s.updateHost(h, func() {})
+}
+
+// updateHost keeps the host's place among the open hosts in step with an edit.
+func (s *fleet) updateHost(h *host, edit func()) {
+	if s.openHosts == nil { // Load places each host once, at its end
+		edit()
+		return
+	}
+	s.openHosts.Delete(h.slot())
+	edit()
+	if h.open() {
+		s.openHosts.Set(h.slot())
+	}
+}
+
+// Host returns a host by id.
+func (s *fleet) Host(target id.Host) (Host, bool) {
+	if h := s.hosts[target]; h != nil {
+		return h.Host, true
+	}
+	return Host{}, false
+}
+
+// HostNamed returns a host by name.
+func (s *fleet) HostNamed(name string) (Host, bool) {
+	h, _ := s.hostNames.Get(fold.Text(name))
+	return s.Host(h)
+}
+
+// Hosts lists the hosts.
+func (s *fleet) Hosts(cursor string, limit int) Page[Host] {
+	return page(&s.hostNames, cursor, limit, fold.Text, func(_ string, h id.Host) (Host, bool) { return s.Host(h) })
+}
+
 // Admits reports whether the host is enrolled with that key, and not revoked.
-func (s *State) Admits(target id.Host, key [32]byte) bool {
+func (s *fleet) Admits(target id.Host, key [32]byte) bool {
 	h := s.hosts[target]
 	return h != nil && !h.Revoked && h.Key == key
 }
@@ -199,7 +281,7 @@ func (w *write) removeHost(h *host) *Error {
 	return nil
 }
 
-func (s *State) vmsOn(h *host) []*VM {
+func (s *tenancy) vmsOn(h *host) []*VM {
 	vms := make([]*VM, 0, h.VMs)
 	for _, v := range h.vms.Keys() {
 		vms = append(vms, s.FindVM(v))

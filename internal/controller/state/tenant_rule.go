@@ -1,10 +1,13 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -59,4 +62,41 @@ func describeTraffic(r policy.Rule) string {
 		return name + "/" + strconv.Itoa(int(r.Lo))
 	}
 	return fmt.Sprintf("%s/%d-%d", name, r.Lo, r.Hi)
+}
+
+func (ed *editor) rule(spec RuleSpec) (policy.Rule, *Error) {
+	r := spec.Rule
+	if r.Peer != 0 || spec.PeerName != "" {
+		peer, err := ed.group("peer", GroupRef{ID: r.Peer, Name: spec.PeerName})
+		if err != nil {
+			return r, err
+		}
+		r.Peer = peer.ID
+	}
+	return r, checkRule(r)
+}
+
+func (ed *editor) describe(r policy.Rule) string {
+	if r.Peer == 0 {
+		return describeRule(r, r.CIDR.String())
+	}
+	if peer := cmp.Or(ed.groups.get(r.Peer, ed.base.findGroup), ed.base.findGroup(r.Peer)); peer != nil {
+		return describeRule(r, peer.Name)
+	}
+	return describeRule(r, r.Peer.String())
+}
+
+func anyCovers(rules []policy.Rule, r policy.Rule) bool {
+	return slices.ContainsFunc(rules, func(wider policy.Rule) bool { return wider != r && wider.Covers(&r) })
+}
+
+func (s *tenancy) resolveRule(t id.Tenant, spec RuleSpec) (policy.Rule, bool) {
+	if spec.PeerName != "" {
+		peer := s.Group(t, GroupRef{ID: spec.Rule.Peer, Name: spec.PeerName})
+		if peer == nil {
+			return policy.Rule{}, false
+		}
+		spec.Rule.Peer = peer.ID
+	}
+	return spec.Rule, true
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,10 +10,43 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
+// Role says what a token may do.
+type Role string
+
+// The roles of tokens.
+const (
+	RoleOperator       Role = "operator"
+	RoleTenant         Role = "tenant"
+	RoleJoinHost       Role = "join-host"
+	RoleJoinController Role = "join-controller"
+)
+
+// Joins reports whether the role is that of a join token.
+func (r Role) Joins() bool { return r == RoleJoinHost || r == RoleJoinController }
+
+// Token is a credential. Only the hash of its secret is kept.
+type Token struct {
+	ID      TokenID   `cbor:"1,keyasint"`
+	Name    string    `cbor:"2,keyasint,omitempty"`
+	Role    Role      `cbor:"3,keyasint"`
+	Tenant  id.Tenant `cbor:"4,keyasint,omitempty"` // id.Fleet unless Role is RoleTenant
+	Hash    [32]byte  `cbor:"5,keyasint"`
+	Created Time      `cbor:"6,keyasint"`
+	Expires Time      `cbor:"7,keyasint,omitempty"`
+	Uses    int       `cbor:"8,keyasint,omitempty"` // left, for a join token
+	// Parent made it, or made the revoked token that did. Releases before 0.3.0 did not record one.
+	Parent TokenID `cbor:"9,keyasint,omitempty"`
+	Scope  `cbor:"10,keyasint,omitzero"`
+}
+
+// HashToken returns what is stored of a secret. Secrets are long and random,
+// so a fast hash is enough.
+func HashToken(secret string) [32]byte { return sha256.Sum256([]byte(secret)) }
+
 // Authenticate returns the token whose secret has the hash, or nil if there is
 // none or it has expired. A join token with no uses left still authenticates,
 // so that its holder can repeat an enrolment whose answer was lost.
-func (s *State) Authenticate(hash [32]byte, now Time) *Token {
+func (s *fleet) Authenticate(hash [32]byte, now Time) *Token {
 	if t := s.tokenHashes[hash]; t != nil && !t.expired(now) {
 		return t
 	}
@@ -38,7 +72,7 @@ func (t *Token) String() string {
 
 // authorise returns the command's actor, if it may issue that kind of command.
 // Handlers check that a tenant's token touches only its own tenant.
-func (s *State) authorise(c *Command) (*Token, *Error) {
+func (s *fleet) authorise(c *Command) (*Token, *Error) {
 	kinds := set(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
@@ -118,7 +152,7 @@ func (w *write) createToken(c *CreateToken) *Error {
 }
 
 // ExpiringTokens lists the tokens that have an end, in no order.
-func (s *State) ExpiringTokens() []*Token {
+func (s *fleet) ExpiringTokens() []*Token {
 	tokens := make([]*Token, s.expiring.len())
 	for i, t := range s.expiring.list {
 		tokens[i] = t.record
@@ -178,7 +212,7 @@ func (w *write) spendJoinToken() *Error {
 	return nil
 }
 
-func (s *State) tokensOwnedBy(t id.Tenant) []*Token {
+func (s *fleet) tokensOwnedBy(t id.Tenant) []*Token {
 	if tokens := s.tokensOf[t]; tokens != nil {
 		return tokens.Values()
 	}

@@ -13,7 +13,7 @@ import (
 // A pool that holds one is refused. But a machine can move into a pool, and release 0.3.0 took such pools, so each draw looks too.
 
 // PoolAt returns the block of the pool that holds an address, if any does.
-func (s *State) PoolAt(a policy.Addr) (policy.Prefix, bool) {
+func (s *fleet) PoolAt(a policy.Addr) (policy.Prefix, bool) {
 	for _, p := range s.addresses.pools {
 		if p.Prefix.Contains(a) {
 			return p.Prefix, true

@@ -159,7 +159,7 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 }
 
 // childrenIn lists, by their maker, all tokens that could descend from t.
-func (s *State) childrenIn(t *Token) map[TokenID][]*Token {
+func (s *fleet) childrenIn(t *Token) map[TokenID][]*Token {
 	if t.Role == RoleOperator {
 		return byParent(s.tokens.capture().byID())
 	}

@@ -15,7 +15,7 @@ func (v *VM) Disk() vm.Disk {
 }
 
 // Discards returns the disks that a host has yet to delete. Callers only read them.
-func (s *State) Discards(target id.Host) []vm.Discard {
+func (s *fleet) Discards(target id.Host) []vm.Discard {
 	if h := s.hosts[target]; h != nil {
 		return h.Discards
 	}

@@ -7,6 +7,24 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
+// Image is a disk image that hosts fetch and verify.
+type Image struct {
+	Name   string   `cbor:"1,keyasint"`
+	URL    string   `cbor:"2,keyasint"`
+	SHA256 [32]byte `cbor:"3,keyasint"`
+}
+
+// Image returns an image by name, or nil.
+func (s *fleet) Image(name string) *Image {
+	image, _ := s.images.Get(fold.Text(name))
+	return image
+}
+
+// Images lists the images.
+func (s *fleet) Images(cursor string, limit int) Page[*Image] {
+	return page(&s.images, cursor, limit, fold.Text, func(_ string, image *Image) (*Image, bool) { return image, true })
+}
+
 const maxURLLength = 2048
 
 func noImage(name string) *Error {

@@ -1,0 +1,112 @@
+package state
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// CreateVM makes one VM, or Count alike.
+type CreateVM struct {
+	// Name defaults to one made from the id. With a Count above 1 the VMs are
+	// called Name-1, Name-2 and so on.
+	Name   string            `cbor:"1,keyasint,omitempty"`
+	Count  int               `cbor:"2,keyasint,omitempty"`
+	Size   Size              `cbor:"3,keyasint,omitzero"` // a zero field takes DefaultSize's
+	Labels map[string]string `cbor:"4,keyasint,omitempty"`
+	// With no Groups the VM joins the default group, unless NoGroups is set.
+	Groups   []GroupRef `cbor:"5,keyasint,omitempty"`
+	NoGroups bool       `cbor:"6,keyasint,omitempty"`
+	Image    string     `cbor:"7,keyasint,omitempty"`
+	SSHKeys  []string   `cbor:"8,keyasint,omitempty"`
+	UserData string     `cbor:"9,keyasint,omitempty"`
+	// Host is for operators. The VM waits for that host even if it is down.
+	Host id.Host `cbor:"10,keyasint,omitempty"`
+}
+
+func (c *CreateVM) check() *Error {
+	if strings.TrimSpace(c.Name) != "" {
+		if err := checkName(&c.Name); err != nil {
+			return err
+		}
+	}
+	if tooLong(c.Image) {
+		return noImage(c.Image)
+	}
+	return cmp.Or(refusal(cleanUserData(c.UserData)), checkLabels(c.Labels), refusal(cleanSSHKeys(c.SSHKeys)),
+		checkGroups(c.Groups), c.Size.or(DefaultSize()).check())
+}
+
+func (c *CreateVM) weigh(s *scale) {
+	s.Grants = true
+	s.NewVMs += max(c.Count, 1)
+}
+
+// apply leaves hosts and addresses to the end of the change, when it is known which VMs remain.
+func (c *CreateVM) apply(ed *editor) *Error {
+	if c.Count < 0 || c.Count > MaxVMsPerChange || len(ed.made.VMs)+max(c.Count, 1) > MaxVMsPerChange {
+		return refuse(CodeInvalid, "count", "one change can create from 1 to %d VMs", MaxVMsPerChange)
+	}
+	model, err := ed.modelVM(c)
+	if err != nil {
+		return err
+	}
+	for n := range max(c.Count, 1) {
+		v := *model
+		v.ID = issue(ed.base, &ed.issued.VMs, id.VMBits, func(v id.VM) bool { return ed.base.FindVM(v) != nil })
+		name := strings.TrimSpace(c.Name)
+		if name == "" {
+			name = v.ID.String()
+		} else {
+			if c.Count > 1 {
+				name += "-" + strconv.Itoa(n+1)
+			}
+			if name, err = cleanEndName(name, id.ParseVM); err != nil {
+				return err
+			}
+		}
+		if err := ed.nameVM(&v, name); err != nil {
+			return err
+		}
+		ed.ask(&v)
+		ed.vms.add(v.ID, Diff[VM]{After: &v})
+		ed.made.VMs = append(ed.made.VMs, v.ID)
+	}
+	return nil
+}
+
+// modelVM returns all that the new VMs have in common.
+func (ed *editor) modelVM(c *CreateVM) (v *VM, err *Error) {
+	v = &VM{
+		Tenant: ed.tenant.ID, Created: ed.at, Boot: 1, Placed: ed.version, Host: c.Host, Pinned: c.Host != 0,
+		Size: c.Size.or(DefaultSize()),
+	}
+	if c.Host != 0 && !ed.operator {
+		return nil, refuse(CodeForbidden, "host", "only an operator can choose a VM's host")
+	}
+	if v.UserData, err = cleanUserData(c.UserData); err != nil {
+		return nil, err
+	}
+	if c.Image != "" {
+		image := ed.base.Image(c.Image)
+		if image == nil {
+			return nil, noImage(c.Image)
+		}
+		v.Image = image.Name
+	}
+	if v.Labels, err = cleanLabels(c.Labels); err != nil {
+		return nil, err
+	}
+	if v.SSHKeys, err = cleanSSHKeys(c.SSHKeys); err != nil {
+		return nil, err
+	}
+	if v.Groups, err = ed.groupSet(c.Groups); err != nil {
+		return nil, err
+	}
+	if len(v.Groups) == 0 && !c.NoGroups {
+		v.Groups = []id.Group{ed.tenant.DefaultGroup}
+	}
+	return v, v.Size.check()
+}

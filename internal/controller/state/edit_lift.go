@@ -1,0 +1,42 @@
+package state
+
+import "slices"
+
+// Lift ends the actor's own quarantine. With All, an operator ends the tenant's too.
+type Lift struct {
+	VM  *VMRef `cbor:"1,keyasint,omitzero"` // as in Cut
+	All bool   `cbor:"2,keyasint,omitempty"`
+}
+
+func (l *Lift) check() *Error {
+	return l.VM.check()
+}
+
+func (l *Lift) weigh(s *scale) {
+	s.grant()
+	if l.VM == nil {
+		s.altersAllRules()
+	}
+}
+
+func (l *Lift) apply(ed *editor) *Error {
+	list, name, err := ed.quarantinesOf(l.VM)
+	if err != nil {
+		return err
+	}
+	left := slices.DeleteFunc(slices.Clone(*list), func(q Quarantine) bool { return ed.placed(q) || l.All && ed.operator })
+	switch {
+	case len(left) < len(*list):
+	// A lift that ends nothing must not pass for a way back in.
+	case len(left) > 0 && left[0].ByOperator:
+		return refuse(CodeForbidden, "", "the operator put %s in quarantine, and only the operator can lift that", name)
+	case len(left) > 0:
+		return refuse(CodeConflict, "all", "the quarantine of %s is the tenant's own; ask to lift all to end that too", name)
+	case len(ed.quarantines) > 0:
+		return refuse(CodeConflict, "vm", "%s has no quarantine of its own: the whole tenant is in quarantine", name)
+	default:
+		ed.regrants = true
+	}
+	*list = append([]Quarantine(nil), left...)
+	return nil
+}

@@ -1,0 +1,100 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// SetRules replaces a group's rules. Those that stay are not interrupted.
+type SetRules struct {
+	Group GroupRef   `cbor:"1,keyasint"`
+	Rules []RuleSpec `cbor:"2,keyasint,omitempty"`
+	Owner *string    `cbor:"110,keyasint,omitzero"` // nil keeps Group.RulesOwner
+}
+
+func (set *SetRules) check() *Error {
+	return cmp.Or(set.Group.check("group"), checkText("rules_owner", set.Owner), checkSpecs(set.Rules))
+}
+
+func (set *SetRules) weigh(s *scale) {
+	s.Revokes, s.asks = true, s.asks || len(set.Rules) > 0
+	s.list(len(set.Rules))
+	added, removed, ok := s.state.listChanges(s.change.Tenant, set)
+	if !ok {
+		s.Grants = true
+		s.named += len(set.Rules)
+		s.emptiesGroup()
+		return
+	}
+	s.unnamedWork += 2 * s.RulesPerGroup
+	s.named += len(added) + len(removed) - 1
+	for _, r := range added {
+		s.add(anyCovers(removed, r))
+	}
+}
+
+func (set *SetRules) apply(ed *editor) *Error {
+	g, err := ed.editGroup(set.Group)
+	if err != nil {
+		return err
+	}
+	if set.Owner != nil {
+		if g.RulesOwner, err = cleanText("rules_owner", *set.Owner, MaxTextLength); err != nil {
+			return err
+		}
+	}
+	return ed.replaceRules(g, set.Rules)
+}
+
+// replaceRules gives a group a whole rule list.
+func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
+	if ed.rulesRead += len(specs); ed.rulesRead > MaxRulesPerChange && !ed.whole {
+		return refuse(CodeInvalid, "rules", "one change can list at most %d rules", MaxRulesPerChange)
+	}
+	rules := make([]policy.Rule, len(specs))
+	for i, spec := range specs {
+		var err *Error
+		if rules[i], err = ed.rule(spec); err != nil {
+			return err.within(fmt.Sprintf("rules[%d]", i))
+		}
+	}
+	if err := g.describeRules(rules, specs); err != nil {
+		return err
+	}
+	slices.SortFunc(rules, policy.Rule.Compare)
+	g.Rules = slices.Compact(rules)
+	return nil
+}
+
+// listChanges compares a list with its group's rules. It fails with no state, or if a group that it names is not there yet.
+func (s *State) listChanges(t id.Tenant, set *SetRules) (added, removed []policy.Rule, ok bool) {
+	if s == nil {
+		return nil, nil, false
+	}
+	g := s.Group(t, set.Group)
+	if g == nil {
+		return nil, nil, false
+	}
+	kept := make([]bool, len(g.Rules))
+	for _, spec := range set.Rules {
+		r, ok := s.resolveRule(t, spec)
+		if !ok {
+			return nil, nil, false
+		}
+		if i, has := slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare); has {
+			kept[i] = true
+		} else {
+			added = append(added, r)
+		}
+	}
+	for i, r := range g.Rules {
+		if !kept[i] {
+			removed = append(removed, r)
+		}
+	}
+	return added, removed, true
+}

@@ -1,0 +1,95 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+)
+
+// Take gives the tenant a floating address, and attaches it if VM is set.
+type Take struct {
+	Pool *policy.Prefix `cbor:"1,keyasint,omitzero"` // nil for any
+	VM   *VMRef         `cbor:"2,keyasint,omitzero"`
+}
+
+func (t *Take) check() *Error {
+	return t.VM.check()
+}
+
+func (t *Take) weigh(s *scale) {
+	s.Grants = s.Grants || t.VM != nil
+}
+
+func (t *Take) apply(ed *editor) *Error {
+	// What the change releases does not count, or one change could use up a pool.
+	if n, quota := ed.tenant.Usage.Floating+len(ed.made.Floating)+1, ed.tenant.Quotas.FloatingLimit(); n > quota {
+		return refuse(CodeQuota, "", "tenant %s would have %d floating addresses, and the quota is %d; release some first, or ask the operator for more",
+			ed.tenant.Name, n, quota)
+	}
+	a, err := ed.drawFloating(t.Pool)
+	if err != nil {
+		return err
+	}
+	ed.floating.add(a, Diff[Floating]{After: &Floating{Addr: a, Tenant: ed.tenant.ID, Taken: ed.at}})
+	ed.made.Floating = append(ed.made.Floating, a)
+	if ed.base.holds(revision.DatedAttachments) {
+		ed.made.Taken = ed.at
+	}
+	if t.VM == nil {
+		return nil
+	}
+	return (&Attach{a, *t.VM}).apply(ed)
+}
+
+// drawFloating takes the longest-free address of the first pool that has one.
+func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
+	if ed.pools == nil {
+		ed.pools = ed.base.Pools()
+	}
+	var names []string
+	var pools []*Pool
+	for i := range ed.pools {
+		if p := &ed.pools[i]; p.Floating {
+			if names = append(names, p.Prefix.String()); from == nil || *from == p.Prefix {
+				pools = append(pools, p)
+			}
+		}
+	}
+	switch {
+	case len(names) == 0:
+		return 0, refuse(CodePoolDry, "", "there is no floating pool; ask the operator to add one")
+	case len(pools) == 0:
+		return 0, refuse(CodeNotFound, "pool", "there is no floating pool %s; choose from %s", from, list(names, len(names)))
+	case slices.ContainsFunc(pools, func(p *Pool) bool { return p.Private() != pools[0].Private() }):
+		return 0, refuse(CodeInvalid, "pool", "there are public and private floating pools, so name one: %s", list(names, len(names)))
+	case ed.base.ledger.Held():
+		return 0, heldAfterRestore()
+	}
+	waiting, withheld := 0, ed.base.withheld()
+	fit := func(r Release) bool { return withheld[r.Addr] == "" && ed.base.cleared(r) }
+	for _, p := range pools {
+		for p.Issued < p.Size() && ed.base.poolKnown(*p) {
+			a := p.Prefix.Addr + policy.Addr(p.Issued)
+			if p.Issued++; withheld[a] == "" {
+				return a, nil
+			}
+			p.Released = slices.Concat(p.Released, []Release{{Addr: a}})
+		}
+		if i := slices.IndexFunc(p.Released, fit); i >= 0 {
+			a := p.Released[i].Addr
+			p.Released = slices.Concat(p.Released[:i], p.Released[i+1:])
+			return a, nil
+		}
+		waiting += p.Size() - p.Issued
+		for _, r := range p.Released {
+			if withheld[r.Addr] == "" {
+				waiting++
+			}
+		}
+	}
+	if waiting == 0 {
+		return 0, refuse(CodePoolDry, "", "no floating address is free; release one, or have the operator add a pool")
+	}
+	return 0, refuse(CodePoolDry, "", "no floating address is free, and %d are waiting for hosts; try again shortly, or have the operator add a pool", waiting)
+}

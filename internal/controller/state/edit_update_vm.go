@@ -1,0 +1,106 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// UpdateVM sets the fields that are not nil. Only a stopped VM can change size.
+type UpdateVM struct {
+	VM     VMRef              `cbor:"1,keyasint"`
+	Name   *string            `cbor:"2,keyasint,omitzero"`
+	Labels *map[string]string `cbor:"3,keyasint,omitzero"`
+	Groups *[]GroupRef        `cbor:"4,keyasint,omitzero"`
+	Size   *Size              `cbor:"5,keyasint,omitzero"`
+	// These leave the other labels alone, and apply after Labels. Keys match in any letter case.
+	SetLabels    map[string]string `cbor:"6,keyasint,omitempty"`
+	RemoveLabels []string          `cbor:"7,keyasint,omitempty"`
+}
+
+func (u *UpdateVM) check() *Error {
+	err := cmp.Or(u.VM.check(), checkName(u.Name), checkLabels(u.SetLabels))
+	if u.Labels != nil {
+		err = cmp.Or(err, checkLabels(*u.Labels))
+	}
+	if u.Groups != nil {
+		err = cmp.Or(err, checkGroups(*u.Groups))
+	}
+	if slices.ContainsFunc(u.RemoveLabels, tooLong) {
+		err = cmp.Or(err, refuse(CodeInvalid, "remove_labels", "a label's key has at most %d characters", MaxNameLength))
+	}
+	return err
+}
+
+func (u *UpdateVM) weigh(s *scale) {
+	if u.Groups == nil {
+		return
+	}
+	s.Revokes, s.asks = true, s.asks || len(*u.Groups) > 0
+	if s.state == nil || !s.state.hasGroups(s.change.Tenant, u) {
+		s.Grants = true
+	}
+}
+
+func (u *UpdateVM) apply(ed *editor) *Error {
+	v, err := ed.editVM(u.VM)
+	if err != nil {
+		return err
+	}
+	if u.Name != nil && *u.Name != v.Name {
+		name, err := cleanEndName(*u.Name, id.ParseVM)
+		if err != nil {
+			return err
+		}
+		if err := ed.nameVM(v, name); err != nil {
+			return err
+		}
+	}
+	if u.Labels != nil || len(u.SetLabels)+len(u.RemoveLabels) > 0 {
+		if v.Labels, err = u.relabel(v.Labels); err != nil {
+			return err
+		}
+	}
+	if u.Groups != nil {
+		if v.Groups, err = ed.groupSet(*u.Groups); err != nil {
+			return err
+		}
+	}
+	if u.Size != nil && u.Size.or(v.Size) != v.Size {
+		if !v.Stopped {
+			return refuse(CodeConflict, "size", "VM %s must be stopped before its size can change", v.Name)
+		}
+		v.Size = u.Size.or(v.Size)
+	}
+	return v.Size.check()
+}
+
+// relabel returns the labels after the update, and does not alter those that it is given.
+func (u *UpdateVM) relabel(old map[string]string) (map[string]string, *Error) {
+	if u.Labels != nil {
+		old = *u.Labels
+	}
+	dropped := map[string]bool{}
+	for _, key := range slices.AppendSeq(slices.Clone(u.RemoveLabels), maps.Keys(u.SetLabels)) {
+		dropped[fold.Text(key)] = true
+	}
+	labels := map[string]string{}
+	for key, value := range old {
+		if !dropped[fold.Text(key)] {
+			labels[key] = value
+		}
+	}
+	maps.Copy(labels, u.SetLabels)
+	return cleanLabels(labels)
+}
+
+func (s *tenancy) hasGroups(t id.Tenant, update *UpdateVM) bool {
+	v := s.VM(t, update.VM)
+	return v != nil && !slices.ContainsFunc(*update.Groups, func(ref GroupRef) bool {
+		g := s.Group(t, ref)
+		return g == nil || !slices.Contains(v.Groups, g.ID)
+	})
+}

@@ -1,0 +1,118 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// VM is a virtual machine. State.Status says how it is doing.
+type VM struct {
+	ID       id.VM             `cbor:"1,keyasint"`
+	Tenant   id.Tenant         `cbor:"2,keyasint"`
+	Name     string            `cbor:"3,keyasint"`
+	Created  Time              `cbor:"4,keyasint"`
+	Version  id.Version        `cbor:"5,keyasint"` // of the last edit; reports do not count
+	Addr     policy.Addr       `cbor:"6,keyasint"`
+	Host     id.Host           `cbor:"7,keyasint"`
+	Groups   []id.Group        `cbor:"8,keyasint,omitempty"` // ascending
+	Size     Size              `cbor:"9,keyasint"`
+	Labels   map[string]string `cbor:"10,keyasint,omitempty"`
+	Image    string            `cbor:"11,keyasint,omitempty"`
+	SSHKeys  []string          `cbor:"12,keyasint,omitempty"`
+	UserData string            `cbor:"13,keyasint,omitempty"`
+	Stopped  bool              `cbor:"14,keyasint,omitempty"` // what its owner wants
+	// Boot grows with every start, stop, reboot and move, and so outdates earlier reports.
+	Boot uint32 `cbor:"15,keyasint"`
+	// Placed is the version that put it on Host. Its network opens when that is enforced.
+	Placed id.Version `cbor:"16,keyasint"`
+	Pinned bool       `cbor:"17,keyasint,omitempty"` // an operator chose Host
+	HasRun bool       `cbor:"18,keyasint,omitempty"` // on Host, or has been claimed by it, so its disk is there
+	// Reported and Reason are Host's last word on this Boot.
+	Reported vm.Phase `cbor:"19,keyasint,omitempty"`
+	Reason   string   `cbor:"20,keyasint,omitempty"`
+
+	Floating    policy.Addr  `cbor:"21,keyasint,omitempty"`
+	Quarantines []Quarantine `cbor:"22,keyasint,omitempty"`
+
+	// Serial is that of its Disk. It is random, so that no other history of the log repeats it.
+	Serial uint64 `cbor:"70,keyasint,omitempty"`
+	// Unclaimed says that it cannot have run on Host, whose agent first claims it in the log.
+	Unclaimed bool `cbor:"71,keyasint,omitempty"`
+	// Restored says that Boot has not changed since a restore.
+	Restored bool `cbor:"72,keyasint,omitempty"`
+	// DiskRestored says that Placed has not changed since a restore.
+	DiskRestored bool `cbor:"500,keyasint,omitempty"`
+	// LastCrash is the last earlier Boot of a guest that ended with its crash in the log.
+	LastCrash uint32 `cbor:"501,keyasint,omitempty"`
+	// Heard is of the last report that was applied.
+	Heard Sent `cbor:"73,keyasint,omitzero"`
+	// Asked lets a client that has only a version wait for the VM.
+	Asked Asked `cbor:"60,keyasint,omitzero"`
+}
+
+func (v *VM) textBytes() int {
+	n := len(v.UserData)
+	for _, key := range v.SSHKeys {
+		n += len(key)
+	}
+	for key, value := range v.Labels {
+		n += len(key) + len(value)
+	}
+	return n
+}
+
+func (v *VM) groups() []id.Group {
+	if v == nil {
+		return nil
+	}
+	return v.Groups
+}
+
+func sameVM(a, b *VM) bool {
+	return sameSpec(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels) &&
+		a.Floating == b.Floating && slices.Equal(a.Quarantines, b.Quarantines)
+}
+
+// sameSpec reports whether the VM's host has nothing new to learn of how to run it.
+func sameSpec(a, b *VM) bool {
+	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot
+}
+
+// restart makes the host start or stop the VM anew, and outdates what it has reported.
+func (v *VM) restart() { v.Boot, v.Reported, v.Reason = v.Boot+1, 0, "" }
+
+// FindVM returns a VM of any tenant, or nil.
+func (s *tenancy) FindVM(target id.VM) *VM { return s.vms.get(target) }
+
+// VM returns one of a tenant's VMs, or nil.
+func (s *tenancy) VM(owner id.Tenant, ref VMRef) *VM {
+	if t := s.tenants[owner]; t != nil && ref.ID == 0 {
+		ref.ID, _ = t.vmNames.Get(fold.Text(ref.Name))
+	}
+	if v := s.FindVM(ref.ID); v != nil && v.Tenant == owner {
+		return v
+	}
+	return nil
+}
+
+// VMAt returns the tenant's VM that has the address, or nil.
+func (s *State) VMAt(owner id.Tenant, addr policy.Addr) *VM {
+	return s.FindVM(s.ledger.Table(owner).Newest(addr).ID)
+}
+
+// VMs lists a tenant's VMs, or those of them that keep accepts if it is not nil.
+func (s *State) VMs(owner id.Tenant, cursor string, limit int, keep func(*VM) bool) Page[*VM] {
+	t := s.tenants[owner]
+	if t == nil {
+		return Page[*VM]{}
+	}
+	return pageByName(s, &t.vmNames, &t.vmRenames, cursor, limit, func(_ string, key id.VM) (*VM, bool) {
+		v := s.FindVM(key)
+		return v, v != nil && (keep == nil || keep(v))
+	})
+}
