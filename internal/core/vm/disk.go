@@ -55,6 +55,9 @@ type Assignment struct {
 	Specs []Spec
 	// Discards are the disks that the log has ordered it to delete. It deletes no other.
 	Discards []Discard
+	// Disks are all that the log has in its store, by id.
+	Disks []DiskSpec
+	Store StoreSpec
 	// Unloaded are the tenants of Specs that the host's filter still denies, in order. The agent fills it in.
 	Unloaded []id.Tenant
 }

@@ -39,8 +39,8 @@ type DiskSpec struct {
 	Generation Generation `cbor:"5,keyasint,omitempty"`
 	// SizeMiB is what the guest sees. It only grows.
 	SizeMiB uint32 `cbor:"6,keyasint,omitempty"`
-	// RoomMiB is what the log has reserved for it in the store.
-	RoomMiB uint32 `cbor:"7,keyasint,omitempty"`
+	// Inherited says that a release which had no stores placed it, and that its folder may not say whose it is.
+	Inherited bool `cbor:"7,keyasint,omitempty"`
 	// Unmeasured says that no host has seen its image yet. The host fetches that before it reserves the disk, and reports its size.
 	Unmeasured bool `cbor:"8,keyasint,omitempty"`
 	// Refusal is why the log has not granted the host's reservation. The VM fails with it.
@@ -48,6 +48,9 @@ type DiskSpec struct {
 	// Source is set while it is DiskStaged.
 	Source *Source `cbor:"10,keyasint,omitempty"`
 }
+
+// LayerRoomMiB is the most that a disk of a size takes in its store, without its image. It allows for the file's tables, the seed and the logs.
+func LayerRoomMiB(sizeMiB int) int { return sizeMiB + sizeMiB/1024 + 3 }
 
 // DiskCondition is what a host finds of a disk. The numbers are stored and sent, and never change.
 type DiskCondition uint8

@@ -35,6 +35,8 @@ type StoreSpec struct {
 	Generation Generation `cbor:"2,keyasint,omitempty"`
 	// Adopt stands until the host has reported a store.
 	Adopt Adoption `cbor:"3,keyasint,omitempty"`
+	// Overcommit says that the operator lets its disks be promised more room than it has.
+	Overcommit bool `cbor:"4,keyasint,omitempty"`
 }
 
 // StoreStatus is a host's word on its store.
@@ -46,4 +48,36 @@ type StoreStatus struct {
 	HoldsMiB uint64 `cbor:"3,keyasint,omitempty"`
 	// Problem is why the host cannot start a new guest.
 	Problem string `cbor:"4,keyasint,omitempty"`
+}
+
+// Inventory is what a host finds where its store should be.
+type Inventory struct {
+	// ID is zero if it finds no store.
+	ID         id.Store
+	Generation Generation
+	// Fresh says that the generation has not been raised since this agent found the store in its present place.
+	Fresh bool
+	// Unreadable is why the folder could not be read. Nothing else is set then.
+	Unreadable string
+	// Problem is why a store that is there can take no new guest.
+	Problem  string
+	HoldsMiB uint64
+	Folders  []Folder
+}
+
+// Folder is what a store has of one disk.
+type Folder struct {
+	Disk id.Disk
+	// Tenant and VM are those that it was last for, if it says.
+	Tenant id.Tenant
+	VM     id.VM
+	// Attached says that it is in the place from which VM boots.
+	Attached bool
+	// Blank says that it has never held data.
+	Blank      bool
+	Generation Generation
+	// SizeMiB is that of its image while it is blank, and zero if it has none yet.
+	SizeMiB, BaseMiB uint32
+	// Damage is why its files cannot boot.
+	Damage string
 }

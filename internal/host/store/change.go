@@ -1,0 +1,185 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// pendingDir holds a folder that is being made, which no survey sees.
+const pendingDir = "pending"
+
+func (s *Store) detachedPath(d *Disk) string {
+	return filepath.Join(s.dir, detachedDir, d.VM.String()+"-"+d.Disk.String())
+}
+
+// Stage returns a disk's folder, and makes a blank one if it has none. What the caller leaves there is kept for the next call.
+func (s *Store) Stage(spec vm.DiskSpec) (*Disk, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d, err := s.find(spec.ID); !errors.Is(err, ErrAbsent) {
+		return d, err
+	}
+	if store, _, err := s.readIdentity(); store == 0 {
+		return nil, cmp.Or(err, errors.New("the host's store has gone"))
+	}
+	d := &Disk{
+		Dir: filepath.Join(s.dir, pendingDir, spec.ID.String()), manifest: manifest{Blank: true}, listed: true,
+		Folder: vm.Folder{Disk: spec.ID, Tenant: spec.Tenant, VM: spec.VM, Blank: true},
+	}
+	err := os.MkdirAll(d.Dir, 0o700)
+	if err == nil {
+		err = d.save()
+	}
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(d.Dir))
+	}
+	return d, s.move(d, s.detachedPath(d))
+}
+
+// move renames a folder durably. An empty folder is no disk, and gives way.
+func (s *Store) move(d *Disk, to string) error {
+	from := d.Dir
+	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+		return err
+	}
+	_ = unix.Rmdir(to) // the rename says what is in the way
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	d.Dir = to
+	return errors.Join(s.syncDir(filepath.Dir(to)), s.syncDir(s.dir), s.syncDir(filepath.Dir(from)))
+}
+
+// Commit makes a blank disk's IncomingFile its layer. The caller has checked that file, and has synced the BaseFile that
+// it lies on. With no base the disk stands alone. image is the base's checksum, or empty if that is not known.
+func (s *Store) Commit(disk id.Disk, image string) error {
+	d, err := s.Find(disk)
+	if err != nil {
+		return err
+	}
+	if !d.Blank {
+		return fmt.Errorf("disk %s has held data, and cannot be given other content", disk)
+	}
+	incoming := d.Path(IncomingFile)
+	err = writeMark(incoming, mark{disk, 1})
+	if d.manifest.Unmarked = errors.Is(err, errNoPlace); d.manifest.Unmarked {
+		err = syncFile(incoming)
+	}
+	if err != nil {
+		return err
+	}
+	d.manifest.Standalone, d.manifest.Image = missing(d.Path(BaseFile)), image
+	// The manifest describes the layer before that appears, and the folder stays blank until it has.
+	if err := d.save(); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Rename(incoming, d.Path(LayerFile)), s.syncDir(d.Dir)); err != nil {
+		return err
+	}
+	d.manifest.Blank = false
+	return d.save()
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Advance raises a disk's generation from the one that it was found with, which exposes every earlier copy.
+// It comes before a guest's boot and after its end, while no QEMU has the disk.
+func (d *Disk) Advance() error {
+	if d.Damage != "" {
+		return errors.New(d.Damage)
+	}
+	err := writeMark(d.Path(LayerFile), mark{d.Disk, d.Generation + 1})
+	switch {
+	case errors.Is(err, errNoPlace) && d.manifest.Unmarked:
+		return nil
+	case err != nil:
+		return err
+	}
+	if d.Generation++; !d.manifest.Blank && !d.manifest.Unmarked {
+		return nil
+	}
+	d.manifest.Blank, d.manifest.Unmarked = false, false
+	return d.save()
+}
+
+// Attach puts a disk in the place from which its VM boots. A disk that was another VM's brings only its data along.
+func (s *Store) Attach(spec vm.DiskSpec) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d, err := s.find(spec.ID)
+	if err != nil {
+		return err
+	}
+	if d.Tenant != spec.Tenant || d.VM != spec.VM || !d.listed {
+		d.Tenant, d.VM = spec.Tenant, spec.VM
+		if err := d.removeAllBut(manifestFile, LayerFile, BaseFile); err != nil {
+			return err
+		}
+		if err := d.save(); err != nil {
+			return err
+		}
+	}
+	return s.move(d, filepath.Join(s.dir, guestsDir, spec.VM.String()))
+}
+
+func (d *Disk) removeAllBut(kept ...string) error {
+	entries, err := os.ReadDir(d.Dir)
+	for _, entry := range entries {
+		if !slices.Contains(kept, entry.Name()) {
+			err = errors.Join(err, os.RemoveAll(d.Path(entry.Name())))
+		}
+	}
+	return err
+}
+
+// Detach takes a disk out of its VM's place, and keeps it. No guest may be running on it.
+func (s *Store) Detach(disk id.Disk) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d, err := s.find(disk)
+	if err != nil || !d.Attached {
+		return err
+	}
+	if !d.listed { // its id may rest on its place
+		if err := d.save(); err != nil {
+			return err
+		}
+	}
+	return s.move(d, s.detachedPath(d))
+}
+
+// Delete removes a disk, if the store has it. It needs no free room. The layer goes first and the manifest last, so that
+// a deletion which is cut short leaves a folder that still says which disk it was.
+func (s *Store) Delete(disk id.Disk) error {
+	d, err := s.Find(disk)
+	if errors.Is(err, ErrAbsent) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Freeing a large file is slow, and no survey waits for that.
+	if err := os.RemoveAll(d.Path(LayerFile)); err != nil {
+		return err
+	}
+	if err := errors.Join(d.removeAllBut(manifestFile), s.syncDir(d.Dir)); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return errors.Join(os.RemoveAll(d.Dir), s.syncDir(filepath.Dir(d.Dir)))
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
+)
+
+// The files of a disk's folder.
+const (
+	manifestFile = "disk.json"
+	// LayerFile holds what the guest has written. It names no other file: QEMU's command line joins it to its base.
+	LayerFile = "disk.qcow2"
+	// BaseFile is the image beneath the layer, as a rule a hard link into the cache. A disk that stands alone has none.
+	BaseFile = "base"
+	// IncomingFile is where a layer is written until Commit takes it.
+	IncomingFile = "incoming.qcow2"
+)
+
+// manifest says what a folder is. The disk's generation is in the layer's own header, so that it stays with the data.
+type manifest struct {
+	Format int    `json:"format"`
+	Disk   string `json:"disk"`
+	Tenant string `json:"tenant,omitempty"`
+	VM     string `json:"vm,omitempty"`
+	// Blank is set until the folder first has a layer. No other folder is ever given one.
+	Blank bool `json:"blank,omitempty"`
+	// Standalone says that the layer is the whole disk.
+	Standalone bool `json:"standalone,omitempty"`
+	// Image is the checksum of the image that the layer was made on, if that is known.
+	Image string `json:"image,omitempty"`
+	// Unmarked says that the layer is an earlier release's, and has yet to get its mark or has no place for one.
+	Unmarked bool `json:"unmarked,omitempty"`
+}
+
+// Disk is one folder, as it was when it was found.
+type Disk struct {
+	vm.Folder
+	Dir      string
+	manifest manifest
+	// listed says that the folder has its manifest. Otherwise that was worked out from its other files.
+	listed bool
+}
+
+// Path is that of a file in its folder.
+func (d *Disk) Path(file string) string { return filepath.Join(d.Dir, file) }
+
+// Standalone reports whether the layer is the whole disk.
+func (d *Disk) Standalone() bool { return d.manifest.Standalone }
+
+// Image is the checksum of the image that it was made on. It is empty if it stands alone, or if no release noted that.
+func (d *Disk) Image() string { return d.manifest.Image }
+
+// ErrAbsent says that the store has no folder for a disk.
+var ErrAbsent = errors.New("the disk is not in its host's store")
+
+// Find reads a disk's folder afresh.
+func (s *Store) Find(disk id.Disk) (*Disk, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.find(disk)
+}
+
+func (s *Store) find(disk id.Disk) (*Disk, error) {
+	disks, err := s.list()
+	if i := slices.IndexFunc(disks, func(d *Disk) bool { return d.Disk == disk }); i >= 0 {
+		return disks[i], nil
+	}
+	return nil, cmp.Or(err, ErrAbsent)
+}
+
+// Attached reads the folder from which a VM boots.
+func (s *Store) Attached(of id.VM) (*Disk, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d, err := s.read(guestsDir, of.String())
+	if d == nil {
+		return nil, cmp.Or(err, ErrAbsent)
+	}
+	return d, nil
+}
+
+// list gives every folder an id of its own. Of two that claim one, the attached one keeps it, or else the newer.
+func (s *Store) list() ([]*Disk, error) {
+	var disks []*Disk
+	taken := map[id.Disk]bool{}
+	for _, parent := range []string{guestsDir, detachedDir, keptDir} {
+		entries, err := os.ReadDir(filepath.Join(s.dir, parent))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range slices.Backward(entries) { // the names in keptDir end with a time
+			d, err := s.read(parent, entry.Name())
+			if err != nil {
+				return nil, err
+			} else if d == nil {
+				continue
+			}
+			if taken[d.Disk] {
+				d.Disk, d.listed = d.idByPlace(), false
+			}
+			taken[d.Disk], disks = true, append(disks, d)
+		}
+	}
+	return disks, nil
+}
+
+// read returns nil for what is no disk's folder.
+func (s *Store) read(parent, name string) (*Disk, error) {
+	const vmIDLength = len("vm-") + id.VMBits/4
+	vmID, ok := id.ParseVM(name[:min(len(name), vmIDLength)])
+	d := &Disk{Dir: filepath.Join(s.dir, parent, name), Folder: vm.Folder{VM: vmID, Attached: parent == guestsDir}}
+	if info, err := os.Stat(d.Dir); !ok || d.Attached && name != vmID.String() || err == nil && !info.IsDir() {
+		return nil, nil
+	}
+	err := settings.Read(d.Path(manifestFile), format, &d.manifest)
+	d.Disk, d.listed = id.ParseDisk(d.manifest.Disk)
+	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err // the folder may be sound, and must not be taken for another
+	}
+	if d.listed {
+		d.Tenant, _ = id.ParseTenant(d.manifest.Tenant)
+	} else if found, err := d.inferManifest(); !found {
+		return nil, err
+	}
+	d.inspect()
+	return d, nil
+}
+
+// idByPlace names a folder that does not say which disk it is.
+func (d *Disk) idByPlace() id.Disk {
+	h := fnv.New64a()
+	host, _ := os.Hostname()
+	info, _ := statOf(d.Dir)
+	fmt.Fprint(h, host, d.Dir, info.Ino)
+	return id.Disk(h.Sum64() | 1)
+}
+
+// inspect reads only headers, so it is cheap enough for every survey.
+func (d *Disk) inspect() {
+	var image header
+	base, baseErr := os.Stat(d.Path(BaseFile))
+	if baseErr == nil && !d.manifest.Standalone {
+		d.BaseMiB = toMiB(uint64(base.Size()))
+		image.size = uint64(base.Size())
+	}
+	layer, err := readHeader(d.Path(LayerFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && d.manifest.Blank:
+		if packed, err := readHeader(d.Path(BaseFile)); err == nil {
+			image = packed
+		}
+		d.Blank, d.SizeMiB = true, toMiB(image.size)
+		return
+	case errors.Is(err, fs.ErrNotExist):
+		d.Damage = "its file " + LayerFile + " is gone"
+	case err != nil:
+		d.Damage = fmt.Sprintf("its file %s cannot be read: %v", LayerFile, err)
+	case layer.mark.disk == d.Disk:
+		d.Generation = layer.mark.generation
+	case layer.mark.disk != 0 || !d.manifest.Unmarked:
+		d.Damage = "its file " + LayerFile + " was replaced by one that Palisade did not make for it"
+	}
+	if d.Damage == "" && baseErr != nil && !d.manifest.Standalone && d.manifest.Image == "" {
+		d.Damage = "its file " + BaseFile + " is gone, and nothing says which image that was"
+	}
+	d.SizeMiB = toMiB(layer.size)
+}
+
+func toMiB(bytes uint64) uint32 { return uint32(min((bytes+1<<20-1)>>20, 1<<31)) }
+
+func (d *Disk) save() error {
+	d.manifest.Format, d.manifest.Disk, d.manifest.VM, d.manifest.Tenant = format, d.Disk.String(), d.VM.String(), ""
+	if d.Tenant != 0 {
+		d.manifest.Tenant = d.Tenant.String()
+	}
+	return settings.Write(d.Path(manifestFile), d.manifest)
+}

@@ -1,0 +1,149 @@
+// Package store keeps a host's disks. It decides nothing: the reconciler says what to make, attach or delete.
+//
+// The folder is private to the agent, and has this layout:
+//
+//	store.json                 the store's id and generation
+//	guests/VM_ID/              the disk from which that VM boots, with the files of its QEMU
+//	detached/VM_ID-DISK_ID/    any other disk
+//	images/                    the cache of images
+//
+// Each method leaves the folder in a state that the next agent understands, whenever the power is cut.
+package store
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
+)
+
+const (
+	format       = 1
+	identityFile = "store.json"
+	guestsDir    = "guests"
+	detachedDir  = "detached"
+	imagesDir    = "images"
+)
+
+// Store is a folder of disks. Its methods may run at the same time, for different disks.
+type Store struct {
+	dir     string
+	syncDir func(string) error
+
+	// mu is held while folders are listed, renamed or given a manifest, so that no survey misses one.
+	mu sync.Mutex
+	// raisedIn is the folder in which this agent last raised the generation.
+	raisedIn os.FileInfo
+	room     room
+}
+
+// Open reads nothing. The folder may be absent, or become another, at any time.
+func Open(dir string) *Store { return &Store{dir: dir, syncDir: fsync.Dir} }
+
+// GuestsDir has a folder for each attached disk of the store in dir, named by its VM's id.
+func GuestsDir(dir string) string { return filepath.Join(dir, guestsDir) }
+
+// ImagesDir is where the store in dir leaves room for the cache of images.
+func ImagesDir(dir string) string { return filepath.Join(dir, imagesDir) }
+
+type identity struct {
+	Format     int           `json:"format"`
+	ID         string        `json:"id"`
+	Generation vm.Generation `json:"generation"`
+}
+
+// readIdentity returns zeros for a folder that is no store.
+func (s *Store) readIdentity() (id.Store, vm.Generation, error) {
+	var saved identity
+	err := settings.Read(filepath.Join(s.dir, identityFile), format, &saved)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, 0, nil
+	} else if err != nil {
+		return 0, 0, err
+	}
+	store, ok := id.ParseStore(saved.ID)
+	if !ok {
+		return 0, 0, fmt.Errorf("%s holds %q, which is not a store's id", identityFile, saved.ID)
+	}
+	return store, saved.Generation, nil
+}
+
+func (s *Store) writeIdentity(store id.Store, generation vm.Generation) error {
+	return settings.Write(filepath.Join(s.dir, identityFile), identity{format, store.String(), generation})
+}
+
+// Create makes the store of a host that enrols, unless dir is one already, and returns its id.
+// It returns zero for the folder of an earlier release, which the agent adopts once the log has told it of the disks there.
+func Create(dir string) (id.Store, error) {
+	s := Open(dir)
+	if store, _, err := s.readIdentity(); store != 0 || err != nil || s.isEarlier() {
+		return store, err
+	}
+	return s.create()
+}
+
+func (s *Store) create() (id.Store, error) {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return 0, err
+	}
+	var random [8]byte
+	rand.Read(random[:])
+	store := id.Store(binary.BigEndian.Uint64(random[:]) | 1)
+	return store, errors.Join(s.writeIdentity(store, 1), s.syncDir(filepath.Dir(s.dir)))
+}
+
+// Raise adds one to the store's generation, which exposes every copy that was taken of it before.
+func (s *Store) Raise() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	here, err := os.Stat(s.dir)
+	if err != nil {
+		return err
+	}
+	store, generation, err := s.readIdentity()
+	if store == 0 {
+		return cmp.Or(err, errors.New("the store has gone"))
+	}
+	if err := s.writeIdentity(store, generation+1); err != nil {
+		return err
+	}
+	s.raisedIn = here
+	return nil
+}
+
+// Survey says what the folder holds now. want says how much room its disks have been promised.
+func (s *Store) Survey(want *vm.Assignment) *vm.Inventory {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	store, generation, identityErr := s.readIdentity()
+	disks, err := s.list()
+	if err = cmp.Or(identityErr, err); err != nil {
+		return &vm.Inventory{Unreadable: err.Error()}
+	}
+	found := &vm.Inventory{ID: store, Generation: generation}
+	for _, d := range disks {
+		found.Folders = append(found.Folders, d.Folder)
+	}
+	if store != 0 {
+		here, _ := os.Stat(s.dir) // a folder that cannot be read is not the one of the last raise
+		found.Fresh = !os.SameFile(here, s.raisedIn)
+		s.room.promise(want, disks)
+		found.HoldsMiB, found.Problem = s.room.measure(s.dir)
+	}
+	return found
+}
+
+func missing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
