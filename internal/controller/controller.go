@@ -161,6 +161,7 @@ func (c *controller) behind(host id.Host) {
 }
 
 // Anyone who can reach a port can hold connections to it. Past these, the oldest of the address that has most is closed.
+// Those of other controllers do not count once they have proved who they are.
 const peerConnections, hostConnections = 512, 16384
 
 // apiDrain is how long requests get to finish at a shutdown. Clients retry the rest elsewhere.

@@ -185,12 +185,19 @@ func (s *Server) getHost(ctx context.Context, ref client.HostID) (*reply[client.
 // currentFleet must follow a linearizable read. It knows of every host that was heard within so long.
 func (s *Server) currentFleet(ctx context.Context, within time.Duration) (rollout.Overview, error) {
 	callerOf(ctx).endTurn()
+	if err := s.awaitFleet(ctx, within); err != nil {
+		return rollout.Overview{}, err
+	}
+	return s.backend.Fleet(), nil
+}
+
+func (s *Server) awaitFleet(ctx context.Context, within time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	if s.backend.AwaitFleet(ctx, within) != nil {
-		return rollout.Overview{}, noQuorum()
+		return noQuorum()
 	}
-	return s.backend.Fleet(), nil
+	return nil
 }
 
 func findHost(st *state.State, ref client.HostID) (state.Host, error) {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -99,6 +100,8 @@ type Server struct {
 	reads, files, lookBacks, bulk *share.Turns
 	hostCalls                     sync.Map // id.Host to *share.Budget
 
+	checks share.Batch[client.Status]
+
 	writes     *admission.Queue
 	unattended *share.Budget
 }
@@ -124,6 +127,7 @@ func New(backend Backend, opts Options) *Server {
 		writes:     admission.New(func() bool { return backend.Consensus().Status().Outpaced }),
 		unattended: share.NewBudget(unattendedChanges),
 	}
+	s.checks = share.Batch[client.Status]{Work: s.checkCluster, Rest: 1, MaxGap: checkGap}
 	s.metrics = newMetrics(s)
 	s.api = huma.NewAPI(humaConfig(), adapter{s})
 	s.routes()

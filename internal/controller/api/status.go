@@ -44,7 +44,26 @@ func (s *Server) ready(ctx context.Context, _ *struct{}) (*struct{}, error) {
 	return nil, nil
 }
 
+// checkGap is the longest that a caller of status waits for its check to begin. With quorumTimeout, it is under the client's AttemptTimeout.
+const checkGap = 200 * time.Millisecond
+
 func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status], error) {
+	check := s.checks.Join()
+	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
+	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil && client.CodeOf(err) != client.CodeUnavailable {
+		return nil, err
+	}
+	status, err := check.Wait(ctx)
+	if err != nil {
+		return nil, noQuorum()
+	}
+	return &reply[client.Status]{Body: status}, nil
+}
+
+// checkCluster has every controller call every other, so all who ask at one time share it, through Server.checks.
+func (s *Server) checkCluster() client.Status {
+	ctx, cancel := context.WithCancel(context.Background()) // each step has a time limit of its own
+	defer cancel()
 	answerBy := time.Now().Add(quorumTimeout)
 	var commits bool
 	var rollCalled []consensus.Peer
@@ -57,13 +76,9 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 		othersLinks <- s.backend.Consensus().OthersLinks(ctx)
 	}()
 	askHistories := s.sightHistories(ctx, answerBy)
-	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
-	err := s.read(ctx, func(*state.State) error { return nil })
-	if err != nil && client.CodeOf(err) != client.CodeUnavailable {
-		return nil, err
-	}
+	err := s.readFresh(ctx, func(*state.State) {})
 	if err == nil {
-		_, err = s.currentFleet(ctx, timing.Renew) // or a replica that has just come back would blame the hosts that it has yet to hear of
+		err = s.awaitFleet(ctx, timing.Renew) // or a replica that has just come back would blame the hosts that it has yet to hear of
 	}
 	checkup.Wait()
 	fleet, cluster := s.backend.Fleet(), s.backend.Consensus().Status()
@@ -121,7 +136,7 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status]
 	if out.Healthy = len(out.Problems) == 0; out.Healthy {
 		out.Problems = []string{}
 	}
-	return &reply[client.Status]{Body: out}, nil
+	return out
 }
 
 // describeControllers joins the consensus layer's members with their records in the state, and their answers to a roll call.

@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,5 +83,42 @@ func TestStatusNamesAChangesHostAtOnceAndFailsOnceItIsOverdue(t *testing.T) {
 		if status.Healthy != healthy || len(status.Rollouts) != 1 || !strings.Contains(status.Rollouts[0].Progress.String(), "waiting for host-") {
 			t.Errorf("after %v: %s", age, w.Body)
 		}
+	}
+}
+
+// heldChecks counts the checks of a cluster, and keeps them from ending until every caller is asking.
+type heldChecks struct {
+	api.Backend
+	checks atomic.Int32
+	asking sync.WaitGroup
+}
+
+func (b *heldChecks) Fleet() rollout.Overview {
+	b.checks.Add(1)
+	b.asking.Wait()
+	return b.Backend.Fleet()
+}
+
+func TestCallersOfStatusShareTheirChecks(t *testing.T) {
+	const crowd = 200
+	c := apitest.Start(t)
+	backend := &heldChecks{Backend: c.Backend}
+	server := api.New(backend, api.Options{History: c.History})
+	backend.asking.Add(crowd)
+	var callers sync.WaitGroup
+	for range crowd {
+		callers.Go(func() {
+			r, w := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/status", nil), httptest.NewRecorder()
+			r.Header.Set("Authorization", "Bearer "+c.Access.Token)
+			backend.asking.Done()
+			server.ServeHTTP(w, r)
+			if !strings.Contains(w.Body.String(), `"healthy":true`) {
+				t.Errorf("status says %s", w.Body)
+			}
+		})
+	}
+	callers.Wait()
+	if checks := backend.checks.Load(); checks > crowd/4 {
+		t.Errorf("%d callers made %d checks", crowd, checks)
 	}
 }

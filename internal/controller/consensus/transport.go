@@ -208,6 +208,10 @@ func (t *transport) serve(secure *tls.Conn) error {
 		return err
 	}
 	defer c.close()
+	// A listener that bounds its connections closes the oldest of an address, and those are the log's own.
+	if bounded, ok := secure.NetConn().(interface{ Keep() }); ok {
+		bounded.Keep()
+	}
 	if c.said.Lane == linksLane {
 		return t.tellUnreached(c)
 	}

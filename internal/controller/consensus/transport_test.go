@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -41,4 +43,28 @@ func TestHeartbeatsWaitForNoEntry(t *testing.T) {
 	beat(10)
 	from.add(core.Message{To: 2, Commands: [][]byte{make([]byte, 2<<20)}})
 	beat(20)
+}
+
+// keptConn notes that the transport has asked its listener never to close it.
+type keptConn struct {
+	net.Conn
+	kept *atomic.Int32
+}
+
+func (c keptConn) Keep() { c.kept.Add(1) }
+
+func TestOnlyAProvenReplicasConnectionIsKeptFromEviction(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var kept atomic.Int32
+	c.replicas[2].wrap = func(conn net.Conn) net.Conn { return keptConn{conn, &kept} }
+	stranger := ok(net.Dial("tcp", c.start(2).members[1].Addr))(t)
+	defer stranger.Close()
+	ok(stranger.Write([]byte("no handshake")))(t)
+	_, _ = io.ReadAll(stranger) // until it is hung up on
+	if kept.Load() != 0 {
+		t.Fatal("a stranger's connection was kept")
+	}
+	c.start(1).replicas[1].RollCall(c.ctx())
+	c.await("a replica's connection is kept", func() bool { return kept.Load() > 0 })
 }

@@ -35,7 +35,7 @@ type Conn struct {
 	listener *listener
 	claimed  atomic.Bool
 	holder   Holder
-	place    *list.Element // nil once closed
+	place    *list.Element // nil once closed or kept
 
 	open context.Context
 	shut context.CancelFunc
@@ -82,6 +82,13 @@ func (c *Conn) Claim(who Holder) {
 	if c.remove() {
 		c.add(Holder{Tenant: who.Tenant})
 	}
+}
+
+// Keep takes the connection out of the listener's count, so that no other ever closes it. It is for a proven peer.
+func (c *Conn) Keep() {
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	c.remove()
 }
 
 // InTurn waits for a turn of its holder's, and does some work in it. It gives up only if the connection is closed.
