@@ -2,10 +2,14 @@ package packet
 
 import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// MTU is the longest packet that fits, tunnelled, on a network of 1,500 bytes.
-const MTU = 1450
+// MTU is a VM's on a network of 1,500 bytes, and MaxMTU is a VM's on the network with the longest frames.
+const (
+	MTU    = policy.DefaultMTU - policy.TunnelOverhead
+	MaxMTU = policy.MaxMTU - policy.TunnelOverhead
+)
 
 // TunnelLen is the length of the VXLAN and inner Ethernet headers.
 const TunnelLen = 8 + 14
@@ -15,20 +19,31 @@ const (
 	etherIPv4   = 0x0800
 )
 
-// The marks, one of which is the first byte of the inner source MAC address. Any other is
-// dropped, so no frame of release 0.2.3, whose hosts guessed, is believed.
+// The marks, one of which is the first byte of the inner source MAC address. A packet with any other is dropped.
 const (
 	MarkInitiator = 0x22
 	MarkReply     = 0x62
 )
 
-// Tunnel is the header of a packet between hosts. It is plain VXLAN: the
-// network identifier is the tenant, and the inner MAC addresses are the VMs.
+// Tunnel is the header of a packet between hosts. It is VXLAN: the network identifier is the tenant, and the
+// inner MAC addresses are the VMs. On the wire the tenant and the sender, 64 bits together, are masked with a secret.
 type Tunnel struct {
 	Tenant   id.Tenant
 	From, To id.VM
 	// Reply says that the sender's host has the record of the packet's flow, and has judged it.
 	Reply bool
+}
+
+// Masked returns the header as it is sent under a secret.
+func (t Tunnel) Masked(s policy.Secret) Tunnel {
+	t.Tenant, t.From = t.Tenant^id.Tenant(s>>id.VMBits), t.From^id.VM(s&(1<<id.VMBits-1))
+	return t
+}
+
+// Mask returns the secret under which the header would stand for this sender. The receiver knows the sender from its
+// bindings, and judges all 64 bits at once, so that no counter can tell a forger that a part of its guess was right.
+func (t Tunnel) Mask(tenant id.Tenant, from id.VM) policy.Secret {
+	return policy.Secret(t.Tenant^tenant)<<id.VMBits | policy.Secret(t.From^from)
 }
 
 // Append appends the header and the packet that it carries to dst.

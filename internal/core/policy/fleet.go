@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/flat"
@@ -11,7 +12,19 @@ import (
 type Network struct {
 	Pools       []Prefix `cbor:"1,keyasint,omitempty"`
 	Controllers []Addr   `cbor:"2,keyasint,omitempty"`
+	Secrets     Secrets  `cbor:"3,keyasint,omitzero"`
+	// MTU is that of the network between hosts. Zero stands for DefaultMTU.
+	MTU uint16 `cbor:"4,keyasint,omitempty"`
 }
+
+// The MTUs that the network between hosts may have, and what the tunnel's headers take of that.
+const (
+	MinMTU, DefaultMTU, MaxMTU = 1280, 1500, 9000
+	TunnelOverhead             = 50
+)
+
+// GuestMTU is the longest packet that a VM may send.
+func (n *Network) GuestMTU() int { return int(cmp.Or(n.MTU, DefaultMTU)) - TunnelOverhead }
 
 // Route says where a host's tunnel listens. A zero Tunnel removes the host.
 type Route struct {

@@ -141,6 +141,8 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"Spoofing", spoofing},
 		{"HostsAreOutOfReach", hostsAreOutOfReach},
 		{"OutsideAddresses", outsideAddresses},
+		{"EveryBitOfTheTunnelsSecretCounts", everyBitOfTheTunnelsSecretCounts},
+		{"TheSecretChangesWithNoLoss", theSecretChangesWithNoLoss},
 
 		{"AFloatingAddressStandsForItsVM", aFloatingAddressStandsForItsVM},
 		{"ErrorsAndFragmentsAreTranslated", errorsAndFragmentsAreTranslated},

@@ -220,7 +220,7 @@ func hostsAreOutOfReach(w *world) {
 	for i, h := range w.hosts() {
 		src, dst := victims[1-i], victims[i]
 		tag, payload := w.tagged()
-		inner := packet.Tunnel{Tenant: blue, From: src.ID, To: dst.ID}.Append(nil, w.flow(src, dst, dns).out.next(payload))
+		inner := packet.Tunnel{Tenant: blue, From: src.ID, To: dst.ID}.Masked(firstSecret).Append(nil, w.flow(src, dst, dns).out.next(payload))
 		a.port.Send(w.flow(a, outsider(h, h.Tunnel().Addr), service{policy.UDP, h.Tunnel().Port}).out.next(inner))
 		w.forbid(tag, "a VM's own tunnel packet")
 	}

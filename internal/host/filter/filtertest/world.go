@@ -15,8 +15,9 @@ const (
 	red  id.Tenant = 0xa1b2c3
 	blue id.Tenant = 0x000007
 
-	epoch     id.Epoch = 0x1122334455667788
-	longLease          = 30 * 24 * time.Hour
+	epoch       id.Epoch      = 0x1122334455667788
+	firstSecret policy.Secret = 0xfedcba9876543210
+	longLease                 = 30 * 24 * time.Hour
 )
 
 // The groups. Their numbers use all 32 bits, as real ones do.
@@ -165,7 +166,7 @@ func (w *world) reload(h *host, made, floor id.Version) {
 func (w *world) snapshot(floor id.Version) *policy.Update {
 	u := &policy.Update{
 		Epoch: epoch, To: w.head(), Reset: true, Attached: w.attached(),
-		Network: &policy.Network{Pools: []policy.Prefix{Pool, FloatingPool}, Controllers: []policy.Addr{controller}},
+		Network: firstNetwork(),
 	}
 	for _, h := range w.hosts() {
 		u.Routes = append(u.Routes, policy.Route{Host: h.id, Tunnel: h.Tunnel()})
@@ -176,6 +177,22 @@ func (w *world) snapshot(floor id.Version) *policy.Update {
 		u.Loads = append(u.Loads, policy.Load{Tenant: tenant, Table: table})
 	}
 	return u
+}
+
+// firstNetwork is the one that hosts start with.
+func firstNetwork() *policy.Network {
+	return &policy.Network{Pools: []policy.Prefix{Pool, FloatingPool}, Controllers: []policy.Addr{controller}, Secrets: policy.Secrets{Send: firstSecret}}
+}
+
+// setNetwork gives some hosts a variation of the first network, until their next reset.
+func (w *world) setNetwork(vary func(*policy.Network), hosts ...*host) {
+	w.t.Helper()
+	w.net.Settle()
+	network := firstNetwork()
+	vary(network)
+	for _, h := range hosts {
+		w.must(h.Apply(&policy.Update{Epoch: epoch, From: h.head, To: h.head, Network: network}))
+	}
 }
 
 func (w *world) opsAfter(tenant id.Tenant, after id.Version) []byte {

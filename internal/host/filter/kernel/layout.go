@@ -29,6 +29,8 @@ type hostState struct {
 
 	tunnelAddr                  policy.Addr
 	tunnelDevice, outsideDevice uint32
+	// mtu is the VMs'.
+	mtu uint32
 }
 
 // A storeRef has the number of bits in a hash of a store's index, above the store's slot in its outer map.
@@ -81,6 +83,7 @@ const (
 // The kinds of record in the fleet's store. All but the trees are facts.
 const (
 	headKey       key = (iota + 5) << 32 // the epoch and the head
+	secretsKey                           // one, so that the fact is present, and then policy.Secrets
 	tenantKey                            // by tenant: its storeRef, its floor and a checkpoint
 	localKey                             // by address of a VM on this host: its tenant and, if that is a floating address, its own
 	routeKey                             // by host: a route

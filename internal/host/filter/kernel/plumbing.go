@@ -246,7 +246,7 @@ func (f *Filter) repair() error {
 		return err
 	}
 	in.state.tunnelAddr, in.state.tunnelDevice, in.state.outsideDevice = p.tunnel.Addr, uint32(tunnel.Attrs().Index), uint32(outside.Attrs().Index)
-	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), attach(p.inside, tunnel, arriving(in.program)), p.openPlainWay(in.program),
+	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), attach(p.inside, tunnel, arriving(in.program)), p.openPlainWay(in.program), f.fitDevices(),
 		f.openOutside(), attach(p.inside, outside, arriving(in.program)),
 		attach(p.host, gate, leaving(in.gateIn), arriving(in.gateOut)), f.repairPorts(), f.routeVMs())
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
@@ -62,7 +61,7 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 		}
 		link.Attrs().Alias = identity{tenant: spec.Tenant, addr: spec.Addr, records: uint32(flow.RoomFor(spec.MemoryMB))}.alias()
 		port, _ := identify(link)
-		err = errors.Join(h.LinkSetMTU(link, packet.MTU), h.LinkSetHardwareAddr(link, driver.GatewayMAC), h.LinkSetAlias(link, link.Attrs().Alias))
+		err = errors.Join(f.fitDevices(), h.LinkSetMTU(link, f.instance.mtu()), h.LinkSetHardwareAddr(link, driver.GatewayMAC), h.LinkSetAlias(link, link.Attrs().Alias))
 		if err != nil {
 			return fmt.Errorf("setting up the port %s: %w", portName(spec.ID), err)
 		}

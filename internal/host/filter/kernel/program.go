@@ -132,6 +132,7 @@ func (p *program) begin() {
 	p.Set(&p.host.tunnelAddr, &state.tunnelAddr)
 	p.Set(&p.host.tunnelDevice, &state.tunnelDevice)
 	p.Set(&p.host.outsideDevice, &state.outsideDevice)
+	p.Set(&p.host.mtu, &state.mtu)
 	p.do(asm.FnSkbLoadBytes, bpf.Packet, 0, bpf.Address(&p.frame), bpf.Clamp(&p.skb.len, 1, ethLen+ipLen+8+ipLen+8))
 }
 

@@ -42,16 +42,15 @@ func (p *program) arriveFromTunnel() {
 	p.ReturnIf(all(eq(&p.reply, 0), ne(&p.eth.from.mark, packet.MarkInitiator)), packet.Malformed)
 	p.Set(&p.inbound, 1)
 	p.must(p.enter(vmOf(&p.eth.to)))
-	p.If(ne(&p.port.tenant, &via.id), func() {
-		p.Set(&p.room, 0) // The wall holds for counters too.
-		p.Return(packet.Unbound)
-	})
 	p.must(p.parse())
 	p.must(p.openTenant())
 	p.bindOwn(&p.to)
 	p.bind(&p.from, &p.ip.src)
-	p.ReturnIf(either(ne(&p.ip.dst, &p.to.addr), eq(&p.from.vm, 0), ne(&p.from.vm, vmOf(&p.eth.from))), packet.Unbound)
+	p.ReturnIf(either(ne(&p.ip.dst, &p.to.addr), eq(&p.from.vm, 0)), packet.Unbound)
 	p.ReturnIf(ne(p.fact(routeKey, &p.from.host)[0], &via.remote), packet.Unbound)
+	// This is packet.Tunnel.Mask.
+	mask := p.Var(or(shl(xor(&via.id, &p.tenant), id.VMBits), xor(vmOf(&p.eth.from), &p.from.vm)))
+	p.ReturnIf(not(p.accepts(mask)), packet.Spoofed)
 	p.Return(0)
 }
 

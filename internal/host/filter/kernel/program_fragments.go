@@ -77,7 +77,7 @@ func (p *program) forgetPieces(room any) {
 func (p *program) sequence() *uint64 {
 	return p.function("sequence", func() {
 		// The way out would drop this piece, and carry the others.
-		p.ReturnIf(all(eq(&p.to.vm, 0), gt(&p.ip.length, packet.MTU)), packet.Malformed)
+		p.ReturnIf(all(eq(&p.to.vm, 0), gt(&p.ip.length, &p.host.mtu)), packet.Malformed)
 		from, to, next, overlaps := p.Var(&p.offset), p.Var(add(&p.offset, &p.size)), p.Var(0), p.Var(0)
 		p.SetIf(eq(&p.more, 0), to, pastTheEnd)
 		p.Set(&p.sentTo, &p.to.addr)

@@ -34,7 +34,8 @@ func (p *program) address() *uint64 {
 		})
 		route, via := p.fact(routeKey, &p.to.host), &p.sentVia
 		p.ReturnIf(eq(route[0], 0), 0)
-		p.Set(&via.id, &p.tenant)
+		secret := p.Var(&p.secrets().Send)
+		p.Set(&via.id, xor(&p.tenant, shr(secret, id.VMBits)))
 		p.Set(&via.remote, route[0])
 		p.Set(&via.local, &p.host.tunnelAddr)
 		p.Set(&via.ttl, initialTTL)
@@ -42,7 +43,7 @@ func (p *program) address() *uint64 {
 		// No helper sets the port, so a rule of the host's takes it from here.
 		p.Set(&p.skb.priority, or(tunnelPriority, shr(route[1], 8), shl(and(route[1], 0xff), 8)))
 		p.setMAC(&p.eth.to, vmMark, &p.to.vm)
-		p.setMAC(&p.eth.from, packet.MarkInitiator, &p.from.vm)
+		p.setMAC(&p.eth.from, packet.MarkInitiator, xor(&p.from.vm, secret))
 		p.SetIf(ne(&p.reply, 0), &p.eth.from.mark, packet.MarkReply)
 		done(&p.host.tunnelDevice)
 	})

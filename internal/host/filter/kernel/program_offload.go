@@ -65,7 +65,7 @@ func (p *program) hasUsualOffload() *uint64 {
 		start := p.Var(sub(add(head, peek[uint16](p, skb, at.sumStart)), peek[uint64](p, skb, at.data)))
 		p.ReturnIf(either(ne(start, ethLen+ipLen), ne(add(start, peek[uint16](p, skb, at.sumOffset)), sumAt)), 0)
 		p.ReturnIf(eq(&p.skb.gsoSize, 0), 1)
-		p.ReturnIf(either(not(p.is(packet.TCP)), ne(add(&p.ip.length, ethLen), &p.skb.len), gt(add(&p.skb.gsoSize, ipLen, p.tcpHeaderLen()), packet.MTU)), 0)
+		p.ReturnIf(either(not(p.is(packet.TCP)), ne(add(&p.ip.length, ethLen), &p.skb.len), gt(add(&p.skb.gsoSize, ipLen, p.tcpHeaderLen()), &p.host.mtu)), 0)
 		kind := peek[uint32](p, add(head, peek[uint32](p, skb, at.end)), at.gsoType)
 		p.ReturnIf(eq(or(kind, gsoDodgy|gsoECN), gsoTCPv4|gsoDodgy|gsoECN), 1)
 	})

@@ -60,6 +60,19 @@ func (p *program) fact(kind key, which any) [3]*uint64 {
 	return values
 }
 
+// secrets views the tunnel's secrets.
+func (p *program) secrets() *policy.Secrets {
+	found := p.find(&p.fleet, secretsKey)
+	p.If(eq(found, 0), p.Abort)
+	return as[policy.Secrets](&cellOf[fact](p, &p.fleet, found).values[1])
+}
+
+// accepts is policy.Secrets.Accepts.
+func (p *program) accepts(secret *uint64) bpf.Cond {
+	s := p.secrets()
+	return either(eq(secret, &s.Send), all(ne(secret, 0), either(eq(secret, &s.Others[0]), eq(secret, &s.Others[1]), eq(secret, &s.Others[2]))))
+}
+
 // openTenant finds the window of the port's tenant.
 func (p *program) openTenant() *uint64 {
 	return p.function("open_tenant", func() {

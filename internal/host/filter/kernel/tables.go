@@ -162,6 +162,9 @@ func (t *tables) editFleet(u *policy.Update) error {
 		for _, a := range network.Controllers {
 			reserved = append(reserved, policy.Prefix{Addr: a, Bits: 32})
 		}
+		secrets := network.Secrets
+		err = errors.Join(err, s.setFact(secretsKey, 1, uint64(secrets.Send), uint64(secrets.Others[0]), uint64(secrets.Others[1]), uint64(secrets.Others[2])))
+		atomic.StoreUint32(&t.state.mtu, uint32(network.GuestMTU()))
 		setBlocks(poolsKey, network.Pools)
 		setBlocks(reservedKey, reserved)
 	}

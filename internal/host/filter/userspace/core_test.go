@@ -149,9 +149,9 @@ func TestEveryDropIsReported(t *testing.T) {
 		{func() { p.hosts[1].Receive(first, []byte{8}) }, "in vm-0000000000: malformed"},
 		{func() { p.hosts[1].Receive(first, unmarked) }, "in vm-0000000000: malformed"},
 		{tunnelled(second, good, request), "in vm-0000000002: unbound"},
-		{tunnelled(first, wrongFrom, request), "in vm-0000000002: unbound"},
+		{tunnelled(first, wrongFrom, request), "in vm-0000000002: spoofed"},
 		{tunnelled(first, wrongTo, request), "in vm-0000000003: not_running"},
-		{tunnelled(first, wrongTenant, request), "in vm-0000000002: unbound"},
+		{tunnelled(first, wrongTenant, request), "in vm-0000000002: spoofed"},
 		{func() { p.now = p.now.Add(1000 * time.Hour); p.client.Send(request.Append(nil)) }, "out vm-0000000001: no_lease"},
 	} {
 		c.send()

@@ -23,6 +23,9 @@ type journey struct {
 	dropped packet.Reason
 	// next is where the packet goes, and back where a reset would.
 	next, back hop
+	// secret and mtu are the network's at the verdict.
+	secret policy.Secret
+	mtu    int
 }
 
 // hop has at most one field set.
@@ -56,9 +59,13 @@ func (c *Core) Receive(from netip.AddrPort, datagram []byte) {
 	if err != nil {
 		inner = datagram
 	}
-	j := journey{inbound: true, tunnel: t}
-	if c.begin(&j, inner, err) {
-		j.dropped = c.fromTunnel(&j, policy.AddrFrom(from.Addr()))
+	j := journey{inbound: true, tunnel: packet.Tunnel{To: t.To, Reply: t.Reply}}
+	sound := c.begin(&j, inner, err)
+	if p := c.ports[t.To]; p != nil {
+		j.tunnel.Tenant = p.room.Tenant
+	}
+	if sound {
+		j.dropped = c.fromTunnel(&j, t, policy.AddrFrom(from.Addr()))
 	}
 	c.finish(&j)
 }
@@ -87,6 +94,7 @@ func (c *Core) begin(j *journey, b []byte, err error) bool {
 		j.dropped = packet.NoLease
 	default:
 		j.Policy, j.Now = &c.set, now.Sub(c.birth)
+		j.secret, j.mtu = c.set.Fleet.Secrets.Send, c.set.Fleet.GuestMTU()
 	}
 	return j.dropped == 0
 }
@@ -123,7 +131,10 @@ func (c *Core) fromVM(j *journey, p *Port) packet.Reason {
 	return 0
 }
 
-func (c *Core) fromTunnel(j *journey, sender policy.Addr) packet.Reason {
+func (c *Core) fromTunnel(j *journey, masked packet.Tunnel, sender policy.Addr) packet.Reason {
+	if c.ports[masked.To] == nil {
+		return packet.NotRunning
+	}
 	table := c.set.Table(j.tunnel.Tenant)
 	if table == nil {
 		return packet.Unbound
@@ -131,10 +142,13 @@ func (c *Core) fromTunnel(j *journey, sender policy.Addr) packet.Reason {
 	from, host := table.Lookup(j.Src)
 	remote, known := c.set.Fleet.Tunnel(host)
 	// Only the address is compared: VXLAN senders choose their source port freely.
-	if from == 0 || from != j.tunnel.From || !known || remote.Addr != sender {
+	if from == 0 || !known || remote.Addr != sender {
 		return packet.Unbound
 	}
-	j.back.remote = remote
+	if !c.set.Fleet.Secrets.Accepts(masked.Mask(j.tunnel.Tenant, from)) {
+		return packet.Spoofed
+	}
+	j.tunnel.From, j.back.remote = from, remote
 	return c.toVM(j)
 }
 
@@ -220,21 +234,21 @@ func (c *Core) forward(j *journey) {
 	case j.next.uplink:
 		c.cfg.Uplink(j.Bytes)
 	case j.next.remote == policy.Endpoint{}:
-	case len(j.Bytes) <= packet.MTU:
+	case len(j.Bytes) <= j.mtu:
 		c.sendTunnelled(j, j.Bytes)
 	default:
-		for _, fragment := range j.Split(packet.MTU) {
+		for _, fragment := range j.Split(j.mtu) {
 			c.sendTunnelled(j, fragment)
 		}
 	}
 }
 
-type datagramBuffer [packet.TunnelLen + packet.MTU]byte
+type datagramBuffer [packet.TunnelLen + packet.MaxMTU]byte
 
 var datagramBuffers = sync.Pool{New: func() any { return new(datagramBuffer) }}
 
 func (c *Core) sendTunnelled(j *journey, inner []byte) {
 	buf := datagramBuffers.Get().(*datagramBuffer)
-	c.cfg.Send(j.next.remote.IP(), j.tunnel.Append(buf[:0], inner))
+	c.cfg.Send(j.next.remote.IP(), j.tunnel.Masked(j.secret).Append(buf[:0], inner))
 	datagramBuffers.Put(buf)
 }

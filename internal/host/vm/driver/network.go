@@ -5,7 +5,6 @@ import (
 	"net/netip"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
@@ -20,6 +19,8 @@ var GatewayMAC = net.HardwareAddr{0xfe, 0x70, 0x61, 0x6c, 0x69, 0x01}
 type Network interface {
 	// Plug has create make the port, as AtPort would, and leave it down. It then brings it up behind the filter.
 	Plug(spec vm.Spec, create func(name string) error) error
+	// MTU is that of a VM which is plugged in now.
+	MTU() int
 	// AtPort calls do in the network namespace of the ports, with the name of the VM's.
 	AtPort(vm id.VM, do func(name string) error) error
 	// Ports lists the VMs that have a port, whether or not a driver knows of them.
@@ -31,9 +32,9 @@ type Network interface {
 // PlugVeth gives a VM a veth pair whose far end is the device of that name in its own
 // namespace. up must bring that end up. When PlugVeth returns, packets can pass both ways.
 func PlugVeth(n Network, spec vm.Spec, guest *namespace.Net, device string, up func() error) error {
-	mac := spec.ID.MAC()
+	mac, mtu := spec.ID.MAC(), n.MTU()
 	err := n.Plug(spec, func(name string) error {
-		return namespace.Link(namespace.End{Name: name, MAC: GatewayMAC}, namespace.End{Name: device, MAC: mac[:]}, guest, packet.MTU)
+		return namespace.Link(namespace.End{Name: name, MAC: GatewayMAC}, namespace.End{Name: device, MAC: mac[:]}, guest, mtu)
 	})
 	if err == nil {
 		err = up()

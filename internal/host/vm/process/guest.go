@@ -80,7 +80,7 @@ func (g *Guest) Call(call vm.Call, answer *vm.Answer) (err error) {
 
 // readPackets returns nil when the other end closes.
 func readPackets(link net.Conn, handle func([]byte)) error {
-	buf := make([]byte, packet.MTU)
+	buf := make([]byte, packet.MaxMTU)
 	for {
 		n, err := link.Read(buf)
 		if errors.Is(err, io.EOF) {

@@ -39,6 +39,7 @@ type dhcpServer struct {
 	mac  net.HardwareAddr
 	addr policy.Addr
 	dns  []net.IP
+	mtu  int
 }
 
 func listenDHCP(n driver.Network, vmID id.VM, addr policy.Addr, dns []net.IP) (*dhcpServer, error) {
@@ -51,7 +52,7 @@ func listenDHCP(n driver.Network, vmID id.VM, addr policy.Addr, dns []net.IP) (*
 		return nil, err
 	}
 	mac := vmID.MAC()
-	return &dhcpServer{wire: wire, mac: mac[:], addr: addr, dns: dns}, nil
+	return &dhcpServer{wire: wire, mac: mac[:], addr: addr, dns: dns, mtu: n.MTU()}, nil
 }
 
 // serve returns when ctx ends.
@@ -115,7 +116,7 @@ func (s *dhcpServer) lease(kind dhcpv4.MessageType, addr, gateway net.IP) []dhcp
 			&dhcpv4.Route{Dest: &net.IPNet{IP: gateway, Mask: single}, Router: net.IPv4zero},
 			&dhcpv4.Route{Dest: &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}, Router: gateway},
 		)),
-		dhcpv4.WithGeneric(dhcpv4.OptionInterfaceMTU, binary.BigEndian.AppendUint16(nil, packet.MTU)),
+		dhcpv4.WithGeneric(dhcpv4.OptionInterfaceMTU, binary.BigEndian.AppendUint16(nil, uint16(s.mtu))),
 	}
 	if len(s.dns) > 0 {
 		fields = append(fields, dhcpv4.WithDNS(s.dns...))

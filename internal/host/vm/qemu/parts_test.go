@@ -27,7 +27,7 @@ func TestTenantsTextStaysOffTheCommandLine(t *testing.T) {
 
 func TestDHCPServesOnlyTheGuestsOwnAddress(t *testing.T) {
 	mac, addr := net.HardwareAddr{2, 0, 0, 0, 0, 1}, net.IPv4(10, 0, 0, 5)
-	s := &dhcpServer{mac: mac, addr: 0x0a000005}
+	s := &dhcpServer{mac: mac, addr: 0x0a000005, mtu: 1450}
 	wanting := func(ip net.IP) dhcpv4.Modifier { return dhcpv4.WithOption(dhcpv4.OptRequestedIPAddress(ip)) }
 	for name, c := range map[string]struct {
 		kind, want dhcpv4.MessageType

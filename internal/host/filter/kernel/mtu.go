@@ -1,0 +1,34 @@
+package kernel
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/vishvananda/netlink"
+)
+
+// MTU implements driver.Network.
+func (f *Filter) MTU() int {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.instance == nil {
+		return 0 // The port that it is asked for cannot be made either.
+	}
+	return f.instance.mtu()
+}
+
+func (in *instance) mtu() int { return int(atomic.LoadUint32(&in.state.mtu)) }
+
+// fitDevices gives the VMs' MTU to the devices that they share. The controllers change it only while no VM runs.
+func (f *Filter) fitDevices() error {
+	mtu := f.instance.mtu()
+	fit := func(h *netlink.Handle, name string) error {
+		link, err := h.LinkByName(name)
+		if err != nil || link.Attrs().MTU == mtu {
+			return unlessMissing(err) // A repair makes it again, and then fits it.
+		}
+		return h.LinkSetMTU(link, mtu)
+	}
+	inside := f.net.inside
+	return errors.Join(fit(inside, tunnelName), fit(inside, plainInName), fit(inside, plainOutName), fit(inside, outsideName), fit(f.net.host, gateName))
+}
