@@ -16,7 +16,7 @@ const (
 	LeaseHeld   Lease = "held"   // it is heard from and renews
 	LeaseQuiet  Lease = "quiet"  // it has not been heard from lately
 	LeaseFenced Lease = "fenced" // it can no longer renew, and is being waited out
-	// LeaseUnknown is only in the Status of a controller that has no quorum.
+	// LeaseUnknown means that the controller has no fresh evidence either way, as when it has just started or has no quorum.
 	LeaseUnknown Lease = "unknown"
 )
 
@@ -32,7 +32,7 @@ type Host struct {
 	VMs           int     `json:"vms"`
 	Cordoned      bool    `json:"cordoned,omitempty" doc:"It gets no new VM."`
 	Revoked       bool    `json:"revoked,omitempty" doc:"Its certificate is no longer accepted."`
-	Lease         Lease   `json:"lease" enum:"none,off,held,quiet,fenced"`
+	Lease         Lease   `json:"lease" enum:"none,off,held,quiet,fenced,unknown"`
 	Acked         Version `json:"acked" doc:"The newest version that it has acknowledged, or 0 if that is unknown."`
 	LagMS         *int64  `json:"lag_ms,omitempty" doc:"The age of the oldest change that it has yet to acknowledge. Absent if unknown."`
 	HeardAgoMS    *int64  `json:"heard_ago_ms,omitempty" doc:"Absent if unknown."`

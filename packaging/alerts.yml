@@ -45,7 +45,7 @@ groups:
         annotations:
           summary: "The 99th percentile of time to enforced is {{ $value | humanizeDuration }}."
       - alert: PalisadeHostsWithoutLease
-        expr: max(palisade_hosts{lease=~"none|fenced|quiet"} and on (instance) palisade_is_leader == 1) > 0
+        expr: max(palisade_hosts{lease=~"none|fenced|quiet|unknown"} and on (instance) palisade_is_leader == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

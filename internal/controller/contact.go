@@ -65,14 +65,14 @@ func (c *contact) follow(now time.Time, term uint64) {
 	c.ledAt = now
 }
 
-// leftToBeSure is left for a silence that lets a host be declared off. To hear just any replica is too little for that.
-func (c *contact) leftToBeSure(now time.Time, term uint64) time.Duration {
+// leftToFollow is how much longer one leader must be followed before a host is blamed for a silence. To hear just any replica is too little for that.
+func (c *contact) leftToFollow(now time.Time, term uint64, silence time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if term != c.term || now.Sub(c.ledAt) > timing.Renew {
-		return timing.Off + passedOn
+		return silence + passedOn
 	}
-	return c.ledSince.Add(timing.Off + passedOn).Sub(now)
+	return c.ledSince.Add(silence + passedOn).Sub(now)
 }
 
 // left is how long it will be until the replica has heard of every host that is never silent for so long.
@@ -90,7 +90,7 @@ func (c *controller) leftToKnow(silence time.Duration) time.Duration {
 	is := c.leadership.Load()
 	left := c.contact.left(c.Now(), silence, is.leader == c.Node.ID)
 	if silence >= timing.Off {
-		left = max(left, c.contact.leftToBeSure(c.Now(), is.term))
+		left = max(left, c.contact.leftToFollow(c.Now(), is.term, silence))
 	}
 	return left
 }

@@ -48,7 +48,6 @@ type controller struct {
 	log        *consensus.Node
 	agreed     clock.Agreed
 	contact    contact
-	unheard    unheard
 	leadership atomic.Pointer[leadership]
 
 	stepWanted, sendWanted signal

@@ -34,7 +34,6 @@ func (c *controller) stepLoop(ctx context.Context) {
 		if is.leader == c.Node.ID {
 			c.contact.follow(c.Now(), is.term)
 		}
-		c.unheard.review(c.Now(), c.leftToKnow(timing.Off) <= 0, c.replica.Silent)
 		out := c.replica.Step(c.Now, replica.Peer(is.leader), is.term)
 		if out.Lead != nil {
 			c.propose(c.log.ProposeAsLeader, out.Lead)

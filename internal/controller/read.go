@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // Read shows a state that holds every command committed before the call.
@@ -37,10 +38,19 @@ func (c *controller) Progress(t id.Tenant, v id.Version) rollout.Progress {
 
 // Fleet reports on every host.
 func (c *controller) Fleet() rollout.Overview {
-	if !c.submissions.current.Load() { // what is pending in an old log may have been enforced long ago
-		return c.replica.Overview(c.Now())
+	fleet := c.replica.Overview(c.Now())
+	if c.contact.leftToFollow(c.Now(), c.leadership.Load().term, timing.Late) > 0 || c.leftToKnow(timing.Late) > 0 {
+		fleet = fleet.Doubting()
 	}
-	return c.replica.Overview(c.Now()).AgedAt(c.Time())
+	if !c.submissions.current.Load() { // what is pending in an old log may have been enforced long ago
+		return fleet
+	}
+	return fleet.AgedAt(c.Time())
+}
+
+// Sighting is replica.Replica.Sighting.
+func (c *controller) Sighting(s rollout.SessionRef) rollout.Sighting {
+	return c.replica.Sighting(c.Now(), s)
 }
 
 // Lag is how long the typical host of this controller takes over an update, or the leader to catch up, if that is longer.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -13,7 +14,8 @@ import (
 func TestAChangeIsNotAgedWhileTheLogIsReplayed(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	clock, then := func() time.Time { return now }, state.TimeOf(now.Add(-time.Hour))
-	c := &controller{Config: Config{Now: clock, Wall: clock}, replica: replica.New(now, replica.Config{WantStep: func() {}, WantSend: func() {}})}
+	c := &controller{Config: Config{Now: clock, Wall: clock, Node: new(home.Controller)}, replica: replica.New(now, replica.Config{WantStep: func() {}, WantSend: func() {}})}
+	c.leadership.Store(new(leadership))
 	apply := func(command state.Command) replica.Applied {
 		command.At = then
 		results, err := c.replica.Apply(now, [][]byte{command.Encode()})

@@ -25,11 +25,12 @@ type hostWrite struct {
 }
 
 var leases = map[rollout.HostState]client.Lease{
-	rollout.HostLeased: client.LeaseHeld,
-	rollout.HostQuiet:  client.LeaseQuiet,
-	rollout.HostFenced: client.LeaseFenced,
-	rollout.HostDown:   client.LeaseNone,
-	rollout.HostOff:    client.LeaseOff,
+	rollout.HostLeased:  client.LeaseHeld,
+	rollout.HostQuiet:   client.LeaseQuiet,
+	rollout.HostFenced:  client.LeaseFenced,
+	rollout.HostDown:    client.LeaseNone,
+	rollout.HostUnknown: client.LeaseUnknown,
+	rollout.HostOff:     client.LeaseOff,
 }
 
 func (s *Server) hostRoutes() {

@@ -113,6 +113,7 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 			func(h rollout.HostStatus) bool { return h.Awaited && joined(h) },
 		},
 		{"quiet hosts", func(h rollout.HostStatus) bool { return h.State == rollout.HostQuiet }},
+		{"hosts that have not lately said that they hold a lease", func(h rollout.HostStatus) bool { return h.State == rollout.HostUnknown && !h.Awaited }},
 		{"fenced hosts, whose leases are being waited out", func(h rollout.HostStatus) bool { return h.State == rollout.HostFenced }},
 		{"hosts with no lease, whose VMs pass no traffic", func(h rollout.HostStatus) bool { return h.State == rollout.HostDown && !h.Awaited }},
 		{

@@ -52,8 +52,8 @@ type Backend interface {
 	Fleet() rollout.Overview
 	// AwaitFleet returns once Fleet has been current for so long, which after a start or a cut it has not.
 	AwaitFleet(context.Context, time.Duration) error
-	// Unheard reports whether no controller has heard a live session for a whole lease. It may be called under the lock.
-	Unheard(rollout.SessionRef) bool
+	// Sighting is the evidence of whether a session passes traffic. It takes no lock.
+	Sighting(rollout.SessionRef) rollout.Sighting
 	// Lag is how long the typical host takes over an update.
 	Lag() time.Duration
 	// Admits reports whether a tenant's hosts can take some more of its edits, and counts them if so.

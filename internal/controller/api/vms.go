@@ -128,7 +128,7 @@ const reasonUnheard = "the controllers do not hear its host, or it them, so it m
 // Such a host is not fenced while most witnesses are silent too, since they may be keeping it lit.
 func (s *Server) vmStatus(st *state.State, v *state.VM) (state.Status, string) {
 	status, reason := st.Status(v)
-	if status == state.StatusRunning && s.backend.Unheard(rollout.SessionRef{Host: v.Host, Session: st.Ledger().Host(v.Host).Latest}) {
+	if status == state.StatusRunning && !s.backend.Sighting(rollout.SessionRef{Host: v.Host, Session: st.Ledger().Host(v.Host).Latest}).Lit() {
 		return state.StatusUnreachable, reasonUnheard
 	}
 	return status, reason

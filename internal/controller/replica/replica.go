@@ -42,6 +42,8 @@ type Config struct {
 // Commands need only mu, and rounds and acknowledgements only soft, so the two run side by side.
 // After each run of commands, announce copies under both what the rounds need.
 type Replica struct {
+	sightings rollout.Sightings
+
 	cfg Config
 
 	// mu guards the state, and all that must change together with it.
@@ -92,6 +94,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
 	r.sharedSecret = r.epochKey.ForShared()
 	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, ledger), stepper{}, renewals{count: r.renewals.count}
+	r.tracker.Sightings = &r.sightings // they need no state, so they outlast a snapshot
 	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
 	r.revoked, r.fetches.open = revocations{channels: map[id.Host][]wire.Channel{}}, nil
 	r.swampers.tenants.Clear()
@@ -235,8 +238,7 @@ func (r *Replica) Overview(now time.Time) (o rollout.Overview) {
 	return o
 }
 
-// Silent is rollout.Tracker.Silent.
-func (r *Replica) Silent(now time.Time) (sessions []rollout.SessionRef) {
-	r.track(func() { sessions = r.tracker.Silent(now) })
-	return sessions
+// Sighting takes no lock, so it may be called while the state is read.
+func (r *Replica) Sighting(now time.Time, s rollout.SessionRef) rollout.Sighting {
+	return r.sightings.Of(now, s)
 }

@@ -49,6 +49,7 @@ const (
 	gathered
 	prompt
 	unshared // in stepper.unshared
+	unsaid   // its newest word on its lease came here, and the other replicas lack it
 )
 
 // rack is hosts that one replica sends to, and that relay for each other. A host that names no rack is one by itself.

@@ -54,8 +54,17 @@ func (r *Replica) heard(now time.Time, host id.Host, slot int32, a *wire.Ack, aw
 		passed.Request = &wire.Request{ID: q.ID, Session: q.Session, Dark: true}
 		s.forOthers = wire.AppendAck(s.forOthers, host, &passed)
 	}
+	var newer, changed bool
+	if a.Request != nil {
+		newer, changed = r.sightings.Hear(now, host, a.SaysOfLease())
+	}
+	if newer {
+		r.rounds.marks[slot] |= unsaid
+	}
 	switch token, _ := r.tracker.Head(slot); {
 	case token != a.Token:
+	case changed:
+		r.share(slot) // at once, so that no replica logs a report from this request and still calls its VM unknown
 	case awaited && !r.rounds.sendsTo(slot):
 		r.share(slot) // until the host's own sender hears this, it holds back the host's next update, and perhaps a round
 	case r.rounds.marks[slot]&unshared == 0:
@@ -184,6 +193,9 @@ func (r *Replica) hearAcks(messages ...*message) {
 	for _, m := range messages {
 		// Peers have proved who they are, so only another release could send a list that cannot be read.
 		_ = wire.EachAck(m.Acks, func(host id.Host, a *wire.Ack) {
+			if m.Epoch == r.epoch {
+				r.sightings.Hear(m.came, host, a.Word)
+			}
 			if slot, ok := r.tracker.SlotOf(host); ok && m.Epoch == r.epoch {
 				if r.tracker.Hear(m.came, slot, a); a.Vouches != nil && r.stepper.leading != nil {
 					r.stepper.leading.leases.Hear(m.came, host, max(a.Head, a.Vouches.RevokedAt), a.Vouches)
@@ -262,8 +274,12 @@ func (r *Replica) appendMissed(acks []byte, now time.Time, stuck []id.Host) []by
 
 // share has the next step tell the other replicas all that is known of a host.
 func (r *Replica) share(slot int32) {
-	a := r.tracker.Ack(slot)
-	r.stepper.forOthers = wire.AppendAck(r.stepper.forOthers, r.profiles.hosts[slot].ID, &a)
+	a, host := r.tracker.Ack(slot), r.profiles.hosts[slot].ID
+	if r.rounds.marks[slot]&unsaid != 0 { // an old word would pass for fresh evidence
+		r.rounds.marks[slot] &^= unsaid
+		a.Word = r.sightings.Word(host)
+	}
+	r.stepper.forOthers = wire.AppendAck(r.stepper.forOthers, host, &a)
 }
 
 func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {

@@ -3,7 +3,6 @@ package rollout
 import (
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -12,9 +11,8 @@ import (
 // the host is heard: the answers may never reach it, or be of no use to it.
 type darkness struct {
 	first, last time.Time
-	asked       int64      // the last request's time, on the host's clock
-	newest      int64      // that of any request, dark or not
-	head        id.Version // what the host had acknowledged at first
+	asked       int64 // the last request's time, on the host's clock
+	newest      int64 // that of any request, dark or not
 }
 
 // HearDark takes any request. It reports whether it says so, and that is news for the other replicas.
@@ -33,7 +31,7 @@ func (t *Tracker) HearDark(now time.Time, s int32, q *wire.Request) bool {
 		return false
 	}
 	if now.Sub(d.last) > timing.Late {
-		d.first, d.head = now, v.Head
+		d.first = now
 	}
 	d.last, d.asked = now, q.ID.At
 	return true
@@ -45,10 +43,4 @@ func (v *View) Dark(now time.Time) time.Duration {
 		return 0
 	}
 	return v.dark.last.Sub(v.dark.first)
-}
-
-// deaf reports that the host has been dark for over a lease, and has taken no change meanwhile.
-// Dark alone lingers once a host is back, which would fail the first VMs that it starts.
-func (v *View) deaf(now time.Time) bool {
-	return v.Dark(now) > timing.Lease && v.Head == v.dark.head
 }

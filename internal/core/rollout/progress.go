@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // MaxWaiting is the most hosts that a Progress names.
@@ -35,8 +36,10 @@ const (
 	HostLeased HostState = "leased"
 	HostQuiet  HostState = "quiet"  // not fenced, but not heard from for longer than its renewals allow
 	HostFenced HostState = "fenced" // no one renews its lease, which may not have run out yet
-	HostDown   HostState = "down"   // it has no lease, or not yet
-	HostOff    HostState = "off"    // declared off by the operator
+	HostDown   HostState = "down"   // the log gives it no session, or it keeps saying that its lease is over
+	// HostUnknown has a session, and this replica has no fresh evidence of whether its lease runs.
+	HostUnknown HostState = "unknown"
+	HostOff     HostState = "off" // declared off by the operator
 )
 
 // HostStatus is one host as one replica knows it.
@@ -202,16 +205,6 @@ func (o Overview) AgedAt(agreed time.Time) Overview {
 	return o
 }
 
-// Silent lists the live sessions that have been neither begun nor heard for a lease, and those that are deaf.
-func (t *Tracker) Silent(now time.Time) (sessions []SessionRef) {
-	for s := range slot(len(t.views)) {
-		if v := t.Latest(s); v != nil && v.FencedAt == 0 && (now.Sub(v.Heard) > timing.Lease || v.deaf(now)) {
-			sessions = append(sessions, SessionRef{Host: t.ledger.HostAt(s).ID, Session: v.ID})
-		}
-	}
-	return sessions
-}
-
 // WitnessesHeard reports whether enough of each panel to acknowledge a fence has been heard since a time.
 func (t *Tracker) WitnessesHeard(since time.Time) bool {
 	heard := func(seat Seat) bool { return t.seatHeard(seat, since) }
@@ -256,13 +249,30 @@ func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
 	}
 	status.Acked, status.Lag = v.Head, t.Age(now, t.Owes(h.slot))
 	status.Unloaded = slices.ContainsFunc(v.loading, func(l load) bool { return now.Sub(l.began) > timing.Lease })
+	said := t.Sightings.Of(now, SessionRef{Host: h.ID, Session: v.ID})
 	switch {
 	case v.FencedAt != 0:
 		status.State = HostFenced
 	case status.HeardAgo == 0 || now.Sub(v.Heard) > timing.Late: // a replayed join says nothing of the lease
 		status.State = HostQuiet
-	case v.Leased && v.Dark(now) < timing.Renew: // a host that has merely asked too late is answered sooner
+	case said.Ago > timing.Late:
+		status.State = HostUnknown
+	case said.Lease == wire.LeaseRunning, said.Lease == wire.LeaseAwaited && v.Leased:
 		status.State = HostLeased
+	case said.Lease == wire.LeaseOver && v.Dark(now) >= timing.Renew: // a host that has merely asked too late is answered sooner
+		status.State = HostDown
+	default:
+		status.State = HostUnknown
 	}
 	return status
+}
+
+// Doubting is for a replica that may itself have been out of touch, and so cannot blame a host for its silence.
+func (o Overview) Doubting() Overview {
+	for i := range o.Hosts {
+		if h := &o.Hosts[i]; h.State == HostQuiet {
+			h.State = HostUnknown
+		}
+	}
+	return o
 }

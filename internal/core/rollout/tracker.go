@@ -16,8 +16,9 @@ import (
 // SlotOf, Hear, HearCountdowns, Heard, HeardSince, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
 type Tracker struct {
 	Timeline
-	ledger *Ledger
-	slotOf map[id.Host]slot
+	Sightings *Sightings
+	ledger    *Ledger
+	slotOf    map[id.Host]slot
 
 	// These are indexed by slot. All but the first are small and flat, so that nearly every acknowledgement,
 	// and a scan of a tenant's hosts, stays in the cache. Read views only through Sessions.
@@ -84,7 +85,7 @@ func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleare
 // NewTracker starts to follow a ledger. Call Applied after its commands, before anything else reads it.
 func NewTracker(now time.Time, l *Ledger) *Tracker {
 	t := &Tracker{
-		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: l, slotOf: map[id.Host]slot{}, loads: newLoads(),
+		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: l, slotOf: map[id.Host]slot{}, loads: newLoads(), Sightings: new(Sightings),
 		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, panel: l.panel.ID, previous: l.previous, off: map[id.Host]time.Time{},
 	}
 	t.grow()

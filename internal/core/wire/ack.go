@@ -26,6 +26,8 @@ type Ack struct {
 	// Start says which log Head is of. It is zero if the host does not know, and in a list.
 	Start Start
 	Fetch *Fetch // nil in a list
+	// Word is only in a list, and only if the host has made a request since the last.
+	Word LeaseWord
 }
 
 // Start is the command with which a controller began, and the latest such that a host has applied.
@@ -127,7 +129,7 @@ func (a *Ack) Parse(body []byte) error {
 
 // AppendAck adds a host's acknowledgement to a list that one replica passes to another.
 func AppendAck(list []byte, host id.Host, a *Ack) []byte {
-	return a.appendListed(le.AppendUint32(list, uint32(host)))
+	return a.Word.appendTo(a.appendListed(le.AppendUint32(list, uint32(host))))
 }
 
 // EachAck visits such a list. The Ack is valid during the visit.
@@ -135,7 +137,9 @@ func EachAck(list []byte, visit func(id.Host, *Ack)) error {
 	r, a := reader{rest: list}, new(Ack)
 	for len(r.rest) > 0 {
 		host := id.Host(r.fixed(4))
-		if a.read(&r); !r.bad {
+		a.read(&r)
+		a.Word = readLeaseWord(&r)
+		if !r.bad {
 			visit(host, a)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // Faults are the ways in which the played log and hosts misbehave. The zero value is a healthy cluster.
@@ -264,8 +265,13 @@ func (b *Backend) Fleet() rollout.Overview {
 	return o
 }
 
-// Unheard takes no lock, since its callers hold it.
-func (b *Backend) Unheard(rollout.SessionRef) bool { return b.faults.HostsUnheard }
+// Sighting takes no lock, since its callers hold it.
+func (b *Backend) Sighting(rollout.SessionRef) rollout.Sighting {
+	if b.faults.HostsUnheard {
+		return rollout.Sighting{Ago: time.Minute}
+	}
+	return rollout.Sighting{Lease: wire.LeaseRunning, Ago: time.Millisecond}
+}
 
 // AwaitFleet has nothing to wait for.
 func (b *Backend) AwaitFleet(context.Context, time.Duration) error { return nil }

@@ -12,6 +12,7 @@ const states = {
   held: ["up to date", "good"],
   lagging: ["lagging", "warn"],
   quiet: ["quiet", "warn"],
+  unknown: ["unknown", "warn"],
   fenced: ["fenced", "bad"],
   none: ["no lease", "bad"],
   off: ["declared off", ""],
