@@ -130,6 +130,7 @@ type Explanation struct {
 	Egress    Side     `json:"egress" doc:"The initiator's side."`
 	Ingress   Side     `json:"ingress" doc:"The responder's side."`
 	Obstacles []string `json:"obstacles,omitempty" doc:"Rollouts, fenced hosts and stopped VMs that are in the way."`
+	Covers    string   `json:"covers,omitempty" doc:"In an answer about the past: what it goes by, and what it cannot tell."`
 }
 
 // Side is one end's part in a verdict.

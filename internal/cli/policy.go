@@ -121,6 +121,9 @@ func explainCommand() *cobra.Command {
 			for _, obstacle := range e.Obstacles {
 				t.Line("in the way: %s", obstacle)
 			}
+			if e.Covers != "" {
+				t.Line("%s", e.Covers)
+			}
 		})
 	})
 	exitCodeFlag(cmd, "if the flow is denied")

@@ -82,6 +82,8 @@ func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Add
 	})
 }
 
+const pastCovers = "This goes by the rules, memberships, addresses, quarantines and stops of that moment. It cannot tell whether the hosts were up, or the guests running."
+
 // explainAt answers a question that lacks its state and its ends.
 func (s *Server) explainAt(ctx context.Context, moment string, q question, from, to string) (*reply[client.Explanation], error) {
 	out := &reply[client.Explanation]{}
@@ -120,6 +122,7 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 		}
 		rollouts, err := s.rolloutsAt(ctx, v, q.tenant, past.Version, at)
 		out.Body.Version, out.Body.Obstacles = client.Version(past.Version), append(out.Body.Obstacles, rollouts...)
+		out.Body.Covers = pastCovers
 		out.Body.InForce = at != 0 && len(out.Body.Obstacles) == 0
 		return err
 	})

@@ -35,7 +35,7 @@ func TestFormsTakeWhatThePagesShow(t *testing.T) {
 	b.open(cluster, "/tenants/acme/history", cluster.Access.Token)
 	const rule = "tbody tr:nth-child(2)"
 	b.see(rule, "tcp/22")
-	shown := strings.Replace(b.text(rule+" time"), " ", "T", 1)
+	shown := b.text(rule + " time")
 	b.submit("until", shown)
 	b.seeAddress("until=2")
 	b.see("tbody", "tcp/22")
@@ -57,6 +57,7 @@ func TestFormsTakeWhatThePagesShow(t *testing.T) {
 	b.see(".verdict", "Denied")
 	b.submit("at", shown)
 	b.see(".verdict", "Allowed", "in the past")
+	b.see("main", "cannot tell whether the hosts were up")
 
 	apitest.Must(cluster.Operator.Tenant(acme.ID).Change(ctx, []client.Edit{{StopVM: "web"}}))
 	b.visit(flow)
@@ -81,5 +82,29 @@ func TestTheChartSpeaksOnlyOfTheTimeSinceItsControllerStarted(t *testing.T) {
 		true
 	}`)
 	since := apitest.Must(cluster.Operator.Latency(t.Context())).Since
-	b.see("main", "no write since "+since.Local().Format("2006-01-02 15:04:05"))
+	b.see("main", "no write since "+since.Local().Format("2006-01-02 15:04:05 -07:00"))
+}
+
+func TestATimeInTheRepeatedHourKeepsItsPlace(t *testing.T) {
+	t.Setenv("TZ", "Europe/Berlin") // for the browser
+	b, cluster := newBrowser(t), apitest.Start(t)
+	b.open(cluster, "/history?since=2025-10-26T01:30:00.000Z", cluster.Access.Token)
+	b.seeCount("input[name=since]", 1)
+	since := func(property string) string {
+		return evaluate[string](b, `document.querySelector("input[name=since]").%s`, property)
+	}
+	if got := since("value"); got != "2025-10-26 02:30:00 +01:00" {
+		t.Errorf("the field shows %q", got)
+	}
+	b.submit("address", "192.0.2.1")
+	b.seeAddress("address=192.0.2.1&since=2025-10-26T01%3A30%3A00.000Z")
+	for typed, want := range map[string]string{
+		"2025-10-26 02:30": "+02:00 or +01:00", "2025-03-30 02:30": "no such time", "2025-02-30": "no such time", "26/10/2025": "such as",
+		"2025-10-26 03:30": "", "2025-10-26T02:30:00Z": "",
+	} {
+		b.submit("since", typed)
+		if got := since("validationMessage"); !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("%q gives %q, want %q", typed, got, want)
+		}
+	}
 }

@@ -84,19 +84,31 @@ func indentOf(line string) (n int) {
 // lines numbers a text's lines, as YAML breaks them.
 func lines(text string) iter.Seq2[int, string] {
 	return func(yield func(int, string) bool) {
-		number, start := 1, 0
+		start := 0
+		for number, end := range lineEnds(text) {
+			if !yield(number, strings.TrimRight(text[start:end], lineBreaks)) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
+const lineBreaks = "\n\r\u0085\u2028\u2029"
+
+// lineEnds gives the offset after each line's break.
+func lineEnds(text string) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		number := 1
 		for i, r := range text {
-			if r != '\n' && r != '\r' && r != '\u0085' && r != '\u2028' && r != '\u2029' {
+			if r != '\n' && r != '\r' && r != '\u0085' && r != '\u2028' && r != '\u2029' || strings.HasPrefix(text[i:], "\r\n") {
 				continue
 			}
-			if r != '\n' || i == 0 || text[i-1] != '\r' {
-				if !yield(number, text[start:i]) {
-					return
-				}
-				number++
+			if !yield(number, i+utf8.RuneLen(r)) {
+				return
 			}
-			start = i + utf8.RuneLen(r)
+			number++
 		}
-		yield(number, text[start:])
+		yield(number, len(text))
 	}
 }

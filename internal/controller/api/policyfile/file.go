@@ -12,9 +12,7 @@
 package policyfile
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,30 +52,31 @@ func wrong(n *yaml.Node, format string, args ...any) *Error {
 // Parse reads a file. Applying a file deletes what it leaves out, so nothing in it is ever skipped:
 // an empty file, a second document, and a repeated or unknown key are all errors.
 func Parse(text string) ([]Group, *Error) {
-	text, err := admit(text)
+	admitted, err := admit(text)
+	if err == nil {
+		err = checkMargins(admitted)
+	}
 	if err != nil {
 		return nil, err
 	}
-	d := yaml.NewDecoder(strings.NewReader(text))
-	var root *yaml.Node
-	for {
-		var document yaml.Node
-		if err := d.Decode(&document); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, syntaxError(err, text)
-		}
-		switch n := document.Content[0]; {
-		case isNull(n):
-		case root != nil:
-			return nil, wrong(n, "a second document starts here: put all the groups in one")
-		default:
-			root = n
-		}
+	groups, err := parse(admitted)
+	if err != nil {
+		return nil, blame(err, admitted)
 	}
-	if root == nil {
+	return groups, nil
+}
+
+func parse(text string) ([]Group, *Error) {
+	documents, invalid := decode(text)
+	switch {
+	case invalid != nil:
+		return nil, syntaxError(invalid, text)
+	case len(documents) == 0:
 		return nil, &Error{Line: 1, Message: `the file is empty: to delete all groups, write "groups: {}"`}
+	case len(documents) > 1:
+		return nil, wrong(documents[1], "a second document starts here: put all the groups in one")
 	}
+	root := documents[0]
 	top, err := fields(root, "groups")
 	if err != nil {
 		return nil, err
@@ -92,23 +91,6 @@ func Parse(text string) ([]Group, *Error) {
 		return err
 	})
 	return groups, err
-}
-
-func syntaxError(err error, text string) *Error {
-	e := &Error{Line: 1, Message: fmt.Sprintf("%.200s", strings.TrimPrefix(err.Error(), "yaml: "))}
-	if _, err := fmt.Sscanf(e.Message, "line %d:", &e.Line); err == nil {
-		_, e.Message, _ = strings.Cut(e.Message, ": ")
-	}
-	switch {
-	case strings.Contains(text, "```"):
-		e.Message += " (remove the ``` lines)"
-	case strings.Contains(text, "\u00a0"):
-		e.Message += " (the file has no-break spaces, as text from a web page may: make them plain ones)"
-	case strings.Contains(text, "\t"):
-		e.Message += " (YAML is indented with spaces, not tabs)"
-	}
-	e.Message = "this is not valid YAML or JSON: " + e.Message
-	return e
 }
 
 func parseGroup(name, body *yaml.Node) (Group, *Error) {

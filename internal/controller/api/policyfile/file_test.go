@@ -65,6 +65,42 @@ func TestErrorsGiveTheLine(t *testing.T) {
 	}
 }
 
+func TestASlipIsNamedAtItsLine(t *testing.T) {
+	const json = "{\n\t\"groups\": {\n\t\t\"db\": {\"description\": \"a // b\"},\n\t\t\"web\": {}\n\t}\n}\n"
+	for _, c := range []struct{ file, old, new, want string }{
+		{clean, "groups:", "```yaml\ngroups:", "line 1: this is a Markdown fence"},
+		{clean, "groups:", "Here it is:\n\n```\ngroups:", "line 3: this is a Markdown fence"},
+		{clean, "from db\n", "from db\n```\n", "line 9: this is a Markdown fence"},
+		{clean, "      - ingress icmp", "\t- ingress icmp", "line 8: the line is indented with a tab"},
+		{clean, "    rules:\n", "  \trules:\n", "line 6: the line is indented with a tab"},
+		{clean, "- ingress icmp", "-\tingress icmp", "line 8: the line is indented with a tab"},
+		{clean, "    rules: []", "  \u00a0\u00a0rules:", "line 3: the line has no-break spaces"},
+		{clean, "description: ", "description:\u00a0", "line 5: the line has no-break spaces"},
+		{clean, "- ingress icmp", "-\u00a0ingress icmp", "line 8: the line has no-break spaces"},
+		{clean, "  web:", "  \u200bweb:", "line 4: the line has the invisible character U+200B"},
+		{clean, "    rules:\n", "      // public\n    rules:\n", "line 6: // and /*"},
+		{clean, "from db", "from db // pings", "line 8: // and /*"},
+		{clean, "  web:", "  web: // ours", "line 4: // and /*"},
+		{clean, "- ingress icmp", "– ingress icmp", "line 8: the line begins with a dash"},
+		{clean, "  web:", "<<<<<<< HEAD\n  web:", "line 4: a merge conflict"},
+		{clean, "      - ingress icmp", "     - ingress icmp", "line 8: this is not valid"},
+		{clean, "    rules:\n", "   rules:\n", "line 6: this is not valid"},
+		{clean, "front ends", "front: ends", "line 5: this is not valid"},
+		{clean, "ends\n    rules:", "ends // a\u00a0b\n    rule:", `line 6: "rule" is not a key`},
+		{json, `"web": {}`, `"web": {} // ours`, "line 4: // and /*"},
+		{json, `"},`, `"}, // ours`, "line 3: // and /*"},
+		{json, `"web": {}`, `"web": {"description": “a, b”}`, "line 4: the line has curly quotes"},
+		{json, `"},`, `"}`, "this is not valid"},
+	} {
+		for _, end := range []string{"\n", "\r\n"} {
+			text := strings.ReplaceAll(strings.Replace(c.file, c.old, c.new, 1), "\n", end)
+			if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), c.want) {
+				t.Errorf("with %q and %q: %v, want %q", c.new, end, err, c.want)
+			}
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	for _, text := range variants {
 		f.Add(text)

@@ -55,8 +55,13 @@ export function memory(mib) {
   return `${number(+(mib / 1024 ** steps).toFixed(1))} ${"MGTP"[steps]}iB`;
 }
 
-
-export const moment = (time) => new Date(time).toLocaleString("sv"); // as 2026-03-01 14:05:09, in local time
+// moment writes local time with its zone, as 2026-03-01 14:05:09 +01:00. Without that, one hour of autumn would read as another.
+export function moment(time) {
+  const date = new Date(time);
+  const east = -date.getTimezoneOffset();
+  const offset = new Date(Math.abs(east) * 60_000).toISOString().slice(11, 16);
+  return `${date.toLocaleString("sv")} ${east < 0 ? "-" : "+"}${offset}`;
+}
 
 // duration never takes a figure that is missing for zero.
 export function duration(ms) {

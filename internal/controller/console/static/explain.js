@@ -1,8 +1,8 @@
 import { get, path } from "./api.js";
 import { badge, card, code, el, empty, form, go, input, link, muted, number } from "./dom.js";
-import { endOf, timeField } from "./history.js";
 import { live } from "./live.js";
 import { peer, towards, traffic } from "./rules.js";
+import { endOf, timeField } from "./time.js";
 
 export function explainView(tenant, query) {
   const { from, to, traffic } = query;
@@ -11,7 +11,9 @@ export function explainView(tenant, query) {
   // The past is a time or a version, so typing one clears the other.
   const clearOther = ({ target }) => {
     const other = { at: "version", version: "at" }[target.name];
-    if (other) ask.elements[other].value = "";
+    if (!other) return;
+    ask.elements[other].value = "";
+    ask.elements[other].setCustomValidity("");
   };
   const submit = ({ version, at, ...flow }) => go(`${route}?${new URLSearchParams({ ...flow, at: version || endOf(at) })}`);
   const ask = form({ class: "fields", input: clearOther }, submit,
@@ -27,7 +29,7 @@ export function explainView(tenant, query) {
   return card("Explain a flow", null, ask, answer);
 }
 
-function verdict(tenant, { allowed, in_force, version, egress, ingress, obstacles }, at) {
+function verdict(tenant, { allowed, in_force, version, egress, ingress, obstacles, covers }, at) {
   // A VM that is not running says nothing of how far the rules have got.
   const hindrance = obstacles?.every((obstacle) => obstacle.startsWith("VM ")) ? "a VM is in the way" : "not yet in force";
   return [
@@ -36,6 +38,7 @@ function verdict(tenant, { allowed, in_force, version, egress, ingress, obstacle
       at ? badge("in the past", "warn") : in_force ? badge("in force") : badge(hindrance, "warn"),
       muted(`at version ${number(version)}`)),
     obstacles && el("ul", { class: "problems" }, obstacles.map((obstacle) => el("li", {}, obstacle))),
+    covers && el("p", { class: "muted more" }, covers),
     el("div", { class: "sides" }, side(tenant, "Egress from", egress), side(tenant, "Ingress to", ingress)),
   ];
 }

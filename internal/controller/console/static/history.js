@@ -1,6 +1,7 @@
 import { path } from "./api.js";
 import { badge, card, duration, el, form, go, input, link, moment, muted, number, plural } from "./dom.js";
 import { pagedTable } from "./live.js";
+import { endOf, timeField, utc } from "./time.js";
 
 const detailsShown = 5;
 
@@ -44,17 +45,6 @@ function gaps({ missing = [], namesakes }) {
 // One change can have thousands of details, so a page that the API ends early is left short.
 export const historyTable = (route, query) =>
   pagedTable(`${route}/audit`, { order: "newest", ...query }, route ? columns(route) : columns(route).toSpliced(2, 0, tenantColumn), "No change matches.", { atLeast: 1, after: gaps });
-
-// timeField takes local time. A page's address has it in UTC, so that a link means the same everywhere.
-export function timeField(name, label, time) {
-  const value = /^\d+-/.test(time) ? moment(time).replace(" ", "T") : undefined;
-  return el("label", {}, label, input(name, label, { type: "datetime-local", step: 1, value }));
-}
-
-const utc = (local, plusMS = 0) => local && new Date(Date.parse(local) + plusMS).toISOString();
-
-// Times are shown to the second, so one that ends a range takes in the whole of that second.
-export const endOf = (local) => utc(local, 999);
 
 export function historyView(route, query) {
   const names = route ? { group: "Group", vm: "VM", token: "Token", address: "Address" } : { token: "Token", address: "Address" };
