@@ -40,7 +40,12 @@ require (
 	google.golang.org/protobuf v1.36.12
 )
 
-require golang.org/x/crypto v0.62.0
+require (
+	github.com/elastic/go-seccomp-bpf v1.6.0
+	github.com/klauspost/compress v1.21.1
+	github.com/mikelolasagasti/xz v1.0.1
+	golang.org/x/crypto v0.62.0
+)
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
