@@ -35,8 +35,9 @@ func (s signature) in(head []byte) bool {
 }
 
 var (
-	vhdSignature = signature{0, "conectix"}
-	bootSector   = signature{510, "\x55\xaa"}
+	qcow2Signature = signature{0, qcow2Magic}
+	vhdSignature   = signature{0, "conectix"}
+	bootSector     = signature{510, "\x55\xaa"}
 )
 
 const (
@@ -92,7 +93,7 @@ func identify(file *os.File, length int64) (format, error) {
 		return "", err
 	case length == 0:
 		return "", errors.New("the file is empty")
-	case signature{0, qcow2Magic}.in(head):
+	case qcow2Signature.in(head):
 		return qcow2, nil
 	case signature{0, "KDMV"}.in(head):
 		return vmdk, checkVMDK(head)

@@ -90,29 +90,36 @@ func openQcow2(file *os.File) (*qcow2File, error) {
 		return nil, err
 	}
 	q := &qcow2File{file: file, length: uint64(info.Size())}
-	err = binary.Read(io.NewSectionReader(file, 0, info.Size()), binary.BigEndian, &q.qcow2Header)
-	switch {
-	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
-		return nil, ErrCutShort
-	case err != nil:
+	if err := q.decode(io.NewSectionReader(file, 0, info.Size()), MaxSize); err != nil {
 		return nil, err
-	case string(q.Magic[:]) != qcow2Magic:
-		return nil, errNotQcow2
-	case q.Version == 1:
-		return nil, unsupported("a disk in the old qcow format", adviceConvert)
-	case q.BackingFileOffset != 0 || q.has(qcow2ExternalData):
-		return nil, errNamesFile
-	case q.CryptMethod != 0:
-		return nil, errors.New("the file is encrypted")
-	case q.Version > 3 || q.has(^uint64(qcow2Known)):
-		return nil, unsupported("a qcow2 file with features that this release does not know", adviceConvert)
-	case q.Size > MaxSize:
-		return nil, &TooLargeError{Size: int64(min(q.Size, 1<<62)), Limit: MaxSize}
-	case q.Version < 2 || q.ClusterBits < 9 || q.ClusterBits > 21 || uint64(q.L1Entries) < divideUp(q.Size, q.l2Span()):
-		return nil, errors.New("the file's qcow2 header is damaged")
 	}
 	q.l1, err = q.table(q.L1Offset, uint64(q.L1Entries)*8)
 	return q, err
+}
+
+// decode reads a header, and refuses a file for all that the header alone shows.
+func (h *qcow2Header) decode(r io.Reader, maxSize int64) error {
+	switch err := binary.Read(r, binary.BigEndian, h); {
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return ErrCutShort
+	case err != nil:
+		return err
+	case string(h.Magic[:]) != qcow2Magic:
+		return errNotQcow2
+	case h.Version == 1:
+		return unsupported("a disk in the old qcow format", adviceConvert)
+	case h.BackingFileOffset != 0 || h.has(qcow2ExternalData):
+		return errNamesFile
+	case h.CryptMethod != 0:
+		return errors.New("the file is encrypted")
+	case h.Version > 3 || h.has(^uint64(qcow2Known)):
+		return unsupported("a qcow2 file with features that this release does not know", adviceConvert)
+	case h.Size > uint64(maxSize):
+		return &TooLargeError{Size: int64(min(h.Size, 1<<62)), Limit: maxSize}
+	case h.Version < 2 || h.ClusterBits < 9 || h.ClusterBits > 21 || uint64(h.L1Entries) < divideUp(h.Size, h.l2Span()):
+		return errors.New("the file's qcow2 header is damaged")
+	}
+	return nil
 }
 
 func divideUp(n, by uint64) uint64 { return (n + by - 1) / by }

@@ -88,6 +88,12 @@ func (u *unpacker) unpack(to *os.File, from io.Reader) error {
 	if tarSignature.in(head) {
 		return u.untar(to, r)
 	}
+	// Nobody should have to send a whole disk to learn what its header shows.
+	if qcow2Signature.in(head) {
+		if err := new(qcow2Header).decode(bytes.NewReader(head), u.maxSize); err != nil {
+			return err
+		}
+	}
 	return u.store(to, r)
 }
 

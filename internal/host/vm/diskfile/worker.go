@@ -46,8 +46,9 @@ type worker struct {
 	talk    *json.Encoder
 	grants  io.Reader
 	scratch [2]*os.File
-	current int   // the scratch file that holds the disk
-	granted int64 // room that is not yet used
+	current int // the scratch file that holds the disk
+	// granted is the room that is not yet used.
+	granted, used int64
 }
 
 func (w *worker) outcome(err error) message {
@@ -64,10 +65,10 @@ func (w *worker) outcome(err error) message {
 	return message{Refusal: err.Error()}
 }
 
-// reserve asks for a megabyte at least, so that not every block waits for the agent.
+// reserve asks for more than it needs, so that not every block waits for the agent. A small file still takes little room.
 func (w *worker) reserve(n int64) error {
 	if n > w.granted {
-		more := max(n-w.granted, 1<<20)
+		more := max(n-w.granted, 1<<20, min(w.used/8, 64<<20))
 		if err := w.talk.Encode(message{Reserve: more}); err != nil {
 			return err
 		}
@@ -76,7 +77,7 @@ func (w *worker) reserve(n int64) error {
 		}
 		w.granted += more
 	}
-	w.granted -= n
+	w.granted, w.used = w.granted-n, w.used+n
 	return nil
 }
 
