@@ -80,15 +80,22 @@ func (t *TenantClient) SetQuota(ctx context.Context, q Quota) (*Tenant, error) {
 	return fetch[Tenant](ctx, t.c, call{method: http.MethodPatch, path: t.path + "/quota", in: q})
 }
 
-// Delete deletes the tenant with its VMs, groups and tokens. Operators only.
+// Delete deletes the tenant with its groups and tokens, or fails with CodeInUse if it has a VM. Operators only.
 // After a retry, or under the caller's idempotency key, the Change names no tenant.
 func (t *TenantClient) Delete(ctx context.Context, opts ...WriteOption) (*Change, error) {
 	return t.c.deleteTenant(ctx, t.path, opts)
 }
 
-// DeleteIfEmpty is Delete, but fails with CodeInUse if the tenant has a VM.
+// DeleteWithVMs is Delete, but deletes the tenant's VMs and their disks too.
+func (t *TenantClient) DeleteWithVMs(ctx context.Context, opts ...WriteOption) (*Change, error) {
+	return t.c.deleteTenant(ctx, t.path+"?with_vms=true", opts)
+}
+
+// DeleteIfEmpty is Delete.
+//
+// Deprecated: Delete no longer deletes VMs.
 func (t *TenantClient) DeleteIfEmpty(ctx context.Context, opts ...WriteOption) (*Change, error) {
-	return t.c.deleteTenant(ctx, t.path+"?if_empty=true", opts)
+	return t.Delete(ctx, opts...)
 }
 
 // deleteTenant does not take a replay's word that the deletion is enforced. The name may be a new tenant's

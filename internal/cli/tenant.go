@@ -110,14 +110,14 @@ func tenantDelete() *cobra.Command {
 	var withVMs bool
 	cmd := writeCommand("delete TENANT", "Delete a tenant with its groups and tokens", func(s *Session, args []string) error {
 		tenant := s.Client.Tenant(client.TenantID(args[0]))
-		remove := tenant.DeleteIfEmpty
+		remove := tenant.Delete
 		if withVMs {
-			remove = tenant.Delete
+			remove = tenant.DeleteWithVMs
 		}
 		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			change, err := remove(ctx, opts...)
 			if client.CodeOf(err) == client.CodeInUse {
-				err = fmt.Errorf("%w: add --with-vms to delete them and their disks too", err)
+				err = fmt.Errorf("%w (here, add --with-vms)", err)
 			}
 			return change, err
 		})

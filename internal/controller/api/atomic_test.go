@@ -25,11 +25,16 @@ func TestQuotaChangesThatOverlapAreBothKept(t *testing.T) {
 	}
 }
 
-func TestOnlyAnEmptyTenantIsDeletedIfEmpty(t *testing.T) {
+func TestATenantsVMsAreDeletedOnlyIfAsked(t *testing.T) {
 	c, acme := withVM(t)
-	refusal(t, errOf(c.Operator.Tenant("acme").DeleteIfEmpty(t.Context())), client.CodeInUse, "has VMs")
-	must(acme.DeleteVM(t.Context(), "a"))
-	must(c.Operator.Tenant("acme").DeleteIfEmpty(t.Context()))
+	refusal(t, errOf(c.Operator.Tenant("acme").Delete(t.Context())), client.CodeInUse, "has VMs")
+	for _, query := range []string{"?if_empty=false", "?with_vms=false", "?with_vms=true&if_empty=true"} {
+		if got := send(t, c, c.Access.Token, "DELETE /v1/tenants/acme"+query, ""); got.err.Code != client.CodeInUse {
+			t.Errorf("%s got %s", query, got.body)
+		}
+	}
+	must(acme.VM(t.Context(), "a"))
+	must(c.Operator.Tenant("acme").DeleteWithVMs(t.Context()))
 }
 
 func TestIfMatchSeesMembersThatComeAndGoWithTheirVM(t *testing.T) {
@@ -45,7 +50,7 @@ func TestIfMatchSeesMembersThatComeAndGoWithTheirVM(t *testing.T) {
 func TestAReplayIsAboutTheTenantThatHadTheName(t *testing.T) {
 	c, first := withWeb(t)
 	ctx, acme := t.Context(), c.Operator.Tenant("acme")
-	must(acme.Delete(ctx, client.IdempotencyKey("k")))
+	must(acme.DeleteWithVMs(ctx, client.IdempotencyKey("k")))
 	must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
 	again := send(t, c, c.Access.Token, "DELETE /v1/tenants/acme", "", "Idempotency-Key", "k")
 	if again.err.Code != client.CodeAlreadyApplied || again.err.Change.Tenant != first.ID {
@@ -61,12 +66,12 @@ func TestARepeatedDeletionOfATenantWaits(t *testing.T) {
 			c.Set(apitest.Faults{HostsSilent: true})
 			// The deletion then has nothing of its own for hosts to learn.
 			must(acme.Change(ctx, []client.Edit{{DeleteVM: "a"}}, client.NoWait()))
-			first := must(byName.Delete(ctx, key, client.NoWait()))
+			first := must(byName.DeleteWithVMs(ctx, key, client.NoWait()))
 			if nameTaken {
 				must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
 			}
 			heldUp := false
-			done := must(byName.Delete(ctx, key, client.OnProgress(func(change *client.Change) {
+			done := must(byName.DeleteWithVMs(ctx, key, client.OnProgress(func(change *client.Change) {
 				if change.Progress != nil {
 					heldUp = true
 					c.Set(apitest.Faults{})

@@ -235,7 +235,7 @@ func TestATenantsDeletionWaitsForItsEarlierRevocations(t *testing.T) {
 	c.Set(apitest.Faults{HostsSilent: true})
 	must(acme.DeleteVM(ctx, "a", client.NoWait()))
 	must(acme.Apply(ctx, "groups: {default: {rules: []}}", client.NoWait()))
-	deletion := must(c.Operator.Tenant(acme.ID).Delete(ctx, client.NoWait()))
+	deletion := must(c.Operator.Tenant(acme.ID).DeleteWithVMs(ctx, client.NoWait()))
 	if deletion.Stage != client.Committed {
 		t.Errorf("while its VM may still run, the deletion is %s", deletion.Stage)
 	}

@@ -35,7 +35,7 @@ func TestAFloatingAddressReachesAnotherTenantOnlyOnceHostsHaveDroppedIt(t *testi
 			t.Error("the release was confirmed before the detachment")
 		}
 	})
-	passTo(first, func() { must(c.Operator.Tenant(second.ID).Delete(ctx, client.NoWait())) })
+	passTo(first, func() { must(c.Operator.Tenant(second.ID).DeleteWithVMs(ctx, client.NoWait())) })
 }
 
 func TestAFloatingAddressStandsForOneVM(t *testing.T) {
@@ -105,7 +105,7 @@ func TestAPoolIsRemovedOnlyOnceHostsHaveDroppedItsAddresses(t *testing.T) {
 
 	c.Set(apitest.Faults{HostsSilent: true})
 	must(acme.Change(ctx, []client.Edit{{DetachAddress: address}, {ReleaseAddress: address}}, client.NoWait()))
-	must(c.Operator.Tenant(other.ID).Delete(ctx, client.NoWait()))
+	must(c.Operator.Tenant(other.ID).DeleteWithVMs(ctx, client.NoWait()))
 	refusal(t, errOf(c.Operator.RemovePool(ctx, pool)), client.CodeInUse, "yet to clear 1")
 	c.Set(apitest.Faults{})
 	removed := must(c.Operator.RemovePool(ctx, pool)).Version
@@ -117,7 +117,7 @@ func TestAPoolIsRemovedOnlyOnceHostsHaveDroppedItsAddresses(t *testing.T) {
 	}
 
 	c.Set(apitest.Faults{HostsSilent: true})
-	must(c.Operator.Tenant(acme.ID).Delete(ctx, client.NoWait()))
+	must(c.Operator.Tenant(acme.ID).DeleteWithVMs(ctx, client.NoWait()))
 	refusal(t, errOf(c.Operator.RemovePool(ctx, apitest.Pool)), client.CodeInUse, "yet to clear")
 	c.Set(apitest.Faults{})
 	must(c.Operator.RemovePool(ctx, apitest.Pool))

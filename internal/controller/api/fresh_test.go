@@ -27,7 +27,7 @@ func setBack(c *apitest.Cluster) func() {
 func TestALaggingReplicaResolvesAReusedName(t *testing.T) {
 	c, _ := withWeb(t)
 	ctx, acme, lag := t.Context(), c.Operator.Tenant("acme"), setBack(c)
-	must(acme.Delete(ctx))
+	must(acme.DeleteWithVMs(ctx))
 	second := must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"})).ID
 	lag()
 	if got := must(acme.Get(ctx)).ID; got != second {
@@ -102,7 +102,7 @@ func TestASuccessIsNotRepeatedAsARefusal(t *testing.T) {
 		request, body string
 		undo          func()
 	}{
-		{"POST /v1/tenants", `{"name": "brief"}`, func() { must(c.Operator.Tenant("brief").Delete(ctx)) }},
+		{"POST /v1/tenants", `{"name": "brief"}`, func() { must(c.Operator.Tenant("brief").DeleteWithVMs(ctx)) }},
 		{"POST /v1/tokens", `{"role": "operator"}`, func() {}},
 		{"POST /v1/hosts/" + string(must(c.Operator.Host(ctx, "spare")).ID) + "/cordon", "", func() { must(0, c.Operator.RemoveHost(ctx, "spare")) }},
 	} {

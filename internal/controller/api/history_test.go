@@ -79,7 +79,7 @@ func TestTheTrailTellsAnOperatorFromATenantAndOutlivesTheTenant(t *testing.T) {
 	_, impostor := mint(t, acme.Client, client.TokenSpec{Name: "first-operator"})
 	first := must(impostor.Tenant(client.Self).CreateGroup(ctx, group("a")))
 	must(c.Operator.Tenant("acme").CreateGroup(ctx, group("b")))
-	must(c.Operator.Tenant(acme.ID).Delete(ctx))
+	must(c.Operator.Tenant(acme.ID).DeleteWithVMs(ctx))
 	got := must(client.All(c.Operator.Tenant(acme.ID).Audit(ctx, client.AuditQuery{After: first.Version - 1})))
 	if len(got) != 3 || got[0].ActorName != got[1].ActorName || got[0].ActorRole != client.RoleTenant || got[1].ActorRole != client.RoleOperator || got[2].Summary != "delete the tenant" {
 		t.Errorf("the trail is %+v", got)
@@ -321,7 +321,7 @@ func TestThePastAnswersAsThePresentDid(t *testing.T) {
 			probes = append(probes, probe{explain, client.AtTime(tick()), explain("")}, probe{owner, client.AtTime(tick()), owner("")})
 		}
 	}
-	must(c.Operator.Tenant(ids[1]).Delete(ctx))
+	must(c.Operator.Tenant(ids[1]).DeleteWithVMs(ctx))
 	for _, p := range probes {
 		if got := p.ask(p.at); got != p.want {
 			t.Errorf("at %s the answer was\n%s\nand is now\n%s", p.at, p.want, got)
@@ -365,7 +365,7 @@ func TestAFollowerStaysWithTheFirstTenantOfAName(t *testing.T) {
 	first := must(acme.Get(ctx)).ID
 	for e, err := range acme.Audit(ctx, client.AuditQuery{After: created - 1, Follow: true}) {
 		if must(0, err); e.Version == created {
-			must(acme.Delete(ctx))
+			must(acme.DeleteWithVMs(ctx))
 			create()
 			continue
 		}

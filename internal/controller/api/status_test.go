@@ -51,7 +51,7 @@ func TestStatusNamesADeletedTenantByItsID(t *testing.T) {
 	for _, h := range c.Hosts {
 		must(0, h.Stop())
 	}
-	must(gone.Delete(ctx, client.NoWait()))
+	must(gone.DeleteWithVMs(ctx, client.NoWait()))
 	rollouts := must(c.Client.Status(ctx)).Rollouts
 	if !slices.ContainsFunc(rollouts, func(r client.Rollout) bool { return r.Name == string(tenant) }) {
 		t.Errorf("the rollouts are %+v", rollouts)

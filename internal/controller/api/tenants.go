@@ -25,15 +25,16 @@ func (s *Server) tenantRoutes() {
 		})
 	route(s, op("create-tenant", "POST /v1/tenants", operators, "Create a tenant, closed to ingress and open to egress"), s.createTenant)
 	route(s, op("set-quota", "PATCH "+tenantPath+"/quota", operators, "Alter a tenant's quota"), s.setQuota)
-	route(s, op("delete-tenant", "DELETE "+tenantPath, operators, "Delete a tenant with its VMs, groups and tokens"),
+	route(s, op("delete-tenant", "DELETE "+tenantPath, operators, "Delete a tenant with its groups and tokens"),
 		func(ctx context.Context, in *struct {
 			InTenant
 			Keyed
 			Waiting
-			IfEmpty bool `query:"if_empty" doc:"Refuse with in_use if it has a VM."`
+			WithVMs bool `query:"with_vms" doc:"Delete its VMs and their disks too. Without this, a tenant that has a VM is refused with in_use."`
+			IfEmpty bool `query:"if_empty" deprecated:"true" doc:"This is the default."`
 		}) (*reply[client.Change], error) {
 			tenant := callerOf(ctx).tenant
-			return s.commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant, IfEmpty: in.IfEmpty}},
+			return s.commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant, IfEmpty: in.IfEmpty || !in.WithVMs}},
 				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: tenant}, nil })
 		})
 }

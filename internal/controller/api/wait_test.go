@@ -179,7 +179,7 @@ func TestDeletingATenantWaitsForItsHosts(t *testing.T) {
 	c, acme := withVM(t)
 	c.Set(apitest.Faults{HostsSilent: true})
 	var seen client.Change
-	if done := must(c.Operator.Tenant("acme").Delete(t.Context(), releasing(c, &seen))); seen.Stage != client.Committed || !done.Done() {
+	if done := must(c.Operator.Tenant("acme").DeleteWithVMs(t.Context(), releasing(c, &seen))); seen.Stage != client.Committed || !done.Done() {
 		t.Errorf("the delete went from %+v to %+v", seen, done)
 	}
 	refusal(t, errOf(acme.Get(t.Context())), client.CodeUnauthorized)

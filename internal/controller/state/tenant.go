@@ -147,7 +147,7 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 		return noTenant(target)
 	}
 	if c.IfEmpty && t.Usage.VMs > 0 {
-		return refuse(CodeInUse, "tenant", "tenant %s has VMs (%d)", t.Name, t.Usage.VMs)
+		return refuse(CodeInUse, "tenant", "tenant %s has VMs (%d): delete them first, or set with_vms to delete them and their disks too", t.Name, t.Usage.VMs)
 	}
 	d := w.newDraft()
 	for _, v := range t.vmNames.Values() {
