@@ -8,6 +8,7 @@ Found by the simulation, in seed 282017317 at 67a17ea.
 But the host fetched through a relay only once a witness that it knew had got a request answered. None could, so it fetched direct, into the cut.
 
 **Fix.** A host fetches through whichever host relayed the latest word to pull, until an update comes direct.
+That update must be no older than the word. At first any would do, and a copy that the network had kept since before the cut sent the fetch into the cut again.
 
 **Test.** `TestAHostFetchesThroughAWitnessThatItHasNotHeardOf`.
 

@@ -121,6 +121,7 @@ type Core struct {
 	leasedUntil time.Time
 	served      bool
 	route       route
+	prompter    prompter
 
 	pulls    [lanes]lane
 	relay    relay
@@ -240,7 +241,7 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 		if ack := c.receive(now, from, b, nil, c.out[:0]); ack != nil {
 			c.send(from, ack)
 			c.route.answered(c.update.Answer, policy.Endpoint{})
-			c.route.prompter = policy.Endpoint{}
+			c.prompter.heardDirect(&c.update)
 		}
 	case wire.KindVia:
 		via, shared, inner := wire.ParseVia(b)
@@ -248,7 +249,7 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 			c.gather(now, via, inner)
 		} else if ack := c.receive(now, via.Replica, inner, shared, via.Append(c.out[:0], nil)); ack != nil {
 			if c.update.Omitted {
-				c.route.prompter = from
+				c.prompter = prompter{from, c.update.To}
 			}
 			if c.send(from, ack); c.route.answered(c.update.Answer, from) {
 				c.holder.Hurry()

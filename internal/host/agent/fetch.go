@@ -93,7 +93,7 @@ func (c *Core) askForParts(now time.Time, f *fetch) {
 	case f.hedge:
 		f.relay = policy.Endpoint{}
 	case !c.route.cutOff || len(seats) == 0:
-		f.relay = c.route.prompter
+		f.relay = c.prompter.addr
 	case f.repeats > 0:
 		f.relay = seats[c.Rand.IntN(len(seats))].Addr
 	case f.relay == policy.Endpoint{}:

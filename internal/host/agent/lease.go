@@ -32,8 +32,19 @@ type route struct {
 	cutOff bool
 	// witness relayed the latest.
 	witness policy.Endpoint
-	// prompter relayed the latest word to pull, unless an update has come direct since. It may be a witness that only that pull will name.
-	prompter policy.Endpoint
+}
+
+// prompter is the host that relayed the latest word to pull. It may be a witness that only that pull will name.
+type prompter struct {
+	addr policy.Endpoint
+	to   id.Version // what the pull was to reach
+}
+
+// heardDirect forgets the prompter, unless the update is older than its word: the network may have kept a copy since before a cut.
+func (p *prompter) heardDirect(u *wire.Update) {
+	if u.To >= p.to {
+		*p = prompter{}
+	}
 }
 
 // answered reports whether an answer, which may be nil, has just shown that the host is cut off. witness is zero if it came direct.
