@@ -108,7 +108,7 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 			func(h rollout.HostStatus) bool { return h.Awaited && !joined(h) },
 		},
 		{
-			"nothing is confirmed while these witnesses of the backup, which have joined from other addresses, may still run at their old ones " +
+			"nothing is confirmed while these witnesses from before the restore or upgrade, which have joined from other addresses, may still run at their old ones " +
 				"(stop their agents, declare them off, and start them again)",
 			func(h rollout.HostStatus) bool { return h.Awaited && joined(h) },
 		},

@@ -64,7 +64,7 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 	case slices.ContainsFunc(pools, func(p *Pool) bool { return p.Private() != pools[0].Private() }):
 		return 0, refuse(CodeInvalid, "pool", "there are public and private floating pools, so name one: %s", list(names, len(names)))
 	case ed.base.ledger.Held():
-		return 0, heldAfterRestore()
+		return 0, ed.base.heldRefusal()
 	}
 	waiting, withheld := 0, ed.base.withheld()
 	fit := func(r Release) bool { return withheld[r.Addr] == "" && ed.base.cleared(r) }

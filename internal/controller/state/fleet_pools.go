@@ -75,7 +75,10 @@ func (s *State) poolKnown(p Pool) bool { return s.ledger.Enforced(id.Fleet, p.Ad
 // poolOpen reports whether new VMs get their addresses from the pool.
 func (s *State) poolOpen(p Pool) bool { return !p.Floating && s.poolKnown(p) }
 
-func heldAfterRestore() *Error {
+func (s *State) heldRefusal() *Error {
+	if s.holds(revision.UpgradeHolds) {
+		return refuse(CodePoolDry, "", "after a restore or an upgrade no address is handed out until the hosts that `palisade status` names have rejoined")
+	}
 	return refuse(CodePoolDry, "", "after a restore or an upgrade no address is handed out until every host has rejoined or been declared off")
 }
 
@@ -90,7 +93,7 @@ func (ed *editor) addressVMs() *Error {
 		return nil
 	}
 	if ed.base.ledger.Held() {
-		return heldAfterRestore()
+		return ed.base.heldRefusal()
 	}
 	var next []policy.Addr
 	withheld := ed.base.withheld()

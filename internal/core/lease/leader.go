@@ -250,7 +250,7 @@ func (l *Leader) vouchedBy(panel rollout.Panel, v *rollout.View) (last time.Time
 // A host can hold one until it has joined again, and so can any that it vouched for.
 func (l *Leader) mayResume(now time.Time) bool {
 	for h := range l.ledger.Hosts() {
-		if h.Awaited {
+		if l.ledger.HoldsFor(h) {
 			l.rejoined = time.Time{}
 			return false
 		}

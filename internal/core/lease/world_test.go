@@ -36,12 +36,16 @@ func newWorld(t *testing.T, n id.Host) *world {
 	w.Begin(1, [32]byte{}, revision.Current)
 	w.lead()
 	w.run(step)
+	w.addHosts(n)
+	return w
+}
+
+func (w *world) addHosts(n id.Host) {
 	for h := id.Host(1); h <= n; h++ {
 		w.do(func() { w.AddHost(h, fmt.Sprint("rack", (h-1)/2)) })
 		w.join(h, id.Token(h))
 	}
 	w.run(5 * time.Second)
-	return w
 }
 
 // lead starts a leader that has heard nothing.

@@ -93,7 +93,7 @@ func (l *Ledger) Apply(c *Command) Outcome {
 	var out Outcome
 	if c.Upgrade && l.protocol != protocol030 {
 		l.protocol = protocol030
-		l.endSessions()
+		l.endSessions(true)
 		out.Fenced = slices.Clone(l.events.Hosts)
 	}
 	if c.Start != 0 {
@@ -113,7 +113,7 @@ func (l *Ledger) Apply(c *Command) Outcome {
 	}
 	if c.Resume && l.held {
 		l.events.Fleet = l.events.Fleet || l.Restoring()
-		l.held, l.former, out.Resumed = false, nil, true
+		l.held, l.onlyUpgrading, l.former, out.Resumed = false, false, nil, true
 	}
 	for _, a := range c.Advances {
 		l.advance(a, &out)

@@ -151,7 +151,7 @@ func (l *Ledger) RemoveHost(host id.Host) error {
 		return nil
 	case len(h.tenants) > 0:
 		return ErrHoldsTenants
-	case h.Awaited:
+	case l.HoldsFor(h):
 		return ErrAwaited
 	case !l.spares(&l.panel, host) || !l.spares(&l.previous, host):
 		return ErrNeededSeat

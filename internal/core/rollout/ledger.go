@@ -22,6 +22,8 @@ type Ledger struct {
 	version id.Version
 	// held is set from a restore or an upgrade until no host can still enforce what came before it.
 	held bool
+	// onlyUpgrading says that the hold is an upgrade's, and that any restore was over before it.
+	onlyUpgrading bool
 	// restorations is only appended to.
 	restorations []restoration
 	// revision says which rules hold. The format of the state's snapshot tells it.
@@ -35,7 +37,7 @@ type Ledger struct {
 	networkAt id.Version
 	// panel is the newest panel. Hosts may still know previous until the fleet's floor reaches panel.ID.
 	panel, previous Panel
-	// former are the panels of a restored backup that may still vouch in the old epoch. It is never modified in place.
+	// former are the panels from before a restore or an upgrade that may still vouch for old sessions. It is never modified in place.
 	former []Panel
 
 	hosts   map[id.Host]*Host

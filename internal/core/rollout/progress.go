@@ -160,11 +160,11 @@ func (t *Tracker) HearCountdowns(now time.Time, all []Countdown) {
 	}
 }
 
-// rejoining is the progress of every change during the hold, which waits for all hosts, whatever their tenants.
+// rejoining is the progress of every change during the hold, which waits for hosts whatever their tenants.
 func (l *Ledger) rejoining() Progress {
 	progress := Progress{Hosts: len(l.hosts)}
 	for h := range l.Hosts() {
-		if !h.Awaited {
+		if !l.HoldsFor(h) {
 			progress.Done++
 		} else if len(progress.Waiting) < MaxWaiting {
 			progress.Waiting = append(progress.Waiting, Waiting{Host: h.ID})
@@ -236,7 +236,7 @@ func (t *Tracker) silentWitnesses(since time.Time) (hosts []id.Host) {
 }
 
 func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
-	status := HostStatus{Host: h.ID, State: HostDown, Witness: t.ledger.panel.Has(h.ID), Cloned: h.Cloned, Awaited: h.Awaited}
+	status := HostStatus{Host: h.ID, State: HostDown, Witness: t.ledger.panel.Has(h.ID), Cloned: h.Cloned, Awaited: t.ledger.HoldsFor(h)}
 	if heard := t.contacts[h.slot].heard; heard != 0 {
 		status.HeardAgo = max(now.Sub(t.began)-heard, time.Nanosecond)
 	}

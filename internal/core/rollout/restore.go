@@ -17,9 +17,9 @@ type restoration struct {
 // it, so no floor moves until each has joined again or is declared off, and a lease has passed.
 func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	backup := l.version - 1
-	l.epoch, l.version, l.held = epoch, max(l.version, atLeast), true
+	l.epoch, l.version, l.held, l.onlyUpgrading = epoch, max(l.version, atLeast), true, false
 	if l.revision.Has(revision.RestoresReopen) {
-		l.former = slices.DeleteFunc(slices.Concat(l.former, []Panel{l.panel, l.previous}), Panel.silenced)
+		l.notePanelsAsFormer()
 	}
 	l.panel, l.previous = Panel{}, Panel{}
 	for _, h := range l.hosts {
@@ -48,7 +48,17 @@ func (l *Ledger) Doubt(from id.Version) {
 	latest.Backup = min(latest.Backup, from-1)
 }
 
-// leaveFormer notes which of a host's seats from before a restore vouch no more. A join from another address says nothing
+// notePanelsAsFormer has the hold wait for the witnesses that hosts know now.
+func (l *Ledger) notePanelsAsFormer() {
+	l.former = slices.DeleteFunc(slices.Concat(l.former, []Panel{l.panel, l.previous}), Panel.silenced)
+}
+
+// HoldsFor reports whether the hold waits for a host: it must join again, or it has a seat on a former panel that can still vouch.
+func (l *Ledger) HoldsFor(h *Host) bool {
+	return h.Awaited || slices.ContainsFunc(l.former, func(p Panel) bool { return p.sits(h.ID) })
+}
+
+// leaveFormer notes which of a host's seats from before a restore or an upgrade vouch no more. A join from another address says nothing
 // of a seat, since the machine there may be running still. So the host stays awaited for as long as that panel has a majority left.
 func (l *Ledger) leaveFormer(host id.Host, left func(Seat) bool) {
 	before := l.former
@@ -80,7 +90,7 @@ func (l *Ledger) RestoredAt() id.Version {
 }
 
 // Restoring reports whether a host may still serve what came after the backup, and so any of its addresses.
-func (l *Ledger) Restoring() bool { return l.held && l.RestoredAt() != 0 }
+func (l *Ledger) Restoring() bool { return l.held && !l.onlyUpgrading && l.RestoredAt() != 0 }
 
 // Undone reports whether a restore went back to before a version.
 func (l *Ledger) Undone(v id.Version) bool {

@@ -33,8 +33,9 @@ type storedLedger struct {
 	Protocol  int            `cbor:"12,keyasint,omitempty"`
 	Starts    Starts         `cbor:"13,keyasint,omitempty"`
 
-	Restorations []restoration `cbor:"60,keyasint,omitempty"`
-	Former       []Panel       `cbor:"140,keyasint,omitempty"`
+	Restorations  []restoration `cbor:"60,keyasint,omitempty"`
+	OnlyUpgrading bool          `cbor:"61,keyasint,omitempty"`
+	Former        []Panel       `cbor:"140,keyasint,omitempty"`
 }
 
 type storedWindow struct {
@@ -59,7 +60,7 @@ func must[T any](v T, err error) T {
 // returns encodes the capture, the same on every replica, and can run beside later commands.
 func (l *Ledger) Snapshot() func() []byte {
 	s := storedLedger{
-		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, Protocol: l.protocol, Starts: l.starts,
+		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, OnlyUpgrading: l.onlyUpgrading, Protocol: l.protocol, Starts: l.starts,
 		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former,
 		Hosts: make([]Host, 0, len(l.hosts)), Windows: make([]storedWindow, 0, len(l.windows)),
 	}
@@ -98,7 +99,7 @@ func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
 	l := NewLedger()
 	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
 	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
-	l.former, l.revision = s.Former, rules
+	l.former, l.onlyUpgrading, l.revision = s.Former, s.OnlyUpgrading, rules
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])
 	}

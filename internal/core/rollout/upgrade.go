@@ -23,17 +23,29 @@ func (l *Ledger) Revise(next revision.Number) {
 		l.forgetClones()
 	}
 	if next.Has(revision.UpgradeHolds) {
-		l.endSessions()
+		l.holdForUpgrade()
 	}
 }
 
-// endSessions ends every session of an earlier release. No witness of this one can speak for those,
-// so as after a restore, nothing is confirmed until each host that has ever joined does so again.
-func (l *Ledger) endSessions() {
+// holdForUpgrade ends the sessions of the earlier release, whose hosts the controllers can no longer hear.
+// Those hosts keep their leases only while most of an old panel vouches for them. So the hold waits until
+// no old panel has a majority left, and then for one lease. It need not wait for any other host.
+func (l *Ledger) holdForUpgrade() {
+	l.onlyUpgrading = !l.Restoring()
+	if l.protocol != protocol030 { // the witnesses of earlier releases followed other rules
+		l.endSessions(true)
+		return
+	}
+	l.notePanelsAsFormer()
+	l.endSessions(false)
+}
+
+// endSessions ends every session, and begins a hold if any host has had one. With awaitAll, each of those must join again.
+func (l *Ledger) endSessions(awaitAll bool) {
 	l.panel, l.previous = Panel{}, Panel{}
 	for _, host := range slices.Sorted(maps.Keys(l.hosts)) {
 		if h := l.hosts[host]; h.Latest != 0 && !h.Off {
-			h.Sessions, h.Awaited, l.held = nil, true, true
+			h.Sessions, h.Awaited, l.held = nil, h.Awaited || awaitAll, true
 			l.changed(h)
 		}
 	}
