@@ -47,6 +47,8 @@ require (
 	golang.org/x/crypto v0.62.0
 )
 
+require github.com/puzpuzpuz/xsync/v4 v4.5.0
+
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect

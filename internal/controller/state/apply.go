@@ -11,6 +11,7 @@ import (
 // Apply runs the next command of the log. A refused command uses up its version,
 // its request id and its idempotency key, and changes nothing else.
 func (s *State) Apply(c *Command) Result {
+	s.frozen = nil
 	w := &s.writing
 	*w = write{State: s, at: c.At, nonce: c.Request.Nonce, version: s.ledger.Next()}
 	w.result.Version = w.version
@@ -157,7 +158,7 @@ func (w *write) restore(r *Restore) *Error {
 	w.ledger.Restore(r.Epoch, r.AtLeast)
 	w.version = w.ledger.Version()
 	w.result.Version = w.version
-	if r.OperatorToken != [32]byte{} && w.tokenHashes[r.OperatorToken] == nil {
+	if r.OperatorToken != [32]byte{} && w.tokenHashes.Get(r.OperatorToken) == nil {
 		w.mintToken(Token{Name: "restore-operator", Role: RoleOperator, Hash: r.OperatorToken})
 	}
 	barred := w.controllerIPs()
@@ -166,8 +167,8 @@ func (w *write) restore(r *Restore) *Error {
 		w.ledger.SetControllers(sortedSet(append(barred, r.Successor.ips()...)))
 	}
 	for _, h := range w.hostNames.Values() {
-		w.followLease(w.hosts[h])
-		w.restoreVMs(w.hosts[h])
+		w.followLease(w.editHost(h))
+		w.restoreVMs(w.editHost(h))
 	}
 	for _, t := range append(w.tenantNames.Values(), id.Fleet) {
 		if record := w.record(t, "restore from a backup, which undid every change made since it was taken"); t == id.Fleet {

@@ -33,6 +33,7 @@ func (w *write) change(c *Change) *Error {
 		return err
 	}
 	follows := len(ops) == 0 || w.restatesPending(c, ed, ops)
+	ed.tenant = w.editTenant(c.Tenant)
 	w.storeTaken(ed)
 	w.store(ed.draft, e)
 	w.noteRenames(e)
@@ -55,7 +56,7 @@ func (w *write) change(c *Change) *Error {
 
 // prepare makes every check of a change that does not depend on the hosts' progress, and stores nothing.
 func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
-	t := w.tenants[c.Tenant]
+	t := w.tenants.Get(c.Tenant)
 	switch {
 	case t == nil || !w.actor.reaches(c.Tenant):
 		return nil, nil, noTenant(c.Tenant)

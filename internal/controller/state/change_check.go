@@ -33,8 +33,8 @@ func (ed *editor) checkDeletedGroups() *Error {
 	}
 	for _, g := range ed.deleted {
 		names := referrers[g.id]
-		if use := ed.base.groupUses[g.id]; use != nil {
-			for from := range use.referrers {
+		if use := ed.base.groupUses.Get(g.id); use != nil {
+			for from := range use.referrers.Keys() {
 				if _, touched := ed.groups.find(from); !touched {
 					names = append(names, ed.base.findGroup(from).Name)
 				}
@@ -73,13 +73,15 @@ func (ed *editor) someMembers(g id.Group) []string {
 			names = append(names, diff.After.Name)
 		}
 	}
-	if use := ed.base.groupUses[g]; use != nil {
-		use.members.Scan(func(v id.VM, _ struct{}) bool {
+	if use := ed.base.groupUses.Get(g); use != nil {
+		for v := range use.members.All() {
 			if _, touched := ed.vms.find(v); !touched {
 				names = append(names, ed.base.FindVM(v).Name)
 			}
-			return len(names) < listed
-		})
+			if len(names) >= listed {
+				break
+			}
+		}
 	}
 	return names
 }

@@ -58,6 +58,6 @@ func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *Error {
 
 // inRules reports whether a group has a rule, or is the peer of one.
 func (s *tenancy) inRules(g id.Group) bool {
-	use := s.groupUses[g]
-	return len(s.findGroup(g).rules()) > 0 || use != nil && len(use.referrers) > 0
+	use := s.groupUses.Get(g)
+	return len(s.findGroup(g).rules()) > 0 || use != nil && use.referrers.Len() > 0
 }

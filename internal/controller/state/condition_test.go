@@ -9,7 +9,7 @@ func TestAPlanOutlastsChangesOfMembersAlone(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	plan := func(name string) Command {
 		c := f.edits(createGroup(name))
-		c.Change.IfPolicy, c.Change.IgnoreMembers = f.tenants[f.tenant].PolicyVersion, true
+		c.Change.IfPolicy, c.Change.IgnoreMembers = f.tenants.Get(f.tenant).PolicyVersion, true
 		return c
 	}
 	first, second := plan("first"), plan("second")

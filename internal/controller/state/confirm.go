@@ -59,7 +59,7 @@ func (s *State) CutOff(t id.Tenant, v *VM) bool {
 
 // rolledOut is Enforced but for holds and restores.
 func (s *State) rolledOut(t id.Tenant, v id.Version) bool {
-	_, follows := slices.BinarySearch(s.followers[t], v)
+	_, follows := slices.BinarySearch(s.followers.Get(t), v)
 	return !follows && s.ledger.Enforced(t, v)
 }
 
@@ -83,24 +83,26 @@ func (w *write) restatesPending(c *Change, ed *editor, ops []policy.Op) bool {
 // floor has passed and that some host still keeps shut. The tenant's window no longer shows those.
 func (s *State) Opening(t id.Tenant, changed id.Version) bool {
 	oldest := s.ledger.Oldest(t)
-	return oldest <= s.ledger.Floor(t) && max(changed, s.tenants[t].Lifted) >= oldest
+	return oldest <= s.ledger.Floor(t) && max(changed, s.tenants.Get(t).Lifted) >= oldest
 }
 
 func (w *write) follow(t id.Tenant) {
 	if w.ledger.Oldest(t) < w.version {
-		w.followers[t] = append(w.followers[t], w.version)
+		w.followers.Set(w.gen, t, append(w.followers.Get(t), w.version))
 	}
 }
 
-func (s *tenancy) followersFull(t id.Tenant) bool { return len(s.followers[t]) >= rollout.WindowCap }
+func (s *tenancy) followersFull(t id.Tenant) bool {
+	return len(s.followers.Get(t)) >= rollout.WindowCap
+}
 
 // confirm takes note that some of the tenant's changes have been confirmed.
 func (w *write) confirm(t id.Tenant) {
-	done, _ := slices.BinarySearch(w.followers[t], w.ledger.Oldest(t)+1)
-	if w.ledger.Oldest(t) == id.Forever || done == len(w.followers[t]) {
-		delete(w.followers, t)
+	done, _ := slices.BinarySearch(w.followers.Get(t), w.ledger.Oldest(t)+1)
+	if w.ledger.Oldest(t) == id.Forever || done == len(w.followers.Get(t)) {
+		w.followers.Delete(w.gen, t)
 	} else {
-		w.followers[t] = w.followers[t][done:]
+		w.followers.Set(w.gen, t, w.followers.Get(t)[done:])
 	}
 	w.confirmRecords(t)
 	w.touch(t)

@@ -9,8 +9,10 @@ import (
 // Doubt follows a Restore, before any log has the state. It says that the backup's versions from one on may have been
 // overruled, so that clients and hosts may know other changes by those numbers.
 func (s *State) Doubt(from id.Version) {
+	s.frozen = nil
 	s.ledger.Doubt(from)
-	for _, h := range s.hosts {
+	for _, key := range s.hostNames.Values() {
+		h := s.editHost(key)
 		mayHaveGained := func(v *VM) bool { return v.Floating != 0 && v.Version >= from }
 		if max(h.UnboundAt, h.Reassigned) >= from || slices.ContainsFunc(s.vmsOn(h), mayHaveGained) {
 			h.UnboundAt = s.ledger.RestoredAt() // which no host knows, so that it withholds its VMs until the hold ends

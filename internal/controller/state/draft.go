@@ -177,7 +177,7 @@ func (w *write) store(d *draft, e *effect) {
 	w.addresses.freed = append(w.addresses.freed, d.passed...)
 	for _, diff := range e.groups {
 		w.storeGroup(diff)
-		t := w.tenants[diff.either().Tenant]
+		t := w.editTenant(diff.either().Tenant)
 		t.PolicyVersion = w.version
 		if w.holds(revision.GroupsVersion) {
 			t.GroupsVersion = w.version
@@ -189,18 +189,18 @@ func (w *write) store(d *draft, e *effect) {
 		w.storeVM(diff)
 		w.noteAttachment(was, now)
 		if was != nil && (now == nil || now.Host != was.Host || was.Floating != 0 && now.Floating != was.Floating) {
-			w.unbind(w.hosts[was.Host])
+			w.unbind(w.editHost(was.Host))
 		}
 		stays := was != nil && now != nil
 		if (stays || w.holds(revision.GroupsVersion)) && !slices.Equal(was.groups(), now.groups()) {
-			w.tenants[diff.either().Tenant].PolicyVersion = w.version
+			w.editTenant(diff.either().Tenant).PolicyVersion = w.version
 		}
 		if stays && sameSpec(was, now) {
 			continue
 		}
 		for _, v := range [...]*VM{was, now} {
 			if v != nil {
-				w.reassign(w.hosts[v.Host])
+				w.reassign(w.editHost(v.Host))
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -134,19 +135,17 @@ func missing[ID id.Group | id.VM](field, kind string, key ID, name string) *Erro
 	return refuse(CodeNotFound, field, "there is no %s called %q", kind, shown(name))
 }
 
-type nameIndex[ID any] interface{ Get(string) (ID, bool) }
-
-func lookUp[ID any](edited map[string]ID, stored nameIndex[ID], name string) ID {
+func lookUp[ID any](edited map[string]ID, stored *cow.Sorted[string, ID], name string) ID {
 	name = fold.Text(name)
 	key, ok := edited[name]
 	if !ok {
-		key, _ = stored.Get(name)
+		key = stored.Get(name)
 	}
 	return key
 }
 
 // takeName passes an object from one name to another. The empty name stands for not existing.
-func takeName[ID id.Group | id.VM](edited *map[string]ID, stored nameIndex[ID], kind string, key ID, was, now string) *Error {
+func takeName[ID id.Group | id.VM](edited *map[string]ID, stored *cow.Sorted[string, ID], kind string, key ID, was, now string) *Error {
 	if holder := lookUp(*edited, stored, now); holder != 0 && holder != key {
 		return refuse(CodeNameTaken, "name", "there is a %s called %s already", kind, now)
 	}

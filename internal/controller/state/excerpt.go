@@ -24,12 +24,13 @@ func (s *State) With(e *Excerpt) *State {
 	past.storeTenant(e.Tenant)
 	for _, g := range e.Groups {
 		slices.SortFunc(g.Rules, policy.Rule.Compare)
-		past.groups.set(g.ID, g)
+		past.groups.Set(past.gen, g.ID, g)
 	}
 	for _, v := range e.VMs {
-		past.vms.set(v.ID, v)
-		if past.holders[v.Addr] = v.ID; v.Floating != 0 {
-			past.holders[v.Floating] = v.ID
+		past.vms.Set(past.gen, v.ID, v)
+		past.holders.Set(past.gen, v.Addr, v.ID)
+		if v.Floating != 0 {
+			past.holders.Set(past.gen, v.Floating, v.ID)
 		}
 	}
 	for _, a := range e.Floating {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -26,6 +27,7 @@ type fixture struct {
 	hostIDs  []id.Host
 	tenant   id.Tenant
 	log      [][]byte
+	guard    cowtest.Guard
 }
 
 // newFixture starts a cluster with live hosts of 64 CPUs, an open pool and one tenant.
@@ -55,7 +57,9 @@ func (f *fixture) run(c Command) Result {
 		f.t.Fatal(err)
 	}
 	f.Prefetch([]*Command{decoded})
-	return f.Apply(decoded)
+	result := f.Apply(decoded)
+	checkFrozen(f.t, &f.guard, f.State)
+	return result
 }
 
 func (f *fixture) must(c Command) Result {

@@ -133,10 +133,10 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 	kept := children[t.ID]
 	keeps := c.Children == KeepChildren && len(kept) > 0
 	if keeps && w.holds(revision.RetiredTokens) {
-		if len(w.retired[t.Tenant]) >= maxRetired && w.actor.Role != RoleOperator {
+		if len(w.retired.Get(t.Tenant)) >= maxRetired && w.actor.Role != RoleOperator {
 			return refuse(CodeQuota, "", "%d tokens have been revoked with their children kept, which is the limit; ask the operator", maxRetired)
 		}
-		w.retired[t.Tenant] = append(w.retired[t.Tenant], markOf(t.Hash))
+		w.retired.Set(w.gen, t.Tenant, append(w.retired.Get(t.Tenant), markOf(t.Hash)))
 	}
 	// Those that are kept pass to the token's own maker, or a leaked token could cut its children loose.
 	for _, child := range kept {
@@ -161,7 +161,7 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 // childrenIn lists, by their maker, all tokens that could descend from t.
 func (s *fleet) childrenIn(t *Token) map[TokenID][]*Token {
 	if t.Role == RoleOperator {
-		return byParent(s.tokens.capture().byID())
+		return byParent(byKey(&s.tokens))
 	}
 	return byParent(s.tokensOwnedBy(t.Tenant))
 }

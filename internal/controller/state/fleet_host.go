@@ -4,8 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidwall/btree"
-
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -49,33 +48,37 @@ type Host struct {
 }
 
 type host struct {
+	cow.Editable
 	Host
-	vms btree.Map[id.VM, struct{}]
+	vms cow.Sorted[id.VM, struct{}]
 }
 
 func (s *fleet) storeHost(record Host) {
 	h := &host{Host: record}
-	s.hosts[h.ID] = h
-	s.hostNames.Set(fold.Text(h.Name), h.ID)
+	cow.Add(&s.hosts, s.gen, h.ID, h)
+	s.hostNames.Set(s.gen, fold.Text(h.Name), h.ID)
 	s.updateHost(h, func() {})
 }
 
-// updateHost keeps the host's place among the open hosts in step with an edit.
+// editHost returns a host for writing, or nil. What hosts.Get returns may be in a frozen copy too.
+func (s *fleet) editHost(target id.Host) *host { return cow.Edit(&s.hosts, s.gen, target) }
+
+// updateHost keeps the place among the open hosts of a host from editHost in step with an edit.
 func (s *fleet) updateHost(h *host, edit func()) {
-	if s.openHosts == nil { // Load places each host once, at its end
+	if s.loading { // Load places each host once, at its end
 		edit()
 		return
 	}
-	s.openHosts.Delete(h.slot())
+	s.openHosts.Delete(s.gen, h.slot())
 	edit()
 	if h.open() {
-		s.openHosts.Set(h.slot())
+		s.openHosts.Add(s.gen, h.slot())
 	}
 }
 
 // Host returns a host by id.
 func (s *fleet) Host(target id.Host) (Host, bool) {
-	if h := s.hosts[target]; h != nil {
+	if h := s.hosts.Get(target); h != nil {
 		return h.Host, true
 	}
 	return Host{}, false
@@ -83,7 +86,7 @@ func (s *fleet) Host(target id.Host) (Host, bool) {
 
 // HostNamed returns a host by name.
 func (s *fleet) HostNamed(name string) (Host, bool) {
-	h, _ := s.hostNames.Get(fold.Text(name))
+	h := s.hostNames.Get(fold.Text(name))
 	return s.Host(h)
 }
 
@@ -94,14 +97,14 @@ func (s *fleet) Hosts(cursor string, limit int) Page[Host] {
 
 // Admits reports whether the host is enrolled with that key, and not revoked.
 func (s *fleet) Admits(target id.Host, key [32]byte) bool {
-	h := s.hosts[target]
+	h := s.hosts.Get(target)
 	return h != nil && !h.Revoked && h.Key == key
 }
 
 func noHost(h id.Host) *Error { return refuse(CodeNotFound, "host", "there is no host %s", h) }
 
 func (w *write) onHost(target id.Host, handle func(*host) *Error) *Error {
-	if h := w.hosts[target]; h != nil {
+	if h := w.editHost(target); h != nil {
 		return handle(h)
 	}
 	return noHost(target)
@@ -119,8 +122,8 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 	if err := e.Capacity.check(); err != nil {
 		return err
 	}
-	known, _ := w.hostNames.Get(fold.Text(name))
-	h := w.hosts[known]
+	known := w.hostNames.Get(fold.Text(name))
+	h := w.editHost(known)
 	switch {
 	case h == nil:
 	case h.Key == e.Key && h.Revoked:
@@ -135,14 +138,14 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 		return err
 	}
 	if h == nil {
-		known = issue(w.State, &w.issued.Hosts, 32, func(h id.Host) bool { return w.hosts[h] != nil })
+		known = issue(w.State, &w.issued.Hosts, 32, func(h id.Host) bool { return w.hosts.Get(h) != nil })
 		w.storeHost(Host{ID: known, Name: name, Rack: rack, Enrolled: w.at, Capacity: e.Capacity, Key: e.Key, Reassigned: w.version})
 	} else {
 		h.FormerKeys = w.keysOfSeats(h)
 		w.updateHost(h, func() { h.Key, h.Rack, h.Capacity, h.Enrolled, h.Revoked = e.Key, rack, e.Capacity, w.at, false })
 	}
 	w.ledger.AddHost(known, rack)
-	w.unbind(w.hosts[known])
+	w.unbind(w.editHost(known))
 	w.result.Host = known
 	w.record(id.Fleet, fmt.Sprintf("enrol host %s (%s)", name, known))
 	return nil
@@ -186,7 +189,7 @@ func (w *write) drainHost(h *host, loseDisks bool) *Error {
 	var withDisks []string
 	for _, v := range vms {
 		if v.Image != "" && !loseDisks {
-			withDisks = append(withDisks, w.tenants[v.Tenant].Name+"/"+v.Name)
+			withDisks = append(withDisks, w.tenants.Get(v.Tenant).Name+"/"+v.Name)
 		}
 	}
 	if len(withDisks) > 0 {
@@ -273,9 +276,9 @@ func (w *write) removeHost(h *host) *Error {
 	if err := w.ledger.RemoveHost(h.ID); err != nil {
 		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
 	}
-	w.openHosts.Delete(h.slot())
-	w.hostNames.Delete(fold.Text(h.Name))
-	delete(w.hosts, h.ID)
+	w.openHosts.Delete(w.gen, h.slot())
+	w.hostNames.Delete(w.gen, fold.Text(h.Name))
+	w.hosts.Delete(w.gen, h.ID)
 	w.record(id.Fleet, fmt.Sprintf("remove host %s (%s)", h.Name, h.ID))
 	w.recordMachines(addrs, nil)
 	return nil

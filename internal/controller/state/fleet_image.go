@@ -16,7 +16,7 @@ type Image struct {
 
 // Image returns an image by name, or nil.
 func (s *fleet) Image(name string) *Image {
-	image, _ := s.images.Get(fold.Text(name))
+	image := s.images.Get(fold.Text(name))
 	return image
 }
 
@@ -51,7 +51,7 @@ func (w *write) addImage(image Image) *Error {
 	} else if old != nil {
 		return nil
 	}
-	w.images.Set(fold.Text(image.Name), &image)
+	w.images.Set(w.gen, fold.Text(image.Name), &image)
 	w.record(id.Fleet, "add image "+image.Name)
 	return nil
 }
@@ -61,10 +61,10 @@ func (w *write) removeImage(name string) *Error {
 	if image == nil {
 		return noImage(name)
 	}
-	if n := w.imageUses[image.Name]; n > 0 {
+	if n := w.imageUses.Get(image.Name); n > 0 {
 		return refuse(CodeInUse, "image", "%d VMs use image %s; delete them first", n, image.Name)
 	}
-	w.images.Delete(fold.Text(name))
+	w.images.Delete(w.gen, fold.Text(name))
 	w.record(id.Fleet, "remove image "+image.Name)
 	return nil
 }

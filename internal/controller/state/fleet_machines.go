@@ -27,7 +27,7 @@ func (s *State) machinesInPools() map[policy.Addr]string {
 	names := map[policy.Addr]string{}
 	for h := range s.ledger.Hosts() {
 		if _, inPool := s.PoolAt(h.Tunnel.Addr); inPool {
-			names[h.Tunnel.Addr] = "host " + s.hosts[h.ID].Name
+			names[h.Tunnel.Addr] = "host " + s.hosts.Get(h.ID).Name
 		}
 	}
 	for _, c := range s.controllers {
@@ -56,7 +56,7 @@ func (s *State) AddressClashes() (clashes []string) {
 	}
 	owners := s.owners(func(a policy.Addr) bool { return machines[a] != "" })
 	for _, a := range slices.Sorted(maps.Keys(owners)) {
-		clashes = append(clashes, fmt.Sprintf("%s (%s, and tenant %s)", a, machines[a], s.tenants[owners[a]].Name))
+		clashes = append(clashes, fmt.Sprintf("%s (%s, and tenant %s)", a, machines[a], s.tenants.Get(owners[a]).Name))
 	}
 	return clashes
 }

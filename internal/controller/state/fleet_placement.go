@@ -3,8 +3,7 @@ package state
 import (
 	"cmp"
 
-	"github.com/tidwall/btree"
-
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -18,7 +17,7 @@ type slot struct {
 	used, capacity Size
 }
 
-func (a slot) before(b slot) bool {
+func (a slot) Before(b slot) bool {
 	return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.vms, b.vms), cmp.Compare(a.host, b.host)) < 0
 }
 
@@ -35,23 +34,25 @@ func (h *Host) slot() slot { return newSlot(h.ID, h.VMs, h.Used, h.Capacity) }
 func (h *Host) open() bool { return h.Live && !h.CutOff && !h.Cordoned && !h.Revoked }
 
 // placer chooses hosts for one command, on a copy of the open hosts that shares their memory.
+// It is good only until a host is stored.
 type placer struct {
 	base    *State
-	open    *btree.BTreeG[slot]
+	open    cow.Set[slot]
+	gen     cow.Generation // its own, so that it writes to nothing of the state's
 	changed map[id.Host]slot
 	// oneTenant says that the command is a tenant's change.
 	oneTenant bool
 }
 
 func (s *State) newPlacer() *placer {
-	return &placer{base: s, open: s.openHosts.Copy(), changed: map[id.Host]slot{}}
+	return &placer{base: s, open: s.openHosts, gen: cow.Next(), changed: map[id.Host]slot{}}
 }
 
 func (p *placer) slot(h id.Host) slot {
 	if s, ok := p.changed[h]; ok {
 		return s
 	}
-	return p.base.hosts[h].slot()
+	return p.base.hosts.Get(h).slot()
 }
 
 // count adds a VM to a host, or with by = -1 takes it off.
@@ -59,8 +60,8 @@ func (p *placer) count(h id.Host, size Size, by int) {
 	was := p.slot(h)
 	now := newSlot(h, was.vms+by, was.used.plus(Size{by * size.CPUs, by * size.MemoryMiB}), was.capacity)
 	p.changed[h] = now
-	if _, open := p.open.Delete(was); open {
-		p.open.Set(now)
+	if p.open.Delete(p.gen, was) {
+		p.open.Add(p.gen, now)
 	}
 }
 
@@ -68,7 +69,7 @@ func (p *placer) count(h id.Host, size Size, by int) {
 func (p *placer) crowded(s slot) bool {
 	tenants := len(p.base.ledger.Host(s.host).Tenants())
 	if !p.oneTenant {
-		tenants += max(0, s.vms-p.base.hosts[s.host].VMs)
+		tenants += max(0, s.vms-p.base.hosts.Get(s.host).VMs)
 	}
 	return p.base.holds(revision.TenantsPerHost) && tenants >= policy.MaxTenants
 }
@@ -76,12 +77,14 @@ func (p *placer) crowded(s slot) bool {
 // choose gives a VM the least loaded open host with room, or returns zero. That
 // is the first in order, unless the VM is too large for hosts that are less loaded.
 func (p *placer) choose(size Size, avoid id.Host) (chosen id.Host) {
-	p.open.Scan(func(s slot) bool {
+	for s := range p.open.All() {
 		if s.host != avoid && s.fits(size) && !p.crowded(s) {
 			chosen = s.host
 		}
-		return chosen == 0 && s.load < 1e6
-	})
+		if chosen != 0 || s.load >= 1e6 {
+			break
+		}
+	}
 	if chosen != 0 {
 		p.count(chosen, size, +1)
 	}
@@ -144,7 +147,7 @@ func (ed *editor) placeVMs() *Error {
 // bind makes room for a VM on the host that it names.
 func (p *placer) bind(diff Diff[VM]) *Error {
 	v := diff.After
-	h := p.base.hosts[v.Host]
+	h := p.base.hosts.Get(v.Host)
 	switch {
 	case h == nil:
 		return noHost(v.Host)

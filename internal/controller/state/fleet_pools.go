@@ -139,7 +139,7 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 	if floating || w.holds(revision.PoolsAvoidMachines) {
 		for _, h := range w.hostNames.Values() {
 			if a := w.ledger.Host(h).Tunnel.Addr; p.Contains(a) {
-				return refuse(CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.hosts[h].Name)
+				return refuse(CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.hosts.Get(h).Name)
 			}
 		}
 	}
@@ -195,14 +195,14 @@ func (w *write) removePool(prefix policy.Prefix) *Error {
 // owners gives the tenant of each wanted address that one has.
 func (s *tenancy) owners(wanted func(policy.Addr) bool) map[policy.Addr]id.Tenant {
 	owners := map[policy.Addr]id.Tenant{}
-	for _, v := range s.vms.list {
-		if wanted(v.record.Addr) {
-			owners[v.record.Addr] = v.record.Tenant
+	for v := range s.vms.Values() {
+		if wanted(v.Addr) {
+			owners[v.Addr] = v.Tenant
 		}
 	}
-	for _, f := range s.floating.list {
-		if wanted(f.record.Addr) {
-			owners[f.record.Addr] = f.record.Tenant
+	for f := range s.floating.Values() {
+		if wanted(f.Addr) {
+			owners[f.Addr] = f.Tenant
 		}
 	}
 	return owners
@@ -212,7 +212,7 @@ func (s *tenancy) owners(wanted func(policy.Addr) bool) map[policy.Addr]id.Tenan
 func (s *tenancy) heldIn(prefix policy.Prefix) (n int, lowest []string) {
 	owners := s.owners(prefix.Contains)
 	for _, a := range slices.Sorted(maps.Keys(owners))[:min(len(owners), listed)] {
-		lowest = append(lowest, fmt.Sprintf("%s (tenant %s)", a, s.tenants[owners[a]].Name))
+		lowest = append(lowest, fmt.Sprintf("%s (tenant %s)", a, s.tenants.Get(owners[a]).Name))
 	}
 	return len(owners), lowest
 }

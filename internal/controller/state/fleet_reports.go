@@ -52,7 +52,7 @@ func (w *write) report(reports []VMReport) {
 		if !w.ReportChanges(r) {
 			continue
 		}
-		h, phase := w.hosts[r.Host], r.Status.Phase
+		h, phase := w.editHost(r.Host), r.Status.Phase
 		if phase == vm.Discarded {
 			w.discarded(h, r.Status)
 			continue
@@ -79,19 +79,19 @@ func (w *write) reassign(h *host) {
 
 // NoteChanges reports whether applying the note would change anything but the host's other addresses.
 func (s *State) NoteChanges(n *HostNote) bool {
-	h := s.hosts[n.Host]
+	h := s.hosts.Get(n.Host)
 	return h != nil && !s.outdated(h.ID, n.Sent, h.Heard) &&
 		(h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.holds(revision.NamedDisks) && n.Kept != nil && *n.Kept != h.Kept)
 }
 
 // NoteReaddresses reports whether it would change those.
 func (s *State) NoteReaddresses(n *HostNote) bool {
-	h := s.hosts[n.Host]
+	h := s.hosts.Get(n.Host)
 	return h != nil && s.holds(revision.OrderedReports) && !s.outdated(h.ID, n.Sent, h.Heard) && s.ledger.Host(h.ID).Others != n.Others
 }
 
 func (w *write) note(n *HostNote) {
-	h := w.hosts[n.Host]
+	h := w.editHost(n.Host)
 	if h == nil || w.outdated(h.ID, n.Sent, h.Heard) {
 		return
 	}

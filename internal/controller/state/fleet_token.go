@@ -47,7 +47,7 @@ func HashToken(secret string) [32]byte { return sha256.Sum256([]byte(secret)) }
 // none or it has expired. A join token with no uses left still authenticates,
 // so that its holder can repeat an enrolment whose answer was lost.
 func (s *fleet) Authenticate(hash [32]byte, now Time) *Token {
-	if t := s.tokenHashes[hash]; t != nil && !t.expired(now) {
+	if t := s.tokenHashes.Get(hash); t != nil && !t.expired(now) {
 		return t
 	}
 	return nil
@@ -116,7 +116,7 @@ func (w *write) createToken(c *CreateToken) *Error {
 		return refuse(CodeForbidden, "role", "only an operator can create a token of role %s", c.Role)
 	case (c.Role == RoleTenant) != (c.Tenant != id.Fleet):
 		return refuse(CodeInvalid, "tenant", "a token of role %s needs a tenant, and no other can have one", RoleTenant)
-	case c.Role == RoleTenant && (w.tenants[c.Tenant] == nil || !w.actor.reaches(c.Tenant)):
+	case c.Role == RoleTenant && (w.tenants.Get(c.Tenant) == nil || !w.actor.reaches(c.Tenant)):
 		return noTenant(c.Tenant)
 	case expires != 0 && expires <= w.at:
 		return refuse(CodeInvalid, "expires", "the token would have expired already")
@@ -124,9 +124,9 @@ func (w *write) createToken(c *CreateToken) *Error {
 		return refuse(CodeInvalid, "expires", "a join token must expire")
 	case c.Uses < 0 || c.Role.Joins() != (c.Uses > 0):
 		return refuse(CodeInvalid, "uses", "a join token needs at least one use, and no other token counts uses")
-	case w.tokenHashes[c.Hash] != nil:
+	case w.tokenHashes.Get(c.Hash) != nil:
 		return refuse(CodeConflict, "", "a token with that secret exists")
-	case slices.Contains(w.retired[c.Tenant], markOf(c.Hash)):
+	case slices.Contains(w.retired.Get(c.Tenant), markOf(c.Hash)):
 		return refuse(CodeConflict, "", "a revoked token had that secret; make a new one")
 	}
 
@@ -153,19 +153,15 @@ func (w *write) createToken(c *CreateToken) *Error {
 
 // ExpiringTokens lists the tokens that have an end, in no order.
 func (s *fleet) ExpiringTokens() []*Token {
-	tokens := make([]*Token, s.expiring.len())
-	for i, t := range s.expiring.list {
-		tokens[i] = t.record
-	}
-	return tokens
+	return slices.Collect(s.expiring.Values())
 }
 
 // expireTokens deletes tokens whose time the leader has seen run out, and their descendants, which cannot outlive them.
 func (w *write) expireTokens(ended []TokenID) {
-	children := byParent(w.expiring.capture().byID())
+	children := byParent(byKey(&w.expiring))
 	var gone []*Token
 	for queue := slices.Clone(ended); len(queue) > 0; queue = queue[1:] {
-		if t := w.expiring.get(queue[0]); t != nil {
+		if t := w.expiring.Get(queue[0]); t != nil {
 			w.dropToken(t)
 			gone = append(gone, t)
 			for _, child := range children[t.ID] {
@@ -213,8 +209,6 @@ func (w *write) spendJoinToken() *Error {
 }
 
 func (s *fleet) tokensOwnedBy(t id.Tenant) []*Token {
-	if tokens := s.tokensOf[t]; tokens != nil {
-		return tokens.Values()
-	}
-	return nil
+	tokens := s.tokensOf.Get(t)
+	return tokens.Values()
 }

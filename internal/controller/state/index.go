@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidwall/btree"
-
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -15,30 +14,33 @@ import (
 // through them, so that a loaded replica cannot differ from one that applied the log.
 
 func (s *fleet) storeToken(t *Token) {
-	s.tokens.set(t.ID, t)
+	s.tokens.Set(s.gen, t.ID, t)
 	if t.Expires != 0 {
-		s.expiring.set(t.ID, t)
+		s.expiring.Set(s.gen, t.ID, t)
 	}
-	s.tokenHashes[t.Hash] = t
-	if s.tokensOf[t.Tenant] == nil {
-		s.tokensOf[t.Tenant] = new(btree.Map[TokenID, *Token])
-	}
-	s.tokensOf[t.Tenant].Set(t.ID, t)
+	s.tokenHashes.Set(s.gen, t.Hash, t)
+	owned := s.tokensOf.Get(t.Tenant)
+	owned.Set(s.gen, t.ID, t)
+	s.tokensOf.Set(s.gen, t.Tenant, owned)
 }
 
 func (s *fleet) dropToken(t *Token) {
-	s.tokens.remove(t.ID)
-	s.expiring.remove(t.ID)
-	delete(s.tokenHashes, t.Hash)
-	if s.tokensOf[t.Tenant].Delete(t.ID); s.tokensOf[t.Tenant].Len() == 0 {
-		delete(s.tokensOf, t.Tenant)
+	s.tokens.Delete(s.gen, t.ID)
+	s.expiring.Delete(s.gen, t.ID)
+	s.tokenHashes.Delete(s.gen, t.Hash)
+	owned := s.tokensOf.Get(t.Tenant)
+	owned.Delete(s.gen, t.ID)
+	if owned.Len() == 0 {
+		s.tokensOf.Delete(s.gen, t.Tenant)
+	} else {
+		s.tokensOf.Set(s.gen, t.Tenant, owned)
 	}
 }
 
 // storeGroup makes one group's diff. Groups that refer to each other may come in any order.
 func (s *tenancy) storeGroup(diff Diff[Group]) {
 	g := diff.either()
-	t := s.tenants[g.Tenant]
+	t := s.editTenant(g.Tenant)
 	var was, now Group
 	if diff.Before != nil {
 		was = *diff.Before
@@ -47,16 +49,16 @@ func (s *tenancy) storeGroup(diff Diff[Group]) {
 	if diff.After != nil {
 		now = *diff.After
 		t.Usage.Groups++
-		s.groups.set(g.ID, g)
+		s.groups.Set(s.gen, g.ID, g)
 	} else {
-		s.groups.remove(g.ID)
+		s.groups.Delete(s.gen, g.ID)
 	}
-	rename(&t.groupNames, g.ID, was.Name, now.Name)
+	rename(s.gen, &t.groupNames, g.ID, was.Name, now.Name)
 	t.Usage.Rules += len(now.Rules) - len(was.Rules)
 	s.ruleCount += len(now.Rules) - len(was.Rules)
 	walkChanges(was.Rules, now.Rules, policy.Rule.Compare, func(r policy.Rule, by int) {
 		if r.Peer != 0 {
-			s.updateUse(r.Peer, func(u *groupUse) { u.refer(g.ID, by) })
+			s.updateUse(r.Peer, func(u *groupUse) { cow.Count(&u.referrers, s.gen, g.ID, by) })
 		}
 	})
 }
@@ -80,15 +82,15 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 		}
 	},
 	func(s *State, v, was, now *VM) {
-		t := s.tenants[v.Tenant]
-		rename(&t.vmNames, v.ID, was.Name, now.Name)
+		t := s.editTenant(v.Tenant)
+		rename(s.gen, &t.vmNames, v.ID, was.Name, now.Name)
 		t.Usage.TextBytes += now.textBytes() - was.textBytes()
 		t.Usage.VMs += set(now != &noVM) - set(was != &noVM)
 		t.Usage.Size = t.Usage.plus(now.Size).plus(was.Size.times(-1))
 	},
 	func(s *State, v, was, now *VM) {
 		walkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {
-			s.updateUse(g, func(u *groupUse) { include(&u.members, v.ID, by > 0) })
+			s.updateUse(g, func(u *groupUse) { include(s.gen, &u.members, v.ID, by > 0) })
 		})
 	},
 	func(s *State, v, was, now *VM) {
@@ -96,10 +98,11 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 		s.readdress(v.ID, was.Floating, now.Floating)
 	},
 	func(s *State, v, was, now *VM) {
-		if s.countLimit(was, now); now == &noVM {
-			s.vms.remove(v.ID)
+		s.countLimit(was, now)
+		if now == &noVM {
+			s.vms.Delete(s.gen, v.ID)
 		} else {
-			s.vms.set(v.ID, v)
+			s.vms.Set(s.gen, v.ID, v)
 		}
 	},
 }
@@ -109,11 +112,11 @@ func (s *tenancy) readdress(v id.VM, was, now policy.Addr) {
 	if was == now {
 		return
 	}
-	if s.holders[was] == v {
-		delete(s.holders, was)
+	if s.holders.Get(was) == v {
+		s.holders.Delete(s.gen, was)
 	}
 	if now != 0 {
-		s.holders[now] = v
+		s.holders.Set(s.gen, now, v)
 	}
 }
 
@@ -124,57 +127,45 @@ func (s *State) countOnHost(v *VM, by int) {
 	if v == &noVM {
 		return
 	}
-	h := s.hosts[v.Host]
+	h := s.editHost(v.Host)
 	s.updateHost(h, func() { h.Used, h.VMs = h.Used.plus(v.Size.times(by)), h.VMs+by })
-	include(&h.vms, v.ID, by > 0)
+	include(s.gen, &h.vms, v.ID, by > 0)
 	if v.Image != "" {
-		count(s.imageUses, v.Image, by)
+		cow.Count(&s.imageUses, s.gen, v.Image, by)
 	}
 }
 
 func (s *tenancy) updateUse(g id.Group, edit func(*groupUse)) {
-	u := s.groupUses[g]
+	u := cow.Edit(&s.groupUses, s.gen, g)
 	if u == nil {
 		u = new(groupUse)
-		s.groupUses[g] = u
+		cow.Add(&s.groupUses, s.gen, g, u)
 	}
-	if edit(u); u.members.Len() == 0 && len(u.referrers) == 0 {
-		delete(s.groupUses, g)
-	}
-}
-
-func (u *groupUse) refer(from id.Group, by int) {
-	if u.referrers == nil {
-		u.referrers = map[id.Group]int{}
-	}
-	count(u.referrers, from, by)
-}
-
-func count[K comparable](counts map[K]int, key K, by int) {
-	if counts[key] += by; counts[key] == 0 {
-		delete(counts, key)
+	edit(u)
+	if u.members.Len() == 0 && u.referrers.Len() == 0 {
+		s.groupUses.Delete(s.gen, g)
 	}
 }
 
-func include(set *btree.Map[id.VM, struct{}], v id.VM, in bool) {
+func include(gen cow.Generation, set *cow.Sorted[id.VM, struct{}], v id.VM, in bool) {
 	if in {
-		set.Set(v, struct{}{})
+		set.Set(gen, v, struct{}{})
 	} else {
-		set.Delete(v)
+		set.Delete(gen, v)
 	}
 }
 
 // rename moves an object in a name index. The empty name stands for not existing.
-func rename[ID comparable](names *btree.Map[string, ID], object ID, was, now string) {
+func rename[ID comparable](gen cow.Generation, names *cow.Sorted[string, ID], object ID, was, now string) {
 	if was == now {
 		return
 	}
 	// Another object of the same change may have taken the old name already.
-	if holder, _ := names.Get(fold.Text(was)); holder == object {
-		names.Delete(fold.Text(was))
+	if names.Get(fold.Text(was)) == object {
+		names.Delete(gen, fold.Text(was))
 	}
 	if now != "" {
-		names.Set(fold.Text(now), object)
+		names.Set(gen, fold.Text(now), object)
 	}
 }
 

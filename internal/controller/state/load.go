@@ -6,15 +6,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/parallel"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -25,8 +24,7 @@ func Load(in io.Reader) (*State, error) {
 		return nil, err
 	}
 	l := loader{State: New(), format: format}
-	openHosts := l.openHosts
-	l.openHosts = nil
+	l.loading = true
 	err = l.read(in)
 	if err == nil {
 		err = l.index()
@@ -34,8 +32,8 @@ func Load(in io.Reader) (*State, error) {
 	if err = errors.Join(err, l.background.Wait()); err != nil {
 		return nil, fmt.Errorf("state: the snapshot is damaged or cut short: %w", err)
 	}
-	l.openHosts = openHosts
-	for _, h := range l.hosts {
+	l.loading = false
+	for h := range l.hosts.Values() {
 		l.updateHost(h, func() {})
 	}
 	l.loaded = l.ledger.Version()
@@ -84,11 +82,9 @@ func (l *loader) load(p *part) error {
 		})
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
-		maps.Copy(s.followers, h.Followers)
-		maps.Copy(s.awaited, h.Awaited)
-		maps.Copy(s.retired, h.Retired)
+		s.followers, s.awaited, s.retired = cow.Collect(s.gen, h.Followers), cow.Collect(s.gen, h.Awaited), cow.Collect(s.gen, h.Retired)
 		for _, image := range h.Images {
-			s.images.Set(fold.Text(image.Name), image)
+			s.images.Set(s.gen, fold.Text(image.Name), image)
 		}
 	}
 	for _, h := range p.Hosts {
@@ -101,7 +97,7 @@ func (l *loader) load(p *part) error {
 		s.storeToken(t)
 	}
 	for _, f := range p.Floating {
-		if s.tenants[f.Tenant] == nil {
+		if s.tenants.Get(f.Tenant) == nil {
 			return fmt.Errorf("%s has no tenant", f.Addr)
 		}
 		s.storeFloating(f)
@@ -150,8 +146,6 @@ func (l *loader) index() error {
 		return err
 	}
 	all := slices.Concat(l.loadedVMs, slices.Concat(vms...))
-	l.vms.reserve(len(all))
-	l.holders = make(map[policy.Addr]id.VM, len(all))
 	parallel.For(len(vmIndexes), func(i int) {
 		for _, v := range all {
 			vmIndexes[i](l.State, v, &noVM, v)
@@ -170,7 +164,7 @@ func (l *loader) eachPart(load func(*part) error) error {
 }
 
 func (s *tenancy) loadGroup(g *Group) error {
-	if s.tenants[g.Tenant] == nil {
+	if s.tenants.Get(g.Tenant) == nil {
 		return fmt.Errorf("%s has no tenant", g.ID)
 	}
 	s.storeGroup(Diff[Group]{After: g})
@@ -178,7 +172,7 @@ func (s *tenancy) loadGroup(g *Group) error {
 }
 
 func (s *State) checkVM(v *VM) error {
-	if s.tenants[v.Tenant] == nil || s.hosts[v.Host] == nil {
+	if s.tenants.Get(v.Tenant) == nil || s.hosts.Get(v.Host) == nil {
 		return fmt.Errorf("%s has no tenant or no host", v.ID)
 	}
 	return nil

@@ -48,10 +48,12 @@ func (w *write) upgrade(to revision.Number) {
 }
 
 func (w *write) migrateTo031() {
-	for _, t := range w.tenants {
+	for _, key := range w.tenantNames.Values() {
+		t := w.editTenant(key)
 		t.GroupsVersion = t.PolicyVersion
 	}
-	for _, h := range w.hosts {
+	for _, key := range w.hostNames.Values() {
+		h := w.editHost(key)
 		w.unbind(h)
 		if slices.ContainsFunc(w.vmsOn(h), func(v *VM) bool { return v.HasRun && v.Image != "" }) {
 			w.reassign(h) // until now, a guest's first run changed its spec and its host was not told
@@ -62,6 +64,6 @@ func (w *write) migrateTo031() {
 // followLeases notes that the upgrade has ended every host's session.
 func (w *write) followLeases() {
 	for _, h := range w.hostNames.Values() {
-		w.followLease(w.hosts[h])
+		w.followLease(w.editHost(h))
 	}
 }

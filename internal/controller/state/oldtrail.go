@@ -38,7 +38,7 @@ func (s *State) loadOldEntry(t id.Tenant, e *oldEntry) {
 		r.ActorRole = actor.Role
 	}
 	if r.Waits = e.Enforced == 0 && !strings.HasSuffix(e.What, "(no effect)"); r.Waits {
-		s.awaited[t] = append(s.awaited[t], awaited{Version: e.Version, Tenants: e.Awaits})
+		s.awaited.Set(s.gen, t, append(s.awaited.Get(t), awaited{Version: e.Version, Tenants: e.Awaits}))
 	}
 	s.oldTrail = append(s.oldTrail, r)
 }

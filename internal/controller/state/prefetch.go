@@ -80,11 +80,11 @@ func (p *prefetcher) list(c *Command) {
 
 func (p *prefetcher) readChanges(s *State) {
 	for i := range p.changes {
-		p.changes[i].actor = s.tokens.get(p.changes[i].Actor)
+		p.changes[i].actor = s.tokens.Get(p.changes[i].Actor)
 	}
 	for i := range p.changes {
 		c := &p.changes[i]
-		c.tenant, c.receipts = s.tenants[c.Change.Tenant], s.receipts.queues[c.Change.Tenant]
+		c.tenant, c.receipts = s.tenants.Get(c.Change.Tenant), s.receipts.queues[c.Change.Tenant]
 	}
 	for _, c := range p.changes {
 		_, seen := s.requests.seen[c.Request.Nonce]
@@ -101,7 +101,7 @@ func (p *prefetcher) readChanges(s *State) {
 		}
 	}
 	for _, c := range p.changes {
-		p.sum += int(s.receipts.byKey[c.key])
+		p.sum += int(s.receipts.versionOf(c.key))
 	}
 	for _, c := range p.changes {
 		if q := c.receipts; q != nil {
@@ -120,7 +120,7 @@ func (p *prefetcher) readEdits(s *State) {
 			e.vm = s.FindVM(e.vmID)
 		}
 		if e.used != 0 {
-			e.use = s.groupUses[e.used]
+			e.use = s.groupUses.Get(e.used)
 		}
 	}
 	for _, e := range p.edits {
@@ -132,7 +132,7 @@ func (p *prefetcher) readEdits(s *State) {
 			place.Addr, p.sum = e.vm.Addr, p.sum+int(e.vm.ID)+len(e.vm.Quarantines)+len(e.vm.UserData)
 		}
 		if e.use != nil {
-			p.sum += len(e.use.referrers)
+			p.sum += e.use.referrers.Len()
 		}
 		p.places = append(p.places, place)
 	}

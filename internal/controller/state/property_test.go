@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -38,7 +39,7 @@ func (r *randomCommands) groupName(t id.Tenant) string {
 	if r.IntN(10) == 0 || t == 0 {
 		return r.name("g")
 	}
-	return pick(r.Rand, r.tenants[t].groupNames.Keys())
+	return pick(r.Rand, r.tenants.Get(t).groupNames.Keys())
 }
 
 func (r *randomCommands) rule(t id.Tenant) RuleSpec {
@@ -48,11 +49,11 @@ func (r *randomCommands) rule(t id.Tenant) RuleSpec {
 func (r *randomCommands) edit(t id.Tenant) Edit {
 	g, v := r.groupName(t), VMRef{Name: r.name("v")}
 	if t != 0 && r.IntN(10) > 0 {
-		v.Name = pick(r.Rand, r.tenants[t].vmNames.Keys())
+		v.Name = pick(r.Rand, r.tenants.Get(t).vmNames.Keys())
 	}
 	var floating policy.Addr
 	if t != 0 {
-		floating = pick(r.Rand, r.tenants[t].floating.Keys())
+		floating = pick(r.Rand, r.tenants.Get(t).floating.Keys())
 	}
 	return pick(r.Rand, []Edit{
 		createGroup(r.name("g"), r.rule(t)), renameGroup(g, r.name("g")), deleteGroup(g),
@@ -92,7 +93,7 @@ func (r *randomCommands) next() Command {
 		}
 		return Command{Rollout: &rollout.Command{Fences: sessions, Losses: sessions}}
 	case n < 85:
-		if v := pick(r.Rand, r.vms.capture().byID()); v != nil {
+		if v := pick(r.Rand, byKey(&r.vms)); v != nil {
 			return Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Phase(r.IntN(6))}}}}
 		}
 	case n < 88:
@@ -140,7 +141,10 @@ func TestRandomHistories(t *testing.T) {
 			for step := range 1200 {
 				c := r.next()
 				c.Actor, c.At = r.operator, r.now+1
-				_, dryErr := r.DryRun(&c)
+				_, dryErr := r.Freeze().DryRun(&c)
+				if r.guard.Spent() {
+					r.guard = cowtest.Guard{}
+				}
 				got := r.run(c)
 				if got.Err != nil {
 					outcomes[got.Err.Code]++
@@ -185,7 +189,7 @@ func checkIndexes(t *testing.T, s *State) {
 	t.Helper()
 	usage, used, members := map[id.Tenant]Usage{}, map[id.Host]Size{}, map[id.Group]int{}
 	referrers, owners := map[id.Group]map[id.Group]int{}, map[policy.Addr]id.VM{}
-	for _, g := range s.groups.capture().byID() {
+	for _, g := range byKey(&s.groups) {
 		u := usage[g.Tenant]
 		u.Groups, u.Rules = u.Groups+1, u.Rules+len(g.Rules)
 		usage[g.Tenant] = u
@@ -197,8 +201,8 @@ func checkIndexes(t *testing.T, s *State) {
 			}
 		}
 		slices.SortFunc(live, policy.Rule.Compare)
-		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules) || len(s.tenants[g.Tenant].Quarantines) > 0, true)
-		equal(t, "a tenant in quarantine has no rule in force", len(live) == 0 || len(s.tenants[g.Tenant].Quarantines) == 0, true)
+		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules) || len(s.tenants.Get(g.Tenant).Quarantines) > 0, true)
+		equal(t, "a tenant in quarantine has no rule in force", len(live) == 0 || len(s.tenants.Get(g.Tenant).Quarantines) == 0, true)
 		for _, r := range g.Rules {
 			if r.Peer != 0 {
 				equal(t, "a rule's peer exists", s.Group(g.Tenant, GroupRef{ID: r.Peer}) != nil, true)
@@ -209,13 +213,13 @@ func checkIndexes(t *testing.T, s *State) {
 			}
 		}
 	}
-	for _, v := range s.vms.capture().byID() {
+	for _, v := range byKey(&s.vms) {
 		u := usage[v.Tenant]
 		u.VMs, u.Size = u.VMs+1, u.plus(v.Size)
 		u.TextBytes += v.textBytes()
 		usage[v.Tenant], used[v.Host] = u, used[v.Host].plus(v.Size)
 		equal(t, "VM by name", s.VM(v.Tenant, VMRef{Name: v.Name}), v)
-		equal(t, "VM on its host", slices.Contains(s.vmsOn(s.hosts[v.Host]), v), true)
+		equal(t, "VM on its host", slices.Contains(s.vmsOn(s.hosts.Get(v.Host)), v), true)
 		spans := s.ledger.Table(v.Tenant).Spans(v.Addr)
 		last := spans[len(spans)-1]
 		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.groupsInForce()), true)
@@ -230,8 +234,8 @@ func checkIndexes(t *testing.T, s *State) {
 			equal(t, "member listed", slices.Contains(s.Members(v.Tenant, g, "", 100).Items, v), true)
 		}
 	}
-	unheld, floatingIn := s.floating.len(), map[policy.Addr]id.Tenant{}
-	for _, f := range s.floating.capture().byID() {
+	unheld, floatingIn := s.floating.Len(), map[policy.Addr]id.Tenant{}
+	for _, f := range byKey(&s.floating) {
 		u := usage[f.Tenant]
 		u.Floating++
 		usage[f.Tenant], floatingIn[f.Addr] = u, f.Tenant
@@ -261,26 +265,26 @@ func checkIndexes(t *testing.T, s *State) {
 			}
 		}
 	}
-	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.vms.len())
-	for _, tenant := range s.tenants {
+	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.vms.Len())
+	for _, tenant := range s.tenants.All() {
 		equal(t, "usage", tenant.Usage, usage[tenant.ID])
 		equal(t, "names", [2]int{tenant.vmNames.Len(), tenant.groupNames.Len()}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
-		for _, a := range s.awaited[tenant.ID] {
+		for _, a := range s.awaited.Get(tenant.ID) {
 			equal(t, "a record that waits is enforced", s.Enforced(tenant.ID, a.Version), false)
 		}
 	}
-	for g, use := range s.groupUses {
+	for g, use := range s.groupUses.All() {
 		equal(t, "members", use.members.Len(), members[g])
-		equal(t, "referrers", maps.Equal(use.referrers, referrers[g]), true)
+		equal(t, "referrers", maps.Equal(maps.Collect(use.referrers.All()), referrers[g]), true)
 		delete(referrers, g)
 	}
 	equal(t, "referrers not indexed", len(referrers), 0)
 	var open []slot
-	for _, h := range s.hosts {
+	for _, h := range s.hosts.All() {
 		equal(t, "host's use", h.Used, used[h.ID])
 		equal(t, "host within capacity", h.Used.within(h.Capacity), true)
 		equal(t, "host's liveness", h.Live, s.ledger.Live(h.ID))
-		if _, listed := s.openHosts.Get(h.slot()); listed && h.open() {
+		if slices.Contains(slices.Collect(s.openHosts.All()), h.slot()) && h.open() {
 			open = append(open, h.slot())
 		} else {
 			equal(t, "open host not listed", h.open(), false)

@@ -2,9 +2,9 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
-	"github.com/tidwall/btree"
-
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -14,7 +14,7 @@ import (
 
 // HostVMs lists the VMs on a host, by id.
 func (s *State) HostVMs(target id.Host, cursor string, limit int) Page[*VM] {
-	h := s.hosts[target]
+	h := s.hosts.Get(target)
 	if h == nil {
 		return Page[*VM]{}
 	}
@@ -22,22 +22,19 @@ func (s *State) HostVMs(target id.Host, cursor string, limit int) Page[*VM] {
 }
 
 // Token returns a token by id, or nil.
-func (s *fleet) Token(target TokenID) *Token { return s.tokens.get(target) }
+func (s *fleet) Token(target TokenID) *Token { return s.tokens.Get(target) }
 
 // Tokens lists a tenant's tokens by id or, for id.Fleet, the operator and join tokens.
 func (s *fleet) Tokens(owner id.Tenant, cursor string, limit int) Page[*Token] {
-	tokens := s.tokensOf[owner]
-	if tokens == nil {
-		return Page[*Token]{}
-	}
+	tokens := s.tokensOf.Get(owner)
 	after, _ := ParseTokenID(cursor)
-	return page(tokens, after, limit, TokenID.String, func(_ TokenID, t *Token) (*Token, bool) { return t, true })
+	return page(&tokens, after, limit, TokenID.String, func(_ TokenID, t *Token) (*Token, bool) { return t, true })
 }
 
 // Counts sizes up the state, at a cost that does not grow with it.
 func (s *State) Counts() Counts {
 	c := Counts{
-		Tenants: len(s.tenants), VMs: s.vms.len(), Groups: s.groups.len(), Rules: s.ruleCount, Hosts: len(s.hosts),
+		Tenants: s.tenants.Len(), VMs: s.vms.Len(), Groups: s.groups.Len(), Rules: s.ruleCount, Hosts: s.hosts.Len(),
 		AddressesFree: len(s.addresses.freed), VMsAtFlowLimit: s.atFlowLimit,
 	}
 	for _, p := range s.addresses.pools {
@@ -50,25 +47,42 @@ func (s *State) Counts() Counts {
 	return c
 }
 
-func (s *tenancy) pageOfVMs(set *btree.Map[id.VM, struct{}], cursor string, limit int) Page[*VM] {
+func (s *tenancy) pageOfVMs(set *cow.Sorted[id.VM, struct{}], cursor string, limit int) Page[*VM] {
 	after, _ := id.ParseVM(cursor)
 	return page(set, after, limit, id.VM.String, func(v id.VM, _ struct{}) (*VM, bool) { return s.FindVM(v), true })
 }
 
-func page[K cmp.Ordered, V, T any](index *btree.Map[K, V], after K, limit int, cursor func(K) string, item func(K, V) (T, bool)) Page[T] {
+func page[K cmp.Ordered, V, T any](index *cow.Sorted[K, V], after K, limit int, cursor func(K) string, item func(K, V) (T, bool)) Page[T] {
 	var p Page[T]
 	var last K
-	index.Ascend(after, func(key K, value V) bool {
+	for key, value := range index.From(after) {
 		next, wanted := item(key, value)
 		if key == after || !wanted {
-			return true
+			continue
 		}
 		if len(p.Items) >= max(limit, 1) {
 			p.Next = cursor(last)
-			return false
+			break
 		}
 		p.Items, last = append(p.Items, next), key
-		return true
-	})
+	}
 	return p
+}
+
+// byKey lists the records of a map in the order of their keys.
+func byKey[K cmp.Ordered, V any](m *cow.Map[K, V]) []V {
+	type entry struct {
+		key    K
+		record V
+	}
+	entries := make([]entry, 0, m.Len())
+	for key, record := range m.All() {
+		entries = append(entries, entry{key, record})
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
+	records := make([]V, len(entries))
+	for i := range entries {
+		records[i] = entries[i].record
+	}
+	return records
 }

@@ -109,9 +109,10 @@ func (s *State) Outdated(actor *Token, key string, sentAfter *id.Version) *Error
 		"send it again with a newer date, unless an earlier attempt with this date may have been applied")
 }
 
-// Answered reports whether an idempotency key has an answer.
+// Answered reports whether an idempotency key has an answer. A frozen copy answers for the present.
 func (s *State) Answered(actor *Token, key string) bool {
-	return s.receipts.byKey[scopedKey(actor, key)] != 0
+	_, found := s.answered.Load(scopedKey(actor, key))
+	return found
 }
 
 // LeavesKeyOpen reports whether the command, having met err (or none), is no answer to its idempotency key.

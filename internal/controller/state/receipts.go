@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/puzpuzpuz/xsync/v4"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -25,12 +26,21 @@ type receipts struct {
 	recent   *history // one queue, under id.Fleet, of receipts that end with their tenant
 	long     *history // answers
 	// byKey needs no tenant: a key's scope decides whose queue it is in.
-	byKey   map[[16]byte]id.Version
+	byKey   *keyIndex
 	scratch []byte
 }
 
+// keyIndex has the version of each key's receipt. Readers look keys up while the applier writes, and neither waits.
+// A cow.Map would do, but every change adds a key and drops one, which would double what it costs to publish.
+type keyIndex = xsync.Map[[16]byte, id.Version]
+
+func (rs *receipts) versionOf(key [16]byte) id.Version {
+	v, _ := rs.byKey.Load(key)
+	return v
+}
+
 func newReceipts(exists func(id.Tenant) bool) *receipts {
-	rs := &receipts{byKey: map[[16]byte]id.Version{}}
+	rs := &receipts{byKey: xsync.NewMap[[16]byte, id.Version]()}
 	rs.history = newHistory(retention{kept: 16, keptForFleet: 10_000, share: 14 << 20, budget: 28 << 20}, rs.unlist)
 	rs.recent = newHistory(retention{share: recentKeys, budget: recentKeys}, func(e packedEntry) { rs.age(e, exists) })
 	rs.long = newHistory(retention{kept: 16, keptForFleet: 16, share: 32 << 20, budget: 32 << 20}, func(packedEntry) {})
@@ -44,11 +54,11 @@ func keyOf(packedReceipt packedEntry) (key [16]byte) {
 }
 
 // current reports whether an entry is its key's newest.
-func (rs *receipts) current(e packedEntry) bool { return rs.byKey[keyOf(e)] == e.version }
+func (rs *receipts) current(e packedEntry) bool { return rs.versionOf(keyOf(e)) == e.version }
 
 func (rs *receipts) unlist(e packedEntry) {
 	if rs.current(e) {
-		delete(rs.byKey, keyOf(e))
+		rs.byKey.Delete(keyOf(e))
 	}
 }
 
@@ -61,7 +71,7 @@ func (rs *receipts) add(t id.Tenant, r *receipt) {
 }
 
 func (rs *receipts) addPacked(t id.Tenant, e packedEntry) {
-	rs.byKey[keyOf(e)] = e.version
+	rs.byKey.Store(keyOf(e), e.version)
 	rs.push(t, e)
 }
 
@@ -78,7 +88,7 @@ func (rs *receipts) addRecent(t id.Tenant, r receipt) {
 }
 
 func (rs *receipts) addPackedRecent(_ id.Tenant, e packedEntry) {
-	rs.byKey[keyOf(e)] = e.version
+	rs.byKey.Store(keyOf(e), e.version)
 	rs.recent.push(id.Fleet, e)
 }
 
@@ -118,7 +128,7 @@ func (rs *receipts) age(e packedEntry, exists func(id.Tenant) bool) {
 }
 
 func (rs *receipts) lookUp(t id.Tenant, key [16]byte) *receipt {
-	v, ok := rs.byKey[key]
+	v, ok := rs.byKey.Load(key)
 	if !ok {
 		return nil
 	}

@@ -74,7 +74,7 @@ func TestKeysMakeRoomAtTheCostOfWhoeverFloods(t *testing.T) {
 	}
 	f.flood(quiet, 300, "no")
 	equal(t, "tenants with keys or answers", len(f.receipts.queues)+len(f.receipts.long.queues), 1)
-	equal(t, "keys", len(f.receipts.byKey), 1+120+300)
+	equal(t, "keys", f.receipts.byKey.Size(), 1+120+300)
 }
 
 func TestAHugeRefusalOfAnEarlierReleaseIsNotCopiedAgain(t *testing.T) {
@@ -86,7 +86,7 @@ func TestAHugeRefusalOfAnEarlierReleaseIsNotCopiedAgain(t *testing.T) {
 }
 
 func (f *fixture) limitedToken() TokenID {
-	scope := Scope{Groups: []id.Group{f.tenants[f.tenant].DefaultGroup}}
+	scope := Scope{Groups: []id.Group{f.tenants.Get(f.tenant).DefaultGroup}}
 	return f.must(Command{CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("limited"), Scope: scope}}).Token
 }
 

@@ -129,7 +129,7 @@ func (s *State) enforced(t id.Tenant, a awaited) bool {
 
 // Awaits reports whether a record that Waits has yet to be confirmed.
 func (s *tenancy) Awaits(t id.Tenant, v id.Version) bool {
-	_, found := slices.BinarySearchFunc(s.awaited[t], v, func(a awaited, v id.Version) int { return cmp.Compare(a.Version, v) })
+	_, found := slices.BinarySearchFunc(s.awaited.Get(t), v, func(a awaited, v id.Version) int { return cmp.Compare(a.Version, v) })
 	return found
 }
 
@@ -142,7 +142,7 @@ func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) *Record {
 	}
 	a := awaited{Version: w.version, Tenants: awaits}
 	if r.Waits = !w.enforced(t, a); r.Waits {
-		w.awaited[t] = append(w.awaited[t], a)
+		w.awaited.Set(w.gen, t, append(w.awaited.Get(t), a))
 	}
 	w.touch(t)
 	w.result.Records = append(w.result.Records, r)
@@ -152,18 +152,21 @@ func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) *Record {
 // confirmRecords notes which of a tenant's records have come to be enforced.
 func (w *write) confirmRecords(t id.Tenant) {
 	var done []id.Version
-	left := slices.DeleteFunc(w.awaited[t], func(a awaited) bool {
-		enforced := w.enforced(t, a)
-		if enforced {
+	for _, a := range w.awaited.Get(t) {
+		if w.enforced(t, a) {
 			done = append(done, a.Version)
 		}
-		return enforced
-	})
-	if done == nil {
-		return
 	}
-	if w.awaited[t] = left; len(left) == 0 {
-		delete(w.awaited, t)
+	switch all := w.awaited.Get(t); len(done) {
+	case 0:
+		return
+	case len(all):
+		w.awaited.Delete(w.gen, t)
+	default:
+		w.awaited.Set(w.gen, t, slices.DeleteFunc(slices.Clone(all), func(a awaited) bool {
+			_, isDone := slices.BinarySearch(done, a.Version)
+			return isDone
+		}))
 	}
 	w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Tenant: t, Confirms: done})
 }

@@ -12,7 +12,7 @@ func TestNoBackupFromBeforeARestoreMatchesAHostAfterIt(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	restored := f.must(Command{Restore: &Restore{Epoch: 9}}).Version
 	f.must(Command{Rollout: &rollout.Command{Resume: true}})
-	equal(t, "its addresses date from the new epoch", f.hosts[f.hostIDs[0]].UnboundAt > restored, true)
+	equal(t, "its addresses date from the new epoch", f.hosts.Get(f.hostIDs[0]).UnboundAt > restored, true)
 }
 
 func TestAHostWhoseAddressesChangedInADoubtedVersionMatchesNoMemo(t *testing.T) {
@@ -30,7 +30,7 @@ func TestAHostWhoseAddressesChangedInADoubtedVersionMatchesNoMemo(t *testing.T) 
 		restored := f.must(Command{Restore: &Restore{Epoch: 9, AtLeast: 1000, Revision: revision.Current}}).Version
 		f.Doubt(from)
 		s := reload(t, f.State)
-		equal(t, "it withholds if it "+what, s.hosts[f.hostIDs[0]].UnboundAt == restored, doubted.CreateGroup == nil)
+		equal(t, "it withholds if it "+what, s.hosts.Get(f.hostIDs[0]).UnboundAt == restored, doubted.CreateGroup == nil)
 		equal(t, "only the doubted version is undone", s.ledger.Undone(from) && !s.ledger.Undone(committed), true)
 	}
 }

@@ -63,37 +63,31 @@ type header struct {
 	Retired            map[id.Tenant][]secretMark `cbor:"80,keyasint,omitempty"`
 }
 
-// Snapshot captures the state without copying its VMs, groups or histories.
-// The function that it returns may run while later commands apply, and writes
-// the same bytes for the same state.
+// Snapshot captures the state without copying its records or histories. It needs the applier's state, and not a frozen copy.
+// The function that it returns may run while later commands apply, and writes the same bytes for the same state.
 func (s *State) Snapshot() func(io.Writer) error {
 	s.copying.Lock()
-	ledger := s.ledger.Snapshot()
+	ledger, frozen := s.ledger.Snapshot(), s.Freeze()
 	s.copying.Unlock()
-	tokens, groups, vms, floating := s.tokens.capture(), s.groups.capture(), s.vms.capture(), s.floating.capture()
-	head := header{
-		Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Images: s.images.Values(),
-		Controllers: s.controllers, ControllersChanged: s.controllersChanged, Followers: maps.Clone(s.followers), Retired: maps.Clone(s.retired),
-	}
-	hosts := make([]Host, 0, len(s.hosts))
-	for _, h := range s.hosts {
-		hosts = append(hosts, h.Host)
-	}
-	tenants := make([]Tenant, 0, len(s.tenants))
-	for _, t := range s.tenants {
-		tenants = append(tenants, t.Tenant)
-	}
-	format := formats[s.ledger.Revision()]
 	requests, receipts := s.requests.recent, s.receipts.capture()
 	recent, long := s.receipts.recent.capture(), s.receipts.long.capture()
-	head.Awaited = make(map[id.Tenant][]awaited, len(s.awaited))
-	for t, list := range s.awaited {
-		head.Awaited[t] = slices.Clone(list)
-	}
+	format := formats[s.ledger.Revision()]
 
 	return func(out io.Writer) error {
-		slices.SortFunc(hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
-		slices.SortFunc(tenants, func(a, b Tenant) int { return cmp.Compare(a.ID, b.ID) })
+		s := frozen
+		head := header{
+			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Images: s.images.Values(),
+			Controllers: s.controllers, ControllersChanged: s.controllersChanged,
+			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
+		}
+		hosts := make([]Host, 0, s.hosts.Len())
+		for _, h := range byKey(&s.hosts) {
+			hosts = append(hosts, h.Host)
+		}
+		tenants := make([]Tenant, 0, s.tenants.Len())
+		for _, t := range byKey(&s.tenants) {
+			tenants = append(tenants, t.Tenant)
+		}
 		w := partWriter{out: encoding.NewEncoder(out), packer: packer{format: format}}
 		_, w.err = io.WriteString(out, format.heading())
 		for piece := range slices.Chunk(ledger(), packedPerPart) {
@@ -102,10 +96,10 @@ func (s *State) Snapshot() func(io.Writer) error {
 		w.write(part{Header: &head})
 		writeAll(&w, hosts, func(some []Host) part { return part{Hosts: some} })
 		writeAll(&w, tenants, func(some []Tenant) part { return part{Tenants: some} })
-		writeAll(&w, tokens.byID(), func(some []*Token) part { return part{Tokens: some} })
-		writeAll(&w, floating.byID(), func(some []*Floating) part { return part{Floating: some} })
-		writePacked(&w, groups.byID(), func(g **Group, p *packer) { (*g).pack(p) }, func(b []byte) part { return part{Groups: b} })
-		writePacked(&w, vms.byID(), func(v **VM, p *packer) { (*v).pack(p) }, func(b []byte) part { return part{VMs: b} })
+		writeAll(&w, byKey(&s.tokens), func(some []*Token) part { return part{Tokens: some} })
+		writeAll(&w, byKey(&s.floating), func(some []*Floating) part { return part{Floating: some} })
+		writePacked(&w, byKey(&s.groups), func(g **Group, p *packer) { (*g).pack(p) }, func(b []byte) part { return part{Groups: b} })
+		writePacked(&w, byKey(&s.vms), func(v **VM, p *packer) { (*v).pack(p) }, func(b []byte) part { return part{VMs: b} })
 		writePacked(&w, requests, (*seenRequest).pack, func(b []byte) part { return part{Requests: b} })
 		writeRuns(&w, receipts, func(b []byte) part { return part{Receipts: b} })
 		writeRuns(&w, recent, func(b []byte) part { return part{RecentReceipts: b} })

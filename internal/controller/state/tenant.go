@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/tidwall/btree"
-
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -31,23 +30,27 @@ type Tenant struct {
 }
 
 type tenant struct {
+	cow.Editable
 	Tenant
-	vmNames    btree.Map[string, id.VM]
-	groupNames btree.Map[string, id.Group]
-	floating   btree.Map[policy.Addr, *Floating]
+	vmNames    cow.Sorted[string, id.VM]
+	groupNames cow.Sorted[string, id.Group]
+	floating   cow.Sorted[policy.Addr, *Floating]
 
 	vmRenames    renames[id.VM]
 	groupRenames renames[id.Group]
 }
 
 func (s *tenancy) storeTenant(t Tenant) {
-	s.tenants[t.ID] = &tenant{Tenant: t}
-	s.tenantNames.Set(fold.Text(t.Name), t.ID)
+	cow.Add(&s.tenants, s.gen, t.ID, &tenant{Tenant: t})
+	s.tenantNames.Set(s.gen, fold.Text(t.Name), t.ID)
 }
+
+// editTenant returns a tenant for writing, or nil. What tenants.Get returns may be in a frozen copy too.
+func (s *tenancy) editTenant(target id.Tenant) *tenant { return cow.Edit(&s.tenants, s.gen, target) }
 
 // Tenant returns a tenant by id.
 func (s *tenancy) Tenant(target id.Tenant) (Tenant, bool) {
-	if t := s.tenants[target]; t != nil {
+	if t := s.tenants.Get(target); t != nil {
 		return t.Tenant, true
 	}
 	return Tenant{}, false
@@ -55,7 +58,7 @@ func (s *tenancy) Tenant(target id.Tenant) (Tenant, bool) {
 
 // TenantNamed returns a tenant by name.
 func (s *tenancy) TenantNamed(name string) (Tenant, bool) {
-	t, _ := s.tenantNames.Get(fold.Text(name))
+	t := s.tenantNames.Get(fold.Text(name))
 	return s.Tenant(t)
 }
 
@@ -78,16 +81,16 @@ func (w *write) createTenant(c *CreateTenant) *Error {
 	if err := quotas.check(); err != nil {
 		return err
 	}
-	if _, taken := w.tenantNames.Get(fold.Text(name)); taken {
+	if _, taken := w.tenantNames.Lookup(fold.Text(name)); taken {
 		return refuse(CodeNameTaken, "name", "there is a tenant called %s already", name)
 	}
-	if len(w.tenants) >= MaxTenants {
+	if w.tenants.Len() >= MaxTenants {
 		return refuse(CodeQuota, "", "there are %d tenants already, which is the limit", MaxTenants)
 	}
 
 	// A deleted tenant's window can outlive it.
 	t := issue(w.State, &w.issued.Tenants, id.TenantBits, func(t id.Tenant) bool {
-		return w.tenants[t] != nil || !w.ledger.Table(t).Empty()
+		return w.tenants.Get(t) != nil || !w.ledger.Table(t).Empty()
 	})
 	d := w.newDraft()
 	g := d.newGroup(t, DefaultGroupName)
@@ -120,7 +123,7 @@ func (p *QuotaPatch) Over(q Quotas) Quotas {
 }
 
 func (w *write) setQuotas(c *SetQuotas) *Error {
-	t := w.tenants[c.Tenant]
+	t := w.editTenant(c.Tenant)
 	if t == nil {
 		return noTenant(c.Tenant)
 	}
@@ -142,7 +145,7 @@ func (w *write) setQuotas(c *SetQuotas) *Error {
 
 func (w *write) deleteTenant(c *DeleteTenant) *Error {
 	target := c.Tenant
-	t := w.tenants[target]
+	t := w.editTenant(target)
 	if t == nil {
 		return noTenant(target)
 	}
@@ -171,9 +174,9 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 	for _, token := range w.tokensOwnedBy(target) {
 		w.dropToken(token)
 	}
-	delete(w.tenants, target)
-	w.tenantNames.Delete(fold.Text(t.Name))
-	delete(w.retired, target)
+	w.tenants.Delete(w.gen, target)
+	w.tenantNames.Delete(w.gen, fold.Text(t.Name))
+	w.retired.Delete(w.gen, target)
 	w.receipts.forget(target)
 	w.record(id.Fleet, fmt.Sprintf("delete tenant %s (%s)", t.Name, target), target)
 	return nil

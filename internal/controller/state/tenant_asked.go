@@ -66,7 +66,7 @@ type askedVM struct {
 	vm    id.VM
 }
 
-func (a askedVM) before(b askedVM) bool {
+func (a askedVM) Before(b askedVM) bool {
 	if a.again != b.again {
 		return b.again
 	}
@@ -78,23 +78,23 @@ func (s *tenancy) indexAsked(v, was, now *VM) {
 		return
 	}
 	entry := func(a Asked) askedVM { return askedVM{a.First != a.Last, a.First, v.ID} }
-	if s.asked.Delete(entry(was.Asked)); now.Asked.First != 0 {
-		s.asked.Set(entry(now.Asked))
+	s.asked.Delete(s.gen, entry(was.Asked))
+	if now.Asked.First != 0 {
+		s.asked.Add(s.gen, entry(now.Asked))
 	}
 }
 
 // AskedAt lists the VMs that a write started or stopped, unless they have done so and been asked again.
 func (s *tenancy) AskedAt(at id.Version) (vms []*VM) {
 	for _, from := range [...]askedVM{{first: at}, {again: true}} {
-		s.asked.Ascend(from, func(a askedVM) bool {
+		for a := range s.asked.From(from) {
 			if a.again != from.again || a.first > at {
-				return false
+				break
 			}
 			if v := s.FindVM(a.vm); v.Asked.includes(at) {
 				vms = append(vms, v)
 			}
-			return true
-		})
+		}
 	}
 	return vms
 }

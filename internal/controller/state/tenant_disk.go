@@ -16,7 +16,7 @@ func (v *VM) Disk() vm.Disk {
 
 // Discards returns the disks that a host has yet to delete. Callers only read them.
 func (s *fleet) Discards(target id.Host) []vm.Discard {
-	if h := s.hosts[target]; h != nil {
+	if h := s.hosts.Get(target); h != nil {
 		return h.Discards
 	}
 	return nil
@@ -27,7 +27,7 @@ func (h *Host) claimsFirst() bool { return h.Release != "" && h.Release != "0.3.
 
 // mayHaveRun reports whether moving the VM could cost its tenant data. That no report says so proves nothing.
 func (w *write) mayHaveRun(v *VM) bool {
-	return v.HasRun || w.holds(revision.NamedDisks) && v.Image != "" && (!v.Unclaimed || !w.hosts[v.Host].claimsFirst())
+	return v.HasRun || w.holds(revision.NamedDisks) && v.Image != "" && (!v.Unclaimed || !w.hosts.Get(v.Host).claimsFirst())
 }
 
 // unshown is that of the VM's spec. Only the log knows it: a host's report of a crash is dropped if a stop or a reboot overtakes it.
@@ -49,12 +49,12 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 	random := mix(w.nonce ^ mix(uint64(w.version)))
 	placed := now != nil && now.Placed == w.version
 	if was != nil && was.Image != "" && (now == nil || placed) && !d.unasked {
-		h := w.hosts[was.Host]
+		h := w.editHost(was.Host)
 		h.Discards = append(h.Discards, vm.Discard{Stored: vm.Stored{VM: was.ID, Disk: was.Disk()}, LastBoot: was.Boot})
 	}
 	if placed {
 		now.Serial = mix(now.Disk().Serial^random^uint64(now.ID)) | 1
-		now.Unclaimed, now.DiskRestored = now.Image != "" && w.hosts[now.Host].claimsFirst(), false
+		now.Unclaimed, now.DiskRestored = now.Image != "" && w.hosts.Get(now.Host).claimsFirst(), false
 	}
 	// The lost history has used the next numbers, and the VM may be running under any of them.
 	if was != nil && now != nil && was.Restored && now.Boot != was.Boot {

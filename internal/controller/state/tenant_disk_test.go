@@ -244,7 +244,7 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 
 	f.must(Command{Note: &HostNote{Host: v.Host, Kept: new(2), Sent: sent(8)}})
 	f.must(Command{Note: &HostNote{Host: v.Host, Kept: new(1), CutOff: true, Sent: sent(7)}})
-	equal(t, "the host", fmt.Sprint(f.hosts[v.Host].Kept, f.hosts[v.Host].CutOff), "2 false")
+	equal(t, "the host", fmt.Sprint(f.hosts.Get(v.Host).Kept, f.hosts.Get(v.Host).CutOff), "2 false")
 
 	late := report(9, vm.Running, "")
 	f.lose(v.Host)

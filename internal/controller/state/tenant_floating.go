@@ -44,7 +44,7 @@ func (ed *editor) holder(a policy.Addr) (*VM, *Error) {
 	} else if ed.ifTaken != nil && *ed.ifTaken != f.Taken {
 		return nil, refuse(CodeNotFound, "address", "floating address %s has been released, and taken again", a)
 	}
-	if v := ed.vms.get(cmp.Or(ed.attached[a], ed.base.holders[a]), ed.base.FindVM); v != nil && v.Floating == a {
+	if v := ed.vms.get(cmp.Or(ed.attached[a], ed.base.holders.Get(a)), ed.base.FindVM); v != nil && v.Floating == a {
 		return ed.vms.edit(v.ID, v), nil
 	}
 	return nil, nil
@@ -77,7 +77,7 @@ func (w *write) noteAttachment(was, now *VM) {
 // Attached says since when a host's VMs have had their floating addresses.
 func (s *State) Attached(target id.Host) policy.Attached {
 	attached := policy.Attached{}
-	if h := s.hosts[target]; h != nil {
+	if h := s.hosts.Get(target); h != nil {
 		for _, v := range s.vmsOn(h) {
 			if v.Floating != 0 {
 				attached[v.Floating] = s.FindFloating(v.Floating).Attached
@@ -88,15 +88,15 @@ func (s *State) Attached(target id.Host) policy.Attached {
 }
 
 func (s *tenancy) storeFloating(f *Floating) {
-	t := s.tenants[f.Tenant]
-	s.floating.set(f.Addr, f)
-	t.floating.Set(f.Addr, f)
+	t := s.editTenant(f.Tenant)
+	s.floating.Set(s.gen, f.Addr, f)
+	t.floating.Set(s.gen, f.Addr, f)
 	t.Usage.Floating = t.floating.Len()
 }
 
 func (w *write) releaseFloating(t *tenant, a policy.Addr) {
-	w.floating.remove(a)
-	t.floating.Delete(a)
+	w.floating.Delete(w.gen, a)
+	t.floating.Delete(w.gen, a)
 	t.Usage.Floating = t.floating.Len()
 	p := w.addresses.poolOf(a)
 	p.Released = append(p.Released, Release{a, t.ID, w.version})
@@ -110,11 +110,11 @@ func (a *addresses) poolOf(addr policy.Addr) *Pool {
 func (s *fleet) PoolOf(f *Floating) policy.Prefix { return s.addresses.poolOf(f.Addr).Prefix }
 
 // FindFloating returns a floating address of any tenant, or nil.
-func (s *tenancy) FindFloating(a policy.Addr) *Floating { return s.floating.get(a) }
+func (s *tenancy) FindFloating(a policy.Addr) *Floating { return s.floating.Get(a) }
 
 // FloatingAddrs lists a tenant's floating addresses, by address.
 func (s *tenancy) FloatingAddrs(owner id.Tenant, cursor string, limit int) Page[*Floating] {
-	t := s.tenants[owner]
+	t := s.tenants.Get(owner)
 	if t == nil {
 		return Page[*Floating]{}
 	}
@@ -122,4 +122,4 @@ func (s *tenancy) FloatingAddrs(owner id.Tenant, cursor string, limit int) Page[
 }
 
 // Holder returns the VM of any tenant that has the address, as its own or as a floating one, or nil.
-func (s *tenancy) Holder(a policy.Addr) *VM { return s.FindVM(s.holders[a]) }
+func (s *tenancy) Holder(a policy.Addr) *VM { return s.FindVM(s.holders.Get(a)) }

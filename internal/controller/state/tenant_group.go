@@ -3,8 +3,7 @@ package state
 import (
 	"slices"
 
-	"github.com/tidwall/btree"
-
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -28,8 +27,9 @@ type Group struct {
 
 // groupUse is what stands in the way of deleting a group.
 type groupUse struct {
-	members   btree.Map[id.VM, struct{}]
-	referrers map[id.Group]int // how many rules of each group have it as their peer
+	cow.Editable
+	members   cow.Sorted[id.VM, struct{}]
+	referrers cow.Map[id.Group, int] // how many rules of each group have it as their peer
 }
 
 func (g *Group) rules() []policy.Rule {
@@ -44,12 +44,12 @@ func sameGroup(a, b *Group) bool {
 		slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions)
 }
 
-func (s *tenancy) findGroup(target id.Group) *Group { return s.groups.get(target) }
+func (s *tenancy) findGroup(target id.Group) *Group { return s.groups.Get(target) }
 
 // Group returns one of a tenant's groups, or nil.
 func (s *tenancy) Group(owner id.Tenant, ref GroupRef) *Group {
-	if t := s.tenants[owner]; t != nil && ref.ID == 0 {
-		ref.ID, _ = t.groupNames.Get(fold.Text(ref.Name))
+	if t := s.tenants.Get(owner); t != nil && ref.ID == 0 {
+		ref.ID = t.groupNames.Get(fold.Text(ref.Name))
 	}
 	if g := s.findGroup(ref.ID); g != nil && g.Tenant == owner {
 		return g
@@ -59,7 +59,7 @@ func (s *tenancy) Group(owner id.Tenant, ref GroupRef) *Group {
 
 // Groups lists a tenant's groups.
 func (s *State) Groups(owner id.Tenant, cursor string, limit int) Page[*Group] {
-	t := s.tenants[owner]
+	t := s.tenants.Get(owner)
 	if t == nil {
 		return Page[*Group]{}
 	}
@@ -71,7 +71,7 @@ func (s *State) Groups(owner id.Tenant, cursor string, limit int) Page[*Group] {
 
 // MemberCount returns how many VMs are in a group.
 func (s *tenancy) MemberCount(g id.Group) int {
-	if use := s.groupUses[g]; use != nil {
+	if use := s.groupUses.Get(g); use != nil {
 		return use.members.Len()
 	}
 	return 0
@@ -79,7 +79,7 @@ func (s *tenancy) MemberCount(g id.Group) int {
 
 // Members lists the VMs in one of a tenant's groups, by id.
 func (s *tenancy) Members(owner id.Tenant, g id.Group, cursor string, limit int) Page[*VM] {
-	use := s.groupUses[g]
+	use := s.groupUses.Get(g)
 	if use == nil || s.Group(owner, GroupRef{ID: g}) == nil {
 		return Page[*VM]{}
 	}

@@ -63,5 +63,5 @@ func (ed *editor) withholdRules(ops *[]policy.Op) {
 
 // Quarantines returns all that cut a VM off: the tenant's, then its own.
 func (s *tenancy) Quarantines(v *VM) (ofTenant, own []Quarantine) {
-	return s.tenants[v.Tenant].Quarantines, v.Quarantines
+	return s.tenants.Get(v.Tenant).Quarantines, v.Quarantines
 }

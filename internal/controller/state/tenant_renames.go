@@ -6,8 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidwall/btree"
-
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -42,12 +41,12 @@ func (r *renames[ID]) note(v id.Version, object ID, was string) {
 func (w *write) noteRenames(e *effect) {
 	for _, d := range e.groups {
 		if d.Before != nil && d.After != nil && d.Before.Name != d.After.Name {
-			w.tenants[d.After.Tenant].groupRenames.note(w.version, d.After.ID, d.Before.Name)
+			w.editTenant(d.After.Tenant).groupRenames.note(w.version, d.After.ID, d.Before.Name)
 		}
 	}
 	for _, d := range e.vms {
 		if d.Before != nil && d.After != nil && d.Before.Name != d.After.Name {
-			w.tenants[d.After.Tenant].vmRenames.note(w.version, d.After.ID, d.Before.Name)
+			w.editTenant(d.After.Tenant).vmRenames.note(w.version, d.After.ID, d.Before.Name)
 		}
 	}
 }
@@ -60,34 +59,36 @@ func (s *State) splitCursor(cursor string) (after string, began id.Version) {
 
 // Continues reports whether the renames since a list of a tenant's VMs or groups began are all known.
 func (s *State) Continues(owner id.Tenant, cursor string) bool {
-	t := s.tenants[owner]
+	t := s.tenants.Get(owner)
 	_, began := s.splitCursor(cursor)
 	return t == nil || began >= max(s.loaded, t.vmRenames.forgotten, t.groupRenames.forgotten)
 }
 
 // pageByName is page for objects that can be renamed. item must refuse one that no longer exists.
-func pageByName[ID comparable, T any](s *State, names *btree.Map[string, ID], r *renames[ID], cursor string, limit int, item func(string, ID) (T, bool)) Page[T] {
+func pageByName[ID comparable, T any](s *State, names *cow.Sorted[string, ID], r *renames[ID], cursor string, limit int, item func(string, ID) (T, bool)) Page[T] {
 	after, began := s.splitCursor(cursor)
 	first, _ := slices.BinarySearchFunc(r.list, began+1, func(n renamed[ID], v id.Version) int { return cmp.Compare(n.version, v) })
 	if since := r.list[first:]; len(since) > 0 {
-		former := new(btree.Map[string, ID])
+		former, gen := new(cow.Sorted[string, ID]), cow.Next()
 		moved := map[ID]bool{}
 		for _, n := range since {
 			// Whatever had the name later than the first to give it up is newer than the list.
-			if _, taken := former.Get(n.was); !taken && !moved[n.object] {
-				former.Set(n.was, n.object)
+			if _, taken := former.Lookup(n.was); !taken && !moved[n.object] {
+				former.Set(gen, n.was, n.object)
 			}
 			moved[n.object] = true
 		}
 		wanted := 0
-		names.Ascend(after, func(name string, object ID) bool {
-			if _, taken := former.Get(name); !taken && !moved[object] {
-				former.Set(name, object)
+		for name, object := range names.From(after) {
+			if _, taken := former.Lookup(name); !taken && !moved[object] {
+				former.Set(gen, name, object)
 				_, ok := item(name, object)
 				wanted += set(ok && name != after)
 			}
-			return wanted <= max(limit, 1)
-		})
+			if wanted > max(limit, 1) {
+				break
+			}
+		}
 		names = former
 	}
 	return page(names, after, limit, func(name string) string { return name + cursorMark + strconv.FormatUint(uint64(began), 10) }, item)

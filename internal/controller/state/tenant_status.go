@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/hex"
-	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -26,7 +25,7 @@ const (
 
 // Assignments returns the VMs that a host should have, by id, and the version at which they last changed.
 func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Version) {
-	h := s.hosts[target]
+	h := s.hosts.Get(target)
 	if h == nil {
 		return nil, 0
 	}
@@ -66,7 +65,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusStopping, ""
 	case !s.rolledOut(v.Tenant, v.Placed) || !s.rolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
 		return StatusStarting, "its network is not yet enforced on every host"
-	case v.Reported != vm.Running && s.hosts[v.Host].CutOff:
+	case v.Reported != vm.Running && s.hosts.Get(v.Host).CutOff:
 		return StatusStarting, "its host is cut off from the controllers"
 	case v.Reported != vm.Running:
 		return StatusStarting, "its host has not yet reported it running"
@@ -88,7 +87,7 @@ func (s *tenancy) countLimit(was, now *VM) {
 func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 	v.Reported, v.Reason = phase, reason
 	w.countLimit(w.FindVM(v.ID), &v)
-	w.vms.set(v.ID, &v)
+	w.vms.Set(w.gen, v.ID, &v)
 	w.touch(v.Tenant)
 }
 
@@ -103,8 +102,8 @@ func (w *write) rollOut(c *rollout.Command) {
 	w.result.Outcome = outcome
 	w.addresses.freed = append(w.addresses.freed, outcome.Freed...)
 	for _, h := range slices.Concat(outcome.Joined, outcome.Fenced, outcome.Lost) {
-		if w.hosts[h] != nil {
-			w.followLease(w.hosts[h])
+		if w.hosts.Get(h) != nil {
+			w.followLease(w.editHost(h))
 		}
 	}
 	for i, mark := range outcome.Enforced {
@@ -116,16 +115,16 @@ func (w *write) rollOut(c *rollout.Command) {
 		w.touch(id.Fleet)
 	}
 	if outcome.Resumed {
-		for _, h := range w.hosts {
-			w.unbind(h) // the restore has taken the addresses that came after its backup, and a later backup may have them
+		for _, h := range w.hostNames.Values() {
+			w.unbind(w.editHost(h)) // the restore has taken the addresses that came after its backup, and a later backup may have them
 		}
-		for _, t := range slices.Sorted(maps.Keys(w.awaited)) {
+		for _, t := range slices.Sorted(w.awaited.Keys()) {
 			w.confirmRecords(t)
 		}
 	}
 	w.confirmRecords(id.Fleet)
 	for _, h := range slices.Concat(outcome.Lost, outcome.Rebooted) {
-		w.forgetRunning(w.hosts[h])
+		w.forgetRunning(w.editHost(h))
 	}
 	w.rescue(outcome.Lost)
 }
@@ -160,7 +159,7 @@ func (w *write) rescue(lost []id.Host) {
 	d, p := w.newDraft(), w.newPlacer()
 	d.unasked = true
 	for _, target := range sortedSet(slices.Clone(lost)) {
-		h := w.hosts[target]
+		h := w.editHost(target)
 		if h == nil || h.Live {
 			continue
 		}

@@ -87,12 +87,12 @@ func sameSpec(a, b *VM) bool {
 func (v *VM) restart() { v.Boot, v.Reported, v.Reason = v.Boot+1, 0, "" }
 
 // FindVM returns a VM of any tenant, or nil.
-func (s *tenancy) FindVM(target id.VM) *VM { return s.vms.get(target) }
+func (s *tenancy) FindVM(target id.VM) *VM { return s.vms.Get(target) }
 
 // VM returns one of a tenant's VMs, or nil.
 func (s *tenancy) VM(owner id.Tenant, ref VMRef) *VM {
-	if t := s.tenants[owner]; t != nil && ref.ID == 0 {
-		ref.ID, _ = t.vmNames.Get(fold.Text(ref.Name))
+	if t := s.tenants.Get(owner); t != nil && ref.ID == 0 {
+		ref.ID = t.vmNames.Get(fold.Text(ref.Name))
 	}
 	if v := s.FindVM(ref.ID); v != nil && v.Tenant == owner {
 		return v
@@ -107,7 +107,7 @@ func (s *State) VMAt(owner id.Tenant, addr policy.Addr) *VM {
 
 // VMs lists a tenant's VMs, or those of them that keep accepts if it is not nil.
 func (s *State) VMs(owner id.Tenant, cursor string, limit int, keep func(*VM) bool) Page[*VM] {
-	t := s.tenants[owner]
+	t := s.tenants.Get(owner)
 	if t == nil {
 		return Page[*VM]{}
 	}

@@ -37,3 +37,11 @@ func Count[K comparable](m *Map[K, int], g Generation, key K, by int) {
 		m.Set(g, key, n)
 	}
 }
+
+// Collect returns a Map with the entries of a built-in one.
+func Collect[K comparable, V any](g Generation, from map[K]V) (m Map[K, V]) {
+	for key, value := range from {
+		m.Set(g, key, value)
+	}
+	return m
+}

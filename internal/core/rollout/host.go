@@ -73,7 +73,10 @@ func (h *Host) Clone() *Host {
 // Slot is a small number that no other host of this Ledger value has, or has had.
 func (h *Host) Slot() int32 { return h.slot }
 
-func (l *Ledger) changed(h *Host) { l.events.Hosts = append(l.events.Hosts, h.ID) }
+func (l *Ledger) changed(h *Host) {
+	l.events.Hosts = append(l.events.Hosts, h.ID)
+	l.republishHost(h)
+}
 
 // Tenants returns the tenants that the host must hold, in order.
 func (h *Host) Tenants() []id.Tenant { return h.tenants }
@@ -83,7 +86,9 @@ func (l *Ledger) setTenant(h *Host, t id.Tenant, held bool) {
 		return
 	}
 	i, _ := slices.BinarySearch(h.tenants, t)
-	if l.events.TenantsChanged = append(l.events.TenantsChanged, h.slot); held {
+	l.events.TenantsChanged = append(l.events.TenantsChanged, h.slot)
+	l.republishHost(h)
+	if held {
 		h.tenants = slices.Insert(h.tenants, i, t)
 	} else {
 		h.tenants = slices.Delete(h.tenants, i, i+1)
@@ -91,7 +96,12 @@ func (l *Ledger) setTenant(h *Host, t id.Tenant, held bool) {
 }
 
 // Host returns a host, or nil.
-func (l *Ledger) Host(h id.Host) *Host { return l.hosts[h] }
+func (l *Ledger) Host(h id.Host) *Host {
+	if l.frozen {
+		return l.published.hosts.Get(h)
+	}
+	return l.hosts[h]
+}
 
 // HostAt returns the host in a slot, or nil if it was removed.
 func (l *Ledger) HostAt(slot int32) *Host { return l.slots[slot] }
@@ -101,6 +111,9 @@ func (l *Ledger) Slots() int { return len(l.slots) }
 
 // Hosts yields every host, in an order that differs between replicas.
 func (l *Ledger) Hosts() iter.Seq[*Host] {
+	if l.frozen {
+		return l.published.hosts.Values()
+	}
 	return func(yield func(*Host) bool) {
 		for _, h := range l.slots {
 			if h != nil && !yield(h) {
@@ -111,7 +124,10 @@ func (l *Ledger) Hosts() iter.Seq[*Host] {
 }
 
 // Live reports whether the host has a session that is not fenced.
-func (l *Ledger) Live(h id.Host) bool { return l.hosts[h] != nil && l.hosts[h].Live() != nil }
+func (l *Ledger) Live(h id.Host) bool {
+	known := l.Host(h)
+	return known != nil && known.Live() != nil
+}
 
 // AddHost enrols a host, or changes its rack.
 func (l *Ledger) AddHost(h id.Host, rack string) {
@@ -134,6 +150,7 @@ func (l *Ledger) insert(h *Host) {
 	h.slot = slot(len(l.slots))
 	l.slots, l.hosts[h.ID] = append(l.slots, h), h
 	l.hold(l.windows[id.Fleet], h, +1)
+	l.republishHost(h)
 }
 
 // Why a host cannot be removed yet.

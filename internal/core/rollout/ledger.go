@@ -43,7 +43,17 @@ type Ledger struct {
 	hosts   map[id.Host]*Host
 	windows map[id.Tenant]*window // id.Fleet's is always there
 
-	// Derived, and local to this replica.
+	// A frozen ledger has published in place of hosts, windows and working. So a method that readers may call must
+	// reach those through Host, Hosts, Table and the like.
+	frozen    bool
+	published published
+	*working
+}
+
+// working is derived, and local to this replica.
+type working struct {
+	unpublished unpublished
+
 	slots     []*Host // nil where a host was removed
 	rolling   map[id.Tenant]*window
 	dateMS    int64 // of the present command
@@ -58,7 +68,7 @@ func NewLedger() *Ledger {
 		revision: revision.Current,
 		hosts:    map[id.Host]*Host{},
 		windows:  map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
-		rolling:  map[id.Tenant]*window{},
+		working: &working{rolling: map[id.Tenant]*window{}},
 	}
 }
 
@@ -122,11 +132,18 @@ func (l *Ledger) fleetBarrier() {
 	if n := len(w.pending); n > 0 && w.pending[n-1].Version == l.version {
 		return
 	}
-	w.own()
-	w.pending = append(w.pending, pending{Version: l.version, DateMS: l.date(), Effect: policy.Effect{Revokes: true}, scope: &scope{all: true}})
+	l.own(w)
+	w.addPending(pending{Version: l.version, DateMS: l.date(), Effect: policy.Effect{Revokes: true}, scope: &scope{all: true}})
 	l.wake(w, &w.pending[len(w.pending)-1])
 	l.rolling[id.Fleet] = w
 }
 
 // Tenants lists the tenants that have facts, in order.
-func (l *Ledger) Tenants() []id.Tenant { return slices.Sorted(maps.Keys(l.windows))[1:] }
+func (l *Ledger) Tenants() []id.Tenant {
+	tenants := slices.Collect(maps.Keys(l.windows))
+	if l.frozen {
+		tenants = slices.AppendSeq(slices.Collect(l.published.settled.Keys()), l.Rolling())
+	}
+	slices.Sort(tenants)
+	return slices.DeleteFunc(slices.Compact(tenants), func(t id.Tenant) bool { return t == id.Fleet })
+}

@@ -24,13 +24,14 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	l.panel, l.previous = Panel{}, Panel{}
 	for _, h := range l.hosts {
 		h.Sessions, h.Superseded, h.Cloned, h.Awaited = nil, nil, false, true
+		l.republishHost(h)
 	}
 	if !l.revision.Has(revision.RestoresReopen) {
 		return
 	}
 	l.restorations = append(l.restorations, restoration{Backup: backup, At: l.version})
 	for _, w := range l.rolling { // their waits begin again, however old the backup
-		w.own()
+		l.own(w)
 		for i := range w.pending {
 			w.pending[i].DateMS = l.date()
 		}
@@ -76,6 +77,7 @@ func (l *Ledger) leaveFormer(host id.Host, left func(Seat) bool) {
 		for _, s := range p.Seats {
 			if h := l.hosts[s.Host]; h != nil && len(h.Sessions) > 0 { // it has joined since the restore
 				h.Awaited = slices.ContainsFunc(l.former, func(p Panel) bool { return p.sits(h.ID) })
+				l.republishHost(h)
 			}
 		}
 	}

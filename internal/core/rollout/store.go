@@ -110,6 +110,7 @@ func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
 			return nil, fmt.Errorf("reading the window of %s: %w", s.Windows[i].Tenant, w.err)
 		}
 		l.windows[w.tenant] = w.window
+		l.republishWindow(w.window)
 		if len(w.pending) > 0 {
 			l.rolling[w.tenant] = w.window
 		}
@@ -136,7 +137,8 @@ func (l *Ledger) loadWindow(s *storedWindow) loadedWindow {
 	if w.window == nil {
 		w.window = newWindow(s.Tenant, nil)
 	}
-	w.table, w.pending = table, s.Pending
+	w.table, w.pending, w.facts, w.encoded = table, s.Pending, s.Facts, len(s.Facts)
+	w.listUnconfirmed()
 	for i, p := range w.pending {
 		w.edits, w.pending[i].scope = w.edits+p.Edits, &scope{all: true}
 	}

@@ -24,6 +24,12 @@ type window struct {
 	// shared says that a snapshot may be reading table and pending.
 	shared bool
 
+	// Frozen ledgers share these two, so they are only appended to, or replaced.
+	unconfirmed []id.Version // the versions of pending
+	facts       []byte       // what table.Encode once wrote, and the edits since
+	encoded     int          // the length of the first part
+	stale       bool         // it has changed since it was last published
+
 	// members are the slots of the hosts that have a VM of the tenant at any version of the window.
 	members []slot
 	// before has, for each member, the version before it got the first of those VMs, or zero if the ledger was loaded since.
@@ -55,13 +61,6 @@ func newWindow(t id.Tenant, table *policy.Table) *window {
 	return &window{tenant: t, table: table, holds: map[slot]hold{}, groups: map[id.Group]*group{}}
 }
 
-// own must come before any write to table or pending.
-func (w *window) own() {
-	if w.shared {
-		w.table, w.pending, w.shared = w.table.Clone(), slices.Clone(w.pending), false
-	}
-}
-
 // reached is how many of the pending changes the floor has reached.
 func (w *window) reached() int {
 	n, _ := slices.BinarySearchFunc(w.pending, w.table.Floor()+1, byVersion)
@@ -79,6 +78,7 @@ func (w *window) find(v id.Version) *pending {
 
 // hold counts one more, or one fewer, form of a VM on the host.
 func (l *Ledger) hold(w *window, h *Host, delta int) {
+	l.republishWindow(w)
 	held, was := w.holds[h.slot]
 	held.forms += delta
 	switch {
@@ -110,7 +110,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 		w = newWindow(t, policy.NewTable())
 		l.windows[t] = w
 	}
-	w.own()
+	l.own(w)
 	effect := w.table.Effect(ops)
 	l.scoper.begin(len(l.slots), len(w.members)*3/4)
 	for i := range ops {
@@ -124,8 +124,9 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 			}
 		}
 	}
-	w.pending = append(w.pending, pending{Version: l.version, DateMS: l.date(), Effect: effect, Edits: len(ops), scope: l.scoper.end()})
+	w.addPending(pending{Version: l.version, DateMS: l.date(), Effect: effect, Edits: len(ops), scope: l.scoper.end()})
 	w.edits += len(ops)
+	w.appendFacts(l.version, ops)
 	l.rolling[t] = w
 	// With no revocation in the way, the floor moves with a grant. That ends no binding.
 	l.raise(w, 0)
@@ -136,8 +137,8 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 
 // open makes this version a grant with no edits, for what lets a tenant's packets pass and is not among its facts.
 func (l *Ledger) open(w *window) {
-	w.own()
-	w.pending = append(w.pending, pending{Version: l.version, DateMS: l.date(), Effect: policy.Effect{Grants: true}, scope: &scope{all: true}})
+	l.own(w)
+	w.addPending(pending{Version: l.version, DateMS: l.date(), Effect: policy.Effect{Grants: true}, scope: &scope{all: true}})
 	l.rolling[w.tenant] = w
 	l.raise(w, 0)
 	l.wake(w, &w.pending[len(w.pending)-1])
@@ -170,7 +171,7 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 	if w == nil || l.held {
 		return
 	}
-	w.own()
+	l.own(w)
 	before := w.table.Floor()
 	out.Freed = append(out.Freed, l.raise(w, a.Cleared)...)
 	for i := range w.pending[:w.reached()] {
@@ -188,6 +189,9 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 		}
 		return done
 	})
+	if len(w.pending) < len(w.unconfirmed) {
+		w.listUnconfirmed()
+	}
 	if len(w.pending) == 0 {
 		delete(l.rolling, a.Tenant)
 	}
@@ -216,8 +220,11 @@ func (l *Ledger) announceFloor(w *window, gone bool) {
 
 var noFacts = policy.NewTable()
 
-// Table returns a tenant's window, which the caller must not modify.
+// Table returns a tenant's window, which the caller must not modify. A frozen ledger first builds it, at a cost that grows with the tenant.
 func (l *Ledger) Table(t id.Tenant) *policy.Table {
+	if l.frozen {
+		return l.published.window(t).table()
+	}
 	if w := l.windows[t]; w != nil {
 		return w.table
 	}
@@ -225,7 +232,12 @@ func (l *Ledger) Table(t id.Tenant) *policy.Table {
 }
 
 // Floor is the version at or below which every revocation of the tenant has cleared.
-func (l *Ledger) Floor(t id.Tenant) id.Version { return l.Table(t).Floor() }
+func (l *Ledger) Floor(t id.Tenant) id.Version {
+	if l.frozen {
+		return l.published.window(t).floor
+	}
+	return l.Table(t).Floor()
+}
 
 // Grants reports whether the edits would start any fact.
 func (l *Ledger) Grants(t id.Tenant, ops []policy.Op) bool { return l.Table(t).Effect(ops).Grants }
@@ -235,6 +247,9 @@ func (l *Ledger) Full(t id.Tenant) bool { return l.Edits(t) >= WindowCap }
 
 // Edits is how many of the tenant's edits are unconfirmed.
 func (l *Ledger) Edits(t id.Tenant) int {
+	if l.frozen {
+		return l.published.window(t).edits
+	}
 	if w := l.windows[t]; w != nil {
 		return w.edits
 	}
@@ -244,23 +259,49 @@ func (l *Ledger) Edits(t id.Tenant) int {
 // Enforced reports whether a version has been applied and, if it changed the tenant, has passed its barriers.
 // A revocation can do so before a grant that came ahead of it. What a client is told is state.State.Enforced.
 func (l *Ledger) Enforced(t id.Tenant, v id.Version) bool {
-	w := l.rolling[t]
-	return v <= l.version && (w == nil || w.find(v) == nil)
+	_, pending := slices.BinarySearch(l.unconfirmed(t), v)
+	return v <= l.version && !pending
+}
+
+func (l *Ledger) unconfirmed(t id.Tenant) []id.Version {
+	if l.frozen {
+		return cmp.Or(l.published.rolling.Get(t), &noWindow).unconfirmed
+	}
+	if w := l.rolling[t]; w != nil {
+		return w.unconfirmed
+	}
+	return nil
 }
 
 // Oldest returns the tenant's oldest unconfirmed change, or id.Forever if it has none.
 func (l *Ledger) Oldest(t id.Tenant) id.Version {
-	if w := l.rolling[t]; w != nil {
-		return w.pending[0].Version
+	if versions := l.unconfirmed(t); len(versions) > 0 {
+		return versions[0]
 	}
 	return id.Forever
 }
 
 // Rolling yields the tenants that have unconfirmed changes, in no order.
-func (l *Ledger) Rolling() iter.Seq[id.Tenant] { return maps.Keys(l.rolling) }
+func (l *Ledger) Rolling() iter.Seq[id.Tenant] {
+	if l.frozen {
+		return l.published.rolling.Keys()
+	}
+	return maps.Keys(l.rolling)
+}
+
+// Reach is how many hosts hold the tenant.
+func (l *Ledger) Reach(t id.Tenant) int {
+	if l.frozen {
+		return l.published.window(t).hosts
+	}
+	return len(l.Members(t))
+}
 
 // Members returns the Slot of each host that holds the tenant. It is valid until the next command.
 func (l *Ledger) Members(t id.Tenant) []int32 {
+	if l.frozen {
+		panic("rollout: a frozen ledger has no slots")
+	}
 	if w := l.windows[t]; w != nil {
 		return w.members
 	}

@@ -1,0 +1,26 @@
+package state
+
+import "github.com/palisade-cloud/palisade/internal/core/cow"
+
+// A frozen copy shares all but a kilobyte with the state, so a command must never write to what an earlier one stored:
+//
+//   - Keep records and indexes in the containers of package cow, and pass them the state's gen.
+//   - To change a record, store a changed copy. Tenants and hosts are copied by editTenant and editHost.
+//   - Only append to a stored slice, cut it from the front, or replace it. A dry run must not even append.
+//
+// The tests' fixtures freeze the state after each command, and fail if the next command alters that copy.
+
+// Freeze returns a copy of the state that never changes, for any number of readers. Its cost does not depend on the
+// state's size. Each record that a later command writes then costs about a microsecond more, once.
+func (s *State) Freeze() *State {
+	if s.frozen == nil {
+		frozen := *s
+		frozen.applier, frozen.addresses.pools, frozen.ledger = nil, s.Pools(), s.ledger.Freeze()
+		frozen.setGeneration(0)
+		s.frozen = &frozen
+		s.setGeneration(cow.Next())
+	}
+	return s.frozen
+}
+
+func (s *State) setGeneration(g cow.Generation) { s.gen, s.fleet.gen, s.tenancy.gen = g, g, g }
