@@ -52,7 +52,7 @@ func TestAReplayIsAboutTheTenantThatHadTheName(t *testing.T) {
 	ctx, acme := t.Context(), c.Operator.Tenant("acme")
 	must(acme.DeleteWithVMs(ctx, client.IdempotencyKey("k")))
 	must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "acme"}))
-	again := send(t, c, c.Access.Token, "DELETE /v1/tenants/acme", "", "Idempotency-Key", "k")
+	again := send(t, c, c.Access.Token, "DELETE /v1/tenants/acme?with_vms=true", "", "Idempotency-Key", "k")
 	if again.err.Code != client.CodeAlreadyApplied || again.err.Change.Tenant != first.ID {
 		t.Errorf("got %s, and the deleted tenant was %s", again.body, first.ID)
 	}
