@@ -67,6 +67,7 @@ dist:
 # Needs root, for the namespaces that stand in for machines.
 test-dist: dist
 	packaging/test/guides.sh
+	packaging/test/settings.sh
 
 # It also needs all that test-qemu does, and the repository's history.
 test-upgrade: dist bin/guest.qcow2 bin/palisade_0.2.3.deb bin/palisade_0.3.0.deb
