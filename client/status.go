@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/url"
@@ -10,11 +11,12 @@ import (
 )
 
 // Status says whether the cluster is healthy, and what is holding what up.
-// A controller answers even without a quorum. Its counts are then the last that it knew, and it says nothing of hosts or rollouts.
+// A controller answers even without a quorum. It then speaks only of the controllers: see Withheld.
 type Status struct {
 	Healthy      bool           `json:"healthy"`
 	Problems     []string       `json:"problems" doc:"Empty when healthy."`
 	Quorum       bool           `json:"quorum"`
+	Withheld     bool           `json:"withheld,omitempty" doc:"Without a quorum the token cannot be checked, so all about tenants, VMs and hosts is empty or absent."`
 	Epoch        Epoch          `json:"epoch"`
 	Version      Version        `json:"version"`
 	Controllers  []Controller   `json:"controllers"`
@@ -22,11 +24,26 @@ type Status struct {
 	HostReleases map[string]int `json:"host_releases" doc:"How many hosts run each release, or an unknown one."`
 	Witnesses    []string       `json:"witnesses" doc:"Names of hosts."`
 	KeptDisks    map[string]int `json:"kept_disks,omitempty" doc:"How many disks each host has set aside, since the cluster has no VM for them there."`
-	Tenants      int            `json:"tenants"`
-	VMs          int            `json:"vms"`
-	Addresses    AddressCounts  `json:"addresses"`
-	Pending      int            `json:"pending" doc:"Changes that are committed and not yet enforced."`
+	Tenants      int            `json:"tenants" required:"false"`
+	VMs          int            `json:"vms" required:"false"`
+	Addresses    AddressCounts  `json:"addresses" required:"false"`
+	Pending      int            `json:"pending" required:"false" doc:"Changes that are committed and not yet enforced."`
 	Rollouts     []Rollout      `json:"rollouts" doc:"The oldest rollouts in flight."`
+}
+
+// MarshalJSON leaves out the counts that are withheld, since zero would be a wrong answer.
+func (s Status) MarshalJSON() ([]byte, error) {
+	type plain Status
+	if !s.Withheld {
+		return json.Marshal(plain(s))
+	}
+	return json.Marshal(struct {
+		plain
+		Tenants   *int `json:"tenants,omitempty"`
+		VMs       *int `json:"vms,omitempty"`
+		Addresses *int `json:"addresses,omitempty"`
+		Pending   *int `json:"pending,omitempty"`
+	}{plain: plain(s)})
 }
 
 // AddressCounts covers all pools.

@@ -27,6 +27,8 @@ const (
 	takesTenant = "takes-tenant"
 	// WritesConfig marks one that takes --config though it calls no API.
 	WritesConfig = "writes-config"
+	// PrintsJSON marks one that takes --output though it needs no config.
+	PrintsJSON = "prints-json"
 )
 
 // mayBeEmpty reports whether a flag's help gives "" a meaning. Elsewhere it is a script's unset variable.
@@ -89,7 +91,7 @@ func refuseIdleFlags(cmd *cobra.Command, _ []string) error {
 	if cmd.Annotations[onlyHelps] != "" || top.GroupID == "" { // help and completion are in no section
 		return nil
 	}
-	reads := map[string]bool{"config": api || cmd.Annotations[WritesConfig] != "", "endpoint": api, "output": api, "tenant": api && tenant}
+	reads := map[string]bool{"config": api || cmd.Annotations[WritesConfig] != "", "endpoint": api, "output": api || cmd.Annotations[PrintsJSON] != "", "tenant": api && tenant}
 	for name, read := range reads {
 		if !read && cmd.Root().PersistentFlags().Changed(name) {
 			return fmt.Errorf("`%s` has no use for --%s: leave it out", cmd.CommandPath(), name)

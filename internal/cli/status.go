@@ -20,22 +20,27 @@ const rolloutsShown = 10
 func statusCommand() *cobra.Command {
 	var wait time.Duration
 	cmd := Command("status", "Say whether the cluster is healthy, and what is holding what up", func(s *Session, _ []string) error {
-		giveUp := time.Now().Add(wait)
-		status, err := s.Client.Status(s.Context())
-		for time.Now().Before(giveUp) && s.Context().Err() == nil && (err == nil && !status.Healthy || client.CodeOf(err) == client.CodeUnavailable) {
-			time.Sleep(200 * time.Millisecond)
-			status, err = s.Client.Status(s.Context())
-		}
-		if err != nil {
-			return err
-		}
-		if err := s.Print(status, func(t Table) { drawStatus(t, status) }); err != nil || status.Healthy {
-			return err
-		}
-		return errors.New("the cluster is not healthy")
+		return ShowStatus(s, wait)
 	})
 	cmd.Flags().DurationVar(&wait, "wait", 0, "how long to wait for the cluster to become healthy")
 	return cmd
+}
+
+// ShowStatus prints the cluster's status, once it is healthy or the wait is over, and fails unless it is healthy.
+func ShowStatus(s *Session, wait time.Duration) error {
+	giveUp := time.Now().Add(wait)
+	status, err := s.Client.Status(s.Context())
+	for time.Now().Before(giveUp) && s.Context().Err() == nil && (err == nil && !status.Healthy || client.CodeOf(err) == client.CodeUnavailable) {
+		time.Sleep(200 * time.Millisecond)
+		status, err = s.Client.Status(s.Context())
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.Print(status, func(t Table) { drawStatus(t, status) }); err != nil || status.Healthy {
+		return err
+	}
+	return errors.New("the cluster is not healthy")
 }
 
 func drawStatus(t Table, status *client.Status) {
@@ -65,6 +70,11 @@ func drawStatus(t Table, status *client.Status) {
 	t.Row("version", status.Version)
 	t.Row("controllers", strings.Join(controllers, ", "))
 	t.Row("their releases", strings.Join(releases, ", "))
+	if status.Withheld {
+		t.Line("")
+		t.Line("Without a quorum your token cannot be checked. For the rest, run `palisade controller status` as root on a controller.")
+		return
+	}
 	t.Row("host leases", counted(status.Hosts, "%d %s"))
 	t.Row("host releases", counted(status.HostReleases, "%d on %s"))
 	t.Row("witnesses", strings.Join(status.Witnesses, ", "))

@@ -133,7 +133,7 @@ func TestWithoutAQuorumNoHostIsBlamed(t *testing.T) {
 	c, operator, _ := setUp(t)
 	c.Set(apitest.Faults{NoQuorum: true, HostsSilent: true})
 	out, _, healthy := operator.run("", "status")
-	if healthy || !strings.Contains(out, "has no quorum") || !strings.Contains(out, "3 unknown") || strings.Count(out, "problem:") != 1 || strings.Contains(out, "leader") {
+	if healthy || !strings.Contains(out, "has no quorum") || strings.Contains(out, "host leases") || strings.Count(out, "problem:") != 1 || strings.Contains(out, "leader") {
 		t.Errorf("the status is:\n%s", out)
 	}
 }

@@ -107,6 +107,10 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func (c *controller) run(ctx context.Context) error {
+	record, err := c.Node.Record()
+	if err != nil {
+		return fmt.Errorf("listing this machine's addresses, which no VM may reach: %w", err)
+	}
 	var listeners [3]net.Listener
 	for i, addr := range []string{c.Node.Listen.Peers, c.Node.Listen.Hosts, c.Node.Listen.API} {
 		l, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
@@ -131,9 +135,11 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.catchUp, c.takeSeat, c.pruneLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
+	group.Go(func() error { c.takeSeat(ctx, record); return nil })
+	group.Go(func() error { return c.serveLocally(ctx) })
 	group.Go(func() error { c.api.WatchForPauses(ctx); return nil })
 	group.Go(func() error { c.sendLoop(ctx, socket); return nil })
 	group.Go(func() error { return c.receiveLoop(ctx, socket) })

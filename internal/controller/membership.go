@@ -19,9 +19,9 @@ const (
 
 // takeSeat makes the cluster's view of this controller match its folder: its addresses, which hosts
 // learn, and its vote. A joiner asks for its own vote, so none is ever given to a machine that is not running.
-func (c *controller) takeSeat(ctx context.Context) {
+func (c *controller) takeSeat(ctx context.Context, record state.Controller) {
 	for wait := membershipRetry; ; wait = min(2*wait, membershipTimeout) {
-		err := c.trySeat(ctx)
+		err := c.trySeat(ctx, record)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
@@ -32,15 +32,11 @@ func (c *controller) takeSeat(ctx context.Context) {
 	}
 }
 
-func (c *controller) trySeat(ctx context.Context) error {
+func (c *controller) trySeat(ctx context.Context, record state.Controller) error {
 	if err := c.log.Read(ctx); err != nil {
 		return err
 	}
 	c.contact.replayed(c.Now())
-	record, err := c.Node.Record()
-	if err != nil {
-		return err
-	}
 	if err := c.Await(ctx, id.Fleet, func(s *state.State) bool { return s.Ledger().Epoch() != 0 }); err != nil {
 		return err
 	}

@@ -65,6 +65,9 @@ func (c *caller) admit(who access, hasTenant bool) error {
 	if who == public {
 		return c.reserve()
 	}
+	if c.isLocal() {
+		return c.admitLocal()
+	}
 	scheme, secret, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
 	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
 		return fail(client.CodeUnauthorized, "", `the request has no token: send the header "Authorization: Bearer TOKEN"`)
@@ -110,6 +113,19 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	c.tenant, c.hosts = tenant, len(st.Ledger().Members(tenant))
 	t, _ := st.Tenant(tenant)
 	c.holdings = state.Holdings{Rules: t.Usage.Rules, RulesPerGroup: t.Quotas.RulesPerGroup}
+	return nil
+}
+
+// authenticate checks the caller's token again, in a newer state.
+func (c *caller) authenticate(st *state.State) error {
+	if c.isLocal() {
+		return nil
+	}
+	token := st.Authenticate(c.hash, c.server.now())
+	if token == nil {
+		return unknownToken()
+	}
+	c.token = token
 	return nil
 }
 

@@ -14,7 +14,7 @@ import (
 // compiler turns the API's edits into the state machine's. It settles spelling
 // only: whatever depends on the state is judged when the change applies.
 type compiler struct {
-	host func(client.HostID) (id.Host, error)
+	host  func(client.HostID) (id.Host, error)
 	seeds seedChecker
 }
 

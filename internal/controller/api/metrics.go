@@ -17,14 +17,22 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
-// slowestTimed is where the timing of a change is cut off, and it is counted as that slow.
-const slowestTimed = 2 * time.Minute
+const (
+	// slowestTimed is where the timing of a change is cut off, and it is counted as that slow.
+	slowestTimed = 2 * time.Minute
+	// scrapePatience is how long a scrape waits for a quorum. It must answer before Prometheus gives up.
+	scrapePatience = time.Second
+	// unknownGauge keeps a withheld series alive, so that a dashboard can tell it from a controller that is not scraped.
+	unknownGauge = -1
+)
 
 type metrics struct {
 	toEnforced          prometheus.Histogram
 	refusals            *prometheus.CounterVec
 	joins, fences, lost prometheus.Counter
 	recent              series
+	// fleet has what concerns tenants, VMs and hosts. withheld stands in for it where the caller's token cannot be checked.
+	fleet, withheld *prometheus.Registry
 }
 
 func newMetrics(s *Server) *metrics {
@@ -32,7 +40,7 @@ func newMetrics(s *Server) *metrics {
 		return prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	m := &metrics{
-		recent: series{began: time.Now()},
+		recent: series{began: time.Now()}, fleet: prometheus.NewRegistry(), withheld: prometheus.NewRegistry(),
 		toEnforced: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name:    "palisade_time_to_enforced_seconds",
 			Help:    "Time from a write's arrival at this controller until every host enforced it.",
@@ -48,8 +56,10 @@ func newMetrics(s *Server) *metrics {
 	for code := range statuses {
 		m.refusals.WithLabelValues(string(code)) // so that the first one shows as an increase
 	}
-	s.opts.Registry.MustRegister(m.toEnforced, m.refusals, m.joins, m.fences, m.lost, gauges{s},
+	s.opts.Registry.MustRegister(m.toEnforced, m.refusals, ownGauges{s},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.fleet.MustRegister(m.joins, m.fences, m.lost, fleetGauges{Server: s})
+	m.withheld.MustRegister(fleetGauges{Server: s, withheld: true})
 	return m
 }
 
@@ -74,37 +84,74 @@ func (s *Server) metricsRoutes() {
 			}
 			return &reply[client.Latency]{Body: s.metrics.recent.latency(time.Now())}, nil
 		})
-	// It makes no linearizable read, because a controller with no quorum is the one to be watched.
-	scrape := promhttp.HandlerFor(s.opts.Registry, promhttp.HandlerOpts{})
-	route(s, op("get-metrics", "GET /metrics", operators, "This controller's metrics, in Prometheus's text format"),
-		func(context.Context, *struct{}) (*huma.StreamResponse, error) {
-			return &huma.StreamResponse{Body: func(ctx huma.Context) {
-				r, w := humago.Unwrap(ctx)
-				scrape.ServeHTTP(w, r)
-			}}, nil
-		})
+	route(s, op("get-metrics", "GET /metrics", operators, "This controller's metrics, in Prometheus's text format"), s.scrape)
 }
 
-// gauges reads the replica when it is scraped. No label names a host or a
+// scrape answers without a quorum too, since that controller is the one to be watched. But it then speaks only of itself.
+func (s *Server) scrape(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
+	fleet := s.metrics.fleet
+	if !callerOf(ctx).isLocal() {
+		check, cancel := context.WithTimeout(ctx, scrapePatience)
+		defer cancel()
+		switch err := s.read(check, func(*state.State) error { return nil }); {
+		case client.CodeOf(err) == client.CodeUnavailable:
+			fleet = s.metrics.withheld
+		case err != nil:
+			return nil, err
+		}
+	}
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		r, w := humago.Unwrap(ctx)
+		promhttp.HandlerFor(prometheus.Gatherers{s.opts.Registry, fleet}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	}}, nil
+}
+
+// gaugeWriter returns the functions by which a collector gives out its gauges. No label names a host or a
 // tenant, since thousands of series would cost more than they tell.
-type gauges struct{ *Server }
-
-func (g gauges) Describe(chan<- *prometheus.Desc) {}
-
-func (g gauges) Collect(out chan<- prometheus.Metric) {
-	gauge := func(name, help string, value float64, labels prometheus.Labels) {
+func gaugeWriter(out chan<- prometheus.Metric, withheld bool) (gauge func(name, help string, value float64, labels prometheus.Labels), flag func(name, help string, on bool)) {
+	gauge = func(name, help string, value float64, labels prometheus.Labels) {
+		if withheld {
+			value, help = unknownGauge, help+" It is -1, for unknown, while this controller has no quorum."
+		}
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("palisade_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
-	flag := func(name, help string, on bool) {
-		gauge(name, help, map[bool]float64{true: 1}[on], nil)
-	}
+	return gauge, func(name, help string, on bool) { gauge(name, help, map[bool]float64{true: 1}[on], nil) }
+}
 
+// ownGauges reads the controller's own health when it is scraped.
+type ownGauges struct{ *Server }
+
+func (g ownGauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g ownGauges) Collect(out chan<- prometheus.Metric) {
+	gauge, flag := gaugeWriter(out, false)
 	cluster := g.backend.Consensus().Status()
 	flag("has_leader", "Whether this controller knows of a leader.", cluster.Leader != 0)
 	flag("is_leader", "Whether this controller leads.", cluster.Leader == cluster.ID)
 	gauge("term", "The consensus term, which grows with each election.", float64(cluster.Term), nil)
 	gauge("commit_wait_seconds", "How long this controller has waited for any write to commit. A scrape makes one if none has lately.", g.backend.Consensus().CommitWait().Seconds(), nil)
 
+	var version float64
+	g.backend.Peek(func(st *state.State) { version = float64(st.Ledger().Version()) })
+	gauge("version", "The newest version that this controller has applied.", version, nil)
+	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.writes.Waiting()), nil)
+	gauge("api_reads_queued", "Reads, and work on policy files, that wait for their turn.", float64(g.reads.Waiting()+g.files.Waiting()), nil)
+	gaps, size := g.opts.History.Status()
+	gauge("history_bytes", "The size of this controller's history on disk.", float64(size), nil)
+	gauge("history_gaps", "Ranges of versions that its history lacks, its start apart.", float64(len(slices.DeleteFunc(gaps, func(g history.Gap) bool { return g.After == 0 }))), nil)
+	gauge("api_memory_bytes", "What open requests are charged for.", float64(g.memory.Used()), nil)
+}
+
+// fleetGauges reads the replica when it is scraped.
+type fleetGauges struct {
+	*Server
+	withheld bool
+}
+
+func (g fleetGauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
+	gauge, flag := gaugeWriter(out, g.withheld)
 	// A follower that is cut off, or catching up, knows these as they once were. So the alerts take the leader's.
 	fleet := g.backend.Fleet()
 	hosts := map[rollout.HostState]int{}
@@ -130,9 +177,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	flag("witnesses_answer", "Whether enough witnesses are in touch for a dead host to be waited out.", len(fleet.SilentWitnesses) == 0)
 
 	var counts state.Counts
-	var version float64
-	g.backend.Peek(func(st *state.State) { counts, version = st.Counts(), float64(st.Ledger().Version()) })
-	gauge("version", "The newest version that this controller has applied.", version, nil)
+	g.backend.Peek(func(st *state.State) { counts = st.Counts() })
 	gauge("tenants", "Tenants.", float64(counts.Tenants), nil)
 	gauge("vms", "VMs.", float64(counts.VMs), nil)
 	gauge("vms_at_flow_limit", "VMs for which a new flow was refused within the last minute, for want of room.", float64(counts.VMsAtFlowLimit), nil)
@@ -140,10 +185,4 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for use, n := range map[string]int{"used": counts.VMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
 		gauge("addresses", "Pool addresses. A waiting one has lost its VM, but some host may still allow it.", float64(n), prometheus.Labels{"state": use})
 	}
-	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.writes.Waiting()), nil)
-	gauge("api_reads_queued", "Reads, and work on policy files, that wait for their turn.", float64(g.reads.Waiting()+g.files.Waiting()), nil)
-	gaps, size := g.opts.History.Status()
-	gauge("history_bytes", "The size of this controller's history on disk.", float64(size), nil)
-	gauge("history_gaps", "Ranges of versions that its history lacks, its start apart.", float64(len(slices.DeleteFunc(gaps, func(g history.Gap) bool { return g.After == 0 }))), nil)
-	gauge("api_memory_bytes", "What open requests are charged for.", float64(g.memory.Used()), nil)
 }

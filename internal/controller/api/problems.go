@@ -26,13 +26,18 @@ const (
 
 func controllerProblems(st *state.State, cluster consensus.Status, rollCall []consensus.Peer, quorum, commits bool) (problems []string) {
 	if !quorum {
-		problems = append(problems, fmt.Sprintf("controller %s has no quorum: it can change nothing, cannot tell how the hosts are, and gives the counts that it last knew", controllerName(st, cluster.ID)))
+		problems = append(problems, fmt.Sprintf("controller %s has no quorum: it can change nothing, and cannot tell how the hosts are", controllerName(st, cluster.ID)))
 	} else if !commits {
 		problems = append(problems, fmt.Sprintf("no write has committed within %v, though reads are answered", consensus.LagAllowed))
 	}
 	for _, c := range st.Controllers() {
 		if c.Key != [32]byte{} { // a joiner clears it as its last step
 			problems = append(problems, fmt.Sprintf("controller %s has yet to finish joining: start it, or remove it", c.Name))
+		}
+	}
+	for _, m := range cluster.Members {
+		if quorum && controllerRecord(st, m.ID) == nil {
+			problems = append(problems, fmt.Sprintf("controller %s has yet to record its addresses, so no machine can join through it: start it, or read its log", controllerName(st, m.ID)))
 		}
 	}
 	for _, p := range rollCall {
@@ -115,6 +120,13 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 		{"quiet hosts", func(h rollout.HostStatus) bool { return h.State == rollout.HostQuiet }},
 		{"hosts that have not lately said that they hold a lease", func(h rollout.HostStatus) bool { return h.State == rollout.HostUnknown && !h.Awaited }},
 		{"fenced hosts, whose leases are being waited out", func(h rollout.HostStatus) bool { return h.State == rollout.HostFenced }},
+		{
+			"hosts that have joined again, and whose earlier leases hold changes up until they have been waited out",
+			func(h rollout.HostStatus) bool {
+				known := st.Ledger().Host(h.Host)
+				return known != nil && known.Live() != nil && len(known.Sessions) > 1
+			},
+		},
 		{"hosts with no lease, whose VMs pass no traffic", func(h rollout.HostStatus) bool { return h.State == rollout.HostDown && !h.Awaited }},
 		{
 			"hosts that cannot pull directly from any controller, and so are given no new VM (check their agents' logs, and that they reach the controllers by TCP and UDP)",

@@ -50,10 +50,8 @@ func (s *Server) read(ctx context.Context, f func(*state.State) error) (outcome 
 	c := callerOf(ctx)
 	c.endTurn()
 	err := s.readFresh(ctx, func(st *state.State) {
-		if token := st.Authenticate(c.hash, s.now()); token == nil {
-			outcome = unknownToken()
-		} else {
-			c.token, c.fresh = token, true
+		if outcome = c.authenticate(st); outcome == nil {
+			c.fresh = true
 			outcome = f(st)
 		}
 	})

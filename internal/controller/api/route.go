@@ -120,7 +120,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 
 // reads reports whether a read-only token may call a route. A backup holds the cluster's keys. The state lets a token revoke only itself.
 func reads(o *huma.Operation) bool {
-	return o.Method == http.MethodGet && o.OperationID != "backup" || 
+	return o.Method == http.MethodGet && o.OperationID != "backup" ||
 		slices.Contains([]string{"plan-policy", "check-change", "digest-seed", "revoke-token"}, o.OperationID)
 }
 

@@ -49,13 +49,21 @@ const checkGap = 200 * time.Millisecond
 
 func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[client.Status], error) {
 	check := s.checks.Join()
-	// Status matters most when there is no quorum, so then it goes on from what this replica last knew.
-	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil && client.CodeOf(err) != client.CodeUnavailable {
-		return nil, err
+	// Status matters most when there is no quorum, so then it goes on with a token that it cannot check.
+	unchecked := s.read(ctx, func(*state.State) error { return nil })
+	if unchecked != nil && client.CodeOf(unchecked) != client.CodeUnavailable {
+		return nil, unchecked
 	}
 	status, err := check.Wait(ctx)
 	if err != nil {
 		return nil, noQuorum()
+	}
+	switch {
+	case callerOf(ctx).isLocal():
+	case !status.Quorum:
+		status = withheld(&status)
+	case unchecked != nil: // the quorum has just come back
+		return nil, unchecked
 	}
 	return &reply[client.Status]{Body: status}, nil
 }

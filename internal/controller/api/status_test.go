@@ -78,7 +78,7 @@ func TestStatusNamesAChangesHostAtOnceAndFailsOnceItIsOverdue(t *testing.T) {
 		r := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/status", nil)
 		r.Header.Set("Authorization", "Bearer "+c.Access.Token)
 		w, status := httptest.NewRecorder(), client.Status{}
-		api.New(justCommitted{c.Backend, age}, api.Options{}).ServeHTTP(w, r)
+		api.New(justCommitted{c.Backend, age}, api.Options{History: c.History}).ServeHTTP(w, r)
 		must(0, json.Unmarshal(w.Body.Bytes(), &status))
 		if status.Healthy != healthy || len(status.Rollouts) != 1 || !strings.Contains(status.Rollouts[0].Progress.String(), "waiting for host-") {
 			t.Errorf("after %v: %s", age, w.Body)
@@ -120,5 +120,33 @@ func TestCallersOfStatusShareTheirChecks(t *testing.T) {
 	callers.Wait()
 	if checks := backend.checks.Load(); checks > crowd/4 {
 		t.Errorf("%d callers made %d checks", crowd, checks)
+	}
+}
+
+func TestStatusFailsWhileAHostsEarlierLeaseIsWaitedOut(t *testing.T) {
+	c := apitest.Start(t)
+	var old rollout.Host
+	c.Peek(func(st *state.State) {
+		h, _ := st.HostNamed("host-2")
+		old = *st.Ledger().Host(h.ID)
+	})
+	rollOut := func(command rollout.Command) []string {
+		must(c.Submit(t.Context(), &state.Command{Rollout: &command}))
+		return must(c.Operator.Status(t.Context())).Problems
+	}
+	join := &rollout.Join{Host: old.ID, Token: 2, After: old.Latest, Tunnel: old.Tunnel, Lease: time.Second}
+	if p := rollOut(rollout.Command{Join: join}); len(p) != 1 || !strings.HasSuffix(p[0], "waited out: host-2") {
+		t.Errorf("after the new join, the problems are %q", p)
+	}
+	if p := rollOut(rollout.Command{Losses: []rollout.SessionRef{{Host: old.ID, Session: old.Latest}}}); len(p) != 0 {
+		t.Errorf("once the old lease is lost, the problems are %q", p)
+	}
+}
+
+func TestStatusNamesAControllerThatHasNotRecordedItself(t *testing.T) {
+	c := apitest.Start(t)
+	must(c.Submit(t.Context(), &state.Command{RemoveController: &state.RemoveController{Node: 1}}))
+	if p := must(c.Operator.Status(t.Context())).Problems; len(p) != 1 || !strings.Contains(p[0], "record its addresses") {
+		t.Errorf("the problems are %q", p)
 	}
 }

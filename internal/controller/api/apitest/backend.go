@@ -60,6 +60,7 @@ type Backend struct {
 func newBackend(operatorSecret string, log *consensus.Node, h *history.Store) *Backend {
 	b := &Backend{History: h, log: log, state: state.New(), changed: make(chan struct{})}
 	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret), Revision: revision.Current}}).Token
+	b.apply(&state.Command{PutController: &state.Controller{Node: 1, Name: "controller", APIAddr: "localhost:1", HostsAddr: "localhost:2", PeerAddr: "localhost:3"}})
 	return b
 }
 

@@ -37,10 +37,12 @@ function summary(status) {
       status.healthy ? badge("Healthy", "good") : badge(status.quorum ? "Needs attention" : "No quorum", status.quorum ? "warn" : "bad"),
       muted([`version ${number(status.version)}`, ...releases(controllerReleases, "controller"), ...releases(status.host_releases, "host")].join(" · "))),
     el("dl", { class: "figures card" },
-      figure("Hosts renewing", status.quorum ? number(status.hosts.held ?? 0) : "unknown", `of ${number(hosts)}`),
-      figure("VMs", number(status.vms), `in ${plural(status.tenants, "tenant")}`),
-      figure("Changes pending", number(status.pending), "not yet enforced"),
-      figure("Free addresses", number(status.addresses.free), `${number(status.addresses.waiting)} waiting for reuse`),
+      status.withheld ? figure("Hosts and VMs", "unknown", "without a quorum") : [
+        figure("Hosts renewing", number(status.hosts.held ?? 0), `of ${number(hosts)}`),
+        figure("VMs", number(status.vms), `in ${plural(status.tenants, "tenant")}`),
+        figure("Changes pending", number(status.pending), "not yet enforced"),
+        figure("Free addresses", number(status.addresses.free), `${number(status.addresses.waiting)} waiting for reuse`),
+      ],
       figure("Controllers answering", number(answering.length), `of ${status.controllers.length}, ${leader ? `${leader.name} leads` : "no leader known"}`)),
     problems.length > 0 && el("ul", { class: "problems" }, problems.map((problem) => el("li", {}, problem))),
   ];
