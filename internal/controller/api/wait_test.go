@@ -134,7 +134,7 @@ func TestNoQuorum(t *testing.T) {
 			t.Errorf("%s got %d %s", request, a.status, a.body)
 		}
 	}
-	if status := must(c.Operator.Status(t.Context())); status.Healthy || status.Quorum || status.Tenants != 1 {
+	if status := must(c.Operator.Status(t.Context())); status.Healthy || status.Quorum || !status.Withheld {
 		t.Errorf("the status is %+v", status)
 	}
 	if health, metrics := send(t, c, "", "GET /healthz", ""), send(t, c, c.Access.Token, "GET /metrics", ""); health.status != http.StatusNoContent ||

@@ -10,12 +10,15 @@ import (
 	"syscall"
 )
 
-// Listen bounds a listener's open connections to most, or to one part in some of the process's descriptors if that
+// ownFiles is how many descriptors no listener may count on. They are for the log, the history, and the process's own sockets.
+const ownFiles = 64
+
+// Listen bounds a listener's open connections to most, or to one part in some of the process's other descriptors if that
 // is less. Each further one closes the oldest of whichever tenant, or unknown address, has the most.
 func Listen(l net.Listener, most int, parts uint64) net.Listener {
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		most = int(min(uint64(most), files.Cur/parts))
+		most = int(min(uint64(most), (files.Cur-min(files.Cur/2, ownFiles))/parts))
 	}
 	return &listener{Listener: l, most: most, held: map[Holder]*list.List{}}
 }
