@@ -35,6 +35,9 @@ type Edit struct {
 	DetachAddress  string          `json:"detach_address,omitempty"`
 	ReleaseAddress string          `json:"release_address,omitempty"`
 
+	PutRuleSet    *PutRuleSet    `json:"put_rule_set,omitempty"`
+	DeleteRuleSet *DeleteRuleSet `json:"delete_rule_set,omitempty"`
+
 	IfTaken *time.Time `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
 }
 
@@ -45,6 +48,10 @@ func spelledOut(edits []Edit) []Edit {
 		if u := edits[i].UpdateGroup; u != nil {
 			u = new(*u)
 			edits[i].UpdateGroup, u.Rules = u, orEmpty(u.Rules)
+		}
+		if put := edits[i].PutRuleSet; put != nil {
+			put = new(*put)
+			edits[i].PutRuleSet, put.Rules = put, *orEmpty(&put.Rules)
 		}
 		if u := edits[i].UpdateVM; u != nil {
 			u = new(*u)
@@ -71,7 +78,7 @@ type UpdateGroup struct {
 	GroupPatch
 }
 
-// AddRule adds a rule. Adding one that the group has changes nothing.
+// AddRule adds a rule to the group's own set. Adding one that this has changes nothing.
 type AddRule struct {
 	Group GroupID `json:"group"`
 	Rule  Rule    `json:"rule"`
@@ -79,7 +86,7 @@ type AddRule struct {
 	KeepDescription bool `json:"keep_description,omitempty" doc:"If the rule has no description, give it that of the rule which this change last removed."`
 }
 
-// RemoveRule removes a rule, given by its id or by its content.
+// RemoveRule removes a rule, given by its id or by its content, from every set of the group.
 type RemoveRule struct {
 	Group GroupID `json:"group"`
 	ID    RuleID  `json:"id,omitempty"`

@@ -13,6 +13,7 @@ type FloatingAddress struct {
 	VM      VMID      `json:"vm,omitempty" doc:"Absent while it is detached."`
 	VMName  string    `json:"vm_name,omitempty"`
 	Taken   time.Time `json:"taken"`
+	Pending bool      `json:"pending,omitempty" doc:"Its last attachment or detachment is not yet enforced, so its packets may be dropped, or reach the VM that had it."`
 }
 
 // FloatingSpec asks for a floating address.

@@ -75,13 +75,14 @@ type Rule struct {
 
 // Group is a security group.
 type Group struct {
-	ID          GroupID `json:"id"`
-	Name        string  `json:"name"`
-	Description string  `json:"description,omitempty"`
-	Rules       []Rule  `json:"rules"`
-	RulesOwner  string  `json:"rules_owner,omitempty" doc:"The mark of the program that manages its rules."`
-	Members     int     `json:"members"`
-	ETag        string  `json:"etag" doc:"For If-Match on this group's routes."`
+	ID          GroupID   `json:"id"`
+	Name        string    `json:"name"`
+	Description string    `json:"description,omitempty"`
+	Rules       []Rule    `json:"rules" doc:"All that it allows: the union of its rule sets."`
+	RuleSets    []RuleSet `json:"rule_sets,omitempty" doc:"Absent while it has only its own set."`
+	RulesOwner  string    `json:"rules_owner,omitempty" doc:"The mark of the program that manages its rules."`
+	Members     int       `json:"members"`
+	ETag        string    `json:"etag" doc:"For If-Match on this group's routes."`
 }
 
 // GroupSpec describes a new group.
@@ -95,7 +96,7 @@ type GroupSpec struct {
 type GroupPatch struct {
 	Name        *string `json:"name,omitempty"`
 	Description *string `json:"description,omitempty"`
-	Rules       *[]Rule `json:"rules,omitempty" doc:"Replaces all the group's rules. A flow that both sets allow loses no packet."`
+	Rules       *[]Rule `json:"rules,omitempty" doc:"Replaces all the group's rules. Those that stay remain in their rule sets, and a flow that both lists allow loses no packet."`
 	RulesOwner  *string `json:"rules_owner,omitempty" doc:"With rules: any text by which a program can tell later that they are still its own. It restricts nobody."`
 }
 

@@ -26,14 +26,15 @@ type AuditEntry struct {
 
 // AuditDetail is one effect of a write, with the names of its time.
 type AuditDetail struct {
-	Action    string  `json:"action" enum:"create_group,rename_group,describe_group,delete_group,add_rule,remove_rule,describe_rule,create_vm,rename_vm,start_vm,stop_vm,reboot_vm,move_vm,resize_vm,relabel_vm,delete_vm,add_member,remove_member,take_address,attach_address,detach_address,release_address,quarantine,lift_quarantine"`
-	Text      string  `json:"text" doc:"The same in words."`
-	Group     GroupID `json:"group,omitempty"`
-	GroupName string  `json:"group_name,omitempty"`
-	Rule      *Rule   `json:"rule,omitempty"`
-	VM        VMID    `json:"vm,omitempty"`
-	VMName    string  `json:"vm_name,omitempty"`
-	Address   string  `json:"address,omitempty"`
+	Action    string    `json:"action" enum:"create_group,rename_group,describe_group,delete_group,add_rule,remove_rule,describe_rule,create_rule_set,delete_rule_set,add_to_rule_set,remove_from_rule_set,create_vm,rename_vm,start_vm,stop_vm,reboot_vm,move_vm,resize_vm,relabel_vm,delete_vm,add_member,remove_member,take_address,attach_address,detach_address,release_address,quarantine,lift_quarantine"`
+	Text      string    `json:"text" doc:"The same in words."`
+	Group     GroupID   `json:"group,omitempty"`
+	GroupName string    `json:"group_name,omitempty"`
+	Rule      *Rule     `json:"rule,omitempty"`
+	RuleSet   RuleSetID `json:"rule_set,omitempty"`
+	VM        VMID      `json:"vm,omitempty"`
+	VMName    string    `json:"vm_name,omitempty"`
+	Address   string    `json:"address,omitempty"`
 }
 
 // AuditPage is a page of entries.

@@ -36,6 +36,7 @@ type VM struct {
 	AtFlowLimit     bool              `json:"at_flow_limit,omitempty" doc:"A new flow was refused within the last minute, because its connections fill its room."`
 	Address         string            `json:"address"`
 	FloatingAddress string            `json:"floating_address,omitempty"`
+	FloatingPending bool              `json:"floating_pending,omitempty" doc:"The floating address's attachment is not yet enforced."`
 	Quarantines     []Quarantine      `json:"quarantines,omitempty" doc:"While it has any, no packet passes."`
 	Groups          []GroupID         `json:"groups"`
 	GroupNames      []string          `json:"group_names,omitempty" doc:"In the order of groups."`

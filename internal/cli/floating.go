@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -27,6 +29,9 @@ func floatingCommand() *cobra.Command {
 		action("release", "Give floating addresses back", func(a string) client.Edit { return client.Edit{ReleaseAddress: a} }),
 		Command("list", "List floating addresses", func(s *Session, _ []string) error {
 			return PrintList(s, s.Tenant.FloatingAddresses(s.Context()), "ADDRESS VM POOL TAKEN", func(f client.FloatingAddress) []any {
+				if f.Pending {
+					f.VMName = strings.TrimSpace(f.VMName + " (pending)")
+				}
 				return []any{f.Address, f.VMName, f.Pool, f.Taken}
 			})
 		}),

@@ -37,7 +37,7 @@ func groupCommand() *cobra.Command {
 				t.Row("description", g.Description)
 				t.Row("members", g.Members)
 				t.Line("")
-				drawRules(t, g.Rules)
+				drawRules(t, g)
 			})
 		}),
 		editCommand("delete GROUP...", "Delete groups; name together those that refer to each other", func(_ *Session, args []string) ([]client.Edit, error) {
@@ -46,17 +46,28 @@ func groupCommand() *cobra.Command {
 	)
 }
 
-func drawRules(t Table, rules []client.Rule) {
-	described := slices.ContainsFunc(rules, func(r client.Rule) bool { return r.Description != nil })
-	row := func(cells ...any) {
-		if !described {
-			cells = cells[:2]
+// drawRules has columns for sets and descriptions only if the group has any.
+func drawRules(t Table, g *client.Group) {
+	described := slices.ContainsFunc(g.Rules, func(r client.Rule) bool { return r.Description != nil })
+	row := func(ruleID, rule, sets, description any) {
+		cells := []any{ruleID, rule}
+		if len(g.RuleSets) > 0 {
+			cells = append(cells, sets)
+		}
+		if described {
+			cells = append(cells, description)
 		}
 		t.Row(cells...)
 	}
-	row("ID", "RULE", "DESCRIPTION")
-	for _, r := range rules {
-		row(r.ID, ruletext.Format(r), *cmp.Or(r.Description, new("")))
+	sets := map[client.RuleID][]string{}
+	for _, set := range g.RuleSets {
+		for _, r := range set.Rules {
+			sets[r] = append(sets[r], string(set.ID))
+		}
+	}
+	row("ID", "RULE", "SETS", "DESCRIPTION")
+	for _, r := range g.Rules {
+		row(r.ID, ruletext.Format(r), strings.Join(sets[r.ID], ","), *cmp.Or(r.Description, new("")))
 	}
 }
 
@@ -119,7 +130,7 @@ func ruleCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.Print(g.Rules, func(t Table) { drawRules(t, g.Rules) })
+		return s.Print(g.Rules, func(t Table) { drawRules(t, g) })
 	})
 	for _, cmd := range []*cobra.Command{add, remove, replace} {
 		cmd.Long = cmd.Short + ".\n\n" + ruleHelp

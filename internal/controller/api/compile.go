@@ -27,6 +27,7 @@ func kindOf(e *client.Edit) (string, error) {
 	}{
 		{"create_group", e.CreateGroup != nil}, {"update_group", e.UpdateGroup != nil}, {"delete_group", e.DeleteGroup != ""},
 		{"add_rule", e.AddRule != nil}, {"remove_rule", e.RemoveRule != nil},
+		{"put_rule_set", e.PutRuleSet != nil}, {"delete_rule_set", e.DeleteRuleSet != nil},
 		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
 		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
 		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
@@ -72,6 +73,10 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		out.AddRule.Rule, err = compileRule("rule", e.AddRule.Rule)
 	case e.RemoveRule != nil:
 		out.RemoveRule, err = compileRemoval(e.RemoveRule)
+	case e.PutRuleSet != nil:
+		err = compilePutRuleSet(e.PutRuleSet, &out)
+	case e.DeleteRuleSet != nil:
+		err = compileDeleteRuleSet(e.DeleteRuleSet, &out)
 	case e.AddMember != nil:
 		out.AddMember = &state.Member{Group: groupRef(e.AddMember.Group), VM: vmRef(e.AddMember.VM)}
 	case e.RemoveMember != nil:

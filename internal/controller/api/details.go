@@ -94,18 +94,23 @@ func (all *details) group(c *state.GroupChange) {
 	}
 	rules := func(action, verb string, some []state.NamedRule) {
 		for _, r := range some {
-			rule := ruletext.Describe(r.Rule)
-			rule.ID, rule.PeerName = client.RuleID(state.RuleID(c.ID, r.Rule).String()), r.PeerName
-			if r.Description != "" {
-				rule.Description = &r.Description
-			}
-			about.Rule = &rule
-			all.add(about, action, "%s %s in group %s", verb, ruletext.Format(rule), name)
+			about.Rule = describeNamedRule(c.ID, r)
+			all.add(about, action, "%s %s in group %s", verb, ruletext.Format(*about.Rule), name)
 		}
 	}
 	rules("remove_rule", "revoke", c.Removed)
 	rules("add_rule", "allow", c.Added)
 	rules("describe_rule", "describe", c.Described)
+	all.ruleSets(c, about)
+}
+
+func describeNamedRule(g id.Group, r state.NamedRule) *client.Rule {
+	rule := ruletext.Describe(r.Rule)
+	rule.ID, rule.PeerName = client.RuleID(state.RuleID(g, r.Rule).String()), r.PeerName
+	if r.Description != "" {
+		rule.Description = &r.Description
+	}
+	return &rule
 }
 
 func (all *details) vm(c *state.VMChange) {

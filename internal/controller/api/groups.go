@@ -137,6 +137,7 @@ func describeGroup(st *state.State, g *state.Group) client.Group {
 	for i, r := range g.Rules {
 		out.Rules[i] = describeRule(st, g, r)
 	}
+	out.RuleSets = describeRuleSets(g, out.Rules)
 	return out
 }
 

@@ -145,6 +145,7 @@ func (s *Server) routes() {
 	s.tenantRoutes()
 	s.tokenRoutes()
 	s.groupRoutes()
+	s.ruleSetRoutes()
 	s.vmRoutes()
 	s.seedRoutes()
 	s.dryRunRoutes()

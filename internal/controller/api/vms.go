@@ -143,7 +143,7 @@ func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
 		Created: v.Created.Time(), ETag: vmETag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v),
 	}
 	if v.Floating != 0 {
-		out.FloatingAddress = v.Floating.String()
+		out.FloatingAddress, out.FloatingPending = v.Floating.String(), st.Moving(st.FindFloating(v.Floating))
 	}
 	for i, g := range v.Groups {
 		out.Groups[i] = client.GroupID(g.String())

@@ -167,3 +167,26 @@ func TestAnOutageLosesNeitherTheTokenNorThePage(t *testing.T) {
 	cluster.Set(apitest.Faults{})
 	b.see("main", "Group default")
 }
+
+func TestAMoveOfAFloatingAddressIsMarkedUntilItIsEnforced(t *testing.T) {
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.NewTenant("acme")
+	apitest.Must(cluster.Operator.AddPool(ctx, client.PoolSpec{CIDR: "203.0.113.7/32", Floating: true}))
+	apitest.Must(acme.Change(ctx, []client.Edit{
+		{CreateVM: &client.VMSpec{Name: "old"}}, {CreateVM: &client.VMSpec{Name: "new"}}, {TakeAddress: &client.FloatingSpec{VM: "old"}},
+	}))
+	b.open(cluster, "/tenants/acme/floating", cluster.Access.Token)
+	for shown, edit := range map[string]client.Edit{
+		"new":      {AttachAddress: &client.AttachAddress{Address: "203.0.113.7", VM: "new"}},
+		"detached": {DetachAddress: "203.0.113.7"},
+	} {
+		cluster.Set(apitest.Faults{HostsSilent: true})
+		apitest.Must(acme.Change(ctx, []client.Edit{edit}, client.NoWait()))
+		b.see("tbody", shown+" pending")
+		if pending := apitest.Must(acme.VM(ctx, "new")).FloatingPending; pending != (shown == "new") {
+			t.Errorf("with the address %s, the VM's is pending: %v", shown, pending)
+		}
+		cluster.Set(apitest.Faults{})
+		b.seeCount("tbody .badge", 0)
+	}
+}

@@ -65,6 +65,9 @@ type Edit struct {
 	Attach  *Attach      `cbor:"20,keyasint,omitzero"`
 	Detach  *policy.Addr `cbor:"21,keyasint,omitzero"`
 	Release *policy.Addr `cbor:"22,keyasint,omitzero"`
+
+	PutRuleSet    *PutRuleSet    `cbor:"23,keyasint,omitzero"`
+	DeleteRuleSet *DeleteRuleSet `cbor:"24,keyasint,omitzero"`
 }
 
 // editKind is what each kind of edit provides, in a file of its own.
@@ -86,6 +89,8 @@ func (e *Edit) kind() (editKind, *Error) {
 	k.offer(e.AddRule != nil, e.AddRule)
 	k.offer(e.RemoveRule != nil, e.RemoveRule)
 	k.offer(e.SetRules != nil, e.SetRules)
+	k.offer(e.PutRuleSet != nil, e.PutRuleSet)
+	k.offer(e.DeleteRuleSet != nil, e.DeleteRuleSet)
 	k.offer(e.AddMember != nil, (*addMemberEdit)(e.AddMember))
 	k.offer(e.RemoveMember != nil, (*removeMemberEdit)(e.RemoveMember))
 	k.offer(e.CreateVM != nil, e.CreateVM)

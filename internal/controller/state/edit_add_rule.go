@@ -2,12 +2,9 @@ package state
 
 import (
 	"cmp"
-	"slices"
-
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// AddRule adds a rule, unless the group has it.
+// AddRule adds a rule to the group's own set, unless that has it.
 type AddRule struct {
 	Group GroupRef `cbor:"1,keyasint"`
 	Rule  RuleSpec `cbor:"2,keyasint"`
@@ -38,10 +35,8 @@ func (a *AddRule) apply(ed *editor) *Error {
 	if err != nil {
 		return err.within("rule")
 	}
-	if i, found := slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare); found {
+	if g.addOwnRule(r) {
 		ed.regrants = true
-	} else {
-		g.Rules = slices.Insert(g.Rules, i, r)
 	}
 	description := a.Rule.Description
 	if description == nil && a.KeepDescription && ed.removedDescription != "" {

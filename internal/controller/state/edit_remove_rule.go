@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// RemoveRule removes a rule by id or, if Rule is set, by content. The group must have it.
+// RemoveRule removes a rule by id or, if Rule is set, by content, from every set of the group. The group must have it.
 type RemoveRule struct {
 	Group GroupRef  `cbor:"1,keyasint"`
 	ID    id.Rule   `cbor:"2,keyasint,omitempty"`
@@ -42,7 +42,7 @@ func (rm *RemoveRule) apply(ed *editor) *Error {
 	}
 	ed.removedDescription = g.RuleDescription(g.Rules[i])
 	err = g.describeRule(g.Rules[i], "")
-	g.Rules = slices.Delete(g.Rules, i, i+1)
+	g.revokeRule(i)
 	return err
 }
 

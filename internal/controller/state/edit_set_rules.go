@@ -9,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// SetRules replaces a group's rules. Those that stay are not interrupted.
+// SetRules replaces a group's rules. Those that stay are not interrupted, and remain in their sets.
 type SetRules struct {
 	Group GroupRef   `cbor:"1,keyasint"`
 	Rules []RuleSpec `cbor:"2,keyasint,omitempty"`
@@ -21,12 +21,17 @@ func (set *SetRules) check() *Error {
 }
 
 func (set *SetRules) weigh(s *scale) {
-	s.Revokes, s.asks = true, s.asks || len(set.Rules) > 0
-	s.list(len(set.Rules))
-	added, removed, ok := s.state.listChanges(s.change.Tenant, set)
+	s.replaces(set.Group, set.Rules, func(*Group, policy.Rule) bool { return true })
+}
+
+// replaces weighs a list of rules that takes the place of some of a group's.
+func (s *scale) replaces(group GroupRef, list []RuleSpec, replaced func(*Group, policy.Rule) bool) {
+	s.Revokes, s.asks = true, s.asks || len(list) > 0
+	s.list(len(list))
+	added, removed, ok := s.state.listChanges(s.change.Tenant, group, list, replaced)
 	if !ok {
 		s.Grants = true
-		s.named += len(set.Rules)
+		s.named += len(list)
 		s.emptiesGroup()
 		return
 	}
@@ -52,35 +57,44 @@ func (set *SetRules) apply(ed *editor) *Error {
 
 // replaceRules gives a group a whole rule list.
 func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
-	if ed.rulesRead += len(specs); ed.rulesRead > MaxRulesPerChange && !ed.whole {
-		return refuse(CodeInvalid, "rules", "one change can list at most %d rules", MaxRulesPerChange)
+	rules, err := ed.rules(specs)
+	if err != nil {
+		return err
+	}
+	if err := g.describeRules(rules, specs); err != nil {
+		return err
+	}
+	g.allowOnly(sortedRules(rules))
+	return nil
+}
+
+// rules resolves a list, in its order.
+func (ed *editor) rules(specs []RuleSpec) ([]policy.Rule, *Error) {
+	ed.rulesRead += len(specs)
+	if ed.rulesRead > MaxRulesPerChange && !ed.whole {
+		return nil, refuse(CodeInvalid, "rules", "one change can list at most %d rules", MaxRulesPerChange)
 	}
 	rules := make([]policy.Rule, len(specs))
 	for i, spec := range specs {
 		var err *Error
 		if rules[i], err = ed.rule(spec); err != nil {
-			return err.within(fmt.Sprintf("rules[%d]", i))
+			return nil, err.within(fmt.Sprintf("rules[%d]", i))
 		}
 	}
-	if err := g.describeRules(rules, specs); err != nil {
-		return err
-	}
-	slices.SortFunc(rules, policy.Rule.Compare)
-	g.Rules = slices.Compact(rules)
-	return nil
+	return rules, nil
 }
 
 // listChanges compares a list with its group's rules. It fails with no state, or if a group that it names is not there yet.
-func (s *State) listChanges(t id.Tenant, set *SetRules) (added, removed []policy.Rule, ok bool) {
+func (s *State) listChanges(t id.Tenant, group GroupRef, list []RuleSpec, replaced func(*Group, policy.Rule) bool) (added, removed []policy.Rule, ok bool) {
 	if s == nil {
 		return nil, nil, false
 	}
-	g := s.Group(t, set.Group)
+	g := s.Group(t, group)
 	if g == nil {
 		return nil, nil, false
 	}
 	kept := make([]bool, len(g.Rules))
-	for _, spec := range set.Rules {
+	for _, spec := range list {
 		r, ok := s.resolveRule(t, spec)
 		if !ok {
 			return nil, nil, false
@@ -92,7 +106,7 @@ func (s *State) listChanges(t id.Tenant, set *SetRules) (added, removed []policy
 		}
 	}
 	for i, r := range g.Rules {
-		if !kept[i] {
+		if !kept[i] && replaced(g, r) {
 			removed = append(removed, r)
 		}
 	}

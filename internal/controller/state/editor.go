@@ -67,6 +67,7 @@ func (ed *editor) editGroup(ref GroupRef) (*Group, *Error) {
 		// Copied once, with room for one more, so that a long change edits them in place.
 		edited.Rules = append(make([]policy.Rule, 0, len(g.Rules)+1), g.Rules...)
 		edited.RuleDescriptions = slices.Clone(g.RuleDescriptions)
+		edited.sets = g.sets.clone()
 	}
 	return edited, nil
 }

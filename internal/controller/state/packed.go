@@ -187,6 +187,9 @@ func (g *Group) pack(p *packer) {
 	if p.format >= format4 {
 		packText(p, &g.RulesOwner)
 	}
+	if p.format >= format5 {
+		g.sets.pack(p)
+	}
 }
 
 func (p *packer) rule(r *policy.Rule) {

@@ -59,6 +59,8 @@ func (r *randomCommands) edit(t id.Tenant) Edit {
 		createGroup(r.name("g"), r.rule(t)), renameGroup(g, r.name("g")), deleteGroup(g),
 		addRule(g, r.rule(t)), addRule(g, r.rule(t)), removeRule(g, r.rule(t)),
 		{SetRules: &SetRules{Group: named(g), Rules: []RuleSpec{r.rule(t), r.rule(t)}[:r.IntN(3)]}},
+		{PutRuleSet: &PutRuleSet{Group: named(g), Set: pick(r.Rand, []RuleSetID{"x", "y", OwnRuleSet}), Rules: []RuleSpec{r.rule(t), r.rule(t)}[:r.IntN(3)]}},
+		{DeleteRuleSet: &DeleteRuleSet{Group: named(g), Set: pick(r.Rand, []RuleSetID{"x", "y", OwnRuleSet})}},
 		addMember(g, v.Name), removeMember(g, v.Name), createVM(r.name("v"), g), createVMs("", 2), deleteVM(v.Name), deleteVM(v.Name),
 		{CreateVM: &CreateVM{Size: Size{CPUs: 20}, Image: "disk", Host: r.host(), Labels: map[string]string{"a": "b", "c": "d"}}},
 		{UpdateVM: &UpdateVM{VM: v, Name: new(r.name("v")), Groups: new([]GroupRef(nil))}},

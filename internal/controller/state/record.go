@@ -61,6 +61,8 @@ type GroupChange struct {
 	Described   []NamedRule `cbor:"7,keyasint,omitempty"`
 	// Before is now and then the whole earlier list of rules, so that undoing need not start from the present.
 	Before *[]NamedRule `cbor:"8,keyasint,omitzero"`
+	// Sets says where rules went, if the group has sets beside its own. Added and Removed are of their union.
+	Sets []RuleSetChange `cbor:"9,keyasint,omitempty"`
 }
 
 // OldName is the name before the change.
@@ -244,7 +246,7 @@ var noGroup Group
 
 func (r recorder) group(d Diff[Group]) GroupChange {
 	was, now := cmp.Or(d.Before, &noGroup), cmp.Or(d.After, &noGroup)
-	c := GroupChange{ID: d.either().ID, Name: now.Name}
+	c := GroupChange{ID: d.either().ID, Name: now.Name, Sets: r.ruleSets(was, now)}
 	if was.Name != now.Name {
 		c.Renamed = new(was.Name)
 	}

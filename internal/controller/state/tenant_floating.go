@@ -18,6 +18,8 @@ type Floating struct {
 	Taken  Time        `cbor:"3,keyasint"`
 	// Attached is the version that last gave it to a VM, or zero if that was before revision.DatedAttachments.
 	Attached id.Version `cbor:"256,keyasint,omitempty"`
+	// Detached is the version that last took it from a VM.
+	Detached id.Version `cbor:"257,keyasint,omitempty"`
 }
 
 // Release is a floating address that has been given back. Some host may know it as the
@@ -72,6 +74,19 @@ func (w *write) noteAttachment(was, now *VM) {
 		f.Attached = w.version
 		w.storeFloating(&f)
 	}
+	if w.holds(revision.DatedDetachments) && was != nil && was.Floating != 0 && (now == nil || was.Floating != now.Floating) {
+		if kept := w.FindFloating(was.Floating); kept != nil { // the change may also release it
+			f := *kept
+			f.Detached = w.version
+			w.storeFloating(&f)
+		}
+	}
+}
+
+// Moving reports whether some host may not yet enforce an address's last attachment or detachment.
+func (s *State) Moving(f *Floating) bool {
+	last := max(f.Attached, f.Detached)
+	return last != 0 && !s.Enforced(f.Tenant, last)
 }
 
 // Attached says since when a host's VMs have had their floating addresses.

@@ -21,6 +21,8 @@ type Group struct {
 	Rules []policy.Rule `cbor:"7,keyasint,omitempty"`
 	// RuleDescriptions are of some of Rules, in the same order.
 	RuleDescriptions []RuleDescription `cbor:"-"`
+	// sets says which rule sets hold each of Rules, which is their union.
+	sets ruleSets
 	// RulesOwner is the mark of the program that manages the rules. Only that program reads it.
 	RulesOwner string `cbor:"110,keyasint,omitempty"`
 }
@@ -41,7 +43,7 @@ func (g *Group) rules() []policy.Rule {
 
 func sameGroup(a, b *Group) bool {
 	return a.Name == b.Name && a.Description == b.Description && a.RulesOwner == b.RulesOwner &&
-		slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions)
+		slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions) && a.sets.equal(b.sets)
 }
 
 func (s *tenancy) findGroup(target id.Group) *Group { return s.groups.Get(target) }

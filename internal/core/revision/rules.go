@@ -47,6 +47,8 @@ const (
 
 // The rules that came with release 0.4.0.
 const (
+	// DatedDetachments records when a floating address was taken from a VM.
+	DatedDetachments = Rule(Release040)
 	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
 	UpgradeHolds = Rule(Release040)
 )

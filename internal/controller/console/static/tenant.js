@@ -1,5 +1,5 @@
 import { get, path } from "./api.js";
-import { card, code, el, empty, figure, link, memory, moment, muted, number, plural } from "./dom.js";
+import { badge, card, chips, code, el, empty, figure, link, memory, moment, muted, number, plural } from "./dom.js";
 import { explainView } from "./explain.js";
 import { historyTable, historyView } from "./history.js";
 import { live, numeric, pagedTable, table } from "./live.js";
@@ -50,7 +50,7 @@ function summary({ id, name, usage, quota, quarantines: cutOff }) {
 function floatingView(route) {
   const columns = [
     { title: "Address", cell: (floating) => code(floating.address) },
-    { title: "VM", cell: (floating) => (floating.vm ? link(route + path`/vms/${floating.vm}`, floating.vm_name) : muted("detached")) },
+    { title: "VM", cell: (floating) => [floating.vm ? link(route + path`/vms/${floating.vm}`, floating.vm_name) : muted("detached"), floating.pending && [" ", badge("pending", "warn")]] },
     { title: "Pool", cell: (floating) => code(floating.pool) },
     { title: "Taken", cell: (floating) => moment(floating.taken) },
   ];
@@ -71,15 +71,16 @@ function groupsView(route) {
 
 function groupView(tenant, name, operator) {
   const route = path`/tenants/${tenant}/groups/${name}`;
-  const columns = [
+  const columns = (sets) => [
     { title: "Direction", cell: (rule) => rule.direction },
     { title: "Traffic", cell: traffic },
     { title: "Peer", cell: (rule) => [muted(towards(rule)), peer(tenant, rule)] },
     { title: "Description", cell: (rule) => rule.description && muted(rule.description) },
     { title: "Id", cell: (rule) => muted(rule.id) },
-  ];
+    sets && { title: "Rule sets", cell: (rule) => chips(sets.filter((set) => set.rules.includes(rule.id)).map((set) => badge(set.id))) },
+  ].filter(Boolean);
   const draw = (group) => card(`Group ${group.name}`, muted([group.description, plural(group.members, "member")].filter(Boolean).join(" · ")),
-    group.rules.length > 0 ? table(columns, group.rules) : empty("This group has no rules, so it allows nothing."));
+    group.rules.length > 0 ? table(columns(group.rule_sets), group.rules) : empty("This group has no rules, so it allows nothing."));
   return [
     live({ load: () => get(route), draw }),
     card("Members", null, pagedTable(`${route}/members`, {}, vmColumns(operator), "This group has no members.")),

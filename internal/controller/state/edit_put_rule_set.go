@@ -1,0 +1,59 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// PutRuleSet gives one of a group's sets its rules, and makes the set if the group lacks it.
+// A description belongs to the group's rule, whichever sets hold that, and a rule with none keeps the one that it has.
+type PutRuleSet struct {
+	Group GroupRef   `cbor:"1,keyasint"`
+	Set   RuleSetID  `cbor:"2,keyasint"`
+	Rules []RuleSpec `cbor:"3,keyasint,omitempty"`
+}
+
+func (put *PutRuleSet) check() *Error {
+	return cmp.Or(put.Group.check("group"), refusal(cleanRuleSetID(put.Set)), checkSpecs(put.Rules))
+}
+
+func (put *PutRuleSet) weigh(s *scale) {
+	s.replaces(put.Group, put.Rules, func(g *Group, r policy.Rule) bool {
+		set, _ := cleanRuleSetID(put.Set)
+		return g.holdersOf(r) == g.sets.bit(set)
+	})
+}
+
+func (put *PutRuleSet) apply(ed *editor) *Error {
+	g, err := ed.editGroup(put.Group)
+	if err != nil {
+		return err
+	}
+	set, err := cleanRuleSetID(put.Set)
+	if err != nil {
+		return err
+	}
+	rules, err := ed.rules(put.Rules)
+	if err != nil {
+		return err
+	}
+	var listed Group
+	if err := listed.describeRules(rules, put.Rules); err != nil {
+		return err
+	}
+	bit := g.sets.bit(set)
+	if bit == 0 {
+		if bit, err = g.addSet(set); err != nil {
+			return err
+		}
+	}
+	g.fillSet(bit, sortedRules(slices.Clone(rules)))
+	for i, spec := range put.Rules {
+		if spec.Description != nil {
+			err = cmp.Or(err, g.describeRule(rules[i], listed.RuleDescription(rules[i])))
+		}
+	}
+	return err
+}

@@ -1,0 +1,225 @@
+package state
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// A group allows the union of its rule sets, so that a program can replace or delete its rules and touch nobody else's.
+// The group stores that union, and beside each rule the sets that hold it. A group with only its own set stores nothing more.
+
+// RuleSetID names a rule set within its group. Its maker chooses it, and so can find the set even if the answer was lost.
+type RuleSetID string
+
+const (
+	// OwnRuleSet is the set that every group has. It takes the rules that are added with no set named.
+	OwnRuleSet RuleSetID = "own"
+	// MaxRuleSets is how many sets a group can have beside its own.
+	MaxRuleSets = 15
+)
+
+// holders has a bit for each set that holds a rule: the lowest for the own set, and then one for each of ruleSets.slots.
+type holders uint16
+
+const heldByOwn holders = 1
+
+// ruleSets is empty while a group has only its own set.
+type ruleSets struct {
+	// slots has the empty id where a set was deleted, but never at its end.
+	slots []RuleSetID
+	// holders is in the order of Group.Rules, and has no zero.
+	holders []holders
+}
+
+func (s ruleSets) clone() ruleSets { return ruleSets{slices.Clone(s.slots), slices.Clone(s.holders)} }
+
+func (s ruleSets) equal(other ruleSets) bool {
+	return slices.Equal(s.slots, other.slots) && slices.Equal(s.holders, other.holders)
+}
+
+func (s *ruleSets) pack(p *packer) {
+	for i := range packList(p, &s.slots) {
+		packText(p, &s.slots[i])
+	}
+	for i := range packList(p, &s.holders) {
+		packNumber(p, &s.holders[i])
+	}
+}
+
+// bit is zero for a set that the group lacks.
+func (s ruleSets) bit(set RuleSetID) holders {
+	if set == OwnRuleSet {
+		return heldByOwn
+	}
+	if i := slices.Index(s.slots, set); i >= 0 && set != "" {
+		return heldByOwn << (i + 1)
+	}
+	return 0
+}
+
+func cleanRuleSetID(set RuleSetID) (RuleSetID, *Error) {
+	word, err := cleanWord("set", string(set))
+	return RuleSetID(fold.Text(word)), err
+}
+
+// RuleSets lists the group's sets, its own first.
+func (g *Group) RuleSets() []RuleSetID {
+	return slices.DeleteFunc(append([]RuleSetID{OwnRuleSet}, g.sets.slots...), func(set RuleSetID) bool { return set == "" })
+}
+
+// HasNamedSets reports whether the group has any set beside its own.
+func (g *Group) HasNamedSets() bool { return len(g.sets.slots) > 0 }
+
+// RulesIn yields the rules of one of the group's sets, in order.
+func (g *Group) RulesIn(set RuleSetID) iter.Seq[policy.Rule] {
+	bit := g.sets.bit(set)
+	return func(yield func(policy.Rule) bool) {
+		for i, r := range g.Rules {
+			if g.holdersAt(i)&bit != 0 && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+func (g *Group) holdersAt(i int) holders {
+	if !g.HasNamedSets() {
+		return heldByOwn
+	}
+	return g.sets.holders[i]
+}
+
+// holdersOf is zero for a rule that the group lacks.
+func (g *Group) holdersOf(r policy.Rule) holders {
+	if i, found := slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare); found {
+		return g.holdersAt(i)
+	}
+	return 0
+}
+
+// The methods below edit a draft's copy of a group, and are the only ones that alter its rules.
+
+// addOwnRule reports whether the group allowed the rule already.
+func (g *Group) addOwnRule(r policy.Rule) (had bool) {
+	i, had := slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare)
+	if !had {
+		g.Rules = slices.Insert(g.Rules, i, r)
+	}
+	switch {
+	case !g.HasNamedSets():
+	case had:
+		g.sets.holders[i] |= heldByOwn
+	default:
+		g.sets.holders = slices.Insert(g.sets.holders, i, heldByOwn)
+	}
+	return had
+}
+
+// revokeRule takes the rule at an index from every set.
+func (g *Group) revokeRule(i int) {
+	g.Rules = slices.Delete(g.Rules, i, i+1)
+	if g.HasNamedSets() {
+		g.sets.holders = slices.Delete(g.sets.holders, i, i+1)
+	}
+}
+
+// allowOnly makes a sorted list the union. A rule that stays remains in its sets, and a new one goes to the own set.
+func (g *Group) allowOnly(rules []policy.Rule) {
+	if g.HasNamedSets() {
+		held := make([]holders, len(rules))
+		for i, r := range rules {
+			held[i] = max(g.holdersOf(r), heldByOwn)
+		}
+		g.sets.holders = held
+	}
+	g.Rules = rules
+}
+
+// addSet makes an empty set, and returns its bit.
+func (g *Group) addSet(set RuleSetID) (holders, *Error) {
+	if !g.HasNamedSets() {
+		g.sets.holders = slices.Repeat([]holders{heldByOwn}, len(g.Rules))
+	}
+	switch free := slices.Index(g.sets.slots, ""); {
+	case free >= 0:
+		g.sets.slots[free] = set
+	case len(g.sets.slots) < MaxRuleSets:
+		g.sets.slots = append(g.sets.slots, set)
+	default:
+		return 0, refuse(CodeConflict, "set", "group %s has %d rule sets beside its own, which is the limit; delete one that is no longer used", g.Name, MaxRuleSets)
+	}
+	return g.sets.bit(set), nil
+}
+
+// fillSet gives a set a sorted list of rules. A rule that no set holds any more leaves the group.
+func (g *Group) fillSet(bit holders, listed []policy.Rule) {
+	var rules []policy.Rule
+	var held []holders
+	for _, r := range sortedRules(slices.Concat(g.Rules, listed)) {
+		by := g.holdersOf(r) &^ bit
+		if _, isListed := slices.BinarySearchFunc(listed, r, policy.Rule.Compare); isListed {
+			by |= bit
+		}
+		if by != 0 {
+			rules, held = append(rules, r), append(held, by)
+		}
+	}
+	g.Rules = rules
+	if g.HasNamedSets() {
+		g.sets.holders = held
+	}
+	g.RuleDescriptions = slices.DeleteFunc(g.RuleDescriptions, func(d RuleDescription) bool { return g.holdersOf(d.Rule) == 0 })
+}
+
+// deleteSet only empties the own set.
+func (g *Group) deleteSet(set RuleSetID) {
+	g.fillSet(g.sets.bit(set), nil)
+	if i := slices.Index(g.sets.slots, set); i >= 0 {
+		g.sets.slots[i] = ""
+	}
+	for g.HasNamedSets() && g.sets.slots[len(g.sets.slots)-1] == "" {
+		g.sets.slots = g.sets.slots[:len(g.sets.slots)-1]
+	}
+	if !g.HasNamedSets() {
+		g.sets = ruleSets{}
+	}
+}
+
+// sortedRules sorts in place, and drops copies.
+func sortedRules(rules []policy.Rule) []policy.Rule {
+	slices.SortFunc(rules, policy.Rule.Compare)
+	return slices.Compact(rules)
+}
+
+// RuleSetChange is how one of a group's sets changed.
+type RuleSetChange struct {
+	ID      RuleSetID   `cbor:"1,keyasint"`
+	Created bool        `cbor:"2,keyasint,omitempty"`
+	Deleted bool        `cbor:"3,keyasint,omitempty"`
+	Added   []NamedRule `cbor:"4,keyasint,omitempty"`
+	Removed []NamedRule `cbor:"5,keyasint,omitempty"`
+}
+
+// ruleSets says nothing of a group that has only its own set, whose changes are those of the group.
+func (r recorder) ruleSets(was, now *Group) (changes []RuleSetChange) {
+	if !was.HasNamedSets() && !now.HasNamedSets() {
+		return nil
+	}
+	for _, set := range sortedSet(append(was.RuleSets(), now.RuleSets()...)) {
+		c := RuleSetChange{ID: set, Created: was.sets.bit(set) == 0, Deleted: now.sets.bit(set) == 0}
+		walkChanges(slices.Collect(was.RulesIn(set)), slices.Collect(now.RulesIn(set)), policy.Rule.Compare, func(rule policy.Rule, by int) {
+			if named := (NamedRule{Rule: rule, PeerName: r.name(rule.Peer)}); by > 0 {
+				c.Added = append(c.Added, named)
+			} else {
+				c.Removed = append(c.Removed, named)
+			}
+		})
+		if c.Created || c.Deleted || len(c.Added)+len(c.Removed) > 0 {
+			changes = append(changes, c)
+		}
+	}
+	return changes
+}
