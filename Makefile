@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build test test-race test-alone test-excess test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade test-known clean
+.PHONY: build test test-race test-alone test-excess test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade old-releases test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -70,20 +70,21 @@ test-dist: dist
 	packaging/test/settings.sh
 
 # It also needs all that test-qemu does, and the repository's history.
-test-upgrade: dist bin/guest.qcow2 bin/palisade_0.2.3.deb bin/palisade_0.3.0.deb
-	packaging/test/upgrade.sh
-	packaging/test/rolling.sh
+OLD_RELEASES := 0.2.3 0.3.0 0.3.1
+test-upgrade: $(OLD_RELEASES:%=test-upgrade-%)
+test-upgrade-%: dist bin/guest.qcow2 bin/palisade_%.deb
+	OLD=$* packaging/test/upgrade.sh
+
+old-releases: $(OLD_RELEASES:%=bin/palisade_%.deb)
 
 # Passes if each script still shows its known issue. It needs root.
-test-known: build bin/palisade-0.3.0
+test-known: build
 	ruff check --no-cache --select E9,F --ignore F401,F403,F405 known-issues known-issues/run
 	known-issues/run
 
-bin/palisade-0.3.0: bin/palisade_0.3.0.deb
-	dpkg-deb --fsys-tarfile $< | tar -xO ./usr/bin/palisade >$@ && chmod +x $@
-
 COMMIT_0.2.3 := 2efc5a8
 COMMIT_0.3.0 := 4abb9fc
+COMMIT_0.3.1 := c68e61d
 bin/palisade_%.deb:
 	rm -rf bin/.$* && mkdir -p bin/.$*
 	git archive $(COMMIT_$*) | tar -x -C bin/.$*

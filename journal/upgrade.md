@@ -1,5 +1,7 @@
 # The upgrade from 0.2.3
 
+The step that this page describes is now how every minor release is upgraded: see [one-way-to-upgrade.md](one-way-to-upgrade.md).
+
 ## The problem
 
 Release 0.3.0 changes the filter, the tunnel's marks and the host protocol together. A host of 0.2.3 that loses its controllers does not go dark:

@@ -49,6 +49,8 @@ type controller struct {
 	agreed     clock.Agreed
 	contact    contact
 	leadership atomic.Pointer[leadership]
+	// upgraded asks for a snapshot, so that no later start replays an older release's log.
+	upgraded atomic.Bool
 
 	stepWanted, sendWanted signal
 	// ahead has the first host that was found to hold versions which the log lacks.
@@ -128,6 +130,7 @@ func (c *controller) run(ctx context.Context) error {
 	logConfig := c.Node.Consensus(share.Listen(listeners[0], peerConnections, 8))
 	logConfig.Machine, logConfig.OnMessage, logConfig.OnLeader, logConfig.Log = machine{c}, c.onMessage, c.onLeader, c.Log
 	logConfig.Stamp = c.stamp
+	logConfig.SnapshotAsked = func() bool { return c.upgraded.Swap(false) }
 	if c.log, err = consensus.Open(logConfig); err != nil {
 		return err
 	}
@@ -196,6 +199,11 @@ func (m machine) Apply(commands [][]byte) {
 	if err != nil {
 		// To return would be to skip commands, and then to answer from and save a wrong state.
 		panic(fmt.Errorf("cannot apply the log: %w", err))
+	}
+	for i := range results {
+		if results[i].Upgraded {
+			m.upgraded.Store(true)
+		}
 	}
 	others := m.submissions.resolve(results)
 	m.replica.View(func(s *state.State) {

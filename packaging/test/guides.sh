@@ -115,6 +115,6 @@ for machine in ctl-{1..4} host-{1..5}; do
 	expect "packets to $machine that the table of ports lacks" "$(ssh $machine nft -j list counter inet guide refused | jq '.nftables[1].counter.packets')" 0
 done
 unfollowed=$({ commands deployment && commands operations; } | cut -f1 | grep -vxFf "$work/followed" || true)
-expect "sections that are left to the tests of upgrades" "$(uniq <<<"$unfollowed" | xargs)" "Upgrade from 0.3.0 Upgrade from 0.2.3"
+expect "sections that were not followed" "$(uniq <<<"$unfollowed" | xargs)" ""
 if grep -E 'pal_|palisade-join-|PRIVATE KEY' "$MACHINES"/*/home/*.log; then fail "a log holds a secret"; fi
 echo "The deployment and operations guides work as written."

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# What the tests of upgrades share: VMs, their traffic, and what the cluster has stored. It follows machines.sh.
+# What the test of upgrades needs: VMs, their traffic, and what the cluster has stored. It follows machines.sh.
 
 await() {
 	local giveUp=$((SECONDS + 60))
@@ -35,10 +35,11 @@ gaps() { answers "$1" | sort -nk 2 | awk 'NR > 1 && $2 > seq + 1 { printf "%.2f\
 # pinged counts what has reached a VM or a machine, whether or not an answer could have gone back.
 pinged() { "$@" nstat -asz IcmpInEchos | awk 'NR == 2 { print $2 }'; }
 # is_pinged is true if one ping from the second VM reaches the first, and is counted there. There is no second try.
+# It waits for the answer for as many seconds as a third argument says.
 is_pinged() {
 	local before
 	before=$(pinged inside "$1")
-	inside "$2" ping -nq -c 1 -W 10 "${address[$1]}" >/dev/null && [ "$(pinged inside "$1")" -gt "$before" ]
+	inside "$2" ping -nq -c 1 -W "${3:-10}" "${address[$1]}" >/dev/null && [ "$(pinged inside "$1")" -gt "$before" ]
 }
 
 guest=guest

@@ -120,6 +120,9 @@ func (a *applier) run(task core.Task) error {
 }
 
 func (a *applier) snapshotDue() bool {
+	if a.cfg.SnapshotAsked != nil && a.cfg.SnapshotAsked() {
+		return true
+	}
 	bytes := int64(float64(a.bytes) / a.lateness)
 	return a.commands >= a.cfg.SnapshotEvery || bytes >= snapshotBytes && (bytes >= a.savedBytes || time.Now().After(a.rested))
 }

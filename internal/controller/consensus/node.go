@@ -84,6 +84,8 @@ type Config struct {
 
 	// SnapshotEvery is the least number of commands between snapshots; 0 means 250,000.
 	SnapshotEvery int
+	// SnapshotAsked, if set, can bring the next snapshot forward. It is called after Apply, unless one is being saved.
+	SnapshotAsked func() bool
 }
 
 // Node is a running replica. Its methods are safe for concurrent use, also from the machine and the callbacks,

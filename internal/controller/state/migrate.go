@@ -41,6 +41,7 @@ func (w *write) upgrade(to revision.Number) {
 		return
 	}
 	w.raise(to)
+	w.result.Upgraded = true
 	record := w.record(id.Fleet, "finish the controllers' upgrade to release "+migrations[to].release)
 	if !from.Has(revision.PoolsAvoidMachines) {
 		record.Machines = &MachineChange{First: true}

@@ -23,6 +23,7 @@ type Result struct {
 	Reassigned []id.Host   // whose Assignments or UnboundAt changed
 	Records    []Record    // for the history
 	Outcome    rollout.Outcome
+	Upgraded   bool // it raised the revision of a running cluster
 }
 
 // Made names what a command made, in the order of its edits.
