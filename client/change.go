@@ -37,7 +37,7 @@ type Change struct {
 	Version    Version      `json:"version"`
 	Stage      Stage        `json:"stage" enum:"committed,enforced"`
 	Results    []EditResult `json:"results,omitempty" doc:"One for each edit, in order."`
-	PendingVMs []VMID       `json:"pending_vms,omitempty" doc:"VMs that have yet to start or stop as the change asks."`
+	PendingVMs []VMID       `json:"pending_vms,omitempty" doc:"VMs that have not started or stopped as the change asks."`
 	Progress   *Progress    `json:"progress,omitempty" doc:"What a wait that timed out is waiting for."`
 }
 
@@ -144,7 +144,7 @@ func optionsOf(opts []WriteOption) *writeOptions {
 
 // hold is how long one request waits, after so many earlier ones. It is short, so that a slow rollout can be told from a
 // controller that has stopped answering. It grows, so that the changes behind a dead host do not multiply the requests.
-// A wait for VMs is never cut into short ones, since each request begins anew to wait for a deleted VM or a host that is not heard.
+// A wait for VMs is never cut into short ones, since it has no progress to show.
 func (o *writeOptions) hold(earlier int, reached Stage) time.Duration {
 	if o.onProgress != nil && reached != Enforced {
 		return 200 * time.Millisecond
@@ -198,7 +198,7 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions, t *t
 			o.onProgress(change)
 		}
 		hold := o.hold(asked, change.Stage)
-		query := url.Values{"timeout": {hold.String()}, "epoch": {string(change.Epoch)}, "pending_vms": {join(change.PendingVMs)}}
+		query := url.Values{"timeout": {hold.String()}, "epoch": {string(change.Epoch)}}
 		next, err := fetch[Change](ctx, c, call{method: http.MethodGet, path: withQuery(path, query), thread: t, slow: max(hold-firstHold, 0)})
 		e, _ := errors.AsType[*Error](err)
 		if e != nil && e.Change != nil {
@@ -218,12 +218,4 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions, t *t
 		}
 	}
 	return change, nil
-}
-
-func join(ids []VMID) string {
-	texts := make([]string, len(ids))
-	for i, id := range ids {
-		texts[i] = string(id)
-	}
-	return strings.Join(texts, ",")
 }

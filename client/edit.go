@@ -10,7 +10,7 @@ type ChangeRequest struct {
 	Edits []Edit `json:"edits"`
 }
 
-// Edit is one step of a change. Exactly one field is set, beside IfTaken. It may refer, by
+// Edit is one step of a change. Exactly one field is set, beside IfTaken and Force. It may refer, by
 // name, to a group or VM that an earlier edit of the same change creates.
 type Edit struct {
 	CreateGroup  *GroupSpec   `json:"create_group,omitempty"`
@@ -38,6 +38,7 @@ type Edit struct {
 	PutRuleSet    *PutRuleSet    `json:"put_rule_set,omitempty"`
 	DeleteRuleSet *DeleteRuleSet `json:"delete_rule_set,omitempty"`
 
+	Force   bool       `json:"force,omitempty" doc:"With stop_vm or reboot_vm: cut the power without asking the guest, which loses what it has not yet written."`
 	IfTaken *time.Time `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
 }
 

@@ -11,17 +11,19 @@ import (
 
 // AuditEntry records what one write did to one tenant, or to the rest. A write that changed nothing has none.
 type AuditEntry struct {
-	Version    Version       `json:"version"`
-	At         time.Time     `json:"at"`
-	Tenant     TenantID      `json:"tenant,omitempty"`
-	Actor      TokenID       `json:"actor,omitempty" doc:"Absent if the controllers acted by themselves."`
-	ActorName  string        `json:"actor_name,omitempty" doc:"Chosen by whoever made the token, so it proves nothing."`
-	ActorRole  Role          `json:"actor_role,omitempty" doc:"Tells an operator from a tenant."`
-	Summary    string        `json:"summary"`
-	Note       string        `json:"note,omitempty" doc:"What the details do not show, such as a write to a token or a host. If there is one, it is the summary."`
-	Details    []AuditDetail `json:"details,omitempty" doc:"Each effect on groups, VMs, addresses and quarantine; with a filter, those that it matches."`
-	Pending    bool          `json:"pending,omitempty" doc:"It is being rolled out."`
-	EnforcedAt *time.Time    `json:"enforced_at,omitempty" doc:"Absent while it is pending, or if that part of the history is missing."`
+	Version     Version       `json:"version"`
+	At          time.Time     `json:"at"`
+	Tenant      TenantID      `json:"tenant,omitempty"`
+	Actor       TokenID       `json:"actor,omitempty" doc:"Absent if the controllers acted by themselves."`
+	ActorName   string        `json:"actor_name,omitempty" doc:"Chosen by whoever made the token, so it proves nothing."`
+	ActorRole   Role          `json:"actor_role,omitempty" doc:"Tells an operator from a tenant."`
+	Summary     string        `json:"summary"`
+	Note        string        `json:"note,omitempty" doc:"What the details do not show, such as a write to a token or a host. If there is one, it is the summary."`
+	Details     []AuditDetail `json:"details,omitempty" doc:"Each effect on groups, VMs, addresses and quarantine; with a filter, those that it matches."`
+	Pending     bool          `json:"pending,omitempty" doc:"It is being rolled out, or its VMs have yet to start or stop."`
+	EnforcedAt  *time.Time    `json:"enforced_at,omitempty" doc:"When all of it had taken hold, its VMs' starts and stops included. Absent while it is pending, if it failed, or if that part of the history is missing."`
+	RolledOutAt *time.Time    `json:"rolled_out_at,omitempty" doc:"When hosts enforced its rules and addresses, if its VMs had not started or stopped by then."`
+	Failure     string        `json:"failure,omitempty" doc:"Why a VM has not done as it asks. While it is pending, the VM may yet."`
 }
 
 // AuditDetail is one effect of a write, with the names of its time.

@@ -21,8 +21,10 @@ const (
 	VMStopped  VMState = "stopped"
 	VMFailed   VMState = "failed"
 	VMCrashed  VMState = "crashed"
-	// VMUnreachable means that the controllers do not hear the VM's host, or that it has no lease. The VM may still run.
+	// VMUnreachable means that the VM's host has no lease. The VM may still run, but passes no traffic.
 	VMUnreachable VMState = "unreachable"
+	// VMUnknown means that the VM's host has not lately said that it holds a lease. The VM may run and pass traffic, or not.
+	VMUnknown VMState = "unknown"
 )
 
 // VM is a virtual machine.
@@ -30,8 +32,10 @@ type VM struct {
 	ID              VMID              `json:"id"`
 	Tenant          TenantID          `json:"tenant"`
 	Name            string            `json:"name,omitempty"`
-	State           VMState           `json:"state"`
-	Stopped         bool              `json:"stopped,omitempty" doc:"It was last told to stop, whether or not its host has heard."`
+	State           VMState           `json:"state" doc:"What is seen."`
+	Stopped         bool              `json:"stopped,omitempty" doc:"What is wanted: it was last told to stop, whether or not it has, or it has crashed."`
+	LastReport      VMState           `json:"last_report,omitempty" doc:"With the state unknown: what it was last known to be."`
+	HeardAgoMS      *int64            `json:"heard_ago_ms,omitempty" doc:"With the state unknown: how long ago its host last asked for a lease, if this controller knows."`
 	Reason          string            `json:"reason,omitempty" doc:"Why it is not running, or what ails it."`
 	AtFlowLimit     bool              `json:"at_flow_limit,omitempty" doc:"A new flow was refused within the last minute, because its connections fill its room."`
 	Address         string            `json:"address"`
@@ -70,8 +74,8 @@ type VMPatch struct {
 	SetLabels    map[string]string  `json:"set_labels,omitempty" doc:"Sets these, and keeps its other labels."`
 	RemoveLabels []string           `json:"remove_labels,omitempty" doc:"Keys, in any letter case."`
 	Groups       *[]GroupID         `json:"groups,omitempty" doc:"Replaces all its memberships."`
-	CPUs         int                `json:"cpus,omitempty" doc:"Only while it is stopped."`
-	MemoryMiB    int                `json:"memory_mib,omitempty" doc:"Only while it is stopped."`
+	CPUs         int                `json:"cpus,omitempty" doc:"A new size restarts a VM that is not stopped."`
+	MemoryMiB    int                `json:"memory_mib,omitempty" doc:"A new size restarts a VM that is not stopped."`
 }
 
 // VMFilter narrows a list of VMs. The zero value keeps them all.

@@ -124,6 +124,8 @@ func auditRows(t Table, e client.AuditEntry, header string) (rows int) {
 	enforced := "unknown"
 	if e.Pending {
 		enforced = "not yet"
+	} else if e.Failure != "" {
+		enforced = "failed"
 	} else if e.EnforcedAt != nil {
 		enforced = fmt.Sprintf("+%v", max(e.EnforcedAt.Sub(e.At), 0).Round(time.Millisecond))
 	}
@@ -141,6 +143,9 @@ func auditRows(t Table, e client.AuditEntry, header string) (rows int) {
 	}
 	if e.Note != "" {
 		lines = slices.Insert(lines, 0, e.Note)
+	}
+	if e.Failure != "" {
+		lines = append(lines, "but "+e.Failure)
 	}
 	for _, line := range lines {
 		t.Row(append(cells, line)...)

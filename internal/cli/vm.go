@@ -21,11 +21,25 @@ func vmCommand() *cobra.Command {
 	cmd := parent("vm", "Create, run and delete VMs",
 		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmConsoleLog(), vmProbe(), vmDrops(),
 		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
-		action("stop", "Stop VMs, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
-		action("reboot", "Reboot VMs", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
+		vmPower("stop", "Shut VMs down, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
+		vmPower("reboot", "Shut VMs down and start them again", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
 		action("delete", "Delete VMs, with their disks", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} }),
 	)
 	cmd.AddCommand(vmQuarantineCommands()...)
+	return cmd
+}
+
+func vmPower(name, short string, edit func(client.VMID) client.Edit) *cobra.Command {
+	var force bool
+	cmd := editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) {
+		edits := each(args, edit)
+		for i := range edits {
+			edits[i].Force = force
+		}
+		return edits, nil
+	})
+	cmd.Long = short + ".\n\nThis presses a guest's power button. If the guest still runs a minute later, the command fails, and the guest keeps its power."
+	cmd.Flags().BoolVar(&force, "force", false, "cut the power at once; a guest loses what it has not yet written")
 	return cmd
 }
 
@@ -123,8 +137,8 @@ func vmUpdate() *cobra.Command {
 	f.StringSliceVarP(&groups, "group", "g", nil, `all its groups ("" for none)`)
 	f.VarP(&labels, "label", "l", "labels to set, as key=value")
 	f.StringSliceVar(&patch.RemoveLabels, "remove-label", nil, "keys of labels to remove")
-	f.IntVar(&patch.CPUs, "cpus", 0, "virtual CPUs, while it is stopped")
-	f.Var((*mebibytes)(&patch.MemoryMiB), "memory", "memory, in MiB or such as 8G, while it is stopped")
+	f.IntVar(&patch.CPUs, "cpus", 0, "virtual CPUs; restarts it unless it is stopped")
+	f.Var((*mebibytes)(&patch.MemoryMiB), "memory", "memory, in MiB or such as 8G; restarts it unless it is stopped")
 	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory")
 	return cmd
 }
@@ -183,6 +197,9 @@ func vmShow() *cobra.Command {
 			t.Row("name", v.Name)
 			t.Row("id", v.ID)
 			t.Row("state", strings.TrimSuffix(string(v.State)+": "+v.Reason, ": "))
+			if v.Stopped && v.State != client.VMStopped {
+				t.Row("wanted", "off")
+			}
 			if len(v.Quarantines) > 0 {
 				t.Row("cut off by", quarantineText(v.Quarantines))
 			}

@@ -98,6 +98,8 @@ func (s *Session) write(do func(context.Context, []client.WriteOption) (*client.
 			t.Line("version %d enforced", change.Version)
 		case change.Done():
 			t.Line("version %d enforced in %v", change.Version, time.Since(began).Round(time.Millisecond))
+		case client.CodeOf(err) == client.CodeVMFailed:
+			t.Line("version %d is enforced, but not all its VMs did as it asks", change.Version)
 		case change.Stage == client.Enforced:
 			t.Line("version %d %s", change.Version, change.Summary())
 		default:
@@ -166,7 +168,6 @@ func waitCommand() *cobra.Command {
 	return cmd
 }
 
-// waitForVersion leaves it to the controller to find the change's VMs, which it does only if it is sent no epoch.
 func (s *Session) waitForVersion(ctx context.Context, tenant client.TenantID, version client.Version, epoch client.Epoch, opts []client.WriteOption) (*client.Change, error) {
 	done, err := s.Client.Wait(ctx, &client.Change{Tenant: tenant, Version: version, Stage: client.Committed}, opts...)
 	switch code := client.CodeOf(err); {

@@ -6,10 +6,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
-// askedOften stops a VM on a silent host more often than is remembered, with another change before each.
+// askedOften stops a VM on a silent host many times, with another change before each.
 func askedOften(t *testing.T) (stops, others []client.Version, waitsForVM func(client.Version) bool) {
 	c, acme := withVM(t)
 	change := func(edit client.Edit) client.Version {
@@ -27,16 +26,10 @@ func askedOften(t *testing.T) (stops, others []client.Version, waitsForVM func(c
 	return stops, others, waitsForVM
 }
 
-// See journal/bug-wait-blamed-unrelated-vm.md.
-func TestKnownAWaitForAnOldVersionWaitsForAVMThatWasAskedVeryOften(t *testing.T) {
-	_, others, waitsForVM := askedOften(t)
-	known.Issue(t, waitsForVM(others[1]))
-}
-
 func TestAWaitByVersionLeavesOutAVMThatWasAskedBeforeAndAfter(t *testing.T) {
 	stops, others, waitsForVM := askedOften(t)
 	for i := range stops {
-		if !waitsForVM(stops[i]) || i >= 6 && waitsForVM(others[i]) {
+		if !waitsForVM(stops[i]) || waitsForVM(others[i]) {
 			t.Errorf("stop %d waits for the VM: %v; the change before it: %v", i, waitsForVM(stops[i]), waitsForVM(others[i]))
 		}
 	}

@@ -176,13 +176,7 @@ func (s *Server) describeRecords(ctx context.Context, records []*state.Record, k
 	for i, r := range records {
 		entries[i] = describeRecord(r, keep)
 	}
-	times, err := s.enforcedAt(ctx, records)
-	for i, at := range times {
-		if entries[i].Pending = at == stillPending; !entries[i].Pending {
-			entries[i].EnforcedAt = timeOrNil(at)
-		}
-	}
-	return entries, err
+	return entries, s.addOutcomes(ctx, records, entries)
 }
 
 const stillPending state.Time = math.MaxInt64

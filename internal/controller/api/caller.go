@@ -19,6 +19,8 @@ import (
 // to begin: a write's token is checked again when it applies, and a read's
 // inside the linearizable read, so a revoked token achieves nothing anywhere.
 type caller struct {
+	sawUnknown bool // a VM in the answer has that state
+
 	server  *Server
 	request *http.Request
 	header  http.Header // of the response

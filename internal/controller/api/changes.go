@@ -27,7 +27,7 @@ type Resuming struct {
 	Waiting
 	Version    uint64   `path:"version"`
 	Epoch      string   `query:"epoch" doc:"If given, any restore from backup since the change is refused, and not only one that undid it."`
-	PendingVMs []string `query:"pending_vms" maxItems:"5000" doc:"Without this and epoch, the VMs are found from the version."`
+	PendingVMs []string `query:"pending_vms" maxItems:"5000" deprecated:"true" doc:"Ignored: the VMs are found from the version."`
 }
 
 func (s *Server) changeRoutes() {
@@ -140,6 +140,7 @@ func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, ed
 		return nil, err
 	}
 	c := callerOf(ctx)
+	s.markUnseen(change)
 	out, err := s.commit(ctx, w, &state.Command{Change: change}, func(r *state.Result) (goal, []client.EditResult) {
 		return outcome(c.tenant, edits, r.Made)
 	})
@@ -152,9 +153,8 @@ type origin struct {
 	kind string
 }
 
-// outcome deals out what a change made among its edits, and finds the VMs to wait for.
+// outcome deals out what a change made among its edits.
 func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []client.EditResult) {
-	g := goal{tenant: tenant}
 	results := make([]client.EditResult, len(edits))
 	for i := range edits {
 		e, r := &edits[i], &results[i]
@@ -164,25 +164,22 @@ func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []cl
 		case e.AddRule != nil:
 			r.Rule, made.Rules = client.RuleID(made.Rules[0].String()), made.Rules[1:]
 		case e.CreateVM != nil:
-			g.vms = append(g.vms, made.VMs[0])
 			r.VM, made.VMs = client.VMID(made.VMs[0].String()), made.VMs[1:]
 			r.Address, made.Addrs = made.Addrs[0].String(), made.Addrs[1:]
-		case e.StartVM != "", e.StopVM != "", e.RebootVM != "", e.MoveVM != nil:
-			g.vms = append(g.vms, made.Handled[0])
-			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
-		case e.Quarantine != nil && e.Quarantine.VM != "", e.LiftQuarantine != nil && e.LiftQuarantine.VM != "":
+		case e.StartVM != "", e.StopVM != "", e.RebootVM != "", e.MoveVM != nil,
+			e.Quarantine != nil && e.Quarantine.VM != "", e.LiftQuarantine != nil && e.LiftQuarantine.VM != "":
 			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
 		case e.TakeAddress != nil:
 			r.Address, made.Floating = made.Floating[0].String(), made.Floating[1:]
 			r.Taken = made.Taken.Time()
 		}
 	}
-	return g, results
+	return goal{tenant: tenant}, results
 }
 
 func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Change], error) {
 	c := callerOf(ctx)
-	g := &goal{tenant: c.tenant, version: id.Version(in.Version)}
+	g := &goal{tenant: c.tenant, version: id.Version(in.Version), ofVMs: true}
 	read := s.read
 	if c.tenant == id.Fleet {
 		read = s.readInTurn // it looks at every tenant
@@ -193,23 +190,6 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 		}
 		if g.version == 0 || g.version > st.Ledger().Version() {
 			return fail(client.CodeNotFound, "version", "no change has the version %d: give the number that the write returned", in.Version)
-		}
-		visible := func(v *state.VM) bool { return v != nil && (c.isOperator() || v.Tenant == c.tenant) }
-		if in.Epoch == "" && len(in.PendingVMs) == 0 {
-			for _, v := range st.AskedAt(g.version) {
-				if visible(v) {
-					g.vms = append(g.vms, v.ID)
-				}
-			}
-		}
-		for _, text := range in.PendingVMs {
-			v, ok := id.ParseVM(text)
-			if !ok {
-				return fail(client.CodeInvalid, "pending_vms", "%.40q is not a VM's id: pass the list from the change's answer", text)
-			}
-			if g.vms = append(g.vms, v); !visible(st.FindVM(v)) { // another tenant's must look the same as a deleted one
-				g.miss(st, v)
-			}
 		}
 		if c.tenant == id.Fleet || st.Ledger().Enforced(c.tenant, g.version) { // the version may be another tenant's
 			g.affected = st.RollingOut(g.version)

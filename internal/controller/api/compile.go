@@ -53,7 +53,10 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	if kind, err = kindOf(e); err != nil {
 		return "", err
 	}
-	var out state.Edit
+	if e.Force && e.StopVM == "" && e.RebootVM == "" {
+		return kind, fail(client.CodeInvalid, "", "force goes only with stop_vm or reboot_vm")
+	}
+	out := state.Edit{Force: e.Force}
 	if e.IfTaken != nil {
 		if e.AttachAddress == nil && e.DetachAddress == "" && e.ReleaseAddress == "" {
 			return kind, fail(client.CodeInvalid, "", "if_taken goes only with attach_address, detach_address or release_address")

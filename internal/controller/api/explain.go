@@ -179,7 +179,8 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 			if e.vm == nil {
 				continue
 			}
-			if status, reason := s.vmStatus(q.st, e.vm); status != state.StatusRunning {
+			seen := q.st.Seen(e.vm, s.backend.Sighting)
+			if status, reason := seen.Status, seen.Reason; status != state.StatusRunning {
 				out.Obstacles = append(out.Obstacles, strings.TrimSuffix(fmt.Sprintf("VM %s is %s: %s", e, status, reason), ": "))
 			} else if reason == vm.AtFlowLimit && (e == q.to || q.to.vm == nil) {
 				out.Obstacles = append(out.Obstacles, fmt.Sprintf("VM %s is %s, but %s", e, status, reason))

@@ -43,7 +43,7 @@ func (s *Server) hostRoutes() {
 			InHost
 			Paged
 		}) (*reply[client.Page[client.VM]], error) {
-			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
+			return viewVMs(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 				h, err := findHost(st, in.Host)
 				return c.vmPage(st, st.HostVMs(h.ID, in.last, in.Limit)), err
 			})
@@ -151,7 +151,7 @@ func (s *Server) drainHost(ctx context.Context, in *struct {
 		for i, v := range r.VMs {
 			moved[i].VM = client.VMID(v.String())
 		}
-		return goal{tenant: id.Fleet, affected: r.Affected, vms: r.VMs}, moved
+		return goal{tenant: id.Fleet, affected: r.Affected}, moved
 	})
 }
 

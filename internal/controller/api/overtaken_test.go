@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 func TestAStopThatIsOvertakenWaitsForTheOldHost(t *testing.T) {
@@ -39,11 +38,28 @@ func TestAStopThatIsOvertakenWaitsForTheOldHost(t *testing.T) {
 	}
 }
 
-func TestKnownAWaitByVersionMissesAStoppingVMThatWasDeleted(t *testing.T) {
+func TestAWaitByVersionCoversAStoppingVMThatWasDeleted(t *testing.T) {
 	c, acme := withVM(t)
 	c.Set(apitest.Faults{HostsSilent: true})
 	stop := must(acme.Change(t.Context(), []client.Edit{{StopVM: "a"}}, client.NoWait()))
 	must(acme.Change(t.Context(), []client.Edit{{DeleteVM: "a"}}, client.NoWait()))
 	got := send(t, c, acme.Token.Secret, fmt.Sprintf("GET /v1/tenants/self/changes/%d?timeout=1ms", stop.Version), "")
-	known.Issue(t, got.err.Code == "")
+	if got.err.Code != client.CodeWaitTimeout {
+		t.Errorf("while the VM can still send, the wait got %s", got.body)
+	}
+}
+
+func TestAWaitForADeletedVMWaitsForNoLaterChange(t *testing.T) {
+	c, acme := withVM(t)
+	ctx := t.Context()
+	c.Set(apitest.Faults{HostsSilent: true})
+	stop := must(acme.Change(ctx, []client.Edit{{StopVM: "a"}}, client.NoWait()))
+	must(acme.Change(ctx, []client.Edit{{DeleteVM: "a"}, {CreateVM: &client.VMSpec{Name: "b"}}}, client.NoWait()))
+	c.Set(apitest.Faults{})
+	c.Set(apitest.Faults{HostsSilent: true})
+	must(acme.Change(ctx, []client.Edit{{CreateVM: &client.VMSpec{Name: "c"}}}, client.NoWait()))
+	wait := fmt.Sprintf("GET /v1/tenants/self/changes/%d?timeout=1ms&pending_vms=%s", stop.Version, stop.Results[0].VM)
+	if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != "" {
+		t.Error(got.body)
+	}
 }

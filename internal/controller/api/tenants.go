@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -34,8 +35,12 @@ func (s *Server) tenantRoutes() {
 			IfEmpty bool `query:"if_empty" deprecated:"true" doc:"This is the default."`
 		}) (*reply[client.Change], error) {
 			tenant := callerOf(ctx).tenant
-			return s.commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant, IfEmpty: in.IfEmpty || !in.WithVMs}},
+			out, err := s.commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant, IfEmpty: in.IfEmpty || !in.WithVMs}},
 				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: tenant}, nil })
+			if e, ok := errors.AsType[*state.Error](err); ok && e.Code == state.CodeInUse {
+				return nil, fail(client.CodeInUse, e.Field, "%s: to delete them and their disks too, set with_vms", e.Message)
+			}
+			return out, err
 		})
 }
 

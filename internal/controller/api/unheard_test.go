@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"context"
 	"strings"
 	"testing"
 	"time"
@@ -12,29 +11,38 @@ import (
 
 func TestNoVMIsCalledRunningOnAHostThatIsNotHeard(t *testing.T) {
 	c, acme := withVM(t)
-	const why = "do not hear its host"
+	const why = "has not lately said"
 	if got := send(t, c, acme.Token.Secret, "POST /v1/tenants/self/groups/web/rules", `{"direction":"egress","protocol":"any","cidr":"0.0.0.0/0"}`); got.err.Code != "" {
 		t.Fatal(got.body)
 	}
 	for _, unheard := range []bool{true, false} {
 		c.Set(apitest.Faults{HostsUnheard: unheard})
-		for _, request := range []string{"GET vms/a", "GET vms?state=unreachable", "GET explain?from=a&to=192.0.2.1&traffic=udp/9", "POST vms/a/start"} {
+		for _, request := range []string{"GET vms/a", "GET vms?state=unknown", "GET explain?from=a&to=192.0.2.1&traffic=udp/9"} {
 			got := send(t, c, acme.Token.Secret, strings.Replace(request, " ", " /v1/tenants/self/", 1), "")
-			if strings.Contains(got.body, why) != unheard || (got.err.Code == client.CodeVMFailed) != (unheard && strings.HasPrefix(request, "POST")) {
+			if strings.Contains(got.body, why) != unheard {
 				t.Errorf("with unheard %v, %s got %s", unheard, request, got.body)
 			}
 		}
 	}
 }
 
-func TestAWaitTooShortToHearAHostDoesNotFailItsVM(t *testing.T) {
+func TestAnUnknownVMSaysWhatWasLastKnown(t *testing.T) {
 	c, acme := withVM(t)
 	c.Set(apitest.Faults{HostsUnheard: true})
-	if got := send(t, c, acme.Token.Secret, "POST /v1/tenants/self/vms/a/start?timeout=200ms", ""); got.err.Code != client.CodeWaitTimeout {
+	if v := must(acme.VM(t.Context(), "a")); v.State != client.VMUnknown || v.LastReport != client.VMRunning || *v.HeardAgoMS != time.Minute.Milliseconds() {
+		t.Errorf("it is %+v", v)
+	}
+}
+
+func TestAHostThatIsNotHeardNeitherFailsAWaitNorEndsIt(t *testing.T) {
+	c, acme := withVM(t)
+	c.Set(apitest.Faults{HostsUnheard: true, HostsSilent: true})
+	wait := "POST /v1/tenants/self/vms/a/start?timeout=20ms"
+	if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != client.CodeWaitTimeout {
 		t.Errorf("got %s", got.body)
 	}
-	// A client that shows progress still learns of a host that stays silent.
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	refusal(t, errOf(acme.Change(ctx, []client.Edit{{StartVM: "a"}}, client.OnProgress(func(*client.Change) {}))), client.CodeVMFailed)
+	c.Set(apitest.Faults{})
+	if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != "" {
+		t.Errorf("got %s", got.body)
+	}
 }

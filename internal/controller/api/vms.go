@@ -5,7 +5,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -49,8 +48,19 @@ func (s *Server) vmRoutes() {
 		})
 	}
 	action("start-vm", "POST "+one+"/start", "Start a VM", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} })
-	action("stop-vm", "POST "+one+"/stop", "Stop a VM, keeping its address and disk", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} })
-	action("reboot-vm", "POST "+one+"/reboot", "Reboot a VM", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} })
+	power := func(name, pattern, summary string, edit func(client.VMID) client.Edit) {
+		route(s, op(name, pattern, members, summary), func(ctx context.Context, in *struct {
+			Editing
+			InVM
+			Force bool `query:"force" doc:"Cut the power without asking the guest, which loses what it has not yet written."`
+		}) (*reply[client.Change], error) {
+			e := edit(in.VM)
+			e.Force = in.Force
+			return s.editOne(ctx, &in.Editing, "", e)
+		})
+	}
+	power("stop-vm", "POST "+one+"/stop", "Stop a VM, keeping its address and disk", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} })
+	power("reboot-vm", "POST "+one+"/reboot", "Reboot a VM", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} })
 	action("delete-vm", "DELETE "+one, "Delete a VM", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} })
 }
 
@@ -58,13 +68,13 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 	InTenant
 	Paged
 	Labels []string `query:"label,explode" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it, or put commas between them, to ask for up to 32."`
-	State  string   `query:"state" enum:"starting,running,stopping,stopped,failed,crashed,unreachable"`
+	State  string   `query:"state" enum:"starting,running,stopping,stopped,failed,crashed,unreachable,unknown"`
 }) (*reply[client.Page[client.VM]], error) {
 	labels, err := parseLabelFilter(in.Labels)
 	if err != nil {
 		return nil, err
 	}
-	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
+	return viewVMs(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 		keep := func(v *state.VM) bool {
 			if !labels.keeps(v) {
 				return false
@@ -72,8 +82,7 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 			if in.State == "" {
 				return true
 			}
-			status, _ := s.vmStatus(st, v)
-			return string(status) == in.State
+			return string(c.see(st, v).Status) == in.State
 		}
 		// The filter looks at one full page of VMs at most, however few match, so a request costs the same in any tenant.
 		scanned := st.VMs(c.tenant, in.last, client.MaxPage, nil)
@@ -99,7 +108,7 @@ func (c *caller) findVM(st *state.State, ref client.VMID) (*state.VM, error) {
 }
 
 func (s *Server) getVM(ctx context.Context, in *vmRead) (*tagged[client.VM], error) {
-	out, err := view(ctx, s, func(st *state.State, c *caller) (client.VM, error) {
+	out, err := viewVMs(ctx, s, func(st *state.State, c *caller) (client.VM, error) {
 		v, err := c.findVM(st, in.VM)
 		if err != nil {
 			return client.VM{}, err
@@ -122,25 +131,16 @@ func (c *caller) vmPage(st *state.State, p state.Page[*state.VM]) client.Page[cl
 	return page(c, st, p, func(v *state.VM) client.VM { return c.describeVM(st, v) })
 }
 
-const reasonUnheard = "the controllers do not hear its host, or it them, so it may or may not be running"
-
-// vmStatus is the state's, but calls no VM running on the word of a host that has since fallen silent.
-// Such a host is not fenced while most witnesses are silent too, since they may be keeping it lit.
-func (s *Server) vmStatus(st *state.State, v *state.VM) (state.Status, string) {
-	status, reason := st.Status(v)
-	if status == state.StatusRunning && !s.backend.Sighting(rollout.SessionRef{Host: v.Host, Session: st.Ledger().Host(v.Host).Latest}).Lit() {
-		return state.StatusUnreachable, reasonUnheard
-	}
-	return status, reason
-}
-
 func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
-	status, reason := c.server.vmStatus(st, v)
+	seen := c.see(st, v)
 	out := client.VM{
 		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
-		State: client.VMState(status), Stopped: v.Stopped, Reason: reason, AtFlowLimit: reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
+		State: client.VMState(seen.Status), Stopped: v.Stopped, Reason: seen.Reason, LastReport: client.VMState(seen.Logged), AtFlowLimit: seen.Reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
 		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
 		Created: v.Created.Time(), ETag: vmETag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v),
+	}
+	if seen.Sighting.Ago > 0 {
+		out.HeardAgoMS = new(seen.Sighting.Ago.Milliseconds())
 	}
 	if v.Floating != 0 {
 		out.FloatingAddress, out.FloatingPending = v.Floating.String(), st.Moving(st.FindFloating(v.Floating))

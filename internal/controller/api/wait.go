@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -12,8 +11,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
-	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 const (
@@ -52,11 +49,9 @@ type goal struct {
 	tenant   id.Tenant
 	version  id.Version
 	affected []id.Tenant // the other tenants that it changed
-	vms      []id.VM     // that it starts or stops
 	enforced bool        // known to be
-	graced   bool        // hosts that are not heard have had their time to be
-	// goneBy has, for each of vms that a later change has deleted, a version that is no older than that change.
-	goneBy map[id.VM]id.Version
+	// plain says that it is known to ask nothing of any VM, and ofVMs that it may have.
+	plain, ofVMs bool
 }
 
 // commit submits a command, and waits as the request asks. describe turns the
@@ -77,7 +72,8 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 		return nil, err
 	}
 	g, results := describe(&result)
-	g.version = result.Version
+	g.version, g.plain = result.Version, !result.WaitsForVMs && !result.Replayed
+	g.ofVMs = result.WaitsForVMs || len(result.VMs)+len(result.Handled) > 0
 	endTurn(&g)
 
 	c := callerOf(ctx)
@@ -93,7 +89,7 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 			if !result.Replayed {
 				s.metrics.enforced(c.began)
 			}
-			s.awaitVMs(ctx, &g)
+			s.awaitVMs(ctx, c, &g)
 			return s.report(c, &g, results, waits)
 		}
 	}
@@ -131,7 +127,7 @@ func (s *Server) resume(ctx context.Context, w Waiting, g *goal) (*reply[client.
 		ctx, cancel := context.WithDeadline(ctx, c.began.Add(hold))
 		defer cancel()
 		if s.awaitEnforced(ctx, g) {
-			s.awaitVMs(ctx, g)
+			s.awaitVMs(ctx, c, g)
 		}
 	}
 	return s.report(c, g, nil, waits)
@@ -143,66 +139,30 @@ func (s *Server) awaitEnforced(ctx context.Context, g *goal) bool {
 	return g.enforced
 }
 
-// awaitVMs returns when no VM is starting or stopping, or ctx ends.
-func (s *Server) awaitVMs(ctx context.Context, g *goal) {
-	// That a host is back reaches this replica later than what it has had logged, and with no command to wake a wait.
-	if s.awaitSettled(ctx, g) && pause.For(ctx, timing.Renew) == nil {
-		g.graced = true
-		s.awaitSettled(ctx, g)
+// operation reads what the change still asks of VMs. An operator's wait covers whichever tenants the version changed.
+func (g *goal) operation(st *state.State, c *caller) state.Operation {
+	own := st.Operation(g.tenant, g.version)
+	if !c.isOperator() || g.tenant == id.Fleet {
+		return own
 	}
+	all := st.Operation(id.Fleet, g.version)
+	all.Forgotten = own.Forgotten
+	return all
 }
 
-// awaitSettled reports whether any VM was left with a host that is not heard.
-func (s *Server) awaitSettled(ctx context.Context, g *goal) (unheard bool) {
-	for _, v := range g.vms {
-		tenant := g.tenant
-		s.backend.Peek(func(st *state.State) {
-			if record := st.FindVM(v); record != nil && g.goneBy[v] == 0 {
-				tenant = record.Tenant
-			}
-		})
-		settled := func(st *state.State) bool {
-			status, reason := s.statusOf(st, g, v)
-			unheard = unheard || reason == reasonUnheard
-			return !inTransit(status)
-		}
-		if s.backend.Await(ctx, tenant, settled) != nil {
-			return false
+// awaitVMs returns when each of the change's VMs has done as it asks or is in trouble, or when ctx ends.
+func (s *Server) awaitVMs(ctx context.Context, c *caller, g *goal) {
+	if g.plain {
+		return
+	}
+	var op state.Operation
+	s.backend.Peek(func(st *state.State) { op = g.operation(st, c) })
+	for _, open := range op.Open {
+		if s.backend.Await(ctx, open.Tenant, func(st *state.State) bool { return !st.Expects(g.version, open) }) != nil {
+			return
 		}
 	}
-	return unheard
 }
-
-// miss notes that a VM's deletion has overtaken the change.
-func (g *goal) miss(st *state.State, v id.VM) {
-	if g.goneBy == nil {
-		g.goneBy = map[id.VM]id.Version{}
-	}
-	g.goneBy[v] = cmp.Or(g.goneBy[v], st.Ledger().Version())
-}
-
-// statusOf is a VM's status as a wait sees it.
-func (s *Server) statusOf(st *state.State, g *goal, v id.VM) (state.Status, string) {
-	record := st.FindVM(v)
-	if record == nil {
-		g.miss(st, v)
-	}
-	if by, gone := g.goneBy[v]; gone {
-		// It may send until its deletion is enforced. A drain asks only that it leave its host, which its own rollout sees to.
-		if g.tenant != id.Fleet && st.EnforcedUpTo(g.tenant) < by {
-			return state.StatusStopping, ""
-		}
-		return state.StatusStopped, ""
-	}
-	status, reason := s.vmStatus(st, record)
-	if h := st.Ledger().Host(record.Host); status == state.StatusUnreachable && reason != reasonUnheard && h != nil && len(h.Sessions) > 0 {
-		// The host is only fenced. Within a lease it joins again, or the VM is moved or fails.
-		return state.StatusStarting, reason
-	}
-	return status, reason
-}
-
-func inTransit(s state.Status) bool { return s == state.StatusStarting || s == state.StatusStopping }
 
 // report says how far a change has come. If the caller asked to wait, anything short of done is an error.
 func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited bool) (*reply[client.Change], error) {
@@ -211,11 +171,11 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 	if g.tenant != id.Fleet {
 		change.Tenant = client.TenantID(g.tenant.String())
 	}
-	if g.enforced && len(g.vms) == 0 {
-		return out, nil // without the state's lock, which under load means waiting for a batch of commands
+	if g.enforced && g.plain {
+		return out, nil
 	}
 	behind, awaited := id.Fleet, g.version
-	var failure *client.Error
+	var op state.Operation
 	s.backend.Peek(func(st *state.State) {
 		for _, t := range g.affected {
 			if !st.Enforced(t, g.version) {
@@ -228,31 +188,37 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 		if st.Ledger().Enforced(behind, g.version) { // it altered nothing, so what holds it up is an earlier change
 			awaited = st.Ledger().Oldest(behind)
 		}
-		for _, v := range g.vms {
-			status, reason := s.statusOf(st, g, v)
-			if status == state.StatusRunning || status == state.StatusStopped {
-				continue
-			}
-			change.PendingVMs = append(change.PendingVMs, client.VMID(v.String()))
-			if !inTransit(status) && (reason != reasonUnheard || g.graced) && failure == nil {
-				failure = fail(client.CodeVMFailed, "", "the change is enforced, but VM %s is %s: %s", st.FindVM(v).Name, status, reason)
-			}
-		}
+		op = g.operation(st, c)
 	})
+	change.PendingVMs = pendingVMs(&op)
+	if op.Forgotten && g.ofVMs && change.Done() {
+		return nil, fail(client.CodeNoHistory, "version", "version %d is enforced, but so many later changes have failed that only the audit trail can say whether its VMs did as it asked", g.version)
+	}
 	if !waited || change.Done() {
 		return out, nil
 	}
-	if change.Stage == client.Committed {
-		if behind == g.tenant || c.isOperator() {
-			change.Progress = new(s.progress(s.backend.Progress(behind, awaited), c.isOperator()))
-		}
-		failure = nil
+	if change.Stage == client.Committed && (behind == g.tenant || c.isOperator()) {
+		change.Progress = new(s.progress(s.backend.Progress(behind, awaited), c.isOperator()))
 	}
-	if failure == nil {
+	var failure *client.Error
+	if problem := op.Problem(); problem != "" && change.Stage == client.Enforced {
+		failure = fail(client.CodeVMFailed, "", "the change is enforced, but %s", problem)
+	} else {
 		failure = fail(client.CodeWaitTimeout, "", "the wait timed out; version %d is committed and will take effect, so do not send it again: %s", g.version, change.Summary())
 	}
 	failure.Change = change
 	return nil, failure
+}
+
+// pendingVMs includes one that has failed for good, so that such a change never counts as done.
+func pendingVMs(op *state.Operation) (vms []client.VMID) {
+	for _, open := range op.Open {
+		vms = append(vms, client.VMID(open.VM.String()))
+	}
+	if op.Failure != nil && !slices.Contains(vms, client.VMID(op.Failure.VM.String())) {
+		vms = append(vms, client.VMID(op.Failure.VM.String()))
+	}
+	return vms
 }
 
 // progress converts a count of hosts. Which hosts they are is the operator's business alone.

@@ -83,7 +83,9 @@ func TestWritesWaitForTheirVMs(t *testing.T) {
 func TestAWaitGivesUpOnAHostOnlyWhenItsLeaseIsLost(t *testing.T) {
 	c, acme := withVM(t)
 	host := must(c.Operator.Tenant(acme.ID).VM(t.Context(), "a")).HostName
-	wait := fmt.Sprintf("GET /v1/tenants/self/changes/1?timeout=0&pending_vms=%s", must(acme.VM(t.Context(), "a")).ID)
+	c.Set(apitest.Faults{HostsSilent: true})
+	stop := must(acme.Change(t.Context(), []client.Edit{{StopVM: "a"}}, client.NoWait()))
+	wait := fmt.Sprintf("GET /v1/tenants/self/changes/%d?timeout=0", stop.Version)
 	for _, want := range []client.Code{client.CodeWaitTimeout, client.CodeVMFailed} {
 		c.Fence(host)
 		if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != want {

@@ -34,6 +34,7 @@ const (
 	confirmationKey
 	rulesKey
 	machinesKey
+	completionKey
 )
 
 // Tenant finds all that was done to a tenant, or to id.Fleet.
@@ -61,6 +62,10 @@ func nameKey(k kind, t id.Tenant, name string) Key {
 	return Key{kind: k, tenant: t, name: fold.Text(name)}
 }
 
+func completion(t id.Tenant, v id.Version) Key {
+	return Key{kind: completionKey, tenant: t, number: uint64(v)}
+}
+
 func confirmation(t id.Tenant, v id.Version) Key {
 	return Key{kind: confirmationKey, tenant: t, number: uint64(v)}
 }
@@ -83,7 +88,10 @@ func eachKey(r *state.Record, add func(Key)) {
 	if r.Machines != nil {
 		add(Machines)
 	}
-	if r.Confirms != nil || r.Machines != nil && r.What == "" {
+	if r.Completes != 0 {
+		add(completion(t, r.Completes))
+	}
+	if !r.IsEntry() {
 		return
 	}
 	add(Tenant(t))

@@ -261,24 +261,35 @@ func find(index finder, through id.Version, q *Query) (offsets []uint32, err err
 }
 
 // EnforcedAt returns when a record that no longer waits came to be enforced, or zero if that is in a gap.
-func (v *View) EnforcedAt(ctx context.Context, r *state.Record) (at state.Time, _ error) {
+func (v *View) EnforcedAt(ctx context.Context, r *state.Record) (state.Time, error) {
 	if !r.Waits {
 		return cmp.Or(r.Enforced, r.At), nil
 	}
-	q := Query{Keys: []Key{confirmation(r.Tenant, r.Version)}, After: r.Version, Through: v.reached}
+	at, _, err := v.sequel(ctx, r, confirmation(r.Tenant, r.Version))
+	return at, err
+}
+
+// CompletedAt is EnforcedAt for what a record that WaitsForVMs asked of them. The failure is nil if they all did it.
+func (v *View) CompletedAt(ctx context.Context, r *state.Record) (state.Time, *state.Failure, error) {
+	return v.sequel(ctx, r, completion(r.Tenant, r.Version))
+}
+
+// sequel finds the first later record with a key.
+func (v *View) sequel(ctx context.Context, r *state.Record, key Key) (at state.Time, failure *state.Failure, _ error) {
+	q := Query{Keys: []Key{key}, After: r.Version, Through: v.reached}
 	first := sort.Search(len(v.spans), func(i int) bool { return v.spans[i].Through >= r.Version })
 	for i := first; i < len(v.spans) && at == 0 && v.spans[i].lackOf(r.Tenant).Through < r.Version; i++ {
 		if after := v.spans[i].After; i > first && after != v.spans[i-1].Through {
 			if restored, err := v.restoredAt(ctx, after+1); !restored {
-				return 0, err
+				return 0, nil, err
 			}
 		}
 		// Two controllers' clocks may have given the two times.
-		if _, err := v.scanSegment(ctx, i, &q, func(c *state.Record) bool { at = max(c.At, r.At); return false }); err != nil {
-			return 0, err
+		if _, err := v.scanSegment(ctx, i, &q, func(c *state.Record) bool { at, failure = max(c.At, r.At), c.Failure; return false }); err != nil {
+			return 0, nil, err
 		}
 	}
-	return at, nil
+	return at, failure, nil
 }
 
 // restoredAt reports whether a version is that of a restore, which goes on from its backup with what was pending there.

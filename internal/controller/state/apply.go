@@ -19,6 +19,7 @@ func (s *State) Apply(c *Command) Result {
 	if err := w.run(c); err != nil {
 		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
 	}
+	w.settleOperations()
 	w.result.Touched = sortedSet(w.result.Touched)
 	w.result.Reassigned = sortedSet(w.result.Reassigned)
 	return w.result
@@ -33,6 +34,8 @@ type write struct {
 	nonce   uint64 // the proposer's randomness, if it gave any
 	actor   *Token // nil if the controllers act by themselves
 	result  Result
+	// toReview are the VMs whose conditions the command may have met.
+	toReview []id.VM
 	// A change is worked out here, and not in new memory, which is never in the cache.
 	editor editor
 	draft  draft

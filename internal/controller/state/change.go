@@ -37,7 +37,7 @@ func (w *write) change(c *Change) *Error {
 	w.storeTaken(ed)
 	w.store(ed.draft, e)
 	w.noteRenames(e)
-	w.storeAsked(ed.draft)
+	w.storeAsks(ed.draft)
 	quarantines := ed.tenant.Quarantines
 	ed.tenant.Quarantines = ed.quarantines
 	if len(quarantines) > 0 && len(ed.quarantines) == 0 && w.holds(revision.FollowersWait) {

@@ -57,7 +57,7 @@ func TestBadEditsAreRefusedWhole(t *testing.T) {
 		{Edit{CreateVM: &CreateVM{SSHKeys: []string{"ssh-ed25519 AAAA\nruncmd: []"}}}, CodeInvalid, "ssh_keys", nil},
 		{Edit{CreateVM: &CreateVM{UserData: "\xff"}}, CodeInvalid, "user_data", nil},
 		{Edit{CreateVM: &CreateVM{Image: "none"}}, CodeNotFound, "image", nil},
-		{Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: "a"}, Size: &Size{CPUs: 2}}}, CodeConflict, "size", []string{"stopped"}},
+		{Edit{StartVM: &VMRef{Name: "a"}, Force: true}, CodeInvalid, "force", []string{"stop"}},
 		{Edit{}, CodeInvalid, "", nil},
 	} {
 		err := f.refused(f.edits(addRule("web", tcp(443, "web")), c.edit), c.code, c.words...)

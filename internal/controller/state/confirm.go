@@ -105,5 +105,6 @@ func (w *write) confirm(t id.Tenant) {
 		w.followers.Set(w.gen, t, w.followers.Get(t)[done:])
 	}
 	w.confirmRecords(t)
+	w.reviewNearlyPaid(t)
 	w.touch(t)
 }

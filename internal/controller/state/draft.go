@@ -23,6 +23,8 @@ type draft struct {
 	passed  []policy.Addr
 	// unasked says that the controllers move these VMs by themselves, which deletes no disk.
 	unasked bool
+	// asked are the VMs that the write waits for.
+	asked   []id.VM
 	outcome effect
 }
 
@@ -168,6 +170,7 @@ func (d *draft) effect() *effect {
 func (w *write) commit(d *draft) *effect {
 	e := d.effect()
 	w.store(d, e)
+	w.storeAsks(d)
 	return e
 }
 
@@ -186,6 +189,7 @@ func (w *write) store(d *draft, e *effect) {
 	for _, diff := range e.vms {
 		was, now := diff.Before, diff.After
 		w.followDisk(d, was, now)
+		w.followDebt(was, now)
 		w.storeVM(diff)
 		w.noteAttachment(was, now)
 		if was != nil && (now == nil || now.Host != was.Host || was.Floating != 0 && now.Floating != was.Floating) {

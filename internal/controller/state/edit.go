@@ -42,6 +42,10 @@ type Edit struct {
 	IfVersion id.Version `cbor:"1,keyasint,omitempty"`
 	// IfTaken, if set, must be when the edited floating address was taken.
 	IfTaken *Time `cbor:"255,keyasint,omitzero"`
+	// Force has a StopVM or a RebootVM cut the power, and not ask the guest to shut down.
+	Force bool `cbor:"256,keyasint,omitempty"`
+	// Unseen says that the submitter of a StartVM has no fresh evidence of the VM, so an old report that it runs does not end the wait.
+	Unseen bool `cbor:"257,keyasint,omitempty"`
 
 	CreateGroup  *CreateGroup `cbor:"2,keyasint,omitempty"`
 	UpdateGroup  *UpdateGroup `cbor:"3,keyasint,omitempty"`
@@ -106,6 +110,9 @@ func (e *Edit) kind() (editKind, *Error) {
 	k.offer(e.Attach != nil, e.Attach)
 	k.offer(e.Detach != nil, (*detachEdit)(e.Detach))
 	k.offer(e.Release != nil, (*releaseEdit)(e.Release))
+	if e.Force && e.StopVM == nil && e.RebootVM == nil {
+		return nil, refuse(CodeInvalid, "force", "only a stop or a reboot can be forced")
+	}
 	if k.count != 1 {
 		return nil, refuse(CodeInvalid, "", "an edit must do one thing, and this does %d", k.count)
 	}
@@ -136,7 +143,7 @@ func (ed *editor) apply(e *Edit) *Error {
 	if err != nil {
 		return err
 	}
-	ed.ifVersion, ed.ifTaken = e.IfVersion, e.IfTaken
+	ed.ifVersion, ed.ifTaken, ed.force, ed.unseen = e.IfVersion, e.IfTaken, e.Force, e.Unseen
 	return kind.apply(ed)
 }
 

@@ -14,9 +14,13 @@ func (ref *rebootVMEdit) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	if v.Stopped {
+	if v.Stopped && !ed.base.offByCrash(v) {
 		return refuse(CodeConflict, "vm", "VM %s is stopped; start it instead", v.Name)
 	}
+	if err := ed.checkRoomToAsk(v); err != nil {
+		return err
+	}
 	v.restart()
+	v.Stopped, v.Force = false, ed.force
 	return nil
 }

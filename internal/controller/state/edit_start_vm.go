@@ -2,7 +2,7 @@ package state
 
 import "github.com/palisade-cloud/palisade/internal/core/vm"
 
-// startVMEdit starts a VM that is stopped, or has failed or crashed.
+// startVMEdit starts a VM that is stopped, or has failed or crashed. It also calls off a stop or a reboot that the guest has ignored.
 type startVMEdit VMRef
 
 func (ref *startVMEdit) check() *Error {
@@ -16,9 +16,13 @@ func (ref *startVMEdit) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	if v.Stopped || (v.Reported != 0 && v.Reported != vm.Running) {
-		v.Stopped = false
+	if err := ed.checkRoomToAsk(v); err != nil {
+		return err
+	}
+	resumes := v.Reported == vm.Ignored || v.Reported == vm.Running && !v.Stopped && ed.unseen
+	if v.Stopped || v.isOff() || resumes {
 		v.restart()
+		v.Stopped, v.Resumes = false, resumes
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package state
 
-// stopVMEdit stops a VM, which keeps its address and its disk.
+import "github.com/palisade-cloud/palisade/internal/core/vm"
+
+// stopVMEdit stops a VM, which keeps its address and its disk. One that changes what is wanted is never refused for lack of room.
 type stopVMEdit VMRef
 
 func (ref *stopVMEdit) check() *Error {
@@ -16,9 +18,11 @@ func (ref *stopVMEdit) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	if !v.Stopped {
-		v.Stopped = true
-		v.restart()
+	wanted := v.Stopped && v.Reported != vm.Ignored && !ed.base.offByCrash(v)
+	if wanted && (!ed.force || v.Force || v.isOff()) {
+		return ed.checkRoomToAsk(v)
 	}
+	v.restart()
+	v.Stopped, v.Force = true, ed.force
 	return nil
 }

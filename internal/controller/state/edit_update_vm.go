@@ -7,9 +7,10 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
-// UpdateVM sets the fields that are not nil. Only a stopped VM can change size.
+// UpdateVM sets the fields that are not nil. A new size restarts a VM that is to run, and leaves any other off.
 type UpdateVM struct {
 	VM     VMRef              `cbor:"1,keyasint"`
 	Name   *string            `cbor:"2,keyasint,omitzero"`
@@ -70,12 +71,26 @@ func (u *UpdateVM) apply(ed *editor) *Error {
 		}
 	}
 	if u.Size != nil && u.Size.or(v.Size) != v.Size {
-		if !v.Stopped {
-			return refuse(CodeConflict, "size", "VM %s must be stopped before its size can change", v.Name)
+		if err := ed.restartResized(v); err != nil {
+			return err
 		}
 		v.Size = u.Size.or(v.Size)
 	}
 	return v.Size.check()
+}
+
+func (ed *editor) restartResized(v *VM) *Error {
+	switch {
+	case v.Stopped:
+		return nil
+	case !ed.base.holds(revision.ResizesRestart):
+		return refuse(CodeConflict, "size", "VM %s must be stopped before its size can change", v.Name)
+	}
+	ed.ask(v)
+	force := v.Force && v.Boot != cmp.Or(ed.base.FindVM(v.ID), v).Boot // as an earlier edit of this change asked
+	v.restart()
+	v.Force = force
+	return ed.checkRoomToAsk(v)
 }
 
 // relabel returns the labels after the update, and does not alter those that it is given.

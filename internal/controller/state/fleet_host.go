@@ -226,7 +226,7 @@ func (w *write) awaitDrain(h *host) {
 			d.ask(d.vms.edit(v.ID, v))
 		}
 	}
-	w.storeAsked(d)
+	w.storeAsks(d)
 	h.Drained, w.result.Affected = slices.Clone(w.result.VMs), sortedSet(tenants)
 	for _, t := range w.result.Affected {
 		w.follow(t)

@@ -39,7 +39,9 @@ func (s *State) ReportChanges(r VMReport) bool {
 		return false
 	case status.Phase == vm.Claimed:
 		return v.Unclaimed
-	case status.Phase < vm.Running || status.Phase > vm.Crashed:
+	case s.offByCrash(v): // nothing more can become of this boot
+		return false
+	case status.Phase != vm.Ignored && (status.Phase < vm.Running || status.Phase > vm.Crashed):
 		return false
 	}
 	// A VM that has come back to the logged status is logged again, or a report of what it did meanwhile could yet pass for news.
@@ -48,6 +50,7 @@ func (s *State) ReportChanges(r VMReport) bool {
 }
 
 func (w *write) report(reports []VMReport) {
+	var crashed []id.VM
 	for _, r := range reports {
 		if !w.ReportChanges(r) {
 			continue
@@ -59,7 +62,7 @@ func (w *write) report(reports []VMReport) {
 		}
 		v := *w.FindVM(r.Status.ID)
 		hadRun := v.HasRun
-		v.Heard, v.HasRun = r.Sent, hadRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Claimed
+		v.Heard, v.HasRun = r.Sent, hadRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Ignored || phase == vm.Claimed
 		if v.HasRun && (v.Unclaimed || !hadRun && v.Image != "" && w.holds(revision.NamedDisks)) { // its spec now says that it has a disk
 			v.Unclaimed = false
 			w.reassign(h)
@@ -68,7 +71,11 @@ func (w *write) report(reports []VMReport) {
 			phase = 0
 		}
 		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength))
+		if phase == vm.Crashed {
+			crashed = append(crashed, v.ID)
+		}
 	}
+	w.stopCrashed(crashed)
 }
 
 // reassign tells a host that its Assignments have changed.

@@ -74,7 +74,6 @@ var noVM VM
 
 // vmIndexes each write a part of the state that no other does, so Load runs them side by side. v is now, or else was.
 var vmIndexes = [...]func(s *State, v, was, now *VM){
-	(*State).indexAsked,
 	func(s *State, v, was, now *VM) {
 		if was.Host != now.Host || was.Size != now.Size {
 			s.countOnHost(was, -1)

@@ -96,6 +96,12 @@ func (l *loader) load(p *part) error {
 	for _, t := range p.Tokens {
 		s.storeToken(t)
 	}
+	for _, op := range p.Operations {
+		s.storeOperation(op)
+	}
+	for _, owed := range p.Debts {
+		s.loadDebt(owed)
+	}
 	for _, f := range p.Floating {
 		if s.tenants.Get(f.Tenant) == nil {
 			return fmt.Errorf("%s has no tenant", f.Addr)

@@ -162,9 +162,14 @@ func (v *VM) pack(p *packer) {
 	packNumber(p, &v.LastCrash)
 	packNumber(p, &v.Heard.Session)
 	packNumber(p, &v.Heard.At)
-	packNumber(p, &v.Asked.First)
-	packNumber(p, &v.Asked.Last)
-	packText(p, &v.Asked.Between)
+	if p.format < format5 {
+		packNumber(p, &v.Asked.First)
+		packNumber(p, &v.Asked.Last)
+		packText(p, &v.Asked.Between)
+		return
+	}
+	p.flag(&v.Force)
+	p.flag(&v.Resumes)
 }
 
 func (g *Group) pack(p *packer) {

@@ -39,9 +39,18 @@ type Record struct {
 	// Waits says that a later record Confirms this one. That has nothing else but a version, a time and a tenant.
 	Waits    bool         `cbor:"14,keyasint,omitempty"`
 	Confirms []id.Version `cbor:"15,keyasint,omitempty"`
+	// WaitsForVMs says that a later record Completes this one, once its VMs have done as it asks or have failed to. That has nothing else but the Failure.
+	WaitsForVMs bool       `cbor:"30,keyasint,omitempty"`
+	Completes   id.Version `cbor:"31,keyasint,omitempty"`
+	Failure     *Failure   `cbor:"32,keyasint,omitempty"`
 	// Old marks a record from the trail that releases before 0.3.0 kept. Only those have Enforced.
 	Old      bool `cbor:"17,keyasint,omitempty"`
 	Enforced Time `cbor:"16,keyasint,omitempty"`
+}
+
+// IsEntry reports whether the trail shows the record. The others say when earlier ones took hold, or which addresses machines had.
+func (r *Record) IsEntry() bool {
+	return r.Confirms == nil && r.Completes == 0 && (r.Machines == nil || r.What != "")
 }
 
 // BackupPoint is where a backup stands in the history.
@@ -295,8 +304,8 @@ func (r recorder) vm(d Diff[VM]) VMChange {
 		verb string
 		so   bool
 	}{
-		{"stop", now.Stopped && !was.Stopped}, {"resize", was.Size != now.Size}, {"move", moved}, {"start", was.Stopped && !now.Stopped},
-		{"reboot", restarted && !moved && was.Stopped == now.Stopped}, {"relabel", !maps.Equal(was.Labels, now.Labels)},
+		{"stop", now.Stopped && (!was.Stopped || restarted && !moved)}, {"resize", was.Size != now.Size}, {"move", moved}, {"start", was.Stopped && !now.Stopped || restarted && now.Resumes},
+		{"reboot", restarted && !moved && !was.Stopped && !now.Stopped && !now.Resumes}, {"relabel", !maps.Equal(was.Labels, now.Labels)},
 	} {
 		if did.so {
 			c.Did = append(c.Did, did.verb)

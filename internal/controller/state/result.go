@@ -18,6 +18,8 @@ type Result struct {
 	// Replayed says that the idempotency key had been used for this request before.
 	Replayed bool
 	Made
+	// WaitsForVMs says that the command has left an Operation open. A replay does not say.
+	WaitsForVMs bool
 
 	Touched    []id.Tenant // whose waiters to wake; id.Fleet for hosts, pools and the like
 	Reassigned []id.Host   // whose Assignments or UnboundAt changed

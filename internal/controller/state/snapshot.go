@@ -44,8 +44,10 @@ type part struct {
 	Ledger   []byte      `cbor:"16,keyasint,omitempty"`
 	Floating []*Floating `cbor:"17,keyasint,omitempty"`
 	// These are packed as Receipts are. See receipts.
-	RecentReceipts []byte `cbor:"80,keyasint,omitempty"`
-	LongAnswers    []byte `cbor:"81,keyasint,omitempty"`
+	RecentReceipts []byte      `cbor:"80,keyasint,omitempty"`
+	LongAnswers    []byte      `cbor:"81,keyasint,omitempty"`
+	Operations     []operation `cbor:"30,keyasint,omitempty"`
+	Debts          []*debt     `cbor:"31,keyasint,omitempty"`
 	format1Part
 }
 
@@ -100,6 +102,8 @@ func (s *State) Snapshot() func(io.Writer) error {
 		writeAll(&w, byKey(&s.floating), func(some []*Floating) part { return part{Floating: some} })
 		writePacked(&w, byKey(&s.groups), func(g **Group, p *packer) { (*g).pack(p) }, func(b []byte) part { return part{Groups: b} })
 		writePacked(&w, byKey(&s.vms), func(v **VM, p *packer) { (*v).pack(p) }, func(b []byte) part { return part{VMs: b} })
+		writeAll(&w, slices.Collect(s.operations.all.All()), func(some []operation) part { return part{Operations: some} })
+		writeAll(&w, byKey(&s.operations.debt), func(some []*debt) part { return part{Debts: some} })
 		writePacked(&w, requests, (*seenRequest).pack, func(b []byte) part { return part{Requests: b} })
 		writeRuns(&w, receipts, func(b []byte) part { return part{Receipts: b} })
 		writeRuns(&w, recent, func(b []byte) part { return part{RecentReceipts: b} })

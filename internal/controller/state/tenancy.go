@@ -10,19 +10,19 @@ import (
 type tenancy struct {
 	gen cow.Generation // see State
 
-	tenants   cow.Map[id.Tenant, *tenant]
-	vms       cow.Map[id.VM, *VM]
-	groups    cow.Map[id.Group, *Group]
-	floating  cow.Map[policy.Addr, *Floating]
-	followers cow.Map[id.Tenant, []id.Version] // see Enforced; only appended to and cut from the front
-	awaited   cow.Map[id.Tenant, []awaited]    // in order; only appended to, or replaced
+	tenants    cow.Map[id.Tenant, *tenant]
+	vms        cow.Map[id.VM, *VM]
+	groups     cow.Map[id.Group, *Group]
+	floating   cow.Map[policy.Addr, *Floating]
+	followers  cow.Map[id.Tenant, []id.Version] // see Enforced; only appended to and cut from the front
+	awaited    cow.Map[id.Tenant, []awaited]    // in order; only appended to, or replaced
+	operations operations
 
 	// The rest is indexes.
 	tenantNames cow.Sorted[string, id.Tenant]
 	groupUses   cow.Map[id.Group, *groupUse]
 	holders     cow.Map[policy.Addr, id.VM] // of own and floating addresses
 	imageUses   cow.Map[string, int]
-	asked       cow.Set[askedVM]
 	ruleCount   int
 	atFlowLimit int // VMs
 }

@@ -26,7 +26,9 @@ type Tenant struct {
 	Quarantines   []Quarantine `cbor:"7,keyasint,omitempty"`
 	// Lifted is the version that last ended its quarantines, and so gave hosts its rules back.
 	Lifted id.Version `cbor:"60,keyasint,omitempty"`
-	Usage  Usage      `cbor:"-"`
+	// ForgottenFailure is the newest of its failed operations that the state no longer keeps.
+	ForgottenFailure id.Version `cbor:"61,keyasint,omitempty"`
+	Usage            Usage      `cbor:"-"`
 }
 
 type tenant struct {
@@ -150,7 +152,7 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 		return noTenant(target)
 	}
 	if c.IfEmpty && t.Usage.VMs > 0 {
-		return refuse(CodeInUse, "tenant", "tenant %s has VMs (%d): delete them first, or set with_vms to delete them and their disks too", t.Name, t.Usage.VMs)
+		return refuse(CodeInUse, "tenant", "tenant %s has VMs (%d)", t.Name, t.Usage.VMs)
 	}
 	d := w.newDraft()
 	for _, v := range t.vmNames.Values() {
@@ -178,6 +180,7 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 	w.tenantNames.Delete(w.gen, fold.Text(t.Name))
 	w.retired.Delete(w.gen, target)
 	w.receipts.forget(target)
+	w.forgetFailures(target)
 	w.record(id.Fleet, fmt.Sprintf("delete tenant %s (%s)", t.Name, target), target)
 	return nil
 }

@@ -96,7 +96,7 @@ func TestAHostIsToldThatAGuestWithNoClaimHasADisk(t *testing.T) {
 	}
 	equal(t, "told at its first run", told("db", vm.Running), true)
 	equal(t, "it has a disk", f.spec("db").HasDisk, true)
-	equal(t, "told again", told("db", vm.Crashed), false)
+	equal(t, "told again", told("db", vm.Failed), false)
 	equal(t, "told of a VM with no image", told("plain", vm.Running), false)
 }
 
@@ -237,10 +237,10 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 	again := report(3, vm.Running, "")
 	again.Sent.At++
 	equal(t, "the same status, sent again, is logged", f.ReportChanges(again), false)
-	after("a crash", vm.Crashed, report(5, vm.Crashed, ""), report(4, vm.Running, ""))
+	after("a failure", vm.Failed, report(5, vm.Failed, ""), report(4, vm.Running, ""))
 	another := report(6, vm.Running, "")
 	another.Status.Disk.Serial++
-	after("another VM of the same id", vm.Crashed, another)
+	after("another VM of the same id", vm.Failed, another)
 
 	f.must(Command{Note: &HostNote{Host: v.Host, Kept: new(2), Sent: sent(8)}})
 	f.must(Command{Note: &HostNote{Host: v.Host, Kept: new(1), CutOff: true, Sent: sent(7)}})
@@ -249,6 +249,6 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 	late := report(9, vm.Running, "")
 	f.lose(v.Host)
 	f.join(v.Host)
-	after("a lost session", vm.Crashed, late)
+	after("a lost session", vm.Failed, late)
 	after("a clock that began again", vm.Running, report(1, vm.Running, ""))
 }

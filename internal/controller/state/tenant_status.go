@@ -9,20 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// Status is how a VM is doing, as its owner sees it.
-type Status string
-
-// The statuses of a VM.
-const (
-	StatusStarting    Status = "starting"
-	StatusRunning     Status = "running" // reported, enforced and on a live host: its first connection works
-	StatusStopping    Status = "stopping"
-	StatusStopped     Status = "stopped"
-	StatusFailed      Status = "failed"
-	StatusCrashed     Status = "crashed"
-	StatusUnreachable Status = "unreachable" // its host has no lease
-)
-
 // Assignments returns the VMs that a host should have, by id, and the version at which they last changed.
 func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Version) {
 	h := s.hosts.Get(target)
@@ -33,7 +19,7 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 	for _, v := range s.vmsOn(h) {
 		spec := vm.Spec{
 			ID: v.ID, Tenant: v.Tenant, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
-			Stopped: v.Stopped, Boot: v.Boot, SSHKeys: v.SSHKeys, UserData: v.UserData,
+			Stopped: v.Stopped, Boot: v.Boot, Force: v.Force, Resumes: v.Resumes, SSHKeys: v.SSHKeys, UserData: v.UserData,
 			Serial: v.Disk().Serial, Unclaimed: v.Unclaimed, HasDisk: v.HasRun, Restored: v.Restored, DiskRestored: v.DiskRestored,
 			Unshown: s.unshown(v),
 		}
@@ -43,34 +29,6 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 		specs = append(specs, spec)
 	}
 	return specs, h.Reassigned
-}
-
-// Status says how a VM is doing and, unless that is plain, why.
-func (s *State) Status(v *VM) (status Status, reason string) {
-	ended := v.Stopped && v.Reported != 0 && v.Reported != vm.Running
-	switch {
-	case ended && !s.rolledOut(v.Tenant, v.Placed): // the report is its new host's, and a former one may still run it
-		return StatusStopping, "its placement is not yet enforced on every host"
-	case ended:
-		return StatusStopped, ""
-	case v.Reported == vm.Failed:
-		return StatusFailed, v.Reason
-	case v.Reported == vm.Crashed:
-		return StatusCrashed, v.Reason
-	case v.Reported == vm.Stopped:
-		return StatusStopped, v.Reason
-	case !s.ledger.Live(v.Host):
-		return StatusUnreachable, "its host holds no lease"
-	case v.Stopped:
-		return StatusStopping, ""
-	case !s.rolledOut(v.Tenant, v.Placed) || !s.rolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
-		return StatusStarting, "its network is not yet enforced on every host"
-	case v.Reported != vm.Running && s.hosts.Get(v.Host).CutOff:
-		return StatusStarting, "its host is cut off from the controllers"
-	case v.Reported != vm.Running:
-		return StatusStarting, "its host has not yet reported it running"
-	}
-	return StatusRunning, v.Reason
 }
 
 // countLimit keeps the number of VMs that are at their limit of flows.
@@ -88,6 +46,7 @@ func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 	v.Reported, v.Reason = phase, reason
 	w.countLimit(w.FindVM(v.ID), &v)
 	w.vms.Set(w.gen, v.ID, &v)
+	w.reviewLater(v.ID)
 	w.touch(v.Tenant)
 }
 
@@ -121,6 +80,9 @@ func (w *write) rollOut(c *rollout.Command) {
 		for _, t := range slices.Sorted(w.awaited.Keys()) {
 			w.confirmRecords(t)
 		}
+		for key := range w.operations.nearlyPaid.All() {
+			w.reviewLater(key.vm)
+		}
 	}
 	w.confirmRecords(id.Fleet)
 	for _, h := range slices.Concat(outcome.Lost, outcome.Rebooted) {
@@ -133,7 +95,7 @@ func (w *write) rollOut(c *rollout.Command) {
 // again only once it says so, which it does only when it has a lease.
 func (w *write) forgetRunning(h *host) {
 	for _, v := range w.vmsOn(h) {
-		if v.Reported == vm.Running {
+		if v.Reported == vm.Running || v.Reported == vm.Ignored {
 			w.setPhase(*v, 0, "")
 		}
 	}
@@ -146,6 +108,7 @@ func (w *write) followLease(h *host) {
 		w.updateHost(h, func() { h.Live = live })
 	}
 	for _, t := range w.ledger.Host(h.ID).Tenants() {
+		w.reviewNearlyPaid(t)
 		w.touch(t)
 	}
 }

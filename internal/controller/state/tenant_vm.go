@@ -10,7 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// VM is a virtual machine. State.Status says how it is doing.
+// VM is a virtual machine. State.Seen says how it is doing.
 type VM struct {
 	ID       id.VM             `cbor:"1,keyasint"`
 	Tenant   id.Tenant         `cbor:"2,keyasint"`
@@ -25,9 +25,12 @@ type VM struct {
 	Image    string            `cbor:"11,keyasint,omitempty"`
 	SSHKeys  []string          `cbor:"12,keyasint,omitempty"`
 	UserData string            `cbor:"13,keyasint,omitempty"`
-	Stopped  bool              `cbor:"14,keyasint,omitempty"` // what its owner wants
+	Stopped  bool              `cbor:"14,keyasint,omitempty"` // what is wanted: its owner has stopped it, or it has crashed
 	// Boot grows with every start, stop, reboot and move, and so outdates earlier reports.
 	Boot uint32 `cbor:"15,keyasint"`
+	// Force and Resumes are those of this Boot's vm.Spec.
+	Force   bool `cbor:"61,keyasint,omitempty"`
+	Resumes bool `cbor:"62,keyasint,omitempty"`
 	// Placed is the version that put it on Host. Its network opens when that is enforced.
 	Placed id.Version `cbor:"16,keyasint"`
 	Pinned bool       `cbor:"17,keyasint,omitempty"` // an operator chose Host
@@ -50,8 +53,7 @@ type VM struct {
 	// LastCrash is the last earlier Boot of a guest that ended with its crash in the log.
 	LastCrash uint32 `cbor:"501,keyasint,omitempty"`
 	// Heard is of the last report that was applied.
-	Heard Sent `cbor:"73,keyasint,omitzero"`
-	// Asked lets a client that has only a version wait for the VM.
+	Heard Sent  `cbor:"73,keyasint,omitzero"`
 	Asked Asked `cbor:"60,keyasint,omitzero"`
 }
 
@@ -80,11 +82,8 @@ func sameVM(a, b *VM) bool {
 
 // sameSpec reports whether the VM's host has nothing new to learn of how to run it.
 func sameSpec(a, b *VM) bool {
-	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot
+	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot && a.Stopped == b.Stopped
 }
-
-// restart makes the host start or stop the VM anew, and outdates what it has reported.
-func (v *VM) restart() { v.Boot, v.Reported, v.Reason = v.Boot+1, 0, "" }
 
 // FindVM returns a VM of any tenant, or nil.
 func (s *tenancy) FindVM(target id.VM) *VM { return s.vms.Get(target) }

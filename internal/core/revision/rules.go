@@ -49,6 +49,12 @@ const (
 const (
 	// DatedDetachments records when a floating address was taken from a VM.
 	DatedDetachments = Rule(Release040)
+	// CrashesStop makes a VM whose crash is logged wanted off.
+	CrashesStop = Rule(Release040)
+	// ResizesRestart lets a VM that is to run be resized, and restarts it.
+	ResizesRestart = Rule(Release040)
+	// StoredOperations keeps what each write still asks of VMs, in place of AskedVersions.
+	StoredOperations = Rule(Release040)
 	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
 	UpgradeHolds = Rule(Release040)
 )

@@ -20,7 +20,7 @@ type Spec struct {
 	Boot uint32 `cbor:"8,keyasint,omitempty"`
 	// Force says that a guest which runs under an earlier Boot has its power cut, and is not asked to shut down.
 	Force bool `cbor:"12,keyasint,omitempty"`
-	// Resumes says that Boot calls off a stop which the guest ignored, so the guest runs on under its earlier number.
+	// Resumes says that Boot asks for no restart: a guest that runs under an earlier number, at the same size, runs on.
 	Resumes bool `cbor:"13,keyasint,omitempty"`
 
 	Image    *Image   `cbor:"9,keyasint,omitempty"`

@@ -27,7 +27,8 @@ function effects({ summary, note, details = [] }) {
     rest.length > 0 && el("details", {}, el("summary", {}, `and ${plural(rest.length, "more line")}`), rest.join("\n")));
 }
 
-function enforced({ at, pending, enforced_at }) {
+function enforced({ at, pending, failure, enforced_at }) {
+  if (failure) return [badge(pending ? "not yet" : "failed", "bad"), muted(" ", failure)];
   // The two times may be of two controllers' clocks.
   return pending ? badge("not yet", "warn") : duration(enforced_at && Math.max(0, Date.parse(enforced_at) - Date.parse(at)));
 }

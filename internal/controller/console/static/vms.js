@@ -3,13 +3,13 @@ import { badge, card, chips, code, el, empty, form, go, input, link, memory, mom
 import { historyTable } from "./history.js";
 import { live, numeric, pagedTable, table } from "./live.js";
 
-const tones = { running: "good", starting: "warn", stopping: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad" };
+const tones = { running: "good", starting: "warn", stopping: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad", unknown: "warn" };
 
 export function vmColumns(withHost) {
   const group = (vm) => (id, i) => link(path`/tenants/${vm.tenant}/groups/${id}`, vm.group_names?.[i] ?? id);
   return [
     { title: "Name", cell: (vm) => el("strong", {}, link(path`/tenants/${vm.tenant}/vms/${vm.id}`, vm.name)) },
-    { title: "State", cell: (vm) => [badge(vm.state, vm.at_flow_limit ? "warn" : tones[vm.state]), quarantineBadge(vm.quarantines), vm.reason && muted(" ", vm.reason)] },
+    { title: "State", cell: (vm) => [badge(vm.state, vm.at_flow_limit ? "warn" : tones[vm.state]), vm.stopped && ["running", "unknown", "unreachable"].includes(vm.state) && [" ", badge("told to stop", "warn")], quarantineBadge(vm.quarantines), vm.reason && muted(" ", vm.reason)] },
     { title: "Address", cell: (vm) => chips(code(vm.address), vm.floating_address && el("span", {}, code(vm.floating_address), muted(" floating"), vm.floating_pending && [" ", badge("pending", "warn")])) },
     { title: "Groups", cell: (vm) => chips(vm.groups.map(group(vm))) },
     { title: "Size", cell: (vm) => `${plural(vm.cpus, "CPU")}, ${memory(vm.memory_mib)}` },

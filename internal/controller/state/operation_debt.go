@@ -1,0 +1,202 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// debt is the open conditions on one VM. It outlives the VM, which may send until its deletion is enforced.
+// A host obeys only a VM's newest Boot, so they all end together: when the VM has done the last thing that it was asked.
+type debt struct {
+	VM     id.VM     `cbor:"1,keyasint"`
+	Tenant id.Tenant `cbor:"2,keyasint"`
+	Asks   []ask     `cbor:"3,keyasint"` // oldest first, and only appended to
+	// Deleted is the version that deleted the VM.
+	Deleted id.Version `cbor:"4,keyasint,omitempty"`
+	// NearlyPaid says that the VM's host has done its part, so the end of a rollout may end the debt.
+	NearlyPaid bool `cbor:"5,keyasint,omitempty"`
+}
+
+// ask is one write's condition.
+type ask struct {
+	_       struct{} `cbor:",toarray"`
+	Version id.Version
+	Off     bool // it wants the VM off, so a crash meets it
+}
+
+// MaxOpenAsks is how many writes may wait for one VM. Only a host that does not answer lets that many gather.
+const MaxOpenAsks = 256
+
+// ask makes the write wait for the draft's copy of a VM. It comes before the edit.
+func (d *draft) ask(v *VM) {
+	if d.base.holds(revision.StoredOperations) {
+		d.asked = append(d.asked, v.ID)
+	} else {
+		d.askBefore040(v)
+	}
+}
+
+// checkRoomToAsk refuses an edit that would add to a debt which is at its bound.
+func (ed *editor) checkRoomToAsk(v *VM) *Error {
+	if owed := ed.base.operations.debt.Get(v.ID); owed == nil || len(owed.Asks) < MaxOpenAsks || ed.base.reportedTrouble(ed.base.FindVM(v.ID)) != "" {
+		return nil
+	}
+	return refuse(CodeWindowFull, "vm", "%d changes are waiting for the host of VM %s; try again once it has answered", MaxOpenAsks, v.Name)
+}
+
+// storeAsks follows the storing of a draft.
+func (w *write) storeAsks(d *draft) {
+	if !w.holds(revision.StoredOperations) {
+		w.storeAskedBefore040(d)
+	}
+	for _, asked := range d.asked {
+		if v := w.FindVM(asked); v != nil { // one that the same write deletes needs only that to be enforced
+			w.addAsk(v, w.version)
+		}
+	}
+}
+
+func (w *write) addAsk(v *VM, at id.Version) {
+	owed := debt{VM: v.ID, Tenant: v.Tenant}
+	if earlier := w.operations.debt.Get(v.ID); earlier != nil {
+		owed = *earlier
+	}
+	if n := len(owed.Asks); n > 0 && owed.Asks[n-1].Version == at {
+		return
+	}
+	owed.Asks = append(owed.Asks, ask{Version: at, Off: v.Stopped})
+	w.storeDebt(&owed)
+	w.operations.conditions.Add(w.gen, conditionKey{at, v.Tenant, v.ID})
+	w.toReview = append(w.toReview, v.ID)
+}
+
+func (s *tenancy) storeDebt(owed *debt) {
+	s.operations.debt.Set(s.gen, owed.VM, owed)
+	if key := (tenantVM{owed.Tenant, owed.VM}); owed.NearlyPaid {
+		s.operations.nearlyPaid.Add(s.gen, key)
+	} else {
+		s.operations.nearlyPaid.Delete(s.gen, key)
+	}
+}
+
+func (s *tenancy) loadDebt(owed *debt) {
+	s.storeDebt(owed)
+	for _, a := range owed.Asks {
+		s.operations.conditions.Add(s.gen, conditionKey{a.Version, owed.Tenant, owed.VM})
+	}
+}
+
+// followDebt comes before an edit of a VM is stored. One that outdates a report of trouble makes that the earlier writes' outcome.
+func (w *write) followDebt(was, now *VM) {
+	if was == nil || w.operations.debt.Get(was.ID) == nil {
+		return
+	}
+	if why := w.reportedTrouble(was); why != "" && (now == nil || now.Boot != was.Boot) {
+		w.abandon(was.ID, why)
+		return
+	}
+	if now == nil {
+		owed := *w.operations.debt.Get(was.ID)
+		owed.Deleted = w.version
+		w.storeDebt(&owed)
+	}
+	w.reviewLater(was.ID)
+}
+
+// abandon fails every open condition on a VM for good.
+func (w *write) abandon(v id.VM, why string) {
+	w.endDebt(v, func(ask) *Failure { return &Failure{v, why} })
+}
+
+func (w *write) endDebt(v id.VM, failure func(ask) *Failure) {
+	owed := w.operations.debt.Get(v)
+	if owed == nil {
+		return
+	}
+	w.operations.debt.Delete(w.gen, v)
+	w.operations.nearlyPaid.Delete(w.gen, tenantVM{owed.Tenant, v})
+	for _, a := range owed.Asks {
+		w.endCondition(conditionKey{a.Version, owed.Tenant, v}, failure(a))
+	}
+}
+
+// reviewLater has a VM's conditions judged at the end of the command.
+func (w *write) reviewLater(v id.VM) {
+	if w.operations.debt.Get(v) != nil {
+		w.toReview = append(w.toReview, v)
+	}
+}
+
+// reviewNearlyPaid is reviewLater for the tenant's VMs that wait for nothing from their hosts.
+func (w *write) reviewNearlyPaid(t id.Tenant) {
+	if w.operations.nearlyPaid.Len() == 0 {
+		return
+	}
+	for key := range w.operations.nearlyPaid.From(tenantVM{tenant: t}) {
+		if key.tenant != t {
+			break
+		}
+		w.toReview = append(w.toReview, key.vm)
+	}
+}
+
+// review ends a VM's conditions if the log shows that it has done as it was last asked. Only logged facts count, so every replica agrees.
+func (w *write) review(target id.VM) {
+	owed, v := w.operations.debt.Get(target), w.FindVM(target)
+	if owed == nil {
+		return
+	}
+	nearlyPaid, paid := true, false
+	if v == nil {
+		paid = w.Enforced(owed.Tenant, owed.Deleted)
+	} else {
+		status, _ := w.Status(v)
+		nearlyPaid = v.obeyed()
+		paid = nearlyPaid && (status == StatusRunning || status == StatusStopped || status == StatusCrashed && w.rolledOut(v.Tenant, v.Placed))
+	}
+	switch {
+	case paid:
+		w.endDebt(target, func(a ask) *Failure {
+			if v != nil && v.Reported == vm.Crashed && !a.Off {
+				return &Failure{target, w.reportedTrouble(v)}
+			}
+			return nil
+		})
+	case nearlyPaid != owed.NearlyPaid:
+		next := *owed
+		next.NearlyPaid = nearlyPaid
+		w.storeDebt(&next)
+	}
+}
+
+// trouble is that of a Condition on the VM. Silence is none: only a logged failure or a lost lease is.
+func (s *State) trouble(target id.VM) string {
+	v := s.FindVM(target)
+	if v == nil {
+		return ""
+	}
+	if why := s.reportedTrouble(v); why != "" {
+		return why
+	}
+	// A host that is only fenced joins again within a lease, or else loses it.
+	if status, reason := s.Status(v); status == StatusUnreachable && len(s.ledger.Host(v.Host).Sessions) == 0 {
+		return describeVM(v, status, reason)
+	}
+	return ""
+}
+
+// reportedTrouble words a report that the VM has not done as it was asked.
+func (s *State) reportedTrouble(v *VM) string {
+	if v.Reported == 0 || v.obeyed() && v.Reported != vm.Crashed {
+		return ""
+	}
+	status, reason := s.Status(v)
+	return describeVM(v, status, reason)
+}
+
+func describeVM(v *VM, status Status, reason string) string {
+	return fmt.Sprintf("VM %s is %s: %s", v.Name, status, reason)
+}

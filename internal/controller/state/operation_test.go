@@ -1,0 +1,136 @@
+package state
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+var (
+	webRef                       = &VMRef{Name: "web"}
+	startWeb, stopWeb, rebootWeb = Edit{StartVM: webRef}, Edit{StopVM: webRef}, Edit{RebootVM: webRef}
+)
+
+func withRunningWeb(t *testing.T) *fixture {
+	f := newFixture(t, 2, "10.0.0.0/24")
+	f.change(createVM("web"))
+	f.clear(f.tenant)
+	f.says(vm.Running)
+	return f
+}
+
+func (f *fixture) says(phase vm.Phase) Result {
+	v := f.vm("web")
+	return f.must(Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: "so it is"}}}})
+}
+
+// stands words an operation, as a replica that has loaded a snapshot sees it.
+func (f *fixture) stands(v id.Version) string {
+	switch op := reload(f.t, f.State).Operation(f.tenant, v); {
+	case op.Failure != nil:
+		return "failed"
+	case op.Problem() != "":
+		return "in trouble"
+	case len(op.Open) > 0:
+		return "open"
+	case op.Forgotten:
+		return "forgotten"
+	}
+	return "done"
+}
+
+func TestHowAnOperationEnds(t *testing.T) {
+	says := func(p vm.Phase) func(*fixture) { return func(f *fixture) { f.says(p) } }
+	does := func(e Edit) func(*fixture) { return func(f *fixture) { f.change(e) } }
+	enforced := func(f *fixture) { f.clear(f.tenant) }
+	lost := func(f *fixture) { f.lose(f.vm("web").Host) }
+	type steps = []func(*fixture)
+	for name, test := range map[string]struct {
+		edit  Edit
+		steps steps
+		want  string // after each step
+	}{
+		"a stop":                     {stopWeb, steps{enforced, says(vm.Stopped)}, "open, done"},
+		"a stop that is obeyed late": {stopWeb, steps{says(vm.Ignored), says(vm.Stopped)}, "in trouble, done"},
+		"a stop that needs force":    {stopWeb, steps{says(vm.Ignored), does(Edit{StopVM: webRef, Force: true}), says(vm.Stopped)}, "in trouble, failed, failed"},
+		"a stop that is called off":  {stopWeb, steps{says(vm.Ignored), does(startWeb), says(vm.Running)}, "in trouble, failed, failed"},
+		"a stop and then a start":    {stopWeb, steps{does(startWeb), says(vm.Crashed)}, "open, done"},
+		"a stop and then a delete":   {stopWeb, steps{does(deleteVM("web")), enforced}, "open, done"},
+		"a stop and then a move":     {stopWeb, steps{does(Edit{MoveVM: &MoveVM{VM: *webRef}}), says(vm.Stopped), enforced}, "open, open, done"},
+		"a stop on a lost host":      {stopWeb, steps{lost}, "in trouble"},
+		"a start that is retried":    {rebootWeb, steps{says(vm.Failed), says(vm.Running)}, "in trouble, done"},
+		"a failed VM is deleted":     {rebootWeb, steps{says(vm.Failed), does(deleteVM("web")), enforced}, "in trouble, failed, failed"},
+		"a crash at the start":       {rebootWeb, steps{says(vm.Crashed), does(startWeb), says(vm.Running)}, "failed, failed, failed"},
+		"a crash after the start":    {rebootWeb, steps{says(vm.Running), says(vm.Crashed)}, "done, done"},
+		"a host that shuts down":     {rebootWeb, steps{says(vm.Stopped), says(vm.Running)}, "in trouble, done"},
+		"a start that changes none":  {startWeb, steps{enforced}, "done"},
+		"a start with no evidence":   {Edit{StartVM: webRef, Unseen: true}, steps{enforced, says(vm.Running)}, "open, done"},
+		"a resize":                   {Edit{UpdateVM: &UpdateVM{VM: *webRef, Size: &Size{CPUs: 2}}}, steps{enforced, says(vm.Running)}, "open, done"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := withRunningWeb(t)
+			version := f.change(test.edit).Version
+			var got []string
+			for _, step := range test.steps {
+				step(f)
+				got = append(got, f.stands(version))
+			}
+			equal(t, "it is", strings.Join(got, ", "), test.want)
+			equal(t, "the trail waits", f.AwaitsVMs(f.tenant, version), got[len(got)-1] == "in trouble")
+		})
+	}
+}
+
+func TestTheTrailLearnsWhenAStopTookHold(t *testing.T) {
+	f := withRunningWeb(t)
+	stop := f.change(stopWeb)
+	equal(t, "its record waits", stop.Records[0].WaitsForVMs, true)
+	end := f.says(vm.Stopped).Records
+	equal(t, "the report completes it", len(end) == 1 && end[0].Completes == stop.Version && end[0].At == f.now, true)
+	equal(t, "nothing is left", f.operations.all.Len()+f.operations.debt.Len()+f.operations.conditions.Len(), 0)
+}
+
+func TestACrashMakesAVMWantedOff(t *testing.T) {
+	f := withRunningWeb(t)
+	crash := f.says(vm.Crashed)
+	equal(t, "its host is told", slices.Contains(crash.Reassigned, f.vm("web").Host) && f.vm("web").Stopped, true)
+	equal(t, "the trail has it", crash.Records[0].VMs[0].After.Stopped, true)
+	f.says(vm.Stopped)
+	equal(t, "its status", f.status("web"), StatusCrashed)
+	f.change(Edit{UpdateVM: &UpdateVM{VM: *webRef, Size: &Size{CPUs: 2}}})
+	f.must(Command{DrainHost: &DrainHost{Host: f.vm("web").Host}})
+	equal(t, "it is off after a resize and a drain", f.vm("web").Stopped, true)
+	f.change(startWeb)
+	equal(t, "it is off after a start", f.vm("web").Stopped, false)
+}
+
+func TestAtTheBoundOnlyAStopIsTaken(t *testing.T) {
+	f := withRunningWeb(t)
+	first := f.change(rebootWeb).Version
+	for range MaxOpenAsks - 1 {
+		f.change(rebootWeb)
+	}
+	f.refused(f.edits(rebootWeb), CodeWindowFull, "web")
+	f.change(stopWeb)
+	f.change(Edit{StopVM: webRef, Force: true})
+	f.refused(f.edits(stopWeb), CodeWindowFull)
+	f.refused(f.edits(startWeb), CodeWindowFull)
+	equal(t, "the first", f.stands(first), "open")
+	f.says(vm.Stopped)
+	equal(t, "the first", f.stands(first), "done")
+}
+
+func TestAFailureThatIsForgottenIsNotTakenForASuccess(t *testing.T) {
+	f := withRunningWeb(t)
+	var versions []id.Version
+	for range failuresKept + 1 {
+		versions = append(versions, f.change(rebootWeb).Version)
+		f.says(vm.Crashed)
+	}
+	equal(t, "the oldest two", f.stands(versions[0])+", "+f.stands(versions[1]), "forgotten, failed")
+	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
+	equal(t, "operations left", f.operations.all.Len(), 0)
+}

@@ -1,0 +1,123 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// What is wanted of a VM is its Stopped and its Boot. What is seen comes from Seen, and never changes what is wanted but for a logged crash.
+
+// Status is how a VM is doing, as its owner sees it.
+type Status string
+
+// The statuses of a VM.
+const (
+	StatusStarting    Status = "starting"
+	StatusRunning     Status = "running" // reported, enforced and on a live host: its first connection works
+	StatusStopping    Status = "stopping"
+	StatusStopped     Status = "stopped"
+	StatusFailed      Status = "failed"
+	StatusCrashed     Status = "crashed"
+	StatusUnreachable Status = "unreachable" // its host has no lease
+	StatusUnknown     Status = "unknown"     // its host has a session, and has not lately said that its lease runs
+)
+
+// Seen is how a VM is doing, as far as there is evidence.
+type Seen struct {
+	Status Status
+	Reason string
+	// With StatusUnknown, Logged is what the log says, and Sighting how old the evidence for that is.
+	Logged   Status
+	Sighting rollout.Sighting
+}
+
+// Seen is the one answer that clients get. A report stays in the log for as long as nothing contradicts it, so any status
+// that rests on a working host also needs a fresh sighting of that host.
+func (s *State) Seen(v *VM, sight func(rollout.SessionRef) rollout.Sighting) Seen {
+	status, reason := s.Status(v)
+	switch status {
+	case StatusStopped, StatusFailed, StatusCrashed, StatusUnreachable:
+		return Seen{Status: status, Reason: reason}
+	}
+	sighting := sight(rollout.SessionRef{Host: v.Host, Session: s.ledger.Host(v.Host).Latest})
+	if sighting.Lit() {
+		return Seen{Status: status, Reason: reason}
+	}
+	return Seen{StatusUnknown, "it was last known to be " + string(status) + ", but its host has not lately said that it holds a lease", status, sighting}
+}
+
+// Status is what the log alone says of a VM and, unless that is plain, why.
+func (s *State) Status(v *VM) (status Status, reason string) {
+	switch {
+	case v.Reported == vm.Crashed:
+		return StatusCrashed, v.Reason
+	case v.Stopped && v.obeyed() && !s.rolledOut(v.Tenant, v.Placed): // the report is its new host's, and a former one may still run it
+		return StatusStopping, "its placement is not yet enforced on every host"
+	case v.Stopped && v.obeyed():
+		return StatusStopped, ""
+	case v.Reported == vm.Failed:
+		return StatusFailed, v.Reason
+	case v.Reported == vm.Stopped:
+		return StatusStopped, v.Reason
+	case !s.ledger.Live(v.Host):
+		return StatusUnreachable, "its host holds no lease"
+	case v.Reported == vm.Ignored:
+		return StatusRunning, "its guest has not obeyed the power button, and may yet; to cut its power, stop or reboot it with force"
+	case v.Stopped:
+		return StatusStopping, ""
+	case !s.rolledOut(v.Tenant, v.Placed) || !s.rolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
+		return StatusStarting, "its network is not yet enforced on every host"
+	case v.Reported != vm.Running && s.hosts.Get(v.Host).CutOff:
+		return StatusStarting, "its host is cut off from the controllers"
+	case v.Reported != vm.Running:
+		return StatusStarting, "its host has not yet reported it running"
+	}
+	return StatusRunning, v.Reason
+}
+
+// isOff reports whether its host has said that no guest runs.
+func (v *VM) isOff() bool {
+	return v.Reported == vm.Stopped || v.Reported == vm.Failed || v.Reported == vm.Crashed
+}
+
+// obeyed reports whether its host has said that it is as it is wanted.
+func (v *VM) obeyed() bool {
+	if v.Stopped {
+		return v.isOff()
+	}
+	return v.Reported == vm.Running
+}
+
+// offByCrash reports whether it is to be off only because it crashed.
+func (s *State) offByCrash(v *VM) bool {
+	return v.Reported == vm.Crashed && s.holds(revision.CrashesStop)
+}
+
+// restart makes the host start or stop the VM anew, and outdates what it has reported.
+func (v *VM) restart() {
+	v.Boot, v.Reported, v.Reason, v.Force, v.Resumes = v.Boot+1, 0, "", false, false
+}
+
+// stopCrashed makes those of the VMs whose crash is logged wanted off, so that nothing but their owners starts them again.
+func (w *write) stopCrashed(vms []id.VM) {
+	d := w.newDraft()
+	for _, target := range sortedSet(vms) {
+		if v := w.FindVM(target); w.offByCrash(v) && !v.Stopped {
+			d.vms.edit(target, v).Stopped = true
+		}
+	}
+	crashed := map[id.Tenant][]Diff[VM]{}
+	for _, diff := range w.commit(d).vms {
+		crashed[diff.After.Tenant] = append(crashed[diff.After.Tenant], diff)
+	}
+	for _, t := range slices.Sorted(maps.Keys(crashed)) {
+		w.recordDiffs(w.record(t, ""), nil, crashed[t])
+	}
+}
+
+func (w *write) migrateCrashed() { w.stopCrashed(slices.Collect(w.vms.Keys())) }
