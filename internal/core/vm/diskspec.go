@@ -47,6 +47,8 @@ type DiskSpec struct {
 	Refusal string `cbor:"9,keyasint,omitempty"`
 	// Source is set while it is DiskStaged.
 	Source *Source `cbor:"10,keyasint,omitempty"`
+	// Reader is the one other host that may copy it, if there is any.
+	Reader HostKey `cbor:"20,keyasint,omitzero"`
 }
 
 // LayerRoomMiB is the most that a disk of a size takes in its store, without its image. It allows for the file's tables, the seed and the logs.

@@ -119,7 +119,7 @@ func allocated(path string) int64 {
 // stored adds up the files that are the store's own, and counts one that has several names once.
 func stored(dir string) (bytes int64) {
 	counted := map[uint64]bool{}
-	for _, own := range []string{guestsDir, detachedDir, keptDir, imagesDir} {
+	for _, own := range []string{guestsDir, detachedDir, keptDir, imagesDir, uploadsDir} {
 		_ = filepath.WalkDir(filepath.Join(dir, own), func(path string, _ fs.DirEntry, walkErr error) error {
 			if st, err := statOf(path); errors.Join(walkErr, err) == nil && !counted[st.Ino] {
 				counted[st.Ino], bytes = true, bytes+st.Blocks*statBlock

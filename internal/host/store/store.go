@@ -6,6 +6,7 @@
 //	guests/VM_ID/              the disk from which that VM boots, with the files of its QEMU
 //	detached/VM_ID-DISK_ID/    any other disk
 //	images/                    the cache of images
+//	uploads/                   files that clients have sent, until they are staged as disks
 //
 // Each method leaves the folder in a state that the next agent understands, whenever the power is cut.
 package store
@@ -33,6 +34,7 @@ const (
 	guestsDir    = "guests"
 	detachedDir  = "detached"
 	imagesDir    = "images"
+	uploadsDir   = "uploads"
 )
 
 // Store is a folder of disks. Its methods may run at the same time, for different disks.
@@ -55,6 +57,9 @@ func GuestsDir(dir string) string { return filepath.Join(dir, guestsDir) }
 
 // ImagesDir is where the store in dir leaves room for the cache of images.
 func ImagesDir(dir string) string { return filepath.Join(dir, imagesDir) }
+
+// UploadsDir is where the store in dir leaves room for files that clients send.
+func UploadsDir(dir string) string { return filepath.Join(dir, uploadsDir) }
 
 type identity struct {
 	Format     int           `json:"format"`

@@ -55,6 +55,9 @@ type Options struct {
 	KeepQcow2 bool
 	// AnyRaw takes a file of no known format for a raw disk, even if it could not boot.
 	AnyRaw bool
+	// LayerOn, if set, is the checksum of the image that the file lies on. The file must then be qcow2, and is left as it is.
+	// Otherwise a file that Palisade made as a layer is refused, since it would read as other bytes than its guest wrote.
+	LayerOn string
 }
 
 // job is what the worker is told.
@@ -62,6 +65,7 @@ type job struct {
 	Tool              string
 	MaxSize           int64
 	KeepQcow2, AnyRaw bool
+	LayerOn           string
 }
 
 // A message comes from the worker. All but the last ask for room.
@@ -99,7 +103,7 @@ func Ingest(ctx context.Context, from io.Reader, path string, o Options) (size i
 		}
 		scratch[i] = file
 	}
-	last, err := runWorker(ctx, job{tool, min(o.MaxSize, MaxSize), o.KeepQcow2, o.AnyRaw}, user, from, scratch, o.Reserve)
+	last, err := runWorker(ctx, job{tool, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.LayerOn}, user, from, scratch, o.Reserve)
 	switch {
 	case err != nil:
 		return 0, err

@@ -99,6 +99,9 @@ func (w *worker) run() error {
 	if err != nil {
 		return err
 	}
+	if err := checkLayer(w.input(), form, w.LayerOn); err != nil {
+		return err
+	}
 	if err := w.inspect(form, length); err != nil {
 		return err
 	}

@@ -159,7 +159,7 @@ func (c *Cache) inspect(sum string) (Base, error) {
 	if err != nil {
 		return Base{}, err
 	}
-	if !info.ModTime().Equal(sealTime) {
+	if !Verified(info) {
 		return Base{}, errors.New("the host's copy of the image has been written to")
 	}
 	size, err := diskfile.Check(c.path(sum))
@@ -194,10 +194,17 @@ func (c *Cache) begin(image vm.Image) *fetch {
 	return f
 }
 
-// Offer lets the cache share a file that came from another host, and whose checksum is sum. It is verified before it is used.
-func (c *Cache) Offer(sum, path string) {
+// Verified reports whether a file is a link to an image that a cache has verified, and that nothing has written to since.
+func Verified(info fs.FileInfo) bool { return info.ModTime().Equal(sealTime) }
+
+// Offer lets the cache share an image that came from another host. Unless it was Verified there, it must have the checksum to be used.
+// A failure only means that the next disk on that image brings a copy of its own.
+func (c *Cache) Offer(sum, path string, verified bool) {
+	if verified {
+		_ = os.Chtimes(path, time.Time{}, sealTime)
+	}
 	if checksumPattern.MatchString(sum) && c.makeDirs() == nil {
-		_ = os.Link(path, c.path(sum)) // without it, the next disk on that image only brings a copy of its own
+		_ = os.Link(path, c.path(sum))
 	}
 }
 

@@ -189,12 +189,12 @@ func TestFilesOfEarlierReleasesAndOtherHostsNeedNoURL(t *testing.T) {
 	for _, c := range []struct{ published, disk []byte }{{gzipped(disk), disk}, {noBootSector, noBootSector}} {
 		image, path := vm.Image{SHA256: h.serve(c.published).SHA256}, filepath.Join(t.TempDir(), "file")
 		must(t, os.WriteFile(path, c.published, 0o600))
-		h.Offer(image.SHA256, path)
+		h.Offer(image.SHA256, path, false)
 		must(t, h.link(image, "base"))
 		h.holds("base", c.disk)
 	}
 	other := strings.Repeat("0", 64)
-	h.Offer(other, filepath.Join(h.dir, "want"))
+	h.Offer(other, filepath.Join(h.dir, "want"), false)
 	if err := h.link(vm.Image{SHA256: other}, "base"); !errors.Is(err, ErrNotCached) {
 		t.Errorf("a file with another checksum gave %v", err)
 	}

@@ -47,7 +47,7 @@ func (c *Cache) holdsPublished(sum string) bool {
 		return false
 	}
 	defer file.Close()
-	got, err := Checksum(c.ctx, file)
+	got, err := checksum(c.ctx, file)
 	return err == nil && got == sum
 }
 
@@ -108,8 +108,7 @@ func (v *verifier) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Checksum returns the name that a file would have in the cache.
-func Checksum(ctx context.Context, file io.ReaderAt) (string, error) {
+func checksum(ctx context.Context, file io.ReaderAt) (string, error) {
 	const step = 64 << 20
 	sum := sha256.New()
 	for at := int64(0); ctx.Err() == nil; at += step {

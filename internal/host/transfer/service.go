@@ -1,0 +1,245 @@
+// Package transfer brings disks into a host's store, and out of it.
+//
+// It fills staged disks, from another host or from a client's upload, and serves this host's disks to the hosts that the log
+// names and to controllers. It decides nothing: which copy may boot is the log's word alone.
+package transfer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/vm/images"
+	"github.com/palisade-cloud/palisade/internal/node/bulk"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
+)
+
+// These bound the work that runs at a time, and so the memory that it takes.
+const (
+	maxSends   = 4
+	maxPulls   = 2
+	maxExports = 8
+	maxUploads = 4
+)
+
+// Credentials are a host's.
+type Credentials interface {
+	DiskServerTLS() *tls.Config
+	DiskClientTLS(vm.HostKey) *tls.Config
+}
+
+// Config describes a host.
+type Config struct {
+	Store  *store.Store
+	Images *images.Cache
+	// UploadsDir is in the store.
+	UploadsDir  string
+	Credentials Credentials
+	Log         *slog.Logger
+}
+
+// Service is one host's end of every transfer.
+type Service struct {
+	Config
+	// patience is how long a copy may get nowhere, while the log has its source as up, before it is given up.
+	patience time.Duration
+
+	sends, pulls, basePulls, exports, uploads slots
+
+	mu       sync.Mutex
+	disks    map[id.Disk]vm.DiskSpec // nil until the first assignment
+	progress map[id.Disk]bulk.Progress
+	// busy has the tenants that are uploading or exporting, so that none takes all the slots.
+	busy map[tenantWork]int
+}
+
+// New touches no file.
+func New(cfg Config) *Service {
+	return &Service{
+		Config: cfg, patience: 15 * time.Second, progress: map[id.Disk]bulk.Progress{}, busy: map[tenantWork]int{},
+		sends: make(slots, maxSends), pulls: make(slots, maxPulls), exports: make(slots, maxExports), uploads: make(slots, maxUploads),
+		// Disks that move together mostly share an image, which the second then finds in the cache.
+		basePulls: make(slots, 1),
+	}
+}
+
+// Assign tells the service of the disks that the log has in this host's store.
+func (s *Service) Assign(disks []vm.DiskSpec) {
+	byID := make(map[id.Disk]vm.DiskSpec, len(disks))
+	for _, d := range disks {
+		byID[d.ID] = d
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.disks = byID
+}
+
+// spec is the zero value for a disk that the log does not have here.
+func (s *Service) spec(disk id.Disk) vm.DiskSpec {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.disks[disk]
+}
+
+// Serve answers other hosts and controllers until ctx ends.
+func (s *Service) Serve(ctx context.Context, l net.Listener) error {
+	mux := http.NewServeMux()
+	handle(mux, bulk.DescribePath, s.isReader, s.describe)
+	handle(mux, bulk.BasePath, s.isReader, s.sendBase)
+	handle(mux, bulk.LayerPath, s.isReader, s.sendLayer)
+	handle(mux, bulk.ExportPath, isController, s.export)
+	handle(mux, bulk.UploadPath, isController, s.upload)
+	handle(mux, bulk.DiscardPath, isController, s.discard)
+	handle(mux, bulk.ProgressPath, isController, s.tellProgress)
+	server := &http.Server{
+		Handler: mux, ReadHeaderTimeout: bulk.ConnectTimeout, IdleTimeout: bulk.ConnectTimeout, MaxHeaderBytes: 16 << 10,
+		BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+	}
+	s.dropUnfinishedUploads()
+	go s.keepDroppingUploads(ctx)
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(tls.NewListener(l, s.Credentials.DiskServerTLS())); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func isController[T any](conn tls.ConnectionState, _ T) bool {
+	_, err := pki.PeerController(conn)
+	return err == nil
+}
+
+func (s *Service) isReader(conn tls.ConnectionState, request bulk.DiskRequest) bool {
+	_, key, err := pki.PeerHost(conn)
+	return err == nil && key == s.spec(request.Disk).Reader
+}
+
+// idleTimeout frees what a request holds once its other end has stopped reading or sending.
+const idleTimeout = time.Minute
+
+// An exchange is a request's body and its answer.
+type exchange struct {
+	ctx      context.Context
+	request  *http.Request
+	response http.ResponseWriter
+	control  *http.ResponseController
+	answered bool
+}
+
+func (x *exchange) Read(p []byte) (int, error) {
+	if err := x.control.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+		return 0, err
+	}
+	// After the body's end the server itself reads on, and would take a deadline for a client that has gone.
+	defer func() { _ = x.control.SetReadDeadline(time.Time{}) }()
+	return x.request.Body.Read(p)
+}
+
+// Write sends at once, so that the other end sees progress even where only checksums flow.
+func (x *exchange) Write(p []byte) (int, error) {
+	x.answered = true
+	if err := x.control.SetWriteDeadline(time.Now().Add(idleTimeout)); err != nil {
+		return 0, err
+	}
+	n, err := x.response.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, x.control.Flush()
+}
+
+func (x *exchange) answer(body any) error { return json.NewEncoder(x).Encode(body) }
+
+func handle[T any](mux *http.ServeMux, path string, allowed func(tls.ConnectionState, T) bool, serve func(*exchange, T) error) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		x := &exchange{ctx: r.Context(), request: r, response: w, control: http.NewResponseController(w)}
+		var request T
+		err := json.Unmarshal([]byte(r.URL.Query().Get(bulk.RequestParameter)), &request)
+		if err == nil && !allowed(*r.TLS, request) {
+			err = bulk.Refuse(http.StatusForbidden, "the host has no order to serve that")
+		}
+		if err == nil {
+			err = serve(x, request)
+		}
+		if err == nil {
+			return
+		}
+		if x.answered {
+			panic(http.ErrAbortHandler) // The other end must not take a part for the whole.
+		}
+		refusal, ok := errors.AsType[*bulk.Error](err)
+		if !ok {
+			refusal = bulk.Refuse(http.StatusInternalServerError, "%v", err)
+		}
+		w.WriteHeader(refusal.Status)
+		_ = x.answer(refusal) // the other end has gone
+	})
+}
+
+func (s *Service) tellProgress(x *exchange, _ struct{}) error {
+	s.mu.Lock()
+	progress := maps.Clone(s.progress)
+	s.mu.Unlock()
+	return x.answer(progress)
+}
+
+// slots bound how many pieces of work run at a time.
+type slots chan struct{}
+
+func (s slots) take(ctx context.Context) error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s slots) tryTake() error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	default:
+		return bulk.Refuse(http.StatusTooManyRequests, "the host is busy with other disks")
+	}
+}
+
+func (s slots) release() { <-s }
+
+type tenantWork struct {
+	tenant id.Tenant
+	kind   slots
+}
+
+// takeFor gives a tenant a slot, unless it has a quarter of them.
+func (s *Service) takeFor(tenant id.Tenant, kind slots) (release func(), _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	work := tenantWork{tenant, kind}
+	if s.busy[work] >= cap(kind)/4 {
+		return nil, bulk.Refuse(http.StatusTooManyRequests, "the host is busy with another of this tenant's disks")
+	}
+	if err := kind.tryTake(); err != nil {
+		return nil, err
+	}
+	s.busy[work]++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		kind.release()
+		s.busy[work]--
+		if s.busy[work] == 0 {
+			delete(s.busy, work)
+		}
+	}, nil
+}

@@ -1,0 +1,199 @@
+package transfer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
+	"github.com/palisade-cloud/palisade/internal/host/vm/images"
+	"github.com/palisade-cloud/palisade/internal/node/bulk"
+)
+
+// description is what the target of a copy must know of the disk.
+type description struct {
+	Standalone bool
+	// Image is the checksum of the image beneath it, if that is known.
+	Image string
+	// BaseVerified says that its base is still as this host's cache verified it.
+	BaseVerified bool
+}
+
+// find refuses a disk that must not boot, since a copy of it would.
+func (s *Service) find(request bulk.DiskRequest) (*store.Disk, error) {
+	d, err := s.Store.Find(request.Disk)
+	switch {
+	case errors.Is(err, store.ErrAbsent):
+		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "%v", err)
+	case err != nil:
+		return nil, err
+	case d.Blank:
+		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "the disk has never been booted, and holds nothing")
+	case d.Damage != "":
+		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "the disk is unusable: %s", d.Damage)
+	case d.Generation < request.Generation:
+		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "its host has only an old copy of the disk")
+	}
+	return d, nil
+}
+
+func (s *Service) describe(x *exchange, request bulk.DiskRequest) error {
+	d, err := s.find(request)
+	if err != nil {
+		return err
+	}
+	base, err := os.Stat(d.Path(store.BaseFile))
+	return x.answer(description{Standalone: d.Standalone(), Image: d.Image(), BaseVerified: err == nil && images.Verified(base)})
+}
+
+// A stillFile is one that must not change while it is read.
+type stillFile struct {
+	*os.File
+	opened fs.FileInfo
+}
+
+var errInUse = bulk.Refuse(http.StatusConflict, "a guest is using the disk")
+
+// openStill trusts nothing that the log has said of a guest: it looks at the file.
+func openStill(path string) (stillFile, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return stillFile{}, bulk.Refuse(http.StatusUnprocessableEntity, "the disk has lost its file %s", filepath.Base(path))
+	} else if err != nil {
+		return stillFile{}, err
+	}
+	f := stillFile{File: file}
+	f.opened, err = file.Stat()
+	if err == nil {
+		err = f.confirm()
+	}
+	if err != nil {
+		file.Close()
+	}
+	return f, err
+}
+
+// qemuWriteLock is the byte that QEMU locks in a file for as long as it may write to it.
+const qemuWriteLock = 101
+
+// confirm fails if the file has changed since it was opened, or if a QEMU may change it.
+// Each boot changes a layer before its QEMU starts, since it raises the generation in the header.
+func (f stillFile) confirm() error {
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: qemuWriteLock, Len: 1}
+	if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock); err != nil {
+		return err
+	}
+	now, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if lock.Type != unix.F_UNLCK || !now.ModTime().Equal(f.opened.ModTime()) || now.Size() != f.opened.Size() {
+		return errInUse
+	}
+	return nil
+}
+
+func (s *Service) sendBase(x *exchange, request bulk.DiskRequest) error {
+	return s.sendFile(x, request, store.BaseFile)
+}
+
+func (s *Service) sendLayer(x *exchange, request bulk.DiskRequest) error {
+	return s.sendFile(x, request, store.LayerFile)
+}
+
+func (s *Service) sendFile(x *exchange, request bulk.DiskRequest, name string) error {
+	if err := s.sends.tryTake(); err != nil {
+		return err
+	}
+	defer s.sends.release()
+	have, err := readSums(x)
+	if err != nil {
+		return err
+	}
+	d, err := s.find(request)
+	if err != nil {
+		return err
+	}
+	file, err := openStill(d.Path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// The order may end at any time, as when its Reader is revoked.
+	ordered := func() error {
+		if !s.isReader(*x.request.TLS, request) {
+			return errors.New("the order to copy the disk has ended")
+		}
+		return nil
+	}
+	return send(x.ctx, checkedWriter{x, ordered}, file.File, have, file.confirm)
+}
+
+func readSums(from io.Reader) ([]uint64, error) {
+	const sumBytes = 8
+	encoded, err := io.ReadAll(io.LimitReader(from, diskfile.MaxLength(diskfile.MaxSize)/chunkBytes*sumBytes))
+	if err != nil {
+		return nil, err
+	}
+	sums := make([]uint64, len(encoded)/sumBytes)
+	_, err = binary.Decode(encoded, order, sums)
+	return sums, err
+}
+
+// checkedWriter passes on only what has been read while its check held.
+type checkedWriter struct {
+	to    io.Writer
+	check func() error
+}
+
+func (w checkedWriter) Write(p []byte) (int, error) {
+	if err := w.check(); err != nil {
+		return 0, err
+	}
+	return w.to.Write(p)
+}
+
+// export breaks off if the guest is started, so a file that arrives whole is of one instant.
+func (s *Service) export(x *exchange, request bulk.DiskRequest) error {
+	release, err := s.takeFor(s.spec(request.Disk).Tenant, s.exports)
+	if err != nil {
+		return err
+	}
+	defer release()
+	d, err := s.find(request)
+	if err != nil {
+		return err
+	}
+	layer, err := openStill(d.Path(store.LayerFile))
+	if err != nil {
+		return err
+	}
+	defer layer.Close()
+	var base stillFile
+	if !d.Standalone() {
+		base, err = openStill(d.Path(store.BaseFile))
+		if err != nil {
+			return err
+		}
+		defer base.Close()
+	}
+	flat, err := diskfile.Flatten(layer.File, base.File)
+	if err != nil {
+		return bulk.Refuse(http.StatusUnprocessableEntity, "%v", err)
+	}
+	x.response.Header().Set("Content-Length", strconv.FormatInt(flat.Length(), 10))
+	if _, err := flat.WriteTo(checkedWriter{x, layer.confirm}); err != nil {
+		x.response.Header().Del("Content-Length")
+		return fmt.Errorf("exporting the disk: %w", err)
+	}
+	return nil
+}
