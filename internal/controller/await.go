@@ -6,18 +6,33 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// waiters are the clients that wait for something to be true of a tenant.
-// The goroutine that applies commands tests them, so each is woken only once. Take mu inside a View.
+// waiters are the clients that wait for something to be true of a tenant. One goroutine tests them on the newest frozen
+// state, so each is woken only once. The applier only leaves it news, and takes no lock.
 type waiters struct {
+	state  func() *state.State
+	unread atomic.Pointer[news]
+	wake   signal
+
 	mu       sync.Mutex
 	byTenant map[id.Tenant]*waitList
-	touched  []id.Tenant // reused by check
+}
+
+// news is what some commands have touched. It is left once their state has been published.
+type news struct {
+	touched  []id.Tenant
+	everyone bool
+	earlier  *news
+}
+
+func newWaiters(newest func() *state.State) *waiters {
+	return &waiters{state: newest, wake: newSignal()}
 }
 
 type waitList struct {
@@ -36,31 +51,37 @@ type waiter struct {
 
 // Await returns once done holds. It tests it now, and after each run of commands that touches the tenant.
 func (c *controller) Await(ctx context.Context, tenant id.Tenant, done func(*state.State) bool) error {
-	return c.await(ctx, tenant, &waiter{done: done})
+	return c.watching.await(ctx, tenant, &waiter{done: done})
 }
 
 // AwaitEnforced returns once a write to the tenant is in force on every host.
 func (c *controller) AwaitEnforced(ctx context.Context, tenant id.Tenant, v id.Version) error {
-	return c.await(ctx, tenant, &waiter{from: v, done: func(s *state.State) bool { return s.Enforced(tenant, v) }})
+	return c.enforcing.await(ctx, tenant, &waiter{from: v, done: func(s *state.State) bool { return s.Enforced(tenant, v) }})
 }
 
-func (c *controller) await(ctx context.Context, tenant id.Tenant, w *waiter) error {
-	c.replica.View(func(s *state.State) {
-		if !w.done(s) {
-			w.met = make(chan struct{})
-			c.waiters.add(tenant, w)
-		}
-	})
-	if w.met == nil {
+func (ws *waiters) await(ctx context.Context, tenant id.Tenant, w *waiter) error {
+	if tested := ws.state(); w.done(tested) || !ws.enlist(tenant, w, tested) {
 		return nil
 	}
 	select {
 	case <-w.met:
 		return nil
 	case <-ctx.Done():
-		c.waiters.remove(tenant, w)
+		ws.remove(tenant, w)
 		return ctx.Err()
 	}
+}
+
+// enlist adds a waiter that a state has left waiting, unless a later one meets it. The news of that one may have been read already.
+func (ws *waiters) enlist(tenant id.Tenant, w *waiter, tested *state.State) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if newest := ws.state(); newest != tested && w.done(newest) {
+		return false
+	}
+	w.met = make(chan struct{})
+	ws.add(tenant, w)
+	return true
 }
 
 // upTo is how many of the waiters are from a version or before.
@@ -70,8 +91,6 @@ func upTo(list []*waiter, v id.Version) int {
 }
 
 func (ws *waiters) add(tenant id.Tenant, w *waiter) {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
 	if ws.byTenant == nil {
 		ws.byTenant = map[id.Tenant]*waitList{}
 	}
@@ -101,7 +120,7 @@ func (ws *waiters) drop(tenant id.Tenant, first, last id.Version, which func(*wa
 }
 
 // release tests a change when the floor passes it, which confirms a revocation, and then once all before it
-// are confirmed. Thousands of grants may stand between, and to test them after every command would slow the log.
+// are confirmed. Thousands of grants may stand between, and to test them after every command would delay every answer.
 func (ws *waiters) release(s *state.State, tenant id.Tenant) {
 	met := func(w *waiter) bool {
 		done := w.done(s)
@@ -116,31 +135,59 @@ func (ws *waiters) release(s *state.State, tenant id.Tenant) {
 	ws.drop(tenant, 0, s.Ledger().Oldest(tenant), met)
 }
 
-func (ws *waiters) check(s *state.State, results []replica.Applied) {
-	if slices.ContainsFunc(results, func(r replica.Applied) bool { return r.Outcome.Resumed }) {
-		ws.checkAll(s)
-		return
-	}
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	ws.touched = ws.touched[:0]
+func newsOf(results []replica.Applied) news {
+	n := news{touched: make([]id.Tenant, 0, len(results))}
 	for i := range results {
-		for _, tenant := range results[i].Touched {
-			if ws.byTenant[tenant] != nil {
-				ws.touched = append(ws.touched, tenant)
-			}
+		n.touched, n.everyone = append(n.touched, results[i].Touched...), n.everyone || results[i].Outcome.Resumed
+	}
+	return n
+}
+
+func (c *controller) tellWaiters(n news) {
+	c.enforcing.tell(n)
+	c.watching.tell(n)
+}
+
+func (ws *waiters) tell(n news) {
+	for {
+		n.earlier = ws.unread.Load()
+		if ws.unread.CompareAndSwap(n.earlier, &n) {
+			break
 		}
 	}
-	slices.Sort(ws.touched)
-	for _, tenant := range slices.Compact(ws.touched) {
-		ws.release(s, tenant)
+	ws.wake.raise()
+}
+
+func (ws *waiters) run(ctx context.Context) {
+	for {
+		select {
+		case <-ws.wake:
+			ws.check()
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
-func (ws *waiters) checkAll(s *state.State) {
+// check tests the waiters of the tenants in the unread news.
+func (ws *waiters) check() {
+	unread := ws.unread.Swap(nil)
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	for tenant := range maps.Keys(ws.byTenant) {
+	var touched []id.Tenant
+	for n := unread; n != nil; n = n.earlier {
+		if n.everyone {
+			touched = slices.AppendSeq(touched, maps.Keys(ws.byTenant))
+		}
+		for _, tenant := range n.touched {
+			if ws.byTenant[tenant] != nil {
+				touched = append(touched, tenant)
+			}
+		}
+	}
+	slices.Sort(touched)
+	s := ws.state()
+	for _, tenant := range slices.Compact(touched) {
 		ws.release(s, tenant)
 	}
 }

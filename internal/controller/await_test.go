@@ -50,12 +50,22 @@ func TestTheEndOfAHoldWakesEveryWaiter(t *testing.T) {
 	s := state.New()
 	s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
 	v := s.Apply(&state.Command{Restore: &state.Restore{Epoch: 2}}).Version
-	var ws waiters
+	ws := newWaiters(s.Freeze)
 	ws.add(1, &waiter{from: v, done: func(s *state.State) bool { return s.Enforced(1, v) }, met: make(chan struct{})})
 	for _, resume := range []bool{false, true} {
-		ws.check(s, []replica.Applied{{Result: s.Apply(&state.Command{Rollout: &rollout.Command{Resume: resume}})}})
+		ws.tell(newsOf([]replica.Applied{{Result: s.Apply(&state.Command{Rollout: &rollout.Command{Resume: resume}})}}))
+		ws.check()
 		if woken := len(ws.byTenant) == 0; woken != resume {
 			t.Errorf("the hold has ended: %t; the waiter is woken: %t", resume, woken)
 		}
+	}
+}
+
+func TestAWaiterThatJustMissesTheNewsIsNotLeftWaiting(t *testing.T) {
+	s := state.New()
+	ws, tested := newWaiters(s.Freeze), s.Freeze()
+	s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
+	if ws.enlist(id.Fleet, &waiter{done: func(s *state.State) bool { return s.Ledger().Epoch() != 0 }}, tested) {
+		t.Error("it waits for news that has been read")
 	}
 }

@@ -24,8 +24,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/spacing"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
@@ -51,6 +51,8 @@ type controller struct {
 	leadership atomic.Pointer[leadership]
 	// upgraded asks for a snapshot, so that no later start replays an older release's log.
 	upgraded atomic.Bool
+	// applying is closed once the latest commands to reach the applier have been applied.
+	applying atomic.Pointer[chan struct{}]
 
 	stepWanted, sendWanted signal
 	// ahead has the first host that was found to hold versions which the log lacks.
@@ -58,8 +60,10 @@ type controller struct {
 
 	large       *spacing.Turns
 	submissions submissions
-	waiters     waiters
-	calls       calls
+	// Changes that wait to be enforced are apart, so that no other kind of wait delays their answers.
+	enforcing, watching *waiters
+	overviews           *share.Batch[rollout.Overview]
+	calls               calls
 }
 
 // signal wakes one goroutine, however often it is raised before that runs.
@@ -94,6 +98,7 @@ func Run(ctx context.Context, cfg Config) error {
 	c.replica = replica.New(c.Now(), replica.Config{
 		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, WantStep: c.stepWanted.raise, WantSend: c.sendWanted.raise, Behind: c.behind,
 	})
+	c.enforcing, c.watching, c.overviews = newWaiters(c.replica.State), newWaiters(c.replica.State), c.newOverviews()
 	closeHistory, err := c.openHistory()
 	if err != nil {
 		return err
@@ -138,7 +143,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.takeSeat(ctx, record); return nil })
@@ -195,7 +200,10 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener) error {
 type machine struct{ *controller }
 
 func (m machine) Apply(commands [][]byte) {
+	applied := make(chan struct{})
+	m.applying.Store(&applied)
 	results, err := m.replica.Apply(m.Now(), commands)
+	close(applied)
 	if err != nil {
 		// To return would be to skip commands, and then to answer from and save a wrong state.
 		panic(fmt.Errorf("cannot apply the log: %w", err))
@@ -206,10 +214,8 @@ func (m machine) Apply(commands [][]byte) {
 		}
 	}
 	others := m.submissions.resolve(results)
-	m.replica.View(func(s *state.State) {
-		m.submissions.date(s)
-		m.waiters.check(s, results)
-	})
+	m.submissions.date(m.replica.State())
+	m.tellWaiters(newsOf(results))
 	if m.submissions.current.Load() { // or else an old log is being replayed
 		m.noteOutcomes(results)
 		m.noteWork(commands, results, others)
@@ -223,10 +229,8 @@ func (m machine) Restore(from io.Reader) error {
 	if err := m.replica.Restore(m.Now(), from); err != nil {
 		return err
 	}
-	m.replica.View(func(s *state.State) {
-		m.submissions.date(s)
-		m.waiters.checkAll(s)
-	})
+	m.submissions.date(m.replica.State())
+	m.tellWaiters(news{everyone: true})
 	m.history.restored(m.replica)
 	m.contact.forget(m.Now())
 	m.submissions.retryAll()

@@ -27,9 +27,7 @@ func (h *recorder) applied(r *replica.Replica, results []replica.Applied) {
 	for i := range results {
 		h.batch = append(h.batch, results[i].Records...)
 	}
-	var version id.Version
-	r.View(func(s *state.State) { version = s.Ledger().Version() })
-	h.Add(version, h.batch)
+	h.Add(r.State().Ledger().Version(), h.batch)
 	clear(h.batch)
 }
 
@@ -75,15 +73,13 @@ func (c *controller) writeHistory(ctx context.Context) { c.history.Write(ctx, c.
 
 func (c *controller) repairHistory(ctx context.Context) {
 	c.history.Repair(ctx, func() (peers []history.Fetch, all bool) {
-		c.replica.View(func(s *state.State) {
-			for _, other := range s.Controllers() {
-				if other.Node == uint64(c.Node.ID) {
-					all = true // a state from before it joined may lack others too, and a restore's lists none
-				} else {
-					peers = append(peers, c.historyAt(other.APIAddr).Fetch)
-				}
+		for _, other := range c.replica.State().Controllers() {
+			if other.Node == uint64(c.Node.ID) {
+				all = true // a state from before it joined may lack others too, and a restore's lists none
+			} else {
+				peers = append(peers, c.historyAt(other.APIAddr).Fetch)
 			}
-		})
+		}
 		return peers, all
 	}, c.Time)
 }

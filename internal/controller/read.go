@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -16,7 +17,7 @@ func (c *controller) Read(ctx context.Context, read func(*state.State)) error {
 	if err := c.readLog(ctx); err != nil {
 		return err
 	}
-	c.replica.View(read)
+	read(c.replica.State())
 	return nil
 }
 
@@ -29,15 +30,32 @@ func (c *controller) readLog(ctx context.Context) error {
 }
 
 // Peek shows this replica's state, however old.
-func (c *controller) Peek(read func(*state.State)) { c.replica.View(read) }
+func (c *controller) Peek(read func(*state.State)) { read(c.replica.State()) }
+
+// YieldToApplier returns once the commands that are being applied, if any, have been.
+func (c *controller) YieldToApplier() {
+	if applied := c.applying.Load(); applied != nil {
+		<-*applied
+	}
+}
 
 // Progress reports on one change.
 func (c *controller) Progress(t id.Tenant, v id.Version) rollout.Progress {
 	return c.replica.Progress(c.Now(), t, v)
 }
 
-// Fleet reports on every host.
+// Fleet reports on every host. Its callers share the result, and must not change it.
 func (c *controller) Fleet() rollout.Overview {
+	fleet, _ := c.overviews.Join().Wait(context.Background()) // only its context ends a wait early
+	return fleet
+}
+
+// newOverviews lets the callers of Fleet, however many, hold the replica's locks for a tenth of the time at most.
+func (c *controller) newOverviews() *share.Batch[rollout.Overview] {
+	return &share.Batch[rollout.Overview]{Work: c.overview, Rest: 9, MaxGap: 100 * time.Millisecond}
+}
+
+func (c *controller) overview() rollout.Overview {
 	fleet := c.replica.Overview(c.Now())
 	if c.contact.leftToFollow(c.Now(), c.leadership.Load().term, timing.Late) > 0 || c.leftToKnow(timing.Late) > 0 {
 		fleet = fleet.Doubting()
@@ -62,6 +80,12 @@ func (c *controller) Admits(t id.Tenant, edits int) bool { return c.replica.Admi
 // AdmitsNarrowing is replica.Replica.AdmitsNarrowing.
 func (c *controller) AdmitsNarrowing(t id.Tenant, edits int) bool {
 	return c.replica.AdmitsNarrowing(c.Now(), t, edits)
+}
+
+// Snapshot is replica.Replica.Snapshot, with the state that it captured.
+func (c *controller) Snapshot() (of *state.State, write func(io.Writer) error) {
+	c.replica.View(func(s *state.State) { of, write = c.replica.State(), s.Snapshot() })
+	return of, write
 }
 
 // Backup writes an archive that holds every command committed before the call.

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
@@ -26,11 +28,48 @@ func TestAChangeIsNotAgedWhileTheLogIsReplayed(t *testing.T) {
 	}
 	operator := apply(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
 	apply(state.Command{Actor: operator, AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
-	if age := c.Fleet().Rollouts[0].Age; age != 0 {
+	if age := c.overview().Rollouts[0].Age; age != 0 {
 		t.Errorf("during the replay its age is %v", age)
 	}
 	c.submissions.current.Store(true)
-	if age := c.Fleet().Rollouts[0].Age; age != time.Hour {
+	if age := c.overview().Rollouts[0].Age; age != time.Hour {
 		t.Errorf("after the replay its age is %v", age)
 	}
+}
+
+// If a reader held a lock for which the applier waits, this would hang.
+func TestCommandsApplyWhileReadersAreStuck(t *testing.T) {
+	c := &controller{Config: Config{Now: time.Now}, replica: replica.New(time.Now(), replica.Config{WantStep: func() {}, WantSend: func() {}})}
+	c.enforcing, c.watching = newWaiters(c.replica.State), newWaiters(c.replica.State)
+	store, err := history.Open(t.TempDir(), history.Retention{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	c.history.Store = store
+	go c.watching.run(t.Context())
+	apply := func(command state.Command) { machine{c}.Apply([][]byte{command.Encode()}) }
+
+	waiting, stuck := make(chan struct{}), make(chan struct{})
+	go c.Await(t.Context(), id.Fleet, func(s *state.State) bool { //nolint:errcheck // it ends with the test
+		if s.Ledger().Epoch() == 0 {
+			close(waiting)
+			return false
+		}
+		close(stuck)
+		<-t.Context().Done()
+		return true
+	})
+	<-waiting
+	apply(state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}})
+	<-stuck
+	c.Peek(func(before *state.State) {
+		operator := before.Authenticate(state.HashToken("secret"), 0).ID
+		apply(state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: "acme"}})
+		c.Peek(func(after *state.State) {
+			if was, is := before.Counts().Tenants, after.Counts().Tenants; was != 0 || is != 1 {
+				t.Errorf("the older reader sees %d tenants, and the newer %d", was, is)
+			}
+		})
+	})
 }

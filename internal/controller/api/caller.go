@@ -112,7 +112,7 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	if !found {
 		return noTenant(ref)
 	}
-	c.tenant, c.hosts = tenant, len(st.Ledger().Members(tenant))
+	c.tenant, c.hosts = tenant, st.Ledger().Reach(tenant)
 	t, _ := st.Tenant(tenant)
 	c.holdings = state.Holdings{Rules: t.Usage.Rules, RulesPerGroup: t.Quotas.RulesPerGroup}
 	return nil

@@ -56,8 +56,10 @@ func (s *Server) explain(ctx context.Context, in *struct {
 	})
 	if err == nil && holdUp != "" {
 		c := callerOf(ctx)
-		progress := s.progress(s.backend.Progress(c.tenant, oldest), c.isOperator())
-		out.Body.Obstacles = append(out.Body.Obstacles, fmt.Sprintf("%s; version %d has reached %s", holdUp, oldest, &progress))
+		if progress := s.progressOf(c, c.tenant, oldest); progress != nil {
+			holdUp += fmt.Sprintf("; version %d has reached %s", oldest, progress)
+		}
+		out.Body.Obstacles = append(out.Body.Obstacles, holdUp)
 	}
 	return out, err
 }
@@ -154,13 +156,13 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 	if out = q.judge(); out.InForce {
 		return out, ""
 	}
-	table := q.st.Ledger().Table(q.tenant)
-	moving := func() bool { return q.via != 0 && table.Floating(cmp.Or(q.from.vm, q.to.vm).Addr) != q.via }
+	table := func() *policy.Table { return q.st.Ledger().Table(q.tenant) } // it is built on demand, and a settled tenant needs none
+	moving := func() bool { return q.via != 0 && table().Floating(cmp.Or(q.from.vm, q.to.vm).Addr) != q.via }
 	switch {
 	case !q.st.Enforced(q.tenant, 0):
 		holdUp = "since a restore or an upgrade, hosts may still enforce other rules"
 	case q.st.Settled(q.tenant):
-	case out.Allowed && table.Judge(policy.Flow{From: q.from.policyEnd(), To: q.to.policyEnd(), Proto: q.proto, Port: q.port}) != policy.Allow:
+	case out.Allowed && table().Judge(policy.Flow{From: q.from.policyEnd(), To: q.to.policyEnd(), Proto: q.proto, Port: q.port}) != policy.Allow:
 		holdUp = "the grant stays shut until every host has applied the tenant's earlier revocations"
 	case out.Allowed && moving():
 		holdUp = "the floating address opens once every host has applied the tenant's earlier revocations"
@@ -168,7 +170,7 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 		holdUp = "the floating address may still stand for the VM that had it before"
 	case out.Allowed && (q.opening(q.from, out.Egress) || q.opening(q.to, out.Ingress)):
 		holdUp = "a grant to these VMs or their groups is not yet enforced on every host, so the flow may still be dropped"
-	case !out.Allowed && q.lately(table, policy.Egress, q.from, q.to) && q.lately(table, policy.Ingress, q.to, q.from):
+	case !out.Allowed && q.lately(table(), policy.Egress, q.from, q.to) && q.lately(table(), policy.Ingress, q.to, q.from):
 		holdUp = "the revocation is not yet enforced on every host, so the flow may still pass"
 	}
 	if _, at := q.st.Ledger().Network(); (q.from.vm == nil || q.to.vm == nil) && q.st.Ledger().Oldest(id.Fleet) <= at {

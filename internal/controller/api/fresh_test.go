@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"bytes"
 	"context"
 	"net/http"
 	"strconv"
@@ -18,9 +17,7 @@ import (
 
 // setBack returns a function that puts the replica back to the present state, until its next linearizable read.
 func setBack(c *apitest.Cluster) func() {
-	var saved bytes.Buffer
-	c.Peek(func(st *state.State) { must(0, st.Snapshot()(&saved)) })
-	old := must(state.Load(&saved))
+	old, _ := c.Snapshot()
 	return func() { c.Set(apitest.Faults{Stale: old}) }
 }
 

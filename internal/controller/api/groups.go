@@ -31,7 +31,7 @@ type memberEdit struct {
 	InVM
 }
 
-// rulesPerPage ends a page of groups early, so that one read holds the state's lock only briefly.
+// rulesPerPage ends a page of groups early, so that one read takes its turn only briefly.
 const rulesPerPage = 10_000
 
 func (s *Server) groupRoutes() {

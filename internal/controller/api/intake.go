@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/node/coalesce"
 )
 
@@ -52,10 +51,11 @@ func (c *intakeConn) Read(p []byte) (int, error) {
 	server, came := c.intake.server, time.Now()
 	busy := server.writes.Busy()
 	err = c.shared.InTurn(c.intake.turns, func() {
-		// Those that wait for the log's lock, or the state's, are as good as ready.
+		// Those that wait for the log's lock are as good as ready, and so is the applier while it has commands in hand.
 		runtime.Gosched()
-		if server.backend.Consensus().Status(); busy {
-			server.backend.Peek(func(*state.State) {})
+		server.backend.Consensus().Status()
+		if busy {
+			server.backend.YieldToApplier()
 		}
 	})
 	if err != nil {

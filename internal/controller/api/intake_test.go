@@ -34,13 +34,15 @@ type talker struct {
 func (c talker) RemoteAddr() net.Addr     { return c.from }
 func (talker) Read(p []byte) (int, error) { return len(p), nil }
 
-// crowded is a cluster that commits nothing, and whose state takes long to look at.
+// crowded is a cluster that commits nothing, and whose applier is always busy.
 type crowded struct{ slowViews }
 
 func (crowded) Submit(ctx context.Context, _ *state.Command) (state.Result, error) {
 	<-ctx.Done()
 	return state.Result{}, ctx.Err()
 }
+
+func (crowded) YieldToApplier() { time.Sleep(100 * time.Millisecond) }
 
 func TestAConnectionIsReadBeforeMostOfAnotherClientsMany(t *testing.T) {
 	t.Parallel()

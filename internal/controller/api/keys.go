@@ -91,9 +91,6 @@ func (c *caller) date(st *state.State) *client.Error {
 	if *a.sentAfter == 0 && !st.Answered(c.token, a.key) { // so a client that has no date knows that such an attempt did nothing
 		return fail(client.CodeOutdated, "", "the attempt has no date: send it again with this answer's %s", client.VersionHeader)
 	}
-	if err := st.Outdated(c.token, a.key, a.sentAfter); err != nil {
-		return fromState(err)
-	}
 	return nil
 }
 

@@ -28,8 +28,7 @@ func (s *Server) policyRoutes() {
 	route(s, plan, s.planPolicy)
 }
 
-// tenantPolicy is all of a tenant's groups at one version. Stored groups are
-// immutable, so the work on them is done outside the state's lock.
+// tenantPolicy is all of a tenant's groups at one version.
 type tenantPolicy struct {
 	tenant  state.Tenant
 	version id.Version

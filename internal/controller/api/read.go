@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // Work that takes a core, and memory that is not yet charged for, is done in turns. None waits for others while it has one.
@@ -87,4 +89,16 @@ func view[T any](ctx context.Context, s *Server, f func(*state.State, *caller) (
 // labour runs work on a whole policy file. That can take a core for a second.
 func (s *Server) labour(ctx context.Context, work func() error) error {
 	return callerOf(ctx).inTurn(ctx, s.files, work)
+}
+
+// progressOf asks the replica how far a change has got. That holds commands up for some nanoseconds for each of the
+// tenant's hosts, so only two callers ask at a time, and tenants share those turns. It is nil if the caller got none.
+func (s *Server) progressOf(c *caller, t id.Tenant, v id.Version) *client.Progress {
+	end := s.asking.Take(c.request.Context(), c.payer, turnPatience)
+	if end == nil {
+		return nil
+	}
+	p := s.backend.Progress(t, v)
+	end()
+	return new(s.progress(p, c.isOperator()))
 }

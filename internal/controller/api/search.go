@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"strings"
+	"unicode"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -14,8 +15,8 @@ import (
 
 const (
 	maxHits = 50
-	// tenantsPerLook is how many tenants an operator's search covers while it holds the state's lock once.
-	tenantsPerLook = 50
+	// tenantsPerTurn is how many tenants an operator's search covers before it lets other reads go first.
+	tenantsPerTurn = 1000
 )
 
 func (s *Server) searchRoutes() {
@@ -42,10 +43,12 @@ func (s *Server) search(ctx context.Context, in *struct {
 	if addr, err := netip.ParseAddr(q.text); err == nil {
 		q.addr = policy.AddrFrom(addr)
 	}
-	if _, err := netip.ParseAddr(scope); q.text == "" || scoped && err == nil {
+	if _, err := netip.ParseAddr(scope); q.text == "" || strings.ContainsFunc(q.text, unicode.IsControl) || scoped && err == nil {
 		return nil, fail(client.CodeInvalid, "q", "give one address, an id, or the start of a name")
 	}
+	var found *state.State
 	err := s.read(ctx, func(st *state.State) error {
+		found = st
 		if !scoped {
 			q.inFleet(st)
 			return nil
@@ -59,12 +62,13 @@ func (s *Server) search(ctx context.Context, in *struct {
 		return nil
 	})
 	for cursor, left := "", !scoped && q.addr == 0; left && err == nil; left = cursor != "" {
-		s.backend.Peek(func(st *state.State) {
-			tenants := st.Tenants(cursor, tenantsPerLook)
+		err = c.inTurn(ctx, s.reads, func() error {
+			tenants := found.Tenants(cursor, tenantsPerTurn)
 			for _, t := range tenants.Items {
-				q.inTenant(st, t)
+				q.inTenant(found, t)
 			}
 			cursor = tenants.Next
+			return nil
 		})
 	}
 	hits := append(append([]client.Hit{}, q.exact...), q.more...)

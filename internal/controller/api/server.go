@@ -31,23 +31,27 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
-// Backend is the replica behind the API. The functions that it is given run
-// under its read lock: they must be brief, and must not call it again.
+// Backend is the replica behind the API. The functions that it is given get a frozen copy of the state,
+// which they may keep, and for which nothing waits. A route still bounds its work, since cores are shared.
 type Backend interface {
 	// Submit fills in Request and At, and returns once the command has been applied here.
 	// After an error the command may still commit.
 	Submit(context.Context, *state.Command) (state.Result, error)
 	// LargeTurn is spacing.Turns.Take.
 	LargeTurn(context.Context, spacing.Change, time.Duration) (end func())
-	// Time is the time of day that the controllers agree on. It may be called under the lock.
+	// Time is the time of day that the controllers agree on.
 	Time() time.Time
 	// Read shows a state that holds everything committed before the call.
 	Read(context.Context, func(*state.State)) error
 	// Peek shows this replica's state, however old.
 	Peek(func(*state.State))
-	// Await returns once done holds. It tries again whenever a command touches the tenant.
+	// YieldToApplier returns once the commands that are being applied, if any, have been.
+	YieldToApplier()
+	// Await returns once done holds. It tries again whenever a command touches the tenant,
+	// on a goroutine that all waits share, so done must be brief.
 	Await(ctx context.Context, tenant id.Tenant, done func(*state.State) bool) error
 	AwaitEnforced(context.Context, id.Tenant, id.Version) error
+	// Progress reads what the link knows, under its locks. Routes call it through Server.progressOf.
 	Progress(id.Tenant, id.Version) rollout.Progress
 	Fleet() rollout.Overview
 	// AwaitFleet returns once Fleet has been current for so long, which after a start or a cut it has not.
@@ -61,6 +65,8 @@ type Backend interface {
 	// AdmitsNarrowing is a second chance for edits that only narrow rules.
 	AdmitsNarrowing(tenant id.Tenant, edits int) bool
 	CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
+	// Snapshot holds commands up for as long as it takes to list the hosts and tenants. write does not.
+	Snapshot() (of *state.State, write func(io.Writer) error)
 	Backup(context.Context, io.Writer) error
 	Consensus() *consensus.Node
 }
@@ -100,7 +106,9 @@ type Server struct {
 	reads, files, lookBacks, bulk *share.Turns
 	hostCalls                     sync.Map // id.Host to *share.Budget
 
-	checks share.Batch[client.Status]
+	asking  *share.Turns // for Backend.Progress
+	checks  share.Batch[client.Status]
+	digests share.Batch[client.Digest]
 
 	writes     *admission.Queue
 	unattended *share.Budget
@@ -124,10 +132,12 @@ func New(backend Backend, opts Options) *Server {
 		lookBacks:  share.NewTurns(readTurns),
 		files:      share.NewTurns(fileTurns),
 		bulk:       share.NewTurns(bulkTurns),
+		asking:     share.NewTurns(2),
 		writes:     admission.New(func() bool { return backend.Consensus().Status().Outpaced }),
 		unattended: share.NewBudget(unattendedChanges),
 	}
 	s.checks = share.Batch[client.Status]{Work: s.checkCluster, Rest: 1, MaxGap: checkGap}
+	s.digests = share.Batch[client.Digest]{Work: s.hashState, Rest: 1, MaxGap: time.Minute}
 	s.metrics = newMetrics(s)
 	s.api = huma.NewAPI(humaConfig(), adapter{s})
 	s.routes()

@@ -5,8 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,7 +26,9 @@ func (s *Server) statusRoutes() {
 		func(context.Context, *struct{}) (*struct{}, error) { return nil, nil })
 	route(s, op("ready", "GET /readyz", public, "Answer 204 while this controller has a quorum and is up to date, and writes commit"), s.ready)
 	route(s, op("get-openapi", "GET /openapi.json", members, "This document"),
-		func(context.Context, *struct{}) (*reply[any], error) { return &reply[any]{Body: s.OpenAPI()}, nil })
+		func(ctx context.Context, _ *struct{}) (*reply[any], error) {
+			return &reply[any]{Body: s.OpenAPI()}, callerOf(ctx).inTurn(ctx, s.reads, func() error { return nil }) // the turn is for encoding it
+		})
 }
 
 func (s *Server) ready(ctx context.Context, _ *struct{}) (*struct{}, error) {
@@ -187,21 +187,26 @@ func controllerName(st *state.State, member consensus.NodeID) string {
 func (s *Server) digest(ctx context.Context, in *struct {
 	AtLeast uint64 `query:"at_least" doc:"Refuse unless this version has been committed."`
 }) (*reply[client.Digest], error) {
-	var write func(io.Writer) error
-	out, err := view(ctx, s, func(st *state.State, _ *caller) (client.Digest, error) {
+	err := s.read(ctx, func(st *state.State) error {
 		if uint64(st.Ledger().Version()) < in.AtLeast {
-			return client.Digest{}, missing("version", strconv.FormatUint(in.AtLeast, 10))
+			return missing("version", strconv.FormatUint(in.AtLeast, 10))
 		}
-		write = st.Snapshot()
-		return client.Digest{Epoch: epochOf(st), Version: client.Version(st.Ledger().Version())}, nil
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	hash := sha256.New()
-	if err := write(hash); err != nil {
-		return nil, fmt.Errorf("encode the state: %w", err)
+	digest, err := s.digests.Join().Wait(ctx)
+	if err != nil {
+		return nil, overloaded()
 	}
-	out.Body.SHA256 = hex.EncodeToString(hash.Sum(nil))
-	return out, nil
+	return &reply[client.Digest]{Body: digest}, nil
+}
+
+// hashState reads the whole state, so all who ask at one time share it, through Server.digests.
+func (s *Server) hashState() client.Digest {
+	st, write := s.backend.Snapshot()
+	hash := sha256.New()
+	_ = write(hash) // only a writer can fail it, and a hash never does
+	return client.Digest{Epoch: epochOf(st), Version: client.Version(st.Ledger().Version()), SHA256: hex.EncodeToString(hash.Sum(nil))}
 }

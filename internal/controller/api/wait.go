@@ -198,7 +198,7 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 		return out, nil
 	}
 	if change.Stage == client.Committed && (behind == g.tenant || c.isOperator()) {
-		change.Progress = new(s.progress(s.backend.Progress(behind, awaited), c.isOperator()))
+		change.Progress = s.progressOf(c, behind, awaited)
 	}
 	var failure *client.Error
 	if problem := op.Problem(); problem != "" && change.Stage == client.Enforced {

@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -45,6 +46,8 @@ type Replica struct {
 	sightings rollout.Sightings
 
 	cfg Config
+	// published is the state as of the last run of commands. It is stored under mu, and read under no lock.
+	published atomic.Pointer[state.State]
 
 	// mu guards the state, and all that must change together with it.
 	mu     stateLock
@@ -91,6 +94,7 @@ func New(now time.Time, cfg Config) *Replica {
 
 func (r *Replica) adopt(now time.Time, s *state.State) {
 	ledger := s.Ledger()
+	r.published.Store(s.Freeze())
 	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
 	r.sharedSecret = r.epochKey.ForShared()
 	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, ledger), stepper{}, renewals{count: r.renewals.count}
@@ -169,6 +173,7 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 			r.soft.Unlock()
 		}
 	}
+	r.published.Store(r.state.Freeze())
 	r.soft.Lock()
 	defer r.soft.Unlock()
 	r.announce(now, commands, results[first:])
@@ -193,6 +198,7 @@ func (r *Replica) Restore(now time.Time, from io.Reader) error {
 	if err != nil {
 		return err
 	}
+	s.Freeze() // the first copy takes in every host and window, so it is made before the locks are taken
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.soft.Lock()
@@ -201,7 +207,11 @@ func (r *Replica) Restore(now time.Time, from io.Reader) error {
 	return nil
 }
 
-// View calls read with the state, which it must neither modify nor keep. Commands wait meanwhile.
+// State returns a frozen copy that holds every command for which Apply has returned. It takes no lock.
+func (r *Replica) State() *state.State { return r.published.Load() }
+
+// View calls read with the applier's own state, which it must neither modify nor keep. Commands wait
+// meanwhile, so nothing that serves a client may use it.
 func (r *Replica) View(read func(*state.State)) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
@@ -230,12 +240,6 @@ func (r *Replica) track(use func()) {
 func (r *Replica) Progress(now time.Time, t id.Tenant, v id.Version) (p rollout.Progress) {
 	r.track(func() { p = r.tracker.Progress(now, t, v) })
 	return p
-}
-
-// Overview reports on the whole fleet.
-func (r *Replica) Overview(now time.Time) (o rollout.Overview) {
-	r.track(func() { o = r.tracker.Overview(now) })
-	return o
 }
 
 // Sighting takes no lock, so it may be called while the state is read.

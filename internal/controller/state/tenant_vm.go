@@ -101,7 +101,10 @@ func (s *tenancy) VM(owner id.Tenant, ref VMRef) *VM {
 
 // VMAt returns the tenant's VM that has the address, or nil.
 func (s *State) VMAt(owner id.Tenant, addr policy.Addr) *VM {
-	return s.FindVM(s.ledger.Table(owner).Newest(addr).ID)
+	if v := s.Holder(addr); v != nil && v.Tenant == owner && v.Addr == addr {
+		return v
+	}
+	return nil
 }
 
 // VMs lists a tenant's VMs, or those of them that keep accepts if it is not nil.

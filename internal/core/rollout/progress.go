@@ -173,9 +173,9 @@ func (l *Ledger) rejoining() Progress {
 	return progress
 }
 
-// Overview reports on every host, and on the oldest rollouts.
-func (t *Tracker) Overview(now time.Time) Overview {
-	o := Overview{Hosts: make([]HostStatus, 0, len(t.ledger.hosts)), SilentWitnesses: t.silentWitnesses(now.Add(-timing.Late))}
+// Rollouts is an Overview with no Hosts, and no Progress in its rollouts.
+func (t *Tracker) Rollouts(now time.Time) Overview {
+	o := Overview{SilentWitnesses: t.silentWitnesses(now.Add(-timing.Late))}
 	for _, w := range t.ledger.rolling {
 		first := w.pending[0].Version
 		o.Pending += len(w.pending)
@@ -183,15 +183,17 @@ func (t *Tracker) Overview(now time.Time) Overview {
 	}
 	slices.SortFunc(o.Rollouts, func(a, b Rollout) int { return cmp.Compare(a.Version, b.Version) })
 	o.Rollouts = o.Rollouts[:min(len(o.Rollouts), MaxRollouts)]
-	for i := range o.Rollouts {
-		r := &o.Rollouts[i]
-		r.Progress = t.Progress(now, r.Tenant, r.Version)
-	}
-	for h := range t.ledger.Hosts() {
-		o.Hosts = append(o.Hosts, t.hostStatus(now, h))
-	}
-	slices.SortFunc(o.Hosts, func(a, b HostStatus) int { return cmp.Compare(a.Host, b.Host) })
 	return o
+}
+
+// AppendHosts appends the status of the hosts from one slot up to another.
+func (t *Tracker) AppendHosts(to []HostStatus, now time.Time, from, end int32) []HostStatus {
+	for s := from; s < min(end, slot(len(t.ledger.slots))); s++ {
+		if h := t.ledger.slots[s]; h != nil {
+			to = append(to, t.hostStatus(now, h))
+		}
+	}
+	return to
 }
 
 // AgedAt counts each rollout's age from its date in the log, up to the time of day that the controllers agree on.

@@ -34,7 +34,7 @@ func TestAHostWhoseJoinWasOnlyReplayedIsNotSaidToHaveNoLease(t *testing.T) {
 	l.AddHost(1, "")
 	l.Apply(&Command{Join: &Join{Host: 1, Token: 1, Lease: timing.Lease}})
 	tracker.Applied(now, l.Events())
-	if state := tracker.Overview(now.Add(timing.Renew)).Hosts[0].State; state != HostQuiet {
+	if state := tracker.AppendHosts(nil, now.Add(timing.Renew), 0, 1)[0].State; state != HostQuiet {
 		t.Errorf("it is %s", state)
 	}
 }
@@ -44,7 +44,7 @@ func TestARolloutsAgeOutlastsASnapshotButNotARestore(t *testing.T) {
 	for rules, want := range map[revision.Number]time.Duration{revision.Release030: 0, revision.Current: time.Hour} {
 		l := NewLedger()
 		age := func() time.Duration {
-			return NewTracker(now, must(LoadLedger(l.Snapshot()(), rules))).Overview(now).AgedAt(now).Rollouts[0].Age
+			return NewTracker(now, must(LoadLedger(l.Snapshot()(), rules))).Rollouts(now).AgedAt(now).Rollouts[0].Age
 		}
 		l.Begin(1, [32]byte{}, rules)
 		l.Next()

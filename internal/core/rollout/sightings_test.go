@@ -36,7 +36,7 @@ func (w *watched) hears(at time.Duration, leased, dark bool) {
 func (w *watched) is(t *testing.T, when string, lit bool, state HostState) {
 	t.Helper()
 	seen := w.Sightings.Of(w.now, SessionRef{Host: 1, Session: w.ledger.Host(1).Latest})
-	if got := w.Overview(w.now).Hosts[0].State; seen.Lit() != lit || got != state {
+	if got := w.AppendHosts(nil, w.now, 0, 1)[0].State; seen.Lit() != lit || got != state {
 		t.Errorf("%s, it is lit: %v, and listed as %s", when, seen.Lit(), got)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -49,6 +50,8 @@ type Backend struct {
 
 	mu         sync.RWMutex
 	state      *state.State
+	frozen     *state.State // what the API is shown
+	guard      cowtest.Guard
 	faults     Faults
 	caughtUp   atomic.Bool
 	hosts      []id.Host
@@ -119,6 +122,8 @@ func (b *Backend) Set(f Faults) {
 func (b *Backend) apply(c *state.Command) state.Result {
 	c.At = state.TimeOf(time.Now())
 	result := b.state.Apply(Must(state.Decode(c.Encode())))
+	b.frozen = b.state.Freeze()
+	Must(0, b.guard.Next(b.frozen))
 	b.History.Add(b.state.Ledger().Version(), result.Records)
 	if c.Rollout == nil && c.Reports == nil {
 		b.unsettled, b.reassigned = append(b.unsettled, result.Touched...), append(b.reassigned, result.Reassigned...)
@@ -196,7 +201,7 @@ func (b *Backend) Read(_ context.Context, read func(*state.State)) error {
 		return errNoQuorum
 	}
 	b.caughtUp.Store(true)
-	read(b.state)
+	read(b.frozen)
 	return nil
 }
 
@@ -211,14 +216,17 @@ func (b *Backend) shown() *state.State {
 	if b.faults.Stale != nil && !b.caughtUp.Load() {
 		return b.faults.Stale
 	}
-	return b.state
+	return b.frozen
 }
+
+// YieldToApplier has nothing to wait for.
+func (b *Backend) YieldToApplier() {}
 
 // Await tests done after every command.
 func (b *Backend) Await(ctx context.Context, _ id.Tenant, done func(*state.State) bool) error {
 	for {
 		b.mu.RLock()
-		met, changed := done(b.state), b.changed
+		met, changed := done(b.frozen), b.changed
 		b.mu.RUnlock()
 		if met {
 			return nil
@@ -299,11 +307,17 @@ func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
 	return vm.Answer{Console: []byte(b.faults.Console)}, nil
 }
 
-// Backup writes the bare state.
-func (b *Backend) Backup(_ context.Context, w io.Writer) error {
+// Snapshot captures the state.
+func (b *Backend) Snapshot() (*state.State, func(io.Writer) error) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	return b.state.Snapshot()(w)
+	return b.frozen, b.state.Snapshot()
+}
+
+// Backup writes the bare state.
+func (b *Backend) Backup(_ context.Context, w io.Writer) error {
+	_, write := b.Snapshot()
+	return write(w)
 }
 
 // Consensus returns a log of one member, which holds none of the commands.
