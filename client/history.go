@@ -43,6 +43,7 @@ type AuditDetail struct {
 type AuditPage struct {
 	Page[AuditEntry]
 	Missing   []HistoryGap `json:"missing,omitempty" doc:"The parts of the range asked for that this controller lacks, oldest first. Each page repeats them."`
+	Undone    []HistoryGap `json:"undone,omitempty" doc:"The parts of the range that a restore from a backup skipped. Any change made in those was undone, and has no entry."`
 	Namesakes []string     `json:"namesakes,omitempty" doc:"The ids of the latest other groups and VMs that once had a name in the filter. Their entries are left out."`
 	Filter    AuditFilter  `json:"filter,omitzero" doc:"The ids that the filter stands for. Give them in place of names when you ask for more, since a name can pass on meanwhile."`
 }
@@ -52,7 +53,7 @@ type AuditFilter struct {
 	Tenant TenantID `json:"tenant,omitempty" doc:"The one in the path."`
 	Group  GroupID  `json:"group,omitempty"`
 	VM     VMID     `json:"vm,omitempty"`
-	Token  TokenID  `json:"token,omitempty"`
+	Token  TokenID  `json:"token,omitempty" doc:"Absent for a name, which stands for every token that has had it."`
 }
 
 // HistoryGap is a range of versions that was pruned, lost, or has yet to be copied from another controller.
@@ -69,12 +70,14 @@ type AuditQuery struct {
 	Since, Until time.Time
 	Group        GroupID // an id or a name, even of a deleted one
 	VM           VMID
-	Token        TokenID
-	Address      string // when it changed hands
+	Token        TokenID // an id, or a name for every token that has had it
+	Address      string  // when it changed hands
 	NewestFirst  bool
 	Follow       bool // at the end, wait for more until ctx ends; not with NewestFirst
 	// OnMissing, if set, is told once of each gap in the range.
 	OnMissing func(HistoryGap)
+	// OnUndone, if set, is told once of each range that a restore undid.
+	OnUndone func(HistoryGap)
 	// OnNamesakes, if set, is told once of other groups or VMs that had the name in Group or VM, whose entries are left out.
 	OnNamesakes func(ids []string)
 }
@@ -99,18 +102,22 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 			query.Set("order", "newest")
 		}
 		path, told, onNamesakes := path, map[Version]bool{}, q.OnNamesakes
+		tell := func(hear func(HistoryGap), gaps []HistoryGap) {
+			for _, gap := range gaps {
+				if hear != nil && !told[gap.Through] {
+					told[gap.Through] = true
+					hear(gap)
+				}
+			}
+		}
 		for {
 			page, err := get[AuditPage](ctx, c, withQuery(path, query))
 			if err != nil {
 				yield(AuditEntry{}, err)
 				return
 			}
-			for _, gap := range page.Missing {
-				if q.OnMissing != nil && !told[gap.Through] {
-					told[gap.Through] = true
-					q.OnMissing(gap)
-				}
-			}
+			tell(q.OnMissing, page.Missing)
+			tell(q.OnUndone, page.Undone)
 			if onNamesakes != nil && len(page.Namesakes) > 0 {
 				onNamesakes(page.Namesakes)
 				onNamesakes = nil

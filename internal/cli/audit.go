@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
 	"strings"
@@ -31,7 +32,7 @@ func auditCommand() *cobra.Command {
 		case fleet && (query.Group != "" || query.VM != ""):
 			return errors.New("groups and VMs belong to a tenant: name it with --tenant")
 		}
-		query.NewestFirst, query.OnMissing = last > 0, s.noteMissing
+		query.NewestFirst, query.OnMissing, query.OnUndone = last > 0, s.noteMissing, s.noteUndone
 		query.OnNamesakes = func(ids []string) {
 			fmt.Fprintf(s.ErrOrStderr(), "the name once stood for %s too: to see those changes, give an id\n", strings.Join(ids, ", "))
 		}
@@ -43,11 +44,12 @@ func auditCommand() *cobra.Command {
 		if fleet && (query.Token != "" || query.Address != "") {
 			header = "VERSION TIME ENFORCED ACTOR TENANT CHANGE"
 		}
-		switch {
-		case query.Follow:
-			return s.followAudit(entries, header)
-		case last > 0:
+		if last > 0 {
 			entries = newest(entries, last)
+		}
+		entries = noteStepsBack(entries, s.ErrOrStderr())
+		if query.Follow {
+			return s.followAudit(entries, header)
 		}
 		return printLong(s, entries, header, func(t Table, e client.AuditEntry) int { return auditRows(t, e, header) })
 	})
@@ -59,7 +61,7 @@ func auditCommand() *cobra.Command {
 	flags.Var(endInstant{(*instant)(&query.Until)}, "until", "only entries up to then")
 	flags.StringVarP((*string)(&query.Group), "group", "g", "", "only changes to this `group`, its rules and its members")
 	flags.StringVar((*string)(&query.VM), "vm", "", "only changes to this `VM` and its memberships")
-	flags.StringVar((*string)(&query.Token), "token", "", "only what this token did, by `id` or name")
+	flags.StringVar((*string)(&query.Token), "token", "", "only what the token with this `id` did, or every token that has had this name")
 	flags.StringVar(&query.Address, "address", "", "only the changes by which this `address` changed hands")
 	flags.IntVarP(&last, "last", "n", 0, "only the newest so many entries")
 	flags.BoolVarP(&query.Follow, "follow", "f", false, "go on printing new entries")
@@ -106,6 +108,26 @@ func newest(backwards iter.Seq2[client.AuditEntry, error], n int) iter.Seq2[clie
 			}
 		}
 	}
+}
+
+// noteStepsBack passes on entries that come oldest first, and says where their dates go back.
+func noteStepsBack(entries iter.Seq2[client.AuditEntry, error], notes io.Writer) iter.Seq2[client.AuditEntry, error] {
+	return func(yield func(client.AuditEntry, error) bool) {
+		var last client.AuditEntry
+		for e, err := range entries {
+			if err == nil && e.At.Before(last.At) {
+				fmt.Fprintf(notes, "the clock steps back by %v between versions %d and %d: the versions give the true order\n", last.At.Sub(e.At), last.Version, e.Version)
+			}
+			if !yield(e, err) {
+				return
+			}
+			last = e
+		}
+	}
+}
+
+func (s *Session) noteUndone(skipped client.HistoryGap) {
+	fmt.Fprintf(s.ErrOrStderr(), "a restore from a backup undid any change between versions %d and %d\n", skipped.After, skipped.Through+1)
 }
 
 func (s *Session) noteMissing(gap client.HistoryGap) {

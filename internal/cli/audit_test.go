@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
@@ -78,6 +79,21 @@ func TestATrailOfSeveralPagesIsPrintedWhole(t *testing.T) {
 		var entries []client.AuditEntry
 		if err := json.Unmarshal([]byte(acme.sees("audit -o json "+flags, "")), &entries); err != nil || len(entries) != want {
 			t.Errorf("with %q there are %d entries, want %d: %v", flags, len(entries), want, err)
+		}
+	}
+}
+
+func TestTheTrailSaysWhereTheClockStepsBack(t *testing.T) {
+	c, _, acme := setUp(t)
+	acme.sees("group create first", "enforced")
+	if _, notes, _ := acme.run("", "audit"); notes != "" {
+		t.Errorf("with a sound clock it says %q", notes)
+	}
+	c.Set(apitest.Faults{ClockOffset: -time.Hour})
+	acme.sees("group create second", "enforced")
+	for _, command := range []string{"audit", "audit --last 2", "audit -o json"} {
+		if _, notes, ok := acme.run("", strings.Fields(command)...); !ok || strings.Count(notes, "the clock steps back by 59m") != 1 {
+			t.Errorf("%s says %q", command, notes)
 		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 const (
@@ -21,8 +21,6 @@ const (
 	detailsPerPage = 5000
 	// detailCost is the memory of one, from the file to the answer.
 	detailCost = 1 << 10
-	// actorsSought is how many of the newest entries are searched for a token's name, which has no index.
-	actorsSought = 10_000
 	// historyTime is under the client's AttemptTimeout.
 	historyTime = 2 * time.Second
 )
@@ -33,7 +31,7 @@ type AuditRange struct {
 	After   uint64 `query:"after" doc:"Only entries with a later version. To follow the trail, ask again with the version of the last page."`
 	Since   string `query:"since" doc:"Only entries from this time on, in the form 2026-03-01T14:00:00Z."`
 	Until   string `query:"until" doc:"Only entries up to this time."`
-	Token   string `query:"token" doc:"Only what this token did: an id, or a name that the trail shows."`
+	Token   string `query:"token" doc:"Only what this token did: an id, or a name. A name stands for every token that has had it, revoked or not."`
 	Address string `query:"address" doc:"Only the changes by which this address changed hands."`
 	Order   string `query:"order" enum:"oldest,newest" doc:"Which comes first. Absent means the oldest."`
 }
@@ -115,11 +113,17 @@ func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*
 			out.Body.Filter.Tenant = client.TenantID(c.tenant.String())
 		}
 		out.Body.Items, out.Body.Version = []client.AuditEntry{}, client.Version(newest)
+		var ledger *rollout.Ledger
+		s.backend.Peek(func(st *state.State) { ledger = st.Ledger() })
 		for _, gap := range v.Gaps(q) {
-			if gap.Until == 0 || gap.Until >= f.created {
-				out.Body.Missing = append(out.Body.Missing, client.HistoryGap{
-					After: client.Version(gap.After), Through: client.Version(gap.Through), Until: timeOrNil(gap.Until), SummariesOnly: gap.Old,
-				})
+			if gap.Until != 0 && gap.Until < f.created {
+				continue
+			}
+			shown := client.HistoryGap{After: client.Version(gap.After), Through: client.Version(gap.Through), Until: timeOrNil(gap.Until), SummariesOnly: gap.Old}
+			if gap.Undone(ledger) {
+				out.Body.Undone = append(out.Body.Undone, shown)
+			} else {
+				out.Body.Missing = append(out.Body.Missing, shown)
 			}
 		}
 		records, next, err := readPage(ctx, v, q, f.shows, from, in.Limit)
@@ -227,7 +231,6 @@ func (f *filter) shows(r *state.Record) bool {
 
 func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {
 	c, group, vm := callerOf(ctx), groupRef(groupText), vmRef(vmText)
-	var token state.TokenID
 	var exists bool
 	s.backend.Peek(func(st *state.State) {
 		var t state.Tenant
@@ -235,11 +238,7 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 		f.created = t.Created
 		group.ID = cmp.Or(group.ID, cmp.Or(st.Group(c.tenant, group), &state.Group{}).ID)
 		vm.ID = cmp.Or(vm.ID, cmp.Or(st.VM(c.tenant, vm), &state.VM{}).ID)
-		token, err = findToken(st, c.tenant, in.Token)
 	})
-	if err != nil {
-		return f, err
-	}
 	if c.tenant != id.Fleet && !exists { // an operator can ask about a deleted tenant
 		if last, err := v.Last(ctx, history.Tenant(c.tenant)); last == nil {
 			return f, cmp.Or[error](err, missing("tenant", c.tenant.String()))
@@ -252,15 +251,13 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 		}
 		f.keys, f.want.Address = append(f.keys, history.Address(a)), a.String()
 	}
-	if in.Token != "" && token == 0 {
-		actors, err := actorsNamed(ctx, v, in, cmp.Or(cmp.Or(f.keys...), history.Tenant(c.tenant)))
-		if token = choose(&f, 0, actors); token == 0 || err != nil {
-			// The text is not repeated, since it may be a secret.
-			return f, cmp.Or[error](err, fail(client.CodeNotFound, "token", "no token has that name, now or in the newest %d entries: give the token's id, which the trail shows beside its name", actorsSought))
+	if token, isID := state.ParseTokenID(in.Token); isID { // taken on trust, since the token may be revoked
+		f.keys, f.token = slices.Insert(f.keys, 0, history.Token(token)), tokenID(token)
+	} else if in.Token != "" {
+		if err := s.checkTokenName(ctx, v, in.Token); err != nil {
+			return f, err
 		}
-	}
-	if token != 0 {
-		f.keys, f.token = slices.Insert(f.keys, 0, history.Token(token)), client.TokenID(token.String())
+		f.keys = slices.Insert(f.keys, 0, history.TokenName(in.Token))
 	}
 	if groupText != "" {
 		if group.Name != "" || group.ID == 0 {
@@ -289,7 +286,7 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 
 // choose returns what has a name now, or else had it last, and notes the others that had it.
 func choose[ID interface {
-	id.Group | id.VM | state.TokenID
+	id.Group | id.VM
 	fmt.Stringer
 }](f *filter, now ID, former []ID) ID {
 	chosen := cmp.Or(now, cmp.Or(former...))
@@ -301,38 +298,23 @@ func choose[ID interface {
 	return chosen
 }
 
-// findToken takes an id on trust, since the token may be revoked. A name that none of the owner's tokens has gives zero.
-func findToken(st *state.State, owner id.Tenant, ref string) (state.TokenID, error) {
-	if token, ok := state.ParseTokenID(ref); ok || ref == "" {
-		return token, nil
+// checkTokenName refuses a name that can only be a mistake, so that an empty list is not taken for a token that did nothing.
+func (s *Server) checkTokenName(ctx context.Context, v *history.View, name string) error {
+	tenant, keys := callerOf(ctx).tenant, []history.Key{history.TokenName(name)}
+	if tenant != id.Fleet {
+		keys = append(keys, history.Tenant(tenant))
 	}
-	named := slices.DeleteFunc(st.Tokens(owner, "", math.MaxInt).Items, func(t *state.Token) bool { return fold.Text(t.Name) != fold.Text(ref) })
-	if len(named) == 0 {
-		return 0, nil
+	var exists bool
+	s.backend.Peek(func(st *state.State) { exists = st.HasTokenNamed(tenant, name) })
+	if exists {
+		return nil
 	}
-	if len(named) > 1 {
+	last, err := v.Last(ctx, keys...)
+	if last == nil && err == nil {
 		// The text is not repeated, since it may be a secret.
-		return 0, fail(client.CodeNotFound, "token", "%d tokens have that name now, not counting revoked ones: give the token's id, which the trail shows beside its name", len(named))
+		return fail(client.CodeNotFound, "token", "no token has that name now, and this controller's history has no change by one that had it")
 	}
-	return named[0].ID, nil
-}
-
-// actorsNamed finds, newest first, the tokens that the trail shows under a name. They may be revoked, or an operator's.
-func actorsNamed(ctx context.Context, v *history.View, in *AuditRange, key history.Key) (actors []state.TokenID, _ error) {
-	q, err := in.query()
-	if err != nil {
-		return nil, err
-	}
-	q.Keys, q.Through, q.NewestFirst = []history.Key{key}, id.Forever, true
-	name, left := fold.Text(in.Token), actorsSought
-	err = v.Scan(ctx, q, func(r *state.Record) bool {
-		if r.Actor != 0 && fold.Text(r.ActorName) == name && !slices.Contains(actors, r.Actor) {
-			actors = append(actors, r.Actor)
-		}
-		left--
-		return left > 0
-	})
-	return actors, err
+	return err
 }
 
 // parseTime gives zero for the empty text.

@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 func trail(t *testing.T, tenant *client.TenantClient, q client.AuditQuery) (texts []string) {
@@ -435,8 +434,8 @@ func TestAnswersCrossARestoreOnlyUpToItsBackup(t *testing.T) {
 	}
 }
 
-// That is so of a restore that does not say where its backup stands.
-func TestKnownARestoreEndsAnswersAboutEarlierMoments(t *testing.T) {
+// The backup may have changes that were never committed, or lack some that were.
+func TestARestoreThatDoesNotSayWhereItsBackupStandsEndsAnswersAboutEarlierMoments(t *testing.T) {
 	c, acme := withVM(t)
 	before := must(acme.CreateGroup(t.Context(), group("db"))).Version
 	explain := func() error {
@@ -445,5 +444,53 @@ func TestKnownARestoreEndsAnswersAboutEarlierMoments(t *testing.T) {
 	must(0, explain())
 	c.History.Loaded(id.Version(before)+500, nil) // a restored history ends at the backup, and begins again at a far later version
 	c.Restore()
-	known.Issue(t, client.CodeOf(explain()) == client.CodeNoHistory)
+	c.Resume()
+	refusal(t, explain(), client.CodeNoHistory)
+}
+
+func TestWhatARestoreUndidIsNoGap(t *testing.T) {
+	c, acme := withVM(t)
+	check := func(wantGaps, wantUndone int) {
+		t.Helper()
+		var page client.AuditPage
+		must(0, c.Operator.Do(t.Context(), http.MethodGet, "/v1/tenants/"+string(acme.ID)+"/audit", nil, &page))
+		metrics := send(t, c, c.Access.Token, "GET /metrics", "").body
+		if len(page.Missing) != wantGaps || len(page.Undone) != wantUndone || !strings.Contains(metrics, fmt.Sprintf("palisade_history_gaps %d\n", wantGaps)) {
+			t.Errorf("missing %+v and undone %+v; want %d and %d, and the gauge to agree", page.Missing, page.Undone, wantGaps, wantUndone)
+		}
+	}
+	c.RestoreAt(state.BackupPoint{})
+	c.Resume()
+	check(0, 1)
+	st, _ := c.Snapshot()
+	c.History.Loaded(st.Ledger().Version()+1, nil) // the next version is truly lost
+	must(c.Operator.CreateTenant(t.Context(), client.TenantSpec{Name: "lost"}))
+	check(1, 1)
+}
+
+func TestATokensNameStandsForEveryTokenThatHadIt(t *testing.T) {
+	c, acme := withVM(t)
+	other, ctx := c.NewTenant("other"), t.Context()
+	use := func(maker *client.Client, name string) client.TokenID {
+		token, holder := mint(t, maker, client.TokenSpec{Name: "CI"})
+		must(holder.Tenant(client.Self).CreateGroup(ctx, group(name)))
+		return token
+	}
+	must(0, acme.Client.RevokeToken(ctx, use(acme.Client, "by-revoked")))
+	use(acme.Client, "by-live")
+	use(acme.Client, "by-twin")
+	use(other.Client, "by-other")
+	mint(t, other.Client, client.TokenSpec{Name: "unused"})
+
+	want := []string{"create group by-revoked", "create group by-live", "create group by-twin"}
+	if got := trail(t, acme.TenantClient, client.AuditQuery{Token: "ci"}); !slices.Equal(got, want) {
+		t.Errorf("the tenant sees %q, want %q", got, want)
+	}
+	for name, want := range map[client.TokenID]int{"ci": 4, "unused": 0} {
+		if got := must(client.All(c.Operator.Audit(ctx, client.AuditQuery{Token: name}))); len(got) != want {
+			t.Errorf("the operator sees %d entries of %s, want %d", len(got), name, want)
+		}
+	}
+	refusal(t, errOf(client.All(acme.Audit(ctx, client.AuditQuery{Token: "unused"}))), client.CodeNotFound)
+	refusal(t, errOf(client.All(c.Operator.Audit(ctx, client.AuditQuery{Token: "never"}))), client.CodeNotFound)
 }

@@ -138,7 +138,10 @@ func (g ownGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("api_reads_queued", "Reads, and work on policy files, that wait for their turn.", float64(g.reads.Waiting()+g.files.Waiting()), nil)
 	gaps, size := g.opts.History.Status()
 	gauge("history_bytes", "The size of this controller's history on disk.", float64(size), nil)
-	gauge("history_gaps", "Ranges of versions that its history lacks, its start apart.", float64(len(slices.DeleteFunc(gaps, func(g history.Gap) bool { return g.After == 0 }))), nil)
+	g.backend.Peek(func(st *state.State) {
+		gaps = slices.DeleteFunc(gaps, func(gap history.Gap) bool { return gap.After == 0 || gap.Undone(st.Ledger()) })
+	})
+	gauge("history_gaps", "Ranges of versions that its history lacks, but for its start and those that a restore undid.", float64(len(gaps)), nil)
 	gauge("api_memory_bytes", "What open requests are charged for.", float64(g.memory.Used()), nil)
 }
 

@@ -131,7 +131,7 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 // rolloutsAt words the oldest of a tenant's changes that hosts may not have enforced at a time.
 func (s *Server) rolloutsAt(ctx context.Context, v *history.View, tenant id.Tenant, version id.Version, at state.Time) ([]string, error) {
 	var recent []*state.Record
-	q := history.Query{Keys: []history.Key{history.Tenant(tenant)}, Through: version, NewestFirst: true}
+	q := history.Query{Keys: []history.Key{history.Tenant(tenant)}, Through: version, NewestFirst: true, Abridged: true}
 	err := v.Scan(ctx, q, func(r *state.Record) bool {
 		recent = append(recent, &state.Record{Version: r.Version, At: r.At, Tenant: r.Tenant, Waits: r.Waits, Enforced: r.Enforced})
 		return at != 0 && len(recent) < rolloutsChecked

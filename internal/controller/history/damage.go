@@ -4,7 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -54,9 +53,9 @@ func sealAgain(path string) (span, error) {
 		return span{}, cmp.Or(err, errDamaged)
 	}
 	// Every mark of a copied file has its last version. Only an index right after the records shows that they are all there.
-	_, want := w.tail()
+	// That of an earlier format has fewer postings, so it may start with any of these.
 	var firstPosting [8]byte
-	if _, err := file.ReadAt(firstPosting[:], w.Frames); !bytes.HasPrefix(want, firstPosting[:]) {
+	if _, err := file.ReadAt(firstPosting[:], w.Frames); !slices.Contains(w.postings, binary.LittleEndian.Uint64(firstPosting[:])) {
 		return span{}, cmp.Or(err, errDamaged)
 	}
 	return w.seal(filepath.Dir(path))
@@ -119,21 +118,6 @@ func (s *Store) replace(sources []span, made ...span) {
 	}
 }
 
-// convert spends a while on rewriting the files of release 0.3.0, the newest first, so that no query has to.
-func (s *Store) convert(ctx context.Context) {
-	began := time.Now()
-	for _, segment := range slices.Backward(s.sealedNow()) {
-		if ctx.Err() != nil || time.Since(began) > flushEvery {
-			return
-		}
-		if segment.Format == firstFormat {
-			if _, err := s.rebuild(&segment); err != nil {
-				s.log.Error("cannot convert a file of the history", "file", segment.path(s.dir), "error", err)
-			}
-		}
-	}
-}
-
 // checkFiles makes gaps of the files that have been deleted, so that they are fetched again.
 func (s *Store) checkFiles() {
 	s.rewriting.Lock()
@@ -174,15 +158,19 @@ func (s *Store) loseOpen(cause error) {
 }
 
 // keepEnd copies what follows the last mark that can be read, before that is cut off. It may be a torn write, which the
-// log makes again, or damage with good records after it, which may be nowhere else.
+// log makes again, or damage with good records after it, which may be nowhere else. If the copy fails, as on a
+// full disk, the end stays where it is. The file then takes no more records, and gets a second name that outlasts it.
 func (w *writer) keepEnd(log *slog.Logger) error {
 	end, err := io.ReadAll(io.NewSectionReader(w.file, w.Frames, math.MaxUint32))
 	if err != nil || len(bytes.TrimLeft(end, "\x00")) == 0 {
 		return err
 	}
 	path := fmt.Sprintf("%s.from-%d.damaged", w.file.Name(), w.Frames)
-	if err := settings.WriteFile(path, end); err != nil { // a full disk must not cost the sound part of the file
-		path = fmt.Sprint("nowhere: ", err)
+	if err := settings.WriteFile(path, end); err != nil {
+		w.spared, path = int64(len(end)), fmt.Sprintf("%s.sound-to-%d.damaged", w.file.Name(), w.Frames)
+		if os.Link(w.file.Name(), path) != nil { // an earlier start has made it, or there is no room even for a name
+			path = w.file.Name()
+		}
 	}
 	log.Error("the end of a file of the history is torn or damaged; what the log lacks of it will be fetched again if another controller has it", "kept", path)
 	return nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
@@ -65,24 +64,6 @@ func TestNoBitOfAnIndexGivesAWrongAnswer(t *testing.T) {
 		}
 		must(s.rebuild(&s.sealed[0]))
 	}
-}
-
-func TestFilesOfTheFirstFormatOpenWhole(t *testing.T) {
-	dir := t.TempDir()
-	s := open(t, dir, 1<<20)
-	apply(s, 0, 4000)
-	must(0, s.Close())
-	for _, segment := range s.sealed {
-		h := segment.head
-		h.Format = firstFormat
-		// That format's index is never believed, so zeros will do.
-		data := pack(must(os.ReadFile(segment.path(dir)))[:h.Frames], make([]byte, h.indexSize()))
-		must(0, os.WriteFile(segment.path(dir), pack(data, &h, crc32.Checksum(pack(nil, &h), castagnoli)), 0o600))
-		if !bytes.Equal(segment.preface(), pack(nil, &h)) {
-			t.Error("release 0.3.0 could not copy it")
-		}
-	}
-	wantWhole(t, open(t, dir, 1<<20), 0, 4000)
 }
 
 func TestAFolderDeletedUnderARunningStoreIsFetchedAgain(t *testing.T) {

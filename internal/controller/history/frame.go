@@ -18,7 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/parallel"
 )
 
-// A frame is a record's length and CRC-32C, and then the record in CBOR.
+// A frame is a record's length and CRC-32C, and then the record in CBOR or, if that is large, its parts.
 // A mark is a record with only a version: all records up to that version are before it.
 const (
 	frameHead = 8
@@ -40,9 +40,24 @@ func isMark(r *state.Record) bool {
 }
 
 func appendFrame(to *bytes.Buffer, r *state.Record) {
+	inFrame(to, func() {
+		if isLarge(r) {
+			to.WriteByte(splitFrame)
+			appendParts(to, r)
+		} else {
+			encode(to, r)
+		}
+	})
+}
+
+func encode(to *bytes.Buffer, r *state.Record) {
+	_ = encoding.MarshalToBuffer(r, to) // plain data always encodes
+}
+
+func inFrame(to *bytes.Buffer, writeBody func()) {
 	start := to.Len()
 	to.Write(make([]byte, frameHead))
-	_ = encoding.MarshalToBuffer(r, to) // plain data always encodes
+	writeBody()
 	frame := to.Bytes()[start:]
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHead))
 	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHead:], castagnoli))
@@ -67,9 +82,23 @@ func readFrame(from io.Reader, buf *bytes.Buffer) (r *state.Record, size int64, 
 }
 
 // decodeFrame returns nil for a damaged one.
-func decodeFrame(head, body []byte) *state.Record {
-	r := new(state.Record)
-	if crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(head[4:]) || decoding.Unmarshal(body, r) != nil {
+func decodeFrame(head, body []byte) (r *state.Record) {
+	if len(body) == 0 || crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(head[4:]) {
+		return nil
+	}
+	switch body[0] {
+	case splitFrame:
+		for _, part := range partsIn(body) {
+			if part == nil {
+				return nil
+			}
+			r = join(r, part)
+		}
+		return r
+	case partFrame:
+		body = body[1:]
+	}
+	if decoding.Unmarshal(body, &r) != nil {
 		return nil
 	}
 	return r

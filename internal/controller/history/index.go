@@ -36,7 +36,7 @@ var (
 func (h *head) indexSize() int64 { return 8*h.Postings + blockSize*h.Blocks }
 
 func (h *head) sumsSize() int64 {
-	if h.Format == firstFormat {
+	if h.Format == format030 {
 		return 0
 	}
 	return crc32.Size * pagesIn(h.indexSize())
@@ -55,25 +55,26 @@ func packIndex(postings []uint64, blocks []block) []byte {
 // index reads that of a sealed file, and believes no byte unchecked.
 type index struct {
 	head
-	file *os.File
+	start int64 // in the file
+	file  *os.File
 	// pages are the last that were read, which start at from.
 	pages []byte
 	from  int64
 }
 
-func openIndex(file *os.File, want head) (*index, error) {
-	if found, _, err := readHead(file); err != nil || found != want || want.Format != format {
+func openIndex(file *os.File, want *span, keys []Key) (*index, error) {
+	if found, _, err := readHead(file); err != nil || found != want.head || !want.indexes(keys) {
 		return nil, errIndex
 	}
-	return &index{head: want, file: file}, nil
+	return &index{head: want.head, start: want.indexAt(), file: file}, nil
 }
 
 func (x *index) read(at, size int64) ([]byte, error) {
 	if at < x.from || at+size > x.from+int64(len(x.pages)) {
 		first, end := at/pageBytes, pagesIn(at+size)
 		pages, sums := make([]byte, min(end*pageBytes, x.indexSize())-first*pageBytes), make([]byte, crc32.Size*(end-first))
-		_, pagesErr := x.file.ReadAt(pages, x.Frames+first*pageBytes)
-		if _, err := x.file.ReadAt(sums, x.Frames+x.indexSize()+crc32.Size*first); err != nil || pagesErr != nil {
+		_, pagesErr := x.file.ReadAt(pages, x.start+first*pageBytes)
+		if _, err := x.file.ReadAt(sums, x.start+x.indexSize()+crc32.Size*first); err != nil || pagesErr != nil {
 			return nil, errIndex
 		}
 		for page := range slices.Chunk(pages, pageBytes) {

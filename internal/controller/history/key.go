@@ -35,6 +35,7 @@ const (
 	rulesKey
 	machinesKey
 	completionKey
+	tokenNameKey
 )
 
 // Tenant finds all that was done to a tenant, or to id.Fleet.
@@ -42,6 +43,9 @@ func Tenant(t id.Tenant) Key { return Key{kind: tenantKey, tenant: t} }
 
 // Token finds what a token did.
 func Token(t state.TokenID) Key { return Key{kind: tokenKey, number: uint64(t)} }
+
+// TokenName finds what all the tokens of a name did, whoever owns them, and revoked or not.
+func TokenName(name string) Key { return nameKey(tokenNameKey, id.Fleet, name) }
 
 // Group finds changes to a group, its rules and its members.
 func Group(t id.Tenant, g id.Group) Key { return Key{kind: groupKey, tenant: t, number: uint64(g)} }
@@ -68,6 +72,11 @@ func completion(t id.Tenant, v id.Version) Key {
 
 func confirmation(t id.Tenant, v id.Version) Key {
 	return Key{kind: confirmationKey, tenant: t, number: uint64(v)}
+}
+
+// ofOneTenant reports whether only the records of the key's tenant can have it.
+func (k Key) ofOneTenant() bool {
+	return k.kind != addressKey && k.kind != tokenKey && k.kind != tokenNameKey
 }
 
 // hash takes a buffer to work in.
@@ -97,6 +106,9 @@ func eachKey(r *state.Record, add func(Key)) {
 	add(Tenant(t))
 	if r.Actor != 0 {
 		add(Token(r.Actor))
+	}
+	if r.ActorName != "" {
+		add(TokenName(r.ActorName))
 	}
 	if r.Cut != nil {
 		add(Key{kind: quarantineKey, tenant: t})

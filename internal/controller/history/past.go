@@ -37,7 +37,7 @@ func (p *Past) since(ctx context.Context, key Key, present func(*state.State), v
 
 // sinceResting is since for an answer that is right if no record is missing of the key that restsOn then gives.
 func (p *Past) sinceResting(ctx context.Context, key Key, present func(*state.State), visit func(*state.Record) bool, restsOn func() Key) {
-	q := Query{Keys: []Key{key}, After: p.Version}
+	q := Query{Keys: []Key{key}, After: p.Version, Abridged: true}
 	var unrecorded bool // a restore bars its controller's addresses before any record says so
 	p.Peek(func(st *state.State) {
 		q.Through, unrecorded = st.Ledger().Version(), key == Machines && len(st.Controllers()) == 0
@@ -94,7 +94,7 @@ func (v *View) VersionAt(ctx context.Context, at, now state.Time, keys ...Key) (
 	}
 	for _, key := range keys {
 		var undated error
-		err := v.Scan(ctx, Query{Keys: []Key{key}, Through: version, Since: at + 1, Until: now}, func(r *state.Record) bool {
+		err := v.Scan(ctx, Query{Keys: []Key{key}, Through: version, Since: at + 1, Until: now, Abridged: true}, func(r *state.Record) bool {
 			undated = &UndatedError{r.Version, version}
 			return false
 		})
@@ -106,7 +106,7 @@ func (v *View) VersionAt(ctx context.Context, at, now state.Time, keys ...Key) (
 }
 
 func (v *View) lastBy(ctx context.Context, key Key, at state.Time) (id.Version, error) {
-	q := Query{Keys: []Key{key}, Through: v.reached, Until: at, NewestFirst: true}
+	q := Query{Keys: []Key{key}, Through: v.reached, Until: at, NewestFirst: true, Abridged: true}
 	for _, gap := range slices.Backward(v.Gaps(Query{Keys: q.Keys, Through: v.reached})) {
 		if gap.Until != 0 && at >= gap.Until {
 			q.After = gap.Through
@@ -261,20 +261,21 @@ func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string,
 	return name, rules
 }
 
-// Last returns the newest record with a key, or nil.
-func (v *View) Last(ctx context.Context, key Key) (last *state.Record, err error) {
-	err = v.Scan(ctx, Query{Keys: []Key{key}, Through: v.reached, NewestFirst: true}, func(r *state.Record) bool { last = r; return false })
+// Last returns the newest record with all the keys, abridged, or nil.
+func (v *View) Last(ctx context.Context, keys ...Key) (last *state.Record, err error) {
+	err = v.Scan(ctx, Query{Keys: keys, Through: v.reached, NewestFirst: true, Abridged: true}, func(r *state.Record) bool { last = r; return false })
 	return last, err
 }
 
-// maxNamed is how many of the former holders of a name are looked for.
-const maxNamed = 10
+// Up to maxNamed former holders of a name are looked for, in the last maxRenames times that it changed hands.
+const maxNamed, maxRenames = 10, 1000
 
 // GroupsNamed returns the groups that last gave up a name, newest first.
 func (v *View) GroupsNamed(ctx context.Context, t id.Tenant, name string) ([]id.Group, error) {
+	name = fold.Text(name)
 	return named(ctx, v, nameKey(groupNameKey, t, name), func(r *state.Record) id.Group {
 		for _, c := range r.Groups {
-			if fold.Text(c.OldName()) == fold.Text(name) {
+			if fold.Text(c.OldName()) == name {
 				return c.ID
 			}
 		}
@@ -284,17 +285,20 @@ func (v *View) GroupsNamed(ctx context.Context, t id.Tenant, name string) ([]id.
 
 // VMsNamed is GroupsNamed for VMs.
 func (v *View) VMsNamed(ctx context.Context, t id.Tenant, name string) ([]id.VM, error) {
+	name = fold.Text(name)
 	return named(ctx, v, nameKey(vmNameKey, t, name), func(r *state.Record) id.VM {
-		return vmThatWas(r, func(f *state.VMFacts) bool { return fold.Text(f.Name) == fold.Text(name) })
+		return vmThatWas(r, func(f *state.VMFacts) bool { return fold.Text(f.Name) == name })
 	})
 }
 
 func named[ID id.Group | id.VM](ctx context.Context, v *View, key Key, hadIt func(*state.Record) ID) (found []ID, _ error) {
-	err := v.Scan(ctx, Query{Keys: []Key{key}, Through: v.reached, NewestFirst: true}, func(r *state.Record) bool {
+	read := 0
+	err := v.Scan(ctx, Query{Keys: []Key{key}, Through: v.reached, NewestFirst: true, Abridged: true}, func(r *state.Record) bool {
 		if one := hadIt(r); one != 0 && !slices.Contains(found, one) {
 			found = append(found, one)
 		}
-		return len(found) < maxNamed
+		read++
+		return len(found) < maxNamed && read < maxRenames
 	})
 	return found, err
 }

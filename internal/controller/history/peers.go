@@ -122,7 +122,7 @@ func (p Peer) get(ctx context.Context, query string) (io.ReadCloser, error) {
 	return answer.Body, nil
 }
 
-// Standing fails for a replica of release 0.3.0.
+// Standing is the peer's.
 func (p Peer) Standing(ctx context.Context) (Standing, error) {
 	body, err := p.get(ctx, standingQuery)
 	if err != nil {

@@ -174,7 +174,7 @@ func (s *Store) writeRuns() error {
 		if r.through <= s.reached || r.old && s.reached > 0 { // a restart applies the log's end again
 			continue
 		}
-		if r.after > s.reached || s.open != nil && s.open.Old {
+		if r.after > s.reached || s.open != nil && (s.open.Old || s.open.spared > 0) {
 			if err := s.sealOpen(); err != nil {
 				return err
 			}

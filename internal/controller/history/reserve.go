@@ -18,7 +18,7 @@ func (s *Store) keepReserve() {
 	for i := range s.sealed {
 		size = max(size, s.sealed[i].size())
 	}
-	size += size / 8 // the copy of a file in firstFormat may be the larger
+	size += size / 8 // the copy of a file in format030 may be the larger
 	path := filepath.Join(s.dir, reserveName)
 	var held unix.Stat_t
 	if _ = unix.Stat(path, &held); 512*held.Blocks >= size {

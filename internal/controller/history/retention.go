@@ -44,7 +44,7 @@ func (s *Store) Write(ctx context.Context, now, steady func() time.Time) {
 		ran := steady().Sub(last)
 		last = last.Add(ran)
 		s.Prune(now(), ran)
-		s.convert(ctx)
+		s.migrate(ctx)
 	}
 }
 

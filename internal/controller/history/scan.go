@@ -28,6 +28,9 @@ type Query struct {
 	// Since and Until are included. Zero is no bound.
 	Since, Until state.Time
 	NewestFirst  bool
+	// Abridged accepts, of a large record, just the groups and VMs near those that have the keys. All else is then there
+	// only if it has the keys itself, as it does a tenant's and a token's. So a record costs the same however large it is.
+	Abridged bool
 }
 
 func (q *Query) overlaps(after, through id.Version, earliest, latest state.Time) bool {
@@ -87,7 +90,7 @@ func (v *View) Close() {
 // Gaps returns, in order, those that could hide a record of the query.
 func (v *View) Gaps(q Query) []Gap {
 	gaps := gapsIn(v.spans, v.reached)
-	within := slices.IndexFunc(q.Keys, func(k Key) bool { return k.kind != addressKey && k.kind != tokenKey })
+	within := slices.IndexFunc(q.Keys, Key.ofOneTenant)
 	var thinned []Gap
 	for _, s := range v.spans {
 		var l lack
@@ -192,7 +195,7 @@ func (v *View) scanSegment(ctx context.Context, i int, q *Query, visit func(*sta
 		segment := v.spans[i].head
 		var index finder = &growing{segment, &v.store.mu, v.open}
 		if !v.isOpen(i) {
-			if index, err = openIndex(file, segment); err != nil {
+			if index, err = openIndex(file, &v.spans[i], q.Keys); err != nil {
 				return err
 			}
 		}
@@ -209,20 +212,55 @@ func (v *View) scanFrames(ctx context.Context, frames *io.SectionReader, offsets
 	if q.NewestFirst {
 		slices.Reverse(offsets)
 	}
+	var abridged *state.Record // the parts that have been found of one record
 	for _, offset := range offsets {
 		if err := ctx.Err(); err != nil {
 			return false, err
 		}
-		v.in.Reset(io.NewSectionReader(frames, int64(offset), frames.Size()-int64(offset)))
-		r, _, err := readFrame(&v.in, &v.frame)
+		r, isPart, err := v.readFor(q, frames, int64(offset))
 		if err != nil {
 			return false, err
 		}
-		if q.overlaps(r.Version-1, r.Version, r.At, r.At) && matches(r, q.Keys) && !visit(r) {
+		if r == nil || !matches(r, q.Keys) {
+			continue
+		}
+		if abridged != nil && (!isPart || r.Version != abridged.Version || r.Tenant != abridged.Tenant) {
+			if !visit(abridged) {
+				return false, nil
+			}
+			abridged = nil
+		}
+		if isPart {
+			abridged = join(abridged, r)
+		} else if !visit(r) {
 			return false, nil
 		}
 	}
-	return true, nil
+	return abridged == nil || visit(abridged), nil
+}
+
+// readFor reads the record or the part at an offset. It returns nil for one outside the query's range, or of the kind that the query does not want.
+func (v *View) readFor(q *Query, frames *io.SectionReader, offset int64) (r *state.Record, isPart bool, err error) {
+	seek := func() { v.in.Reset(io.NewSectionReader(frames, offset, frames.Size()-offset)) }
+	seek()
+	start, err := v.in.Peek(frameHead + 1)
+	if err != nil {
+		return nil, false, err
+	}
+	// Nothing is passed over on the word of this byte alone: a checksum is checked first.
+	kind := start[frameHead]
+	if kind == splitFrame {
+		_, _ = v.in.Discard(len(start)) // its heading comes next
+	}
+	r, _, err = readFrame(&v.in, &v.frame)
+	switch {
+	case err != nil || !q.overlaps(r.Version-1, r.Version, r.At, r.At), kind == splitFrame && q.Abridged, kind == partFrame && !q.Abridged:
+		return nil, false, err
+	case kind == splitFrame:
+		seek()
+		r, _, err = readFrame(&v.in, &v.frame)
+	}
+	return r, kind == partFrame, err
 }
 
 // find returns, in order, the offsets of a superset of the query's records.
@@ -294,7 +332,7 @@ func (v *View) sequel(ctx context.Context, r *state.Record, key Key) (at state.T
 
 // restoredAt reports whether a version is that of a restore, which goes on from its backup with what was pending there.
 func (v *View) restoredAt(ctx context.Context, version id.Version) (restored bool, err error) {
-	err = v.Scan(ctx, Query{Keys: []Key{Tenant(id.Fleet)}, After: version - 1, Through: version}, func(r *state.Record) bool {
+	err = v.Scan(ctx, Query{Keys: []Key{Tenant(id.Fleet)}, After: version - 1, Through: version, Abridged: true}, func(r *state.Record) bool {
 		restored = strings.HasPrefix(r.What, "restore from a backup") // nothing else marks a stored one
 		return false
 	})

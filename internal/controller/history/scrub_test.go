@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func TestDamageThatNobodyHasReadIsALack(t *testing.T) {
@@ -135,23 +135,51 @@ func TestAnEndThatCannotBeCopiedCostsNothingBeforeIt(t *testing.T) {
 		must(0, file.Close())
 		must(0, os.Mkdir(fmt.Sprintf("%s.from-%d.damaged", path, sound.Frames), 0o700)) // in the copy's way
 		s, gaps := gapsAfterStart(t, dir)
-		if copies := must(filepath.Glob(dir + "/*.damaged")); len(copies) != 1 {
-			t.Errorf("%s: something was kept in %q", name, copies)
-		}
+		wantKept(t, dir, content[sound.Frames:])
 		if whole := sound.Through == 300; whole != (name == "torn") || whole != (len(gaps) == 0) || !whole && gaps[0].After != sound.Through {
 			t.Errorf("%s: %d of %d bytes are sound, through version %d, and the gaps are %+v", name, sound.Frames, len(content), sound.Through, gaps)
 		}
 		must(0, s.Fill(t.Context(), fetchFrom(other), began)) // only the gap
-		wantWhole(t, s, 0, 300)
+		apply(s, 300, 400)
+		wantWhole(t, s, 0, 400)
+		must(0, s.Close())
+		s = open(t, dir, 1<<26)
+		must(s.rebuild(&s.sealed[0]))
+		wantWhole(t, s, 0, 400)
+		wantKept(t, dir, content[sound.Frames:])
 	}
 }
 
-func TestKnownOnAFullDiskAStartErasesWhatFollowsDamage(t *testing.T) {
-	dir, path, content := stoppedWithDamage(t, func(b []byte) []byte { b[3] ^= 1; return b })
-	must(0, os.Mkdir(path+".from-0.damaged", 0o700)) // in the copy's way
-	gapsAfterStart(t, dir)
-	known.Issue(t, !slices.ContainsFunc(must(filepath.Glob(dir+"/*")), func(file string) bool {
+func wantKept(t *testing.T, dir string, end []byte) {
+	t.Helper()
+	if !slices.ContainsFunc(must(filepath.Glob(dir+"/*.damaged")), func(file string) bool {
 		kept, _ := os.ReadFile(file)
-		return bytes.HasSuffix(kept, content[len(content)/2:])
-	}))
+		return bytes.Contains(kept, end)
+	}) {
+		t.Error("what follows the damage is erased")
+	}
+}
+
+func TestOnAFullDiskAStartErasesNothingThatFollowsDamage(t *testing.T) {
+	for _, at := range []int{3, 5000} {
+		_, path, content := stoppedWithDamage(t, func(b []byte) []byte { b[at] ^= 1; return b })
+		dir := smallDisk(t, 1<<20)
+		must(0, os.WriteFile(filepath.Join(dir, filepath.Base(path)), content, 0o600))
+		filler := fillDisk(t, dir)
+		for range 2 {
+			s, _ := gapsAfterStart(t, dir)
+			if found, _, err := scan(s, Query{Keys: []Key{Tenant(1)}, Through: id.Forever}); err != nil || (len(found) > 0) != (at == 5000) {
+				t.Errorf("of what precedes byte %d, %d records are found: %v", at, len(found), err)
+			}
+			_ = s.Close() // it cannot write
+			wantKept(t, dir, content[at:])
+		}
+		must(0, filler.Truncate(0))
+		s, _ := gapsAfterStart(t, dir)
+		apply(s, 300, 400)
+		if found, _, err := scan(s, Query{Keys: []Key{Tenant(1)}, After: 300, Through: id.Forever}); err != nil || len(found) != 50 {
+			t.Errorf("once there is room, %d new records are found: %v", len(found), err)
+		}
+		wantKept(t, dir, content[at:])
+	}
 }

@@ -35,7 +35,7 @@ func openWriter(file *os.File, after id.Version, log *slog.Logger) (*writer, err
 		err = w.keepEnd(log)
 	}
 	if err == nil {
-		err = file.Truncate(w.Frames)
+		err = file.Truncate(w.Frames + w.spared)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -64,7 +64,7 @@ func readWriter(file *os.File, after id.Version) (*writer, error) {
 			continue
 		}
 		for ; unmarked < i; unmarked++ {
-			w.index(records[unmarked], offsets[unmarked], offsets[unmarked+1])
+			w.index(records[unmarked], offsets[unmarked], data[offsets[unmarked]:offsets[unmarked+1]])
 		}
 		w.Through, w.Frames, unmarked = r.Version, offsets[i+1], i+1
 	}
@@ -73,6 +73,9 @@ func readWriter(file *os.File, after id.Version) (*writer, error) {
 
 // append adds the records up to a version, all or none.
 func (w *writer) append(records []state.Record, through id.Version) error {
+	if w.spared > 0 {
+		return errors.New("the file has a damaged end, which must not be overwritten")
+	}
 	w.frames.Reset()
 	offsets := append(make([]int64, 0, len(records)+1), w.Frames)
 	for i := range records {
@@ -87,13 +90,13 @@ func (w *writer) append(records []state.Record, through id.Version) error {
 		return err
 	}
 	for i := range records {
-		w.index(&records[i], offsets[i], offsets[i+1])
+		w.index(&records[i], offsets[i], w.frames.Bytes()[offsets[i]-w.Frames:offsets[i+1]-w.Frames])
 	}
 	w.Through, w.Frames = through, w.Frames+int64(w.frames.Len())
 	return nil
 }
 
-func (w *writer) index(r *state.Record, offset, end int64) {
+func (w *writer) index(r *state.Record, offset int64, frame []byte) {
 	if w.records%blockRecords == 0 {
 		w.blocks = append(w.blocks, block{uint32(offset), r.Version, r.At, r.At})
 	}
@@ -104,16 +107,25 @@ func (w *writer) index(r *state.Record, offset, end int64) {
 	b := &w.blocks[len(w.blocks)-1]
 	b.Earliest, b.Latest = min(b.Earliest, r.At), max(b.Latest, r.At)
 	w.Earliest, w.Latest = min(w.Earliest, r.At), max(w.Latest, r.At)
-	eachKey(r, func(k Key) {
-		hash := k.hash(&w.scratch)
-		posting, last := uint64(hash)<<32|uint64(offset), w.newest[hash]
-		if last == 0 || w.postings[last-1] != posting {
-			w.postings, w.earlier = append(w.postings, posting), append(w.earlier, last)
-			w.newest[hash] = int32(len(w.postings))
-		}
-	})
-	w.weights[r.Tenant] += end - offset + 8*(int64(len(w.postings))-w.Postings)
+	eachKey(r, func(k Key) { w.post(k, offset) })
+	for at, part := range partsIn(frame[frameHead:]) {
+		eachKey(part, func(k Key) {
+			if k.kind != tenantKey || isHeading(part) {
+				w.post(k, offset+frameHead+at)
+			}
+		})
+	}
+	w.weights[r.Tenant] += int64(len(frame)) + 8*(int64(len(w.postings))-w.Postings)
 	w.Postings, w.Blocks = int64(len(w.postings)), int64(len(w.blocks))
+}
+
+func (w *writer) post(k Key, offset int64) {
+	hash := k.hash(&w.scratch)
+	posting, last := uint64(hash)<<32|uint64(offset), w.newest[hash]
+	if last == 0 || w.postings[last-1] != posting {
+		w.postings, w.earlier = append(w.postings, posting), append(w.earlier, last)
+		w.newest[hash] = int32(len(w.postings))
+	}
 }
 
 func (w *writer) lookUp(hash uint32) (offsets []uint32) {
@@ -127,10 +139,10 @@ func (w *writer) lookUp(hash uint32) (offsets []uint32) {
 // seal makes the segment durable, and gives it its final name. After an error it is still open.
 func (w *writer) seal(dir string) (span, error) {
 	sealed, tail := w.tail()
-	if _, err := w.file.WriteAt(tail, w.Frames); err != nil {
+	if _, err := w.file.WriteAt(tail, w.indexAt()); err != nil {
 		return span{}, err
 	}
-	if err := errors.Join(w.file.Truncate(w.Frames+int64(len(tail))), w.file.Sync()); err != nil {
+	if err := errors.Join(w.file.Truncate(w.indexAt()+int64(len(tail))), w.file.Sync()); err != nil {
 		return span{}, err
 	}
 	return sealed, os.Rename(w.file.Name(), sealed.path(dir))

@@ -21,9 +21,8 @@ const (
 	sealedName  = "%016x-%016x.history"
 	thinnedName = "%016x-%016x-thinned.history"
 
-	// firstFormat is that of release 0.3.0, whose index has no checksums. Such a file is rewritten before it is searched.
-	firstFormat = 1
-	format      = 2
+	// format follows those in migrate.go.
+	format = 3
 )
 
 // head is the part of a span that has a fixed size. With a checksum, it ends a sealed file.
@@ -33,7 +32,7 @@ type head struct {
 	Earliest, Latest state.Time
 	// Frames is in bytes. Each posting is a key's hash above a frame's offset, and they are sorted.
 	Frames, Postings, Blocks int64
-	// These are all that firstFormat has of the shares and the lacks.
+	// These are all that format030 has of the shares and the lacks.
 	Heaviest, Without id.Tenant
 	HeaviestBytes     int64
 	// Old marks the trail of a release before 0.3.0, which may lack records and has no details.
@@ -46,6 +45,8 @@ type span struct {
 	head
 	shares []share
 	lacks  []lack // in the order of their tenants
+	// spared is how many bytes of a damaged end lie between the frames and the index. See keepEnd.
+	spared int64
 }
 
 // share is how much of a segment one tenant takes.
@@ -66,6 +67,8 @@ var headSize, shareSize, lackSize = int64(binary.Size(head{})), int64(binary.Siz
 func (s *span) size() int64 {
 	return s.Frames + s.indexSize() + s.sumsSize() + shareSize*int64(len(s.shares)) + lackSize*int64(len(s.lacks))
 }
+
+func (s *span) indexAt() int64 { return s.Frames + s.spared }
 
 func (h *head) frames(file io.ReaderAt) *io.SectionReader {
 	return io.NewSectionReader(file, 0, h.Frames)
@@ -99,17 +102,6 @@ func (s *span) path(dir string) string {
 		return filepath.Join(dir, fmt.Sprintf(thinnedName, s.After, s.Through))
 	}
 	return filepath.Join(dir, fmt.Sprintf(sealedName, s.After, s.Through))
-}
-
-func firstSpan(h head) span {
-	s := span{head: h}
-	if h.Heaviest != 0 {
-		s.shares = []share{{h.Heaviest, uint32(h.HeaviestBytes)}}
-	}
-	if h.Without != 0 {
-		s.lacks = []lack{{h.Without, h.Through, h.Latest}}
-	}
-	return s
 }
 
 // pack appends values of a fixed size, and lists of them.
@@ -158,9 +150,9 @@ func readSpan(path string) (s span, _ error) {
 	}
 	start := at
 	switch s.head = h; {
-	case h.Format == firstFormat:
-		s = firstSpan(h)
-	case h.Format == format && at >= 8:
+	case h.Format == format030:
+		s = spanOf030(h)
+	case h.Format > format030 && h.Format <= format && at >= 8:
 		var shares, lacks uint32
 		if err := readAt(file, at-8, &shares, &lacks); err != nil {
 			return s, err
@@ -179,33 +171,27 @@ func readSpan(path string) (s span, _ error) {
 	if err := readAt(file, start, trailer, &sum); err != nil {
 		return s, err
 	}
-	if crc32.Checksum(trailer, castagnoli) != sum || start != s.Frames+s.indexSize()+s.sumsSize() || path != s.path(filepath.Dir(path)) {
+	s.spared = start - s.Frames - s.indexSize() - s.sumsSize()
+	if crc32.Checksum(trailer, castagnoli) != sum || s.spared < 0 || path != s.path(filepath.Dir(path)) {
 		return s, errDamaged
 	}
 	return s, nil
 }
 
-// preface comes before a segment's frames in a backup, or on the way to another controller. It is in
-// firstFormat, which release 0.3.0 can read, unless that would hide a lack.
+// preface comes before a segment's frames in a backup, or on the way to another controller.
 func (s *span) preface() []byte {
 	h := s.head
-	if h.Format, h.Without = firstFormat, 0; len(s.lacks) > 0 {
-		h.Without = s.lacks[0].Tenant
-	}
-	if slices.Equal(firstSpan(h).lacks, s.lacks) {
-		return pack(nil, &h)
-	}
-	h.Format, h.Without = format, 0
+	h.Format = format
 	return pack(nil, &h, uint32(len(s.lacks)), s.lacks)
 }
 
 // readPreface returns io.EOF only between segments.
 func readPreface(in io.Reader) (s span, err error) {
-	if err := binary.Read(in, binary.LittleEndian, &s.head); err != nil || s.Format == firstFormat {
-		return firstSpan(s.head), err
+	if err := binary.Read(in, binary.LittleEndian, &s.head); err != nil || s.Format == format030 {
+		return spanOf030(s.head), err
 	}
 	var n uint32
-	if s.Format != format || binary.Read(in, binary.LittleEndian, &n) != nil {
+	if s.Format < format031 || s.Format > format || binary.Read(in, binary.LittleEndian, &n) != nil {
 		return s, errDamaged
 	}
 	for range n {

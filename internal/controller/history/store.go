@@ -18,6 +18,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
@@ -161,7 +162,9 @@ func (s *Store) sealOpen() error {
 	if w == nil {
 		return nil
 	}
-	if w.Through == w.After {
+	if w.Through == w.After && w.spared > 0 {
+		_ = os.Rename(w.file.Name(), w.file.Name()+".damaged") // else the next write finds it again
+	} else if w.Through == w.After {
 		_ = os.Remove(w.file.Name())
 	} else if sealed, err := w.seal(s.dir); diskFull(err) {
 		return err
@@ -230,6 +233,9 @@ type Gap struct {
 
 // Thinned reports whether only some tenants lack the versions.
 func (g Gap) Thinned() bool { return g.thinned }
+
+// Undone reports whether the versions are only those that a restore took back or skipped. Nothing is then missing.
+func (g Gap) Undone(l *rollout.Ledger) bool { return l.UndoneAll(g.After+1, g.Through) }
 
 // Status returns, in order, the gaps that concern all tenants, and the size on disk.
 func (s *Store) Status() (gaps []Gap, bytes int64) {

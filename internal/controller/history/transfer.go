@@ -110,7 +110,7 @@ func GapsIn(exported []byte, through id.Version) ([]Gap, error) {
 }
 
 // Import reads what Export wrote, and keeps the part of it that is within a gap. It reports whether there was any.
-// A damaged segment, which release 0.3.0 would export, stays a gap.
+// A damaged segment, which a backup of release 0.3.0 may hold, stays a gap.
 func (s *Store) Import(from io.Reader, gap Gap) (filled bool, _ error) {
 	err := eachExported(from, func(theirs *span, frames io.Reader) error {
 		if !theirs.clip(gap.After, gap.Through) {

@@ -67,7 +67,7 @@ func Inspect(b *backup.Backup) (Contents, error) {
 	}
 	gaps, err := history.GapsIn(b.History, ledger.Version())
 	gaps = slices.DeleteFunc(gaps, func(g history.Gap) bool {
-		return g.After == 0 && !g.Thinned() && len(b.History) >= backedUpHistory || ledger.Undone(g.After+1) && ledger.Undone(g.Through)
+		return g.After == 0 && !g.Thinned() && len(b.History) >= backedUpHistory || g.Undone(ledger)
 	})
 	return Contents{ledger.Version(), gaps}, err
 }

@@ -276,8 +276,10 @@ func (r recorder) group(d Diff[Group]) GroupChange {
 			}
 		}
 	}
-	// On average this adds a quarter of a rule to each change.
-	if d.Before != nil && d.After != nil && mix(uint64(r.version)^uint64(c.ID))%uint64(4*len(was.Rules)+16) == 0 {
+	// Undoing thus reads about four lists' worth of changed rules before it meets a whole list, whether those came
+	// one by one or all at once. That adds a quarter to the rules that are stored.
+	changed := max(1, len(c.Added)+len(c.Removed)+len(c.Described))
+	if d.Before != nil && d.After != nil && mix(uint64(r.version)^uint64(c.ID))%uint64(4*len(was.Rules)+16) < uint64(changed) {
 		c.Before = new(make([]NamedRule, len(was.Rules)))
 		for i, rule := range was.Rules {
 			(*c.Before)[i] = NamedRule{Rule: rule, PeerName: r.name(rule.Peer)}

@@ -31,3 +31,21 @@ func TestOldTrailsAreCarriedOver(t *testing.T) {
 	}
 	equal(t, "both formats give one trail", len(want) > 10 && trails[0] == trails[1], true)
 }
+
+func TestUndoingLargeChangesSoonMeetsAWholeList(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	since := 0
+	for n := range 200 {
+		rules := make([]RuleSpec, 150)
+		for i := range rules {
+			rules[i] = tcp(uint16(n*len(rules)+i), "default")
+		}
+		since++
+		if f.change(Edit{SetRules: &SetRules{Group: GroupRef{Name: "default"}, Rules: rules}}).Records[0].Groups[0].Before != nil {
+			since = 0
+		}
+		if since > 20 {
+			t.Fatalf("%d changes in a row replaced every rule, and none has the whole list", since)
+		}
+	}
+}

@@ -95,6 +95,9 @@ func (l *Ledger) RestoredAt() id.Version {
 func (l *Ledger) Restoring() bool { return l.held && !l.onlyUpgrading && l.RestoredAt() != 0 }
 
 // Undone reports whether a restore went back to before a version.
-func (l *Ledger) Undone(v id.Version) bool {
-	return slices.ContainsFunc(l.restorations, func(r restoration) bool { return r.Backup < v && v < r.At })
+func (l *Ledger) Undone(v id.Version) bool { return l.UndoneAll(v, v) }
+
+// UndoneAll reports whether one restore undid every version from first to last.
+func (l *Ledger) UndoneAll(first, last id.Version) bool {
+	return slices.ContainsFunc(l.restorations, func(r restoration) bool { return r.Backup < first && last < r.At })
 }

@@ -38,6 +38,8 @@ type Faults struct {
 	Instead func(*state.Command) *state.Command
 	// Stale, if set, is what Peek and Fleet show until the next Read or Submit.
 	Stale *state.State
+	// ClockOffset is added to the date of each command.
+	ClockOffset time.Duration
 	// Console is what every VM's console holds.
 	Console string
 }
@@ -120,7 +122,7 @@ func (b *Backend) Set(f Faults) {
 }
 
 func (b *Backend) apply(c *state.Command) state.Result {
-	c.At = state.TimeOf(time.Now())
+	c.At = state.TimeOf(time.Now().Add(b.faults.ClockOffset))
 	result := b.state.Apply(Must(state.Decode(c.Encode())))
 	b.frozen = b.state.Freeze()
 	Must(0, b.guard.Next(b.frozen))

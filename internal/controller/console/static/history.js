@@ -33,11 +33,15 @@ function enforced({ at, pending, failure, enforced_at }) {
   return pending ? badge("not yet", "warn") : duration(enforced_at && Math.max(0, Date.parse(enforced_at) - Date.parse(at)));
 }
 
-function gaps({ missing = [], namesakes }) {
+function gaps({ items = [], missing = [], undone = [], namesakes }) {
   const gap = ({ after, through, until, summaries_only }) => el("li", {},
     `From version ${number(after + 1)} to ${number(through)}${until ? `, no later than ${moment(until)}` : ""}, `,
     summaries_only ? "there are only the latest entries, with no details." : "this controller's history is missing.");
   const notes = missing.map(gap);
+  for (const { after, through } of undone) notes.push(el("li", {}, `A restore from a backup undid any change between versions ${number(after)} and ${number(through + 1)}.`));
+  for (const [i, older] of items.slice(1).entries()) {
+    if (Date.parse(older.at) > Date.parse(items[i].at)) notes.push(el("li", {}, `The clock steps back between versions ${number(older.version)} and ${number(items[i].version)}. The versions give the true order.`));
+  }
   if (namesakes) notes.push(el("li", {}, `The name once stood for ${namesakes.join(", ")} too. To see those changes, give an id.`));
   return notes.length > 0 ? el("ul", { class: "problems" }, notes) : undefined;
 }

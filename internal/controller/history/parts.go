@@ -1,0 +1,99 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+// One change can rewrite every rule of a tenant, and a question about the past needs only a few groups of each change.
+// So the frame of a large record holds frames of its own, its parts. The first, the heading, is the record without its
+// groups and VMs. Each of the others has some of those. The index leads to a part as it does to a whole record.
+//
+// These two bytes start the body of such frames. Neither can start a record in CBOR.
+const (
+	splitFrame = 1
+	partFrame  = 2
+)
+
+// partDetails is the most rules and VMs of a record that is not split, and of a part that has more than one group.
+const partDetails = 64
+
+func groupDetails(g *state.GroupChange) int {
+	n := 1 + len(g.Added) + len(g.Removed) + len(g.Described)
+	if g.Before != nil {
+		n += len(*g.Before)
+	}
+	return n
+}
+
+func isLarge(r *state.Record) bool {
+	n := len(r.VMs)
+	for i := range r.Groups {
+		n += groupDetails(&r.Groups[i])
+	}
+	return n > partDetails
+}
+
+func appendParts(to *bytes.Buffer, r *state.Record) {
+	add := func(part state.Record) {
+		part.Version, part.At, part.Tenant = r.Version, r.At, r.Tenant
+		inFrame(to, func() {
+			to.WriteByte(partFrame)
+			encode(to, &part)
+		})
+	}
+	heading := *r
+	heading.Groups, heading.VMs = nil, nil
+	add(heading)
+	for groups := r.Groups; len(groups) > 0; {
+		n, details := 1, groupDetails(&groups[0])
+		for ; n < len(groups) && details+groupDetails(&groups[n]) <= partDetails; n++ {
+			details += groupDetails(&groups[n])
+		}
+		add(state.Record{Groups: groups[:n]})
+		groups = groups[n:]
+	}
+	for i := 0; i < len(r.VMs); i += partDetails {
+		add(state.Record{VMs: r.VMs[i:min(i+partDetails, len(r.VMs))]})
+	}
+}
+
+// partsIn yields the parts in a frame's body, with their offsets in it. It yields none unless that is split, and nil for one that is damaged.
+func partsIn(body []byte) iter.Seq2[int64, *state.Record] {
+	return func(yield func(int64, *state.Record) bool) {
+		if body[0] != splitFrame {
+			return
+		}
+		for at := int64(1); at < int64(len(body)); {
+			var part *state.Record
+			rest, size := body[at:], int64(len(body))
+			if len(rest) > frameHead && rest[frameHead] == partFrame {
+				size = frameHead + int64(binary.LittleEndian.Uint32(rest))
+			}
+			if size <= int64(len(rest)) {
+				part = decodeFrame(rest, rest[frameHead:size])
+			}
+			if !yield(at, part) || part == nil {
+				return
+			}
+			at += size
+		}
+	}
+}
+
+func isHeading(part *state.Record) bool { return part.Groups == nil && part.VMs == nil }
+
+// join returns two parts of one record as one. The first may be nil.
+func join(r, part *state.Record) *state.Record {
+	if r == nil {
+		return part
+	}
+	if isHeading(part) {
+		r, part = part, r
+	}
+	r.Groups, r.VMs = append(r.Groups, part.Groups...), append(r.VMs, part.VMs...)
+	return r
+}
