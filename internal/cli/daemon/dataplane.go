@@ -36,12 +36,14 @@ type dataPlane struct {
 type dataPlaneFlags struct {
 	filter, vms string
 	guestDNS    []net.IP
+	nat         natFlags
 }
 
 func (f *dataPlaneFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.filter, "filter", "kernel", "the packet filter: kernel, or userspace, which needs no root")
 	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: netns or qemu behind the kernel filter, or a process behind the userspace filter")
 	cmd.Flags().IPSliceVar(&f.guestDNS, "guest-dns", nil, "the resolvers that QEMU guests are told of")
+	f.nat.register(cmd)
 }
 
 func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) {
@@ -63,9 +65,9 @@ func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) 
 	case "process":
 		return openUserspace(h, log)
 	case "netns":
-		return openKernel(h, log, openNamespaces)
+		return openKernel(h, f.nat, log, openNamespaces)
 	}
-	return openKernel(h, log, func(_ *node.Host, n driver.Network) (closingDriver, error) {
+	return openKernel(h, f.nat, log, func(_ *node.Host, n driver.Network) (closingDriver, error) {
 		return qemu.Open(qemu.Config{Dir: qemuDir(dir), DNS: f.guestDNS, Network: n, Log: log})
 	})
 }

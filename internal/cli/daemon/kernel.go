@@ -37,8 +37,12 @@ type closingDriver interface {
 }
 
 // openKernel puts a driver's VMs behind the kernel filter. Both outlive the agent.
-func openKernel(h *node.Host, log *slog.Logger, openDriver func(*node.Host, driver.Network) (closingDriver, error)) (dataPlane, error) {
-	f, err := kernel.Open(kernel.Config{Host: h.ID, Tunnel: h.Tunnel, Log: log})
+func openKernel(h *node.Host, flags natFlags, log *slog.Logger, openDriver func(*node.Host, driver.Network) (closingDriver, error)) (dataPlane, error) {
+	masquerading, err := flags.config(filepath.Dir(h.DataDir()), h.HostNetwork, true)
+	if err != nil {
+		return dataPlane{}, err
+	}
+	f, err := kernel.Open(kernel.Config{Host: h.ID, Tunnel: h.Tunnel, NAT: masquerading, NATIsRouted: flags.address != "", Log: log})
 	if err != nil {
 		return dataPlane{}, err
 	}

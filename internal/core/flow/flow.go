@@ -76,6 +76,14 @@ func (r *Room) Receive(p *Passage, reply bool) packet.Reason {
 	return r.admit(p, inbound)
 }
 
+// ReceiveAnswer is Receive for a packet that came to the host's NAT address. It opens nothing, whatever the rules admit.
+func (r *Room) ReceiveAnswer(p *Passage) packet.Reason {
+	if reply, drop := r.answers(p, outbound); reply || drop != 0 {
+		return drop
+	}
+	return packet.NoFlow
+}
+
 // answers plays the sender's host: it reports whether the packet is a reply in a flow that was opened this way.
 func (r *Room) answers(p *Passage, way way) (reply bool, drop packet.Reason) {
 	if p.IsICMPError() {

@@ -21,6 +21,7 @@ const (
 	NoFlow
 	FlowLimit
 	NoRoute
+	NeedsFloating
 
 	// Reasons is one more than the last reason.
 	Reasons
@@ -40,6 +41,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	NoFlow:        {"no_flow", "a TCP segment or an ICMP error belongs to no open flow"},
 	FlowLimit:     {"flow_limit", "the VM is at its limit of connections"},
 	NoRoute:       {"no_route", "the host has no route to the destination"},
+	NeedsFloating: {"needs_floating", "this needs a floating address: without one, only whole TCP, UDP and ping packets pass to and from the outside"},
 }
 
 // Name is the reason as the API and metrics spell it.

@@ -48,6 +48,44 @@ func (p *Packet) translate(at, quotedAt int, a policy.Addr) Packet {
 	return out
 }
 
+// WithSrcPort returns a copy of a whole packet of TCP, UDP or an echo, which has another source port or identifier.
+// In an ICMP error it changes the destination port of the packet that is quoted.
+func (p *Packet) WithSrcPort(port uint16) Packet { return p.withPort(0, 2, port) }
+
+// WithDstPort is WithSrcPort for the other end.
+func (p *Packet) WithDstPort(port uint16) Packet { return p.withPort(2, 0, port) }
+
+func (p *Packet) withPort(at, quotedAt int, port uint16) Packet {
+	const echoIDAt = 4
+	b := bytes.Clone(p.Bytes)
+	body, start, proto := b[ipLen:], 0, p.Proto
+	if quoted, ok := p.Quoted(); ok {
+		start, proto, at = icmpLen+ipLen, quoted.Proto, quotedAt
+	}
+	if proto == ICMP {
+		at = echoIDAt
+	}
+	field, sum := body[start+at:], body[map[uint8]int{TCP: 16, UDP: 6, ICMP: 2}[p.Proto]:]
+	if p.Proto != UDP || be.Uint16(sum) != 0 { // In UDP, zero means no checksum.
+		amend(sum, uint32(be.Uint16(field)), uint32(port))
+		if p.Proto == UDP && be.Uint16(sum) == 0 {
+			be.PutUint16(sum, 0xffff)
+		}
+	}
+	be.PutUint16(field, port)
+	out, _ := Parse(b) // It is as well formed as p.
+	return out
+}
+
+// Start returns the packet, with its ports or its ICMP type filled in if it is a first fragment.
+func (p *Packet) Start() Packet {
+	start := *p
+	if p.More && p.Offset == 0 {
+		start.readTransport(p.Payload)
+	}
+	return start
+}
+
 func setAddr(ip []byte, at int, a uint32) {
 	amend(ip[ipSumAt:], be.Uint32(ip[at:]), a)
 	be.PutUint32(ip[at:], a)

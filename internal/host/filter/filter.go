@@ -66,6 +66,10 @@ type State struct {
 	Memo  []byte
 	// Tenants are those that it holds, in no order.
 	Tenants []id.Tenant
+	// NATAddr is the address that the host's VMs are masqueraded as, or zero if the filter has no way to the outside.
+	NATAddr policy.Addr
+	// Faults say what the operator must mend on the host. Each reads on from the host's name. The caller must not modify them.
+	Faults []string
 	// LeasedUntil is the latest deadline that Extend was given in this instance, or else zero.
 	LeasedUntil time.Time
 	// Others are the addresses, besides its tunnel's, at which other machines may reach the host. The caller must not modify them.

@@ -11,6 +11,6 @@ edits:
       lt(from, &q.to)), overlaps, 0)
   - file: internal/host/filter/kernel/program_fragments.go
     old: |
-      p.SetIf(eq(from, next), &p.ring, &p.room)
+      p.SetIf(ne(from, next), first, 0)
     new: |
-      p.SetIf(le(from, next), &p.ring, &p.room)
+      p.SetIf(gt(from, next), first, 0)

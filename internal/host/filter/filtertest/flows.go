@@ -217,7 +217,8 @@ func onlyAFlowsEndsReportErrors(w *world) {
 		// Outside, any router on the way may report.
 		far, router := outsider(w.h1, stranger), outsider(w.h1, stranger+1)
 		fromRouter := w.flow(router, a, dns).out
-		w.expect(fromRouter.errorAbout(w.open(a, far, https).out.passes()), a.ID, "a router's error about a call to the outside")
+		toNAT := w.flow(router, a, dns).via(w.h1.Tunnel().Addr).out
+		w.expect(toNAT.errorAbout(w.open(a, far, https).out.passes()), a.ID, "a router's error about a call to the outside")
 		w.expect(fromRouter.errorAbout(w.open(far, a, https).back.passes()), a.ID, "a router's error about an answer to the outside")
 		w.forbid(fromRouter.errorAbout(w.flow(a, far, https).out.next(nil)), "a router's error about no flow")
 	})

@@ -46,12 +46,14 @@ type Network interface {
 type Host interface {
 	filter.Filter
 	filter.Meter
-	// Tunnel is where other hosts reach this one.
+	// Tunnel is where other hosts reach this one. Its address is the host's NAT address too.
 	Tunnel() policy.Endpoint
 	// Plug connects a VM, with room for flow.MinRoom records. The policy may not know it yet, or ever.
 	Plug(tenant id.Tenant, vm id.VM, addr policy.Addr, deliver Deliver) Port
 	// FromOutside has an IPv4 packet arrive untunnelled, as if routed to the host.
 	FromOutside(packet []byte)
+	// FromHost has the host itself send an IPv4 packet to Outside.
+	FromHost(packet []byte)
 	// Wipe takes the filter's tables and records away without telling it. Ports stay plugged.
 	Wipe()
 }
@@ -152,6 +154,15 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ADetachmentDuringALoadEndsItsFlows", aDetachmentDuringALoadEndsItsFlows},
 		{"AFloatingAddressMovesWithTheFloor", aFloatingAddressMovesWithTheFloor},
 		{"TheWallHoldsThroughFloatingAddresses", theWallHoldsThroughFloatingAddresses},
+
+		{"TwinFlowsGetPortsOfTheirOwn", twinFlowsGetPortsOfTheirOwn},
+		{"TheNATAddressOnlyAnswers", theNATAddressOnlyAnswers},
+		{"ErrorsAreMasqueraded", errorsAreMasqueraded},
+		{"OtherProtocolsNeedAFloatingAddress", otherProtocolsNeedAFloatingAddress},
+		{"WhatCrossesTheUplinkWholeGetsThrough", whatCrossesTheUplinkWholeGetsThrough},
+		{"FragmentsNeedAFloatingAddress", fragmentsNeedAFloatingAddress},
+		{"MasqueradingPortsAreNeverTheHosts", masqueradingPortsAreNeverTheHosts},
+		{"AnEndedFlowsPortRests", anEndedFlowsPortRests},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

@@ -1,12 +1,15 @@
 package filtertest
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
@@ -40,15 +43,25 @@ type goHost struct {
 	id     id.Host
 	tunnel policy.Endpoint
 	ports  []*goPort
+	nat    *nat.Table
+	born   time.Time // of the Core, whose clock the table has
 }
 
 func (h *goHost) Tunnel() policy.Endpoint { return h.tunnel }
 func (h *goHost) FromOutside(b []byte)    { h.FromUplink(b) }
 
+func (h *goHost) FromHost(b []byte) {
+	if p, err := packet.Parse(b); err == nil && h.nat.FromHost(&p, h.net.Now().Sub(h.born)) {
+		h.net.outside(b)
+	}
+}
+
 func (h *goHost) Wipe() {
 	h.net.lives++
+	h.born = h.net.Now()
+	h.nat = &nat.Table{Config: nat.Config{Addr: h.tunnel.Addr}, MTU: uplinkMTU, Rand: rand.New(rand.NewPCG(uint64(h.net.lives), 0))}
 	h.Core = userspace.NewCore(userspace.Config{
-		Host: h.id, Token: h.net.lives, Uplink: h.net.outside,
+		Host: h.id, Token: h.net.lives, Uplink: h.net.outside, NAT: h.nat,
 		Now: h.net.Now,
 		Send: func(to netip.AddrPort, datagram []byte) {
 			for _, other := range h.net.hosts {

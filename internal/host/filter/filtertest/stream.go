@@ -51,10 +51,26 @@ type stream struct {
 	guests  []*guest // red's, and then one of blue's
 	flows   []conversation
 	counted map[*guest]packet.Drops
+	// seenAs has where each masqueraded flow last came from. Each filter draws its own ports, so only their effects are compared.
+	seenAs map[callKey]packet.Header
+	// sending is the call that this step's packet belongs to, and toNAT says that the packet goes to a NAT address.
+	sending callKey
+	toNAT   bool
+}
+
+// A callKey is a flow as the VM that opens it has it.
+type callKey struct {
+	vm            id.VM
+	proto         uint8
+	port, service uint16
+}
+
+func (h *half) call() callKey {
+	return callKey{h.from.ID, h.header.Proto, ownPort(h.header), h.header.DstPort}
 }
 
 func newStream(t *testing.T, newNetwork NewNetwork, seed uint64) *stream {
-	s := &stream{world: newWorld(t, newNetwork), rng: rand.New(rand.NewPCG(seed, 0)), counted: map[*guest]packet.Drops{}}
+	s := &stream{world: newWorld(t, newNetwork), rng: rand.New(rand.NewPCG(seed, 0)), counted: map[*guest]packet.Drops{}, seenAs: map[callKey]packet.Header{}}
 	s.enforce(red, add(clients, allEgress), add(servers, allEgress), add(servers, allIngress))
 	s.enforce(blue, add(spare, allEgress), add(spare, allIngress))
 	for i := range 4 {
@@ -86,12 +102,45 @@ func (s *stream) step() (did, result string) {
 func (s *stream) outcome() string {
 	var results []string
 	for _, a := range s.taken() {
-		if p, err := packet.Parse(a.packet); err == nil {
+		p, err := packet.Parse(a.packet)
+		isHostsAnswer := s.toNAT && a.at == 0 && p.Proto == packet.ICMP // A request to the NAT address is for the host itself.
+		if err == nil && !isHostsAnswer {
 			p.IPID = 0
+			s.unmask(&p.Header)
 			results = append(results, fmt.Sprintf("%s got %+v with %d bytes", a.at, p.Header, len(p.Payload)))
 		}
 	}
-	return strings.Join(append(results, s.newDrops()...), "; ")
+	drops := s.newDrops()
+	if s.toNAT { // A filter may forget whose port a flow had once its record has gone, and then has no VM to count for.
+		drops = slices.DeleteFunc(drops, func(line string) bool { return !refusal.MatchString(line) })
+		s.toNAT = false
+	}
+	return strings.Join(append(results, drops...), "; ")
+}
+
+// unmask notes the port of a packet that was masqueraded, and leaves its host's id in place of that and the address.
+func (s *stream) unmask(p *packet.Header) {
+	for _, h := range s.hosts() {
+		if p.Src != h.Tunnel().Addr {
+			continue
+		}
+		if !p.IsICMPError() {
+			s.seenAs[s.sending] = *p
+		}
+		p.Src, p.SrcPort, p.EchoID = policy.Addr(h.id), 0, 0
+	}
+}
+
+// answerMasqueraded mostly turns the outside's half of a flow to the port that the flow last came from, if it has one.
+func (s *stream) answerMasqueraded(h *half) (_ *half, seen packet.Header) {
+	seen, ok := s.seenAs[h.other.call()]
+	if s.rng.IntN(4) == 0 || !ok || h.from.ID != 0 || seen.Src != s.host(h.to).Tunnel().Addr {
+		return h, packet.Header{}
+	}
+	turned := h.with(h.header.Flags)
+	answerAt(&turned.header, seen.Src, ownPort(seen))
+	s.toNAT = true
+	return turned, seen
 }
 
 func (s *stream) newDrops() (lines []string) {
@@ -200,6 +249,7 @@ func (s *stream) begin() string {
 		s.flows = append(s.flows, f)
 	}
 	did := f.out.String()
+	s.sending = f.out.call()
 	f.out.send()
 	return did
 }
@@ -212,10 +262,14 @@ func (s *stream) carryOn(f conversation) string {
 	if s.rng.IntN(8) == 0 {
 		s.readdress(h)
 	}
+	s.sending = h.call()
+	h, seen := s.answerMasqueraded(h)
 	switch n := s.rng.IntN(10); {
 	case n == 0:
 		quoted := pick(s.rng, h.other, h.other, h.other, pick(s.rng, s.flows...).out).header
-		if quoted.Src == h.to.Addr {
+		if s.toNAT && quoted == h.other.header {
+			quoted = seen
+		} else if quoted.Src == h.to.Addr {
 			quoted.Src = h.header.Dst
 		}
 		h.errorAbout(quoted.Append(nil, make([]byte, 8)))

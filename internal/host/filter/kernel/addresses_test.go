@@ -26,7 +26,8 @@ func TestAHostReportsTheAddressesThatOthersMayReach(t *testing.T) {
 		{"lo", "192.0.2.1/32"}, {namespace.Uplink, "169.254.9.9/16"}, {namespace.Uplink, "192.0.2.2/24"}, {namespace.Uplink, "192.0.2.3/24"},
 		{"docker0", "172.17.0.1/16"}, {"br0", "203.0.113.1/24"},
 	} {
-		s.addAddress(a[0], a[1])
+		s.h1.do(func() error { return addPrefix(a[0], a[1]) })
+		must(t, s.h1.wire(s.h1.look))
 	}
 	state, err := s.h1.State()
 	if got := fmt.Sprint(state.Others); err != nil || got != "[192.0.2.1 192.0.2.2 192.0.2.3 203.0.113.1]" {

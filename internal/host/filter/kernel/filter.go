@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/announce"
@@ -38,7 +39,11 @@ type Config struct {
 	Host id.Host
 	// Tunnel is an IPv4 address of this host, and the UDP port for VXLAN.
 	Tunnel netip.AddrPort
-	Log    *slog.Logger // optional
+	// NAT is how the host masquerades. Its address is the tunnel's if it is zero, and the tunnel's port always stays the host's.
+	NAT nat.Config
+	// NATIsRouted says that the host need not have that address, since the network routes it here.
+	NATIsRouted bool
+	Log         *slog.Logger // optional
 }
 
 // Filter drives the kernel's filter of one network namespace.
@@ -64,6 +69,9 @@ type Filter struct {
 	// others is for State, as of the last look.
 	others atomic.Pointer[[]policy.Addr]
 
+	// faults is for State, as of the last look.
+	faults atomic.Pointer[[]string]
+
 	routes          *announce.Routes
 	announcement    atomic.Pointer[announcement]
 	announcementDue chan struct{}
@@ -80,17 +88,18 @@ var (
 // one that passes nothing. Traffic that an earlier agent allowed goes on undisturbed.
 func Open(cfg Config) (*Filter, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	cfg.NAT.Addr = cmp.Or(cfg.NAT.Addr, policy.AddrFrom(cfg.Tunnel.Addr()))
+	cfg.NAT.HostPorts = append(slices.Clip(cfg.NAT.HostPorts), nat.Ports{First: cfg.Tunnel.Port(), Last: cfg.Tunnel.Port()})
 	ctx, stop := context.WithCancel(context.Background())
 	f := &Filter{cfg: cfg, stop: stop, announcementDue: make(chan struct{}, 1)}
+	f.faults.Store(new([]string))
 	if err := f.open(); err != nil {
 		f.Close()
 		return nil, err
 	}
 	f.repairs.Go(func() { f.announce(ctx) })
 	f.repairs.Go(func() { f.watch(ctx) })
-	f.repairs.Go(func() { f.followClaims(ctx) })
 	f.repairs.Go(func() { f.forgetRested(ctx) })
-	f.repairs.Go(func() { f.shareSets(ctx) })
 	return f, nil
 }
 
@@ -104,13 +113,12 @@ func (f *Filter) open() (err error) {
 	if f.lock, err = lockHost(); err != nil {
 		return err
 	}
-	if f.net, err = openPlumbing(policy.EndpointFrom(f.cfg.Tunnel)); err != nil {
+	if f.net, err = openPlumbing(policy.EndpointFrom(f.cfg.Tunnel), f.cfg.NAT); err != nil {
 		return err
 	}
 	if f.routes, err = announce.Open(); err != nil {
 		return err
 	}
-	f.noteClaims()
 	return f.begin()
 }
 
@@ -129,11 +137,11 @@ func lockHost() (net.PacketConn, error) {
 // begin takes over the pinned instance or starts a new one, and puts its program on every device.
 func (f *Filter) begin() error {
 	dir := filepath.Join(f.net.dir, mapsDir)
-	in, err := openInstance(dir, f.cfg.Host)
+	in, err := openInstance(dir, f.cfg.Host, f.cfg.NAT)
 	if errors.Is(err, errForeign) || errors.Is(err, ebpf.ErrMapIncompatible) {
 		f.cfg.Log.Warn("replacing the maps that were left", "err", err)
 		if err = unpin(dir); err == nil {
-			in, err = openInstance(dir, f.cfg.Host)
+			in, err = openInstance(dir, f.cfg.Host, f.cfg.NAT)
 		}
 	}
 	if err != nil {
@@ -195,6 +203,7 @@ func (f *Filter) State() (filter.State, error) {
 	if others := f.others.Load(); others != nil {
 		s.Others = *others
 	}
+	s.NATAddr, s.Faults = f.cfg.NAT.Addr, *f.faults.Load()
 	if in.state.lease != 0 {
 		s.LeasedUntil = time.Unix(0, int64(in.state.lease))
 	}

@@ -35,8 +35,6 @@ type transport struct {
 	window, sum, urgent bpf.BE16
 }
 
-type udpHeader struct{ _, _, _, sum bpf.BE16 }
-
 // tcpOption is the start of one that is as long as a timestamp's.
 type tcpOption struct {
 	kind, length uint8
@@ -91,9 +89,10 @@ func as[T, U any](u *U) *T { return (*T)(unsafe.Pointer(u)) }
 // skBuff is struct __sk_buff.
 type skBuff struct {
 	len         uint32
-	_           uint32
+	kind        uint32 // such as PACKET_HOST
 	mark        uint32
-	_           [2]uint32
+	_           uint32
+	protocol    uint32 // in network byte order
 	vlanPresent uint32
 	_           [2]uint32
 	priority    uint32
@@ -113,16 +112,11 @@ type tunnelKey struct {
 	_          [3]uint32
 }
 
-// socketQuery is struct bpf_sock_tuple.
-type socketQuery struct {
-	src, dst         bpf.BE32
-	srcPort, dstPort bpf.BE16
-}
-
 // routeQuery is struct bpf_fib_lookup.
 type routeQuery struct {
 	family uint8
-	_      [7]uint8
+	_      [5]uint8
+	length uint16
 	device uint32
 	_      uint32
 	src    bpf.BE32

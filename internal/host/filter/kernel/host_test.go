@@ -187,7 +187,11 @@ func TestRealStacksTalk(t *testing.T) {
 		if err := errors.Join(download(client, server), download(server, client)); err != nil {
 			t.Errorf("TCP %s: %v", name, err)
 		}
-		for _, size := range []int{1, 60_000} {
+		largest := 60_000
+		if c.seenAs != c.from.addr {
+			largest = 1472 // A masqueraded datagram must cross the uplink whole.
+		}
+		for _, size := range []int{1, largest} {
 			a, b := s.udp(c.from), s.udp(c.to)
 			sender := s.arrives(a, b, b.LocalAddr(), size, patience)
 			if sender == nil || sender.(*net.UDPAddr).AddrPort().Addr().Unmap() != c.seenAs || s.arrives(b, a, sender, size, patience) == nil {

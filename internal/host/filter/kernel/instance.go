@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
@@ -74,6 +75,8 @@ type instance struct {
 	rooms                    rooms
 	nat                      natMaps
 	program, gateOut, gateIn *loaded
+	// uplinkPrograms has a pair for each linkLen.
+	uplinkPrograms map[int]uplinkPrograms
 	// attached has the floating addresses under which this host's VMs may have flows.
 	attached map[policy.Attachment]id.VM
 	closers  []func()
@@ -82,16 +85,16 @@ type instance struct {
 var errForeign = errors.New("the maps are of another host or another format")
 
 // openInstance takes over the maps in dir, or makes ones that pass nothing.
-func openInstance(dir string, host id.Host) (*instance, error) {
+func openInstance(dir string, host id.Host, masquerading nat.Config) (*instance, error) {
 	in := &instance{dir: dir, attached: map[policy.Attachment]id.VM{}}
-	if err := in.open(host); err != nil {
+	if err := in.open(host, masquerading); err != nil {
 		in.close()
 		return nil, err
 	}
 	return in, nil
 }
 
-func (in *instance) open(host id.Host) error {
+func (in *instance) open(host id.Host, masquerading nat.Config) error {
 	fresh := !in.pinned()
 	if fresh {
 		if err := unpin(in.dir); err != nil {
@@ -139,7 +142,7 @@ func (in *instance) open(host id.Host) error {
 	if in.program, err = in.load("palisade", dualLicence, assemble(&in.kernelMaps)); err != nil {
 		return err
 	}
-	if err := in.nat.open(in); err != nil {
+	if err := in.nat.open(in, masquerading); err != nil {
 		return err
 	}
 	if in.gateOut, err = in.load("palisade_gate", dualLicence, assembleGateOut(&in.kernelMaps, &in.nat)); err != nil {
@@ -147,6 +150,15 @@ func (in *instance) open(host id.Host) error {
 	}
 	if in.gateIn, err = in.load("palisade_answer", ownLicence, assembleGateIn(&in.kernelMaps, &in.nat)); err != nil {
 		return err
+	}
+	in.uplinkPrograms = map[int]uplinkPrograms{}
+	for _, linkLen := range []int{0, ethLen} {
+		arriving, inErr := in.load("palisade_in", ownLicence, assembleUplinkIn(&in.kernelMaps, &in.nat, linkLen))
+		leaving, outErr := in.load("palisade_out", ownLicence, assembleUplinkOut(&in.kernelMaps, &in.nat, linkLen))
+		if err := errors.Join(inErr, outErr); err != nil {
+			return err
+		}
+		in.uplinkPrograms[linkLen] = uplinkPrograms{arriving, leaving}
 	}
 	if err := in.rooms.sweeper.open(in); err != nil {
 		return err

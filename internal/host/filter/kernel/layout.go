@@ -1,8 +1,6 @@
 package kernel
 
 import (
-	"unsafe"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -147,14 +145,13 @@ type box struct {
 // span includes both of its ends.
 type span struct{ first, last uint32 }
 
-// A room is an array of pages: a roomHeader, a ring of pieces, and buckets of flowRecords.
+// A room is an array of pages: a roomHeader, places for pieces, and buckets of flowRecords.
 type page [pageSize]byte
 
 const (
-	pageSize = 2048
-	// ringSize is twice the fragments that a room is sure to keep, since the host cuts each of 1,500 bytes in two.
-	ringSize        = 256
-	firstBucketPage = 1 + ringSize
+	pageSize        = 2048
+	piecePlaces     = 256
+	firstBucketPage = 1 + piecePlaces
 	bucketsPerPage  = pageSize / 256
 )
 
@@ -171,14 +168,13 @@ type identity struct {
 
 type roomHeader struct {
 	identity
-	seeds  [2]uint64
-	pieces uint64 // ever put in the ring
+	seeds [2]uint64
+	// usedPlaces is the last place that has ever had a piece.
+	usedPlaces uint64
 	// drops has those from the VM, and then those to it.
 	drops [2 * dropReasons]uint64
 	// paidAt is when the VM will have paid for its costly verdicts.
 	paidAt uint64
-	// listedUntil is the same for the flows that it has had the host's rules list.
-	listedUntil uint64
 	// askedUntil is the same for the next hops that it has had the host ask for, and askedFor has the latest of those.
 	askedUntil uint64
 	askedFor   [64]policy.Addr
@@ -246,15 +242,19 @@ type piece struct {
 	// It has these bytes of the datagram. The last piece claims all that could follow too.
 	from, to uint32
 	size     uint32
-	// next, in a first piece, is where the pieces that have been sent on end.
-	next uint32
-	ip   ipHeader
-	transport
-	_ [maxPiece - unsafe.Sizeof(ipHeader{}) - unsafe.Sizeof(transport{})]byte
+	// cameTo is where the fragment ended that it came in, which may fill several places.
+	cameTo uint32
+	// sent is one in a first piece that has been judged. Its to then covers all that has followed it.
+	sent uint8
+	// allowed is one if the VM sent the piece, or its datagram's first has been allowed.
+	allowed  uint8
+	ttl, tos uint8
+	data     [maxPiece]byte
 	// heldUntil is in the future while a CPU writes the piece, or sends its datagram to the outside.
 	heldUntil uint64
 	// lossAt, unless it is zero, is which of the room's drops counts the piece if it is overwritten while it waits for the rest.
 	lossAt uint64
 }
 
-const maxPiece = 1500
+// maxPiece is the payload of a fragment of 1,500 bytes.
+const maxPiece = 1480

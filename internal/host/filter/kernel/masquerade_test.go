@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"strings"
 	"testing"
 	"time"
 	"unsafe"
@@ -19,12 +18,13 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
-// These tests are of masquerading, which the suite does not see. The outside has no route to neighbour.
+// These tests are of masquerading, with real IP stacks. The outside has no route to neighbour.
 
 func (s *site) host() machine { return machine{s.h1.netns, s.h1.config.Tunnel.Addr()} }
 
@@ -151,59 +151,6 @@ func TestAnAnswerToTheHostsAddressOpensNothing(t *testing.T) {
 	s.call(client, server)
 }
 
-func TestAFlowIsMasqueradedAgainAfterALapse(t *testing.T) {
-	s := newSite(t)
-	client, server := s.udp(s.neighbour), s.udp(s.world)
-	must(t, s.h1.Close())
-	s.h1.do(flushRuleset)
-	s.arrives(client, server, server.LocalAddr(), 1, brief)
-	s.h1.open()
-	s.call(client, server)
-}
-
-// The VM asks for every port that it can get, towards the one that the host's callers use.
-func TestAVMShadowsNoSocketOfItsHosts(t *testing.T) {
-	s := newSite(t)
-	monitor, own := s.udp(s.world), s.udpAt(s.neighbour, 161)
-	services := []*net.UDPConn{s.udpAt(s.host(), 161)}
-	for port := int(sharedPorts.first); port < int(sharedPorts.first)+64; port++ {
-		services = append(services, s.udpAt(s.host(), port))
-	}
-	taken := map[int]bool{s.call(own, monitor).Port: true}
-	for port := range 2000 {
-		c := s.udpAt(s.neighbour, int(sharedPorts.first)+port)
-		taken[s.call(c, monitor).Port] = true
-		c.Close()
-	}
-	for port := range taken {
-		if port < int(sharedPorts.first)+64 || port > int(sharedPorts.last) {
-			t.Errorf("the VM was given port %d", port)
-		}
-	}
-	// These begin to listen where the VM already is.
-	late := s.call(own, monitor).Port
-	for _, service := range append(services, s.udpAt(s.host(), late)) {
-		if s.arrives(monitor, service, service.LocalAddr(), 1, patience) == nil {
-			t.Fatalf("the host gets nothing at %s", service.LocalAddr())
-		}
-	}
-
-	client, server := s.connect(s.neighbour, s.world)
-	must(t, errors.Join(server.(*net.TCPConn).SetLinger(0), server.Close()))
-	must(t, s.host().Do(func() error {
-		listener, err := net.Listen("tcp4", server.RemoteAddr().String())
-		t.Cleanup(func() { listener.Close() })
-		return err
-	}))
-	must(t, s.world.Do(func() error {
-		c, err := (&net.Dialer{LocalAddr: client.RemoteAddr(), Timeout: patience}).Dial("tcp4", server.RemoteAddr().String())
-		if err == nil {
-			c.Close()
-		}
-		return err
-	}))
-}
-
 func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
 	s := newSite(t)
 	s.connect(s.near, s.far)
@@ -233,7 +180,7 @@ func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
 	shared := 0
 	for _, m := range []*ebpf.Map{s.h1.instance.nat.Mappings, s.h1.instance.nat.Resting} {
 		for k := range s.allHolders(m) {
-			if binary.BigEndian.Uint16(k.port[:]) < privatePorts.first {
+			if binary.BigEndian.Uint16(k.port[:]) < nat.Private.First {
 				shared++
 			}
 		}
@@ -247,15 +194,7 @@ func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
 		}
 	}
 	refused(0, "after a flood of datagrams")
-	// Its neighbour still reaches the outside, and only one of them can without ports.
-	peer := s.raw(s.world, esp)
-	s.sendESP(s.neighbour, s.world, "first")
-	if from, _ := hears(peer, "first", patience); from == nil {
-		t.Error("its neighbour does not reach the outside")
-	}
-	s.sendESP(s.near, s.world, "second")
-	s.reaches(s.near, s.world, patience) // Meanwhile that arrives.
-	refused(1, "after a flow that can have no mapping")
+	s.call(s.udp(s.neighbour), s.udp(s.world))
 	if tracked, err := s.h1.net.host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET); err != nil || len(tracked) > 0 {
 		t.Errorf("the host tracks %d flows: %v", len(tracked), err)
 	}
@@ -281,10 +220,10 @@ func TestTenantsShareThePortsToOneService(t *testing.T) {
 				t.Fatalf("tenant %d finds no port", tenant)
 			}
 		}
-		for i := range sharedCount {
+		for i := range nat.SharedCount {
 			send(1+i, endOf(resolver), "")
 		}
-		if s.Settle(); tenant == 2 && s.h1.mappings() > 1+sharedCount/2+mostPrivate {
+		if s.Settle(); tenant == 2 && s.h1.mappings() > 1+nat.SharedCount/2+mostPrivate {
 			t.Errorf("one tenant has %d of the ports", s.h1.mappings()-1)
 		}
 		if s.arrives(resolver, first, seen, 1, patience) == nil {
@@ -318,99 +257,22 @@ func TestAMasqueradedFlowLastsAsItsRecordDoes(t *testing.T) {
 	must(t, download(client, server))
 }
 
-func TestEveryAllowedPacketIsMasqueraded(t *testing.T) {
+// A router further on may cut the datagrams up, and their pieces then have only this to tell them apart.
+func TestNoVMChoosesTheIdentifierOfADatagramThatMayBeCut(t *testing.T) {
 	s := newSite(t)
-	s.call(s.udpAt(s.neighbour, int(s.h1.config.Tunnel.Port())), s.udp(s.world))
-	const gre = 47
-	exchange := func(from machine, h packet.Header, text string, answered bool) {
-		t.Helper()
-		there, back := s.raw(s.world, int(h.Proto)), s.raw(from, int(h.Proto))
-		h.Src, h.Dst = policy.AddrFrom(from.addr), policy.AddrFrom(s.world.addr)
-		s.inject(from, h.Append(nil, []byte(text)))
-		if sender, _ := hears(there, text, patience); sender == nil || sender.String() != s.host().addr.String() {
-			t.Errorf("%s came from %v", text, sender)
-		}
-		if h.Proto == gre { // The outside answers an echo by itself.
-			s.inject(s.world, packet.Header{Src: h.Dst, Dst: policy.AddrFrom(s.host().addr), Proto: gre}.Append(nil, []byte(text)))
-		}
-		if !answered {
-			return
-		}
-		if _, answer := hears(back, text, patience); answer == nil || h.Proto == packet.ICMP && binary.BigEndian.Uint16(answer[4:]) != h.EchoID {
-			t.Errorf("%s had the answer %x", text, answer)
-		}
-	}
-	for _, kind := range []uint8{packet.EchoRequest, packet.EchoReply, 13, 14, 42} {
-		exchange(s.neighbour, packet.Header{Proto: packet.ICMP, Type: kind, EchoID: 7}, fmt.Sprint("the message of type ", kind), kind == packet.EchoRequest)
-	}
-	exchange(s.neighbour, packet.Header{Proto: gre}, "a VM's tunnel", true)
-	exchange(s.host(), packet.Header{Proto: gre}, "the host's tunnel", true)
-	exchange(s.host(), packet.Header{Proto: packet.ICMP, Type: packet.EchoRequest, EchoID: sharedPorts.first}, "the host's echo", true)
-
-	// The outside hears the VM's errors and the host's as if about what it sent.
-	for want, size := range map[error]int{unix.ECONNREFUSED: 1, unix.EMSGSIZE: 1472} {
-		client, server := s.udp(s.neighbour), s.udp(s.world)
-		seen := s.call(client, server)
-		must(t, errors.Join(client.Close(), server.Close(), s.world.Do(func() (err error) {
-			server, err = net.DialUDP("udp4", server.LocalAddr().(*net.UDPAddr), seen)
-			return err
-		})))
-		_, err := server.Write(make([]byte, size))
-		must(t, errors.Join(err, server.SetReadDeadline(time.Now().Add(patience))))
-		if _, err := server.Read(make([]byte, 1)); !errors.Is(err, want) {
-			t.Errorf("%d bytes gave %v, want %v", size, err, want)
-		}
-		server.Close()
-	}
-}
-
-func TestAVMsFragmentsWaitInNoQueueButItsOwn(t *testing.T) {
-	s := newSite(t)
-	client, server := s.udp(s.neighbour), s.udp(s.world)
-	out, back := datagramOf(s.neighbour, int(endOf(client).Port()), endOf(server)), datagramOf(s.world, int(endOf(server).Port()), s.call(client, server).AddrPort())
-	send := func(from machine, h *packet.Header, text string, order ...int) {
-		h.IPID++
-		whole, err := packet.Parse(h.Append(nil, fmt.Appendf(nil, "%3000s", text)))
+	server := s.udp(s.world)
+	s.call(s.udp(s.neighbour), server)
+	sink, b, identifiers := s.raw(s.world, packet.UDP), make([]byte, 100), map[uint16]bool{}
+	must(t, sink.SetReadDeadline(time.Now().Add(patience)))
+	h := datagramOf(s.neighbour, 7000, endOf(server))
+	h.IPID = 77
+	for range 4 {
+		s.inject(s.neighbour, h.Append(nil, nil))
+		_, _, _, _, err := sink.ReadMsgIP(b, nil)
 		must(t, err)
-		for _, i := range order {
-			s.inject(from, whole.Split(1200)[i])
-		}
+		identifiers[binary.BigEndian.Uint16(b[ipIDAt:])] = true
 	}
-	for range 20 {
-		send(s.neighbour, &out, "cut short", 0, 1)
-		send(s.world, &back, "cut short", 0, 1)
+	if len(identifiers) == 1 {
+		t.Errorf("each left with %v", identifiers)
 	}
-	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {2, 1, 0}, {1, 0, 2}} {
-		text := fmt.Sprint(order)
-		send(s.neighbour, &out, text, order...)
-		send(s.world, &back, text, order...)
-		for _, c := range []*net.UDPConn{server, client} {
-			if from, _ := hears(c, text, patience); from == nil {
-				t.Errorf("the pieces %v did not reach %s", order, c.LocalAddr())
-			}
-		}
-	}
-	for _, m := range []machine{s.host(), s.world} {
-		if held := s.statistics(m, "sockstat"); !strings.Contains(held, "FRAG: inuse 0 ") {
-			t.Errorf("%s has %s", m.addr, held)
-		}
-	}
-}
-
-func TestTheUplinkChoosesTheAddress(t *testing.T) {
-	s := newSite(t)
-	second, peer := netip.MustParsePrefix("192.0.2.2/24"), machine{s.hub.Net, netip.MustParseAddr("192.0.2.1")}
-	add := func(device string, addr netip.Addr) error {
-		link, err := namespace.Up(device)
-		return errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(second.Bits(), 32)}}))
-	}
-	s.h1.do(func() error {
-		return errors.Join(namespace.Link(namespace.End{Name: "eth1"}, namespace.End{Name: "other"}, peer.Net, 1500), add("eth1", second.Addr()))
-	})
-	must(t, errors.Join(peer.Do(func() error { return add("other", peer.addr) }), s.h1.wire(s.h1.look)))
-	s.h1.do(func() error { return namespace.AwaitCarrier("eth1") })
-	if client, server := s.connect(s.neighbour, peer); !strings.HasPrefix(server.RemoteAddr().String(), second.Addr().String()+":") || download(client, server) != nil {
-		t.Errorf("the connection came from %s, or carries nothing", server.RemoteAddr())
-	}
-	s.call(s.udp(s.neighbour), s.udp(s.world))
 }

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 )
 
 // MTU implements driver.Network.
@@ -20,9 +22,10 @@ func (f *Filter) MTU() int {
 func (in *instance) mtu() int { return int(atomic.LoadUint32(&in.state.mtu)) }
 
 // fitDevices gives the VMs' MTU to the devices that they share. The controllers change it only while no VM runs.
+// The way to the outside takes any size, since a masqueraded datagram travels whole. The routes to VMs have their MTU instead.
 func (f *Filter) fitDevices() error {
 	mtu := f.instance.mtu()
-	fit := func(h *netlink.Handle, name string) error {
+	fit := func(h *netlink.Handle, name string, mtu int) error {
 		link, err := h.LinkByName(name)
 		if err != nil || link.Attrs().MTU == mtu {
 			return unlessMissing(err) // A repair makes it again, and then fits it.
@@ -30,5 +33,6 @@ func (f *Filter) fitDevices() error {
 		return h.LinkSetMTU(link, mtu)
 	}
 	inside := f.net.inside
-	return errors.Join(fit(inside, tunnelName), fit(inside, plainInName), fit(inside, plainOutName), fit(inside, outsideName), fit(f.net.host, gateName))
+	return errors.Join(fit(inside, tunnelName, mtu), fit(inside, plainInName, mtu), fit(inside, plainOutName, mtu),
+		fit(inside, outsideName, packet.MaxLen), fit(f.net.host, gateName, packet.MaxLen))
 }

@@ -179,21 +179,6 @@ func TestADeadConnectionGivesUpItsPort(t *testing.T) {
 	}
 }
 
-// The VM's stream can no longer be answered at its port, and must not stay there.
-func TestAFlowLeavesAPortThatItsHostHasBound(t *testing.T) {
-	s := newSite(t)
-	client, server := s.udp(s.neighbour), s.udp(s.world)
-	port, second := s.call(client, server).Port, netip.MustParseAddr("192.0.2.9")
-	s.addAddress("lo", second.String()+"/32")
-	s.udpAt(machine{s.h1.netns, second}, port)
-	if s.Sleep(time.Second); s.call(client, server).Port != port {
-		t.Error("a socket at another address has moved the flow")
-	}
-	s.udpAt(s.host(), port)
-	s.Sleep(time.Second)
-	s.call(client, server)
-}
-
 func TestCPUsReusePortsTogether(t *testing.T) {
 	s := newSite(t)
 	server := s.udp(s.world)

@@ -47,7 +47,7 @@ func newNet(t testing.TB) *namespace.Net {
 	return n
 }
 
-// testNetwork is kernel hosts around a hub. The suite's outside is the host's end of the way there, before any masquerading.
+// testNetwork is kernel hosts around a hub. For the suite, each host has a second uplink, which leads to its outside.
 type testNetwork struct {
 	t       testing.TB
 	hub     *namespace.Hub
@@ -185,7 +185,9 @@ type testHost struct {
 	*testNetwork
 	netns  *namespace.Net
 	config Config
-	gate   tap
+	// gate and world are the two ways in from the outside, and own is a raw socket of the host's.
+	gate, world tap
+	own         int
 }
 
 func (n *testNetwork) AddHost(host id.Host) filtertest.Host { return n.addHost(host) }
@@ -213,14 +215,43 @@ func (n *testNetwork) addHostAt(host id.Host, port uint16) *testHost {
 		}()
 	})
 	if n.outside != nil {
-		block := &net.IPNet{IP: filtertest.Outside.Addr.IP().AsSlice(), Mask: net.CIDRMask(int(filtertest.Outside.Bits), 32)}
-		h.do(func() (err error) {
-			h.gate, err = n.tap(gateName, n.outside)
-			return errors.Join(err, netlink.RouteAdd(&netlink.Route{Dst: block, Type: unix.RTN_BLACKHOLE}))
-		})
+		h.joinOutside()
 	}
 	return h
 }
+
+// joinOutside gives the outside what leaves for its addresses, and also whatever else comes as far as the gate.
+func (h *testHost) joinOutside() {
+	const name = "world"
+	block := &net.IPNet{IP: filtertest.Outside.Addr.IP().AsSlice(), Mask: net.CIDRMask(int(filtertest.Outside.Bits), 32)}
+	far, router := fmt.Sprint(name, guestDevices.Add(1)), net.IPv4(169, 254, 9, 1)
+	h.do(func() error {
+		err := errors.Join(namespace.Link(namespace.End{Name: name, MAC: namespace.UplinkMAC}, namespace.End{Name: far, MAC: namespace.HubMAC}, h.guests, 1500), namespace.DisableIPv6(name))
+		link, upErr := namespace.Up(name)
+		if err = errors.Join(err, upErr); err != nil {
+			return err
+		}
+		var rawErr error
+		h.own, rawErr = unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
+		h.t.Cleanup(func() { unix.Close(h.own) })
+		h.gate, err = h.tap(gateName, func(b []byte) {
+			if len(b) < ipLen || !block.Contains(b[dstAt:][:4]) {
+				h.outside(b)
+			}
+		})
+		return errors.Join(err, rawErr, netlink.NeighSet(&netlink.Neigh{LinkIndex: link.Attrs().Index, IP: router, HardwareAddr: namespace.HubMAC, State: netlink.NUD_PERMANENT}),
+			netlink.RouteAdd(&netlink.Route{Dst: block, LinkIndex: link.Attrs().Index, Gw: router, Flags: unix.RTNH_F_ONLINK}))
+	})
+	must(h.t, h.guests.Do(func() (err error) {
+		h.world, err = h.tap(far, h.outside)
+		return errors.Join(err, namespace.AwaitCarrier(far))
+	}))
+	h.do(func() error { return namespace.AwaitCarrier(name) })
+	must(h.t, h.wire(h.look))
+}
+
+// Places in the IP header.
+const ipIDAt, dstAt = 4, 16
 
 func (h *testHost) do(f func() error) {
 	h.t.Helper()
@@ -263,8 +294,17 @@ func (h *testHost) Extend(until time.Time) error {
 
 func (h *testHost) Tunnel() policy.Endpoint { return policy.EndpointFrom(h.config.Tunnel) }
 
+// FromOutside spares what is not for the NAT address the host's own checks, so that the filter's are tested.
 func (h *testHost) FromOutside(b []byte) {
-	h.gate.send(driver.GatewayMAC, driver.GatewayMAC, unix.ETH_P_IP, b)
+	if len(b) >= ipLen && addrOf(b[dstAt:][:4]) == h.Tunnel().Addr {
+		h.world.send(namespace.UplinkMAC, namespace.HubMAC, unix.ETH_P_IP, b)
+	} else {
+		h.gate.send(driver.GatewayMAC, driver.GatewayMAC, unix.ETH_P_IP, b)
+	}
+}
+
+func (h *testHost) FromHost(b []byte) {
+	h.jobs <- func() { _ = unix.Sendto(h.own, b, 0, &unix.SockaddrInet4{Addr: [4]byte(b[dstAt:])}) } // The filter may refuse it.
 }
 
 // detach takes the programs off all devices, and flushes the host's ruleset.

@@ -1,41 +1,34 @@
 package kernel
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/nat"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
-var (
-	rulesTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade_nat"}
-	// spareTable belongs to the agent's socket, so `nft flush ruleset` leaves it, and masqueraded flows go on until the repair.
-	spareTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade_spare"}
-	bothTables = []*nftables.Table{rulesTable, spareTable}
-)
+// The host's rules keep VMs' packets out of its table of tracked flows, and write a tunnel's port where that differs from this host's.
+// They hold no state, translate no address and decide no verdict, so a flush costs nothing that a repair cannot put back.
 
-// natRules keeps the host's rules in place. No verdict rests on them.
-type natRules struct {
-	mu      sync.Mutex
-	conn    *nftables.Conn
-	host    *namespace.Net
-	tunnel  policy.Endpoint
-	uplinks []uplinkAddr
-	claims  claims
-	// installed is nil while the kernel's rules may be other than those that the fields above give.
-	installed []chain
-	refill    refill
-	// written tells shareSets that a table may be new, and stopSharing ends the copy that it has under way.
-	written     chan struct{}
-	stopSharing func()
+var rulesTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade_host"}
+
+// tunnelPriority is the priority of a datagram of the tunnel, above its UDP port in network byte order.
+const tunnelPriority = 0x5041 << 16
+
+type hostRules struct {
+	conn   *nftables.Conn
+	chains []chain
+	// written is false until this agent has written its own rules.
+	written bool
 }
 
 type chain struct {
@@ -45,108 +38,72 @@ type chain struct {
 
 type rule = []expr.Any
 
-func openNATRules(host *namespace.Net, tunnel policy.Endpoint) (*natRules, error) {
-	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(widenBuffers, ownSpareTable))
+func openHostRules(tunnel policy.Endpoint, masquerading nat.Config) (*hostRules, error) {
+	conn, err := nftables.New(nftables.AsLasting())
 	if err != nil {
-		return nil, fmt.Errorf("the kernel filter needs nftables, for NAT: %w", err)
+		return nil, fmt.Errorf("the kernel filter needs nftables: %w", err)
 	}
-	return &natRules{conn: conn, host: host, tunnel: tunnel, written: make(chan struct{}, 1), stopSharing: func() {}}, nil
+	return &hostRules{conn: conn, chains: buildChains(tunnel, masquerading)}, nil
 }
 
-func (r *natRules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
+func (r *hostRules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
 
-// widenBuffers makes room for a transaction, which is one message, and for the kernel's answer to each of its rules.
-func widenBuffers(c *netlink.Conn) error {
-	const size = 64 << 20
-	return errors.Join(c.SetWriteBuffer(size), c.SetReadBuffer(size))
-}
-
-// ownSpareTable sends the message itself, since the library sets no flag on a table.
-func ownSpareTable(c *netlink.Conn) error {
-	const owner = 2 // NFT_TABLE_F_OWNER
-	attributes, err := netlink.MarshalAttributes([]netlink.Attribute{
-		{Type: unix.NFTA_TABLE_NAME, Data: []byte(spareTable.Name + "\x00")}, {Type: unix.NFTA_TABLE_FLAGS, Data: []byte{0, 0, 0, owner}},
-	})
-	if err != nil {
-		return err
+func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
+	const beforeReassembly, fragmentAt, protoAt, dstAt = -450, 6, 9, 16
+	hook := func(name string, at *nftables.ChainHook, rules ...rule) chain {
+		return chain{&nftables.Chain{Table: rulesTable, Name: name, Type: nftables.ChainTypeFilter, Hooknum: at, Priority: new(nftables.ChainPriority(beforeReassembly))}, rules}
 	}
-	batch := []byte{unix.AF_UNSPEC, 0, 0, unix.NFNL_SUBSYS_NFTABLES}
-	if _, err = c.SendMessages([]netlink.Message{
-		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: netlink.Request}, Data: batch},
-		{
-			Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: netlink.Request | netlink.Create | netlink.Acknowledge},
-			Data:   append([]byte{unix.NFPROTO_IPV4, 0, 0, 0}, attributes...),
-		},
-		{Header: netlink.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: netlink.Request}, Data: batch},
-	}); err == nil {
-		_, err = c.Receive()
-	}
-	return err
-}
+	gate, dstPort := []byte(gateName+"\x00"), afterIP(2, 2)
+	isTunnel := steps(inIP(dstAt, 4).is(addrBytes(tunnel.Addr)...), inIP(fragmentAt, 4).bitsAre([]byte{0x3f, 0xff, 0, 0xff}, []byte{0, 0, 0, packet.UDP}), // and whole
+		dstPort.is(portBytes(tunnel.Port)...))
+	toGate := value{&expr.Fib{Register: reg, FlagDADDR: true, ResultOIFNAME: true}}.is(gate...)
+	untrack := []rule{steps(isTunnel, untracked), steps(meta(expr.MetaKeyIIFNAME).is(gate...), untracked), steps(toGate, untracked)}
 
-func (r *natRules) install() (err error) {
-	r.installed = nil
-	r.conn.AddTable(rulesTable)
-	for _, table := range bothTables {
-		for _, set := range setsOf(table) {
-			err = errors.Join(err, r.conn.AddSet(set, nil))
+	// An answer gets as far as these only through a bridge, whose firewall would reassemble it before the uplink's program,
+	// or while that program is missing. The host would then reset the VM's connection.
+	strays := []rule{steps(isTunnel, accept)}
+	for _, proto := range []byte{packet.TCP, packet.UDP} {
+		for _, ports := range masquerading.Ranges() {
+			answer := steps(inIP(protoAt, 1).is(proto), dstPort.within(ports), inIP(dstAt, 4).is(addrBytes(masquerading.Addr)...), meta(expr.MetaKeyIIF).isNot(native(loopbackDevice)...))
+			untrack, strays = append(untrack, steps(answer, untracked)), append(strays, steps(answer, discard))
 		}
 	}
-	if err = errors.Join(err, r.replaceClaims(), r.conn.Flush()); err == nil {
-		err = r.findNewTable()
+
+	priority := meta(expr.MetaKeyPRIORITY)
+	tunnelled := steps(setMeta(expr.MetaKeyPRIORITY, native(0)...), untracked)
+	return []chain{
+		hook("untrack", nftables.ChainHookPrerouting, untrack...),
+		hook("strays", nftables.ChainHookInput, strays...),
+		hook("tunnel", nftables.ChainHookOutput,
+			// Most fleets have one port, which the tunnel has already written.
+			steps(priority.is(native(tunnelPriority|uint32(bits.ReverseBytes16(tunnel.Port)))...), tunnelled),
+			steps(priority.bitsAre(native(0xffff0000), native(tunnelPriority)), rule{
+				priority.load, &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
+			}, tunnelled)),
 	}
-	if err != nil {
-		return fmt.Errorf("making the tables for NAT: %w", err)
-	}
-	// Either table steers by itself, so a new one must know the host's flows first.
-	knows := r.refill.learning && r.shareFewHostsFlows()
-	if knows {
-		r.refill.learning = false
-	}
-	if err := r.writeChains(); err != nil {
-		return err
-	}
-	if knows {
-		r.shareFewHostsFlows() // Those that began meanwhile.
-	}
-	select {
-	case r.written <- struct{}{}:
-	default:
-	}
-	return nil
 }
 
-func (r *natRules) writeChains() error {
-	r.installed = nil
-	chains := r.buildChains()
-	for _, c := range chains {
-		r.conn.FlushChain(r.conn.AddChain(c.Chain))
+// repair writes the rules, in one transaction, unless the kernel has them.
+func (r *hostRules) repair() error {
+	damaged := func(c chain) bool {
+		rules, err := r.conn.GetRules(c.Table, c.Chain)
+		return err == nil && len(rules) != len(c.rules) || errors.Is(err, unix.ENOENT)
 	}
-	for _, c := range chains {
+	if r.written && !slices.ContainsFunc(r.chains, damaged) {
+		return nil
+	}
+	r.conn.AddTable(rulesTable)
+	for _, c := range r.chains {
+		r.conn.FlushChain(r.conn.AddChain(c.Chain))
 		for _, each := range c.rules {
 			r.conn.AddRule(&nftables.Rule{Table: c.Table, Chain: c.Chain, Exprs: each})
 		}
 	}
 	if err := r.conn.Flush(); err != nil {
-		return fmt.Errorf("writing the rules for NAT, which need the kernel's NFT_CT, NFT_NAT, NFT_SOCKET and NFT_FIB_IPV4: %w", err)
+		return fmt.Errorf("writing the host's rules, which need the kernel's NFT_CT and NFT_FIB_IPV4: %w", err)
 	}
-	r.installed = chains
+	r.written = true
 	return nil
-}
-
-// repair writes the rules unless the kernel has them, and for these addresses.
-func (r *natRules) repair(uplinks []uplinkAddr) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	damaged := func(c chain) bool {
-		rules, err := r.conn.GetRules(c.Table, c.Chain)
-		return err == nil && len(rules) != len(c.rules) || errors.Is(err, unix.ENOENT)
-	}
-	if r.installed != nil && slices.Equal(uplinks, r.uplinks) && !slices.ContainsFunc(r.installed, damaged) {
-		return nil
-	}
-	r.uplinks = uplinks
-	return r.install()
 }
 
 // deleteTables deletes those that the calling thread's network namespace has.
@@ -157,3 +114,51 @@ func deleteTables(tables ...*nftables.Table) error {
 	}
 	return conn.Flush()
 }
+
+// The rest are the words that the rules are written in.
+
+const reg = unix.NFT_REG32_00
+
+// A value is a part of a packet, which it loads into reg.
+type value struct{ load expr.Any }
+
+func header(base expr.PayloadBase, offset, size uint32) value {
+	return value{&expr.Payload{DestRegister: reg, Base: base, Offset: offset, Len: size}}
+}
+
+func inIP(offset, size uint32) value    { return header(expr.PayloadBaseNetworkHeader, offset, size) }
+func afterIP(offset, size uint32) value { return header(expr.PayloadBaseTransportHeader, offset, size) }
+func meta(key expr.MetaKey) value       { return value{&expr.Meta{Key: key, Register: reg}} }
+
+func setMeta(key expr.MetaKey, data ...byte) rule {
+	return rule{&expr.Immediate{Register: reg, Data: data}, &expr.Meta{Key: key, SourceRegister: true, Register: reg}}
+}
+
+func native(n uint32) []byte         { return binary.NativeEndian.AppendUint32(nil, n) }
+func portBytes(n uint16) []byte      { return binary.BigEndian.AppendUint16(nil, n) }
+func addrBytes(a policy.Addr) []byte { return a.IP().AsSlice() }
+
+func (v value) is(data ...byte) rule { return rule{v.load, &expr.Cmp{Register: reg, Data: data}} }
+
+func (v value) isNot(data ...byte) rule {
+	return rule{v.load, &expr.Cmp{Op: expr.CmpOpNeq, Register: reg, Data: data}}
+}
+
+func (v value) within(r nat.Ports) rule {
+	return rule{v.load, &expr.Range{Op: expr.CmpOpEq, Register: reg, FromData: portBytes(r.First), ToData: portBytes(r.Last)}}
+}
+
+func (v value) bitsAre(mask, data []byte) rule {
+	return rule{
+		v.load, &expr.Bitwise{SourceRegister: reg, DestRegister: reg, Len: uint32(len(mask)), Mask: mask, Xor: make([]byte, len(mask))},
+		&expr.Cmp{Register: reg, Data: data},
+	}
+}
+
+var (
+	accept    = rule{&expr.Verdict{Kind: expr.VerdictAccept}}
+	discard   = rule{&expr.Verdict{Kind: expr.VerdictDrop}}
+	untracked = steps(rule{&expr.Notrack{}}, accept)
+)
+
+func steps(parts ...rule) rule { return slices.Concat(parts...) }

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -136,19 +135,13 @@ func TestPiecesThatAnOffloadCutsAreJudged(t *testing.T) {
 			_, err := tap.Write(o.frame(b))
 			must(s, err)
 		}
-		piecesSeen := func() string {
-			lines := strings.Split(s.statistics(s.world, "snmp"), "\n")
-			return strings.Fields(lines[1])[slices.Index(strings.Fields(lines[0]), "ReasmReqds")]
-		}
 		// Offsets count in eights, so these overlap. A VM may not send such pieces itself.
 		send("pieces that overlap each other", 12)
-		if time.Sleep(brief); piecesSeen() != "0" {
-			s.Errorf("%s overlapping pieces have left", piecesSeen())
-		}
-		long := strings.Repeat("honest", 500)
-		send(long, 1400)
-		if from, _ := hears(server, long, patience); from == nil {
-			s.Error("a datagram that was left to be cut into fragments is lost")
+		long := strings.Repeat("honest", 240)
+		send(long, 1000)
+		s.hearsFirst(server, long)
+		if drops := s.dropsOf(1).From; drops[packet.Malformed]+drops[packet.BadFragment] == 0 {
+			s.Errorf("the overlapping pieces are not counted: %v", drops)
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/announce"
@@ -38,7 +39,8 @@ type plumbing struct {
 	tunnel             policy.Endpoint
 	hostNet, switchNet *namespace.Net
 	host, inside       *netlink.Handle
-	rules              *natRules
+	rules              *hostRules
+	uplinks            uplinks
 }
 
 // pinDir is the folder of the calling thread's network namespace.
@@ -47,16 +49,16 @@ func pinDir() (string, error) {
 	return filepath.Join(namespace.Pins, path.Base(identity)), err
 }
 
-func openPlumbing(tunnel policy.Endpoint) (*plumbing, error) {
+func openPlumbing(tunnel policy.Endpoint, masquerading nat.Config) (*plumbing, error) {
 	p := &plumbing{tunnel: tunnel}
-	if err := p.open(); err != nil {
+	if err := p.open(masquerading); err != nil {
 		p.close()
 		return nil, err
 	}
 	return p, nil
 }
 
-func (p *plumbing) open() (err error) {
+func (p *plumbing) open(masquerading nat.Config) (err error) {
 	own, err := netlink.AddrList(nil, netlink.FAMILY_V4)
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return err
@@ -92,7 +94,7 @@ func (p *plumbing) open() (err error) {
 	if err = p.clearRelease023(); err != nil {
 		return err
 	}
-	p.rules, err = openNATRules(p.hostNet, p.tunnel)
+	p.rules, err = openHostRules(p.tunnel, masquerading)
 	return err
 }
 
@@ -112,17 +114,20 @@ func (p *plumbing) close() {
 	}
 }
 
+// tunnelPorts are the source ports of the tunnel's datagrams. Linux would take them from the host's own range, which may include the masquerading ports.
+var tunnelPorts = nat.Ports{First: nat.Shared.Last + 1, Last: nat.Private.First - 1}
+
 // tunnelDevice is made from the host, where its socket then stays.
 func (p *plumbing) tunnelDevice() (netlink.Link, error) {
 	if link, err := p.inside.LinkByName(tunnelName); err == nil {
-		if v, ok := link.(*netlink.Vxlan); ok && v.Port == int(p.tunnel.Port) {
+		if v, ok := link.(*netlink.Vxlan); ok && v.Port == int(p.tunnel.Port) && v.PortLow == int(tunnelPorts.First) {
 			return link, nil
 		}
 		if err := p.inside.LinkDel(link); err != nil {
 			return nil, err
 		}
 	}
-	link := &netlink.Vxlan{LinkAttrs: netlink.NewLinkAttrs(), FlowBased: true, Port: int(p.tunnel.Port)}
+	link := &netlink.Vxlan{LinkAttrs: netlink.NewLinkAttrs(), FlowBased: true, Port: int(p.tunnel.Port), PortLow: int(tunnelPorts.First), PortHigh: int(tunnelPorts.Last)}
 	link.Name, link.MTU, link.Namespace = tunnelName, packet.MTU, p.switchNet.FD()
 	if err := p.host.LinkAdd(link); err != nil {
 		return nil, fmt.Errorf("making a VXLAN device on UDP port %d: %w", p.tunnel.Port, err)
@@ -168,12 +173,12 @@ func unlessMissing(err error) error {
 
 // A hook is a program for all that passes a device one way.
 type hook struct {
-	parent  uint32
-	program *loaded
+	parent, handle uint32
+	program        *loaded
 }
 
-func arriving(program *loaded) hook { return hook{netlink.HANDLE_MIN_INGRESS, program} }
-func leaving(program *loaded) hook  { return hook{netlink.HANDLE_MIN_EGRESS, program} }
+func arriving(program *loaded) hook { return hook{netlink.HANDLE_MIN_INGRESS, 1, program} }
+func leaving(program *loaded) hook  { return hook{netlink.HANDLE_MIN_EGRESS, 1, program} }
 
 func (k hook) isOn(h *netlink.Handle, link netlink.Link) (bool, error) {
 	filters, err := h.FilterList(link, k.parent)
@@ -189,30 +194,32 @@ func isAttached(h *netlink.Handle, device string, k hook) bool {
 	return there
 }
 
-// attach puts programs on a device, in place of any earlier ones and with no gap, and brings the device up.
-func attach(h *netlink.Handle, link netlink.Link, hooks ...hook) error {
-	put := func() error {
-		for _, k := range hooks {
-			there, err := k.isOn(h, link)
-			if !there {
-				if err = h.QdiscReplace(clsact(link)); err == nil {
-					err = h.FilterReplace(&netlink.BpfFilter{
-						FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: k.parent, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
-						Fd:          k.program.FD(), Name: "palisade", DirectAction: true,
-					})
-				}
-			}
-			if err != nil {
-				return err
+// putHooks puts programs on a device, in place of any earlier ones and with no gap.
+func putHooks(h *netlink.Handle, link netlink.Link, hooks []hook) error {
+	for _, k := range hooks {
+		there, err := k.isOn(h, link)
+		if !there {
+			if err = h.QdiscReplace(clsact(link)); err == nil {
+				err = h.FilterReplace(&netlink.BpfFilter{
+					FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: k.parent, Handle: k.handle, Priority: 1, Protocol: unix.ETH_P_ALL},
+					Fd:          k.program.FD(), Name: "palisade", DirectAction: true,
+				})
 			}
 		}
-		return nil
+		if err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// attach puts programs on one of the filter's own devices, and brings it up.
+func attach(h *netlink.Handle, link netlink.Link, hooks ...hook) error {
 	// The device is the agent's, so another's qdisc or filter that is in the way goes. With no kind, the request takes either qdisc.
-	err := put()
+	err := putHooks(h, link, hooks)
 	if errors.Is(err, unix.EINVAL) {
 		if err = h.QdiscDel(&netlink.GenericQdisc{QdiscAttrs: *clsact(link).Attrs()}); err == nil {
-			err = put()
+			err = putHooks(h, link, hooks)
 		}
 	}
 	if err == nil && link.Attrs().RawFlags&unix.IFF_UP == 0 {
@@ -246,9 +253,9 @@ func (f *Filter) repair() error {
 		return err
 	}
 	in.state.tunnelAddr, in.state.tunnelDevice, in.state.outsideDevice = p.tunnel.Addr, uint32(tunnel.Attrs().Index), uint32(outside.Attrs().Index)
+	// The switch comes before the gate. A replaced instance then opens no more flows by the time that its ports are put to rest.
 	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), attach(p.inside, tunnel, arriving(in.program)), p.openPlainWay(in.program), f.fitDevices(),
-		f.openOutside(), attach(p.inside, outside, arriving(in.program)),
-		attach(p.host, gate, leaving(in.gateIn), arriving(in.gateOut)), f.repairPorts(), f.routeVMs())
+		attach(p.inside, outside, arriving(in.program)), f.repairPorts(), f.replaceGate(gate), f.openOutside(gate), f.routeVMs())
 }
 
 // Remove takes the filter and all its ports from the calling thread's network namespace, as a reboot would.
@@ -263,5 +270,9 @@ func Remove() error {
 		err = errors.Join(inside.Do(func() error { return namespace.DeleteDevices(func(name string) bool { return name != "lo" }) }),
 			unix.Unmount(filepath.Join(dir, switchFile), unix.MNT_DETACH))
 	}
-	return errors.Join(err, os.RemoveAll(dir), deleteTables(rulesTable), namespace.DeleteDevice(announce.Device))
+	links, listErr := listAgain(netlink.LinkList)
+	for _, link := range links {
+		err = errors.Join(err, detachFromUplink(new(netlink.Handle), link))
+	}
+	return errors.Join(err, listErr, os.RemoveAll(dir), deleteTables(rulesTable), namespace.DeleteDevice(announce.Device))
 }

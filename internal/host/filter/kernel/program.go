@@ -49,8 +49,7 @@ type packetState struct {
 	floor         id.Version
 
 	from, to end
-	// opened is set once the packet has been given a new record.
-	reply, opened uint64
+	reply    uint64
 	// floating stands for the VM on the outside, unless it is zero. The frame has the VM's own address.
 	floating uint64
 	// room is that of the VM on this host that the packet has reached, which is the receiver if inbound.
@@ -61,8 +60,6 @@ type packetState struct {
 	detachments uint64
 	// ring is the room that has the packet as a piece, once its turn has come.
 	ring uint64
-	// sentTo, for a piece, is the receiver's address, or natAlias if it came to the host's.
-	sentTo uint64
 
 	flow  flowVars
 	query query
@@ -107,6 +104,7 @@ func assemble(m *kernelMaps) asm.Instructions {
 		p.If(all(eq(&p.reply, 0), either(eq(&p.to.vm, 0), p.isLocal(&p.to))), func() { try(p.admit()) })
 		device := p.address()
 		p.If(eq(device, 0), func() { try(packet.NoRoute) })
+		p.If(all(ne(&p.ring, 0), eq(&p.to.vm, 0), eq(&p.eth.from.mark, markMasquerade)), p.join)
 		p.If(ne(&p.ring, 0), func() { p.release(device) })
 		// This spares a namespace VM's packet one pass through the kernel's queue, in which any earlier pieces are.
 		p.If(all(eq(device, &p.port.device), ne(&p.port.veth, 0), eq(&p.ring, 0)), func() {
@@ -119,7 +117,7 @@ func assemble(m *kernelMaps) asm.Instructions {
 
 // begin reads the lease before the policy, since a lease is of use only with the update that came with it.
 func (p *program) begin() {
-	for _, v := range []*uint64{&p.reply, &p.opened, &p.floating, &p.room, &p.inbound, &p.ring} {
+	for _, v := range []*uint64{&p.reply, &p.floating, &p.room, &p.inbound, &p.ring} {
 		p.Set(v, 0)
 	}
 	state := bpf.Lookup[hostState](p.Builder, p.maps.State, p.Abort, 0)

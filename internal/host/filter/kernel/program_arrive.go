@@ -123,7 +123,7 @@ func (p *program) parse() *uint64 {
 		p.readPlace()
 		p.If(p.isFragment(), func() {
 			malformedIf(eq(&p.size, 0), all(ne(&p.more, 0), ne(and(&p.size, 7), 0)), gt(add(&p.offset, &p.ip.length), packet.MaxLen),
-				gt(&p.ip.length, maxPiece), ne(&p.skb.gsoSize, 0), all(eq(&p.offset, 0), p.isICMPError()))
+				ne(&p.skb.gsoSize, 0), all(eq(&p.offset, 0), p.isICMPError()))
 		})
 		p.If(eq(&p.offset, 0), func() {
 			udpLength := as[bpf.BE16](&p.seq)

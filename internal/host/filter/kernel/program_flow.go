@@ -129,7 +129,6 @@ func (p *program) admit() *uint64 {
 			p.If(ne(placed, 0), func() { p.updateRecord(vacant) }) // It is of another address.
 			state := p.Var(datagram)
 			p.SetIf(p.isSYN(), state, opening)
-			p.Set(&p.opened, 1)
 			p.Return(p.addRecord(state))
 		})
 

@@ -10,10 +10,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
-// A program cannot build a datagram of 64 KiB, so it sends the pieces on in their order, each judged
-// under the first one's header. A piece that comes early waits in the ring of its VM's room.
-// So does each piece for the outside, until all have come: a part of a datagram would lie in a queue that its receiver keeps for everyone.
-// And so does each piece of a masqueraded answer, which may be another VM's until the datagram's checksum shows otherwise.
+// A program cannot build a datagram of 64 KiB, so it sends the pieces on in their order, each judged under the first one's header.
+// A piece that comes early waits in its VM's room, and frees its place when it is sent on. Only the first stays, to say how far the datagram has come.
+// Each piece for the outside waits until all have come: a part of a datagram would lie in a queue that its receiver keeps for everyone.
 
 const (
 	pieceLife = 30 * time.Second
@@ -21,14 +20,18 @@ const (
 	pastTheEnd = 1 << 17
 	// holdLife frees the pieces of a program that has aborted.
 	holdLife = time.Second
+	// strayPlaces is how many places a full room keeps for pieces that no verdict has allowed. Those push out no others beyond that.
+	strayPlaces = piecePlaces / 4
+	// maxJoined is the largest frame that an uplink is likely to carry.
+	maxJoined  = 9216
+	morePieces = 1 << 13
 )
 
 // datagramKey names the peer by identity too, so that an address's next owner completes nothing.
-// Nor can a piece that was sent to the VM's own address release those of a masqueraded answer.
 func (p *program) datagramKey() [2]bpf.Expr {
 	return [2]bpf.Expr{
 		or(shl(xor(&p.from.vm, &p.to.vm), 24), shl(&p.ip.id, 8), &p.ip.proto),
-		or(shl(&p.from.addr, 32), &p.sentTo),
+		or(shl(&p.from.addr, 32), &p.to.addr),
 	}
 }
 
@@ -37,20 +40,19 @@ func (p *program) isOfDatagram(q *piece) bpf.Cond {
 	return all(eq(&q.datagram[0], k[0]), eq(&q.datagram[1], k[1]))
 }
 
-func (p *program) ringPage(n any) bpf.Expr {
-	return add(and(n, ringSize-1), 1)
+func (p *program) isWaiting(q *piece) bpf.Cond {
+	return all(ne(&q.datagram[1], 0), gt(add(&q.time, pieceLife), &p.now))
 }
 
-func (p *program) piece(room, n any) *piece { return pageOf[piece](p, room, p.ringPage(n)) }
+// piece views a place of a room. They count from one.
+func (p *program) piece(room, n any) *piece { return pageOf[piece](p, room, n) }
 
-// eachPiece visits the pieces of the packet's datagram, newest first.
+// eachPiece visits the pieces of the packet's datagram.
 func (p *program) eachPiece(room any, visit func(q *piece, n *uint64)) {
-	n := p.Var(&pageOf[roomHeader](p, room, 0).pieces)
-	p.Loop(ringSize, func(*uint64) {
-		p.If(eq(n, 0), p.Break)
-		p.Set(n, sub(n, 1))
+	p.Loop(p.Var(&pageOf[roomHeader](p, room, 0).usedPlaces), func(i *uint64) {
+		n := p.Var(add(i, 1))
 		q := p.piece(room, n)
-		p.If(all(p.isOfDatagram(q), gt(add(&q.time, pieceLife), &p.now)), func() { visit(q, n) })
+		p.If(all(p.isOfDatagram(q), p.isWaiting(q)), func() { visit(q, n) })
 	})
 }
 
@@ -65,99 +67,155 @@ func (p *program) hold(q *piece) *uint64 {
 
 func (p *program) letGo(q *piece) { p.Atomic(asm.CmpXchg, &q.heldUntil, 0, add(&p.now, holdLife)) }
 
-// forgetPieces frees those of the packet's datagram.
-func (p *program) forgetPieces(room any) {
-	p.eachPiece(room, func(q *piece, _ *uint64) {
-		p.Set(&q.datagram[1], 0)
-		p.letGo(q)
-	})
+func (p *program) forget(q *piece) {
+	p.Set(&q.datagram[1], 0)
+	p.letGo(q)
 }
 
-// sequence puts a fragment in the ring. If its turn has come, it sets ring and gives it the first one's header.
+// forgetPieces frees those of the packet's datagram.
+func (p *program) forgetPieces(room any) {
+	p.eachPiece(room, func(q *piece, _ *uint64) { p.forget(q) })
+}
+
+// sequence puts a fragment in the room. If its turn has come, it sets ring and gives it the first one's header.
 func (p *program) sequence() *uint64 {
 	return p.function("sequence", func() {
 		// The way out would drop this piece, and carry the others.
 		p.ReturnIf(all(eq(&p.to.vm, 0), gt(&p.ip.length, &p.host.mtu)), packet.Malformed)
-		from, to, next, overlaps := p.Var(&p.offset), p.Var(add(&p.offset, &p.size)), p.Var(0), p.Var(0)
+		from, to, next, overlaps, allowed := p.Var(&p.offset), p.Var(add(&p.offset, &p.size)), p.Var(0), p.Var(0), p.Var(0)
 		p.SetIf(eq(&p.more, 0), to, pastTheEnd)
-		p.Set(&p.sentTo, &p.to.addr)
-		p.SetIf(p.wasMasqueraded(), &p.sentTo, natAlias)
+		p.SetIf(eq(&p.inbound, 0), allowed, 1) // No stranger may push out what the VM itself sends.
 		p.eachPiece(&p.room, func(q *piece, _ *uint64) {
-			p.ReturnIf(all(eq(&q.from, from), eq(&q.to, to), eq(&q.size, &p.size)), 0) // a copy
+			isCopy := either(all(eq(&q.from, from), eq(&q.cameTo, to)), all(ne(&q.sent, 0), le(to, &q.to)))
+			p.ReturnIf(isCopy, 0)
 			p.SetIf(all(lt(&q.from, to), lt(from, &q.to)), overlaps, 1)
-			p.If(eq(&q.from, 0), func() {
-				p.Set(next, &q.next)
-				bpf.Copy(p.Builder, &p.transport, &q.transport)
+			p.If(ne(&q.sent, 0), func() {
+				p.Set(next, &q.to)
+				p.Set(allowed, &q.allowed)
+				bpf.Copy(p.Builder, &p.transport, as[transport](&q.data))
 			})
 		})
-		p.If(ne(overlaps, 0), func() { // All that comes later overlaps this.
-			p.Set(from, 0)
-			p.Set(to, pastTheEnd)
+		p.If(ne(overlaps, 0), func() {
+			p.storePiece(0, 0, 0, pastTheEnd, allowed) // All that comes later overlaps this.
+			p.Return(packet.BadFragment)
 		})
-		n, held := p.Var(0), p.Var(0)
-		p.Loop(ringSize, func(*uint64) {
-			p.Set(n, p.Atomic(asm.FetchAdd, &pageOf[roomHeader](p, &p.room, 0).pieces, 1))
-			p.Set(held, p.hold(p.piece(&p.room, n)))
-			p.If(ne(held, 0), p.Break)
-		})
-		p.ReturnIf(eq(held, 0), packet.FlowLimit)
-		p.countOverwritten(n)
-		q, k, waits := p.piece(&p.room, n), p.datagramKey(), either(eq(&p.to.vm, 0), p.wasMasqueraded())
-		p.Atomic(asm.Xchg, &q.datagram[1], 0)
-		p.do(asm.FnSkbLoadBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(&p.ip.length, 1, maxPiece))
-		p.Set(&q.time, &p.now)
-		p.Set(&q.from, from)
-		p.Set(&q.to, to)
-		p.Set(&q.size, &p.size)
-		p.Set(&q.next, 0)
-		p.Set(&q.lossAt, 0)
-		p.SetIf(all(waits, eq(overlaps, 0)), &q.lossAt, p.dropAt(packet.BadFragment))
-		p.Set(&q.datagram[0], k[0])
-		p.Atomic(asm.Xchg, &q.datagram[1], k[1])
-		p.letGo(q)
 
-		p.ReturnIf(ne(overlaps, 0), packet.BadFragment)
-		p.If(waits, p.rewindIfWhole, func() { p.SetIf(eq(from, next), &p.ring, &p.room) })
+		// A piece of a jumbo frame takes several places, and goes on as several.
+		first := p.Var(0)
+		p.Loop(bpf.Div(add(&p.size, maxPiece-1), maxPiece), func(i *uint64) {
+			start := p.Var(mul(i, maxPiece))
+			size, end := p.Var(sub(&p.size, start)), p.Var(to)
+			p.If(gt(size, maxPiece), func() {
+				p.Set(size, maxPiece)
+				p.Set(end, add(from, start, maxPiece))
+			})
+			n := p.storePiece(start, size, add(from, start), end, allowed)
+			p.ReturnIf(eq(n, 0), packet.FlowLimit)
+			p.SetIf(eq(i, 0), first, n)
+		})
+		p.If(eq(&p.to.vm, 0), func() { p.Set(first, p.holdIfWhole()) }, func() { p.SetIf(ne(from, next), first, 0) })
+		p.ReturnIf(eq(first, 0), 0)
+		q := p.piece(&p.room, first)
+		p.If(eq(&q.from, 0), func() { bpf.Copy(p.Builder, &p.transport, as[transport](&q.data)) })
+		p.Set(&p.ip.ttl, &q.ttl)
+		p.Set(&p.ip.tos, &q.tos)
+		p.Set(&p.ring, &p.room)
+		p.become(first)
 		p.readTCP()
 	})
 }
 
-// countOverwritten counts a held piece as dropped, if it still waits for the rest of its datagram.
-func (p *program) countOverwritten(n any) {
-	q := p.piece(&p.room, n)
-	p.If(all(ne(&q.datagram[1], 0), ne(&q.lossAt, 0), gt(add(&q.time, pieceLife), &p.now)), func() { p.countAt(p.Var(&q.lossAt)) })
+// storePiece keeps some of the packet's payload as the piece that has from..to of its datagram. It gives the place, or zero if it finds none.
+func (p *program) storePiece(start, size, from, to, allowed any) *uint64 {
+	return p.Call("store_piece", func(params []*uint64) {
+		start, size, from, to, allowed := params[0], params[1], params[2], params[3], params[4]
+		n := p.holdPlace()
+		p.ReturnIf(eq(n, 0), 0)
+		q, k := p.piece(&p.room, n), p.datagramKey()
+		p.If(all(p.isWaiting(q), ne(&q.lossAt, 0)), func() { p.countAt(p.Var(&q.lossAt)) })
+		p.Atomic(asm.Xchg, &q.datagram[1], 0)
+		p.Set(&q.lossAt, 0)
+		p.Set(&q.cameTo, 0)
+		p.If(ne(size, 0), func() {
+			p.do(asm.FnSkbLoadBytes, bpf.Packet, add(start, ethLen+ipLen), bpf.Address(&q.data), bpf.Clamp(size, 1, maxPiece))
+			p.Set(&q.lossAt, p.dropAt(packet.BadFragment))
+			p.Set(&q.cameTo, add(&p.offset, &p.size))
+			p.SetIf(eq(&p.more, 0), &q.cameTo, pastTheEnd)
+		})
+		for _, f := range [][2]any{
+			{&q.time, &p.now}, {&q.from, from}, {&q.to, to}, {&q.size, size}, {&q.allowed, allowed}, {&q.sent, 0}, {&q.ttl, &p.ip.ttl}, {&q.tos, &p.ip.tos}, {&q.datagram[0], k[0]},
+		} {
+			p.Set(f[0], f[1])
+		}
+		p.Atomic(asm.Xchg, &q.datagram[1], k[1])
+		p.letGo(q)
+		p.Return(n)
+	}, start, size, from, to, allowed)
 }
 
-// rewindIfWhole makes the packet its datagram's first piece, whose turn has come, if the ring has all of them.
-// It holds them, so that the ring cannot come round while some have left.
-func (p *program) rewindIfWhole() {
-	size, end, first := p.Var(0), p.Var(0), p.Var(0)
-	p.eachPiece(&p.room, func(q *piece, n *uint64) {
-		p.Set(size, add(size, &q.size))
-		p.SetIf(eq(&q.to, pastTheEnd), end, add(&q.from, &q.size))
-		p.SetIf(eq(&q.from, 0), first, add(n, ringSize))
+// holdPlace gives the room's first free place. A full room gives up its oldest stray piece or, if it has few of those, its oldest allowed one.
+func (p *program) holdPlace() *uint64 {
+	type candidate struct{ place, time uint64 }
+	chosen := p.Var(0)
+	p.Loop(attempts, func(*uint64) {
+		stray, allowed, strays := bpf.New[candidate](p.Builder), bpf.New[candidate](p.Builder), p.Var(0)
+		p.Loop(piecePlaces, func(i *uint64) {
+			q := p.piece(&p.room, add(i, 1))
+			time := p.Var(&q.time)
+			choose := func(c *candidate) {
+				p.Set(&c.place, add(i, 1))
+				p.Set(&c.time, time)
+			}
+			older := func(c *candidate) { p.If(either(eq(&c.place, 0), lt(time, &c.time)), func() { choose(c) }) }
+			p.If(gt(&q.heldUntil, &p.now), p.Continue)
+			p.If(not(p.isWaiting(q)), func() {
+				choose(stray)
+				p.Set(strays, piecePlaces)
+				p.Break()
+			})
+			p.If(ne(&q.allowed, 0), func() { older(allowed) }, func() {
+				p.Set(strays, add(strays, 1))
+				older(stray)
+			})
+		})
+		p.If(all(lt(strays, strayPlaces), ne(&allowed.place, 0)), func() { bpf.Copy(p.Builder, stray, allowed) })
+		p.If(eq(&stray.place, 0), p.Continue)
+		q := p.piece(&p.room, &stray.place)
+		p.If(eq(p.hold(q), 0), p.Continue)
+		p.If(ne(&q.time, &stray.time), func() { // Another CPU has just filled it.
+			p.letGo(q)
+			p.Continue()
+		})
+		p.Set(chosen, &stray.place)
+		p.Break()
 	})
-	p.ReturnIf(either(eq(first, 0), ne(size, end)), 0)
-	q := p.piece(&p.room, first)
-	p.ReturnIf(eq(p.holdOfDatagram(first), 0), 0) // Another CPU sends it, or has overwritten it.
-	p.Set(size, &q.size)
-	p.eachPiece(&p.room, func(q *piece, n *uint64) {
-		p.If(ne(&q.from, 0), func() { p.SetIf(ne(p.holdOfDatagram(n), 0), size, add(size, &q.size)) })
+	p.Loop(attempts, func(*uint64) {
+		used := &pageOf[roomHeader](p, &p.room, 0).usedPlaces
+		was := p.Var(used)
+		p.If(ge(was, chosen), p.Break)
+		p.Atomic(asm.CmpXchg, used, chosen, was)
 	})
-	giveUp := func(reason any) {
+	return chosen
+}
+
+// holdIfWhole gives the place of the datagram's first piece, if the room has all of them. It holds them, so that none is pushed out while some have left.
+func (p *program) holdIfWhole() *uint64 {
+	return p.function("hold_if_whole", func() {
+		size, end, first := p.Var(0), p.Var(0), p.Var(0)
+		p.eachPiece(&p.room, func(q *piece, n *uint64) {
+			p.Set(size, add(size, &q.size))
+			p.SetIf(eq(&q.to, pastTheEnd), end, add(&q.from, &q.size))
+			p.SetIf(eq(&q.from, 0), first, n)
+		})
+		p.ReturnIf(either(eq(first, 0), ne(size, end)), 0)
+		p.ReturnIf(eq(p.holdOfDatagram(first), 0), 0) // Another CPU sends it, or has pushed it out.
+		p.Set(size, &p.piece(&p.room, first).size)
+		p.eachPiece(&p.room, func(q *piece, n *uint64) {
+			p.If(ne(n, first), func() { p.SetIf(ne(p.holdOfDatagram(n), 0), size, add(size, &q.size)) })
+		})
+		p.ReturnIf(eq(size, end), first)
 		p.forgetPieces(&p.room)
-		p.Return(reason)
-	}
-	p.If(ne(size, end), func() { giveUp(0) })
-	bpf.Copy(p.Builder, &p.transport, &q.transport)
-	p.If(p.wasMasqueraded(), func() { p.If(ne(p.isMixed(size), 0), func() { giveUp(packet.BadFragment) }) })
-	p.Set(&p.ip.length, &q.ip.length)
-	p.Set(&p.ip.fragment, &q.ip.fragment)
-	p.Set(&p.ip.ttl, &q.ip.ttl)
-	p.Set(&p.ip.tos, &q.ip.tos)
-	p.readPlace()
-	p.become(q)
-	p.Set(&p.ring, &p.room)
+	})
 }
 
 // holdOfDatagram gives one if it holds a piece, and that is still of the packet's datagram. Its writer may be about to let go.
@@ -175,23 +233,49 @@ func (p *program) holdOfDatagram(n any) *uint64 {
 	}, n)
 }
 
-// become makes the kernel's packet a piece, whose size has been set.
-func (p *program) become(q *piece) {
+// become makes the packet one of its datagram's pieces.
+func (p *program) become(n any) {
+	p.Call("become", func(params []*uint64) {
+		q := p.piece(&p.ring, params[0])
+		p.Set(&p.offset, &q.from)
+		p.Set(&p.size, &q.size)
+		p.Set(&p.more, 1)
+		p.SetIf(eq(&q.to, pastTheEnd), &p.more, 0)
+		p.rewriteHeader()
+		p.writePiece(q, 0)
+	}, n)
+}
+
+// rewriteHeader gives the kernel's packet the frame's size and IP header, so nothing in their headers gives a datagram's pieces different fates.
+func (p *program) rewriteHeader() {
+	p.Set(&p.ip.length, add(&p.size, ipLen))
+	p.Set(&p.ip.fragment, or(mul(&p.more, morePieces), shr(&p.offset, 3)))
+	p.Set(&p.ip.sum, 0)
+	p.Set(as[uint16](&p.ip.sum), p.checksumOf(&p.ip))
 	p.resize(add(&p.size, ethLen+ipLen))
-	p.do(asm.FnSkbStoreBytes, bpf.Packet, ethLen, bpf.Address(&q.ip), bpf.Clamp(add(&p.size, ipLen), 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
-	// On the way through the outside, nothing in their headers may give the pieces different fates.
-	p.If(eq(&p.to.vm, 0), func() {
-		const morePieces = 1 << 13
-		ip := bpf.New[ipHeader](p.Builder)
-		bpf.Copy(p.Builder, ip, &q.ip)
-		p.Set(&ip.ttl, &p.ip.ttl)
-		p.Set(&ip.tos, &p.ip.tos)
-		p.Set(&ip.fragment, and(&ip.fragment, morePieces|offsetMask))
-		p.Set(&ip.sum, 0)
-		p.Set(as[uint16](&ip.sum), p.checksumOf(ip))
-		p.write(ethLen, ip, ipLen)
+	p.write(ethLen, &p.ip, ipLen)
+}
+
+func (p *program) writePiece(q *piece, at any) {
+	p.do(asm.FnSkbStoreBytes, bpf.Packet, add(at, ethLen+ipLen), bpf.Address(&q.data), bpf.Clamp(&q.size, 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
+	p.If(not(p.isOfDatagram(q)), p.Abort) // It was pushed out meanwhile.
+}
+
+// join makes one packet of a whole datagram that is to be masqueraded, if an uplink might carry that. The gate refuses pieces.
+func (p *program) join() {
+	p.function("join", func() {
+		size := p.Var(0)
+		p.eachPiece(&p.ring, func(q *piece, _ *uint64) { p.Set(size, add(size, &q.size)) })
+		p.ReturnIf(gt(size, maxJoined-ipLen), 0)
+		p.Set(&p.size, size)
+		p.Set(&p.more, 0)
+		p.rewriteHeader()
+		p.eachPiece(&p.ring, func(q *piece, _ *uint64) {
+			p.writePiece(q, &q.from)
+			p.forget(q)
+		})
+		p.Set(&p.ring, 0)
 	})
-	p.If(not(p.isOfDatagram(q)), p.Abort) // The ring came round meanwhile.
 }
 
 // release sends the pieces that waited for the packet after it, or discards them if device is zero.
@@ -199,26 +283,27 @@ func (p *program) become(q *piece) {
 func (p *program) release(device any) {
 	p.Call("release", func(params []*uint64) {
 		device := params[0]
-		p.Loop(ringSize, func(*uint64) {
+		p.Loop(piecePlaces, func(*uint64) {
 			p.If(eq(&p.more, 0), func() {
 				p.forgetPieces(&p.ring)
 				p.Break()
 			})
 			next, waiting := p.Var(add(&p.offset, &p.size)), p.Var(0)
 			p.eachPiece(&p.ring, func(q *piece, n *uint64) {
-				p.SetIf(eq(&q.from, 0), &q.next, next)
-				p.SetIf(eq(&q.from, next), waiting, add(n, ringSize))
+				p.SetIf(ne(device, 0), &q.allowed, 1)
+				p.SetIf(eq(&q.from, next), waiting, n)
+				p.If(eq(&q.from, 0), func() {
+					p.Set(&q.to, next)
+					p.Set(&q.sent, 1)
+					p.Set(&q.lossAt, 0)
+				}, func() {
+					p.If(lt(&q.from, next), func() { p.forget(q) })
+				})
 			})
 			p.If(eq(waiting, 0), p.Break)
-			q := p.piece(&p.ring, waiting)
-			p.Set(&p.offset, next)
-			p.Set(&p.size, &q.size)
-			p.SetIf(eq(&q.to, pastTheEnd), &p.more, 0)
-			p.If(ne(device, 0), func() {
-				p.Helper(asm.FnCloneRedirect, bpf.Packet, device, 0)
-				p.become(q)
-				p.translateOut()
-			})
+			p.If(ne(device, 0), func() { p.Helper(asm.FnCloneRedirect, bpf.Packet, device, 0) })
+			p.become(waiting)
+			p.If(ne(device, 0), p.translateOut)
 		})
 	}, device)
 }

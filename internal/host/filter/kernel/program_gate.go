@@ -10,9 +10,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
-// The gate is the host's end of the way to the outside. It has a program for each direction.
+// The gate is the host's end of the way to the outside. It has a program for each direction, and those two do all the translation.
 
 const pass = 0
+
+// dontFragment is that flag of the IP header.
+const dontFragment = 1 << 14
 
 // assembleGateOut takes what comes from the switch. The host ignores those frames,
 // which are not for its MAC address, but for the ones that this finds it will forward.
@@ -20,141 +23,98 @@ func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.begin()
-		q := &g.route
-		bpf.Copy(b, q, bpf.New[routeQuery](b))
+		g.Set(&g.at.place, &g.eth.from.low)
+		g.Set(&g.room, shr(&g.at.place, placeBits))
+		reason := g.function("leave", func() {
+			g.ReturnIf(ne(&g.eth.from.mark, markMasquerade), 0)
+			g.measure()
+			g.ReturnIf(either(g.isFragment(), not(g.namesFlow(initiator))), packet.NeedsFloating)
+		})
+		g.If(eq(reason, 0), func() { g.Set(reason, g.findRoute()) })
+		g.If(all(eq(reason, 0), eq(&g.eth.from.mark, markMasquerade)), func() { g.Set(reason, g.masquerade()) })
+		g.If(ne(reason, 0), func() {
+			g.count(reason)
+			g.Return(bpf.Drop)
+		})
+		g.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
+		g.Return(pass)
+	})
+}
+
+// findRoute gives the reason to drop a packet that the host would not forward, or would have to cut up though it is masqueraded.
+func (g *gateProgram) findRoute() *uint64 {
+	return g.function("find_route", func() {
+		q, masqueraded := bpf.New[routeQuery](g.Builder), eq(&g.eth.from.mark, markMasquerade)
 		g.Set(&q.family, unix.AF_INET)
 		g.Set(&q.device, &g.skb.device)
 		g.Set(&q.src, &g.ip.src)
 		g.Set(&q.dst, &g.ip.dst)
-		route := g.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
-		g.ReturnIf(all(ne(route, unix.BPF_FIB_LKUP_RET_SUCCESS), ne(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH),
-			ne(route, unix.BPF_FIB_LKUP_RET_FRAG_NEEDED), ne(route, unix.BPF_FIB_LKUP_RET_UNSUPP_LWT)), bpf.Drop)
-		g.Set(&g.at.place, &g.eth.from.low)
-		g.Set(&g.room, shr(&g.at.place, placeBits))
-		g.If(eq(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH), func() {
-			reason := g.askForNeighbour(&q.dst) // which has become the next hop
-			g.If(ne(reason, 0), func() {
-				g.count(reason)
-				g.Return(bpf.Drop)
-			})
+		g.If(masqueraded, func() {
+			g.Set(&q.src, g.nat.config.Addr)
+			g.Set(&q.length, &g.ip.length)
+			g.SetIf(ne(&g.skb.gsoSize, 0), &q.length, add(&g.skb.gsoSize, ipLen, g.tcpHeaderLen()))
 		})
-		kind := g.Var(unix.PACKET_HOST)
-		g.If(eq(&g.eth.from.mark, markMasquerade), func() {
-			g.Set(kind, awaitsRules)
-			g.measure()
-			g.Set(&g.own.source, 0)
-			g.If(g.isFragment(), g.masqueradePiece, func() { g.Set(&g.eth.from.mark, g.masquerade()) })
-			g.ReturnIf(eq(&g.eth.from.mark, 0), bpf.Drop)
-			g.If(ne(&g.eth.from.mark, markMasquerade), func() {
-				g.Set(&g.eth.from.high, 0)
-				g.SetIf(eq(route, unix.BPF_FIB_LKUP_RET_NO_NEIGH), &g.eth.from.high, 1)
-				g.Set(&g.eth.from.low, &g.own.source)
-			})
-			g.write(0, &g.eth, ethLen)
+		found := g.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
+		g.If(eq(found, unix.BPF_FIB_LKUP_RET_FRAG_NEEDED), func() {
+			g.ReturnIf(all(masqueraded, eq(and(&g.ip.fragment, dontFragment), 0)), packet.NeedsFloating)
+			g.Return(0) // The host cuts it up, or tells the VM the path's MTU.
 		})
-		g.Helper(asm.FnSkbChangeType, bpf.Packet, kind)
-		g.Return(pass)
+		g.ReturnIf(eq(found, unix.BPF_FIB_LKUP_RET_UNSUPP_LWT), 0) // The route wraps the packet, and names no device.
+		g.ReturnIf(all(ne(found, unix.BPF_FIB_LKUP_RET_SUCCESS), ne(found, unix.BPF_FIB_LKUP_RET_NO_NEIGH)), packet.NoRoute)
+		// The query now has the route's device and next hop.
+		g.If(masqueraded, func() { bpf.Lookup[uint32](g.Builder, g.nat.Uplinks, func() { g.Return(packet.NoRoute) }, &q.device) })
+		g.If(eq(found, unix.BPF_FIB_LKUP_RET_NO_NEIGH), func() { g.Return(g.askForNeighbour(&q.dst)) })
 	})
 }
 
-// masqueradePiece sets a fragment's mark. Only the first has a port, and the rest share its fate.
-// All VMs have one address out there, so each one's identifiers are shifted by a secret, lest it aim at another's datagram.
-func (g *gateProgram) masqueradePiece() {
-	seed := g.Var(&pageOf[roomHeader](g.program, &g.room, 0).seeds[0])
-	note, datagram := bpf.New[pieceNote](g.Builder), g.Var(xor(g.datagramWith(&g.ip.dst), seed))
-	g.If(eq(&g.offset, 0), func() {
-		g.Set(&note.mark, g.masquerade())
-		g.Set(&note.source, &g.own.source)
-		g.Set(&note.time, &g.now)
-		g.If(ne(g.Put(g.nat.Notes, datagram, note), 0), g.Abort)
-	}, func() {
-		g.Set(&note.mark, 0)
-		bpf.IfFound(g.Builder, g.nat.Notes, datagram, func(n *pieceNote) {
-			g.SetIf(gt(add(&n.time, noteLife), &g.now), &note.mark, &n.mark)
-			g.Set(&g.own.source, &n.source)
-		})
-		// The switch sends the pieces in their order. A note that stayed would push out those of others' answers.
-		g.If(eq(&g.more, 0), func() { g.Delete(g.nat.Notes, datagram) })
-	})
-	g.Set(&g.eth.from.mark, &note.mark)
-	shifted := bpf.New[bpf.BE16](g.Builder)
-	g.Set(shifted, add(&g.ip.id, shr(mul(xor(seed, &g.ip.dst), uint64(hashFactor)), 48)))
-	g.do(asm.FnL3CsumReplace, bpf.Packet, offsetIn(&g.frame, &g.ip.sum), as[uint16](&g.ip.id), as[uint16](shifted), len(shifted))
-	g.do(asm.FnSkbStoreBytes, bpf.Packet, offsetIn(&g.frame, &g.ip.id), bpf.Address(shifted), len(shifted), 0)
-}
-
-// datagramWith leaves bits 24 to 31 free, for an alias.
-func (g *gateProgram) datagramWith(peer *bpf.BE32) bpf.Expr {
-	return or(shl(peer, 32), shl(&g.ip.id, 8), &g.ip.proto)
-}
-
-// masquerade gives the packet its flow's port, and then its mark, or zero if it has no port.
+// masquerade is nat.Table.Out, for a packet that names its flow. It gives the reason to drop.
 func (g *gateProgram) masquerade() *uint64 {
 	return g.function("masquerade", func() {
-		// No other ICMP than these has a flow.
-		g.ReturnIf(all(g.is(packet.ICMP), ne(g.icmpKind(), packet.EchoRequest), not(g.isICMPError())), markMapped)
 		g.Set(&g.own.vm, vmOf(&g.eth.to))
 		portAt := g.readFlow(initiator, &g.own.caller)
-		g.If(eq(g.recall(), 0), func() {
-			g.If(eq(g.addMapping(ne(portAt, 0)), 0), func() {
-				g.count(packet.FlowLimit)
-				g.Return(0)
-			})
-		})
+		g.If(eq(g.recall(), 0), func() { g.ReturnIf(eq(g.addMapping(), 0), packet.FlowLimit) })
 		g.setPort(portAt, &g.own.caller, &g.key.port)
-		g.If(g.isICMPError(), func() {
-			quoted, called := &as[icmpError](&g.transport).ip, g.Var(natAlias) // The host's rules put their address in its place.
-			g.SetIf(ne(&g.own.source, 0), called, &g.own.source)
-			g.setAddr(&quoted.dst, quoted, called)
-			g.Return(markMapped)
+		g.translate(&g.ip.src, &as[icmpError](&g.transport).ip.dst, g.nat.config.Addr)
+		// A router further on may cut the packet up. A VM that chose its identifier could then aim the pieces at a neighbour's datagram.
+		g.If(eq(and(&g.ip.fragment, dontFragment), 0), func() {
+			drawn := bpf.New[uint16](g.Builder)
+			g.Set(drawn, g.Helper(asm.FnGetPrandomU32))
+			g.do(asm.FnL3CsumReplace, bpf.Packet, offsetIn(&g.frame, &g.ip.sum), as[uint16](&g.ip.id), drawn, unsafe.Sizeof(*drawn))
+			g.do(asm.FnSkbStoreBytes, bpf.Packet, offsetIn(&g.frame, &g.ip.id), bpf.Address(drawn), unsafe.Sizeof(*drawn), 0)
 		})
-		g.ReturnIf(not(either(sharedPorts.has(&g.key.port), privatePorts.has(&g.key.port))), markListed)
-		g.Return(markMapped)
 	})
 }
 
-// assembleGateIn takes what goes to the switch, and gives answers back their VMs' addresses and ports.
+// assembleGateIn takes what goes to the switch. It is nat.Table.In for what has the NAT address, and passes the rest.
 func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.begin()
-		aliased := isAlias(&g.ip.dst)
-		// The host reports on a packet that it cannot forward before it has changed the address.
-		hostsError := all(eq(&g.skb.cameBy, 0), g.isICMPError())
-		g.ReturnIf(either(ne(&g.eth.kind, unix.ETH_P_IP), ne(&g.ip.version, plainIPv4), not(either(aliased, hostsError))), pass)
+		g.ReturnIf(either(ne(&g.eth.kind, unix.ETH_P_IP), ne(&g.ip.dst, nat.config.Addr)), pass)
 		g.measure()
-		to := bpf.New[receiver](b)
-		g.Set(&to.vm, 0)
-		g.If(ne(&g.offset, 0), func() {
-			g.If(aliased, func() { g.followFirstPiece(to) })
-		}, func() {
-			portAt := g.readFlow(responder, &g.key.port)
-			g.ifMapped(&g.key, func(m *mapping) {
-				g.ReturnIf(all(not(aliased), ne(&m.addr, &g.ip.dst)), pass)
-				bpf.Copy(b, to, &m.receiver)
-				g.note(m, &m.gotFIN)
-				g.setPort(portAt, &g.key.port, &m.caller)
+		g.ReturnIf(either(ne(&g.ip.version, plainIPv4), gt(add(&g.ip.length, ethLen), &g.skb.len), not(g.isAnswer())), bpf.Drop)
+		portAt := g.readFlow(responder, &g.key.port)
+		g.ifMapped(&g.key, func(m *mapping) {
+			g.If(g.isFragment(), func() {
+				g.Set(&g.room, shr(&m.place, placeBits))
+				g.Set(&g.inbound, 1)
+				g.count(packet.NeedsFloating)
+				g.Return(bpf.Drop)
 			})
-			g.If(all(aliased, eq(&to.vm, 0)), g.prolongRest)
-			g.If(all(aliased, ne(&g.more, 0)), func() { g.noteFirstPiece(to) })
+			g.note(m, &m.gotFIN)
+			g.setPort(portAt, &g.key.port, &m.caller)
+			g.translate(&g.ip.dst, &as[icmpError](&g.transport).ip.src, &m.addr)
+			g.setMAC(&g.eth.to, vmMark, &m.vm)
+			g.setMAC(&g.eth.from, markAnswer, 0)
+			g.write(0, &g.eth, ethLen)
+			g.Return(pass)
 		})
-		g.ReturnIf(eq(&to.vm, 0), pass) // The switch has no VM at the alias.
-		g.If(aliased, func() {
-			g.Set(&g.ip.sum, 0)
-			g.Set(as[uint16](&g.ip.sum), g.checksumOf(&g.ip))
-			g.write(ethLen, &g.ip, ipLen)
-			quoted := &as[icmpError](&g.transport).ip
-			g.If(all(eq(&g.offset, 0), g.isICMPError(), ne(&quoted.src, &g.ip.dst)), func() { g.setAddr(&quoted.src, quoted, &to.addr) })
-			g.translate(&g.ip.dst, &quoted.src, &to.addr)
-		})
-		g.setMAC(&g.eth.to, vmMark, &to.vm)
-		g.setMAC(&g.eth.from, markAnswer, 0)
-		g.write(0, &g.eth, ethLen)
-		g.Return(pass)
+		g.prolongRest()
+		g.Return(bpf.Drop)
 	})
 }
 
-// wasMasqueraded holds, in the switch, for a packet that came to one of the host's own addresses.
+// wasMasqueraded holds, in the switch, for a packet that came to the NAT address.
 func (p *program) wasMasqueraded() bpf.Cond {
 	return all(p.fromOutside(), eq(&p.eth.from.mark, markAnswer))
 }
@@ -170,15 +130,35 @@ func (g *gateProgram) overspends(paidUntil *uint64, ahead, price any) bpf.Cond {
 	return ne(over, 0)
 }
 
-func (g *gateProgram) icmpKind() *uint8 { return &as[icmpHeader](&g.transport).kind }
-
 // measure does what the gate needs of parse.
 func (g *gateProgram) measure() {
 	g.readPlace()
 	g.readTCP()
 }
 
-// readFlow sets all of the key but its port, given the sender's role. It copies the VM's side's port, and gives where that is, or zero if it has none.
+// namesFlow holds if the packet has a port or an echo's identifier for this role, or is an error that quotes one of the other end's.
+func (g *gateProgram) namesFlow(sender role) bpf.Cond {
+	const portsLen = 8
+	names := func(ip *ipHeader, t *transport, sender role) bpf.Cond {
+		echo := packet.EchoRequest
+		if sender == responder {
+			echo = packet.EchoReply
+		}
+		return all(eq(and(&ip.fragment, offsetMask), 0),
+			either(eq(&ip.proto, packet.TCP), eq(&ip.proto, packet.UDP), all(eq(&ip.proto, packet.ICMP), eq(&as[icmpHeader](t).kind, echo))))
+	}
+	quoted := as[icmpError](&g.transport)
+	return either(all(ge(&g.ip.length, ipLen+portsLen), names(&g.ip, &g.transport, sender)),
+		all(eq(and(&g.ip.fragment, offsetMask), 0), g.isICMPError(), ge(&g.ip.length, ipLen+sizeOf[icmpError]()),
+			eq(&quoted.ip.version, plainIPv4), names(&quoted.ip, as[transport](&quoted.start), !sender)))
+}
+
+// isAnswer holds for a packet to the NAT address that could be of a flow from there.
+func (g *gateProgram) isAnswer() bpf.Cond {
+	return all(g.namesFlow(responder), either(not(g.isICMPError()), eq(&as[icmpError](&g.transport).ip.src, &g.ip.dst)))
+}
+
+// readFlow is for a packet that names its flow. It sets all of the key but its port, copies the VM's side's port, and gives where that is.
 func (g *gateProgram) readFlow(sender role, port any) (portAt *uint64) {
 	portAt = g.Var(0)
 	read := func(ip *ipHeader, t *transport, sender role) {
@@ -186,38 +166,31 @@ func (g *gateProgram) readFlow(sender role, port any) (portAt *uint64) {
 		if sender == responder {
 			peer, own, service = &ip.src, service, own
 		}
-		at := func(field *bpf.BE16) {
+		at := func(field *bpf.BE16, service any) {
 			g.Set(port, field)
 			g.Set(portAt, offsetIn(&g.frame, field))
+			g.Set(&g.key.service, service)
 		}
 		g.Set(&g.key.peer, peer)
 		g.Set(&g.key.proto, &ip.proto)
-		g.Set(&g.key.service, 0)
-		g.Set(port, 0)
-		g.If(eq(&ip.proto, packet.ICMP), func() { at(&as[icmpHeader](t).id) })
-		g.If(either(eq(&ip.proto, packet.TCP), eq(&ip.proto, packet.UDP)), func() {
-			g.Set(&g.key.service, service)
-			at(own)
-		})
+		g.If(eq(&ip.proto, packet.ICMP), func() { at(&as[icmpHeader](t).id, 0) }, func() { at(own, service) })
 	}
 	quoted := as[icmpError](&g.transport)
 	g.If(g.isICMPError(), func() { read(&quoted.ip, as[transport](&quoted.start), !sender) }, func() { read(&g.ip, &g.transport, sender) })
 	return portAt
 }
 
-// setPort changes a port in the kernel's packet, unless its place is zero.
+// setPort changes a port in the kernel's packet.
 func (g *gateProgram) setPort(at *uint64, from, to any) {
 	const size = 2
-	g.If(ne(at, 0), func() {
-		was, now := bpf.New[bpf.BE16](g.Builder), bpf.New[bpf.BE16](g.Builder)
-		g.Set(was, from)
-		g.Set(now, to)
-		change := func(proto uint8, sumAt, flags int) {
-			g.If(g.is(proto), func() { g.do(asm.FnL4CsumReplace, bpf.Packet, sumAt, as[uint16](was), as[uint16](now), flags|size) })
-		}
-		change(packet.TCP, tcpSumAt, 0)
-		change(packet.UDP, udpSumAt, unix.BPF_F_MARK_MANGLED_0)
-		change(packet.ICMP, icmpSumAt, 0)
-		g.do(asm.FnSkbStoreBytes, bpf.Packet, at, bpf.Address(now), size, 0)
-	})
+	was, now := bpf.New[bpf.BE16](g.Builder), bpf.New[bpf.BE16](g.Builder)
+	g.Set(was, from)
+	g.Set(now, to)
+	change := func(proto uint8, sumAt, flags int) {
+		g.If(g.is(proto), func() { g.do(asm.FnL4CsumReplace, bpf.Packet, sumAt, as[uint16](was), as[uint16](now), flags|size) })
+	}
+	change(packet.TCP, tcpSumAt, 0)
+	change(packet.UDP, udpSumAt, unix.BPF_F_MARK_MANGLED_0)
+	change(packet.ICMP, icmpSumAt, 0)
+	g.do(asm.FnSkbStoreBytes, bpf.Packet, at, bpf.Address(now), size, 0)
 }

@@ -53,7 +53,7 @@ func (p *program) address() *uint64 {
 func (p *program) addressToOutside() {
 	p.setMAC(&p.eth.to, vmMark, &p.from.vm)
 	p.translateOut()
-	p.setMAC(&p.eth.from, markMasquerade, or(shl(&p.opened, 32), shl(&p.room, placeBits), and(&p.flow.place, 1<<placeBits-1)))
+	p.setMAC(&p.eth.from, markMasquerade, or(shl(&p.room, placeBits), and(&p.flow.place, 1<<placeBits-1)))
 	p.SetIf(ne(or(&p.reply, &p.floating), 0), &p.eth.from.mark, markDirect)
 }
 

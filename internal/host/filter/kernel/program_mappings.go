@@ -28,14 +28,12 @@ type gateState struct {
 	own mapping
 	// opening is of the packet, if that is a SYN.
 	opening tcpPosition
-	// route, once it has been looked up, has the device and the next hop.
-	route  routeQuery
-	choice portChoice
+	choice  portChoice
 }
 
 func newGateProgram(b *bpf.Builder, m *kernelMaps, nat *natMaps) *gateProgram {
 	g := &gateProgram{newProgram(b, m), bpf.Persistent[gateState](b), nat}
-	bpf.Copy(b, &g.key, bpf.New[mappingKey](b))
+	g.Set(&g.key.zero, 0)
 	g.Set(&g.at.bits, placeKeyBits)
 	g.Set(&g.key.bits, mappingKeyBits)
 	return g
@@ -115,9 +113,7 @@ func (g *gateProgram) recall() *uint64 {
 			g.Set(&g.key.port, &k.port)
 			g.ifMapped(&g.key, func(m *mapping) {
 				g.ReturnIf(either(ne(&m.place, &g.at.place), ne(&m.vm, &g.own.vm), ne(&m.caller, &g.own.caller)), 0)
-				// A socket that the host has bound since would get all the answers, so the flow moves. That is asked once in a tick.
-				g.If(all(g.is(packet.UDP), ne(g.idle(m), lag)), func() { g.ReturnIf(ne(g.hostUsesPortAt(&m.source), 0), 0) })
-				g.Set(&g.own.source, &m.source)
+				g.ReturnIf(not(g.isForVMs()), 0) // The host has taken the port, so the flow moves.
 				g.note(m, &m.sentFIN)
 				g.If(ne(and(&g.tcpFlags, packet.FIN), 0), func() { g.readPosition(&m.closedAt) })
 				g.Return(1)
@@ -149,21 +145,16 @@ func (g *gateProgram) note(m *mapping, ownFIN *uint8) {
 }
 
 // addMapping gives one, and sets the key's port, unless there is none to be had.
-func (g *gateProgram) addMapping(hasPort bpf.Cond) *uint64 {
+func (g *gateProgram) addMapping() *uint64 {
 	return g.function("add_mapping", func() {
 		room := pageOf[roomHeader](g.program, &g.room, 0)
 		g.ReturnIf(ne(&room.vm, &g.own.vm), 0)
 		g.Set(&g.own.addr, &room.addr)
-		g.chooseSource()
 		g.Set(&g.own.tenant, &room.tenant)
 		g.Set(&g.own.place, &g.at.place)
 		g.Set(&g.own.seen, shr(&g.now, tickShift))
 		g.Set(&g.own.heard, 0)
 		g.Set(as[uint32](&g.own.answered), 0)
-		// The host's rules keep a listed flow for DatagramIdle whatever becomes of its place, so in that time a VM may open as many as it has records.
-		g.If(not(hasPort), func() {
-			g.ReturnIf(g.overspends(&room.listedUntil, flow.DatagramIdle, bpf.Div(flow.DatagramIdle, &room.records)), 0)
-		})
 		g.Set(&g.choice.thrifty, 0)
 		g.SetIf(g.overspends(&room.mappedUntil, flow.DatagramIdle, bpf.Div(flow.DatagramIdle, &room.records)), &g.choice.thrifty, 1)
 		g.If(g.is(packet.TCP), func() { g.readPosition(&g.opening) })
@@ -171,12 +162,7 @@ func (g *gateProgram) addMapping(hasPort bpf.Cond) *uint64 {
 		g.locked(g.placeLock(), func() {
 			g.Set(done, g.recall()) // Another CPU may have had the flow's first packet.
 			g.If(eq(done, 0), func() {
-				g.If(ne(g.vacate(), 0), func() {
-					g.If(hasPort, func() { g.Set(done, g.choosePort()) }, func() {
-						g.Set(&g.key.port, 0)
-						g.Set(done, g.take(math.MaxUint32))
-					})
-				})
+				g.If(ne(g.vacate(), 0), func() { g.Set(done, g.choosePort()) })
 			})
 		})
 		g.Return(done)

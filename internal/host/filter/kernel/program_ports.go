@@ -6,16 +6,15 @@ import (
 
 	"github.com/cilium/ebpf/asm"
 
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
-// The shared ports to one service of one peer are in groups. A tenant takes a free one only while it has fewer of the group than
-// are free, so it gets half of what the others leave. Then it takes its private ports, and then reuses what it has left idle longest.
+// A new flow takes a free shared port by nat.MayTake. Failing that it takes one of its tenant's private ports, and then reuses what that has left idle longest.
 const (
-	groupSize = 32
-	// A new flow draws the first number of groups before it looks further, and the second before it is refused.
-	groupsToReuse, groupsToRefuse = 3, 16
+	// A new flow draws this many groups before it looks further.
+	groupsToReuse = 3
 	// A flow is taken to wait for its first answer for this long, unless its tenant has so many ports in the group that it must be flooding.
 	answerWait, flooding = 2 * time.Second, 2
 	// A thrifty VM reuses a port of its own that is idle for this long, before it takes a shared one.
@@ -47,7 +46,7 @@ func (g *gateProgram) choosePort() *uint64 {
 			})
 		}
 		forget()
-		g.Loop(groupsToRefuse, func(drawn *uint64) {
+		g.Loop(nat.GroupsToRefuse, func(drawn *uint64) {
 			g.If(all(eq(noPrivate, 0), either(ne(&s.thrifty, 0), ge(drawn, groupsToReuse))), func() {
 				g.If(ne(g.findPrivate(), 0), func() {
 					g.ReturnIf(ne(g.take(math.MaxUint32), 0), 1)
@@ -55,13 +54,15 @@ func (g *gateProgram) choosePort() *uint64 {
 				})
 				g.Set(noPrivate, 1)
 			})
-			first := g.Var(add(sharedPorts.first, and(g.Helper(asm.FnGetPrandomU32), sharedCount-1)))
-			own, free, freePort := g.Var(0), g.Var(0), g.Var(0)
-			g.Loop(groupSize, func(i *uint64) {
+			first := g.Var(add(nat.Shared.First, and(g.Helper(asm.FnGetPrandomU32), nat.SharedCount-1)))
+			own, ofVM, free, freePort := g.Var(0), g.Var(0), g.Var(0), g.Var(0)
+			g.Loop(nat.GroupSize, func(i *uint64) {
 				g.Set(&g.key.port, xor(first, i))
+				g.If(not(g.isForVMs()), g.Continue)
 				g.ifHeld(func(m *mapping) {
 					g.If(ne(&m.tenant, &g.own.tenant), g.Continue)
 					g.Set(own, add(own, 1))
+					g.SetIf(eq(&m.addr, &g.own.addr), ofVM, 1)
 					g.consider(m, own)
 					g.Continue()
 				})
@@ -69,13 +70,13 @@ func (g *gateProgram) choosePort() *uint64 {
 				g.Set(freePort, &g.key.port)
 			})
 			reuseIf(all(ne(&s.thrifty, 0), ge(&s.idle, lag+settled>>tickShift), either(eq(&s.vm, 0), eq(&s.vm, &g.own.vm))))
-			g.If(lt(own, free), func() {
+			g.If(either(lt(own, free), all(eq(ofVM, 0), lt(own, mul(free, nat.SiblingFactor)))), func() {
 				g.Set(&g.key.port, freePort)
 				g.ReturnIf(ne(g.take(math.MaxUint32), 0), 1)
 			})
 			// A tenant with few ports looks on for a free one.
 			g.Set(allOwn, add(allOwn, own))
-			reuseIf(all(ge(drawn, groupsToReuse), either(gt(allOwn, drawn), ge(drawn, groupsToRefuse-groupsToReuse))))
+			reuseIf(all(ge(drawn, groupsToReuse), either(gt(allOwn, drawn), ge(drawn, nat.GroupsToRefuse-groupsToReuse))))
 		})
 	})
 }
@@ -92,12 +93,13 @@ func (g *gateProgram) findPrivate() *uint64 {
 			g.Set(n, add(n, 1))
 			g.SetIf(ge(n, count), n, 0)
 			g.Set(&g.key.port, add(bpf.Element(g.Builder, share.blocks[:], bpf.Div(n, blockSize)), and(n, blockSize-1)))
+			g.If(not(g.isForVMs()), g.Continue)
 			g.ifHeld(func(m *mapping) {
 				g.If(eq(&m.tenant, &g.own.tenant), func() { g.consider(m, 0) })
 				g.Continue()
 			})
 			g.ifPrivate(&g.key, func(r *portRest) { g.If(g.restsForAnother(r, &g.own.tenant), g.Continue) })
-			g.ReturnIf(eq(g.hostUsesPort(), 0), 1)
+			g.Return(1)
 		})
 	})
 }
@@ -153,19 +155,16 @@ func (g *gateProgram) readPosition(to *tcpPosition) {
 	g.Set(&to.seq, add(&g.seq, &g.tcpPayload, and(&g.tcpFlags, packet.FIN)))
 }
 
-// take maps the key's port, and gives one, unless the host uses it, or it is held by another tenant, a connection or a flow that is idle for less than this.
+// take maps the key's port, and gives one, unless it is held by another tenant, a connection or a flow that is idle for less than this.
 // A port that is free and not private needs an allowance.
 func (g *gateProgram) take(idle any) *uint64 {
 	return g.Call("take", func(params []*uint64) {
-		g.ReturnIf(ne(g.hostUsesPort(), 0), 0)
 		done := g.Var(0)
 		g.locked(portLock(&g.key), func() {
-			g.SetIf(either(g.hasAllowance(), privatePorts.has(&g.key.port)), done, 1)
+			g.SetIf(either(g.hasAllowance(), within(nat.Private, &g.key.port)), done, 1)
 			g.ifHeld(func(m *mapping) {
 				g.Set(done, 1)
-				// With no port there is only one flow to a peer, so a VM that has it has only moved its record.
-				moved := all(eq(&g.key.port, 0), either(eq(&m.vm, &g.own.vm), eq(&m.vm, 0)))
-				g.SetIf(either(ne(&m.tenant, &g.own.tenant), all(not(moved), either(not(g.mayFollow(m)), lt(g.idle(m), params[0])))), done, 0)
+				g.SetIf(either(ne(&m.tenant, &g.own.tenant), not(g.mayFollow(m)), lt(g.idle(m), params[0])), done, 0)
 			})
 			g.ifPrivate(&g.key, func(r *portRest) { g.SetIf(g.restsForAnother(r, &g.own.tenant), done, 0) })
 			// The place comes first, so that every mapping can be found from one.
@@ -179,53 +178,4 @@ func (g *gateProgram) take(idle any) *uint64 {
 		})
 		g.Return(done)
 	}, idle)
-}
-
-// hostUsesPort gives one if a socket of the host's would get the answers, at any of its addresses.
-func (g *gateProgram) hostUsesPort() *uint64 {
-	found := g.Var(0)
-	g.eachUplink(func(u *gateUplink) { g.SetIf(ne(g.hostUsesPortAt(&u.addr), 0), found, 1) })
-	return found
-}
-
-func (g *gateProgram) hostUsesPortAt(addr any) *uint64 {
-	const ownNamespace = uint64(math.MaxUint64) // BPF_F_CURRENT_NETNS
-	answer, found := bpf.New[socketQuery](g.Builder), g.Var(0)
-	g.Set(&answer.src, &g.key.peer)
-	g.Set(&answer.srcPort, &g.key.service)
-	g.Set(&answer.dst, addr)
-	g.Set(&answer.dstPort, &g.key.port)
-	ask := func(proto uint8, lookup asm.BuiltinFunc) {
-		g.If(eq(&g.key.proto, proto), func() {
-			g.IfSocket(func() { g.Set(found, 1) }, lookup, bpf.Packet, bpf.Address(answer), sizeOf[socketQuery](), ownNamespace, 0)
-		})
-	}
-	ask(packet.TCP, asm.FnSkcLookupTcp)
-	ask(packet.UDP, asm.FnSkLookupUdp)
-	return found
-}
-
-func (g *gateProgram) eachUplink(visit func(*gateUplink)) {
-	g.Loop(len(natSettings{}.uplinks), func(i *uint64) {
-		bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) {
-			u := bpf.Element(g.Builder, s.uplinks[:], i)
-			g.If(eq(&u.addr, 0), g.Break)
-			visit(u)
-		})
-	})
-}
-
-// chooseSource chooses as sourceRules do, given the packet's route.
-func (g *gateProgram) chooseSource() {
-	g.eachUplink(func(u *gateUplink) {
-		g.If(ne(&u.device, &g.route.device), g.Continue)
-		g.SetIf(eq(&g.own.source, 0), &g.own.source, &u.addr)
-		g.If(eq(and(&g.route.dst, &u.mask), &u.network), func() {
-			g.Set(&g.own.source, &u.addr)
-			g.Break()
-		})
-	})
-	g.If(eq(&g.own.source, 0), func() {
-		bpf.IfFound(g.Builder, g.nat.Settings, g.Var(0), func(s *natSettings) { g.Set(&g.own.source, &s.uplinks[0].addr) })
-	})
 }

@@ -3,6 +3,7 @@ package kernel
 import (
 	"github.com/cilium/ebpf/asm"
 
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
@@ -58,7 +59,7 @@ func (g *gateProgram) restsForAnother(r *portRest, tenant any) bpf.Cond {
 }
 
 func (g *gateProgram) ifPrivate(k *mappingKey, then func(*portRest)) {
-	g.If(privatePorts.has(&k.port), func() {
+	g.If(within(nat.Private, &k.port), func() {
 		bpf.IfFound(g.Builder, g.nat.Private, g.Var(0), func(all *portRests) { then(bpf.Element(g.Builder, all[:], &k.port)) })
 	})
 }

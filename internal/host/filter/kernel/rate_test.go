@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
@@ -49,6 +50,8 @@ type plainNetwork struct {
 	*namespace.Net
 	driver.Network
 }
+
+func (plainNetwork) MTU() int { return packet.MTU }
 
 func (n plainNetwork) AtPort(v id.VM, do func(string) error) error {
 	return n.Do(func() error { return do(portName(v)) })

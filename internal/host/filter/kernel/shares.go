@@ -10,6 +10,7 @@ import (
 	"github.com/cilium/ebpf"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 )
 
 // shares deals the private ports to the tenants that have rooms. It decides only who may ask for a port:
@@ -24,7 +25,7 @@ type shares struct {
 
 const (
 	// An eighth of the blocks stay free, so that a newcomer gets none that its neighbours have only just given up.
-	dealtBlocks = privateCount / blockSize * 7 / 8
+	dealtBlocks = nat.PrivateCount / blockSize * 7 / 8
 	// restsPerRecord makes a tenant's allowance.
 	restsPerRecord = 4
 )
@@ -40,12 +41,17 @@ func (s *shares) open() error {
 			dealt[first] = true
 		}
 	}
-	for i := 0; i < privateCount; i += blockSize {
-		if first := privatePorts.first + uint16(i); !dealt[first] {
+	for i := 0; i < nat.PrivateCount; i += blockSize {
+		if first := nat.Private.First + uint16(i); !dealt[first] && s.isForVMs(first) {
 			s.free = append(s.free, first)
 		}
 	}
 	return each.Err()
+}
+
+// isForVMs reports whether the host keeps no port of a block.
+func (s *shares) isForVMs(first uint16) bool {
+	return slices.ContainsFunc(s.nat.ranges, func(r nat.Ports) bool { return r.Has(first) && r.Has(first+blockSize-1) })
 }
 
 // deal gives each tenant as many blocks as any other, and moves as few as it can.
@@ -56,11 +62,13 @@ func (s *shares) deal(rooms map[id.VM]room) error {
 	}
 	due := uint32(min(max(dealtBlocks/max(len(records), 1), 1), len(portShare{}.blocks)))
 	for tenant, held := range s.byTenant {
-		keep := min(held.count, due)
+		// The last agent may have dealt blocks that the host now keeps.
+		usable := slices.DeleteFunc(held.blocks[:held.count], func(first uint16) bool { return !s.isForVMs(first) })
+		keep := min(uint32(len(usable)), due)
 		if records[tenant] == 0 {
 			keep = 0
 		}
-		given := slices.Clone(held.blocks[keep:held.count])
+		given := slices.Clone(usable[keep:])
 		clear(held.blocks[keep:])
 		held.count, held.allowance = keep, restsPerRecord*records[tenant]
 		if err := s.put(tenant, held); err != nil {
@@ -78,7 +86,7 @@ func (s *shares) deal(rooms map[id.VM]room) error {
 			continue
 		}
 		isUsable := func(first uint16) bool {
-			return !slices.ContainsFunc(rests[first%privateCount:][:blockSize], func(r portRest) bool {
+			return !slices.ContainsFunc(rests[first%nat.PrivateCount:][:blockSize], func(r portRest) bool {
 				return r.tenant != 0 && r.tenant != tenant && !hasRested(r.seen, now)
 			})
 		}

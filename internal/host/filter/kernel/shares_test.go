@@ -10,7 +10,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // These tests are of what a tenant is sure of, however its neighbours use the host's ports.
@@ -56,7 +58,7 @@ func TestEveryTenantHasItsPrivatePorts(t *testing.T) {
 	s := newSite(t)
 	service := netip.AddrPortFrom(s.world.addr, 53)
 	for tenant := id.Tenant(2); tenant < 10; tenant++ {
-		s.flood(tenant, service, 1000+sharedCount>>(tenant-1))
+		s.flood(tenant, service, 1000+nat.SharedCount>>(tenant-1))
 	}
 	s.h1.restart()
 	resolver, seen := s.udpAt(s.world, int(service.Port())), map[*net.UDPConn]net.Addr{}
@@ -78,7 +80,7 @@ func TestATenantWithNoAllowanceKeepsToItsPrivatePorts(t *testing.T) {
 	s.spendAllowance(2)
 	for port := range mostPrivate {
 		send(1+port, endOf(server), "")
-		if from, _ := hears(server, "", patience); from == nil || from.(*net.UDPAddr).Port < int(privatePorts.first) {
+		if from, _ := hears(server, "", patience); from == nil || from.(*net.UDPAddr).Port < int(nat.Private.First) {
 			t.Fatalf("flow %d came from %v", port, from)
 		}
 	}
@@ -176,8 +178,39 @@ func TestPrivatePortsAreDealtEvenly(t *testing.T) {
 				t.Fatalf("of %d tenants, %d has %d blocks", step.tenants, tenant, share.count)
 			}
 		}
-		if len(dealt)*blockSize != step.tenants*step.ports || len(dealt)+len(dealer.free) != privateCount/blockSize {
+		if len(dealt)*blockSize != step.tenants*step.ports || len(dealt)+len(dealer.free) != nat.PrivateCount/blockSize {
 			t.Fatalf("%d tenants have %d blocks, and %d are free", step.tenants, len(dealt), len(dealer.free))
 		}
+	}
+}
+
+// Each VM takes all of its TCP timestamps from one clock, and the busy one's is ahead.
+func TestABusyVMLeavesItsTenantsOtherPortsToAServer(t *testing.T) {
+	s := newSite(t)
+	segment := func(from machine, port int, fin bool, seq, stamp uint32) []byte {
+		h := packet.Header{Src: policy.AddrFrom(from.addr), Dst: policy.AddrFrom(s.world.addr), Proto: packet.TCP, SrcPort: uint16(port), DstPort: 80, Flags: packet.SYN}
+		if fin {
+			h.Flags = packet.FIN | packet.ACK
+		}
+		b := h.Append(nil, binary.BigEndian.AppendUint64([]byte{1, 1, 8, 10}, uint64(stamp)<<32))
+		binary.BigEndian.PutUint32(b[ipLen+4:], seq)
+		b[ipLen+12] = 8 << 4 // The payload becomes an option.
+		return b
+	}
+	s.call(s.udp(s.near), s.udp(s.world))
+	s.call(s.udp(s.neighbour), s.udp(s.world))
+	var busy [][]byte
+	for n := range uint32(20_000) {
+		busy = append(busy, segment(s.neighbour, int(1+n), false, 10*n, 1e6+2*n), segment(s.neighbour, int(1+n), true, 10*n+1, 1e6+2*n+1))
+	}
+	s.inject(s.neighbour, busy...)
+	for port := range 40 {
+		s.inject(s.near, segment(s.near, 1+port, false, 1e6, 1))
+	}
+	s.call(s.udp(s.near), s.udp(s.world))
+	drops, err := s.h1.Drops(1)
+	must(t, err)
+	if n := drops.From[packet.FlowLimit]; n > 0 {
+		t.Errorf("%d of 40 connections were refused", n)
 	}
 }

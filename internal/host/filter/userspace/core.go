@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
@@ -32,6 +33,8 @@ type Config struct {
 	Send func(to netip.AddrPort, datagram []byte)
 	// Uplink takes allowed packets for addresses outside the pools. If it is nil they are dropped.
 	Uplink func(packet []byte)
+	// NAT masquerades the flows that VMs open to the outside. If it is nil, they keep the VMs' own addresses.
+	NAT *nat.Table
 	// Observe, unless it is nil, is told of every packet that is dropped.
 	Observe func(Drop)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -19,6 +20,8 @@ type journey struct {
 	// tunnel names the ends, also of a packet that stays on the host.
 	tunnel  packet.Tunnel
 	inbound bool
+	// masqueraded says that the packet came to the NAT address, where it can only answer.
+	masqueraded bool
 
 	dropped packet.Reason
 	// next is where the packet goes, and back where a reset would.
@@ -118,6 +121,11 @@ func (c *Core) fromVM(j *journey, p *Port) packet.Reason {
 	case r != 0:
 		return r
 	case to == 0:
+		if c.cfg.NAT != nil && !j.tunnel.Reply && j.Floating == 0 {
+			if j.Packet, r = c.cfg.NAT.Out(nat.Owner{Tenant: p.room.Tenant, End: p.room.VM}, &j.Packet, j.Now); r != 0 {
+				return r
+			}
+		}
 		j.next.uplink = c.cfg.Uplink != nil
 	case host == c.cfg.Host:
 		j.inbound = true
@@ -153,6 +161,9 @@ func (c *Core) fromTunnel(j *journey, masked packet.Tunnel, sender policy.Addr) 
 }
 
 func (c *Core) fromOutside(j *journey) packet.Reason {
+	if c.cfg.NAT != nil && j.Dst == c.cfg.NAT.Addr {
+		return c.fromNAT(j)
+	}
 	// A deleted VM may still be plugged in with the address, but only one port is bound to it.
 	for _, p := range c.ports {
 		if c.checkPlaced(p) != 0 || p.room.VM.Addr != j.Dst && (j.Dst == 0 || p.room.Floating(&c.set) != j.Dst) {
@@ -170,6 +181,16 @@ func (c *Core) fromOutside(j *journey) packet.Reason {
 	return packet.Unbound
 }
 
+func (c *Core) fromNAT(j *journey) packet.Reason {
+	owner, translated, r := c.cfg.NAT.In(&j.Packet, j.Now)
+	j.tunnel, j.masqueraded = packet.Tunnel{Tenant: owner.Tenant, To: owner.VM}, true
+	if owner.VM == 0 || r != 0 {
+		return r
+	}
+	j.Packet = translated
+	return c.toVM(j)
+}
+
 // toVM is the last step of every packet for a VM of this host, wherever it came from.
 func (c *Core) toVM(j *journey) packet.Reason {
 	p := c.ports[j.tunnel.To]
@@ -184,7 +205,12 @@ func (c *Core) toVM(j *journey) packet.Reason {
 	if !whole {
 		return r
 	}
-	if r = p.room.Receive(&j.Passage, j.tunnel.Reply); r == 0 {
+	if j.masqueraded {
+		r = p.room.ReceiveAnswer(&j.Passage)
+	} else {
+		r = p.room.Receive(&j.Passage, j.tunnel.Reply)
+	}
+	if r == 0 {
 		j.next.port = p
 	}
 	return r

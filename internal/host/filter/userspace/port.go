@@ -28,6 +28,7 @@ func (c *Core) Plug(spec vm.Spec, deliver func(packet []byte)) *Port {
 	p.room = flow.Room{Tenant: spec.Tenant, VM: policy.End{Addr: spec.Addr, VM: spec.ID}, Size: flow.RoomFor(spec.MemoryMB)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.release(spec.ID)
 	c.ports[spec.ID] = p
 	return p
 }
@@ -38,7 +39,14 @@ func (p *Port) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ports[p.room.VM.VM] == p {
-		delete(c.ports, p.room.VM.VM)
+		c.release(p.room.VM.VM)
+	}
+}
+
+func (c *Core) release(v id.VM) {
+	delete(c.ports, v)
+	if c.cfg.NAT != nil {
+		c.cfg.NAT.Release(v, c.cfg.Now().Sub(c.birth))
 	}
 }
 

@@ -1,0 +1,84 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/nat"
+)
+
+// shadowedPorts says which sockets of the calling thread's network namespace are cut off, since their ports are for masquerading. It is empty if none is.
+func shadowedPorts(config nat.Config) (string, error) {
+	const listening = 10 // TCP_LISTEN
+	ports := map[uint16]bool{}
+	var err error
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		streams, streamsErr := listAgain(func() ([]*netlink.Socket, error) { return netlink.SocketDiagTCP(family) })
+		datagrams, datagramsErr := listAgain(func() ([]*netlink.Socket, error) { return netlink.SocketDiagUDP(family) })
+		err = errors.Join(err, streamsErr, datagramsErr)
+		for _, s := range append(slices.DeleteFunc(streams, func(s *netlink.Socket) bool { return s.State != listening }), datagrams...) {
+			if config.Masquerades(s.ID.SourcePort) && (s.ID.Source.IsUnspecified() || s.ID.Source.Equal(net.IP(addrBytes(config.Addr)))) {
+				ports[s.ID.SourcePort] = true
+			}
+		}
+	}
+	if err != nil {
+		return "", fmt.Errorf("listing the host's sockets, which needs the kernel's INET_DIAG and INET_UDP_DIAG: %w", err)
+	}
+	if len(ports) == 0 {
+		return "", nil
+	}
+	const most = 20
+	var names []string
+	for _, port := range slices.Sorted(maps.Keys(ports))[:min(len(ports), most)] {
+		names = append(names, fmt.Sprint(port))
+	}
+	list, more := strings.Join(names, ","), ""
+	if len(ports) > most {
+		more = fmt.Sprintf(" and %d more", len(ports)-most)
+	}
+	return fmt.Sprintf("its own sockets on port %s%s get nothing at %s, where those ports are for masquerading: start its agent with --host-ports %s, or with a second --nat-address",
+		list, more, config.Addr, list), nil
+}
+
+// CheckNAT says what masquerading would cut off on the host of the calling thread, or why the host could not masquerade. It changes nothing.
+func CheckNAT(config nat.Config) (faults []string, _ error) {
+	h, err := netlink.NewHandle()
+	if err != nil {
+		return nil, err
+	}
+	defer h.Close()
+	n, err := readHostNetwork(h)
+	if err != nil || !n.has(config.Addr) {
+		return nil, err
+	}
+	uplinks := n.uplinks()
+	for _, link := range n.links {
+		if uplinks[link.Attrs().Index] && link.Attrs().Name != gateName && hasPlainIngress(h, link) {
+			faults = append(faults, "its VMs would not be masqueraded: "+plainIngressError(link).Error())
+		}
+	}
+	shadowed, err := shadowedPorts(config)
+	if shadowed != "" {
+		faults = append(faults, shadowed)
+	}
+	return faults, err
+}
+
+// DefaultSource is the address that the host of the calling thread would call the Internet from. It is not valid if the host has no route there.
+func DefaultSource() netip.Addr {
+	// Nothing is sent to this address. It is reserved and out of use, so only a default route leads there.
+	routes, err := netlink.RouteGet(net.IPv4(192, 88, 99, 1))
+	if err != nil || len(routes) == 0 || !routes[0].Src.IsGlobalUnicast() {
+		return netip.Addr{}
+	}
+	return addrOf(routes[0].Src).IP()
+}
