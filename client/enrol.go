@@ -53,6 +53,7 @@ type EnrolControllerRequest struct {
 	ID        ControllerID `json:"id" doc:"Drawn at random by the caller, so that a repeated request adds one controller." example:"c-5f0c1d2e3a4b6978"`
 	Name      string       `json:"name"`
 	Addresses Addresses    `json:"addresses"`
+	Bound     []string     `json:"bound,omitempty" doc:"Further IPv4 addresses at which it will listen, as behind NAT."`
 }
 
 // ControllerEnrolment is all that a new controller needs to join.
@@ -65,7 +66,7 @@ type ControllerEnrolment struct {
 // membershipTime is how long a controller waits for a change of members.
 const membershipTime = 30 * time.Second
 
-// EnrolController registers a controller and hands it the cluster's authority.
+// EnrolController registers a controller and, once no VM can reach its addresses, hands it the cluster's authority.
 func (c *Client) EnrolController(ctx context.Context, r EnrolControllerRequest) (*ControllerEnrolment, error) {
 	return fetch[ControllerEnrolment](ctx, c, call{method: http.MethodPost, path: "/v1/enrol/controller", in: r, slow: membershipTime})
 }

@@ -32,6 +32,7 @@ type Host struct {
 	VMs           int     `json:"vms"`
 	Cordoned      bool    `json:"cordoned,omitempty" doc:"It gets no new VM."`
 	Revoked       bool    `json:"revoked,omitempty" doc:"Its certificate is no longer accepted."`
+	Suspended     bool    `json:"suspended,omitempty" doc:"It is not served since a restore, until the operator resumes it."`
 	Lease         Lease   `json:"lease" enum:"none,off,held,quiet,fenced,unknown"`
 	Acked         Version `json:"acked" doc:"The newest version that it has acknowledged, or 0 if that is unknown."`
 	LagMS         *int64  `json:"lag_ms,omitempty" doc:"The age of the oldest change that it has yet to acknowledge. Absent if unknown."`

@@ -9,6 +9,7 @@ import (
 type Quarantine struct {
 	By          Role      `json:"by" enum:"tenant,operator" doc:"A tenant cannot lift the operator's."`
 	WholeTenant bool      `json:"whole_tenant,omitempty" doc:"It covers all the tenant's VMs, new ones too."`
+	ByRestore   bool      `json:"by_restore,omitempty" doc:"A restore has closed the tenant. No lift ends that: the operator resumes the tenant."`
 	Since       time.Time `json:"since"`
 	Reason      string    `json:"reason,omitempty"`
 	Pending     bool      `json:"pending,omitempty" doc:"It is not yet enforced on every host, so packets may still pass."`

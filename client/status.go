@@ -24,6 +24,7 @@ type Status struct {
 	HostReleases map[string]int `json:"host_releases" doc:"How many hosts run each release, or an unknown one."`
 	Witnesses    []string       `json:"witnesses" doc:"Names of hosts."`
 	KeptDisks    map[string]int `json:"kept_disks,omitempty" doc:"How many disks each host has set aside, since the cluster has no VM for them there."`
+	OldTokens    int            `json:"old_tokens,omitempty" doc:"How many working tokens have no recorded maker, and await the operator's review."`
 	Tenants      int            `json:"tenants" required:"false"`
 	VMs          int            `json:"vms" required:"false"`
 	Addresses    AddressCounts  `json:"addresses" required:"false"`

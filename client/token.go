@@ -23,17 +23,20 @@ const (
 
 // Token is a credential. The controllers keep only its hash.
 type Token struct {
-	ID         TokenID    `json:"id"`
-	Name       string     `json:"name,omitempty"`
-	Role       Role       `json:"role"`
-	Tenant     TenantID   `json:"tenant,omitempty"`
-	Expires    *time.Time `json:"expires,omitempty"`
-	UsesLeft   int        `json:"uses_left,omitempty" doc:"For a join token."`
-	Parent     TokenID    `json:"parent,omitempty" doc:"The token that made it. Revoking that one revokes this one."`
-	ReadOnly   bool       `json:"read_only,omitempty"`
-	Groups     []GroupID  `json:"groups,omitempty" doc:"It can change only these, and the VMs that are in no others."`
-	GroupNames []string   `json:"group_names,omitempty" doc:"In the same order. A deleted group has its id here."`
-	Secret     string     `json:"secret,omitempty" doc:"Only in the answer to the request that made it."`
+	ID           TokenID    `json:"id"`
+	Name         string     `json:"name,omitempty"`
+	Role         Role       `json:"role"`
+	Tenant       TenantID   `json:"tenant,omitempty"`
+	Expires      *time.Time `json:"expires,omitempty"`
+	UsesLeft     int        `json:"uses_left,omitempty" doc:"For a join token."`
+	Parent       TokenID    `json:"parent,omitempty" doc:"The token that made it. Revoking that one revokes this one, unless this one is independent."`
+	Independent  bool       `json:"independent,omitempty"`
+	Suspended    bool       `json:"suspended,omitempty" doc:"It may have been revoked, and does nothing until the operator resumes it."`
+	MakerUnknown bool       `json:"maker_unknown,omitempty" doc:"An old release did not record its parent. It is suspended if a token that may have made it is revoked."`
+	ReadOnly     bool       `json:"read_only,omitempty"`
+	Groups       []GroupID  `json:"groups,omitempty" doc:"It can change only these, and the VMs that are in no others."`
+	GroupNames   []string   `json:"group_names,omitempty" doc:"In the same order. A deleted group has its id here."`
+	Secret       string     `json:"secret,omitempty" doc:"Only in the answer to the request that made it."`
 }
 
 // TokenSpec describes a new token.
@@ -41,7 +44,8 @@ type TokenSpec struct {
 	Name         string    `json:"name,omitempty"`
 	Role         Role      `json:"role" enum:"operator,tenant,host-join,controller-join"`
 	Tenant       TenantID  `json:"tenant,omitempty" doc:"For the role tenant."`
-	TTLSeconds   int       `json:"ttl_seconds,omitempty" doc:"Absent means an hour for a join token, and no expiry for the others."`
+	TTLSeconds   int       `json:"ttl_seconds,omitempty" doc:"A life that would outlast the caller's token is refused. Absent means an hour for a join token and no expiry for the others, or the end of the caller's token if that is sooner."`
+	Independent  bool      `json:"independent,omitempty" doc:"For an operator who makes a tenant's token: it does not descend from the caller's, so it may outlast that and is not revoked with it."`
 	Uses         int       `json:"uses,omitempty" doc:"For a join token: how many machines it may enrol. Absent means one controller, or any number of hosts."`
 	ReadOnly     bool      `json:"read_only,omitempty" doc:"It can read all that its role can, but for backups, and change nothing."`
 	Groups       []GroupID `json:"groups,omitzero" doc:"For the role tenant: it can change only these groups' rules, and the VMs that are in no others. It can read the whole tenant."`
@@ -79,10 +83,12 @@ func (c *Client) Tokens(ctx context.Context) iter.Seq2[Token, error] {
 
 // Revocation lists the tokens that were revoked, from the one that was named.
 type Revocation struct {
-	Revoked []RevokedToken `json:"revoked"`
+	Revoked     []RevokedToken `json:"revoked"`
+	Independent []RevokedToken `json:"independent,omitempty" doc:"Tokens that the revoked ones made, and that still work. Revoke them too if those had leaked."`
+	Suspended   []RevokedToken `json:"suspended,omitempty" doc:"Old tokens that the revoked ones may have made, and their descendants."`
 }
 
-// RevokedToken is a token that is no more.
+// RevokedToken names a token in a Revocation.
 type RevokedToken struct {
 	ID   TokenID `json:"id"`
 	Name string  `json:"name,omitempty"`

@@ -43,7 +43,7 @@ func TestAControllerThatIsBehindItsHostsStops(t *testing.T) {
 	}
 	r.refused("is an old copy", "", "controller", "--dir", controller.Dir)
 	r.run("controller", "salvage", "--dir", controller.Dir, r.path("backup"))
-	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off")...)
+	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off", "--resume-all")...)
 	r.Controllers[0].Process = local.NewController(self, r.path("new"))
 	r.ok(r.Controllers[0].Start())
 	r.reconnect()

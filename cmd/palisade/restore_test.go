@@ -40,7 +40,7 @@ func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
 	r.ok(os.WriteFile(r.path("part"), whole[:len(whole)/2], 0o600))
 	r.refused("not a whole backup", "", r.restore(r.path("part"), "new", "--old-cluster-is-off")...)
 	r.refused("--old-cluster-is-off", "", r.restore(file, "new")...)
-	r.run(r.restore(file, "new", "--old-cluster-is-off")...)
+	r.run(r.restore(file, "new", "--old-cluster-is-off", "--resume-all")...)
 	r.start(local.NewController(self, r.path("new")))
 	r.reconnect()
 
@@ -93,7 +93,7 @@ func TestSalvageKeepsWhatNoBackupHas(t *testing.T) {
 	}
 	r.Hosts[2].Kill()
 	r.run("controller", "salvage", r.path("salvaged"), "--dir", r.Controllers[1].Dir)
-	out := r.run(r.restore(r.path("salvaged"), "new", "--old-cluster-is-off")...)
+	out := r.run(r.restore(r.path("salvaged"), "new", "--old-cluster-is-off", "--resume-all")...)
 	if !strings.Contains(out, "Moved the old") {
 		t.Errorf("the old operator's file was not set aside:\n%s", out)
 	}

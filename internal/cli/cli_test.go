@@ -159,7 +159,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	acme.fails("rule add default ingress tcp/22 from 10.0.0.1/8", "10.0.0.1/32")
 	acme.fails("vm create 10.64.0.1", "taken for an address")
 	acme.fails("vm create a --cpus 0", "--cpus must be at least 1")
-	acme.fails("token create --ttl 0", "--ttl must be more than zero")
+	acme.fails("token create --ttl 0", "more than zero")
 	acme.fails("wait 99999", "^no change has the version 99999")
 	acme.fails("host list", "forbidden")
 	user{t, filepath.Join(t.TempDir(), "none")}.fails("vm list", "PALISADE_CONFIG")

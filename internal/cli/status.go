@@ -53,6 +53,9 @@ func drawStatus(t Table, status *client.Status) {
 	if len(status.KeptDisks) > 0 {
 		t.Line("note: disks that no VM has are set aside in qemu/kept/ (give each back, or remove it): %s", counted(status.KeptDisks, "%d on %s"))
 	}
+	if status.OldTokens > 0 {
+		t.Line("note: tokens that have no recorded maker (keep or revoke each that `palisade review list` shows): %d", status.OldTokens)
+	}
 	var controllers, releases []string
 	for _, c := range status.Controllers {
 		releases = append(releases, c.Name+" "+cmp.Or(c.Release, unknown))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"os"
 	"strings"
 	"time"
@@ -32,7 +31,17 @@ func tokenCommand() *cobra.Command {
 				if t.ReadOnly {
 					limit = "reading"
 				}
-				return []any{t.ID, t.Name, t.Role, limit, expires, t.Parent, map[bool]string{true: "yes"}[t.ID == me.ID]}
+				maker := string(t.Parent)
+				switch {
+				case t.Independent:
+					maker += " (independent)"
+				case t.MakerUnknown:
+					maker = unknown
+				}
+				if t.Suspended {
+					limit = "nothing (suspended)"
+				}
+				return []any{t.ID, t.Name, t.Role, limit, expires, maker, map[bool]string{true: "yes"}[t.ID == me.ID]}
 			})
 		}),
 	)
@@ -50,9 +59,14 @@ func tokenRevoke() *cobra.Command {
 			return s.printDone(err, "revoked %s", token)
 		}
 		return s.Print(done, func(t Table) {
-			for _, gone := range done.Revoked {
-				t.Line("%s", strings.TrimSpace(fmt.Sprint("revoked ", gone.ID, " ", gone.Name)))
+			say := func(what string, tokens []client.RevokedToken) {
+				for _, token := range tokens {
+					t.Line("%s", strings.TrimSpace(fmt.Sprint(what, " ", token.ID, " ", token.Name)))
+				}
 			}
+			say("revoked", done.Revoked)
+			say("suspended, since it may descend from a revoked token:", done.Suspended)
+			say("still works, since it was made as independent:", done.Independent)
 		})
 	})
 	cmd.Flags().BoolVar(&opts.KeepChildren, "keep-children", false, "keep the tokens that it made, as when it is replaced and has not leaked")
@@ -98,15 +112,16 @@ func (s *Session) findToken(ref string) (client.TokenID, error) {
 }
 
 func tokenCreate() *cobra.Command {
-	var operator, readOnly bool
+	var operator, readOnly, independent bool
 	var groups []string
 	var ttl time.Duration
 	var save string
 	cmd := Command("create [NAME]", "Create a token for a tenant, or with --operator for an operator", func(s *Session, args []string) error {
-		if s.Flags().Changed("ttl") && ttl <= 0 {
-			return errors.New("--ttl must be more than zero; leave it out for a token that never expires")
+		seconds, err := TTLSeconds(s.Command, ttl)
+		if err != nil {
+			return err
 		}
-		spec := client.TokenSpec{Role: client.RoleTenant, Tenant: tenantFlag(s.Command), TTLSeconds: int(math.Ceil(ttl.Seconds()))}
+		spec := client.TokenSpec{Role: client.RoleTenant, Tenant: tenantFlag(s.Command), TTLSeconds: seconds, Independent: independent}
 		if spec.ReadOnly = readOnly; s.Flags().Changed("group") && len(groups) == 0 {
 			return errors.New("--group is empty: name a group, or leave the flag out for a token with no such limit")
 		}
@@ -128,7 +143,7 @@ func tokenCreate() *cobra.Command {
 		}
 		if save == "" {
 			return s.Print(token, func(t Table) {
-				fmt.Fprintf(s.ErrOrStderr(), "created %s; its secret is shown only now\n", token.ID)
+				fmt.Fprintf(s.ErrOrStderr(), "created %s%s; its secret is shown only now\n", token.ID, wordExpiry(token))
 				t.Line("%s", token.Secret)
 			})
 		}
@@ -140,12 +155,30 @@ func tokenCreate() *cobra.Command {
 			return errors.Join(err, s.Client.RevokeToken(s.Context(), token.ID))
 		}
 		token.Secret = ""
-		return s.Print(token, func(t Table) { t.Line("created %s; to use it, set PALISADE_CONFIG=%s", token.ID, save) })
+		return s.Print(token, func(t Table) {
+			t.Line("created %s%s; to use it, set PALISADE_CONFIG=%s", token.ID, wordExpiry(token), save)
+		})
 	})
 	cmd.Flags().BoolVar(&operator, "operator", false, "it may do everything, in every tenant")
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "it can change nothing")
+	cmd.Flags().BoolVar(&independent, "independent", false, "for a customer: it may outlast your own token, and is not revoked with it (operators only)")
 	cmd.Flags().StringSliceVarP(&groups, "group", "g", nil, "it can change only this `group`'s rules, and VMs that are in no other; repeat for several")
-	cmd.Flags().Var((*Lifetime)(&ttl), "ttl", "how long it lasts, such as 12h or 30d (default: for ever)")
+	cmd.Flags().Var((*Lifetime)(&ttl), "ttl", "how long it lasts, such as 12h or 30d (default: as long as your own token, or for ever if it is independent)")
 	cmd.Flags().StringVar(&save, "save", "", "write a whole config `file` to hand to its user, instead of printing the secret")
 	return cmd
+}
+
+// TTLSeconds reads a command's --ttl, and gives zero if that was left out.
+func TTLSeconds(cmd *cobra.Command, ttl time.Duration) (int, error) {
+	if cmd.Flags().Changed("ttl") && (ttl < time.Second || ttl%time.Second != 0) {
+		return 0, fmt.Errorf("--ttl must be a whole number of seconds, more than zero, and not %v; leave it out for the default", ttl)
+	}
+	return int(ttl / time.Second), nil
+}
+
+func wordExpiry(token *client.Token) string {
+	if token.Expires == nil {
+		return ""
+	}
+	return ", which expires at " + token.Expires.Format(time.RFC3339)
 }

@@ -105,7 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer closeHistory()
 	c.api = api.New(c, api.Options{
-		Log: c.Log, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret(), HistoryAt: c.historyAt,
+		Log: c.Log, Name: c.Node.Name, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret(), HistoryAt: c.historyAt,
 	})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err
@@ -143,7 +143,7 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.writeHistory, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.ageKeys, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.takeSeat(ctx, record); return nil })

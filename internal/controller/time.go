@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/clock"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -58,6 +59,22 @@ func (c *controller) expireLoop(ctx context.Context) {
 		ended := expiry.Sweep(tokens, c.Time(), c.Now())
 		if len(ended) > 0 && c.leadership.Load().leader == c.Node.ID {
 			_, _ = c.Submit(ctx, &state.Command{Expired: ended[:min(len(ended), expiredAtOnce)]}) // else next time
+		}
+	}
+}
+
+// ageKeys has the leader log the ticks by which undated idempotency keys age. The others watch too, as they may come to lead.
+func (c *controller) ageKeys(ctx context.Context) {
+	var last id.Version
+	for seen := c.Now(); pause.For(ctx, time.Second) == nil; {
+		var tick id.Version
+		var needed bool
+		c.Peek(func(s *state.State) { tick, needed = s.LastKeyTick() })
+		if tick != last {
+			last, seen = tick, c.Now()
+		}
+		if needed && c.Now().Sub(seen) >= state.KeyTickEvery && c.leadership.Load().leader == c.Node.ID {
+			_, _ = c.Submit(ctx, &state.Command{KeyTick: &state.KeyTick{After: last}}) // else next time
 		}
 	}
 }

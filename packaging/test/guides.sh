@@ -88,7 +88,9 @@ follow operations "Remove a host"
 follow operations "Back up"
 acme rule add default ingress tcp/22 from default
 expect "answers by a rule that is newer than the backup" "$(answered tcp/22)" 1
-follow operations "Restore"
+follow operations "Restore" 1
+if acme vm list; then fail "a token of the backup works before the review"; fi
+follow operations "Restore" 2
 follow deployment "Add two more controllers"
 expect "answers by a rule that the restore undid" "$(answered tcp/22)" 0
 expect "answers by a rule in the backup" "$(answered tcp/5432)" 1
@@ -110,6 +112,8 @@ crash ctl-1
 follow operations "Most voters are lost"
 follow operations "Restore"
 expect "answers by the last rule before the loss" "$(answered tcp/80)" 1
+follow operations "Certificates and tokens"
+ssh ctl-1 palisade --config operator.json tenant list
 
 for machine in ctl-{1..4} host-{1..5}; do
 	expect "packets to $machine that the table of ports lacks" "$(ssh $machine nft -j list counter inet guide refused | jq '.nftables[1].counter.packets')" 0

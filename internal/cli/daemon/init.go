@@ -63,15 +63,16 @@ func initCommand() *cobra.Command {
 
 func restoreCommand() *cobra.Command {
 	var (
-		flags  foundingFlags
-		oldOff bool
+		flags             foundingFlags
+		oldOff, resumeAll bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --address IP --old-cluster-is-off",
 		Short: "Rebuild a cluster from a backup, with this machine as its first controller",
 		Long: "Rebuild a cluster from a backup, in a new epoch. Whatever was changed after the backup is undone, revocations\n" +
-			"included. Nothing is confirmed, and no address is handed out, until every host in the backup has taken the\n" +
-			"restored policy or has been declared off.",
+			"included, so the backup's tokens, tenants, hosts and opened networks are suspended until `palisade review resume`.\n" +
+			"Nothing is confirmed, and no address is handed out, until every host in the backup has taken the restored\n" +
+			"policy or has been declared off.",
 		Args:        cobra.ExactArgs(1),
 		Annotations: map[string]string{cli.WritesConfig: "yes"},
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -89,16 +90,21 @@ func restoreCommand() *cobra.Command {
 					"the restored cluster cannot see them, and they could go on passing traffic that it has revoked", taken)
 			}
 			if err := flags.found(cmd, func(founder home.Founder, keep func(access.Access) error) error {
-				return home.Restore(keep, founder, b)
+				return home.Restore(keep, founder, b, home.Trust(resumeAll))
 			}); err != nil {
 				return err
 			}
 			fmt.Fprint(cmd.OutOrStdout(), wordGaps(contents))
-			fmt.Fprintf(cmd.OutOrStdout(), "It holds the state of %s. Repeat every revocation made since then, of rules, tokens and hosts.\n", taken)
+			next := "Its tokens, tenants, hosts and opened networks are suspended. Repeat the revocations made since then, and resume the rest: see `palisade review list`."
+			if resumeAll {
+				next = "Whatever was revoked since then is allowed again, until you revoke it."
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "It holds the state of %s. %s\n", taken, next)
 			return nil
 		},
 	}
 	flags.register(cmd)
+	cmd.Flags().BoolVar(&resumeAll, "resume-all", false, "accept the backup as it stands, and so reopen whatever was revoked after it")
 	cmd.Flags().BoolVar(&oldOff, "old-cluster-is-off", false, "declare that the old controllers, and all hosts enrolled since the backup, are off")
 	return cmd
 }

@@ -17,16 +17,17 @@ func joinTokenCommand() *cobra.Command {
 	var (
 		controller bool
 		spec       = client.TokenSpec{Role: client.RoleHostJoin}
-		ttl        = time.Hour
+		ttl        time.Duration
 	)
 	cmd := cli.Command("join-token", "Make a token with which new hosts, or a new controller, join", func(s *cli.Session, _ []string) error {
-		if ttl < time.Second {
-			return fmt.Errorf("--ttl must be at least 1s, not %v", ttl)
+		seconds, err := cli.TTLSeconds(s.Command, ttl)
+		if err != nil {
+			return err
 		}
 		if s.Flags().Changed("uses") && spec.Uses < 1 {
 			return fmt.Errorf("--uses must be at least 1, not %d; leave it out for the default", spec.Uses)
 		}
-		spec.TTLSeconds = int(ttl / time.Second)
+		spec.TTLSeconds = seconds
 		if controller {
 			spec.Role = client.RoleControllerJoin
 		}
@@ -49,7 +50,7 @@ func joinTokenCommand() *cobra.Command {
 		"A controller's token gives the authority's key, so guard it as you would the operator's own."
 	cmd.Example = "  palisade join-token | ssh host-1 palisade agent join --address 192.0.2.11"
 	cmd.Flags().BoolVar(&controller, "controller", false, "for a controller, not for hosts")
-	cmd.Flags().Var((*cli.Lifetime)(&ttl), "ttl", "how long it can be used")
+	cmd.Flags().Var((*cli.Lifetime)(&ttl), "ttl", "how long it can be used (default: an hour, or until your own token expires if that is sooner)")
 	cmd.Flags().IntVar(&spec.Uses, "uses", 0, "how many machines may join with it (default: any number of hosts, or one controller)")
 	return cmd
 }

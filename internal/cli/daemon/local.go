@@ -2,14 +2,18 @@ package daemon
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 // onLocalSocket makes a command call the controller that runs on this machine, with no token.
@@ -41,4 +45,35 @@ func localStatusCommand() *cobra.Command {
 
 		Annotations: map[string]string{cli.PrintsJSON: "yes"},
 	}, func(s *cli.Session) error { return cli.ShowStatus(s, 0) })
+}
+
+func newTokenCommand() *cobra.Command {
+	var save string
+	cmd := &cobra.Command{
+		Use:   "new-token --save FILE",
+		Short: "Make an operator's token on this controller, when the others are lost or have expired",
+		Long:  "Make an operator's token, with no token. It takes root on a running controller, and a quorum. The trail names this machine.",
+	}
+	cmd.Flags().StringVar(&save, "save", "", "the config `file` to write")
+	cobra.CheckErr(cmd.MarkFlagRequired("save"))
+	return onLocalSocket(cmd, func(s *cli.Session) error {
+		if _, err := os.Lstat(save); err == nil {
+			return fmt.Errorf("%s exists, and may hold the only copy of a token: choose another file", save)
+		}
+		operator, err := home.AccessTo(cmd.Flag("dir").Value.String())
+		if err != nil {
+			return err
+		}
+		// The file comes first, so that no token is made whose secret is then lost.
+		operator.Token = client.NewSecret()
+		if err := operator.Save(save); err != nil {
+			return err
+		}
+		token, err := s.Client.CreateToken(s.Context(), client.TokenSpec{Name: "root-operator", Role: client.RoleOperator, SecretSHA256: fmt.Sprintf("%x", state.HashToken(operator.Token))})
+		if err != nil {
+			return errors.Join(err, os.Remove(save))
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "created %s; to use it, set PALISADE_CONFIG=%s\n", token.ID, save)
+		return nil
+	})
 }

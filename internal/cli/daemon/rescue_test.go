@@ -110,7 +110,7 @@ func TestARestoreVouchesForNoVersionThatMayHaveBeenOverruled(t *testing.T) {
 		}
 		at, _ := node.ParseAddresses("127.0.0.1")
 		to := home.Founder{Dir: t.TempDir(), ControllerSpec: home.ControllerSpec{Name: "new", Voter: true, Listen: at, Advertise: at}}
-		unrestored := home.Restore(func(access.Access) error { return nil }, to, b)
+		unrestored := home.Restore(func(access.Access) error { return nil }, to, b, home.SuspendAll)
 		_, _, unsalvaged = salvage(to.Dir, path) // to read the new state
 		b, unread = backup.Read(path)
 		if err := errors.Join(unrestored, unsalvaged, unread); err != nil {

@@ -1,11 +1,18 @@
 package api_test
 
 import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func TestQuotaChangesThatOverlapAreBothKept(t *testing.T) {
@@ -96,4 +103,32 @@ func TestAMembershipHeedsTheGroupsETagOrTheVMs(t *testing.T) {
 			t.Errorf("%d, %q: got %s", i, try, got.body)
 		}
 	}
+}
+
+// Release 0.3.0 kept no tenant with an answer, and no release does once a long answer is lost.
+func TestAReplayThatDoesNotKnowItsTenantNamesNone(t *testing.T) {
+	c, _ := withWeb(t)
+	server := api.New(forgetsTenants{c.Backend}, api.Options{History: c.History})
+	ask := func() (answer client.Error) {
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/tenants/acme/changes", strings.NewReader(`{"edits":[{"create_group":{"name":"db"}}]}`))
+		r.Header = http.Header{"Authorization": {"Bearer " + c.Access.Token}, "Idempotency-Key": {"k"}}
+		w := httptest.NewRecorder()
+		server.ServeHTTP(w, r)
+		must(0, json.Unmarshal(w.Body.Bytes(), &answer))
+		return answer
+	}
+	ask()
+	must(c.Operator.Tenant("acme").DeleteWithVMs(t.Context()))
+	c.NewTenant("acme")
+	if again := ask(); again.Code != client.CodeAlreadyApplied || again.Change.Tenant != "" {
+		t.Errorf("the replay is %+v, about %+v", again, again.Change)
+	}
+}
+
+type forgetsTenants struct{ api.Backend }
+
+func (b forgetsTenants) Submit(ctx context.Context, c *state.Command) (state.Result, error) {
+	result, err := b.Backend.Submit(ctx, c)
+	result.Tenant = id.Fleet
+	return result, err
 }

@@ -154,7 +154,13 @@ func (all *details) vm(c *state.VMChange) {
 
 func (all *details) quarantines(about client.AuditDetail, name string, was, now []state.Quarantine) {
 	for _, q := range was {
-		if !slices.ContainsFunc(now, func(other state.Quarantine) bool { return other.ByOperator == q.ByOperator }) {
+		switch {
+		case slices.ContainsFunc(now, func(other state.Quarantine) bool {
+			return other.ByOperator == q.ByOperator && other.ByRestore == q.ByRestore
+		}):
+		case q.ByRestore:
+			all.add(about, "resume", "resume %s, which a restore had closed", name)
+		default:
 			all.add(about, "lift_quarantine", "lift the %s quarantine of %s", map[bool]string{true: "operator's", false: "tenant's"}[q.ByOperator], name)
 		}
 	}

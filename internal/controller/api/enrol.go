@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
@@ -60,6 +61,34 @@ func outsidePools(st *state.State, field string, addr netip.Addr) error {
 	return nil
 }
 
+// maxBound is far more addresses than a controller's machine has. Every host stores them.
+const maxBound = 256
+
+func parseBound(texts []string) (bound []policy.Addr, _ error) {
+	if len(texts) > maxBound {
+		return nil, fail(client.CodeInvalid, "bound", "a controller can listen at %d addresses at most: bind one, and not 0.0.0.0", maxBound)
+	}
+	for _, text := range texts {
+		addr, err := netip.ParseAddr(text)
+		if err != nil || !addr.Is4() || addr.IsUnspecified() {
+			return nil, fail(client.CodeInvalid, "bound", "%.80q is not a machine's IPv4 address", text)
+		}
+		bound = append(bound, policy.AddrFrom(addr))
+	}
+	return bound, nil
+}
+
+// awaitBarred returns once every host keeps its VMs from a new controller's addresses. The machine gets nothing to listen with until then.
+func (s *Server) awaitBarred(ctx context.Context, name string, recorded id.Version) error {
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
+	if s.backend.Await(ctx, id.Fleet, func(st *state.State) bool { return st.EnforcedUpTo(id.Fleet) >= recorded }) != nil {
+		return fail(client.CodeUnavailable, "", "some host may still let its VMs reach this machine, and `palisade status` says which: "+
+			"mend that, run `palisade controller remove %s`, and join again with a new token", name)
+	}
+	return nil
+}
+
 func (s *Server) enrolController(ctx context.Context, in *struct {
 	Keyed
 	Body client.EnrolControllerRequest
@@ -74,7 +103,11 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 			return nil, fail(client.CodeInvalid, "addresses", "%.80q is not an IPv4 address and port that others can reach", addr)
 		}
 	}
-	err := s.read(ctx, func(st *state.State) error {
+	bound, err := parseBound(in.Body.Bound)
+	if err != nil {
+		return nil, err
+	}
+	err = s.read(ctx, func(st *state.State) error {
 		for _, c := range describeControllers(st, s.backend.Consensus().Status()) {
 			if c.ID != home.FormatID(joiner) && c.Addresses.Peers == at.Peers {
 				return fail(client.CodeConflict, "addresses", "the controller %s (%s) has that address: remove it first", c.Name, c.ID)
@@ -93,10 +126,14 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 	// Repeating a record costs no use of the token, and the answer is the authority's key. So the record
 	// holds a hash that only this request's own retries can match.
 	record := &state.Controller{
-		Node: uint64(joiner), Name: fold.Text(in.Body.Name), APIAddr: at.API, HostsAddr: at.Hosts, PeerAddr: at.Peers,
+		Node: uint64(joiner), Name: fold.Text(in.Body.Name), APIAddr: at.API, HostsAddr: at.Hosts, PeerAddr: at.Peers, Bound: bound,
 		Key: sha256.Sum256([]byte(cmp.Or(in.IdempotencyKey, rand.Text()))),
 	}
-	if _, err := s.submit(ctx, &state.Command{PutController: record}); err != nil {
+	result, err := s.submit(ctx, &state.Command{PutController: record})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.awaitBarred(ctx, record.Name, result.Version); err != nil {
 		return nil, err
 	}
 	err = s.changeMembers(ctx, func(ctx context.Context, n *consensus.Node) error {

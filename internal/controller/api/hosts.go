@@ -257,7 +257,7 @@ func describeHost(h state.Host, fleet rollout.Overview) client.Host {
 	out := client.Host{
 		ID: client.HostID(h.ID.String()), Name: h.Name, Rack: h.Rack,
 		CPUs: h.Capacity.CPUs, MemoryMiB: h.Capacity.MemoryMiB, UsedCPUs: h.Used.CPUs, UsedMemoryMiB: h.Used.MemoryMiB, VMs: h.VMs,
-		Cordoned: h.Cordoned, Revoked: h.Revoked,
+		Cordoned: h.Cordoned, Revoked: h.Revoked, Suspended: h.Suspended,
 		Lease: leases[status.State], Acked: client.Version(status.Acked), Release: h.Release,
 		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited,
 	}

@@ -89,7 +89,7 @@ func (c *caller) date(st *state.State) *client.Error {
 		return nil
 	}
 	if *a.sentAfter == 0 && !st.Answered(c.token, a.key) { // so a client that has no date knows that such an attempt did nothing
-		return fail(client.CodeOutdated, "", "the attempt has no date: send it again with this answer's %s", client.VersionHeader)
+		return fail(client.CodeOutdated, "", "nothing was changed: repeat the request with the %s header from this response", client.VersionHeader)
 	}
 	return nil
 }
@@ -121,7 +121,7 @@ func (c *caller) begin(ctx context.Context, version id.Version) error {
 		return nil
 	}
 	defer func() { c.attempt = own }()
-	c.attempt = &attempt{key: own.begunKey(), digest: own.digest}
+	c.attempt = &attempt{key: own.begunKey(), digest: own.digest, sentAfter: own.sentAfter}
 	_, err := c.server.submit(ctx, &state.Command{Settle: &state.Settle{Version: version}})
 	return err
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
-// localRoutes are all that the local socket serves. Every other change needs a token, which the trail then names.
-var localRoutes = []string{"GET /v1/status", "GET /metrics"}
+// localRoutes are all that the local socket serves. It makes only an operator's token, and every other change needs one, which the trail then names.
+var localRoutes = []string{"GET /v1/status", "GET /metrics", "POST /v1/tokens"}
 
 type localKey struct{}
 
@@ -28,7 +28,7 @@ func (c *caller) admitLocal() error {
 	if !slices.Contains(localRoutes, c.request.Pattern) {
 		return fail(client.CodeForbidden, "", "the local socket serves only %q: use a token for the rest", localRoutes)
 	}
-	c.token = &state.Token{Role: state.RoleOperator}
+	c.token, c.attempt = &state.Token{Role: state.RoleOperator}, nil // keys belong to tokens, and a repeated secret makes no second token
 	return c.reserve()
 }
 

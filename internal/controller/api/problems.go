@@ -93,6 +93,10 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 		record, _ := st.Host(h.Host)
 		return record.CutOff
 	}
+	suspended := func(h rollout.HostStatus) bool {
+		record, _ := st.Host(h.Host)
+		return record.Suspended
+	}
 	joined := func(h rollout.HostStatus) bool {
 		known := st.Ledger().Host(h.Host)
 		return known != nil && len(known.Sessions) > 0
@@ -110,12 +114,16 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 		{
 			"nothing is confirmed and no address is handed out until these hosts have joined since the restore or upgrade (check their power, " +
 				"their network, and that their agents run release " + release.Number + ")",
-			func(h rollout.HostStatus) bool { return h.Awaited && !joined(h) },
+			func(h rollout.HostStatus) bool { return h.Awaited && !joined(h) && !suspended(h) },
 		},
 		{
 			"nothing is confirmed while these witnesses from before the restore or upgrade, which have joined from other addresses, may still run at their old ones " +
 				"(stop their agents, declare them off, and start them again)",
 			func(h rollout.HostStatus) bool { return h.Awaited && joined(h) },
+		},
+		{
+			"nothing is confirmed until these suspended hosts are resumed, or revoked and declared off, and meanwhile they enforce what they had before the restore",
+			func(h rollout.HostStatus) bool { return h.Awaited && suspended(h) },
 		},
 		{"quiet hosts", func(h rollout.HostStatus) bool { return h.State == rollout.HostQuiet }},
 		{"hosts that have not lately said that they hold a lease", func(h rollout.HostStatus) bool { return h.State == rollout.HostUnknown && !h.Awaited }},

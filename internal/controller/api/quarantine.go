@@ -43,7 +43,7 @@ func describeQuarantines(ofTenant, ofVM []state.Quarantine) (out []client.Quaran
 			if q.ByOperator {
 				by = client.RoleOperator
 			}
-			out = append(out, client.Quarantine{By: by, WholeTenant: i == 0, Since: q.Since.Time(), Reason: q.Reason})
+			out = append(out, client.Quarantine{By: by, ByRestore: q.ByRestore, WholeTenant: i == 0, Since: q.Since.Time(), Reason: q.Reason})
 		}
 	}
 	return out

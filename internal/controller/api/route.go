@@ -59,7 +59,7 @@ func route[I, O any](s *Server, o huma.Operation, handle func(context.Context, *
 			if refusal, ok := errors.AsType[*state.Error](err); ok {
 				err = fromState(refusal)
 			}
-			return nil, c.refused(c.settle(err))
+			return nil, c.refused(c.makeRefusalFinal(c.settle(err)))
 		}
 		return out, nil
 	})
@@ -140,7 +140,7 @@ func (s *Server) serve(pattern string, handle func(*caller) error) {
 		defer c.refund()
 		defer c.endTurn()
 		if err := handle(c); err != nil {
-			c.writeError(err)
+			c.writeError(c.makeRefusalFinal(err))
 		}
 		c.answer.finish()
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/http2"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -74,6 +75,8 @@ type Backend interface {
 // Options are the parts of a Server that its caller may supply.
 type Options struct {
 	Log *slog.Logger
+	// Name is the controller's.
+	Name string
 	// Authority and Cluster are what enrolment hands on to new hosts and controllers.
 	Authority *pki.Authority
 	Cluster   pki.Cluster
@@ -109,6 +112,9 @@ type Server struct {
 	asking  *share.Turns // for Backend.Progress
 	checks  share.Batch[client.Status]
 	digests share.Batch[client.Digest]
+
+	// expiries are the tokens whose end is being logged.
+	expiries singleflight.Group
 
 	writes     *admission.Queue
 	unattended *share.Budget
@@ -154,6 +160,7 @@ func (s *Server) routes() {
 	s.changeRoutes()
 	s.tenantRoutes()
 	s.tokenRoutes()
+	s.reviewRoutes()
 	s.groupRoutes()
 	s.ruleSetRoutes()
 	s.vmRoutes()

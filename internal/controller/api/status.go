@@ -132,7 +132,9 @@ func (s *Server) checkCluster() client.Status {
 			}
 		}
 		if out.Problems = controllerProblems(st, cluster, rollCalled, out.Quorum, commits); out.Quorum {
-			out.Problems = slices.Concat(out.Problems, hostProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
+			unreviewed := st.Unreviewed()
+			out.OldTokens = unreviewed.OldTokens
+			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), hostProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
 		}
 	})
 	if out.Quorum {

@@ -18,6 +18,9 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	}
 	c := callerOf(ctx)
 	cmd.Actor = c.token.ID
+	if cmd.Settle != nil && cmd.Settle.Version != 0 {
+		cmd.Settle.Tenant = c.tenant
+	}
 	if c.attempt != nil {
 		c.attempt.label(cmd)
 	}
@@ -51,8 +54,10 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		c.attempt.settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
 		c.setVersion(result.Version)
 	}
+	applied := result.Err == nil || result.Err.Code == state.CodeAlreadyApplied
 	switch {
-	case result.Replayed && c.tenant != id.Fleet && result.Tenant != id.Fleet && result.Tenant != c.tenant: // the name has passed on
+	case result.Replayed && applied && c.tenant != id.Fleet && c.namesAnyTenant() && result.Tenant != c.tenant:
+		// The name has passed to another tenant, or may have: an old or a lost answer does not say whose it was.
 		c.tenant = result.Tenant
 		return result, c.alreadyApplied(result.Version)
 	case result.Err == nil:

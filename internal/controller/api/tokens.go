@@ -56,21 +56,34 @@ func (s *Server) revokeToken(ctx context.Context, in *struct {
 	Token        string `path:"token" doc:"Its id, not its secret."`
 	KeepChildren bool   `query:"keep_children" doc:"Keep the tokens that it made, as when it is replaced and has not leaked."`
 }) (*reply[client.Revocation], error) {
-	token, ok := state.ParseTokenID(in.Token)
-	if !ok {
-		// The text is not repeated, since it may be a secret.
-		return nil, fail(client.CodeNotFound, "token", "that is not a token's id: list the tokens to see their ids")
+	token, err := parseTokenID(in.Token)
+	if err != nil {
+		return nil, err
 	}
 	revoke := &state.RevokeToken{Token: token, Children: state.RevokeChildren}
 	if in.KeepChildren {
 		revoke.Children = state.KeepChildren
 	}
 	result, err := s.submit(ctx, &state.Command{RevokeToken: revoke})
-	out := &reply[client.Revocation]{Body: client.Revocation{Revoked: make([]client.RevokedToken, len(result.Revoked))}}
-	for i, t := range result.Revoked {
-		out.Body.Revoked[i] = client.RevokedToken{ID: tokenID(t.ID), Name: t.Name}
+	done := client.Revocation{Revoked: nameTokens(result.Revoked), Independent: nameTokens(result.Independent), Suspended: nameTokens(result.Suspended)}
+	return &reply[client.Revocation]{Body: done}, err
+}
+
+func nameTokens(tokens []state.Revoked) []client.RevokedToken {
+	named := make([]client.RevokedToken, len(tokens))
+	for i, t := range tokens {
+		named[i] = client.RevokedToken{ID: tokenID(t.ID), Name: t.Name}
 	}
-	return out, err
+	return named
+}
+
+func parseTokenID(text string) (state.TokenID, error) {
+	token, ok := state.ParseTokenID(text)
+	if !ok {
+		// The text is not repeated, since it may be a secret.
+		return 0, fail(client.CodeNotFound, "token", "that is not a token's id: list the tokens to see their ids")
+	}
+	return token, nil
 }
 
 func (s *Server) createToken(ctx context.Context, in *struct {
@@ -88,7 +101,14 @@ func (s *Server) createToken(ctx context.Context, in *struct {
 	} else if create.Hash, err = parseSHA256("secret_sha256", in.Body.SecretSHA256); err != nil {
 		return nil, err
 	}
-	result, err := s.submit(ctx, &state.Command{CreateToken: create})
+	command := &state.Command{CreateToken: create}
+	if callerOf(ctx).isLocal() {
+		if create.Role != state.RoleOperator || create.Life != 0 || create.Uses != 0 || create.Scope.Limited() || create.Independent {
+			return nil, fail(client.CodeForbidden, "role", "the local socket makes only an operator's token with no limits: use that to make others")
+		}
+		command = &state.Command{RootToken: &state.RootToken{Name: create.Name, Hash: create.Hash, Controller: s.opts.Name}}
+	}
+	result, err := s.submit(ctx, command)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +129,10 @@ func (s *Server) createToken(ctx context.Context, in *struct {
 
 func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*state.CreateToken, error) {
 	c := callerOf(ctx)
-	create := &state.CreateToken{Name: spec.Name, Uses: spec.Uses, Parent: c.token.ID, Scope: state.Scope{ReadOnly: spec.ReadOnly}}
+	create := &state.CreateToken{
+		Name: spec.Name, Uses: spec.Uses, Parent: c.token.ID, Scope: state.Scope{ReadOnly: spec.ReadOnly},
+		ExactLife: spec.TTLSeconds != 0, Independent: spec.Independent,
+	}
 	for role, name := range roles {
 		if string(name) == fold.Text(spec.Role) {
 			create.Role = role
@@ -128,10 +151,10 @@ func (s *Server) compileToken(ctx context.Context, spec *client.TokenSpec) (*sta
 	default:
 		return nil, fail(client.CodeInvalid, "role", "the role %.40q is unknown: use operator, tenant, host-join or controller-join", spec.Role)
 	}
-	if life != 0 {
-		create.Expires = state.TimeOf(s.backend.Time().Add(life))
+	create.Life = life
+	if life == 0 && !spec.Independent {
+		create.Expires = c.token.Expires
 	}
-	create.Life, create.Expires = life, c.token.Caps(create.Expires)
 	if create.Role != state.RoleTenant {
 		if spec.Tenant != "" {
 			return nil, fail(client.CodeInvalid, "tenant", "only a token with the role tenant is limited to a tenant: leave the tenant out, or use that role")
@@ -167,6 +190,7 @@ func tokenID(t state.TokenID) client.TokenID { return client.TokenID(t.String())
 
 func describeToken(st *state.State, t *state.Token) client.Token {
 	out := client.Token{ID: tokenID(t.ID), Name: t.Name, Role: roles[t.Role], ReadOnly: t.ReadOnly}
+	out.Independent, out.Suspended, out.MakerUnknown = t.Independent, t.Suspended, t.MakerUnknown
 	if t.Parent != 0 {
 		out.Parent = tokenID(t.Parent)
 	}

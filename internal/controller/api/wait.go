@@ -77,10 +77,6 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 	endTurn(&g)
 
 	c := callerOf(ctx)
-	if result.Replayed && c.isOperator() && g.tenant != id.Fleet && result.Tenant == id.Fleet {
-		// An answer from before the revision does not say whose change it was, and the name may have passed on.
-		s.backend.Peek(func(st *state.State) { g.affected = append(g.affected, st.RollingOut(g.version)...) })
-	}
 	if waits {
 		// If the queue used up the hold, every change of an overload would cost a second request.
 		ctx, cancel := context.WithDeadline(ctx, c.began.Add(c.queued+hold))

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -20,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -77,6 +80,16 @@ func OpenController(dir string) (*Controller, error) {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	return c, nil
+}
+
+// AccessTo returns the way to a folder's controller, with no token. The controller may be running.
+func AccessTo(dir string) (access.Access, error) {
+	var s controllerSettings
+	if err := settings.Read(filepath.Join(dir, controllerFile), node.Format, &s); err != nil {
+		return access.Access{}, err
+	}
+	authority, err := os.ReadFile(filepath.Join(dir, node.AuthorityFile))
+	return access.Access{Endpoints: []string{s.Advertise.API}, CA: string(authority)}, err
 }
 
 func (c *Controller) loadCredentials() error {

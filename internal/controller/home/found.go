@@ -38,8 +38,17 @@ func Found(keep func(operator access.Access) error, founders ...Founder) error {
 	})
 }
 
+// Trust says what a restore makes of the access that its backup allows, any of which may have been revoked since.
+type Trust bool
+
+// The operator reviews it all, or has accepted the backup as it stands.
+const (
+	SuspendAll Trust = false
+	ResumeAll  Trust = true
+)
+
 // Restore is Found for a cluster that starts from a backup, in a new epoch, with one controller.
-func Restore(keep func(operator access.Access) error, founder Founder, b *backup.Backup) error {
+func Restore(keep func(operator access.Access) error, founder Founder, b *backup.Backup, trust Trust) error {
 	restored, err := state.Load(bytes.NewReader(b.State))
 	if err != nil {
 		return fmt.Errorf("reading the backup's state: %w", err)
@@ -70,7 +79,11 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		if b.DoubtedFrom != 0 {
 			restored.Doubt(b.DoubtedFrom)
 		}
-		if err := restoreHistory(founder.Dir, b, version, restored.TakeOldTrail(), &result); err != nil {
+		results := []state.Result{result}
+		if trust == SuspendAll {
+			results = append(results, restored.Apply(&state.Command{At: state.TimeOf(now), Suspend: &state.Suspend{Spared: token}}))
+		}
+		if err := restoreHistory(founder.Dir, b, version, restored.TakeOldTrail(), results); err != nil {
 			return err
 		}
 		return consensus.Seed(node.DataDir(founder.Dir), s.Cluster.String(), restored.Snapshot())
@@ -129,6 +142,9 @@ func createController(dir string, spec ControllerSpec) (node.Folder, error) {
 	return f, nil
 }
 
+// joinPatience outlasts the longest wait for a dead host.
+const joinPatience = time.Minute
+
 // JoinController adds a controller to a running cluster and writes its folder. It counts for no quorum
 // until it has started and caught up, so a join that goes wrong costs the cluster nothing.
 func JoinController(ctx context.Context, dir string, invitation access.Access, spec ControllerSpec) (client.ControllerID, error) {
@@ -143,7 +159,15 @@ func JoinController(ctx context.Context, dir string, invitation access.Access, s
 	}
 	defer c.Close()
 	s := controllerSettings{ID: consensus.NodeID(random()), ControllerSpec: spec}
-	answer, err := c.EnrolController(ctx, client.EnrolControllerRequest{ID: FormatID(s.ID), Name: spec.Name, Addresses: client.Addresses(spec.Advertise)})
+	record, err := (&Controller{controllerSettings: s}).Record()
+	if err != nil {
+		return "", err
+	}
+	request := client.EnrolControllerRequest{ID: FormatID(s.ID), Name: spec.Name, Addresses: client.Addresses(spec.Advertise)}
+	for _, a := range record.Bound {
+		request.Bound = append(request.Bound, a.String())
+	}
+	answer, err := c.WithRetryFor(joinPatience).EnrolController(ctx, request)
 	if err != nil {
 		return "", err
 	}

@@ -73,7 +73,7 @@ func Inspect(b *backup.Backup) (Contents, error) {
 }
 
 // restoreHistory starts a folder's history with a backup's, up to the version of its state, and goes on with the restore itself.
-func restoreHistory(dir string, b *backup.Backup, version id.Version, oldTrail []state.Record, restore *state.Result) (err error) {
+func restoreHistory(dir string, b *backup.Backup, version id.Version, oldTrail []state.Record, restore []state.Result) (err error) {
 	h, err := history.Open(filepath.Join(dir, historyDir), history.Retention{}, nil)
 	if err != nil {
 		return err
@@ -84,7 +84,9 @@ func restoreHistory(dir string, b *backup.Backup, version id.Version, oldTrail [
 			return fmt.Errorf("copying the backup's history: %w", err)
 		}
 	}
-	h.Loaded(restore.Version-1, nil)
-	h.Add(restore.Version, restore.Records)
+	h.Loaded(restore[0].Version-1, nil)
+	for _, step := range restore {
+		h.Add(step.Version, step.Records)
+	}
 	return nil
 }

@@ -36,7 +36,7 @@ func TestReleasedFoldersAndBackupsOpenWhole(t *testing.T) {
 				b, err := backup.Read(file)
 				check(t, err)
 				to := founder(t, "127.0.0.1")
-				check(t, Restore(discard, to, b))
+				check(t, Restore(discard, to, b, ResumeAll))
 				if trail := operatorsTrail(t, open(t, to.Dir)); len(trail) < tenants+12 || !strings.HasPrefix(trail[len(trail)-1], "restore") {
 					t.Errorf("%s restores the operators' trail as %q", file, trail)
 				}

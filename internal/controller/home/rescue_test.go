@@ -78,13 +78,13 @@ func TestARestoreThatBrokeOffCanBeRunAgain(t *testing.T) {
 	to := founder(t, "127.0.0.1")
 	obstacle := filepath.Join(to.Dir, authorityKeyFile)
 	check(t, os.MkdirAll(obstacle, 0o700))
-	wantError(t, Restore(discard, to, b), authorityKeyFile)
+	wantError(t, Restore(discard, to, b, ResumeAll), authorityKeyFile)
 	check(t, os.Remove(obstacle))
-	check(t, Restore(discard, to, b))
+	check(t, Restore(discard, to, b, ResumeAll))
 
 	check(t, os.Remove(filepath.Join(to.Dir, controllerFile)))
 	before := filesIn(t, node.DataDir(to.Dir))
-	if wantError(t, Restore(discard, to, b), "not empty"); !maps.Equal(before, filesIn(t, node.DataDir(to.Dir))) {
+	if wantError(t, Restore(discard, to, b, ResumeAll), "not empty"); !maps.Equal(before, filesIn(t, node.DataDir(to.Dir))) {
 		t.Error("the data of a restore that had finished has changed")
 	}
 }
@@ -96,7 +96,7 @@ func TestWhatWasPendingInABackupGetsItsTimeOfEnforcement(t *testing.T) {
 	check(t, err)
 	pending, dir := state.Record{Version: st.Ledger().Version(), At: 1, Tenant: 1, Waits: true}, t.TempDir()
 	result := st.Apply(&state.Command{At: 2, Restore: &state.Restore{Epoch: 7, AtLeast: 1 << 40}})
-	check(t, restoreHistory(dir, b, pending.Version, []state.Record{pending}, &result))
+	check(t, restoreHistory(dir, b, pending.Version, []state.Record{pending}, []state.Result{result}))
 	h, err := history.Open(filepath.Join(dir, historyDir), history.Retention{}, nil)
 	check(t, err)
 	defer h.Close()
@@ -116,13 +116,13 @@ func TestARestoreTakesAFreshlyFormattedDisk(t *testing.T) {
 	defer old.Close()
 	f := founder(t, "127.0.0.1")
 	check(t, os.MkdirAll(filepath.Join(node.DataDir(f.Dir), "lost+found"), 0o700))
-	check(t, Restore(discard, f, salvage(t, old)))
+	check(t, Restore(discard, f, salvage(t, old), ResumeAll))
 }
 
 func TestARestoreSaysWhereItsBackupStandsOnlyIfThatIsSure(t *testing.T) {
 	restore := func(b *backup.Backup) (*Controller, *state.BackupPoint) {
 		f := founder(t, "127.0.0.1")
-		check(t, Restore(discard, f, b))
+		check(t, Restore(discard, f, b, ResumeAll))
 		c := open(t, f.Dir)
 		contents, err := Inspect(salvage(t, c))
 		check(t, err)

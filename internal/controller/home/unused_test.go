@@ -25,7 +25,7 @@ func TestARestoresMarkDoesNotOutliveTheFirstStart(t *testing.T) {
 	b, err := backup.Read(filepath.Join(released(t), "logged.backup"))
 	check(t, err)
 	f := founder(t, "127.0.0.1")
-	check(t, Restore(discard, f, b))
+	check(t, Restore(discard, f, b, ResumeAll))
 	check(t, beginRestore(f.Dir)) // as a kill just before its last step leaves it
 	c, err := OpenController(f.Dir)
 	check(t, err)

@@ -14,6 +14,7 @@ import (
 
 // Why a pull is refused.
 var (
+	errSuspended   = errors.New("this host has been suspended since a restore: the operator admits it with `palisade review resume`")
 	ErrNotEnrolled = errors.New("this host is not enrolled, or has been revoked: enrol it with a new join token")
 	ErrNotServing  = errors.New("the cluster has not started yet")
 )
@@ -24,9 +25,11 @@ func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) 
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	ledger := r.state.Ledger()
-	switch {
+	switch record, _ := r.state.Host(host); {
 	case !ledger.Serves():
 		return nil, ErrNotServing
+	case record.Suspended && record.Key == key:
+		return nil, errSuspended
 	case !r.state.Admits(host, key):
 		return nil, ErrNotEnrolled
 	case p.Epoch == ledger.Epoch() && r.lacks(host, p.Start, p.Head, ledger.Version()):

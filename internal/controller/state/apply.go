@@ -73,6 +73,14 @@ func (w *write) run(c *Command) *Error {
 	case c.Expired != nil:
 		w.expireTokens(c.Expired)
 		return nil
+	case c.ConfirmExpiry != 0:
+		return w.confirmExpiry(c.ConfirmExpiry)
+	case c.KeyTick != nil:
+		w.tickKeys(c.KeyTick)
+		return nil
+	case c.Suspend != nil:
+		w.suspendAll(c.Suspend)
+		return nil
 	case c.Revision != 0:
 		w.upgrade(c.Revision)
 		return nil
@@ -103,6 +111,10 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.createToken(c.CreateToken)
 	case c.RevokeToken != nil:
 		return w.revokeToken(c.RevokeToken)
+	case c.RootToken != nil:
+		return w.createRootToken(c.RootToken)
+	case c.Resume != nil:
+		return w.resume(c.Resume)
 	case c.EnrolHost != nil:
 		return w.enrolHost(c.EnrolHost)
 	case c.PutController != nil:
@@ -145,7 +157,7 @@ func (w *write) genesis(g *Genesis) *Error {
 		return refuse(CodeInvalid, "epoch", "the epoch cannot be zero")
 	}
 	w.ledger.Begin(g.Epoch, g.Secret, g.Revision)
-	w.mintToken(Token{Name: "first-operator", Role: RoleOperator, Hash: g.OperatorToken})
+	w.mintToken(Token{Name: firstOperator, Role: RoleOperator, Hash: g.OperatorToken})
 	w.record(id.Fleet, "start the cluster")
 	return nil
 }

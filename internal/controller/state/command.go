@@ -64,6 +64,11 @@ type Command struct {
 	Reports []VMReport       `cbor:"8,keyasint,omitempty"`
 	Note    *HostNote        `cbor:"40,keyasint,omitempty"`
 	Expired []TokenID        `cbor:"80,keyasint,omitempty"`
+	// ConfirmExpiry is a token that has been shown after its end.
+	ConfirmExpiry TokenID    `cbor:"730,keyasint,omitempty"`
+	RootToken     *RootToken `cbor:"731,keyasint,omitempty"`
+	KeyTick       *KeyTick   `cbor:"732,keyasint,omitempty"`
+	Suspend       *Suspend   `cbor:"733,keyasint,omitempty"`
 
 	// Any token may issue this.
 	Settle *Settle `cbor:"29,keyasint,omitempty"`
@@ -79,6 +84,7 @@ type Command struct {
 
 	// The rest need an operator's token.
 	RemoveController *RemoveController `cbor:"14,keyasint,omitempty"` // or no actor: the leader forgetting a removed member
+	Resume           *Resume           `cbor:"734,keyasint,omitempty"`
 	CreateTenant     *CreateTenant     `cbor:"15,keyasint,omitempty"`
 	SetQuotas        *SetQuotas        `cbor:"16,keyasint,omitempty"`
 	DeleteTenant     *DeleteTenant     `cbor:"17,keyasint,omitempty"`
@@ -121,6 +127,8 @@ type Settle struct {
 	Refusal *Error `cbor:"1,keyasint,omitempty"`
 	// Version is that at which a request with nothing to change already held.
 	Version id.Version `cbor:"2,keyasint,omitempty"`
+	// Tenant is the one that such a request was about.
+	Tenant id.Tenant `cbor:"3,keyasint,omitempty"`
 }
 
 // VMReport is what a host says about one of its VMs.
@@ -173,6 +181,9 @@ type CreateToken struct {
 	Scope   Scope     `cbor:"8,keyasint,omitzero"`
 	// Life, unless zero, replaces Expires. It counts from the command's At, so no other clock has a say in it.
 	Life time.Duration `cbor:"160,keyasint,omitempty"`
+	// ExactLife refuses a Life that would outlast the actor. Without it, the token then ends with the actor.
+	ExactLife   bool `cbor:"9,keyasint,omitempty"`
+	Independent bool `cbor:"10,keyasint,omitempty"` // see Token
 }
 
 // RevokeToken deletes a token.

@@ -20,9 +20,12 @@ type fleet struct {
 	loading bool // see updateHost
 
 	// The rest is indexes.
-	hostNames   cow.Sorted[string, id.Host]
-	openHosts   cow.Set[slot]
-	tokenHashes cow.Map[[32]byte, *Token]
-	tokensOf    cow.Map[id.Tenant, cow.Sorted[TokenID, *Token]]
-	expiring    cow.Map[TokenID, *Token]
+	hostNames       cow.Sorted[string, id.Host]
+	openHosts       cow.Set[slot]
+	tokenHashes     cow.Map[[32]byte, *Token]
+	tokensOf        cow.Map[id.Tenant, cow.Sorted[TokenID, *Token]]
+	expiring        cow.Map[TokenID, *Token]
+	descents        cow.Set[descent]
+	unreviewed      cow.Sorted[TokenID, *Token] // those that are suspended, or whose maker is unknown
+	suspendedTokens int
 }

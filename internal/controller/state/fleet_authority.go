@@ -1,12 +1,9 @@
 package state
 
 import (
-	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Scope narrows what a token's role lets it change. It can read all that the role can.
@@ -81,96 +78,4 @@ func (w *write) checkScope(c *CreateToken) *Error {
 		}
 	}
 	return nil
-}
-
-// Children says what becomes of the tokens that a revoked token made, and of those that they made.
-type Children uint8
-
-// Releases before 0.3.0 logged the zero value, which also skips the check that the actor lasts as long as the token.
-const (
-	RevokeChildren Children = iota + 1
-	KeepChildren
-)
-
-// Revoked is a token that a command took away.
-type Revoked struct {
-	_    struct{} `cbor:",toarray"`
-	ID   TokenID
-	Name string
-}
-
-// secretMark stands for the secret of a token that was revoked with its children kept. No token gets that
-// secret again: a child could then take its maker's place unnoticed, and outlive the revocation of that.
-type secretMark uint64
-
-const maxRetired = 10_000 // for one tenant
-
-func markOf(hash [32]byte) secretMark { return secretMark(binary.BigEndian.Uint64(hash[:])) }
-
-func (w *write) revokeToken(c *RevokeToken) *Error {
-	t := w.Token(c.Token)
-	if t == nil || !w.actor.reaches(t.Tenant) {
-		return refuse(CodeNotFound, "token", "there is no token %s", c.Token)
-	}
-	if own := w.actor.Expires; c.Children != 0 && own != 0 && (t.Expires == 0 || t.Expires > own) {
-		return refuse(CodeForbidden, "token", "%s lasts longer than the token that you are using, which therefore cannot revoke it", t.ID)
-	}
-	children, gone := w.childrenIn(t), []*Token{t}
-	for i := 0; i < len(gone) && c.Children == RevokeChildren; i++ {
-		gone = append(gone, children[gone[i].ID]...)
-	}
-	if t != w.actor && slices.Contains(gone, w.actor) {
-		return refuse(CodeConflict, "token", "the token that you are using was made by %s, and would go with it; ask to keep its children, or use it to revoke itself", t.ID)
-	}
-	lasting := func(other *Token) bool {
-		return other.Role == RoleOperator && other.Expires == 0 && !other.Limited() && !slices.Contains(gone, other)
-	}
-	if t.Role == RoleOperator && !slices.ContainsFunc(w.tokensOwnedBy(id.Fleet), lasting) {
-		if len(gone) > 1 {
-			return refuse(CodeConflict, "token", "%s and the tokens that it made include every operator token that never expires; create another, and keep the children", t.ID)
-		}
-		return refuse(CodeConflict, "token", "%s is the last operator token that never expires; create another first", t.ID)
-	}
-	kept := children[t.ID]
-	keeps := c.Children == KeepChildren && len(kept) > 0
-	if keeps && w.holds(revision.RetiredTokens) {
-		if len(w.retired.Get(t.Tenant)) >= maxRetired && w.actor.Role != RoleOperator {
-			return refuse(CodeQuota, "", "%d tokens have been revoked with their children kept, which is the limit; ask the operator", maxRetired)
-		}
-		w.retired.Set(w.gen, t.Tenant, append(w.retired.Get(t.Tenant), markOf(t.Hash)))
-	}
-	// Those that are kept pass to the token's own maker, or a leaked token could cut its children loose.
-	for _, child := range kept {
-		adopted := *child
-		adopted.Parent = t.Parent
-		w.storeToken(&adopted)
-	}
-	for _, t := range gone {
-		w.dropToken(t)
-		if c.Children != 0 {
-			w.result.Revoked = append(w.result.Revoked, Revoked{ID: t.ID, Name: t.Name})
-		}
-	}
-	if keeps {
-		w.record(t.Tenant, fmt.Sprintf("revoke %s, and keep the tokens that it made (%d)", t, len(kept)))
-	} else {
-		w.recordTokens("revoke ", gone)
-	}
-	return nil
-}
-
-// childrenIn lists, by their maker, all tokens that could descend from t.
-func (s *fleet) childrenIn(t *Token) map[TokenID][]*Token {
-	if t.Role == RoleOperator {
-		return byParent(byKey(&s.tokens))
-	}
-	return byParent(s.tokensOwnedBy(t.Tenant))
-}
-
-func byParent(tokens []*Token) map[TokenID][]*Token {
-	children := map[TokenID][]*Token{}
-	for _, child := range tokens {
-		children[child.Parent] = append(children[child.Parent], child)
-	}
-	return children
 }

@@ -87,6 +87,10 @@ func (w *write) putController(c Controller) *Error {
 	}
 	slices.SortFunc(others, func(a, b *Controller) int { return cmp.Compare(a.Node, b.Node) })
 	w.setControllers(others)
+	if w.holds(revision.ControllersPassBarrier) && w.actor != nil && len(c.ips()) > 0 {
+		// The machine listens only once this is enforced. Its addresses may be listed already, but not yet on every host.
+		w.ledger.AwaitNetwork()
+	}
 	w.record(id.Fleet, fmt.Sprintf("record controller %s at %s", c.Name, c.APIAddr))
 	return nil
 }

@@ -22,6 +22,8 @@ type Host struct {
 	Key      [32]byte `cbor:"6,keyasint"`
 	Cordoned bool     `cbor:"7,keyasint,omitempty"`
 	Revoked  bool     `cbor:"8,keyasint,omitempty"`
+	// Suspended says that it may have been revoked after the backup that was restored. It is not served until the operator resumes it.
+	Suspended bool `cbor:"730,keyasint,omitempty"`
 	// FormerKeys are revoked ones whose machines may still have sat as witnesses at the latest enrolment. It is replaced whole.
 	FormerKeys [][32]byte `cbor:"190,keyasint,omitempty"`
 	// Reassigned is the version at which its Assignments last changed.
@@ -95,10 +97,10 @@ func (s *fleet) Hosts(cursor string, limit int) Page[Host] {
 	return page(&s.hostNames, cursor, limit, fold.Text, func(_ string, h id.Host) (Host, bool) { return s.Host(h) })
 }
 
-// Admits reports whether the host is enrolled with that key, and not revoked.
+// Admits reports whether the host is enrolled with that key, and neither revoked nor suspended.
 func (s *fleet) Admits(target id.Host, key [32]byte) bool {
 	h := s.hosts.Get(target)
-	return h != nil && !h.Revoked && h.Key == key
+	return h != nil && !h.Revoked && !h.Suspended && h.Key == key
 }
 
 func noHost(h id.Host) *Error { return refuse(CodeNotFound, "host", "there is no host %s", h) }
@@ -251,7 +253,7 @@ func (w *write) revokeHost(h *host) *Error {
 	if !h.Revoked {
 		w.record(id.Fleet, "revoke host "+h.Name)
 	}
-	w.updateHost(h, func() { h.Revoked = true })
+	w.updateHost(h, func() { h.Revoked, h.Suspended = true, false })
 	w.ledger.Shut(h.ID)
 	w.followLease(h)
 	return nil

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -20,6 +20,9 @@ const (
 	RoleJoinHost       Role = "join-host"
 	RoleJoinController Role = "join-controller"
 )
+
+// firstOperator is the name of the token with which a cluster starts.
+const firstOperator = "first-operator"
 
 // Joins reports whether the role is that of a join token.
 func (r Role) Joins() bool { return r == RoleJoinHost || r == RoleJoinController }
@@ -37,6 +40,12 @@ type Token struct {
 	// Parent made it, or made the revoked token that did. Releases before 0.3.0 did not record one.
 	Parent TokenID `cbor:"9,keyasint,omitempty"`
 	Scope  `cbor:"10,keyasint,omitzero"`
+	// Independent says that it does not descend from Parent: it may outlive that token, and is not revoked with it.
+	Independent bool `cbor:"11,keyasint,omitempty"`
+	// Suspended says that it may have been revoked, and does nothing until the operator resumes it.
+	Suspended bool `cbor:"12,keyasint,omitempty"`
+	// MakerUnknown says that an old release recorded no Parent, and that the operator has yet to keep the token.
+	MakerUnknown bool `cbor:"13,keyasint,omitempty"`
 }
 
 // HashToken returns what is stored of a secret. Secrets are long and random,
@@ -44,16 +53,20 @@ type Token struct {
 func HashToken(secret string) [32]byte { return sha256.Sum256([]byte(secret)) }
 
 // Authenticate returns the token whose secret has the hash, or nil if there is
-// none or it has expired. A join token with no uses left still authenticates,
+// none, or it has expired or is suspended. A join token with no uses left still authenticates,
 // so that its holder can repeat an enrolment whose answer was lost.
 func (s *fleet) Authenticate(hash [32]byte, now Time) *Token {
-	if t := s.tokenHashes.Get(hash); t != nil && !t.expired(now) {
+	if t := s.tokenHashes.Get(hash); t != nil && !t.Expired(now) && !t.Suspended {
 		return t
 	}
 	return nil
 }
 
-func (t *Token) expired(now Time) bool { return t.Expires != 0 && now >= t.Expires }
+// TokenWithHash returns the token whose secret has the hash, whether or not it works.
+func (s *fleet) TokenWithHash(hash [32]byte) *Token { return s.tokenHashes.Get(hash) }
+
+// Expired reports whether the token's life is over at a time.
+func (t *Token) Expired(now Time) bool { return t.Expires != 0 && now >= t.Expires }
 
 // Caps returns the end of a token that t makes. Otherwise one lent for an hour could be traded for one that never ends.
 func (t *Token) Caps(wanted Time) Time {
@@ -76,18 +89,20 @@ func (s *fleet) authorise(c *Command) (*Token, *Error) {
 	kinds := set(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
-		c.AddImage != nil, c.RemoveImage != nil, c.Settle != nil)
+		c.AddImage != nil, c.RemoveImage != nil, c.Settle != nil, c.RootToken != nil, c.Resume != nil)
 	if kinds != 1 {
 		return nil, refuse(CodeInvalid, "", "a command must ask for one thing, and this asks for %d", kinds)
 	}
-	if c.Actor == 0 && (c.PutController != nil || c.RemoveController != nil) {
+	if c.Actor == 0 && (c.PutController != nil || c.RemoveController != nil || c.RootToken != nil) {
 		return nil, nil
 	}
 	t := s.Token(c.Actor)
-	if t == nil || t.expired(c.At) {
+	if t == nil || t.Expired(c.At) || t.Suspended {
 		return nil, refuse(CodeUnauthenticated, "", "the token is unknown, revoked or expired; ask for a new one")
 	}
 	switch {
+	case c.RootToken != nil:
+		return nil, refuse(CodeForbidden, "", "only root on a controller can do this")
 	case t.Role == RoleOperator, c.Settle != nil,
 		t.Role == RoleTenant && (c.Change != nil || c.CreateToken != nil || c.RevokeToken != nil),
 		t.Role == RoleJoinHost && c.EnrolHost != nil,
@@ -105,7 +120,10 @@ func (w *write) createToken(c *CreateToken) *Error {
 	name, err := cleanText("name", c.Name, MaxNameLength)
 	expires := c.Expires
 	if c.Life != 0 && w.holds(revision.LoggedExpiry) {
-		expires = w.actor.Caps(w.at + Time(c.Life.Milliseconds()))
+		expires = w.at + Time(c.Life.Milliseconds())
+		if !c.ExactLife {
+			expires = w.actor.Caps(expires)
+		}
 	}
 	switch {
 	case err != nil:
@@ -118,6 +136,10 @@ func (w *write) createToken(c *CreateToken) *Error {
 		return refuse(CodeInvalid, "tenant", "a token of role %s needs a tenant, and no other can have one", RoleTenant)
 	case c.Role == RoleTenant && (w.tenants.Get(c.Tenant) == nil || !w.actor.reaches(c.Tenant)):
 		return noTenant(c.Tenant)
+	case c.Independent && (c.Role != RoleTenant || w.actor.Role != RoleOperator):
+		return refuse(CodeForbidden, "independent", "only an operator can make a token that does not descend from its maker, and only for a tenant")
+	case c.ExactLife && !c.Independent && w.actor.Caps(expires) != expires:
+		return w.actor.cannotMakeLonger(c.Role)
 	case expires != 0 && expires <= w.at:
 		return refuse(CodeInvalid, "expires", "the token would have expired already")
 	case c.Role.Joins() && expires == 0:
@@ -137,7 +159,7 @@ func (w *write) createToken(c *CreateToken) *Error {
 	if c.Tenant == id.Fleet {
 		limit = MaxFleetTokens
 	}
-	expired := slices.DeleteFunc(slices.Clone(held), func(t *Token) bool { return !t.expired(w.at) })
+	expired := slices.DeleteFunc(slices.Clone(held), func(t *Token) bool { return !t.Expired(w.at) })
 	if len(held)-len(expired) >= limit {
 		return refuse(CodeQuota, "", "there are %d tokens already, which is the limit; revoke one first", limit)
 	}
@@ -146,44 +168,47 @@ func (w *write) createToken(c *CreateToken) *Error {
 			w.dropToken(t)
 		}
 	}
-	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: expires, Uses: c.Uses, Parent: c.Parent, Scope: c.Scope})
-	w.record(t.Tenant, "create "+t.String())
+	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: expires, Uses: c.Uses, Parent: c.Parent, Scope: c.Scope, Independent: c.Independent})
+	what := "create " + t.String()
+	if t.Independent {
+		what += ", which does not descend from its maker"
+	}
+	w.record(t.Tenant, what)
 	return nil
 }
 
-// ExpiringTokens lists the tokens that have an end, in no order.
-func (s *fleet) ExpiringTokens() []*Token {
-	return slices.Collect(s.expiring.Values())
+func (t *Token) cannotMakeLonger(role Role) *Error {
+	remedy := "ask for a shorter life, or for none to get one that ends with it"
+	if t.Role == RoleOperator && role == RoleTenant {
+		remedy = "ask for a shorter life, or for an independent token"
+	}
+	return refuse(CodeForbidden, "ttl_seconds", "the token that you are using expires at %s, and those that descend from it cannot last longer; %s", t.Expires.Time().Format(time.RFC3339), remedy)
 }
 
-// expireTokens deletes tokens whose time the leader has seen run out, and their descendants, which cannot outlive them.
-func (w *write) expireTokens(ended []TokenID) {
-	children := byParent(byKey(&w.expiring))
-	var gone []*Token
-	for queue := slices.Clone(ended); len(queue) > 0; queue = queue[1:] {
-		if t := w.expiring.Get(queue[0]); t != nil {
-			w.dropToken(t)
-			gone = append(gone, t)
-			for _, child := range children[t.ID] {
-				queue = append(queue, child.ID)
-			}
-		}
-	}
-	w.recordTokens("delete the expired ", gone)
+// RootToken makes an operator's token for root on a controller, who needs no token to ask for it.
+type RootToken struct {
+	Name string   `cbor:"1,keyasint,omitempty"`
+	Hash [32]byte `cbor:"2,keyasint"`
+	// Controller is the name of the machine, for the trail.
+	Controller string `cbor:"3,keyasint"`
 }
 
-// recordTokens names each token in its owner's trail.
-func (w *write) recordTokens(what string, tokens []*Token) {
-	names := map[id.Tenant][]string{}
-	for _, t := range tokens {
-		names[t.Tenant] = append(names[t.Tenant], t.String())
+// createRootToken ignores the limit on tokens, since root may have no other way to revoke one.
+func (w *write) createRootToken(c *RootToken) *Error {
+	name, err := cleanText("name", c.Name, MaxNameLength)
+	if err != nil {
+		return err
 	}
-	for _, t := range tokens {
-		if some := names[t.Tenant]; some != nil {
-			w.record(t.Tenant, what+strings.Join(some, ", "))
-			delete(names, t.Tenant)
-		}
+	t := w.tokenHashes.Get(c.Hash)
+	switch {
+	case t == nil:
+		t = w.mintToken(Token{Name: name, Role: RoleOperator, Hash: c.Hash})
+		w.record(id.Fleet, fmt.Sprintf("create %s for root on controller %s", t, shown(c.Controller)))
+	case t.Role != RoleOperator || t.Parent != 0 || t.Name != name: // else this is a retry
+		return refuse(CodeConflict, "", "a token with that secret exists")
 	}
+	w.result.Token = t.ID
+	return nil
 }
 
 func (w *write) mintToken(t Token) *Token {

@@ -50,3 +50,50 @@ func TestATokensLifeCountsFromItsPlaceInTheLog(t *testing.T) {
 	equal(t, "its life", lent.Expires-lent.Created, 60_000)
 	equal(t, "its child's end", create(lent.ID, "child", time.Hour).Expires, lent.Expires)
 }
+
+func TestATokenGetsTheLifeThatWasAskedForOrIsRefused(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	shift := f.must(Command{CreateToken: &CreateToken{Role: RoleOperator, Hash: HashToken("shift"), Life: 8 * time.Hour}}).Token
+	create := func(name string, independent bool) Command {
+		return Command{Actor: shift, CreateToken: &CreateToken{
+			Name: name, Role: RoleTenant, Tenant: f.tenant, Hash: HashToken(name), Parent: shift, Life: 720 * time.Hour, ExactLife: true, Independent: independent,
+		}}
+	}
+	f.refused(create("cut", false), CodeForbidden, "expires at", "independent")
+	customer := f.Token(f.must(create("customer", true)).Token)
+	equal(t, "its life", customer.Expires-customer.Created, Time((720 * time.Hour).Milliseconds()))
+
+	byTenant, forOperator := create("x", true), create("y", true)
+	byTenant.Actor, forOperator.CreateToken.Role, forOperator.CreateToken.Tenant = customer.ID, RoleOperator, 0
+	f.refused(byTenant, CodeForbidden, "only an operator")
+	f.refused(forOperator, CodeForbidden, "only for a tenant")
+
+	expired := reload(t, f.State)
+	expired.Apply(&Command{Expired: []TokenID{shift}})
+	equal(t, "it outlasts its maker", expired.Token(shift) == nil && expired.Token(customer.ID) != nil, true)
+	r := f.must(Command{RevokeToken: &RevokeToken{Token: shift, Children: RevokeChildren}})
+	equal(t, "it stays, and is named", f.Token(customer.ID) != nil && len(r.Revoked) == 1 && r.Independent[0].ID == customer.ID, true)
+}
+
+func TestOnlyTheLogsTimeConfirmsAnExpiry(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	token := f.child(f.operator, "brief", f.now+100)
+	equal(t, "early", f.run(Command{ConfirmExpiry: token}).Err.Code, CodeConflict)
+	f.now += 100
+	f.must(Command{ConfirmExpiry: token})
+	equal(t, "the token", f.Token(token), nil)
+}
+
+func BenchmarkOneExpiryAmongManyTokens(b *testing.B) {
+	f := newFixture(b, 1, "10.0.0.0/24")
+	mint := func(i int) {
+		f.storeToken(&Token{ID: TokenID(i + 1), Role: RoleTenant, Tenant: f.tenant, Hash: HashToken(fmt.Sprint(i)), Expires: 1, Parent: f.operator})
+	}
+	for i := range 100_000 {
+		mint(i)
+	}
+	for b.Loop() {
+		f.Apply(&Command{Expired: []TokenID{1}})
+		mint(0)
+	}
+}

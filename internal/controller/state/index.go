@@ -14,7 +14,19 @@ import (
 // through them, so that a loaded replica cannot differ from one that applied the log.
 
 func (s *fleet) storeToken(t *Token) {
+	if old := s.Token(t.ID); old != nil {
+		s.dropToken(old)
+	}
 	s.tokens.Set(s.gen, t.ID, t)
+	if t.Parent != 0 {
+		s.descents.Add(s.gen, descent{t.Parent, t.ID})
+	}
+	if t.Suspended || t.MakerUnknown {
+		s.unreviewed.Set(s.gen, t.ID, t)
+	}
+	if t.Suspended {
+		s.suspendedTokens++
+	}
 	if t.Expires != 0 {
 		s.expiring.Set(s.gen, t.ID, t)
 	}
@@ -27,6 +39,11 @@ func (s *fleet) storeToken(t *Token) {
 func (s *fleet) dropToken(t *Token) {
 	s.tokens.Delete(s.gen, t.ID)
 	s.expiring.Delete(s.gen, t.ID)
+	s.descents.Delete(s.gen, descent{t.Parent, t.ID})
+	s.unreviewed.Delete(s.gen, t.ID)
+	if t.Suspended {
+		s.suspendedTokens--
+	}
 	s.tokenHashes.Delete(s.gen, t.Hash)
 	owned := s.tokensOf.Get(t.Tenant)
 	owned.Delete(s.gen, t.ID)

@@ -8,28 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
-// Bug 8. Budgets are shrunk, so that the key's life is some hundred writes.
-func TestKnownAnUndatedRetryRunsAgainAfterItsKeysLife(t *testing.T) {
-	f := newFixture(t, 1, "10.0.0.0/24")
-	f.receipts.recent.share, f.receipts.share, f.receipts.budget = 300, 50_000, 100_000
-	token := f.tenantToken(f.tenant)
-	create := f.keyed(token, "create", createVM(""))
-	f.Apply(create)
-	equal(t, "a prompt retry is a replay", f.Apply(create).Replayed, true)
-	f.flood(token, 5000, "no")
-	f.Apply(create)
-	known.Issue(t, f.Counts().VMs == 2)
-}
-
-// Bug 10. Releases before 0.3.0 logged no Parent.
-func TestKnownATokenFromBefore030OutlivesItsMaker(t *testing.T) {
-	f := newFixture(t, 1, "10.0.0.0/24")
-	leaked := f.child(f.operator, "leaked", 0)
-	old := f.must(Command{Actor: leaked, CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("old")}}).Token
-	f.must(Command{RevokeToken: &RevokeToken{Token: leaked, Children: RevokeChildren}})
-	known.Issue(t, f.Token(old) != nil)
-}
-
 // Bug 54.
 func TestKnownAHostComesToAnAddressThatAVMKeeps(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/30")

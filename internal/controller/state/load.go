@@ -37,6 +37,7 @@ func Load(in io.Reader) (*State, error) {
 		l.updateHost(h, func() {})
 	}
 	l.loaded = l.ledger.Version()
+	l.publishKeyTicks()
 	return l.State, nil
 }
 
@@ -81,6 +82,7 @@ func (l *loader) load(p *part) error {
 			return err
 		})
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}
+		s.receipts.undated.ticks = h.KeyTicks
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		s.followers, s.awaited, s.retired = cow.Collect(s.gen, h.Followers), cow.Collect(s.gen, h.Awaited), cow.Collect(s.gen, h.Retired)
 		for _, image := range h.Images {
@@ -108,7 +110,7 @@ func (l *loader) load(p *part) error {
 		}
 		s.storeFloating(f)
 	}
-	if len(p.VMs)+len(p.Requests)+len(p.Receipts)+len(p.RecentReceipts)+len(p.LongAnswers) > 0 {
+	if len(p.VMs)+len(p.Requests)+len(p.Receipts)+len(p.RecentReceipts)+len(p.LongAnswers)+len(p.UndatedReceipts) > 0 {
 		l.packed = append(l.packed, p)
 	}
 	return errors.Join(

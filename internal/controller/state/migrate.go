@@ -20,6 +20,7 @@ var migrations = [revision.Current + 1]migration{
 		(*write).followLeases,
 		(*write).migrateAsked,
 		(*write).migrateCrashed,
+		(*write).markUnknownMakers,
 	}},
 }
 

@@ -149,6 +149,9 @@ func (v *VM) pack(p *packer) {
 	for i := range packList(p, &v.Quarantines) {
 		q := &v.Quarantines[i]
 		p.flag(&q.ByOperator)
+		if p.format >= format5 {
+			p.flag(&q.ByRestore)
+		}
 		packNumber(p, &q.Since)
 		packText(p, &q.Reason)
 	}

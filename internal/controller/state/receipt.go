@@ -53,6 +53,12 @@ func (w *write) once(c *Command, repeated, barred *Error) *Error {
 	if err := w.Outdated(w.actor, c.IdempotencyKey, c.SentAfter); err != nil {
 		return err
 	}
+	undated := c.SentAfter == nil && w.holds(revision.UndatedKeysKept)
+	if undated {
+		if err := w.receipts.undated.checkRoom(owner); err != nil {
+			return err
+		}
+	}
 	err := barred
 	if err == nil {
 		err = w.dispatch(c)
@@ -70,6 +76,10 @@ func (w *write) once(c *Command, repeated, barred *Error) *Error {
 		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(marshal(&w.result.Made))
 	}
 	w.keep(owner, &fresh)
+	if undated {
+		w.receipts.undated.add(owner, fresh)
+		w.publishKeyTicks()
+	}
 	return err
 }
 
@@ -82,6 +92,8 @@ func (c *Command) tenant() id.Tenant {
 		return c.SetQuotas.Tenant
 	case c.DeleteTenant != nil:
 		return c.DeleteTenant.Tenant
+	case c.Settle != nil:
+		return c.Settle.Tenant
 	}
 	return id.Fleet
 }

@@ -25,6 +25,7 @@ type receipts struct {
 	*history          // the older ones
 	recent   *history // one queue, under id.Fleet, of receipts that end with their tenant
 	long     *history // answers
+	undated  *undatedKeys
 	// byKey needs no tenant: a key's scope decides whose queue it is in.
 	byKey   *keyIndex
 	scratch []byte
@@ -40,7 +41,7 @@ func (rs *receipts) versionOf(key [16]byte) id.Version {
 }
 
 func newReceipts(exists func(id.Tenant) bool) *receipts {
-	rs := &receipts{byKey: xsync.NewMap[[16]byte, id.Version]()}
+	rs := &receipts{byKey: xsync.NewMap[[16]byte, id.Version](), undated: newUndatedKeys()}
 	rs.history = newHistory(retention{kept: 16, keptForFleet: 10_000, share: 14 << 20, budget: 28 << 20}, rs.unlist)
 	rs.recent = newHistory(retention{share: recentKeys, budget: recentKeys}, func(e packedEntry) { rs.age(e, exists) })
 	rs.long = newHistory(retention{kept: 16, keptForFleet: 16, share: 32 << 20, budget: 32 << 20}, func(packedEntry) {})
@@ -130,7 +131,7 @@ func (rs *receipts) age(e packedEntry, exists func(id.Tenant) bool) {
 func (rs *receipts) lookUp(t id.Tenant, key [16]byte) *receipt {
 	v, ok := rs.byKey.Load(key)
 	if !ok {
-		return nil
+		return rs.undated.lookUp(t, key)
 	}
 	if packed := rs.recent.find(id.Fleet, v); packed != nil {
 		r, _ := rs.unpackRecent(v, packed)
@@ -145,8 +146,10 @@ func (rs *receipts) lookUp(t id.Tenant, key [16]byte) *receipt {
 func (rs *receipts) forget(t id.Tenant) {
 	rs.history.forget(t)
 	rs.long.forget(t)
+	rs.undated.forget(t)
 }
 
 func (rs *receipts) load(p *part) error {
-	return errors.Join(unpackRuns(p.Receipts, rs.addPacked), unpackRuns(p.RecentReceipts, rs.addPackedRecent), unpackRuns(p.LongAnswers, rs.long.push))
+	return errors.Join(unpackRuns(p.Receipts, rs.addPacked), unpackRuns(p.RecentReceipts, rs.addPackedRecent), unpackRuns(p.LongAnswers, rs.long.push),
+		unpackRuns(p.UndatedReceipts, rs.undated.addPacked))
 }

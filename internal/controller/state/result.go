@@ -44,6 +44,9 @@ type Made struct {
 	Handled  []id.VM       `cbor:"9,keyasint,omitempty"`
 	Floating []policy.Addr `cbor:"10,keyasint,omitempty"` // one for each Take
 	Revoked  []Revoked     `cbor:"11,keyasint,omitempty"`
+	// Independent are the tokens that those of Revoked made, and that stay. Suspended are old ones that they may have made.
+	Independent []Revoked `cbor:"730,keyasint,omitempty"`
+	Suspended   []Revoked `cbor:"731,keyasint,omitempty"`
 	// Taken tells this holding of Floating from a later one.
 	Taken Time `cbor:"160,keyasint,omitempty"`
 }

@@ -44,10 +44,11 @@ type part struct {
 	Ledger   []byte      `cbor:"16,keyasint,omitempty"`
 	Floating []*Floating `cbor:"17,keyasint,omitempty"`
 	// These are packed as Receipts are. See receipts.
-	RecentReceipts []byte      `cbor:"80,keyasint,omitempty"`
-	LongAnswers    []byte      `cbor:"81,keyasint,omitempty"`
-	Operations     []operation `cbor:"30,keyasint,omitempty"`
-	Debts          []*debt     `cbor:"31,keyasint,omitempty"`
+	RecentReceipts  []byte      `cbor:"80,keyasint,omitempty"`
+	LongAnswers     []byte      `cbor:"81,keyasint,omitempty"`
+	Operations      []operation `cbor:"30,keyasint,omitempty"`
+	Debts           []*debt     `cbor:"31,keyasint,omitempty"`
+	UndatedReceipts []byte      `cbor:"730,keyasint,omitempty"`
 	format1Part
 }
 
@@ -63,6 +64,7 @@ type header struct {
 	Awaited            map[id.Tenant][]awaited    `cbor:"20,keyasint,omitempty"`
 	FormerPools        []formerPool               `cbor:"21,keyasint,omitempty"`
 	Retired            map[id.Tenant][]secretMark `cbor:"80,keyasint,omitempty"`
+	KeyTicks           []id.Version               `cbor:"730,keyasint,omitempty"`
 }
 
 // Snapshot captures the state without copying its records or histories. It needs the applier's state, and not a frozen copy.
@@ -73,13 +75,14 @@ func (s *State) Snapshot() func(io.Writer) error {
 	s.copying.Unlock()
 	requests, receipts := s.requests.recent, s.receipts.capture()
 	recent, long := s.receipts.recent.capture(), s.receipts.long.capture()
+	undated, keyTicks := s.receipts.undated.capture(), s.receipts.undated.ticks
 	format := formats[s.ledger.Revision()]
 
 	return func(out io.Writer) error {
 		s := frozen
 		head := header{
 			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Images: s.images.Values(),
-			Controllers: s.controllers, ControllersChanged: s.controllersChanged,
+			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks,
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
 		hosts := make([]Host, 0, s.hosts.Len())
@@ -108,6 +111,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		writeRuns(&w, receipts, func(b []byte) part { return part{Receipts: b} })
 		writeRuns(&w, recent, func(b []byte) part { return part{RecentReceipts: b} })
 		writeRuns(&w, long, func(b []byte) part { return part{LongAnswers: b} })
+		writeRuns(&w, undated, func(b []byte) part { return part{UndatedReceipts: b} })
 		w.write(part{End: true})
 		return w.err
 	}

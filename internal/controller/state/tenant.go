@@ -181,6 +181,7 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 	w.retired.Delete(w.gen, target)
 	w.receipts.forget(target)
 	w.forgetFailures(target)
+	w.publishKeyTicks()
 	w.record(id.Fleet, fmt.Sprintf("delete tenant %s (%s)", t.Name, target), target)
 	return nil
 }

@@ -15,6 +15,8 @@ type Quarantine struct {
 	ByOperator bool   `cbor:"1,keyasint,omitempty"`
 	Since      Time   `cbor:"2,keyasint"`
 	Reason     string `cbor:"3,keyasint,omitempty"`
+	// ByRestore marks a third kind, which only a whole tenant can have, and which only Resume ends.
+	ByRestore bool `cbor:"4,keyasint,omitempty"`
 }
 
 // quarantinesOf returns the draft's list for a VM or the tenant, and what to call its owner.
@@ -30,7 +32,7 @@ func (ed *editor) quarantinesOf(ref *VMRef) (*[]Quarantine, string, *Error) {
 	return &v.Quarantines, "VM " + v.Name, nil
 }
 
-func (ed *editor) placed(q Quarantine) bool { return q.ByOperator == ed.operator }
+func (ed *editor) placed(q Quarantine) bool { return q.ByOperator == ed.operator && !q.ByRestore }
 
 // groupsInForce returns the groups that hosts are told of.
 func (v *VM) groupsInForce() []id.Group {

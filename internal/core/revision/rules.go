@@ -55,6 +55,10 @@ const (
 	ResizesRestart = Rule(Release040)
 	// StoredOperations keeps what each write still asks of VMs, in place of AskedVersions.
 	StoredOperations = Rule(Release040)
+	// ControllersPassBarrier has every host acknowledge a controller's new address.
+	ControllersPassBarrier = Rule(Release040)
+	// UndatedKeysKept keeps the answer to an idempotency key with no date for a day, or refuses the request.
+	UndatedKeysKept = Rule(Release040)
 	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
 	UpgradeHolds = Rule(Release040)
 )

@@ -68,7 +68,7 @@ func NewLedger() *Ledger {
 		revision: revision.Current,
 		hosts:    map[id.Host]*Host{},
 		windows:  map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
-		working: &working{rolling: map[id.Tenant]*window{}},
+		working:  &working{rolling: map[id.Tenant]*window{}},
 	}
 }
 
@@ -125,6 +125,9 @@ func (l *Ledger) SetControllers(addrs []policy.Addr) {
 	l.network.Controllers, l.networkAt = slices.Clone(addrs), l.version
 	l.events.Fleet = true
 }
+
+// AwaitNetwork makes this version of id.Fleet one that is enforced only once every host has the network as it now is.
+func (l *Ledger) AwaitNetwork() { l.fleetBarrier() }
 
 // fleetBarrier makes this version one that every host must acknowledge.
 func (l *Ledger) fleetBarrier() {

@@ -12,13 +12,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
-// Bug 9. A token of one hour ends while the only controller is down for two.
-func TestKnownALoneClockRevivesATokenThatEndedWhileItWasDown(t *testing.T) {
+// A token of one hour ends while the only controller is down for two.
+func TestARefusalOfAnExpiredTokenIsFinal(t *testing.T) {
 	t.Parallel()
 	dir, at := t.TempDir(), node.AddressesAt(netip.AddrPortFrom(local.LoopbackBlock().Next(), node.APIPort))
 	var operator access.Access
@@ -41,5 +40,7 @@ func TestKnownALoneClockRevivesATokenThatEndedWhileItWasDown(t *testing.T) {
 	runAt(0, func(c *client.Client) { token = operatorToken(t, c, time.Hour) })
 	runAt(2*time.Hour, func(c *client.Client) { ended = !works(t, c, token) })
 	runAt(0, func(c *client.Client) { revived = works(t, c, token) })
-	known.Issue(t, ended && revived)
+	if !ended || revived {
+		t.Errorf("it was refused: %v; it works again: %v", ended, revived)
+	}
 }
