@@ -80,7 +80,6 @@ type Group struct {
 	Description string    `json:"description,omitempty"`
 	Rules       []Rule    `json:"rules" doc:"All that it allows: the union of its rule sets."`
 	RuleSets    []RuleSet `json:"rule_sets,omitempty" doc:"Absent while it has only its own set."`
-	RulesOwner  string    `json:"rules_owner,omitempty" doc:"The mark of the program that manages its rules."`
 	Members     int       `json:"members"`
 	ETag        string    `json:"etag" doc:"For If-Match on this group's routes."`
 }
@@ -97,7 +96,6 @@ type GroupPatch struct {
 	Name        *string `json:"name,omitempty"`
 	Description *string `json:"description,omitempty"`
 	Rules       *[]Rule `json:"rules,omitempty" doc:"Replaces all the group's rules. Those that stay remain in their rule sets, and a flow that both lists allow loses no packet."`
-	RulesOwner  *string `json:"rules_owner,omitempty" doc:"With rules: any text by which a program can tell later that they are still its own. It restricts nobody."`
 }
 
 // Groups lists the tenant's groups, with their rules.

@@ -1,5 +1,7 @@
 # Terraform said "No changes" of a crashed VM
 
+*Superseded by [Rule sets](rule-sets.md).*
+
 Suspected from the code, and then shown by killing a VM's process.
 
 **How it showed.** A VM had crashed, its configuration asked for it to run, and an apply said "No changes".

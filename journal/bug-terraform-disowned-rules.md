@@ -1,5 +1,7 @@
 # After a killed apply, Terraform revoked nothing
 
+*Superseded by [Rule sets](rule-sets.md).*
+
 Caused by the fix of bug 60, and found by a model tester of that fix.
 
 **How it showed.** An apply was killed while it waited for a host. `destroy` then said "No changes", and every rule stayed. It took an update of a resource with no mark (imported, or of 0.3.0), or a replacement with `create_before_destroy`.

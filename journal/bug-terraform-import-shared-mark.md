@@ -1,5 +1,7 @@
 # An import shared its former owner's mark
 
+*Superseded by [Rule sets](rule-sets.md).*
+
 The rest of bug 60. Found by a model tester of that fix.
 
 **How it showed.** A `palisade_rules` was renamed with an `import` block, and the apply left the group with no rules. A workspace's destroy cleared rules that another had imported and then rewritten.

@@ -1,5 +1,7 @@
 # Tainted rules with `create_before_destroy` could not revoke
 
+*Superseded by [Rule sets](rule-sets.md).*
+
 A form of bug 63, found by a model tester of the connectors. Fixed for a create that was answered.
 
 **How it showed.** A create of `palisade_rules` was interrupted after its commit, and the user corrected a rule. Every apply then failed with "has rules that this resource does not list", and the wrong grant stayed until `tofu untaint`.

@@ -1,5 +1,7 @@
 # A successful Terraform apply wiped groups' rules
 
+*Superseded by [Rule sets](rule-sets.md).*
+
 Bug 60. Found by a model tester of the connectors.
 
 **How it showed.** After a shifted `count`, a renamed `palisade_rules` or `-replace` with `create_before_destroy`, the apply said complete and groups had no rules.

@@ -40,6 +40,8 @@ Rules are a resource apart from the group, or two groups that name each other wo
 
 ## Smaller decisions
 
+*Those on ownership and on imported user data are superseded by [Rule sets](rule-sets.md) and [Keys, user data and dry runs](seeds-and-dry-runs.md).*
+
 - **A refresh keeps the user's spelling.** Lines are compared by what they compile to, so `6/22-22` and `tcp/22` give no diff.
 - **So does a pool's.** `203.0.113.7` read back as `203.0.113.7/32`, which is a change of pool, so every apply would have given the address up. Pools are compared as prefixes.
 - **Creating `palisade_rules` refuses a group that has other rules.** A plan to create shows nothing being removed, so nothing may be.

@@ -49,6 +49,8 @@ func (w *workspace) reroute(through func(http.RoundTripper) http.RoundTripper) {
 	check(w.Save(filepath.Join(w.dir, "config.json")))
 }
 
+func isWrite(r *http.Request) bool { return r.Header.Get("Idempotency-Key") != "" }
+
 func lose(r *http.Response) {
 	r.StatusCode, r.Body, r.Header = http.StatusGatewayTimeout, http.NoBody, nil
 }
@@ -65,7 +67,7 @@ func (w *workspace) interrupter() func(config string, writes int, heals bool) {
 	var seen sync.Map
 	committed := make(chan struct{}, 100)
 	w.intercept(func(r *http.Response) {
-		if r.Request.Method != http.MethodGet && lossy.Load() {
+		if isWrite(r.Request) && lossy.Load() {
 			if _, again := seen.LoadOrStore(r.Request.Header.Get("Idempotency-Key"), true); !again {
 				committed <- struct{}{}
 			}
@@ -233,34 +235,47 @@ func crashing(t *testing.T) (w *workspace, crash func()) {
 
 const ignoresStopped = "lifecycle { ignore_changes = [stopped] }"
 
-func TestAnApplyStartsOrStopsAVMThatHasCrashed(t *testing.T) {
+func TestAnApplyStartsAVMThatHasCrashedOnlyIfItIsToRun(t *testing.T) {
 	w, crash := crashing(t)
-	for settings, want := range map[string]client.VMState{"stopped = false": client.VMRunning, "stopped = true": client.VMStopped, ignoresStopped: client.VMStopped} {
-		crash()
-		w.apply(vmWith("a", settings), "0 added, 1 changed, 0 destroyed")
-		if got := must(w.VM(t.Context(), "a")).State; got != want {
-			t.Fatalf("with %q the VM is %s, not %s", settings, got, want)
-		}
+	crash()
+	for _, settings := range []string{"stopped = true", ignoresStopped} {
+		w.apply(vmWith("a", settings), "No changes", "The state of VM a is crashed")
 	}
+	w.apply(vmWith("a", "")+"\noutput \"seen\" { value = palisade_vm.a.state }", "0 added, 1 changed, 0 destroyed", `seen = "running"`)
 }
 
-// applyAfterAStart plans the VM a, starts it, applies that plan, and returns its state.
-func (w *workspace) applyAfterAStart(t *testing.T, settings string) client.VMState {
-	w.write(vmWith("a", settings))
-	w.tofu("plan", "-out=saved")
-	must(w.Change(t.Context(), []client.Edit{{StartVM: "a"}}))
-	w.tofu("apply", "saved")
-	return must(w.VM(t.Context(), "a")).State
-}
-
-func TestAPlanForACrashedVMStopsItOnceItRunsAgainOnlyIfConfigured(t *testing.T) {
+func TestASavedPlanKeepsThePowerThatItDidNotShow(t *testing.T) {
 	w, crash := crashing(t)
-	for settings, want := range map[string]client.VMState{
-		ignoresStopped: client.VMRunning, "cpus = 2\n" + ignoresStopped: client.VMRunning, "stopped = true": client.VMStopped,
+	crash()
+	for _, c := range []struct {
+		settings  string
+		meanwhile client.Edit
+		want      client.VMState
+	}{
+		{"stopped = true\n" + ignoresStopped, client.Edit{StartVM: "a"}, client.VMRunning},
+		{"cpus = 2", client.Edit{StopVM: "a"}, client.VMStopped},
+		{"cpus = 3\n stopped = true", client.Edit{StartVM: "a"}, client.VMRunning},
 	} {
-		crash()
-		if got := w.applyAfterAStart(t, settings); got != want {
-			t.Errorf("with %q the VM is %s", settings, got)
+		w.write(vmWith("a", c.settings))
+		w.tofu("plan", "-out=saved")
+		must(w.Change(t.Context(), []client.Edit{c.meanwhile}))
+		w.tofu("apply", "saved")
+		if got := must(w.VM(t.Context(), "a")).State; got != c.want {
+			t.Errorf("with %q the VM is %s", c.settings, got)
 		}
 	}
+}
+
+func TestARefreshWarnsOfAVMThatIsNotSeenToRun(t *testing.T) {
+	w := newWorkspace(t)
+	var failed atomic.Bool
+	w.intercept(func(r *http.Response) {
+		if failed.Load() && strings.Contains(r.Request.URL.Path, "/vms/") {
+			replace(r, strings.Replace(string(must(io.ReadAll(r.Body))), `"state":"running"`, `"state":"failed","reason":"no room"`, 1))
+		}
+	})
+	config := vmWith("a", "") + "\noutput \"seen\" { value = palisade_vm.a.state }"
+	w.apply(config, `seen = "running"`)
+	failed.Store(true)
+	w.apply(config, "The state of VM a is failed: no room", `seen = "failed"`, "0 changed")
 }

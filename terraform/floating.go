@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
-	"github.com/hashicorp/terraform-plugin-framework/attr"
+	"github.com/hashicorp/terraform-plugin-framework/path"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/planmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/stringplanmodifier"
@@ -25,18 +27,14 @@ type floatingAddress struct {
 }
 
 func (*floatingAddress) schema() schema.Schema {
-	const replaces = "Another pool means another address."
 	return schema.Schema{
 		Description: "A floating address. A change of VM moves it in one step.",
 		Attributes: map[string]schema.Attribute{
 			"id":      constant("The address."),
 			"address": constant("The address."),
 			"pool": schema.StringAttribute{
-				Optional: true, Computed: true, Description: "A floating pool's CIDR. Needed if there are public and private ones.",
-				PlanModifiers: []planmodifier.String{stringplanmodifier.UseStateForUnknown(), stringplanmodifier.RequiresReplaceIf(
-					func(_ context.Context, in planmodifier.StringRequest, out *stringplanmodifier.RequiresReplaceIfFuncResponse) {
-						out.RequiresReplace = !samePool(in.PlanValue.ValueString(), in.StateValue.ValueString())
-					}, replaces, replaces)},
+				Optional: true, Computed: true, Description: "A floating pool's CIDR. Needed if there are public and private ones. Another pool means another address.",
+				PlanModifiers: []planmodifier.String{stringplanmodifier.UseStateForUnknown()},
 			},
 			"vm":    schema.StringAttribute{Optional: true, Description: "An id or a name. Default: it is detached."},
 			"vm_id": schema.StringAttribute{Computed: true, Description: "The VM that has it."},
@@ -52,18 +50,44 @@ func samePool(a, b string) bool {
 	return errA == nil && errB == nil && first == second
 }
 
-func (f *floatingAddress) plan(c *connection, _ types.String) (map[string]attr.Value, error) {
-	if c.vmNames.has(f.VM.ValueString()) {
-		return map[string]attr.Value{"vm_id": types.StringUnknown()}, nil
+func (f *floatingAddress) plan(ctx context.Context, p *planning, was *floatingAddress) error {
+	if was != nil {
+		if p.vmNames.has(was.VM.ValueString()) {
+			f.VMID = types.StringUnknown()
+		}
+		p.replaceIf(!f.Pool.Equal(was.Pool) && !samePool(f.Pool.ValueString(), was.Pool.ValueString()), "pool")
+		if p.replacing == nil {
+			return nil
+		}
 	}
-	return nil, nil
+	var pool types.String
+	p.diagnostics.Append(p.config.GetAttribute(ctx, path.Root("pool"), &pool)...)
+	if pool.IsUnknown() {
+		return nil
+	}
+	err := p.Check(ctx, []client.Edit{{TakeAddress: &client.FloatingSpec{Pool: pool.ValueString()}}})
+	switch code := client.CodeOf(err); {
+	case code == client.CodeQuota && *p.quota.Floating > 0: // the apply may release one first
+		return checkPoolExists(ctx, p, pool.ValueString())
+	case code == client.CodeNoAddress && was != nil: // the address that it has would be given up for none
+		return err
+	}
+	return sureRefusal(err, client.CodeNotFound, client.CodeQuota)
+}
+
+func checkPoolExists(ctx context.Context, p *planning, cidr string) error {
+	pools, err := client.All(p.cluster.Pools(ctx))
+	if err == nil && cidr != "" && !slices.ContainsFunc(pools, func(pool client.Pool) bool { return pool.Floating && samePool(pool.CIDR, cidr) }) {
+		return fmt.Errorf("there is no floating pool %s", cidr)
+	}
+	return err
 }
 
 func (f *floatingAddress) creation() []client.Edit {
 	return []client.Edit{{TakeAddress: &client.FloatingSpec{Pool: f.Pool.ValueString(), VM: client.VMID(f.VM.ValueString())}}}
 }
 
-func (f *floatingAddress) create(ctx context.Context, c *connection) error {
+func (f *floatingAddress) create(ctx context.Context, c *call) error {
 	change, standIn, err := c.commitCreation(ctx, f.creation())
 	f.Address, f.VMID, f.Taken = types.StringNull(), types.StringNull(), types.StringNull()
 	if f.Pool.IsUnknown() {
@@ -78,7 +102,8 @@ func (f *floatingAddress) create(ctx context.Context, c *connection) error {
 	f.made(change.Results[0])
 	vm := f.VM
 	err = f.read(ctx, c)
-	if f.VM = vm; err == nil {
+	f.VM = vm
+	if err == nil {
 		_, err = c.cluster.Wait(ctx, change)
 	}
 	return err
@@ -86,13 +111,13 @@ func (f *floatingAddress) create(ctx context.Context, c *connection) error {
 
 func (f *floatingAddress) made(result client.EditResult) {
 	f.ID = types.StringValue(result.Address)
-	if !result.Taken.IsZero() { // controllers say it once their upgrade is finished
+	if !result.Taken.IsZero() { // an answer that release 0.3.0 stored lacks it
 		f.Taken = moment(result.Taken)
 	}
 }
 
 // find takes an address that was released, and then taken again, for missing.
-func (f *floatingAddress) find(ctx context.Context, c *connection) (*client.FloatingAddress, error) {
+func (f *floatingAddress) find(ctx context.Context, c *call) (*client.FloatingAddress, error) {
 	held, err := c.FloatingAddress(ctx, f.ID.ValueString())
 	if err == nil && !f.Taken.IsNull() && !f.Taken.Equal(moment(held.Taken)) {
 		return nil, errMissing
@@ -102,7 +127,7 @@ func (f *floatingAddress) find(ctx context.Context, c *connection) (*client.Floa
 
 func moment(t time.Time) types.String { return types.StringValue(t.UTC().Format(time.RFC3339Nano)) }
 
-func (f *floatingAddress) read(ctx context.Context, c *connection) error {
+func (f *floatingAddress) read(ctx context.Context, c *call) error {
 	held, err := f.find(ctx, c)
 	if err != nil {
 		return err
@@ -118,13 +143,14 @@ func (f *floatingAddress) read(ctx context.Context, c *connection) error {
 	return nil
 }
 
-func (f *floatingAddress) update(ctx context.Context, c *connection, was *floatingAddress) error {
+func (f *floatingAddress) update(ctx context.Context, c *call, was *floatingAddress) error {
 	held, err := was.find(ctx, c)
 	if err != nil {
 		return err
 	}
 	edit := client.Edit{DetachAddress: held.Address, IfTaken: &held.Taken}
-	if f.VMID = types.StringNull(); f.VM.ValueString() != "" {
+	f.VMID = types.StringNull()
+	if f.VM.ValueString() != "" {
 		vm, err := c.VM(ctx, client.VMID(f.VM.ValueString()))
 		if err != nil {
 			return err
@@ -132,14 +158,13 @@ func (f *floatingAddress) update(ctx context.Context, c *connection, was *floati
 		f.VMID = types.StringValue(string(vm.ID))
 		edit = client.Edit{AttachAddress: &client.AttachAddress{Address: held.Address, VM: vm.ID}, IfTaken: &held.Taken}
 	}
-	// A state of release 0.3.0 has no vm_id until it is refreshed.
-	if f.VMID.Equal(was.VMID) && was.VMID.IsNull() == (was.VM.ValueString() == "") {
+	if f.VMID.Equal(was.VMID) {
 		return nil
 	}
 	return c.change(ctx, edit)
 }
 
-func (f *floatingAddress) delete(ctx context.Context, c *connection) error {
+func (f *floatingAddress) delete(ctx context.Context, c *call) error {
 	if f.isUnanswered() {
 		result, made, err := c.recall(ctx, f.ID.ValueString(), f.creation())
 		if !made {

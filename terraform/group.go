@@ -1,20 +1,26 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"strings"
 
-	"github.com/hashicorp/terraform-plugin-framework/attr"
+	"github.com/hashicorp/terraform-plugin-framework/path"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
 // group has no rules, so that two groups can refer to each other with no cycle among resources.
 type group struct {
 	common
 	Name        types.String `tfsdk:"name"`
+	NamePrefix  types.String `tfsdk:"name_prefix"`
 	Description types.String `tfsdk:"description"`
 }
 
@@ -23,7 +29,8 @@ func (*group) schema() schema.Schema {
 		Description: "A security group. palisade_rules gives it rules.",
 		Attributes: map[string]schema.Attribute{
 			"id":          constant("It outlasts a change of name."),
-			"name":        schema.StringAttribute{Required: true},
+			"name":        schema.StringAttribute{Optional: true, Computed: true, Description: "Give this or name_prefix."},
+			"name_prefix": schema.StringAttribute{Optional: true, Description: "The name is this and eight drawn characters, so a replacement can be made before the group is destroyed."},
 			"description": schema.StringAttribute{Optional: true},
 		},
 	}
@@ -31,16 +38,61 @@ func (*group) schema() schema.Schema {
 
 func (g *group) id() client.GroupID { return client.GroupID(g.ID.ValueString()) }
 
-func (g *group) plan(c *connection, name types.String) (map[string]attr.Value, error) {
-	return nil, c.groupNames.give(g.Name, name)
+func (g *group) plan(ctx context.Context, p *planning, was *group) error {
+	var configured types.String
+	p.diagnostics.Append(p.config.GetAttribute(ctx, path.Root("name"), &configured)...)
+	if configured.IsNull() == g.NamePrefix.IsNull() && !configured.IsUnknown() && !g.NamePrefix.IsUnknown() {
+		return errors.New("give the group either a name or a name_prefix")
+	}
+	formerName := cmp.Or(was, &group{}).Name
+	if configured.IsNull() {
+		g.Name = types.StringUnknown()
+		if was != nil && !g.NamePrefix.IsUnknown() && strings.HasPrefix(formerName.ValueString(), strings.TrimSpace(g.NamePrefix.ValueString())) {
+			g.Name = formerName
+		}
+	}
+	if err := p.groupNames.give(formerName, g.Name); err != nil || !p.changes {
+		return err
+	}
+	tried := *g
+	tried.drawName()
+	edits := tried.creation()
+	if was != nil {
+		edits = tried.changeFrom(was)
+	}
+	err := p.Check(ctx, edits)
+	// Any other name may be given up by the same apply.
+	if isDefault(g.Name) && client.CodeOf(err) == client.CodeNameTaken {
+		return fmt.Errorf("%w\n\nEvery tenant has that group: import it, or name it in palisade_rules", err)
+	}
+	return sureRefusal(err, client.CodeConflict)
 }
+
+func isDefault(name types.String) bool { return fold.Text(name.ValueString()) == defaultGroup }
+
+func (g *group) planDelete() error {
+	if isDefault(g.Name) && !g.isUnanswered() {
+		return errors.New("the default group cannot be deleted: remove the resource from the state")
+	}
+	return nil
+}
+
+// drawName gives a name to a group whose plan has left that open.
+func (g *group) drawName() {
+	if g.Name.IsUnknown() {
+		g.Name = types.StringValue(strings.TrimSpace(g.NamePrefix.ValueString()) + drawnWord())
+	}
+}
+
+func drawnWord() string { return strings.ToLower(rand.Text()[:8]) }
 
 func (g *group) creation() []client.Edit {
 	return []client.Edit{{CreateGroup: &client.GroupSpec{Name: g.Name.ValueString(), Description: g.Description.ValueString()}}}
 }
 
 // create waits for no host. An empty group alters no verdict, and a failed wait would taint it.
-func (g *group) create(ctx context.Context, c *connection) error {
+func (g *group) create(ctx context.Context, c *call) error {
+	g.drawName()
 	change, standIn, err := c.commitCreation(ctx, g.creation())
 	switch {
 	case err == nil:
@@ -48,12 +100,13 @@ func (g *group) create(ctx context.Context, c *connection) error {
 	case standIn != "":
 		g.ID = types.StringValue(standIn)
 	case client.CodeOf(err) == client.CodeNameTaken:
-		return fmt.Errorf("%w\n\nIf that is this resource's group, import it. A tainted one must first be removed from the state", err)
+		return fmt.Errorf("%w\n\nIf that is this resource's group, import it. A tainted one must first be removed from the state. "+
+			"With name_prefix, a group that is created before it is destroyed never meets its own name", err)
 	}
 	return err
 }
 
-func (g *group) read(ctx context.Context, c *connection) error {
+func (g *group) read(ctx context.Context, c *call) error {
 	held, err := c.Group(ctx, g.id())
 	if err == nil {
 		g.ID, g.Name, g.Description = types.StringValue(string(held.ID)), text(g.Name, held.Name), text(g.Description, held.Description)
@@ -61,7 +114,12 @@ func (g *group) read(ctx context.Context, c *connection) error {
 	return err
 }
 
-func (g *group) update(ctx context.Context, c *connection, was *group) error {
+func (g *group) update(ctx context.Context, c *call, was *group) error {
+	g.drawName()
+	return c.change(ctx, g.changeFrom(was)...)
+}
+
+func (g *group) changeFrom(was *group) []client.Edit {
 	var patch client.GroupPatch
 	if !g.Name.Equal(was.Name) {
 		patch.Name = g.Name.ValueStringPointer()
@@ -69,10 +127,10 @@ func (g *group) update(ctx context.Context, c *connection, was *group) error {
 	if !g.Description.Equal(was.Description) {
 		patch.Description = new(g.Description.ValueString())
 	}
-	return c.change(ctx, client.Edit{UpdateGroup: &client.UpdateGroup{Group: g.id(), GroupPatch: patch}})
+	return []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: was.id(), GroupPatch: patch}}}
 }
 
-func (g *group) delete(ctx context.Context, c *connection) error {
+func (g *group) delete(ctx context.Context, c *call) error {
 	target := g.id()
 	if g.isUnanswered() {
 		result, made, err := c.recall(ctx, g.ID.ValueString(), g.creation())

@@ -73,7 +73,8 @@ type connection struct {
 	// token says whose idempotency keys it has: operators have their own, and a read-only token has none.
 	token               *client.Token
 	groupNames, vmNames newNames
-	marks               marks
+	quota               client.Quota
+	sets                setsSeen
 }
 
 func (s settings) connect(ctx context.Context) (*connection, error) {
@@ -102,7 +103,7 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	c = c.WithRetryFor(retryFor)
 	identity := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
 	return &connection{
-		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token,
+		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"),
 	}, nil
 }

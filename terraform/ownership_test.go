@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -194,48 +193,11 @@ func TestAnAddressThatWasTakenAgainIsLeftAlone(t *testing.T) {
 
 func TestOtherWordsForTheSameKeysKeepTheVM(t *testing.T) {
 	w := newWorkspace(t)
-	w.apply(vmWith("a", "") + vmWith("b", `ssh_keys = ["ssh-ed25519 AAAA", "ssh-ed25519 BBBB"]`))
-	b := vmWith("b", `ssh_keys = ["ssh-ed25519 BBBB\n", "ssh-ed25519 AAAA", null]`)
+	w.apply(vmWith("a", "") + vmWith("b", fmt.Sprintf("ssh_keys = [%q, %q]\n user_data = \"#cloud-config\"", key(0), key(1))))
+	b := vmWith("b", fmt.Sprintf("ssh_keys = [%q, null]\n user_data = base64gzip(\"#cloud-config\")", key(1)+" me\n"+key(0)+"\n"))
 	w.apply(vmWith("a", "ssh_keys = []\n user_data = \"\"")+b, "0 added, 2 changed, 0 destroyed")
 	for _, bad := range []string{"cpus = 0", "groups = [null]", "labels = { a = null }"} {
 		w.fails("plan", vmWith("a", "user_data = \"new\"\n"+bad)+b)
 	}
-	w.apply(vmWith("a", `ssh_keys = ["ssh-ed25519 AAAA", null]`)+b, "1 added, 0 changed, 1 destroyed")
-}
-
-// asOfRelease030 takes from the state and the cluster what that release did not write.
-func (w *workspace) asOfRelease030() {
-	file := filepath.Join(w.dir, "terraform.tfstate")
-	var state map[string]any
-	check(json.Unmarshal(must(os.ReadFile(file)), &state))
-	for _, r := range state["resources"].([]any) {
-		for _, instance := range r.(map[string]any)["instances"].([]any) {
-			fields := instance.(map[string]any)
-			attributes := fields["attributes"].(map[string]any)
-			fields["private"] = must(json.Marshal(map[string][]byte{ownerKey: must(json.Marshal(attributes["tenant"]))}))
-			for _, name := range []string{"tenant", "owner", "group_ids", "unsettled_group_ids", "vm_id", "taken"} {
-				delete(attributes, name)
-			}
-		}
-	}
-	check(os.WriteFile(file, must(json.Marshal(state)), 0o600))
-	for _, g := range must(client.All(w.Groups(w.t.Context()))) {
-		must(w.Change(w.t.Context(), []client.Edit{setRules(&g, g.Rules, "")}))
-	}
-}
-
-func TestAStateOfRelease030KeepsWorking(t *testing.T) {
-	w := newWorkspace(t)
-	rest := func(groups, vm string) string {
-		return vmWith("v", "groups = "+groups) + "\nresource \"palisade_floating_address\" \"f\" { vm = " + vm + " }"
-	}
-	w.apply(opened("r", `["a", "b", "c"]`, "") + rest(`["default"]`, "palisade_vm.v.id"))
-	w.asOfRelease030()
-	w.tofu("plan", "-detailed-exitcode")
-	w.tofu("plan", "-detailed-exitcode", "-refresh=false")
-	w.write(opened("r", `["b", "c"]`, "") + rest("[]", "null"))
-	w.tofu("apply", "-refresh=false")
-	w.areOpen("b", "c")
-	w.tofu("plan", "-detailed-exitcode")
-	w.tofu("destroy")
+	w.apply(vmWith("a", fmt.Sprintf("ssh_keys = [%q, null]", key(0)))+b, "1 added, 0 changed, 1 destroyed")
 }

@@ -81,7 +81,7 @@ func TestBadRulesChangeNothing(t *testing.T) {
 	w.hasRules("g", "ingress tcp/80 from g")
 
 	// A plan to create would not show that the default group's egress rule goes.
-	w.fails("apply", `resource "palisade_rules" "d" {`+"\n group = \"default\"\n rules = {}\n}", "egress any to 0.0.0.0/0", "import")
+	w.fails("plan", `resource "palisade_rules" "d" {`+"\n group = \"default\"\n rules = {}\n}", "egress any to 0.0.0.0/0", "import")
 	w.hasRules("default", "egress any to 0.0.0.0/0")
 }
 
@@ -203,11 +203,24 @@ func TestAVMIsAlteredInPlaceAndItsAddressMoves(t *testing.T) {
 		t.Errorf("a is %+v, and b %+v", now, b)
 	}
 
-	// The API never shows user data, so after an import the configuration is taken at its word, once.
-	w.tofu("state", "rm", "palisade_vm.b")
-	w.tofu("import", "palisade_vm.b", "b")
-	w.apply(vmWith("b", `user_data = "one"`)+floatingAt("null"), "0 added, 2 changed, 1 destroyed")
-	w.apply(vmWith("b", `user_data = "two"`), "1 added, 0 changed, 2 destroyed")
+	w.apply(vmWith("b", "")+floatingAt("null"), "0 added, 1 changed, 1 destroyed")
+}
+
+func TestAnImportedVMIsReplacedOnlyIfItsKeysOrUserDataDiffer(t *testing.T) {
+	for settings, changes := range map[string]string{
+		fmt.Sprintf("ssh_keys = [%q]\n user_data = \"one\"", key(0)): "0 added, 1 changed, 0 destroyed",
+		"":                                     "No changes",
+		`user_data = "two"`:                    "1 added, 0 changed, 1 destroyed",
+		fmt.Sprintf("ssh_keys = [%q]", key(1)): "1 added, 0 changed, 1 destroyed",
+	} {
+		t.Run(changes, func(t *testing.T) {
+			w := newWorkspace(t)
+			must(w.CreateVM(t.Context(), client.VMSpec{Name: "a", SSHKeys: []string{key(0)}, UserData: "one"}))
+			w.write(vmWith("a", settings))
+			w.tofu("import", "palisade_vm.a", "a")
+			w.apply(vmWith("a", settings), changes)
+		})
+	}
 }
 
 func TestAPoolsSpellingCostsNoAddress(t *testing.T) {
@@ -225,7 +238,7 @@ func TestAWriteWhoseAnswerIsLostIsAppliedOnce(t *testing.T) {
 	w := newWorkspace(t)
 	var lost sync.Map
 	w.intercept(func(r *http.Response) {
-		if r.Request.Method != http.MethodGet {
+		if isWrite(r.Request) {
 			if _, again := lost.LoadOrStore(r.Request.Header.Get("Idempotency-Key"), true); !again {
 				lose(r)
 			}

@@ -2,12 +2,10 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 
-	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/diag"
 	"github.com/hashicorp/terraform-plugin-framework/path"
 	"github.com/hashicorp/terraform-plugin-framework/resource"
@@ -36,16 +34,42 @@ type model[M any] interface {
 	*M
 	shared() *common
 	schema() schema.Schema
-	// plan is called on the state before. It notes the name that the resource is to have. If a name that
-	// it uses changes hands, it returns the attributes that an update must work out again.
-	plan(c *connection, name types.String) (unknown map[string]attr.Value, _ error)
+	// plan is called on what Terraform proposes, in which values may be unknown. It refuses what the apply could not do,
+	// and makes unknown whatever the apply must work out. For a create, and the second half of a replacement, was is nil.
+	plan(_ context.Context, _ *planning, was *M) error
 	// create leaves the id unknown only if it certainly made nothing.
-	create(context.Context, *connection) error
+	create(context.Context, *call) error
 	// read keeps the user's spelling of whatever has not changed. After an import, only the id is set.
-	read(context.Context, *connection) error
+	read(context.Context, *call) error
 	// update asks only for what differs from was, which stays the state if it fails.
-	update(_ context.Context, _ *connection, was *M) error
-	delete(context.Context, *connection) error
+	update(_ context.Context, _ *call, was *M) error
+	delete(context.Context, *call) error
+}
+
+// call is one request of Terraform's.
+type call struct {
+	*connection
+	diagnostics *diag.Diagnostics
+}
+
+func (c *call) warn(summary, format string, args ...any) {
+	c.diagnostics.AddWarning(summary, fmt.Sprintf(format, args...))
+}
+
+// planning is a call that plans a resource.
+type planning struct {
+	*call
+	config tfsdk.Config
+	// changes says that the configuration differs from the state.
+	changes bool
+	// replacing lists the attributes whose change replaces the resource.
+	replacing path.Paths
+}
+
+func (p *planning) replaceIf(differs bool, attribute string) {
+	if differs {
+		p.replacing.Append(path.Root(attribute))
+	}
 }
 
 // managed makes a resource of a model.
@@ -72,24 +96,32 @@ func (r *managed[M, P]) Configure(_ context.Context, in resource.ConfigureReques
 }
 
 func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRequest, out *resource.ModifyPlanResponse) {
-	if r.connection == nil || in.Plan.Raw.IsNull() {
+	if r.connection == nil {
 		return
 	}
-	var was M
+	var was *M
 	if !in.State.Raw.IsNull() {
-		if out.Diagnostics = in.State.Get(ctx, &was); P(&was).shared().isUnanswered() {
-			out.Diagnostics.AddError("This resource's create got no answer", "Taint it again, and the next apply settles that.")
+		was = new(M)
+		out.Diagnostics = in.State.Get(ctx, was)
+	}
+	if in.Plan.Raw.IsNull() {
+		if m, ok := any(was).(interface{ planDelete() error }); ok && was != nil {
+			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete())
 		}
+		return
 	}
-	var name types.String
-	if _, named := in.Plan.Schema.GetAttributes()["name"]; named {
-		out.Diagnostics.Append(in.Plan.GetAttribute(ctx, path.Root("name"), &name)...)
+	if was != nil && P(was).shared().isUnanswered() {
+		out.Diagnostics.AddError("This resource's create got no answer", "Taint it again, and the next apply settles that.")
 	}
-	unknown, err := P(&was).plan(r.connection, name)
-	report(&out.Diagnostics, "Cannot plan palisade_"+r.name, err)
-	for attribute, value := range unknown {
-		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root(attribute), value)...)
+	var m M
+	out.Diagnostics.Append(in.Plan.Get(ctx, &m)...)
+	if out.Diagnostics.HasError() {
+		return
 	}
+	p := &planning{call: &call{r.connection, &out.Diagnostics}, config: in.Config, changes: !in.Plan.Raw.Equal(in.State.Raw)}
+	report(&out.Diagnostics, "Cannot plan palisade_"+r.name, P(&m).plan(ctx, p, was))
+	out.Diagnostics.Append(out.Plan.Set(ctx, &m)...)
+	out.RequiresReplace = p.replacing
 	if !out.Plan.Raw.Equal(in.State.Raw) {
 		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root("tenant"), r.tenant)...)
 	}
@@ -97,22 +129,24 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 
 func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, out *resource.CreateResponse) {
 	var m M
-	if out.Diagnostics = in.Plan.Get(ctx, &m); out.Diagnostics.HasError() {
+	out.Diagnostics = in.Plan.Get(ctx, &m)
+	if out.Diagnostics.HasError() {
 		return
 	}
-	err := P(&m).create(ctx, r.connection)
+	err := P(&m).create(ctx, &call{r.connection, &out.Diagnostics})
 	if !P(&m).shared().ID.IsUnknown() {
-		out.Diagnostics = out.State.Set(ctx, &m)
+		out.Diagnostics.Append(out.State.Set(ctx, &m)...)
 	}
 	report(&out.Diagnostics, "Cannot create palisade_"+r.name, err)
 }
 
 func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *resource.ReadResponse) {
 	var m M
-	if out.Diagnostics = r.load(ctx, in.State, out.Private, &m); out.Diagnostics.HasError() || P(&m).shared().isUnanswered() {
+	out.Diagnostics = r.load(ctx, in.State, out.Private, &m)
+	if out.Diagnostics.HasError() || P(&m).shared().isUnanswered() {
 		return
 	}
-	err := P(&m).read(ctx, r.connection)
+	err := P(&m).read(ctx, &call{r.connection, &out.Diagnostics})
 	gone := isMissing(err)
 	if err == nil || gone {
 		err = r.awaitEnforced(ctx)
@@ -123,43 +157,37 @@ func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *
 	case gone:
 		out.State.RemoveResource(ctx)
 	default:
-		out.Diagnostics = out.State.Set(ctx, &m)
+		out.Diagnostics.Append(out.State.Set(ctx, &m)...)
 	}
 }
 
 func (r *managed[M, P]) Update(ctx context.Context, in resource.UpdateRequest, out *resource.UpdateResponse) {
 	var was, m M
-	if out.Diagnostics = append(r.load(ctx, in.State, out.Private, &was), in.Plan.Get(ctx, &m)...); out.Diagnostics.HasError() {
+	out.Diagnostics = append(r.load(ctx, in.State, out.Private, &was), in.Plan.Get(ctx, &m)...)
+	if out.Diagnostics.HasError() {
 		return
 	}
-	if v, ok := any(&m).(*vm); ok {
-		if out.Diagnostics = in.Config.GetAttribute(ctx, path.Root("stopped"), &v.configuredStopped); out.Diagnostics.HasError() {
-			return
-		}
-	}
-	err := P(&m).update(ctx, r.connection, &was)
+	err := P(&m).update(ctx, &call{r.connection, &out.Diagnostics}, &was)
 	if err != nil {
 		m = was // the next read finds what was committed
 	}
-	out.Diagnostics = append(out.State.Set(ctx, &m), noteUnanswered(ctx, out.Private, err)...)
+	out.Diagnostics.Append(append(out.State.Set(ctx, &m), noteUnanswered(ctx, out.Private, err)...)...)
 	report(&out.Diagnostics, "Cannot update palisade_"+r.name, err)
 }
 
 func (r *managed[M, P]) Delete(ctx context.Context, in resource.DeleteRequest, out *resource.DeleteResponse) {
 	var m M
-	if out.Diagnostics = r.load(ctx, in.State, out.Private, &m); out.Diagnostics.HasError() {
+	out.Diagnostics = r.load(ctx, in.State, out.Private, &m)
+	if out.Diagnostics.HasError() {
 		return
 	}
-	err := P(&m).delete(ctx, r.connection)
+	err := P(&m).delete(ctx, &call{r.connection, &out.Diagnostics})
 	if isMissing(err) {
 		err = r.awaitEnforced(ctx)
 	}
-	out.Diagnostics = noteUnanswered(ctx, out.Private, err)
+	out.Diagnostics.Append(noteUnanswered(ctx, out.Private, err)...)
 	report(&out.Diagnostics, "Cannot delete palisade_"+r.name, err)
 }
-
-// ownerKey holds the tenant in the private state of a resource that release 0.3.0 wrote.
-const ownerKey = "owner"
 
 type privateState interface {
 	GetKey(ctx context.Context, key string) ([]byte, diag.Diagnostics)
@@ -169,32 +197,30 @@ type privateState interface {
 // load refuses a resource of another tenant or cluster. There it would seem deleted, or its id would be some other object's.
 // It settles an unanswered change, which could otherwise arrive after all that this run does, and undo it.
 func (r *managed[M, P]) load(ctx context.Context, state tfsdk.State, private privateState, m P) diag.Diagnostics {
-	noted, diagnostics := private.GetKey(ctx, ownerKey)
-	diagnostics.Append(state.Get(ctx, m)...)
+	diagnostics := state.Get(ctx, m)
+	diagnostics.Append(migrateTenant(ctx, m.shared(), private)...)
 	tenant := m.shared().Tenant.ValueString()
-	if noted != nil {
-		report(&diagnostics, "Cannot read the state", json.Unmarshal(noted, &tenant))
-	}
 	if tenant != "" && tenant != r.tenant {
 		diagnostics.AddError("This state is another tenant's", fmt.Sprintf("The resource belongs to tenant %s, and the provider acts for %s. "+
 			"Check the config file and the token. If that tenant is gone, remove the resource from the state.", tenant, r.tenant))
 	}
-	if m.shared().Tenant = types.StringValue(r.tenant); diagnostics.HasError() {
+	m.shared().Tenant = types.StringValue(r.tenant)
+	if diagnostics.HasError() {
 		return diagnostics
 	}
-	return r.settleUnanswered(ctx, private)
+	diagnostics = r.settleUnanswered(ctx, private)
+	if old, ok := any(m).(migrator); ok && !diagnostics.HasError() {
+		report(&diagnostics, "Cannot convert the state of an earlier release", old.migrate(ctx, r.connection))
+	}
+	return diagnostics
 }
-
-// importedKey marks, in a resource's private state, that this provider did not create it.
-const importedKey = "imported"
 
 func (r *managed[M, P]) ImportState(ctx context.Context, in resource.ImportStateRequest, out *resource.ImportStateResponse) {
 	resource.ImportStatePassthroughID(ctx, path.Root("id"), in, out)
-	out.Diagnostics.Append(out.Private.SetKey(ctx, importedKey, []byte("true"))...)
 }
 
 // errMissing says that the object is no longer this resource's.
-var errMissing = &client.Error{Code: client.CodeNotFound, Message: "it has been removed, or taken over, since the plan was made: plan again"}
+var errMissing = &client.Error{Code: client.CodeNotFound, Message: "it has been removed since the plan was made: plan again"}
 
 func isMissing(err error) bool { return client.CodeOf(err) == client.CodeNotFound }
 

@@ -1,11 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
@@ -14,236 +14,312 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
-// ruleSet is all the rules of one group. A resource for each rule could not replace several in one change.
+// ruleSet is one rule set on the server, and watches all the rules of that set's group.
+// A resource for each rule could not replace several in one change.
 type ruleSet struct {
 	common
 	Group types.String `tfsdk:"group"`
 	// Rules maps lines to descriptions. The framework's time for a set grows with the square of its size.
-	Rules map[string]types.String `tfsdk:"rules"`
-	// Owner is a mark, which is written to the group with its rules.
-	Owner types.String `tfsdk:"owner"`
+	Rules   types.Map    `tfsdk:"rules"`
+	SetID   types.String `tfsdk:"set_id"`
+	Adopted types.String `tfsdk:"adopted_set_id"`
+	Outside types.List   `tfsdk:"rules_outside_set"`
+	PeerIDs types.Map    `tfsdk:"peer_ids"`
 }
 
 func (*ruleSet) schema() schema.Schema {
 	return schema.Schema{
-		Description: "All the rules of one group. They change at once, and what both the old and the new allow loses no packet.",
+		Description: "The rules of one group. They change at once, and what both the old and the new allow loses no packet.",
 		Attributes: map[string]schema.Attribute{
 			"id":    schema.StringAttribute{Computed: true, Description: "The group's."},
 			"group": schema.StringAttribute{Required: true, Description: "An id or a name."},
-			"owner": schema.StringAttribute{Computed: true, Description: "Marks the group's rules as this resource's."},
 			"rules": schema.MapAttribute{
 				ElementType: types.StringType, Required: true, Validators: []validator.Map{ruleValidator{}},
 				Description: `Rules such as "ingress tcp/443 from 0.0.0.0/0", each with its description, which may be empty.`,
 			},
+			"set_id":         schema.StringAttribute{Computed: true, Description: "The rule set that this resource writes, and that its destroy deletes."},
+			"adopted_set_id": schema.StringAttribute{Computed: true, Description: "After an import, the set that holds its rules until the first update."},
+			"rules_outside_set": schema.ListAttribute{
+				ElementType: types.StringType, Computed: true, Description: "Rules that only other sets hold. An update takes them in if they are listed, and revokes them if not.",
+			},
+			"peer_ids": schema.MapAttribute{ElementType: types.StringType, Computed: true, Description: "The groups that the names in its rules stand for."},
 		},
 	}
 }
 
-// ruleValidator refuses a bad rule in the plan, before any resource is touched.
-type ruleValidator struct{}
+func (s *ruleSet) setID() client.RuleSetID   { return client.RuleSetID(s.SetID.ValueString()) }
+func (s *ruleSet) adopted() client.RuleSetID { return client.RuleSetID(s.Adopted.ValueString()) }
 
-func (ruleValidator) Description(context.Context) string               { return "each key is a rule" }
-func (v ruleValidator) MarkdownDescription(ctx context.Context) string { return v.Description(ctx) }
-
-func (ruleValidator) ValidateMap(_ context.Context, in validator.MapRequest, out *validator.MapResponse) {
-	for line := range in.ConfigValue.Elements() {
-		if _, err := ruletext.Parse(line); err != nil {
-			out.Diagnostics.AddAttributeError(in.Path.AtMapKey(line), fmt.Sprintf("Invalid rule %q", line), err.Message)
-		}
-	}
+// owned returns those of a group's sets that are this resource's.
+func (s *ruleSet) owned(g *client.Group) []client.RuleSet {
+	adoptedHere := string(g.ID) == s.ID.ValueString()
+	return slices.DeleteFunc(slices.Clone(g.Sets()), func(set client.RuleSet) bool {
+		return set.ID != s.setID() && !(adoptedHere && set.ID == s.adopted())
+	})
 }
 
-// parse returns the rules, and a way to find the lines that stand for a rule of the cluster's.
-func (s *ruleSet) parse() (rules []client.Rule, linesFor func(held client.Rule) []string, _ error) {
-	rules, lines := []client.Rule{}, map[ruletext.Key][]string{}
-	for _, line := range slices.Sorted(maps.Keys(s.Rules)) {
-		r, err := ruletext.Parse(line)
-		if err != nil {
-			return nil, nil, err
-		}
-		r.Description = s.Rules[line].ValueStringPointer()
-		key := ruletext.Keys(r)[0]
-		rules, lines[key] = append(rules, r), append(lines[key], line)
-	}
-	return rules, func(held client.Rule) (found []string) {
-		for _, key := range ruletext.Keys(held) {
-			found = append(found, lines[key]...)
-		}
-		return found
-	}, nil
-}
-
-// setRules is refused if the group has changed since it was read, so an attempt that arrives late undoes nothing.
-func setRules(g *client.Group, rules []client.Rule, owner mark) client.Edit {
-	return client.Edit{UpdateGroup: &client.UpdateGroup{Group: g.ID, IfMatch: g.ETag, GroupPatch: client.GroupPatch{Rules: &rules, RulesOwner: new(string(owner))}}}
-}
-
-func giveUp(g *client.Group) client.Edit { return setRules(g, nil, "") }
-
-func (s *ruleSet) plan(c *connection, _ types.String) (map[string]attr.Value, error) {
-	// The apply of an import block writes its mark, since it may also destroy the former owner.
-	outdated := s.mark() != s.mark().own() || c.groupNames.has(s.Group.ValueString())
-	for line := range s.Rules {
-		if r, err := ruletext.Parse(line); err == nil && c.groupNames.has(string(r.PeerGroup)) {
-			outdated = true
-		}
-	}
-	if outdated {
-		return map[string]attr.Value{"id": types.StringUnknown(), "owner": types.StringUnknown()}, nil
-	}
-	return nil, nil
-}
-
-func (s *ruleSet) create(ctx context.Context, c *connection) error {
-	name := rand.Text()
-	c.marks.creating.Store(name, true)
-	for {
-		g, rules, err := s.target(ctx, c, name, new(ruleSet))
-		if err != nil {
-			s.ID = types.StringUnknown()
-			return err
-		}
-		owner := s.mark()
-		if g.RulesOwner != "" || len(g.Rules) > 0 {
-			owner = owner.after(mark(g.RulesOwner).former())
-		}
-		change, standIn, err := c.commit(ctx, []client.Edit{setRules(g, rules, owner)})
-		switch {
-		case client.CodeOf(err) == client.CodeStale:
-			continue
-		case standIn != "":
-			s.ID = types.StringValue(standIn)
-			return err
-		case err != nil:
-			s.ID = types.StringUnknown()
-			return err
-		}
-		if _, err = c.cluster.Wait(ctx, change); err == nil && owner != s.mark() {
-			err = s.update(ctx, c, new(*s)) // ends the handover
-		}
-		if err != nil {
-			s.markFailed(ctx, c)
-		}
-		return err
-	}
-}
-
-// markFailed lets the create that replaces this one drop its rules. If it cannot, that create is refused, and says why.
-func (s *ruleSet) markFailed(ctx context.Context, c *connection) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerGrace)
-	defer cancel()
-	_, linesFor, _ := s.parse() // the create has parsed them
-	foreign := func(held client.Rule) bool { return linesFor(held) == nil }
-	if g, err := c.Group(ctx, client.GroupID(s.ID.ValueString())); err == nil && mark(g.RulesOwner).name() == s.mark().name() && !slices.ContainsFunc(g.Rules, foreign) {
-		_, _ = c.Change(ctx, []client.Edit{setRules(g, g.Rules, failedMark(g))}, client.NoWait())
-	}
-}
-
-// update gives the group its rules, and takes them from the one that had them.
-func (s *ruleSet) update(ctx context.Context, c *connection, was *ruleSet) error {
-	for {
-		g, rules, err := s.target(ctx, c, was.mark().name(), was)
-		if err != nil {
-			return err
-		}
-		edits := []client.Edit{setRules(g, rules, s.mark())}
-		if old, err := was.find(ctx, c); err == nil && old.ID != g.ID {
-			edits = append(edits, giveUp(old))
-		} else if err != nil && !isMissing(err) {
-			return err
-		}
-		if err = c.change(ctx, edits...); client.CodeOf(err) != client.CodeStale {
-			return err
-		}
-	}
-}
-
-// target returns the configured group, and the rules that it is to have. It dates the mark after reading the group.
-func (s *ruleSet) target(ctx context.Context, c *connection, name string, was *ruleSet) (*client.Group, []client.Rule, error) {
-	rules, linesFor, err := s.parse()
-	if err != nil {
-		return nil, nil, err
-	}
-	g, err := c.Group(ctx, client.GroupID(s.Group.ValueString()))
-	if err != nil {
-		return nil, nil, err
-	}
-	s.ID = types.StringValue(string(g.ID))
-	if replaces := was.ID.IsNull() && hasFailed(g); !replaces && !s.ID.Equal(was.ID) {
-		// The plan showed none of this group's rules, so it must lose none.
-		for _, held := range g.Rules {
-			if linesFor(held) == nil {
-				return nil, nil, fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them, or import the group's rules first. "+
-					"If two resources trade groups, change their rules in one apply and their groups in the next", g.Name, ruletext.Format(held))
-			}
-		}
-	}
-	now, err := c.Enforcement(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	s.Owner = types.StringValue(string(markOf(name, now.Committed)))
-	return g, rules, nil
-}
-
-// adopt gives an imported resource a mark of its own.
-func (s *ruleSet) adopt(ctx context.Context, c *connection) error {
+// find returns the group that has this resource's set. An update that failed, or whose state was lost, may have moved it.
+// If the set is nowhere, that is the group in the state.
+func (s *ruleSet) find(ctx context.Context, c *call) (*client.Group, error) {
 	g, err := c.Group(ctx, client.GroupID(s.ID.ValueString()))
-	if err != nil {
-		return err
+	if err == nil && hasSet(g, s.setID()) || err != nil && !isMissing(err) {
+		return g, err
 	}
-	former := mark(g.RulesOwner).own()
-	owner := markOf(rand.Text(), former.date())
-	if former != "" {
-		owner = owner.after(former)
+	movedTo, searchErr := c.sets.leftEarlier(ctx, c.connection, s.setID())
+	if movedTo != "" {
+		return c.Group(ctx, movedTo)
 	}
-	s.Owner = types.StringValue(string(owner))
-	return nil
+	if searchErr != nil {
+		return nil, searchErr
+	}
+	return g, err
 }
 
-func (s *ruleSet) read(ctx context.Context, c *connection) error {
-	_, linesFor, err := s.parse()
-	if imported := s.Group.IsNull(); err == nil && imported {
-		err = s.adopt(ctx, c)
-	} else if !s.Owner.IsNull() {
-		s.Owner = types.StringValue(string(s.mark().own()))
-	}
-	if err != nil {
-		return err
+func (s *ruleSet) read(ctx context.Context, c *call) error {
+	imported := s.Group.IsNull()
+	if imported {
+		if err := s.adopt(ctx, c); err != nil {
+			return err
+		}
 	}
 	g, err := s.find(ctx, c)
 	if err != nil {
 		return err
 	}
-	if s.Owner.IsNull() && s.hasMarked(c, g) { // its name must outlast the id
-		s.Owner = types.StringValue(string(s.mark()))
+	if hasSet(g, s.setID()) {
+		s.Adopted = types.StringNull()
 	}
-	if held := mark(g.RulesOwner); hasFailed(g) && held.name() == s.mark().name() {
-		s.Owner = types.StringValue(string(held)) // if it has been untainted, that plans an update, which writes a plain mark
-	}
-	if s.ID = types.StringValue(string(g.ID)); !names(s.Group.ValueString(), g.ID, g.Name) {
+	s.ID = types.StringValue(string(g.ID))
+	if !names(s.Group.ValueString(), g.ID, g.Name) {
 		s.Group = types.StringValue(groupReference(g.ID, g.Name))
 	}
-	written := s.Rules
-	s.Rules = map[string]types.String{}
+	if s.adopted() == client.OwnRuleSet {
+		c.sets.ownAdopted.Store(g.ID, true)
+	}
+	owned := heldBy(s.owned(g))
+	// The apply of an import block may also destroy the resource that made the adopted set, so it must move the rules out of that.
+	// After `tofu import` the next refresh comes first, and plans nothing.
+	if imported {
+		owned = nil
+	}
+	s.show(g, owned)
+	return nil
+}
+
+// show puts all of a group's rules in the state, as the user wrote them where that means the same.
+func (s *ruleSet) show(g *client.Group, owned map[client.RuleID]bool) {
+	written, linesFor := s.Rules.Elements(), s.linesFor()
+	rules, peers := map[string]attr.Value{}, map[string]client.GroupID{}
+	var outside []string
 	for _, held := range g.Rules {
-		lines, description := linesFor(held), types.StringPointerValue(held.Description).ValueString()
-		asWritten := slices.ContainsFunc(lines, func(line string) bool { return text(written[line], description).Equal(written[line]) })
+		lines, description := linesFor(held), descriptionOf(held)
+		asWritten := slices.ContainsFunc(lines, func(line string) bool {
+			return strings.TrimSpace(written[line].(types.String).ValueString()) == description
+		})
 		if lines == nil {
 			lines = []string{ruletext.Format(held)}
 		}
 		for _, line := range lines {
-			if s.Rules[line] = written[line]; !asWritten {
-				s.Rules[line] = types.StringValue(description)
+			rules[line] = types.StringValue(description)
+			if asWritten {
+				rules[line] = written[line]
 			}
 		}
+		if !owned[held.ID] {
+			outside = append(outside, lines...)
+		}
+		if held.PeerName != "" {
+			peers[fold.Text(held.PeerName)] = held.PeerGroup
+		}
+	}
+	s.Rules, s.PeerIDs, s.Outside = types.MapValueMust(types.StringType, rules), mapOf(peers), types.ListNull(types.StringType)
+	if outside != nil {
+		s.Outside = types.ListValueMust(types.StringType, valuesOf(outside))
+	}
+}
+
+// adopt reads an import's id, which is GROUP or GROUP/SET. An import writes nothing, so the resource's own set comes with its first update.
+func (s *ruleSet) adopt(ctx context.Context, c *call) error {
+	ref, named, _ := strings.Cut(s.ID.ValueString(), "/")
+	g, err := c.Group(ctx, client.GroupID(ref))
+	if err != nil {
+		return err
+	}
+	var ids []client.RuleSetID
+	for _, set := range g.Sets() {
+		ids = append(ids, set.ID)
+	}
+	adopted := client.RuleSetID(fold.Text(named))
+	if named == "" && len(ids) <= 2 {
+		adopted = ids[len(ids)-1] // the own set is first
+	}
+	if !slices.Contains(ids, adopted) {
+		return fmt.Errorf("group %s has the rule sets %v: import one of them, as %[1]s/SET", g.Name, ids)
+	}
+	s.ID, s.SetID, s.Adopted = types.StringValue(string(g.ID)), types.StringValue(string(client.NewRuleSetID())), types.StringValue(string(adopted))
+	return nil
+}
+
+// create leaves the id unknown, as the plan has it, until something is made.
+func (s *ruleSet) create(ctx context.Context, c *call) error {
+	s.SetID = types.StringValue(string(client.NewRuleSetID()))
+	for {
+		g, rules, err := s.target(ctx, c)
+		if err == nil {
+			err = s.checkHandMade(g)
+		}
+		if err != nil {
+			return err
+		}
+		change, standIn, err := c.commit(ctx, []client.Edit{s.put(g, rules)})
+		switch {
+		case client.CodeOf(err) == client.CodeStale:
+			continue
+		case standIn != "":
+			s.ID = types.StringValue(standIn)
+		case err == nil:
+			s.ID = types.StringValue(string(g.ID))
+			s.warnOfUnlisted(c, g)
+			_, err = c.cluster.Wait(ctx, change)
+		}
+		return err
+	}
+}
+
+// target returns the group that is to have the rules, and those with their peers by id. It notes the peers in the state.
+func (s *ruleSet) target(ctx context.Context, c *call) (*client.Group, []client.Rule, error) {
+	c.sets.written.Store(s.setID(), true)
+	g, err := c.Group(ctx, client.GroupID(cmp.Or(s.ID.ValueString(), s.Group.ValueString())))
+	if err != nil {
+		return nil, nil, err
+	}
+	rules, peers := s.parse(), map[string]client.GroupID{}
+	for i, r := range rules {
+		name := peerName(r)
+		if name != "" && peers[name] == "" {
+			peer, err := c.Group(ctx, r.PeerGroup)
+			if err != nil {
+				return nil, nil, err
+			}
+			peers[name] = peer.ID
+		}
+		rules[i].PeerGroup = cmp.Or(peers[name], r.PeerGroup)
+	}
+	s.PeerIDs = mapOf(peers)
+	return g, rules, nil
+}
+
+// put is refused if the group has changed since it was read, so an attempt that arrives late undoes nothing.
+func (s *ruleSet) put(g *client.Group, rules []client.Rule) client.Edit {
+	return client.Edit{PutRuleSet: &client.PutRuleSet{Group: g.ID, Set: s.setID(), IfMatch: g.ETag, RuleSetSpec: client.RuleSetSpec{Rules: rules}}}
+}
+
+// checkHandMade is for a group that is new to the resource. The plan showed none of its rules, so they can be neither revoked nor left to stand unlisted.
+// Other sets may be those of the resources that this one replaces.
+func (s *ruleSet) checkHandMade(g *client.Group) error {
+	if unlisted := s.unlisted(g, heldBy(g.Sets()[:1])); unlisted != nil {
+		return fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them, or import the group's rules first", g.Name, unlisted[0])
 	}
 	return nil
 }
 
-func (s *ruleSet) delete(ctx context.Context, c *connection) error {
+func (s *ruleSet) warnOfUnlisted(c *call, g *client.Group) {
+	if unlisted := s.unlisted(g, heldBy(g.Sets())); unlisted != nil {
+		c.warn("A group has other rules", "Another rule set of group %s allows %s. Unless this apply destroys that set, the next plan shows its rules as drift.", g.Name, some(unlisted))
+	}
+}
+
+func (s *ruleSet) update(ctx context.Context, c *call, was *ruleSet) error {
+	s.SetID = was.SetID
+	for {
+		g, rules, err := s.target(ctx, c)
+		if err != nil {
+			return err
+		}
+		former, err := was.find(ctx, c)
+		if err != nil && !isMissing(err) {
+			return err
+		}
+		leaves := former != nil && former.ID != g.ID
+		arrives := leaves || string(g.ID) != was.ID.ValueString()
+		edits := []client.Edit{s.put(g, rules)}
+		if !arrives {
+			edits = s.amend(g, rules, was)
+		} else if err := s.checkHandMade(g); err != nil {
+			return err
+		}
+		if leaves {
+			edits = append(edits, was.deletions(former)...)
+		}
+		err = c.change(ctx, edits...)
+		if client.CodeOf(err) == client.CodeStale {
+			continue
+		}
+		if err == nil && leaves {
+			was.warnOfRemaining(c, former)
+		}
+		if err == nil && arrives {
+			s.warnOfUnlisted(c, g)
+		}
+		s.ID = types.StringValue(string(g.ID))
+		return err
+	}
+}
+
+// amend returns the edits that do what the plan showed, and no more: a rule that someone has since added, revoked or described stays so.
+func (s *ruleSet) amend(g *client.Group, rules []client.Rule, was *ruleSet) []client.Edit {
+	shown, outside := was.shown()
+	wanted, held := descriptions(rules), descriptions(g.Rules)
+	var put []client.Rule
+	for _, r := range rules {
+		key := keyOf(r)
+		_, isHeld := held[key]
+		description, wasShown := shown[key]
+		if wasShown && !isHeld && !outside[key] {
+			continue
+		}
+		if wasShown && isHeld && description == wanted[key] {
+			r.Description = nil
+		}
+		put = append(put, r)
+	}
+	edits := []client.Edit{s.put(g, put)}
+
+	others := heldBy(slices.DeleteFunc(slices.Clone(g.Sets()), func(set client.RuleSet) bool { return set.ID == s.setID() }))
+	own := heldBy(g.Sets()[:1])
+	var addedSince []client.Rule
+	for _, r := range g.Rules {
+		_, wasShown := shown[keyOf(r)]
+		_, isWanted := wanted[keyOf(r)]
+		switch {
+		case isWanted:
+		case wasShown && others[r.ID]:
+			edits = append(edits, client.Edit{RemoveRule: &client.RemoveRule{Group: g.ID, ID: r.ID}})
+		case !wasShown && own[r.ID] && !was.PeerIDs.IsNull(): // without a refresh, an old state cannot tell which rules it showed
+			addedSince = append(addedSince, r)
+		}
+	}
+	switch adopted := was.adopted(); {
+	case adopted == client.OwnRuleSet:
+		edits = append(edits, client.Edit{PutRuleSet: &client.PutRuleSet{Group: g.ID, Set: adopted, RuleSetSpec: client.RuleSetSpec{Rules: addedSince}}})
+	case hasSet(g, adopted):
+		edits = append(edits, client.Edit{DeleteRuleSet: &client.DeleteRuleSet{Group: g.ID, Set: adopted}})
+	}
+	return edits
+}
+
+func (s *ruleSet) deletions(g *client.Group) (edits []client.Edit) {
+	for _, set := range s.owned(g) {
+		edits = append(edits, client.Edit{DeleteRuleSet: &client.DeleteRuleSet{Group: g.ID, Set: set.ID, IfMatch: g.ETag}})
+	}
+	return edits
+}
+
+// delete takes only the resource's own set. Terraform does not say whether this ends a replacement, whose new set must stay.
+func (s *ruleSet) delete(ctx context.Context, c *call) error {
 	if s.isUnanswered() {
 		if err := s.settle(ctx, c); err != nil {
 			return err
@@ -254,25 +330,51 @@ func (s *ruleSet) delete(ctx context.Context, c *connection) error {
 		if err != nil {
 			return err
 		}
-		if err = c.change(ctx, giveUp(g)); client.CodeOf(err) != client.CodeStale {
+		err = errMissing
+		if edits := s.deletions(g); edits != nil {
+			err = c.change(ctx, edits...)
+		}
+		if err == nil || isMissing(err) {
+			s.warnOfRemaining(c, g)
+		}
+		if client.CodeOf(err) != client.CodeStale {
 			return err
 		}
 	}
 }
 
-// settle learns which group an unanswered create gave its rules, if any. To repeat the create would grant them.
-func (s *ruleSet) settle(ctx context.Context, c *connection) error {
-	if err := c.spend(ctx, s.ID.ValueString(), client.GroupID(s.Group.ValueString())); err != nil {
-		return err
+// warnOfRemaining names what a group still allows once this resource has left it, but for the sets that this run has written.
+func (s *ruleSet) warnOfRemaining(c *call, g *client.Group) {
+	owned := s.owned(g)
+	var sets, lines []string
+	for _, set := range g.Sets() {
+		_, written := c.sets.written.Load(set.ID)
+		if !written && len(set.Rules) > 0 && !slices.ContainsFunc(owned, func(o client.RuleSet) bool { return o.ID == set.ID }) {
+			sets, lines = append(sets, string(set.ID)), append(lines, new(ruleSet).unlisted(g, heldBy([]client.RuleSet{set}))...)
+		}
 	}
-	marked, err := c.markedGroups(ctx)
+	if sets != nil {
+		c.warn("A group still has rules", "Group %s still allows %s, by rule sets that are not this resource's. To revoke that, run: palisade rule-set delete %[1]s %[3]s",
+			g.Name, some(lines), strings.Join(sets, " "))
+	}
+}
+
+// settle learns which group an unanswered create gave its set, if any. To repeat the create would grant its rules.
+func (s *ruleSet) settle(ctx context.Context, c *call) error {
+	arrived, err := c.spend(ctx, s.ID.ValueString(), client.GroupID(s.Group.ValueString()))
 	if err != nil {
 		return err
 	}
-	group, granted := marked[s.mark().name()]
-	if !granted {
+	if !s.Adopted.IsNull() {
+		return s.settleOld(ctx, c, arrived)
+	}
+	groups, err := groupsBySet(ctx, c.connection)
+	if err != nil {
+		return err
+	}
+	if groups[s.setID()] == "" {
 		return errMissing
 	}
-	s.ID = types.StringValue(string(group))
+	s.ID = types.StringValue(string(groups[s.setID()]))
 	return nil
 }

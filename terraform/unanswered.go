@@ -27,7 +27,7 @@ func (c *connection) settleUnanswered(ctx context.Context, private privateState)
 	var standIn string
 	err := json.Unmarshal(noted, &standIn)
 	if err == nil {
-		err = c.spend(ctx, standIn, "default")
+		_, err = c.spend(ctx, standIn, defaultGroup)
 	}
 	if err == nil {
 		return private.SetKey(ctx, unansweredKey, nil)

@@ -4,46 +4,53 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 )
 
-// texts returns the strings of a list or set. A null is the empty one.
-func texts(values []attr.Value) (all []string) {
+// texts returns the strings of a list or set. One that is null or not yet known is empty.
+func texts[T ~string](values []attr.Value) (all []T) {
 	for _, value := range values {
 		text, _ := value.(types.String)
-		all = append(all, text.ValueString())
+		all = append(all, T(text.ValueString()))
 	}
 	return all
 }
 
+// textsByKey is texts for a map.
+func textsByKey(m types.Map) map[string]string {
+	all := map[string]string{}
+	for key, value := range m.Elements() {
+		text, _ := value.(types.String)
+		all[key] = text.ValueString()
+	}
+	return all
+}
+
+func mapOf[T ~string](m map[string]T) types.Map {
+	values := make(map[string]attr.Value, len(m))
+	for key, value := range m {
+		values[key] = types.StringValue(string(value))
+	}
+	return types.MapValueMust(types.StringType, values)
+}
+
 func setOf[T ~string](members []T) types.Set {
+	return types.SetValueMust(types.StringType, valuesOf(members))
+}
+
+func valuesOf[T ~string](members []T) []attr.Value {
 	values := make([]attr.Value, len(members))
 	for i, member := range members {
 		values[i] = types.StringValue(string(member))
 	}
-	return types.SetValueMust(types.StringType, values)
+	return values
 }
 
 func isKnown(list types.List) bool {
 	return !list.IsUnknown() && !slices.ContainsFunc(list.Elements(), attr.Value.IsUnknown)
-}
-
-// unmarked drops a byte order mark, as the cluster does.
-func unmarked(text string) string { return strings.TrimPrefix(text, "\ufeff") }
-
-// keySet is who a list of SSH keys lets in.
-func keySet(list types.List) (keys []string) {
-	for _, key := range texts(list.Elements()) {
-		if key = strings.TrimSpace(unmarked(key)); key != "" {
-			keys = append(keys, key)
-		}
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
 }
 
 // vmValidator refuses in the plan what no request can say, so that no VM is destroyed for a replacement that cannot be made.

@@ -3,19 +3,16 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/attr"
-	"github.com/hashicorp/terraform-plugin-framework/diag"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/booldefault"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/int64default"
-	"github.com/hashicorp/terraform-plugin-framework/resource/schema/listplanmodifier"
-	"github.com/hashicorp/terraform-plugin-framework/resource/schema/planmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/setdefault"
-	"github.com/hashicorp/terraform-plugin-framework/resource/schema/stringplanmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
@@ -25,28 +22,25 @@ import (
 
 type vm struct {
 	common
-	Address   types.String      `tfsdk:"address"`
-	Name      types.String      `tfsdk:"name"`
-	Groups    []client.GroupID  `tfsdk:"groups"`
-	GroupIDs  types.Set         `tfsdk:"group_ids"`
-	Unsettled types.Set         `tfsdk:"unsettled_group_ids"`
-	CPUs      types.Int64       `tfsdk:"cpus"`
-	MemoryMiB types.Int64       `tfsdk:"memory_mib"`
-	Labels    map[string]string `tfsdk:"labels"`
-	Stopped   types.Bool        `tfsdk:"stopped"`
-	Down      types.Bool        `tfsdk:"down"`
-	Image     types.String      `tfsdk:"image"`
-	SSHKeys   types.List        `tfsdk:"ssh_keys"`
-	UserData  types.String      `tfsdk:"user_data"`
-
-	// configuredStopped tells, in an update, a Stopped that is asked for from one that ignore_changes has kept.
-	configuredStopped types.Bool
+	Address   types.String `tfsdk:"address"`
+	Name      types.String `tfsdk:"name"`
+	Groups    types.Set    `tfsdk:"groups"`
+	GroupIDs  types.Set    `tfsdk:"group_ids"`
+	Unsettled types.Set    `tfsdk:"unsettled_group_ids"`
+	CPUs      types.Int64  `tfsdk:"cpus"`
+	MemoryMiB types.Int64  `tfsdk:"memory_mib"`
+	Labels    types.Map    `tfsdk:"labels"`
+	Stopped   types.Bool   `tfsdk:"stopped"`
+	State     types.String `tfsdk:"state"`
+	Image     types.String `tfsdk:"image"`
+	SSHKeys   types.List   `tfsdk:"ssh_keys"`
+	UserData  types.String `tfsdk:"user_data"`
 }
 
 func (*vm) schema() schema.Schema {
 	const replaces = "A change replaces the VM, and its disk."
 	size := func(value int64) schema.Int64Attribute {
-		return schema.Int64Attribute{Optional: true, Computed: true, Default: int64default.StaticInt64(value), Validators: []validator.Int64{vmValidator{}}, Description: "A change restarts the VM."}
+		return schema.Int64Attribute{Optional: true, Computed: true, Default: int64default.StaticInt64(value), Validators: []validator.Int64{vmValidator{}}, Description: "A change restarts the VM, if it is to run."}
 	}
 	return schema.Schema{
 		Description: "A virtual machine. An apply returns when it runs, and its first connection works.",
@@ -65,65 +59,50 @@ func (*vm) schema() schema.Schema {
 			"cpus":       size(1),
 			"memory_mib": size(512),
 			"labels":     schema.MapAttribute{ElementType: types.StringType, Optional: true, Validators: []validator.Map{vmValidator{}}},
-			"stopped":    schema.BoolAttribute{Optional: true, Computed: true, Default: booldefault.StaticBool(false)},
-			"down":       schema.BoolAttribute{Computed: true, Description: "Set if it has crashed or powered itself off, until an apply starts it or stops it for good."},
-			"image": schema.StringAttribute{Optional: true, Description: replaces, PlanModifiers: []planmodifier.String{
-				stringplanmodifier.RequiresReplaceIf(func(_ context.Context, in planmodifier.StringRequest, out *stringplanmodifier.RequiresReplaceIfFuncResponse) {
-					out.RequiresReplace = in.PlanValue.IsUnknown() || fold.Text(in.PlanValue.ValueString()) != fold.Text(in.StateValue.ValueString())
-				}, replaces, replaces),
-			}},
-			"ssh_keys": schema.ListAttribute{ElementType: types.StringType, Optional: true, Description: replaces, PlanModifiers: []planmodifier.List{
-				listplanmodifier.RequiresReplaceIf(func(ctx context.Context, in planmodifier.ListRequest, out *listplanmodifier.RequiresReplaceIfFuncResponse) {
-					if !isKnown(in.PlanValue) || !slices.Equal(keySet(in.PlanValue), keySet(in.StateValue)) {
-						out.RequiresReplace, out.Diagnostics = wasKnown(ctx, in.StateValue, in.Private)
-					}
-				}, replaces, replaces),
-			}},
-			"user_data": schema.StringAttribute{Optional: true, Sensitive: true, Description: replaces, PlanModifiers: []planmodifier.String{
-				stringplanmodifier.RequiresReplaceIf(func(ctx context.Context, in planmodifier.StringRequest, out *stringplanmodifier.RequiresReplaceIfFuncResponse) {
-					if in.PlanValue.IsUnknown() || unmarked(in.PlanValue.ValueString()) != unmarked(in.StateValue.ValueString()) {
-						out.RequiresReplace, out.Diagnostics = wasKnown(ctx, in.StateValue, in.Private)
-					}
-				}, replaces, replaces),
-			}},
+			"stopped":    schema.BoolAttribute{Optional: true, Computed: true, Default: booldefault.StaticBool(false), Description: "What is wanted. A crash also sets it."},
+			"state":      schema.StringAttribute{Computed: true, Description: "What was seen at the last refresh or apply, such as running, crashed or unknown."},
+			"image":      schema.StringAttribute{Optional: true, Description: replaces},
+			"ssh_keys":   schema.ListAttribute{ElementType: types.StringType, Optional: true, Description: "Public keys, or whole files of them. " + replaces},
+			"user_data":  schema.StringAttribute{Optional: true, Sensitive: true, Description: "Text, or gzip in base64. " + replaces},
 		},
 	}
 }
 
-// wasKnown is false for what the API never shows, on a VM that was imported. Writing that down must not cost the VM its disk.
-func wasKnown(ctx context.Context, was attr.Value, private privateState) (bool, diag.Diagnostics) {
-	imported, diagnostics := private.GetKey(ctx, importedKey)
-	return imported == nil || !was.IsNull(), diagnostics
-}
-
 func (v *vm) id() client.VMID { return client.VMID(v.ID.ValueString()) }
 
-func (v *vm) plan(c *connection, name types.String) (map[string]attr.Value, error) {
-	planned := map[string]attr.Value{"unsettled_group_ids": types.SetNull(types.StringType), "down": types.BoolNull()}
-	if !v.Unsettled.IsNull() || slices.ContainsFunc(v.Groups, func(ref client.GroupID) bool { return c.groupNames.has(string(ref)) }) {
-		planned["group_ids"] = types.SetUnknown(types.StringType)
+// groups are sorted, since a request must be the same when it is recalled.
+func (v *vm) groups() []client.GroupID {
+	groups := append([]client.GroupID{}, texts[client.GroupID](v.Groups.Elements())...)
+	slices.Sort(groups)
+	return groups
+}
+
+func (v *vm) seed() client.Seed {
+	return client.Seed{SSHKeys: texts[string](v.SSHKeys.Elements()), UserData: v.UserData.ValueString()}
+}
+
+func (v *vm) spec() *client.VMSpec {
+	seed := v.seed()
+	return &client.VMSpec{
+		Name: v.Name.ValueString(), Groups: v.groups(), CPUs: int(v.CPUs.ValueInt64()), MemoryMiB: int(v.MemoryMiB.ValueInt64()), Labels: textsByKey(v.Labels),
+		Image: client.ImageID(v.Image.ValueString()), SSHKeys: seed.SSHKeys, UserData: seed.UserData,
 	}
-	return planned, c.vmNames.give(v.Name, name)
 }
 
 func (v *vm) creation() []client.Edit {
-	slices.Sort(v.Groups) // the request must be the same when it is recalled
-	edits := []client.Edit{{CreateVM: &client.VMSpec{
-		Name: v.Name.ValueString(), Groups: v.Groups, CPUs: int(v.CPUs.ValueInt64()), MemoryMiB: int(v.MemoryMiB.ValueInt64()), Labels: v.Labels,
-		Image: client.ImageID(v.Image.ValueString()), SSHKeys: texts(v.SSHKeys.Elements()), UserData: v.UserData.ValueString(),
-	}}}
+	edits := []client.Edit{{CreateVM: v.spec()}}
 	if v.Stopped.ValueBool() {
 		edits = append(edits, client.Edit{StopVM: client.VMID(v.Name.ValueString())})
 	}
 	return edits
 }
 
-func (v *vm) create(ctx context.Context, c *connection) error {
-	groups, err := resolve(ctx, c, v.Groups)
+func (v *vm) create(ctx context.Context, c *call) error {
+	groups, err := resolve(ctx, c.connection, v.groups())
 	if err != nil {
 		return err
 	}
-	v.GroupIDs, v.Address = setOf(groups), types.StringNull()
+	v.GroupIDs, v.Address, v.State = setOf(groups), types.StringNull(), types.StringNull()
 	change, standIn, err := c.commitCreation(ctx, v.creation())
 	if standIn != "" {
 		v.ID = types.StringValue(standIn)
@@ -132,8 +111,18 @@ func (v *vm) create(ctx context.Context, c *connection) error {
 		return err
 	}
 	v.ID, v.Address = types.StringValue(string(change.Results[0].VM)), types.StringValue(change.Results[0].Address)
-	_, err = c.cluster.Wait(ctx, change)
+	if _, err = c.cluster.Wait(ctx, change); err == nil {
+		v.observe(ctx, c)
+	}
 	return err
+}
+
+// observe fills in what only the cluster knows, after a change that has succeeded. A failure must not taint the VM, and the next refresh mends it.
+func (v *vm) observe(ctx context.Context, c *call) {
+	v.State = types.StringNull()
+	if held, err := c.VM(ctx, v.id()); err == nil {
+		v.State = types.StringValue(string(held.State))
+	}
 }
 
 // resolve returns the distinct groups that the references mean now.
@@ -149,7 +138,7 @@ func resolve(ctx context.Context, c *connection, refs []client.GroupID) (ids []s
 	return slices.Compact(ids), nil
 }
 
-func (v *vm) read(ctx context.Context, c *connection) error {
+func (v *vm) read(ctx context.Context, c *call) error {
 	var held *client.VM
 	err := await(ctx, "the VM has been told to stop, and may still run", func() (_ bool, err error) {
 		held, err = c.VM(ctx, v.id())
@@ -160,56 +149,83 @@ func (v *vm) read(ctx context.Context, c *connection) error {
 	}
 	v.ID, v.Address, v.Name = types.StringValue(string(held.ID)), types.StringValue(held.Address), text(v.Name, held.Name)
 	v.CPUs, v.MemoryMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB))
-	v.Stopped, v.Down, v.GroupIDs = types.BoolValue(held.Stopped), types.BoolNull(), setOf(held.Groups)
-	if isDown(held) {
-		v.Stopped, v.Down = types.BoolValue(true), types.BoolValue(true) // a move would start it, so either value needs an update
-	}
+	v.Stopped, v.State, v.GroupIDs = types.BoolValue(held.Stopped), types.StringValue(string(held.State)), setOf(held.Groups)
+	warnOfState(c, held)
 	if fold.Text(v.Image.ValueString()) != fold.Text(held.Image) {
 		v.Image = text(v.Image, string(held.Image))
 	}
-	if !maps.EqualFunc(v.Labels, held.Labels, func(written, held string) bool { return strings.TrimSpace(written) == held }) {
-		v.Labels = held.Labels
+	if !maps.EqualFunc(textsByKey(v.Labels), held.Labels, func(written, held string) bool { return strings.TrimSpace(written) == held }) {
+		v.Labels = types.MapNull(types.StringType)
+		if len(held.Labels) > 0 {
+			v.Labels = mapOf(held.Labels)
+		}
 	}
 	v.Unsettled = types.SetNull(types.StringType)
-	written := v.Groups
-	v.Groups = []client.GroupID{}
+	var groups []client.GroupID
 	for i, g := range held.Groups {
-		same := slices.DeleteFunc(slices.Clone(written), func(ref client.GroupID) bool { return !names(string(ref), g, held.GroupNames[i]) })
+		same := slices.DeleteFunc(v.groups(), func(ref client.GroupID) bool { return !names(string(ref), g, held.GroupNames[i]) })
 		if len(same) == 0 {
 			same = append(same, client.GroupID(groupReference(g, held.GroupNames[i])))
 		}
-		v.Groups = append(v.Groups, same...)
+		groups = append(groups, same...)
+	}
+	v.Groups = setOf(groups)
+	return v.forgetWrongSeed(ctx, c)
+}
+
+// warnOfState speaks up if what is seen is not what is wanted, since no plan would show that.
+func warnOfState(c *call, v *client.VM) {
+	wanted := client.VMRunning
+	if v.Stopped {
+		wanted = client.VMStopped
+	}
+	if v.State != wanted {
+		c.warn("A VM is not "+string(wanted), "%s", strings.TrimSuffix(fmt.Sprintf("The state of VM %s is %s: %s", v.Name, v.State, v.Reason), ": "))
+	}
+}
+
+// forgetWrongSeed takes from the state any keys or user data that the VM does not have, so that the plan shows the difference.
+func (v *vm) forgetWrongSeed(ctx context.Context, c *call) error {
+	if v.SSHKeys.IsNull() && v.UserData.IsNull() {
+		return nil
+	}
+	sameKeys, sameData, err := compareSeed(ctx, c, v.id(), v.seed())
+	if err != nil {
+		return err
+	}
+	if !sameKeys {
+		v.SSHKeys = types.ListNull(types.StringType)
+	}
+	if !sameData {
+		v.UserData = types.StringNull()
 	}
 	return nil
 }
 
-// isDown reports whether a VM has ended with nobody asking it to.
-func isDown(v *client.VM) bool {
-	return !v.Stopped && (v.State == client.VMStopped || v.State == client.VMCrashed)
+func compareSeed(ctx context.Context, c *call, target client.VMID, seed client.Seed) (sameKeys, sameData bool, _ error) {
+	held, err := c.SeedDigests(ctx, target)
+	if err != nil {
+		return false, false, err
+	}
+	given, err := c.Digest(ctx, seed)
+	if err != nil {
+		return false, false, err
+	}
+	return held.SSHKeys == given.SSHKeys, held.UserData == given.UserData, nil
 }
 
-func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
+func (v *vm) update(ctx context.Context, c *call, was *vm) error {
 	memberships, err := v.regroup(ctx, c, was)
 	if err != nil {
 		return err
 	}
-	var edits []client.Edit
-	patch := v.patch(was)
-	resized := patch.CPUs != 0 || patch.MemoryMiB != 0
-	stops, runs := v.Stopped.ValueBool() && !was.Stopped.ValueBool(), !v.Stopped.ValueBool()
-	if v.Stopped.ValueBool() && was.Down.ValueBool() { // the plan showed no stop, so one that runs again is stopped only if the configuration says so
-		held, err := c.VM(ctx, v.id())
-		if err != nil {
-			return err
-		}
-		stops = isDown(held) || v.configuredStopped.ValueBool()
-		runs = resized && !stops && !held.Stopped
-	}
-	if resized || stops {
-		edits = append(edits, client.Edit{StopVM: v.id()})
-	}
-	edits = append(edits, client.Edit{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: patch}})
-	if runs && (resized || was.Stopped.ValueBool()) {
+	// A resize keeps the power as it is. It comes after a stop and before a start, so that the guest boots once at most.
+	edits := []client.Edit{{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: v.patch(was)}}}
+	switch {
+	case v.Stopped.Equal(was.Stopped):
+	case v.Stopped.ValueBool():
+		edits = slices.Insert(edits, 0, client.Edit{StopVM: v.id()})
+	default:
 		edits = append(edits, client.Edit{StartVM: v.id()})
 	}
 	var touched []client.GroupID
@@ -219,12 +235,15 @@ func (v *vm) update(ctx context.Context, c *connection, was *vm) error {
 	if touched != nil {
 		was.Unsettled = setOf(touched) // for the state, should the change fail
 	}
-	return c.change(ctx, append(edits, memberships...)...)
+	if err = c.change(ctx, append(edits, memberships...)...); err == nil {
+		v.observe(ctx, c)
+	}
+	return err
 }
 
 func (v *vm) patch(was *vm) client.VMPatch {
 	patch := client.VMPatch{SetLabels: map[string]string{}}
-	if !v.Name.Equal(was.Name) {
+	if !v.Name.Equal(was.Name) && !v.Name.IsUnknown() {
 		patch.Name = v.Name.ValueStringPointer()
 	}
 	if !v.CPUs.Equal(was.CPUs) {
@@ -233,13 +252,14 @@ func (v *vm) patch(was *vm) client.VMPatch {
 	if !v.MemoryMiB.Equal(was.MemoryMiB) {
 		patch.MemoryMiB = int(v.MemoryMiB.ValueInt64())
 	}
-	for key, value := range v.Labels {
-		if old, had := was.Labels[key]; !had || old != value {
+	labels, formerLabels := textsByKey(v.Labels), textsByKey(was.Labels)
+	for key, value := range labels {
+		if old, had := formerLabels[key]; !had || old != value {
 			patch.SetLabels[key] = value
 		}
 	}
-	for key := range was.Labels {
-		if _, stays := v.Labels[key]; !stays {
+	for key := range formerLabels {
+		if _, stays := labels[key]; !stays {
 			patch.RemoveLabels = append(patch.RemoveLabels, key)
 		}
 	}
@@ -247,17 +267,14 @@ func (v *vm) patch(was *vm) client.VMPatch {
 }
 
 // regroup returns the memberships that the plan ends and begins. Any that has been revoked since stays so.
-func (v *vm) regroup(ctx context.Context, c *connection, was *vm) (edits []client.Edit, _ error) {
-	after, err := resolve(ctx, c, v.Groups)
-	before := texts(was.GroupIDs.Elements())
-	if err == nil && was.GroupIDs.IsNull() { // a state of release 0.3.0, not refreshed
-		before, err = resolve(ctx, c, was.Groups)
-	}
+func (v *vm) regroup(ctx context.Context, c *call, was *vm) (edits []client.Edit, _ error) {
+	after, err := resolve(ctx, c.connection, v.groups())
 	if err != nil {
 		return nil, err
 	}
 	v.GroupIDs = setOf(after)
-	unsettled := texts(was.Unsettled.Elements())
+	before := texts[string](was.GroupIDs.Elements())
+	unsettled := texts[string](was.Unsettled.Elements())
 	for _, g := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(before, unsettled)))) {
 		if slices.Contains(after, g) {
 			continue
@@ -276,7 +293,7 @@ func (v *vm) regroup(ctx context.Context, c *connection, was *vm) (edits []clien
 	return edits, nil
 }
 
-func (v *vm) delete(ctx context.Context, c *connection) error {
+func (v *vm) delete(ctx context.Context, c *call) error {
 	target := v.id()
 	if v.isUnanswered() {
 		result, made, err := c.recall(ctx, v.ID.ValueString(), v.creation())

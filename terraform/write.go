@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -80,6 +81,16 @@ func (c *connection) recall(ctx context.Context, standIn string, edits []client.
 	return client.EditResult{}, false, nil
 }
 
+// sureRefusal filters the verdict of a dry run. It keeps what no other part of the apply can lift: an invalid value, or one
+// of the given codes. It also keeps a failure to get any verdict.
+func sureRefusal(err error, also ...client.Code) error {
+	code := client.CodeOf(err)
+	if code == "" || !code.Settles() || code == client.CodeInvalid || code == client.CodeTooLarge || slices.Contains(also, code) {
+		return err
+	}
+	return nil
+}
+
 func inDoubt(err error) bool {
 	e, ok := errors.AsType[*client.Error](err)
 	return ok && e.InDoubt
@@ -106,12 +117,13 @@ func (c *connection) change(ctx context.Context, edits ...client.Edit) error {
 }
 
 // spend uses up an unanswered change's key on an edit that changes nothing. After that, no attempt of that change can take effect.
-func (c *connection) spend(ctx context.Context, standIn string, group client.GroupID) error {
+// It reports whether an attempt had arrived.
+func (c *connection) spend(ctx context.Context, standIn string, group client.GroupID) (arrived bool, _ error) {
 	_, _, err := c.recall(ctx, standIn, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: group}}})
 	if client.CodeOf(err) == client.CodeKeyReused {
-		return nil
+		return true, nil
 	}
-	return err
+	return false, err
 }
 
 // awaitEnforced returns when hosts enforce all that has been read so far. A read shows what is committed, which may be ahead of them.

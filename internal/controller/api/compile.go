@@ -131,15 +131,12 @@ func compileGroupUpdate(u *client.UpdateGroup, edits *[]state.Edit) error {
 	if err != nil {
 		return err
 	}
-	if u.RulesOwner != nil && u.Rules == nil {
-		return fail(client.CodeInvalid, "rules_owner", "an owner is set together with the rules: give those too")
-	}
 	if u.Rules != nil {
 		rules, err := compileRules(*u.Rules)
 		if err != nil {
 			return err
 		}
-		*edits = append(*edits, state.Edit{IfVersion: version, SetRules: &state.SetRules{Group: group, Rules: rules, Owner: u.RulesOwner}})
+		*edits = append(*edits, state.Edit{IfVersion: version, SetRules: &state.SetRules{Group: group, Rules: rules}})
 	}
 	if u.Rules == nil || u.Name != nil || u.Description != nil {
 		*edits = append(*edits, state.Edit{IfVersion: version, UpdateGroup: &state.UpdateGroup{Group: group, Name: u.Name, Description: u.Description}})

@@ -131,7 +131,7 @@ func (s *Server) listMembers(ctx context.Context, in *struct {
 
 func describeGroup(st *state.State, g *state.Group) client.Group {
 	out := client.Group{
-		ID: client.GroupID(g.ID.String()), Name: g.Name, Description: g.Description, RulesOwner: g.RulesOwner,
+		ID: client.GroupID(g.ID.String()), Name: g.Name, Description: g.Description,
 		Rules: make([]client.Rule, len(g.Rules)), Members: st.MemberCount(g.ID), ETag: etag(g.Version),
 	}
 	for i, r := range g.Rules {

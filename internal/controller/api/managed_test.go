@@ -7,31 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 )
 
-// These are what a program such as the Terraform provider needs, to tell what is its own and what is in force.
-
-func TestARulesOwnerLastsAndGuardsAnEdit(t *testing.T) {
-	c, acme := withVM(t)
-	ctx, before := t.Context(), must(acme.Group(t.Context(), "default"))
-	mark := func(owner *string, etag string) error {
-		_, err := acme.Change(ctx, []client.Edit{{UpdateGroup: &client.UpdateGroup{
-			Group: "default", IfMatch: etag, GroupPatch: client.GroupPatch{Rules: &before.Rules, RulesOwner: owner},
-		}}})
-		return err
-	}
-	if err := mark(new("first"), before.ETag); err != nil {
-		t.Fatal(err)
-	}
-	if err := mark(new("second"), before.ETag); client.CodeOf(err) != client.CodeStale {
-		t.Errorf("an edit with the etag from before the mark: %v", err)
-	}
-	if err := mark(nil, ""); err != nil {
-		t.Fatal(err)
-	}
-	c.Restore()
-	if got := must(acme.Group(ctx, "default")).RulesOwner; got != "first" {
-		t.Errorf("the owner is %q", got)
-	}
-}
+// A program such as the Terraform provider needs this to tell what is in force.
 
 func TestEnforcementStopsShortOfWhatHostsLack(t *testing.T) {
 	c, acme := withVM(t)

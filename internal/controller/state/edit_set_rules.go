@@ -13,11 +13,11 @@ import (
 type SetRules struct {
 	Group GroupRef   `cbor:"1,keyasint"`
 	Rules []RuleSpec `cbor:"2,keyasint,omitempty"`
-	Owner *string    `cbor:"110,keyasint,omitzero"` // nil keeps Group.RulesOwner
+	Mark  *string    `cbor:"110,keyasint,omitzero"` // only in logs of release 0.3.1
 }
 
 func (set *SetRules) check() *Error {
-	return cmp.Or(set.Group.check("group"), checkText("rules_owner", set.Owner), checkSpecs(set.Rules))
+	return cmp.Or(set.Group.check("group"), checkSpecs(set.Rules))
 }
 
 func (set *SetRules) weigh(s *scale) {
@@ -47,10 +47,8 @@ func (set *SetRules) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	if set.Owner != nil {
-		if g.RulesOwner, err = cleanText("rules_owner", *set.Owner, MaxTextLength); err != nil {
-			return err
-		}
+	if err := g.setMark(set.Mark); err != nil {
+		return err
 	}
 	return ed.replaceRules(g, set.Rules)
 }

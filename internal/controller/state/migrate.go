@@ -18,6 +18,7 @@ var migrations = [revision.Current + 1]migration{
 	revision.Release031: {"0.3.1", []func(*write){(*write).migrateTo031}},
 	revision.Release040: {"0.4.0", []func(*write){
 		(*write).followLeases,
+		(*write).dropMarks,
 		(*write).migrateAsked,
 		(*write).migrateCrashed,
 		(*write).markUnknownMakers,

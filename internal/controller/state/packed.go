@@ -192,8 +192,8 @@ func (g *Group) pack(p *packer) {
 		p.rule(&g.RuleDescriptions[i].Rule)
 		packText(p, &g.RuleDescriptions[i].Text)
 	}
-	if p.format >= format4 {
-		packText(p, &g.RulesOwner)
+	if p.format == format4 {
+		packText(p, &g.mark)
 	}
 	if p.format >= format5 {
 		g.sets.pack(p)

@@ -186,8 +186,8 @@ func (w *write) confirmRecords(t id.Tenant) {
 func (w *write) recordChange(ed *editor, e *effect, quarantines []Quarantine) {
 	floating, cut := ed.floating.net(nil), !slices.Equal(quarantines, ed.quarantines)
 	groups := e.groups
-	if slices.ContainsFunc(groups, onlyOwnerDiffers) {
-		groups = slices.DeleteFunc(slices.Clone(groups), onlyOwnerDiffers)
+	if slices.ContainsFunc(groups, onlyMarkDiffers) {
+		groups = slices.DeleteFunc(slices.Clone(groups), onlyMarkDiffers)
 	}
 	if len(groups)+len(e.vms)+len(floating) == 0 && !cut {
 		return
@@ -204,16 +204,6 @@ func (w *write) recordChange(ed *editor, e *effect, quarantines []Quarantine) {
 	if cut {
 		r.Cut = &[2][]Quarantine{quarantines, ed.quarantines}
 	}
-}
-
-// onlyOwnerDiffers picks out a change that the trail has nothing to say of.
-func onlyOwnerDiffers(d Diff[Group]) bool {
-	if d.Before == nil || d.After == nil || d.Before.RulesOwner == d.After.RulesOwner {
-		return false
-	}
-	unmarked := *d.After
-	unmarked.RulesOwner = d.Before.RulesOwner
-	return sameGroup(d.Before, &unmarked)
 }
 
 // recorder turns stored diffs into a record's changes.

@@ -23,8 +23,8 @@ type Group struct {
 	RuleDescriptions []RuleDescription `cbor:"-"`
 	// sets says which rule sets hold each of Rules, which is their union.
 	sets ruleSets
-	// RulesOwner is the mark of the program that manages the rules. Only that program reads it.
-	RulesOwner string `cbor:"110,keyasint,omitempty"`
+	// mark is empty but in the replay of a log of release 0.3.1.
+	mark string
 }
 
 // groupUse is what stands in the way of deleting a group.
@@ -42,7 +42,7 @@ func (g *Group) rules() []policy.Rule {
 }
 
 func sameGroup(a, b *Group) bool {
-	return a.Name == b.Name && a.Description == b.Description && a.RulesOwner == b.RulesOwner &&
+	return a.Name == b.Name && a.Description == b.Description && a.mark == b.mark &&
 		slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions) && a.sets.equal(b.sets)
 }
 

@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 )
 
 const sshRule = "ingress tcp/22 from default"
@@ -45,14 +44,17 @@ func (w *workspace) unsaved(f func()) {
 
 func TestRulesAreStillOwnedAfterAnUpdateThatWasNotSaved(t *testing.T) {
 	for name, prepare := range map[string]func(*workspace){
-		"of release 0.3.0": (*workspace).asOfRelease030,
-		"imported":         func(w *workspace) { w.asOfRelease030(); w.reimport() },
-		"inherited":        (*workspace).reimport,
+		"created":  func(w *workspace) { w.apply(rulesOf("r", "a", openRule)) },
+		"imported": func(w *workspace) { w.apply(rulesOf("r", "a", openRule)); w.reimport() },
+		"made by hand, and imported": func(w *workspace) {
+			must(w.AddRule(w.t.Context(), "a", ruleOf(openRule)))
+			w.write(rulesOf("r", "a", openRule))
+			w.tofu("import", "palisade_rules.r", "a")
+		},
 	} {
 		for _, group := range []client.GroupID{"a", "b"} {
 			t.Run(name+" to "+string(group), func(t *testing.T) {
 				w := withGroups(t)
-				w.apply(rulesOf("r", "a", openRule))
 				prepare(w)
 				w.unsaved(func() { w.apply(rulesOf("r", group, openRule, sshRule)) })
 				w.tofu("destroy")
@@ -67,13 +69,124 @@ func (w *workspace) reimport() {
 	w.tofu("import", "palisade_rules.r", "a")
 }
 
-func TestRulesAreStillOwnedAfterAReplacementThatDiedWaiting(t *testing.T) {
+// A destroy looks the same as the end of a replacement, so it must leave the new set. It names that, and how to delete it.
+func TestADestroyNamesTheSetOfAReplacementWhoseStateWasLost(t *testing.T) {
+	for name, replace := range map[string]func(*workspace){
+		"finished":     func(w *workspace) { w.apply(rulesOf("r", "a", openRule, sshRule)) },
+		"died waiting": func(w *workspace) { w.interrupter()(rulesOf("r", "a", openRule, sshRule), 1, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withGroups(t)
+			w.apply(rulesOf("r", "a", openRule))
+			w.tofu("taint", "palisade_rules.r")
+			w.unsaved(func() { replace(w) })
+			out := w.tofu("destroy")
+			left := must(w.Group(t.Context(), "a")).RuleSets[1].ID
+			w.says(out, sshRule, openRule, "palisade rule-set delete a "+string(left))
+			must(w.DeleteRuleSet(t.Context(), "a", left))
+			w.areOpen()
+		})
+	}
+}
+
+func TestADestroyLeavesAndNamesARuleThatWasAddedByHand(t *testing.T) {
+	w := withGroups(t)
+	w.apply(rulesOf("r", "a", sshRule))
+	must(w.AddRule(t.Context(), "a", ruleOf(openRule)))
+	w.says(w.tofu("destroy"), openRule, "rule-set delete a own")
+	w.areOpen("a")
+}
+
+func TestAnUpdateOfRulesDoesOnlyWhatItsPlanShowed(t *testing.T) {
+	const dropped, drift, revoked, later, added = "ingress tcp/1 from b", "ingress tcp/2 from b", "ingress tcp/3 from b", "ingress tcp/4 from b", "ingress tcp/5 from b"
+	for _, imported := range []bool{false, true} {
+		t.Run(fmt.Sprint("imported: ", imported), func(t *testing.T) {
+			w, ctx := withGroups(t), t.Context()
+			if imported {
+				must(w.PutRuleSet(ctx, "a", client.OwnRuleSet, []client.Rule{ruleOf(dropped), ruleOf(revoked), ruleOf(sshRule)}))
+				w.write(rulesOf("r", "a"))
+				w.tofu("import", "palisade_rules.r", "a")
+			} else {
+				w.apply(rulesOf("r", "a", dropped, revoked, sshRule))
+			}
+			must(w.PutRuleSet(ctx, "a", "other", []client.Rule{ruleOf(dropped), ruleOf(drift)}))
+			w.write(rulesOf("r", "a", revoked, added, sshRule))
+			w.says(w.tofu("plan", "-out=saved"), `- "`+drift)
+			described := ruleOf(sshRule)
+			described.Description = new("by hand")
+			must(w.Change(ctx, []client.Edit{
+				{RemoveRule: &client.RemoveRule{Group: "a", Rule: new(ruleOf(revoked))}},
+				{AddRule: &client.AddRule{Group: "a", Rule: ruleOf(later)}}, {AddRule: &client.AddRule{Group: "a", Rule: described}},
+			}))
+			w.tofu("apply", "saved")
+			w.hasRules("a", later, added, sshRule)
+			if got := descriptionOf(must(w.Group(ctx, "a")).Rules[2]); got != "by hand" {
+				t.Errorf("the description is %q", got)
+			}
+			w.apply(rulesOf("r", "a", revoked, added, sshRule))
+			w.hasRules("a", revoked, added, sshRule)
+		})
+	}
+}
+
+func TestAListedRuleThatOnlyAnotherSetHoldsIsTakenIn(t *testing.T) {
+	w, ctx := withGroups(t), t.Context()
+	w.apply(rulesOf("r", "a"))
+	must(w.PutRuleSet(ctx, "a", "other", []client.Rule{ruleOf(openRule)}))
+	w.apply(rulesOf("r", "a", openRule), "1 changed")
+	must(w.DeleteRuleSet(ctx, "a", "other"))
+	w.areOpen("a")
+}
+
+func TestTwoResourcesDoNotFightOverOneGroup(t *testing.T) {
 	w := withGroups(t)
 	w.apply(rulesOf("r", "a", openRule))
-	w.tofu("taint", "palisade_rules.r")
-	w.unsaved(func() { w.interrupter()(rulesOf("r", "a", openRule, sshRule), 1, false) })
-	w.tofu("destroy")
-	w.areOpen()
+	both := rulesOf("r", "a", openRule) + rulesOf("s", "a", sshRule)
+	w.write(both)
+	w.says(w.tofu("apply"), "Another rule set of group a allows")
+	w.fails("apply", both, "two palisade_rules")
+	w.hasRules("a", sshRule, openRule)
+	w.apply(rulesOf("r", "a", openRule))
+	w.areOpen("a")
+
+	must(w.PutRuleSet(t.Context(), "a", "other", nil))
+	w.write(rulesOf("s", "a"))
+	out, _ := w.command("import", "palisade_rules.s", "a").CombinedOutput()
+	w.says(string(out), "import one of them")
+	w.tofu("import", "palisade_rules.s", "a/other")
+}
+
+func TestTheReplacementOfUnansweredRulesCanDropOne(t *testing.T) {
+	w := withGroups(t)
+	w.interruptHeld(rulesOf("r", "a", sshRule))()
+	w.apply(rulesOf("r", "a", openRule))
+	w.areOpen("a")
+}
+
+func TestAFailedCreateIsReplacedThoughItsPeerWasRenamedInTheWait(t *testing.T) {
+	w := withGroups(t)
+	must(w.CreateGroup(t.Context(), client.GroupSpec{Name: "peer"}))
+	w.failingWaitsAfter(func() {
+		_, _ = w.Change(t.Context(), []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "peer", GroupPatch: client.GroupPatch{Name: new("renamed")}}}})
+	})(rulesOf("r", "a", "ingress tcp/1 from peer"))
+	w.apply(rulesOf("r", "a", openRule))
+	w.areOpen("a")
+}
+
+func TestAnUnansweredGroupWithANamePrefixIsReplaced(t *testing.T) {
+	w := newWorkspace(t)
+	config := func(prefix string) string {
+		return fmt.Sprintf("resource \"palisade_group\" \"g\" {\n name_prefix = %q\n lifecycle { create_before_destroy = true }\n}", prefix)
+	}
+	w.interrupter()(config("web-"), 1, false)
+	const rules = "\nresource \"palisade_rules\" \"g\" {\n group = palisade_group.g.name\n rules = { \"ingress any from ${palisade_group.g.name}\" = \"\" }\n}"
+	for prefix, changes := range [...]string{"2 added, 0 changed, 1 destroyed", "0 added, 2 changed, 0 destroyed"} {
+		w.apply(config(fmt.Sprint("web-", prefix))+rules, changes)
+		groups := must(client.All(w.Groups(t.Context())))
+		if len(groups) != 2 || !strings.HasPrefix(groups[1].Name, fmt.Sprint("web-", prefix)) || len(groups[1].Rules) != 1 {
+			t.Fatalf("the groups are %+v", groups)
+		}
+	}
 }
 
 // failingWaits returns a function that applies a configuration whose writes are committed, and whose waits for hosts fail.
@@ -84,9 +197,9 @@ func (w *workspace) failingWaitsAfter(meanwhile func()) func(config string) {
 	w.intercept(func(r *http.Response) {
 		switch {
 		case !failing.Load():
-		case r.Request.Method == http.MethodPost:
+		case isWrite(r.Request):
 			replace(r, strings.Replace(string(must(io.ReadAll(r.Body))), `"stage":"enforced"`, `"stage":"committed"`, 1))
-		case strings.Contains(r.Request.URL.Path, "/changes/"):
+		case r.Request.Method == http.MethodGet && strings.Contains(r.Request.URL.Path, "/changes/"):
 			meanwhile()
 			r.StatusCode = http.StatusInternalServerError
 			replace(r, `{"code": "internal", "message": "no wait"}`)
@@ -95,7 +208,7 @@ func (w *workspace) failingWaitsAfter(meanwhile func()) func(config string) {
 	return func(config string) {
 		failing.Store(true)
 		defer failing.Store(false)
-		w.fails("apply", config, "no wait")
+		w.fails("apply", config, "Cannot create", "no wait")
 	}
 }
 
@@ -113,44 +226,24 @@ func TestTheReplacementOfAFailedCreateRevokesItsRules(t *testing.T) {
 	w.areOpen()
 }
 
-func TestAFailedCreateExposesNoRuleThatIsWrittenLater(t *testing.T) {
+func TestACreateIsRefusedWhileTheGroupHasAnUnlistedRuleThatWasAddedByHand(t *testing.T) {
 	w := withGroups(t)
-	w.failingWaits()(rulesOf("r", "a", sshRule))
-	w.tofu("state", "rm", "palisade_rules.r")
-	later, _ := ruletext.Parse(openRule)
-	must(w.AddRule(t.Context(), "a", later))
-	w.fails("apply", rulesOf("s", "a", sshRule), "does not list")
+	w.write(rulesOf("r", "a", sshRule))
+	w.tofu("plan", "-out=saved")
+	must(w.AddRule(t.Context(), "a", ruleOf(openRule)))
+	out, _ := w.command("apply", "saved").CombinedOutput()
+	w.says(string(out), "does not list")
+	w.fails("plan", rulesOf("r", "a", sshRule), "does not list")
+	w.areOpen("a")
 }
 
-func TestAFailedCreateExposesNoRuleThatIsWrittenWhileItWaits(t *testing.T) {
-	w := withGroups(t)
-	var adding atomic.Bool
-	adding.Store(true)
-	w.failingWaitsAfter(func() {
-		if adding.Swap(false) {
-			meanwhile, _ := ruletext.Parse(openRule)
-			must(w.AddRule(t.Context(), "a", meanwhile))
-		}
-	})(rulesOf("r", "a", sshRule))
-	w.tofu("state", "rm", "palisade_rules.r")
-	w.fails("apply", rulesOf("s", "a", sshRule), "does not list")
-}
-
-func TestAFailedCreatesMarkOutlastsAPeersName(t *testing.T) {
-	g := &client.Group{RulesOwner: "r@5", Rules: []client.Rule{{Direction: "ingress", Protocol: "tcp", PeerGroup: "g-1", PeerName: "old"}}}
-	g.RulesOwner = string(failedMark(g))
-	if g.Rules[0].PeerName = "new"; !hasFailed(g) {
-		t.Error("a rename has undone the mark")
-	}
-}
-
-func TestUntaintedRulesAreGuardedAgain(t *testing.T) {
+func TestUntaintedRulesAreStillOwned(t *testing.T) {
 	w := withGroups(t)
 	w.failingWaits()(rulesOf("r", "a", openRule))
 	w.tofu("untaint", "palisade_rules.r")
-	w.apply(rulesOf("r", "a", openRule), "0 added, 1 changed, 0 destroyed")
-	w.fails("apply", rulesOf("r", "a", openRule)+rulesOf("s", "a", sshRule), "does not list")
-	w.areOpen("a")
+	w.apply(rulesOf("r", "a", openRule), "No changes")
+	w.tofu("destroy")
+	w.areOpen()
 }
 
 func TestImportedRulesOutlastTheirFormerOwner(t *testing.T) {
@@ -161,11 +254,20 @@ func TestImportedRulesOutlastTheirFormerOwner(t *testing.T) {
 	w.apply(renamed+importing, "1 imported", "1 destroyed")
 	w.areOpen("a")
 
-	w.unsaved(func() {
-		w.tofu("state", "rm", "palisade_rules.s")
-		w.apply(renamed + importing)
-	})
 	w.tofu("destroy")
+	w.areOpen()
+}
+
+// An import writes nothing, so the former resource's destroy cannot know of it. That closes access, and the next apply opens it again.
+func TestRulesThatWereOnlyImportedComeBackAfterTheirFormerOwnerGoes(t *testing.T) {
+	w := withGroups(t)
+	w.apply(rulesOf("r", "a", openRule))
+	renamed := rulesOf("s", must(w.Group(t.Context(), "a")).ID, openRule)
+	w.write(renamed)
+	w.tofu("import", "palisade_rules.s", "a")
+	w.tofu("apply")
+	w.areOpen()
+	w.apply(renamed, "1 changed")
 	w.areOpen("a")
 }
 
@@ -326,13 +428,14 @@ func TestOnlyATokenOfTheSameRoleSettlesAnUnansweredChange(t *testing.T) {
 	w.tofu("plan", "-detailed-exitcode")
 }
 
-func TestRulesAreStillOwnedWhenARestoreBringsBackAnEarlierMark(t *testing.T) {
-	w := withGroups(t)
+func TestRulesAreStillManagedWhenARestoreBringsBackAnEarlierSet(t *testing.T) {
+	w, ctx := withGroups(t), t.Context()
 	w.apply(rulesOf("r", "a", openRule))
-	backup := must(w.Group(t.Context(), "a"))
-	w.tofu("apply", "-replace=palisade_rules.r")
-	w.tofu("apply", "-replace=palisade_rules.r")
-	must(w.Change(t.Context(), []client.Edit{setRules(must(w.Group(t.Context(), "a")), backup.Rules, mark(backup.RulesOwner))}))
-	w.tofu("destroy")
+	present := must(w.Group(ctx, "a")).RuleSets[1].ID
+	must(w.PutRuleSet(ctx, "a", "earlier", []client.Rule{ruleOf(openRule), ruleOf(sshRule)}))
+	must(w.DeleteRuleSet(ctx, "a", present))
+	w.apply(rulesOf("r", "a", openRule), "0 added, 1 changed")
+	w.areOpen("a")
+	w.apply(rulesOf("r", "a"))
 	w.areOpen()
 }

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// The states in testdata were written by those releases' providers, for earlier.tf.
+
+type storedState struct {
+	Resources []struct {
+		Type, Name string
+		Instances  []struct {
+			Attributes map[string]any
+			Private    []byte
+		}
+	}
+}
+
+// asOfRelease makes the objects that an earlier release's state has, and gives the workspace that state with their ids. It returns the configuration.
+func asOfRelease(t *testing.T, release string) (w *workspace, config string) {
+	w, ctx := newWorkspace(t), t.Context()
+	visitors := ruleOf(openRule)
+	visitors.Description = new("visitors")
+	made := must(w.Change(ctx, []client.Edit{
+		{CreateGroup: &client.GroupSpec{Name: "b", Rules: []client.Rule{ruleOf(openRule)}}},
+		{CreateGroup: &client.GroupSpec{Name: "a", Description: "first", Rules: []client.Rule{visitors, ruleOf("ingress tcp/22 from b")}}},
+		{CreateVM: &client.VMSpec{Name: "v", Groups: []client.GroupID{"default", "a"}, Labels: map[string]string{"tier": "web"}, SSHKeys: []string{key(0) + " me"}, UserData: "#cloud-config"}},
+		{TakeAddress: &client.FloatingSpec{Pool: floatingPool, VM: "v"}},
+		{CreateGroup: &client.GroupSpec{Name: "c"}},
+	})).Results
+	tenant := must(w.Get(ctx))
+	identity := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
+	now := map[string]map[string]any{
+		"palisade_group.b":            {"id": made[0].Group},
+		"palisade_group.a":            {"id": made[1].Group, "tenant": identity},
+		"palisade_vm.v":               {"id": made[2].VM, "address": made[2].Address},
+		"palisade_floating_address.f": {"id": made[3].Address, "taken": moment(made[3].Taken).ValueString()},
+	}
+	recorded := must(os.ReadFile("testdata/" + release + ".tfstate.json"))
+	var stored storedState
+	check(json.Unmarshal(recorded, &stored))
+	var swaps []string
+	swap := func(was, now any) {
+		swaps = append(swaps, string(must(json.Marshal(was))), string(must(json.Marshal(now))))
+	}
+	for _, r := range stored.Resources {
+		instance := r.Instances[0]
+		for name, value := range now[r.Type+"."+r.Name] {
+			if was, ok := instance.Attributes[name]; ok {
+				swap(was, value)
+			}
+		}
+		if ids, ok := instance.Attributes["group_ids"].([]any); ok {
+			swap(ids[0], must(w.Group(ctx, "default")).ID)
+		}
+		if instance.Private != nil {
+			swap(instance.Private, must(json.Marshal(map[string][]byte{tenantKey: must(json.Marshal(identity))})))
+		}
+	}
+	check(os.WriteFile(filepath.Join(w.dir, "terraform.tfstate"), []byte(strings.NewReplacer(swaps...).Replace(string(recorded))), 0o600))
+	config = string(must(os.ReadFile("testdata/earlier.tf")))
+	w.write(config)
+	return w, config
+}
+
+func TestAnEarlierReleasesStateOpensWhole(t *testing.T) {
+	for _, release := range []string{"0.3.0", "0.3.1"} {
+		for _, refresh := range []string{"-refresh=true", "-refresh=false"} {
+			t.Run(release+refresh, func(t *testing.T) {
+				w, config := asOfRelease(t, release)
+				w.tofu("plan", "-detailed-exitcode", refresh)
+				w.write(strings.NewReplacer(
+					"tcp/22", "tcp/23", "palisade_group.b.name\n", "\"c\"\n", `"default", palisade_group`, "palisade_group", "palisade_vm.v.id", "null",
+				).Replace(config))
+				w.says(w.tofu("apply", refresh), "0 added, 4 changed, 0 destroyed")
+				w.hasRules("a", "ingress tcp/23 from b", openRule)
+				w.hasRules("b")
+				w.hasRules("c", openRule)
+				if v := must(w.VM(t.Context(), "v")); len(v.Groups) != 1 || v.FloatingAddress != "" {
+					t.Errorf("the VM is %+v", v)
+				}
+				w.tofu("plan", "-detailed-exitcode")
+				w.tofu("destroy")
+				w.hasRules("c")
+			})
+		}
+		t.Run(release+" unsaved", func(t *testing.T) {
+			w, config := asOfRelease(t, release)
+			w.unsaved(func() { w.apply(strings.Replace(config, "palisade_group.b.name\n", "\"c\"\n", 1)) })
+			w.tofu("destroy")
+			w.hasRules("c")
+		})
+		t.Run(release+" replaced", func(t *testing.T) {
+			w, config := asOfRelease(t, release)
+			w.write(strings.Replace(config, "tcp/22", "tcp/23", 1))
+			w.tofu("apply", "-replace=palisade_rules.a")
+			w.hasRules("a", "ingress tcp/23 from b", openRule)
+		})
+	}
+}
+
+func TestAnEarlierReleasesStateIsStillItsTenants(t *testing.T) {
+	w, config := asOfRelease(t, "0.3.0")
+	other := must(operator.CreateTenant(t.Context(), client.TenantSpec{Name: "elsewhere"}))
+	token := must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: other.ID}))
+	w.fails("plan", config+fmt.Sprintf("\nprovider \"palisade\" { token = %q }", token.Secret), "another tenant's")
+}
+
+// Release 0.3.1 recorded the first user data of an imported VM without comparing it.
+func TestUserDataThatWasOnlyRecordedShowsAsAChange(t *testing.T) {
+	w, config := asOfRelease(t, "0.3.1")
+	file := filepath.Join(w.dir, "terraform.tfstate")
+	check(os.WriteFile(file, []byte(strings.Replace(string(must(os.ReadFile(file))), "#cloud-config", "other", 1)), 0o600))
+	w.write(strings.Replace(config, "#cloud-config", "other", 1))
+	w.says(w.tofu("plan"), "palisade_vm.v must be replaced")
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func key(n int) string {
+	return "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIA" + strings.Repeat(string(rune('A'+n)), 42)
+}
+
+func TestNoVMIsDestroyedForAReplacementThatWouldBeRefused(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "taken"}))
+	w.apply(vmWith("a", ""))
+	before := must(w.VM(t.Context(), "a")).ID
+	var keys []string
+	for n := range 17 {
+		keys = append(keys, key(n))
+	}
+	refused := map[string]string{
+		fmt.Sprintf("user_data = %q", strings.Repeat("x", 33_000)): "the limit is 32768",
+		fmt.Sprintf("ssh_keys = [%q]", strings.Join(keys, "\n")):   "at most 16",
+		`ssh_keys = ["PuTTY-User-Key-File-3: ssh-ed25519"]`:        "private key",
+		`image = "none"`: "no image",
+		"user_data = \"new\"\n labels = { \"a b\" = \"c\" }": "cannot have",
+		"user_data = \"new\"\n groups = [\"none\"]":          "no group",
+		"user_data = \"new\"\n cpus = 500000":                "quota",
+		"user_data = \"new\"\n memory_mib = 1000000000":      "replacement refused",
+	}
+	for settings, why := range refused {
+		w.fails("apply", vmWith("a", settings), why)
+	}
+	w.fails("apply", "resource \"palisade_vm\" \"a\" {\n name = \"taken\"\n user_data = \"new\"\n}", "called taken already")
+	w.tofu("taint", "palisade_vm.a")
+	w.fails("apply", vmWith("a", `groups = ["none"]`), "no group")
+	if now := must(w.VM(t.Context(), "a")).ID; now != before {
+		t.Errorf("the VM %s has become %s", before, now)
+	}
+	w.apply(vmWith("a", "groups = [palisade_group.g.name, palisade_group.h.id]")+groupWith("g", "")+groupWith("h", ""), "1 destroyed")
+}
+
+func TestAPlanRefusesWhatTheAPIIsSureTo(t *testing.T) {
+	w := newWorkspace(t)
+	groupOf := func(settings string) string { return "resource \"palisade_group\" \"g\" {\n" + settings + "\n}" }
+	var many []string
+	for port := range 1001 {
+		many = append(many, fmt.Sprintf("ingress tcp/%d from default", port))
+	}
+	long := strings.Repeat("x", 256)
+	for config, why := range map[string]string{
+		groupOf(`name = "a b"`):                             "cannot have",
+		groupOf(`name = "10.0.0.1"`):                        "taken for an address",
+		groupOf(`name = "Default"`):                         "Every tenant has",
+		groupOf(fmt.Sprintf("name_prefix = %q", long[:60])): "1 to 63",
+		groupOf(""): "either a name or",
+		groupOf("name = \"g\"\n description = \"" + long + "\""):                                          "the limit is 255",
+		groupWith("g", `"ingress any from g" = "`+long+`"`):                                               "the limit is 255",
+		groupWith("g", `"ingress any from ${palisade_group.g.name}" = "`+long+`"`):                        "the limit is 255",
+		groupWith("g", `"ingress any from 192.0.2.1" = "a"`+"\n"+`"ingress any from 192.0.2.1/32" = "b"`): "listed twice",
+		rulesOf("r", "default", many...):                                                                  "the quota is 1000",
+		vmWith("a", `image = "none"`):                                                                     "no image",
+		vmWith("a", "cpus = 500000"):                                                                      "quota",
+		`resource "palisade_vm" "a" { name = "vm-0000000001" }`:                                           "taken for an id",
+		`resource "palisade_floating_address" "f" { pool = "x" }`:                                         "not an IPv4 block",
+		`resource "palisade_floating_address" "f" { pool = "198.51.100.0/24" }`:                           "no floating pool",
+	} {
+		w.fails("plan", config, why)
+	}
+	w.apply(vmWith("a", ""))
+	w.fails("plan", vmWith("a", `labels = { a = "`+long+`" }`), "the limit is 255")
+}
+
+func TestNoAddressIsReleasedForOneFromAPoolThatIsNotThere(t *testing.T) {
+	w := newWorkspace(t)
+	must(operator.Tenant(must(w.Get(t.Context())).ID).SetQuota(t.Context(), client.Quota{Floating: new(1)}))
+	from := func(pool string) string {
+		return fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, pool)
+	}
+	w.apply(from(floatingPool))
+	w.fails("apply", from("198.51.100.0/24"), "no floating pool")
+	w.apply(from(floatingPool), "No changes")
+	w.tofu("apply", "-replace=palisade_floating_address.f")
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/hashicorp/terraform-plugin-framework/types"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// This file relates the lines that a user writes to the rules that the cluster holds. Every line has passed ruleValidator, or came from the cluster.
+
+func ruleOf(line string) client.Rule {
+	r, _ := ruletext.Parse(line)
+	return r
+}
+
+// parse gives every rule a description, which may be empty.
+func (s *ruleSet) parse() (rules []client.Rule) {
+	written := textsByKey(s.Rules)
+	for _, line := range slices.Sorted(maps.Keys(written)) {
+		r := ruleOf(line)
+		r.Description = new(written[line])
+		rules = append(rules, r)
+	}
+	return rules
+}
+
+// keyOf goes by the peer as the rule gives it, which for a rule of the cluster's is an id.
+func keyOf(r client.Rule) ruletext.Key { return ruletext.Keys(r)[0] }
+
+// peerName is empty unless the rule gives a peer group by name.
+func peerName(r client.Rule) string {
+	if _, isID := id.ParseGroup(string(r.PeerGroup)); isID {
+		return ""
+	}
+	return string(r.PeerGroup)
+}
+
+func descriptionOf(r client.Rule) string {
+	return strings.TrimSpace(types.StringPointerValue(r.Description).ValueString())
+}
+
+// descriptions has an entry for each distinct rule. Of the copies of one, that with a description counts.
+func descriptions(rules []client.Rule) map[ruletext.Key]string {
+	all := map[ruletext.Key]string{}
+	for _, r := range rules {
+		key := keyOf(r)
+		all[key] = max(all[key], descriptionOf(r))
+	}
+	return all
+}
+
+// shown returns the rules that a state stands for, and those of them that are outside its set. Their peers' names may have passed on since.
+func (s *ruleSet) shown() (_ map[ruletext.Key]string, outside map[ruletext.Key]bool) {
+	peers := textsByKey(s.PeerIDs)
+	byID := func(r client.Rule) client.Rule {
+		if peer, known := peers[peerName(r)]; known {
+			r.PeerGroup = client.GroupID(peer)
+		}
+		return r
+	}
+	rules := s.parse()
+	for i, r := range rules {
+		rules[i] = byID(r)
+	}
+	outside = map[ruletext.Key]bool{}
+	for _, line := range texts[string](s.Outside.Elements()) {
+		outside[keyOf(byID(ruleOf(line)))] = true
+	}
+	return descriptions(rules), outside
+}
+
+// linesFor returns a way to find the lines that stand for a rule of the cluster's.
+func (s *ruleSet) linesFor() func(held client.Rule) []string {
+	lines := map[ruletext.Key][]string{}
+	for _, line := range slices.Sorted(maps.Keys(s.Rules.Elements())) {
+		key := keyOf(ruleOf(line))
+		lines[key] = append(lines[key], line)
+	}
+	return func(held client.Rule) (found []string) {
+		for _, key := range ruletext.Keys(held) {
+			found = append(found, lines[key]...)
+		}
+		return found
+	}
+}
+
+// unlisted words those of some of a group's rules that the resource does not list.
+func (s *ruleSet) unlisted(g *client.Group, among map[client.RuleID]bool) (lines []string) {
+	linesFor := s.linesFor()
+	for _, held := range g.Rules {
+		if among[held.ID] && linesFor(held) == nil {
+			lines = append(lines, ruletext.Format(held))
+		}
+	}
+	return lines
+}
+
+// some quotes the first few lines.
+func some(lines []string) string {
+	const quoted = 5
+	text := `"` + strings.Join(lines[:min(len(lines), quoted)], `", "`) + `"`
+	if len(lines) > quoted {
+		text += fmt.Sprintf(" and %d more", len(lines)-quoted)
+	}
+	return text
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// setsSeen is what one run has learnt of the tenant's rule sets.
+type setsSeen struct {
+	written    sync.Map // the ids of the sets that it writes
+	planned    sync.Map // by a group's id, that of the set which is to stay in it
+	ownAdopted sync.Map // the ids of the groups whose own set is a resource's
+
+	mu      sync.Mutex
+	earlier map[client.RuleSetID]client.GroupID
+}
+
+// leftEarlier returns the group in which an earlier run left a set, if any. It lists the groups once for all resources.
+func (s *setsSeen) leftEarlier(ctx context.Context, c *connection, set client.RuleSetID) (_ client.GroupID, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.earlier == nil {
+		s.earlier, err = groupsBySet(ctx, c)
+	}
+	return s.earlier[set], err
+}
+
+// groupsBySet is of use only for drawn ids, which no two groups have.
+func groupsBySet(ctx context.Context, c *connection) (map[client.RuleSetID]client.GroupID, error) {
+	groups := map[client.RuleSetID]client.GroupID{}
+	for g, err := range c.Groups(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		for _, set := range g.RuleSets {
+			groups[set.ID] = g.ID
+		}
+	}
+	return groups, nil
+}
+
+func hasSet(g *client.Group, id client.RuleSetID) bool {
+	return slices.ContainsFunc(g.RuleSets, func(set client.RuleSet) bool { return set.ID == id })
+}
+
+func heldBy(sets []client.RuleSet) map[client.RuleID]bool {
+	rules := map[client.RuleID]bool{}
+	for _, set := range sets {
+		for _, r := range set.Rules {
+			rules[r] = true
+		}
+	}
+	return rules
+}

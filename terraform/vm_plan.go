@@ -1,0 +1,127 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/hashicorp/terraform-plugin-framework/attr"
+	"github.com/hashicorp/terraform-plugin-framework/types"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/seed"
+)
+
+func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
+	v.Unsettled = types.SetNull(types.StringType)
+	if !v.Name.IsUnknown() && strings.TrimSpace(v.Name.ValueString()) == "" {
+		return errors.New("the VM's name is empty")
+	}
+	if err := p.vmNames.give(cmp.Or(was, &vm{}).Name, v.Name); err != nil {
+		return err
+	}
+	if was == nil {
+		return v.checkCreate(ctx, p)
+	}
+	if !was.Unsettled.IsNull() || slices.ContainsFunc(was.groups(), func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) }) {
+		v.GroupIDs, v.State = types.SetUnknown(types.StringType), types.StringUnknown()
+	}
+	if !p.changes {
+		return nil
+	}
+	p.replaceIf(v.Image.IsUnknown() || fold.Text(v.Image.ValueString()) != fold.Text(was.Image.ValueString()), "image")
+	if err := v.planSeed(ctx, p, was); err != nil {
+		return err
+	}
+	if p.replacing != nil {
+		return v.checkReplacement(ctx, p, was.id())
+	}
+	if len(v.groups()) > max(*p.quota.GroupsPerVM, len(was.groups())) {
+		return fmt.Errorf("the VM would be in %d groups, and the quota is %d", len(v.groups()), *p.quota.GroupsPerVM)
+	}
+	return v.sureRefusal(p, p.Check(ctx, []client.Edit{{UpdateVM: &client.UpdateVM{VM: was.id(), VMPatch: v.patch(was)}}}))
+}
+
+// planSeed replaces the VM only if it has other keys or user data than those that are now given. The state may not know them, as after an import.
+func (v *vm) planSeed(ctx context.Context, p *planning, was *vm) error {
+	var given client.Seed
+	newKeys, newData := !v.SSHKeys.Equal(was.SSHKeys), !v.UserData.Equal(was.UserData)
+	if newKeys {
+		given.SSHKeys = v.seed().SSHKeys
+	}
+	if newData {
+		given.UserData = v.seed().UserData
+	}
+	if err := checkSeed(given); err != nil || !newKeys && !newData {
+		return err
+	}
+	sameKeys, sameData, err := compareSeed(ctx, p.call, was.id(), given)
+	p.replaceIf(newKeys && !(sameKeys && isKnown(v.SSHKeys)), "ssh_keys")
+	p.replaceIf(newData && !(sameData && !v.UserData.IsUnknown()), "user_data")
+	return err
+}
+
+// checkSeed runs before any request, so that a private key never leaves this machine.
+func checkSeed(s client.Seed) error {
+	_, badKeys := seed.Keys(s.SSHKeys...)
+	_, badData := seed.UserData(s.UserData)
+	return cmp.Or(badKeys, badData)
+}
+
+// tryCreate makes a dry run of the create, after the given edits. It leaves out what is not known yet, and the groups that this plan names anew.
+func (v *vm) tryCreate(ctx context.Context, p *planning, before ...client.Edit) error {
+	if err := checkSeed(v.seed()); err != nil {
+		return err
+	}
+	spec := v.spec()
+	if len(spec.Groups) > *p.quota.GroupsPerVM {
+		return fmt.Errorf("the VM would be in %d groups, and the quota is %d", len(spec.Groups), *p.quota.GroupsPerVM)
+	}
+	spec.Groups = slices.DeleteFunc(spec.Groups, func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) })
+	if v.Groups.IsUnknown() || slices.ContainsFunc(v.Groups.Elements(), attr.Value.IsUnknown) {
+		spec.Groups = slices.DeleteFunc(spec.Groups, func(ref client.GroupID) bool { return ref == "" })
+	}
+	return p.Check(ctx, append(before, client.Edit{CreateVM: spec}))
+}
+
+// checkCreate is also all that a provider sees of a replacement that the user asks for, or of a tainted VM's.
+// A VM that has the name now is the one that would be destroyed, or else the create is refused and nothing is lost.
+func (v *vm) checkCreate(ctx context.Context, p *planning) error {
+	if !v.Name.IsUnknown() {
+		namesake, err := p.VM(ctx, client.VMID(v.Name.ValueString()))
+		if err == nil {
+			return v.checkReplacement(ctx, p, namesake.ID)
+		}
+		if !isMissing(err) {
+			return sureRefusal(err)
+		}
+	}
+	return v.sureRefusal(p, v.tryCreate(ctx, p))
+}
+
+// checkReplacement refuses even what the rest of the apply might make possible, since a disk would be lost if it did not.
+func (v *vm) checkReplacement(ctx context.Context, p *planning, old client.VMID) error {
+	err := v.tryCreate(ctx, p, client.Edit{DeleteVM: old})
+	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(e.Field, "edits[0]") { // it is gone already, or will not go
+		return v.sureRefusal(p, v.tryCreate(ctx, p))
+	}
+	if err != nil && sureRefusal(err) == nil {
+		return fmt.Errorf("%w\n\nThe VM would be destroyed, and its replacement refused. If other changes of this plan mend that, apply them first, with -target", err)
+	}
+	return err
+}
+
+// sureRefusal knows that no resource makes an image, and that nothing makes room for a VM that alone is over a quota.
+func (v *vm) sureRefusal(p *planning, err error) error {
+	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasSuffix(e.Field, ".image") {
+		return err
+	}
+	if *p.quota.VMs == 0 || int(v.CPUs.ValueInt64()) > *p.quota.CPUs || int(v.MemoryMiB.ValueInt64()) > *p.quota.MemoryMiB {
+		return sureRefusal(err, client.CodeQuota)
+	}
+	return sureRefusal(err)
+}
