@@ -18,8 +18,8 @@ type AuditEntry struct {
 	ActorName   string        `json:"actor_name,omitempty" doc:"Chosen by whoever made the token, so it proves nothing."`
 	ActorRole   Role          `json:"actor_role,omitempty" doc:"Tells an operator from a tenant."`
 	Summary     string        `json:"summary"`
-	Note        string        `json:"note,omitempty" doc:"What the details do not show, such as a write to a token or a host. If there is one, it is the summary."`
-	Details     []AuditDetail `json:"details,omitempty" doc:"Each effect on groups, VMs, addresses and quarantine; with a filter, those that it matches."`
+	Note        string        `json:"note,omitempty" doc:"What the write was for, where the details do not say. If there is one, it is the summary."`
+	Details     []AuditDetail `json:"details,omitempty" doc:"Each effect; with a filter, those that it matches."`
 	Pending     bool          `json:"pending,omitempty" doc:"It is being rolled out, or its VMs have yet to start or stop."`
 	EnforcedAt  *time.Time    `json:"enforced_at,omitempty" doc:"When all of it had taken hold, its VMs' starts and stops included. Absent while it is pending, if it failed, or if that part of the history is missing."`
 	RolledOutAt *time.Time    `json:"rolled_out_at,omitempty" doc:"When hosts enforced its rules and addresses, if its VMs had not started or stopped by then."`
@@ -28,7 +28,7 @@ type AuditEntry struct {
 
 // AuditDetail is one effect of a write, with the names of its time.
 type AuditDetail struct {
-	Action    string    `json:"action" enum:"create_group,rename_group,describe_group,delete_group,add_rule,remove_rule,describe_rule,create_rule_set,delete_rule_set,add_to_rule_set,remove_from_rule_set,create_vm,rename_vm,start_vm,stop_vm,reboot_vm,move_vm,resize_vm,relabel_vm,delete_vm,add_member,remove_member,take_address,attach_address,detach_address,release_address,quarantine,lift_quarantine"`
+	Action    string    `json:"action" enum:"create_group,rename_group,describe_group,delete_group,add_rule,remove_rule,describe_rule,create_rule_set,delete_rule_set,add_to_rule_set,remove_from_rule_set,create_vm,rename_vm,start_vm,stop_vm,reboot_vm,move_vm,update_vm,resize_vm,relabel_vm,delete_vm,add_member,remove_member,take_address,attach_address,detach_address,release_address,quarantine,lift_quarantine,create_tenant,update_tenant,delete_tenant,create_host,update_host,delete_host,create_token,update_token,delete_token,create_image,update_image,delete_image,create_controller,update_controller,delete_controller"`
 	Text      string    `json:"text" doc:"The same in words."`
 	Group     GroupID   `json:"group,omitempty"`
 	GroupName string    `json:"group_name,omitempty"`
@@ -37,6 +37,17 @@ type AuditDetail struct {
 	VM        VMID      `json:"vm,omitempty"`
 	VMName    string    `json:"vm_name,omitempty"`
 	Address   string    `json:"address,omitempty"`
+
+	ID     string       `json:"id,omitempty" doc:"Of the tenant, host or token that the action names."`
+	Name   string       `json:"name,omitempty" doc:"Of the tenant, host, token, image or controller that the action names."`
+	Values []AuditValue `json:"values,omitempty" doc:"The values that it altered. Entries from before release 0.4.0 have none."`
+}
+
+// AuditValue is how one value changed.
+type AuditValue struct {
+	Name string `json:"name"`
+	From string `json:"from,omitempty" doc:"Absent for none, no or zero."`
+	To   string `json:"to,omitempty" doc:"Absent for none, no or zero."`
 }
 
 // AuditPage is a page of entries.

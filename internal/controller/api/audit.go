@@ -178,7 +178,7 @@ func readPage(ctx context.Context, v *history.View, q history.Query, shows func(
 func (s *Server) describeRecords(ctx context.Context, records []*state.Record, keep func(*client.AuditDetail) bool) ([]client.AuditEntry, error) {
 	entries := make([]client.AuditEntry, len(records))
 	for i, r := range records {
-		entries[i] = describeRecord(r, keep)
+		entries[i] = describeRecord(r, callerOf(ctx).isOperator(), keep)
 	}
 	return entries, s.addOutcomes(ctx, records, entries)
 }
@@ -226,7 +226,7 @@ func (f *filter) matches(d *client.AuditDetail) bool {
 // shows leaves out a record that has each of several objects' keys, but says nothing of them together.
 func (f *filter) shows(r *state.Record) bool {
 	objects := slices.DeleteFunc([]string{string(f.want.Group), string(f.want.VM), f.want.Address}, func(ref string) bool { return ref == "" })
-	return len(objects) < 2 || len(describeRecord(r, f.matches).Details) > 0
+	return len(objects) < 2 || len(describeRecord(r, false, f.matches).Details) > 0
 }
 
 func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {

@@ -16,7 +16,7 @@ import (
 const summarised = 4
 
 func countDetails(r *state.Record) int {
-	n := len(r.Groups) + len(r.VMs) + len(r.Taken) + len(r.Released)
+	n := len(r.Groups) + len(r.VMs) + len(r.Taken) + len(r.Released) + len(r.Objects)
 	for i := range r.Groups {
 		g := &r.Groups[i]
 		if n += len(g.Added) + len(g.Removed) + len(g.Described); g.Before != nil {
@@ -24,12 +24,13 @@ func countDetails(r *state.Record) int {
 		}
 	}
 	for i := range r.VMs {
-		n += len(r.VMs[i].Joined) + len(r.VMs[i].Left)
+		n += len(r.VMs[i].Joined) + len(r.VMs[i].Left) + len(r.VMs[i].Values)/4
 	}
 	return n
 }
 
-func describeRecord(r *state.Record, keep func(*client.AuditDetail) bool) client.AuditEntry {
+// describeRecord names a VM's host only to an operator.
+func describeRecord(r *state.Record, operator bool, keep func(*client.AuditDetail) bool) client.AuditEntry {
 	out := client.AuditEntry{Version: client.Version(r.Version), At: r.At.Time(), ActorName: r.ActorName, ActorRole: roles[r.ActorRole], Summary: r.What, Note: r.What}
 	if r.Actor != 0 {
 		out.Actor = tokenID(r.Actor)
@@ -38,6 +39,9 @@ func describeRecord(r *state.Record, keep func(*client.AuditDetail) bool) client
 		out.Tenant = client.TenantID(r.Tenant.String())
 	}
 	var all details
+	for i := range r.Objects {
+		all.object(&r.Objects[i])
+	}
 	for _, a := range r.Taken {
 		all.add(client.AuditDetail{Address: a.String()}, "take_address", "take floating address %s", a)
 	}
@@ -45,7 +49,7 @@ func describeRecord(r *state.Record, keep func(*client.AuditDetail) bool) client
 		all.group(&r.Groups[i])
 	}
 	for i := range r.VMs {
-		all.vm(&r.VMs[i])
+		all.vm(&r.VMs[i], operator)
 	}
 	for _, a := range r.Released {
 		all.add(client.AuditDetail{Address: a.String()}, "release_address", "release floating address %s", a)
@@ -89,7 +93,7 @@ func (all *details) group(c *state.GroupChange) {
 	case was != name:
 		all.add(about, "rename_group", "rename group %s to %s", was, name)
 	}
-	if c.Description != nil && was != "" {
+	if c.Description != nil {
 		all.add(about, "describe_group", "describe group %s as %q", name, *c.Description)
 	}
 	rules := func(action, verb string, some []state.NamedRule) {
@@ -113,26 +117,34 @@ func describeNamedRule(g id.Group, r state.NamedRule) *client.Rule {
 	return &rule
 }
 
-func (all *details) vm(c *state.VMChange) {
+func (all *details) vm(c *state.VMChange, operator bool) {
 	was, now := cmp.Or(c.Before, &state.VMFacts{}), cmp.Or(c.After, &state.VMFacts{})
 	name := cmp.Or(now.Name, was.Name)
 	about := client.AuditDetail{VM: client.VMID(c.ID.String()), VMName: name}
 	at := func(a fmt.Stringer) client.AuditDetail {
 		return client.AuditDetail{VM: about.VM, VMName: name, Address: a.String()}
 	}
+	left := shownValues(c.Values, operator)
 	switch {
 	case c.Before == nil:
 		all.add(at(now.Addr), "create_vm", "create VM %s at %s", name, now.Addr)
+		all.with(left.takeAll())
 		if now.Stopped {
 			all.add(about, "stop_vm", "stop VM %s", name)
 		}
 	case c.After == nil:
 		all.add(at(was.Addr), "delete_vm", "delete VM %s at %s", name, was.Addr)
+		all.with(left.takeAll())
 	case was.Name != name:
 		all.add(about, "rename_vm", "rename VM %s to %s", was.Name, name)
 	}
 	for _, verb := range c.Did {
 		all.add(about, verb+"_vm", "%s VM %s", verb, name)
+		all.with(left.takeFor(verb))
+	}
+	if rest := left.takeAll(); len(rest) > 0 {
+		all.add(about, "update_vm", "update VM %s", name)
+		all.with(rest)
 	}
 	members := func(action, format string, groups []state.NamedGroup) {
 		for _, g := range groups {

@@ -40,12 +40,13 @@ func TestAuditShowsExactlyWhatChanged(t *testing.T) {
 	must(other.Apply(ctx, twoTiers))
 	must(acme.Apply(ctx, twoTiers))
 	address := must(acme.CreateVM(ctx, client.VMSpec{Name: "a", Groups: []client.GroupID{"db"}})).Results[0].Address
-	middle := tick()
 	_, ci := mint(t, acme.Client, client.TokenSpec{Name: "ci"})
+	middle := tick()
 	must(ci.Tenant(client.Self).Change(ctx, []client.Edit{{UpdateVM: &client.UpdateVM{VM: "a", VMPatch: client.VMPatch{Groups: &[]client.GroupID{"web"}}}}}))
 	must(acme.Apply(ctx, "groups: {web: {rules: [ingress tcp/80-90 from 0.0.0.0/0, ingress tcp/22 from web]}}"))
 	must(acme.DeleteVM(ctx, "a"))
 
+	const size = ": cpus 1, memory_mib 512"
 	left, joined := "remove VM a from group db", "add VM a to group web"
 	for _, try := range []struct {
 		q    client.AuditQuery
@@ -53,12 +54,12 @@ func TestAuditShowsExactlyWhatChanged(t *testing.T) {
 	}{
 		{client.AuditQuery{Since: middle}, []string{
 			left, joined, "revoke egress tcp/5432 to db in group web", "allow ingress tcp/22 from web in group web",
-			"delete group db", "revoke ingress tcp/5432 from web in group db", "delete VM a at " + address, "remove VM a from group web",
+			"delete group db", "revoke ingress tcp/5432 from web in group db", "delete VM a at " + address + size, "remove VM a from group web",
 		}},
-		{client.AuditQuery{Group: "DB", Until: middle}, []string{"create group db", "allow ingress tcp/5432 from web in group db", "add VM a to group db"}},
+		{client.AuditQuery{Group: "DB", Until: middle}, []string{"create group db", `describe group db as "orders: the only copy"`, "allow ingress tcp/5432 from web in group db", "add VM a to group db"}},
 		{client.AuditQuery{VM: "a", Group: "db", NewestFirst: true}, []string{left, "add VM a to group db"}},
 		{client.AuditQuery{Token: "ci"}, []string{left, joined}},
-		{client.AuditQuery{Address: address}, []string{"create VM a at " + address, "delete VM a at " + address}},
+		{client.AuditQuery{Address: address}, []string{"create VM a at " + address + size, "delete VM a at " + address + size}},
 		{client.AuditQuery{Token: other.Token.ID}, nil},
 	} {
 		if got := trail(t, acme.TenantClient, try.q); !slices.Equal(got, try.want) {

@@ -16,8 +16,15 @@ func (s *State) Apply(c *Command) Result {
 	*w = write{State: s, at: c.At, nonce: c.Request.Nonce, version: s.ledger.Next()}
 	w.result.Version = w.version
 	s.ledger.Date(int64(c.At))
+	var before *objects
+	if c.administers() {
+		before = s.keepObjects()
+	}
 	if err := w.run(c); err != nil {
 		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
+	}
+	if before != nil {
+		w.recordObjects(before)
 	}
 	w.settleOperations()
 	w.result.Touched = sortedSet(w.result.Touched)

@@ -57,7 +57,9 @@ func (f *fixture) run(c Command) Result {
 		f.t.Fatal(err)
 	}
 	f.Prefetch([]*Command{decoded})
+	before := f.Freeze()
 	result := f.Apply(decoded)
+	checkTrail(f.t, before, f.State, decoded, result.Records)
 	checkFrozen(f.t, &f.guard, f.State)
 	return result
 }

@@ -36,6 +36,8 @@ type Host struct {
 	CutOff bool `cbor:"12,keyasint,omitempty"`
 	// UnboundAt is a version since which no address has left its VMs.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
+	// Darkening are the commands whose records wait for its leases to end. It is replaced whole.
+	Darkening []id.Version `cbor:"62,keyasint,omitempty"`
 	// Drained are the VMs that its latest drain waits for. It is replaced whole.
 	Drained []id.VM `cbor:"61,keyasint,omitempty"`
 
@@ -255,6 +257,7 @@ func (w *write) revokeHost(h *host) *Error {
 	}
 	w.updateHost(h, func() { h.Revoked, h.Suspended = true, false })
 	w.ledger.Shut(h.ID)
+	w.awaitDarkness(h)
 	w.followLease(h)
 	return nil
 }

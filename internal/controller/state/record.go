@@ -27,6 +27,7 @@ type Record struct {
 	Taken    []policy.Addr    `cbor:"10,keyasint,omitempty"`
 	Released []policy.Addr    `cbor:"11,keyasint,omitempty"`
 	Cut      *[2][]Quarantine `cbor:"12,keyasint,omitempty"` // the tenant's quarantines, before and after
+	Objects  []ObjectChange   `cbor:"33,keyasint,omitempty"`
 	// Deleted is the tenant's name, in its last record.
 	Deleted string `cbor:"13,keyasint,omitempty"`
 
@@ -39,7 +40,8 @@ type Record struct {
 	// Waits says that a later record Confirms this one. That has nothing else but a version, a time and a tenant.
 	Waits    bool         `cbor:"14,keyasint,omitempty"`
 	Confirms []id.Version `cbor:"15,keyasint,omitempty"`
-	// WaitsForVMs says that a later record Completes this one, once its VMs have done as it asks or have failed to. That has nothing else but the Failure.
+	// WaitsForVMs says that a later record Completes this one, once its VMs have done as it asks or have failed to,
+	// or once the host that it shuts out has gone dark. That has nothing else but the Failure.
 	WaitsForVMs bool       `cbor:"30,keyasint,omitempty"`
 	Completes   id.Version `cbor:"31,keyasint,omitempty"`
 	Failure     *Failure   `cbor:"32,keyasint,omitempty"`
@@ -99,6 +101,8 @@ type VMChange struct {
 	After  *VMFacts     `cbor:"3,keyasint,omitempty"`
 	Joined []NamedGroup `cbor:"4,keyasint,omitempty"`
 	Left   []NamedGroup `cbor:"5,keyasint,omitempty"`
+	// Values are those that changed, beside the facts. Releases before 0.4.0 recorded none.
+	Values []Value `cbor:"7,keyasint,omitempty"`
 	// Did has the verbs for all else: start, stop, reboot, move, resize and relabel.
 	Did []string `cbor:"6,keyasint,omitempty"`
 }
@@ -280,7 +284,7 @@ func (r recorder) group(d Diff[Group]) GroupChange {
 
 func (r recorder) vm(d Diff[VM]) VMChange {
 	was, now := d.Before, d.After
-	c := VMChange{ID: d.either().ID, Before: was.Facts(), After: now.Facts()}
+	c := VMChange{ID: d.either().ID, Before: was.Facts(), After: now.Facts(), Values: r.changedVMValues(was, now)}
 	walkChanges(was.groups(), now.groups(), cmp.Compare, func(g id.Group, by int) {
 		if named := (NamedGroup{ID: g, Name: r.name(g)}); by > 0 {
 			c.Joined = append(c.Joined, named)

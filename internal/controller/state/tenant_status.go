@@ -104,6 +104,7 @@ func (w *write) forgetRunning(h *host) {
 // followLease comes after any change of a host's sessions. A wait for one of its VMs may end with the last, which was fenced long before.
 func (w *write) followLease(h *host) {
 	w.touch(id.Fleet)
+	w.followDarkness(h)
 	if live := w.ledger.Live(h.ID); live != h.Live {
 		w.updateHost(h, func() { h.Live = live })
 	}

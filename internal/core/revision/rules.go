@@ -59,6 +59,8 @@ const (
 	ControllersPassBarrier = Rule(Release040)
 	// UndatedKeysKept keeps the answer to an idempotency key with no date for a day, or refuses the request.
 	UndatedKeysKept = Rule(Release040)
+	// ValuesInTrail records every altered value of an object, and when a revoked host has gone dark.
+	ValuesInTrail = Rule(Release040)
 	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
 	UpgradeHolds = Rule(Release040)
 )

@@ -1,0 +1,178 @@
+package state
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Each kind of stored record says here which values the trail shows of it. A test fails for a field that alters
+// none of them, unless it lists the field as bookkeeping.
+
+// Value is how one value of an object changed. The empty text stands for none, no and zero.
+type Value struct {
+	_        struct{} `cbor:",toarray"`
+	Name     string
+	From, To string
+}
+
+// values are those of one object, by name. A nil map stands for no object.
+type values map[string]string
+
+func (v values) number(name string, n int) {
+	if n != 0 {
+		v[name] = strconv.Itoa(n)
+	}
+}
+
+func (v values) flag(name string, is bool) {
+	if is {
+		v[name] = "yes"
+	}
+}
+
+func (v values) time(name string, t Time) {
+	if t != 0 {
+		v[name] = t.Time().Format(time.RFC3339)
+	}
+}
+
+// key shows the start of a public key's fingerprint, which is enough to tell it from its predecessor.
+func (v values) key(name string, fingerprint [32]byte) {
+	if fingerprint != [32]byte{} {
+		v[name] = hex.EncodeToString(fingerprint[:8])
+	}
+}
+
+func joined[T any](list []T) string {
+	texts := make([]string, len(list))
+	for i, item := range list {
+		texts[i] = fmt.Sprint(item)
+	}
+	return strings.Join(texts, " ")
+}
+
+// changedValues lists those that differ, by name.
+func changedValues(was, now values) (changed []Value) {
+	for _, name := range sortedSet(slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(now))) {
+		if was[name] != now[name] {
+			changed = append(changed, Value{Name: name, From: was[name], To: now[name]})
+		}
+	}
+	return changed
+}
+
+// The names of a VM's values that the API treats apart.
+const (
+	// ValueHost and ValuePinned are shown to operators only.
+	ValueHost   = "host"
+	ValuePinned = "pinned"
+	// ValueLabel comes before a label's key. The value has "=" before it, since a label can be empty.
+	ValueLabel = "label "
+	// ValueForce and ValueCrash say how a VM was stopped or rebooted.
+	ValueForce = "force"
+	ValueCrash = "crash"
+)
+
+// vmValues leaves out what VMFacts has. User data may hold secrets, so only its length is shown.
+func (s *State) vmValues(v *VM) values {
+	if v == nil {
+		return nil
+	}
+	out := values{"image": v.Image, "ssh_keys": joined(fingerprints(v.SSHKeys))}
+	if h := s.hosts.Get(v.Host); h != nil {
+		out[ValueHost] = h.Name
+	}
+	out.flag(ValuePinned, v.Pinned)
+	out.number("cpus", v.Size.CPUs)
+	out.number("memory_mib", v.Size.MemoryMiB)
+	out.number("user_data_bytes", len(v.UserData))
+	for key, value := range v.Labels {
+		out[ValueLabel+key] = "=" + value
+	}
+	return out
+}
+
+// changedVMValues also says how a VM that stays came to be stopped or restarted. Its keys and user data never change, and can be long.
+func (s *State) changedVMValues(was, now *VM) []Value {
+	if was == nil || now == nil {
+		return changedValues(s.vmValues(was), s.vmValues(now))
+	}
+	before, after := *was, *now
+	before.SSHKeys, after.SSHKeys = nil, nil
+	values := s.vmValues(&after)
+	values.flag(ValueForce, now.Force && now.Boot != was.Boot)
+	if now.Stopped && !was.Stopped && s.offByCrash(now) {
+		values[ValueCrash] = strings.TrimSuffix("it crashed: "+now.Reason, ": ")
+	}
+	return changedValues(s.vmValues(&before), values)
+}
+
+// fingerprints are those that ssh-keygen -l prints.
+func fingerprints(keys []string) (list []string) {
+	for _, key := range keys {
+		blob := []byte(key)
+		for field := range strings.FieldsSeq(key) {
+			if decoded, err := base64.StdEncoding.DecodeString(field); err == nil && strings.HasPrefix(field, "AAAA") {
+				blob = decoded
+				break
+			}
+		}
+		sum := sha256.Sum256(blob)
+		list = append(list, "SHA256:"+base64.RawStdEncoding.EncodeToString(sum[:]))
+	}
+	return list
+}
+
+func (h *Host) values() values {
+	out := values{"rack": h.Rack}
+	out.number("cpus", h.Capacity.CPUs)
+	out.number("memory_mib", h.Capacity.MemoryMiB)
+	out.key("key", h.Key)
+	out.flag("cordoned", h.Cordoned)
+	out.flag("revoked", h.Revoked)
+	out.flag("suspended", h.Suspended)
+	return out
+}
+
+// values shows a quota of zero too, since that allows none.
+func (t *Tenant) values() values {
+	q, out := &t.Quotas, values{}
+	for name, limit := range map[string]int{
+		"vms": q.VMs, "cpus": q.CPUs, "memory_mib": q.MemoryMiB, "groups": q.Groups, "rules": q.Rules, "rules_per_group": q.RulesPerGroup,
+		"groups_per_vm": q.GroupsPerVM, "members_per_group": q.MembersPerGroup, "floating_addresses": q.FloatingLimit(), "text_mib": q.TextLimit(),
+	} {
+		out["quota "+name] = strconv.Itoa(limit)
+	}
+	return out
+}
+
+func (t *Token) values() values {
+	out := values{"role": string(t.Role), "groups": joined(t.Groups)}
+	out.flag("read_only", t.ReadOnly)
+	out.flag("independent", t.Independent)
+	out.flag("suspended", t.Suspended)
+	out.flag("maker_unknown", t.MakerUnknown)
+	out.time("expires", t.Expires)
+	out.number("uses", t.Uses)
+	if t.Parent != 0 {
+		out["parent"] = t.Parent.String()
+	}
+	return out
+}
+
+func (i *Image) values() values {
+	return values{"url": i.URL, "sha256": hex.EncodeToString(i.SHA256[:])}
+}
+
+func (c *Controller) values() values {
+	out := values{"api": c.APIAddr, "hosts": c.HostsAddr, "peers": c.PeerAddr, "bound": joined(c.Bound)}
+	out.flag("joining", c.Key != [32]byte{})
+	return out
+}
