@@ -98,10 +98,10 @@ func poolCommand() *cobra.Command {
 	})
 	return parent("pool", "Add and remove addresses for VMs; tenants can list the floating pools", add, remove,
 		Command("list", "List pools", func(s *Session, _ []string) error {
-			return PrintList(s, s.Client.Pools(s.Context()), "CIDR SIZE READY FLOATING FREE", func(p client.Pool) []any {
-				row := []any{p.CIDR, p.Size, p.Ready, p.Floating, ""}
+			return PrintList(s, s.Client.Pools(s.Context()), "CIDR SIZE READY FLOATING FREE RESTING", func(p client.Pool) []any {
+				row := []any{p.CIDR, p.Size, p.Ready, p.Floating, "", ""}
 				if p.Free != nil {
-					row[4] = *p.Free
+					row[4], row[5] = *p.Free, p.Resting
 				}
 				return row
 			})

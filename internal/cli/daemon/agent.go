@@ -73,6 +73,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	return agent.Run(ctx, agent.Config{
 		Host: h.ID, Dir: h.DataDir(), Controllers: h.Controllers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Dial: h.Dial,
 		Filter: plane.filter, OpenDriver: plane.openDriver, Tunnel: h.Tunnel, Socket: socket, Log: log,
+		Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel),
 		OnStatus: func(s agent.Status) {
 			if s.Served {
 				latest.Store(new(s.Replica.String()))

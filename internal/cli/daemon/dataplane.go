@@ -42,7 +42,7 @@ type dataPlaneFlags struct {
 func (f *dataPlaneFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.filter, "filter", "kernel", "the packet filter: kernel, or userspace, which needs no root")
 	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: netns or qemu behind the kernel filter, or a process behind the userspace filter")
-	cmd.Flags().IPSliceVar(&f.guestDNS, "guest-dns", nil, "the resolvers that QEMU guests are told of")
+	cmd.Flags().IPSliceVar(&f.guestDNS, "guest-dns", nil, "the resolvers that QEMU guests are told of; VMs reach their port 53 even in a closed network")
 	f.nat.register(cmd)
 }
 

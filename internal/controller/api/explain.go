@@ -174,7 +174,7 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 		holdUp = "the revocation is not yet enforced on every host, so the flow may still pass"
 	}
 	if _, at := q.st.Ledger().Network(); (q.from.vm == nil || q.to.vm == nil) && q.st.Ledger().Oldest(id.Fleet) <= at {
-		out.Obstacles = append(out.Obstacles, "a change of the pools is not yet enforced on every host")
+		out.Obstacles = append(out.Obstacles, "a change of the pools or of the open networks is not yet enforced on every host")
 	}
 	if out.Allowed {
 		for _, e := range []end{q.from, q.to} {
@@ -268,6 +268,8 @@ func (q *question) outsider(d policy.Direction, self end) (allowed bool, reason 
 		return true, fmt.Sprintf("%s is outside the pools, so it needs no rule", addr)
 	case policy.Unbound:
 		return false, fmt.Sprintf("%s is a pool address that none of the tenant's VMs has, and no rule reaches those", addr)
+	case policy.Closed:
+		return false, fmt.Sprintf("%s is in a network that is closed to VMs, and no rule reaches it unless the operator opens that", addr)
 	case policy.Reserved:
 		return false, fmt.Sprintf("%s is the operator's, and no rule reaches it", addr)
 	default:
@@ -285,6 +287,7 @@ func (q *question) barred(d policy.Direction, self end) policy.Verdict {
 	var fleet policy.Fleet
 	if self.vm == nil {
 		fleet.Pools = q.st.PoolPrefixes() // for a question about the past, those of its time
+		fleet.Outside = q.st.Outside()
 		machines, portKnown := q.machines, false
 		if machines == nil {
 			machines = q.st.Machines

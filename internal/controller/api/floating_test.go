@@ -15,6 +15,7 @@ func TestAFloatingAddressReachesAnotherTenantOnlyOnceHostsHaveDroppedIt(t *testi
 	c, ctx := apitest.Start(t), t.Context()
 	first, second := openTenant(t, c, "first"), openTenant(t, c, "second")
 	refusal(t, errOf(first.TakeAddress(ctx, client.FloatingSpec{})), client.CodeNoAddress, "no floating pool")
+	must(c.Operator.SetNetwork(ctx, client.NetworkSettings{FloatingRestSeconds: new(0)}))
 	passTo := func(next *apitest.Tenant, free func()) {
 		t.Helper()
 		c.Set(apitest.Faults{HostsSilent: true})

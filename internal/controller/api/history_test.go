@@ -211,6 +211,7 @@ func TestThePastHasThePoolsOfItsTime(t *testing.T) {
 	c, acme := withVM(t)
 	ctx := t.Context()
 	must(acme.AddRule(ctx, "web", rule("egress tcp/1 to 0.0.0.0/0")))
+	must(c.Operator.OpenNetwork(ctx, "10.70.0.0/16"))
 	before := tick()
 	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "10.70.0.0/24"}))
 	for at, want := range map[time.Time]bool{before: true, tick(): false} {

@@ -20,7 +20,7 @@ func (s *Server) poolRoutes() {
 				return page(c, st, found, func(p state.Pool) client.Pool {
 					out := client.Pool{CIDR: p.Prefix.String(), Size: p.Size(), Ready: st.Ledger().Enforced(id.Fleet, p.Added), Floating: p.Floating}
 					if p.Floating && c.isOperator() {
-						out.Free = new(p.Free())
+						out.Free, out.Resting = new(p.Free()), st.Resting(p, s.now())
 					}
 					return out
 				}), err
@@ -32,7 +32,7 @@ func (s *Server) poolRoutes() {
 			Waiting
 			Body client.PoolSpec
 		}) (*reply[client.Change], error) {
-			return s.commitPool(ctx, in.Waiting, in.Body.CIDR, func(p policy.Prefix) *state.Command {
+			return s.commitPrefix(ctx, in.Waiting, in.Body.CIDR, func(p policy.Prefix) *state.Command {
 				return &state.Command{AddPool: &state.AddPool{Prefix: p, Floating: in.Body.Floating}}
 			})
 		})
@@ -42,16 +42,19 @@ func (s *Server) poolRoutes() {
 			Waiting
 			CIDR string `path:"cidr" doc:"Write its slash as %2F."`
 		}) (*reply[client.Change], error) {
-			return s.commitPool(ctx, in.Waiting, in.CIDR, func(p policy.Prefix) *state.Command {
+			return s.commitPrefix(ctx, in.Waiting, in.CIDR, func(p policy.Prefix) *state.Command {
 				return &state.Command{RemovePool: &state.RemovePool{Prefix: p}}
 			})
 		})
 }
 
-func (s *Server) commitPool(ctx context.Context, w Waiting, cidr string, command func(policy.Prefix) *state.Command) (*reply[client.Change], error) {
+func (s *Server) commitPrefix(ctx context.Context, w Waiting, cidr string, command func(policy.Prefix) *state.Command) (*reply[client.Change], error) {
 	prefix, err := ruletext.ParseCIDR(cidr)
 	if err != nil {
 		return nil, fail(client.CodeInvalid, "cidr", "%s", err.Message)
 	}
-	return s.commit(ctx, w, command(prefix), func(*state.Result) (goal, []client.EditResult) { return goal{tenant: id.Fleet}, nil })
+	return s.commit(ctx, w, command(prefix), awaitFleet)
 }
+
+// awaitFleet describes a change that every host must enforce.
+func awaitFleet(*state.Result) (goal, []client.EditResult) { return goal{tenant: id.Fleet}, nil }

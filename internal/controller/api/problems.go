@@ -150,6 +150,7 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 			problems = append(problems, kind.problem+": "+names)
 		}
 	}
+	problems = append(problems, networkProblems(st)...)
 	if clashes := st.AddressClashes(); len(clashes) > 0 {
 		problems = append(problems, "addresses that a tenant and a machine both have (move the machine, or delete the VM or release the address): "+firstFew(clashes))
 	}

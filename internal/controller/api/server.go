@@ -173,6 +173,7 @@ func (s *Server) routes() {
 	s.auditRoutes()
 	s.hostRoutes()
 	s.poolRoutes()
+	s.networkRoutes()
 	s.floatingRoutes()
 	s.quarantineRoutes()
 	s.imageRoutes()

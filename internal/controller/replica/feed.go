@@ -267,7 +267,8 @@ func (f *feed) sentToAll(tenant id.Tenant) {
 func appendEntry(b []byte, host id.Host, h *rollout.Host) []byte {
 	e := wire.Entry{Route: policy.Route{Host: host}}
 	if h != nil {
-		if e.Tunnel, e.Others = h.Tunnel, h.Others; h.Live() != nil {
+		e.Tunnel = h.Tunnel
+		if h.Live() != nil {
 			e.Session = h.Live().ID
 		}
 	}

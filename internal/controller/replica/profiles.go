@@ -16,6 +16,7 @@ type profiles struct {
 	network         policy.Network
 	controllers     []string
 	restoring       bool
+	inheritsSecrets bool
 	starts          rollout.Starts
 	begun           bool // the cluster has had its Genesis
 
@@ -39,6 +40,7 @@ func (ps *profiles) copyCommon(s *state.State) {
 	}
 	ps.network, ps.panel, ps.previous = network, ledger.Panel(), ledger.PreviousPanel()
 	ps.starts, ps.begun = ledger.Starts(), ledger.Epoch() != 0
+	ps.inheritsSecrets = ledger.InheritsSecrets()
 	ps.at = max(ps.at, networkAt, ps.panel.ID, ps.starts.Latest().At)
 }
 
@@ -60,7 +62,7 @@ func (r *Replica) profile(slot int32, token id.Token) *wire.Profile {
 	p := &wire.Profile{
 		Latest: h.Latest, Cloned: h.Cloned, Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
 		Panel: wire.Panel{ID: ps.panel.ID}, Seated: ps.panel.Has(h.ID) || ps.previous.Has(h.ID), Network: ps.network, Controllers: ps.controllers,
-		Start: ps.starts.Latest(),
+		Start: ps.starts.Latest(), InheritsSecrets: ps.inheritsSecrets,
 	}
 	if ps.restoring {
 		p.Tenants, p.Restoring = nil, &wire.Restoring{Tenants: h.Tenants()}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -14,17 +13,15 @@ import (
 type proposals struct {
 	commands []state.Command
 	reports  []state.VMReport
-	// booted counts the joins of new filters since a time, and readdressed the changes of hosts' other addresses.
-	booted, readdressed int
-	since               time.Time
+	// booted counts the joins of new filters since a time.
+	booted int
+	since  time.Time
 }
 
 const (
 	// Every host is told of every join, so a fleet that starts all at once makes work by the square of its size.
 	// The replicas together take this many new filters in a timing.Retry, and fewer while hosts are slow.
 	bootsPerRetry = 400
-	// Every host is told of other addresses too, in entries that may be this many times as long.
-	bootsPerReaddress = 1 + policy.MaxOthers
 	// reportsPerCommand keeps the start of a whole fleet from making one huge command.
 	reportsPerCommand = 2000
 )
@@ -35,7 +32,9 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	if record, _ := s.Host(q.host); h == nil || record.Revoked {
 		return
 	}
-	if q.Join != nil && q.Join.After == h.Latest && (q.token == h.Token || p.admitsBoot(now, s.Ledger(), h, boots)) {
+	// A refused join is logged once, so that status can name its cause.
+	refused := q.Join != nil && h.Misplaced == q.Join.Tunnel.Addr && s.Ledger().Misplaces(h, h.Misplaced)
+	if q.Join != nil && !refused && q.Join.After == h.Latest && (q.token == h.Token || p.admitsBoot(now, s.Ledger(), h, boots)) {
 		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
 			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, Witness: q.Addr,
 		}}})
@@ -44,8 +43,8 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 		return
 	}
 	sent := state.Sent{Session: q.Session, At: q.ID.At}
-	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kept: q.Kept, Others: q.Others, Sent: sent}
-	if s.NoteChanges(note) || s.NoteReaddresses(note) && p.admitsReaddress(now, boots) {
+	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kept: q.Kept, Exposed: q.Exposed, Resolvers: q.Resolvers, Sent: sent}
+	if s.NoteChanges(note) {
 		p.commands = append(p.commands, state.Command{Note: note})
 	}
 	q.reported = s.Ledger().Version() >= q.head // a replica that is behind may not know the VMs
@@ -66,21 +65,10 @@ func (s *rounds) boots() int {
 	return int(bootsPerRetry*timing.Beat/max(s.trip, timing.Beat)) / max(1, len(s.live))
 }
 
-func (p *proposals) countAnew(now time.Time) {
-	if now.Sub(p.since) >= timing.Retry {
-		p.since, p.booted, p.readdressed = now, 0, 0
-	}
-}
-
-// admitsReaddress has a count of its own, so that no host's addresses keep another from joining.
-func (p *proposals) admitsReaddress(now time.Time, boots int) bool {
-	p.countAnew(now)
-	p.readdressed++
-	return p.readdressed <= max(1, boots/bootsPerReaddress)
-}
-
 func (p *proposals) admitsBoot(now time.Time, ledger *rollout.Ledger, h *rollout.Host, boots int) bool {
-	p.countAnew(now)
+	if now.Sub(p.since) >= timing.Retry {
+		p.since, p.booted = now, 0
+	}
 	p.booted++
 	// No fenced lease is lost without the witnesses.
 	return p.booted <= boots || ledger.Panel().Has(h.ID) || ledger.PreviousPanel().Has(h.ID)

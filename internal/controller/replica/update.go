@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -23,10 +24,14 @@ func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Ver
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
 	} else if max(l.profileAt, r.profiles.at) > from {
 		// A few thousand tenants on one host, or as many pools, would not fit.
-		if u.Profile = r.profile(slot, token); 8*(len(l.tenants)+2*len(u.Profile.Network.Pools)) > wire.MaxUpdate/2 {
+		if u.Profile = r.profile(slot, token); 8*(len(l.tenants)+2*entriesOf(&u.Profile.Network)) > wire.MaxUpdate/2 {
 			u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
 		}
 	}
+}
+
+func entriesOf(n *policy.Network) int {
+	return len(n.Pools) + len(n.Outside.Opened) + len(n.Outside.Closed) + len(n.Outside.Resolvers)
 }
 
 // limitAlone is the most that a host is sent apart from its rack. An update holds all that its host lacks, so

@@ -144,6 +144,10 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.onHost(c.DeclareHostOff.Host, w.declareHostOff)
 	case c.RemoveHost != nil:
 		return w.onHost(c.RemoveHost.Host, w.removeHost)
+	case c.DecideNetwork != nil:
+		return w.decideNetwork(c.DecideNetwork)
+	case c.SetNetwork != nil:
+		return w.setNetwork(c.SetNetwork)
 	case c.AddPool != nil:
 		return w.addPool(c.AddPool.Prefix, c.AddPool.Floating)
 	case c.RemovePool != nil:

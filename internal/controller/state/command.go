@@ -95,6 +95,8 @@ type Command struct {
 	RemoveHost       *HostCommand      `cbor:"22,keyasint,omitempty"`
 	AddPool          *AddPool          `cbor:"23,keyasint,omitempty"`
 	RemovePool       *RemovePool       `cbor:"41,keyasint,omitempty"`
+	DecideNetwork    *DecideNetwork    `cbor:"370,keyasint,omitempty"`
+	SetNetwork       *SetNetwork       `cbor:"371,keyasint,omitempty"`
 	AddImage         *Image            `cbor:"24,keyasint,omitempty"`
 	RemoveImage      *RemoveImage      `cbor:"25,keyasint,omitempty"`
 }
@@ -140,12 +142,15 @@ type VMReport struct {
 
 // HostNote is what a host's agent says of itself.
 type HostNote struct {
-	Host    id.Host       `cbor:"1,keyasint"`
-	Release string        `cbor:"2,keyasint"`
-	CutOff  bool          `cbor:"3,keyasint,omitempty"`
-	Sent    Sent          `cbor:"70,keyasint,omitzero"`
-	Kept    *int          `cbor:"71,keyasint,omitzero"` // nil leaves the number as it is
-	Others  policy.Others `cbor:"340,keyasint,omitzero"`
+	Host    id.Host `cbor:"1,keyasint"`
+	Release string  `cbor:"2,keyasint"`
+	CutOff  bool    `cbor:"3,keyasint,omitempty"`
+	Sent    Sent    `cbor:"70,keyasint,omitzero"`
+	Kept    *int    `cbor:"71,keyasint,omitzero"` // nil leaves the number as it is
+	// Others is only replayed. See revision.ClosedNetworks.
+	Others    rollout.OtherAddrs `cbor:"340,keyasint,omitzero"`
+	Exposed   *[]policy.Addr     `cbor:"370,keyasint,omitzero"` // nil leaves them as they are
+	Resolvers []policy.Addr      `cbor:"371,keyasint,omitempty"`
 }
 
 // CreateTenant makes a tenant and its default group.

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -66,30 +68,72 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 	case ed.base.ledger.Held():
 		return 0, ed.base.heldRefusal()
 	}
-	waiting, withheld := 0, ed.base.withheld()
-	fit := func(r Release) bool { return withheld[r.Addr] == "" && ed.base.cleared(r) }
+	withheld := ed.base.withheld()
+	own := func(r Release) bool {
+		return withheld[r.Addr] == "" && r.Tenant == ed.tenant.ID && ed.base.restLeft(r, ed.at) > 0
+	}
+	// What a tenant has left resting counts against its quota here, or it could put a whole pool to rest.
+	tiedUp := ed.tenant.Usage.Floating + len(ed.made.Floating) + ed.base.restingOf(ed.tenant.ID, pools, ed.at)
+	if tiedUp >= ed.tenant.Quotas.FloatingLimit() {
+		if a := takeReleased(pools, own); a != 0 {
+			return a, nil
+		}
+	}
+	rested := func(r Release) bool {
+		return withheld[r.Addr] == "" && ed.base.cleared(r) && ed.base.restLeft(r, ed.at) == 0
+	}
 	for _, p := range pools {
 		for p.Issued < p.Size() && ed.base.poolKnown(*p) {
 			a := p.Prefix.Addr + policy.Addr(p.Issued)
-			if p.Issued++; withheld[a] == "" {
+			p.Issued++
+			if withheld[a] == "" {
 				return a, nil
 			}
 			p.Released = slices.Concat(p.Released, []Release{{Addr: a}})
 		}
-		if i := slices.IndexFunc(p.Released, fit); i >= 0 {
-			a := p.Released[i].Addr
-			p.Released = slices.Concat(p.Released[:i], p.Released[i+1:])
+		if a := takeReleased([]*Pool{p}, rested); a != 0 {
 			return a, nil
 		}
+	}
+	if a := takeReleased(pools, own); a != 0 {
+		return a, nil
+	}
+	return 0, ed.noFloating(pools, withheld)
+}
+
+// takeReleased takes the first released address that fits, or returns zero.
+func takeReleased(pools []*Pool, fits func(Release) bool) policy.Addr {
+	for _, p := range pools {
+		if i := slices.IndexFunc(p.Released, fits); i >= 0 {
+			a := p.Released[i].Addr
+			p.Released = slices.Concat(p.Released[:i], p.Released[i+1:])
+			return a
+		}
+	}
+	return 0
+}
+
+// noFloating says why none of the pools' addresses can be taken.
+func (ed *editor) noFloating(pools []*Pool, withheld map[policy.Addr]string) *Error {
+	waiting, resting, soonest := 0, 0, time.Duration(math.MaxInt64)
+	for _, p := range pools {
 		waiting += p.Size() - p.Issued
 		for _, r := range p.Released {
-			if withheld[r.Addr] == "" {
+			switch left := ed.base.restLeft(r, ed.at); {
+			case withheld[r.Addr] != "":
+			case left > 0:
+				resting, soonest = resting+1, min(soonest, left)
+			default:
 				waiting++
 			}
 		}
 	}
-	if waiting == 0 {
-		return 0, refuse(CodePoolDry, "", "no floating address is free; release one, or have the operator add a pool")
+	switch {
+	case waiting > 0:
+		return refuse(CodePoolDry, "", "no floating address is free, and %d are waiting for hosts; try again shortly, or have the operator add a pool", waiting)
+	case resting > 0:
+		return refuse(CodePoolDry, "", "no floating address is free, and %d are resting since another tenant released them; try again in %v, or have the operator add a pool",
+			resting, (soonest + time.Second - 1).Truncate(time.Second))
 	}
-	return 0, refuse(CodePoolDry, "", "no floating address is free, and %d are waiting for hosts; try again shortly, or have the operator add a pool", waiting)
+	return refuse(CodePoolDry, "", "no floating address is free; release one, or have the operator add a pool")
 }

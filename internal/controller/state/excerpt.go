@@ -16,11 +16,12 @@ type Excerpt struct {
 	Floating []policy.Addr
 }
 
-// With returns a state for reading that holds only the excerpt and the pools of its time. It shares the present ledger.
+// With returns a state for reading that holds only the excerpt and the pools and networks of its time. It shares the present ledger.
 func (s *State) With(e *Excerpt) *State {
 	past := New()
 	past.ledger = s.ledger
 	past.addresses.pools = s.addresses.poolsAt(e.Version)
+	past.network = s.network.at(e.Version)
 	past.storeTenant(e.Tenant)
 	for _, g := range e.Groups {
 		slices.SortFunc(g.Rules, policy.Rule.Compare)

@@ -14,6 +14,7 @@ type fleet struct {
 	controllers        []*Controller              // by Node, and replaced whole
 	controllersChanged id.Version
 	addresses          addresses
+	network            network
 	tokens             cow.Map[TokenID, *Token]
 	retired            cow.Map[id.Tenant, []secretMark] // only appended to
 

@@ -16,7 +16,7 @@ type MachineChange struct {
 	First bool `cbor:"3,keyasint,omitempty"`
 }
 
-// Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, its other addresses and the controllers'.
+// Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, the controllers' addresses.
 func (s *State) Machines(yield func(policy.Endpoint) bool) {
 	network, _ := s.ledger.Network()
 	for _, m := range withoutPorts(network.Controllers) {
@@ -27,11 +27,6 @@ func (s *State) Machines(yield func(policy.Endpoint) bool) {
 	for h := range s.ledger.Hosts() {
 		if h.Tunnel != (policy.Endpoint{}) && !yield(h.Tunnel) {
 			return
-		}
-		for a := range h.Others.All {
-			if !yield(policy.Endpoint{Addr: a}) {
-				return
-			}
 		}
 	}
 }
@@ -48,16 +43,6 @@ func (s *State) tunnelOf(host id.Host) []policy.Endpoint {
 		return []policy.Endpoint{h.Tunnel}
 	}
 	return nil
-}
-
-func (s *State) othersOf(host id.Host) []policy.Endpoint {
-	return withoutPorts(slices.Collect(s.ledger.Host(host).Others.All))
-}
-
-func (w *write) setOthers(host id.Host, others policy.Others) {
-	was := w.othersOf(host)
-	w.ledger.SetOthers(host, others)
-	w.recordMachines(was, w.othersOf(host))
 }
 
 // recordMachines leaves a record that no trail shows. Release 0.3.0 would show a copy of it as an empty entry.

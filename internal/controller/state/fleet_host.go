@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -28,6 +29,9 @@ type Host struct {
 	FormerKeys [][32]byte `cbor:"190,keyasint,omitempty"`
 	// Reassigned is the version at which its Assignments last changed.
 	Reassigned id.Version `cbor:"9,keyasint,omitempty"`
+	// Exposed and Resolvers are as the host last reported them in a wire.Request. Each is replaced whole.
+	Exposed   []policy.Addr `cbor:"370,keyasint,omitempty"`
+	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
 	// Live follows the ledger: the host has a session that may hold a lease.
 	Live bool `cbor:"10,keyasint,omitempty"`
 	// Release is that of its agent. Agents before 0.3.0 did not say.
@@ -254,6 +258,7 @@ func (w *write) commitMoves(d *draft, why string) (tenants []id.Tenant) {
 func (w *write) revokeHost(h *host) *Error {
 	if !h.Revoked {
 		w.record(id.Fleet, "revoke host "+h.Name)
+		w.ledger.ReplaceSecret()
 	}
 	w.updateHost(h, func() { h.Revoked, h.Suspended = true, false })
 	w.ledger.Shut(h.ID)
@@ -267,7 +272,7 @@ func (w *write) declareHostOff(h *host) *Error {
 		w.record(id.Fleet, "declare host "+h.Name+" off")
 	}
 	w.ledger.DeclareOff(h.ID)
-	w.setOthers(h.ID, policy.Others{}) // a service's address may have moved to another machine
+	w.setOthers(h.ID, rollout.OtherAddrs{})
 	w.followLease(h)
 	w.rescue([]id.Host{h.ID})
 	return nil
@@ -284,7 +289,15 @@ func (w *write) removeHost(h *host) *Error {
 	w.openHosts.Delete(w.gen, h.slot())
 	w.hostNames.Delete(w.gen, fold.Text(h.Name))
 	w.hosts.Delete(w.gen, h.ID)
-	w.record(id.Fleet, fmt.Sprintf("remove host %s (%s)", h.Name, h.ID))
+	if !h.Revoked {
+		w.ledger.ReplaceSecret()
+	}
+	what := fmt.Sprintf("remove host %s (%s)", h.Name, h.ID)
+	if change := w.followResolvers(h.Resolvers, nil); change != "" {
+		w.record(id.Fleet, what+", and "+change, id.Fleet)
+	} else {
+		w.record(id.Fleet, what)
+	}
 	w.recordMachines(addrs, nil)
 	return nil
 }

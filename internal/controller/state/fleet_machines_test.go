@@ -20,6 +20,10 @@ func (f *fixture) hostAt(addr string) id.Host {
 	return h
 }
 
+func (f *fixture) controllerAt(node uint64, ip string) {
+	f.must(Command{PutController: &Controller{Node: node, Name: fmt.Sprint("c", node), APIAddr: ip + ":7443", HostsAddr: ip + ":7444", PeerAddr: ip + ":7445"}})
+}
+
 func TestAPoolThatHoldsAHostIsRefused(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.hostAt("192.0.2.1")
@@ -30,16 +34,16 @@ func TestNoTenantIsGivenTheAddressOfAMachine(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/30")
 	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/31"), Floating: true}})
 	f.clear(id.Fleet)
-	f.hostAt("10.0.0.1")
-	f.hostAt("203.0.113.0")
+	f.controllerAt(1, "10.0.0.1")
+	f.controllerAt(2, "203.0.113.0")
 	equal(t, "the VMs' addresses", fmt.Sprint(f.change(createVMs("a", 3)).Addrs), "[10.0.0.0 10.0.0.2 10.0.0.3]")
 	equal(t, "the floating address", fmt.Sprint(f.change(Edit{Take: &Take{}}).Floating), "[203.0.113.1]")
 	f.State = reload(t, f.State)
 	f.refused(f.edits(createVM("b")), CodePoolDry)
 	f.refused(f.edits(Edit{Take: &Take{}}), CodePoolDry)
 	equal(t, "clashes", len(f.AddressClashes()), 0)
-	f.hostAt("10.0.0.2")
-	equal(t, "clashes once a host has come to a VM's address", len(f.AddressClashes()), 1)
+	f.controllerAt(3, "10.0.0.2")
+	equal(t, "clashes once a controller has come to a VM's address", len(f.AddressClashes()), 1)
 }
 
 func TestNoVMReachesAControllerWhereItListens(t *testing.T) {

@@ -84,17 +84,11 @@ func (w *write) reassign(h *host) {
 	w.result.Reassigned = append(w.result.Reassigned, h.ID)
 }
 
-// NoteChanges reports whether applying the note would change anything but the host's other addresses.
+// NoteChanges reports whether applying the note would change anything.
 func (s *State) NoteChanges(n *HostNote) bool {
 	h := s.hosts.Get(n.Host)
 	return h != nil && !s.outdated(h.ID, n.Sent, h.Heard) &&
-		(h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.holds(revision.NamedDisks) && n.Kept != nil && *n.Kept != h.Kept)
-}
-
-// NoteReaddresses reports whether it would change those.
-func (s *State) NoteReaddresses(n *HostNote) bool {
-	h := s.hosts.Get(n.Host)
-	return h != nil && s.holds(revision.OrderedReports) && !s.outdated(h.ID, n.Sent, h.Heard) && s.ledger.Host(h.ID).Others != n.Others
+		(h.readdressedBy(n) || h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.holds(revision.NamedDisks) && n.Kept != nil && *n.Kept != h.Kept)
 }
 
 func (w *write) note(n *HostNote) {
@@ -103,6 +97,7 @@ func (w *write) note(n *HostNote) {
 		return
 	}
 	w.setOthers(h.ID, n.Others)
+	w.noteAddresses(h, n)
 	if h.Heard = n.Sent; n.Kept != nil {
 		h.Kept = *n.Kept
 	}

@@ -22,6 +22,8 @@ var migrations = [revision.Current + 1]migration{
 		(*write).migrateAsked,
 		(*write).migrateCrashed,
 		(*write).markUnknownMakers,
+		(*write).closeNetworks,
+		(*write).restReleased,
 	}},
 }
 

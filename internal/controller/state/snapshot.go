@@ -63,6 +63,7 @@ type header struct {
 	Followers          map[id.Tenant][]id.Version `cbor:"8,keyasint,omitempty"`
 	Awaited            map[id.Tenant][]awaited    `cbor:"20,keyasint,omitempty"`
 	FormerPools        []formerPool               `cbor:"21,keyasint,omitempty"`
+	Network            network                    `cbor:"370,keyasint,omitzero"`
 	Retired            map[id.Tenant][]secretMark `cbor:"80,keyasint,omitempty"`
 	KeyTicks           []id.Version               `cbor:"730,keyasint,omitempty"`
 }
@@ -81,7 +82,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	return func(out io.Writer) error {
 		s := frozen
 		head := header{
-			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Images: s.images.Values(),
+			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Network: s.network, Images: s.images.Values(),
 			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks,
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}

@@ -28,6 +28,8 @@ type Release struct {
 	Addr    policy.Addr `cbor:"1,keyasint"`
 	Tenant  id.Tenant   `cbor:"2,keyasint"`
 	Version id.Version  `cbor:"3,keyasint"`
+	// At is when its rest began, or zero if it needs none.
+	At Time `cbor:"370,keyasint,omitempty"`
 }
 
 // cleared reports whether no host still knows a released address as its last tenant's.
@@ -114,7 +116,11 @@ func (w *write) releaseFloating(t *tenant, a policy.Addr) {
 	t.floating.Delete(w.gen, a)
 	t.Usage.Floating = t.floating.Len()
 	p := w.addresses.poolOf(a)
-	p.Released = append(p.Released, Release{a, t.ID, w.version})
+	r := Release{Addr: a, Tenant: t.ID, Version: w.version}
+	if w.holds(revision.FloatingAddressesRest) {
+		r.At = w.at
+	}
+	p.Released = append(p.Released, r)
 }
 
 func (a *addresses) poolOf(addr policy.Addr) *Pool {

@@ -36,6 +36,9 @@ type Leader struct {
 	witnessesMissed, massFault time.Time
 	// rejoined is when the last host came back after a restore or an upgrade, or zero.
 	rejoined time.Time
+	// retirable is the ledger's SecretToRetire, which it has been since retirableSince.
+	retirable      id.Version
+	retirableSince time.Time
 }
 
 // witnessReport is a witness's Vouches, on the leader's clock.
@@ -115,9 +118,21 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	if l.ledger.Held() {
 		cmd.Resume = l.mayResume(now)
 	}
+	cmd.RetireSecret = l.secretToRetire(now)
 	if scans && !l.massFault.Equal(now) {
 		cmd.Panel = l.nextPanel(now)
 	}
+}
+
+// secretToRetire waits for the packets that hosts sent under the older secret, which may still be on their way.
+func (l *Leader) secretToRetire(now time.Time) id.Version {
+	if v := l.ledger.SecretToRetire(); v != l.retirable {
+		l.retirable, l.retirableSince = v, now
+	}
+	if now.Sub(l.retirableSince) < timing.PacketLife {
+		return 0
+	}
+	return l.retirable
 }
 
 // maxStuck keeps other replicas from doubling a load that is merely slow.

@@ -54,9 +54,6 @@ func NewWitness(head id.Version, forgotten time.Time) *Witness {
 // Informed reports whether the witness knows of every fence up to its head.
 func (w *Witness) Informed() bool { return w.whole }
 
-// Knows reports whether the witness has had an entry for the host.
-func (w *Witness) Knows(host id.Host) bool { return w.live.Find(host) != nil }
-
 // Renewed says that a replica has given the witness's own host a lease.
 func (w *Witness) Renewed() { w.renewed = true }
 
@@ -108,7 +105,7 @@ func (w *Witness) Reset(head id.Version, entries []wire.Entry) {
 func (w *Witness) Inform(entries []wire.Entry) {
 	w.live.Reserve(len(entries))
 	for _, e := range entries {
-		if !w.Knows(e.Host) {
+		if w.live.Find(e.Host) == nil {
 			*w.live.At(e.Host) = pack(e.Session)
 		}
 	}

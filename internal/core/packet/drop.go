@@ -22,6 +22,7 @@ const (
 	FlowLimit
 	NoRoute
 	NeedsFloating
+	Closed
 
 	// Reasons is one more than the last reason.
 	Reasons
@@ -42,6 +43,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	FlowLimit:     {"flow_limit", "the VM is at its limit of connections"},
 	NoRoute:       {"no_route", "the host has no route to the destination"},
 	NeedsFloating: {"needs_floating", "this needs a floating address: without one, only whole TCP, UDP and ping packets pass to and from the outside"},
+	Closed:        {"closed_network", policy.Closed.String()},
 }
 
 // Name is the reason as the API and metrics spell it.
@@ -58,6 +60,7 @@ func Denial(v policy.Verdict) Reason {
 		policy.Reserved:      Reserved,
 		policy.NotUnicast:    Reserved,
 		policy.TunnelPort:    Reserved,
+		policy.Closed:        Closed,
 		policy.ICMPError:     NoFlow,
 		policy.NoEgressRule:  NoEgressRule,
 		policy.NoIngressRule: NoIngressRule,

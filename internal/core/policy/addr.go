@@ -2,6 +2,7 @@ package policy
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 )
 
@@ -38,6 +39,12 @@ func PrefixFrom(p netip.Prefix) Prefix {
 
 // Contains reports whether the address lies in the block.
 func (p Prefix) Contains(a Addr) bool { return uint64(a^p.Addr)>>(32-min(p.Bits, 32)) == 0 }
+
+// Last is the block's highest address.
+func (p Prefix) Last() Addr { return p.Addr | Addr(uint32(math.MaxUint32)>>p.Bits) }
+
+// Covers reports whether all of another block lies in this one.
+func (p Prefix) Covers(q Prefix) bool { return p.Bits <= q.Bits && p.Contains(q.Addr) }
 
 // IP converts the block to the standard library's type.
 func (p Prefix) IP() netip.Prefix { return netip.PrefixFrom(p.Addr.IP(), int(p.Bits)) }

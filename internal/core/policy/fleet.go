@@ -13,6 +13,7 @@ type Network struct {
 	Pools       []Prefix `cbor:"1,keyasint,omitempty"`
 	Controllers []Addr   `cbor:"2,keyasint,omitempty"`
 	Secrets     Secrets  `cbor:"3,keyasint,omitzero"`
+	Outside     Outside  `cbor:"5,keyasint,omitzero"`
 	// MTU is that of the network between hosts. Zero stands for DefaultMTU.
 	MTU uint16 `cbor:"4,keyasint,omitempty"`
 }
@@ -30,14 +31,12 @@ func (n *Network) GuestMTU() int { return int(cmp.Or(n.MTU, DefaultMTU)) - Tunne
 type Route struct {
 	Host   id.Host
 	Tunnel Endpoint
-	Others Others
 }
 
 // Fleet is what every host knows of the network, whatever its tenants.
 type Fleet struct {
 	Network
 	tunnels flat.Map[id.Host, Endpoint]
-	others  flat.Map[id.Host, Others]
 	// hostAddrs and hostPorts count the routes that have each address, and each port.
 	hostAddrs, hostPorts tally
 }
@@ -49,8 +48,8 @@ func (f *Fleet) Tunnel(h id.Host) (Endpoint, bool) {
 }
 
 // InPool reports whether the address is one that VMs are given.
-func (f *Fleet) InPool(a Addr) bool {
-	return slices.ContainsFunc(f.Pools, func(p Prefix) bool { return p.Contains(a) })
+func (n *Network) InPool(a Addr) bool {
+	return slices.ContainsFunc(n.Pools, func(p Prefix) bool { return p.Contains(a) })
 }
 
 // Reserved reports whether the address is a host's or a controller's, which no VM may reach.
@@ -75,6 +74,8 @@ func (f *Fleet) Bars(a Addr, proto Proto, port uint16) Verdict {
 		return NotUnicast
 	case proto == UDP && f.hostPorts.Get(uint32(port)) > 0:
 		return TunnelPort
+	case f.Outside.Closes(a) && !f.Outside.resolves(a, proto, port):
+		return Closed
 	}
 	return Allow
 }
@@ -94,23 +95,17 @@ func (f *Fleet) Judge(flow Flow) Verdict {
 
 // Route adds, changes or removes a host.
 func (f *Fleet) Route(r Route) {
-	count := func(e Endpoint, others Others, by int32) {
-		for a := range others.All {
-			f.hostAddrs.add(uint32(a), by)
-		}
+	count := func(e Endpoint, by int32) {
 		f.hostAddrs.add(uint32(e.Addr), by)
 		f.hostPorts.add(uint32(e.Port), by)
 	}
 	if old, ok := f.Tunnel(r.Host); ok {
 		f.tunnels.Remove(r.Host)
-		count(old, f.others.Get(r.Host), -1)
-		f.others.Remove(r.Host)
+		count(old, -1)
 	}
 	if r.Tunnel != (Endpoint{}) {
 		*f.tunnels.At(r.Host) = r.Tunnel
-		if count(r.Tunnel, r.Others, 1); r.Others != (Others{}) {
-			*f.others.At(r.Host) = r.Others
-		}
+		count(r.Tunnel, 1)
 	}
 }
 

@@ -33,6 +33,7 @@ const (
 	NotUnicast
 	TunnelPort
 	ICMPError
+	Closed
 	// TooCostly is no answer: the window may allow the flow.
 	TooCostly
 )
@@ -48,6 +49,7 @@ func (v Verdict) String() string {
 		NotUnicast:    "multicast, broadcast, link-local and loopback addresses are not carried",
 		TunnelPort:    "the tunnel between hosts uses that UDP port, so it is closed at every outside address",
 		ICMPError:     "an ICMP error passes with the flow that it quotes, and by no rule",
+		Closed:        "the address is in a network that the operator has not opened to VMs",
 		TooCostly:     "the rules and groups have changed too often in the window to be judged in time",
 	}[v]
 }

@@ -61,6 +61,14 @@ const (
 	UndatedKeysKept = Rule(Release040)
 	// ValuesInTrail records every altered value of an object, and when a revoked host has gone dark.
 	ValuesInTrail = Rule(Release040)
+	// ClosedNetworks closes the private networks to VMs, and ends the reports of hosts' other addresses.
+	ClosedNetworks = Rule(Release040)
+	// FloatingAddressesRest keeps a released floating address from other tenants for a while.
+	FloatingAddressesRest = Rule(Release040)
+	// HostsStayOutOfPools refuses the join of a host that has moved to an address in a pool.
+	HostsStayOutOfPools = Rule(Release040)
+	// TunnelSecrets replaces the tunnel's secret when a host is revoked or removed, and at a restore.
+	TunnelSecrets = Rule(Release040)
 	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
 	UpgradeHolds = Rule(Release040)
 )

@@ -26,6 +26,8 @@ type Command struct {
 	Start uint64 `cbor:"8,keyasint,omitempty"`
 	// Resignation is proposed by any replica.
 	Resignation *Resignation `cbor:"140,keyasint,omitempty"`
+	// RetireSecret is a value of Ledger.SecretToRetire, once the packets that were sent under the older secret have arrived.
+	RetireSecret id.Version `cbor:"370,keyasint,omitempty"`
 }
 
 // Resignation is the word of the machine at a seat that it knows its host to be revoked, and so vouches for no one until it has joined again.
@@ -121,5 +123,6 @@ func (l *Ledger) Apply(c *Command) Outcome {
 	if c.Panel != nil {
 		l.changePanel(c.Panel)
 	}
+	l.continueRotation(c.RetireSecret)
 	return out
 }

@@ -38,8 +38,10 @@ type Host struct {
 	Awaited bool `cbor:"10,keyasint,omitempty"`
 	// RoutedAt is the join that gave it Tunnel. Its VMs' peers drop their packets until they have that version.
 	RoutedAt id.Version `cbor:"60,keyasint,omitempty"`
-	// Others are as the host last reported them.
-	Others policy.Others `cbor:"340,keyasint,omitzero"`
+	// Others are empty from revision.ClosedNetworks on.
+	Others OtherAddrs `cbor:"340,keyasint,omitzero"`
+	// Misplaced is the address in a pool from which the host last tried to join, unless it has joined since.
+	Misplaced policy.Addr `cbor:"370,keyasint,omitempty"`
 
 	slot    slot
 	tenants []id.Tenant // sorted
@@ -138,14 +140,6 @@ func (l *Ledger) AddHost(h id.Host, rack string) {
 	l.changed(l.hosts[h])
 }
 
-// SetOthers replaces a host's other addresses. Nothing waits for that: hosts hear of it with their next update.
-func (l *Ledger) SetOthers(host id.Host, others policy.Others) {
-	if h := l.hosts[host]; h.Others != others {
-		h.Others = others
-		l.changed(h)
-	}
-}
-
 func (l *Ledger) insert(h *Host) {
 	h.slot = slot(len(l.slots))
 	l.slots, l.hosts[h.ID] = append(l.slots, h), h
@@ -220,6 +214,12 @@ func (l *Ledger) forgetClones() {
 	}
 }
 
+// Misplaces reports whether a host would move into a pool, where a tenant may have the address and so get the host's traffic.
+// A host that an earlier release let in there may stay.
+func (l *Ledger) Misplaces(h *Host, a policy.Addr) bool {
+	return l.revision.Has(revision.HostsStayOutOfPools) && a != h.Tunnel.Addr && l.network.InPool(a)
+}
+
 // join starts a session, unless another has begun since the agent asked.
 // A request that was held up could otherwise supersede the token of a later boot.
 func (l *Ledger) join(j *Join, out *Outcome) {
@@ -228,6 +228,11 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 		return
 	}
 	l.changed(h)
+	h.Misplaced = 0
+	if l.Misplaces(h, j.Tunnel.Addr) {
+		h.Misplaced = j.Tunnel.Addr
+		return
+	}
 	if slices.Contains(h.Superseded, j.Token) {
 		// Nothing says which of the two is the real one.
 		h.Cloned = true

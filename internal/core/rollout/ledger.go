@@ -35,6 +35,7 @@ type Ledger struct {
 
 	network   policy.Network
 	networkAt id.Version
+	rotation  rotation
 	// panel is the newest panel. Hosts may still know previous until the fleet's floor reaches panel.ID.
 	panel, previous Panel
 	// former are the panels from before a restore or an upgrade that may still vouch for old sessions. It is never modified in place.
@@ -75,6 +76,7 @@ func NewLedger() *Ledger {
 // Begin starts the first epoch, under a revision's rules. Hosts' keys derive from the secret.
 func (l *Ledger) Begin(epoch id.Epoch, secret [32]byte, rules revision.Number) {
 	l.epoch, l.secret, l.revision = epoch, secret, rules
+	l.deriveSecrets()
 }
 
 // Next starts a command, and returns its version.
@@ -110,13 +112,31 @@ func (l *Ledger) Held() bool { return l.held }
 // Events returns what the latest command did. It is valid until the next.
 func (l *Ledger) Events() *Events { return &l.events }
 
-// Network returns the pools and the controllers' addresses, and the version that last changed them.
+// Network returns what all hosts are told of the network, and the version that last changed it.
 func (l *Ledger) Network() (policy.Network, id.Version) { return l.network, l.networkAt }
 
 // SetPools replaces the pools. A new pool takes its addresses away from the
 // outside, so none may be handed out until this version of id.Fleet is enforced.
 func (l *Ledger) SetPools(pools []policy.Prefix) {
-	l.network.Pools, l.networkAt = slices.Clone(pools), l.version
+	l.network.Pools = slices.Clone(pools)
+	l.changeNetwork()
+}
+
+// SetOutside replaces what rules can reach beyond the pools. The ledger keeps its lists.
+func (l *Ledger) SetOutside(outside policy.Outside) {
+	l.network.Outside = outside
+	l.changeNetwork()
+}
+
+// SetMTU replaces that of the network between hosts.
+func (l *Ledger) SetMTU(mtu uint16) {
+	l.network.MTU = mtu
+	l.changeNetwork()
+}
+
+// changeNetwork has every host told of the network, and acknowledge it.
+func (l *Ledger) changeNetwork() {
+	l.networkAt = l.version
 	l.fleetBarrier()
 }
 

@@ -36,6 +36,7 @@ type storedLedger struct {
 	Restorations  []restoration `cbor:"60,keyasint,omitempty"`
 	OnlyUpgrading bool          `cbor:"61,keyasint,omitempty"`
 	Former        []Panel       `cbor:"140,keyasint,omitempty"`
+	Rotation      rotation      `cbor:"370,keyasint,omitzero"`
 }
 
 type storedWindow struct {
@@ -64,6 +65,7 @@ func (l *Ledger) Snapshot() func() []byte {
 		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former,
 		Hosts: make([]Host, 0, len(l.hosts)), Windows: make([]storedWindow, 0, len(l.windows)),
 	}
+	s.Rotation, s.Network.Secrets = l.rotation, policy.Secrets{}
 	for h := range l.Hosts() {
 		c := *h
 		c.Sessions, c.Superseded = slices.Clone(h.Sessions), slices.Clone(h.Superseded)
@@ -100,6 +102,8 @@ func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
 	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
 	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
 	l.former, l.onlyUpgrading, l.revision = s.Former, s.OnlyUpgrading, rules
+	l.rotation = s.Rotation
+	l.deriveSecrets()
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])
 	}

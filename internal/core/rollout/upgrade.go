@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
@@ -48,5 +50,25 @@ func (l *Ledger) endSessions(awaitAll bool) {
 			h.Sessions, h.Awaited, l.held = nil, h.Awaited || awaitAll, true
 			l.changed(h)
 		}
+	}
+}
+
+// OtherAddrs are the addresses, besides its tunnel's, that a host of release 0.3.1 reported. Zero is an empty place.
+type OtherAddrs [8]policy.Addr
+
+// All visits the addresses.
+func (o OtherAddrs) All(yield func(policy.Addr) bool) {
+	for _, a := range o {
+		if a != 0 && !yield(a) {
+			return
+		}
+	}
+}
+
+// SetOthers replaces a host's OtherAddrs.
+func (l *Ledger) SetOthers(host id.Host, others OtherAddrs) {
+	if h := l.hosts[host]; h.Others != others {
+		h.Others = others
+		l.changed(h)
 	}
 }

@@ -75,3 +75,7 @@ func Carry(bytes int) time.Duration { return Repropose * time.Duration(bytes) >>
 func Backoff(first time.Duration, failures int, limit time.Duration) time.Duration {
 	return min(first<<min(failures, 16), limit)
 }
+
+// PacketLife is how long hosts accept the tunnel's old secret after the last of them has stopped sending under it.
+// No packet is taken to spend longer in the network between two hosts.
+const PacketLife = 15 * time.Second

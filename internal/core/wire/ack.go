@@ -62,9 +62,15 @@ type Request struct {
 	// Kept is how many disks the host has set aside, once it knows.
 	Kept *int `cbor:"70,keyasint,omitzero"`
 	// Dark says that the session has had a lease, and that it has run out.
-	Dark   bool          `cbor:"120,keyasint,omitempty"`
-	Others policy.Others `cbor:"340,keyasint,omitzero"`
+	Dark bool `cbor:"120,keyasint,omitempty"`
+	// Exposed has the first of the host's addresses that a rule could let VMs reach, once it knows them.
+	Exposed *[]policy.Addr `cbor:"370,keyasint,omitzero"`
+	// Resolvers are those that the host's guests are told of.
+	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
 }
+
+// MaxExposed bounds Request.Exposed.
+const MaxExposed = 8
 
 // Join asks for a session, unless the host has had one since After.
 type Join struct {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 var le = binary.LittleEndian
@@ -73,6 +74,12 @@ func EpochKey(secret [32]byte, epoch id.Epoch) Key {
 // ForHost derives, from an epoch's key, the one between a host and the replicas. It ends with the host's enrolment.
 func (k Key) ForHost(h id.Host, enrolled [32]byte) Key {
 	return k.derive("host", uint64(h), enrolled[:])
+}
+
+// TunnelSecret derives the one that was drawn at a version of an epoch. It is never zero.
+func TunnelSecret(secret [32]byte, epoch id.Epoch, drawn id.Version) policy.Secret {
+	k := EpochKey(secret, epoch).derive("tunnel", uint64(drawn), nil)
+	return policy.Secret(max(le.Uint64(k[:]), 1))
 }
 
 // ForWitness derives, from an epoch's key, the one that a host checks requests with when it is a witness.

@@ -71,6 +71,8 @@ type Profile struct {
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	// Restoring is set, and Tenants is empty, while other hosts may still serve the epoch before a restore.
 	Restoring *Restoring `cbor:"61,keyasint,omitzero"`
+	// InheritsSecrets says that the host must keep the tunnel's secrets that it had before a restore, beside Network's.
+	InheritsSecrets bool `cbor:"370,keyasint,omitempty"`
 }
 
 // Restoring has the tenants that a host may hold only if it knows that their addresses there are still its own.
@@ -156,12 +158,8 @@ type Entry struct {
 	Session id.Session
 }
 
-// AppendEntry adds an entry to Update.Directory. Each of its other addresses goes before it, as an entry
-// of the same host and session with no port. To an agent of release 0.3.0, the last replaces those.
+// AppendEntry adds an entry to Update.Directory.
 func AppendEntry(b []byte, e Entry) []byte {
-	for a := range e.Others.All {
-		b = AppendEntry(b, Entry{policy.Route{Host: e.Host, Tunnel: policy.Endpoint{Addr: a}}, e.Session})
-	}
 	return binary.AppendUvarint(appendEndpoint(le.AppendUint32(b, uint32(e.Host)), e.Tunnel), uint64(e.Session))
 }
 
@@ -169,13 +167,7 @@ func AppendEntry(b []byte, e Entry) []byte {
 func ParseEntries(b []byte) (list []Entry, err error) {
 	r := reader{rest: b}
 	for len(r.rest) > 0 {
-		e := Entry{policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint()}, id.Session(r.varint())}
-		if n := len(list) - 1; n >= 0 && list[n].Host == e.Host && list[n].Tunnel.Port == 0 && list[n].Tunnel.Addr != 0 {
-			e.Others = list[n].Others
-			e.Others.Add(list[n].Tunnel.Addr)
-			list = list[:n]
-		}
-		list = append(list, e)
+		list = append(list, Entry{policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint()}, id.Session(r.varint())})
 	}
 	return list, r.err()
 }

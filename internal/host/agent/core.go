@@ -50,11 +50,13 @@ type CoreConfig struct {
 	Host id.Host
 	// Addr is the socket of Env.Send.
 	Tunnel, Addr policy.Endpoint
-	Saved        Saved
-	Filter       filter.Filter
-	Env          Env
-	Rand         *rand.Rand // must differ between one start and the next
-	Log          *slog.Logger
+	// Resolvers are those that the host's guests are told of.
+	Resolvers []policy.Addr
+	Saved     Saved
+	Filter    filter.Filter
+	Env       Env
+	Rand      *rand.Rand // must differ between one start and the next
+	Log       *slog.Logger
 	// OnLease, unless nil, is told just before each extension of the lease whether it comes from the witnesses.
 	OnLease func(vouched bool)
 }
@@ -82,6 +84,8 @@ type memo struct {
 	Tenants int       `cbor:"62,keyasint,omitempty"`
 	Roster  rosterLog `cbor:"190,keyasint,omitzero"`
 	Ahead   ahead     `cbor:"230,keyasint,omitzero"`
+	// Secrets are those that the filter has been given for the tunnel.
+	Secrets policy.Secrets `cbor:"370,keyasint,omitzero"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.
@@ -123,11 +127,11 @@ type Core struct {
 	route       route
 	prompter    prompter
 
-	pulls    [lanes]lane
-	relay    relay
-	assembly wire.Assembly
-	reports  reports
-	others   others
+	pulls     [lanes]lane
+	relay     relay
+	assembly  wire.Assembly
+	reports   reports
+	addresses []policy.Addr
 
 	// These are used again for each datagram.
 	update wire.Update
@@ -153,7 +157,7 @@ func (c *Core) checkFilter(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if c.followOthers(now, s.Others); s.Token == c.token {
+	if s.Token == c.token {
 		return nil
 	}
 	if c.token != 0 {

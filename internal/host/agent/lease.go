@@ -79,7 +79,8 @@ func (c *Core) ask(now time.Time) {
 	a.Request = &wire.Request{
 		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
-		Behind: len(c.grants) > 0, Small: attempt.Overdue, Reports: c.unreported(now), Kept: c.reports.kept, Others: c.others.reported,
+		Behind: len(c.grants) > 0, Small: attempt.Overdue, Reports: c.unreported(now), Kept: c.reports.kept,
+		Exposed: c.exposed(), Resolvers: c.Resolvers,
 	}
 	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
 	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned {

@@ -142,9 +142,11 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 		}
 	}
 	if p.Directory && !c.witness.Informed() {
-		if err := c.inform(answer.Directory); err != nil {
+		entries, err := wire.ParseEntries(answer.Directory)
+		if err != nil {
 			return err
 		}
+		c.witness.Inform(entries)
 	}
 	if at := u.Profile.VMsAt; answer.Reset || !answer.NoVMs && at > c.reports.vmsAt {
 		if err := c.reports.fillText(answer.VMs, answer.TextKept); err != nil {

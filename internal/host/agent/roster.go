@@ -3,7 +3,6 @@ package agent
 import (
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -60,7 +59,6 @@ func (c *Core) amendRoster(entries []wire.Entry, reset bool) error {
 	latest = append(latest, entries...)
 	m.Roster.Changes, m.Roster.Latest = m.Roster.Changes+len(entries), nil
 	for _, e := range latest[max(len(latest)-changesKept, 0):] {
-		e.Others = policy.Others{} // the memo has no room for them, and a witness no use
 		m.Roster.Latest = wire.AppendEntry(m.Roster.Latest, e)
 	}
 	return c.remember(m)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -21,7 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. ControllersFile, Now, OnLease and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Resolvers, Addresses, Now, OnLease and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Dir  string
@@ -37,6 +38,11 @@ type Config struct {
 	// Socket must have the same address at every start. If it is bound to no IP address, the tunnel's is given out.
 	Socket Socket
 	Log    *slog.Logger
+
+	// Resolvers are those that the host's guests are told of.
+	Resolvers []policy.Addr
+	// Addresses lists, in order, all those at which the host may answer other machines.
+	Addresses func() ([]policy.Addr, error)
 
 	// Dial must make connections that fail soon once their path is dead.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
@@ -98,6 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 	d.alive.Go(d.resolve)
 	d.alive.Go(func() { d.Socket.Serve(d.alive.ctx, d.receive) })
 	d.alive.Go(d.catchUp)
+	d.alive.Go(d.watchAddresses)
 	d.transfers.Go(d.keepSaved)
 	return d.runVMs(ctx)
 }
@@ -153,14 +160,21 @@ func (d *daemon) start() (err error) {
 		return err
 	}
 	d.reconciler.booting = d.gate.shut
+	var addresses []policy.Addr
+	if d.Addresses != nil {
+		if addresses, err = d.Addresses(); err != nil {
+			return fmt.Errorf("listing the host's addresses: %w", err)
+		}
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.core, err = NewCore(d.Now(), CoreConfig{
 		Host: d.Host, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
-		Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease,
+		Resolvers: d.Resolvers, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // salts need only be fresh, not secret
 	})
 	if err == nil {
+		d.core.SetAddresses(addresses)
 		d.timer = time.AfterFunc(0, func() { d.do(func(time.Time) { d.due = time.Time{} }) })
 	}
 	return err

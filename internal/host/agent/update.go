@@ -250,9 +250,10 @@ func (c *Core) finishLoads(now time.Time, loads []policy.Load) {
 func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pulled) error {
 	profile, m := u.Profile, c.memo
 	if m.Epoch != p.Epoch {
-		m = memo{Epoch: p.Epoch, Vouched: m.Vouched, UnboundAt: m.UnboundAt, Withholds: !c.keptAddresses(now, pulled)}
+		m = memo{Epoch: p.Epoch, Vouched: m.Vouched, Secrets: m.Secrets, UnboundAt: m.UnboundAt, Withholds: !c.keptAddresses(now, pulled)}
 	}
 	m.followRestore(profile)
+	m.Secrets = m.secretsFor(profile)
 	tenants := m.tenants(profile)
 	m.Tenants = len(tenants)
 	if pulled != nil {
@@ -273,13 +274,17 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	if profile.Cloned && (c.profile == nil || !c.profile.Cloned) {
 		c.Log.Error("another machine has joined as this host: stop one of them, and enrol it under its own name")
 	}
+	if c.profile == nil && session == 0 && profile.Network.InPool(c.Tunnel.Addr) {
+		c.Log.Error("the host's address is in a pool, so it cannot join unless it has joined from there before: give it another", "address", c.Tunnel.Addr)
+	}
 	if err := c.remember(m); err != nil {
 		return err
 	}
 	if m.Session == 0 && c.profile != nil && profile.Latest != c.profile.Latest {
 		c.holder.Hurry() // its last request to join named another session
 	}
-	c.profile, c.profileAt, p.Network = profile, u.To, &profile.Network
+	c.profile, c.profileAt, p.Network = profile, u.To, new(profile.Network)
+	p.Network.Secrets = m.Secrets
 
 	if p.Reset {
 		c.held, c.loading = nil, nil

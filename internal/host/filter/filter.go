@@ -72,6 +72,4 @@ type State struct {
 	Faults []string
 	// LeasedUntil is the latest deadline that Extend was given in this instance, or else zero.
 	LeasedUntil time.Time
-	// Others are the addresses, besides its tunnel's, at which other machines may reach the host. The caller must not modify them.
-	Others []policy.Addr
 }

@@ -68,14 +68,19 @@ func (w *firewall) judge(f *flight) {
 		defer func() { f.opened = w.opened(f) }()
 	}
 
+	mayBeOpen, mayBeClosed := w.networkDuring(f)
+	if !mayBeOpen && f.delivered() {
+		w.wronglyAllowed(OneFirewall, f, "the network of its outside end was closed")
+		return
+	}
 	oldest, forcer := w.position(f.start)
 	at := w.firstAllowing(f, oldest)
 	switch {
 	case at == never && f.delivered():
 		w.explain(f, oldest, forcer)
-	case at == never:
+	case at == never, !mayBeOpen:
 		w.probes.MustDeny++
-	case !f.duplicate:
+	case !f.duplicate && !mayBeClosed:
 		w.checkDrop(f)
 	}
 	if at == never || !f.delivered() {

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/filter/kernel/program_arrive.go
     old: |
-      , ne(&p.from.vm, vmOf(&p.eth.from)))
+      xor(vmOf(&p.eth.from), &p.from.vm)))
     new: |
-      )
+      and(&p.secrets().Send, uint64(1<<id.VMBits-1))))

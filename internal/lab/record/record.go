@@ -3,7 +3,10 @@
 // product, so that a check of a record cannot inherit the product's mistakes.
 package record
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Time is nanoseconds on the clock that the whole run shares. Its origin is
 // free, but real readings are above zero.
@@ -49,10 +52,11 @@ type Record struct {
 	// InMemory names the controllers whose disk was really memory, so that syncing it cost nothing and kept nothing.
 	InMemory []string
 
-	Changes []Change
-	Reads   []Read
-	Sends   []Send
-	Fates   []Fate
+	Networks []NetworkChange
+	Changes  []Change
+	Reads    []Read
+	Sends    []Send
+	Fates    []Fate
 
 	Faults  []Fault
 	Outages []Outage
@@ -70,6 +74,20 @@ type Record struct {
 	// entry is not compared.
 	Final   []Final
 	Digests []Digest
+}
+
+// InPool reports whether an address is one for VMs.
+func (r *Record) InPool(a Addr) bool {
+	return slices.ContainsFunc(r.Pools, func(p Prefix) bool { return p.Contains(a) })
+}
+
+// NetworkChange is the operator's opening or closing of a network beyond the pools. Those of one run are equal or do not overlap.
+type NetworkChange struct {
+	Network Prefix
+	Open    bool
+	Version Version
+	// Confirmed is Forever if it never was.
+	Sent, Confirmed Time
 }
 
 // Machine says how well the stamps taken on some hosts agree with the client's.
@@ -159,6 +177,7 @@ func (r *Record) Merge(part *Record) {
 	}
 	r.Pools = append(r.Pools, part.Pools...)
 	r.Machines = append(r.Machines, part.Machines...)
+	r.Networks = append(r.Networks, part.Networks...)
 	r.Changes = append(r.Changes, part.Changes...)
 	r.Reads = append(r.Reads, part.Reads...)
 	r.Sends = append(r.Sends, part.Sends...)

@@ -65,7 +65,11 @@ func (p *process) Apply(u *policy.Update) error {
 		if u.Reset && p.leased() {
 			p.w.saw(ResetUnderLease)
 		}
-		return p.filter.Apply(u)
+		err := p.filter.Apply(u)
+		if err == nil && u.Network != nil {
+			p.secrets = u.Network.Secrets
+		}
+		return err
 	})
 }
 

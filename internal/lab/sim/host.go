@@ -69,6 +69,8 @@ type machine struct {
 	starved time.Duration
 	// renewedAt is when a replica's grant last extended the lease.
 	renewedAt record.Time
+	// secrets are those that the filter was last given.
+	secrets policy.Secrets
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
 	wildUntil record.Time
 }

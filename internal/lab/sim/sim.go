@@ -259,6 +259,7 @@ func (w *world) storm() {
 		w.strike(pick(s, w.hosts...))
 		return !w.healing
 	})
+	w.playOperator()
 	w.pass(w.between(5*time.Second, 30*time.Second))
 }
 

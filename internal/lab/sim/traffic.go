@@ -59,7 +59,7 @@ func (w *world) probe() {
 	}
 	g := pick(s, m.guests...)
 	p := probe{at: m, tenant: g.Tenant, Send: record.Send{
-		From: record.VM(g.ID), Src: record.Addr(g.Addr), Dst: record.Addr(outside),
+		From: record.VM(g.ID), Src: record.Addr(g.Addr), Dst: record.Addr(w.drawOutside()),
 		Proto: pick(s, record.TCP, record.TCP, record.UDP, record.UDP, record.ICMP), SrcPort: uint16(tunnelPort + 1 + len(w.sent)), DstPort: pick[uint16](s, lowPort, highPort),
 	}}
 	if p.Proto == record.ICMP {

@@ -97,6 +97,7 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 		t.awaited[i] = slices.DeleteFunc(t.awaited[i], func(h *host) bool { return !heldThrough(t.Ledger(), tenant, h.id) })
 		return enforced
 	})
+	w.confirmNetworks()
 	for _, m := range w.machines {
 		w.checkLease(m)
 	}
@@ -150,7 +151,7 @@ func (w *world) recordRescues(v id.Version) {
 // when the floor moved. One firewall needs only some choice of instants, and a fault can hide
 // for long among the many; the design says that this choice always works.
 func (w *world) checkFloors() (violations []check.Violation) {
-	pinned := record.Record{Pools: w.rec.Pools, Sends: w.rec.Sends, Fates: w.rec.Fates, Faults: w.rec.Faults, Timing: record.Timing{Lease: timing.Lease}}
+	pinned := record.Record{Pools: w.rec.Pools, Networks: w.rec.Networks, Sends: w.rec.Sends, Fates: w.rec.Fates, Faults: w.rec.Faults, Timing: record.Timing{Lease: timing.Lease}}
 	// Hosts hear of a revocation before its step, so these times cannot show that a packet was owed, or was a reply.
 	pinned.Unhealthy = []record.Span{{To: record.Forever}}
 	for i, c := range w.rec.Changes {

@@ -100,6 +100,7 @@ func TestFloatingAddresses(t *testing.T) {
 	}
 
 	u.run("pool add 203.0.113.0/31 --floating")
+	u.run("network set --floating-rest 0s") // Only the barriers then keep two tenants from having one address.
 	for _, tenant := range []string{"acme", "rival"} {
 		u.run("tenant create %s", tenant)
 		u.run("-t %s rule add default ingress tcp/80 from 0.0.0.0/0", tenant)

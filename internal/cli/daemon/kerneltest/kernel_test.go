@@ -221,29 +221,39 @@ func TestCluster(t *testing.T) {
 		}
 	})
 
-	step("AHostsSecondAddress", func(u user) {
-		second, host := namespace.MachineAddr(100).String(), cluster.Hosts[1]
-		ip := func(format string, args ...any) func() error {
-			return exec.Command("ip", strings.Fields(fmt.Sprintf(format, args...))...).Run
+	ip := func(format string, args ...any) func() error {
+		return exec.Command("ip", strings.Fields(fmt.Sprintf(format, args...))...).Run
+	}
+
+	step("APrivateNetwork", func(u user) {
+		const server = "192.168.7.1"
+		u.ok(ip("address add %s dev lo", server)())
+		u.fails(allLost, noEcho, "web", server)
+		if out := u.run("vm drops web") + u.run("explain web %s icmp", server); !strings.Contains(out, "closed_network") || !strings.Contains(out, "closed to VMs") {
+			u.Errorf("the drops and explain say %q", out)
 		}
-		await := func(what string, command string, succeeds bool) {
-			for (u.command(command, "web", second).Run() == nil) != succeeds {
-				if u.ctx.Err() != nil {
-					u.Fatal("the address is not", what)
-				}
-			}
+		u.run("network open 192.168.7.0/24")
+		u.run(oneEcho, "web", server)
+		u.run("network close 192.168.0.0/16")
+		u.fails(allLost, noEcho, "web", server)
+	})
+
+	step("AHostsFurtherAddresses", func(u user) {
+		const public = "198.51.100.9"
+		host := cluster.Hosts[1]
+		for i := range 9 {
+			u.ok(host.Net.Do(ip("address add 10.9.0.%d dev lo", i)))
 		}
-		u.ok(ip("route add %s via %s", second, host.Address)())
-		u.ok(host.Net.Do(ip("address add %s dev lo scope host", second)))
-		u.run(oneEcho, "web", second)
-		u.ok(errors.Join(host.Net.Do(ip("address del %s/32 dev lo", second)), host.Net.Do(ip("address add %s dev lo", second))))
-		await("closed", noEcho, false)
-		u.fails(allLost, noEcho, "web", second)
-		if out := u.run("explain web %s icmp", second); !strings.Contains(out, "is the operator's") {
-			u.Errorf("explain says %q", out)
+		u.ok(errors.Join(ip("route add 10.9.0.0/24 via %s", host.Address)(), ip("route add %s via %s", public, host.Address)()))
+		u.fails(allLost, noEcho, "web", "10.9.0.8")
+		u.ok(host.Net.Do(ip("address add %s dev lo", public)))
+		for u.command("status").Run() == nil && u.ctx.Err() == nil {
 		}
-		u.ok(errors.Join(host.Net.Do(ip("address del %s/32 dev lo", second)), host.Net.Do(ip("address add %s dev lo scope host", second))))
-		await("open again", noEcho, true)
+		u.fails("host-2 ("+public+")", "status")
+		u.run(oneEcho, "web", public)
+		u.run("network close 198.51.100.0/24")
+		u.fails(allLost, noEcho, "web", public)
+		u.run("status")
 	})
 
 	step("TheWall", func(u user) {

@@ -2,6 +2,7 @@ package apitest
 
 import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -29,6 +30,6 @@ func (b *Backend) Resume() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.apply(&state.Command{Rollout: &rollout.Command{Resume: true}})
-	b.unsettled = append(b.unsettled, b.state.Ledger().Tenants()...)
+	b.unsettled = append(b.unsettled, append(b.state.Ledger().Tenants(), id.Fleet)...)
 	b.playHosts()
 }

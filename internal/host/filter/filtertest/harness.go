@@ -85,7 +85,6 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		run  func(*world)
 	}{
 		{"AllowedFlowsPassBothWays", allowedFlowsPassBothWays},
-		{"OtherAddressesAreClosedWhileAnyHostHasThem", otherAddressesAreClosedWhileAnyHostHasThem},
 		{"BothEndsNeedARule", bothEndsNeedARule},
 		{"RepliesNeedTheirFlow", repliesNeedTheirFlow},
 		{"RevocationCutsOpenFlows", revocationCutsOpenFlows},
@@ -143,6 +142,9 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"Spoofing", spoofing},
 		{"HostsAreOutOfReach", hostsAreOutOfReach},
 		{"OutsideAddresses", outsideAddresses},
+		{"PrivateNetworksAreClosedUntilOpened", privateNetworksAreClosedUntilOpened},
+		{"ClosingANetworkCutsItsFlows", closingANetworkCutsItsFlows},
+		{"AResolverIsOpenOnlyForQueries", aResolverIsOpenOnlyForQueries},
 		{"EveryBitOfTheTunnelsSecretCounts", everyBitOfTheTunnelsSecretCounts},
 		{"TheSecretChangesWithNoLoss", theSecretChangesWithNoLoss},
 

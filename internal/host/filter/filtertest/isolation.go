@@ -180,28 +180,6 @@ func ipv6ToLinkLocal(src, dst id.VM, payload []byte) []byte {
 	return slices.Concat(b, []byte{noNextHeader, hops}, linkLocal(src), linkLocal(dst), payload)
 }
 
-func otherAddressesAreClosedWhileAnyHostHasThem(w *world) {
-	w.allowEverything()
-	a, tunnel := w.boot(red, w.h1, spare), w.h2.Tunnel()
-	report := func(r policy.Route) {
-		w.net.Settle()
-		w.must(w.h1.Apply(&policy.Update{Epoch: epoch, From: w.h1.head, To: w.h1.head, Routes: []policy.Route{r}}))
-	}
-	const third = 99
-	report(policy.Route{Host: w.h2.id, Tunnel: tunnel, Others: policy.Others{policy.MaxOthers - 1: stranger}})
-	w.refused(a, outsider(w.h1, stranger), dns)
-	// A VM's address in a host's list costs that VM nothing.
-	b := w.boot(red, w.h2, spare)
-	report(policy.Route{Host: third, Tunnel: policy.Endpoint{Addr: tunnel.Addr + third, Port: tunnel.Port}, Others: policy.Others{stranger, a.Addr, b.Addr, tunnel.Addr}})
-	report(policy.Route{Host: w.h2.id, Tunnel: tunnel})
-	w.refused(a, outsider(w.h1, stranger), dns)
-	w.open(a, b, dns)
-	w.open(b, a, dns)
-	report(policy.Route{Host: third})
-	w.open(a, outsider(w.h1, stranger), dns)
-	w.refused(a, outsider(w.h1, tunnel.Addr), dns)
-}
-
 func hostsAreOutOfReach(w *world) {
 	w.allowEverything()
 	a := w.boot(red, w.h1, spare)

@@ -66,9 +66,6 @@ type Filter struct {
 	forwarding sync.Mutex
 	forwarded  []policy.Addr
 
-	// others is for State, as of the last look.
-	others atomic.Pointer[[]policy.Addr]
-
 	// faults is for State, as of the last look.
 	faults atomic.Pointer[[]string]
 
@@ -200,9 +197,6 @@ func (f *Filter) State() (filter.State, error) {
 	}
 	in, held := f.instance, &f.instance.tables.held
 	s := filter.State{Token: in.state.token, Epoch: held.Epoch, Head: held.Head, Memo: bytes.Clone(in.memo), Tenants: held.Tenants()}
-	if others := f.others.Load(); others != nil {
-		s.Others = *others
-	}
 	s.NATAddr, s.Faults = f.cfg.NAT.Addr, *f.faults.Load()
 	if in.state.lease != 0 {
 		s.LeasedUntil = time.Unix(0, int64(in.state.lease))

@@ -84,11 +84,13 @@ const (
 	secretsKey                           // one, so that the fact is present, and then policy.Secrets
 	tenantKey                            // by tenant: its storeRef, its floor and a checkpoint
 	localKey                             // by address of a VM on this host: its tenant and, if that is a floating address, its own
-	routeKey                             // by host: a route
+	routeKey                             // by host: its tunnel's address and port
 	tunnelAddrKey                        // by address: how many routes have it
 	tunnelPortKey                        // by port: the same
 	poolsKey                             // a tree
 	reservedKey                          // a tree of the controllers, and of the blocks that are not unicast
+	closedKey                            // a tree of the closed networks
+	resolversKey                         // a tree
 )
 
 // record starts every record. Nothing in a record changes once the index leads to it.
@@ -102,12 +104,6 @@ type record struct {
 type fact struct {
 	record
 	values [6]uint64
-}
-
-// route is the values of a host's fact.
-type route struct {
-	addr, port uint64 // of its tunnel
-	others     policy.Others
 }
 
 // binding is one form of the VM at an address.

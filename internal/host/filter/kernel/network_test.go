@@ -223,7 +223,7 @@ func (n *testNetwork) addHostAt(host id.Host, port uint16) *testHost {
 // joinOutside gives the outside what leaves for its addresses, and also whatever else comes as far as the gate.
 func (h *testHost) joinOutside() {
 	const name = "world"
-	block := &net.IPNet{IP: filtertest.Outside.Addr.IP().AsSlice(), Mask: net.CIDRMask(int(filtertest.Outside.Bits), 32)}
+	blocks := []policy.Prefix{filtertest.Outside, filtertest.Office}
 	far, router := fmt.Sprint(name, guestDevices.Add(1)), net.IPv4(169, 254, 9, 1)
 	h.do(func() error {
 		err := errors.Join(namespace.Link(namespace.End{Name: name, MAC: namespace.UplinkMAC}, namespace.End{Name: far, MAC: namespace.HubMAC}, h.guests, 1500), namespace.DisableIPv6(name))
@@ -235,12 +235,15 @@ func (h *testHost) joinOutside() {
 		h.own, rawErr = unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
 		h.t.Cleanup(func() { unix.Close(h.own) })
 		h.gate, err = h.tap(gateName, func(b []byte) {
-			if len(b) < ipLen || !block.Contains(b[dstAt:][:4]) {
+			if len(b) < ipLen || !slices.ContainsFunc(blocks, func(p policy.Prefix) bool { return p.Contains(addrOf(b[dstAt:][:4])) }) {
 				h.outside(b)
 			}
 		})
-		return errors.Join(err, rawErr, netlink.NeighSet(&netlink.Neigh{LinkIndex: link.Attrs().Index, IP: router, HardwareAddr: namespace.HubMAC, State: netlink.NUD_PERMANENT}),
-			netlink.RouteAdd(&netlink.Route{Dst: block, LinkIndex: link.Attrs().Index, Gw: router, Flags: unix.RTNH_F_ONLINK}))
+		for _, p := range blocks {
+			block := &net.IPNet{IP: p.Addr.IP().AsSlice(), Mask: net.CIDRMask(int(p.Bits), 32)}
+			err = errors.Join(err, netlink.RouteAdd(&netlink.Route{Dst: block, LinkIndex: link.Attrs().Index, Gw: router, Flags: unix.RTNH_F_ONLINK}))
+		}
+		return errors.Join(err, rawErr, netlink.NeighSet(&netlink.Neigh{LinkIndex: link.Attrs().Index, IP: router, HardwareAddr: namespace.HubMAC, State: netlink.NUD_PERMANENT}))
 	})
 	must(h.t, h.guests.Do(func() (err error) {
 		h.world, err = h.tap(far, h.outside)

@@ -21,7 +21,7 @@ func (f *Filter) openOutside(gate netlink.Link) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(f.noteOthers(n.addrs), f.net.rules.repair(), f.repairUplinks(n, gate))
+	err = errors.Join(f.net.rules.repair(), f.repairUplinks(n, gate))
 	devices := map[string]bool{gateName: true}
 	for _, link := range n.links {
 		if f.net.uplinks.known[link.Attrs().Index] {

@@ -113,6 +113,11 @@ func (p *program) bars(addr, proto, port any) *uint64 {
 		p.ReturnIf(p.inBlocks(poolsKey, addr), packet.Unbound)
 		p.ReturnIf(either(p.inBlocks(reservedKey, addr), ne(p.fact(tunnelAddrKey, addr)[0], 0)), packet.Reserved)
 		p.If(eq(proto, packet.UDP), func() { p.ReturnIf(ne(p.fact(tunnelPortKey, port)[0], 0), packet.Reserved) })
+		p.ReturnIf(not(p.inBlocks(closedKey, addr)), 0)
+		p.If(all(eq(port, policy.DNSPort), either(eq(proto, packet.UDP), eq(proto, packet.TCP))), func() {
+			p.ReturnIf(p.inBlocks(resolversKey, addr), 0)
+		})
+		p.Return(packet.Closed)
 	}, addr, proto, port)
 }
 

@@ -205,7 +205,7 @@ func (s *store) needs(k key, n uint32) bool {
 	case bindingKey:
 		b := at[binding](s, n)
 		return b.ended == 0 || b.from > s.floor
-	case ingressKey, egressKey, poolsKey, reservedKey:
+	case ingressKey, egressKey, poolsKey, reservedKey, closedKey, resolversKey:
 		return at[node](s, n).to > s.floor
 	case floatingKey:
 		b := s.find(bindingKey | key(uint32(k)))

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -146,45 +147,47 @@ func (t *tables) publish(s *store) error {
 func (t *tables) editFleet(u *policy.Update) error {
 	s := t.fleet
 	err := s.setFact(headKey, uint64(u.Epoch), uint64(u.To))
-	setBlocks := func(k key, blocks []policy.Prefix) {
-		var boxes []box
-		for _, p := range blocks {
-			boxes = append(boxes, blockBox(p))
-		}
-		err = errors.Join(err, s.put(k, newTree(boxes, 0)))
-	}
 	if u.Reset || u.Network != nil {
-		var network policy.Network
-		if u.Network != nil {
-			network = *u.Network
-		}
-		reserved := slices.Clone(policy.NotUnicastBlocks[:])
-		for _, a := range network.Controllers {
-			reserved = append(reserved, policy.Prefix{Addr: a, Bits: 32})
-		}
-		secrets := network.Secrets
-		err = errors.Join(err, s.setFact(secretsKey, 1, uint64(secrets.Send), uint64(secrets.Others[0]), uint64(secrets.Others[1]), uint64(secrets.Others[2])))
-		atomic.StoreUint32(&t.state.mtu, uint32(network.GuestMTU()))
-		setBlocks(poolsKey, network.Pools)
-		setBlocks(reservedKey, reserved)
+		err = errors.Join(err, t.setNetwork(cmp.Or(u.Network, &policy.Network{})))
 	}
-	count := func(k key, by uint64) {
+	count := func(route key, by uint64) {
 		add := func(k key) { err = errors.Join(err, s.setFact(k, s.fact(k)[0]+by)) }
-		if r := as[route](new(s.fact(k))); r.addr != 0 {
-			add(tunnelAddrKey | key(r.addr))
-			add(tunnelPortKey | key(r.port))
-			for a := range r.others.All {
-				add(tunnelAddrKey | key(a))
-			}
+		if tunnel := s.fact(route); tunnel[0] != 0 {
+			add(tunnelAddrKey | key(tunnel[0]))
+			add(tunnelPortKey | key(tunnel[1]))
 		}
 	}
 	for _, r := range u.Routes {
 		k := routeKey | key(r.Host)
 		count(k, ^uint64(0))
-		err = errors.Join(err, s.setFact(k, as[[6]uint64](&route{uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port), r.Others})[:]...))
+		err = errors.Join(err, s.setFact(k, uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port)))
 		count(k, 1)
 	}
 	return err
+}
+
+func (t *tables) setNetwork(n *policy.Network) error {
+	var pools, reserved, closed, resolvers []box
+	for _, p := range n.Pools {
+		pools = append(pools, rangeBox(p.Addr, p.Last()))
+	}
+	for _, p := range policy.NotUnicastBlocks {
+		reserved = append(reserved, rangeBox(p.Addr, p.Last()))
+	}
+	for _, a := range n.Controllers {
+		reserved = append(reserved, rangeBox(a, a))
+	}
+	for first, last := range n.Outside.ClosedRanges {
+		closed = append(closed, rangeBox(first, last))
+	}
+	for _, a := range n.Outside.Resolvers {
+		resolvers = append(resolvers, rangeBox(a, a))
+	}
+	atomic.StoreUint32(&t.state.mtu, uint32(n.GuestMTU()))
+	s, others := t.fleet, n.Secrets.Others
+	return errors.Join(s.put(poolsKey, newTree(pools, 0)), s.put(reservedKey, newTree(reserved, 0)),
+		s.put(closedKey, newTree(closed, 0)), s.put(resolversKey, newTree(resolvers, 0)),
+		s.setFact(secretsKey, 1, uint64(n.Secrets.Send), uint64(others[0]), uint64(others[1]), uint64(others[2])))
 }
 
 func (t *tables) editTenants(u *policy.Update) error {

@@ -30,13 +30,13 @@ func byPeer(a, b box) int {
 	return cmp.Or(cmp.Compare(a.addrs.order(), b.addrs.order()), cmp.Compare(a.groups.first, b.groups.first), byService(a, b))
 }
 
-func blockBox(p policy.Prefix) box {
-	return box{addrs: span{uint32(p.Addr), uint32(p.Addr) | math.MaxUint32>>p.Bits}, groups: noSpan, services: wholeSpan, to: id.Forever}
+func rangeBox(first, last policy.Addr) box {
+	return box{addrs: span{uint32(first), uint32(last)}, groups: noSpan, services: wholeSpan, to: id.Forever}
 }
 
 // ruleBox has every version.
 func ruleBox(r *policy.Rule) box {
-	b := blockBox(r.CIDR)
+	b := rangeBox(r.CIDR.Addr, r.CIDR.Last())
 	if r.Peer != 0 {
 		b.addrs, b.groups = noSpan, span{uint32(r.Peer), uint32(r.Peer)}
 	}

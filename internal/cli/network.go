@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func networkCommand() *cobra.Command {
+	type call = func(*client.Client, context.Context, string, ...client.WriteOption) (*client.Change, error)
+	decide := func(verb, example, short string, send call) *cobra.Command {
+		cmd := writeCommand(verb+" CIDR", short, func(s *Session, args []string) error {
+			return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+				return send(s.Client, ctx, args[0], opts...)
+			})
+		})
+		cmd.Example = "  palisade network " + verb + " " + example
+		return cmd
+	}
+	open := decide("open", "10.20.0.0/16", "Let tenants' rules reach a private network, but for any part that has been closed", (*client.Client).OpenNetwork)
+	shut := decide("close", "198.51.100.0/24", "Keep every VM from a network, such as a public one that holds your machines", (*client.Client).CloseNetwork)
+	forget := decide("forget", "10.20.0.0/16", "Take a network off the list, so that the one around it decides again", (*client.Client).ForgetNetwork)
+	list := Command("list", "List the open and closed networks, and show the settings", listNetworks)
+	list.Aliases = []string{"show"}
+	return parent("network", "Open and close the networks around the VMs, and set the MTU", list, open, shut, forget, setNetworkCommand())
+}
+
+func listNetworks(s *Session, _ []string) error {
+	n, err := s.Client.Network(s.Context())
+	if err != nil {
+		return err
+	}
+	return s.Print(n, func(t Table) {
+		t.header("NETWORK STATE BY")
+		for _, o := range n.Networks {
+			t.Row(o.CIDR, map[bool]string{true: "open", false: "closed"}[o.Open], map[bool]string{true: "default", false: "operator"}[o.Default])
+		}
+		t.Line("The smallest network that holds an address decides, and all other addresses are open.")
+		if len(n.Resolvers) > 0 {
+			t.Line("Port 53 is open on the guests' resolvers: %s.", strings.Join(n.Resolvers, ", "))
+		}
+		t.Line("The MTU is %d between hosts, and %d in VMs. A released floating address rests for %v.", n.MTU, n.GuestMTU, n.FloatingRest())
+		if n.ReplacingSecret {
+			t.Line("Hosts are moving to a new secret for the tunnel.")
+		}
+		if !n.Enforced {
+			t.Line("Some hosts have yet to enforce the latest change.")
+		}
+	})
+}
+
+func setNetworkCommand() *cobra.Command {
+	var mtu int
+	var rest time.Duration
+	cmd := writeCommand("set", "Change the network's settings", func(s *Session, _ []string) error {
+		var settings client.NetworkSettings
+		if s.Command.Flags().Changed("mtu") {
+			settings.MTU = &mtu
+		}
+		if s.Command.Flags().Changed("floating-rest") {
+			if rest%time.Second != 0 {
+				return errors.New("--floating-rest takes whole seconds")
+			}
+			settings.FloatingRestSeconds = new(int(rest / time.Second))
+		}
+		if settings == (client.NetworkSettings{}) {
+			return errors.New("nothing to set: give --mtu or --floating-rest")
+		}
+		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+			return s.Client.SetNetwork(ctx, settings, opts...)
+		})
+	})
+	cmd.Example = "  palisade network set --mtu 9000\n  palisade network set --floating-rest 24h"
+	cmd.Flags().IntVar(&mtu, "mtu", 0, "the MTU between hosts, from 1280 to 9000; VMs get 50 less, and none may be running")
+	cmd.Flags().DurationVar(&rest, "floating-rest", 0, "how long a released floating address is kept from other tenants")
+	return cmd
+}

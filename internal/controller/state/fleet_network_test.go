@@ -1,0 +1,182 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+func openNetwork(cidr string) Command {
+	return Command{DecideNetwork: &DecideNetwork{Prefix: prefix(cidr), Open: true}}
+}
+
+func closeNetwork(cidr string) Command {
+	return Command{DecideNetwork: &DecideNetwork{Prefix: prefix(cidr)}}
+}
+
+func addr(text string) policy.Addr { return prefix(text + "/32").Addr }
+
+// told is the network as hosts are told of it by a controller that has restarted.
+func (f *fixture) told() policy.Network {
+	network, _ := reload(f.t, f.State).ledger.Network()
+	return network
+}
+
+func (f *fixture) closes(ip string) bool {
+	outside := f.told().Outside
+	return outside.Closes(addr(ip))
+}
+
+func TestAClosureTakesBackTheOpeningsWithinItAndOutlastsThoseAroundIt(t *testing.T) {
+	f := newFixture(t, 1, "10.64.0.0/24")
+	f.must(openNetwork("10.1.2.0/24"))
+	equal(t, "closed once opened", f.closes("10.1.2.3"), false)
+	closure := f.must(closeNetwork("10.1.0.0/16"))
+	equal(t, "the trail", closure.Records[0].What, "close network 10.1.0.0/16, and with it 10.1.2.0/24")
+	equal(t, "enforced before hosts have it", f.Enforced(id.Fleet, closure.Version), false)
+	equal(t, "a repeat is enforced before the first", f.Enforced(id.Fleet, f.must(closeNetwork("10.1.0.0/16")).Version), false)
+	f.must(openNetwork("10.0.0.0/8"))
+	equal(t, "closed within an open block", f.closes("10.1.2.3"), true)
+	equal(t, "closed beside it", f.closes("10.2.0.0"), false)
+	forget := Command{DecideNetwork: &DecideNetwork{Prefix: prefix("10.1.0.0/16"), Forget: true}}
+	f.must(forget)
+	equal(t, "closed once forgotten", f.closes("10.1.2.3"), false)
+	f.refused(forget, CodeNotFound, "10.1.0.0/16")
+	f.refused(openNetwork("0.0.0.0/0"), CodeInvalid, "10.0.0.0/8")
+	byTenant := openNetwork("192.168.0.0/16")
+	byTenant.Actor = f.tenantToken(f.tenant)
+	f.refused(byTenant, CodeForbidden)
+}
+
+func TestAResolverStaysOpenWhileAnyHostNamesIt(t *testing.T) {
+	f := newFixture(t, 3, "10.64.0.0/24")
+	name := func(host int, resolvers ...policy.Addr) string {
+		f.must(Command{Note: &HostNote{Host: f.hostIDs[host], Resolvers: resolvers}})
+		return fmt.Sprint(f.told().Outside.Resolvers)
+	}
+	first, second := addr("10.0.0.53"), addr("10.0.1.53")
+	name(0, first)
+	equal(t, "of two hosts", name(1, first, second), "[10.0.0.53 10.0.1.53]")
+	equal(t, "once one has none", name(0), "[10.0.0.53 10.0.1.53]")
+	f.must(Command{RemoveHost: &HostCommand{Host: f.hostIDs[1]}})
+	equal(t, "once the other is removed", len(f.told().Outside.Resolvers), 0)
+}
+
+func TestTheUpgradeClosesPrivateNetworksAndKeepsReportedAddressesClosed(t *testing.T) {
+	f := &fixture{State: New(), t: t}
+	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, Revision: revision.Release031}}).Token
+	before := f.must(Command{Note: &HostNote{Host: f.hostAt("192.0.2.1"), Others: rollout.OtherAddrs{addr("198.51.100.1"), addr("10.9.0.1")}}}).Version
+	f.must(Command{Revision: revision.Current})
+	equal(t, "the list", fmt.Sprint(f.told().Outside), "{[] [198.51.100.1/32] []}")
+	past := f.With(&Excerpt{Version: before}).Outside()
+	equal(t, "a private address was closed before", past.Closes(addr("10.1.1.1")), false)
+}
+
+func TestAHostCannotMoveIntoAPool(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/30")
+	f.change(createVM("web"))
+	h := f.hostAt("192.0.2.1")
+	move := func(to policy.Addr) *rollout.Host {
+		f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.ledger.Host(h).Latest, Tunnel: policy.Endpoint{Addr: to, Port: 1}}}})
+		return f.ledger.Host(h)
+	}
+	refused := move(f.vm("web").Addr)
+	equal(t, "its address", refused.Tunnel.Addr, addr("192.0.2.1"))
+	equal(t, "the one that status names", refused.Misplaced, f.vm("web").Addr)
+	equal(t, "once it is mended", move(addr("192.0.2.2")).Misplaced, 0)
+	equal(t, "a new host there has a session", f.ledger.Live(f.hostAt("10.0.0.3")), false)
+}
+
+func TestAHostThatAnEarlierReleaseLetIntoAPoolJoinsAgain(t *testing.T) {
+	f := &fixture{State: New(), t: t}
+	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, Revision: revision.Release031}}).Token
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("10.0.0.0/24")}})
+	h := f.hostAt("10.0.0.9")
+	f.must(Command{Revision: revision.Current})
+	was := f.ledger.Host(h)
+	f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 2, After: was.Latest, Tunnel: was.Tunnel}}})
+	equal(t, "it has a session", f.ledger.Live(h), true)
+}
+
+func TestTheMTUChangesOnlyWhileNoVMRuns(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	set := func(mtu int) Command { return Command{SetNetwork: &SetNetwork{MTU: &mtu}} }
+	f.change(createVM("web"))
+	f.refused(set(9000), CodeInUse, "acme/web")
+	f.must(set(1500))
+	f.change(deleteVM("web"))
+	f.refused(set(9001), CodeInvalid, "9000")
+	f.refused(set(1279), CodeInvalid, "1280")
+	f.must(set(9000))
+	equal(t, "the VMs' MTU", new(f.told()).GuestMTU(), 8950)
+}
+
+func (f *fixture) takeAs(t id.Tenant) Command {
+	return Command{Change: &Change{Tenant: t, Edits: []Edit{{Take: &Take{}}}}}
+}
+
+func TestAReleasedAddressRestsBeforeAnotherTenantGetsIt(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	other := f.newTenant("other")
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.7/32"), Floating: true}})
+	f.clear(id.Fleet)
+	for range 2 { // Its own tenant need not wait.
+		a := f.must(f.takeAs(f.tenant)).Floating[0]
+		f.change(Edit{Release: &a})
+	}
+	f.clear(f.tenant)
+	f.State = reload(t, f.State)
+	f.now += Time((DefaultFloatingRest - time.Minute).Milliseconds())
+	f.refused(f.takeAs(other), CodePoolDry, "resting", "1m0s")
+	f.now += Time(time.Minute.Milliseconds())
+	f.must(f.takeAs(other))
+	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: other}})
+	f.clear(other)
+	f.refused(f.takeAs(f.tenant), CodePoolDry, "resting")
+	f.must(Command{SetNetwork: &SetNetwork{FloatingRest: new(time.Duration)}})
+	f.must(f.takeAs(f.tenant))
+}
+
+func TestATenantPutsNoMoreAddressesToRestThanItsQuota(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/24"), Floating: true}})
+	f.clear(id.Fleet)
+	for range 100 {
+		a := f.must(f.takeAs(f.tenant)).Floating[0]
+		f.change(Edit{Release: &a})
+	}
+	acme, _ := f.Tenant(f.tenant)
+	equal(t, "resting", f.Resting(f.Pools()[1], f.now), acme.Quotas.FloatingLimit())
+}
+
+func TestARevocationReplacesTheSecretInThreeBarriers(t *testing.T) {
+	f := newFixture(t, 3, "10.0.0.0/24")
+	old := f.told().Secrets
+	revoke := func(host int) { f.must(Command{RevokeHost: &HostCommand{Host: f.hostIDs[host]}}) }
+	advance := func() {
+		f.must(Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: id.Fleet, Cleared: f.ledger.Version()}}}})
+	}
+	retire := func() { f.must(Command{Rollout: &rollout.Command{RetireSecret: f.ledger.SecretToRetire()}}) }
+	revoke(0)
+	next := f.told().Secrets.Others[0]
+	equal(t, "a fresh secret is drawn", old.Send != 0 && next != 0 && next != old.Send, true)
+	retire()
+	equal(t, "before hosts accept it", f.told().Secrets, policy.Secrets{Send: old.Send, Others: [3]policy.Secret{next}})
+	revoke(1) // This host knows the new one.
+	advance()
+	retire()
+	equal(t, "before hosts send under it", f.told().Secrets, policy.Secrets{Send: next, Others: [3]policy.Secret{old.Send}})
+	for range 3 {
+		advance()
+		retire()
+	}
+	advance()
+	last := f.told().Secrets
+	equal(t, "a revoked host knows a secret", last.Accepts(old.Send) || last.Accepts(next), false)
+	equal(t, "it is still being replaced", f.ledger.ReplacingSecret(), false)
+}
