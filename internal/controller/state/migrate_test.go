@@ -13,7 +13,9 @@ import (
 func TestTheRevisionIsLoggedOnceAndStored(t *testing.T) {
 	s := must(Load(bytes.NewReader(must(os.ReadFile(goldenSnapshot3)))))
 	equal(t, "the revision as loaded", s.ledger.Revision(), revision.Release030)
-	equal(t, "records of the first command", len(s.Apply(must(Decode((&Command{Revision: revision.Current}).Encode()))).Records), 1)
+	records := s.Apply(must(Decode((&Command{Revision: revision.Current}).Encode()))).Records
+	equal(t, "records of the first command", len(records), 2)
+	equal(t, "what the second says of a tenant's old token", records[1].Objects[0].Values[0], Value{Name: "maker_unknown", To: "yes"})
 	equal(t, "records of a second", len(s.Apply(&Command{Revision: revision.Current}).Records), 0)
 	stored := snapshot(t, s)
 	equal(t, "in the newest format", bytes.HasPrefix(stored, []byte(format5.heading())), true)
