@@ -1,5 +1,7 @@
 # With most witnesses down, a dead host's VMs showed `running` for good
 
+Superseded by [operations](operations.md).
+
 Found by a model tester of the core. 0.3.0 has it too.
 
 **How it showed.** Two of three hosts lost power, or the only one did. A minute later their VM showed `running`, `vm start` succeeded, and `explain` named nothing in the way.

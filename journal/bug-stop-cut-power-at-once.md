@@ -1,5 +1,7 @@
 # After a restore undid a stop, the next stop cut the power at once
 
+Superseded by [power](power.md).
+
 Found by a model tester of the fixes for bugs 26 to 29, which caused it.
 
 **How it showed.** A restore called off a stop that the guest had not obeyed. Its next stop, a minute later, cut the power in 0.1 s.

@@ -1,5 +1,7 @@
 # `wait` failed for a VM that the change never touched
 
+Superseded by [operations](operations.md).
+
 Caused by [the fix that made it wait for VMs](bug-wait-forgets-vms.md), and found by a model tester of that fix.
 
 **How it showed.** A tenant tried twice to reboot a VM on a dead host. `wait N` for a revocation between the tries failed with `vm_failed`, for an operator even in another tenant.

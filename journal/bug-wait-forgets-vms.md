@@ -1,5 +1,7 @@
 # `wait` succeeded while the change's VM still ran, or never started
 
+Superseded by [operations](operations.md).
+
 Found by a model tester of the clients, after 0.3.0.
 
 **How it showed.** After `vm stop --no-wait`, `wait N` succeeded at once, and the VM answered pings. After a create on a dead host it succeeded too, and the VM was `failed`.
