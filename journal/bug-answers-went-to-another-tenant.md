@@ -1,5 +1,7 @@
 # One tenant's answers went to another
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** Twelve tenants of a host each had 4,000 UDP flows to one server. About 1,400 answers for the first reached the later ones.

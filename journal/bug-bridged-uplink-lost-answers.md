@@ -1,5 +1,7 @@
 # A host whose uplink is a bridge dropped every masqueraded answer
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [a fix of a checksum](bug-masquerading-leftovers.md), never released. Found by a model tester of the packet path.
 
 **How it showed.** With `br_netfilter` loaded, as Docker does, no masqueraded flow was answered.

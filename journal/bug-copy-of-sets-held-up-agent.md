@@ -1,5 +1,7 @@
 # Copying the sets of flows held up an agent's start and stop
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of the packet path.
 
 **How it showed.** After 69,000 stray packets from outside, a start took 5 to 8 s. With 180,000 listed flows or more, a stop took 30 s. Either way the lease ran out. A flush 3 s after a start ended the connections from before the upgrade.

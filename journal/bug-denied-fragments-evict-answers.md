@@ -1,5 +1,7 @@
 # Denied fragments push out those of a VM's answers
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 Open, and new since 0.3.0. Found by a model tester of the packet path.
 
 **How it showed.** A quarantined VM sent large datagrams to a sibling on another host. None arrived, but the sibling lost nearly all its masqueraded answers whose two fragments were 5 ms apart.

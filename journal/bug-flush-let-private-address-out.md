@@ -1,5 +1,7 @@
 # A flush while the agent was away let private addresses out
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 What was left of [bug 18](bug-private-address-left-host.md). Found by a model tester of masquerading.
 
 **How it showed.** With the agent stopped, `nft flush ruleset` had VMs' packets leave with their private addresses until the lease ended.

@@ -1,5 +1,7 @@
 # A restart and a later flush reset connections from 0.3.0
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** An idle connection from before the upgrade was reset after a restart and then `nft flush ruleset`.

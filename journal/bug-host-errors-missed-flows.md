@@ -1,5 +1,7 @@
 # The host's own ICMP errors missed masqueraded flows
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** Where the host's route preferred another source, a server never learnt a VM's MTU. A call to a dead neighbour of the host's timed out, with no "no route to host".

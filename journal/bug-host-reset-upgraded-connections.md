@@ -1,5 +1,7 @@
 # The host's connections killed VMs' older ones
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** After the upgrade the host made 8,000 connections to a server. About 50 of a VM's 200 to the same were dead.

@@ -1,5 +1,7 @@
 # A socket that the host binds to a VM's port takes its answers
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 What is left of [bug 19](bug-vm-shadowed-host-port.md). Found by a model tester of masquerading. Partly fixed.
 
 **How it showed.** A program on the host bound, by number, a port that a masqueraded UDP flow had. The flow never had an answer again, however long it went on.

@@ -1,5 +1,7 @@
 # The host's pings took a VM's replies
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** After the host had pinged a peer with 1,000 identifiers, about 15 of a VM's 1,000 pings to it got no reply.

@@ -1,5 +1,7 @@
 # Two large answers that reached a masqueraded VM at once were lost
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of the packet path.
 
 **How it showed.** Two servers answered with 65,000 bytes at the same moment, and 4 or 5 of 400 answers arrived. `vm drops` showed nothing.

@@ -1,5 +1,7 @@
 # Smaller faults of masquerading
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 All are from [masquerading in the gate](bug-next-owner-inherited-nat.md). Found by model testers of that change, and by reading.
 
 | how it showed | cause | now | test |

@@ -1,5 +1,7 @@
 # Masquerading lost flows that were allowed
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 Bug 53. Found by model testers of the packet path and of public reports. Two parts were known.
 
 | how it showed | cause | now |

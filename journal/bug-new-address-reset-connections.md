@@ -1,5 +1,7 @@
 # A new address on the uplink reset connections
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** The uplink got a second address, on the gateway's network. Open flows moved to it.

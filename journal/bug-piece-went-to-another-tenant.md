@@ -1,5 +1,7 @@
 # A piece of one tenant's answer went to another
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of the packet path.
 
 **How it showed.** A server streamed large datagrams to two tenants' masqueraded VMs. Within seconds one VM got a fragment of the other's, if they used two uplinks, or the server had a connected socket for each.

@@ -1,5 +1,7 @@
 # A VM's packets left with its private address
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 Bug 18. Found by model testers who checked a record of a load, and who tried public reports.
 
 **How it showed.** A VM that admitted UDP on the port that it sent from was given a floating address, or had its egress revoked and granted again. From then on its datagrams left untranslated, for ever.

@@ -1,5 +1,7 @@
 # A reboot waited for the whole takeover
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [the wait for an address's next owner](bug-upgrade-next-owner-inherited-nat.md), never released. Found by a model tester of the operator's tools.
 
 **How it showed.** After the upgrade of a host with 160,000 flows, a VM that was rebooted stayed down for 25 s.

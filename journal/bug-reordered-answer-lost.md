@@ -1,5 +1,7 @@
 # A masqueraded answer whose fragments came out of order was lost
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 Found by model testers of the packet path. Partly fixed.
 
 **How it showed.** In two ways. The server had used the same IP identifier for another VM within 2 s. Or the outside had filled the host's queue of fragments.

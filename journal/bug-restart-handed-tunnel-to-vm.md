@@ -1,5 +1,7 @@
 # A restart handed the host's own tunnel to a VM
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** After an agent's restart, a peer's ESP packets for the host went to a VM that had sent to that peer.

@@ -1,5 +1,7 @@
 # A restart ended a stream with no ports
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** A peer had streamed ESP to a silent VM for over 3 minutes. After an agent's restart nothing arrived.

@@ -1,5 +1,7 @@
 # A flow's large datagrams leave from another uplink's address
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 Open, and not in 0.3.0. Found by a model tester of the packet path.
 
 **How it shows.** With a route over two uplinks and `fib_multipath_hash_policy=1`, 18 of 40 masqueraded UDP flows sent small and fragmented datagrams from different addresses.

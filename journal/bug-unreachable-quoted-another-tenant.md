@@ -1,5 +1,7 @@
 # The host's "unreachable" gave one tenant's packet to another
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** A VM with a floating address and another tenant's masqueraded VM both sent GRE to a machine that was down. The second got the errors about the first's packets, with their data.

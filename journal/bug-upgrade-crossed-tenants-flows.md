@@ -1,5 +1,7 @@
 # The upgrade gave one tenant's answers to another
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of the packet path.
 
 **How it showed.** After an agent's upgrade from 0.3.0, a VM received another tenant's data, in three ways.

@@ -1,5 +1,7 @@
 # After the upgrade, a VM got answers meant for its host's containers
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 Never released. Found by a model tester of the packet path.
 
 **How it showed.** A host masqueraded a container, and a VM had had 300 UDP flows to the same server since 0.3.0. About 30 of the container's 3,000 answers went to the VM. A connection of the container's on one of the VM's old ports never opened.

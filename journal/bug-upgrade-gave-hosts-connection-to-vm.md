@@ -1,5 +1,7 @@
 # The upgrade handed the host's own connections to a VM
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** After the upgrade from 0.3.0, a server's data on 96 of 600 connections from the host's second address arrived in a VM.

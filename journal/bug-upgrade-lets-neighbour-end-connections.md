@@ -1,5 +1,7 @@
 # A neighbour's new connections ended old ones during the upgrade
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** One tenant had 3,000 idle connections. Another connected to the same server while the agent was upgraded, and up to seven of them died. No data crossed.

@@ -1,5 +1,7 @@
 # The upgrade lost UDP flows that opened during it
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** With 10,000 tracked flows, 116 that opened during the takeover got no answer, and a stream to port 20000 lost 85 packets.

@@ -1,5 +1,7 @@
 # In the upgrade, an address's next owner got the old VM's masqueraded flows
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 [Bug 6](bug-next-owner-inherited-nat.md) again, never released in this form. Found by a model tester of the packet path.
 
 **How it showed.** A VM was deleted while the agent took over the flows of 0.3.0, and another tenant's VM got its address. That VM received the old one's stream, and kept it if it called the same server from the same port.

@@ -1,5 +1,7 @@
 # Connections that opened during the upgrade were reset
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of the packet path.
 
 **How it showed.** Of 1,020 connections that a VM opened while its agent was upgraded, 15 were reset, if it had called that server often before. So were some of a VM whose room was full of closed connections.

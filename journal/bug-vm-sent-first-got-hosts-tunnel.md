@@ -1,5 +1,7 @@
 # A VM that sent first got its host's tunnel
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 What was left of [bug 19](bug-vm-shadowed-host-port.md). Found by a model tester of masquerading. Fixed for what the agent can see.
 
 **How it showed.** A host was set up to receive GRE or ESP from a peer, and neither had sent yet. A VM sent the peer one packet, and got all that followed. Its own packets passed for the host's.

@@ -1,5 +1,7 @@
 # A VM received what was meant for its host
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 Bug 19. Found by a model tester of the packet path.
 
 **How it showed.** A VM sent from port 161 to each port of a monitor. The monitor's polls of the host then reached the VM, which answered in the host's name.

@@ -1,5 +1,7 @@
 # A VM took a tunnel that its host only received
 
+*Superseded by [Masquerading without guesses](nat.md).*
+
 A regression from [masquerading in the gate](bug-next-owner-inherited-nat.md), never released. Found by a model tester of that change.
 
 **How it showed.** A peer streamed IP-in-IP, GRE or ESP to the host. A VM sent that peer one packet of the protocol, and got the stream.
