@@ -130,11 +130,11 @@ func (t *TenantClient) ConsoleLog(ctx context.Context, vm VMID) (*ConsoleLog, er
 // Explanation says whether policy allows a flow, and why.
 type Explanation struct {
 	Allowed   bool     `json:"allowed" doc:"By the newest committed version, or that of the moment asked about."`
-	InForce   bool     `json:"in_force" doc:"The hosts give this verdict now: nothing is in the way. For a past time, no rollout or stopped VM was; for a past version, false."`
+	InForce   bool     `json:"in_force" doc:"The hosts give this verdict now: no rollout, fenced host or stopped VM is in the way. For a past time, no rollout or stopped VM was; for a past version, false."`
 	Version   Version  `json:"version"`
 	Egress    Side     `json:"egress" doc:"The initiator's side."`
 	Ingress   Side     `json:"ingress" doc:"The responder's side."`
-	Obstacles []string `json:"obstacles,omitempty" doc:"Rollouts, fenced hosts and stopped VMs that are in the way."`
+	Obstacles []string `json:"obstacles,omitempty" doc:"Rollouts, fenced hosts and stopped VMs that are in the way, and any route that the call needs."`
 	Covers    string   `json:"covers,omitempty" doc:"In an answer about the past: what it goes by, and what it cannot tell."`
 }
 

@@ -1,20 +1,22 @@
 #!/bin/bash
 # Runs the kernel filter's tests on Debian's own kernel, in an emulated machine. Its arguments are flags for the tests.
-# It needs apt's package lists, cpio and qemu-system-x86.
+# It needs apt's package lists, cpio and qemu-system-x86. DEBS names a folder that already has the two packages that it would download.
 set -euo pipefail
 repo=$(realpath "$(dirname "$0")/..")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
 
-kernel=$(apt-cache depends linux-image-cloud-amd64 | awk '/Depends: linux-image/ { print $2 }')
-apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$kernel" busybox-static
-for deb in *.deb; do dpkg-deb -x "$deb" debs; done
-modules=root/lib/modules/${kernel#linux-image-}
+if [ -z "${DEBS-}" ]; then
+	kernel=$(apt-cache depends linux-image-cloud-amd64 | awk '/Depends: linux-image/ { print $2 }')
+	apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$kernel" busybox-static
+fi
+for deb in "${DEBS:-.}"/*.deb; do dpkg-deb -x "$deb" debs; done
+modules=root/lib/modules/$(basename debs/boot/vmlinuz-* | cut -d- -f2-)
 mkdir -p root/{bin,sbin,dev,proc,sys,run,tmp} "$modules"
 cp "$(find debs -type f -name busybox -path '*bin/*')" root/bin/
 ln -s /bin/busybox root/sbin/modprobe
-find debs -name '*.ko*' | grep -E '/(nf_|nft_|nfnetlink|vxlan|veth|tun\.|.*udp_tunnel|sch_ingress|cls_bpf|.*crc32c|gre|ip_gre|ip_tunnel|ipip|sit|tunnel4|xfrm_user|xfrm_algo|bridge|br_netfilter|stp|llc)[^/]*$' | xargs cp -t "$modules"
+find debs -name '*.ko*' | grep -E '/(nf_|nft_|nfnetlink|vxlan|veth|tun\.|.*udp_tunnel|sch_ingress|cls_bpf|.*crc32c|(inet|tcp|udp)_diag|bonding|tls\.|bridge|br_netfilter|stp|llc)[^/]*$' | xargs cp -t "$modules"
 CGO_ENABLED=0 go -C "$repo" test -c -o "$work/root/tests" ./internal/host/filter/kernel
 cat >root/init <<END
 #!/bin/busybox sh

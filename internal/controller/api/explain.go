@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -144,11 +145,22 @@ func (q *question) judge() (out client.Explanation) {
 		return client.Explanation{Allowed: true, InForce: true, Version: out.Version, Egress: self, Ingress: self}
 	}
 	out.Egress, out.Ingress = q.side(policy.Egress, q.from, q.to), q.side(policy.Ingress, q.to, q.from)
-	out.Allowed = out.Egress.Allowed && out.Ingress.Allowed
-	if out.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 && !ruletext.HasPorts(q.proto) && q.proto != policy.ICMP {
-		out.Egress.Reason += fmt.Sprintf("; but %s shares its host's address, so this can fail while another VM there uses the same protocol with %s: a floating address avoids that", q.from, q.to)
+	if out.Egress.Allowed && out.Ingress.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 {
+		q.masquerade(&out.Egress)
 	}
+	out.Allowed = out.Egress.Allowed && out.Ingress.Allowed
 	return out
+}
+
+// masquerade adds what the host's NAT makes of a flow to the outside that the rules allow.
+func (q *question) masquerade(egress *client.Side) {
+	switch {
+	case !nat.Carries(q.proto, q.port):
+		egress.Allowed = false
+		egress.Reason += fmt.Sprintf("; but %s needs a floating address for that, since its host's address carries only TCP, UDP and ping", q.from)
+	case q.proto == policy.UDP:
+		egress.Reason += "; a datagram that is too large for one packet of the host's network needs a floating address"
+	}
 }
 
 // answer judges the flow by the newest version, and says how a rollout, if any, keeps the hosts from agreeing.
@@ -190,7 +202,16 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 		}
 	}
 	out.InForce = holdUp == "" && len(out.Obstacles) == 0
+	q.noteRoute(&out)
 	return out, holdUp
+}
+
+// noteRoute names what an allowed call from the outside needs if no floating address carries it.
+// The cluster cannot see whether the operator has that route, and the hosts' verdict is in force either way.
+func (q *question) noteRoute(out *client.Explanation) {
+	if out.Allowed && q.from.vm == nil && q.to.vm.Floating == 0 {
+		out.Obstacles = append(out.Obstacles, fmt.Sprintf("VM %s has no floating address, so the outside reaches it only if the operator's network has a route for %s to its host", q.to, q.to.addr))
+	}
 }
 
 // opening reports whether an end's leave may rest on a grant that is not yet confirmed.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -51,6 +53,9 @@ func TestExplainAgreesWithTheFilter(t *testing.T) {
 		var drop packet.Reason
 		if from.VM != 0 {
 			reply, drop = (&flow.Room{Tenant: tenant, VM: from, Size: 1}).Send(&p)
+		}
+		if drop == 0 && to.VM == 0 {
+			_, drop = (&nat.Table{MTU: 1500, Rand: rand.New(rand.NewPCG(1, 1))}).Out(nat.Owner{Tenant: tenant, End: from}, &p.Packet, 0)
 		}
 		if p.Peer = from; drop == 0 && to.VM != 0 {
 			drop = (&flow.Room{Tenant: tenant, VM: to, Size: 1}).Receive(&p, reply)

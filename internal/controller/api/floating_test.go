@@ -69,10 +69,14 @@ func TestAFloatingAddressStandsForOneVM(t *testing.T) {
 	}
 	explains(acme, outsider, public, true, true, "a is in default")
 	explains(acme, public, outsider, true, true, "outside the pools")
-	for vm, warned := range map[string]bool{"a": false, "b": true} {
-		if reason := must(acme.Explain(ctx, vm, outsider, "ip/50")).Egress.Reason; strings.Contains(reason, "shares its host's address") != warned {
-			t.Errorf("of ESP from %s, explain says %q", vm, reason)
+	for traffic, masqueraded := range map[string]bool{"ip/50": false, "ip/132": false, "icmp/13": false, "icmp/0": false, "icmp/8": true, "tcp/80": true, "udp/53": true} {
+		floating, shared := must(acme.Explain(ctx, "a", outsider, traffic)), must(acme.Explain(ctx, "b", outsider, traffic))
+		if !floating.Allowed || shared.Allowed != masqueraded || !masqueraded && !strings.Contains(shared.Egress.Reason, "needs a floating address") {
+			t.Errorf("of %s, explain says %+v with a floating address, and %+v without", traffic, floating, shared)
 		}
+	}
+	if e := must(acme.Explain(ctx, outsider, "b", "tcp/80")); !e.Allowed || !e.InForce || len(e.Obstacles) != 1 || !strings.Contains(e.Obstacles[0], "has no floating address") {
+		t.Errorf("of a call to a VM with no floating address, explain says %+v", e)
 	}
 	explains(acme, outsider, private, false, true, "attached to no VM")
 	explains(acme, "b", public, false, true, "for the outside")

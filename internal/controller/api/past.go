@@ -82,7 +82,7 @@ func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Add
 	})
 }
 
-const pastCovers = "This goes by the rules, memberships, addresses, quarantines and stops of that moment. It cannot tell whether the hosts were up, or the guests running."
+const pastCovers = "This goes by the rules, memberships, addresses, quarantines and stops of that moment, and by what masquerading carries now. It cannot tell whether the hosts were up, or the guests running."
 
 // explainAt answers a question that lacks its state and its ends.
 func (s *Server) explainAt(ctx context.Context, moment string, q question, from, to string) (*reply[client.Explanation], error) {
@@ -124,6 +124,7 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 		out.Body.Version, out.Body.Obstacles = client.Version(past.Version), append(out.Body.Obstacles, rollouts...)
 		out.Body.Covers = pastCovers
 		out.Body.InForce = at != 0 && len(out.Body.Obstacles) == 0
+		q.noteRoute(&out.Body)
 		return err
 	})
 }

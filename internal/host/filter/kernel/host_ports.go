@@ -51,7 +51,7 @@ func shadowedPorts(config nat.Config) (string, error) {
 
 // CheckNAT says what masquerading would cut off on the host of the calling thread, or why the host could not masquerade. It changes nothing.
 func CheckNAT(config nat.Config) (faults []string, _ error) {
-	h, err := netlink.NewHandle()
+	h, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, err
 	}
